@@ -10,7 +10,7 @@ therefore discarded; the call waits for that size, in order of arrival, and runs
 
 Refusing the excess was rejected: a read that every holder refuses ends as `unavailable`. Holding the read slot until the write would have covered only chunks, and let one paused gateway take every slot.
 
-**Cost.** A burst may read a chunk twice. A connection holds at most an eighth of the budget, or 32 MiB. On the smallest node, eight peers that stop reading at once can thus delay large responses until their connections close.
+**Cost.** A burst may read a chunk twice. A connection holds at most an eighth of the budget, or 32 MiB. Eight peers that stop reading can thus [hold all of it](bug-storage-1-paused-peers-hold-the-response-budget.md).
 
 **Tests.** `TestUnwrittenPeerResponsesStayWithinTheirBudget` retained 31 responses before, and allows 8. The reproduction script `chunk-reads-exceed-holder-memory` passes, with peaks of 539 and 582 MiB in two runs.
 In the second, 43 of 6,278 reads got `unavailable`, because the saturated leader did not answer their read rounds.

@@ -63,6 +63,7 @@ func NewClient(env environment.Environment, local *Holder) *Client {
 		bulkLane:   writeLane{method: putBulkMethod, maxStragglerBytes: 64 << 20, members: map[topology.NodeID]*memberState{}},
 		hintAdded:  lifetime.NewSignal(), hints: map[repairHint]struct{}{},
 	}
+	c.bundleLane.stragglerBudgetBytes, c.bulkLane.stragglerBudgetBytes = int(env.GetMemoryBytes()/16), int(env.GetMemoryBytes()/6)
 	if c.fetchedBatches = newLargeBatchBudget(env.GetMemoryBytes()); local != nil {
 		c.fetchedBatches = local.fetchedBatches
 	}

@@ -196,6 +196,41 @@ func TestStragglersAreBoundedAndMissedWritesAreRepaired(t *testing.T) {
 	})
 }
 
+func TestStragglersOfAllMembersShareABudget(t *testing.T) {
+	const budgetBytes, chunkBytes = 200 << 10, 10 << 10
+	synctest.Test(t, func(t *testing.T) {
+		f, slowIDs := newFixture(t, 5, newGroup(1, 2, 1, 2, 3, 4, 5)), []uint64{3, 4, 5}
+		lane := &f.clients[1].bulkLane
+		lane.maxStragglerBytes, lane.stragglerBudgetBytes = budgetBytes, budgetBytes
+		for _, id := range slowIDs {
+			f.setIsolated(id, true)
+		}
+		var chunks []storedChunk
+		for range 50 {
+			chunks = append(chunks, f.putChunks(1, 1, 1, chunkBytes)...)
+		}
+		getStragglerBytes := func() int {
+			synctest.Wait()
+			lane.mutex.Lock()
+			defer lane.mutex.Unlock()
+			return lane.stragglerBytes
+		}
+		if actual, limit := getStragglerBytes(), budgetBytes+len(slowIDs)*(chunkBytes+callOverheadBytes); actual <= budgetBytes || actual > limit {
+			t.Errorf("stragglers hold %d bytes, expected above %d and at most %d", actual, budgetBytes, limit)
+		}
+		time.Sleep(callTimeout + time.Second)
+		if actual := getStragglerBytes(); actual != 0 {
+			t.Errorf("stragglers hold %d bytes after callTimeout, expected 0", actual)
+		}
+		for _, id := range slowIDs {
+			f.setIsolated(id, false)
+		}
+		for _, id := range slowIDs {
+			f.waitForLocalChunks(id, chunks)
+		}
+	})
+}
+
 func TestFullDisksRefuseChunksButNotBatches(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, 5, newFiveNodeGroups()...)

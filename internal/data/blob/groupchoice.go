@@ -19,6 +19,8 @@ const (
 	minHedgeDelay       = 40 * time.Millisecond
 	maxHedgeDelay       = 2 * time.Second
 	hedgeBytesPerSecond = 100 << 20
+	// overBudgetStragglerDivisor leaves each member one full chunk.
+	overBudgetStragglerDivisor = 16
 	// failurePenalty is how long writes avoid a member after one has failed on it.
 	failurePenalty = time.Second
 	// A member whose mean latency exceeds slowMemberFactor times the lane's median by slowMemberMargin
@@ -53,12 +55,16 @@ type writeLane struct {
 	method putMethod
 	// maxStragglerBytes bounds memberState.stragglerBytes: past it, writes skip the member.
 	maxStragglerBytes int
+	// While stragglerBytes exceeds stragglerBudgetBytes, that bound is lower by overBudgetStragglerDivisor.
+	stragglerBudgetBytes int
 	// meanLatency is a moving average over successful attempts, in nanoseconds.
 	meanLatency atomic.Int64
 
 	// mutex guards members, and the mutable fields of the lane's memberCalls.
 	mutex   sync.Mutex
 	members map[topology.NodeID]*memberState
+	// stragglerBytes is the sum over members.
+	stragglerBytes int
 	// medianCallLatency is a running estimate over the calls to other nodes.
 	medianCallLatency time.Duration
 	// latestAttemptTime is the start of the latest attempt that chooseDeferredMembers saw.
@@ -75,11 +81,25 @@ func (l *writeLane) getMember(id topology.NodeID) *memberState {
 	return member
 }
 
+// addStragglerBytes requires l.mutex.
+func (l *writeLane) addStragglerBytes(member *memberState, byteCount int) {
+	member.stragglerBytes += byteCount
+	l.stragglerBytes += byteCount
+}
+
+// hasReachedStragglerLimit requires l.mutex.
+func (l *writeLane) hasReachedStragglerLimit(member *memberState) bool {
+	if l.stragglerBytes > l.stragglerBudgetBytes {
+		return member.stragglerBytes >= l.maxStragglerBytes/overBudgetStragglerDivisor
+	}
+	return member.stragglerBytes >= l.maxStragglerBytes
+}
+
 func (l *writeLane) isResponsive(id topology.NodeID, now time.Time) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	member := l.getMember(id)
-	return member.overdueCount == 0 && member.stragglerBytes < l.maxStragglerBytes && !now.Before(member.avoidUntil)
+	return member.overdueCount == 0 && !l.hasReachedStragglerLimit(member) && !now.Before(member.avoidUntil)
 }
 
 func (l *writeLane) getHedgeDelay(byteCount int) time.Duration {

@@ -164,7 +164,7 @@ func (w *write) startAttempt(group *topologypb.BlobGroup) {
 	for index, nodeID := range members {
 		call := &current.calls[index]
 		*call = memberCall{attempt: current, nodeID: nodeID, member: w.lane.getMember(nodeID), isDeferred: index >= immediateCount}
-		if call.member.stragglerBytes >= w.lane.maxStragglerBytes {
+		if w.lane.hasReachedStragglerLimit(call.member) {
 			call.err = errcode.New(errcode.Unavailable, "%d bytes of earlier writes are unanswered", call.member.stragglerBytes)
 		}
 	}
@@ -200,7 +200,7 @@ func (w *write) runCall(ctx context.Context, call *memberCall) {
 		call.member.overdueCount--
 	}
 	if call.isStraggler {
-		call.member.stragglerBytes -= w.byteCount + callOverheadBytes
+		w.lane.addStragglerBytes(call.member, -w.byteCount-callOverheadBytes)
 	}
 	if isMemberAtFault {
 		call.member.avoidUntil = time.Now().Add(failurePenalty)
@@ -268,7 +268,7 @@ func (w *write) finish(winner *attempt) {
 		for index := range current.calls {
 			if call := &current.calls[index]; !call.isDone {
 				call.isStraggler = true
-				call.member.stragglerBytes += w.byteCount + callOverheadBytes
+				w.lane.addStragglerBytes(call.member, w.byteCount+callOverheadBytes)
 			} else if call.err != nil && current == winner {
 				failedNodeIDs = append(failedNodeIDs, call.nodeID)
 			}

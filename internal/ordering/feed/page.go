@@ -11,7 +11,7 @@ import (
 	"github.com/palisade-docs/quire/internal/rpc/transport"
 )
 
-var fetchMethod = transport.NewMethod[feedpb.FetchRequest, feedpb.FetchResponse]("feed.Fetch", transport.LaneBundle)
+var fetchMethod = transport.NewMethod[feedpb.FetchRequest, feedpb.FetchResponse]("feed.Fetch", transport.LaneBundle).WithOptionalPayload()
 
 // minCommitBytes is the size of an encoded commit whose varints have one byte each.
 const minCommitBytes = 3 + 8 + len(object.BundleHash{})

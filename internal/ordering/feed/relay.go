@@ -1,11 +1,13 @@
 package feed
 
 import (
+	"context"
 	"slices"
 
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/ordering/feed/feedpb"
+	"github.com/palisade-docs/quire/internal/rpc/transport"
 )
 
 // maxAttachedBytes bounds the bundles of one page, which shares a connection with bundle writes.
@@ -38,7 +40,8 @@ func (r Relays) FindRelay(id topology.NodeID) topology.NodeID {
 	return r.followers[id%uint64(len(r.followers))]
 }
 
-func attachBundles(response *feedpb.FetchResponse, findBundles BundleCache) error {
+// attachBundles attaches none if the voter's budget of responses has no capacity. The replica then fetches them from their holders.
+func attachBundles(ctx context.Context, response *feedpb.FetchResponse, findBundles BundleCache) error {
 	commits, err := decodeCommits(response.Commits)
 	refs, byteCount := make([]object.BundleRef, len(commits)), 0
 	for index := range commits {
@@ -46,10 +49,14 @@ func attachBundles(response *feedpb.FetchResponse, findBundles BundleCache) erro
 	}
 	response.Bundles = findBundles(refs)
 	for index, bundle := range response.Bundles {
-		if byteCount += len(bundle); byteCount > maxAttachedBytes {
+		if byteCount+len(bundle) > maxAttachedBytes {
 			response.Bundles = response.Bundles[:index]
 			break
 		}
+		byteCount += len(bundle)
+	}
+	if transport.ReserveResponse(ctx, byteCount) != nil {
+		response.Bundles = nil
 	}
 	return err
 }

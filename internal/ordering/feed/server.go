@@ -174,7 +174,7 @@ func (s *Server) Serve(server *transport.Server, log Log, findBundles BundleCach
 			response.Term, response.LogIndex = log.GetCommitPosition()
 		}
 		if err == nil && request.NeedsBundles {
-			err = attachBundles(response, findBundles)
+			err = attachBundles(ctx, response, findBundles)
 		}
 		return response, err
 	})

@@ -25,6 +25,8 @@ type clientConnection struct {
 	lane       Lane
 	queue      *sendQueue
 	cancelDial context.CancelFunc
+	// requestBudget is the zero value except for LaneBulk between nodes.
+	requestBudget byteBudget
 	// dialDone is closed once the connection is established or has failed.
 	dialDone      chan struct{}
 	isEstablished atomic.Bool
@@ -70,6 +72,9 @@ func newClientConnection(peer *Peer, lane Lane, cancelDial context.CancelFunc, i
 		dialDone:     make(chan struct{}),
 		creationTime: time.Now(),
 		calls:        map[uint64]*outgoingCall{},
+	}
+	if lane == LaneBulk && peer.pool.config.Path == PeerPath {
+		connection.requestBudget = newByteBudget(bulkRequestBudgetBytes)
 	}
 	connection.isSilent.Store(isProbe)
 	return connection

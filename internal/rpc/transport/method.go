@@ -47,6 +47,7 @@ type methodInfo struct {
 
 	isRepeatable         bool
 	hasResponseAdmission bool
+	hasOptionalPayload   bool
 }
 
 // Method is one RPC: its name, its lane and its message types.
@@ -100,6 +101,7 @@ func (m Method[Request, Response, RequestPointer, ResponsePointer]) register(
 
 		isRepeatable:         m.info.isRepeatable,
 		hasResponseAdmission: m.info.hasResponseAdmission,
+		hasOptionalPayload:   m.info.hasOptionalPayload,
 
 		newRequest: func() Message { return RequestPointer(new(Request)) },
 		invoke: func(ctx context.Context, request Message) (Message, error) {
@@ -164,6 +166,7 @@ type registration struct {
 
 	isRepeatable         bool
 	hasResponseAdmission bool
+	hasOptionalPayload   bool
 	// lastResponseBytes is maintained only if isRepeatable.
 	lastResponseBytes atomic.Int64
 }

@@ -82,7 +82,7 @@ func (p *Peer) call(ctx context.Context, method methodInfo, request encoder) ([]
 	meter, _ := ctx.Value(transferMeterKey{}).(*TransferMeter)
 	err := p.useConnection(method.lane, func(connection *clientConnection) (err error) {
 		if err = connection.waitUntilDialed(ctx); err == nil {
-			call, err = connection.startCall(method.id, request, requestBytes)
+			call, err = connection.startCallWithinBudget(ctx, method.id, request, requestBytes)
 			// A request that finds the send queue full stays metered, since its retry waits for the link.
 			meter.addCall(connection)
 		}

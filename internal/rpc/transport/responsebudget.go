@@ -27,6 +27,13 @@ func (m Method[Request, Response, RequestPointer, ResponsePointer]) AsRepeatable
 	return m
 }
 
+// WithOptionalPayload marks a method whose handler calls ReserveResponse for a part of its response, and omits
+// that part after an error. Its calls never wait for the budget.
+func (m Method[Request, Response, RequestPointer, ResponsePointer]) WithOptionalPayload() Method[Request, Response, RequestPointer, ResponsePointer] {
+	m.info.hasOptionalPayload = true
+	return m
+}
+
 // byteBudget admits in order of arrival, so that small responses cannot starve a large one.
 type byteBudget struct {
 	*semaphore.Weighted
@@ -51,6 +58,9 @@ func newResponseBudget(lane byteBudget) *responseBudget {
 	// maxUnchargedPeerBytes covers the encoding of full chunks.
 	return &responseBudget{lane: lane, connection: newByteBudget(min(lane.capacity/connectionBudgetDivisor, maxConnectionBudgetBytes) + maxUnchargedPeerBytes)}
 }
+
+// isLaneContended reports whether a call of any connection waits for the lane's budget. b may be nil.
+func (b *responseBudget) isLaneContended() bool { return b != nil && !b.lane.TryAcquire(0) }
 
 // responseReservation is the part of a responseBudget that one call holds.
 type responseReservation struct {
@@ -116,7 +126,7 @@ func (e capacityError) Error() string {
 }
 
 // ReserveResponse charges a response before the handler of a repeatable method allocates it. The handler calls it
-// on its own goroutine, and returns its error. It then runs again once there is capacity.
+// on its own goroutine, and returns its error. It then runs again once there is capacity. See also WithOptionalPayload.
 func ReserveResponse(ctx context.Context, responseBytes int) error {
 	r, hasBudget := ctx.Value(reservationKey{}).(*responseReservation)
 	if !hasBudget {
@@ -131,12 +141,16 @@ func ReserveResponse(ctx context.Context, responseBytes int) error {
 // invokeHandler returns a response that the reservation covers. Its size is unknown until the handler returns,
 // so one that does not fit is discarded, and computed again once there is capacity for it.
 func (r *responseReservation) invokeHandler(ctx context.Context, handler *registration, payload []byte) (Message, error) {
+	ctx = context.WithValue(ctx, reservationKey{}, r)
+	if handler.hasOptionalPayload {
+		return handler.decodeAndInvoke(ctx, payload)
+	}
 	var expectedBytes int64
 	if !handler.isLongPoll && r.budget.waiterCount.Load() > 0 {
 		// Under sustained overload, each handler would otherwise run twice.
 		expectedBytes = handler.lastResponseBytes.Load()
 	}
-	for ctx = context.WithValue(ctx, reservationKey{}, r); ; {
+	for {
 		if err := r.waitForCapacity(ctx, expectedBytes); err != nil {
 			return nil, err
 		}

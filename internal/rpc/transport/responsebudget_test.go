@@ -97,3 +97,39 @@ func TestReserveResponseBoundsTheConcurrentAllocations(t *testing.T) {
 		callers.Wait()
 	})
 }
+
+func TestPausedPeersAreDisconnectedOnlyIfOthersWaitForTheBudget(t *testing.T) {
+	for _, pausedCount := range []int{1, 2 * connectionBudgetDivisor} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			f.server.SetPeerMemory(0)
+			response := &testMessage{Data: make([]byte, minPeerBudgetBytes/connectionBudgetDivisor)}
+			bulkEchoMethod.Handle(f.server, func(context.Context, *testMessage) (*testMessage, error) { return response, nil })
+			var callers sync.WaitGroup
+			defer callers.Wait()
+			started := make(chan struct{})
+			pausedMethod := NewMethod[testMessage, testMessage]("test.Paused", LaneBulk)
+			pausedMethod.Handle(f.server, func(context.Context, *testMessage) (*testMessage, error) {
+				<-started
+				return response, nil
+			})
+			for range pausedCount {
+				peer := f.newPool(t, PoolConfig{Dial: f.network.NewDialer("paused:1")}).GetPeer(Target{Address: serverAddress})
+				callers.Go(func() { _, _ = pausedMethod.Call(t.Context(), peer, &testMessage{}) })
+			}
+			time.Sleep(100 * time.Millisecond)
+			f.network.SetBlocked(serverAddress, "paused:1", true)
+			f.network.SetBlocked("paused:1", serverAddress, true)
+			close(started)
+			synctest.Wait()
+
+			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+			defer cancel()
+			_, err := bulkEchoMethod.Call(ctx, f.peer, &testMessage{})
+			requireNoError(t, err)
+			<-ctx.Done()
+			if budget := f.server.responseBudgets[LaneBulk]; pausedCount == 1 && budget.TryAcquire(budget.capacity) {
+				t.Error("the paused peer was disconnected although no call waited")
+			}
+		})
+	}
+}

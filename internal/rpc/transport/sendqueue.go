@@ -58,6 +58,8 @@ type sendQueue struct {
 	pacer      *writePacer
 	// firstWaiter is held by the frame that has waited longest for room.
 	firstWaiter chan struct{}
+	// responseBudget is nil unless the queue holds responses to another node.
+	responseBudget *responseBudget
 
 	mutex   sync.Mutex
 	hasRoom sync.Cond

@@ -66,6 +66,7 @@ func newServerConnection(valueContext context.Context, server *Server, socket ne
 		calls:        map[uint64]context.CancelFunc{},
 	}
 	connection.responseBudget = newResponseBudget(server.responseBudgets[lane])
+	connection.queue.responseBudget = connection.responseBudget
 	connection.queue.start(socket, func(error) { connection.close() })
 	return connection
 }
@@ -215,7 +216,7 @@ func (c *serverConnection) runCall(ctx context.Context, handler *registration, c
 		defer c.queue.releaseWhenWritten(admitted)
 		err = admitted.AdmitDecoding(payload)
 	}
-	if err == nil && handler.isRepeatable && c.responseBudget != nil {
+	if err == nil && (handler.isRepeatable || handler.hasOptionalPayload) && c.responseBudget != nil {
 		reservation := &responseReservation{budget: c.responseBudget}
 		defer c.queue.releaseWhenWritten(reservation)
 		response, err = reservation.invokeHandler(ctx, handler, payload)

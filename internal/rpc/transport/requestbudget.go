@@ -1,0 +1,26 @@
+package transport
+
+import "context"
+
+// bulkRequestBudgetBytes bounds the encoded requests of LaneBulk that await their write to one node. It holds two full chunks.
+const bulkRequestBudgetBytes = 8<<20 + maxUnchargedPeerBytes
+
+// requestReservation is the part of a connection's requestBudget that one request holds.
+type requestReservation struct {
+	budget    byteBudget
+	byteCount int64
+}
+
+func (r requestReservation) Release() { r.budget.Release(r.byteCount) }
+
+// startCallWithinBudget is startCall that first waits for the connection's requestBudget, if it has one.
+// A larger request waits for all of it. Closing the connection releases the budget.
+func (c *clientConnection) startCallWithinBudget(ctx context.Context, methodID uint32, request encoder, requestBytes int) (*outgoingCall, error) {
+	if byteCount := min(int64(requestBytes), c.requestBudget.capacity); byteCount > maxUnchargedPeerBytes {
+		if err := c.requestBudget.Acquire(ctx, byteCount); err != nil {
+			return nil, err
+		}
+		defer c.queue.releaseWhenWritten(requestReservation{c.requestBudget, byteCount})
+	}
+	return c.startCall(methodID, request, requestBytes)
+}

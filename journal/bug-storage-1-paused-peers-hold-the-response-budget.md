@@ -1,0 +1,12 @@
+# Paused peers stopped all downloads for a minute
+
+**Found by** a model-made test of storage. Eight gateways got SIGSTOP during downloads, and no other node could read a remote chunk for 59 s.
+
+**Cause.** Each connection may hold an eighth of the [budget of unwritten responses](bug-memory-1-unwritten-peer-responses.md), and kept it until its write timeout.
+
+**Fix.** While calls wait for a lane's budget, a connection of that lane closes once its socket has accepted no byte for 3 s. A running caller closes it after the same silence.
+Letting each connection send one uncharged response was rejected, since memory would grow with the number of nodes again.
+
+**Cost.** Large responses can wait for about 4 s for each eight paused peers that have requests queued. A blocked write is repeated each second instead of every 5 s.
+
+**Tests.** `TestPausedPeersAreDisconnectedOnlyIfOthersWaitForTheBudget` failed before. The reproduction script `paused-peers-stop-all-downloads` passes: its download ends 4 s after the pause.
