@@ -157,6 +157,9 @@ func (r *Replica) replayJournal(held keyspace.RangeSet, applied keyspace.Version
 		if err := applier.Wait(); err != nil {
 			return err
 		}
+		if err := r.checkReplayMemory(); err != nil {
+			return err
+		}
 		commits, isLarge := batch, heapsize.IsLargeAllocation(batchBytes)
 		batch, batchBytes = make([]object.Commit, 0, len(commits)), 0
 		applier.Go(func() error { return r.store.Apply(commits) })

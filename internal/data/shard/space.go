@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"sync"
@@ -123,6 +124,19 @@ func (r *Replica) waitForStoreMemory(ctx context.Context, hasPuts bool) error {
 		forPuts, forDeletes := deferring.IsMemoryExhausted()
 		return !forDeletes && (!hasPuts || !forPuts && !r.shouldPausePuts())
 	})
+}
+
+// A replay may keep 1/replayMemoryDivisor of the node's memory in the store. waitForStoreMemory allows a running one 5/16.
+const replayMemoryDivisor = 2
+
+// checkReplayMemory ends a replay that would exceed the node's memory, because it has less space or memory than the previous run.
+func (r *Replica) checkReplayMemory() error {
+	deferring, canDefer := r.store.(store.DeferringStore)
+	maxBytes := r.env.GetMemoryBytes() / replayMemoryDivisor
+	if !canDefer || deferring.GetMemoryBytes() <= maxBytes || r.env.Disk.HasRoomForEviction() {
+		return nil
+	}
+	return fmt.Errorf("the disk is full, so the replay of the journal needs over %d MiB of memory; free disk space or raise --memory-mib, and start the node again", maxBytes>>20)
 }
 
 // waitForImportSpace delays a page of an import unless a checkpoint would leave half of the reserve free. Its timeout

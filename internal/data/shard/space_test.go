@@ -176,3 +176,28 @@ func TestOnlyAFullMinorityPausesPutsForSpace(t *testing.T) {
 		c.waitUntil("the replica has applied the delete", func() bool { return c.replicas[1].progress.getApplied() >= version })
 	})
 }
+
+func TestReplayOnAFullDiskStopsBeforeItExceedsTheMemory(t *testing.T) {
+	runCluster(t, 1, []shardSpec{newShard("", 1)}, func(t *testing.T, c *testCluster) {
+		const descriptorBytes = 1 << 20
+		for index := range 5 * replayBatchBytes / 4 / descriptorBytes {
+			c.put(fmt.Sprint(index), strings.Repeat("d", descriptorBytes))
+		}
+		c.waitUntil("the journal is synced", func() bool { return c.replicas[1].syncedVersion.Load() == c.log.getVersion() })
+		image := c.cutPower(1)
+		env := c.RestartNode(1, image)
+		env.MemoryBytes, env.Disk = replayBatchBytes, disk.NewGuard(disk.Config{FS: &reportedUsageFS{FS: vfs.NewMem()}, Logger: slog.New(slog.DiscardHandler)})
+		env.Disk.StartMonitoring()
+		defer env.Disk.Stop()
+		c.options.OpenStore = pagestore.Options{CacheBytes: 64 << 10}.Open
+		if replica, err := RecoverReplica(env, replicaDirectory, c.options); err == nil {
+			t.Errorf("the replay exceeded the memory without an error; Close returned %v", replica.Close())
+		} else if !strings.Contains(err.Error(), "free disk space") {
+			t.Errorf("the error does not name the remedy: %v", err)
+		}
+		c.StopNode(1)
+		c.truncateFeed(c.log.getVersion())
+		c.startNode(1, image)
+		c.checkReplica(1, c.log.getVersion(), keyspace.FullRange)
+	})
+}

@@ -13,6 +13,8 @@ type DeferringStore interface {
 	OpenCheckpoint(metadata []byte) Checkpoint
 	// GetUnwrittenBytes returns about the size of the old versions that are only in memory.
 	GetUnwrittenBytes() int64
+	// GetMemoryBytes returns the size of the latest and old versions that are in memory.
+	GetMemoryBytes() int64
 	// IsMemoryExhausted reports which writes must wait, because a full disk keeps the store far above its memory budgets.
 	IsMemoryExhausted() (forPuts, forDeletes bool)
 }

@@ -60,6 +60,9 @@ func (s *Store) limitMemory() (err error) {
 	return ignoreNoSpace(err)
 }
 
+// GetMemoryBytes implements store.DeferringStore.
+func (s *Store) GetMemoryBytes() int64 { return s.cachedBytes.Load() + s.history.memoryBytes.Load() }
+
 // IsMemoryExhausted implements store.DeferringStore.
 func (s *Store) IsMemoryExhausted() (forPuts, forDeletes bool) {
 	forDeletes = s.history.memoryBytes.Load() > 2*s.options.HistoryBytes+2*int64(s.options.SegmentBytes)
