@@ -12,18 +12,21 @@ the Go client, statistics and the token registry. M is the node's memory. [Admis
 | Batches of up to 64 MiB that a holder reads | 16 or more at once, each with a copy | M/8, or one batch |
 | Such batches that a replica or a repair fetches | One for each hedge, group and commit of a page | [M/8, or one batch](bug-C7-unbounded-memory.md) |
 | Commits that await the journal, or are fetched ahead | 64 MiB, and four parts | At most M/32, and one part for each 512 MiB |
-| The hits that a search collects from its partitions | Partitions x limit x key size, uncharged | `request_bytes`, as each answer arrives; `TestHitsOfEveryPartitionAreChargedToTheRequest` |
+| The hits that a search collects from its partitions | Partitions x limit x key size, uncharged | [Two pages](bug-storage-3-search-charged-for-every-partition.md) of `request_bytes` |
+| The replay of the journal, when another program takes the space that a start frees | Every page since the last checkpoint: 759 of 512 MiB | An error at M/2, with a peak of 450 MiB; `TestReplayOnAFullDiskStopsBeforeItExceedsTheMemory`. Such a node now stays down until it has space or memory |
+| The bundles of unwritten feed pages | 4 MiB for each poll | The lane's budget, or they are omitted; `TestUnwrittenPagesOmitTheBundlesBeyondTheBudget` |
+| Encoded bulk requests to one node | 128 MiB, also of abandoned calls | 8 MiB; `TestBulkRequestsWaitUnencodedForAPausedPeer` |
+| Blob writes that continue after their quorum | 80 MiB for each slow holder | M/6 and M/16, then about 5 MiB for each; `TestStragglersOfAllMembersShareABudget` |
+
+No run exceeded a limit through the last three. Uploads beside paused or slow holders took 307 to 318 of 512 MiB before the change.
 
 ## Still without a bound relative to M
 
-These were found by reading. No run exceeded a limit through them.
-
 | Allocation | Grows with |
 |---|---|
-| The shard store's directory, patches of deletes and history shortcuts | Stored data: an entry and a key for each page of 8 KiB |
-| The marks of a collection | Stored chunks: 16 bytes each |
-| The replay of the journal on a full disk | The commits since the last checkpoint, which were in memory before the restart |
-| Unwritten feed pages, and queued requests to other nodes | The number of nodes: a page for each poll, and 128 MiB for each connection |
+| The shard store's directory, patches of deletes and history shortcuts | Stored data: about 320 bytes and a key for each page of 8 KiB. `TestDirectoryMemoryMatchesTheManual` measures the figures in [Sizing](../docs/operations.md#sizing) |
+| The marks of a collection | Stored chunks: 16 bytes each, and by calculation up to 60 with spare capacity and the merge |
+| Queued requests to other nodes | The peers that are slow at once: 8 MiB each on the bulk lane, and up to 128 MiB on the others. A silent peer's connection closes after 3 s |
 
 ## Fixed bounds
 
