@@ -7,4 +7,4 @@ The reproduction script `full-voter-blocks-cold-start` saw no leader for 60 s, a
 
 **Not fixed.** Electing without the answer would give up that protection. Answering from a log that is open only for reading needs a second path through the recovery of the log.
 
-`TestKnownIssueVoterWithoutAnySpaceBlocksAColdStart` shows it.
+`TestKnownIssueVoterWithoutAnySpaceBlocksAColdStart` shows it. The hint of `cluster status` now names disk space.

@@ -108,5 +108,5 @@ func explainMissingLeader(ctx context.Context, client *quire.Client, err error) 
 	if len(silentIDs) == 0 {
 		return err
 	}
-	return addHint(err, "Start voters %v, on the release that the others run. If they will not return, run `quire cluster recover`.", silentIDs)
+	return addHint(err, "Start voters %v, on the release that the others run and with free disk space. If they will not return, run `quire cluster recover`.", silentIDs)
 }
