@@ -7,7 +7,24 @@ Found by a model-made test of membership. It is a cost of the rule that protects
 A damaged log counts only if another log reaches its last entry, since a follower may run on an old image that has forgotten the entry. Peers patch records that they still have. Any other damage
 reduces the log to its intact prefix, although its last entries may be readable.
 
+## Fix
+
+The rule is unchanged. The log now keeps its intact records in three more cases.
+
+| Damage | Repair | Why it is safe |
+|---|---|---|
+| The metadata, or a segment header | A second local copy | The copy is durable before anything depends on it, and the tail marker detects lost records |
+| Records that the peers have compacted | The log restarts at a peer's base, with that peer's checkpoint if its own is older | Its own records must show that index as committed, so both logs were equal up to there |
+| The checkpoint | The same, and the entries between two bases are patched | The same |
+
+Deriving a segment's salt from its first record was rejected on paper, since stale records of a recycled file would validate. Ignoring the tail would lose a commit beside an old image.
+
+## Evidence and cost
+
+`TestLogWithIntactRecordsSurvivesDamageToAnyOneFile`, `TestPeerCheckpointRepairsTheLongestLogWithoutALeader` and `TestLongestLogWithIntactRecordsNeedsNoForcedRecovery`.
+The reproduction script `one-damaged-file-leaves-no-leader` passes for the metadata and for a header. The other two repairs ran in simulation only.
+Each new segment and each compaction syncs one more small file. That cost was not measured.
+
 ## Open
 
-`cluster recover` continues, and loses nothing on current disks. A fix would rebuild the damaged voter from a peer's checkpoint and log without a leader, and then append its own intact tail. It was not attempted.
-Ignoring the tail would lose a commit beside an old image. `TestKnownIssueDamagedVoterWithTheLongestLogLeavesNoLeader` shows it.
+The loss of both metadata files, or of a whole segment above the peers' bases, still needs `cluster recover` (`TestKnownIssueDamagedVoterWithTheLongestLogLeavesNoLeader`).

@@ -14,6 +14,7 @@ import (
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/ordering/certifier"
 	"github.com/palisade-docs/quire/internal/ordering/consensus"
+	"github.com/palisade-docs/quire/internal/ordering/consensus/logstore"
 	"github.com/palisade-docs/quire/internal/ordering/feed"
 	"github.com/palisade-docs/quire/internal/ordering/sequencer"
 )
@@ -89,7 +90,7 @@ func (n *Node) startVoter(env environment.Environment, initialMap *topologypb.Cl
 		InitialVoters: topology.NewMap(initialMap).GetVoterIDs(), IsFirstStart: n.member.IsFirstStart && !n.hasStoppedVoter,
 		DescribeMapWait: n.discovery.DescribeWait, Patches: n.logPatches, IsLogExpected: n.member.HasRaftLog(),
 	})
-	n.logPatches = nil
+	n.logPatches = logstore.Patches{}
 	if err != nil {
 		return fmt.Errorf("open the Raft log: %w", err)
 	}

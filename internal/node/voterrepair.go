@@ -123,8 +123,9 @@ func (n *Node) shouldReopenVoter(ctx context.Context) bool {
 		return false
 	}
 	damage := running.log.GetRetainedDamage()
-	n.logPatches = running.log.FetchPatches(ctx)
-	return n.logPatches != nil || errors.Is(damage, syscall.EIO) || damage != nil && n.canRestoreCertifier()
+	var hasProgress bool
+	n.logPatches, hasProgress = running.log.FetchPatches(ctx)
+	return hasProgress || errors.Is(damage, syscall.EIO) || damage != nil && n.canRestoreCertifier()
 }
 
 // removeQuarantine deletes the damaged state once the voter follows a leader again.

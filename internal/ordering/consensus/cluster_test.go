@@ -19,6 +19,7 @@ import (
 	"github.com/palisade-docs/quire/internal/cluster/environment/environmenttest"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/ordering/consensus"
+	"github.com/palisade-docs/quire/internal/ordering/consensus/logstore"
 )
 
 const logDirectory = "/raft"
@@ -71,7 +72,8 @@ type cluster struct {
 	nodeCount     uint64
 	initialVoters []uint64
 	disks         map[uint64]*vfs.MemFS
-	// syncDelay and readDelay apply to the nodes that start later.
+	// patches, syncDelay and readDelay apply to the nodes that start later.
+	patches              logstore.Patches
 	syncDelay, readDelay time.Duration
 	valueCount           atomic.Int64
 	mutex                sync.Mutex
@@ -117,7 +119,7 @@ func (c *cluster) openMember(id uint64, isFirstStart bool) error {
 	m.machine.onApply = c.checkApplied
 	m.Node, err = consensus.Open(consensus.Config{
 		Environment: env, Directory: logDirectory, Machine: m.machine, InitialVoters: c.initialVoters,
-		IsFirstStart: isFirstStart, SegmentBytes: 64 << 10,
+		IsFirstStart: isFirstStart, SegmentBytes: 64 << 10, Patches: c.patches,
 	})
 	if err == nil {
 		c.mutex.Lock()

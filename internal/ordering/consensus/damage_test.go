@@ -3,11 +3,13 @@ package consensus_test
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/cluster/environment/environmenttest"
+	"github.com/palisade-docs/quire/internal/ordering/consensus/logstore"
 	"github.com/palisade-docs/quire/internal/storage/durable"
 )
 
@@ -132,4 +134,55 @@ func TestRunningVoterAdmitsADamagedLeaderBesideADormantVoter(t *testing.T) {
 		c.commitValues(1, 0)
 		c.waitForCatchUp(1, 2)
 	})
+}
+
+// The damaged log has the only copy of the last commits. Patches of single records cannot repair it.
+func TestPeerCheckpointRepairsTheLongestLogWithoutALeader(t *testing.T) {
+	for _, name := range []string{"segment bit", "missing segment", "missing checkpoint"} {
+		for _, ownCheckpoint := range []string{"older", "equal", "newer"} {
+			if ownCheckpoint == "newer" && name != "missing checkpoint" {
+				continue
+			}
+			t.Run(fmt.Sprint(name, "/own_checkpoint=", ownCheckpoint), func(t *testing.T) {
+				runCluster(t, 3, 3, func(t *testing.T, c *cluster) {
+					fillLog(c)
+					c.waitForCatchUp(1, 2, 3)
+					leaderID := c.waitForLeader()
+					ids, state := c.listRunningExcept(leaderID), c.getMember(leaderID).machine.copyState()
+					if ownCheckpoint == "newer" {
+						c.checkpointNodes(leaderID)
+						c.commitValues(1, 0)
+						c.waitForCatchUp(ids...)
+					} else {
+						c.checkpointNodes(ids...)
+					}
+					image := c.copyDisk(ids[0])
+					c.cutPower(ids[1])
+					c.commitValues(3, 0)
+					c.cutPower(leaderID, ids[0])
+					if c.disks[ids[0]] = image; ownCheckpoint == "equal" {
+						encoded, err := json.Marshal(state)
+						c.requireNoError(errors.Join(err, durable.WriteFile(c.disks[leaderID], checkpointPath, 1, encoded)))
+					}
+					damageKinds[name](t, c.disks[leaderID])
+					c.restartNodes(1, 2, 3)
+					for range 3 {
+						time.Sleep(5 * time.Second)
+						if patches, hasProgress := c.getMember(leaderID).FetchPatches(t.Context()); hasProgress {
+							c.cutPower(leaderID)
+							c.patches = patches
+							c.restartNodes(leaderID)
+							c.patches = logstore.Patches{}
+						}
+					}
+					for range 2 {
+						c.commitValues(1, 0)
+						c.waitForCatchUp(1, 2, 3)
+						c.cutPower(1, 2, 3)
+						c.restartNodes(1, 2, 3)
+					}
+				})
+			})
+		}
+	}
 }

@@ -79,7 +79,7 @@ type Config struct {
 	// DescribeMapWait, if set, returns why the map in View may be outdated, or "" if no node that could be
 	// reached since recoveryStart has a newer one. It must not block or call the Node.
 	DescribeMapWait func(recoveryStart time.Time) string
-	// Patches is the result of FetchPatches of the previous Node on Directory, or nil.
+	// Patches is the result of FetchPatches of the previous Node on Directory, if any.
 	Patches logstore.Patches
 	// SegmentBytes is the target size of a log segment; 0 selects the default.
 	SegmentBytes int
@@ -161,6 +161,8 @@ type Node struct {
 	reachableVoters []uint64
 	// storedCommit is QueryResponse.StoredCommit.
 	storedCommit *consensuspb.Position
+	// isCheckpointMissing is that of logstore.Store. It is immutable.
+	isCheckpointMissing bool
 }
 
 // Open starts a Node on the log in config.Directory. It does not wait for a leader.
@@ -185,7 +187,7 @@ func Open(config Config) (*Node, error) {
 	}
 	n := &Node{
 		config: config, metrics: newMetrics(config.Metrics), files: store.Files, holes: store.Holes, log: store.Log, group: lifetime.NewGroup(),
-		machineLock: make(chan struct{}, 1), storedCommit: store.Commit,
+		machineLock: make(chan struct{}, 1), storedCommit: store.Commit, isCheckpointMissing: store.IsCheckpointMissing,
 		applySignal: lifetime.NewSignal(), writeSignal: lifetime.NewSignal(), notifySignal: lifetime.NewSignal(),
 		configuration: store.Log.GetConfiguration(store.Log.State.Commit),
 		proposals:     map[uint64]*proposal{}, peers: map[uint64]*peer{}, writes: newWriteQueue(),
@@ -206,6 +208,7 @@ func Open(config Config) (*Node, error) {
 	queryMethod.Handle(config.Server, n.handleQuery)
 	snapshotMethod.Handle(config.Server, n.handleSnapshotPiece)
 	readEntriesMethod.Handle(config.Server, n.handleReadEntries)
+	readBaseMethod.Handle(config.Server, n.handleReadBase)
 	n.applySignal.Send()
 	n.group.Start(n.runWriter)
 	n.group.Start(n.runApplier)

@@ -27,10 +27,13 @@ const (
 	// snapshotPieceTimeout bounds the time between pieces, and the final restore.
 	snapshotPieceTimeout = time.Minute
 	snapshotRetryDelay   = 500 * time.Millisecond
+	// repairTerm marks a transfer that a damaged voter has requested. It restores only the state machine.
+	repairTerm = 0
 )
 
-// snapshots is the receiving side of snapshot transfers.
+// snapshots is the state of snapshot transfers, except those that the node sends as the leader.
 type snapshots struct {
+	isSendingRepair bool
 	// incoming is the latest transfer, or nil.
 	incoming *incomingSnapshot
 	// installedBase belongs to the snapshot that Raft was given last.
@@ -88,8 +91,13 @@ func (n *Node) sendSnapshot(l *leadership, to uint64) error {
 	if piece.Base == nil {
 		return fmt.Errorf("checkpoint index %d is outside the committed log", index)
 	}
-	for {
-		ctx, cancel := context.WithTimeout(l.ctx, snapshotPieceTimeout)
+	return n.sendSnapshotPieces(l.ctx, to, piece, reader)
+}
+
+// sendSnapshotPieces sends offer, and then the content of reader.
+func (n *Node) sendSnapshotPieces(ctx context.Context, to uint64, offer *consensuspb.SnapshotPiece, reader io.Reader) error {
+	for piece := offer; ; {
+		ctx, cancel := context.WithTimeout(ctx, snapshotPieceTimeout)
 		response, err := snapshotMethod.Call(ctx, n.config.Peers.GetPeer(to), piece)
 		cancel()
 		if err != nil || response.IsComplete {
@@ -97,7 +105,7 @@ func (n *Node) sendSnapshot(l *leadership, to uint64) error {
 		}
 		piece = &consensuspb.SnapshotPiece{TransferId: piece.TransferId, Offset: piece.Offset + uint64(len(piece.Data))}
 		if piece.Data, err = io.ReadAll(io.LimitReader(reader, snapshotPieceBytes)); err != nil {
-			return fmt.Errorf("read the checkpoint at index %d: %w", index, err)
+			return fmt.Errorf("read the checkpoint at index %d: %w", offer.Base.Index, err)
 		}
 		piece.IsLast = len(piece.Data) < snapshotPieceBytes
 	}
@@ -137,13 +145,17 @@ func (n *Node) handleSnapshotPiece(ctx context.Context, piece *consensuspb.Snaps
 // acceptSnapshot handles the first piece of a transfer, and reports whether no data is needed.
 func (n *Node) acceptSnapshot(offer *consensuspb.SnapshotPiece) (isComplete bool, err error) {
 	switch {
+	case offer.Term == repairTerm:
+		if n.recovery.isAdmitted || n.GetRetainedDamage() == nil || offer.Base.Index > n.storedCommit.Index {
+			return false, errcode.New(errcode.Unavailable, "node %d needs no checkpoint at index %d", n.config.NodeID, offer.Base.Index)
+		}
 	case len(offer.Base.GetConfiguration().GetVoters()) == 0:
 		return false, errcode.New(errcode.InvalidArgument, "the snapshot at index %d has no voters", offer.Base.Index)
 	case !n.recovery.isAdmitted || offer.Term < n.log.State.Term:
 		return false, errcode.New(errcode.Unavailable, "node %d is recovering or has passed term %d", n.config.NodeID, offer.Term)
 	}
 	n.abortIncomingSnapshot(offer.Term + 1)
-	if offer.Base.Index <= n.log.State.Commit {
+	if offer.Term != repairTerm && offer.Base.Index <= n.log.State.Commit {
 		n.installSnapshot(offer)
 		return true, nil
 	}
@@ -186,7 +198,9 @@ func (n *Node) restoreSnapshot(offer *consensuspb.SnapshotPiece, reader io.Reade
 			n.failProposalsAbove(0)
 			n.releaseReads()
 		}
-		n.installSnapshot(offer)
+		if offer.Term != repairTerm {
+			n.installSnapshot(offer)
+		}
 	})
 	return nil
 }

@@ -206,6 +206,11 @@ func TestLongestLogWithIntactRecordsNeedsNoForcedRecovery(t *testing.T) {
 	t.Run("metadata", func(t *testing.T) {
 		checkRestartWithDamagedLongestLog(t, func(f *fixture, leader int) { f.removeRaftFiles(leader, "metadata") })
 	})
+	t.Run("checkpoint", func(t *testing.T) {
+		checkRestartWithDamagedLongestLog(t, func(f *fixture, leader int) {
+			f.requireNoError(f.GetFS(leader).RemoveAll(path.Join(testcluster.DataDirectory, "voter/state")))
+		})
+	})
 	t.Run("header", func(t *testing.T) {
 		checkRestartWithDamagedLongestLog(t, func(f *fixture, leader int) { f.flipRaftLogBit(leader, "QWAL") })
 	})
@@ -225,7 +230,13 @@ func (f *fixture) removeRaftFiles(index int, names ...string) {
 // checkRestartWithDamagedLongestLog calls damageFiles while all voters are stopped, and only the leader has its last entry.
 func checkRestartWithDamagedLongestLog(t *testing.T, damageFiles func(f *fixture, leader int)) {
 	runCluster(t, newSeparatedOptions(6), func(t *testing.T, f *fixture) {
-		leader, client := f.FindLeader(), f.Connect(3)
+		client := f.Connect(3)
+		// The voters compact their logs meanwhile.
+		for range 12 {
+			f.requireCommit(client)
+			time.Sleep(10 * time.Second)
+		}
+		leader := f.FindLeader()
 		f.requireCommit(client)
 		f.Partition([]int{leader}, []int{(leader + 1) % 3, (leader + 2) % 3})
 		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
@@ -236,5 +247,7 @@ func checkRestartWithDamagedLongestLog(t *testing.T, damageFiles func(f *fixture
 		damageFiles(f, leader)
 		f.restartNodes(0, 1, 2)
 		f.requireCommit(client)
+		f.waitUntilSettled(6)
+		f.requireObjects()
 	})
 }

@@ -1071,6 +1071,113 @@ func (x *ReadEntriesResponse) GetEntries() []*Entry {
 	return nil
 }
 
+// ReadBaseRequest comes from a voter that lacks a committed prefix of its log.
+type ReadBaseRequest struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	From            uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	CheckpointIndex uint64                 `protobuf:"varint,2,opt,name=checkpoint_index,json=checkpointIndex,proto3" json:"checkpoint_index,omitempty"`
+	// The sender's files show this index as committed. It can use no later base or checkpoint.
+	MaxIndex      uint64 `protobuf:"varint,3,opt,name=max_index,json=maxIndex,proto3" json:"max_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadBaseRequest) Reset() {
+	*x = ReadBaseRequest{}
+	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadBaseRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadBaseRequest) ProtoMessage() {}
+
+func (x *ReadBaseRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadBaseRequest.ProtoReflect.Descriptor instead.
+func (*ReadBaseRequest) Descriptor() ([]byte, []int) {
+	return file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ReadBaseRequest) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *ReadBaseRequest) GetCheckpointIndex() uint64 {
+	if x != nil {
+		return x.CheckpointIndex
+	}
+	return 0
+}
+
+func (x *ReadBaseRequest) GetMaxIndex() uint64 {
+	if x != nil {
+		return x.MaxIndex
+	}
+	return 0
+}
+
+type ReadBaseResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The base of the receiver's log. It is unset while the receiver sends a checkpoint that the sender needs first.
+	Base          *Base `protobuf:"bytes,1,opt,name=base,proto3" json:"base,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadBaseResponse) Reset() {
+	*x = ReadBaseResponse{}
+	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadBaseResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadBaseResponse) ProtoMessage() {}
+
+func (x *ReadBaseResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadBaseResponse.ProtoReflect.Descriptor instead.
+func (*ReadBaseResponse) Descriptor() ([]byte, []int) {
+	return file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ReadBaseResponse) GetBase() *Base {
+	if x != nil {
+		return x.Base
+	}
+	return nil
+}
+
 var File_internal_ordering_consensus_consensuspb_consensus_proto protoreflect.FileDescriptor
 
 const file_internal_ordering_consensus_consensuspb_consensus_proto_rawDesc = "" +
@@ -1165,7 +1272,13 @@ const file_internal_ordering_consensus_consensuspb_consensus_proto_rawDesc = "" 
 	"\vanchor_term\x18\x03 \x01(\x04R\n" +
 	"anchorTerm\"P\n" +
 	"\x13ReadEntriesResponse\x129\n" +
-	"\aentries\x18\x01 \x03(\v2\x1f.quire.internal.consensus.EntryR\aentriesBHZFgithub.com/palisade-docs/quire/internal/ordering/consensus/consensuspbb\x06proto3"
+	"\aentries\x18\x01 \x03(\v2\x1f.quire.internal.consensus.EntryR\aentries\"m\n" +
+	"\x0fReadBaseRequest\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x04R\x04from\x12)\n" +
+	"\x10checkpoint_index\x18\x02 \x01(\x04R\x0fcheckpointIndex\x12\x1b\n" +
+	"\tmax_index\x18\x03 \x01(\x04R\bmaxIndex\"F\n" +
+	"\x10ReadBaseResponse\x122\n" +
+	"\x04base\x18\x01 \x01(\v2\x1e.quire.internal.consensus.BaseR\x04baseBHZFgithub.com/palisade-docs/quire/internal/ordering/consensus/consensuspbb\x06proto3"
 
 var (
 	file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescOnce sync.Once
@@ -1179,7 +1292,7 @@ func file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescGZIP() 
 	return file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescData
 }
 
-var file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_ordering_consensus_consensuspb_consensus_proto_goTypes = []any{
 	(*Configuration)(nil),         // 0: quire.internal.consensus.Configuration
 	(*Base)(nil),                  // 1: quire.internal.consensus.Base
@@ -1195,6 +1308,8 @@ var file_internal_ordering_consensus_consensuspb_consensus_proto_goTypes = []any
 	(*SnapshotPieceResponse)(nil), // 11: quire.internal.consensus.SnapshotPieceResponse
 	(*ReadEntriesRequest)(nil),    // 12: quire.internal.consensus.ReadEntriesRequest
 	(*ReadEntriesResponse)(nil),   // 13: quire.internal.consensus.ReadEntriesResponse
+	(*ReadBaseRequest)(nil),       // 14: quire.internal.consensus.ReadBaseRequest
+	(*ReadBaseResponse)(nil),      // 15: quire.internal.consensus.ReadBaseResponse
 }
 var file_internal_ordering_consensus_consensuspb_consensus_proto_depIdxs = []int32{
 	0,  // 0: quire.internal.consensus.Base.configuration:type_name -> quire.internal.consensus.Configuration
@@ -1208,11 +1323,12 @@ var file_internal_ordering_consensus_consensuspb_consensus_proto_depIdxs = []int
 	3,  // 8: quire.internal.consensus.QueryResponse.stored_commit:type_name -> quire.internal.consensus.Position
 	1,  // 9: quire.internal.consensus.SnapshotPiece.base:type_name -> quire.internal.consensus.Base
 	5,  // 10: quire.internal.consensus.ReadEntriesResponse.entries:type_name -> quire.internal.consensus.Entry
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	1,  // 11: quire.internal.consensus.ReadBaseResponse.base:type_name -> quire.internal.consensus.Base
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_ordering_consensus_consensuspb_consensus_proto_init() }
@@ -1226,7 +1342,7 @@ func file_internal_ordering_consensus_consensuspb_consensus_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ordering_consensus_consensuspb_consensus_proto_rawDesc), len(file_internal_ordering_consensus_consensuspb_consensus_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -34,6 +34,22 @@ func (c *storeChecker) damageHeader(t *rapid.T) {
 	c.checkDurability()
 }
 
+// patchBase reopens the log on a base at any synced index. Only a committed one leaves the log undamaged.
+func (c *storeChecker) patchBase(t *rapid.T) {
+	c.syncLog(t)
+	log, model := c.store.Log, c.getModel()
+	index := rapid.Uint64Range(model.baseIndex, model.getLastIndex()).Draw(t, "index")
+	disk := c.disk.CrashClone(vfs.CrashCloneCfg{})
+	store, err := Open(Options{FS: disk, Directory: "/log", NodeID: 1, InitialVoters: []uint64{1, 2}, CheckpointIndex: index, Patches: Patches{Base: log.DescribeBase(index)}})
+	if c.requireNoError(err); (store.Damage == nil) != (index <= log.State.Commit) {
+		t.Fatalf("base index %d and commit index %d gave the damage %v", index, log.State.Commit, store.Damage)
+	}
+	if store.Damage == nil {
+		c.disk, c.models = disk, []logModel{{index, model.terms[index-model.baseIndex:]}}
+		c.cutPower(t)
+	}
+}
+
 func TestLogWithIntactRecordsSurvivesDamageToAnyOneFile(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		c := &storeChecker{
@@ -43,7 +59,7 @@ func TestLogWithIntactRecordsSurvivesDamageToAnyOneFile(t *testing.T) {
 		c.reopenStore()
 		t.Repeat(map[string]func(*rapid.T){
 			"append": c.appendEntries, "append again": c.appendEntries,
-			"reset": c.resetLog, "compact": c.compactLog, "cut power": c.cutPower, "damage": c.damageHeader,
+			"reset": c.resetLog, "compact": c.compactLog, "cut power": c.cutPower, "damage": c.damageHeader, "patch base": c.patchBase,
 		})
 	})
 }

@@ -53,6 +53,8 @@ type Store struct {
 	RepairedDamage error
 	// Holes are the parts of Damage that a patch can repair.
 	Holes []Hole
+	// IsCheckpointMissing reports that the stored base is above Options.CheckpointIndex, and has no patch.
+	IsCheckpointMissing bool
 	// RepairPeers is not empty from the detection of damage until Files.MarkRepaired.
 	RepairPeers []uint64
 	// Commit is what the checkpoint and the intact records, also those after Damage, show as committed.
@@ -66,6 +68,8 @@ type replayer struct {
 	metadata *consensuspb.LogMetadata
 	// damage is the first damage found. Later records contribute only their term and their voters.
 	damage error
+	// isCheckpointMissing is Store.IsCheckpointMissing.
+	isCheckpointMissing bool
 	// repairedDamage is Store.RepairedDamage.
 	repairedDamage error
 	// lastPosition is that of the last entry in any intact record, or nil if damage may hide a later one.
@@ -128,7 +132,7 @@ func Open(options Options) (*Store, error) {
 	}
 	files.observeConfiguration(r.log.GetConfiguration(r.log.lastIndex))
 	return &Store{
-		Log: r.log, Files: files, Damage: r.damage, RepairedDamage: r.repairedDamage, Holes: r.holes,
+		Log: r.log, Files: files, Damage: r.damage, RepairedDamage: r.repairedDamage, Holes: r.holes, IsCheckpointMissing: r.isCheckpointMissing,
 		RepairPeers: files.metadata.RepairPeers, Commit: r.findCommitPosition(options.CheckpointIndex),
 	}, nil
 }
@@ -160,11 +164,7 @@ func newReplayer(options Options, metadataPath string) (r *replayer, isNew bool,
 			return nil, false, fmt.Errorf("%s has a valid checksum but is malformed", metadataPath)
 		}
 		r.newestVoters, r.lastPosition = stored.Base.Configuration.Voters, &consensuspb.Position{Term: stored.Base.Term, Index: stored.Base.Index}
-		if stored.Base.Index > options.CheckpointIndex {
-			r.noteDamage(fmt.Errorf("the log starts after index %d, but the checkpoint is at index %d",
-				stored.Base.Index, options.CheckpointIndex))
-			stored.Base = r.metadata.Base
-		}
+		stored.Base = r.chooseBase(stored.Base, options.CheckpointIndex)
 		r.metadata, r.isMetadataIntact = stored, true
 	}
 	r.log, r.lastRecord = newLog(r.metadata.Base), wal.Position{Segment: r.metadata.StartSegment, Offset: r.metadata.StartOffset}
@@ -231,6 +231,10 @@ func (r *replayer) replayRecord(position wal.Position, payload []byte) error {
 		return nil
 	}
 	log := r.log
+	if r.isRebased && decoded.hasEntry() && max(decoded.index, log.State.Commit) <= log.base.Index {
+		log.dropSuffix(log.base.Index + 1)
+		return nil
+	}
 	if decoded.kind != kindState && (decoded.index <= log.State.Commit || decoded.index > log.lastIndex+1) {
 		r.noteDamage(fmt.Errorf("entry %d follows last index %d and commit index %d", decoded.index, log.lastIndex, log.State.Commit))
 	}
@@ -255,6 +259,10 @@ func (r *replayer) finishOpen(options Options, files *Files) error {
 	if err := r.removeUnusedCopy(files); err != nil {
 		return err
 	}
+	if base := r.log.base; r.isRebased && r.commitIndex < base.Index {
+		r.noteDamage(fmt.Errorf("no record shows index %d of the patched base as committed", base.Index))
+		r.log.dropSuffix(base.Index + 1)
+	}
 	if err := r.applyTailMarker(files); err != nil {
 		return err
 	}
@@ -267,7 +275,7 @@ func (r *replayer) finishOpen(options Options, files *Files) error {
 	if isSoleVoter && options.CheckpointIndex > r.log.lastIndex {
 		r.noteDamage(fmt.Errorf("the log ends at index %d, but the checkpoint is at index %d", r.log.lastIndex, options.CheckpointIndex))
 	}
-	if r.damage == nil && (r.recordDamage != nil || r.hasReplacedHeader) {
+	if r.damage == nil && (r.recordDamage != nil || r.hasReplacedHeader || r.isRebased) {
 		// Every damaged record is patched or compacted.
 		if err := copyLog(r.log, files, r.patchedData); err != nil {
 			return err

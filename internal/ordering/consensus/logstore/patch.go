@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/palisade-docs/quire/internal/ordering/consensus/consensuspb"
 	"github.com/palisade-docs/quire/internal/storage/wal"
 )
 
@@ -13,12 +14,20 @@ import (
 // the entries that preceded it here. Those below FirstIndex were committed, so no damaged record replaced them.
 type Hole struct{ FirstIndex, AnchorIndex, AnchorTerm uint64 }
 
-// Patches has the entries from FirstIndex up to AnchorIndex for some holes.
-type Patches map[Hole][]*raftpb.Entry
+// Patches is what other voters have supplied for a damaged log.
+type Patches struct {
+	// Entries has those from FirstIndex up to AnchorIndex for some holes.
+	Entries map[Hole][]*raftpb.Entry
+	// Base is nil, or that of another log. It replaces the entries through its index, which the intact records
+	// must show as committed: both logs then had the same entries up to there.
+	Base *consensuspb.Base
+}
 
 // holeTracker is the part of a replayer that follows the records that the wal skips.
 type holeTracker struct {
 	patches Patches
+	// isRebased is set if the log starts at patches.Base.
+	isRebased bool
 	// holes have no patch.
 	holes []Hole
 	// recordDamage is the damage of the first segment with skipped records, and skippedSegment is the last such segment.
@@ -34,6 +43,26 @@ type holeTracker struct {
 
 // isInterrupted reports whether the replayed log ends at a hole.
 func (h *holeTracker) isInterrupted() bool { return h.firstIndex != 0 || len(h.holes) > 0 }
+
+// chooseBase returns the base of the replayed log, which checkpointIndex covers.
+func (r *replayer) chooseBase(stored *consensuspb.Base, checkpointIndex uint64) *consensuspb.Base {
+	patch := r.patches.Base
+	hasPatch := patch != nil && patch.Index <= checkpointIndex
+	if stored.Index > checkpointIndex {
+		err := fmt.Errorf("the log starts after index %d, but the checkpoint is at index %d", stored.Index, checkpointIndex)
+		if !hasPatch {
+			r.noteDamage(err)
+			r.isCheckpointMissing = true
+			return r.metadata.Base
+		}
+		// The entries between the two bases are a hole.
+		r.firstIndex, r.recordDamage = patch.Index+1, err
+	} else if !hasPatch || patch.Index <= stored.Index {
+		return stored
+	}
+	r.isRebased = true
+	return patch
+}
 
 func (r *replayer) noteSkippedRecord(skipped wal.SkippedRecord) {
 	position := skipped.Position
@@ -57,8 +86,8 @@ func (r *replayer) noteSegmentDamage(segment uint64, err error) {
 // closeHole appends the patch of the open hole, which ends at anchor, or records that there is none.
 func (r *replayer) closeHole(anchor record) error {
 	hole := Hole{FirstIndex: r.firstIndex, AnchorIndex: anchor.index, AnchorTerm: anchor.term}
-	entries, hasPatch := r.patches[hole]
-	if r.firstIndex = 0; !hasPatch {
+	entries, hasPatch := r.patches.Entries[hole]
+	if r.firstIndex = 0; !hasPatch && (!r.isRebased || anchor.index > r.log.base.Index) {
 		r.holes = append(r.holes, hole)
 	}
 	if hole.FirstIndex > r.log.lastIndex+1 {
