@@ -12,19 +12,22 @@ That append deadline is a time on the leader's own monotonic clock, which gatewa
 Further model-made tests showed two mistakes. A caller can give up within that second, so its next put was still undone. And a commit that missed the deadline
 was planned again: it lost its prefix lock, waited for the memory of its own first plan, or conflicted with a write that preceded the request.
 
-**Fix.** Under a `gateway.WriteGuard`, the first record always depends on every key that it writes. If such a dependency aborts it, the gateway keeps the plan, turn and lock:
+**Fix.** Under a `gateway.WriteGuard`, each record depends on every key that it writes. If such a dependency aborts it, the gateway keeps the plan, turn and lock:
 
-1. A record without writes certifies the transaction's own reads. Its version is the snapshot of the next record, which has all dependencies too.
-   If the request has stalled, the change journal must also show no newer write of its keys.
-2. After a further conflict within the first second, the append deadline replaces the dependency on that key. After two such keys it replaces all.
+1. It takes a turn on the contended key, and a fresh snapshot. Small commits that lose on that key meanwhile share the turn.
+2. A record without writes certifies each transaction's own reads, and the gateway checks that its caller still waits.
+   If the request has stalled, it leaves the group, and the change journal must show no newer write of its keys.
+3. Another record without writes certifies the dependencies of the whole group, and the members' records are chained to it in the same log entry.
+   A member that reads a write of an earlier one waits for the next round.
+
+An earlier form replaced the dependency on a key by the append deadline after two conflicts. A caller that gave up within the first second could then have its next write of that key undone.
+With turns on single keys only, 60 clients that wrote three of 20 keys got 503 for 13% of their commits. A group that loses now queues for the folder around its keys, and that load had no refusal.
+The outcome of a resent record names no key, so its conflict is retried too. That was found by reading, and has no test.
 
 A commit into thousands of folders depends on several ranges of [folder tombstones](bug-L13-slow-body-after-a-stall.md). A single range had let unrelated deletes refuse it.
 
 Rejected: a deadline in log time, which stands still during an election, a dependency on the whole destination prefix, which any busy folder would break,
 and a second snapshot in each record, which changes the log.
-
-**Still open:** in step 2, a caller that gives up within the first second can have its next write of the contended key undone
-(`TestKnownIssueCommitWithAnEarlyTimeoutUndoesAWriteOfAContendedKey`). Certification cannot tell that write from the concurrent ones.
 
 ## Partial names
 
@@ -42,6 +45,7 @@ Rejected: a dependency on every prefix of a key, which takes one read key for ea
 `TestLateCommitUndoesNoPartialNameDelete` and `TestStalledPutUndoesNoPartialNameDeleteOfAToken` fail without either fix.
 `TestCommitWithAnEarlyTimeoutUndoesNoNewerWrite`, `TestStalledCommitWithASnapshotConflictsOnlyOnItsReads`, `TestSlowCommitWithoutAnIDKeepsItsPrefixLock`,
 `TestWideCommitDependsOnNoUnrelatedTombstone` and `TestPutInFlightUndoesNoPartialNameDeleteOfANewToken` fail with only the first.
+`TestContendedCommitsWithoutAnIDConflictOnlyOnTheirReads` checks that groups lose no update and refuse no commit.
 
 The reproduction scripts `late-commit-within-a-second-undoes-put`, `commit-without-id-loses-its-lock`, `earlier-write-refuses-slow-commit`,
 `retry-of-large-commit-waits-for-itself` and `unrelated-delete-refuses-wide-commit` pass.
@@ -49,5 +53,6 @@ The reproduction scripts `late-commit-within-a-second-undoes-put`, `commit-witho
 ## Cost
 
 A commit without an id that takes over a second gets 503 if one of its keys is written meanwhile, and needs the change journals of those keys if it
-waited that long for its snapshot. Each conflict stores the bundle again, and step 1 takes a version. With 60 clients on five shared keys, one run committed up to a third less than before the guard; with one shared key it lost nothing.
-Each guarded record has one more range. Commits with a deadline travel in batches of their own. The leader reads its clock just before the append, not atomically with it.
+waited that long for its snapshot. Each conflict stores the bundle again, and steps 2 and 3 take a version each.
+In single runs of 3 s with 30 to 300 clients, loads on shared keys committed 0.5 to 1.9 times as much as with the append deadline. Each guarded record has one more range.
+The append deadline now only bounds [change times](bug-W8-delayed-write-across-backup.md). The leader reads its clock just before the append, not atomically with it.

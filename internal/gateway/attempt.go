@@ -22,6 +22,10 @@ type commitAttempt struct {
 	deadline   time.Time
 	changeTime changeTime
 	turnTicket turn.Ticket
+	// retryTicket is the turn that the gateway has taken for a retry under guard, or 0.
+	retryTicket turn.Ticket
+	// followerOutcomes are those of batchItem.followers in the latest submission without a group.
+	followerOutcomes []certifier.Outcome
 	// group and guard are nil for most commits.
 	guard *WriteGuard
 	group *quirev1.WriteGroup

@@ -48,9 +48,8 @@ type batchItem struct {
 	putBytes int
 	// deadline is zero for a commit that is not small.
 	deadline time.Time
-	// appendDeadline is that of sequencer.Client.Certify. isUrgent marks one that is far earlier than those of other commits.
+	// appendDeadline is that of sequencer.Client.Certify.
 	appendDeadline time.Time
-	isUrgent       bool
 	// registrations are sent while the bundle is stored. If one is then pending, or hasOtherChecks is set,
 	// the record is late: it is proposed in a later entry, once finishChecks has returned nil.
 	registrations  []registration
@@ -130,9 +129,8 @@ type batcher struct {
 	meanDuration atomic.Int64
 
 	mutex sync.Mutex
-	// Records without a bundle have their own batches, which need no blob holder. So have
-	// urgent ones, whose append deadline would fail the others.
-	withBundles, withoutBundles, urgent batchQueue
+	// Records without a bundle have their own batches, which need no blob holder.
+	withBundles, withoutBundles batchQueue
 }
 
 func newBatcher(config Config, metrics *metrics) *batcher {
@@ -141,7 +139,6 @@ func newBatcher(config Config, metrics *metrics) *batcher {
 		bulkSlot:       make(chan struct{}, 1),
 		lateSlots:      make(chan struct{}, maxLateEntryCount),
 		withBundles:    batchQueue{slots: make(chan struct{}, maxPendingBatches)},
-		urgent:         batchQueue{slots: make(chan struct{}, maxPendingBatches)},
 		withoutBundles: batchQueue{slots: make(chan struct{}, maxPendingBatches)},
 	}
 }
@@ -180,8 +177,6 @@ func (b *batcher) addItem(item batchItem) (*commitBatch, int) {
 	}
 	if item.bundle == nil {
 		queue = &b.withoutBundles
-	} else if item.isUrgent {
-		queue = &b.urgent
 	}
 	if certifier.EncodedRecord(item.record).IsBulk() {
 		byteCount = max(byteCount, maxBatchBytes+1)

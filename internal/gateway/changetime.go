@@ -82,7 +82,7 @@ func (g *Gateway) submitMutations(ctx context.Context, attempt *commitAttempt, m
 			expectedDuration = g.estimateStoreDuration(ctx, item)
 		}
 		if expectedDuration <= commitTimeout/2 {
-			if err = g.submitBeforeDeadline(ctx, attempt, item); !attempt.deadline.IsZero() || !errors.Is(err, sequencer.ErrAppendRefused) {
+			if err = g.submitCommit(ctx, attempt, item); !attempt.deadline.IsZero() || !errors.Is(err, sequencer.ErrAppendRefused) {
 				return err
 			}
 			if len(item.bundle) > maxBatchBytes {

@@ -44,6 +44,7 @@ type Gateway struct {
 	metrics *metrics
 	batcher *batcher
 	groups  writeGroups
+	retries retryGroups
 	queues
 	sealer descriptorSealer
 	probe  quorumProbe
@@ -61,6 +62,7 @@ func New(config Config) *Gateway {
 		queues: newQueues(config.Metrics, config.GetMemoryBytes()),
 		sealer: newDescriptorSealer(config.TokenSecret),
 	}
+	g.retries.openGroups = map[string]*retryGroup{}
 	readAtHomeMethod.WithResponseAdmission().Handle(config.Server, func(ctx context.Context, request *quirev1.ReadRequest) (*quirev1.ReadResponse, error) {
 		if err := reserveReadMemory(ctx, request); err != nil {
 			return nil, err

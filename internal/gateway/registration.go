@@ -134,12 +134,15 @@ func (g *Gateway) planRegistrations(state *topology.State, attempt *commitAttemp
 }
 
 func (g *Gateway) buildRegistrationRequest(attempt *commitAttempt, r *registration) *gatewaypb.BeginWriteRequest {
-	maxWait := min(cmp.Or(holderWaitFactor*g.batcher.getMeanDuration(), maxHolderWait), maxHolderWait)
+	maxWait := min(max(cmp.Or(holderWaitFactor*g.batcher.getMeanDuration(), maxHolderWait), time.Millisecond), maxHolderWait)
 	request := &gatewaypb.BeginWriteRequest{
 		Folder: r.folder, Names: make([]string, len(r.keys)), Ticket: uint64(attempt.turnTicket), MaxWaitUs: uint32(maxWait.Microseconds()), CheckedMask: r.checkedMask,
 	}
 	for index, key := range r.keys {
 		request.Names[index] = key[len(r.folder):]
+	}
+	if attempt.retryTicket != 0 && (attempt.retryTicket.HasName(r.folder) || slices.ContainsFunc(r.keys, attempt.retryTicket.HasName)) {
+		request.Ticket = uint64(attempt.retryTicket)
 	}
 	if r.checkedMask != 0 {
 		request.Version = g.shards.writes.FindEquivalentVersion(attempt.record.Snapshot, r.keys[0])
@@ -163,6 +166,9 @@ func (g *Gateway) finishRegistration(ctx context.Context, attempt *commitAttempt
 		case result.OccupiedKey != "":
 			return newOccupiedError(result.OccupiedKey, attempt.record.Snapshot)
 		case !result.IsBlocked || time.Since(startTime) > maxBlockedTime || ctx.Err() != nil:
+			return nil
+		case attempt.retryTicket != 0 && r.call.request.MayWait:
+			// Retries often hold turns on each other's keys, so they wait for only one call.
 			return nil
 		}
 		r.joinCall(nil)

@@ -120,7 +120,11 @@ func (g *writeGroup) selectFollowers(leader *groupMember) []*groupMember {
 // submitWithFollowers is batcher.submit for a commit that has no group, or is the first of one.
 func (g *Gateway) submitWithFollowers(attempt *commitAttempt, item batchItem) (certifier.Outcome, keyspace.Version, error) {
 	if attempt.group == nil {
-		return g.batcher.submit(item)
+		result, index := g.batcher.submitChain(item)
+		if result.err == nil {
+			attempt.followerOutcomes = result.outcomes[index+1:][:len(item.followers)]
+		}
+		return result.getOutcome(index)
 	}
 	var followers []*groupMember
 	leader := &groupMember{attempt: attempt, item: item}

@@ -2,41 +2,34 @@ package gateway
 
 import (
 	"context"
-	"errors"
 	"math/rand/v2"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/ordering/certifier"
-	"github.com/palisade-docs/quire/internal/ordering/sequencer"
 )
 
-const (
-	// maxContendedKeyCount is the number of contended keys above which a record drops all dependencies of its guard.
-	maxContendedKeyCount = 2
-	// maxStalledRetryCount bounds the records that a commit submits after it has stalled.
-	maxStalledRetryCount = 5
-)
+// maxStalledRetryCount bounds the records that a commit submits after it has stalled.
+const maxStalledRetryCount = 5
 
 // WriteGuard keeps a commit without an id from replacing a write that its caller has made after a failure of the call.
-// The record depends on every key that it writes. For a contended key, an append deadline replaces that dependency.
+// Each record depends on every key that it writes, at a snapshot after which the caller was still waiting.
 type WriteGuard struct {
-	// GetAppendDeadline returns the time at which the request counts as stalled, or the zero time if it has stalled.
-	GetAppendDeadline func() time.Time
+	// HasStalled reports whether the caller may have given up unnoticed.
+	HasStalled func() bool
 	// CheckSnapshot is called for each snapshot, and then CheckKeys with the sorted keys of the plan. An error refuses the commit.
 	CheckSnapshot func(ctx context.Context, snapshot keyspace.Version) error
 	CheckKeys     func(ctx context.Context, snapshot keyspace.Version, writtenKeys []string) error
 
 	// The record depends on the tombstones around guardedKeys.
 	writtenKeys, guardedKeys []string
-	// addedReads holds the sorted dependencies that the transaction itself lacks. They count towards no limit.
-	addedReads readSet
-	// appendDeadline is the zero time while the record has all of addedReads.
-	appendDeadline time.Time
+	// ownReads holds the sorted dependencies of the transaction itself, and addedReads the others, which count towards no limit.
+	ownReads, addedReads readSet
+	// hasOwnConflict is set once a validation of ownReads has failed.
+	hasOwnConflict bool
 }
 
 type writeGuardKey struct{}
@@ -61,20 +54,24 @@ func (w *WriteGuard) checkPlan(ctx context.Context, snapshot keyspace.Version, w
 	return w.CheckKeys(ctx, snapshot, w.writtenKeys)
 }
 
-// planDependencies sets addedReads to writtenKeys and the tombstones around guardedKeys, unless ownReads has them.
-func (w *WriteGuard) planDependencies(ownReads readSet, scopes *tokenScopes) {
+// planDependencies makes record depend on ownReads, writtenKeys and the tombstones around guardedKeys.
+func (w *WriteGuard) planDependencies(record *certifier.Record, scopes *tokenScopes) {
 	w.addedReads = listKeyTombstones(w.guardedKeys, scopes)
 	w.addedReads.keys = slices.DeleteFunc(sortDistinct(slices.Concat(w.writtenKeys, w.addedReads.keys)), func(key string) bool {
-		_, isRead := slices.BinarySearch(ownReads.keys, key)
-		return isRead || keyspace.RangeSet(ownReads.ranges).Contains(key)
+		_, isRead := slices.BinarySearch(w.ownReads.keys, key)
+		return isRead || keyspace.RangeSet(w.ownReads.ranges).Contains(key)
 	})
+	record.ReadKeys = sortDistinct(slices.Concat(w.ownReads.keys, w.addedReads.keys))
+	record.ReadRanges = keyspace.NewRangeSet(slices.Concat(w.ownReads.ranges, w.addedReads.ranges)...)
 }
 
-// hasCausedAbort reports whether outcome is due to addedReads or appendDeadline.
+// hasCausedAbort reports whether outcome may be due to addedReads. The outcome of a resent record names no conflict.
 func (w *WriteGuard) hasCausedAbort(outcome *certifier.Outcome) bool {
+	if outcome.IsDuplicate {
+		return outcome.Reason == certifier.ReasonConflict
+	}
 	_, isAdded := slices.BinarySearch(w.addedReads.keys, outcome.ConflictKey)
-	return isAdded || len(w.addedReads.ranges) > 0 && strings.HasPrefix(outcome.ConflictRange.Start, keyspace.FolderTombstonePrefix) ||
-		!w.appendDeadline.IsZero() && outcome.Reason == certifier.ReasonResolved
+	return isAdded || len(w.addedReads.ranges) > 0 && strings.HasPrefix(outcome.ConflictRange.Start, keyspace.FolderTombstonePrefix)
 }
 
 // submitGuardedMutations is submitMutations under the guard of attempt, which may be nil. After an abort that the
@@ -84,42 +81,79 @@ func (g *Gateway) submitGuardedMutations(ctx context.Context, attempt *commitAtt
 	if guard == nil {
 		return g.submitMutations(ctx, attempt, mutations)
 	}
-	ownReads := readSet{keys: record.ReadKeys, ranges: record.ReadRanges}
-	guard.planDependencies(ownReads, g.getTokenScopes())
-	addedReads := guard.addedReads
-	for retryCount, stalledRetryCount := 0, 0; stalledRetryCount <= maxStalledRetryCount; retryCount++ {
-		record.ReadKeys = sortDistinct(slices.Concat(ownReads.keys, addedReads.keys))
-		record.ReadRanges = keyspace.NewRangeSet(slices.Concat(ownReads.ranges, addedReads.ranges)...)
-		if err := g.submitMutations(ctx, attempt, mutations); err != nil || !guard.hasCausedAbort(&attempt.outcome) {
-			return err
-		}
-		deadline, conflictKey := guard.GetAppendDeadline(), attempt.outcome.ConflictKey
-		if attempt.outcome = (certifier.Outcome{}); deadline.IsZero() {
-			stalledRetryCount++
-		}
-		switch {
-		case retryCount == 0 || deadline.IsZero():
-			guard.planDependencies(ownReads, g.getTokenScopes())
-			addedReads, guard.appendDeadline = guard.addedReads, time.Time{}
-			if isAdvanced, err := g.advanceSnapshot(ctx, attempt, ownReads); err != nil || !isAdvanced {
-				return err
+	guard.ownReads = readSet{keys: record.ReadKeys, ranges: record.ReadRanges}
+	guard.planDependencies(record, g.getTokenScopes())
+	err := g.submitMutations(ctx, attempt, mutations)
+	for stalledRetryCount := 0; err == nil && !guard.hasOwnConflict && guard.hasCausedAbort(&attempt.outcome); {
+		member := &retryMember{attempt: attempt, contendedKey: attempt.outcome.ConflictKey}
+		if attempt.outcome = (certifier.Outcome{}); guard.HasStalled() {
+			if stalledRetryCount++; stalledRetryCount > maxStalledRetryCount {
+				return errcode.New(errcode.Unavailable, "the delayed transaction was not committed, because a newer write may have overtaken it; send it again, or give it an id")
 			}
-		case retryCount <= maxContendedKeyCount && conflictKey != "":
-			// Commits that share this key would abort each other until all have stalled.
-			addedReads.keys = slices.DeleteFunc(slices.Clone(addedReads.keys), func(key string) bool { return key == conflictKey })
-			guard.appendDeadline = deadline
-		default:
-			addedReads, guard.appendDeadline = readSet{}, deadline
 		}
-		if err := guard.CheckSnapshot(ctx, record.Snapshot); err != nil {
-			return err
+		canJoinGroup := g.canJoinRetryGroup(attempt)
+		for canJoinGroup && !member.isDecided && member.contendedKey != "" && !guard.HasStalled() {
+			g.retryInGroup(ctx, member, mutations)
 		}
-		if err := guard.CheckKeys(ctx, record.Snapshot, guard.writtenKeys); err != nil {
-			return err
+		if err = member.err; !member.isDecided {
+			err = g.retryAlone(ctx, attempt, mutations, member.contendedKey)
 		}
-		attempt.generateID(ctx)
 	}
-	return errcode.New(errcode.Unavailable, "the delayed transaction was not committed, because a newer write may have overtaken it; send it again, or give it an id")
+	return err
+}
+
+// retryAlone submits mutations again, in a turn on contendedKey unless that is empty.
+func (g *Gateway) retryAlone(ctx context.Context, attempt *commitAttempt, mutations []object.Mutation, contendedKey string) error {
+	var turnSnapshot keyspace.Version
+	if contendedKey != "" && !attempt.guard.HasStalled() && !attempt.turnTicket.HasName(contendedKey) {
+		attempt.retryTicket, turnSnapshot = g.takeRetryTurn(ctx, contendedKey)
+		defer g.endRetryTurn(attempt)
+	}
+	if isReady, err := g.prepareRetry(ctx, attempt, max(turnSnapshot, attempt.record.Snapshot, attempt.nextSnapshot)); !isReady {
+		return err
+	}
+	return g.submitMutations(ctx, attempt, mutations)
+}
+
+// retryInGroup submits mutations again in a retryGroup, and sets the result of member.
+func (g *Gateway) retryInGroup(ctx context.Context, member *retryMember, mutations []object.Mutation) {
+	member.item = nil
+	attempt, group := member.attempt, g.joinRetryGroup(ctx, member)
+	defer g.finishRetryGroup(ctx, group, member)
+	if attempt.guard.HasStalled() {
+		// Another member may be a later write of the same caller.
+		return
+	}
+	if isReady, err := g.prepareRetry(ctx, attempt, group.snapshot); !isReady {
+		member.isDecided, member.err = true, err
+		return
+	}
+	follower := &commitAttempt{record: attempt.record}
+	follower.record.ReadKeys, follower.record.ReadRanges = nil, nil
+	if item, err := g.encodeCommit(follower, mutations); err == nil && len(item.bundle) <= maxBatchBytes/2 && certifier.EncodedRecord(item.record).MarkChained() {
+		member.item = &item
+	} else {
+		member.contendedKey = ""
+	}
+}
+
+// prepareRetry moves the aborted attempt to snapshot, which is committed. If it is not ready, it has an outcome or an error.
+func (g *Gateway) prepareRetry(ctx context.Context, attempt *commitAttempt, snapshot keyspace.Version) (isReady bool, err error) {
+	guard := attempt.guard
+	if isValid, err := g.validateReads(ctx, attempt, guard.ownReads); !isValid {
+		guard.hasOwnConflict = true
+		return false, err
+	}
+	if err := guard.CheckSnapshot(ctx, snapshot); err != nil {
+		return false, err
+	}
+	if err := guard.CheckKeys(ctx, snapshot, guard.writtenKeys); err != nil {
+		return false, err
+	}
+	attempt.record.Snapshot = snapshot
+	attempt.generateID(ctx)
+	guard.planDependencies(&attempt.record, g.getTokenScopes())
+	return true, nil
 }
 
 // generateID identifies the record by a new id for its snapshot.
@@ -128,11 +162,10 @@ func (a *commitAttempt) generateID(ctx context.Context) {
 	identifyRecord(ctx, &a.record, a.id, nil)
 }
 
-// advanceSnapshot moves the aborted attempt to a recent snapshot, at which a record without writes has certified that
-// reads are unchanged. If that record aborts, its outcome becomes that of attempt.
-func (g *Gateway) advanceSnapshot(ctx context.Context, attempt *commitAttempt, reads readSet) (isAdvanced bool, err error) {
+// validateReads certifies with a record without writes that reads are unchanged since the snapshot of attempt.
+// If that record aborts, its outcome becomes that of attempt.
+func (g *Gateway) validateReads(ctx context.Context, attempt *commitAttempt, reads readSet) (isValid bool, err error) {
 	if len(reads.keys)+len(reads.ranges) == 0 {
-		attempt.record.Snapshot = max(attempt.record.Snapshot, attempt.nextSnapshot)
 		return true, nil
 	}
 	validation := &commitAttempt{record: certifier.Record{Snapshot: attempt.record.Snapshot, ReadKeys: reads.keys, ReadRanges: reads.ranges, WritesDigest: attempt.record.WritesDigest}}
@@ -152,21 +185,5 @@ func (g *Gateway) advanceSnapshot(ctx context.Context, attempt *commitAttempt, r
 		attempt.id, attempt.outcome, attempt.nextSnapshot = validation.id, outcome, nextSnapshot
 		return false, nil
 	}
-	attempt.record.Snapshot = outcome.Version
 	return true, nil
-}
-
-// submitBeforeDeadline is submitCommit with the append deadline of the guard, if any. A record that misses it aborts as resolved.
-func (g *Gateway) submitBeforeDeadline(ctx context.Context, attempt *commitAttempt, item batchItem) error {
-	if attempt.guard == nil || attempt.guard.appendDeadline.IsZero() {
-		return g.submitCommit(ctx, attempt, item)
-	}
-	item.appendDeadline, item.isUrgent = selectEarlierDeadline(item.appendDeadline, attempt.guard.appendDeadline), true
-	err := g.submitCommit(ctx, attempt, item)
-	if errors.Is(err, sequencer.ErrAppendRefused) || errors.Is(err, sequencer.ErrResendRefused) {
-		if outcome, version, resolveErr := g.resolveAttempt(attempt); resolveErr == nil {
-			attempt.outcome, attempt.nextSnapshot, err = outcome, version, nil
-		}
-	}
-	return err
 }

@@ -79,19 +79,13 @@ func (s *Server) runGuardedAttempts(ctx context.Context, request *quirev1.Commit
 	checkKeys := func(ctx context.Context, snapshot uint64, keys []string) error {
 		return s.objects.checkJournal(ctx, guard.Guard, keys, snapshot)
 	}
-	getAppendDeadline := func() time.Time {
-		if guard.HasStalled() {
-			return time.Time{}
-		}
-		return guard.GetStallDeadline()
-	}
 	commit := s.serveCommit
 	if request.Snapshot == 0 && slices.ContainsFunc(request.Writes, hasOperands) {
 		// Each attempt is admitted as a call of its own, so that the memory of the plans does not add up.
 		commit = s.objects.commit
 	}
 	for {
-		attempt := &gateway.WriteGuard{GetAppendDeadline: getAppendDeadline, CheckSnapshot: checkSnapshot, CheckKeys: checkKeys}
+		attempt := &gateway.WriteGuard{HasStalled: guard.HasStalled, CheckSnapshot: checkSnapshot, CheckKeys: checkKeys}
 		response, err := commit(gateway.WithWriteGuard(ctx, attempt), request)
 		if request.Snapshot != 0 || response.GetOutcome().GetReason() != certifier.ReasonConflict.String() || guard.HasStalled() {
 			return response, err

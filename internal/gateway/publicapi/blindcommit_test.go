@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire"
-	"github.com/palisade-docs/quire/internal/testing/knownissue"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
@@ -250,15 +249,48 @@ func checkEarlyTimeouts(t *testing.T, hasSnapshot bool, contendedKey string) {
 
 func TestCommitWithAnEarlyTimeoutUndoesNoNewerWrite(t *testing.T) {
 	for _, hasSnapshot := range []bool{false, true} {
-		for _, contendedKey := range []string{"other/a", "acme/b"} {
+		for _, contendedKey := range []string{"other/a", "acme/a", "acme/b"} {
 			t.Run(fmt.Sprint(hasSnapshot, " ", contendedKey), func(t *testing.T) { checkEarlyTimeouts(t, hasSnapshot, contendedKey) })
 		}
 	}
 }
 
-func TestKnownIssueCommitWithAnEarlyTimeoutUndoesAWriteOfAContendedKey(t *testing.T) {
-	knownissue.ExpectFailure(t, "the late commit replaced the newer put")
-	checkEarlyTimeouts(t, false, "acme/a")
+// All commits put one shared key. Every second one also reads and puts "acme/counter" at the same snapshot, so only one of those may commit.
+func TestContendedCommitsWithoutAnIDConflictOnlyOnTheirReads(t *testing.T) {
+	runWithCluster(t, testcluster.Options{NodeCount: 3}, func(f *fixture) {
+		f.cluster.WaitUntilHealthy(time.Minute)
+		f.cluster.Network.SetDelay(2*time.Millisecond, 0)
+		for _, read := range []string{`{"key": "acme/counter"}`, `{"range": {"start": "YWNtZS9j", "end": "YWNtZS9k"}}`} {
+			result, err := f.root.Put(f.Context(), "acme/counter", nil)
+			f.requireNoError(err)
+			f.putText("acme/a", "aborts the first record of each commit")
+			var writers sync.WaitGroup
+			responses := make([]struct {
+				Outcome struct{ Reason, Version string }
+			}, 100)
+			for index := range responses {
+				body := fmt.Sprintf(`{"writes": [{"put": {"key": "acme/own/%d"}}, {"put": {"key": "acme/a"}}]}`, index)
+				if index%2 == 0 {
+					body = fmt.Sprintf(`{"snapshot": %d, "reads": [%s], "writes": [{"put": {"key": "acme/counter"}}, {"put": {"key": "acme/a"}}]}`, result.Version, read)
+				}
+				writers.Go(func() {
+					_ = json.Unmarshal([]byte(f.sendRequest(f.newWriteRequest(http.MethodPost, body)).body), &responses[index])
+				})
+			}
+			writers.Wait()
+			versions, conflictCount := map[string]bool{}, 0
+			for index, response := range responses {
+				if response.Outcome.Version != "" {
+					versions[response.Outcome.Version] = true
+				} else if response.Outcome.Reason == "conflict" && index%2 == 0 {
+					conflictCount++
+				}
+			}
+			if len(versions) != 51 || conflictCount != 49 {
+				f.Errorf("read %s gave %d versions and %d conflicts, expected 51 and 49", read, len(versions), conflictCount)
+			}
+		}
+	})
 }
 
 func TestStalledCommitWithASnapshotConflictsOnlyOnItsReads(t *testing.T) {
