@@ -22,6 +22,7 @@ was planned again: it lost its prefix lock, waited for the memory of its own fir
 
 An earlier form replaced the dependency on a key by the append deadline after two conflicts. A caller that gave up within the first second could then have its next write of that key undone.
 With turns on single keys only, 60 clients that wrote three of 20 keys got 503 for 13% of their commits. A group that loses now queues for the folder around its keys, and that load had no refusal.
+Under CPU load such a group then lost repeatedly to those with a turn on a key, so it returns to a key in a subfolder that all its members write.
 The outcome of a resent record names no key, so its conflict is retried too. That was found by reading, and has no test.
 
 A commit into thousands of folders depends on several ranges of [folder tombstones](bug-L13-slow-body-after-a-stall.md). A single range had let unrelated deletes refuse it.
@@ -39,6 +40,10 @@ A model-made test showed that any change of the map then let such deletes refuse
 and each retry takes its tombstones from the newest map (`TestPartialNameDeletesOfAnotherTenantRefuseNoCommit`; the reproduction script `foreign-delete-refuses-commit` passes).
 Rejected: a dependency on every prefix of a key, which takes one read key for each character.
 
+Periodic deletes of `acme/tmp-` refused a slow commit under `acme/team/`, because both names share a tombstone. After a conflict on a folder tombstone, the commit now depends on
+the exact prefixes of its keys in that scope, if there are at most 3,072 (`TestSlowCommitIsRefusedOnlyByDeletesOfItsOwnPrefixes`; the reproduction script `sibling-delete-refuses-commit` passes).
+Rejected: reusing the stored bundle for the retry, since its first snapshot decides when it is collected.
+
 ## Tests
 
 `TestStalledCommitIsRefusedOnlyForANewerWriteOfItsKeys`, `TestCommitThatStallsInFlightUndoesNoNewerWrite`, `TestStalledRetryOfACommitUndoesNoNewerWrite`,
@@ -54,5 +59,6 @@ The reproduction scripts `late-commit-within-a-second-undoes-put`, `commit-witho
 
 A commit without an id that takes over a second gets 503 if one of its keys is written meanwhile, and needs the change journals of those keys if it
 waited that long for its snapshot. Each conflict stores the bundle again, and steps 2 and 3 take a version each.
-In single runs of 3 s with 30 to 300 clients, loads on shared keys committed 0.5 to 1.9 times as much as with the append deadline. Each guarded record has one more range.
+In single runs of 3 s with 30 to 300 clients, loads on shared keys committed 0.3 to 1.9 times as much as with the append deadline; random subsets of few keys lose most.
+A commit that loses conflicts for over 1 s gets 503. Each guarded record has one more range.
 The append deadline now only bounds [change times](bug-W8-delayed-write-across-backup.md). The leader reads its clock just before the append, not atomically with it.

@@ -48,3 +48,9 @@ that passes takes one more read.
 Only versions show which objects survived a forced recovery, so the last date before it matched again after a backup and restore, or after a second recovery.
 A model-made review suspected the first. A backup now adds a record of those dates, and a gateway finds the latest change of each history.
 See `TestLastDateBeforeEachForcedRecoveryDoesNotMatchEvenAfterARestore`. Backups of earlier releases lack that record.
+
+## A backward step of most voters' clocks
+
+This is open (`TestKnownIssueNativeWriteAfterTheSoleVotersClockStepsBackAnHour`). A floor at the latest change time was considered, and not built. The log holds no change times, so a floor
+that survives a restart needs a new record format. It would also make one wrong forward step permanent, which `TestChangeTimesFollowABackwardStepOfAllClocks` forbids:
+a node cannot tell the correction of a fast clock from a wrong step back. Recording each step in the log, so that dates of the repeated period match nothing, remains to be tried.

@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -30,6 +31,7 @@ type retryGroups struct {
 // retryGroup commits in one log entry. A record without writes certifies the dependencies of all members, and their records are
 // chained to it. They may replace each other's writes, because all had arrived before each checked that its caller still waits.
 type retryGroup struct {
+	turnName string
 	// members, snapshot and ticket are constant once granted is closed.
 	members  []*retryMember
 	snapshot keyspace.Version
@@ -79,7 +81,7 @@ func (g *Gateway) joinRetryGroup(ctx context.Context, member *retryMember) *retr
 	group := groups.openGroups[key]
 	isOwner := group == nil || len(group.members) == api.MaxWriteGroupSize
 	if isOwner {
-		group = &retryGroup{granted: make(chan struct{}), decided: make(chan struct{})}
+		group = &retryGroup{turnName: key, granted: make(chan struct{}), decided: make(chan struct{})}
 		groups.openGroups[key] = group
 	}
 	group.members = append(group.members, member)
@@ -150,8 +152,7 @@ func (g *Gateway) submitRetryGroup(ctx context.Context, group *retryGroup) {
 		head.record.WriteKeys = writeKeys
 		err = g.submitCommit(ctx, head, item)
 	}
-	// Groups with turns on different keys abort each other, so the losers merge under the folder around all their keys.
-	commonFolder := cmp.Or(getCommonFolder(writeKeys), keyspace.HiddenPrefix)
+	turnName := group.selectTurnName(chain, writeKeys, head.outcome.ConflictKey)
 	for index, member := range chain {
 		switch {
 		case errcode.Has(err, errcode.OutcomeUnknown) || err != nil && errcode.From(err).Code == errcode.Internal:
@@ -159,18 +160,26 @@ func (g *Gateway) submitRetryGroup(ctx context.Context, group *retryGroup) {
 		case err != nil:
 			member.contendedKey = ""
 		case head.followerOutcomes[index].Reason == certifier.ReasonResolved:
-			member.contendedKey, member.attempt.nextSnapshot = commonFolder, head.nextSnapshot
+			member.contendedKey, member.attempt.nextSnapshot = turnName, head.nextSnapshot
 		default:
 			member.isDecided, member.attempt.outcome, member.attempt.nextSnapshot = true, head.followerOutcomes[index], head.nextSnapshot
 		}
 	}
 }
 
-func getCommonFolder(sortedKeys []string) string {
-	if len(sortedKeys) == 0 {
-		return ""
+// selectTurnName returns the folder around writeKeys, which is sorted, so that groups that abort each other merge. A turn on it
+// blocks no writer of a subfolder, so a chain that shares a conflictKey in one returns to that key, and stays there.
+func (r *retryGroup) selectTurnName(chain []*retryMember, writeKeys []string, conflictKey string) string {
+	if len(writeKeys) == 0 {
+		return conflictKey
 	}
-	return keyspace.GetFolder(sortedKeys[0][:keyspace.GetCommonPrefixLength(sortedKeys[0], sortedKeys[len(sortedKeys)-1])])
+	folder := keyspace.GetFolder(writeKeys[0][:keyspace.GetCommonPrefixLength(writeKeys[0], writeKeys[len(writeKeys)-1])])
+	isShared := !slices.ContainsFunc(chain, func(member *retryMember) bool { return !slices.Contains(member.attempt.record.WriteKeys, conflictKey) })
+	hasTurnOnOtherKey := r.turnName != conflictKey && slices.Contains(writeKeys, r.turnName)
+	if isShared && !hasTurnOnOtherKey && keyspace.GetFolder(conflictKey) != folder {
+		return conflictKey
+	}
+	return cmp.Or(folder, keyspace.HiddenPrefix)
 }
 
 func (g *Gateway) endRetryTurn(attempt *commitAttempt) {

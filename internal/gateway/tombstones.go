@@ -81,6 +81,34 @@ func listKeyTombstones(keys []string, scopes *tokenScopes) (reads readSet) {
 	return reads
 }
 
+// listPrefixTombstones returns the tombstones of the prefixes of sortedKeys whose delete may write the folder tombstone
+// of scope, or nil if they exceed maxTombstoneReadCount.
+func listPrefixTombstones(sortedKeys []string, scope string) []string {
+	tombstones, coveredPrefix := map[string]bool{}, ""
+	for _, key := range sortedKeys {
+		if !strings.HasPrefix(key, scope) || coveredPrefix != "" && strings.HasPrefix(key, coveredPrefix) {
+			continue
+		}
+		for offset := range key[len(scope):] + "." {
+			prefix := key[:len(scope)+offset]
+			if len(keyspace.GetTombstoneScope(prefix)) > len(scope) {
+				coveredPrefix = prefix
+				break
+			}
+			tombstones[keyspace.FormatPrefixTombstone(prefix)] = true
+			if len(keyspace.TruncateTombstoneScope(prefix)) < len(prefix) {
+				// Every longer prefix has the same truncated tombstone.
+				coveredPrefix = prefix
+				break
+			}
+		}
+		if len(tombstones) > maxTombstoneReadCount {
+			return nil
+		}
+	}
+	return slices.Collect(maps.Keys(tombstones))
+}
+
 // listEnclosingTombstones returns the tombstones of the scopes around keys, or nil if they exceed maxTombstoneReadCount.
 func listEnclosingTombstones(keys []string, scopes *tokenScopes) []string {
 	tombstones := map[string]bool{}

@@ -57,3 +57,28 @@ func TestWideCommitDependsOnNoUnrelatedTombstone(t *testing.T) {
 		t.Error(`the commit depends on a delete of prefix "acme/tmp/job/"`)
 	}
 }
+
+func TestPrefixTombstonesCoverTheirScope(t *testing.T) {
+	random, fragments := rand.New(rand.NewPCG(3, 4)), []string{"a", "b", "/", "é", "𝄞", strings.Repeat("c", 330)}
+	for range 20 {
+		keys := make([]string, 3)
+		for range 90 {
+			if key, fragment := &keys[random.IntN(len(keys))], fragments[random.IntN(len(fragments))]; len(*key)+len(fragment) <= keyspace.MaxKeyBytes {
+				*key += fragment
+			}
+		}
+		slices.Sort(keys)
+		tombstonesByScope := map[string][]string{}
+		for _, key := range keys {
+			for length := range key + "." {
+				scope := keyspace.GetTombstoneScope(key[:length])
+				if tombstonesByScope[scope] == nil {
+					tombstonesByScope[scope] = listPrefixTombstones(keys, scope)
+				}
+				if !slices.Contains(tombstonesByScope[scope], keyspace.FormatPrefixTombstone(key[:length])) {
+					t.Fatalf("scope %q lacks the tombstone of prefix %q", scope, key[:length])
+				}
+			}
+		}
+	}
+}

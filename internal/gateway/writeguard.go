@@ -28,6 +28,8 @@ type WriteGuard struct {
 	writtenKeys, guardedKeys []string
 	// ownReads holds the sorted dependencies of the transaction itself, and addedReads the others, which count towards no limit.
 	ownReads, addedReads readSet
+	// prefixTombstones holds the exact dependencies that replace each folder tombstone that has caused a conflict.
+	prefixTombstones map[string][]string
 	// hasOwnConflict is set once a validation of ownReads has failed.
 	hasOwnConflict bool
 }
@@ -57,6 +59,11 @@ func (w *WriteGuard) checkPlan(ctx context.Context, snapshot keyspace.Version, w
 // planDependencies makes record depend on ownReads, writtenKeys and the tombstones around guardedKeys.
 func (w *WriteGuard) planDependencies(record *certifier.Record, scopes *tokenScopes) {
 	w.addedReads = listKeyTombstones(w.guardedKeys, scopes)
+	for tombstone, replacements := range w.prefixTombstones {
+		if index := slices.Index(w.addedReads.keys, tombstone); index >= 0 && replacements != nil {
+			w.addedReads.keys = slices.Replace(w.addedReads.keys, index, index+1, replacements...)
+		}
+	}
 	w.addedReads.keys = slices.DeleteFunc(sortDistinct(slices.Concat(w.writtenKeys, w.addedReads.keys)), func(key string) bool {
 		_, isRead := slices.BinarySearch(w.ownReads.keys, key)
 		return isRead || keyspace.RangeSet(w.ownReads.ranges).Contains(key)
@@ -81,11 +88,15 @@ func (g *Gateway) submitGuardedMutations(ctx context.Context, attempt *commitAtt
 	if guard == nil {
 		return g.submitMutations(ctx, attempt, mutations)
 	}
-	guard.ownReads = readSet{keys: record.ReadKeys, ranges: record.ReadRanges}
+	guard.ownReads, guard.prefixTombstones = readSet{keys: record.ReadKeys, ranges: record.ReadRanges}, map[string][]string{}
 	guard.planDependencies(record, g.getTokenScopes())
 	err := g.submitMutations(ctx, attempt, mutations)
 	for stalledRetryCount := 0; err == nil && !guard.hasOwnConflict && guard.hasCausedAbort(&attempt.outcome); {
 		member := &retryMember{attempt: attempt, contendedKey: attempt.outcome.ConflictKey}
+		if scope, isTombstone := strings.CutPrefix(member.contendedKey, keyspace.FolderTombstonePrefix); isTombstone {
+			// Partial names with the same first character share this tombstone.
+			guard.prefixTombstones[member.contendedKey] = listPrefixTombstones(guard.writtenKeys, scope)
+		}
 		if attempt.outcome = (certifier.Outcome{}); guard.HasStalled() {
 			if stalledRetryCount++; stalledRetryCount > maxStalledRetryCount {
 				return errcode.New(errcode.Unavailable, "the delayed transaction was not committed, because a newer write may have overtaken it; send it again, or give it an id")

@@ -374,3 +374,40 @@ func TestPartialNameDeletesOfAnotherTenantRefuseNoCommit(t *testing.T) {
 		}
 	})
 }
+
+// "acme/tmp-" and "acme/team/" have the same tombstone scope.
+func TestSlowCommitIsRefusedOnlyByDeletesOfItsOwnPrefixes(t *testing.T) {
+	for _, delay := range []time.Duration{1100 * time.Millisecond, 1400 * time.Millisecond, 1700 * time.Millisecond, time.Hour} {
+		runWithCluster(t, testcluster.Options{NodeCount: 3}, func(f *fixture) {
+			f.root = f.cluster.Connect(1, 2)
+			f.cluster.Kill(0)
+			time.Sleep(5 * time.Second)
+			f.cluster.Restart(0)
+			f.cluster.WaitUntilHealthy(time.Minute)
+			f.cluster.Network.SetSendDelay(f.cluster.GetAddress(0), 200*time.Millisecond)
+			statuses := make(chan int, 1)
+			go func() {
+				statuses <- f.sendRequest(f.newWriteRequest(http.MethodPost, `{"writes": [{"put": {"key": "acme/team/a"}}, {"put": {"key": "acme/team/b"}}]}`)).status
+			}()
+			isDeleted, deleteTime := false, time.Now().Add(delay)
+			for ; len(statuses) == 0; time.Sleep(30 * time.Millisecond) {
+				// A transaction that has its snapshot takes no prefix lock.
+				tx, prefix := f.root.Begin(), "acme/tmp-"
+				if !isDeleted && time.Now().After(deleteTime) {
+					prefix = "acme/tea"
+				}
+				_, err := tx.GetSnapshot(f.Context())
+				f.requireNoError(err)
+				tx.DeletePrefix(prefix, quire.AllowPartialName())
+				if _, err = tx.Commit(f.Context()); err == nil && prefix == "acme/tea" {
+					isDeleted = true
+				}
+			}
+			if _, err := f.root.Stat(f.Context(), "acme/team/a"); isDeleted {
+				f.expectError("the read after the delete", err, quire.ErrNotFound)
+			} else if status := <-statuses; status != http.StatusOK {
+				f.Errorf("the status during unrelated deletes is %d, expected 200", status)
+			}
+		})
+	}
+}
