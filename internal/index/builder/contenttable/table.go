@@ -16,8 +16,10 @@ import (
 const (
 	minSlotCount = 64
 	// formatVersion also covers the derivation of a ContentID, and which bodies have one.
-	formatVersion     = 5
+	formatVersion     = 6
 	encodedEntryBytes = len(ContentID{}) + 4
+	// lostFlag is in the last byte of a ContentID. ComputeContentID clears it, and DeriveLostID sets it.
+	lostFlag = 1
 )
 
 // ContentID identifies everything that determines the tokens of a body.
@@ -34,12 +36,14 @@ func ComputeContentID(descriptor *object.Descriptor) ContentID {
 			id[index] ^= mask[index]
 		}
 	}
+	id[len(id)-1] &^= lostFlag
 	return id
 }
 
 // DeriveLostID returns the id for the lost bodies of this content. Both ids have the same home slot, so a second lookup is cheap.
+// It is idempotent, since a lost document is detached again after its segment is deleted.
 func (id ContentID) DeriveLostID() ContentID {
-	id[len(id)-1] ^= 0xff
+	id[len(id)-1] |= lostFlag
 	return id
 }
 
