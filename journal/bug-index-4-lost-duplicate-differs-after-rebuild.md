@@ -17,5 +17,17 @@ Counting a lost key as `damaged` even beside an intact duplicate was rejected: e
 `TestBodiesThatAForcedRemovalLostCountAsDamaged` had expected the two different answers. It now expects equal ones, also for a copy of a lost key,
 and fails without the fix. The reproduction script `index-4-lost-duplicate-differs-after-rebuild` passes.
 
-Such a round scans the partition's keys in memory, and its generation covers only its last version. A duplicate in another partition still supplies
-no text, so whether a lost key is a hit can depend on the partition boundaries.
+Such a round scans the partition's keys in memory, and its generation covers only its last version.
+
+## Still open
+
+The hits and the status of a lost key are not a function of the stored data alone.
+
+| Dependency | Expected-failure test |
+|---|---|
+| Indexed text stays until a rebuild, after the last intact body is lost or deleted | `TestKnownIssueRebuildChangesTheHitsOfALostBody` |
+| An intact duplicate supplies the text only within its partition | `TestKnownIssueHitsOfALostBodyDependOnPartitionBoundaries` |
+
+Both would end if a key with a lost chunk always counted as `damaged`. That was not attempted. A loss is no commit and has no version, so the answers
+at one version would still change when a builder learns of it. Every builder would also have to check the chunks of all its keys after each forced removal,
+and in every rebuild and copy.

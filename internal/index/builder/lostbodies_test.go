@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/node"
+	"github.com/palisade-docs/quire/internal/testing/knownissue"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
@@ -46,17 +48,23 @@ func (f *fixture) loseBodies(bodyCount int) (lostIDs []int) {
 	return lostIDs
 }
 
+// startSeparatedCluster starts the three voters and four storage nodes that loseBodies requires.
+func startSeparatedCluster(t *testing.T) *fixture {
+	options := testcluster.Options{NodeCount: 7, LogLevel: slog.LevelError, Init: quire.InitOptions{FaultTolerance: new(1)}}
+	options.ConfigureNode = func(index int, config *node.Config) {
+		if config.Role = "storage"; index < 3 {
+			config.Role = "voter"
+		}
+	}
+	f := &fixture{Cluster: testcluster.Start(t, options), t: t}
+	f.client = f.Connect(0, 1, 2)
+	return f
+}
+
 func TestBodiesThatAForcedRemovalLostCountAsDamaged(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		options := testcluster.Options{NodeCount: 7, LogLevel: slog.LevelError, Init: quire.InitOptions{FaultTolerance: new(1)}}
-		options.ConfigureNode = func(index int, config *node.Config) {
-			if config.Role = "storage"; index < 3 {
-				config.Role = "voter"
-			}
-		}
-		f := &fixture{Cluster: testcluster.Start(t, options), t: t}
-		f.client = f.Connect(0, 1, 2)
+		f := startSeparatedCluster(t)
 		const bodyCount = 6
 		lostIDs := f.loseBodies(bodyCount)
 		if len(lostIDs) < 2 {
@@ -83,6 +91,49 @@ func TestBodiesThatAForcedRemovalLostCountAsDamaged(t *testing.T) {
 		expectCounts(version, intactCount+4, len(lostIDs)-2)
 		f.requireNoError(f.client.DropIndexes(t.Context()))
 		expectCounts(version, intactCount+4, len(lostIDs)-2)
+	})
+}
+
+func (f *fixture) countBudgetHits(scope string, minVersion quire.Version) int {
+	lines, _, err := f.searchAll(quire.MatchText("budget"), quire.InScope(scope), quire.WithMinVersion(minVersion), quire.WithMaxWait(waitTimeout))
+	f.requireNoError(err)
+	return len(lines)
+}
+
+func TestKnownIssueRebuildChangesTheHitsOfALostBody(t *testing.T) {
+	knownissue.ExpectFailure(t, "hits after the rebuild")
+	synctest.Test(t, func(t *testing.T) {
+		f := startSeparatedCluster(t)
+		lostID := f.loseBodies(6)[0]
+		// The duplicate supplies the text, which stays in the index after its delete.
+		duplicateKey := fmt.Sprint("acme/", lostID, " duplicate")
+		f.countBudgetHits("", f.commit(func(tx *quire.Tx) { tx.Put(duplicateKey, []byte(buildChunkedBody(lostID))) }))
+		version := f.commit(func(tx *quire.Tx) { tx.Delete(duplicateKey) })
+		expectedCount := f.countBudgetHits("", version)
+		f.requireNoError(f.client.DropIndexes(t.Context()))
+		time.Sleep(10 * time.Second)
+		if hitCount := f.countBudgetHits("", version); hitCount != expectedCount {
+			t.Errorf("%d hits after the rebuild, expected %d", hitCount, expectedCount)
+		}
+	})
+}
+
+func TestKnownIssueHitsOfALostBodyDependOnPartitionBoundaries(t *testing.T) {
+	knownissue.ExpectFailure(t, "hits with a duplicate in another partition")
+	synctest.Test(t, func(t *testing.T) {
+		f := startSeparatedCluster(t)
+		body := []byte(buildChunkedBody(f.loseBodies(6)[0]))
+		builderID := f.getStatus()[0].Builder
+		version := f.commit(func(tx *quire.Tx) { tx.Put("zeta/duplicate", body) })
+		countRebuiltHits := func(firstID uint64, boundary string) int {
+			f.setPartitions(newPartition(firstID, "", boundary, builderID, 0), newPartition(firstID+1, boundary, keyspace.MaxBound, builderID, 0))
+			f.requireNoError(f.client.DropIndexes(t.Context()))
+			time.Sleep(time.Second)
+			return f.countBudgetHits("acme/", version)
+		}
+		if separateCount, sharedCount := countRebuiltHits(100, "m"), countRebuiltHits(200, "zz"); separateCount != sharedCount {
+			t.Errorf("%d hits with a duplicate in another partition, and %d with one in the same", separateCount, sharedCount)
+		}
 	})
 }
 
