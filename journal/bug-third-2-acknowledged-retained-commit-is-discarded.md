@@ -1,7 +1,7 @@
 # A recovery discarded an acknowledged commit that its log retained
 
 Found by a model-made test of [the fix for retained entries that never committed](bug-L18-recovery-fences-holders.md). The log of an old image ended with an acknowledged commit.
-The dropped history had an election, outlasted the read window, and had a pinned snapshot. After the recovery, the object was not found.
+The dropped history had two elections, the second after the read window. After the recovery, the object was not found.
 
 ## Cause
 
