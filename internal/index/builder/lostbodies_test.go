@@ -4,12 +4,15 @@ import (
 	"fmt"
 	"log/slog"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/cluster/placement"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/node"
 	"github.com/palisade-docs/quire/internal/testing/knownissue"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
@@ -49,9 +52,10 @@ func (f *fixture) loseBodies(bodyCount int) (lostIDs []int) {
 }
 
 // startSeparatedCluster starts the three voters and four storage nodes that loseBodies requires.
-func startSeparatedCluster(t *testing.T) *fixture {
+func startSeparatedCluster(t *testing.T, planNextMap func(placement.Input) *topologypb.ClusterMap) *fixture {
 	options := testcluster.Options{NodeCount: 7, LogLevel: slog.LevelError, Init: quire.InitOptions{FaultTolerance: new(1)}}
 	options.ConfigureNode = func(index int, config *node.Config) {
+		config.PlanNextMap = planNextMap
 		if config.Role = "storage"; index < 3 {
 			config.Role = "voter"
 		}
@@ -64,7 +68,7 @@ func startSeparatedCluster(t *testing.T) *fixture {
 func TestBodiesThatAForcedRemovalLostCountAsDamaged(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		f := startSeparatedCluster(t)
+		f := startSeparatedCluster(t, placement.PlanNextMap)
 		const bodyCount = 6
 		lostIDs := f.loseBodies(bodyCount)
 		if len(lostIDs) < 2 {
@@ -103,7 +107,7 @@ func (f *fixture) countBudgetHits(scope string, minVersion quire.Version) int {
 func TestKnownIssueRebuildChangesTheHitsOfALostBody(t *testing.T) {
 	knownissue.ExpectFailure(t, "hits after the rebuild")
 	synctest.Test(t, func(t *testing.T) {
-		f := startSeparatedCluster(t)
+		f := startSeparatedCluster(t, placement.PlanNextMap)
 		lostID := f.loseBodies(6)[0]
 		// The duplicate supplies the text, which stays in the index after its delete.
 		duplicateKey := fmt.Sprint("acme/", lostID, " duplicate")
@@ -121,8 +125,16 @@ func TestKnownIssueRebuildChangesTheHitsOfALostBody(t *testing.T) {
 func TestKnownIssueHitsOfALostBodyDependOnPartitionBoundaries(t *testing.T) {
 	knownissue.ExpectFailure(t, "hits with a duplicate in another partition")
 	synctest.Test(t, func(t *testing.T) {
-		f := startSeparatedCluster(t)
+		var isPlacementDisabled atomic.Bool
+		f := startSeparatedCluster(t, func(input placement.Input) *topologypb.ClusterMap {
+			if isPlacementDisabled.Load() {
+				return input.Map
+			}
+			return placement.PlanNextMap(input)
+		})
 		body := []byte(buildChunkedBody(f.loseBodies(6)[0]))
+		isPlacementDisabled.Store(true)
+		time.Sleep(time.Second)
 		builderID := f.getStatus()[0].Builder
 		version := f.commit(func(tx *quire.Tx) { tx.Put("zeta/duplicate", body) })
 		countRebuiltHits := func(firstID uint64, boundary string) int {
