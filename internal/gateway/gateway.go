@@ -4,8 +4,6 @@ import (
 	"context"
 	"sync/atomic"
 
-	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
-
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/cluster/environment"
@@ -63,12 +61,7 @@ func New(config Config) *Gateway {
 		sealer: newDescriptorSealer(config.TokenSecret),
 	}
 	g.retries.openGroups = map[string]*retryGroup{}
-	readAtHomeMethod.WithResponseAdmission().Handle(config.Server, func(ctx context.Context, request *quirev1.ReadRequest) (*quirev1.ReadResponse, error) {
-		if err := reserveReadMemory(ctx, request); err != nil {
-			return nil, err
-		}
-		return g.readAtHome(ctx, request, true)
-	})
+	readAtHomeMethod.WithResponseAdmission().Handle(config.Server, g.handleForwardedRead)
 	takeTurnMethod.Handle(config.Server, g.takeTurnAtHome)
 	beginWritesMethod.Handle(config.Server, g.handleBeginWrites)
 	endCommitMethod.HandleInOrder(config.Server, g.handleEndCommit)

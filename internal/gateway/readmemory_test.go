@@ -11,6 +11,7 @@ import (
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/gateway/gatewaypb"
 	"github.com/palisade-docs/quire/internal/node"
 	"github.com/palisade-docs/quire/internal/rpc/api"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
@@ -90,8 +91,8 @@ func TestForwardedReadsReserveMemoryAtTheirHome(t *testing.T) {
 		defer pool.Close()
 		request := newRepeatedListings("entries/", 1000)
 		request.TurnHoldMs = 100
-		readAtHome := transport.NewMethod[quirev1.ReadRequest, quirev1.ReadResponse]("gateway.ReadAtHome", transport.LaneRead)
-		_, err := readAtHome.Call(f.Context(), pool.GetPeer(transport.Target{Address: f.cluster.GetAddress(storageIndex)}), request)
+		readAtHome := transport.NewMethod[gatewaypb.ForwardedReadRequest, quirev1.ReadResponse]("gateway.ForwardRead", transport.LaneRead)
+		_, err := readAtHome.Call(f.Context(), pool.GetPeer(transport.Target{Address: f.cluster.GetAddress(storageIndex)}), &gatewaypb.ForwardedReadRequest{Read: request})
 		f.expectCode(err, errcode.TooLarge, "the limit for one request")
 	})
 }

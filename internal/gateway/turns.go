@@ -34,7 +34,7 @@ const (
 
 // A node forwards these to the home of their folder, which serves them whether or not it agrees.
 var (
-	readAtHomeMethod = transport.NewMethod[quirev1.ReadRequest, quirev1.ReadResponse]("gateway.ReadAtHome", transport.LaneRead).AsLongPoll()
+	readAtHomeMethod = transport.NewMethod[gatewaypb.ForwardedReadRequest, quirev1.ReadResponse]("gateway.ForwardRead", transport.LaneRead).AsLongPoll()
 	takeTurnMethod   = transport.NewMethod[gatewaypb.TakeTurnAtHomeRequest, quirev1.TakeTurnResponse]("gateway.TakeTurn", transport.LaneRead).AsLongPoll()
 )
 
@@ -78,7 +78,7 @@ func (g *Gateway) readInTurn(ctx context.Context, request *quirev1.ReadRequest) 
 	peer, timeout := g.config.Peers.GetPeer(home), getPollWait(request)+forwardTimeout
 	callContext, cancel := peer.WithSilenceTimeout(ctx, timeout, timeout+maxTurnDelay)
 	defer cancel()
-	response, err := readAtHomeMethod.Call(callContext, peer, request)
+	response, err := readAtHomeMethod.Call(callContext, peer, &gatewaypb.ForwardedReadRequest{Read: request, Principal: getPrincipalName(ctx)})
 	if errcode.Has(err, errcode.Overloaded) {
 		return nil, err
 	} else if err != nil {
@@ -86,6 +86,16 @@ func (g *Gateway) readInTurn(ctx context.Context, request *quirev1.ReadRequest) 
 	}
 	response.IsForwarded = true
 	return response, nil
+}
+
+func (g *Gateway) handleForwardedRead(ctx context.Context, request *gatewaypb.ForwardedReadRequest) (*quirev1.ReadResponse, error) {
+	if len(request.Read.GetLists()) == 0 {
+		return nil, errcode.New(errcode.InvalidArgument, "read.lists of a forwarded read is empty")
+	}
+	if err := reserveReadMemory(ctx, request.Read); err != nil {
+		return nil, err
+	}
+	return g.readAtHome(auth.WithPrincipal(ctx, auth.Principal{Name: request.Principal}), request.Read, true)
 }
 
 // readAtHome takes the turn on this node.

@@ -7,6 +7,7 @@
 package gatewaypb
 
 import (
+	v1 "github.com/palisade-docs/quire/proto/quire/v1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -494,6 +495,60 @@ func (*EndCommitResponse) Descriptor() ([]byte, []int) {
 	return file_internal_gateway_gatewaypb_gateway_proto_rawDescGZIP(), []int{6}
 }
 
+// ForwardedReadRequest is a read that takes a turn at the home of its folder.
+type ForwardedReadRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Read  *v1.ReadRequest        `protobuf:"bytes,1,opt,name=read,proto3" json:"read,omitempty"`
+	// The principal that is charged for the slots. The sender has checked its rights.
+	Principal     string `protobuf:"bytes,2,opt,name=principal,proto3" json:"principal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForwardedReadRequest) Reset() {
+	*x = ForwardedReadRequest{}
+	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForwardedReadRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForwardedReadRequest) ProtoMessage() {}
+
+func (x *ForwardedReadRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForwardedReadRequest.ProtoReflect.Descriptor instead.
+func (*ForwardedReadRequest) Descriptor() ([]byte, []int) {
+	return file_internal_gateway_gatewaypb_gateway_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ForwardedReadRequest) GetRead() *v1.ReadRequest {
+	if x != nil {
+		return x.Read
+	}
+	return nil
+}
+
+func (x *ForwardedReadRequest) GetPrincipal() string {
+	if x != nil {
+		return x.Principal
+	}
+	return ""
+}
+
 // TakeTurnAtHomeRequest is a forwarded quire.v1.TakeTurnRequest without its prefixes.
 type TakeTurnAtHomeRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -507,7 +562,7 @@ type TakeTurnAtHomeRequest struct {
 
 func (x *TakeTurnAtHomeRequest) Reset() {
 	*x = TakeTurnAtHomeRequest{}
-	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[7]
+	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -519,7 +574,7 @@ func (x *TakeTurnAtHomeRequest) String() string {
 func (*TakeTurnAtHomeRequest) ProtoMessage() {}
 
 func (x *TakeTurnAtHomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[7]
+	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -532,7 +587,7 @@ func (x *TakeTurnAtHomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeTurnAtHomeRequest.ProtoReflect.Descriptor instead.
 func (*TakeTurnAtHomeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_gatewaypb_gateway_proto_rawDescGZIP(), []int{7}
+	return file_internal_gateway_gatewaypb_gateway_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TakeTurnAtHomeRequest) GetName() string {
@@ -570,7 +625,7 @@ type AcquireLockRequest struct {
 
 func (x *AcquireLockRequest) Reset() {
 	*x = AcquireLockRequest{}
-	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[8]
+	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -582,7 +637,7 @@ func (x *AcquireLockRequest) String() string {
 func (*AcquireLockRequest) ProtoMessage() {}
 
 func (x *AcquireLockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[8]
+	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -595,7 +650,7 @@ func (x *AcquireLockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireLockRequest.ProtoReflect.Descriptor instead.
 func (*AcquireLockRequest) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_gatewaypb_gateway_proto_rawDescGZIP(), []int{8}
+	return file_internal_gateway_gatewaypb_gateway_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AcquireLockRequest) GetTicket() uint64 {
@@ -644,7 +699,7 @@ type UpdateLockRequest struct {
 
 func (x *UpdateLockRequest) Reset() {
 	*x = UpdateLockRequest{}
-	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[9]
+	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -656,7 +711,7 @@ func (x *UpdateLockRequest) String() string {
 func (*UpdateLockRequest) ProtoMessage() {}
 
 func (x *UpdateLockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[9]
+	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -669,7 +724,7 @@ func (x *UpdateLockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateLockRequest.ProtoReflect.Descriptor instead.
 func (*UpdateLockRequest) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_gatewaypb_gateway_proto_rawDescGZIP(), []int{9}
+	return file_internal_gateway_gatewaypb_gateway_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *UpdateLockRequest) GetTicket() uint64 {
@@ -697,7 +752,7 @@ type AddBarrierRequest struct {
 
 func (x *AddBarrierRequest) Reset() {
 	*x = AddBarrierRequest{}
-	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[10]
+	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -709,7 +764,7 @@ func (x *AddBarrierRequest) String() string {
 func (*AddBarrierRequest) ProtoMessage() {}
 
 func (x *AddBarrierRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[10]
+	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -722,7 +777,7 @@ func (x *AddBarrierRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddBarrierRequest.ProtoReflect.Descriptor instead.
 func (*AddBarrierRequest) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_gatewaypb_gateway_proto_rawDescGZIP(), []int{10}
+	return file_internal_gateway_gatewaypb_gateway_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AddBarrierRequest) GetPrincipal() string {
@@ -747,7 +802,7 @@ type LockResponse struct {
 
 func (x *LockResponse) Reset() {
 	*x = LockResponse{}
-	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[11]
+	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -759,7 +814,7 @@ func (x *LockResponse) String() string {
 func (*LockResponse) ProtoMessage() {}
 
 func (x *LockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[11]
+	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -772,14 +827,14 @@ func (x *LockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockResponse.ProtoReflect.Descriptor instead.
 func (*LockResponse) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_gatewaypb_gateway_proto_rawDescGZIP(), []int{11}
+	return file_internal_gateway_gatewaypb_gateway_proto_rawDescGZIP(), []int{12}
 }
 
 var File_internal_gateway_gatewaypb_gateway_proto protoreflect.FileDescriptor
 
 const file_internal_gateway_gatewaypb_gateway_proto_rawDesc = "" +
 	"\n" +
-	"(internal/gateway/gatewaypb/gateway.proto\x12\x16quire.internal.gateway\"\xf8\x01\n" +
+	"(internal/gateway/gatewaypb/gateway.proto\x12\x16quire.internal.gateway\x1a\x1aproto/quire/v1/quire.proto\"\xf8\x01\n" +
 	"\vUploadToken\x12\x1f\n" +
 	"\vlease_epoch\x18\x01 \x01(\x04R\n" +
 	"leaseEpoch\x12\x16\n" +
@@ -814,7 +869,10 @@ const file_internal_gateway_gatewaypb_gateway_proto_rawDesc = "" +
 	"\tis_reader\x18\x02 \x01(\bR\bisReader\x12\x12\n" +
 	"\x04keys\x18\x03 \x03(\tR\x04keys\x12\x18\n" +
 	"\aversion\x18\x04 \x01(\x04R\aversion\"\x13\n" +
-	"\x11EndCommitResponse\"b\n" +
+	"\x11EndCommitResponse\"_\n" +
+	"\x14ForwardedReadRequest\x12)\n" +
+	"\x04read\x18\x01 \x01(\v2\x15.quire.v1.ReadRequestR\x04read\x12\x1c\n" +
+	"\tprincipal\x18\x02 \x01(\tR\tprincipal\"b\n" +
 	"\x15TakeTurnAtHomeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
 	"\ahold_ms\x18\x02 \x01(\rR\x06holdMs\x12\x1c\n" +
@@ -846,7 +904,7 @@ func file_internal_gateway_gatewaypb_gateway_proto_rawDescGZIP() []byte {
 	return file_internal_gateway_gatewaypb_gateway_proto_rawDescData
 }
 
-var file_internal_gateway_gatewaypb_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_gateway_gatewaypb_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_gateway_gatewaypb_gateway_proto_goTypes = []any{
 	(*UploadToken)(nil),           // 0: quire.internal.gateway.UploadToken
 	(*BeginWriteRequest)(nil),     // 1: quire.internal.gateway.BeginWriteRequest
@@ -855,20 +913,23 @@ var file_internal_gateway_gatewaypb_gateway_proto_goTypes = []any{
 	(*BeginWritesResponse)(nil),   // 4: quire.internal.gateway.BeginWritesResponse
 	(*EndCommitRequest)(nil),      // 5: quire.internal.gateway.EndCommitRequest
 	(*EndCommitResponse)(nil),     // 6: quire.internal.gateway.EndCommitResponse
-	(*TakeTurnAtHomeRequest)(nil), // 7: quire.internal.gateway.TakeTurnAtHomeRequest
-	(*AcquireLockRequest)(nil),    // 8: quire.internal.gateway.AcquireLockRequest
-	(*UpdateLockRequest)(nil),     // 9: quire.internal.gateway.UpdateLockRequest
-	(*AddBarrierRequest)(nil),     // 10: quire.internal.gateway.AddBarrierRequest
-	(*LockResponse)(nil),          // 11: quire.internal.gateway.LockResponse
+	(*ForwardedReadRequest)(nil),  // 7: quire.internal.gateway.ForwardedReadRequest
+	(*TakeTurnAtHomeRequest)(nil), // 8: quire.internal.gateway.TakeTurnAtHomeRequest
+	(*AcquireLockRequest)(nil),    // 9: quire.internal.gateway.AcquireLockRequest
+	(*UpdateLockRequest)(nil),     // 10: quire.internal.gateway.UpdateLockRequest
+	(*AddBarrierRequest)(nil),     // 11: quire.internal.gateway.AddBarrierRequest
+	(*LockResponse)(nil),          // 12: quire.internal.gateway.LockResponse
+	(*v1.ReadRequest)(nil),        // 13: quire.v1.ReadRequest
 }
 var file_internal_gateway_gatewaypb_gateway_proto_depIdxs = []int32{
-	1, // 0: quire.internal.gateway.BeginWritesRequest.writes:type_name -> quire.internal.gateway.BeginWriteRequest
-	2, // 1: quire.internal.gateway.BeginWritesResponse.results:type_name -> quire.internal.gateway.BeginWriteResponse
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	1,  // 0: quire.internal.gateway.BeginWritesRequest.writes:type_name -> quire.internal.gateway.BeginWriteRequest
+	2,  // 1: quire.internal.gateway.BeginWritesResponse.results:type_name -> quire.internal.gateway.BeginWriteResponse
+	13, // 2: quire.internal.gateway.ForwardedReadRequest.read:type_name -> quire.v1.ReadRequest
+	3,  // [3:3] is the sub-list for method output_type
+	3,  // [3:3] is the sub-list for method input_type
+	3,  // [3:3] is the sub-list for extension type_name
+	3,  // [3:3] is the sub-list for extension extendee
+	0,  // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_gateway_gatewaypb_gateway_proto_init() }
@@ -882,7 +943,7 @@ func file_internal_gateway_gatewaypb_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_gateway_gatewaypb_gateway_proto_rawDesc), len(file_internal_gateway_gatewaypb_gateway_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
