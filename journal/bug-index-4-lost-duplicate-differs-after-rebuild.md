@@ -28,6 +28,9 @@ The hits and the status of a lost key are not a function of the stored data alon
 | Indexed text stays until a rebuild, after the last intact body is lost or deleted | `TestKnownIssueRebuildChangesTheHitsOfALostBody` |
 | An intact duplicate supplies the text only within its partition | `TestKnownIssueHitsOfALostBodyDependOnPartitionBoundaries` |
 
-Both would end if a key with a lost chunk always counted as `damaged`. That was not attempted. A loss is no commit and has no version, so the answers
+If the body is stored again between two pages and the builder restarts, the restored version has one more match. The reproduction script `check_lost_page.py` then gets
+`snapshot_too_old` for the second page.
+
+Both dependencies would end if a key with a lost chunk always counted as `damaged`. That was not attempted. A loss is no commit and has no version, so the answers
 at one version would still change when a builder learns of it. Every builder would also have to check the chunks of all its keys after each forced removal,
 and in every rebuild and copy.

@@ -4,9 +4,13 @@ import (
 	"fmt"
 	"runtime"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/node"
+	"github.com/palisade-docs/quire/internal/testing/knownissue"
+	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
 func TestAnswerVersionDoesNotDecreaseAtRebuildSwitch(t *testing.T) {
@@ -59,6 +63,34 @@ func TestAnswerVersionDoesNotDecreaseAfterASweepDuringAnImport(t *testing.T) {
 			}
 			time.Sleep(longTextDuration - time.Second)
 			previous = f.expectAnswerVersionAtLeast(previous)
+		}
+	})
+}
+
+func TestKnownIssueSplitDuringOverwritesRefusesTextSearches(t *testing.T) {
+	knownissue.ExpectFailure(t, "no generation of the text index covers")
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(8))
+	synctest.Test(t, func(t *testing.T) {
+		const maxObjectCount, keyCount, revisionCount, splitRevision = 200, 6, 40, 18
+		options := testcluster.Options{NodeCount: 1, Init: quire.InitOptions{MaxIndexPartitionObjects: maxObjectCount}}
+		options.ConfigureNode = func(_ int, config *node.Config) { config.FS = slowSpillFS{config.FS} }
+		f := &fixture{Cluster: testcluster.Start(t, options), t: t}
+		f.client = f.Connect()
+		f.expectBudgetCount("acme/", f.commit(func(tx *quire.Tx) { tx.Put("acme/note", []byte("budget")) }), 1)
+		for revision := range revisionCount {
+			f.commit(func(tx *quire.Tx) {
+				tx.Put(fmt.Sprint("acme/", revision%keyCount), buildSlowDocument(revision))
+				for index := 0; revision == splitRevision && index < maxObjectCount; index++ {
+					tx.Put(fmt.Sprint("zeta/", index), nil)
+				}
+			})
+			time.Sleep(longTextDuration / 3)
+			if _, _, err := f.searchAll(quire.MatchText("budget"), quire.InScope("acme/"), quire.WithMaxWait(time.Second)); err != nil {
+				t.Fatalf("the search after revision %d failed: %v", revision, err)
+			}
+		}
+		if partitions := f.getStatus(); len(partitions) < 2 {
+			t.Errorf("the partitions are %+v, expected a split", partitions)
 		}
 	})
 }

@@ -1,0 +1,12 @@
+# A split refuses the text searches of a tenant with a backlog (open)
+
+**Found by** a model-made test of recent index fixes. A partition split while a tenant overwrote PDF files faster than they were extracted. The tenant's searches, which had
+older answers until then, got `index_unavailable`: for 55 s in one run of the reproduction script `check_switches.py split`, and for 2 s in another.
+
+**Cause**, by the code. The predecessor is dropped after a [warm-up](bug-H12-drain-to-a-cold-extractor.md) of at most 15 s, and with it the superseded generation that answered for the tenant.
+The successor has none until it has extracted all documents of one checkpoint. A move uses the same handover, and was not run.
+
+**Not fixed.** Keeping the predecessor until every queue has published would make a drain, and any further split of that partition, wait for a whole import
+that both builders extract. Handing over the held generations needs a new stored format. Neither was attempted.
+
+**Test.** `TestKnownIssueSplitDuringOverwritesRefusesTextSearches` is expected to fail.
