@@ -16,7 +16,7 @@ which only the exports that save a file can reach, and which names the tables of
 was tried first, but the check of encrypted files needs one. The child's peaks fell to 303 MiB for the large file and 134 MiB for a small one. Bodies of about 120 MiB took 137 and 359 MiB as HTML, 249 MiB as RTF, and 371 MiB as a mail with a PDF file.
 These figures include reclaimable pages. In the reproduction script `large-pdf-exceeds-memory`, the anonymous memory of the node and its child together fell from 867 to 211 MiB. No run had a cgroup limit.
 
-**Cost.** On a small node, a large document waits for another one, also of another tenant, and may write up to about 1 GiB to the disk. That was not timed. Nothing spills on a nearly full disk, or outside Linux.
+**Cost.** On a small node, a large document waits for another one, also of another tenant, and may write up to about 1 GiB to the disk. That was not timed. Nothing spills on a nearly full disk, or outside Linux, which is open: `TestKnownIssueLargePDFExceedsTheSmallestNodeWithoutSpilling`.
 
 **Tests.** `TestNestedMailFitsTheSmallestNode` and `TestLargePDFFitsTheSmallestNode` failed before. See also `TestMailWhoseLevelsAllDifferFitsTheSmallestNode`, `TestCompilingPDFiumLeavesHalfOfTheSmallestNode`,
 `TestLargeBodiesEnterTheChildOneAtATime`, `TestChildIsKilledBeforeTheHardMemoryLimit` and `TestWaitingSnippetHoldsOnlyTheHeadOfADocument`.

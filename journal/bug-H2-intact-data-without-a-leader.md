@@ -16,8 +16,8 @@ The replay now continues after damage, and notes the next intact entry. Any log 
 peer, also a recovering one, and opens its log again with them. Unlike [the bound on a voter's loss](bug-record-3-read-errors-end-the-cluster.md), that also works
 if the intact voter lags, or if there is none.
 
-`TestVotersRepairDifferentDamagedRecords` and the reproduction script `disjoint-damage-on-two-voters-stops-cluster` pass. Each round of repair takes 5 s. A majority with damaged last entries
-or log metadata still needs a restore.
+`TestVotersRepairDifferentDamagedRecords` and the reproduction script `disjoint-damage-on-two-voters-stops-cluster` pass. Each round of repair takes 5 s. A majority with damaged last entries,
+or without either copy of its log metadata, still needs a restore.
 
 ## A seed that never was a member: partly fixed
 

@@ -13,5 +13,6 @@ Another showed that a large copy used up the dependencies of later puts, and tha
 without a trial: every large move into a busy folder would conflict, and then lock that folder against its writers.
 
 **Test.** The new case of `TestLateCommitOfAnInterruptedCommandUndoesNoNewerWrite` fails without the fix. The reproduction script `late-txn-copy-undoes-newer-put` passes.
+`TestLateTxnWithSeveralWritesUndoesNoNewerWrite` has the large copy and the earlier write, and `TestTxnCopiesTheDirectoryOfItsTokenWithoutAFinalSlash` the token's prefix.
 
 The same test saw `import` exit with 5, where the manual says 1. The unknown outcome of the delete of its fence key was not marked as an incomplete transfer: `TestImportWithAnUndecidedFenceExitsAsIncomplete`.

@@ -18,3 +18,4 @@ and the reproduction script `pause-collapses-s3-hot-key` passes.
 A model-made test found 503s with only 40 S3 clients: a group waited 150 ms for a copy whose source condition had failed, or for a delete that found
 that it removes the key that proves its bucket. A copy's class now includes its source conditions, and such a delete starts with the transaction that can put a marker.
 `TestCopyWithASourceConditionJoinsNoGroupOfOtherCopies` failed before, and both loads of the reproduction script `s3-group-waits-for-failed-members` pass.
+The cost is that copies with different source conditions share no group.

@@ -25,7 +25,7 @@ Rejected: deleting the prefix itself as a key, which watches would show; write r
 and giving every read of an absent key these dependencies, which would enlarge each folder transaction's record.
 
 A token whose prefix ends inside a name writes no tombstone for the folder around it, since that would abort other tenants' writes. Its delete of
-a partial name [refuses a stalled HTTP put](bug-L13-stalled-body-and-partial-name.md), but not a commit that is already in flight.
+a partial name [refuses a stalled HTTP put](bug-L13-stalled-body-and-partial-name.md), and since [a later fix](bug-L13-commits-without-an-id.md#partial-names) also a commit that is already in flight.
 
 Tests: `TestStalledPutOfANewKeyUndoesNoRecursiveDelete`, `TestOnlyARemovalOfItsOwnPrefixRefusesALateWrite` and
 `TestStalledPutIsRefusedOnlyForAWriteAfterItsArrival`.

@@ -51,10 +51,10 @@ The gateway gets the same bytes at the same times, and must commit in the second
 aborts a transaction that has not committed. The Go client does that by itself before it next writes one of the keys
 (`TestPutWithAnUnknownOutcomeIsResolvedBeforeANewerWriteOfItsKey`). Making each `Put` depend on its key was rejected, since concurrent puts would
 abort each other. A `quire txn` without an id, a snapshot or reads depends on the first 1,000 keys that it writes.
-Such a JSON commit is guarded like an HTTP write, by its first 16 keys (`TestStalledWriteUndoesNoNewerWrite`), unless it has a recursive write. A model-made test broke that guard in three ways, each now in `blindcommit_test.go`: it omitted the source of a move;
+Such a JSON commit was at first guarded like an HTTP write, by its first 16 keys (`TestStalledWriteUndoesNoNewerWrite`), unless it had a recursive write. A model-made test broke that guard in three ways, each now in `blindcommit_test.go`: it omitted the source of a move;
 it reported `not_found` from the stale known version; and commits that shared one key waited for seconds for a turn, which did not count as a stall, and then
-replaced newer writes. Counting it would refuse most of such a burst. So a commit of several keys that loses a conflict within its first second runs again without
-dependencies, and no queue forms. [A later fix](bug-L13-commits-without-an-id.md) guards that attempt, and every key.
+replaced newer writes. Counting it would refuse most of such a burst. So a commit of several keys that lost a conflict within its first second ran again without
+dependencies, and no queue formed. [A later fix](bug-L13-commits-without-an-id.md) guards that attempt, and every key.
 A Go program that exits without resolving a blind write can still have it commit late.
 
 [A third test](bug-L13-slow-body-after-a-stall.md) showed that a stall must never end, and removed the limit of the retention below.

@@ -64,6 +64,9 @@ writers emit `NaN` and `1e-5`. Damage that turns one valid file into another can
 
 A later model-made test found two regressions. A title such as "Tyre 205 55 R 16" counted as a reference to a lost object, so strings are now skipped (`TestSyntaxInAPDFStringIsNoDamage`).
 And an image of 104 MiB made the copy exceed the memory budget, and the file `too_large`. Such a file now gets only the check for zeros (`TestEncryptedPDFWhoseCopyExceedsTheMemoryIsIndexed`).
+Other damage to it goes unreported, which is open: `TestKnownIssueDamageInALargeEncryptedPDFIsNotReported`.
+A further model-made test found an intact file `partial` for the bookmark "1) Upstream >> streaming". The search for a stream's start counted escaped parentheses, and only those since the previous "stream".
+It now requires a line end after the keyword, or a `/Length` in the object, so a stream with neither is not checked. `TestSyntaxInAPDFStringIsNoDamage` has that case.
 
 The same change finds a word after an unclosed CDATA section beside an unrelated `]]>`, `2<sup>ième</sup>`, and the parts of a draft without `From`. All three were leads of a model-made test.
 

@@ -8,5 +8,5 @@ The client took the plan of any node, and a fenced one reaches only its own side
 
 ## Fix
 
-Before a node reports an obstacle, it asks the silent voters for their recoveries. If it has missed one, it answers `unavailable`, and the client asks another node. That takes up to 0.5 s more.
+Before a node reports an obstacle, it asks the silent voters for their recoveries. If it has missed one, it answers `unavailable`, and the client asks another node. That costs up to 0.5 s.
 `TestFencedNodeDoesNotPlanARecovery` shows it.

@@ -10,7 +10,7 @@ A lease of a minute came first, and ended before long backlogs did. A checkpoint
 
 **Cost.** A partition retains four more sets of bindings during backlogs, or as many as fit in 1/32 of the memory.
 
-A partition that has reached that number gives further tenants a checkpoint only when one is free. Until then, a scope that always has a pending document does not advance. See `TestKnownIssueTenantBeyondTheCheckpointLimitDoesNotAdvance`.
+A partition that had reached that number at first gave further tenants no checkpoint, so a scope that always had a pending document did not advance. That is [since fixed](bug-H12-one-body-stops-a-partition.md).
 
 **Tests.** `TestTenantAdvancesBehindAnOlderBacklog`, `TestTenantCheckpointLastsAsLongAsItsBacklog` and `TestVersionBeforeTheFirstPendingBodyOfATenantStaysSearchable` failed before.
 The reproduction script `search-6-backlog-delays-other-tenant` passes.

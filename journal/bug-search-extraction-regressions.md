@@ -1,6 +1,6 @@
 # Fixes of the extraction missed other text
 
-**Found by** a model-made test of search, which compared this round's fixes with the commit before them.
+**Found by** a model-made test of search, which compared recent fixes with the commit before them.
 
 | Symptom | Cause | Fix |
 |---|---|---|

@@ -12,6 +12,7 @@ A node followed no recovery of a voter that it knew as removed, even if its own 
 A node without a leader probes the addresses of its voters. If a majority of them runs a recovered history, the operator has emptied or reverted them, and the node follows.
 Refusing only a recovery all of whose voters were removed was rejected on paper: it would rewind a running cluster that had removed one of them.
 
-## Evidence
+## Evidence and cost
 
 `TestStorageNodesFollowAMajorityOfTheirVotersIntoAnotherHistory`. The reproduction script `recovery-strands-storage-nodes` passes.
+A node without a leader probes each of its voters whenever it is offered such a history.

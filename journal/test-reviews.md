@@ -2,6 +2,7 @@
 
 A model wrote this review. It had written none of the tests or code under review. The changes that it made itself are
 listed at the end, and nobody else has checked them.
+Each section gives the test names and verdicts of its time. The [README](../README.md#known-issues) lists the bugs that are open now.
 
 ## Tests that were changed after a failure
 
@@ -264,7 +265,7 @@ planted defect and CI step. Each known-issue test of 7ff486d remains or has a su
 | Change | Verdict |
 |---|---|
 | `TestRewindPreservesAReplicaThatMayHaveRetainedCommits` was deleted, but the code that it tested remains | **Restored**, in the scenario that still preserves a replica |
-| The shared-zone test measures a put after a graceful stop | **Open bug.** After a crash the put takes 2.5 s. `TestKnownIssueCrashInASharedZoneDelaysWrites` shows it, and the README lists it |
+| The shared-zone test measures a put after a graceful stop | **A bug**, [since fixed](bug-crash-in-shared-zone.md). After a crash the put took 2.5 s |
 | The voter model stores 64-bit fingerprints with a random seed | **Restored**: exact keys, except with `-consensus.fullmodel`. CI runs both forms |
 | The journal read error test always commits during the error | **Restored** as `TestJournalReadErrorWithoutLaterCommitsKeepsItsHistory` |
 | On disks full of metadata, a recursive delete after 90 s replaced a single delete within 75 s | **Restored**: a single delete comes first, after 20 s and without a retry |
@@ -289,7 +290,7 @@ This review is model-made, by a model that wrote none of the changes. The change
 |---|---|
 | Two date tests write their objects 6 s apart, not 5 s | Justified: the documented margin grew from 2 s to 6 s. The assertions are unchanged, and 6 s is the smallest interval that must match |
 | The workers of `TestPutsCommitBetweenTheLocksOfSlowTransactions` have a recursive write | **Weaker.** The bound on put latency under the old workload is **restored** as `TestPutsCommitBesideSlowTransactionsWithoutRecursiveWrites`. The other check fails there, with 1 slow commit instead of at least 2. That starvation is a [cost of the fix](bug-H8-disjoint-locks.md), and has no test |
-| `TestKnownIssueLateCommitUndoesAPartialNameDelete` uses `acme/ab`, not `acme/a` | Justified: it fails as expected. The old case now passes, and is **restored** as `TestLateCommitUndoesNoDeleteOfAOneCharacterPartialName` |
+| The expected failure that became `TestLateCommitUndoesNoPartialNameDelete` uses `acme/ab`, not `acme/a` | Justified: it fails as expected. The old case now passes, and is **restored** as `TestLateCommitUndoesNoDeleteOfAOneCharacterPartialName` |
 | `TestRebuildCancelsNoExtraction` replaced `TestRebuildFinishesWhileDocumentsAreOverwritten` | **Weaker.** It fails without the fix with 2, 8 and 32 cores, but does not require a rebuild to end during writes. The old test is **restored in part**: it overwrites every 15 s, not 8 s, with extractions of 10 s. That form fails without the fix with 2 cores, but not with 32. The original failed 5 of 6 runs with 2 to 8 cores, 3 of 6 with 16, and none of 6 with 32. So overwrites that outpace extraction still delay a rebuild, and no test bounds that. It ended within 100 overwrites in 8 of 8 runs, and in 4 of 4 without the fix |
 | `runWithUndialableNode` calls `refuseDials`; the lost-upload test calls `runWithLostUploads` | As strict, with the same faults and assertions |
 | `TestPutWithADelayedBodyUndoesNoPartialNameDeleteOfAToken` orders its cases | Stricter: the assertions are the same, and no longer depend on map order |
@@ -303,7 +304,7 @@ The changes that the table omits are as strict as before. Nobody else has checke
 
 | Change | Verdict |
 |---|---|
-| After a failure, `TestSpanningWritesAndSlowTransactionsAllCommit` lost `LimitRetriesToTimeout`, and its deadline doubled | **Weaker.** The deadline and the limit of the puts are **restored**: 60 runs took at most 169 of 300 s. The move is an **open bug**, `TestKnownIssueMoveBesideSlowTransactionsExhaustsItsTimeout` |
+| After a failure, `TestSpanningWritesAndSlowTransactionsAllCommit` lost `LimitRetriesToTimeout`, and its deadline doubled | **Weaker.** The deadline and the limit of the puts are **restored**: 60 runs took at most 169 of 300 s. The move was **a bug**, [since fixed](bug-H8-lock-waits-and-order.md) |
 | The slow-clock test has three voters, not one | **Narrower.** The old form fails, also with a real clock step. **Open bug**: `TestKnownIssueNativeWriteAfterTheSoleVotersClockStepsBackAnHour` |
 | The extraction memory tests let the child spill its buffers | **Weaker**, since spilling would hide new copies of a nested mail. **Restored** for that test. Without spilling, the large PDF file takes 534 MiB. **Open bug**: `TestKnownIssueLargePDFExceedsTheSmallestNodeWithoutSpilling` |
 | After a recovery with an uncommitted entry, two storage nodes restart 30 s later | **Weaker** in timing, with more assertions. The simultaneous restart is **restored** as a second case of both tests |
@@ -322,3 +323,23 @@ The changes that the table omits are as strict as before. Nobody else has checke
 
 Three further known issues had left the README, although the manual or the journal admitted a remainder. Each has a row again, and a test:
 `TestKnownIssueDamageInALargeEncryptedPDFIsNotReported`, `TestKnownIssueTransactionAboveTheLockHoldLosesEveryConflict` and `TestKnownIssueCrashOfAZonesOnlyStorageNodeDelaysWrites`.
+
+## The fixes after 47335bd
+
+This review is model-made, by a model that wrote none of the changes. It read every change to an existing test or harness up to 73804ee, and ran the old forms against the new code.
+The restorations of 560a8b7 and 437497d only add workload, cases or limits. CI, the scripts and the planted defects are unchanged. Every known-issue test failed for its stated reason.
+The changes that the table omits only add tests or cases. Nobody else has checked this review's own tests.
+
+| Change | Verdict |
+|---|---|
+| `TestWaitsForLocksDoNotExhaustTheRetryTimeout`, a former known issue, makes 100 moves, not 500 | **Weaker, and restored.** 10 of 10 runs pass. With `-short` it makes 5, where the old form was skipped |
+| `TestDamagedFiles` and `TestUnreadableFiles` are unchanged, but the Raft metadata now has a copy | **Weaker**, since that case no longer needed a repair from peers. **Restored** as a case that damages both files, which passes 50 of 50 runs of each |
+| The consensus tests of damaged or missing metadata damage both copies | Justified. Two old forms fail only because they demand a refusal of a log that is now intact. One damaged copy has its own tests |
+| The known issue of the longest log removes both copies, after a compaction | Justified. The old form passes 5 of 5 runs, and a regular test removes one copy |
+| The known issue of an early timeout on a contended key became cases of `TestCommitWithAnEarlyTimeoutUndoesNoNewerWrite` | Stricter: the same check, also with a snapshot |
+| `TestRankedSearchIsChargedForTwoPages` replaced the test of a charge for every partition | Justified. The old form fails because it demands the charge that refused legal pages. The new one fails without a charge, and also checks the hits |
+| The listener that delays commits buffers 64 KiB | As strict: a delayed commit now arrives whole. The CLI's earlier late-commit test passes with either listener |
+| The test of forwarded reads calls the new peer method; a known issue of lost bodies stops placement before it sets partitions | As strict. The assertions are unchanged |
+
+The journal admitted a remainder that had no test and no row in the README. It is an **open bug**: `TestKnownIssueMoveBehindManyLockHoldersExhaustsItsAttempts`.
+One fixed refusal had no test. `TestTxnCopiesTheDirectoryOfItsTokenWithoutAFinalSlash` fails without that fix.

@@ -21,3 +21,8 @@ func TestKnownIssueTransactionAboveTheLockHoldLosesEveryConflict(t *testing.T) {
 		}
 	})
 }
+
+func TestKnownIssueMoveBehindManyLockHoldersExhaustsItsAttempts(t *testing.T) {
+	knownissue.ExpectFailure(t, "attempts committed within the timeout")
+	checkMovesBesideSlowWorkers(t, 1, 24, 1)
+}

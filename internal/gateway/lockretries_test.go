@@ -16,13 +16,17 @@ import (
 )
 
 func TestWaitsForLocksDoNotExhaustTheRetryTimeout(t *testing.T) {
+	moveCount := 500
+	if testing.Short() {
+		moveCount = 5
+	}
+	checkMovesBesideSlowWorkers(t, 4, 3, moveCount)
+}
+
+func checkMovesBesideSlowWorkers(t *testing.T, folderCount, workersPerFolder, moveCount int) {
 	runWithOptions(t, testcluster.Options{NodeCount: 3}, func(f *fixture) {
-		for range 3 { // The workers of one folder abort each other, which raises their priority.
-			defer f.startSlowWorkers(make([]atomic.Int64, 4), 6*time.Second).Stop()
-		}
-		moveCount := 100
-		if testing.Short() {
-			moveCount = 5
+		for range workersPerFolder { // The workers of one folder abort each other, which raises their priority.
+			defer f.startSlowWorkers(make([]atomic.Int64, folderCount), 6*time.Second).Stop()
 		}
 		for number := range moveCount {
 			ctx, cancel := context.WithTimeout(f.Context(), 5*time.Minute)

@@ -75,6 +75,7 @@ var filePatterns = map[string]string{
 	"identity_copy":        "identity.copy",
 	"raft_log":             "voter/log/log",
 	"raft_metadata":        "voter/log/metadata",
+	"raft_metadata_copies": "voter/log/metadata*",
 	"certifier_checkpoint": "voter/state/checkpoint",
 	"outcomes":             "voter/state/*.outcomes",
 	"bundle_log":           "blob/batches",

@@ -82,3 +82,14 @@ func TestTokenPrefixWithoutASlashNeedsAFlag(t *testing.T) {
 	requireNoError(t, json.Unmarshal([]byte(created.stdout), &token))
 	runCommand(t, "token", "create", "--replaces", token.AccessKeyID).requireExitCode(0)
 }
+
+func TestTxnCopiesTheDirectoryOfItsTokenWithoutAFinalSlash(t *testing.T) {
+	prefix := getNamespace(t) + "/"
+	putText(t, prefix+"a", "text")
+	var token quire.Token
+	created := runCommand(t, "token", "create", "--prefix", prefix, "--json").requireExitCode(0)
+	requireNoError(t, json.Unmarshal([]byte(created.stdout), &token))
+	t.Setenv("QUIRE_TOKEN", token.Secret)
+	runTransaction(t, `{"writes": [{"op": "copy", "recursive": true, "from": "$", "to": "$/copy"}]}`).requireExitCode(0)
+	requireEqual(t, "keys", listKeys(t, prefix), "a copy/a")
+}
