@@ -79,7 +79,8 @@ func (p *planner) finishHandoffs() {
 			continue
 		}
 		set := p.newGroupSet(group)
-		if group.HandoffLeaseEpoch == 0 {
+		// A handoff of an earlier release has no check, and that of another group would start its audit.
+		if group.HandoffLeaseEpoch == 0 || group.CheckedLeaseEpoch < group.HandoffLeaseEpoch {
 			p.addUploadCheck(group, uploadCheckDelayMs)
 			group.HandoffLeaseEpoch, group.HandoffVersion = group.CheckedLeaseEpoch, p.Watermarks.GetVersion()
 		}

@@ -103,3 +103,13 @@ func TestNodeWithUnreadableDataIsNeitherDrainedNorRemoved(t *testing.T) {
 		}
 	}
 }
+
+func TestHandoffOfAnEarlierReleaseGetsAnUploadCheck(t *testing.T) {
+	m := newModel(t, 1, 7, 1, new(uint32(1)))
+	m.settle()
+	group := m.input.Map.BlobGroups[0]
+	group.PendingHandoffs, group.HandoffLeaseEpoch = subtractItems([]uint64{4, 5, 6, 7}, group.Members...)[:1], 1
+	if next := PlanNextMap(m.input).BlobGroups[0]; next.CheckedLeaseEpoch < next.HandoffLeaseEpoch {
+		t.Errorf("CheckedLeaseEpoch is %d, expected at least %d", next.CheckedLeaseEpoch, next.HandoffLeaseEpoch)
+	}
+}
