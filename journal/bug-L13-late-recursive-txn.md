@@ -6,6 +6,8 @@
 
 **Fix.** Both call `txnrequest.DependOnDestinations`. Its first version did not add a missing final slash. A later model-made test showed that it then guarded the wrong keys, and listed outside a token's prefix.
 Another showed that a large copy used up the dependencies of later puts, and that keys written earlier in the request were not followed. Named keys now have their own 1,000, and the transfers share another.
+A third showed that equal shares left keys of a small request unguarded, that a copy of a copy was not followed, and that 1,000 serial listings took 42 s. The transfers now use their 1,000 in order, and are listed 32 at a time
+(`TestLateTxnWithSeveralWritesUndoesNoNewerWrite`).
 
 **Cost.** One listing for each recursive copy or move.
 

@@ -100,7 +100,7 @@ func TestLateCommitOfAnInterruptedCommandUndoesNoNewerWrite(t *testing.T) {
 	}
 }
 
-// checkLateTxnAborts interrupts a txn with writes on a store with 1,001 objects under "large/", and then puts "target/key".
+// checkLateTxnAborts interrupts a txn with writes on a store with 1,001 objects under "large/" and three others, and then puts "target/key".
 func checkLateTxnAborts(t *testing.T, writes string) {
 	listener := &commitdelay.Listener{RequiredText: "target/"}
 	client, err := quire.Connect(t.Context(), startNodeWithListener(t, listener))
@@ -110,7 +110,9 @@ func checkLateTxnAborts(t *testing.T, writes string) {
 		for index := range 1000 {
 			tx.Put(fmt.Sprint("large/", index), nil)
 		}
-		tx.Put("large/key", nil)
+		for _, key := range []string{"large/key", "small/a", "small/key", "single/key"} {
+			tx.Put(key, nil)
+		}
 		return nil
 	})
 	requireNoError(t, err)
@@ -127,6 +129,11 @@ func checkLateTxnAborts(t *testing.T, writes string) {
 func TestLateTxnWithSeveralWritesUndoesNoNewerWrite(t *testing.T) {
 	checkLateTxnAborts(t, `{"op": "copy", "from": "large", "to": "copy", "recursive": true}, {"op": "put", "key": "target/key", "text": ""}`)
 	checkLateTxnAborts(t, `{"op": "put", "key": "staging/key", "text": ""}, {"op": "move", "from": "staging", "to": "target", "recursive": true, "overwrite": true}`)
+	formatCopy := func(from, to string) string {
+		return fmt.Sprintf(`{"op": "copy", "from": %q, "to": %q, "recursive": true, "overwrite": true}`, from, to)
+	}
+	checkLateTxnAborts(t, formatCopy("small", "staging")+","+formatCopy("staging", "target"))
+	checkLateTxnAborts(t, formatCopy("small", "target")+strings.Repeat(","+formatCopy("single", "copy"), 500))
 }
 
 func TestKnownIssueLateLargeCopyUndoesANewerWrite(t *testing.T) {

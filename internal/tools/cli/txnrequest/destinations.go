@@ -3,7 +3,10 @@ package txnrequest
 import (
 	"cmp"
 	"context"
+	"slices"
 	"strings"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/palisade-docs/quire"
 )
@@ -11,6 +14,8 @@ import (
 // maxDependencyCount keeps the record small. It applies to the keys that a request names, and again to the stored
 // objects that it transfers. A repeated command writes those keys too.
 const maxDependencyCount = 1000
+
+const maxParallelListings = 32
 
 // DependOnDestinations keeps a request that arrives after its command has failed from undoing newer writes.
 // A recursive delete needs no dependency, since it reads its prefix.
@@ -25,20 +30,43 @@ func DependOnDestinations(ctx context.Context, client *quire.Client, tx *quire.T
 		}
 		namedKeys = namedKeys[:min(len(namedKeys), maxDependencyCount)]
 	}
-	for _, transfer := range transfers {
-		from, _ := transfer.getPrefixes()
-		sources, err := client.List(ctx, from, quire.Recursive(), quire.WithLimit(max(1, maxDependencyCount/len(transfers))))
+	for batch := range slices.Chunk(transfers, maxParallelListings) {
+		sourceKeys, err := listSourceKeys(ctx, client, batch, maxDependencyCount-len(listedKeys))
 		if err != nil {
 			return err
 		}
-		for _, source := range sources.Entries {
-			listedKeys = transfer.appendDestinations(listedKeys, source.Key)
+		for index, transfer := range batch {
+			listedKeys = transfer.appendDestinations(listedKeys, append(sourceKeys[index], listedKeys...)...)
+			listedKeys = listedKeys[:min(len(listedKeys), maxDependencyCount)]
 		}
 	}
 	for _, key := range append(namedKeys, listedKeys...) {
 		tx.DependOnDestination(key)
 	}
 	return nil
+}
+
+// listSourceKeys returns the first limit stored keys under the source of each of transfers.
+func listSourceKeys(ctx context.Context, client *quire.Client, transfers []Write, limit int) ([][]string, error) {
+	keys := make([][]string, len(transfers))
+	if limit == 0 {
+		return keys, nil
+	}
+	listings, ctx := errgroup.WithContext(ctx)
+	for index, transfer := range transfers {
+		listings.Go(func() error {
+			from, _ := transfer.getPrefixes()
+			listing, err := client.List(ctx, from, quire.Recursive(), quire.WithLimit(limit))
+			if err != nil {
+				return err
+			}
+			for _, entry := range listing.Entries {
+				keys[index] = append(keys[index], entry.Key)
+			}
+			return nil
+		})
+	}
+	return keys, listings.Wait()
 }
 
 // appendDestinations appends the valid keys to which the recursive transfer w maps sourceKeys.
