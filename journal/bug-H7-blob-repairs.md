@@ -30,4 +30,4 @@ makes no decision on a record that missed the check, and the gateway answers `un
 The reproduction script `peer-restart-needs-forced-removal` passes. The cost is one call for each affected group in such a commit, and an optional field in the record.
 
 A model-made review found that a handoff which was pending across the upgrade had no check, although the check of another group started its audit.
-It now gets one (`TestHandoffOfAnEarlierReleaseGetsAnUploadCheck`). That was shown only in the planner.
+It now gets one (`TestHandoffWithoutAnUploadCheckGetsOne`). That was shown only in the planner.

@@ -79,7 +79,7 @@ func (p *planner) finishHandoffs() {
 			continue
 		}
 		set := p.newGroupSet(group)
-		// A handoff of an earlier release has no check, and that of another group would start its audit.
+		// Without its own check, that of another group would start the audit of a handoff.
 		if group.HandoffLeaseEpoch == 0 || group.CheckedLeaseEpoch < group.HandoffLeaseEpoch {
 			p.addUploadCheck(group, uploadCheckDelayMs)
 			group.HandoffLeaseEpoch, group.HandoffVersion = group.CheckedLeaseEpoch, p.Watermarks.GetVersion()

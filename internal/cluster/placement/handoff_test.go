@@ -104,7 +104,7 @@ func TestNodeWithUnreadableDataIsNeitherDrainedNorRemoved(t *testing.T) {
 	}
 }
 
-func TestHandoffOfAnEarlierReleaseGetsAnUploadCheck(t *testing.T) {
+func TestHandoffWithoutAnUploadCheckGetsOne(t *testing.T) {
 	m := newModel(t, 1, 7, 1, new(uint32(1)))
 	m.settle()
 	group := m.input.Map.BlobGroups[0]
