@@ -9,3 +9,8 @@
 **Cost.** A disk that stalls for longer than the read window now loses its shards to other nodes. It had to copy them again anyway.
 
 **Tests.** `TestReplicaThatCannotStoreItsLostCopyIsReplaced` failed before. The reproduction script `full-replica-is-never-replaced` passes.
+
+## The lease of an import without space
+
+Where no other node can take the shard, the import timed out and restarted every 20 s, which renewed its lease of 30 s. A sole source then never reclaimed old versions.
+The timeout is now 35 s, so the unfinished part stays for 15 s longer. `TestImportWithoutSpaceLetsItsSourceReclaimOldVersions` failed before; there was no run on real processes.

@@ -140,9 +140,9 @@ func (r *Replica) checkReplayMemory() error {
 }
 
 // waitForImportSpace delays a page of an import unless a checkpoint would leave half of the reserve free. Its timeout
-// lets the leader hear of the stall first.
+// lets the leader hear of the stall first, and lets the lease expire between two attempts, so that the source reclaims old versions.
 func (r *Replica) waitForImportSpace(ctx context.Context) error {
-	return r.waitForSpace(ctx, 2*stallWarningDelay, func(deferring store.DeferringStore) bool {
+	return r.waitForSpace(ctx, leaseDuration+stallWarningDelay/2, func(deferring store.DeferringStore) bool {
 		freeBytes, reservedBytes := r.env.Disk.EstimateSpace()
 		return freeBytes-deferring.GetUnwrittenBytes() >= reservedBytes/2
 	})

@@ -15,6 +15,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/data/shard/store/pagestore"
 	"github.com/palisade-docs/quire/internal/storage/disk"
 )
@@ -199,5 +200,23 @@ func TestReplayOnAFullDiskStopsBeforeItExceedsTheMemory(t *testing.T) {
 		c.truncateFeed(c.log.getVersion())
 		c.startNode(1, image)
 		c.checkReplica(1, c.log.getVersion(), keyspace.FullRange)
+	})
+}
+
+func TestImportWithoutSpaceLetsItsSourceReclaimOldVersions(t *testing.T) {
+	runCluster(t, 2, []shardSpec{newShard("", 1, 2), newShard("k", 2)}, func(t *testing.T, c *testCluster) {
+		c.put("k1", "old")
+		c.waitUntilConverged()
+		restartOnFullDisk(t, c)
+		// This is enough for the checkpoint after each attempt, but not for the import.
+		c.Environments[1].Disk.FS.(*reportedUsageFS).availableBytes.Store(200 << 20)
+		c.setShards(newShard("", 1, 2))
+		c.waitUntil("the import waits for space", c.replicas[1].isWaitingForSpace.Load)
+		version := c.put("k1", "new")
+		c.updateWatermarks(func(watermarks *topologypb.Watermarks) { watermarks.ReadFloor = version })
+		time.Sleep(4 * leaseDuration)
+		if floor := c.replicas[2].ranges.Load().floors.GetMin(keyspace.NewPrefixRange("k")); floor != version {
+			t.Errorf("the source has floor %d, expected %d", floor, version)
+		}
 	})
 }
