@@ -44,7 +44,7 @@ and every checkpoint lacked a canceled document. A first fix canceled nothing du
 **Cost.** After the switch, a scope whose overwrites outpace the extraction may get an older answer until the new index reaches a version for it.
 
 **Tests.** `TestRebuildFinishesWhileDocumentsAreOverwritten` writes every 8 s again, with one, two and four slots. `TestRebuildDoesNotWaitForDeletedDocuments` replaces
-`TestRebuildCancelsNoExtraction`, which asserted the mechanism of the first fix.
+a test that asserted the mechanism of the first fix.
 
 ## A postponed cancellation extracted deleted documents
 

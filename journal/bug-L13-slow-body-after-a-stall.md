@@ -8,7 +8,7 @@ A model-made test of [the guard against late writes](bug-L13-stalls-and-false-re
 | A put with gaps above 1 s got 503 once it outlasted the journal's retention | The change journal was checked only at the commit | It is also checked every 5 s while a stalled body arrives | The same, and `TestPacedBodyOutlastsTheJournalRetention` |
 | A stalled S3 put got 503 for a write 5 s before it | The gateway's known version advanced only at its own writes | It also reads the version every second | `TestIdleGatewayRefreshesItsKnownVersion` |
 
-`TestOnlyTheJournalAdvancesTheKnownVersionAfterAStall` replaces `TestOnlyACallerThatStillSendsEndsAStall`, which asserted the wrong assumption.
+`TestOnlyTheJournalAdvancesTheKnownVersionAfterAStall` replaces a test that asserted the wrong assumption.
 The S3 gateway checks in the background, because a watch waits 2 s. A longer recovery time was rejected: a slower link would exceed it too.
 
 The reproduction scripts `slow-link-clears-stall-of-abandoned-put`, `long-paced-put-always-gets-503` (with a retention of 20 s) and

@@ -18,5 +18,5 @@ leaves old data wrong; refusing short parts, which the API allows.
 **Cost.** The last free flag bit of the descriptor. Indexes are rebuilt after the upgrade, and each rebuild reads the first chunk of every binary object from 0.3.0 or earlier.
 
 **Tests.** `TestHitsDoNotDependOnThePreviousContentType` and `TestDetectedTypeDoesNotDependOnPartSize` failed before. `TestSelectionDependsOnlyOnBytesAndType` replaces
-`TestSetTextFlags`: it has the same cases, for each combination of old flags. The reproduction scripts `retyped-copy-keeps-old-indexing`,
+the test of the text flags: it has the same cases, for each combination of old flags. The reproduction scripts `retyped-copy-keeps-old-indexing`,
 `x-binary-with-parameter-is-indexed`, `upgrade-omits-generic-documents` and `core-3-short-first-part-changes-type` pass.

@@ -161,7 +161,7 @@ checker and the recorder from 525c4b7 to 4f818f0. Nobody else has checked its ow
 | `TestSteadyChurnLevelsOff` subtracts 29 bytes per chosen id | As strict for all other bytes. The count is the node's own metric; `TestStoreMatchesMap` checks that generated ids leave the runs | Kept |
 | Two forced recovery tests no longer expect the lost version again | Stricter. Every node must refuse that version, and answers at the new one are checked as before | Kept |
 | `TestRemoveRefusesToLoseData` restarts the node before it removes it | Stricter about loss. By design, a dead node whose peers have all restarted is no longer removable by a plain removal | Kept |
-| `TestEvaluateRefusesPastLimits` became a deadline test, and `TestBadQueriesAreRefused` answers a wide prefix | Right: the three limits are gone, and the wide prefix must find its hit. No test of the evaluator bounds the memory of one evaluation | Kept |
+| The test of the evaluator's limits became a deadline test, and `TestBadQueriesAreRefused` answers a wide prefix | Right: the three limits are gone, and the wide prefix must find its hit. No test of the evaluator bounds the memory of one evaluation | Kept |
 | `TestEvaluationsAreBounded`; the admission queue's tests | Stricter. The three old queue cases remain per flow, and a property test bounds the held cost | Kept |
 | The heap limit's values; the watch limit follows memory; pin and lease hold limits | New rules with exact expectations. The pin limit has its own tests | Kept |
 | The test of `lazyDeadline` was deleted | The type was deleted too | Kept |
@@ -236,7 +236,7 @@ that lost a line since 9ae7499. No limit, timeout or seed of a fault test was lo
 | `TestCloseDuringThePinRequestLeavesNoPin` uses fresh snapshots; the backup test blocks a link | `SnapshotAt` now waits for its pin, and the read window bounds `PinDelay`. Without the wait in `Close` the first fails 5 of 5 runs |
 | S3 tests set `StallThreshold` to 1 h, hide `WriteTo`, and half-close only a short body | Needed on a real clock. A half-close now counts as a disconnect. The late-write tests set their own threshold |
 | Forced recoveries expect rejoins; first attempts must be fresh; backups compare more fields; old data opens without logged errors | Stricter |
-| The certifier model, token, key variable, backup retention, `DELETE` body, hyphen and mail footer cases | They follow deliberate changes. The cases of `TestSetTextFlags` moved to the extraction package |
+| The certifier model, token, key variable, backup retention, `DELETE` body, hyphen and mail footer cases | They follow deliberate changes. The cases of the test of the text flags moved to the extraction package |
 | Six more files may use the wall clock | They report, record or digest times, or evaluate a date that a request states |
 | CI runs steps concurrently, and race tests with a runtime overlay | Every step remains and still fails the run. The timeout of a package's tests rose from 10 to 30 minutes |
 | The planted defect `trust_cached_segment_header` was adapted, but went undetected in 5 of 5 runs | **Restored.** Its test relied on `Open` refusing an active segment with a successor, which `Open` now recovers. The test checks the headers itself |
@@ -291,7 +291,7 @@ This review is model-made, by a model that wrote none of the changes. The change
 | Two date tests write their objects 6 s apart, not 5 s | Justified: the documented margin grew from 2 s to 6 s. The assertions are unchanged, and 6 s is the smallest interval that must match |
 | The workers of `TestPutsCommitBetweenTheLocksOfSlowTransactions` have a recursive write | **Weaker.** The bound on put latency under the old workload is **restored** as `TestPutsCommitBesideSlowTransactionsWithoutRecursiveWrites`. The other check fails there, with 1 slow commit instead of at least 2. That starvation is a [cost of the fix](bug-H8-disjoint-locks.md), and has no test |
 | The expected failure that became `TestLateCommitUndoesNoPartialNameDelete` uses `acme/ab`, not `acme/a` | Justified: it fails as expected. The old case now passes, and is **restored** as `TestLateCommitUndoesNoDeleteOfAOneCharacterPartialName` |
-| `TestRebuildCancelsNoExtraction` replaced `TestRebuildFinishesWhileDocumentsAreOverwritten` | **Weaker.** It fails without the fix with 2, 8 and 32 cores, but does not require a rebuild to end during writes. The old test is **restored in part**: it overwrites every 15 s, not 8 s, with extractions of 10 s. That form fails without the fix with 2 cores, but not with 32. The original failed 5 of 6 runs with 2 to 8 cores, 3 of 6 with 16, and none of 6 with 32. So overwrites that outpace extraction still delay a rebuild, and no test bounds that. It ended within 100 overwrites in 8 of 8 runs, and in 4 of 4 without the fix |
+| A test that a rebuild cancels no extraction replaced `TestRebuildFinishesWhileDocumentsAreOverwritten` | **Weaker.** It fails without the fix with 2, 8 and 32 cores, but does not require a rebuild to end during writes. The old test is **restored in part**: it overwrites every 15 s, not 8 s, with extractions of 10 s. That form fails without the fix with 2 cores, but not with 32. The original failed 5 of 6 runs with 2 to 8 cores, 3 of 6 with 16, and none of 6 with 32. So overwrites that outpace extraction still delay a rebuild, and no test bounds that. It ended within 100 overwrites in 8 of 8 runs, and in 4 of 4 without the fix |
 | `runWithUndialableNode` calls `refuseDials`; the lost-upload test calls `runWithLostUploads` | As strict, with the same faults and assertions |
 | `TestPutWithADelayedBodyUndoesNoPartialNameDeleteOfAToken` orders its cases | Stricter: the assertions are the same, and no longer depend on map order |
 | CI runs the voter model concurrently with other steps | Every step remains, and a failure of a nested step still fails the run |
@@ -312,7 +312,7 @@ The changes that the table omits are as strict as before. Nobody else has checke
 | The small member gets one round of 64 MB, not four, once the gateway knows its size | The rounds are **restored**. The old form passes 3 of 3 runs, because every commit is refused. The time before that heartbeat is a known issue |
 | In two rewind tests, the recovered voters do not list the later nodes as seeds | Justified. The old forms fail with a deliberate refusal, which has its own test, and the new ones follow its advice |
 | A damaged last commit beside an old image may be readable, or unavailable | As strict: `not_found` still fails. This test does not require the repair |
-| `TestRebuildDoesNotWaitForDeletedDocuments` replaced `TestRebuildCancelsNoExtraction` | Justified. The old form fails only because it demands the extraction of a deleted document. The overwrite test has its 8 s again |
+| `TestRebuildDoesNotWaitForDeletedDocuments` replaced the test that a rebuild cancels no extraction | Justified. The old form fails only because it demands the extraction of a deleted document. The overwrite test has its 8 s again |
 | `TestCommitWithASlowBundleHasARecentChangeTime` replaced the date test of a large commit | Justified. The old form fails, but sent no commit, and assumed a delay that the leader now refuses |
 | The known issue of unused seeds has three, not one | Justified. The old form passes 5 of 5 runs, and a regular test has two |
 | The tests of a stalled recursive commit, a split and a damaged PDF stream have more cases | Stricter. Their old forms pass |
