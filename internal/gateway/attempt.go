@@ -22,7 +22,8 @@ type commitAttempt struct {
 	deadline   time.Time
 	changeTime changeTime
 	turnTicket turn.Ticket
-	// retryTicket is the turn that the gateway has taken for a retry under guard, or 0.
+	// retryTicket is the turn and lock that the gateway has taken for a retry under guard, or 0.
+	// Its holder has called BeginRetryProposal, and waits for no other turn or lock.
 	retryTicket turn.Ticket
 	// followerOutcomes are those of batchItem.followers in the latest submission without a group.
 	followerOutcomes []certifier.Outcome

@@ -141,9 +141,6 @@ func (g *Gateway) buildRegistrationRequest(attempt *commitAttempt, r *registrati
 	for index, key := range r.keys {
 		request.Names[index] = key[len(r.folder):]
 	}
-	if attempt.retryTicket != 0 && (attempt.retryTicket.HasName(r.folder) || slices.ContainsFunc(r.keys, attempt.retryTicket.HasName)) {
-		request.Ticket = uint64(attempt.retryTicket)
-	}
 	if r.checkedMask != 0 {
 		request.Version = g.shards.writes.FindEquivalentVersion(attempt.record.Snapshot, r.keys[0])
 	}
@@ -167,14 +164,19 @@ func (g *Gateway) finishRegistration(ctx context.Context, attempt *commitAttempt
 			return newOccupiedError(result.OccupiedKey, attempt.record.Snapshot)
 		case !result.IsBlocked || time.Since(startTime) > maxBlockedTime || ctx.Err() != nil:
 			return nil
-		case attempt.retryTicket != 0 && r.call.request.MayWait:
-			// Retries often hold turns on each other's keys, so they wait for only one call.
+		case attempt.retryTicket != 0:
+			// The holder of the turn may be waiting for the lock of this retry.
 			return nil
 		}
-		r.joinCall(nil)
-		r.call.request.MayWait, r.call.request.Principal = true, getPrincipalName(ctx)
-		r.call.sendRequest(g.config.Peers, maxHolderWait+homeTimeout)
+		g.waitAtHome(ctx, r)
 	}
+}
+
+// waitAtHome sends r in a call of its own, which may wait for the holder of a turn.
+func (g *Gateway) waitAtHome(ctx context.Context, r *registration) {
+	r.joinCall(nil)
+	r.call.request.MayWait, r.call.request.Principal = true, getPrincipalName(ctx)
+	r.call.sendRequest(g.config.Peers, maxHolderWait+homeTimeout)
 }
 
 func selectKeys(keys []string, mask uint64) []string {

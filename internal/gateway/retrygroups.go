@@ -1,9 +1,7 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
-	"slices"
 	"sync"
 	"time"
 
@@ -16,13 +14,13 @@ import (
 )
 
 const (
-	// retryTurnHoldMs bounds how long the turn of a retry delays other writers of its key.
+	// retryTurnHoldMs bounds how long the turn of a retry delays the other retries of its principal.
 	retryTurnHoldMs = 350
-	// retryTurnTimeout bounds the wait for that turn.
+	// retryTurnTimeout bounds the wait for that turn, and that for the lock.
 	retryTurnTimeout = time.Second
 )
 
-// retryGroups collects the guarded commits that have lost a conflict on the same key while one of them waits for its turn.
+// retryGroups collects, by principal, the guarded commits that have lost a conflict while one of them waits for its turn.
 type retryGroups struct {
 	mutex      sync.Mutex
 	openGroups map[string]*retryGroup
@@ -31,7 +29,6 @@ type retryGroups struct {
 // retryGroup commits in one log entry. A record without writes certifies the dependencies of all members, and their records are
 // chained to it. They may replace each other's writes, because all had arrived before each checked that its caller still waits.
 type retryGroup struct {
-	turnName string
 	// members, snapshot and ticket are constant once granted is closed.
 	members  []*retryMember
 	snapshot keyspace.Version
@@ -47,54 +44,84 @@ type retryMember struct {
 	attempt *commitAttempt
 	// item is a chained record, or nil if the member has left.
 	item *batchItem
-	// If isDecided is false, the member had no effect. It next queues for contendedKey, or retries alone if that is empty.
-	isDecided    bool
-	contendedKey string
-	err          error
+	// If isDecided is false, the member had no effect. It next queues again, unless isAlone is set.
+	isDecided, isAlone bool
+	err                error
 }
 
-// takeRetryTurn returns a turn on key and a fresh snapshot, or zeros. Turns are advisory.
-func (g *Gateway) takeRetryTurn(ctx context.Context, key string) (turn.Ticket, keyspace.Version) {
+// takeRetryTurn returns the ticket for lockRetryKeys, which has no turn after a failure. The retries of
+// a principal share one turn, because retries whose locks overlap in time can abort each other.
+func (g *Gateway) takeRetryTurn(ctx context.Context) turn.Ticket {
 	ctx, cancel := context.WithTimeout(ctx, retryTurnTimeout)
 	defer cancel()
-	response, err := g.TakeTurn(ctx, &quirev1.TakeTurnRequest{Name: key, HoldMs: retryTurnHoldMs})
+	response, err := g.TakeTurn(ctx, &quirev1.TakeTurnRequest{Name: "retries of " + getPrincipalName(ctx), HoldMs: retryTurnHoldMs})
 	if err != nil {
-		return 0, 0
+		return turn.NewLockTicket(g.config.NodeID)
 	}
-	return turn.Ticket(response.Ticket), response.Snapshot
+	return turn.Ticket(response.Ticket)
 }
 
-// canJoinRetryGroup reports whether attempt is small, and holds no turn or lock for which its group would wait.
+// lockRetryKeys returns a snapshot that includes the writes of sortedKeys in flight, or 0 after a failure. Locks are advisory.
+func (g *Gateway) lockRetryKeys(ctx context.Context, ticket turn.Ticket, sortedKeys []string) keyspace.Version {
+	ctx, cancel := context.WithTimeout(ctx, retryTurnTimeout)
+	defer cancel()
+	g.registerRetryKeys(ctx, sortedKeys)
+	snapshot, err := g.lockPrefixes(ctx, ticket, turn.SummarizeKeys(sortedKeys), turn.RetryLockHold, 0)
+	if err != nil {
+		return 0
+	}
+	return snapshot
+}
+
+// canJoinRetryGroup reports whether attempt is small, and would make its group wait for no turn or lock.
 func (g *Gateway) canJoinRetryGroup(attempt *commitAttempt) bool {
 	if len(attempt.record.WriteKeys) > maxSmallWriteCount || attempt.group != nil || attempt.turnTicket != 0 && !g.locks.HasLock(attempt.turnTicket) {
 		return false
 	}
-	proposal := g.locks.BeginProposal(attempt.record.WriteKeys, 0)
+	return !g.isRetryBlocked(attempt)
+}
+
+func (g *Gateway) isRetryBlocked(attempt *commitAttempt) bool {
+	proposal := g.locks.BeginRetryProposal(attempt.record.WriteKeys, attempt.turnTicket)
 	defer g.locks.EndProposal(proposal)
-	return !proposal.IsBlocked()
+	return proposal.IsBlocked()
+}
+
+// registerRetryKeys waits briefly for the holders of turns on sortedKeys, whom a lock would abort.
+// The registrations end with the next commit of these keys, or expire.
+func (g *Gateway) registerRetryKeys(ctx context.Context, sortedKeys []string) {
+	registrations, _ := g.planRegistrations(g.config.View.GetState(), &commitAttempt{record: certifier.Record{WriteKeys: sortedKeys}})
+	var calls sync.WaitGroup
+	for index := range registrations {
+		calls.Go(func() {
+			registrations[index].request.MaxWaitUs = uint32(maxHolderWait.Microseconds())
+			g.waitAtHome(ctx, &registrations[index])
+		})
+	}
+	calls.Wait()
 }
 
 // joinRetryGroup returns when the group of member has its turn. The caller must then call finishRetryGroup.
 func (g *Gateway) joinRetryGroup(ctx context.Context, member *retryMember) *retryGroup {
-	groups, key := &g.retries, member.contendedKey
+	groups, principal := &g.retries, getPrincipalName(ctx)
 	groups.mutex.Lock()
-	group := groups.openGroups[key]
+	group := groups.openGroups[principal]
 	isOwner := group == nil || len(group.members) == api.MaxWriteGroupSize
 	if isOwner {
-		group = &retryGroup{turnName: key, granted: make(chan struct{}), decided: make(chan struct{})}
-		groups.openGroups[key] = group
+		group = &retryGroup{granted: make(chan struct{}), decided: make(chan struct{})}
+		groups.openGroups[principal] = group
 	}
 	group.members = append(group.members, member)
 	group.snapshot = max(group.snapshot, member.attempt.record.Snapshot, member.attempt.nextSnapshot)
 	group.prepared.Add(1)
 	groups.mutex.Unlock()
 	if isOwner {
-		ticket, snapshot := g.takeRetryTurn(context.WithoutCancel(ctx), key)
-		if groups.mutex.Lock(); groups.openGroups[key] == group {
-			delete(groups.openGroups, key)
+		group.ticket = g.takeRetryTurn(context.WithoutCancel(ctx))
+		if groups.mutex.Lock(); groups.openGroups[principal] == group {
+			delete(groups.openGroups, principal)
 		}
 		groups.mutex.Unlock()
-		group.ticket, group.snapshot = ticket, max(group.snapshot, snapshot)
+		group.snapshot = max(group.snapshot, g.lockRetryKeys(context.WithoutCancel(ctx), group.ticket, group.listWrittenKeys()))
 		close(group.granted)
 	}
 	<-group.granted
@@ -148,42 +175,34 @@ func (g *Gateway) submitRetryGroup(ctx context.Context, group *retryGroup) {
 			item.deadline = selectEarlierDeadline(item.deadline, member.attempt.deadline)
 			item.appendDeadline = selectEarlierDeadline(item.appendDeadline, member.attempt.changeTime.appendDeadline)
 		}
-		// The encoded record has no writes, but waits for the turns and locks of its followers.
+		// The encoded record has no writes, but registers those of its followers.
 		head.record.WriteKeys = writeKeys
 		err = g.submitCommit(ctx, head, item)
 	}
-	turnName := group.selectTurnName(chain, writeKeys, head.outcome.ConflictKey)
 	for index, member := range chain {
 		switch {
 		case errcode.Has(err, errcode.OutcomeUnknown) || err != nil && errcode.From(err).Code == errcode.Internal:
 			member.isDecided, member.err = true, err
 		case err != nil:
-			member.contendedKey = ""
+			member.isAlone = true
 		case head.followerOutcomes[index].Reason == certifier.ReasonResolved:
-			member.contendedKey, member.attempt.nextSnapshot = turnName, head.nextSnapshot
+			member.attempt.nextSnapshot = head.nextSnapshot
 		default:
 			member.isDecided, member.attempt.outcome, member.attempt.nextSnapshot = true, head.followerOutcomes[index], head.nextSnapshot
 		}
 	}
 }
 
-// selectTurnName returns the folder around writeKeys, which is sorted, so that groups that abort each other merge. A turn on it
-// blocks no writer of a subfolder, so a chain that shares a conflictKey in one returns to that key, and stays there.
-func (r *retryGroup) selectTurnName(chain []*retryMember, writeKeys []string, conflictKey string) string {
-	if len(writeKeys) == 0 {
-		return conflictKey
+func (r *retryGroup) listWrittenKeys() (sortedKeys []string) {
+	for _, member := range r.members {
+		sortedKeys = append(sortedKeys, member.attempt.guard.writtenKeys...)
 	}
-	folder := keyspace.GetFolder(writeKeys[0][:keyspace.GetCommonPrefixLength(writeKeys[0], writeKeys[len(writeKeys)-1])])
-	isShared := !slices.ContainsFunc(chain, func(member *retryMember) bool { return !slices.Contains(member.attempt.record.WriteKeys, conflictKey) })
-	hasTurnOnOtherKey := r.turnName != conflictKey && slices.Contains(writeKeys, r.turnName)
-	if isShared && !hasTurnOnOtherKey && keyspace.GetFolder(conflictKey) != folder {
-		return conflictKey
-	}
-	return cmp.Or(folder, keyspace.HiddenPrefix)
+	return sortDistinct(sortedKeys)
 }
 
 func (g *Gateway) endRetryTurn(attempt *commitAttempt) {
 	if attempt.retryTicket != 0 {
+		g.releaseLock(attempt.retryTicket)
 		g.endTurn(attempt.retryTicket, attempt.nextSnapshot, false)
 		attempt.retryTicket = 0
 	}

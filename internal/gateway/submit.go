@@ -21,6 +21,9 @@ func (g *Gateway) submitCommit(ctx context.Context, attempt *commitAttempt, item
 	var proposal *turn.Proposal
 	defer func() { g.locks.EndProposal(proposal) }()
 	item.beginProposal = func() *turn.Proposal {
+		if attempt.retryTicket != 0 {
+			return &turn.Proposal{}
+		}
 		if proposal == nil {
 			proposal = g.locks.BeginProposal(attempt.record.WriteKeys, attempt.turnTicket)
 		}

@@ -228,6 +228,11 @@ func (g *Gateway) takeTurnAtHome(ctx context.Context, request *gatewaypb.TakeTur
 	} else if err == nil && state == turn.StateWaiting {
 		err = errcode.New(errcode.Overloaded, "no turn on %q within %v: more transactions arrive than can commit one after another", request.Name, maxTurnWait)
 	}
+	if retryLocks := g.locks.ListRetryLocks(request.Name); err == nil && len(retryLocks) > 0 {
+		// Their holders no longer wait for turns.
+		retryLocks.WaitForEnd(ctx)
+		snapshot, err = g.ChooseSnapshot(ctx, 0)
+	}
 	if err != nil {
 		g.config.Turns.EndTurn(ticket, 0, false)
 		return nil, err

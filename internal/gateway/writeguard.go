@@ -92,35 +92,45 @@ func (g *Gateway) submitGuardedMutations(ctx context.Context, attempt *commitAtt
 	guard.planDependencies(record, g.getTokenScopes())
 	err := g.submitMutations(ctx, attempt, mutations)
 	for stalledRetryCount := 0; err == nil && !guard.hasOwnConflict && guard.hasCausedAbort(&attempt.outcome); {
-		member := &retryMember{attempt: attempt, contendedKey: attempt.outcome.ConflictKey}
-		if scope, isTombstone := strings.CutPrefix(member.contendedKey, keyspace.FolderTombstonePrefix); isTombstone {
+		member, conflictKey := &retryMember{attempt: attempt}, attempt.outcome.ConflictKey
+		// Only the holder of a lock with priority passes the commit's own lock.
+		needsLock := !g.locks.CoversKey(attempt.turnTicket, conflictKey)
+		if scope, isTombstone := strings.CutPrefix(conflictKey, keyspace.FolderTombstonePrefix); isTombstone {
 			// Partial names with the same first character share this tombstone.
-			guard.prefixTombstones[member.contendedKey] = listPrefixTombstones(guard.writtenKeys, scope)
+			guard.prefixTombstones[conflictKey] = listPrefixTombstones(guard.writtenKeys, scope)
+			needsLock = guard.prefixTombstones[conflictKey] == nil
 		}
 		if attempt.outcome = (certifier.Outcome{}); guard.HasStalled() {
 			if stalledRetryCount++; stalledRetryCount > maxStalledRetryCount {
 				return errcode.New(errcode.Unavailable, "the delayed transaction was not committed, because a newer write may have overtaken it; send it again, or give it an id")
 			}
 		}
-		canJoinGroup := g.canJoinRetryGroup(attempt)
-		for canJoinGroup && !member.isDecided && member.contendedKey != "" && !guard.HasStalled() {
+		for needsLock && !member.isDecided && !member.isAlone && !guard.HasStalled() && g.canJoinRetryGroup(attempt) {
 			g.retryInGroup(ctx, member, mutations)
 		}
 		if err = member.err; !member.isDecided {
-			err = g.retryAlone(ctx, attempt, mutations, member.contendedKey)
+			err = g.retryAlone(ctx, attempt, mutations, needsLock)
 		}
 	}
 	return err
 }
 
-// retryAlone submits mutations again, in a turn on contendedKey unless that is empty.
-func (g *Gateway) retryAlone(ctx context.Context, attempt *commitAttempt, mutations []object.Mutation, contendedKey string) error {
-	var turnSnapshot keyspace.Version
-	if contendedKey != "" && !attempt.guard.HasStalled() && !attempt.turnTicket.HasName(contendedKey) {
-		attempt.retryTicket, turnSnapshot = g.takeRetryTurn(ctx, contendedKey)
+// retryAlone submits mutations again. With needsLock it locks their keys, unless the request has stalled or waits for another lock.
+func (g *Gateway) retryAlone(ctx context.Context, attempt *commitAttempt, mutations []object.Mutation, needsLock bool) error {
+	var lockSnapshot keyspace.Version
+	if needsLock && !attempt.guard.HasStalled() && !g.isRetryBlocked(attempt) {
+		attempt.retryTicket = g.takeRetryTurn(ctx)
 		defer g.endRetryTurn(attempt)
+		lockSnapshot = g.lockRetryKeys(ctx, attempt.retryTicket, attempt.guard.writtenKeys)
+		proposal := g.locks.BeginRetryProposal(attempt.record.WriteKeys, attempt.turnTicket)
+		if proposal.IsBlocked() {
+			g.locks.EndProposal(proposal)
+			g.endRetryTurn(attempt)
+		} else {
+			defer g.locks.EndProposal(proposal)
+		}
 	}
-	if isReady, err := g.prepareRetry(ctx, attempt, max(turnSnapshot, attempt.record.Snapshot, attempt.nextSnapshot)); !isReady {
+	if isReady, err := g.prepareRetry(ctx, attempt, max(lockSnapshot, attempt.record.Snapshot, attempt.nextSnapshot)); !isReady {
 		return err
 	}
 	return g.submitMutations(ctx, attempt, mutations)
@@ -130,9 +140,11 @@ func (g *Gateway) retryAlone(ctx context.Context, attempt *commitAttempt, mutati
 func (g *Gateway) retryInGroup(ctx context.Context, member *retryMember, mutations []object.Mutation) {
 	member.item = nil
 	attempt, group := member.attempt, g.joinRetryGroup(ctx, member)
+	proposal := g.locks.BeginRetryProposal(attempt.record.WriteKeys, attempt.turnTicket)
+	defer g.locks.EndProposal(proposal)
 	defer g.finishRetryGroup(ctx, group, member)
-	if attempt.guard.HasStalled() {
-		// Another member may be a later write of the same caller.
+	// After a stall, another member may be a later write of the same caller.
+	if attempt.guard.HasStalled() || proposal.IsBlocked() {
 		return
 	}
 	if isReady, err := g.prepareRetry(ctx, attempt, group.snapshot); !isReady {
@@ -144,7 +156,7 @@ func (g *Gateway) retryInGroup(ctx context.Context, member *retryMember, mutatio
 	if item, err := g.encodeCommit(follower, mutations); err == nil && len(item.bundle) <= maxBatchBytes/2 && certifier.EncodedRecord(item.record).MarkChained() {
 		member.item = &item
 	} else {
-		member.contendedKey = ""
+		member.isAlone = true
 	}
 }
 

@@ -18,6 +18,8 @@ const (
 	MaxLockHold = 8 * time.Second
 	// LockLease is the hold of a first attempt's prefix lock, and the extension of each renewal.
 	LockLease = time.Second
+	// RetryLockHold identifies the lock that a gateway takes on the keys of a retry. It has priority over LockLease.
+	RetryLockHold = LockLease + time.Millisecond
 	// MaxLockedPrefixCount bounds the prefixes of all locks of one principal.
 	MaxLockedPrefixCount = 2048
 )
@@ -33,6 +35,8 @@ type LockRequest struct {
 	// Sequence orders the locks with an equal Hold. It is the same on all nodes.
 	Sequence uint64
 }
+
+func (r *LockRequest) isRetry() bool { return r.Hold == RetryLockHold }
 
 // hasPriorityOver is a total order, so holders cannot deadlock. A transaction requests a longer Hold after each conflict.
 func (r *LockRequest) hasPriorityOver(other *LockRequest) bool {
@@ -140,6 +144,10 @@ func (t *LockTable) AddLock(request LockRequest) (earlierProposals WaitSet, isAd
 	t.maxSequence = max(t.maxSequence, request.Sequence)
 	t.locks[request.Ticket], t.periodMembers[lock] = lock, struct{}{}
 	for proposal := range t.proposals {
+		// The holder of the lock that blocks proposal may come to wait for the retry.
+		if request.isRetry() && slices.ContainsFunc(proposal.blockingLocks, func(other *prefixLock) bool { return !other.isRetry() && other.releaseTime.IsZero() }) {
+			continue
+		}
 		if _, isCovered := request.findCoveringPrefix(proposal.sortedKeys); isCovered {
 			if proposal.ended == nil {
 				proposal.ended = make(chan struct{})
@@ -163,6 +171,26 @@ func (t *LockTable) HasLock(ticket Ticket) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return t.locks[ticket] != nil
+}
+
+// CoversKey reports whether ticket has a lock on a prefix of key.
+func (t *LockTable) CoversKey(ticket Ticket, key string) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	lock := t.locks[ticket]
+	return lock != nil && coversAllKeys(lock.Prefixes, []string{key})
+}
+
+// ListRetryLocks returns the locks of retries that overlap prefix.
+func (t *LockTable) ListRetryLocks(prefix string) (locks WaitSet) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, lock := range t.locks {
+		if lock.isRetry() && hasOverlap(lock.Prefixes, []string{prefix}) {
+			locks = append(locks, lock.released)
+		}
+	}
+	return locks
 }
 
 // RenewLock makes a lock last for at least LockLease from now, within MaxLockHold. It ignores an unknown ticket.
@@ -194,11 +222,23 @@ func (t *LockTable) ReleaseLock(ticket Ticket) {
 
 // BeginProposal registers a commit that writes sortedKeys and has ticket, which may be 0. The caller must call EndProposal.
 func (t *LockTable) BeginProposal(sortedKeys []string, ticket Ticket) *Proposal {
+	return t.addProposal(sortedKeys, ticket, false)
+}
+
+// BeginRetryProposal is BeginProposal for a retry, which does not wait for the locks of retries.
+func (t *LockTable) BeginRetryProposal(sortedKeys []string, ticket Ticket) *Proposal {
+	return t.addProposal(sortedKeys, ticket, true)
+}
+
+func (t *LockTable) addProposal(sortedKeys []string, ticket Ticket, isRetry bool) *Proposal {
 	proposal := &Proposal{sortedKeys: sortedKeys}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	own := t.locks[ticket]
 	for _, lock := range t.locks {
+		if isRetry && lock.isRetry() {
+			continue
+		}
 		if _, isCovered := lock.findCoveringPrefix(sortedKeys); isCovered && (own == nil || lock.hasPriorityOver(&own.LockRequest)) {
 			proposal.blockingLocks = append(proposal.blockingLocks, lock)
 		}

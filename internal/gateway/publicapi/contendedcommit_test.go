@@ -1,0 +1,81 @@
+package publicapi_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/testing/testcluster"
+)
+
+// commitLoad is a closed loop of commits without an id on all nodes, beside one Go client that keeps putting each of busyKeys.
+type commitLoad struct {
+	clientCount int
+	busyKeys    []string
+	// hasRead adds a snapshot, and a read of a key that nobody writes.
+	hasRead      bool
+	formatWrites func(clientIndex int) string
+}
+
+func (l commitLoad) sendCommit(f *fixture, clientIndex int) {
+	body := fmt.Sprintf(`{"writes": [%s]`, l.formatWrites(clientIndex))
+	if l.hasRead {
+		snapshot, err := f.root.Begin().GetSnapshot(f.Context())
+		f.requireNoError(err)
+		body += fmt.Sprintf(`, "snapshot": %d, "reads": [{"key": "settings"}]`, snapshot)
+	}
+	request := f.newWriteRequest(http.MethodPost, body+"}")
+	request.URL.Host = f.cluster.GetAddress(clientIndex % 3)
+	var response struct{ Outcome struct{ Committed bool } }
+	if result := f.sendRequest(request); json.Unmarshal([]byte(result.body), &response) != nil || !response.Outcome.Committed {
+		f.Errorf("client %d got status %d and %s, expected a commit", clientIndex, result.status, result.body)
+	}
+}
+
+func (l commitLoad) checkAllCommits(t *testing.T) {
+	runWithCluster(t, testcluster.Options{NodeCount: 3}, func(f *fixture) {
+		f.cluster.WaitUntilHealthy(time.Minute)
+		f.cluster.Network.SetDelay(2*time.Millisecond, 0)
+		var clients sync.WaitGroup
+		endTime := time.Now().Add(1500 * time.Millisecond)
+		startLoop := func(write func()) {
+			clients.Go(func() {
+				for time.Now().Before(endTime) && !f.Failed() {
+					write()
+				}
+			})
+		}
+		for _, key := range l.busyKeys {
+			startLoop(func() { f.putText(key, "concurrent") })
+		}
+		for clientIndex := range l.clientCount {
+			startLoop(func() { l.sendCommit(f, clientIndex) })
+		}
+		clients.Wait()
+	})
+}
+
+func TestCommitsWithAReadAndASharedKeyAreNotRefused(t *testing.T) {
+	commitLoad{clientCount: 12, hasRead: true, busyKeys: []string{"project/manifest"}, formatWrites: func(clientIndex int) string {
+		return fmt.Sprintf(`{"put": {"key": "project/%d"}}, {"put": {"key": "project/manifest"}}`, clientIndex)
+	}}.checkAllCommits(t)
+}
+
+func TestCommitOfTwoBusyKeysIsNotRefused(t *testing.T) {
+	commitLoad{clientCount: 1, hasRead: true, busyKeys: []string{"acme/x/manifest", "acme/y/manifest"}, formatWrites: func(int) string {
+		return `{"put": {"key": "acme/x/manifest"}}, {"put": {"key": "acme/y/manifest"}}`
+	}}.checkAllCommits(t)
+}
+
+func TestBusyKeysOfAnotherPrefixRefuseNoRecursiveCommit(t *testing.T) {
+	commitLoad{clientCount: 12, busyKeys: []string{"other/x/manifest", "other/y/manifest"}, formatWrites: func(clientIndex int) string {
+		prefix := "other"
+		if clientIndex < 2 {
+			prefix = "acme"
+		}
+		return fmt.Sprintf(`{"delete": {"key": "%[1]s/tmp/%[2]d/", "recursive": true}}, {"put": {"key": "%[1]s/x/manifest"}}, {"put": {"key": "%[1]s/y/manifest"}}`, prefix, clientIndex)
+	}}.checkAllCommits(t)
+}
