@@ -14,21 +14,41 @@ was planned again: it lost its prefix lock, waited for the memory of its own fir
 
 **Fix.** Under a `gateway.WriteGuard`, each record depends on every key that it writes. If such a dependency aborts it, the gateway keeps the plan, turn and lock:
 
-1. It takes a turn on the contended key, and a fresh snapshot. Small commits that lose on that key meanwhile share the turn.
+1. It takes its principal's turn for retries, which that principal's small commits on the node share. It waits up to 100 ms for the holders of turns on their keys,
+   takes a prefix lock on those keys, and then a fresh snapshot. A member that another transaction's lock blocks leaves the group.
 2. A record without writes certifies each transaction's own reads, and the gateway checks that its caller still waits.
    If the request has stalled, it leaves the group, and the change journal must show no newer write of its keys.
 3. Another record without writes certifies the dependencies of the whole group, and the members' records are chained to it in the same log entry.
    A member that reads a write of an earlier one waits for the next round.
 
 An earlier form replaced the dependency on a key by the append deadline after two conflicts. A caller that gave up within the first second could then have its next write of that key undone.
-With turns on single keys only, 60 clients that wrote three of 20 keys got 503 for 13% of their commits. A group that loses now queues for the folder around its keys, and that load had no refusal.
-Under CPU load such a group then lost repeatedly to those with a turn on a key, so it returns to a key in a subfolder that all its members write.
 The outcome of a resent record names no key, so its conflict is retried too. That was found by reading, and has no test.
 
 A commit into thousands of folders depends on several ranges of [folder tombstones](bug-L13-slow-body-after-a-stall.md). A single range had let unrelated deletes refuse it.
 
 Rejected: a deadline in log time, which stands still during an election, a dependency on the whole destination prefix, which any busy folder would break,
 and a second snapshot in each record, which changes the log.
+
+## Turns alone did not suffice
+
+The first retry groups took only a turn: on the contended key, and after another conflict on the folder around their keys. Model-made tests of ordinary loads showed false refusals.
+Such a turn blocks no writer of a key in another folder, and hidden tombstones put the recursive commits of all principals into one group.
+These are committed and refused commits in single runs of 12 s on a busy machine:
+
+| Reproduction script | Unguarded (f7230d1) | Turns | Locks |
+|---|---|---|---|
+| `shared-manifest-refuses-commits` | 8,014 and 0 | 1,333 and 8 | 2,732 and 0 |
+| `two-busy-keys-refuse-commit` | 215 and 0 | 24 and 5 | 122 and 0 |
+| `tenants-share-a-retry-group` | 569 and 0 | 109 and 8 | 113 and 0 |
+
+Tried on the way: a lock only after the second conflict was slower in total, since the round between mostly lost. A retry's lock first made other retries leave their groups, and had no priority
+over the lock of a recursive commit, which both caused refusals. It then starved HTTP puts, whose retries hold only a turn. So the retry waits for such turns, and `TakeTurn` waits for the retry's lock.
+
+Twelve clients that replaced one folder got 503 even with the append deadline: each took its snapshot before the locks ahead of it had ended. Such a commit now waits for them first.
+That raised a run of 5 s from 265 commits and 19 failures to 1,017 and 12. **Still open:** those 12 got 503 after up to 2 s. From reading, a node that sees a new lock
+before the release of the previous one counts it to the old lock period, and its own requests wait for that period's end. This has no deterministic test.
+
+See `TestCommitsWithAReadAndASharedKeyAreNotRefused`, `TestCommitOfTwoBusyKeysIsNotRefused`, `TestBusyKeysOfAnotherPrefixRefuseNoRecursiveCommit` and `TestConcurrentReplacementsOfAFolderRarelyAbort`.
 
 ## Partial names
 
@@ -59,6 +79,7 @@ The reproduction scripts `late-commit-within-a-second-undoes-put`, `commit-witho
 
 A commit without an id that takes over a second gets 503 if one of its keys is written meanwhile, and needs the change journals of those keys if it
 waited that long for its snapshot. Each conflict stores the bundle again, and steps 2 and 3 take a version each.
-In single runs of 3 s with 30 to 300 clients, loads on shared keys committed 0.3 to 1.9 times as much as with the append deadline; random subsets of few keys lose most.
+In single runs, loads on shared keys committed 0.65 to 1.0 times as much as with the append deadline, and about half with a link delay of 20 ms.
+At that delay a contended commit takes 0.6 to 0.9 s, so some runs had refusals. HTTP puts of the same keys then got 503 in 17 of 28 calls, against 12 of 28 with the append deadline.
 A commit that loses conflicts for over 1 s gets 503. Each guarded record has one more range.
 The append deadline now only bounds [change times](bug-W8-delayed-write-across-backup.md). The leader reads its clock just before the append, not atomically with it.

@@ -104,6 +104,9 @@ func (g *Gateway) certifyRequest(ctx context.Context, request *quirev1.CommitReq
 		if snapshot, err = g.lockPrefixes(ctx, attempt.turnTicket, prefixes, turn.LockLease, turn.MaxHold); err != nil {
 			return err
 		}
+		if attempt.guard != nil && g.waitForPriorLocks(ctx, attempt.turnTicket, writes) {
+			snapshot = 0
+		}
 	}
 	if g.locks.HasLock(attempt.turnTicket) {
 		defer g.startLockRenewals(attempt.turnTicket).Stop()

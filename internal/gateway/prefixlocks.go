@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -84,6 +85,22 @@ func (g *Gateway) waitForPrecedingLocks(ctx context.Context, request turn.LockRe
 	for ; len(precedingLocks) > 0 && ctx.Err() == nil; precedingLocks = g.locks.ListPrecedingLocks(request) {
 		precedingLocks.WaitForEnd(ctx)
 	}
+}
+
+// waitForPriorLocks waits up to turn.LockLease for the locks that have priority over ticket and cover a prefix that writes remove.
+// It reports whether there were any. The commit would wait for them in any case, and then conflict with their holders.
+func (g *Gateway) waitForPriorLocks(ctx context.Context, ticket turn.Ticket, writes []write) bool {
+	removals := slices.DeleteFunc(slices.Clone(writes), func(w write) bool { return w.kind == writeCopy })
+	proposal := g.locks.BeginProposal(sortDistinct(listRecursiveSources(removals)), ticket)
+	if g.locks.EndProposal(proposal); !proposal.IsBlocked() {
+		return false
+	}
+	defer g.startLockRenewals(ticket).Stop()
+	ctx, cancel := context.WithTimeout(ctx, turn.LockLease)
+	defer cancel()
+	// submitCommit reports a lock that remains.
+	_ = proposal.WaitForLocks(ctx)
+	return true
 }
 
 // waitForLocks is turn.Proposal.WaitForLocks, with a barrier that also serves the caller's retries at other nodes.

@@ -40,7 +40,7 @@ func (l commitLoad) checkAllCommits(t *testing.T) {
 		f.cluster.WaitUntilHealthy(time.Minute)
 		f.cluster.Network.SetDelay(2*time.Millisecond, 0)
 		var clients sync.WaitGroup
-		endTime := time.Now().Add(1500 * time.Millisecond)
+		endTime := time.Now().Add(4 * time.Second)
 		startLoop := func(write func()) {
 			clients.Go(func() {
 				for time.Now().Before(endTime) && !f.Failed() {
@@ -59,7 +59,7 @@ func (l commitLoad) checkAllCommits(t *testing.T) {
 }
 
 func TestCommitsWithAReadAndASharedKeyAreNotRefused(t *testing.T) {
-	commitLoad{clientCount: 12, hasRead: true, busyKeys: []string{"project/manifest"}, formatWrites: func(clientIndex int) string {
+	commitLoad{clientCount: 12, hasRead: true, formatWrites: func(clientIndex int) string {
 		return fmt.Sprintf(`{"put": {"key": "project/%d"}}, {"put": {"key": "project/manifest"}}`, clientIndex)
 	}}.checkAllCommits(t)
 }
@@ -78,4 +78,32 @@ func TestBusyKeysOfAnotherPrefixRefuseNoRecursiveCommit(t *testing.T) {
 		}
 		return fmt.Sprintf(`{"delete": {"key": "%[1]s/tmp/%[2]d/", "recursive": true}}, {"put": {"key": "%[1]s/x/manifest"}}, {"put": {"key": "%[1]s/y/manifest"}}`, prefix, clientIndex)
 	}}.checkAllCommits(t)
+}
+
+// An aborted record takes a version too.
+func TestConcurrentReplacementsOfAFolderRarelyAbort(t *testing.T) {
+	const commitCount = 36
+	load := commitLoad{clientCount: 12, formatWrites: func(clientIndex int) string {
+		return fmt.Sprintf(`{"delete": {"key": "site/", "recursive": true}}, {"put": {"key": "site/%d"}}, {"put": {"key": "site/index"}}`, clientIndex)
+	}}
+	runWithCluster(t, testcluster.Options{NodeCount: 3}, func(f *fixture) {
+		f.cluster.WaitUntilHealthy(time.Minute)
+		f.cluster.Network.SetDelay(2*time.Millisecond, 0)
+		first, err := f.root.Put(f.Context(), "site/index", nil)
+		f.requireNoError(err)
+		var clients sync.WaitGroup
+		for clientIndex := range load.clientCount {
+			clients.Go(func() {
+				for range commitCount / load.clientCount {
+					load.sendCommit(f, clientIndex)
+				}
+			})
+		}
+		clients.Wait()
+		last, err := f.root.Put(f.Context(), "site/index", nil)
+		f.requireNoError(err)
+		if versionCount := int(last.Version - first.Version); versionCount > 2*commitCount {
+			f.Errorf("%d commits took %d versions, expected at most 2 each", commitCount, versionCount)
+		}
+	})
 }
