@@ -101,12 +101,12 @@ func TestLateCommitOfAnInterruptedCommandUndoesNoNewerWrite(t *testing.T) {
 }
 
 // checkLateTxnAborts interrupts a txn with writes on a store with 1,001 objects under "large/" and three others, and then puts "target/key".
-func checkLateTxnAborts(t *testing.T, writes string) {
+func checkLateTxnAborts(t *testing.T, writes string, reads ...string) {
 	listener := &commitdelay.Listener{RequiredText: "target/"}
 	client, err := quire.Connect(t.Context(), startNodeWithListener(t, listener))
 	requireNoError(t, err)
 	defer client.Close()
-	_, err = client.Transact(t.Context(), func(tx *quire.Tx) error {
+	loaded, err := client.Transact(t.Context(), func(tx *quire.Tx) error {
 		for index := range 1000 {
 			tx.Put(fmt.Sprint("large/", index), nil)
 		}
@@ -117,7 +117,11 @@ func checkLateTxnAborts(t *testing.T, writes string) {
 	})
 	requireNoError(t, err)
 	requestPath := filepath.Join(t.TempDir(), "request.json")
-	requireNoError(t, os.WriteFile(requestPath, []byte(`{"writes": [`+writes+`]}`), 0o666))
+	fields := `"writes": [` + writes + `]`
+	if len(reads) > 0 {
+		fields += fmt.Sprintf(`, "snapshot": %d, "reads": [%s]`, loaded.Version, strings.Join(reads, ","))
+	}
+	requireNoError(t, os.WriteFile(requestPath, []byte("{"+fields+"}"), 0o666))
 	delay, _ := interruptAtCommit(t, listener, "txn", requestPath)
 	_, err = client.Put(t.Context(), "target/key", []byte("new"))
 	requireNoError(t, err)
@@ -134,9 +138,16 @@ func TestLateTxnWithSeveralWritesUndoesNoNewerWrite(t *testing.T) {
 	}
 	checkLateTxnAborts(t, formatCopy("small", "staging")+","+formatCopy("staging", "target"))
 	checkLateTxnAborts(t, formatCopy("small", "target")+strings.Repeat(","+formatCopy("single", "copy"), 500))
+	checkLateTxnAborts(t, strings.Repeat(formatCopy("small", "copy")+",", 500)+formatCopy("small", "target"))
+	checkLateTxnAborts(t, strings.Repeat(`{"op": "delete", "key": "a"},`, 1000)+`{"op": "delete", "key": "target/key"}`)
 }
 
 func TestKnownIssueLateLargeCopyUndoesANewerWrite(t *testing.T) {
 	knownissue.ExpectFailure(t, "expected an abort")
 	checkLateTxnAborts(t, `{"op": "copy", "from": "large", "to": "target", "recursive": true, "overwrite": true}`)
+}
+
+func TestKnownIssueLateTxnWithASnapshotUndoesANewerWrite(t *testing.T) {
+	knownissue.ExpectFailure(t, "expected an abort")
+	checkLateTxnAborts(t, `{"op": "put", "key": "target/key", "text": ""}`, `{"key": "single/key"}`)
 }

@@ -3,6 +3,7 @@ package txnrequest
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"strings"
 
@@ -20,15 +21,15 @@ const maxParallelListings = 32
 // DependOnDestinations keeps a request that arrives after its command has failed from undoing newer writes.
 // A recursive delete needs no dependency, since it reads its prefix.
 func DependOnDestinations(ctx context.Context, client *quire.Client, tx *quire.Tx, writes ...Write) error {
-	var namedKeys, listedKeys []string
+	namedKeys, listedKeys := dependencySet{}, dependencySet{}
 	var transfers []Write
 	for _, write := range writes {
 		if !write.IsRecursive {
-			namedKeys = append(namedKeys, cmp.Or(write.To, write.Key))
+			namedKeys.addKey(cmp.Or(write.To, write.Key))
 		} else if write.Operation != OperationDelete {
-			transfers, namedKeys = append(transfers, write), write.appendDestinations(namedKeys, namedKeys...)
+			transfers = append(transfers, write)
+			namedKeys.addDestinations(write, nil)
 		}
-		namedKeys = namedKeys[:min(len(namedKeys), maxDependencyCount)]
 	}
 	for batch := range slices.Chunk(transfers, maxParallelListings) {
 		sourceKeys, err := listSourceKeys(ctx, client, batch, maxDependencyCount-len(listedKeys))
@@ -36,11 +37,11 @@ func DependOnDestinations(ctx context.Context, client *quire.Client, tx *quire.T
 			return err
 		}
 		for index, transfer := range batch {
-			listedKeys = transfer.appendDestinations(listedKeys, append(sourceKeys[index], listedKeys...)...)
-			listedKeys = listedKeys[:min(len(listedKeys), maxDependencyCount)]
+			listedKeys.addDestinations(transfer, sourceKeys[index])
 		}
 	}
-	for _, key := range append(namedKeys, listedKeys...) {
+	maps.Copy(namedKeys, listedKeys)
+	for key := range namedKeys {
 		tx.DependOnDestination(key)
 	}
 	return nil
@@ -69,13 +70,21 @@ func listSourceKeys(ctx context.Context, client *quire.Client, transfers []Write
 	return keys, listings.Wait()
 }
 
-// appendDestinations appends the valid keys to which the recursive transfer w maps sourceKeys.
-func (w Write) appendDestinations(destinations []string, sourceKeys ...string) []string {
-	from, to := w.getPrefixes()
-	for _, key := range sourceKeys {
+// dependencySet holds up to maxDependencyCount keys.
+type dependencySet map[string]bool
+
+func (s dependencySet) addKey(key string) {
+	if len(s) < maxDependencyCount {
+		s[key] = true
+	}
+}
+
+// addDestinations adds the valid keys to which the recursive transfer maps storedKeys and the keys of s.
+func (s dependencySet) addDestinations(transfer Write, storedKeys []string) {
+	from, to := transfer.getPrefixes()
+	for _, key := range slices.AppendSeq(storedKeys, maps.Keys(s)) {
 		if suffix, isSource := strings.CutPrefix(key, from); isSource && to+suffix != "" && len(to+suffix) <= quire.MaxKeyBytes {
-			destinations = append(destinations, to+suffix)
+			s.addKey(to + suffix)
 		}
 	}
-	return destinations
 }
