@@ -188,7 +188,7 @@ func (f *Fence) adoptRecoveries(ctx context.Context, offer, request *membershipp
 	}
 	if offer.IsConfirmed && !isOwnHistoryEnded && !f.mayFollowHistory(own, offer) {
 		if !f.hasLoggedOtherHistory.Swap(true) {
-			f.env.Logger.Error("other voters lead another history of this cluster, which this node does not follow; stop them, or empty this node's voters to join them",
+			f.env.Logger.Error("other voters lead another history of this cluster, which this node does not follow; stop them, or back up this history and empty just a majority of its voters to join them",
 				"voters", topology.NewMap(offer.Map).GetVoterIDs())
 		}
 		return nil
