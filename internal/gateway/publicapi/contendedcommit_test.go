@@ -8,13 +8,15 @@ import (
 	"testing"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/testing/knownissue"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
 // commitLoad is a closed loop of commits without an id on all nodes, beside one Go client that keeps putting each of busyKeys.
 type commitLoad struct {
-	clientCount int
-	busyKeys    []string
+	clientCount    int
+	busyKeys       []string
+	addedLinkDelay time.Duration
 	// hasRead adds a snapshot, and a read of a key that nobody writes.
 	hasRead      bool
 	formatWrites func(clientIndex int) string
@@ -38,7 +40,7 @@ func (l commitLoad) sendCommit(f *fixture, clientIndex int) {
 func (l commitLoad) checkAllCommits(t *testing.T) {
 	runWithCluster(t, testcluster.Options{NodeCount: 3}, func(f *fixture) {
 		f.cluster.WaitUntilHealthy(time.Minute)
-		f.cluster.Network.SetDelay(2*time.Millisecond, 0)
+		f.cluster.Network.SetDelay(2*time.Millisecond+l.addedLinkDelay, 0)
 		var clients sync.WaitGroup
 		endTime := time.Now().Add(4 * time.Second)
 		startLoop := func(write func()) {
@@ -106,4 +108,11 @@ func TestConcurrentReplacementsOfAFolderRarelyAbort(t *testing.T) {
 			f.Errorf("%d commits took %d versions, expected at most 2 each", commitCount, versionCount)
 		}
 	})
+}
+
+func TestKnownIssueContendedCommitsWithoutAnIDAreRefusedOnSlowLinks(t *testing.T) {
+	knownissue.ExpectFailure(t, "status 503")
+	commitLoad{clientCount: 12, hasRead: true, addedLinkDelay: 50 * time.Millisecond, formatWrites: func(clientIndex int) string {
+		return fmt.Sprintf(`{"put": {"key": "project/%d"}}, {"put": {"key": "project/manifest"}}`, clientIndex)
+	}}.checkAllCommits(t)
 }
