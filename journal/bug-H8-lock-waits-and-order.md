@@ -13,7 +13,7 @@ In simulated runs of the four workers, one waited for up to 96 s between two com
 three attempts without a lock, and four in sequence, take that long. Some lock periods end without a commit at 7.5 s. Neither a shorter join window nor skipping the holder's wait for turns changed that, so both were dropped.
 
 **Cost.** A move that can never commit fails after 16 attempts or its timeout, whichever is later. The limit is needed because a client cannot tell a loss to an older holder from a lock that misses a writer.
-So a move behind more than about 14 older holders of one folder can still fail. In a simulation it committed behind 16 workers, and failed behind 24: `TestKnownIssueMoveBehindManyLockHoldersExhaustsItsAttempts`.
+So a move behind more than about 14 older holders of one folder can still fail. In a simulation it committed behind 16 workers, and mostly failed behind 24: `TestKnownIssueMoveBehindManyLockHoldersExhaustsItsAttempts`.
 
 **Tests.** `TestWaitsForLocksDoNotExhaustTheRetryTimeout` was an expected failure. See also `TestLockPriorityGrowsWithTheWaitAndQueuedAttemptsAreBounded`.
 With the reproduction scripts `recursive-move-starves-beside-subfolder-locks` and `overlapping-locks-starve-writers`, all 8 moves and all 439 puts committed.

@@ -79,7 +79,8 @@ The reproduction scripts `late-commit-within-a-second-undoes-put`, `commit-witho
 
 A commit without an id that takes over a second gets 503 if one of its keys is written meanwhile, and needs the change journals of those keys if it
 waited that long for its snapshot. Each conflict stores the bundle again, and steps 2 and 3 take a version each.
+A model-made test of recorded histories counted about 550 versions for 300 contended commits. The manual now says that retries may take versions.
 In single runs, loads on shared keys committed 0.65 to 1.0 times as much as with the append deadline, and about half with a link delay of 20 ms.
 At that delay a contended commit takes 0.6 to 0.9 s, so some runs had refusals. HTTP puts of the same keys then got 503 in 17 of 28 calls, against 12 of 28 with the append deadline.
-A commit that loses conflicts for over 1 s gets 503. Each guarded record has one more range.
+A commit that loses conflicts for over 1 s gets 503, which is open (`TestKnownIssueContendedCommitsWithoutAnIDAreRefusedOnSlowLinks`). Each guarded record has one more range.
 The append deadline now only bounds [change times](bug-W8-delayed-write-across-backup.md). The leader reads its clock just before the append, not atomically with it.

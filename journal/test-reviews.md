@@ -326,7 +326,7 @@ Three further known issues had left the README, although the manual or the journ
 
 ## The fixes after 47335bd
 
-This review is model-made, by a model that wrote none of the changes. It read every change to an existing test or harness up to 73804ee, and ran the old forms against the new code.
+This review is model-made, by a model that wrote none of the changes. It read every change to an existing test or harness up to b0b116e, and ran the old forms against the new code.
 The restorations of 560a8b7 and 437497d only add workload, cases or limits. CI, the scripts and the planted defects are unchanged. Every known-issue test failed for its stated reason.
 The changes that the table omits only add tests or cases. Nobody else has checked this review's own tests.
 

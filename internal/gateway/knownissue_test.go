@@ -24,5 +24,8 @@ func TestKnownIssueTransactionAboveTheLockHoldLosesEveryConflict(t *testing.T) {
 
 func TestKnownIssueMoveBehindManyLockHoldersExhaustsItsAttempts(t *testing.T) {
 	knownissue.ExpectFailure(t, "attempts committed within the timeout")
-	checkMovesBesideSlowWorkers(t, 1, 24, 1)
+	// The move commits in about one of eight runs.
+	for range 5 {
+		checkMovesBesideSlowWorkers(t, 1, 24, 1)
+	}
 }
