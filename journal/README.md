@@ -132,6 +132,9 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - L10: [`tolerated_failures` counted nodes that could not stand in](bug-L10-tolerated-failures-overstated.md)
 - L11: [A transient read error deleted intact data](bug-L11-read-errors-delete-data.md)
 - L12: [Damage to the last synced record passed for a torn tail](bug-L12-damaged-last-record.md)
+- L13: [Commits without an id were guarded only in part](bug-L13-commits-without-an-id.md)
+- L13: [A late blind write with an idempotency key undid a newer put](bug-L13-idempotent-blind-write.md)
+- L13: [The late recursive copy of a killed `quire txn` undid a newer put](bug-L13-late-recursive-txn.md)
 - L13: [A late request undid a newer acknowledged write](bug-L13-late-write.md)
 - L13: [After one pause, a node refused the puts of a hot key indefinitely](bug-L13-pause-collapses-a-hot-key.md)
 - L13: [A paused gateway committed abandoned writes](bug-L13-paused-gateway.md)
@@ -172,6 +175,7 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - [C2: copies within one commit expanded without a reservation](bug-C2-commit-expansion.md)
 - [C3: a backlog of large commits exhausted replicas and voters](bug-C3-backlog-memory.md)
 - C4: [Forwarded turn waiters exceeded the memory of their home](bug-C4-forwarded-turn-waiters.md)
+- C4: [Commits that waited at a folder's home were charged to no budget there](bug-C4-forwarded-write-waits.md)
 - [C4: watches and forwarded reads took memory without admission](bug-C4-watch-and-forwarded-read-memory.md)
 - [C5: small reads of large descriptors exhausted a node](bug-C5-descriptor-read-memory.md)
 - C6: [Unread S3 listings were outside the memory limit](bug-C6-unread-listings.md)
@@ -198,6 +202,8 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - H7: [Blob groups without enough complete members were never repaired](bug-H7-blob-repairs.md)
 - H7: [Shard repairs that were slow or did not start](bug-H7-shard-repairs.md)
 - H8: [Locks on disjoint prefixes starved a write that spans them](bug-H8-disjoint-locks.md)
+- H8: [A cut link between two gateways defeated a prefix lock](bug-H8-lock-across-a-cut-link.md)
+- H8: [Waits for prefix locks exhausted the retry timeout](bug-H8-lock-waits-and-order.md)
 - H8: [Overlapping prefix locks starved plain writers](bug-H8-overlapping-locks.md)
 - H8: [A recursive move livelocked with a writer in a subfolder](bug-H8-recursive-move-livelock.md)
 - H8: [A move livelocked with recursive deletes of unrelated keys](bug-H8-tombstone-livelock.md)
@@ -208,6 +214,7 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - H11: [One S3 folder marker made export write nothing](bug-H11-folder-marker-export.md)
 - [H11: watch events and gRPC replies above the message limits](bug-H11-large-watch-events-and-grpc-replies.md)
 - H12: [A drain during PDF uploads failed searches with a minimum version](bug-H12-drain-to-a-cold-extractor.md)
+- H12: [A body that a forced removal lost blocked text searches for good](bug-H12-lost-body-blocks-text-search.md)
 - H12: [One tenant's unindexed bodies stopped text search for a whole partition](bug-H12-one-body-stops-a-partition.md)
 - H13: [Two small workbooks stopped all extraction on a node](bug-H13-workbook-blocks-extraction.md)
 - H14: [One renewed upload stopped the collection of all later chunks](bug-H14-renewed-upload-stops-collection.md)
@@ -225,41 +232,69 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - O5: [The history checker was looser than the manual](bug-O5-loose-history-checker.md)
 - [A test binary ran its whole suite again as the text extractor](bug-CI-extractor-runs-the-tests.md)
 - [`TestPowerLossResumesFromJournal` failed in 2% of its runs](bug-CI-index-status-read-twice.md)
+- P83: [Forwarded reads of all principals had one share of the turn slots](bug-P83-forwarded-reads-share-turn-slots.md)
+- [The advice for two histories destroyed objects that both had](bug-advice-for-two-histories.md)
 - [A backup during a restore's verification saved an empty version](bug-backup-during-restore-verification.md)
 - [Backups and restores that met each other, a bad disk or another client](bug-backup-during-restore.md)
 - [A backup of a 0.2.0 cluster renamed the old backup's files, and then failed](bug-backup-migrates-before-failing.md)
+- [Each update of a backup added a pack for each full pack that it inserted into](bug-backup-packs-multiply.md)
 - [A snapshot that was closed during an election kept its pin](bug-closed-snapshot-keeps-its-pin.md)
 - [An S3 completion dropped a part that had just been replaced](bug-completion-ignores-replaced-part.md)
 - [An object that a small body replaced kept its space for hours](bug-core-4-truncated-object-keeps-space.md)
 - [Many open snapshots stopped all commits](bug-core-5-open-snapshots-stop-commits.md)
+- [A crash in a shared zone delayed commits by over 2 s](bug-crash-in-shared-zone.md)
 - [A stalled node blocked the drain of another](bug-disks-4-stalled-disk-blocks-drain-of-other-node.md)
+- [With the endpoints of two clusters, chance selected the cluster](bug-endpoints-of-two-clusters.md)
 - [An export to FUSE was not synced](bug-export-unsynced-on-fuse.md)
 - [A failed sync of another file was reported as damage of the chunk index](bug-false-index-damage-after-failed-sync.md)
 - [User requests could name hidden keys](bug-hidden-keys-accepted.md)
+- [Text answers went back to an old version](bug-index-1-rebuild-switch-rewinds-answers.md)
+- [A rebuild changed the hits after a lost body was stored again](bug-index-4-lost-duplicate-differs-after-rebuild.md)
+- [A split near the memory limit evicted its parts](bug-index-5-split-doubles-content-table.md)
 - [An index recovery kept asking a node with a stalled disk](bug-index-recovery-retries-stalled-source.md)
 - [A failed sync of an index file stopped the node](bug-index-sync-error-stops-node.md)
+- [One tenant's large text queries got another's refused](bug-large-text-queries-unfair.md)
 - [A node that died with a damaged pack needed a forced removal](bug-last-1-dead-node-with-damaged-pack-needs-force.md)
 - [Damaged record headers on two nodes left the cluster unhealthy](bug-last-2-two-damaged-headers-never-heal.md)
 - [A crash after growth deleted a pack that returns EIO](bug-last-3-crash-after-growth-deletes-unreadable-pack.md)
 - [A persisted index could list segments that its content table did not know](bug-lead-content-table-older-than-segments.md)
 - [Three leads in the S3 gateway and the restore](bug-lead-s3-gateway-and-restore.md)
+- [Prefix locks had no total limit, and waits for turns had no principal](bug-locks-1-shares-of-principals.md)
+- [A leaderless survivor kept `quire-s3` from the restored cluster](bug-manual-3-s3-gateway-never-reconnects.md)
+- [`QuireNoLeader` never fired with the manual's scrape configuration](bug-manual-4-no-leader-alert-never-fires.md)
+- [A put on a minority of the nodes ended with an unknown outcome](bug-manual-5-minority-put-is-not-refused.md)
 - [One broken link and a restart of the leader stopped the cluster](bug-members-1-broken-link-and-dormancy.md)
+- [A short pause put new writes into one zone](bug-members-1-pause-puts-writes-in-one-zone.md)
 - [A damaged log and an old image lost commits](bug-members-2-damaged-log-and-old-image.md)
+- [The history that the operator had given up prevailed](bug-members-2-wrong-history-prevails.md)
 - [A load balancer in `--join` blocked the restart of a sole voter](bug-members-3-balancer-seed-blocks-restart.md)
+- [One damaged voter can leave three running nodes without a leader](bug-members-4-damaged-longest-log.md)
+- [Short pauses add permanent blob groups](bug-members-5-pauses-add-blob-groups.md)
+- [A missing voter directory counted as an intact, empty log](bug-members-6-missing-voter-directory.md)
 - [A voter behind a firewall never became dormant](bug-members-6-undialable-voter-never-dormant.md)
 - [Six small defects of membership](bug-membership-refusals-and-delays.md)
 - [memory-1 and memory-2: a remote replica never received a watch's size limit](bug-memory-1-remote-watch-size-limit.md)
+- [Chunk reads took a holder past its memory](bug-memory-1-unwritten-peer-responses.md)
+- [A replica on a full disk never recovered](bug-memory-2-full-minority-never-recovers.md)
 - [memory-3: concurrent reads of large history records exhausted replicas](bug-memory-3-history-block-memory.md)
 - [memory-6: the replay of large journal blocks exhausted every node](bug-memory-6-journal-replay-memory.md)
+- [A power loss at the end of a forced recovery ended the cluster](bug-operator-1-power-loss-during-recovery.md)
+- [A forced recovery left two leaders](bug-operator-2-recovery-leaves-two-leaders.md)
 - [A crash during a replacement ended the cluster](bug-operator-3-crash-during-a-replacement.md)
+- [A fenced node called a possible recovery impossible](bug-operator-5-fenced-node-refuses-recovery.md)
 - [A text search that was paged across an upgrade mixed two rankings](bug-page-token-across-upgrade.md)
 - [A later upload part reported a lease that it did not have](bug-part-reports-false-lease.md)
 - [A pause during a restore turned committed ids into aborted ones](bug-paused-import-aborts-committed-ids.md)
+- [A pin retains whole files after deletes on a full disk](bug-pin-retains-files-of-a-full-disk.md)
 - [Four defects of the fixes for full disks, seeds, drains and connectivity](bug-placement-1-4-defects-of-the-placement-fixes.md)
 - [A restart of the voters forgot that a stopped node had the only copy](bug-placement-5-restart-forgets-unreadable-data.md)
+- [A put outlived the deletion of its bucket](bug-put-survives-bucket-recreation.md)
+- [Resumed watches fell behind until `journal_truncated`](bug-record-2-resumed-watch-never-catches-up.md)
 - [Transient read errors on two followers ended the cluster](bug-record-3-read-errors-end-the-cluster.md)
 - [A trial hedge timed out on a faster link](bug-record-4-trial-hedge-times-out.md)
 - [A test of forced recovery assumed that a member had applied the last commit](bug-recovery-test-assumes-an-applied-commit.md)
+- [A restart made a reachable voter dormant, or hid unreadable data](bug-restart-loses-vote-or-damage-flag.md)
+- [A node restarted without its cluster key served every local caller as root](bug-restart-without-key-serves-as-root.md)
 - [A restore kept the wrong S3 records, and lost the right ones](bug-restore-and-hidden-records.md)
 - [An interrupted restore could not finish, or misreported its effect](bug-restore-cannot-finish.md)
 - [A restore into an earlier release never finished](bug-restore-into-earlier-release.md)
@@ -271,8 +306,16 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - [A rebuild with 400,000 top-level prefixes exhausted memory](bug-search-5-queue-for-each-tenant.md)
 - [A tenant with pending documents did not advance behind an older backlog](bug-search-6-tenant-behind-older-backlog.md)
 - [Fixes of the extraction missed other text](bug-search-extraction-regressions.md)
+- [A refused run of `restore` let `backup --keep` remove the version of another run](bug-second-restore-releases-hold.md)
+- [An interrupted initialization leaves no leader](bug-shards-1-interrupted-init.md)
 - [A token with the prefix `/` reached other tenants' date records](bug-slash-token-reads-hidden-records.md)
+- [Paused peers stopped all downloads for a minute](bug-storage-1-paused-peers-hold-the-response-budget.md)
+- [A replica that emptied its store on a full disk was never replaced](bug-storage-2-full-replica-is-never-replaced.md)
+- [A legal search page got `too_large`](bug-storage-3-search-charged-for-every-partition.md)
+- [A voter without any free space blocks a start of all voters](bug-storage-4-full-voter-blocks-cold-start.md)
 - [A sweep skipped a chunk that a compaction had just relocated](bug-sweep-skips-relocated-chunk.md)
+- [No storage node rejoined after a recovery from the image of a replaced voter](bug-third-1-recovery-strands-storage-nodes.md)
+- [A recovery discarded an acknowledged commit that its log retained](bug-third-2-acknowledged-retained-commit-is-discarded.md)
 - [Transfers stayed on a node with a slow link](bug-transfers-1-no-hedge-at-one-slow-node.md)
 - [SnapshotAt refused a version that a narrower pin kept](bug-transfers-2-snapshot-at-refuses-pinned-version.md)
 - [The client bypassed a connection wrapper of Config.Dial](bug-transfers-3-dial-wrapper-is-bypassed.md)
@@ -280,7 +323,12 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - [Transact resent a slow commit without a bound](bug-transfers-5-slow-commit-retries-forever.md)
 - [A distant client could not renew its pins in time](bug-transfers-6-renewal-slots-lose-pins.md)
 - [A stalled successor, and a leader that stayed dormant](bug-unfit-successor-and-dormant-leader.md)
+- [No tool named the object whose body was unreadable](bug-unreadable-body-has-no-name.md)
+- [The handle of a slow HTTP upload expired early](bug-upload-lease-of-a-slow-post.md)
 - [A compaction discarded a damaged log before its repair](bug-voters-1-compaction-discards-damaged-log.md)
+- [A forced voter dropped its recovery, and led the other history's voters](bug-voters-forced-voter-drops-its-recovery.md)
 - [Waiting parts of HTTP uploads delayed each other](bug-waiting-parts-hold-memory.md)
+- [Intact objects counted as damaged after the segment of a lost body was deleted](bug-watch-1-stored-body-stays-damaged.md)
+- [A split refuses the text searches of a tenant with a backlog (open)](bug-watch-2-split-refuses-a-tenant-with-a-backlog.md)
 - [Two unsafe writes after a forced removal](bug-writes-after-a-forced-removal.md)
 - [A committed id was refused or reported as aborted after a restore](bug-wrong-outcomes-after-restore.md)

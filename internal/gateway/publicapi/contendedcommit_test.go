@@ -116,3 +116,23 @@ func TestKnownIssueContendedCommitsWithoutAnIDAreRefusedOnSlowLinks(t *testing.T
 		return fmt.Sprintf(`{"put": {"key": "project/%d"}}, {"put": {"key": "project/manifest"}}`, clientIndex)
 	}}.checkAllCommits(t)
 }
+
+func TestKnownIssueContendedCommitsWithoutAnIDSkipVersions(t *testing.T) {
+	knownissue.ExpectFailure(t, "expected one each")
+	load := commitLoad{clientCount: 12, hasRead: true, formatWrites: func(int) string { return `{"put": {"key": "project/manifest"}}` }}
+	runWithCluster(t, testcluster.Options{NodeCount: 3}, func(f *fixture) {
+		f.cluster.WaitUntilHealthy(time.Minute)
+		f.cluster.Network.SetDelay(2*time.Millisecond, 0)
+		first, err := f.root.Put(f.Context(), "marker", nil)
+		f.requireNoError(err)
+		var clients sync.WaitGroup
+		for clientIndex := range load.clientCount {
+			clients.Go(func() { load.sendCommit(f, clientIndex) })
+		}
+		clients.Wait()
+		last, err := f.root.Begin().GetSnapshot(f.Context())
+		if f.requireNoError(err); int(last-first.Version) != load.clientCount {
+			f.Errorf("%d commits took %d versions, expected one each", load.clientCount, last-first.Version)
+		}
+	})
+}
