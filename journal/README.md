@@ -83,6 +83,7 @@ Figures here are history, taken at the commit that added them. The current ones 
 - [Failed syncs and unreadable sectors](device-errors.md)
 - [RPC transport](transport.md)
 - [The Go heap](heap.md)
+- [Allocations and their bounds](allocation-audit.md)
 - [Access control and plain HTTP](access-control.md)
 
 ## Clients and tools
@@ -327,6 +328,7 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - [The handle of a slow HTTP upload expired early](bug-upload-lease-of-a-slow-post.md)
 - [A compaction discarded a damaged log before its repair](bug-voters-1-compaction-discards-damaged-log.md)
 - [A forced voter dropped its recovery, and led the other history's voters](bug-voters-forced-voter-drops-its-recovery.md)
+- [An import that waited for space flooded the log, and its stall was rarely reported](bug-waiting-import-hides-its-stall.md)
 - [Waiting parts of HTTP uploads delayed each other](bug-waiting-parts-hold-memory.md)
 - [Intact objects counted as damaged after the segment of a lost body was deleted](bug-watch-1-stored-body-stays-damaged.md)
 - [A split refuses the text searches of a tenant with a backlog (open)](bug-watch-2-split-refuses-a-tenant-with-a-backlog.md)

@@ -153,8 +153,13 @@ var errSpaceTimeout = errors.New("the disk has no space for the range")
 // waitForSpace returns a sourceError after timeout, or once only a copy from a peer can bring the replica up to date.
 func (r *Replica) waitForSpace(ctx context.Context, timeout time.Duration, hasSpace func(store.DeferringStore) bool) error {
 	deferring, canDefer := r.store.(store.DeferringStore)
-	defer r.isWaitingForSpace.Store(false)
-	for waitedDuration := time.Duration(0); canDefer && !hasSpace(deferring); waitedDuration += maxRetryDelay {
+	var waitedDuration time.Duration
+	defer func() {
+		if waitedDuration >= stallWarningDelay { // A shorter call must not hide the wait of another.
+			r.isWaitingForSpace.Store(false)
+		}
+	}()
+	for ; canDefer && !hasSpace(deferring); waitedDuration += maxRetryDelay {
 		if waitedDuration >= timeout {
 			return sourceError{errSpaceTimeout}
 		}

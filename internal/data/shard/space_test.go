@@ -16,6 +16,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
+	"github.com/palisade-docs/quire/internal/data/shard/store"
 	"github.com/palisade-docs/quire/internal/data/shard/store/pagestore"
 	"github.com/palisade-docs/quire/internal/storage/disk"
 )
@@ -96,6 +97,20 @@ func TestFullReplicaCopiesItsRangesOnceTheFeedHasPassedIt(t *testing.T) {
 		addSpace()
 		c.waitUntilConverged()
 		c.checkReplica(1, c.log.getVersion(), keyspace.FullRange)
+	})
+}
+
+func TestCallerWithSpaceHidesNoWaitingImport(t *testing.T) {
+	runCluster(t, 2, []shardSpec{newShard("", 1, 2), newShard("k", 2)}, func(t *testing.T, c *testCluster) {
+		c.put("k1", "descriptor")
+		c.waitUntilConverged()
+		defer restartOnFullDisk(t, c)()
+		c.setShards(newShard("", 1, 2))
+		replica := c.replicas[1]
+		c.waitUntil("the import waits for space", replica.isWaitingForSpace.Load)
+		if err := replica.waitForSpace(t.Context(), time.Second, func(store.DeferringStore) bool { return true }); err != nil || !replica.isWaitingForSpace.Load() {
+			t.Errorf("isWaitingForSpace is false after a call with the error %v, expected true", err)
+		}
 	})
 }
 
