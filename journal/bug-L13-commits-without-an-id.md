@@ -83,4 +83,6 @@ A model-made test of recorded histories counted about 550 versions for 300 conte
 In single runs, loads on shared keys committed 0.65 to 1.0 times as much as with the append deadline, and about half with a link delay of 20 ms.
 At that delay a contended commit takes 0.6 to 0.9 s, so some runs had refusals. HTTP puts of the same keys then got 503 in 17 of 28 calls, against 12 of 28 with the append deadline.
 A commit that loses conflicts for over 1 s gets 503, which is open (`TestKnownIssueContendedCommitsWithoutAnIDAreRefusedOnSlowLinks`). Each guarded record has one more range.
+A model-made test found two more triggers. With a cut link between two followers, each lock waited 300 ms for the silent peer, and 6% of commits were refused. Locks now skip such a peer
+(`TestPrefixLockDoesNotWaitForASilentPeer`); two runs of `cut-link-refuses-contended-commits` then refused 0 of 8,581 and 17 of 7,091. Beside seven deletes of the folder a second, up to 6% are still refused.
 The append deadline now only bounds [change times](bug-W8-delayed-write-across-backup.md). The leader reads its clock just before the append, not atomically with it.

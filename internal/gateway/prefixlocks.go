@@ -49,7 +49,8 @@ func (g *Gateway) lockPrefixes(ctx context.Context, ticket turn.Ticket, prefixes
 	earlierProposals, isAdded := g.locks.AddLock(convertLockRequest(request))
 	var peers []*transport.Peer
 	if isAdded {
-		peers = g.listLivePeers()
+		// A silent peer would delay every lock by homeTimeout.
+		peers = slices.DeleteFunc(g.listLivePeers(), func(peer *transport.Peer) bool { return !peer.IsHealthy() })
 	}
 	for _, peer := range peers {
 		calls.Go(func() {

@@ -136,3 +136,32 @@ func TestKnownIssueContendedCommitsWithoutAnIDSkipVersions(t *testing.T) {
 		}
 	})
 }
+
+func TestPrefixLockDoesNotWaitForASilentPeer(t *testing.T) {
+	load := commitLoad{clientCount: 24, formatWrites: func(int) string { return `{"put": {"key": "project/a"}}, {"put": {"key": "project/manifest"}}` }}
+	runWithCluster(t, testcluster.Options{NodeCount: 3}, func(f *fixture) {
+		f.cluster.WaitUntilHealthy(time.Minute)
+		f.cluster.Network.SetDelay(2*time.Millisecond, 0)
+		leader := f.cluster.FindLeader()
+		first, second := f.cluster.GetAddress((leader+1)%3), f.cluster.GetAddress((leader+2)%3)
+		f.cluster.Network.SetBlocked(first, second, true)
+		f.cluster.Network.SetBlocked(second, first, true)
+		const roundCount, homeTimeout = 60, 300 * time.Millisecond
+		slowCount := 0
+		for range roundCount {
+			var clients sync.WaitGroup
+			startTime := time.Now()
+			for clientIndex := range load.clientCount {
+				request := f.newWriteRequest(http.MethodPost, `{"writes": [`+load.formatWrites(clientIndex)+`]}`)
+				request.URL.Host = first
+				clients.Go(func() { f.sendRequest(request) })
+			}
+			if clients.Wait(); time.Since(startTime) >= homeTimeout {
+				slowCount++
+			}
+		}
+		if slowCount > roundCount/2 {
+			f.Errorf("%d of %d rounds took %v of simulated time, expected at most half", slowCount, roundCount, homeTimeout)
+		}
+	})
+}
