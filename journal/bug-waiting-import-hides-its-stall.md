@@ -9,3 +9,8 @@
 **Cost.** None.
 
 **Test.** `TestCallerWithSpaceHidesNoWaitingImport` fails without the fix.
+
+## A stall that outlasted the node's shards
+
+The same test saw a full node stay "stalled" after its shards had moved, so the status tolerated no failure. The applier kept waiting for space for a block of the dropped ranges. That wait now ends once
+the block is superseded (`TestSupersededBlockDoesNotWaitForSpace`), at no cost. The reproduction script failed 2 of 6 runs before, and none of 12 after. With no free byte the replica cannot drop its ranges, and stays stalled.

@@ -181,6 +181,10 @@ func (r *Replica) isJournalBacklogged() bool {
 	return r.journal.GetPendingBytes() > heapsize.LimitCacheBytes(maxPendingJournalBytes)
 }
 
+func (r *Replica) isSuperseded(block changejournal.Block) bool {
+	return r.progress.getApplied() != block.After || !slices.Equal(r.ranges.Load().tracked, block.Ranges)
+}
+
 // applyBlock journals and applies block, and publishes its version.
 func (r *Replica) applyBlock(ctx context.Context, block changejournal.Block) error {
 	for r.isBlockedByDamage() || r.isJournalBacklogged() {
@@ -192,13 +196,13 @@ func (r *Replica) applyBlock(ctx context.Context, block changejournal.Block) err
 		}
 	}
 	if len(block.Commits) > 0 {
-		if err := r.waitForStoreMemory(ctx, hasPuts(block.Commits)); err != nil {
+		if err := r.waitForStoreMemory(ctx, block); err != nil {
 			return err
 		}
 	}
 	startTime := time.Now()
 	err := r.writeLock.run(ctx, func() error {
-		if r.progress.getApplied() != block.After || !slices.Equal(r.ranges.Load().tracked, block.Ranges) {
+		if r.isSuperseded(block) {
 			return errPollSuperseded
 		}
 		if err := r.store.Apply(block.Commits); err != nil {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/data/changejournal"
 	"github.com/palisade-docs/quire/internal/data/shard/store"
 	"github.com/palisade-docs/quire/internal/storage/disk"
 )
@@ -118,11 +119,11 @@ func (r *Replica) shouldPausePuts() bool {
 	return true
 }
 
-// waitForStoreMemory delays a write that neither the disk nor the memory of the store has room for.
-func (r *Replica) waitForStoreMemory(ctx context.Context, hasPuts bool) error {
+// waitForStoreMemory delays a block that neither the disk nor the memory of the store has room for, until it is superseded.
+func (r *Replica) waitForStoreMemory(ctx context.Context, block changejournal.Block) error {
 	return r.waitForSpace(ctx, math.MaxInt64, func(deferring store.DeferringStore) bool {
 		forPuts, forDeletes := deferring.IsMemoryExhausted()
-		return !forDeletes && (!hasPuts || !forPuts && !r.shouldPausePuts())
+		return !forDeletes && (!hasPuts(block.Commits) || !forPuts && !r.shouldPausePuts()) || r.isSuperseded(block)
 	})
 }
 

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"strings"
@@ -16,6 +17,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
+	"github.com/palisade-docs/quire/internal/data/changejournal"
 	"github.com/palisade-docs/quire/internal/data/shard/store"
 	"github.com/palisade-docs/quire/internal/data/shard/store/pagestore"
 	"github.com/palisade-docs/quire/internal/storage/disk"
@@ -232,6 +234,23 @@ func TestImportWithoutSpaceLetsItsSourceReclaimOldVersions(t *testing.T) {
 		time.Sleep(4 * leaseDuration)
 		if floor := c.replicas[2].ranges.Load().floors.GetMin(keyspace.NewPrefixRange("k")); floor != version {
 			t.Errorf("the source has floor %d, expected %d", floor, version)
+		}
+	})
+}
+
+func TestSupersededBlockDoesNotWaitForSpace(t *testing.T) {
+	runCluster(t, 2, []shardSpec{newShard("", 1, 2)}, func(t *testing.T, c *testCluster) {
+		defer restartOnFullDisk(t, c)()
+		for index := range 100 {
+			c.put(fmt.Sprint(index), strings.Repeat("d", 8000))
+			time.Sleep(time.Second)
+		}
+		c.waitUntil("the replica waits for space", c.replicas[1].isWaitingForSpace.Load)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		block := changejournal.Block{After: c.replicas[1].progress.getApplied(), Commits: []object.Commit{{Mutations: []object.Mutation{{Key: "k", Descriptor: []byte("d")}}}}}
+		if err := c.replicas[1].waitForStoreMemory(ctx, block); err != nil {
+			t.Errorf("a block of other ranges waited until the error %v, expected no wait", err)
 		}
 	})
 }
