@@ -11,3 +11,6 @@ no fix is claimed. The run predates the rule that a restarted holder is unverifi
   schedule emptied another. That is the cost of bug-L20-empty-disk-and-old-image.md. The schedule runs no forced recovery, and was not changed for this.
 - Before those runs, 12 of 48 that began with one node stopped at the refusal of bug-L19-seedless-image-forks.md, because the schedule gave only the first
   sole voter its seeds. It now restarts the members whenever a cluster of one or two nodes grows to three.
+
+A further 4,074 runs of 1,358 new seeds were made on four later commits, 1,428 of them on e131138. None lost data or gave a wrong answer. Two more, `nodes=3,seed=110114` and
+`nodes=5,seed=130001`, emptied voters right after a power cut of another, and ended in the same wait for `cluster recover`.
