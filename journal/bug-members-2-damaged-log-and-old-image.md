@@ -46,3 +46,5 @@ So the voters wait, and `cluster recover` continues. If both the last batch and 
 
 `TestDamagedLastCommitAndOldImageGiveNoWrongAnswer`, `TestLossOfTheLastSyncedEntryIsRepairedOrReported`, `TestForcedRecoveryKeepsCommitsThatADamagedLogProves` and `TestForcedRecoveryDropsADamagedUncommittedEntry`.
 A voter writes small batches twice, with two concurrent syncs. A log of an earlier release gets its marker at its first start.
+
+The sync of the marker was not measured alone. With it and all other fixes, one client's median commit takes 3.2 ms against 2.7 ms for 0.3.0.

@@ -14,3 +14,6 @@
 
 The same test saw a full node stay "stalled" after its shards had moved, so the status tolerated no failure. The applier kept waiting for space for a block of the dropped ranges. That wait now ends once
 the block is superseded (`TestSupersededBlockDoesNotWaitForSpace`), at no cost. The reproduction script failed 2 of 6 runs before, and none of 12 after. With no free byte the replica cannot drop its ranges, and stays stalled.
+
+A later model-made test found a second cause. An import that timed out without space did not read the map again, so the node went on trying each source of each former shard
+(`TestUnassignedImportsStopWaitingForSpace`). One wait of 35 s can still outlast the assignment.

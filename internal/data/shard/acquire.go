@@ -166,11 +166,11 @@ func (c *reconciler) importPages(ctx context.Context, source topology.NodeID, t 
 		if isDone {
 			return c.holdImportedKeys(ctx, t, t.remaining.End)
 		}
+		c.refreshAssignment()
 		if failure, _ := errors.AsType[sourceError](err); errors.Is(failure.error, errSpaceTimeout) {
 			// The caller drops the unfinished part, whose old versions would never expire.
 			return err
 		}
-		c.refreshAssignment()
 		isAbandoned := err != nil || !c.assigned.Covers(t.remaining) || !c.canImport()
 		if isAbandoned || pageCount%savedPageCount == 0 {
 			if holdErr := c.holdImportedKeys(ctx, t, t.cursorKey); holdErr != nil {

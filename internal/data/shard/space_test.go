@@ -254,3 +254,27 @@ func TestSupersededBlockDoesNotWaitForSpace(t *testing.T) {
 		}
 	})
 }
+
+func TestUnassignedImportsStopWaitingForSpace(t *testing.T) {
+	listShards := func(replicas ...topology.NodeID) []shardSpec {
+		shards := []shardSpec{newShard("", 1, 2)}
+		for _, start := range []string{"c", "e", "g", "i", "k", "m", "o"} {
+			shards = append(shards, newShard(start, replicas...))
+		}
+		return shards
+	}
+	runCluster(t, 2, listShards(2), func(t *testing.T, c *testCluster) {
+		c.put("k1", "descriptor")
+		c.waitUntilConverged()
+		defer restartOnFullDisk(t, c)()
+		c.setShards(listShards(1, 2)...)
+		c.waitUntil("an import waits for space", c.replicas[1].isWaitingForSpace.Load)
+		c.setShards(listShards(2)...)
+		time.Sleep(2 * leaseDuration)
+		for second := range 60 {
+			if time.Sleep(time.Second); c.replicas[1].isWaitingForSpace.Load() {
+				t.Fatalf("an import waits in second %d, expected none", second)
+			}
+		}
+	})
+}
