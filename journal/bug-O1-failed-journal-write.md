@@ -8,7 +8,8 @@ checkpoint became durable although the sync had failed. The next start found a j
 erased it. A failed sync now cancels the checkpoint, and the next start takes the last commits from the feed. Keeping a journal with
 a gap was rejected, since a watch could not cross it.
 
-`TestFailedJournalWriteKeepsTheSyncedEntries` fails on 0.3.0. The reproduction script `journal-write-error-erases-journal` passes.
+`TestFailedJournalWriteKeepsTheSyncedEntries` fails on 0.3.0. The reproduction script `journal-write-error-erases-journal` watches after version 10, which a new cluster no longer has, so it fails
+as written. A copy that takes the version from the ninth put passes.
 The cost is a longer replay after such an error.
 
 ## A write that waited for space blocked the trim
