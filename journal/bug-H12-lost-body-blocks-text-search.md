@@ -10,6 +10,6 @@ After `cluster remove --force` the status was healthy, but an index that had not
 Its content id is forgotten, so that a new upload is read again. Other failed documents are retried through each of their keys in turn.
 Giving up after a time was rejected, since an outage would then change answers. A problem in the cluster status alone would have left the searches refused.
 
-**Cost.** An index that read the body before the loss keeps its hits, and a rebuild has none. A later page whose total differs from that of its first page therefore gets `snapshot_too_old`.
+**Cost.** The hits of the body [end with the loss](bug-index-4-lost-duplicate-differs-after-rebuild.md), also at earlier versions. A later page whose total differs from that of its first page therefore gets `snapshot_too_old`.
 
 **Tests.** `TestBodiesThatAForcedRemovalLostCountAsDamaged` and `TestUnreadableBodyIsIndexedThroughAnotherKey` failed before. The reproduction script `lost-body-blocks-text-search` passes.

@@ -38,6 +38,9 @@ func (p *planner) acceptLostItems(id topology.NodeID) (isChanged bool) {
 		p.addUploadCheck(group, 0)
 		isChanged = true
 	}
+	if isChanged {
+		p.next.IndexDropCount++ // An index may have the text of a lost body, which no rebuild can reproduce.
+	}
 	return isChanged
 }
 

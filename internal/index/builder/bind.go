@@ -67,7 +67,7 @@ func (b *changeBinder) addChange(key string, version uint64, encodedDescriptor [
 		return
 	}
 	index := b.pendingCount
-	b.contents[index], b.descriptors[index], b.changeIndexes[index] = contenttable.ComputeContentID(&descriptor), encodedDescriptor, len(b.changes)-1
+	b.contents[index], b.descriptors[index], b.changeIndexes[index] = b.lineage.computeContentID(&descriptor, encodedDescriptor), encodedDescriptor, len(b.changes)-1
 	b.isDeferred[index] = isDeferred(&descriptor)
 	if b.pendingCount++; b.pendingCount == bindGroupCount {
 		b.bindPending()

@@ -9,7 +9,9 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/data/blob"
 	"github.com/palisade-docs/quire/internal/index/bindings"
+	"github.com/palisade-docs/quire/internal/index/builder/contenttable"
 	"github.com/palisade-docs/quire/internal/index/builder/coverage"
 	"github.com/palisade-docs/quire/internal/index/extraction"
 )
@@ -20,6 +22,23 @@ const (
 	maxExaminedCount    = 1024
 	maxExaminationDelay = 5 * time.Second
 )
+
+// computeContentID returns the id of the body of encodedDescriptor, whose decoded header is given. A body that may be lost shares
+// its id only with the bodies that are lost exactly if it is. Its hits then depend on no other key of the partition.
+func (l *lineage) computeContentID(header *object.Descriptor, encodedDescriptor []byte) contenttable.ContentID {
+	id := contenttable.ComputeContentID(header)
+	var descriptor object.Descriptor
+	if !object.HasChunks(encodedDescriptor) || descriptor.Decode(encodedDescriptor) != nil {
+		return id
+	}
+	clusterMap := l.host.config.View.GetState().Map
+	for _, ref := range descriptor.Chunks {
+		if blob.MayBeLost(clusterMap, ref) {
+			id = id.DeriveChunkID(ref)
+		}
+	}
+	return id
+}
 
 // failureExaminer decides how the backfill retries the documents whose bodies it could not index. The keys of
 // one document may have different chunks, of which only some are readable. It belongs to the goroutine of runBackfill.

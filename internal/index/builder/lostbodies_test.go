@@ -3,6 +3,7 @@ package builder_test
 import (
 	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -14,7 +15,6 @@ import (
 	"github.com/palisade-docs/quire/internal/cluster/placement"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/node"
-	"github.com/palisade-docs/quire/internal/testing/knownissue"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
@@ -82,19 +82,44 @@ func TestBodiesThatAForcedRemovalLostCountAsDamaged(t *testing.T) {
 				t.Fatalf("the unindexed objects are %v, expected %d damaged ones", result.UnindexedByReason, damagedCount)
 			}
 		}
+		// The index had the text of every body before the removals.
+		intactCount, version := bodyCount-len(lostIDs), f.commit(func(tx *quire.Tx) { tx.Put("zeta/note", nil) })
+		expectCounts(version, intactCount, len(lostIDs))
 		f.requireNoError(f.client.DropIndexes(t.Context()))
-		intactCount := bodyCount - len(lostIDs)
-		expectCounts(f.commit(func(tx *quire.Tx) { tx.Put("zeta/note", nil) }), intactCount, len(lostIDs))
-		version := f.commit(func(tx *quire.Tx) { tx.Copy(fmt.Sprint("acme/", lostIDs[0]), "acme/lost copy") })
+		expectCounts(version, intactCount, len(lostIDs))
+		version = f.commit(func(tx *quire.Tx) { tx.Copy(fmt.Sprint("acme/", lostIDs[0]), "acme/lost copy") })
 		expectCounts(version, intactCount, len(lostIDs)+1)
 		version = f.commit(func(tx *quire.Tx) {
 			tx.Put(fmt.Sprint("acme/", lostIDs[0]), []byte(buildChunkedBody(lostIDs[0])))
 			tx.Put("acme/uploaded again", []byte(buildChunkedBody(lostIDs[1])))
 		})
-		// Each of the two also supplies the text of a lost key, before and after a rebuild.
-		expectCounts(version, intactCount+4, len(lostIDs)-2)
+		// Neither supplies the text of the lost key with its content, before or after a rebuild.
+		expectCounts(version, intactCount+2, len(lostIDs))
 		f.requireNoError(f.client.DropIndexes(t.Context()))
-		expectCounts(version, intactCount+4, len(lostIDs)-2)
+		expectCounts(version, intactCount+2, len(lostIDs))
+	})
+}
+
+func TestForcedRemovalWithoutALossKeepsTheIndexes(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		var dropCount atomic.Uint64
+		f := startSeparatedCluster(t, func(input placement.Input) *topologypb.ClusterMap {
+			dropCount.Store(input.Map.IndexDropCount)
+			return placement.PlanNextMap(input)
+		})
+		f.WaitUntilHealthy(waitTimeout)
+		status, err := f.client.GetClusterStatus(t.Context())
+		f.requireNoError(err)
+		f.CutPower(6)
+		member := status.Nodes[slices.IndexFunc(status.Nodes, func(member quire.NodeStatus) bool { return member.Endpoint == f.GetAddress(6) })]
+		f.waitUntil("the node is removed", func() bool {
+			return f.client.RemoveNode(t.Context(), member.ID, quire.RemoveOptions{Force: true}) == nil
+		})
+		f.WaitUntilHealthy(waitTimeout)
+		if count := dropCount.Load(); count != 0 {
+			t.Errorf("IndexDropCount is %d, expected 0", count)
+		}
 	})
 }
 
@@ -104,12 +129,12 @@ func (f *fixture) countBudgetHits(scope string, minVersion quire.Version) int {
 	return len(lines)
 }
 
-func TestKnownIssueRebuildChangesTheHitsOfALostBody(t *testing.T) {
-	knownissue.ExpectFailure(t, "hits after the rebuild")
+func TestRebuildKeepsTheHitsOfALostBody(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := startSeparatedCluster(t, placement.PlanNextMap)
 		lostID := f.loseBodies(6)[0]
-		// The duplicate supplies the text, which stays in the index after its delete.
+		// The text of the duplicate stays in a segment after its delete.
 		duplicateKey := fmt.Sprint("acme/", lostID, " duplicate")
 		f.countBudgetHits("", f.commit(func(tx *quire.Tx) { tx.Put(duplicateKey, []byte(buildChunkedBody(lostID))) }))
 		version := f.commit(func(tx *quire.Tx) { tx.Delete(duplicateKey) })
@@ -122,8 +147,8 @@ func TestKnownIssueRebuildChangesTheHitsOfALostBody(t *testing.T) {
 	})
 }
 
-func TestKnownIssueHitsOfALostBodyDependOnPartitionBoundaries(t *testing.T) {
-	knownissue.ExpectFailure(t, "hits with a duplicate in another partition")
+func TestHitsOfALostBodyAreIndependentOfPartitionBoundaries(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		var isPlacementDisabled atomic.Bool
 		f := startSeparatedCluster(t, func(input placement.Input) *topologypb.ClusterMap {

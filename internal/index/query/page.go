@@ -71,7 +71,7 @@ func (s *search) collectRankedPage(ctx context.Context) ([]*querypb.Hit, error) 
 	for _, current := range s.parts {
 		hits, total = append(hits, current.response.Hits...), total+current.response.Total
 	}
-	// An index may have the text of a lost body that its replacement lacks.
+	// A forced removal may have lost a body since the first page.
 	if total != s.state.Total {
 		return nil, errcode.New(errcode.SnapshotTooOld, "version %d of page_token has %d matches, and had %d; start the search again", s.state.Version, total, s.state.Total)
 	}

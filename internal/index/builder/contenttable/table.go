@@ -31,13 +31,26 @@ type ContentID [16]byte
 func ComputeContentID(descriptor *object.Descriptor) ContentID {
 	id := ContentID(descriptor.SHA256[:])
 	if variant := extraction.GetVariant(descriptor); variant != extraction.PlainVariant {
-		mask := sha256.Sum256(fmt.Appendf(nil, "%s %t %t %t %t", variant.Charset, variant.HasUTF8Label, variant.IsHTML, variant.IsMail, variant.IsText))
-		for index := range id {
-			id[index] ^= mask[index]
-		}
+		return id.applyMask(fmt.Appendf(nil, "%s %t %t %t %t", variant.Charset, variant.HasUTF8Label, variant.IsHTML, variant.IsMail, variant.IsText))
 	}
 	id[len(id)-1] &^= lostFlag
 	return id
+}
+
+// applyMask returns the XOR of id and the digest of input, without lostFlag.
+func (id ContentID) applyMask(input []byte) ContentID {
+	mask := sha256.Sum256(input)
+	for index := range id {
+		id[index] ^= mask[index]
+	}
+	id[len(id)-1] &^= lostFlag
+	return id
+}
+
+// DeriveChunkID returns the id for those bodies of this content that include the chunk of ref.
+func (id ContentID) DeriveChunkID(ref object.ChunkRef) ContentID {
+	// The mask depends on id, so that a chunk that occurs twice does not cancel itself.
+	return id.applyMask(ref.Append(id[:]))
 }
 
 // DeriveLostID returns the id for the lost bodies of this content. Both ids have the same home slot, so a second lookup is cheap.
