@@ -11,20 +11,16 @@ The tests are in `publicapi/grpclimit_test.go`. The reproduction script `watch-s
 
 ## Calls without a size
 
-A gRPC `Watch` without `max_response_bytes`, and a `ReadBody` without `length`, are now shortened if, and only if, their response would exceed 4 MiB.
-So every response that a default client accepted is unchanged. A lower default for all had [truncated bodies](bug-transfers-4-grpc-read-body-is-short.md).
-`TestUnboundedWatchFitsTheDefaultGRPCLimit` and `TestGRPCReadBodyIsShortenedOnlyIfItsDefaultLengthExceedsTheLimit` show it, and the reproduction script
-`grpc-replies-exceed-default-limit` passes.
+These are open. A `ReadBody` without `length` returns 4 MiB, and a `Watch` without `max_response_bytes` whole transactions, as in 0.3.0. A client with the default limit refuses them
+(`TestKnownIssueReadBodyWithoutLengthExceedsTheDefaultGRPCLimit`, `TestKnownIssueUnboundedWatchExceedsTheDefaultGRPCLimit`). The reproduction script
+`grpc-replies-exceed-default-limit` states no size, so it fails. Its calls succeed with those two fields.
+
+Shortening such responses was tried, and undone: it gave [wrong answers](bug-transfers-4-grpc-read-body-is-short.md) to clients with a higher limit.
+No response serves both kinds of client. Their requests are identical, since gRPC does not send the limit. 4 MiB of data exceed the default limit, and less means the end of the body.
+Likewise, a whole transaction exceeds it, and a part is taken for the whole.
 
 Search responses, and the metadata of up to 1,000 gets, are not trimmed; their callers choose the counts.
 
 ## Costs
 
 Each part reads the rest of its transaction from the journal.
-
-A node cannot see a client's limit, so this breaks gRPC clients that raised theirs and state no size. One that takes a short `data` for the end of a body of about 4 MiB or more
-truncates it, and one that ignores `next_start_key` gets the first part of a large transaction repeatedly. They must set `length` and `max_response_bytes`.
-
-A program that followed 0.3.0 can truncate, since its `.proto` file said "shorter than requested only at the end of the body" (`TestKnownIssueGRPCClientWithoutALimitGetsAShortReadBody`).
-No response serves both kinds of client, whose requests are identical: 4 MiB of data exceed the default limit, and less ends that program's loop.
-Making the short response unparsable for the old schema was rejected. It needs a new number for `object`, and breaks the old programs that compare with `object.size`.

@@ -1,28 +1,17 @@
 package publicapi
 
-import (
-	"github.com/palisade-docs/quire/internal/base/codec"
-	"github.com/palisade-docs/quire/internal/base/keyspace"
-	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
-)
+import quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 
 // maxGRPCResponseBytes is the largest message that gRPC clients accept by default, less a margin for gzip,
 // which adds about 1.3 KB to incompressible data.
 const maxGRPCResponseBytes = 4<<20 - 4<<10
 
-// trimmedBodyBytes is the data of a ReadBody response that would exceed maxGRPCResponseBytes.
-const trimmedBodyBytes = 2 << 20
-
-// trimGRPCResponse shortens a response only if it exceeds maxGRPCResponseBytes.
+// trimGRPCResponse shortens a response only if it exceeds maxGRPCResponseBytes. It never shortens the data of
+// ReadBody or a watched transaction, because a caller would take the remainder for complete.
 func trimGRPCResponse(request, response any) {
 	switch response := response.(type) {
 	case *quirev1.ReadResponse:
 		trimReadResponse(response)
-	case *quirev1.ReadBodyResponse:
-		if request.(*quirev1.ReadBodyRequest).Length == 0 && response.SizeVT() > maxGRPCResponseBytes {
-			response.Data = response.Data[:min(len(response.Data), trimmedBodyBytes)]
-			response.Crc32C = codec.ComputeChecksum(response.Data)
-		}
 	case *quirev1.WatchResponse:
 		if request.(*quirev1.WatchRequest).MaxResponseBytes == 0 && response.SizeVT() > maxGRPCResponseBytes {
 			trimWatchResponse(response)
@@ -30,22 +19,11 @@ func trimGRPCResponse(request, response any) {
 	}
 }
 
-// trimWatchResponse leaves the later transactions to the next call, and splits only the first.
+// trimWatchResponse leaves the later transactions to the next call.
 func trimWatchResponse(watch *quirev1.WatchResponse) {
 	for len(watch.Transactions) > 1 && watch.SizeVT() > maxGRPCResponseBytes {
 		keptCount := len(watch.Transactions) / 2
 		watch.Through, watch.Transactions = watch.Transactions[keptCount].Version-1, watch.Transactions[:keptCount]
-	}
-	if watch.SizeVT() <= maxGRPCResponseBytes {
-		return
-	}
-	const changeFramingBytes, trailerBytes = 4, keyspace.MaxKeyBytes + 64
-	transaction, remainingBytes := watch.Transactions[0], maxGRPCResponseBytes-trailerBytes
-	for index, change := range transaction.Changes {
-		if remainingBytes -= change.SizeVT() + changeFramingBytes; remainingBytes < 0 {
-			transaction.Changes, watch.Through, watch.NextStartKey = transaction.Changes[:index], transaction.Version-1, change.Key
-			return
-		}
 	}
 }
 

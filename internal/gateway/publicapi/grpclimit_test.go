@@ -67,22 +67,54 @@ func TestReadsFitTheDefaultGRPCLimit(t *testing.T) {
 	})
 }
 
-// Release 0.3.0 promised that data is shorter than 4 MiB only at the end of the body.
-func TestKnownIssueGRPCClientWithoutALimitGetsAShortReadBody(t *testing.T) {
-	knownissue.ExpectFailure(t, "expected 4 MiB")
+func TestKnownIssueReadBodyWithoutLengthExceedsTheDefaultGRPCLimit(t *testing.T) {
+	knownissue.ExpectFailure(t, "larger than configured max")
 	runWithCluster(t, testcluster.Options{NodeCount: 1}, func(f *fixture) {
-		f.putText("video", generateBody(5<<20))
-		store := quirev1connect.NewStoreServiceClient(f.http, "http://"+f.cluster.GetAddress(0), connect.WithGRPCWeb())
-		response, err := store.ReadBody(f.Context(), &quirev1.ReadBodyRequest{Key: "video"})
-		if f.requireNoError(err); len(response.Data) != 4<<20 {
-			f.Errorf("data has %d bytes, expected 4 MiB", len(response.Data))
+		store := quirev1connect.NewStoreServiceClient(f.http, "http://"+f.cluster.GetAddress(0), defaultGRPCOptions)
+		for _, bodyBytes := range []int{4<<20 - 200, 5 << 20} {
+			f.putText("video", generateBody(bodyBytes))
+			_, err := store.ReadBody(f.Context(), &quirev1.ReadBodyRequest{Key: "video"})
+			f.requireNoError(err)
 		}
 	})
 }
 
 func TestWatchReturnsALargeTransactionInParts(t *testing.T) { checkWatchInParts(t, 4<<20) }
 
-func TestUnboundedWatchFitsTheDefaultGRPCLimit(t *testing.T) { checkWatchInParts(t, 0) }
+func TestKnownIssueUnboundedWatchExceedsTheDefaultGRPCLimit(t *testing.T) {
+	knownissue.ExpectFailure(t, "larger than configured max")
+	checkWatchInParts(t, 0)
+}
+
+func TestUnboundedGRPCWatchReturnsWholeTransactions(t *testing.T) {
+	for _, test := range []struct {
+		keyCounts []int
+		options   connect.ClientOption
+	}{
+		{[]int{1, 5000, 2}, connect.WithGRPCWeb()},
+		// Each of these transactions fits the default limit, and their sum does not.
+		{[]int{500, 1800, 500}, defaultGRPCOptions},
+	} {
+		runWithCluster(t, testcluster.Options{NodeCount: 1}, func(f *fixture) {
+			search := quirev1connect.NewSearchServiceClient(f.http, "http://"+f.cluster.GetAddress(0), test.options)
+			for _, keyCount := range test.keyCounts {
+				f.putLongKeys(keyCount)
+			}
+			var changeCounts []int
+			for request := (&quirev1.WatchRequest{Prefix: "long/", After: 1, MaxWaitMs: 1000}); len(changeCounts) < len(test.keyCounts); {
+				response, err := search.Watch(f.Context(), request)
+				f.requireNoError(err)
+				for _, transaction := range response.Transactions {
+					changeCounts = append(changeCounts, len(transaction.Changes))
+				}
+				request.After = response.Through
+			}
+			if !slices.Equal(changeCounts, test.keyCounts) {
+				f.Errorf("the transactions have %v changes, expected %v", changeCounts, test.keyCounts)
+			}
+		})
+	}
+}
 
 func checkWatchInParts(t *testing.T, maxResponseBytes uint32) {
 	runWithCluster(t, testcluster.Options{NodeCount: 1}, func(f *fixture) {
@@ -135,7 +167,7 @@ func TestWatchPassesATransactionAboveTheMessageLimit(t *testing.T) {
 	})
 }
 
-func TestGRPCReadBodyIsShortenedOnlyIfItsDefaultLengthExceedsTheLimit(t *testing.T) {
+func TestGRPCReadBodyIsShortOnlyAtTheEndOfTheBody(t *testing.T) {
 	runWithCluster(t, testcluster.Options{NodeCount: 1}, func(f *fixture) {
 		for _, test := range []struct {
 			bodyBytes, length, expectedBytes int
@@ -143,7 +175,9 @@ func TestGRPCReadBodyIsShortenedOnlyIfItsDefaultLengthExceedsTheLimit(t *testing
 		}{
 			{3 << 20, 0, 3 << 20, defaultGRPCOptions},
 			{4<<20 - 10_000, 0, 4<<20 - 10_000, defaultGRPCOptions},
-			{5 << 20, 0, 2 << 20, defaultGRPCOptions},
+			{4<<20 - 200, 0, 4<<20 - 200, connect.WithGRPCWeb()},
+			{5 << 20, 0, 4 << 20, connect.WithGRPCWeb()},
+			{5 << 20, 2 << 20, 2 << 20, defaultGRPCOptions},
 			{5 << 20, 4 << 20, 4 << 20, connect.WithGRPCWeb()},
 		} {
 			body := generateBody(test.bodyBytes)
@@ -161,11 +195,8 @@ func TestGRPCReadBodyIsShortenedOnlyIfItsDefaultLengthExceedsTheLimit(t *testing
 func TestIncompressibleResponsesFitTheDefaultGRPCLimitAfterCompression(t *testing.T) {
 	runWithCluster(t, testcluster.Options{NodeCount: 1}, func(f *fixture) {
 		store := quirev1connect.NewStoreServiceClient(f.http, "http://"+f.cluster.GetAddress(0), defaultGRPCOptions)
-		f.putText("video", generateBody(4<<20-200))
-		_, err := store.ReadBody(f.Context(), &quirev1.ReadBodyRequest{Key: "video"})
-		f.expectError("ReadBody", err, nil)
 		f.putText("photo", generateBody(1<<20-200))
-		_, err = store.Read(f.Context(), &quirev1.ReadRequest{Gets: slices.Repeat([]*quirev1.Get{{Key: "photo", WithBody: true}}, 4)})
+		_, err := store.Read(f.Context(), &quirev1.ReadRequest{Gets: slices.Repeat([]*quirev1.Get{{Key: "photo", WithBody: true}}, 4)})
 		f.expectError("Read", err, nil)
 	})
 }

@@ -433,7 +433,7 @@ type WatchRequest struct {
 	// How long to wait for a transaction. The maximum is 30,000, or less with a journal retention under 5 minutes.
 	MaxWaitMs uint64 `protobuf:"varint,3,opt,name=max_wait_ms,json=maxWaitMs,proto3" json:"max_wait_ms,omitempty"`
 	// If set, bounds the response's binary encoding, and a larger transaction arrives in parts. At least 1 MiB.
-	// Over gRPC, 0 means 4 MiB. Otherwise each transaction is then whole, and one above 96 MiB fails with too_large.
+	// With 0, each transaction is whole, and one above 96 MiB fails with too_large.
 	MaxResponseBytes uint32 `protobuf:"varint,4,opt,name=max_response_bytes,json=maxResponseBytes,proto3" json:"max_response_bytes,omitempty"`
 	// The previous response's next_start_key.
 	StartKey      string `protobuf:"bytes,5,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
@@ -512,7 +512,7 @@ type WatchResponse struct {
 	Transactions []*WatchedTransaction `protobuf:"bytes,1,rep,name=transactions,proto3" json:"transactions,omitempty"`
 	// The response is complete through this version, which is the next call's `after`.
 	Through uint64 `protobuf:"varint,2,opt,name=through,proto3" json:"through,omitempty"`
-	// Only over gRPC or with max_response_bytes. If set, the response's one transaction lacks its changes from this key on.
+	// Only with max_response_bytes. If set, the response's one transaction lacks its changes from this key on.
 	NextStartKey  string `protobuf:"bytes,3,opt,name=next_start_key,json=nextStartKey,proto3" json:"next_start_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
