@@ -16,4 +16,8 @@ The same test saw a full node stay "stalled" after its shards had moved, so the 
 the block is superseded (`TestSupersededBlockDoesNotWaitForSpace`), at no cost. The reproduction script failed 2 of 6 runs before, and none of 12 after. With no free byte the replica cannot drop its ranges, and stays stalled.
 
 A later model-made test found a second cause. An import that timed out without space did not read the map again, so the node went on trying each source of each former shard
-(`TestUnassignedImportsStopWaitingForSpace`). One wait of 35 s can still outlast the assignment.
+(`TestUnassignedImportsStopWaitingForSpace`).
+
+A third cause was that wait itself, of up to 35 s, which ignored the map. On real processes a node stayed stalled for 20 s after its last shard had moved to a new node, and for none after the fix.
+The wait now ends once the range is unassigned (`TestImportStopsWaitingForSpaceOnceItsRangeIsUnassigned`). By reading, the applier's waits for a repair and for the journal's backlog
+also outlasted their ranges, and now end with them (`TestSupersededBlockDoesNotWaitForARepair`). Neither change has a cost.

@@ -184,7 +184,7 @@ func (c *reconciler) importPages(ctx context.Context, source topology.NodeID, t 
 }
 
 func (c *reconciler) importPage(ctx context.Context, source topology.NodeID, t *transfer) (isDone bool, err error) {
-	if err := c.waitForImportSpace(ctx); err != nil {
+	if err := c.waitForImportSpace(ctx, t.remaining); err != nil {
 		return false, err
 	}
 	callContext, cancel := context.WithTimeout(ctx, exportPageTimeout)

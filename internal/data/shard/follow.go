@@ -181,19 +181,35 @@ func (r *Replica) isJournalBacklogged() bool {
 	return r.journal.GetPendingBytes() > heapsize.LimitCacheBytes(maxPendingJournalBytes)
 }
 
-func (r *Replica) isSuperseded(block changejournal.Block) bool {
-	return r.progress.getApplied() != block.After || !slices.Equal(r.ranges.Load().tracked, block.Ranges)
+func (r *Replica) hasOutdatedRanges(block changejournal.Block) bool {
+	return !slices.Equal(r.ranges.Load().tracked, block.Ranges)
 }
 
-// applyBlock journals and applies block, and publishes its version.
-func (r *Replica) applyBlock(ctx context.Context, block changejournal.Block) error {
-	for r.isBlockedByDamage() || r.isJournalBacklogged() {
+func (r *Replica) isSuperseded(block changejournal.Block) bool {
+	return r.progress.getApplied() != block.After || r.hasOutdatedRanges(block)
+}
+
+// delayBlock waits while isBlocked holds. It fails once the tracked ranges change, or the replica needs a reset.
+// It ignores block.After, since a prefetched block begins above the applied version.
+func (r *Replica) delayBlock(ctx context.Context, block changejournal.Block, isBlocked func() bool) error {
+	for isBlocked() {
+		if r.hasOutdatedRanges(block) {
+			return errPollSuperseded
+		}
 		if r.needsResetForSpace() {
 			return sourceError{errBehindFeed}
 		}
 		if !lifetime.Sleep(ctx, minRetryDelay) {
 			return ctx.Err()
 		}
+	}
+	return nil
+}
+
+// applyBlock journals and applies block, and publishes its version.
+func (r *Replica) applyBlock(ctx context.Context, block changejournal.Block) error {
+	if err := r.delayBlock(ctx, block, func() bool { return r.isBlockedByDamage() || r.isJournalBacklogged() }); err != nil {
+		return err
 	}
 	if len(block.Commits) > 0 {
 		if err := r.waitForStoreMemory(ctx, block); err != nil {

@@ -2,9 +2,9 @@ package shard
 
 import (
 	"context"
+	"errors"
 	"time"
 
-	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/data/changejournal"
 	"github.com/palisade-docs/quire/internal/ordering/feed"
@@ -35,6 +35,9 @@ func (r *Replica) applyParts(ctx context.Context, part loadedPart) error {
 			return nil
 		}
 	}
+	if errors.Is(part.err, errPollSuperseded) {
+		return part.err
+	}
 	return sourceError{part.err}
 }
 
@@ -45,7 +48,7 @@ func (r *Replica) loadPart(ctx context.Context, block changejournal.Block, refer
 	if len(references) == 0 {
 		return part
 	}
-	if part.err = r.fetchBundles(ctx, references); part.err != nil {
+	if part.err = r.fetchBundles(ctx, block, references); part.err != nil {
 		return part
 	}
 	bundles, byteCount := make([][]byte, 0, len(references)), 0
@@ -67,18 +70,13 @@ func (r *Replica) loadPart(ctx context.Context, block changejournal.Block, refer
 }
 
 // fetchBundles sets the Content of the first reference, unless it has one, and of further ones up to maxPartBytes in all.
-func (r *Replica) fetchBundles(ctx context.Context, references []feed.Commit) error {
+func (r *Replica) fetchBundles(ctx context.Context, block changejournal.Block, references []feed.Commit) error {
 	if references[0].Content != nil {
 		return nil
 	}
 	// The next bundle may be large, and must not be in memory while the journal encodes another.
-	for r.isJournalBacklogged() {
-		if r.needsResetForSpace() {
-			return errBehindFeed
-		}
-		if !lifetime.Sleep(ctx, minRetryDelay) {
-			return ctx.Err()
-		}
+	if err := r.delayBlock(ctx, block, r.isJournalBacklogged); err != nil {
+		return err
 	}
 	missingRefs, remainingBytes := make([]object.BundleRef, 0, len(references)), maxPartBytes
 	for _, reference := range references {

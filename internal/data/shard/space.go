@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/data/changejournal"
@@ -142,11 +143,19 @@ func (r *Replica) checkReplayMemory() error {
 
 // waitForImportSpace delays a page of an import unless a checkpoint would leave half of the reserve free. Its timeout
 // lets the leader hear of the stall first, and lets the lease expire between two attempts, so that the source reclaims old versions.
-func (r *Replica) waitForImportSpace(ctx context.Context) error {
-	return r.waitForSpace(ctx, leaseDuration+stallWarningDelay/2, func(deferring store.DeferringStore) bool {
-		freeBytes, reservedBytes := r.env.Disk.EstimateSpace()
-		return freeBytes-deferring.GetUnwrittenBytes() >= reservedBytes/2
+// The wait also times out once keyRange is no longer assigned.
+func (c *reconciler) waitForImportSpace(ctx context.Context, keyRange keyspace.Range) error {
+	hasSpace := true
+	err := c.waitForSpace(ctx, leaseDuration+stallWarningDelay/2, func(deferring store.DeferringStore) bool {
+		c.refreshAssignment()
+		freeBytes, reservedBytes := c.env.Disk.EstimateSpace()
+		hasSpace = freeBytes-deferring.GetUnwrittenBytes() >= reservedBytes/2
+		return hasSpace || !c.assigned.Covers(keyRange)
 	})
+	if err == nil && !hasSpace {
+		return sourceError{errSpaceTimeout}
+	}
+	return err
 }
 
 var errSpaceTimeout = errors.New("the disk has no space for the range")

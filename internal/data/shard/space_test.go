@@ -2,6 +2,7 @@ package shard
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"strings"
@@ -275,6 +276,62 @@ func TestUnassignedImportsStopWaitingForSpace(t *testing.T) {
 			if time.Sleep(time.Second); c.replicas[1].isWaitingForSpace.Load() {
 				t.Fatalf("an import waits in second %d, expected none", second)
 			}
+		}
+	})
+}
+
+func TestImportStopsWaitingForSpaceOnceItsRangeIsUnassigned(t *testing.T) {
+	runCluster(t, 2, []shardSpec{newShard("", 1, 2), newShard("k", 2)}, func(t *testing.T, c *testCluster) {
+		c.put("k1", "descriptor")
+		c.waitUntilConverged()
+		defer restartOnFullDisk(t, c)()
+		replica := c.replicas[1]
+		c.setShards(newShard("", 1, 2))
+		c.waitUntil("the import waits for space", replica.isWaitingForSpace.Load)
+		c.setShards(newShard("", 1, 2), newShard("k", 2))
+		time.Sleep(time.Second)
+		_, report := c.getReport(1)
+		if isTracked := replica.ranges.Load().tracked.Contains("k1"); isTracked || report.IsDiskStalled {
+			t.Errorf("isTracked is %v and IsDiskStalled is %v, expected false for both", isTracked, report.IsDiskStalled)
+		}
+	})
+}
+
+// blockedStore reports more than maxSkippedBytes while isBlocked is set.
+type blockedStore struct {
+	*pagestore.Store
+	isBlocked *atomic.Bool
+}
+
+func (s blockedStore) GetSkippedBytes() int64 {
+	if s.isBlocked.Load() {
+		return maxSkippedBytes + 1
+	}
+	return 0
+}
+
+func TestSupersededBlockDoesNotWaitForARepair(t *testing.T) {
+	runCluster(t, 1, []shardSpec{newShard("", 1)}, func(t *testing.T, c *testCluster) {
+		var isBlocked atomic.Bool
+		c.options.OpenStore = func(config store.Config) (store.Store, error) {
+			opened, err := openPageStore(config)
+			if err != nil {
+				return nil, err
+			}
+			return blockedStore{opened.(*pagestore.Store), &isBlocked}, nil
+		}
+		c.startNode(1, c.stopNode(1))
+		isBlocked.Store(true)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		replica := c.replicas[1]
+		block := changejournal.Block{After: replica.progress.getApplied(), Through: replica.progress.getApplied() + 1}
+		if err := replica.applyBlock(ctx, block); !errors.Is(err, errPollSuperseded) {
+			t.Errorf("a block of other ranges got the error %v, expected errPollSuperseded", err)
+		}
+		block.Ranges = replica.ranges.Load().tracked
+		if err := replica.applyBlock(ctx, block); !errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("a block of the tracked ranges got the error %v, expected a timeout", err)
 		}
 	})
 }
