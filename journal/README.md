@@ -310,6 +310,7 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - [A refused run of `restore` let `backup --keep` remove the version of another run](bug-second-restore-releases-hold.md)
 - [An interrupted initialization leaves no leader](bug-shards-1-interrupted-init.md)
 - [A token with the prefix `/` reached other tenants' date records](bug-slash-token-reads-hidden-records.md)
+- [Requests that were queued for slow peers exceeded the memory](bug-queued-requests-exceed-memory.md)
 - [Paused peers stopped all downloads for a minute](bug-storage-1-paused-peers-hold-the-response-budget.md)
 - [A replica that emptied its store on a full disk was never replaced](bug-storage-2-full-replica-is-never-replaced.md)
 - [A legal search page got `too_large`](bug-storage-3-search-charged-for-every-partition.md)

@@ -26,7 +26,7 @@ No run exceeded a limit through the last three. Uploads beside paused or slow ho
 |---|---|
 | The shard store's directory, patches of deletes and history shortcuts | Stored data: about 320 bytes and a key for each page of 8 KiB. `TestDirectoryMemoryMatchesTheManual` measures the figures in [Sizing](../docs/operations.md#sizing) |
 | The marks of a collection | Stored chunks: 16 bytes each, and by calculation up to 60 with spare capacity and the merge |
-| Queued requests to other nodes | The peers that are slow at once: 8 MiB each on the bulk lane, and up to 128 MiB on the others. A silent peer's connection closes after 3 s |
+| Queued requests to other nodes | The peers that are slow at once: [beyond M/32 for each lane](bug-queued-requests-exceed-memory.md), up to 2 MiB and one request each. A silent peer's connection closes after 3 s |
 
 ## Fixed bounds
 

@@ -10,3 +10,6 @@ Letting each connection send one uncharged response was rejected, since memory w
 **Cost.** Large responses can wait for about 4 s for each eight paused peers that have requests queued. A blocked write is repeated each second instead of every 5 s.
 
 **Tests.** `TestPausedPeersAreDisconnectedOnlyIfOthersWaitForTheBudget` failed before. The reproduction script `paused-peers-stop-all-downloads` passes: its download ends 4 s after the pause.
+
+**Very slow links.** Ten gateways kept downloading three chunks each from one holder for 100 s. At 1 Mbit/s for all of them, 63 connections closed, against 4 before the fix, and no download succeeded either way,
+since a chunk must arrive within 10 s. At 60 Mbit/s, 2 closed against none, and 9 downloads succeeded against 8. The reconnections thus cost no download, and the rule stays.

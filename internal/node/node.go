@@ -166,6 +166,7 @@ func (n *Node) newPool() *transport.Pool {
 	pool := transport.NewPool(transport.PoolConfig{
 		Dial: n.config.Dial, TLS: n.peerTLS, Path: transport.PeerPath, Local: n.peerServer, LocalAddress: n.config.AdvertiseAddress,
 		Header: http.Header{CallerHeader: {n.config.AdvertiseAddress}}, UpdateHeader: func(header http.Header) { n.member.AddLineageHeader(header) },
+		MemoryBytes: cmp.Or(n.config.MemoryBytes, heapsize.GetMemoryLimit()),
 	})
 	n.deferClose(pool.Close)
 	return pool

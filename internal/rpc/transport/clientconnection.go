@@ -73,6 +73,7 @@ func newClientConnection(peer *Peer, lane Lane, cancelDial context.CancelFunc, i
 		creationTime: time.Now(),
 		calls:        map[uint64]*outgoingCall{},
 	}
+	connection.queue.sharedBudget = peer.pool.queueBudgets[lane]
 	if lane == LaneBulk && peer.pool.config.Path == PeerPath {
 		connection.requestBudget = newByteBudget(bulkRequestBudgetBytes)
 	}
@@ -265,6 +266,9 @@ func (c *clientConnection) sendOneWay(methodID uint32, request encoder, requestB
 	c.mutex.Lock()
 	c.expectBytesLocked()
 	c.mutex.Unlock()
+	if err := c.queue.checkOneWayLimit(); err != nil {
+		return err
+	}
 	mode := flushDirect
 	if time.Since(c.creationTime)-time.Duration(c.lastSendTime.Load()) < sendBurstInterval {
 		mode = flushAsync

@@ -40,6 +40,17 @@ type livenessState struct {
 	hasReceived     bool
 	silentTickCount int
 	tickCount       int
+	// waitingCallCount is the number of calls that wait to be queued.
+	waitingCallCount int
+}
+
+// addWaitingCalls changes waitingCallCount. Such calls must detect a silent peer even if all queued ones were abandoned.
+func (c *clientConnection) addWaitingCalls(difference int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.liveness.waitingCallCount += difference; difference > 0 {
+		c.expectBytesLocked()
+	}
 }
 
 // expectBytesLocked records that the peer must show a sign of life.
@@ -101,7 +112,7 @@ func (c *clientConnection) advanceLivenessLocked() (shouldPing bool, closeCause 
 	if c.isRetired && len(c.calls) == 0 {
 		return false, errIdle
 	}
-	if !state.isExpectingBytes && len(c.calls) == 0 {
+	if !state.isExpectingBytes && len(c.calls) == 0 && state.waitingCallCount == 0 {
 		if state.isTicking {
 			state.isTicking, state.idleDeadline = false, time.Now().Add(idleTimeout)
 		}

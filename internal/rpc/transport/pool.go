@@ -34,6 +34,8 @@ type PoolConfig struct {
 	// Local, unless it is nil, serves calls to LocalAddress without encoding or a connection.
 	Local        *Server
 	LocalAddress string
+	// MemoryBytes, unless it is 0, is the memory of the node, and bounds the queued requests to all peers together.
+	MemoryBytes int64
 }
 
 // Pool holds the outgoing connections of a process. It is safe for concurrent use.
@@ -42,6 +44,8 @@ type Pool struct {
 	clusterID  atomic.Pointer[string]
 	isClosed   atomic.Bool
 	goroutines sync.WaitGroup
+	// queueBudgets is nil for a lane without a budget.
+	queueBudgets [laneCount]*sharedQueueBudget
 
 	mutex sync.RWMutex
 	peers map[Target]*Peer
@@ -52,7 +56,7 @@ func NewPool(config PoolConfig) *Pool {
 	if config.Dial == nil {
 		config.Dial = dialTCP
 	}
-	pool := &Pool{config: config, peers: map[Target]*Peer{}}
+	pool := &Pool{config: config, peers: map[Target]*Peer{}, queueBudgets: newSharedQueueBudgets(config.MemoryBytes)}
 	pool.clusterID.Store(new(string))
 	return pool
 }

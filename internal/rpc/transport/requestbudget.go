@@ -13,14 +13,25 @@ type requestReservation struct {
 
 func (r requestReservation) Release() { r.budget.Release(r.byteCount) }
 
-// startCallWithinBudget is startCall that first waits for the connection's requestBudget, if it has one.
-// A larger request waits for all of it. Closing the connection releases the budget.
-func (c *clientConnection) startCallWithinBudget(ctx context.Context, methodID uint32, request encoder, requestBytes int) (*outgoingCall, error) {
+// startCallWithinBudget is startCall that first waits for the connection's requestBudget, if it has one, and then for a
+// short queue if the shared budget is exceeded. A larger request waits for all of requestBudget. Closing the connection ends both waits.
+func (c *clientConnection) startCallWithinBudget(ctx context.Context, methodID uint32, request encoder, requestBytes int) (call *outgoingCall, err error) {
 	if byteCount := min(int64(requestBytes), c.requestBudget.capacity); byteCount > maxUnchargedPeerBytes {
+		c.addWaitingCalls(1)
+		defer c.addWaitingCalls(-1)
 		if err := c.requestBudget.Acquire(ctx, byteCount); err != nil {
 			return nil, err
 		}
 		defer c.queue.releaseWhenWritten(requestReservation{c.requestBudget, byteCount})
 	}
-	return c.startCall(methodID, request, requestBytes)
+	if !c.queue.sharedBudget.isExceeded() {
+		return c.startCall(methodID, request, requestBytes)
+	}
+	c.addWaitingCalls(1)
+	defer c.addWaitingCalls(-1)
+	err = c.queue.runWhenShort(ctx, func() (err error) {
+		call, err = c.startCall(methodID, request, requestBytes)
+		return err
+	})
+	return call, err
 }

@@ -60,6 +60,8 @@ type sendQueue struct {
 	firstWaiter chan struct{}
 	// responseBudget is nil unless the queue holds responses to another node.
 	responseBudget *responseBudget
+	// sharedBudget is nil unless the queue holds requests to another node.
+	sharedBudget *sharedQueueBudget
 
 	mutex   sync.Mutex
 	hasRoom sync.Cond
@@ -107,6 +109,9 @@ func (q *sendQueue) start(socket net.Conn, onError func(error)) {
 func (q *sendQueue) close() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	if !q.isClosed {
+		q.sharedBudget.addBytes(-q.queuedBytes)
+	}
 	q.isClosed, q.pending = true, nil
 	q.releaseWrittenCallsLocked()
 	q.hasRoom.Broadcast()
@@ -177,13 +182,13 @@ func (q *sendQueue) appendSmallLocked(header frameHeader, message encoder, frame
 		return err
 	}
 	tail.data = extended
-	q.queuedBytes += frameBytes
+	q.addQueuedBytesLocked(frameBytes)
 	return nil
 }
 
 // appendLargeLocked encodes a frame into its own buffer, and releases the mutex meanwhile.
 func (q *sendQueue) appendLargeLocked(header frameHeader, message encoder, frameBytes int) error {
-	q.queuedBytes += frameBytes
+	q.addQueuedBytesLocked(frameBytes)
 	q.mutex.Unlock()
 	encoded := acquireBuffer(frameBytes)
 	encoded.data = encoded.data[:frameBytes]
@@ -200,8 +205,14 @@ func (q *sendQueue) appendLargeLocked(header frameHeader, message encoder, frame
 	return nil
 }
 
+func (q *sendQueue) addQueuedBytesLocked(difference int) {
+	if q.queuedBytes += difference; !q.isClosed {
+		q.sharedBudget.addBytes(difference)
+	}
+}
+
 func (q *sendQueue) releaseBytesLocked(byteCount int) {
-	q.queuedBytes -= byteCount
+	q.addQueuedBytesLocked(-byteCount)
 	q.releasedBytes += uint64(byteCount)
 	q.releaseWrittenCallsLocked()
 	q.hasRoom.Broadcast()
