@@ -328,6 +328,9 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - [No tool named the object whose body was unreadable](bug-unreadable-body-has-no-name.md)
 - [The handle of a slow HTTP upload expired early](bug-upload-lease-of-a-slow-post.md)
 - [A compaction discarded a damaged log before its repair](bug-voters-1-compaction-discards-damaged-log.md)
+- [The advice for two histories destroyed objects that both had](bug-voters-advice-destroys-shared-objects.md)
+- [Commits of later voters were discarded at their first contact with a recovery](bug-voters-later-commits-discarded-at-contact.md)
+- [Storage nodes with a stale map gave up a history that still had voters](bug-voters-stale-map-follows-other-history.md)
 - [A forced voter dropped its recovery, and led the other history's voters](bug-voters-forced-voter-drops-its-recovery.md)
 - [An import that waited for space flooded the log, and its stall was rarely reported](bug-waiting-import-hides-its-stall.md)
 - [Waiting parts of HTTP uploads delayed each other](bug-waiting-parts-hold-memory.md)

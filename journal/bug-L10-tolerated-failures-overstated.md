@@ -23,3 +23,8 @@ version destroyed two of its three voters, which the earlier five had survived, 
 ## Cost
 
 One small sync every 3 s on each node. A stall shows after up to 7 s. A cluster whose full disks leave fewer than f spare hosts is not healthy.
+
+## Not a bug: 1 while shards lack a copy
+
+A model-made test once saw `tolerated_failures` 1 for 3 s beside "shards lack a copy". With f=1 a shard has three copies and needs one, so both are true while a running node copies its shards again.
+Both figures come from one set of reports (`TestToleratedFailuresCountTheRemainingCopiesOfAShard`). A simulation deleted one shard store, waited for that status and destroyed another storage node. In 10 of 10 runs, commits continued and every object was read.

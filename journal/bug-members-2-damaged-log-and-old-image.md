@@ -40,7 +40,11 @@ A first form also waited beside a voter that had never restarted. A damaged vote
 ## What cannot be decided
 
 A leader has an entry that no follower received, all lose power, and that entry is damaged. The three disks equal those after a commit on the leader and one follower, which an old image then replaced.
-So the voters wait, and `cluster recover` continues. If both the last batch and its marker file are damaged after a power loss, the disk equals one that never finished that sync, and counts as an old image.
+So the voters wait, and `cluster recover` continues.
+
+If both the last batch and its marker file are damaged after a power loss, the disk equals one that never finished that sync, and counts as an old image. Alone, that loses nothing (`TestDamagedLastBatchAndMarkerLoseNoCommit`).
+Beside f old images, the commit is lost without an error (`TestKnownIssueDamagedLastBatchAndMarkerCountAsAnOldImage`). No rule at the start can refuse only that case: a power loss during the leader's sync, before any follower has the batch,
+leaves the same voter files, and must need no operator. Syncing the marker after the log was rejected above for its latency.
 
 ## Evidence and cost
 

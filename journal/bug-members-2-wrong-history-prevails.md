@@ -21,5 +21,5 @@ A second one kept the clocks for two histories with a recovery each, and so disc
 `TestRemovedNodesDoNotImposeTheirRecovery`, `TestAbandonedVotersThatStartFirstDoNotUndoARecovery` and `TestRecoveryOfRemovedNodesDoesNotRewindTheirFormerCluster`. The reproduction scripts
 `removed-nodes-rewind-the-cluster` and `abandoned-voters-undo-a-recovery` pass.
 
-Such histories stay apart until the operator [replaces the voters of one](bug-third-1-recovery-strands-storage-nodes.md)
+Such histories stay apart until the operator [chooses one](bug-voters-advice-destroys-shared-objects.md), or [replaces the voters of one](bug-third-1-recovery-strands-storage-nodes.md)
 (`TestHistoriesWithTheirOwnRecoveriesStayApartUntilOneIsEmptied`, `TestNodeWithoutALeaderKeepsItsOwnRecovery`).

@@ -19,7 +19,7 @@ already caused a refusal. The cost is a restart without an unused address in `--
 
 ## Open
 
-Later voters that run behind a partition commit until the first contact, and then lose those commits (`TestKnownIssueLaterVotersCommitUntilTheyLearnOfARecovery`). No message reaches them, and they may have joined
+Later voters that run behind a partition commit until the first contact, and then [stop with those commits](bug-voters-later-commits-discarded-at-contact.md) (`TestKnownIssueLaterVotersCommitUntilTheyLearnOfARecovery`). No message reaches them, and they may have joined
 after the image, so the recovering side cannot always know of them. Refusing a recovery beside a silent majority was not built: it would also refuse one after the destruction of that majority.
 Without such a seed, the reachable disks and all messages are the same whether the silent nodes are destroyed or commit behind a partition, so no rule can tell the two apart.
 Later voters that restart beside recovered nodes without a leader serve too. Letting them yield to a node without a leader was rejected on paper, since one forgotten disk could then rewind a cluster.

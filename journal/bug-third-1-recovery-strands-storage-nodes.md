@@ -16,3 +16,7 @@ Refusing only a recovery all of whose voters were removed was rejected on paper:
 
 `TestStorageNodesFollowAMajorityOfTheirVotersIntoAnotherHistory`. The reproduction script `recovery-strands-storage-nodes` passes.
 A node without a leader probes each of its voters whenever it is offered such a history.
+It also [rules out later voters](bug-voters-stale-map-follows-other-history.md).
+
+The same defect failed `TestSecondRecoveryFromOlderDiskImagesFencesTheFirst`. A bisection gave 10 failures in 10 runs on each of 21d3739 and 3bbc076, all with "node 0 did not rejoin", and none in 10 on the next commit, dc5c4a0, which is this fix.
+No timing is involved: node 0 has a recovery that the other history lacks, so `mayFollowHistory` always refuses, and two of its three voters run that history, so `areVotersReplaced` holds.

@@ -8,7 +8,8 @@
 //     no earlier process has acted under it.
 //   - Nodes exchange calls only if they have adopted the same forced recoveries. A node adopts one
 //     only if it retained everything that the node has seen. Otherwise it revokes the recovery, or
-//     if that has a leader, restarts without what was dropped.
+//     if that has a leader, restarts without what was dropped. If its own voters may have committed
+//     after the recovery, it stops until the operator chooses a history.
 //   - Each peer connection shows the caller's lineage. A node refuses a peer with another history, and
 //     stops for good if its own history is the one that descends from old disk images.
 package membership

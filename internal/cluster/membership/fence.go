@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
@@ -73,8 +73,9 @@ type Fence struct {
 	// adoptionSlot admits one adoption at a time.
 	adoptionSlot chan struct{}
 	// polledPeer belongs to pollFencedPeer.
-	polledPeer            *fencedPeer
-	hasLoggedOtherHistory atomic.Bool
+	polledPeer *fencedPeer
+	// loggedSteps belongs to logOtherHistory.
+	loggedSteps sync.Map
 }
 
 // NewFence gives pool and the node's server their identity. The Member must have one.
@@ -179,7 +180,7 @@ func (f *Fence) getRecoveries() *membershippb.Recoveries {
 func (f *Fence) adoptRecoveries(ctx context.Context, offer, request *membershippb.Recoveries) error {
 	// Old images without a recovery of their own show no decision of the operator.
 	isOwnHistoryEnded := offer.IsConfirmed && offer.ClusterId == request.GetClusterId() && hasExclusiveRecovery(offer.Map, offer, request) &&
-		!f.mayFollowHistory(request, offer) && f.areVotersReplaced(ctx, offer)
+		(f.member.hasChoiceFile(offer) || !f.mayFollowHistory(request, offer) && f.areVotersReplaced(ctx, offer))
 	f.adoptionSlot <- struct{}{}
 	defer func() { <-f.adoptionSlot }()
 	own := f.getRecoveries()
@@ -187,10 +188,7 @@ func (f *Fence) adoptRecoveries(ctx context.Context, offer, request *membershipp
 		return nil
 	}
 	if offer.IsConfirmed && !isOwnHistoryEnded && !f.mayFollowHistory(own, offer) {
-		if !f.hasLoggedOtherHistory.Swap(true) {
-			f.env.Logger.Error("other voters lead another history of this cluster, which this node does not follow; stop them, or back up this history and empty just a majority of its voters to join them",
-				"voters", topology.NewMap(offer.Map).GetVoterIDs())
-		}
+		f.logOtherHistory(own, offer)
 		return nil
 	}
 	// A later recovery may have put a discarded one into effect before its voters learned of that. Only a confirmed offer has a map.
@@ -220,7 +218,7 @@ func (f *Fence) adoptRecoveries(ctx context.Context, offer, request *membershipp
 		err = f.checkRetained(ctx, disputed)
 	}
 	if offer.IsConfirmed && errors.Is(err, errNotRetained) {
-		f.requestRewind(ctx, offer, disputed, err)
+		f.requestRewind(ctx, offer, disputed, isOwnHistoryEnded, err)
 	}
 	if err != nil {
 		return err

@@ -117,15 +117,22 @@ func (m *Member) CheckLeaderMap(readCurrent func() (*topologypb.ClusterMap, erro
 func (m *Member) stopDivergedNode(peer *membershippb.Lineage) error {
 	path := m.config.FS.PathJoin(m.config.Directory, divergedFileName)
 	err := errcode.New(errcode.Unavailable, "node %s has diverged from its cluster: it followed a leader that was elected on an old disk image, and node %s has "+
-		"another history with map epoch %d; empty %s to join as a new member, or delete %s to read its commits while it cannot reach that cluster",
+		"another history with map epoch %d; empty %s to join as a new member once `quire cluster status` there reports no unavailable data, "+
+		"or delete %s to read its commits while it cannot reach that cluster",
 		m.config.Node.Address, peer.Address, peer.Map.Epoch, m.config.Directory, path)
-	if m.hasDiverged.CompareAndSwap(false, true) {
-		m.config.OnFatal(errors.Join(err, durable.WriteFile(m.config.FS, path, directoryFormatVersion, []byte(errcode.From(err).Message))))
-	}
+	m.stopWithDivergedFile(err)
 	return err
 }
 
-// checkNotDiverged returns the error with which stopDivergedNode ended an earlier process, if any.
+// stopWithDivergedFile stops the node with reason, which later starts report too until the operator removes divergedFileName.
+func (m *Member) stopWithDivergedFile(reason error) {
+	if m.hasDiverged.CompareAndSwap(false, true) {
+		path := m.config.FS.PathJoin(m.config.Directory, divergedFileName)
+		m.config.OnFatal(errors.Join(reason, durable.WriteFile(m.config.FS, path, directoryFormatVersion, []byte(errcode.From(reason).Message))))
+	}
+}
+
+// checkNotDiverged returns the error with which stopWithDivergedFile ended an earlier process, if any.
 func checkNotDiverged(config Config) error {
 	reason, _, err := durable.ReadFileSince(config.FS, config.FS.PathJoin(config.Directory, divergedFileName), oldestDirectoryFormatVersion, directoryFormatVersion)
 	switch {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
@@ -66,6 +65,15 @@ func hasExclusiveRecovery(clusterMap *topologypb.ClusterMap, set, other *members
 	})
 }
 
+// hasExclusiveGap reports whether clusterMap, which may be nil, has a version gap of a recovery of set that otherMap lacks.
+// Voters that merge another history's recovery before their election record their own gap with its id, so the id alone proves nothing.
+func hasExclusiveGap(clusterMap *topologypb.ClusterMap, set *membershippb.Recoveries, otherMap *topologypb.ClusterMap) bool {
+	return slices.ContainsFunc(clusterMap.GetVersionGaps(), func(gap *topologypb.VersionGap) bool {
+		return hasRecovery(set, gap.Id) &&
+			!slices.ContainsFunc(otherMap.GetVersionGaps(), func(other *topologypb.VersionGap) bool { return other.Id == gap.Id && other.End == gap.End })
+	})
+}
+
 // mayFollowHistory reports whether the node may give up the history of own for that of the confirmed answer.
 func (f *Fence) mayFollowHistory(own, answer *membershippb.Recoveries) bool {
 	if f.isRemovedIn(answer.Map) {
@@ -75,34 +83,74 @@ func (f *Fence) mayFollowHistory(own, answer *membershippb.Recoveries) bool {
 	hasRetiredVoter := func(recovery *membershippb.Recovery) bool {
 		return slices.ContainsFunc(recovery.VoterIds, func(id topology.NodeID) bool { return id < clusterMap.NextNodeId && clusterMap.FindNode(id) == nil })
 	}
-	// Nothing proves that the other history supersedes a recovery which it lacks. The stored map may lag behind the others.
-	ownMaps := []*topologypb.ClusterMap{clusterMap.ClusterMap, f.env.View.GetState().Map.ClusterMap, f.member.config.GetAppliedMap()}
-	hasOwnRecovery := slices.ContainsFunc(ownMaps, func(ownMap *topologypb.ClusterMap) bool { return hasExclusiveRecovery(ownMap, own, answer) })
+	// Nothing proves that the other history supersedes a recovery which it lacks.
+	hasOwnRecovery := slices.ContainsFunc(f.listOwnMaps(), func(ownMap *topologypb.ClusterMap) bool { return hasExclusiveGap(ownMap, own, answer.Map) })
 	return !hasOwnRecovery && !slices.ContainsFunc(subtractRecoveries(answer, own), hasRetiredVoter)
 }
 
+// listOwnMaps returns the node's stored, published and applied maps, of which any may be the newest. The last may be nil.
+func (f *Fence) listOwnMaps() []*topologypb.ClusterMap {
+	return []*topologypb.ClusterMap{f.member.getIdentity().Map, f.env.View.GetState().Map.ClusterMap, f.member.config.GetAppliedMap()}
+}
+
 // areVotersReplaced reports whether nodes with the recoveries of answer serve the addresses of a majority of the node's voters.
-// The operator has then emptied or reverted those, and the node's own history can have no leader.
+// The operator has then emptied or reverted those, and the node's own history can have no leader, unless its voters have changed after
+// the node's map. So no member or seed may have a newer map, and those that do not answer must be fewer than a quorum.
 func (f *Fence) areVotersReplaced(ctx context.Context, answer *membershippb.Recoveries) bool {
 	if f.observer.HasHeardLeader() {
 		return false
 	}
+	clusterMap := f.env.View.GetState().Map
+	var voterAddresses, otherAddresses []string
+	for _, node := range clusterMap.Nodes {
+		if node.IsVoter {
+			voterAddresses = append(voterAddresses, node.Address)
+		} else {
+			otherAddresses = append(otherAddresses, node.Address)
+		}
+	}
+	for _, seed := range f.member.config.Seeds {
+		if f.member.isUnknownSeed(clusterMap, seed) {
+			otherAddresses = append(otherAddresses, seed)
+		}
+	}
+	replacement := &membershippb.Lineage{Map: answer.Map, RecoveryDigest: sumRecoveryIDs(answer)}
+	responses, quorumSize := f.member.probeAddresses(ctx, voterAddresses), len(voterAddresses)/2+1
+	replacedCount, silentCount := 0, 0
+	for index, response := range responses {
+		if response.GetNode().GetAddress() == voterAddresses[index] && areComparable(replacement, response.Lineage) {
+			replacedCount++
+		}
+	}
+	if replacedCount < quorumSize {
+		return false
+	}
+	own := f.member.describeLineage()
+	for _, response := range append(responses, f.member.probeAddresses(ctx, otherAddresses)...) {
+		if response == nil {
+			silentCount++
+		} else if areComparable(own, response.Lineage) && response.Lineage.Map.Epoch > clusterMap.Epoch {
+			return false
+		}
+	}
+	return silentCount < getMinQuorumSize(clusterMap.ClusterMap)
+}
+
+// probeAddresses returns the response of each of addresses, which is nil if there is none within probeTimeout.
+func (m *Member) probeAddresses(ctx context.Context, addresses []string) []*membershippb.DescribeResponse {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	clusterMap := f.env.View.GetState().Map
-	replacement := &membershippb.Lineage{Map: answer.Map, RecoveryDigest: sumRecoveryIDs(answer)}
-	var replacedCount atomic.Int64
+	responses := make([]*membershippb.DescribeResponse, len(addresses))
 	var calls sync.WaitGroup
-	for _, id := range clusterMap.GetVoterIDs() {
+	for index, address := range addresses {
 		calls.Go(func() {
-			address := clusterMap.FindNode(id).Address
-			if response, err := f.member.describeNode(ctx, address); err == nil && response.Node.GetAddress() == address && areComparable(replacement, response.Lineage) {
-				replacedCount.Add(1)
+			if response, err := m.describeNode(ctx, address); err == nil {
+				responses[index] = response
 			}
 		})
 	}
 	calls.Wait()
-	return 2*int(replacedCount.Load()) > len(clusterMap.GetVoterIDs())
+	return responses
 }
 
 // isRemovedIn reports whether the node was a member in the history of clusterMap, and is none now.

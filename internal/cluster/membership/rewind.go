@@ -19,7 +19,8 @@ var ErrRestartRequired = errors.New("the node restarts to discard that")
 
 // requestRewind stores a Rewind and stops the node. answer is confirmed, and cause says what the disputed
 // recoveries do not retain. The node's data is kept, since it may be the last copy of retained commits.
-func (f *Fence) requestRewind(ctx context.Context, answer *membershippb.Recoveries, disputed []*membershippb.Recovery, cause error) {
+// Without isOwnHistoryEnded, a node whose history may have committed after a recovery only stops.
+func (f *Fence) requestRewind(ctx context.Context, answer *membershippb.Recoveries, disputed []*membershippb.Recovery, isOwnHistoryEnded bool, cause error) {
 	seen, err := f.observer.GetSeenState(ctx)
 	if err != nil {
 		return // The next poll retries.
@@ -41,6 +42,11 @@ func (f *Fence) requestRewind(ctx context.Context, answer *membershippb.Recoveri
 	if f.isRemovedIn(answer.Map) {
 		f.env.OnFatal(fmt.Errorf("%w; it is no longer a member, so empty %s to join as a new one, "+
 			"once `quire cluster status` reports no unavailable data", cause, f.member.config.Directory))
+		return
+	}
+	// seen is no bound on the commits of that history: after a power loss, every node may be unaware of the last ones.
+	if !isOwnHistoryEnded && f.mayHaveCommittedAfter(answer) {
+		f.member.stopUntilChoice(answer, rewind.Version)
 		return
 	}
 	err = f.member.updateIdentity(func(next *membershippb.Identity) { next.Rewind = rewind })
@@ -95,6 +101,9 @@ func (f *Fence) saveTermEnds(context.Context) {
 func (m *Member) FinishRewind(ctx context.Context) (*membershippb.Identity, error) {
 	previous := m.getIdentity()
 	answer, diskID := previous.Rewind.Answer, findNode(previous).DiskId
+	if err := m.removeChoiceFile(answer); err != nil {
+		return nil, err
+	}
 	if isRejoining(previous) {
 		var err error
 		if answer, err = m.rejoinCluster(ctx, answer); err != nil {

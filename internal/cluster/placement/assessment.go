@@ -75,7 +75,8 @@ func (p *planner) assessOtherHistory(a *Assessment) {
 // DescribeOtherHistory returns the problem for a NodeReport.FencedAddresses that is not empty.
 func DescribeOtherHistory(addresses []string) string {
 	return fmt.Sprintf("%d nodes, such as %v, run another history of this cluster since a `quire cluster recover`, and are refused; "+
-		"if this lasts, choose one history, back up all of the other, and empty a majority of its voters and no more, after which its other nodes rejoin with their data", len(addresses), addresses[:min(len(addresses), maxListedNodes)])
+		"if this lasts, choose one history, back up all of the other, and take the step that each node of the other has logged. "+
+		"Empty no node while the chosen history has unavailable data", len(addresses), addresses[:min(len(addresses), maxListedNodes)])
 }
 
 // AddUnreadyVoters records that the voters unreadyIDs, which are up, cannot vote yet.

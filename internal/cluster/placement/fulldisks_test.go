@@ -26,3 +26,17 @@ func TestReplicaThatCannotStoreItsLostCopyIsReplaced(t *testing.T) {
 		}
 	}
 }
+
+func TestToleratedFailuresCountTheRemainingCopiesOfAShard(t *testing.T) {
+	m := newModel(t, 1, 5, 1, new(uint32(1)))
+	m.settle()
+	for index, expected := range []int{1, 0, -1} {
+		id := m.input.Map.Shards[0].Replicas[index]
+		health := m.input.Health[id]
+		health.HeldRanges = nil
+		m.input.Health[id] = health
+		if a := AssessRedundancy(m.input); a.ToleratedFailures != expected || a.Shards.DegradedCount == 0 {
+			t.Errorf("without %d copies: got %d tolerated failures and %d degraded shards, expected %d and at least 1", index+1, a.ToleratedFailures, a.Shards.DegradedCount, expected)
+		}
+	}
+}

@@ -4,9 +4,12 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -30,6 +33,10 @@ type fixture struct {
 	bodies map[string][]byte
 	// faults is nil outside runClusterWithDiskFaults.
 	faults *scenario.Cluster
+	// isDivergenceExpected lets nodes stop because they have diverged.
+	isDivergenceExpected atomic.Bool
+	// choicePaths has the results of choicePathRecorder by node index.
+	choicePaths sync.Map
 }
 
 // runCluster runs test in a bubble. Nodes may stop only because they were removed.
@@ -48,13 +55,21 @@ func runClusterWithDiskFaults(t *testing.T, diskBytes int64, options testcluster
 func runFixture(t *testing.T, options testcluster.Options, test func(*testing.T, *fixture), startCluster func(*fixture, testcluster.Options)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		options.LogLevel = slog.LevelInfo
+		f := &fixture{t: t, bodies: map[string][]byte{}}
+		configureNode := options.ConfigureNode
+		options.ConfigureNode = func(index int, config *node.Config) {
+			config.Logger = slog.New(slog.NewTextHandler(io.MultiWriter(t.Output(), choicePathRecorder{f, index}), nil)).With("index", index)
+			if configureNode != nil {
+				configureNode(index, config)
+			}
+		}
 		options.OnNodeFailure = func(index int, err error) {
-			if !strings.Contains(err.Error(), "no longer a member") {
+			if f.isDivergenceExpected.Load() && strings.Contains(err.Error(), "has diverged") {
+				_, _ = fmt.Fprint(choicePathRecorder{f, index}, err)
+			} else if !strings.Contains(err.Error(), "no longer a member") {
 				t.Errorf("node %d failed: %v", index, err)
 			}
 		}
-		f := &fixture{t: t, bodies: map[string][]byte{}}
 		startCluster(f, options)
 		f.Network.SetDelay(200*time.Microsecond, time.Millisecond)
 		f.putObjects(20)

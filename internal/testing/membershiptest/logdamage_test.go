@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"path"
+	"strings"
 	"testing"
 	"time"
 
@@ -21,8 +22,17 @@ import (
 // flipRaftLogBit damages the first occurrence of text in the Raft log of a stopped node.
 func (f *fixture) flipRaftLogBit(index int, text string) {
 	f.t.Helper()
+	f.flipVoterFileBit(index, "voter/log/log/", text)
+}
+
+// flipVoterFileBit damages the first occurrence of text in the files of a stopped node whose paths contain pathPart.
+func (f *fixture) flipVoterFileBit(index int, pathPart, text string) {
+	f.t.Helper()
 	isFlipped := false
-	scenario.VisitFiles(f.GetFS(index), path.Join(testcluster.DataDirectory, "voter/log/log"), func(name string, _ int64) {
+	scenario.VisitFiles(f.GetFS(index), path.Join(testcluster.DataDirectory, "voter"), func(name string, _ int64) {
+		if !strings.Contains(name, pathPart) {
+			return
+		}
 		file, err := f.GetFS(index).OpenReadWrite(name, vfs.WriteCategoryUnspecified)
 		f.requireNoError(err)
 		content, err := io.ReadAll(file)
@@ -34,7 +44,7 @@ func (f *fixture) flipRaftLogBit(index int, text string) {
 		f.requireNoError(errors.Join(err, file.Sync(), file.Close()))
 	})
 	if !isFlipped {
-		f.t.Fatalf("the Raft log of node %d does not contain %q", index, text)
+		f.t.Fatalf("the files %s* of node %d do not contain %q", pathPart, index, text)
 	}
 }
 
@@ -125,6 +135,40 @@ func TestDamagedLogAndOldImageElectNoLeader(t *testing.T) {
 func TestDamagedLastCommitAndOldImageGiveNoWrongAnswer(t *testing.T) {
 	runCluster(t, testcluster.Options{NodeCount: 3}, func(t *testing.T, f *fixture) {
 		if err := f.readAfterDamageAndOldImage(0, false); err != nil && !errors.Is(err, quire.ErrUnavailable) {
+			t.Errorf("a read returned %v, expected the object or unavailable", err)
+		}
+	})
+}
+
+// readAfterDamagedBatchAndMarker commits "marker-key" on two voters, and damages that batch and its tail marker on the leader.
+// With isOtherReverted, the other voter restarts on an earlier image. It returns the error of a read of the key.
+func (f *fixture) readAfterDamagedBatchAndMarker(isOtherReverted bool) error {
+	time.Sleep(2 * time.Second)
+	leader, client := f.FindLeader(), f.Connect(3)
+	other := (leader + 1) % 3
+	image := f.CopyDisk(other)
+	f.Kill((leader + 2) % 3)
+	_, err := client.Put(f.t.Context(), "marker-key", nil)
+	f.requireNoError(err)
+	f.CutPower(0, 1, 2, 3, 4, 5)
+	f.flipRaftLogBit(leader, "marker-key")
+	if f.flipVoterFileBit(leader, "voter/log.tail", "marker-key"); isOtherReverted {
+		f.ReplaceDisk(other, image)
+	}
+	f.restartNodes(0, 1, 2, 3, 4, 5)
+	time.Sleep(20 * time.Second)
+	_, err = client.Stat(f.t.Context(), "marker-key")
+	return err
+}
+
+func TestDamagedLastBatchAndMarkerLoseNoCommit(t *testing.T) {
+	runCluster(t, newSeparatedOptions(6), func(_ *testing.T, f *fixture) { f.requireNoError(f.readAfterDamagedBatchAndMarker(false)) })
+}
+
+func TestKnownIssueDamagedLastBatchAndMarkerCountAsAnOldImage(t *testing.T) {
+	knownissue.ExpectFailure(t, "expected the object or unavailable")
+	runCluster(t, newSeparatedOptions(6), func(t *testing.T, f *fixture) {
+		if err := f.readAfterDamagedBatchAndMarker(true); err != nil && !errors.Is(err, quire.ErrUnavailable) {
 			t.Errorf("a read returned %v, expected the object or unavailable", err)
 		}
 	})

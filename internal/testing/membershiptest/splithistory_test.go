@@ -54,10 +54,12 @@ func TestForcedRecoveryFencesAQuorumOfLaterVoters(t *testing.T) {
 	for _, isOutage := range []bool{false, true} {
 		t.Run(fmt.Sprint("outage=", isOutage), func(t *testing.T) {
 			runRecoveryBesideLaterVoters(t, isOutage, func(f *fixture, others []int) {
+				f.isDivergenceExpected.Store(true)
 				if f.Heal(); isOutage {
 					f.restartNodes(others...)
 				}
 				time.Sleep(30 * time.Second)
+				f.discardDivergedHistory(others)
 				for index := range 5 {
 					f.requireCommit(f.Connect(index))
 				}
@@ -85,12 +87,14 @@ func TestAbandonedVotersThatStartFirstDoNotUndoARecovery(t *testing.T) {
 		time.Sleep(80 * time.Second)
 		f.CutPower(recovered...)
 		f.Heal()
+		f.isDivergenceExpected.Store(true)
 		f.restartNodes(others...)
 		for _, index := range recovered {
 			time.Sleep(10 * time.Second)
 			f.Restart(index)
 		}
 		time.Sleep(30 * time.Second)
+		f.discardDivergedHistory(others)
 		f.waitUntilSettled(5)
 		if _, err := f.Connect().Stat(f.t.Context(), "dropped"); !errors.Is(err, quire.ErrNotFound) {
 			f.t.Errorf("Stat of an object of the dropped history returned %v, expected not_found", err)
