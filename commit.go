@@ -57,7 +57,8 @@ func (t *Tx) prepareRequest(ctx context.Context) error {
 		}
 	}
 	request := &quirev1.CommitRequest{Reads: t.reads.buildDependencies(), Writes: make([]*quirev1.Write, len(t.writes))}
-	isBlind := len(request.Reads) == 0
+	request.DependsOnWrites = api.HasWriteDependency(ctx)
+	isBlind := len(request.Reads) == 0 && !request.DependsOnWrites
 	for index := range t.writes {
 		request.Writes[index] = t.writes[index].buildMessage()
 		isBlind = isBlind && t.writes[index].isBlind()

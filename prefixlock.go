@@ -44,6 +44,14 @@ func (t *transaction) planPrefixLock(tx *Tx, functionDuration time.Duration) {
 			prefixes = append(prefixes, scan.prefix)
 		}
 	}
+	if t.attemptCount > 1 && tx.request.GetDependsOnWrites() && !tx.hasSourceConflict() {
+		if hasRootConflict(tx.decision) {
+			prefixes = append(prefixes, "")
+		}
+		for _, prefix := range turn.SummarizeKeys(tx.listWriteTargets()) {
+			prefixes = appendConflictKey(prefixes, prefix, true)
+		}
+	}
 	if key := getConflictKey(tx.decision); key != "" && (isEscalated || len(prefixes) > 0) {
 		prefixes = appendConflictKey(prefixes, key, tx.decision.GetConflictKey() == "")
 	}
@@ -101,6 +109,11 @@ func getConflictKey(decision *quirev1.CommitResponse) string {
 	return decision.GetConflictKey()
 }
 
+// hasRootConflict reports a conflict on the empty key, which stands for a recursive delete or move of any folder.
+func hasRootConflict(decision *quirev1.CommitResponse) bool {
+	return string(decision.GetConflictRange().GetEnd()) == keyspace.GetSuccessor("")
+}
+
 func (t *Tx) listRecursiveSources() (prefixes []string) {
 	for index := range t.writes {
 		if t.writes[index].isRecursive {
@@ -108,6 +121,27 @@ func (t *Tx) listRecursiveSources() (prefixes []string) {
 		}
 	}
 	return prefixes
+}
+
+// hasSourceConflict reports whether the conflict of t lies under the source of a recursive write.
+func (t *Tx) hasSourceConflict() bool {
+	start := t.decision.GetConflictKey() + string(t.decision.GetConflictRange().GetStart())
+	return slices.ContainsFunc(t.listRecursiveSources(), func(prefix string) bool { return strings.HasPrefix(start, prefix) })
+}
+
+// listWriteTargets returns the sorted keys and destination prefixes that t writes.
+func (t *Tx) listWriteTargets() (targets []string) {
+	for index := range t.writes {
+		w := &t.writes[index]
+		if w.kind >= writeMove {
+			targets = append(targets, w.destination)
+		}
+		if w.kind != writeCopy && !w.isRecursive {
+			targets = append(targets, w.key)
+		}
+	}
+	slices.Sort(targets)
+	return targets
 }
 
 // lockRecursiveSources takes the snapshot under a prefix lock, if t has none yet and will not be retried.

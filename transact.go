@@ -210,7 +210,7 @@ func (t *transaction) runAttempt(ctx context.Context) (result Result, isRetryabl
 	t.contention, t.attemptDuration = tx.decision.GetContention(), time.Since(startTime)
 	t.hasLostReadTurn = listedFolder != nil && t.contention != nil && t.contention.Name == *listedFolder
 	// The response to a resent commit names no key. The transaction keeps its lock and its priority.
-	t.hasConflict = t.contention != nil || getConflictKey(tx.decision) != "" || len(t.lock.prefixes) > 0 && errors.Is(err, ErrConflict)
+	t.hasConflict = t.contention != nil || getConflictKey(tx.decision) != "" || (len(t.lock.prefixes) > 0 || tx.request.GetDependsOnWrites()) && errors.Is(err, ErrConflict)
 	if t.hasConflict {
 		t.planPrefixLock(tx, functionEndTime.Sub(startTime))
 	}

@@ -30,6 +30,9 @@ type commitAttempt struct {
 	// group and guard are nil for most commits.
 	guard *WriteGuard
 	group *quirev1.WriteGroup
+	// With dependsOnWrites, destinations holds the sorted visible keys to which the plan gives a value.
+	dependsOnWrites bool
+	destinations    []string
 	// isContended reports that transactions queue for a folder or key that the commit writes.
 	isContended bool
 

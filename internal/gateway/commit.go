@@ -18,6 +18,7 @@ import (
 func (g *Gateway) Commit(ctx context.Context, request *quirev1.CommitRequest) (*quirev1.CommitResponse, error) {
 	startTime := time.Now()
 	attempt := &commitAttempt{id: request.Id, group: request.WriteGroup, guard: GetWriteGuard(ctx), turnTicket: turn.Ticket(request.TurnTicket)}
+	attempt.dependsOnWrites = request.DependsOnWrites
 	response, err := g.decideRequest(ctx, request, attempt)
 	g.endOwnTurn(attempt)
 	// After these refusals the caller resends its ticket, and a hedge may be in progress elsewhere.
@@ -214,5 +215,6 @@ func (a *commitAttempt) buildResponse(request *quirev1.CommitRequest) (*quirev1.
 	if conflict := a.outcome.ConflictRange; !conflict.IsEmpty() {
 		response.ConflictRange = &quirev1.KeyRange{Start: []byte(conflict.Start), End: []byte(conflict.End)}
 	}
+	a.replaceTombstoneConflict(response)
 	return response, nil
 }

@@ -109,6 +109,9 @@ func (g *Gateway) planCommit(ctx context.Context, attempt *commitAttempt, writes
 	if err := attempt.changeTime.stampTransfers(written); err != nil {
 		return nil, err
 	}
+	if attempt.dependsOnWrites {
+		attempt.dependOnWrites(written, scopes)
+	}
 	mutations := make([]object.Mutation, len(written))
 	for index, state := range written {
 		mutations[index] = object.Mutation{Key: state.key, Descriptor: state.getDescriptor()}

@@ -60,20 +60,30 @@ func (p *planner) listGuardedKeys(includesAllPuts bool) (keys []string) {
 }
 
 // listKeyTombstones returns the tombstones of the scopes around keys, which it may reorder.
-func listKeyTombstones(keys []string, scopes *tokenScopes) (reads readSet) {
+func listKeyTombstones(keys []string, scopes *tokenScopes) readSet {
 	if len(keys) == 0 {
-		return reads
+		return readSet{}
 	}
-	var prefixes []string
-	if reads.keys = listEnclosingTombstones(keys, scopes); reads.keys == nil {
-		slices.Sort(keys)
-		prefixes = turn.SummarizeKeys(keys)
-		reads.keys = listEnclosingTombstones(prefixes, scopes)
+	if tombstones := listEnclosingTombstones(keys, scopes); tombstones != nil {
+		return buildTombstoneReads(tombstones, nil, scopes)
 	}
-	if reads.keys == nil {
-		prefixes = []string{keys[0][:keyspace.GetCommonPrefixLength(keys[0], keys[len(keys)-1])]}
-		reads.keys = listEnclosingTombstones(prefixes, scopes)
+	slices.Sort(keys)
+	prefixes := turn.SummarizeKeys(keys)
+	if tombstones := listEnclosingTombstones(prefixes, scopes); tombstones != nil {
+		return buildTombstoneReads(tombstones, prefixes, scopes)
 	}
+	return listCommonPrefixTombstones(keys, scopes)
+}
+
+// listCommonPrefixTombstones returns the tombstones around and under the common prefix of sortedKeys.
+func listCommonPrefixTombstones(sortedKeys []string, scopes *tokenScopes) readSet {
+	prefixes := []string{sortedKeys[0][:keyspace.GetCommonPrefixLength(sortedKeys[0], sortedKeys[len(sortedKeys)-1])]}
+	return buildTombstoneReads(listEnclosingTombstones(prefixes, scopes), prefixes, scopes)
+}
+
+// buildTombstoneReads returns tombstones, the tombstones under prefixes, and those of later epochs.
+func buildTombstoneReads(tombstones, prefixes []string, scopes *tokenScopes) readSet {
+	reads := readSet{keys: tombstones}
 	for _, prefix := range prefixes {
 		reads.ranges = append(reads.ranges, keyspace.NewPrefixRange(keyspace.FolderTombstonePrefix+keyspace.TruncateTombstoneScope(prefix)))
 	}

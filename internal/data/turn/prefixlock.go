@@ -43,16 +43,24 @@ func (r *LockRequest) hasPriorityOver(other *LockRequest) bool {
 	return cmp.Or(cmp.Compare(other.Hold, r.Hold), cmp.Compare(r.Sequence, other.Sequence), cmp.Compare(r.Ticket, other.Ticket)) < 0
 }
 
-// findCoveringPrefix returns a prefix of r that covers one of sortedKeys, or lies in the scope of a folder tombstone among them.
-// Only a destination key depends on tombstones, so a folder does not block them.
+// findCoveringPrefix returns a prefix of r that covers one of sortedKeys, or the scope of a folder tombstone among them.
 func (r *LockRequest) findCoveringPrefix(sortedKeys []string) (prefix string, isFound bool) {
 	scopes := keyspace.ListTombstoneScopes(sortedKeys)
 	for _, prefix := range r.Prefixes {
-		if hasKeyWithPrefix(sortedKeys, prefix) || !strings.HasSuffix(prefix, "/") && slices.ContainsFunc(scopes, func(scope string) bool { return keyspace.MatchesPrefix(prefix, scope) }) {
+		if hasKeyWithPrefix(sortedKeys, prefix) || slices.ContainsFunc(scopes, func(scope string) bool { return coversTombstoneScope(prefix, scope) }) {
 			return prefix, true
 		}
 	}
 	return "", false
+}
+
+// coversTombstoneScope reports whether scope lies below prefix, or around a prefix that is no folder. A destination key depends
+// on the tombstones around it, and a commit into many folders on all those below a prefix.
+func coversTombstoneScope(prefix, scope string) bool {
+	if len(scope) > len(prefix) {
+		return keyspace.MatchesPrefix(scope, prefix)
+	}
+	return !strings.HasSuffix(prefix, "/") && keyspace.MatchesPrefix(prefix, scope)
 }
 
 type prefixLock struct {

@@ -15,7 +15,6 @@ import (
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/node"
 	"github.com/palisade-docs/quire/internal/testing/commitdelay"
-	"github.com/palisade-docs/quire/internal/testing/knownissue"
 )
 
 func startNodeWithListener(t *testing.T, listener *commitdelay.Listener) quire.Config {
@@ -133,21 +132,51 @@ func checkLateTxnAborts(t *testing.T, writes string, reads ...string) {
 func TestLateTxnWithSeveralWritesUndoesNoNewerWrite(t *testing.T) {
 	checkLateTxnAborts(t, `{"op": "copy", "from": "large", "to": "copy", "recursive": true}, {"op": "put", "key": "target/key", "text": ""}`)
 	checkLateTxnAborts(t, `{"op": "put", "key": "staging/key", "text": ""}, {"op": "move", "from": "staging", "to": "target", "recursive": true, "overwrite": true}`)
-	formatCopy := func(from, to string) string {
-		return fmt.Sprintf(`{"op": "copy", "from": %q, "to": %q, "recursive": true, "overwrite": true}`, from, to)
-	}
 	checkLateTxnAborts(t, formatCopy("small", "staging")+","+formatCopy("staging", "target"))
 	checkLateTxnAborts(t, formatCopy("small", "target")+strings.Repeat(","+formatCopy("single", "copy"), 500))
 	checkLateTxnAborts(t, strings.Repeat(formatCopy("small", "copy")+",", 500)+formatCopy("small", "target"))
 	checkLateTxnAborts(t, strings.Repeat(`{"op": "delete", "key": "a"},`, 1000)+`{"op": "delete", "key": "target/key"}`)
 }
 
-func TestKnownIssueLateLargeCopyUndoesANewerWrite(t *testing.T) {
-	knownissue.ExpectFailure(t, "expected an abort")
-	checkLateTxnAborts(t, `{"op": "copy", "from": "large", "to": "target", "recursive": true, "overwrite": true}`)
+func formatCopy(from, to string) string {
+	return fmt.Sprintf(`{"op": "copy", "from": %q, "to": %q, "recursive": true, "overwrite": true}`, from, to)
 }
 
-func TestKnownIssueLateTxnWithASnapshotUndoesANewerWrite(t *testing.T) {
-	knownissue.ExpectFailure(t, "expected an abort")
+func TestLateLargeTxnUndoesNoNewerWrite(t *testing.T) {
+	checkLateTxnAborts(t, formatCopy("large", "target"))
+	var deletes strings.Builder
+	for index := range 1000 {
+		fmt.Fprintf(&deletes, `{"op": "delete", "key": "%d"},`, index)
+	}
+	checkLateTxnAborts(t, deletes.String()+`{"op": "delete", "key": "target/key"}`)
+}
+
+func TestLateTxnWithOverlappingTransfersUndoesNoNewerWrite(t *testing.T) {
+	listener := &commitdelay.Listener{RequiredText: "target/"}
+	client := connectToNewNode(t, listener)
+	putEmptyObjects(t, client, append(formatKeys("first/%d", 600), append(formatKeys("second/%d", 600), "second/key")...))
+	request := `{"writes": [` + strings.Repeat(formatCopy("first", "target")+",", 32) + formatCopy("second", "target") + `]}`
+	delay, _ := interruptAtCommit(t, listener, "txn", writeRequestFile(t, request))
+	putEmptyObjects(t, client, []string{"target/key"})
+	if outcome, err := delay.DeliverCommit(client); err != nil || outcome.Committed {
+		t.Errorf("the late commit has outcome %v and error %v, expected an abort", outcome, err)
+	}
+}
+
+func TestLateLargeTransferUndoesNoNewerRecursiveDelete(t *testing.T) {
+	listener := &commitdelay.Listener{RequiredText: "target/"}
+	client := connectToNewNode(t, listener)
+	putEmptyObjects(t, client, formatKeys("source/%04d/key", 2000))
+	for _, command := range []string{"cp", "mv"} {
+		delay, _ := interruptAtCommit(t, listener, command, "--recursive", "source", "target/"+command)
+		_, err := client.DeletePrefix(t.Context(), "target/"+command+"/1999/")
+		requireNoError(t, err)
+		if outcome, err := delay.DeliverCommit(client); err != nil || outcome.Committed {
+			t.Errorf("the late commit of %s has outcome %v and error %v, expected an abort", command, outcome, err)
+		}
+	}
+}
+
+func TestLateTxnWithASnapshotUndoesNoNewerWrite(t *testing.T) {
 	checkLateTxnAborts(t, `{"op": "put", "key": "target/key", "text": ""}`, `{"key": "single/key"}`)
 }

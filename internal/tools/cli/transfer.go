@@ -51,11 +51,10 @@ goes to the same relative path under TO, all in one transaction.`,
 		if *canOverwrite {
 			options = append(options, quire.Overwrite())
 		}
-		result, err := client.Transact(ctx, func(tx *quire.Tx) (err error) {
-			err = txnrequest.DependOnDestinations(ctx, client, tx, txnrequest.Write{From: from, To: to, IsRecursive: *isRecursive})
+		result, err := txnrequest.RunGuardedTransaction(ctx, client, func(tx *quire.Tx) error {
 			transfer(tx, from, to, options...)
-			return err
-		}, quire.LimitRetriesToTimeout())
+			return nil
+		})
 		switch {
 		case errors.Is(err, quire.ErrAlreadyExists):
 			return addHint(err, "Add --overwrite to replace it.")

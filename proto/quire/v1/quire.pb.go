@@ -1310,9 +1310,12 @@ type CommitRequest struct {
 	// From TakeTurn or Read, if the transaction has a turn. The commit ends it.
 	TurnTicket uint64 `protobuf:"fixed64,5,opt,name=turn_ticket,json=turnTicket,proto3" json:"turn_ticket,omitempty"`
 	// For Quire's own gateways.
-	WriteGroup    *WriteGroup `protobuf:"bytes,6,opt,name=write_group,json=writeGroup,proto3" json:"write_group,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WriteGroup *WriteGroup `protobuf:"bytes,6,opt,name=write_group,json=writeGroup,proto3" json:"write_group,omitempty"`
+	// For Quire's own tools. The transaction also depends on every key that it writes, and on the recursive deletes
+	// and moves above those that get a value. These dependencies do not count as reads.
+	DependsOnWrites bool `protobuf:"varint,7,opt,name=depends_on_writes,json=dependsOnWrites,proto3" json:"depends_on_writes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CommitRequest) Reset() {
@@ -1385,6 +1388,13 @@ func (x *CommitRequest) GetWriteGroup() *WriteGroup {
 		return x.WriteGroup
 	}
 	return nil
+}
+
+func (x *CommitRequest) GetDependsOnWrites() bool {
+	if x != nil {
+		return x.DependsOnWrites
+	}
+	return false
 }
 
 // WriteGroup orders unconditional writes with equal snapshots and reads, which would otherwise abort each other.
@@ -4926,7 +4936,7 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\x12RenewUploadRequest\x12$\n" +
 	"\x0ehandle_or_part\x18\x01 \x01(\fR\fhandleOrPart\"0\n" +
 	"\x13RenewUploadResponse\x12\x19\n" +
-	"\blease_ms\x18\x01 \x01(\x04R\aleaseMs\"\xec\x01\n" +
+	"\blease_ms\x18\x01 \x01(\x04R\aleaseMs\"\x98\x02\n" +
 	"\rCommitRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\x12.\n" +
@@ -4935,7 +4945,8 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\vturn_ticket\x18\x05 \x01(\x06R\n" +
 	"turnTicket\x125\n" +
 	"\vwrite_group\x18\x06 \x01(\v2\x14.quire.v1.WriteGroupR\n" +
-	"writeGroup\"F\n" +
+	"writeGroup\x12*\n" +
+	"\x11depends_on_writes\x18\a \x01(\bR\x0fdependsOnWrites\"F\n" +
 	"\n" +
 	"WriteGroup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +

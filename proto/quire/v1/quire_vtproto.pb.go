@@ -515,6 +515,7 @@ func (m *CommitRequest) CloneVT() *CommitRequest {
 	r.Snapshot = m.Snapshot
 	r.TurnTicket = m.TurnTicket
 	r.WriteGroup = m.WriteGroup.CloneVT()
+	r.DependsOnWrites = m.DependsOnWrites
 	if rhs := m.Reads; rhs != nil {
 		tmpContainer := make([]*ReadDependency, len(rhs))
 		for k, v := range rhs {
@@ -2850,6 +2851,16 @@ func (m *CommitRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DependsOnWrites {
+		i--
+		if m.DependsOnWrites {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.WriteGroup != nil {
 		size, err := m.WriteGroup.MarshalToSizedBufferVT(dAtA[:i])
@@ -6439,6 +6450,9 @@ func (m *CommitRequest) SizeVT() (n int) {
 	if m.WriteGroup != nil {
 		l = m.WriteGroup.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.DependsOnWrites {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10734,6 +10748,26 @@ func (m *CommitRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DependsOnWrites", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DependsOnWrites = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -21014,6 +21048,26 @@ func (m *CommitRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DependsOnWrites", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DependsOnWrites = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

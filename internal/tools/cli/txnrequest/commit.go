@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/tools/cli/filetree"
 )
 
@@ -19,7 +20,7 @@ const (
 )
 
 // Commit uploads the files that the request names, relative to the working directory, and then
-// commits it once.
+// commits it at most once.
 func (r *Request) Commit(ctx context.Context, client *quire.Client) (quire.Result, error) {
 	uploads := make([]*quire.Upload, len(r.Writes))
 	defer func() {
@@ -40,36 +41,52 @@ func (r *Request) Commit(ctx context.Context, client *quire.Client) (quire.Resul
 		return quire.Result{}, err
 	}
 
-	if r.ID == "" && r.Snapshot == 0 && len(r.Reads) == 0 && len(r.Writes) > 0 {
-		// An interrupted command leaves no id to resolve, so its late request must conflict with a newer write.
-		return client.Transact(ctx, func(tx *quire.Tx) error {
-			err := DependOnDestinations(ctx, client, tx, r.Writes...)
-			for index, write := range r.Writes {
-				write.addTo(tx, uploads[index])
-			}
-			return err
-		}, quire.LimitRetriesToTimeout())
+	if r.ID == "" && len(r.Writes) > 0 {
+		if r.Snapshot != 0 {
+			return r.commitGuardedAtSnapshot(ctx, client, uploads)
+		}
+		return RunGuardedTransaction(ctx, client, func(tx *quire.Tx) error {
+			r.addOperationsTo(tx, uploads)
+			return nil
+		})
 	}
 	var options []quire.TxOption
 	if r.ID != "" {
 		options = append(options, quire.WithID(r.ID))
 	}
-	if r.Snapshot != 0 {
+	if r.Snapshot != 0 && keyspace.GetEmbeddedSnapshot(r.ID) > r.Snapshot {
+		// A retry of commitGuardedAtSnapshot has such an id. Without a decision, a commit would skip the validation of the reads.
+		if _, err := client.GetOutcome(ctx, r.ID); err != nil {
+			return quire.Result{}, fmt.Errorf("the id embeds a snapshot above %d, so it can be resent only after its decision: %w", r.Snapshot, err)
+		}
+	} else if r.Snapshot != 0 {
 		options = append(options, quire.AtSnapshot(r.Snapshot))
 	}
+	return r.commitOnce(ctx, client, uploads, options...)
+}
+
+func (r *Request) commitOnce(ctx context.Context, client *quire.Client, uploads []*quire.Upload, options ...quire.TxOption) (quire.Result, error) {
 	tx := client.Begin(options...)
 	defer tx.Rollback()
+	r.addOperationsTo(tx, uploads)
+	return tx.Commit(ctx)
+}
+
+func (r *Request) addOperationsTo(tx *quire.Tx, uploads []*quire.Upload) {
 	for _, read := range r.Reads {
-		if read.IsPrefix {
-			tx.DependOnPrefix(read.Key)
-		} else {
-			tx.DependOnKey(read.Key)
-		}
+		read.addTo(tx)
 	}
 	for index, write := range r.Writes {
 		write.addTo(tx, uploads[index])
 	}
-	return tx.Commit(ctx)
+}
+
+func (r Read) addTo(tx *quire.Tx) {
+	if r.IsPrefix {
+		tx.DependOnPrefix(r.Key)
+	} else {
+		tx.DependOnKey(r.Key)
+	}
 }
 
 type uploadFunc func(context.Context, io.Reader) (*quire.Upload, error)
