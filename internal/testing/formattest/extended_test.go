@@ -43,7 +43,7 @@ func listBulkKeys(prefix string) (keys []string) {
 // writeExtendedContents leaves these in the logs: a Huffman-coded journal block, a record that copies
 // the names of moved keys, hidden keys, a batch of resolves and a map difference. It changes no
 // ordinary key for good.
-func writeExtendedContents(t *testing.T, client *quire.Client) {
+func writeExtendedContents(t *testing.T, client *quire.Client, versionOffset quire.Version) {
 	for _, addWrites := range []func(*quire.Tx){
 		func(tx *quire.Tx) {
 			for _, key := range listBulkKeys("bulk/from/") {
@@ -66,7 +66,7 @@ func writeExtendedContents(t *testing.T, client *quire.Client) {
 	var resolves sync.WaitGroup
 	for index := range resolveCount {
 		resolves.Go(func() {
-			if _, err := client.ResolveOutcome(t.Context(), fmt.Sprint("resolved-", index), lastExtendedVersion); err != nil {
+			if _, err := client.ResolveOutcome(t.Context(), fmt.Sprint("resolved-", index), versionOffset+lastExtendedVersion); err != nil {
 				t.Error(err)
 			}
 		})
@@ -78,8 +78,8 @@ func writeExtendedContents(t *testing.T, client *quire.Client) {
 	time.Sleep(time.Second)
 }
 
-func checkExtendedContents(t *testing.T, client *quire.Client) {
-	checkBulkKeys(t, client)
+func checkExtendedContents(t *testing.T, client *quire.Client, versionOffset quire.Version) {
+	checkBulkKeys(t, client, versionOffset)
 	for key, expected := range hiddenBodies {
 		if stored, err := client.Get(t.Context(), key); err != nil || !bytes.Equal(stored.Body, expected) {
 			t.Errorf("key %q does not have its %d bytes; error %v", key, len(expected), err)
@@ -96,32 +96,32 @@ func checkExtendedContents(t *testing.T, client *quire.Client) {
 }
 
 // checkBulkKeys reads the deleted keys from the journal, from an old version and from the conflict history.
-func checkBulkKeys(t *testing.T, client *quire.Client) {
+func checkBulkKeys(t *testing.T, client *quire.Client, versionOffset quire.Version) {
 	sources, destinations := listBulkKeys("bulk/from/"), listBulkKeys("bulk/to/")
 	expectedChanges := map[quire.Version][]string{
-		bulkPutVersion: sources, bulkMoveVersion: slices.Concat(sources, destinations), lastExtendedVersion: destinations,
+		versionOffset + bulkPutVersion: sources, versionOffset + bulkMoveVersion: slices.Concat(sources, destinations), versionOffset + lastExtendedVersion: destinations,
 	}
-	for event, err := range client.Watch(t.Context(), "bulk/", quire.AfterVersion(lastVersion)) {
+	for event, err := range client.Watch(t.Context(), "bulk/", quire.AfterVersion(versionOffset+lastVersion)) {
 		requireNoError(t, err)
 		if !slices.EqualFunc(event.Changes, expectedChanges[event.Version], func(change quire.Change, key string) bool { return change.Key == key }) {
 			t.Errorf("the %d changes of version %d have unexpected keys", len(event.Changes), event.Version)
 		}
-		if delete(expectedChanges, event.Version); event.Version == lastExtendedVersion {
+		if delete(expectedChanges, event.Version); event.Version == versionOffset+lastExtendedVersion {
 			break
 		}
 	}
 	if len(expectedChanges) > 0 {
 		t.Errorf("the watch omitted %d versions", len(expectedChanges))
 	}
-	snapshot, err := client.SnapshotAt(t.Context(), bulkMoveVersion)
+	snapshot, err := client.SnapshotAt(t.Context(), versionOffset+bulkMoveVersion)
 	requireNoError(t, err)
 	defer snapshot.Close()
 	for index, key := range destinations {
 		if stored, err := snapshot.Get(t.Context(), key); err != nil || string(stored.Body) != sources[index] {
-			t.Fatalf("key %q is %+v at version %d, with error %v", key, stored, bulkMoveVersion, err)
+			t.Fatalf("key %q is %+v at version %d, with error %v", key, stored, versionOffset+bulkMoveVersion, err)
 		}
 	}
-	tx := client.Begin(quire.AtSnapshot(bulkPutVersion))
+	tx := client.Begin(quire.AtSnapshot(versionOffset + bulkPutVersion))
 	tx.DependOnKey(destinations[0])
 	tx.Put("conflicting", nil)
 	if _, err := tx.Commit(t.Context()); !errors.Is(err, quire.ErrAborted) {

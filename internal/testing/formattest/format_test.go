@@ -3,6 +3,7 @@ package formattest
 import (
 	"archive/zip"
 	"bytes"
+	"cmp"
 	"errors"
 	"flag"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -33,7 +35,7 @@ var release = flag.String("release", "", "write testdata/RELEASE.zip from the cu
 const (
 	nodeCount       = 3
 	backupDirectory = "backup"
-	// The versions of the commits that writeContents makes.
+	// The versions of the commits that writeContents makes, without the initial version gap.
 	firstVersion, lastVersion = 2, 3
 )
 
@@ -57,16 +59,18 @@ func newBackupOptions(t *testing.T, disk vfs.FS) backup.Options {
 	return backup.Options{FS: disk, Directory: "/backup", WorkerCount: 4, Warn: func(message string) { t.Error(message) }, Progress: &progress.Counters{}}
 }
 
-// writeContents leaves the first commit in checkpoints, and the second in the logs only.
-func writeContents(t *testing.T, client *quire.Client) {
+// writeContents leaves the first commit in checkpoints, and the second in the logs only. It returns the size of
+// the cluster's initial version gap.
+func writeContents(t *testing.T, client *quire.Client) quire.Version {
 	tx := client.Begin()
 	tx.Put("acme/inbox/note.txt", note, quire.WithMetadata(metadata))
 	tx.Put("acme/inbox.manifest", []byte("1 file"))
 	tx.Put("zoë/empty", nil)
 	tx.Put("zoë/large", expectedBodies["zoë/large"])
-	_, err := tx.Commit(t.Context())
+	result, err := tx.Commit(t.Context())
 	requireNoError(t, err)
-	_, err = client.ResolveOutcome(t.Context(), "resolved", firstVersion)
+	versionOffset := result.Version - firstVersion
+	_, err = client.ResolveOutcome(t.Context(), "resolved", versionOffset+firstVersion)
 	requireNoError(t, err)
 	_, err = client.CreateToken(t.Context(), quire.TokenOptions{Prefix: "acme/"})
 	requireNoError(t, err)
@@ -77,6 +81,7 @@ func writeContents(t *testing.T, client *quire.Client) {
 	tx.Put("acme/inbox.manifest", []byte("0 files"))
 	_, err = tx.Commit(t.Context())
 	requireNoError(t, err)
+	return versionOffset
 }
 
 func TestWriteArchive(t *testing.T) {
@@ -86,10 +91,11 @@ func TestWriteArchive(t *testing.T) {
 	var archive bytes.Buffer
 	writer := zip.NewWriter(&archive)
 	synctest.Test(t, func(t *testing.T) {
-		cluster := testcluster.Start(t, testcluster.Options{NodeCount: nodeCount})
+		cluster := testcluster.Start(t, testcluster.Options{NodeCount: nodeCount, HasInitialGap: true})
 		client := cluster.Connect()
-		writeContents(t, client)
-		writeExtendedContents(t, client)
+		versionOffset := writeContents(t, client)
+		requireNoError(t, writer.SetComment(fmt.Sprint(versionOffset)))
+		writeExtendedContents(t, client, versionOffset)
 		backupFS := vfs.NewMem()
 		_, err := backup.Create(t.Context(), client, newBackupOptions(t, backupFS))
 		requireNoError(t, err)
@@ -160,6 +166,9 @@ func TestEveryReleaseOpens(t *testing.T) {
 		archive, err := zip.OpenReader(archivePath)
 		requireNoError(t, err)
 		t.Cleanup(func() { _ = archive.Close() })
+		// The archive's comment is the size of its initial version gap, which releases through 0.3.0 lack.
+		versionOffset, err := strconv.ParseUint(cmp.Or(archive.Comment, "0"), 10, 64)
+		requireNoError(t, err)
 		t.Run(filepath.Base(archivePath)+"/data", func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				// A node that rejects a file logs an error and copies the data from its peers, which no read would reveal.
@@ -177,12 +186,12 @@ func TestEveryReleaseOpens(t *testing.T) {
 				for index := range nodeCount {
 					checkObjects(t, cluster.Connect(index))
 				}
-				expectedVersion := quire.Version(lastVersion)
+				expectedVersion := versionOffset + lastVersion
 				if filepath.Base(archivePath) != basicArchiveName {
-					checkExtendedContents(t, cluster.Connect())
-					expectedVersion = lastExtendedVersion
+					checkExtendedContents(t, cluster.Connect(), versionOffset)
+					expectedVersion = versionOffset + lastExtendedVersion
 				}
-				checkHistory(t, cluster.Connect(), expectedVersion)
+				checkHistory(t, cluster.Connect(), versionOffset, expectedVersion)
 			})
 		})
 		t.Run(filepath.Base(archivePath)+"/backup", func(t *testing.T) {
@@ -224,13 +233,13 @@ func checkObjects(t *testing.T, client *quire.Client) {
 
 // checkHistory checks what a data directory holds beyond the objects, and that it accepts a commit after
 // expectedVersion.
-func checkHistory(t *testing.T, client *quire.Client, expectedVersion quire.Version) {
-	for id, expected := range map[string]quire.Version{"moved": lastVersion, "resolved": 0} {
+func checkHistory(t *testing.T, client *quire.Client, versionOffset, expectedVersion quire.Version) {
+	for id, expected := range map[string]quire.Version{"moved": versionOffset + lastVersion, "resolved": 0} {
 		if outcome, err := client.GetOutcome(t.Context(), id); err != nil || outcome.Version != expected {
 			t.Errorf("id %q has outcome %+v with error %v, expected version %d", id, outcome, err, expected)
 		}
 	}
-	snapshot, err := client.SnapshotAt(t.Context(), firstVersion)
+	snapshot, err := client.SnapshotAt(t.Context(), versionOffset+firstVersion)
 	requireNoError(t, err)
 	defer snapshot.Close()
 	if old, err := snapshot.Get(t.Context(), "acme/inbox.manifest"); err != nil || string(old.Body) != "1 file" {
