@@ -51,6 +51,20 @@ See `TestLastDateBeforeEachForcedRecoveryDoesNotMatchEvenAfterARestore`. Backups
 
 ## A backward step of most voters' clocks
 
-This is open (`TestKnownIssueNativeWriteAfterTheSoleVotersClockStepsBackAnHour`). A floor at the latest change time was considered, and not built. The log holds no change times, so a floor
-that survives a restart needs a new record format. It would also make one wrong forward step permanent, which `TestChangeTimesFollowABackwardStepOfAllClocks` forbids:
-a node cannot tell the correction of a fast clock from a wrong step back. Recording each step in the log, so that dates of the repeated period match nothing, remains to be tried.
+A step of over 15 minutes repeats dates that have no record. So before a gateway omits or removes the record of a date, it now closes the date's period of 5 minutes
+with one permanent hidden key. An object with a higher version than that key was written after the period, whatever its change time is, and counts as modified since each of its dates.
+
+- The key closes the period only if its own change time is 15 minutes after the period's start. A gateway that is ahead of the cluster thus closes nothing, and keeps using a record for each object.
+- A write between the read and the closing is found by a second read, and gets a record of its own.
+- Nothing is closed during a restore, which still writes old dates.
+- Versions do not survive a restore, so a backup lists the repeated periods as dropped dates.
+
+Rejected: a floor under the change times, or a single latest closed date. One wrong forward step would move either for good, since a node cannot tell
+the correction of a fast clock from a wrong step back. A closed period in a wrong year affects no other date.
+
+Tests: `TestNativeWriteAfterTheSoleVotersClockStepsBackAnHourCountsAsModified` and those in `s3gateway/dateperiods_test.go` failed before.
+A process cannot step its own clock, so the check on real processes stated `change_time_ms`.
+
+Cost: at most 288 hidden keys a day, and one commit for the first read of a period. A date condition that passes takes one more read. While commits are unavailable, such reads
+wait 1 s, once in 10 s, and their dates are unprotected until the gateway's retry succeeds. An object that is written in a closed period, after a step back of over 10 minutes
+or after a corrected forward step of both a gateway and a node, gets no 304 for its own date and fails `If-Unmodified-Since` with it.

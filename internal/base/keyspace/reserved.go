@@ -1,7 +1,19 @@
 package keyspace
 
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"strings"
+)
+
 // RestoreMarkerPrefix starts the keys that exist only during a restore.
 const RestoreMarkerPrefix = ".quire-restore-"
+
+// IsRestoreMarker reports whether key, which starts with RestoreMarkerPrefix, continues with a SHA-256 digest.
+func IsRestoreMarker(key string) bool {
+	digest, err := hex.DecodeString(strings.TrimPrefix(key, RestoreMarkerPrefix))
+	return err == nil && len(digest) == sha256.Size
+}
 
 // Each key of an S3 multipart upload in progress contains one of the three subdirectories of S3Directory.
 const (

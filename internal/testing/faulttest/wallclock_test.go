@@ -42,6 +42,8 @@ var allowedWallClockUses = map[string]string{
 	"internal/tools/s3gateway/lastmodified.go":  "compares the change time with a date that the request states",
 	"internal/tools/s3gateway/authenticate.go":  "checks the date that a presigned URL states",
 	"internal/tools/s3gateway/daterecords.go":   "records the dates that responses state, for date conditions",
+	"internal/tools/s3gateway/dateperiods.go":   "records the periods of the dates that responses state, for date conditions",
+	"internal/base/keyspace/dateperiods.go":     "computes the period of a date, for date conditions",
 	"internal/tools/s3gateway/documents.go":     "formats dates",
 	"internal/tools/s3gateway/historystart.go":  "compares dates with those of the versions that a restore has dropped",
 	"internal/tools/s3gateway/multipart.go":     "orders the ids of one key's uploads for their listing",

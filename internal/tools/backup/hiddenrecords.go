@@ -24,19 +24,25 @@ func isHiddenRecord(info *quire.ObjectInfo) bool {
 func (t table) hasHiddenRecords() bool { return len(t) > 0 && keyspace.IsHidden(t[0].Key) }
 
 // scanSavedKeys yields the objects and then the hidden records, which is their key order. It adds a record for each
-// forced recovery, because the versions that show one do not survive a restore.
+// forced recovery and each backward step of the clocks, because the versions that show one do not survive a restore.
 func scanSavedKeys(ctx context.Context, objectReader, recordReader *quire.Snapshot) iter.Seq2[quire.ListItem, error] {
 	return func(yield func(quire.ListItem, error) bool) {
+		periods, err := readClosedPeriods(ctx, recordReader)
+		if err != nil {
+			yield(quire.ListItem{}, err)
+			return
+		}
 		survivors := keyspace.SurvivorSeconds{}
 		for item, err := range objectReader.Scan(ctx, "", quire.Recursive()) {
 			if !yield(item, err) || err != nil {
 				return
 			}
+			periods.addObject(&item.ObjectInfo)
 			if !keyspace.IsSameHistory(item.Version, objectReader.Version()) {
 				survivors.AddObject(item.Version, item.ChangeTime.Unix())
 			}
 		}
-		pendingKeys := listDroppedDatesKeys(survivors)
+		pendingKeys := listDroppedDatesKeys(survivors, periods)
 		// yieldPendingRecords yields those below nextKey, or all if it is empty. It omits one that is stored as nextKey.
 		yieldPendingRecords := func(nextKey string) bool {
 			for ; len(pendingKeys) > 0 && (nextKey == "" || pendingKeys[0] <= nextKey); pendingKeys = pendingKeys[1:] {
@@ -59,8 +65,10 @@ func scanSavedKeys(ctx context.Context, objectReader, recordReader *quire.Snapsh
 	}
 }
 
-// listDroppedDatesKeys returns the sorted keys of the dates that a version which a forced recovery has dropped may have had.
-func listDroppedDatesKeys(survivors keyspace.SurvivorSeconds) (keys []string) {
+// listDroppedDatesKeys returns the sorted keys of the dates that a version may have had which a forced recovery
+// has dropped, or a write with no later date has replaced.
+func listDroppedDatesKeys(survivors keyspace.SurvivorSeconds, periods closedPeriods) []string {
+	keys := periods.listRepeatedDatesKeys()
 	for _, second := range survivors {
 		keys = append(keys, keyspace.FormatDroppedDatesKey(second-keyspace.MaxCommitDelaySeconds, second))
 	}

@@ -43,7 +43,7 @@ func (m *manifest) matchesMarkerKey(key string) bool {
 // findMarkerKey returns the marker of an unfinished restore, or "".
 func findMarkerKey(ctx context.Context, reader quire.Reader) (string, error) {
 	for item, err := range reader.Scan(ctx, markerPrefix, quire.Recursive()) {
-		if _, isHash := parseFileName(strings.TrimPrefix(item.Key, markerPrefix)); err != nil || isHash {
+		if err != nil || keyspace.IsRestoreMarker(item.Key) {
 			return item.Key, err
 		}
 	}

@@ -3,6 +3,7 @@ package s3gateway
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -110,12 +111,17 @@ func (c *dateCache) addRecord(record dateRecord) {
 // recordOpenDates must precede a response with the dates of objects, whose keys lack keyPrefix. If it
 // cannot commit a record, as on full disks, it backdates a current ChangeTime by a second, which no condition accepts.
 func (r *request) recordOpenDates(keyPrefix string, objects ...*quire.ObjectInfo) {
-	records := map[*quire.ObjectInfo]dateRecord{}
+	var openObjects, oldObjects []*quire.ObjectInfo
 	for _, info := range objects {
 		// The read may have been answered long before it returned, but not before the request began.
 		if r.startTime.Sub(getLastModified(info)) >= openDateDuration {
-			continue
+			oldObjects = append(oldObjects, info)
+		} else {
+			openObjects = append(openObjects, info)
 		}
+	}
+	records := map[*quire.ObjectInfo]dateRecord{}
+	for _, info := range append(openObjects, r.selectUncoveredObjects(keyPrefix, oldObjects)...) {
 		if record := newDateRecord(keyPrefix+info.Key, info); !r.server.recordedDates.impliesRecord(record) {
 			records[info] = record
 		}
@@ -152,13 +158,15 @@ func (r *request) isDateOfEarlierVersion(current *quire.ObjectInfo, date time.Ti
 
 func (s *Server) removeDateRecordsPeriodically(ctx context.Context) {
 	for lifetime.Sleep(ctx, lifetime.AddJitter(dateRemovalInterval)) {
-		if err := s.removeDateRecords(ctx, time.Now().Add(-dateRecordRetention)); err != nil && ctx.Err() == nil {
+		err := s.removeDateRecords(ctx, time.Now().Add(-dateRecordRetention))
+		if err != nil && ctx.Err() == nil && !errors.Is(err, errRestoreInProgress) {
 			s.logger.Warn("the removal of date records failed and will be repeated", "error", err)
 		}
 	}
 }
 
-// removeDateRecords deletes the records from before cutoff whose date no current object has.
+// removeDateRecords deletes the records from before cutoff whose period is closed and whose date no current object has.
+// It then closes the periods that requests could not.
 func (s *Server) removeDateRecords(ctx context.Context, cutoff time.Time) error {
 	for start := dateRecordsPrefix; start != ""; {
 		page, err := s.callers.root.List(ctx, dateRecordsPrefix, quire.Recursive(), quire.StartingAt(start), quire.WithLimit(maxDateRecordBatchCount))
@@ -169,15 +177,33 @@ func (s *Server) removeDateRecords(ctx context.Context, cutoff time.Time) error 
 			record := parseDateRecord(&stored)
 			return record.second >= cutoff.Unix() || keyspace.ValidateKey(record.key) != nil
 		})
+		if candidates, err = s.selectClosedRecords(ctx, candidates); err != nil {
+			return err
+		}
 		if err := s.removeUnneededRecords(ctx, candidates); err != nil {
 			return err
 		}
 		start = page.NextStart
 	}
-	return nil
+	return s.closePeriods(ctx, s.periods.listUnclosedPeriods())
 }
 
-// removeUnneededRecords depends on no object, because no later write can have the date of a candidate.
+// selectClosedRecords closes the periods of records, and returns those for which the cluster's clock allowed it.
+func (s *Server) selectClosedRecords(ctx context.Context, records []quire.ObjectInfo) ([]quire.ObjectInfo, error) {
+	getDate := func(stored *quire.ObjectInfo) time.Time { return time.Unix(parseDateRecord(stored).second, 0) }
+	periods := make([]keyspace.DatePeriod, len(records))
+	for index := range records {
+		periods[index] = keyspace.GetDatePeriod(getDate(&records[index]))
+	}
+	if err := s.closePeriods(ctx, periods); err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(records, func(stored quire.ObjectInfo) bool {
+		return s.getPeriodState(getDate(&stored), stored.Version).status != periodClosed
+	}), nil
+}
+
+// removeUnneededRecords depends on no object, because the closed period of each candidate covers every later write.
 func (s *Server) removeUnneededRecords(ctx context.Context, candidates []quire.ObjectInfo) error {
 	keys := make([]string, len(candidates))
 	for index := range candidates {

@@ -12,7 +12,6 @@ import (
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/node"
-	"github.com/palisade-docs/quire/internal/testing/knownissue"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 	"github.com/palisade-docs/quire/internal/tools/backup"
 	"github.com/palisade-docs/quire/internal/tools/progress"
@@ -193,8 +192,7 @@ func TestNativeWriteWithAnEarlierDateCountsAsModified(t *testing.T) {
 	checkWriteWithAnEarlierDate(t, 14*time.Minute, false)
 }
 
-func TestKnownIssueNativeWriteAfterTheSoleVotersClockStepsBackAnHour(t *testing.T) {
-	knownissue.ExpectFailure(t, "counts as unmodified")
+func TestNativeWriteAfterTheSoleVotersClockStepsBackAnHourCountsAsModified(t *testing.T) {
 	checkWriteWithAnEarlierDate(t, time.Hour, true)
 }
 

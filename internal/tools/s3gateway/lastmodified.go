@@ -16,7 +16,7 @@ const (
 	// replacedTimeName is the metadata with the latest Unix time among the versions that an S3 write replaced.
 	replacedTimeName = internalNamePrefix + "replaced-time"
 	// maxClockSkew is the age from which a replaced version cannot share a date with its successor.
-	maxClockSkew = 15 * time.Minute
+	maxClockSkew = keyspace.MaxClockSkew
 )
 
 func getLastModified(info *quire.ObjectInfo) time.Time { return truncateTime(info.ChangeTime) }
@@ -62,6 +62,9 @@ func (r *request) isModifiedSince(info *quire.ObjectInfo, date time.Time) (bool,
 	}
 	if isShared, err := r.isDateOfEarlierVersion(info, date); isShared || err != nil {
 		return isShared, err
+	}
+	if isLater, err := r.isWrittenAfterPeriod(info, date); isLater || err != nil {
+		return isLater, err
 	}
 	if isShared, err := r.mayBeOfOtherHistory(info, date); isShared || err != nil {
 		return isShared, err

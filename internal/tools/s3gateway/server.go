@@ -68,6 +68,7 @@ type Server struct {
 	stallThreshold    time.Duration
 	callers           *callerCache
 	recordedDates     dateCache
+	periods           periodCache
 	tlsConfig         *tls.Config
 	openFileLimit     int64
 	anonymous         connectionlimit.AnonymousConnections
