@@ -823,7 +823,7 @@ type ReadBodyRequest struct {
 	Snapshot uint64                 `protobuf:"varint,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	Key      string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	Offset   uint64                 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
-	// 0 means 4 MiB, which is also the maximum. Over gRPC, it means 2 MiB if the response would exceed 4 MiB.
+	// 0 means 4 MiB, which is also the maximum. A gRPC client with the default message limit needs less, such as 2 MiB.
 	Length uint64 `protobuf:"varint,4,opt,name=length,proto3" json:"length,omitempty"`
 	// Read this finished upload instead of a key. The response then has no snapshot and no object.
 	UploadHandle  []byte `protobuf:"bytes,40,opt,name=upload_handle,json=uploadHandle,proto3" json:"upload_handle,omitempty"`
@@ -900,7 +900,7 @@ type ReadBodyResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Snapshot uint64                 `protobuf:"varint,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	Object   *ObjectInfo            `protobuf:"bytes,2,opt,name=object,proto3" json:"object,omitempty"`
-	// Shorter than a stated length only at the end of the body.
+	// Shorter than requested only at the end of the body.
 	Data []byte `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
 	// CRC-32C of data.
 	Crc32C        uint32 `protobuf:"fixed32,4,opt,name=crc32c,proto3" json:"crc32c,omitempty"`
