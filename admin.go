@@ -90,7 +90,7 @@ func invokeCommand[Request, Response any](ctx context.Context, c *Client, send r
 }
 
 func newUnknownChangeError(cause error) error {
-	return newError(CodeOutcomeUnknown, "the change may have taken effect, and is safe to repeat: %s", convertError(cause).Message)
+	return newUnknownEffectError("the change may have taken effect, and is safe to repeat", cause)
 }
 
 // ConfigureCluster changes the fault tolerance and the settings.

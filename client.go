@@ -76,7 +76,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 	}
 	if err := client.router.Connect(ctx, !config.DisableDiscovery); err != nil {
 		_ = client.Close()
-		failure := convertError(err)
+		failure := convertCallError(ctx, err)
 		failure.Message = "cannot connect to the cluster: " + failure.Message
 		return nil, failure
 	}
@@ -153,10 +153,16 @@ func sendRequest[Request, Response any](ctx context.Context, client *Client, opt
 	if err == nil {
 		return response, nil
 	}
-	failure := convertError(err)
+	failure := convertCallError(ctx, err)
 	failure.isCongested = options.IsCongested
+	return nil, failure
+}
+
+// convertCallError is convertError, and also wraps the error of ctx if that caused err.
+func convertCallError(ctx context.Context, err error) *Error {
+	failure := convertError(err)
 	if ctx.Err() != nil && errors.Is(err, ctx.Err()) {
 		failure.cause = ctx.Err()
 	}
-	return nil, failure
+	return failure
 }

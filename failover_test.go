@@ -171,6 +171,17 @@ func TestConnectNamesTheCauseOfAFailure(t *testing.T) {
 	})
 }
 
+func TestCanceledConnectMatchesTheContextError(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		config := startMockCluster(t, 1).getConfig()
+		config.Endpoints = []string{"absent:7400"}
+		ctx, cancel := context.WithCancel(t.Context())
+		time.AfterFunc(time.Second, cancel)
+		_, err := quire.Connect(ctx, config)
+		requireError(t, err, context.Canceled)
+	})
+}
+
 func TestUnknownResultIsNeverClearedByARefusal(t *testing.T) {
 	unknown, notFound := refuseWith(errcode.OutcomeUnknown), refuseWith(errcode.NotFound)
 	for _, testCase := range []struct {

@@ -338,3 +338,5 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - [A split refuses the text searches of a tenant with a backlog (open)](bug-watch-2-split-refuses-a-tenant-with-a-backlog.md)
 - [Two unsafe writes after a forced removal](bug-writes-after-a-forced-removal.md)
 - [A committed id was refused or reported as aborted after a restore](bug-wrong-outcomes-after-restore.md)
+- [`export` made a private file readable by all](bug-export-widens-permissions.md)
+- [A canceled `Connect` did not match `context.Canceled`](bug-canceled-connect-is-unavailable.md)

@@ -154,3 +154,20 @@ func TestExportDoesNotWriteThroughLinksToTheOutside(t *testing.T) {
 	requireTree(t, outside, map[string]string{"target": "original"})
 	requireTree(t, destination, map[string]string{"file": "exported"})
 }
+
+func TestExportKeepsThePermissionsOfAReplacedFile(t *testing.T) {
+	t.Parallel()
+	prefix, destination := getNamespace(t)+"/", t.TempDir()
+	putText(t, prefix+"file", "exported")
+	for _, mode := range []os.FileMode{0o600, 0o750} {
+		writeTree(t, destination, map[string]string{"file": "original"})
+		requireNoError(t, os.Chmod(filepath.Join(destination, "file"), mode))
+		runCommand(t, "export", prefix, destination)
+		requireTree(t, destination, map[string]string{"file": "exported"})
+		info, err := os.Stat(filepath.Join(destination, "file"))
+		requireNoError(t, err)
+		if info.Mode() != mode {
+			t.Errorf("the replaced file has mode %v, expected %v", info.Mode(), mode)
+		}
+	}
+}

@@ -130,7 +130,7 @@ func (x exporter) writeEntries(ctx context.Context, batch []entry, bodies []io.R
 	var writeErr, err error
 	for index, e := range batch {
 		path := filepath.Join(filepath.Dir(e.path), ".quire-"+rand.Text()+".tmp")
-		if writeErr = x.writeFile(ctx, path, bodies[index], isSyncShared); writeErr != nil {
+		if writeErr = x.writeFile(ctx, path, e.path, bodies[index], isSyncShared); writeErr != nil {
 			writeErr = x.describeFailure(e, writeErr)
 			break
 		}
@@ -151,11 +151,15 @@ func (x exporter) writeEntries(ctx context.Context, batch []entry, bodies []io.R
 	return errors.Join(writeErr, err)
 }
 
-// writeFile creates path, and removes it again after a failure.
-func (x exporter) writeFile(ctx context.Context, path string, body io.Reader, isSyncShared bool) error {
+// writeFile creates path as the replacement of finalPath, and removes it again after a failure.
+func (x exporter) writeFile(ctx context.Context, path, finalPath string, body io.Reader, isSyncShared bool) error {
 	file, err := createFile(x.root, path)
 	if err != nil {
 		return err
+	}
+	if replaced, err := x.root.Lstat(finalPath); err == nil && replaced.Mode().IsRegular() {
+		// A file system without permission bits refuses the change.
+		_ = file.Chmod(replaced.Mode().Perm())
 	}
 	if _, err = io.Copy(io.MultiWriter(file, x.progress.NewWriter(ctx)), body); err == nil && (!isSyncShared || !x.isOnRootDevice(file)) {
 		err = file.Sync()
