@@ -93,7 +93,12 @@ func TestLoggedStepJoinsTwoHistoriesWithTheirSharedObjects(t *testing.T) {
 			f.requireNoError(file.Close())
 		}
 		time.Sleep(30 * time.Second)
-		f.restartNodes(f.listOtherIndexes(slices.Concat(sides[0], sides[1]))...)
+		// This node has missed both recoveries, and knows the later voters.
+		absent := f.listOtherIndexes(slices.Concat(sides[0], sides[1]))
+		f.isDivergenceExpected.Store(true)
+		f.restartNodes(absent...)
+		time.Sleep(10 * time.Second)
+		f.discardDivergedHistory(absent)
 		if version := f.waitUntilSettled(5).Version; version != versions[0] {
 			f.t.Errorf("the cluster is at version %d, expected %d", version, versions[0])
 		}
