@@ -12,6 +12,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/client/routing"
 	"github.com/palisade-docs/quire/internal/rpc/admission"
+	"github.com/palisade-docs/quire/internal/rpc/api"
 	"github.com/palisade-docs/quire/internal/rpc/auth"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
 )
@@ -55,6 +56,8 @@ type Client struct {
 	pool     *transport.Pool
 	tasks    *lifetime.Group
 	router   *routing.Router
+	// allowsHiddenWrites is true only for Quire's own tools.
+	allowsHiddenWrites bool
 	// direct is nil without Config.DirectReads.
 	direct       *directReader
 	versions     versionTracker
@@ -74,6 +77,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
+	client.allowsHiddenWrites = api.AllowsHiddenWrites(ctx)
 	if err := client.router.Connect(ctx, !config.DisableDiscovery); err != nil {
 		_ = client.Close()
 		failure := convertCallError(ctx, err)

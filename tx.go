@@ -2,6 +2,7 @@ package quire
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"time"
@@ -187,7 +188,11 @@ func newSealedError() *Error {
 }
 
 func (t *Tx) addWrite(next write) {
-	if !t.acceptOperation(next.validateWrite()) {
+	err := next.validateWrite()
+	if !t.session.client.allowsHiddenWrites {
+		err = cmp.Or(err, keyspace.ValidateVisibility(next.key), keyspace.ValidateVisibility(next.destination))
+	}
+	if !t.acceptOperation(err) {
 		return
 	}
 	if next.put != nil && next.put.dependsOnKey {

@@ -248,6 +248,7 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - [With the endpoints of two clusters, chance selected the cluster](bug-endpoints-of-two-clusters.md)
 - [An export to FUSE was not synced](bug-export-unsynced-on-fuse.md)
 - [A failed sync of another file was reported as damage of the chunk index](bug-false-index-damage-after-failed-sync.md)
+- [The Go client and HTTP DELETE wrote hidden keys](bug-go-client-writes-hidden-keys.md)
 - [User requests could name hidden keys](bug-hidden-keys-accepted.md)
 - [Text answers went back to an old version](bug-index-1-rebuild-switch-rewinds-answers.md)
 - [A rebuild changed the hits after a lost body was stored again](bug-index-4-lost-duplicate-differs-after-rebuild.md)
@@ -289,6 +290,7 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - [A pin retains whole files after deletes on a full disk](bug-pin-retains-files-of-a-full-disk.md)
 - [Four defects of the fixes for full disks, seeds, drains and connectivity](bug-placement-1-4-defects-of-the-placement-fixes.md)
 - [A restart of the voters forgot that a stopped node had the only copy](bug-placement-5-restart-forgets-unreadable-data.md)
+- [An HTTP write across a version jump got outcome_expired](bug-put-gets-outcome-expired.md)
 - [A put outlived the deletion of its bucket](bug-put-survives-bucket-recreation.md)
 - [Resumed watches fell behind until `journal_truncated`](bug-record-2-resumed-watch-never-catches-up.md)
 - [Transient read errors on two followers ended the cluster](bug-record-3-read-errors-end-the-cluster.md)

@@ -13,6 +13,7 @@ import (
 	"testing/synctest"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/rpc/api"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
@@ -70,7 +71,7 @@ func (f *fixture) connectWithToken(token quire.Token, nodeIndexes ...int) *quire
 	f.Helper()
 	config := f.cluster.GetClientConfig(nodeIndexes...)
 	config.Token = token.GetCredential()
-	client, err := quire.Connect(f.Context(), config)
+	client, err := quire.Connect(api.WithHiddenWrites(f.Context()), config)
 	f.requireNoError(err)
 	f.Cleanup(func() { _ = client.Close() })
 	return client

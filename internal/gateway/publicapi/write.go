@@ -1,6 +1,7 @@
 package publicapi
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -52,7 +53,7 @@ func (o *objectServer) newObjectWrite(request *http.Request, key string, write *
 	if err != nil {
 		return nil, err
 	}
-	if err := keyspace.ValidateKey(key); err != nil {
+	if err := cmp.Or(keyspace.ValidateKey(key), keyspace.ValidateVisibility(key)); err != nil {
 		return nil, err
 	}
 	writes := []*quirev1.Write{write}
@@ -79,9 +80,6 @@ func (o *objectServer) putObject(writer http.ResponseWriter, request *http.Reque
 	ctx, put := request.Context(), &quirev1.Put{Key: key, ContentType: request.Header.Get("Content-Type")}
 	write, err := o.newObjectWrite(request, key, &quirev1.Write{Operation: &quirev1.Write_Put{Put: put}})
 	if err != nil {
-		return err
-	}
-	if err := keyspace.ValidateVisibility(key); err != nil {
 		return err
 	}
 	if put.Metadata, err = parseMetadata(request.Header); err != nil {
@@ -224,11 +222,17 @@ func (o *objectServer) commitWrite(ctx context.Context, header http.Header, writ
 // sendAttempt completes request, which has its snapshot.
 func (o *objectServer) sendAttempt(ctx context.Context, header http.Header, write *objectWrite, request *quirev1.CommitRequest) (*quirev1.CommitResponse, error) {
 	request.Id, request.Reads, request.Writes = keyspace.FormatGeneratedID(request.Snapshot, rand.Uint32(), rand.Uint64()), write.buildDependencies(), write.writes
-	if write.isRPC {
-		return o.commit(ctx, request)
+	sendCommit := o.commit
+	if !write.isRPC {
+		header.Set(transactionIDHeader, request.Id)
+		sendCommit = o.obtainOutcome
 	}
-	header.Set(transactionIDHeader, request.Id)
-	return o.obtainOutcome(ctx, request)
+	response, err := sendCommit(ctx, request)
+	if errcode.Has(err, errcode.OutcomeExpired) {
+		// No send of this new id has had an unknown effect, so only its snapshot has expired.
+		return nil, errcode.New(errcode.Unavailable, "the delayed write of key %q was not committed, because its snapshot %d is too old or of another history; send it again", write.key, request.Snapshot)
+	}
+	return response, err
 }
 
 // runAttempts is commitWrite for the holder of the key's lock.

@@ -24,6 +24,7 @@ import (
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/cluster/membership"
 	"github.com/palisade-docs/quire/internal/node"
+	"github.com/palisade-docs/quire/internal/rpc/api"
 	"github.com/palisade-docs/quire/internal/testing/simnet"
 )
 
@@ -138,7 +139,7 @@ func (c *Cluster) GetClientConfig(indexes ...int) quire.Config {
 // Connect returns a client for GetClientConfig(indexes...), and closes it when the test ends.
 func (c *Cluster) Connect(indexes ...int) *quire.Client {
 	c.t.Helper()
-	client, err := quire.Connect(c.t.Context(), c.GetClientConfig(indexes...))
+	client, err := quire.Connect(api.WithHiddenWrites(c.t.Context()), c.GetClientConfig(indexes...))
 	if err != nil {
 		c.t.Fatalf("connect to nodes %v: %v", indexes, err)
 	}
@@ -161,7 +162,7 @@ func (c *Cluster) WaitForStatus(timeout time.Duration, isExpected func(*quire.Cl
 }
 
 func (c *Cluster) getStatus() (*quire.ClusterStatus, error) {
-	client, err := quire.Connect(c.t.Context(), c.GetClientConfig())
+	client, err := quire.Connect(api.WithHiddenWrites(c.t.Context()), c.GetClientConfig())
 	if err != nil {
 		return nil, err
 	}

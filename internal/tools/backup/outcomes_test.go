@@ -11,6 +11,7 @@ import (
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/rpc/api"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
@@ -43,7 +44,7 @@ func connectWithTokenOptions(t *testing.T, cluster *testcluster.Cluster, options
 	requireNoError(t, err)
 	config := cluster.GetClientConfig()
 	config.Token = token.Secret
-	client, err = quire.Connect(t.Context(), config)
+	client, err = quire.Connect(api.WithHiddenWrites(t.Context()), config)
 	requireNoError(t, err)
 	t.Cleanup(func() { _ = client.Close() })
 	return client, token.AccessKeyID
@@ -179,7 +180,7 @@ func TestOutcomesAreImportedOnlyByARestoreInProgress(t *testing.T) {
 		token, err := root.CreateToken(t.Context(), quire.TokenOptions{})
 		requireNoError(t, err)
 		config.Token = token.Secret
-		service, err := quire.Connect(t.Context(), config)
+		service, err := quire.Connect(api.WithHiddenWrites(t.Context()), config)
 		requireNoError(t, err)
 		defer service.Close()
 		var page []byte

@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/rpc/api"
 	"github.com/palisade-docs/quire/internal/tools/cli/filetree"
 	"github.com/palisade-docs/quire/internal/tools/clientflags"
 )
@@ -125,7 +126,7 @@ func (inv *invocation) setClientAction(command *cobra.Command, action func(ctx c
 		if err != nil {
 			return err
 		}
-		client, err := quire.Connect(command.Context(), config)
+		client, err := quire.Connect(api.WithHiddenWrites(command.Context()), config)
 		if err != nil {
 			return err
 		}

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/rpc/api"
 )
 
 const (
@@ -55,7 +56,7 @@ type callerCache struct {
 }
 
 func connectCallerCache(ctx context.Context, config quire.Config) (*callerCache, error) {
-	root, err := quire.Connect(ctx, config)
+	root, err := quire.Connect(api.WithHiddenWrites(ctx), config)
 	if err != nil {
 		return nil, err
 	}
@@ -148,7 +149,7 @@ func (c *callerCache) getClient(ctx context.Context, acquired *caller) (*quire.C
 		config := c.config
 		// The configured endpoints may be down, or gone for good.
 		config.Token, config.Endpoints = acquired.token.GetCredential(), c.root.GetEndpoints()
-		client, err := quire.Connect(ctx, config)
+		client, err := quire.Connect(api.WithHiddenWrites(ctx), config)
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		acquired.client = client

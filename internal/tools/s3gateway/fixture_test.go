@@ -26,6 +26,7 @@ import (
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/node"
+	"github.com/palisade-docs/quire/internal/rpc/api"
 	"github.com/palisade-docs/quire/internal/rpc/auth"
 	"github.com/palisade-docs/quire/internal/testing/commitdelay"
 	"github.com/palisade-docs/quire/internal/tools/s3gateway"
@@ -87,7 +88,7 @@ func startFixtureWithSettings(t *testing.T, settings quire.InitOptions, options 
 	f.config.Logger = slog.New(slog.NewTextHandler(t.Output(), nil))
 	_, err = quire.InitCluster(f.ctx, f.config.Cluster, settings)
 	f.requireNoError(err)
-	f.native, err = quire.Connect(f.ctx, f.config.Cluster)
+	f.native, err = quire.Connect(api.WithHiddenWrites(f.ctx), f.config.Cluster)
 	f.requireNoError(err)
 	t.Cleanup(func() { _ = f.native.Close() })
 	f.token = f.createToken(quire.TokenOptions{})
