@@ -63,14 +63,39 @@ the first attempt: hexadecimal strings in character maps, and the cross-referenc
 writers emit `NaN` and `1e-5`. Damage that turns one valid file into another cannot be detected without a checksum.
 
 A later model-made test found two regressions. A title such as "Tyre 205 55 R 16" counted as a reference to a lost object, so strings are now skipped (`TestSyntaxInAPDFStringIsNoDamage`).
-And an image of 104 MiB made the copy exceed the memory budget, and the file `too_large`. Such a file now gets only the check for zeros (`TestEncryptedPDFWhoseCopyExceedsTheMemoryIsIndexed`).
-Other damage to it goes unreported, which is open: `TestKnownIssueDamageInALargeEncryptedPDFIsNotReported`.
+And an image of 104 MiB made the copy exceed the memory budget, and the file `too_large`. Such a file then got only the check for zeros (`TestEncryptedPDFWhoseCopyExceedsTheMemoryIsIndexed`).
 A further model-made test found an intact file `partial` for the bookmark "1) Upstream >> streaming". The search for a stream's start counted escaped parentheses, and only those since the previous "stream".
 It now requires a line end after the keyword, or a `/Length` in the object, so a stream with neither is not checked. `TestSyntaxInAPDFStringIsNoDamage` has that case.
 
 The same change finds a word after an unclosed CDATA section beside an unrelated `]]>`, `2<sup>ième</sup>`, and the parts of a draft without `From`. All three were leads of a model-made test.
 
-**Cost.** Text indexes are rebuilt. An encrypted file is copied within its 512 MiB. One with object streams and a legal reference to a missing object is `partial`.
+**Cost.** Text indexes are rebuilt. An encrypted file is copied. One with object streams and a legal reference to a missing object is `partial`.
 
 **Tests.** `TestDamagedPDFStreamWithoutChecksumIsPartial`, `TestChecksumOfAnEncryptedPDFStreamIsVerified`, `TestLostObjectOfAnEncryptedObjectStreamIsPartial`, `TestUnrelatedCDATAMarkerHidesNoWord`
 and `TestMultipartDraftWithoutASenderIsDecoded`.
+
+## Large encrypted files and uncompressed fonts
+
+Both gaps were known from the previous change.
+
+**Encrypted files.** The decrypted copy shared the 512 MiB of PDFium, which holds each stream several times while it saves. It may now use 1 GiB for that, and the copy has
+its own buffer, which can spill. A file whose copy still exceeds a limit is `partial`, since it was not checked. Intact files with a stream of 126 MiB stay `indexed`.
+
+**Fonts.** PDFium drops a text object whose glyphs have no extent, and derives spaces from their boxes. A font program without a Flate checksum is now checked:
+
+| Format | Check |
+|---|---|
+| TrueType | The table directory; the checksums of `glyf` and `loca` if one of them matches; otherwise the structure of each outline |
+| Type 1 | The syntax of the header, and the final operators, which any earlier damage to the eexec ciphertext garbles |
+| CFF | The indexes, and the last operator of each glyph |
+
+Checking the checksums of all TrueType tables that affect text was tried first. It reported an intact manual, whose writer leaves a wrong one on `cmap`, and missed Ghostscript's fonts, which have none for `glyf`.
+
+Ten files were saved without compression by qpdf and Ghostscript. Overwriting 512 bytes of a font with zeros or random bytes, 2,040 times, changed the text 115 times. One of those is still reported as complete, in a CFF font; it was not traced.
+No check can find all such damage, since CFF has no checksum, and changed coordinates or encodings give another valid font. Calling every file with such a font `partial` was rejected, since nearly all are intact.
+None of 82 intact files changed its status, and 290 real font programs pass.
+
+**Cost.** Text indexes are rebuilt. A file whose writer embedded a malformed uncompressed font is `partial`, and keeps its hits.
+
+**Tests.** `TestDamageInALargeEncryptedPDFIsReported`, `TestEncryptedPDFWithoutADecryptedCopyIsPartial`, `TestDamagedUncompressedPDFFontIsPartial` and
+`TestTrueTypeFontWithoutValidChecksumsIsCheckedByItsOutlines` fail without the fix.

@@ -10,11 +10,13 @@ import (
 
 func (e *extractor) extractPDF(body []byte) SkipReason {
 	hasText, hasOmission := false, false
-	decryptedBody, err := pdfium.VisitPages(e.ctx, body, &e.budget.pdf, func(page pdfium.Page) bool {
+	decryptedBody, release, err := pdfium.VisitPages(e.ctx, body, &e.budget.pdf, func(page pdfium.Page) bool {
 		hasText, hasOmission = hasText || strings.TrimSpace(page.Text+page.Annotations) != "", hasOmission || page.HasOmission
 		e.writePage(page)
 		return e.err == nil
 	})
+	defer release()
+	isUnverified := decryptedBody != nil && len(decryptedBody) == 0
 	e.flushAsides()
 	switch {
 	case errors.Is(err, pdfium.ErrEncrypted):
@@ -32,7 +34,7 @@ func (e *extractor) extractPDF(body []byte) SkipReason {
 		e.isPartial = true
 	case !hasText:
 		return NoTextLayer
-	case hasOmission:
+	case hasOmission || isUnverified:
 		e.isPartial = true
 	}
 	return ""

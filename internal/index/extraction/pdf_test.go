@@ -9,6 +9,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"github.com/palisade-docs/quire/internal/index/extraction/extractiontest"
 )
 
@@ -114,7 +116,7 @@ func FuzzPDFVerifier(f *testing.F) {
 	f.Add([]byte(buildTwoPagePDF(encodePDFStream("", secondPageOperators+" BI/W 1 ID a EI % (\\"))), uint8(unencrypted))
 	f.Fuzz(func(t *testing.T, body []byte, encryption uint8) {
 		e := extractor{ctx: t.Context(), budget: defaultBudget}
-		if e.findPDFDataLoss(body, pdfEncryption(encryption%4)); e.err != nil {
+		if e.findPDFDataLoss(body, pdfEncryption(encryption%4), roaring.New()); e.err != nil {
 			t.Errorf("error %v, expected none", e.err)
 		}
 	})

@@ -40,6 +40,10 @@ type pdfVerifier struct {
 	objectNumber uint32
 	// textStreams are referenced by a textStreamEntry, and malformedStreams would be damaged if they were.
 	textStreams, malformedStreams roaring.Bitmap
+	// fontStreams are referenced by a fontStreamEntry, and malformedFonts would be damaged if they were.
+	fontStreams, malformedFonts roaring.Bitmap
+	// flateStreams have a checksum in the stored file. The scan of a decrypted copy only reads it.
+	flateStreams *roaring.Bitmap
 	// listedObjects are in use according to a cross-reference table, and definedObjects have a header.
 	listedObjects, definedObjects roaring.Bitmap
 	compressed                    *bufio.Reader
@@ -49,18 +53,19 @@ type pdfVerifier struct {
 
 // hasPDFDataLoss scans body, and decryptedBody unless it is nil. The result means nothing once e.err is set.
 func (e *extractor) hasPDFDataLoss(body, decryptedBody []byte) bool {
+	flateStreams := roaring.New()
 	if decryptedBody == nil {
-		return e.findPDFDataLoss(body, unencrypted)
+		return e.findPDFDataLoss(body, unencrypted, flateStreams)
 	}
 	copyEncryption := decrypted
 	if bytes.Contains(body, []byte("/ObjStm")) {
 		copyEncryption = decryptedFromObjectStreams
 	}
-	return e.findPDFDataLoss(body, encrypted) || e.findPDFDataLoss(decryptedBody, copyEncryption)
+	return e.findPDFDataLoss(body, encrypted, flateStreams) || e.findPDFDataLoss(decryptedBody, copyEncryption, flateStreams)
 }
 
-func (e *extractor) findPDFDataLoss(body []byte, encryption pdfEncryption) (isFound bool) {
-	v := pdfVerifier{extractor: e, encryption: encryption, compressed: bufio.NewReader(nil), buffer: make([]byte, 32<<10)}
+func (e *extractor) findPDFDataLoss(body []byte, encryption pdfEncryption, flateStreams *roaring.Bitmap) (isFound bool) {
+	v := pdfVerifier{extractor: e, encryption: encryption, flateStreams: flateStreams, compressed: bufio.NewReader(nil), buffer: make([]byte, 32<<10)}
 	v.decompressor = flate.NewReader(v.compressed)
 	for len(body) > 0 && e.err == nil {
 		syntax, rest, hasStream := cutAtStreamKeyword(body)
@@ -71,7 +76,8 @@ func (e *extractor) findPDFDataLoss(body []byte, encryption pdfEncryption) (isFo
 		}
 		body = rest
 	}
-	return v.textStreams.Intersects(&v.malformedStreams) || !roaring.AndNot(&v.listedObjects, &v.definedObjects).IsEmpty()
+	return v.textStreams.Intersects(&v.malformedStreams) || v.fontStreams.Intersects(&v.malformedFonts) ||
+		!roaring.AndNot(&v.listedObjects, &v.definedObjects).IsEmpty()
 }
 
 // cutAtStreamKeyword splits body around the first "stream" that follows a dictionary.
@@ -114,7 +120,8 @@ func (v *pdfVerifier) scanObjects(syntax []byte) (lastObject []byte, isIntact bo
 		}
 		object = literalString.ReplaceAllLiteral(object, []byte("()"))
 		v.recordObjectNumbers(object)
-		v.recordTextStreams(object)
+		recordReferences(&v.textStreams, textStreamEntry, object)
+		recordReferences(&v.fontStreams, fontStreamEntry, object)
 		lastObject = object
 	}
 	return lastObject, true
@@ -153,12 +160,13 @@ func (v *pdfVerifier) recordObjectNumbers(syntax []byte) {
 	}
 }
 
-func (v *pdfVerifier) recordTextStreams(syntax []byte) {
-	for entry := textStreamEntry.FindIndex(syntax); entry != nil; entry = textStreamEntry.FindIndex(syntax) {
+// recordReferences adds the objects that the matches of entryPattern refer to.
+func recordReferences(objects *roaring.Bitmap, entryPattern *regexp.Regexp, syntax []byte) {
+	for entry := entryPattern.FindIndex(syntax); entry != nil; entry = entryPattern.FindIndex(syntax) {
 		for reference := range bytes.SplitAfterSeq(syntax[entry[0]:entry[1]], []byte("R")) {
 			if match := objectReference.FindSubmatch(reference); match != nil {
 				number, _ := strconv.ParseUint(string(match[1]), 10, 32) // An overflow gives a number without an object.
-				v.textStreams.Add(uint32(number))
+				objects.Add(uint32(number))
 			}
 		}
 		syntax = syntax[entry[1]:]

@@ -39,29 +39,44 @@ func parseStreamFilters(dictionary []byte) (encoding, compression string) {
 // a stream without one, and records the result in v.malformedStreams.
 func (v *pdfVerifier) isStreamIntact(dictionary, data []byte) bool {
 	v.malformedStreams.Remove(v.objectNumber) // An update replaces the earlier definition.
+	v.malformedFonts.Remove(v.objectNumber)
 	// PDFium garbles the unused cross-reference streams of its copy.
 	if len(data) == 0 || imageSubtype.Match(dictionary) || v.encryption != unencrypted && bytes.Contains(dictionary, []byte("/Type/XRef")) {
 		return true
 	}
+	encoding, compression := parseStreamFilters(dictionary)
+	if v.encryption < decrypted && compression == "FlateDecode" {
+		v.flateStreams.Add(v.objectNumber)
+	} else if v.encryption < decrypted {
+		v.flateStreams.Remove(v.objectNumber)
+	}
 	if v.encryption == encrypted {
 		return !bytes.Contains(data, zeroedRange)
 	}
-	encoding, compression := parseStreamFilters(dictionary)
 	source, operators, isIntact := newASCIIDecoder(encoding, data), &operatorVerifier{}, true
+	var output io.Writer = operators
+	var font fontBuffer
+	if !v.flateStreams.Contains(v.objectNumber) {
+		if encoding == "" && compression == "" {
+			font.data = data
+		} else if v.fontStreams.Contains(v.objectNumber) || fontStreamKey.Match(dictionary) {
+			output = io.MultiWriter(operators, &font)
+		}
+	}
 	switch compression {
 	case "":
-		isIntact = v.copyDecodedData(operators, source)
+		isIntact = v.copyDecodedData(output, source)
 	case "LZWDecode":
 		// Some writers omit the end marker.
-		isIntact = unsupportedLZWParameters.Match(dictionary) || v.copyDecodedData(operators, lzw.NewReader(source, lzw.MSB, 8), io.ErrUnexpectedEOF)
+		isIntact = unsupportedLZWParameters.Match(dictionary) || v.copyDecodedData(output, lzw.NewReader(source, lzw.MSB, 8), io.ErrUnexpectedEOF)
 	case "FlateDecode":
-		var output io.Writer = operators
 		if v.encryption == unencrypted { // PDFium compresses the plain streams of its copy, so their checksums prove nothing.
 			output = io.Discard
 		}
 		// Some writers flush the compressor and never close it.
 		isIntact = bytes.HasSuffix(bytes.TrimRight(data, "\r\n"), []byte("\x00\x00\xff\xff")) || v.copyZlibStream(output, source)
 	}
+	v.recordFontDamage(dictionary, font)
 	if !operators.isMalformed() {
 		return isIntact
 	}

@@ -12,7 +12,6 @@ import (
 	"testing"
 
 	"github.com/palisade-docs/quire/internal/index/extraction/extractiontest"
-	"github.com/palisade-docs/quire/internal/testing/knownissue"
 )
 
 const randomBytes = "\x9c\xe1\x07\xb3\xf0\x8a\x11\xc4\xd9\x82\xee"
@@ -125,28 +124,33 @@ func TestSyntaxInAPDFStringIsNoDamage(t *testing.T) {
 	}
 }
 
-// extractLargeEncryptedPDF extracts a file whose decrypted copy exceeds the memory budget. Its second page has the given stream.
-func extractLargeEncryptedPDF(t *testing.T, streamEntries, streamData string) (string, error) {
+// extractLargeEncryptedPDF extracts a file whose decrypted copy needs over 48 MiB. Its second page has the given stream.
+func extractLargeEncryptedPDF(t *testing.T, memoryBytes int, streamEntries, streamData string) (string, error) {
 	font := strings.Replace(fontDictionary, "<<", "<</Preview 7 0 R", 1)
 	image := encryptStream(7, "/Subtype/Image/Filter/DCTDecode", strings.Repeat("a", 16<<20))
 	body := extractiontest.EncodePDF(encryptionEntries, append(listEncryptedObjects(streamEntries, streamData), font, image)...)
 	limits := defaultBudget
-	limits.pdf.MemoryBytes = 48 << 20
+	limits.pdf.MemoryBytes = memoryBytes
 	var text strings.Builder
 	err := writeTextWithBudget(t.Context(), &text, body, Variant{}, limits)
 	return text.String(), err
 }
 
 func TestEncryptedPDFWhoseCopyExceedsTheMemoryIsIndexed(t *testing.T) {
-	if text, err := extractLargeEncryptedPDF(t, "", secondPageOperators); err != nil || !strings.Contains(text, "second") {
+	if text, err := extractLargeEncryptedPDF(t, 48<<20, "", secondPageOperators); err != nil || !strings.Contains(text, "second") {
 		t.Errorf("text %q and error %v, expected the word \"second\"", text, err)
 	}
 }
 
-func TestKnownIssueDamageInALargeEncryptedPDFIsNotReported(t *testing.T) {
-	knownissue.ExpectFailure(t, "expected Partial")
+func TestDamageInALargeEncryptedPDFIsReported(t *testing.T) {
 	damaged := strings.Replace(encodeZlib(secondPageOperators), "second", "sec0nd", 1)
-	if text, err := extractLargeEncryptedPDF(t, "/Filter/FlateDecode", damaged); !errors.Is(err, Partial) {
+	if text, err := extractLargeEncryptedPDF(t, 48<<20, "/Filter/FlateDecode", damaged); !errors.Is(err, Partial) {
 		t.Errorf("text %q and error %v, expected Partial", text, err)
+	}
+}
+
+func TestEncryptedPDFWithoutADecryptedCopyIsPartial(t *testing.T) {
+	if text, err := extractLargeEncryptedPDF(t, 26<<20, "", secondPageOperators); !errors.Is(err, Partial) || !strings.Contains(text, "second") {
+		t.Errorf("text %q and error %v, expected the word \"second\" and Partial", text, err)
 	}
 }

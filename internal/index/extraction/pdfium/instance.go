@@ -15,6 +15,8 @@ import (
 	"github.com/tetratelabs/wazero/experimental"
 	"github.com/tetratelabs/wazero/imports/emscripten"
 	"github.com/tetratelabs/wazero/imports/wasi_snapshot_preview1"
+
+	"github.com/palisade-docs/quire/internal/index/extraction/spillmemory"
 )
 
 // embeddedModule is the build of PDFium in go-pdfium, which does not export it. addMetering needs its bytes.
@@ -89,7 +91,9 @@ type instance struct {
 	module    api.Module
 	functions map[string]api.Function
 	err       error
-	savedFile []byte
+	// savedFile is the used part of savedBuffer. Both are nil until saveDecryptedCopy.
+	savedFile   []byte
+	savedBuffer *spillmemory.Buffer
 }
 
 func startInstance(ctx context.Context, budget *Budget) (*instance, error) {

@@ -16,7 +16,7 @@ type linearMemory struct {
 }
 
 func newLinearMemory(ctx context.Context, maxBytes int) (*linearMemory, error) {
-	buffer, err := spillmemory.ReserveBuffer(ctx, maxBytes)
+	buffer, err := spillmemory.ReserveBuffer(ctx, maxBytes*saveMemoryFactor)
 	return &linearMemory{buffer: buffer, maxBytes: uint64(maxBytes)}, err
 }
 

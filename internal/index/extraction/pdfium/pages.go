@@ -42,24 +42,25 @@ type Page struct {
 
 // VisitPages calls visit with each page of file, until visit returns false. decryptedFile is nil unless
 // file is encrypted with an empty user password. Its streams have the compressed data of file. It is empty
-// if only the copy exceeds the memory budget.
-func VisitPages(ctx context.Context, file []byte, budget *Budget, visit func(Page) bool) (decryptedFile []byte, err error) {
+// if only the copy exceeds the budget, and is valid until release, which the caller also calls after an error.
+func VisitPages(ctx context.Context, file []byte, budget *Budget, visit func(Page) bool) (decryptedFile []byte, release func(), err error) {
 	i, err := startInstance(ctx, budget)
 	if err != nil {
-		return nil, err
+		return nil, func() {}, err
 	}
 	defer func() { _ = i.module.Close(ctx) }()
-	switch err = i.visitPages(file, visit); {
+	err = i.visitPages(file, visit)
+	switch isOverBudget := budget.StepCount < 0 || i.memory.isExhausted; {
 	case ctx.Err() != nil:
-		return nil, ctx.Err()
-	case budget.StepCount >= 0 && i.memory.isExhausted && i.savedFile != nil:
-		return []byte{}, nil
-	case budget.StepCount < 0 || i.memory.isExhausted:
-		return nil, ErrLimitExceeded
+		err = ctx.Err()
+	case isOverBudget && i.savedFile != nil:
+		i.savedFile, err = []byte{}, nil
+	case isOverBudget:
+		err = ErrLimitExceeded
 	case i.err != nil:
-		return nil, ErrDamaged
+		err = ErrDamaged
 	}
-	return i.savedFile, err
+	return i.savedFile, i.releaseSavedFile, err
 }
 
 func (i *instance) visitPages(file []byte, visit func(Page) bool) error {
@@ -97,8 +98,8 @@ func (i *instance) visitPages(file []byte, visit func(Page) bool) error {
 		i.callFunction("FPDFText_ClosePage", textPage)
 		i.callFunction("FPDF_ClosePage", page)
 	}
-	if isEncrypted && !i.memory.isExhausted {
-		return i.saveDecryptedCopy(document, len(file))
+	if isEncrypted && i.err == nil && !i.memory.isExhausted {
+		return i.saveDecryptedCopy(document)
 	}
 	return nil
 }
