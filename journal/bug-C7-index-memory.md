@@ -16,10 +16,18 @@ which only the exports that save a file can reach, and which names the tables of
 was tried first, but the check of encrypted files needs one. The child's peaks fell to 303 MiB for the large file and 134 MiB for a small one. Bodies of about 120 MiB took 137 and 359 MiB as HTML, 249 MiB as RTF, and 371 MiB as a mail with a PDF file.
 These figures include reclaimable pages. In the reproduction script `large-pdf-exceeds-memory`, the anonymous memory of the node and its child together fell from 867 to 211 MiB. No run had a cgroup limit.
 
-**Cost.** On a small node, a large document waits for another one, also of another tenant, and may write up to about 1 GiB to the disk. That was not timed. Nothing spills on a nearly full disk, or outside Linux, which is open: `TestKnownIssueLargePDFExceedsTheSmallestNodeWithoutSpilling`.
+**Cost.** On a small node, a large document waits for another one, also of another tenant, and may write up to about 1 GiB to the disk. That was not timed.
 
 **Tests.** `TestNestedMailFitsTheSmallestNode` and `TestLargePDFFitsTheSmallestNode` failed before. See also `TestMailWhoseLevelsAllDifferFitsTheSmallestNode`, `TestCompilingPDFiumLeavesHalfOfTheSmallestNode`,
 `TestLargeBodiesEnterTheChildOneAtATime`, `TestChildIsKilledBeforeTheHardMemoryLimit` and `TestWaitingSnippetHoldsOnlyTheHeadOfADocument`.
+
+**Third fix.** Nothing spilled on a nearly full disk, or outside Linux. There the node and its child took 547 MiB for the large PDF file. No change can make every document fit, since PDFium alone may use 512 MiB.
+Buffers that cannot spill now stop growing at half of the node's memory. The error is transient, so the status is still the same on all nodes. The same load took 312 MiB, and the file was indexed once space was freed.
+So that documents do not wait for ever, macOS and file systems without `fallocate` now spill too, by writing zeros. The macOS code was only compiled.
+
+**Cost.** Such a document delays the text searches of its scope until there is space, and is read again at each retry.
+
+**Tests.** `TestLargePDFWaitsForSpillSpaceOnTheSmallestNode` fails without the fix. See also `TestRefusedBufferIsATransientError`.
 
 ## Keys and recovery
 

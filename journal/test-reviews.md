@@ -306,7 +306,7 @@ The changes that the table omits are as strict as before. Nobody else has checke
 |---|---|
 | After a failure, `TestSpanningWritesAndSlowTransactionsAllCommit` lost `LimitRetriesToTimeout`, and its deadline doubled | **Weaker.** The deadline and the limit of the puts are **restored**: 60 runs took at most 169 of 300 s. The move was **a bug**, [since fixed](bug-H8-lock-waits-and-order.md) |
 | The slow-clock test has three voters, not one | **Narrower.** The old form fails, also with a real clock step. **Open bug**: `TestKnownIssueNativeWriteAfterTheSoleVotersClockStepsBackAnHour` |
-| The extraction memory tests let the child spill its buffers | **Weaker**, since spilling would hide new copies of a nested mail. **Restored** for that test. Without spilling, the large PDF file takes 534 MiB. **Open bug**: `TestKnownIssueLargePDFExceedsTheSmallestNodeWithoutSpilling` |
+| The extraction memory tests let the child spill its buffers | **Weaker**, since spilling would hide new copies of a nested mail. **Restored** for that test. Without spilling, the large PDF file takes 534 MiB. That was a bug, [since fixed](bug-C7-index-memory.md) |
 | After a recovery with an uncommitted entry, two storage nodes restart 30 s later | **Weaker** in timing, with more assertions. The simultaneous restart is **restored** as a second case of both tests |
 | The removal after a peer's restart cuts the power of both nodes | Another fault. The kill beside a graceful restart is **restored** as `TestRemovalAfterAGracefulPeerRestartNeedsNoForce` |
 | The small member gets one round of 64 MB, not four, once the gateway knows its size | The rounds are **restored**. The old form passes 3 of 3 runs, because every commit is refused. The time before that heartbeat is a known issue |

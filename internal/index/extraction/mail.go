@@ -40,7 +40,11 @@ var mailProgramFields = []string{"Message-Id", "Mime-Version", "Content-Type", "
 // extractMessage applies charset to the header fields, and to the text parts that declare none.
 // hasEnvelope is set if an mbox separator precedes encoded.
 func (e *extractor) extractMessage(encoded []byte, charset string, hasEnvelope bool) SkipReason {
-	buffer, release := spillmemory.AllocateBytes(e.ctx, len(encoded)+1)
+	buffer, release, allocationError := spillmemory.AllocateBytes(e.ctx, len(encoded)+1)
+	if allocationError != nil {
+		e.err = allocationError
+		return ""
+	}
 	defer release()
 	normalized := normalizeMessage(encoded, buffer)
 	releaseIfUnused(normalized, buffer, release)
@@ -102,7 +106,11 @@ func (e *extractor) extractEntity(header message.Header, body []byte, charset st
 	var err error
 	if encoding == "base64" || encoding == "quoted-printable" {
 		// No encoding is shorter than its content, so the buffer never grows.
-		buffer, release := spillmemory.AllocateBytes(e.ctx, len(body)+bytes.MinRead)
+		buffer, release, allocationError := spillmemory.AllocateBytes(e.ctx, len(body)+bytes.MinRead)
+		if allocationError != nil {
+			e.err = allocationError
+			return ""
+		}
 		defer release()
 		content, err = decodeTransferEncoding(body, encoding, buffer)
 		releaseIfUnused(content, buffer, release)
@@ -111,7 +119,11 @@ func (e *extractor) extractEntity(header message.Header, body []byte, charset st
 	variant := Variant{Charset: charset, IsText: strings.HasPrefix(mediaType, "text/"), IsHTML: mediaType == "text/html"}
 	if declared := strings.ToLower(parameters["charset"]); variant.IsText && declared != "" {
 		if declared != "us-ascii" && declared != analysis.DefaultCharset && !isTranscoded(content, charset) {
-			buffer, release := spillmemory.AllocateBytes(e.ctx, countDecodedBytes(content, declared))
+			buffer, release, allocationError := spillmemory.AllocateBytes(e.ctx, countDecodedBytes(content, declared))
+			if allocationError != nil {
+				e.err = allocationError
+				return ""
+			}
 			defer release()
 			content = decodeTextInto(buffer, content, declared)
 		}

@@ -27,9 +27,11 @@ func exportFileWriter(builder wazero.HostModuleBuilder) {
 		if !isValid || running.memory.isExhausted {
 			return 0
 		}
-		offset := len(running.savedFile)
-		running.savedFile = running.savedBuffer.GrowTo(offset + len(block))
-		copy(running.savedFile[offset:], block)
+		grown := running.memory.growBuffer(running.savedBuffer, len(running.savedFile)+len(block))
+		if grown == nil {
+			return 0
+		}
+		running.savedFile = append(grown[:len(running.savedFile)], block...)
 		return 1
 	}).Export("FPDF_FILEWRITE_CB")
 }

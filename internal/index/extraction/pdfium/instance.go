@@ -1,6 +1,7 @@
 package pdfium
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"runtime"
@@ -77,7 +78,7 @@ func selectListener(function api.FunctionDefinition) experimental.FunctionListen
 		if running.budget.StepCount -= stepsPerProbe; running.budget.StepCount < 0 {
 			panic(ErrLimitExceeded)
 		}
-		if err := ctx.Err(); err != nil {
+		if err := cmp.Or(ctx.Err(), running.memory.growthError); err != nil {
 			panic(err)
 		}
 	})
@@ -104,6 +105,14 @@ func startInstance(ctx context.Context, budget *Budget) (*instance, error) {
 	i := &instance{budget: budget, functions: map[string]api.Function{}}
 	if i.memory, err = newLinearMemory(ctx, budget.MemoryBytes); err != nil {
 		return nil, fmt.Errorf("reserve %d bytes for PDFium: %w", budget.MemoryBytes, err)
+	}
+	// wazero panics if the allocation of the initial memory fails.
+	const pageBytes = 64 << 10
+	for _, memory := range e.module.ExportedMemories() {
+		if i.memory.Reallocate(uint64(memory.Min()) * pageBytes); i.memory.growthError != nil {
+			i.memory.Free()
+			return nil, i.memory.growthError
+		}
 	}
 	i.ctx = context.WithValue(ctx, instanceKey{}, i)
 	allocator := experimental.MemoryAllocatorFunc(func(_, _ uint64) experimental.LinearMemory { return i.memory })

@@ -9,10 +9,11 @@ import (
 // linearMemory is the memory of an instance. It implements experimental.LinearMemory.
 type linearMemory struct {
 	buffer   *spillmemory.Buffer
-	data     []byte
 	maxBytes uint64
 	// isExhausted is set once a growth past maxBytes has been refused.
 	isExhausted bool
+	// growthError is the first transient failure of a buffer of the instance.
+	growthError error
 }
 
 func newLinearMemory(ctx context.Context, maxBytes int) (*linearMemory, error) {
@@ -25,8 +26,15 @@ func (m *linearMemory) Reallocate(byteCount uint64) []byte {
 		m.isExhausted = true
 		return nil
 	}
-	m.data = m.buffer.GrowTo(int(byteCount))
-	return m.data
+	return m.growBuffer(m.buffer, int(byteCount))
+}
+
+// growBuffer returns nil once m.growthError is set.
+func (m *linearMemory) growBuffer(buffer *spillmemory.Buffer, byteCount int) (data []byte) {
+	if m.growthError == nil {
+		data, m.growthError = buffer.GrowTo(byteCount)
+	}
+	return data
 }
 
 func (m *linearMemory) Free() { m.buffer.Close() }

@@ -53,6 +53,8 @@ func VisitPages(ctx context.Context, file []byte, budget *Budget, visit func(Pag
 	switch isOverBudget := budget.StepCount < 0 || i.memory.isExhausted; {
 	case ctx.Err() != nil:
 		err = ctx.Err()
+	case i.memory.growthError != nil:
+		err = i.memory.growthError
 	case isOverBudget && i.savedFile != nil:
 		i.savedFile, err = []byte{}, nil
 	case isOverBudget:

@@ -5,12 +5,15 @@ import "context"
 // maxHeapBytes is the size up to which a mapping costs more than it saves.
 const maxHeapBytes = 1 << 20
 
-// AllocateBytes returns byteCount zeros, which are valid until release is first called.
-func AllocateBytes(ctx context.Context, byteCount int) (data []byte, release func()) {
+// AllocateBytes returns byteCount zeros, which are valid until release is first called. An error is transient, and needs no release.
+func AllocateBytes(ctx context.Context, byteCount int) (data []byte, release func(), err error) {
 	if byteCount > maxHeapBytes {
 		if buffer, err := ReserveBuffer(ctx, byteCount); err == nil {
-			return buffer.GrowTo(byteCount), buffer.Close
+			if data, err = buffer.GrowTo(byteCount); err != nil {
+				buffer.Close()
+			}
+			return data, buffer.Close, err
 		}
 	}
-	return make([]byte, byteCount), func() {}
+	return make([]byte, byteCount), func() {}, nil
 }

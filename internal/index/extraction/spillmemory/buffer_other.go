@@ -14,9 +14,9 @@ type Buffer struct{ data []byte }
 func ReserveBuffer(context.Context, int) (*Buffer, error) { return &Buffer{}, nil }
 
 // GrowTo returns the buffer with the length byteCount, which is at least the previous one.
-func (b *Buffer) GrowTo(byteCount int) []byte {
+func (b *Buffer) GrowTo(byteCount int) ([]byte, error) {
 	b.data = slices.Grow(b.data, byteCount-len(b.data))[:byteCount]
-	return b.data
+	return b.data, nil
 }
 
 // Close invalidates the results of GrowTo.

@@ -4,6 +4,8 @@ package spillmemory
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"os"
 	"sync"
 
@@ -42,16 +44,31 @@ func ReserveBuffer(ctx context.Context, maxBytes int) (*Buffer, error) {
 }
 
 // GrowTo returns the buffer with the length byteCount, which is at least the previous one.
-func (b *Buffer) GrowTo(byteCount int) []byte {
+// An error is transient, and leaves the buffer unchanged.
+func (b *Buffer) GrowTo(byteCount int) ([]byte, error) {
 	if byteCount > b.usedBytes {
 		extent := b.reserved[b.usedBytes:alignExtent(byteCount)]
-		if b.addAnonymousBytes(len(extent)) > b.policy.MaxAnonymousBytes && b.policy.Directory != "" && b.mapFile(extent) == nil {
-			b.addAnonymousBytes(-len(extent))
-			b.addFileExtent(extent)
+		if err := b.addExtent(extent); err != nil {
+			return nil, err
 		}
 		b.usedBytes += len(extent)
 	}
-	return b.reserved[:byteCount:byteCount]
+	return b.reserved[:byteCount:byteCount], nil
+}
+
+func (b *Buffer) addExtent(extent []byte) error {
+	totalBytes, spillError := b.addAnonymousBytes(len(extent)), errors.ErrUnsupported
+	if totalBytes > b.policy.MaxAnonymousBytes && b.policy.Directory != "" {
+		spillError = b.mapFile(extent)
+	}
+	if spillError == nil {
+		b.addAnonymousBytes(-len(extent))
+		b.addFileExtent(extent)
+	} else if maxBytes := b.policy.MaxUnspilledBytes; maxBytes > 0 && totalBytes > maxBytes {
+		b.addAnonymousBytes(-len(extent))
+		return fmt.Errorf("extraction buffers need over %d bytes and cannot spill to %q; free disk space or raise --memory-mib: %w", maxBytes, b.policy.Directory, spillError)
+	}
+	return nil
 }
 
 // addAnonymousBytes returns the total of the process.

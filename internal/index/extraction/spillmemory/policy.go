@@ -8,6 +8,8 @@ type Policy struct {
 	Directory string
 	// MaxAnonymousBytes is the size of the process's buffers above which their growth spills.
 	MaxAnonymousBytes int64
+	// MaxUnspilledBytes is the size above which a growth fails if it cannot spill. 0 means no limit.
+	MaxUnspilledBytes int64
 }
 
 type policyKey struct{}

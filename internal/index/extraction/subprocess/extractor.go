@@ -70,7 +70,10 @@ type Document struct {
 }
 
 func (d Document) writeText(ctx context.Context, output io.Writer) error {
-	body, release := spillmemory.AllocateBytes(ctx, int(d.Size))
+	body, release, err := spillmemory.AllocateBytes(ctx, int(d.Size))
+	if err != nil {
+		return err
+	}
 	defer release()
 	if _, err := io.ReadFull(d.Body, body); err != nil {
 		return err

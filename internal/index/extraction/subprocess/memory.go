@@ -24,6 +24,8 @@ const (
 	minHeapBytes      = 128 << 20
 	// Bodies, their decoded copies and PDFium's memory spill above the node's memory divided by bufferMemoryDivisor.
 	bufferMemoryDivisor = 8
+	// If they cannot spill, an extraction fails above the node's memory divided by unspilledMemoryDivisor, and is retried.
+	unspilledMemoryDivisor = 2
 
 	memoryPollInterval = 20 * time.Millisecond
 )
@@ -35,8 +37,11 @@ const (
 )
 
 func getSpillPolicy() spillmemory.Policy {
-	thresholdBytes, _ := strconv.ParseInt(os.Getenv(spillThresholdVariable), 10, 64) // Without a directory it is unused.
-	return spillmemory.Policy{Directory: os.Getenv(spillDirectoryVariable), MaxAnonymousBytes: thresholdBytes}
+	thresholdBytes, _ := strconv.ParseInt(os.Getenv(spillThresholdVariable), 10, 64) // 0 disables the limit.
+	return spillmemory.Policy{
+		Directory: os.Getenv(spillDirectoryVariable), MaxAnonymousBytes: thresholdBytes,
+		MaxUnspilledBytes: thresholdBytes * (bufferMemoryDivisor / unspilledMemoryDivisor),
+	}
 }
 
 // copyingWriter passes only copies to output. A canceled HTTP/2 stream may read its last write after its buffer is unmapped.

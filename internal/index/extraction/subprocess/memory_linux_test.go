@@ -5,6 +5,7 @@ import (
 	"io"
 	"math"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -12,13 +13,21 @@ import (
 	"github.com/palisade-docs/quire/internal/base/heapsize"
 	"github.com/palisade-docs/quire/internal/index/extraction"
 	"github.com/palisade-docs/quire/internal/index/extraction/extractiontest"
-	"github.com/palisade-docs/quire/internal/testing/knownissue"
 )
 
-// readChildFile extracts body in a new child, and returns the child's file of that name in /proc.
-func readChildFile(t *testing.T, spillDirectory, body, name string) string {
+// startSmallestExtractor sets the smallest --memory-mib until the test ends.
+func startSmallestExtractor(t *testing.T, spillDirectory string) *Extractor {
+	heapsize.SetMemoryLimit(minNodeKiB << 10)
 	extractor := NewExtractor([]string{os.Args[0], childArgument}, spillDirectory)
-	defer extractor.Close()
+	t.Cleanup(func() {
+		_ = extractor.Close()
+		heapsize.SetMemoryLimit(0)
+	})
+	return extractor
+}
+
+// readChildFile extracts body, and returns the child's file of that name in /proc.
+func readChildFile(t *testing.T, extractor *Extractor, body, name string) string {
 	if err := extractor.WriteText(t.Context(), io.Discard, newDocument(body, extraction.PlainVariant)); err != nil {
 		t.Fatal(err)
 	}
@@ -30,7 +39,7 @@ func readChildFile(t *testing.T, spillDirectory, body, name string) string {
 }
 
 func TestChildHasTheHighestOOMScore(t *testing.T) {
-	if actual := readChildFile(t, t.TempDir(), "<html>", "oom_score_adj"); actual != "1000" {
+	if actual := readChildFile(t, startSmallestExtractor(t, t.TempDir()), "<html>", "oom_score_adj"); actual != "1000" {
 		t.Errorf("oom_score_adj of the child is %s, expected 1000", actual)
 	}
 }
@@ -53,9 +62,20 @@ func TestLargePDFFitsTheSmallestNode(t *testing.T) {
 	expectPeakWithinSmallestNode(t, buildLargePDF())
 }
 
-func TestKnownIssueLargePDFExceedsTheSmallestNodeWithoutSpilling(t *testing.T) {
-	knownissue.ExpectFailure(t, "the child used")
-	expectPeakWithoutSpilling(t, buildLargePDF())
+func TestLargePDFWaitsForSpillSpaceOnTheSmallestNode(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the test needs 1 GiB of memory")
+	}
+	body, spillDirectory := buildLargePDF(), filepath.Join(t.TempDir(), "absent")
+	extractor := startSmallestExtractor(t, spillDirectory)
+	if err := extractor.WriteText(t.Context(), io.Discard, newDocument(body, extraction.PlainVariant)); !strings.Contains(fmt.Sprint(err), "cannot spill") {
+		t.Errorf("error %v, expected one that names the spill directory", err)
+	}
+	expectChildPeakWithin(t, extractor, string(extractiontest.BuildPDF("word")), minNodeKiB)
+	if err := os.Mkdir(spillDirectory, 0o700); err != nil {
+		t.Fatal(err)
+	}
+	expectChildPeakWithin(t, extractor, body, minNodeKiB)
 }
 
 func buildLargePDF() string {
@@ -90,9 +110,12 @@ func expectPeakWithoutSpilling(t *testing.T, body string) { expectPeakWithin(t, 
 
 // expectPeakWithin extracts body with the smallest --memory-mib.
 func expectPeakWithin(t *testing.T, spillDirectory, body string, maxKiB int) {
-	heapsize.SetMemoryLimit(minNodeKiB << 10)
-	defer heapsize.SetMemoryLimit(0)
-	status := readChildFile(t, spillDirectory, body, "status")
+	expectChildPeakWithin(t, startSmallestExtractor(t, spillDirectory), body, maxKiB)
+}
+
+// expectChildPeakWithin extracts body. The peak includes the child's earlier extractions.
+func expectChildPeakWithin(t *testing.T, extractor *Extractor, body string, maxKiB int) {
+	status := readChildFile(t, extractor, body, "status")
 	_, peakField, _ := strings.Cut(status, "VmHWM:")
 	var peakKiB int
 	if _, err := fmt.Sscan(peakField, &peakKiB); err != nil || peakKiB > maxKiB {

@@ -1,3 +1,5 @@
+//go:build linux || darwin
+
 package spillmemory
 
 import (
@@ -36,7 +38,7 @@ func (b *Buffer) mapFile(extent []byte) (err error) {
 		b.file = file
 	}
 	// A write to an unallocated page of a full disk would raise SIGBUS.
-	if err := unix.Fallocate(int(b.file.Fd()), 0, int64(b.usedBytes), int64(len(extent))); err != nil {
+	if err := reserveFileRange(b.file, int64(b.usedBytes), int64(len(extent))); err != nil {
 		return err
 	}
 	replaceMapping := func(descriptor, offset, flags int) error {
@@ -50,6 +52,15 @@ func (b *Buffer) mapFile(extent []byte) (err error) {
 	if err := replaceMapping(-1, 0, unix.MAP_ANON|unix.MAP_PRIVATE); err != nil {
 		fmt.Fprintf(os.Stderr, "the extraction process cannot map %d bytes: %v\n", len(extent), err)
 		os.Exit(1)
+	}
+	return err
+}
+
+// writeZeros allocates a range of file without fallocate. byteCount is a multiple of extentAlignment.
+func writeZeros(file *os.File, offset, byteCount int64) (err error) {
+	zeros := make([]byte, extentAlignment)
+	for end := offset + byteCount; offset < end && err == nil; offset += extentAlignment {
+		_, err = file.WriteAt(zeros, offset)
 	}
 	return err
 }

@@ -1,0 +1,3 @@
+package spillmemory
+
+var reserveFileRange = writeZeros
