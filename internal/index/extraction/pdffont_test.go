@@ -66,6 +66,9 @@ func TestDamagedUncompressedPDFFontIsPartial(t *testing.T) {
 	} {
 		for name, program := range buildFontPrograms() {
 			t.Run(encoding+"/"+name, func(t *testing.T) {
+				if testing.Short() && encoding != "plain" {
+					t.Skip("under the race detector PDFium is interpreted, and needs over a minute")
+				}
 				expectTerms(t, []byte(buildFile(program)), Variant{}, "first")
 				for _, offset := range []int{0, 24, len(program) * 2 / 3} {
 					damaged := program[:offset] + randomBytes + program[offset+len(randomBytes):]

@@ -126,6 +126,9 @@ func TestSyntaxInAPDFStringIsNoDamage(t *testing.T) {
 
 // extractLargeEncryptedPDF extracts a file whose decrypted copy needs over 48 MiB. Its second page has the given stream.
 func extractLargeEncryptedPDF(t *testing.T, memoryBytes int, streamEntries, streamData string) (string, error) {
+	if testing.Short() {
+		t.Skip("under the race detector PDFium is interpreted, and decrypts the image for minutes")
+	}
 	font := strings.Replace(fontDictionary, "<<", "<</Preview 7 0 R", 1)
 	image := encryptStream(7, "/Subtype/Image/Filter/DCTDecode", strings.Repeat("a", 16<<20))
 	body := extractiontest.EncodePDF(encryptionEntries, append(listEncryptedObjects(streamEntries, streamData), font, image)...)

@@ -13,6 +13,9 @@ import (
 
 // A SkipReason would be stored, and would differ between nodes.
 func TestRefusedBufferIsATransientError(t *testing.T) {
+	if testing.Short() {
+		t.Skip("under the race detector PDFium is interpreted, and decrypts the image for minutes")
+	}
 	font := strings.Replace(fontDictionary, "<<", "<</Preview 7 0 R", 1)
 	image := encryptStream(7, "/Subtype/Image/Filter/DCTDecode", strings.Repeat("a", 6<<20))
 	pdf := string(extractiontest.EncodePDF(encryptionEntries, append(listEncryptedObjects("", secondPageOperators), font, image)...))
