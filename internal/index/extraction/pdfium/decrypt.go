@@ -31,7 +31,8 @@ func exportFileWriter(builder wazero.HostModuleBuilder) {
 		if grown == nil {
 			return 0
 		}
-		running.savedFile = append(grown[:len(running.savedFile)], block...)
+		copy(grown[len(running.savedFile):], block)
+		running.savedFile = grown
 		return 1
 	}).Export("FPDF_FILEWRITE_CB")
 }
