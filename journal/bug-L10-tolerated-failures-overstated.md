@@ -24,6 +24,11 @@ version destroyed two of its three voters, which the earlier five had survived, 
 
 One small sync every 3 s on each node. A stall shows after up to 7 s. A cluster whose full disks leave fewer than f spare hosts is not healthy.
 
+## Two false explanations
+
+A model-made test of the operator's tools found that the status advised removing dead nodes when only disks were full, and called the nodes of a single host "hosts". Each case shared the text of another,
+and now has its own (`TestFullDisksAreNotReportedAsDeadNodes`, `TestToleranceNoticeOfASingleHostCountsNodes`).
+
 ## Not a bug: 1 while shards lack a copy
 
 A model-made test once saw `tolerated_failures` 1 for 3 s beside "shards lack a copy". With f=1 a shard has three copies and needs one, so both are true while a running node copies its shards again.

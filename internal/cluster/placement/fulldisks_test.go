@@ -2,6 +2,7 @@ package placement
 
 import (
 	"slices"
+	"strings"
 	"testing"
 )
 
@@ -38,5 +39,28 @@ func TestToleratedFailuresCountTheRemainingCopiesOfAShard(t *testing.T) {
 		if a := AssessRedundancy(m.input); a.ToleratedFailures != expected || a.Shards.DegradedCount == 0 {
 			t.Errorf("without %d copies: got %d tolerated failures and %d degraded shards, expected %d and at least 1", index+1, a.ToleratedFailures, a.Shards.DegradedCount, expected)
 		}
+	}
+}
+
+func TestFullDisksAreNotReportedAsDeadNodes(t *testing.T) {
+	m := newModel(t, 1, 3, 1, new(uint32(1)))
+	m.settle()
+	for _, health := range m.input.Health {
+		health.Report.DiskTotalBytes = 1 << 30
+	}
+	expected := []string{"3 of 3 disks are full; delete objects or add nodes"}
+	if problems := AssessRedundancy(m.input).Problems; !slices.Equal(problems, expected) {
+		t.Errorf("got the problems %q, expected %q", problems, expected)
+	}
+}
+
+func TestToleranceNoticeOfASingleHostCountsNodes(t *testing.T) {
+	m := newModel(t, 1, 5, 1, new(uint32(1)))
+	m.settle()
+	for index, role := range []string{RoleVoter, RoleVoter, RoleVoter, RoleStorage, RoleStorage} {
+		m.input.Map.Nodes[index].Host, m.input.Map.Nodes[index].DeclaredRole = "host", role
+	}
+	if notices := strings.Join(AssessRedundancy(m.input).Notices, "\n"); !strings.Contains(notices, "1 of the 5 nodes") {
+		t.Errorf("got the notices %q, expected one about 1 of the 5 nodes", notices)
 	}
 }

@@ -53,15 +53,24 @@ func (p *planner) assessTolerance(a *Assessment) {
 	case slices.ContainsFunc(p.members, func(m *member) bool { return m.IsVoterBehind || m.IsOutdated && !a.Assignments[m.Id].IsEmpty }):
 		// The caller adds the problem.
 	case len(a.Problems) == 0 && a.ToleratedFailures < int(a.FaultTolerance):
+		upCount, fullCount := countIf(p.members, (*member).isUp), countIf(p.members, func(m *member) bool { return m.isFull })
+		if upCount == len(p.members) && fullCount > 0 {
+			a.addProblem("%d of %d disks are full; delete objects or add nodes", fullCount, len(p.members))
+			break
+		}
 		a.addProblem("only %d of %d nodes and %d of %d voters are up, and %d disks are full; replace or remove the dead nodes, or add nodes",
-			countIf(p.members, (*member).isUp), len(p.members), p.Health.countUp(p.RaftVoters), len(p.RaftVoters), countIf(p.members, func(m *member) bool { return m.isFull }))
+			upCount, len(p.members), p.Health.countUp(p.RaftVoters), len(p.RaftVoters), fullCount)
 	}
 	if stated := p.Map.GetStatedFaultTolerance(); stated > p.targetTolerance {
 		a.Notices = append(a.Notices, fmt.Sprintf("too few nodes are available for the stated fault tolerance %d", stated))
 	}
 	if a.TargetTolerance < p.targetTolerance {
-		a.Notices = append(a.Notices, fmt.Sprintf("the fault tolerance is %d and not %d, because the loss of %d of the %d hosts can leave no majority of the nodes or of the voters, "+
-			"or no write quorum; add hosts, spread the nodes and their roles more evenly, or state a lower one", a.TargetTolerance, p.targetTolerance, a.TargetTolerance+1, len(c.memberHosts)))
+		domainName := "hosts"
+		if isSingleHost(p.Map.Nodes) {
+			domainName = "nodes"
+		}
+		a.Notices = append(a.Notices, fmt.Sprintf("the fault tolerance is %d and not %d, because the loss of %d of the %d %s can leave no majority of the nodes or of the voters, "+
+			"or no write quorum; add %s, spread the nodes and their roles more evenly, or state a lower one", a.TargetTolerance, p.targetTolerance, a.TargetTolerance+1, len(c.memberHosts), domainName, domainName))
 	}
 	if len(p.members) > 1 && isSingleHost(p.Map.Nodes) {
 		a.Notices = append(a.Notices, fmt.Sprintf("all nodes run on host %q, so the fault tolerance counts nodes, and the loss of that host loses everything", p.members[0].Host))
