@@ -34,6 +34,7 @@ Pass the secret in QUIRE_TOKEN or --token-file, or as an HTTP bearer token. S3 t
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.Prefix, "prefix", "", "limit the token to the keys that start with `PREFIX`, which ends with /")
+	isWholeStore := flags.Bool("whole-store", false, "confirm that the replacement of a revoked or unknown token has no prefix")
 	flags.BoolVar(&options.AllowPartialName, "allow-partial-name", false, "accept a prefix without a final /: acme then also covers acme-2/a")
 	flags.BoolVar(&options.ReadOnly, "read-only", false, "allow no writes")
 	flags.BoolVar(&options.NoObjects, "no-objects", false, "allow neither reads nor writes")
@@ -46,6 +47,9 @@ Pass the secret in QUIRE_TOKEN or --token-file, or as an HTTP bearer token. S3 t
 			// An unset shell variable must not grant every key.
 			return newUsageError("--prefix is empty; omit it to create a token for every key")
 		}
+		if *isWholeStore && options.Prefix != "" {
+			return newUsageError("--whole-store and --prefix exclude each other")
+		}
 		if flags.Changed("replaces") && options.Replaces == "" {
 			return newUsageError("--replaces is empty; expected an access key id")
 		}
@@ -55,7 +59,7 @@ Pass the secret in QUIRE_TOKEN or --token-file, or as an HTTP bearer token. S3 t
 		return nil
 	}
 	inv.setClientAction(command, func(ctx context.Context, client *quire.Client, _ []string) error {
-		if err := inv.inheritTokenOptions(ctx, client, &options, flags.Changed("read-only") || flags.Changed("no-objects"), flags.Changed("allow")); err != nil {
+		if err := inv.inheritTokenOptions(ctx, client, &options, *isWholeStore, flags.Changed("read-only") || flags.Changed("no-objects"), flags.Changed("allow")); err != nil {
 			return err
 		}
 		token, err := client.CreateToken(ctx, options)
@@ -73,16 +77,23 @@ Pass the secret in QUIRE_TOKEN or --token-file, or as an HTTP bearer token. S3 t
 }
 
 // inheritTokenOptions fills the unstated options from the token that options replaces, if that is valid.
-func (inv *invocation) inheritTokenOptions(ctx context.Context, client *quire.Client, options *quire.TokenOptions, hasObjectRights, hasClusterRights bool) error {
+func (inv *invocation) inheritTokenOptions(ctx context.Context, client *quire.Client, options *quire.TokenOptions, isWholeStore, hasObjectRights, hasClusterRights bool) error {
 	if !auth.IsAccessKeyID(options.Replaces) {
 		return nil
 	}
 	replaced, err := client.LookupToken(ctx, options.Replaces)
 	if errors.Is(err, quire.ErrNotFound) {
+		if options.Prefix == "" && !options.NoObjects && !isWholeStore {
+			// A mistyped id must not grant every key.
+			return addHint(err, "Check the id. For a revoked token or one of another cluster, state its rights, and --prefix or --whole-store.")
+		}
 		fmt.Fprintf(inv.stderr, "Token %s is revoked or unknown here, so the flags alone set the prefix and the rights.\n", options.Replaces)
 		return nil
 	}
-	options.Prefix, options.Description = cmp.Or(options.Prefix, replaced.Prefix), cmp.Or(options.Description, replaced.Description)
+	if !isWholeStore {
+		options.Prefix = cmp.Or(options.Prefix, replaced.Prefix)
+	}
+	options.Description = cmp.Or(options.Description, replaced.Description)
 	options.AllowPartialName = options.AllowPartialName || options.Prefix == replaced.Prefix
 	options.NoObjects = options.NoObjects || !hasObjectRights
 	for _, right := range replaced.Rights {

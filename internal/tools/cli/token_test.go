@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"strings"
@@ -69,6 +70,7 @@ func TestResendUnderAReplacementTokenCommitsOnce(t *testing.T) {
 	requireEqual(t, "rights after --allow", fmt.Sprint(monitor.Rights), "[read status]")
 	runJSON(t, "token", "revoke", reader.AccessKeyID)
 	runCommand(t, "token", "create", "--replaces", reader.AccessKeyID, "--json").requireExitCode(4)
+	runCommand(t, "token", "create", "--replaces", reader.AccessKeyID, "--whole-store", "--json").requireError(4, "invalid_argument", "rights")
 	runCommand(t, "token", "create", "--replaces", third.AccessKeyID, "--prefix", "other/", "--json").requireError(4, "invalid_argument", prefix)
 	refused := runCommand(t, "token", "create", "--replaces", third.Secret).requireExitCode(4)
 	requireEqual(t, "the error has the secret", strings.Contains(refused.stderr, third.Secret), false)
@@ -92,4 +94,17 @@ func TestTxnCopiesTheDirectoryOfItsTokenWithoutAFinalSlash(t *testing.T) {
 	t.Setenv("QUIRE_TOKEN", token.Secret)
 	runTransaction(t, `{"writes": [{"op": "copy", "recursive": true, "from": "$", "to": "$/copy"}]}`).requireExitCode(0)
 	requireEqual(t, "keys", listKeys(t, prefix), "a copy/a")
+}
+
+func TestReplacementOfAnUnknownTokenNeedsAnExplicitScope(t *testing.T) {
+	replaceUnknownToken := func(flags ...string) commandResult {
+		return runCommand(t, append([]string{"token", "create", "--json", "--replaces", "QK" + rand.Text()[:18]}, flags...)...)
+	}
+	for _, flags := range [][]string{nil, {"--read-only"}, {"--allow", "status"}} {
+		replaceUnknownToken(flags...).requireError(4, "not_found")
+	}
+	for _, flags := range [][]string{{"--prefix", getNamespace(t) + "/"}, {"--whole-store", "--read-only"}, {"--no-objects", "--allow", "metrics"}} {
+		replaceUnknownToken(flags...).requireExitCode(0)
+	}
+	replaceUnknownToken("--whole-store", "--prefix", "acme/").requireExitCode(2)
 }
