@@ -90,20 +90,42 @@ func TestResendUnderATokenWithAnotherPrefixIsRefused(t *testing.T) {
 	})
 }
 
+func createBackupWithoutIDOwners(t *testing.T, client *quire.Client) Options {
+	files := store{vfs.NewMem(), testDirectory}
+	_, err := Create(t.Context(), client, newOptions(files.fs))
+	requireNoError(t, err)
+	m, err := files.readManifest(nil)
+	requireNoError(t, err)
+	// Release 0.3.0 wrote only pages of decisions.
+	m.outcomePages = m.outcomePages[:1]
+	requireNoError(t, files.writeManifestFile(manifestName, m))
+	return newOptions(files.fs)
+}
+
+func TestRestoreInPlaceOfABackupWithoutIDOwnersKeepsTheTokens(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := testcluster.Start(t, testcluster.Options{NodeCount: 1})
+		root := cluster.Connect()
+		service, _ := connectWithToken(t, cluster, "")
+		requireNoError(t, putWithID(t, service, "acme/id"))
+		options := createBackupWithoutIDOwners(t, root)
+		_, err := root.DeletePrefix(t.Context(), "acme/")
+		requireNoError(t, err)
+		_, err = Restore(t.Context(), root, options)
+		requireNoError(t, err)
+		requireNoSecondCommit(t, service, "acme/id")
+		requireNoError(t, putWithID(t, service, "acme/other"))
+		_, err = root.CreateToken(t.Context(), quire.TokenOptions{Prefix: "acme/"})
+		requireError(t, err, quire.ErrAlreadyExists)
+	})
+}
+
 func TestBackupWithoutIDOwnersMakesNewTokensNameTheirPredecessor(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		source, destination := testcluster.Start(t, testcluster.Options{NodeCount: 1}), testcluster.Start(t, testcluster.Options{NodeCount: 1})
 		service, accessKeyID := connectWithToken(t, source, "")
 		requireNoError(t, putWithID(t, service, "acme/id"))
-		files := store{vfs.NewMem(), testDirectory}
-		_, err := Create(t.Context(), source.Connect(), newOptions(files.fs))
-		requireNoError(t, err)
-		m, err := files.readManifest(nil)
-		requireNoError(t, err)
-		// Release 0.3.0 wrote only pages of decisions.
-		m.outcomePages = m.outcomePages[:1]
-		requireNoError(t, files.writeManifestFile(manifestName, m))
-		_, err = Restore(t.Context(), destination.Connect(), newOptions(files.fs))
+		_, err := Restore(t.Context(), destination.Connect(), createBackupWithoutIDOwners(t, source.Connect()))
 		requireNoError(t, err)
 		requireRefusalOrNoSecondCommit(t, destination, quire.TokenOptions{Prefix: "acme/"}, "acme/id")
 		replacement, _ := connectWithToken(t, destination, accessKeyID)

@@ -110,7 +110,8 @@ func (r *restorer) importOutcomePages(ctx context.Context) error {
 		isOwnerPage := bytes.HasPrefix(page, []byte{api.OwnerPageFormat})
 		hasDecisions, hasOwners = hasDecisions || !isOwnerPage, hasOwners || isOwnerPage
 	}
-	if hasDecisions && !hasOwners {
+	// The backup's own cluster already has its tokens.
+	if hasDecisions && !hasOwners && r.manifest.clusterID != r.client.GetClusterID() {
 		if err := r.client.ImportOutcomes(ctx, []byte(api.UnknownOwnersPage)); err != nil {
 			return err
 		}
