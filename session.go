@@ -86,13 +86,17 @@ func (s *session) verifyVersion(ctx context.Context) error {
 }
 
 // sendReads is sendRead for any number of operations. With none, it only verifies the version.
+// It halves its requests if their results exceed a node's memory for one request.
 func (s *session) sendReads(ctx context.Context, gets []*quirev1.Get, lists []*quirev1.List) (*readResponse, error) {
-	combined := &readResponse{}
+	combined, operationLimit := &readResponse{}, maxReadOperationCount
 	for len(gets)+len(lists) > 0 || !s.isVerified {
-		getCount := min(len(gets), maxReadOperationCount)
-		listCount := min(len(lists), maxReadOperationCount-getCount)
+		getCount := min(len(gets), operationLimit)
+		listCount := min(len(lists), operationLimit-getCount)
 		response, err := s.sendRead(ctx, &quirev1.ReadRequest{Gets: gets[:getCount], Lists: lists[:listCount]})
-		if err != nil {
+		if errors.Is(err, ErrTooLarge) && getCount+listCount > 1 {
+			operationLimit = (getCount + listCount) / 2
+			continue
+		} else if err != nil {
 			return nil, err
 		}
 		if len(combined.gets)+len(combined.pages) == 0 {
