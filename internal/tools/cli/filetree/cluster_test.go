@@ -88,3 +88,34 @@ func TestExportTurnsFolderMarkersIntoDirectories(t *testing.T) {
 		}
 	})
 }
+
+func TestImportSkipsAFileThatDisappearsBeforeItsTransfer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client := testcluster.Start(t, testcluster.Options{NodeCount: 1}).Connect()
+		for _, shouldSkipInvalid := range []bool{false, true} {
+			directory := t.TempDir()
+			for _, name := range []string{"a", "b"} {
+				requireNoError(t, os.WriteFile(filepath.Join(directory, name), []byte(name), 0o666))
+			}
+			requireNoError(t, os.Symlink("b", filepath.Join(directory, "first-link")))
+			// The first pass warns about first-link. The second warns about second-link, with "a" in its open batch.
+			var warnings []string
+			changeTree := func(message string) {
+				switch warnings = append(warnings, message); len(warnings) {
+				case 1:
+					requireNoError(t, os.Symlink("b", filepath.Join(directory, "second-link")))
+				case 2:
+					requireNoError(t, os.Remove(filepath.Join(directory, "a")))
+				}
+			}
+			summary, err := Import(t.Context(), client, directory, "", Options{ShouldSkipInvalid: shouldSkipInvalid, Warn: changeTree, Progress: &progress.Counters{}})
+			if !shouldSkipInvalid {
+				if !errors.Is(err, os.ErrNotExist) {
+					t.Errorf("error %v without ShouldSkipInvalid, expected ErrNotExist", err)
+				}
+			} else if expected := (Summary{Version: summary.Version, ObjectCount: 1, ByteCount: 1, SkippedCount: 3}); err != nil || summary != expected || len(warnings) != 3 {
+				t.Errorf("summary %+v, error %v and warnings %q, expected %+v and 3 warnings", summary, err, warnings, expected)
+			}
+		}
+	})
+}

@@ -20,6 +20,8 @@ type importer struct {
 	// fenceKey is a hidden key that never exists, or "". Each import of the prefix deletes it first, which
 	// aborts the late commits of earlier ones, also of files that this one does not rewrite.
 	fenceKey string
+	// skipped is nil without Options.ShouldSkipInvalid.
+	skipped *skippedFiles
 }
 
 // deleteFenceKey returns the key, or "" if it is too long or the token cannot write it.
@@ -61,6 +63,9 @@ func Import(ctx context.Context, client *quire.Client, directory, prefix string,
 		return Summary{}, err
 	}
 	i := importer{client: client, progress: options.Progress}
+	if options.ShouldSkipInvalid {
+		i.skipped = &skippedFiles{}
+	}
 	if i.fenceKey, err = i.deleteFenceKey(ctx, prefix); errors.Is(err, quire.ErrOutcomeUnknown) {
 		return Summary{}, fmt.Errorf("%w: %w", ErrIncomplete, err)
 	} else if err != nil {
@@ -68,6 +73,9 @@ func Import(ctx context.Context, client *quire.Client, directory, prefix string,
 	}
 	summary, err := transferEntries(ctx, "Importing", scans.scanSecondPass, i.importBatch, options)
 	summary.Version, summary.SkippedCount = max(summary.Version, start.Version), skippedCount+scans.addedSkipCount
+	if err == nil && i.skipped != nil {
+		i.skipped.reportFiles(&summary, options.Warn)
+	}
 	return summary, err
 }
 
@@ -84,18 +92,22 @@ func (i importer) importBatch(ctx context.Context, batch []entry) (Summary, erro
 
 func (i importer) importSmallFiles(ctx context.Context, batch []entry, stored *quire.ReadResults) (Summary, error) {
 	changedBodies := make(map[string][]byte, len(batch))
-	var batchBytes int64
+	var batchBytes, unchangedCount int64
 	for index, e := range batch {
+		batchBytes += e.size
 		body, err := readSmallFile(ctx, e)
-		if err != nil {
+		if i.skipped.skipFile(e, err) {
+			continue
+		} else if err != nil {
 			return Summary{}, err
 		}
 		if info := stored.Stats[index]; info == nil || info.Size != e.size || info.SHA256 != sha256.Sum256(body) {
 			changedBodies[e.key] = body
+		} else {
+			unchangedCount++
 		}
-		batchBytes += e.size
 	}
-	summary := Summary{Version: stored.Version, UnchangedCount: int64(len(batch) - len(changedBodies))}
+	summary := Summary{Version: stored.Version, UnchangedCount: unchangedCount}
 	if len(changedBodies) > 0 {
 		result, err := i.client.Transact(ctx, func(tx *quire.Tx) error {
 			i.dependOnFenceKey(tx)
@@ -134,7 +146,10 @@ func readSmallFile(ctx context.Context, e entry) ([]byte, error) {
 
 func (i importer) importLargeFile(ctx context.Context, e entry, stored *quire.ReadResults) (Summary, error) {
 	file, err := os.Open(e.path)
-	if err != nil {
+	if i.skipped.skipFile(e, err) {
+		i.progress.DoneBytes.Add(e.size)
+		return Summary{}, nil
+	} else if err != nil {
 		return Summary{}, err
 	}
 	defer file.Close()

@@ -2,8 +2,12 @@ package filetree
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"hash/maphash"
+	"io/fs"
+	"sync"
+	"syscall"
 )
 
 // scanComparison reports how the tree of an import differs between its two passes.
@@ -61,4 +65,32 @@ func (c *scanComparison) scanSecondPass(ctx context.Context, visit func(entry) e
 	c.addedSkipCount += missingCount
 	c.options.Warn(fmt.Sprintf("skipping %d of the files: they were moved, deleted or made unreadable during the import", missingCount))
 	return nil
+}
+
+// skippedFiles holds the files that disappeared or became unreadable between the second pass and their transfer.
+type skippedFiles struct {
+	mutex   sync.Mutex
+	entries []entry
+}
+
+// skipFile adds e and returns true if err is such a failure to open it. A nil s skips nothing.
+func (s *skippedFiles) skipFile(e entry, err error) bool {
+	if s == nil || !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.ENOTDIR) && !errors.Is(err, fs.ErrPermission) {
+		return false
+	}
+	e.problem = describeUnreadable(e.path, err)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.entries = append(s.entries, e)
+	return true
+}
+
+// reportFiles warns about each file, and counts it as skipped instead of transferred. All transfers must have ended.
+func (s *skippedFiles) reportFiles(summary *Summary, warn func(message string)) {
+	for _, e := range s.entries {
+		warn("skipping " + e.problem.Error())
+		summary.ObjectCount--
+		summary.ByteCount -= e.size
+		summary.SkippedCount++
+	}
 }
