@@ -285,6 +285,11 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - [A crash during a replacement ended the cluster](bug-operator-3-crash-during-a-replacement.md)
 - [A fenced node called a possible recovery impossible](bug-operator-5-fenced-node-refuses-recovery.md)
 - [A text search that was paged across an upgrade mixed two rankings](bug-page-token-across-upgrade.md)
+- [The replacement of an unknown token covered every key](bug-unknown-replacement-grants-whole-store.md)
+- [A restore in place refused the tokens of its own cluster](bug-restore-in-place-refuses-own-tokens.md)
+- [One tenant's metadata made every backup fail](bug-backup-read-too-large.md)
+- [`import --skip-invalid` stopped at a deleted file](bug-import-stops-at-deleted-file.md)
+- [An upgrade step made the last backup unusable for the earlier release](bug-upgrade-step-prevents-rollback.md)
 - [A later upload part reported a lease that it did not have](bug-part-reports-false-lease.md)
 - [A pause during a restore turned committed ids into aborted ones](bug-paused-import-aborts-committed-ids.md)
 - [A pin retains whole files after deletes on a full disk](bug-pin-retains-files-of-a-full-disk.md)
