@@ -253,6 +253,7 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - [Text answers went back to an old version](bug-index-1-rebuild-switch-rewinds-answers.md)
 - [A rebuild changed the hits after a lost body was stored again](bug-index-4-lost-duplicate-differs-after-rebuild.md)
 - [A split near the memory limit evicted its parts](bug-index-5-split-doubles-content-table.md)
+- [Index files and large deletes used up the reserve](bug-indexes-and-deletes-use-up-the-reserve.md)
 - [An index recovery kept asking a node with a stalled disk](bug-index-recovery-retries-stalled-source.md)
 - [A failed sync of an index file stopped the node](bug-index-sync-error-stops-node.md)
 - [One tenant's large text queries got another's refused](bug-large-text-queries-unfair.md)

@@ -18,7 +18,9 @@ the Go client, statistics and the token registry. M is the node's memory. [Admis
 | Encoded bulk requests to one node | 128 MiB, also of abandoned calls | 8 MiB; `TestBulkRequestsWaitUnencodedForAPausedPeer` |
 | Blob writes that continue after their quorum | 80 MiB for each slow holder | M/6 and M/16, then about 5 MiB for each; `TestStragglersOfAllMembersShareABudget` |
 
-No run exceeded a limit through the last three. Uploads beside paused or slow holders took 307 to 318 of 512 MiB before the change.
+The limit on the replay refused none of three restarts of a sole node of 512 MiB with 1 to 20 MiB free: after puts up to `no_space`, after 350 MB of overwrites, and beside a program that kept filling the disk.
+
+No run exceeded a limit through the last three rows. Uploads beside paused or slow holders took 307 to 318 of 512 MiB before the change.
 
 ## Still without a bound relative to M
 

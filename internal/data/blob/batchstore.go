@@ -111,9 +111,21 @@ func (s *batchStore) storeItems(groupID uint64, items []*blobpb.Item) error {
 	return s.storeItemsOfGroups(func(int) uint64 { return groupID }, items)
 }
 
+// hasSpaceForItems also measures a full disk, since a repair can copy more than its free space between two polls.
+func (s *batchStore) hasSpaceForItems(items []*blobpb.Item) bool {
+	if level := disk.GetSpaceLevel(s.env.Disk.GetUsage()); level != disk.SpaceReserved {
+		return level == disk.SpaceAvailable
+	}
+	var byteCount int64
+	for _, item := range items {
+		byteCount += int64(len(item.Data))
+	}
+	return s.env.Disk.HasRoomForCopy(2 * byteCount)
+}
+
 func (s *batchStore) storeItemsOfGroups(getGroupID func(index int) uint64, items []*blobpb.Item) error {
-	if usage := s.env.Disk.GetUsage(); disk.GetSpaceLevel(usage) == disk.SpaceExhausted {
-		return errcode.New(errcode.NoSpace, "node %d has %d free bytes", s.env.NodeID, usage.AvailBytes)
+	if !s.hasSpaceForItems(items) {
+		return errcode.New(errcode.NoSpace, "node %d has %d free bytes", s.env.NodeID, s.env.Disk.GetUsage().AvailBytes)
 	}
 	defer s.tracker.endAppend(s.tracker.beginAppend())
 	positions, err := appendItems(s.log, getGroupID, items)

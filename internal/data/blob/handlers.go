@@ -15,6 +15,9 @@ import (
 // maxUncheckedPutBytes covers the bucket marker that accompanies a delete, which may use the reserve of a disk.
 const maxUncheckedPutBytes = 4 << 10
 
+// A batch of up to maxUncheckedDeleteBytes is refused only at disk.SpaceExhausted.
+const maxUncheckedDeleteBytes = 4 << 10
+
 const (
 	// mapTimeout bounds the wait for a map that another node already has.
 	mapTimeout = time.Second
@@ -101,8 +104,8 @@ func (h *Holder) handlePut(ctx context.Context, request *blobpb.PutRequest) (*bl
 		return nil, err
 	}
 	defer limits.writes.Release(ticket)
-	if request.PutBytes > maxUncheckedPutBytes && !h.env.Disk.AdmitPuts(request.PutBytes) {
-		return nil, errcode.New(errcode.NoSpace, "the disk of node %d is too full for puts of %d bytes; delete objects, or add space or nodes", h.env.NodeID, request.PutBytes)
+	if err := h.checkSpace(request); err != nil {
+		return nil, err
 	}
 	if isBatch && request.IsDeferred {
 		err = h.batches.storeDeferred(request.GroupId, request.Items)
@@ -119,6 +122,22 @@ func (h *Holder) handlePut(ctx context.Context, request *blobpb.PutRequest) (*bl
 	}
 	// If the epoch has changed, a joining node may have taken this holder's inventory without the items.
 	return &blobpb.PutResponse{IsFenced: !h.isMemberAt(h.findGroup(request.GroupId), request.GroupEpoch)}, nil
+}
+
+// checkSpace returns NoSpace if the commits of the batches in request would leave too little of the disk free.
+func (h *Holder) checkSpace(request *blobpb.PutRequest) error {
+	if request.PutBytes > maxUncheckedPutBytes {
+		if !h.env.Disk.AdmitPuts(request.PutBytes) {
+			return errcode.New(errcode.NoSpace, "the disk of node %d is too full for puts of %d bytes; delete objects, or add space or nodes", h.env.NodeID, request.PutBytes)
+		}
+	} else if request.Kind == blobpb.Kind_KIND_BATCH {
+		for _, item := range request.Items {
+			if byteCount := max(len(item.Data), int(getDecompressedBytes(item.Data))); byteCount > maxUncheckedDeleteBytes && !h.env.Disk.AdmitDeletes(uint64(byteCount)) {
+				return errcode.New(errcode.NoSpace, "the disk of node %d is too full to log deletes of %d bytes; retry later, delete fewer keys at once, or add space", h.env.NodeID, byteCount)
+			}
+		}
+	}
+	return nil
 }
 
 // storeAtOnce stores the items of request, which have byteCount bytes, and records the latency.

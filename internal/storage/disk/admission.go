@@ -13,7 +13,7 @@ import (
 // putCopyCount is the number of those steps.
 const putCopyCount = 3
 
-// recentPuts has the bytes that AdmitPuts has accepted in the last poll intervals, which the usage may lack.
+// recentPuts has the bytes that AdmitPuts and AdmitDeletes have accepted in the last poll intervals, which the usage may lack.
 type recentPuts struct {
 	mutex      sync.Mutex
 	byteCounts [2]uint64
@@ -43,6 +43,19 @@ func (g *Guard) computeEffectiveUsage(usage vfs.DiskUsage) vfs.DiskUsage {
 // AdmitPuts reports whether keys and descriptors of byteCount bytes leave half of the reserve free. Gateways refuse
 // puts as soon as they use the reserve, but learn of that only after two heartbeats. A nil Guard is allowed.
 func (g *Guard) AdmitPuts(byteCount uint64) bool {
+	return g.admitWrites(byteCount, func(usage vfs.DiskUsage, _ uint64) uint64 { return GetReservedBytes(usage) / 2 })
+}
+
+// AdmitDeletes reports whether deleted keys of byteCount bytes fit into the Raft log, the bundle log and the change journal.
+// They free nothing until the Raft log has advanced the floors, so they must leave space for that. A nil Guard is allowed.
+func (g *Guard) AdmitDeletes(byteCount uint64) bool {
+	return g.admitWrites(byteCount, func(usage vfs.DiskUsage, copyBytes uint64) uint64 {
+		return getExhaustedBytes(usage) + min(copyBytes, getMaxBallastBytes(usage)/2)
+	})
+}
+
+// admitWrites accepts byteCount if the result of getMarginBytes stays free after its copies and those of the recent writes.
+func (g *Guard) admitWrites(byteCount uint64, getMarginBytes func(usage vfs.DiskUsage, copyBytes uint64) uint64) bool {
 	usage := g.GetUsage()
 	if usage.TotalBytes == 0 {
 		return true
@@ -50,7 +63,8 @@ func (g *Guard) AdmitPuts(byteCount uint64) bool {
 	recent := &g.recentPuts
 	recent.mutex.Lock()
 	defer recent.mutex.Unlock()
-	isAdmitted := usage.AvailBytes >= GetReservedBytes(usage)/2+putCopyCount*(recent.byteCounts[0]+recent.byteCounts[1]+byteCount)
+	copyBytes := putCopyCount * (recent.byteCounts[0] + recent.byteCounts[1] + byteCount)
+	isAdmitted := usage.AvailBytes >= copyBytes+getMarginBytes(usage, copyBytes)
 	if isAdmitted {
 		recent.byteCounts[0] += byteCount
 	}

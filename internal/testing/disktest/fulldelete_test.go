@@ -91,3 +91,31 @@ func TestDeletesFreeADiskThatMetadataHasFilled(t *testing.T) {
 		})
 	}
 }
+
+func TestDeletesFreeADiskThatLongKeysAndTheirIndexHaveFilled(t *testing.T) {
+	runIdleCluster(t, 64<<20, newCollectionOptions(1), func(t *testing.T, c *idleCluster) {
+		putFolder := func(index int) error {
+			tx := c.client.Begin()
+			for range 200 {
+				tx.Put(fmt.Sprintf("objects/%d/%x", index, c.generateBody(450)), nil)
+			}
+			_, err := tx.Commit(t.Context())
+			return err
+		}
+		folderCount := 0
+		for lastCommit := time.Now(); time.Since(lastCommit) < time.Minute; {
+			if putFolder(folderCount) == nil {
+				folderCount, lastCommit = folderCount+1, time.Now()
+			} else {
+				time.Sleep(2 * time.Second)
+			}
+		}
+		for index := range folderCount {
+			c.requireSuccessWithin(5*time.Minute, func() error {
+				_, err := c.client.DeletePrefix(t.Context(), fmt.Sprintf("objects/%d/", index))
+				return err
+			})
+		}
+		c.requireSuccessWithin(15*time.Minute, func() error { return putFolder(0) })
+	})
+}
