@@ -127,8 +127,11 @@ func TestLargeBodyIsAdmittedBeforeLaterSmallerOnes(t *testing.T) {
 				t.Error(err)
 			}
 			defer extractor.bodies.Release(ticket)
-			defer time.Sleep(time.Second)
-			return admittedCount.Add(1) - 1
+			admittedCount.Add(1)
+			// Bodies that are admitted at the same instant may run in either order.
+			time.Sleep(time.Second / 2)
+			defer time.Sleep(time.Second / 2)
+			return admittedCount.Load() - 1
 		}
 		const workerCount = 5
 		for range workerCount {
