@@ -308,7 +308,10 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - [An interrupted restore could not finish, or misreported its effect](bug-restore-cannot-finish.md)
 - [A restore into an earlier release never finished](bug-restore-into-earlier-release.md)
 - [An earlier release opened an upgraded directory and dropped commits](bug-rollback-discards-commits.md)
+- [Buckets without an id were revived or vanished](bug-s3-buckets-without-an-id.md)
 - [A test of the S3 buffers depended on the machine's speed](bug-s3-buffer-test-depends-on-speed.md)
+- [A completion refused an upload whose parts were accepted](bug-s3-completion-refuses-valid-upload.md)
+- [An S3 delete retried for 30 s and blocked its key](bug-s3-delete-blocks-its-key.md)
 - [Concurrent S3 deletes exceeded the gateway's memory](bug-s3-deletes-exceed-buffers.md)
 - [Second readings and anchors removed words from the index](bug-search-1-4-alternative-readings.md)
 - [Mail parsing dropped lines, decoded text twice and copied each level](bug-search-2-3-mail-text.md)

@@ -1,6 +1,7 @@
 package s3gateway
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/xml"
@@ -36,7 +37,7 @@ const (
 	witnessOffset = 64
 )
 
-var errWitnessDeleted = errors.New("the key that keeps the bucket is deleted")
+var errWitnessDeleted = errors.New("the key that keeps the bucket is deleted or replaced")
 
 func (r *request) getBucketRecordKey() string { return keyspace.HiddenPrefix + r.getBucketPrefix() }
 
@@ -82,30 +83,17 @@ func isNoSuchBucket(err error) bool {
 	return isConverted && failure.BaseError().Code == "NoSuchBucket"
 }
 
-// findBucket returns the id of the bucket, which may be empty, or NoSuchBucket.
-func (r *request) findBucket() (bucketID string, err error) {
-	if r.isInsideBucket() {
-		return "", nil
-	}
-	tx := r.client.Begin()
-	defer tx.Rollback()
-	defer r.observeSnapshot(tx)
-	return r.readBucket(r.ctx, tx)
-}
-
-// readBucket is findBucket in a transaction, for a token that covers the bucket.
+// readBucket returns the id of the bucket, which may be empty, or NoSuchBucket. The token must cover the bucket.
 func (r *request) readBucket(ctx context.Context, tx *quire.Tx) (bucketID string, err error) {
-	if r.canHaveBucketRecord() {
-		if record, err := tx.Stat(ctx, r.getBucketRecordKey()); !errors.Is(err, quire.ErrNotFound) {
-			return getBucketID(&record), err
-		}
-	}
-	_, err = r.listFirstKeys(ctx, tx, 1)
-	return "", err
+	witness, err := r.readBucketWitness(ctx, tx)
+	return witness.bucketID, err
 }
 
 func (r *request) requireBucket() error {
-	_, err := r.findBucket()
+	if r.isInsideBucket() {
+		return nil
+	}
+	_, err := r.findBucketWitness()
 	return err
 }
 
@@ -157,12 +145,14 @@ func (r *request) commitDeletes(deleteKeys func(ctx context.Context, tx *quire.T
 	// A request with a group class deletes its key unconditionally.
 	if r.groupClass == "" || witnessKey != r.getObjectKey() {
 		r.restrictGroupClass("with witness " + witnessKey)
+		var witnessVersion quire.Version
 		err = r.runTransaction(func(ctx context.Context, tx *quire.Tx) error {
 			if err := deleteKeys(ctx, tx); err != nil {
 				return err
 			}
-			_, err := tx.Stat(ctx, witnessKey)
-			if errors.Is(err, quire.ErrNotFound) {
+			witness, err := tx.Stat(ctx, witnessKey)
+			// A witness that others keep writing would win every conflict, whereas the listing below waits for a turn.
+			if witnessVersion = cmp.Or(witnessVersion, witness.Version); errors.Is(err, quire.ErrNotFound) || err == nil && witness.Version != witnessVersion {
 				return errWitnessDeleted
 			}
 			return err

@@ -114,11 +114,22 @@ func (c *completion) assembleObject() (digests, error) {
 
 	source := &partsReader{ctx: c.ctx, snapshot: snapshot, unopened: parts}
 	defer source.closeBodies()
-	upload, err := c.client.Upload(c.ctx, c.trackProgress(source), quire.ExpectSize(size))
+	reader := c.trackProgress(source)
+	var checksumReader *utils.HashReader
+	if c.getUnderivableAlgorithm(parts) != "" {
+		if checksumReader, err = utils.NewHashReader(reader, "", getHashType(written.algorithm)); err != nil {
+			return digests{}, err
+		}
+		reader = checksumReader
+	}
+	upload, err := c.client.Upload(c.ctx, reader, quire.ExpectSize(size))
 	if err != nil {
 		return digests{}, unwrapReadError(err)
 	}
 	defer upload.Release()
+	if checksumReader != nil && checksumReader.Sum() != written.checksum {
+		return digests{}, s3err.GetChecksumBadDigestErr(written.algorithm)
+	}
 	stored := attributes{contentType: c.upload.metadata[recordContentTypeName], metadata: maps.Clone(c.upload.metadata)}
 	maps.DeleteFunc(stored.metadata, func(name, _ string) bool { return strings.HasPrefix(name, recordNamePrefix) })
 	stored.metadata[uploadIDName] = c.computeIdentity()
@@ -184,8 +195,25 @@ func (c *completion) computeETag() string {
 	return fmt.Sprintf("%x-%d", etags.Sum(nil), len(c.parts))
 }
 
-// combineDigests returns the digests of the object, after comparing them with those of the request.
+// getUnderivableAlgorithm returns the algorithm of the request's full-object checksum if neither the upload
+// nor all of parts have it, and otherwise "". Only the bytes can verify that checksum.
+func (c *completion) getUnderivableAlgorithm(parts []quire.ObjectInfo) types.ChecksumAlgorithm {
+	if c.upload.getAlgorithm() != "" || len(c.expectedChecksums) != 1 || c.expectedType != "" && c.expectedType != types.ChecksumTypeFullObject {
+		return ""
+	}
+	for algorithm, expected := range c.expectedChecksums {
+		if !strings.Contains(expected, "-") && slices.ContainsFunc(parts, func(part quire.ObjectInfo) bool { return getDigests(&part).algorithm != algorithm }) {
+			return algorithm
+		}
+	}
+	return ""
+}
+
+// combineDigests returns the digests of the object, after comparing those that derive from parts with those of the request.
 func (c *completion) combineDigests(parts []quire.ObjectInfo) (combined digests, err error) {
+	if algorithm := c.getUnderivableAlgorithm(parts); algorithm != "" {
+		return digests{etag: c.computeETag(), algorithm: algorithm, checksum: c.expectedChecksums[algorithm]}, nil
+	}
 	combined = digests{etag: c.computeETag(), algorithm: c.upload.getAlgorithm()}
 	checksumType := c.upload.getChecksumType()
 	if combined.algorithm == "" && len(c.expectedChecksums) > 0 {

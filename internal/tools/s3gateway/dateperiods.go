@@ -20,7 +20,7 @@ const (
 	periodRetryDelay = 10 * time.Second
 )
 
-var errRestoreInProgress = errors.New("no date period can be closed during a restore")
+var errRestoreInProgress = errors.New("a restore is in progress")
 
 type periodStatus int
 

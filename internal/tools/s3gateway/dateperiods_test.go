@@ -60,7 +60,7 @@ func (f *clockFixture) setClockOffset(offset time.Duration) {
 }
 
 func (f *clockFixture) newRequest() *request {
-	return &request{ctx: f.Context(), server: f.server, client: f.client, startTime: time.Now()}
+	return &request{ctx: f.Context(), server: f.server, client: f.client, startTime: time.Now(), resources: resources{server: f.server, caller: &caller{}}}
 }
 
 func (f *clockFixture) statObject(key string) *quire.ObjectInfo {

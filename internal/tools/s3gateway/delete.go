@@ -3,7 +3,9 @@ package s3gateway
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -13,6 +15,9 @@ import (
 )
 
 const maxDeleteCount = 1000
+
+// errNothingToDelete ends a transaction without writes, which needs no check for a stall.
+var errNothingToDelete = errors.New("every object of the delete has a failure")
 
 func (r *request) deleteObject() error {
 	object := deletedObject{Key: r.key, Size: r.getHeader("X-Amz-If-Match-Size"), LastModifiedTime: r.getHeader("X-Amz-If-Match-Last-Modified-Time")}
@@ -106,7 +111,7 @@ func (r *request) deleteBatch(objects []deletedObject) (failures []error, err er
 	for index, object := range objects {
 		r.writtenKeys[index] = r.getBucketPrefix() + object.Key
 	}
-	return failures, r.commitDeletes(func(ctx context.Context, tx *quire.Tx) error {
+	err = r.commitDeletes(func(ctx context.Context, tx *quire.Tx) error {
 		var keys []string
 		for index, object := range objects {
 			if failures[index] = r.validateDeletedObject(object); failures[index] == nil {
@@ -126,8 +131,15 @@ func (r *request) deleteBatch(objects []deletedObject) (failures []error, err er
 				tx.Delete(r.getBucketPrefix() + object.Key)
 			}
 		}
+		if !slices.Contains(failures, nil) {
+			return errNothingToDelete
+		}
 		return nil
 	})
+	if errors.Is(err, errNothingToDelete) {
+		return failures, nil
+	}
+	return failures, err
 }
 
 // validateDeletedObject finds the errors for which the cluster would refuse the whole batch.

@@ -43,12 +43,8 @@ func recordReplacedTime(metadata map[string]string, replaced *quire.ObjectInfo) 
 		return
 	}
 	metadata[replacedTimeName] = strconv.FormatInt(getLatestSecond(replaced), 10)
-	metadataBytes := 0
-	for name, value := range metadata {
-		metadataBytes += len(name) + len(value)
-	}
 	// The metadata that a copy takes from a native object may leave no room.
-	if metadataBytes > keyspace.MaxMetadataBytes {
+	if countMetadataBytes(metadata) > keyspace.MaxMetadataBytes {
 		delete(metadata, replacedTimeName)
 	}
 }

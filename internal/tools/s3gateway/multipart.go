@@ -40,6 +40,9 @@ const (
 	uploadContentType = "application/x-quire-s3-upload"
 )
 
+// maxUploadMetadataBytes leaves room for the digests, the upload id and the replaced time that a completion adds.
+const maxUploadMetadataBytes = keyspace.MaxMetadataBytes - 300
+
 // Names of the metadata that a record has in addition to that of the future object.
 const (
 	recordNamePrefix       = internalNamePrefix + "upload:"
@@ -179,6 +182,9 @@ func (r *request) createUpload() error {
 	}
 	if len(stored.contentType) > keyspace.MaxContentTypeBytes {
 		return newInvalidArgumentError("Content-Type has %d bytes; the limit is %d.", len(stored.contentType), keyspace.MaxContentTypeBytes)
+	}
+	if byteCount := countMetadataBytes(stored.metadata); byteCount > maxUploadMetadataBytes {
+		return s3err.GetMetadataTooLargeErr(byteCount, maxUploadMetadataBytes)
 	}
 	algorithm, checksumType, err := utils.ParseCreateMpChecksumHeaders(r.exchange)
 	if err != nil {

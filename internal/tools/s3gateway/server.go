@@ -52,6 +52,8 @@ type Config struct {
 	BufferTimeout time.Duration
 	// StallThreshold is the delay after which a write gives way to a concurrent one. The default is 1 s.
 	StallThreshold time.Duration
+	// ShouldMigrateBuckets makes Serve write the records of the buckets of earlier releases, once for each cluster.
+	ShouldMigrateBuckets bool
 	// TLS, if set, makes the server use HTTPS.
 	TLS *tls.Config
 	// OpenFileLimit bounds the connections. The default is the limit of the process.
@@ -72,6 +74,8 @@ type Server struct {
 	tlsConfig         *tls.Config
 	openFileLimit     int64
 	anonymous         connectionlimit.AnonymousConnections
+	// shouldMigrateBuckets is that of Config.
+	shouldMigrateBuckets bool
 	// monitoredEndpoints is Config.MonitoredEndpoints or its default.
 	monitoredEndpoints []string
 	// knownVersion is a committed version that the gateway has seen recently.
@@ -108,7 +112,8 @@ func Connect(ctx context.Context, config Config) (*Server, error) {
 		config.MonitoredEndpoints = config.Cluster.Endpoints
 	}
 	return &Server{
-		monitoredEndpoints: config.MonitoredEndpoints,
+		monitoredEndpoints:   config.MonitoredEndpoints,
+		shouldMigrateBuckets: config.ShouldMigrateBuckets,
 
 		logger:            logger,
 		heartbeatInterval: cmp.Or(config.HeartbeatInterval, defaultHeartbeatInterval),
@@ -138,6 +143,9 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	tasks.Start(s.refreshKnownVersionPeriodically)
 	tasks.StartPeriodic(latewrite.PauseCheckInterval, func(context.Context) { s.estimateArrival() })
 	tasks.Start(s.removeDateRecordsPeriodically)
+	if s.shouldMigrateBuckets {
+		tasks.Start(s.migrateBucketsUntilDone)
+	}
 	tasks.Start(func(ctx context.Context) {
 		if replacement := s.callers.waitForReplacement(ctx, s.monitoredEndpoints); replacement != nil {
 			stop(replacement)

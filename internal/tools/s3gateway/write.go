@@ -17,6 +17,7 @@ type writeTarget struct {
 	conditions conditions
 	// bucketID is that of the bucket when the request began.
 	bucketID string
+	witness  bucketWitness
 }
 
 // canWriteObject reports whether the caller's token may write the object of the request.
@@ -30,8 +31,8 @@ func (r *request) findTarget() (writeTarget, error) {
 		return writeTarget{}, s3err.GetAPIError(s3err.ErrAccessDenied)
 	}
 	r.writtenKeys = []string{r.getObjectKey()}
-	bucketID, err := r.findBucket()
-	return writeTarget{request: r, key: r.getObjectKey(), conditions: r.parseConditions(""), bucketID: bucketID}, err
+	witness, err := r.findBucketWitness()
+	return writeTarget{request: r, key: r.getObjectKey(), conditions: r.parseConditions(""), bucketID: witness.bucketID, witness: witness}, err
 }
 
 // readState returns the target and the bucket's marker, each nil if absent, or NoSuchBucket. It
@@ -50,6 +51,11 @@ func (t *writeTarget) readState(ctx context.Context, tx *quire.Tx) (current, mar
 	var infos [3]*quire.ObjectInfo
 	copy(infos[:], results.Stats)
 	current, marker, record := infos[0], infos[1], infos[2]
+	if record == nil || record.Version != t.witness.version {
+		if err := t.checkWitness(ctx); err != nil {
+			return nil, nil, err
+		}
+	}
 	switch {
 	case r.isInsideBucket():
 		return current, nil, nil

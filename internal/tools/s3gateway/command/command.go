@@ -90,7 +90,7 @@ func (o *options) runGateway(ctx context.Context, logger *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	config := s3gateway.Config{Cluster: cluster, BufferBytes: int64(o.bufferMiB) << 20, UploadExpiry: o.uploadExpiry, Logger: logger}
+	config := s3gateway.Config{Cluster: cluster, BufferBytes: int64(o.bufferMiB) << 20, UploadExpiry: o.uploadExpiry, ShouldMigrateBuckets: true, Logger: logger}
 	if o.certificateFile != "" {
 		certificate, err := tls.LoadX509KeyPair(o.certificateFile, o.keyFile)
 		if err != nil {

@@ -1,0 +1,93 @@
+package s3gateway
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+)
+
+// bucketWitness is the record of a bucket at snapshot, or else its first key. Every deletion of the bucket
+// removes it. The zero value stands for an absent bucket.
+type bucketWitness struct {
+	key, bucketID     string
+	version, snapshot quire.Version
+}
+
+// readBucketWitness returns NoSuchBucket if there is none. The token of tx must cover the bucket.
+func (r *request) readBucketWitness(ctx context.Context, tx *quire.Tx) (bucketWitness, error) {
+	info, err := quire.ObjectInfo{}, quire.ErrNotFound
+	if r.canHaveBucketRecord() {
+		info, err = tx.Stat(ctx, r.getBucketRecordKey())
+	}
+	bucketID := getBucketID(&info)
+	if errors.Is(err, quire.ErrNotFound) {
+		var entries []quire.ObjectInfo
+		if entries, err = r.listFirstKeys(ctx, tx, 1); err == nil {
+			info = entries[0]
+		}
+	}
+	if err != nil {
+		return bucketWitness{}, err
+	}
+	snapshot, err := tx.GetSnapshot(ctx)
+	return bucketWitness{key: info.Key, bucketID: bucketID, version: info.Version, snapshot: snapshot}, err
+}
+
+// findBucketWitness reads at a fresh snapshot. For a token inside the bucket, its absence is no error.
+func (r *request) findBucketWitness() (bucketWitness, error) {
+	client := r.client
+	if r.isInsideBucket() {
+		client = r.server.callers.root
+	}
+	tx := client.Begin()
+	defer tx.Rollback()
+	defer r.observeSnapshot(tx)
+	witness, err := r.readBucketWitness(r.ctx, tx)
+	if isNoSuchBucket(err) && r.isInsideBucket() {
+		return witness, nil
+	}
+	return witness, err
+}
+
+// checkWitness returns NoSuchBucket if the bucket was deleted after the snapshot of t.witness, which otherwise advances.
+func (t *writeTarget) checkWitness(ctx context.Context) error {
+	r, previous := t.request, t.witness
+	if previous.key == "" {
+		return nil
+	}
+	current, err := r.findBucketWitness()
+	switch {
+	case err != nil:
+		return err
+	case current.key == previous.key && current.version == previous.version:
+	case current.key == "" || current.bucketID != previous.bucketID || r.isBucketDeletedSince(ctx, previous, current.snapshot):
+		return r.newNoSuchBucketError()
+	}
+	t.witness = current
+	return nil
+}
+
+// isBucketDeletedSince reports whether a recursive delete of the whole bucket is known to have followed the snapshot of witness.
+func (r *request) isBucketDeletedSince(ctx context.Context, witness bucketWitness, through quire.Version) bool {
+	root, tombstone := r.server.callers.root, keyspace.FormatPrefixTombstone(r.getBucketPrefix())
+	if info, err := root.Stat(ctx, witness.key); err == nil && info.Version == witness.version {
+		return false
+	}
+	// Within the conflict window a commit answers at once, whereas a watch without changes waits 2 s.
+	tx := root.Begin(quire.AtSnapshot(witness.snapshot))
+	defer tx.Rollback()
+	tx.DependOnKey(tombstone)
+	if _, err := tx.Commit(ctx); err == nil || errors.Is(err, quire.ErrConflict) {
+		return err != nil
+	}
+	for event, err := range root.Watch(ctx, tombstone, quire.AfterVersion(witness.snapshot), quire.WithProgressEvents()) {
+		isDeleted := slices.ContainsFunc(event.Changes, func(change quire.Change) bool { return change.Key == tombstone })
+		if isDeleted || err != nil || event.Version >= through {
+			return isDeleted
+		}
+	}
+	return false
+}

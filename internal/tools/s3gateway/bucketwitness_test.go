@@ -1,0 +1,66 @@
+package s3gateway
+
+import (
+	"testing"
+	"time"
+
+	"github.com/palisade-docs/quire"
+)
+
+func TestWriteInProgressNoticesOnlyTheDeletionOfItsBucket(t *testing.T) {
+	checkBucketDeletionDuringWrite(t, 0)
+	checkBucketDeletionDuringWrite(t, time.Minute)
+}
+
+// checkBucketDeletionDuringWrite commits commitDelay after each change of the bucket.
+func checkBucketDeletionDuringWrite(t *testing.T, commitDelay time.Duration) {
+	for _, tokenPrefix := range []string{"", "acme/team/"} {
+		for _, hasRecord := range []bool{false, true} {
+			runWithClockFixture(t, func(f *clockFixture) {
+				r := f.newRequest()
+				if r.bucket, r.tokenPrefix = "acme", tokenPrefix; hasRecord {
+					f.recreateObject(r.getBucketRecordKey(), "")
+				}
+				f.recreateObject("acme/first", "body")
+				witness, err := r.findBucketWitness()
+				f.requireSuccess(nil, err)
+				target := writeTarget{request: r, key: "acme/team/key", witness: witness}
+				for _, isDeleted := range []bool{false, true} {
+					if isDeleted {
+						f.requireSuccess(f.client.Transact(f.Context(), func(tx *quire.Tx) error {
+							tx.DeletePrefix(r.getBucketPrefix())
+							tx.DeletePrefix(r.getBucketRecordKey())
+							return nil
+						}))
+					}
+					f.recreateObject("acme/first", "body")
+					time.Sleep(commitDelay)
+					if _, _, err := target.readState(f.Context(), f.client.Begin()); isNoSuchBucket(err) != isDeleted || err != nil && !isDeleted {
+						f.Errorf("token prefix %q, hasRecord %v, isDeleted %v: the error is %v", tokenPrefix, hasRecord, isDeleted, err)
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestBucketsOfEarlierReleasesGetRecordsOnce(t *testing.T) {
+	runWithClockFixture(t, func(f *clockFixture) {
+		s3Metadata := quire.WithMetadata(map[string]string{digestsName: "digests"})
+		f.recreateObject("native/a", "body")
+		f.recreateObject("written/a", "body")
+		f.requireSuccess(f.client.Put(f.Context(), "written/b", nil, s3Metadata))
+		f.requireSuccess(f.client.Put(f.Context(), "empty/", nil, quire.WithContentType(markerContentType)))
+		f.server.migrateBucketsUntilDone(f.Context())
+		f.requireSuccess(f.client.Put(f.Context(), "copied/a", nil, s3Metadata))
+		f.server.migrateBucketsUntilDone(f.Context())
+		for name, expected := range map[string]bool{"native": false, "written": true, "empty": true, "copied": false} {
+			r := f.newRequest()
+			r.bucket = name
+			f.requireSuccess(f.client.DeletePrefix(f.Context(), r.getBucketPrefix()))
+			if err := r.requireBucket(); (err == nil) != expected {
+				f.Errorf("the lookup of bucket %q returned %v, expected it to exist: %v", name, err, expected)
+			}
+		}
+	})
+}

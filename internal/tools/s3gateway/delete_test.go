@@ -1,0 +1,54 @@
+package s3gateway
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/rpc/latewrite"
+)
+
+func TestStalledDeleteWithAFalseConditionEndsDuringOtherCommits(t *testing.T) {
+	runWithClockFixture(t, func(f *clockFixture) {
+		info, r, writers := f.recreateObject("acme/key", "body"), f.newRequest(), lifetime.NewGroup()
+		defer writers.Stop()
+		f.cluster.Network.SetDelay(20*time.Millisecond, 0)
+		for range 4 {
+			time.Sleep(10 * time.Millisecond)
+			writers.Start(func(ctx context.Context) {
+				for ctx.Err() == nil {
+					_, _ = f.client.Put(ctx, "other/key", nil)
+				}
+			})
+		}
+		time.Sleep(time.Second)
+		r.bucket, r.guard = "acme", latewrite.NewGuard(nil, time.Second, r.startTime, info.Version)
+		failures, err := r.deleteBatch([]deletedObject{{Key: "key", Size: "1"}})
+		if duration := time.Since(r.startTime); err != nil || failures[0] == nil || duration > 2*time.Second {
+			f.Errorf("the delete returned %v and %v after %v of simulated time, expected a failed condition within 2s", failures, err, duration)
+		}
+	})
+}
+
+func TestDeleteStopsDependingOnAWitnessThatIsRewritten(t *testing.T) {
+	runWithClockFixture(t, func(f *clockFixture) {
+		for _, key := range []string{"acme/first", "acme/key", "acme/witness"} {
+			f.recreateObject(key, "body")
+		}
+		r, attemptCount := f.newRequest(), 0
+		r.bucket = "acme"
+		err := r.commitDeletes(func(ctx context.Context, tx *quire.Tx) (err error) {
+			tx.Delete("acme/key")
+			if _, err = tx.GetSnapshot(ctx); err == nil && attemptCount < 10 {
+				_, err = f.client.Put(ctx, "acme/witness", nil)
+			}
+			attemptCount++
+			return err
+		})
+		if err != nil || attemptCount > 3 {
+			f.Errorf("the delete returned %v after %d attempts, expected nil after at most 3", err, attemptCount)
+		}
+	})
+}
