@@ -342,6 +342,7 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - [The advice for two histories destroyed objects that both had](bug-voters-advice-destroys-shared-objects.md)
 - [Commits of later voters were discarded at their first contact with a recovery](bug-voters-later-commits-discarded-at-contact.md)
 - [Storage nodes with a stale map gave up a history that still had voters](bug-voters-stale-map-follows-other-history.md)
+- [Three effects of a forced removal on searches](bug-voters-forced-removal-and-searches.md)
 - [A forced voter dropped its recovery, and led the other history's voters](bug-voters-forced-voter-drops-its-recovery.md)
 - [An import that waited for space flooded the log, and its stall was rarely reported](bug-waiting-import-hides-its-stall.md)
 - [Waiting parts of HTTP uploads delayed each other](bug-waiting-parts-hold-memory.md)

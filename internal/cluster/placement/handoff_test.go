@@ -113,3 +113,35 @@ func TestHandoffWithoutAnUploadCheckGetsOne(t *testing.T) {
 		t.Errorf("CheckedLeaseEpoch is %d, expected at least %d", next.CheckedLeaseEpoch, next.HandoffLeaseEpoch)
 	}
 }
+
+func TestForcedRemovalOfAPossibleOnlyCopyAcceptsItsLoss(t *testing.T) {
+	for _, c := range []struct{ isHandoff, arePeersUnverified, expectsLoss bool }{
+		{isHandoff: true, expectsLoss: true}, {arePeersUnverified: true, expectsLoss: true}, {},
+	} {
+		m := newModel(t, 1, 7, 1, new(uint32(1)))
+		m.settle()
+		group := m.input.Map.BlobGroups[0]
+		id := group.Members[0]
+		if c.isHandoff {
+			id = subtractItems([]uint64{4, 5, 6, 7}, group.Members...)[0]
+			group.PendingHandoffs = []uint64{id}
+		}
+		if c.arePeersUnverified {
+			for _, peerID := range group.Members[1:] {
+				m.input.Health[peerID].Report.UnverifiedGroups = []uint64{group.Id}
+			}
+		}
+		m.input.Health[id] = NodeHealth{}
+		// The repetition must change nothing.
+		for range 2 {
+			next, err := RemoveNode(m.input, id, true)
+			if err != nil {
+				t.Fatal(err)
+			}
+			m.input.Map = next
+			if after := next.BlobGroups[0]; after.MinIntactLeaseEpoch != 0 != c.expectsLoss || next.IndexDropCount != uint64(convertBool(c.expectsLoss)) || after.WriteQuorum != group.WriteQuorum {
+				t.Errorf("%+v: the next map has group %v and IndexDropCount %d", c, after, next.IndexDropCount)
+			}
+		}
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 )
 
 // listLostMembers returns the retired members of set if some of its data may have been only on them, and otherwise nil.
@@ -20,7 +21,16 @@ func (set *replicaSet) listLostMembers() []*member {
 // holders as its members, and a quorum of 1. That stops its writes, and lets a repair copy the union of their items.
 func (p *planner) acceptLostItems(id topology.NodeID) (isChanged bool) {
 	p.createPools()
+	markLoss := func(group *topologypb.BlobGroup) {
+		group.MinIntactLeaseEpoch = p.Watermarks.GetLogTimeMs()/1000 + 1
+		p.addUploadCheck(group, 0)
+		isChanged = true
+	}
+	onlyCopyGroupIDs := listOnlyCopyGroups(p.Input, id)
 	for _, group := range p.next.BlobGroups {
+		if slices.Contains(onlyCopyGroupIDs, group.Id) {
+			markLoss(group)
+		}
 		set := p.newGroupSet(group)
 		if !slices.Contains(group.Members, id) || set.listLostMembers() == nil {
 			continue
@@ -34,14 +44,26 @@ func (p *planner) acceptLostItems(id topology.NodeID) (isChanged bool) {
 			holders = []*member{target}
 		}
 		set.endMove(holders, 1)
-		group.MinIntactLeaseEpoch = p.Watermarks.GetLogTimeMs()/1000 + 1
-		p.addUploadCheck(group, 0)
-		isChanged = true
+		markLoss(group)
 	}
 	if isChanged {
 		p.next.IndexDropCount++ // An index may have the text of a lost body, which no rebuild can reproduce.
 	}
 	return isChanged
+}
+
+// listOnlyCopyGroups returns the groups in which the member id may have the last copy of an item, even if they keep a write quorum.
+// Another member that is down may have that item too, unless id has a pending handoff.
+func listOnlyCopyGroups(input Input, id topology.NodeID) (groupIDs []uint64) {
+	p := newObserver(input)
+	removed := p.getMember(id)
+	isOtherDown := func(m *member) bool { return m != removed && m.isMember() && !m.IsUp }
+	for _, set := range p.groups {
+		if removed.isMember() && set.mayHaveOnlyCopy(removed) && (slices.Contains(set.pendingHandoffs, removed) || !slices.ContainsFunc(set.members, isOtherDown)) {
+			groupIDs = append(groupIDs, set.id)
+		}
+	}
+	return groupIDs
 }
 
 // adoptSurplusHolders adds the nodes that have the data of a set to its members, if none of those responds. A history

@@ -24,8 +24,6 @@ func buildChunkedBody(id int) string { return fmt.Sprint(strings.Repeat("budget 
 func (f *fixture) loseBodies(bodyCount int) (lostIDs []int) {
 	f.WaitUntilHealthy(waitTimeout)
 	time.Sleep(10 * time.Second)
-	status, err := f.client.GetClusterStatus(f.t.Context())
-	f.requireNoError(err)
 	f.CutPower(3, 4)
 	for id := range bodyCount {
 		f.commit(func(tx *quire.Tx) { tx.Put(fmt.Sprint("acme/", id), []byte(buildChunkedBody(id))) })
@@ -34,14 +32,7 @@ func (f *fixture) loseBodies(bodyCount int) (lostIDs []int) {
 	f.CutPower(5, 6)
 	f.Restart(3)
 	f.Restart(4)
-	for _, member := range status.Nodes {
-		if member.Endpoint == f.GetAddress(5) || member.Endpoint == f.GetAddress(6) {
-			f.AddNode()
-			f.waitUntil("the node is removed", func() bool {
-				return f.client.RemoveNode(f.t.Context(), member.ID, quire.RemoveOptions{Force: true}) == nil
-			})
-		}
-	}
+	f.replaceNodes(5, 6)
 	f.WaitUntilHealthy(waitTimeout)
 	for id := range bodyCount {
 		if _, err := f.client.Get(f.t.Context(), fmt.Sprint("acme/", id)); err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/index/extraction"
 	"github.com/palisade-docs/quire/internal/index/query/querypb"
 	"github.com/palisade-docs/quire/internal/index/textquery"
 )
@@ -67,15 +68,24 @@ func (s *search) collectRankedPage(ctx context.Context) ([]*querypb.Hit, error) 
 		s.sumStatistics()
 	}
 	hits := s.ranking.hits
-	var total uint64
+	var total, damagedCount uint64
 	for _, current := range s.parts {
 		hits, total = append(hits, current.response.Hits...), total+current.response.Total
+		damagedCount += countDamagedObjects(current.response.Statistics)
 	}
 	// A forced removal may have lost a body since the first page.
 	if total != s.state.Total {
 		return nil, errcode.New(errcode.SnapshotTooOld, "version %d of page_token has %d matches, and had %d; start the search again", s.state.Version, total, s.state.Total)
 	}
+	// The name of a lost body may still match, with another score.
+	if previousCount := countDamagedObjects(s.state.Statistics); s.plan.token != nil && damagedCount != previousCount {
+		return nil, errcode.New(errcode.SnapshotTooOld, "version %d of page_token has %d damaged objects, and had %d; start the search again", s.state.Version, damagedCount, previousCount)
+	}
 	return selectBestHits(hits, s.plan.limit), nil
+}
+
+func countDamagedObjects(statistics *querypb.Statistics) uint64 {
+	return decodeStatistics(statistics).SkippedCounts[string(extraction.Damaged)]
 }
 
 func (s *search) sumTotals() {
