@@ -20,6 +20,8 @@ const (
 	lockEscalationAttemptCount = 8
 	// maxQueuedAttemptCount is the number of attempts after which waits for other locks count toward the retry timeout.
 	maxQueuedAttemptCount = 16
+	// maxUnlockedWriteCount is the number of writes up to which only an escalated lock covers all written keys.
+	maxUnlockedWriteCount = 1000
 )
 
 // lockPlan is the prefix lock that the next attempt of Transact requests with its turn.
@@ -44,13 +46,8 @@ func (t *transaction) planPrefixLock(tx *Tx, functionDuration time.Duration) {
 			prefixes = append(prefixes, scan.prefix)
 		}
 	}
-	if t.attemptCount > 1 && tx.request.GetDependsOnWrites() && !tx.hasSourceConflict() {
-		if hasRootConflict(tx.decision) {
-			prefixes = append(prefixes, "")
-		}
-		for _, prefix := range turn.SummarizeKeys(tx.listWriteTargets()) {
-			prefixes = appendConflictKey(prefixes, prefix, true)
-		}
+	if tx.request.GetDependsOnWrites() && !tx.hasSourceConflict() {
+		prefixes = t.appendWriteTargets(prefixes, tx, isEscalated)
 	}
 	if key := getConflictKey(tx.decision); key != "" && (isEscalated || len(prefixes) > 0) {
 		prefixes = appendConflictKey(prefixes, key, tx.decision.GetConflictKey() == "")
@@ -66,6 +63,29 @@ func (t *transaction) planPrefixLock(tx *Tx, functionDuration time.Duration) {
 		}
 		t.lock = lockPlan{prefixes: slices.Compact(prefixes), hold: hold, planTime: time.Now()}
 	}
+}
+
+// appendWriteTargets extends prefixes by the keys that tx writes, unless a turn on its one contended key may suffice.
+// On such a key, a queue of locks is far slower than one of turns.
+func (t *transaction) appendWriteTargets(prefixes []string, tx *Tx, isEscalated bool) []string {
+	key, previousKey := getConflictKey(tx.decision), t.writeConflictKey
+	t.writeConflictKey = key
+	isBulk := len(tx.writes) > maxUnlockedWriteCount || len(tx.listRecursiveSources()) > 0
+	exceedsTurn := key == "" || key != previousKey || t.workDuration >= slowCommitDuration
+	if !isEscalated && (t.attemptCount == 1 || !isBulk || !exceedsTurn) {
+		return prefixes
+	}
+	targets := turn.SummarizeKeys(tx.listWriteTargets())
+	if hasRootConflict(tx.decision) {
+		targets = append(targets, "")
+	}
+	for _, target := range targets {
+		// The empty prefix blocks every writer of the store.
+		if target != "" || isEscalated {
+			prefixes = appendConflictKey(prefixes, target, true)
+		}
+	}
+	return prefixes
 }
 
 // isQueuedForLock reports whether the last conflict counts as progress. An attempt with a lock loses to

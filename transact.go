@@ -85,6 +85,8 @@ type transaction struct {
 	contention      *quirev1.Contention
 	attemptDuration time.Duration
 	lock            lockPlan
+	// writeConflictKey is the key of the last conflict that appendWriteTargets has seen.
+	writeConflictKey string
 	// workDuration is the time of the function and of the transfer in the last attempt that had a conflict.
 	workDuration time.Duration
 	// retryTimeout, unless it is 0, ends the retries that long after the first one began.
@@ -185,6 +187,7 @@ func (t *transaction) runAttempt(ctx context.Context) (result Result, isRetryabl
 	}
 	functionErr := t.function(tx)
 	functionEndTime := time.Now()
+	var uploadDuration time.Duration
 	if functionErr == nil {
 		tx.isLogRequired = false
 		commitTime := time.Now()
@@ -197,6 +200,13 @@ func (t *transaction) runAttempt(ctx context.Context) (result Result, isRetryabl
 		if errors.Is(err, ErrSnapshotTooOld) && tx.transferTime >= slowCommitDuration {
 			t.transitExpiryCount++
 		}
+		if errors.Is(err, ErrConflict) && tx.request.GetDependsOnWrites() && tx.transferTime >= slowCommitDuration {
+			// The next attempt then sends only handles after its snapshot. It repeats a failed upload.
+			t.uploadsAllBodies, tx.uploadsAllBodies = true, true
+			uploadStartTime := time.Now()
+			_ = tx.uploadLargeBodies(ctx)
+			uploadDuration = time.Since(uploadStartTime)
+		}
 	}
 	tx.isSealed = true
 	if tx.session.turn.ticket != 0 && tx.request == nil {
@@ -207,7 +217,7 @@ func (t *transaction) runAttempt(ctx context.Context) (result Result, isRetryabl
 		startTime = tx.session.turn.grantTime
 	}
 	t.bodies, t.gateway, t.nextSnapshot, t.turnTicket = tx.bodies, tx.session.gateway, 0, 0
-	t.contention, t.attemptDuration = tx.decision.GetContention(), time.Since(startTime)
+	t.contention, t.attemptDuration = tx.decision.GetContention(), time.Since(startTime)-uploadDuration
 	t.hasLostReadTurn = listedFolder != nil && t.contention != nil && t.contention.Name == *listedFolder
 	// The response to a resent commit names no key. The transaction keeps its lock and its priority.
 	t.hasConflict = t.contention != nil || getConflictKey(tx.decision) != "" || (len(t.lock.prefixes) > 0 || tx.request.GetDependsOnWrites()) && errors.Is(err, ErrConflict)

@@ -182,6 +182,10 @@ func TestUndecidedIDWithANewerSnapshotSkipsNoValidation(t *testing.T) {
 	snapshot := putText(t, getNamespace(t), "first")
 	id := keyspace.FormatGeneratedID(putText(t, getNamespace(t), "second"), 1, 1)
 	const request = `{"id": %q, "snapshot": %d, "reads": [{"key": "$"}], "writes": [{"op": "delete", "key": "$"}]}`
-	runTransaction(t, request, id, snapshot).requireError(5, "outcome_unknown")
+	requireEqual(t, "reason", runTransaction(t, request, id, snapshot).requireExitCode(exitAborted).decodeJSON().Reason, "resolved")
 	requireEqual(t, "body", getText(t, getNamespace(t)), "second")
+
+	validID := keyspace.FormatGeneratedID(putText(t, getNamespace(t)+"/other", ""), 1, 1)
+	runTransaction(t, request, validID, keyspace.GetEmbeddedSnapshot(id)).requireExitCode(exitSuccess)
+	runCommand(t, "stat", getNamespace(t), "--json").requireError(4, "not_found")
 }

@@ -55,9 +55,8 @@ func (r *Request) Commit(ctx context.Context, client *quire.Client) (quire.Resul
 		options = append(options, quire.WithID(r.ID))
 	}
 	if r.Snapshot != 0 && keyspace.GetEmbeddedSnapshot(r.ID) > r.Snapshot {
-		// A retry of commitGuardedAtSnapshot has such an id. Without a decision, a commit would skip the validation of the reads.
-		if _, err := client.GetOutcome(ctx, r.ID); err != nil {
-			return quire.Result{}, fmt.Errorf("the id embeds a snapshot above %d, so it can be resent only after its decision: %w", r.Snapshot, err)
+		if err := r.validateResendOfRetry(ctx, client); err != nil {
+			return quire.Result{}, err
 		}
 	} else if r.Snapshot != 0 {
 		options = append(options, quire.AtSnapshot(r.Snapshot))

@@ -55,6 +55,23 @@ func (r *Request) commitGuardedAtSnapshot(ctx context.Context, client *quire.Cli
 	return result, err
 }
 
+// validateResendOfRetry returns nil if r may be sent at the snapshot in r.ID, which is above r.Snapshot after a
+// retry of commitGuardedAtSnapshot: the id is decided, or the dependencies of r are unchanged.
+func (r *Request) validateResendOfRetry(ctx context.Context, client *quire.Client) error {
+	_, lookupErr := client.GetOutcome(ctx, r.ID)
+	if !errors.Is(lookupErr, quire.ErrOutcomeUnknown) {
+		return lookupErr
+	}
+	err := validateReads(ctx, client, r.Snapshot, r.listDependencies())
+	if errors.Is(err, quire.ErrAborted) {
+		_, err = client.ResolveOutcome(ctx, r.ID, keyspace.GetEmbeddedSnapshot(r.ID))
+		return err
+	} else if err != nil {
+		return lookupErr
+	}
+	return nil
+}
+
 // convertValidationError hides the id of a validation, whose outcome is not that of the request's writes.
 func convertValidationError(err error, firstAbort *quire.Error) error {
 	failure, isClientError := errors.AsType[*quire.Error](err)

@@ -1,0 +1,71 @@
+package quire_test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/rpc/api"
+	"github.com/palisade-docs/quire/internal/testing/testcluster"
+	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
+)
+
+func TestWriteDependencyLocksOnlyWhenATurnIsInsufficient(t *testing.T) {
+	for name, test := range map[string]struct {
+		write                 func(*quire.Tx)
+		contendedKeyCount     int
+		prefix                string
+		expectedConflictCount int
+	}{
+		"small commit":      {func(tx *quire.Tx) { tx.Put("target/0", nil) }, 1, "target/0", 8},
+		"one contended key": {func(tx *quire.Tx) { tx.CopyPrefix("source/", "target/") }, 1, "target/", 8},
+		"several keys":      {func(tx *quire.Tx) { tx.CopyPrefix("source/", "target/") }, 100, "target/", 2},
+		"top level":         {func(tx *quire.Tx) { tx.CopyPrefix("source/", "") }, 100, "", 8},
+	} {
+		runWithMock(t, func(t *testing.T, mock *mockCluster, client *quire.Client) {
+			conflictCount, isLocked := 0, false
+			mock.setInterceptor(func(_ context.Context, call mockCall, serve func() (any, error)) (any, error) {
+				switch {
+				case call.method == "TakeTurn":
+					isLocked = slices.Contains(call.request.(*quirev1.TakeTurnRequest).Prefixes, test.prefix)
+					return &quirev1.TakeTurnResponse{}, nil
+				case call.method != "Commit":
+					return serve()
+				case isLocked || conflictCount > test.expectedConflictCount:
+					return &quirev1.CommitResponse{Outcome: &quirev1.Outcome{Committed: true}}, nil
+				}
+				conflictCount++
+				key := fmt.Sprint("target/", conflictCount%test.contendedKeyCount)
+				return &quirev1.CommitResponse{Outcome: &quirev1.Outcome{Reason: quire.ReasonConflict}, ConflictKey: key, Contention: &quirev1.Contention{Name: key}}, nil
+			})
+			_, err := client.Transact(api.WithWriteDependency(t.Context()), func(tx *quire.Tx) error { test.write(tx); return nil })
+			requireNoError(t, err)
+			requireEqual(t, name+": conflicts before the lock", conflictCount, test.expectedConflictCount)
+		})
+	}
+}
+
+func TestWriteDependencyCommitsOverASlowLinkBesideAnotherWriter(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := testcluster.Start(t, testcluster.Options{NodeCount: 1})
+		writer, client := cluster.Connect(), connectOverSlowLink(t, cluster.GetClientConfig(), 100_000)
+		tasks := lifetime.NewGroup()
+		defer tasks.Stop()
+		tasks.StartPeriodic(2*time.Second, func(ctx context.Context) { _, _ = writer.Put(ctx, "status", nil) })
+		bodies := slices.Collect(slices.Chunk(createRandomBody(1_200_000), 100_000))
+		result, err := client.Transact(api.WithWriteDependency(t.Context()), func(tx *quire.Tx) error {
+			for index, body := range bodies {
+				tx.Put(fmt.Sprint("documents/", index), body)
+			}
+			tx.Put("status", nil)
+			return nil
+		}, quire.LimitRetriesToTimeout())
+		requireNoError(t, err)
+		requireEqual(t, "the first attempt had a conflict", result.Attempts > 1, true)
+	})
+}
