@@ -31,6 +31,8 @@ func TestNoBodyOrTrailerIsIgnored(t *testing.T) {
 			{"PUT " + objects + "%FEhidden/a HTTP/1.1", "\r\n"},
 			{"DELETE " + objects + "%FEhidden/a HTTP/1.1", "\r\n"},
 			{"PUT " + path + " HTTP/1.1", "X-Amz-Checksum-Sha256: AAAA\r\n\r\n"},
+			{"PUT " + path + " HTTP/1.1", "X-Checksum-Sha256: AAAA\r\n\r\n"},
+			{"PUT " + path + " HTTP/1.1", "X-Goog-Hash: crc32c=AAAA\r\n\r\n"},
 			{"POST /v1/uploads HTTP/1.0", "\r\nnew"},
 			{"PUT " + path + " HTTP/1.1", chunked + "Trailer: Quire-Sha256\r\n\r\n3\r\nnew\r\n0\r\nQuire-Sha256: 00\r\n\r\n"},
 			{"PUT " + path + " HTTP/1.1", chunked + "\r\n3\r\nnew\r\n0\r\nIf-None-Match: *\r\n\r\n"},

@@ -11,7 +11,7 @@ import (
 // significantHeaderPrefixes match the headers that change the meaning of a plain HTTP call.
 var significantHeaderPrefixes = []string{
 	"If-", "Quire-", "Range", "Content-Range", "Content-Md5", "Content-Digest", "Repr-Digest", "Digest", "Content-Disposition", "Content-Language",
-	"X-Amz-Checksum-", "X-Goog-Hash",
+	"X-Amz-Checksum-", "X-Checksum-", "X-Goog-Hash",
 }
 
 // No response has Last-Modified, so If-Modified-Since is always true, as RFC 9110 specifies.
