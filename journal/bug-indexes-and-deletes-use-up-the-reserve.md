@@ -10,6 +10,7 @@ With one node and with three, the disks reached no free byte and lost their ball
 | A repair copied the batches that a holder had refused, by the same old usage | A full holder measures its space before it stores a batch |
 
 The first fix alone left all three runs without space. With the second, 7 of 8 runs deleted everything; the eighth showed the third cause.
+With all three, 6 of 6 runs of three nodes did, half of them with one smaller disk. The margin is narrow: in one, the ballast fell from 10 to 2 MiB, and deletes were refused for about 80 s, until the read window had passed.
 
 **Cost.** With less than half of the reserve free, an index continues only in memory, and pauses at its budget. Its retries can briefly take the disk below the reserve, so that puts get `no_space`.
 A document whose postings need a temporary file stays pending there. Large deletes get `no_space` until earlier ones have freed space, and one whose keys exceed
