@@ -46,6 +46,25 @@ Folder moves also evicted a partition at half of the limit, which counted the pa
 
 **Tests.** `TestPartitionAboveTheStateLimitIsEvictedUntilKeysAreDeleted`, `TestRebuildWithoutMemoryForTwoLineagesKeepsAnswering` and `TestRebuildSplitsABatchOfLargeDescriptors`.
 
+### Replaced pages (open)
+
+A model-made test stored 400,000 random keys of 960 bytes. The node's anonymous memory peaked at 885 MiB before the eviction, and at 1,268 MiB with 1 GiB and twice the keys.
+Near the limit, compaction copies nearly every page within seconds. The old pages stay reachable from superseded generations, a running persist and the base of the next sweep.
+
+A sweep base now keeps only its set of documents once many of its pages are replaced (`TestSweepBaseReleasesReplacedPages`). The other changes below were tried on top of it, with one run each.
+
+| Change | Peak with 512 MiB | With 1 GiB |
+|---|---|---|
+| The sweep base releases its tree | 797 | |
+| Superseded generations get only what the current keys leave of their limit | 825 | |
+| Pages compacted during a persist stop the follower | 734 | |
+| Each compaction delays the next round by up to 1 s | 715 | 1,107 |
+| A delay in proportion to the pages, and a limit of 128 MiB on the smallest node | 570 | 960 |
+
+They were reverted. None holds the smallest node within its limit, they end leases early and delay the index, and the last also postponed the eviction that
+`TestPartitionAboveTheStateLimitIsEvictedUntilKeysAreDeleted` requires. A much lower limit would evict indexes that answer today.
+`TestKnownIssueReplacedKeysExceedHalfOfTheMemory` shows the part that generations hold.
+
 ## Splits
 
 The same tester saw a split evict the serving partition, since its parts loaded a second copy of the keys. The Go test for it had another cause as well: the spare capacity of the pages put the partition over the limit before it split.

@@ -130,7 +130,8 @@ func (l *lineage) flushSegments(ctx context.Context, limiter *throttle.Limiter, 
 // periodic persist prefers the base of the last sweep. The dead documents up to there are known, whereas
 // most later ones are dead without being known to be, and would only fill the disk.
 func (l *lineage) selectCheckpointLocked(isPeriodic bool) (checkpoint coverage.Checkpoint, changeCount uint64) {
-	if swept := l.lastSweep; isPeriodic && !l.isPersistUrgent && swept.Through > l.manifest.GetThrough() && l.tracker.HasAllDocuments(swept.Checkpoint) {
+	if swept := l.lastSweep; isPeriodic && !l.isPersistUrgent && swept.Bindings != nil && swept.Through > l.manifest.GetThrough() &&
+		l.tracker.HasAllDocuments(swept.Checkpoint) {
 		return swept.Checkpoint, swept.changeCount
 	}
 	return l.tracker.GetNewestCheckpoint(), l.changeCount

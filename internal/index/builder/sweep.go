@@ -6,6 +6,7 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/index/bindings"
 	"github.com/palisade-docs/quire/internal/index/builder/coverage"
 )
 
@@ -21,6 +22,8 @@ const (
 	maxSweepDelay = 2 * time.Minute
 	// sweepStepSlotCount bounds the time for which a sweep blocks the follower.
 	sweepStepSlotCount = 1 << 16
+	// The superseded pages of the sweep bases of a node may take its state limit divided by sweepMemoryDivisor.
+	sweepMemoryDivisor = 16
 )
 
 // sweepBase is a checkpoint on which a sweep relies, with the time and the lineage's counters at it.
@@ -28,12 +31,41 @@ type sweepBase struct {
 	coverage.Checkpoint
 	captureTime                time.Time
 	changeCount, documentCount uint64
+	// bound caches the result of getBoundDocuments, and replaces Bindings once those are released.
+	bound *roaring.Bitmap
+}
+
+func (b *sweepBase) isCaptured() bool { return b.Bindings != nil || b.bound != nil }
+
+// getBoundDocuments returns the documents that have a key at b.Through.
+func (b *sweepBase) getBoundDocuments() *roaring.Bitmap {
+	if b.bound == nil {
+		b.bound = b.Bindings.GetView(b.Through, keyspace.FullRange).GetDocuments().Documents
+	}
+	return b.bound
+}
+
+// releaseSweepBindings drops the trees of base and of the last sweep once later rounds have replaced too many of their pages.
+func (l *lineage) releaseSweepBindings(base *sweepBase) {
+	newest, maxBytes := l.getCheckpoint().Bindings, l.host.getStateLimitBytes()/sweepMemoryDivisor/int64(max(1, len(l.host.listPartitions())))
+	exceedsLimit := func(set *bindings.Set) bool { return set != nil && set.GetUnsharedBytes(newest) > maxBytes }
+	if exceedsLimit(base.Bindings) {
+		base.getBoundDocuments()
+		base.Bindings = nil
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	// No persist uses a checkpoint above that age.
+	if exceedsLimit(l.lastSweep.Bindings) || time.Since(l.lastSweep.captureTime) > l.getMaxPersistedAge() {
+		l.lastSweep.Checkpoint = coverage.Checkpoint{}
+	}
 }
 
 // sweepIfDue removes the documents that no key has bound since the previous call chose base.
 func (l *lineage) sweepIfDue(base *sweepBase) {
-	if base.Bindings != nil && l.isSweepDue(base) {
-		bound := base.Bindings.GetView(base.Through, keyspace.FullRange).GetDocuments().Documents
+	if base.isCaptured() && l.isSweepDue(base) {
+		bound := base.getBoundDocuments()
+		base.bound = nil
 		l.mutex.Lock()
 		if removed := l.tracker.RemoveCanceledDocuments(base.Checkpoint, roaring.AndNot(l.deferred.canceled, bound)); !removed.IsEmpty() {
 			l.deferred.removeDocuments(removed)
@@ -50,13 +82,10 @@ func (l *lineage) sweepIfDue(base *sweepBase) {
 		l.lastSweep, base.Checkpoint = *base, coverage.Checkpoint{}
 		l.mutex.Unlock()
 	}
+	l.releaseSweepBindings(base)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if time.Since(l.lastSweep.captureTime) > l.getMaxPersistedAge() {
-		// No persist will use it, and it holds an old tree.
-		l.lastSweep.Checkpoint = coverage.Checkpoint{}
-	}
-	if base.Bindings == nil && base.changeCount != l.changeCount && !l.progress.isScanning {
+	if !base.isCaptured() && base.changeCount != l.changeCount && !l.progress.isScanning {
 		*base = sweepBase{Checkpoint: l.tracker.GetNewestCheckpoint(), captureTime: time.Now(), changeCount: l.changeCount, documentCount: l.documentCount}
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/index/bindings"
 	"github.com/palisade-docs/quire/internal/index/segment"
+	"github.com/palisade-docs/quire/internal/testing/knownissue"
 )
 
 var testSelector = Selector{PartitionID: 1, Kind: KindText, Range: keyspace.FullRange}
@@ -71,6 +72,23 @@ func TestMemoryBoundEvictsByPriority(t *testing.T) {
 		checkCoverage(t, catalog, Interval{1, 1}, Interval{4, 6})
 		publishVersion(catalog, 7)
 		checkCoverage(t, catalog, Interval{4, 7})
+	})
+}
+
+func TestKnownIssueReplacedKeysExceedHalfOfTheMemory(t *testing.T) {
+	knownissue.ExpectFailure(t, "expected at most half")
+	runWithCatalog(t, func(t *testing.T, catalog *Catalog) {
+		treeBytes := publishVersion(catalog, 1).Bindings.GetMemoryBytes()
+		memoryBytes := 2 * treeBytes
+		catalog.retainedByteLimit = memoryBytes / retainedMemoryDivisor
+		publishVersion(catalog, 2)
+		var heldBytes int64
+		for _, held := range catalog.histories[testSelector.getHistoryKey()] {
+			heldBytes += held.generation.Bindings.GetMemoryBytes()
+		}
+		if heldBytes > memoryBytes/2+catalog.retainedByteLimit {
+			t.Errorf("the keys take %d of %d bytes, expected at most half plus retainedByteLimit", heldBytes, memoryBytes)
+		}
 	})
 }
 

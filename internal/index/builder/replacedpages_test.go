@@ -1,0 +1,61 @@
+package builder
+
+import (
+	"fmt"
+	"log/slog"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/cluster/environment"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
+	"github.com/palisade-docs/quire/internal/index/bindings"
+	"github.com/palisade-docs/quire/internal/index/builder/contenttable"
+)
+
+// newIdleLineage returns a lineage without tasks, whose node has minStateLimitBytes.
+func newIdleLineage() *lineage {
+	env := environment.Environment{FS: vfs.NewMem(), Logger: slog.Default(), View: topology.NewView(topology.NewMap(&topologypb.ClusterMap{}))}
+	env.MemoryBytes = minStateLimitBytes * stateMemoryDivisor
+	l := newLineage(&partition{assignment: assignment{keyRange: keyspace.FullRange}, host: &Host{config: Config{Environment: env}}}, nil)
+	l.progress = recoveryProgress{}
+	l.tracker.FinishRound(bindings.NewLoader(1).Finish(), nil)
+	return l
+}
+
+// bindLongKeys runs a round that binds keyCount keys of 900 bytes to one content.
+func (l *lineage) bindLongKeys(keyCount int, content contenttable.ContentID) {
+	previous := l.getCheckpoint()
+	document, _ := l.tracker.BindContent(content)
+	changes := make([]bindings.Change, keyCount)
+	for index := range changes {
+		changes[index].Binding = bindings.Binding{Key: fmt.Sprint(index, strings.Repeat("k", 900)), Version: previous.Through + 1, Document: document}
+	}
+	set := previous.Bindings.Apply(changes, previous.Through+1)
+	l.tracker.MarkIndexed(set.CollectDocuments())
+	l.finishRoundLocked(set, nil, keyCount)
+}
+
+func TestSweepBaseReleasesReplacedPages(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newIdleLineage()
+		var base sweepBase
+		l.bindLongKeys(1, contenttable.ContentID{1})
+		l.bindLongKeys(1000, contenttable.ContentID{2})
+		l.sweepIfDue(&base)
+		l.bindLongKeys(2000, contenttable.ContentID{3})
+		if l.sweepIfDue(&base); base.Bindings != nil {
+			t.Errorf("the sweep base holds %d bytes, expected no tree", base.Bindings.GetMemoryBytes())
+		}
+		time.Sleep(quietSweepDelay)
+		l.sweepIfDue(&base)
+		if unbound, bound := l.tracker.FindDocument(contenttable.ContentID{1}), l.tracker.FindDocument(contenttable.ContentID{2}); unbound != 0 || bound != 2 {
+			t.Errorf("the sweep left the documents %d and %d, expected 0 and 2", unbound, bound)
+		}
+	})
+}
