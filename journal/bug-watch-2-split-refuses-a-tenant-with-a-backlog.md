@@ -7,6 +7,8 @@ older answers until then, got `index_unavailable`: for 55 s in one run of the re
 The successor has none until it has extracted all documents of one checkpoint. A move uses the same handover, and was not run.
 
 **Not fixed.** Keeping the predecessor until every queue has published would make a drain, and any further split of that partition, wait for a whole import
-that both builders extract. Handing over the held generations needs a new stored format. Neither was attempted.
+that both builders extract. That was tried by removing the limit of 15 s, and the test below then passes. It was reverted: by the code, such a handover never ends while documents arrive
+faster than they are extracted, and a partition that cannot split grows until it is evicted for all of its tenants.
+Handing over the held generations needs a new stored format, and was not attempted.
 
 **Test.** `TestKnownIssueSplitDuringOverwritesRefusesTextSearches` is expected to fail.
