@@ -13,6 +13,9 @@ A node that refuses a history logs the path of a choice file, `follow-history-DI
 The digest names one set of recoveries, so the file permits no other history. As before, the chosen history must have a confirmed leader and a recovery that the node lacks, which bounds the shared versions.
 Otherwise the log says to empty the node only once the chosen history reports no unavailable data. The error of a node that followed an undetected old image lacked that condition too, and now has it.
 
+A model-made test of this fix started the nodes with choice files before the chosen history. They elected a leader, acknowledged ten puts, and then discarded them.
+A node with such a file now refuses all peers until its rewind (`TestNodesWithAChoiceFileAcknowledgeNoCommitBeforeTheirRewind`). A running node notices the file within 0.5 s.
+
 ## Evidence and limits
 
 `TestLoggedStepJoinsTwoHistoriesWithTheirSharedObjects` takes the path from the log.

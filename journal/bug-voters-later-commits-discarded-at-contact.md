@@ -23,6 +23,9 @@ The file keeps a supervisor's restart from reviving the second leader while the 
 `TestCommitsOfLaterVotersSurviveContactWithARecovery` failed before. Two tests that expected an automatic rewind now require the stop, and then take the step that its error names.
 
 After such a recovery, each node that knows the later voters needs that step, even if its history has no further commit. Until then, the recovered side may lack data or a majority of the nodes.
-The count is conservative: it includes voters that were joining or leaving, and applies to each recovery that the node has missed. No stored format changes.
+The count is conservative: it includes voters that were joining or leaving. No stored format changes.
+
+A model-made test of this fix stopped a node that had missed two recoveries, between which the other history's voters had changed. A recovery that retains the gap of another missed one is now not counted
+(`TestNodeThatMissedTwoRecoveriesRejoins`). That test also found that the manual omitted the `cluster recover` that a side may need after its restart.
 
 The later voters [still commit until that contact](bug-operator-2-recovery-leaves-two-leaders.md#open), and two histories cannot be merged.

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
@@ -76,12 +77,15 @@ type Fence struct {
 	polledPeer *fencedPeer
 	// loggedSteps belongs to logOtherHistory.
 	loggedSteps sync.Map
+	// isHistoryDiscarded is set by applyChoiceFiles.
+	isHistoryDiscarded atomic.Bool
 }
 
 // NewFence gives pool and the node's server their identity. The Member must have one.
 func (m *Member) NewFence(env environment.Environment, pool *transport.Pool) *Fence {
 	f := &Fence{member: m, env: env, pool: pool, tasks: lifetime.NewGroup(), adoptionSlot: make(chan struct{}, 1)}
 	env.View.Observed.Observe(topology.DecodeCommitPosition(m.getIdentity().MapPosition))
+	f.applyChoiceFiles()
 	f.publishRecoveries()
 	return f
 }
@@ -93,6 +97,7 @@ func (f *Fence) Start(observer Observer) {
 	decideMethod.Handle(f.env.Server, f.decideRecovery)
 	f.tasks.StartPeriodic(recoveryPollInterval, f.saveTermEnds)
 	f.tasks.StartPeriodic(recoveryPollInterval, f.pollFencedPeer)
+	f.tasks.StartPeriodic(recoveryPollInterval, f.pollChoiceFiles)
 	f.tasks.StartPeriodic(recoveryPollInterval, func(context.Context) {
 		if !observer.HasHeardLeader() {
 			// exchangeTimeout bounds the number of concurrent polls.
@@ -213,7 +218,7 @@ func (f *Fence) adoptRecoveries(ctx context.Context, offer, request *membershipp
 	}
 	if err == nil {
 		// No peer matches this id, so the node neither learns nor serves anything until the set is stored.
-		f.setPeerClusterID(fmt.Sprintf("%s/isolated-%d", own.ClusterId, f.env.NodeID))
+		f.setPeerClusterID(f.getIsolatedClusterID())
 		defer f.publishRecoveries()
 		err = f.checkRetained(ctx, disputed)
 	}
@@ -254,8 +259,15 @@ func (f *Fence) publishRecoveries() {
 	if len(own.Recoveries) > 0 {
 		id = fmt.Sprintf("%s/recoveries-%016x", id, digest)
 	}
+	if f.isHistoryDiscarded.Load() {
+		id = f.getIsolatedClusterID()
+	}
 	f.env.View.SetRecoveryDigest(digest)
 	f.setPeerClusterID(id)
+}
+
+func (f *Fence) getIsolatedClusterID() string {
+	return fmt.Sprintf("%s/isolated-%d", f.getRecoveries().ClusterId, f.env.NodeID)
 }
 
 func (f *Fence) setPeerClusterID(id string) {

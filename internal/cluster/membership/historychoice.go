@@ -1,10 +1,10 @@
 package membership
 
 import (
-	"errors"
+	"context"
 	"fmt"
-	"io/fs"
 	"slices"
+	"strings"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/cluster/membership/membershippb"
@@ -15,10 +15,13 @@ import (
 
 // If two histories may both have acknowledged commits after a forced recovery, only the operator can choose between them.
 // A choice file in a node's data directory names one history, and permits one rewind into it. Its content is ignored.
+// Until that rewind the node is isolated from its peers, since it would discard any commit that it acknowledged.
+
+const choiceFilePrefix = "follow-history-"
 
 // getChoicePath returns the path of the choice file for the history of answer.
 func (m *Member) getChoicePath(answer *membershippb.Recoveries) string {
-	return m.config.FS.PathJoin(m.config.Directory, fmt.Sprintf("follow-history-%016x", sumRecoveryIDs(answer)))
+	return m.config.FS.PathJoin(m.config.Directory, fmt.Sprintf("%s%016x", choiceFilePrefix, sumRecoveryIDs(answer)))
 }
 
 func (m *Member) hasChoiceFile(answer *membershippb.Recoveries) bool {
@@ -26,12 +29,51 @@ func (m *Member) hasChoiceFile(answer *membershippb.Recoveries) bool {
 	return err == nil
 }
 
-// removeChoiceFile does not sync the data directory.
-func (m *Member) removeChoiceFile(answer *membershippb.Recoveries) error {
-	if err := m.config.FS.Remove(m.getChoicePath(answer)); !errors.Is(err, fs.ErrNotExist) {
-		return err
+func (m *Member) listChoicePaths() (paths []string, err error) {
+	names, err := m.config.FS.List(m.config.Directory)
+	for _, name := range names {
+		if strings.HasPrefix(name, choiceFilePrefix) {
+			paths = append(paths, m.config.FS.PathJoin(m.config.Directory, name))
+		}
 	}
-	return nil
+	return paths, err
+}
+
+// removeChoiceFiles does not sync the data directory.
+func (m *Member) removeChoiceFiles() error {
+	paths, err := m.listChoicePaths()
+	for _, path := range paths {
+		if err := m.config.FS.Remove(path); err != nil {
+			return err
+		}
+	}
+	return err
+}
+
+// pollChoiceFiles skips the disk access unless the node has a choice file or has met another history.
+func (f *Fence) pollChoiceFiles(context.Context) {
+	if f.isHistoryDiscarded.Load() || f.member.fencedPeer.Load() != nil {
+		f.applyChoiceFiles()
+	}
+}
+
+// applyChoiceFiles isolates the node while a choice file names another history than its own.
+func (f *Fence) applyChoiceFiles() {
+	paths, err := f.member.listChoicePaths()
+	if err != nil || len(paths) == 0 && !f.isHistoryDiscarded.Load() {
+		return
+	}
+	f.adoptionSlot <- struct{}{}
+	defer func() { <-f.adoptionSlot }()
+	if index := slices.Index(paths, f.member.getChoicePath(f.getRecoveries())); index >= 0 {
+		_ = f.member.config.FS.Remove(paths[index]) // The next call retries.
+		paths = slices.Delete(paths, index, index+1)
+	}
+	if isDiscarded := len(paths) > 0; f.isHistoryDiscarded.Swap(isDiscarded) != isDiscarded {
+		if f.publishRecoveries(); isDiscarded {
+			f.env.Logger.Warn("the node refuses its peers until it reaches a leader of the chosen history, or the files are deleted", "files", paths)
+		}
+	}
 }
 
 // getMinQuorumSize returns a lower bound. While the voters change, the Raft configuration is a subset of those in clusterMap.
@@ -55,8 +97,13 @@ func hasUnfencedQuorum(clusterMap *topologypb.ClusterMap, recovery *membershippb
 
 // mayHaveCommittedAfter reports whether the node's history may have had a leader after a recovery that only answer has.
 func (f *Fence) mayHaveCommittedAfter(answer *membershippb.Recoveries) bool {
-	return slices.ContainsFunc(subtractRecoveries(answer, f.getRecoveries()), func(recovery *membershippb.Recovery) bool {
-		return slices.ContainsFunc(f.listOwnMaps(), func(ownMap *topologypb.ClusterMap) bool { return hasUnfencedQuorum(ownMap, recovery) })
+	missed := &membershippb.Recoveries{Recoveries: subtractRecoveries(answer, f.getRecoveries())}
+	return slices.ContainsFunc(missed.Recoveries, func(recovery *membershippb.Recovery) bool {
+		// A recovery that retains the gap of another missed one ran in the other history, so its voters are irrelevant.
+		isAfterFork := slices.ContainsFunc(answer.Map.GetVersionGaps(), func(gap *topologypb.VersionGap) bool {
+			return hasRecovery(missed, gap.Id) && gap.End <= recovery.Retained.GetVersion()
+		})
+		return !isAfterFork && slices.ContainsFunc(f.listOwnMaps(), func(ownMap *topologypb.ClusterMap) bool { return hasUnfencedQuorum(ownMap, recovery) })
 	})
 }
 
@@ -64,7 +111,8 @@ func (f *Fence) mayHaveCommittedAfter(answer *membershippb.Recoveries) bool {
 func (m *Member) stopUntilChoice(answer *membershippb.Recoveries, sharedVersion uint64) {
 	m.stopWithDivergedFile(errcode.New(errcode.Unavailable, "node %s has diverged from its cluster: `quire cluster recover` continued from a disk image that precedes "+
 		"a change of the voters, and lacks any commit that the later voters made above version %d, even after the recovery; to keep or back up those commits, "+
-		"stop the recovered nodes and delete %s; to discard them and rejoin, rename that file to %s. Do not empty the directory, which may have the only copies of older objects",
+		"stop the recovered nodes, delete %s, and run `quire cluster recover` if no leader is elected; "+
+		"to discard them and rejoin, rename that file to %s. Do not empty the directory, which may have the only copies of older objects",
 		m.config.Node.Address, sharedVersion, m.config.FS.PathJoin(m.config.Directory, divergedFileName), m.getChoicePath(answer)))
 }
 

@@ -101,7 +101,7 @@ func (f *Fence) saveTermEnds(context.Context) {
 func (m *Member) FinishRewind(ctx context.Context) (*membershippb.Identity, error) {
 	previous := m.getIdentity()
 	answer, diskID := previous.Rewind.Answer, findNode(previous).DiskId
-	if err := m.removeChoiceFile(answer); err != nil {
+	if err := m.removeChoiceFiles(); err != nil {
 		return nil, err
 	}
 	if isRejoining(previous) {

@@ -169,3 +169,46 @@ func runRecoveryBesideStaleMaps(t *testing.T, isMerged bool) {
 		f.requireObjects()
 	})
 }
+
+func TestNodesWithAChoiceFileAcknowledgeNoCommitBeforeTheirRewind(t *testing.T) {
+	runRecoveryBesideLaterVoters(t, false, func(f *fixture, others []int) {
+		recovered := f.listOtherIndexes(others)
+		f.isDivergenceExpected.Store(true)
+		f.Heal()
+		// The abandoned voter becomes dormant, so the recovered ones can restart without it.
+		time.Sleep(80 * time.Second)
+		f.CutPower(recovered...)
+		f.discardDivergedHistory(others)
+		if err := f.putObject(f.Connect(others...)); err == nil {
+			f.t.Error("a put into the discarded history succeeded, expected an error")
+		}
+		f.restartNodes(recovered...)
+		time.Sleep(30 * time.Second)
+		f.requireCommit(f.Connect(others...))
+		f.requireObjects()
+	})
+}
+
+// The voters change between the two recoveries, after the first has ended the node's history.
+func TestNodeThatMissedTwoRecoveriesRejoins(t *testing.T) {
+	options := testcluster.Options{NodeCount: 3, Init: quire.InitOptions{FaultTolerance: new(1), RepairDelay: 20 * time.Second}}
+	runCluster(t, options, func(t *testing.T, f *fixture) {
+		time.Sleep(3 * time.Second)
+		f.CutPower(laggingIndex)
+		image := f.CopyDisk(revertedIndex)
+		_, err := f.Connect(holderIndex).Put(t.Context(), "dropped", nil)
+		f.requireNoError(err)
+		time.Sleep(3 * time.Second)
+		f.recoverFromImage(image)
+		added := f.AddNode()
+		time.Sleep(40 * time.Second)
+		f.CutPower(revertedIndex, laggingIndex, added)
+		f.restartNodes(revertedIndex, added)
+		f.forceRecovery(added)
+		f.restartNodes(laggingIndex)
+		f.requireCommit(f.Connect(laggingIndex))
+		f.restartNodes(holderIndex)
+		f.requireCommit(f.Connect(holderIndex))
+		f.requireObjects()
+	})
+}
