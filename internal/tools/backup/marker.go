@@ -151,13 +151,21 @@ func (r *restorer) generateHoldPath(isResumed bool) string {
 	return r.getPath(name + r.client.GetClusterID())
 }
 
+// getFinalHoldPath returns the hold that shows that a restore has done every step but the delete of its marker.
+func (r *restorer) getFinalHoldPath() string {
+	return r.getPath(formatHoldPrefix(r.manifest.version) + "final." + r.client.GetClusterID())
+}
+
+func (r *restorer) writeHold(path string) error {
+	if err := r.writeFile(path, nil); err != nil {
+		return err
+	}
+	return durable.SyncDirectory(r.fs, r.directory)
+}
+
 // holdVersion cannot fail the restore, because a backup may be read-only.
 func (r *restorer) holdVersion(path string) {
-	err := r.writeFile(path, nil)
-	if err == nil {
-		err = durable.SyncDirectory(r.fs, r.directory)
-	}
-	if err != nil {
+	if err := r.writeHold(path); err != nil {
 		r.options.Warn(fmt.Sprintf("`backup --keep` could remove version %d during this restore: %v", r.manifest.version, err))
 	}
 }

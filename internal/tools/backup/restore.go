@@ -45,8 +45,13 @@ func Restore(ctx context.Context, client *quire.Client, options Options) (Summar
 	}
 	// BeginRestore repeats this check.
 	isResumed, err := r.checkDestination(ctx, client)
-	if err != nil {
+	if errors.Is(err, ErrClusterNotEmpty) && r.hasFile(r.getFinalHoldPath()) {
+		return r.confirmCompletion(ctx, err)
+	} else if err != nil {
 		return Summary{}, err
+	}
+	if !isResumed {
+		r.removeHold(r.getFinalHoldPath())
 	}
 	holdPath := r.generateHoldPath(isResumed)
 	r.holdVersion(holdPath)
@@ -82,22 +87,44 @@ func Restore(ctx context.Context, client *quire.Client, options Options) (Summar
 		err = r.deleteKeys(ctx, r.getReceiptPrefix(), nil)
 	}
 	if err == nil {
+		// holdVersion has warned about a read-only backup.
+		_ = r.writeHold(r.getFinalHoldPath())
 		result, err = client.Delete(ctx, r.markerKey)
 	}
 	if err != nil {
 		return Summary{}, fmt.Errorf("%w: %w", ErrUnfinished, err)
 	}
+	return r.finishRestore(ctx, result.Version), nil
+}
+
+// confirmCompletion ends a restore that was interrupted after it had sent the delete of its marker.
+// It returns refusal if the cluster differs from the backup.
+func (r *restorer) confirmCompletion(ctx context.Context, refusal error) (Summary, error) {
+	current, err := r.client.Read(ctx, quire.Reads{})
+	if err == nil {
+		err = r.compareListing(ctx)
+	}
+	if errors.Is(err, ErrClusterChanged) {
+		return Summary{}, fmt.Errorf("%w; an earlier run restored all of this version, and the cluster has changed since", refusal)
+	} else if err != nil {
+		return Summary{}, err
+	}
+	return r.finishRestore(ctx, current.Version), nil
+}
+
+// finishRestore runs once version includes the delete of the marker.
+func (r *restorer) finishRestore(ctx context.Context, version quire.Version) Summary {
 	r.releaseVersion()
-	if key, _ := findMarkerKey(ctx, client); key != "" {
-		options.Warn(fmt.Sprintf("objects may be missing: key %q shows that the backup was made during an unfinished restore", key))
+	if key, _ := findMarkerKey(ctx, r.client); key != "" {
+		r.options.Warn(fmt.Sprintf("objects may be missing: key %q shows that the backup was made during an unfinished restore", key))
 	}
 	if !r.manifest.hasOutcomes() || r.manifest.hasSuspensionPage() {
-		options.Warn("the backup has no transaction outcomes for some or all of its objects, so the cluster refuses chosen ids and idempotency keys for its outcome retention; " +
+		r.options.Warn("the backup has no transaction outcomes for some or all of its objects, so the cluster refuses chosen ids and idempotency keys for its outcome retention; " +
 			"if no client will resend a transaction from before the backup, end that with `quire outcome --accept-lost`")
 	}
 	summary := r.manifest.buildSummary()
-	summary.Version, summary.BackupVersion, summary.TransferredByteCount = result.Version, r.manifest.version, r.transferredBytes.Load()
-	return summary, nil
+	summary.Version, summary.BackupVersion, summary.TransferredByteCount = version, r.manifest.version, r.transferredBytes.Load()
+	return summary
 }
 
 // prepareDestination deletes the hidden keys, which describe the previous history, and then puts the marker.

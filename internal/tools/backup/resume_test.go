@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
@@ -89,4 +90,37 @@ func requireDeleteIsDetected(t *testing.T, destination *quire.Client, fs vfs.FS,
 	if requireError(t, err, ErrClusterChanged); !strings.Contains(err.Error(), key) {
 		t.Fatalf("the error is %q, expected one about key %q", err, key)
 	}
+}
+
+func TestRestoreResumesAfterTheDeleteOfItsMarker(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source, destination, fs := startEmptyCluster(t, 1), testcluster.Start(t, testcluster.Options{NodeCount: 1}).Connect(), vfs.NewMem()
+		requireNoError(t, putWithID(t, source, "key"))
+		created, err := Create(t.Context(), source, newOptions(fs))
+		requireNoError(t, err)
+		// A run that cannot remove its holds leaves the state of one that is killed after its last commit.
+		_, err = Restore(t.Context(), destination, newOptions(observeOperations(fs, func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpRemove {
+				return errorfs.ErrInjected
+			}
+			return nil
+		})))
+		requireNoError(t, err)
+
+		_, err = destination.Put(t.Context(), "foreign", nil)
+		requireNoError(t, err)
+		_, err = Restore(t.Context(), destination, newOptions(fs))
+		requireError(t, err, ErrClusterNotEmpty)
+		_, err = destination.Delete(t.Context(), "foreign")
+		requireNoError(t, err)
+
+		resumed, err := Restore(t.Context(), destination, newOptions(fs))
+		requireNoError(t, err)
+		names, err := fs.List(testDirectory)
+		if requireNoError(t, err); resumed.ObjectCount != 1 || findHoldName(names, created.Version) != "" {
+			t.Fatalf("the summary is %+v and the backup has %q, expected 1 object and no hold", resumed, names)
+		}
+		_, err = Restore(t.Context(), destination, newOptions(fs))
+		requireError(t, err, ErrClusterNotEmpty)
+	})
 }
