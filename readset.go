@@ -2,6 +2,7 @@ package quire
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
@@ -11,6 +12,8 @@ import (
 type readSet struct {
 	keys  []string
 	scans []*scanRecord
+	// destinations holds the keys of addKeyRange.
+	destinations []string
 }
 
 // scanRecord is the part of one listing that a transaction has seen. A nil one records nothing.
@@ -35,6 +38,7 @@ func (r *readSet) addKey(key string) {
 // addKeyRange records the range that holds only key.
 func (r *readSet) addKeyRange(key string) {
 	r.beginScan(listQuery{prefix: key, start: key}).lastKey = key
+	r.destinations = append(r.destinations, key)
 }
 
 func (r *readSet) beginScan(query listQuery) *scanRecord {
@@ -89,6 +93,17 @@ func (r *readSet) buildDependencies() []*quirev1.ReadDependency {
 		ranges = scan.appendRanges(ranges)
 	}
 	rangeSet := keyspace.NewRangeSet(ranges...)
+	// A node recognizes a destination by its range of one key, so one that was merged is also sent separately.
+	var mergedDestinations []keyspace.Range
+	slices.Sort(r.destinations)
+	r.destinations = slices.Compact(r.destinations)
+	for _, key := range r.destinations {
+		keyRange := keyspace.Range{Start: key, End: keyspace.GetSuccessor(key)}
+		index, isFound := slices.BinarySearchFunc(rangeSet, key, func(merged keyspace.Range, key string) int { return strings.Compare(merged.Start, key) })
+		if !isFound || rangeSet[index] != keyRange {
+			mergedDestinations = append(mergedDestinations, keyRange)
+		}
+	}
 	slices.Sort(r.keys)
 	r.keys = slices.Compact(r.keys)
 
@@ -96,7 +111,7 @@ func (r *readSet) buildDependencies() []*quirev1.ReadDependency {
 	for _, key := range r.keys {
 		dependencies = append(dependencies, &quirev1.ReadDependency{Target: &quirev1.ReadDependency_Key{Key: key}})
 	}
-	for _, scanned := range rangeSet {
+	for _, scanned := range append(rangeSet, mergedDestinations...) {
 		keyRange := &quirev1.KeyRange{Start: []byte(scanned.Start), End: []byte(scanned.End)}
 		dependencies = append(dependencies, &quirev1.ReadDependency{Target: &quirev1.ReadDependency_Range{Range: keyRange}})
 	}

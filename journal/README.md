@@ -292,6 +292,7 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - [`import --skip-invalid` stopped at a deleted file](bug-import-stops-at-deleted-file.md)
 - [An upgrade step made the last backup unusable for the earlier release](bug-upgrade-step-prevents-rollback.md)
 - [A restore that was interrupted in its last commit could not be resumed](bug-restore-interrupted-in-last-commit.md)
+- [A key dependency inside a read range missed a recursive delete](bug-key-dependency-inside-a-read-range.md)
 - [A later upload part reported a lease that it did not have](bug-part-reports-false-lease.md)
 - [A pause during a restore turned committed ids into aborted ones](bug-paused-import-aborts-committed-ids.md)
 - [A pin retains whole files after deletes on a full disk](bug-pin-retains-files-of-a-full-disk.md)
