@@ -31,6 +31,8 @@ type damagedBlock struct {
 	// previousOldest is Journal.oldest without any damaged block.
 	previousOldest keyspace.Version
 	readTime       time.Time
+	// isUnreadable distinguishes EIO from a checksum mismatch.
+	isUnreadable bool
 }
 
 // handleReadError hides the commits through a damaged block, and returns the error for the reader.
@@ -39,7 +41,7 @@ func (j *Journal) handleReadError(err error, block storedBlock, keyRange keyspac
 	defer j.mutex.Unlock()
 	if errors.Is(err, wal.ErrCorrupt) && block.through > j.oldest {
 		j.config.Logger.Error("change journal block is damaged; the journal starts after it until it is readable", "through", block.through, "error", err)
-		damaged := &damagedBlock{storedBlock: block, previousOldest: j.oldest}
+		damaged := &damagedBlock{storedBlock: block, previousOldest: j.oldest, isUnreadable: errors.Is(err, syscall.EIO)}
 		if j.damaged != nil {
 			damaged.previousOldest = j.damaged.previousOldest
 		}
@@ -50,6 +52,14 @@ func (j *Journal) handleReadError(err error, block storedBlock, keyRange keyspac
 		return coverageErr
 	}
 	return errcode.New(errcode.Unavailable, "read change journal: %v", err)
+}
+
+// HasUnreadableCommits reports whether EIO may hide stored commits above after. Read treats them as
+// truncated, although they may become readable again.
+func (j *Journal) HasUnreadableCommits(after keyspace.Version) bool {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	return after < j.oldest && (j.unreadable != nil || j.damaged != nil && j.damaged.isUnreadable)
 }
 
 // rereadDamagedBlock undoes handleReadError if the error was transient. Only Trim calls it.

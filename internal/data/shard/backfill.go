@@ -45,6 +45,8 @@ type backfillState struct {
 	evictedThrough keyspace.Version
 	// lostGaps is the part of getJournalGaps that every other member lacked at the last attempt.
 	lostGaps versionmap.Map
+	// hasSkippedBackfill is set if EIO hid the range of a stored backfill from recoverBackfills.
+	hasSkippedBackfill bool
 }
 
 func (r *Replica) updateBackfills(change func(next *backfillState)) {
@@ -117,6 +119,7 @@ func (r *Replica) recoverBackfills(ctx context.Context) error {
 			r.updateBackfills(func(next *backfillState) { next.backfills = append(next.backfills, b) })
 		} else if errors.Is(b.GetSegmentDamage(), syscall.EIO) {
 			// The next start may be able to read it.
+			r.updateBackfills(func(next *backfillState) { next.hasSkippedBackfill = true })
 			if err := b.Close(); err != nil {
 				return err
 			}
@@ -276,7 +279,7 @@ func (r *Replica) appendToBackfill(ctx context.Context, b backfill, block change
 
 // readJournals is changejournal.Journal.Read on the journal and the backfills together. It returns
 // JournalTruncated for commits that are below the floor or that no member has. For others that it has
-// not copied it returns Unavailable, from which getJournalStart reads the end of the gap.
+// not copied or cannot read it returns Unavailable, from which getJournalStart reads the end of the gap.
 func (r *Replica) readJournals(ctx context.Context, keyRange keyspace.Range, after keyspace.Version, maxBytes int) (changejournal.Page, error) {
 	page, err := r.journal.Read(keyRange, after, maxBytes)
 	if errcode.Has(err, errcode.JournalTruncated) {
@@ -289,8 +292,10 @@ func (r *Replica) readJournals(ctx context.Context, keyRange keyspace.Range, aft
 		return page, err
 	}
 	state, floor := r.backfills.Load(), r.getJournalFloor()
+	// This precedes the computation of start, which a successful reread lowers.
+	isUnreadable := r.hasUnreadableCommits(state, after)
 	start := min(r.getJournalStarts().GetMax(keyRange), errcode.From(err).OldestVersion)
-	if after < floor || after < min(start, state.lostGaps.GetMax(keyRange)) {
+	if after < floor || !isUnreadable && after < min(start, state.lostGaps.GetMax(keyRange)) {
 		return page, changejournal.NewTruncatedError(keyRange, after, max(start, floor))
 	}
 	page = changejournal.Page{Through: math.MaxUint64}
@@ -307,8 +312,17 @@ func (r *Replica) readJournals(ctx context.Context, keyRange keyspace.Range, aft
 		}
 	}
 	gapErr := errcode.New(errcode.Unavailable, "node %d has not yet copied the changes of range %v after version %d", r.env.NodeID, keyRange, after)
+	if isUnreadable {
+		gapErr = errcode.New(errcode.Unavailable, "the disk of node %d returns EIO for the changes of range %v after version %d", r.env.NodeID, keyRange, after)
+	}
 	gapErr.OldestVersion = start
 	return changejournal.Page{}, gapErr
+}
+
+// hasUnreadableCommits reports whether EIO may hide commits above after in the journal or a backfill.
+func (r *Replica) hasUnreadableCommits(state *backfillState, after keyspace.Version) bool {
+	return state.hasSkippedBackfill || r.journal.HasUnreadableCommits(after) ||
+		slices.ContainsFunc(state.backfills, func(b backfill) bool { return b.HasUnreadableCommits(after) })
 }
 
 // getJournalStart returns the version after which the replica that returned err has all changes of

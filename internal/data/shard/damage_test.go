@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
@@ -215,4 +216,28 @@ func TestJournalReadErrorWithoutLaterCommitsKeepsItsHistory(t *testing.T) {
 		c.failReads("/journal", func() { c.restartNodes(false) })
 		c.restartNodes(true)
 	})
+}
+
+// ErrJournalGap bounds the wait of an index builder if the read error lasts.
+func TestUnreadableJournalIsUnavailableAndNotTruncated(t *testing.T) {
+	for _, shouldRestart := range []bool{false, true} {
+		t.Run(fmt.Sprintf("shouldRestart=%t", shouldRestart), func(t *testing.T) {
+			runReadErrorCluster(t, func(c *readErrorCluster) {
+				c.commitRandomly(5)
+				c.waitUntilConverged()
+				c.failReads("/journal", func() {
+					if shouldRestart {
+						c.restartNodes(false)
+						c.waitUntilConverged()
+					}
+					for range 20 {
+						if err := c.tryChanges(1, keyspace.InitialVersion); errcode.From(err).Code != errcode.Unavailable || !errors.Is(err, ErrJournalGap) {
+							c.t.Fatalf("a read of the unreadable changes returned error %v, expected Unavailable and ErrJournalGap", err)
+						}
+						time.Sleep(time.Second)
+					}
+				})
+			})
+		})
+	}
 }
