@@ -12,8 +12,11 @@ With one node and with three, the disks reached no free byte and lost their ball
 The first fix alone left all three runs without space. With the second, 7 of 8 runs deleted everything; the eighth showed the third cause.
 With all three, 6 of 6 runs of three nodes did, half of them with one smaller disk. The margin is narrow: in one, the ballast fell from 10 to 2 MiB, and deletes were refused for about 80 s, until the read window had passed.
 
-**Cost.** With less than half of the reserve free, an index continues only in memory, and pauses at its budget. Its retries can briefly take the disk below the reserve, so that puts get `no_space`.
+**Cost.** With less than half of the reserve free, an index continues only in memory, and pauses at its budget. Its first attempt can briefly take the disk below the reserve, so that puts get `no_space`.
 A document whose postings need a temporary file stays pending there. Large deletes get `no_space` until earlier ones have freed space, and one whose keys exceed
 a third to a sixth of the free space must be divided.
+
+**Regression.** Each retry of a refused index took the disk below the reserve again: with 32 of 200 MiB free, 16 of 500 small puts got `no_space` in 50 s. Within a minute of a refusal, an append now leaves
+an unused reserve free. Then 2 puts failed in the first 10 s, and none later. Such an index stays in memory until it fits beside the reserve. `TestRetriesOfARefusedDisposableWriteLeaveTheReserveFree` failed before.
 
 **Tests.** `TestDeletesFreeADiskThatLongKeysAndTheirIndexHaveFilled` fails without either of the first two fixes, and `TestCopiedBatchesLeaveSpaceForTheLogs` without the third.

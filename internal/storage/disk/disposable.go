@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -46,11 +47,34 @@ const maxUncheckedFileBytes = 64 << 10
 
 func (f disposableFile) Write(data []byte) (int, error) {
 	if byteCount := int64(len(data)); f.requestedBytes.Add(byteCount) > maxUncheckedFileBytes {
-		if freeBytes, reservedBytes := f.guard.EstimateSpace(); freeBytes-byteCount < reservedBytes/2 {
-			return 0, fmt.Errorf("%w: derived data must leave %d bytes free", syscall.ENOSPC, reservedBytes/2)
+		if err := f.guard.checkDisposableSpace(byteCount); err != nil {
+			return 0, err
 		}
 	}
 	return f.file.Write(data)
+}
+
+// An append within disposableRetryWindow after a refused one counts as its retry.
+const disposableRetryWindow = time.Minute
+
+// checkDisposableSpace returns ENOSPC if byteCount bytes would take the last half of the reserve. A retry must also
+// leave an unused reserve free, with a margin, since each attempt would otherwise make the node refuse puts.
+func (g *Guard) checkDisposableSpace(byteCount int64) error {
+	refusalTime := g.disposableRefusalTime.Load()
+	isRetry := refusalTime != nil && time.Since(*refusalTime) < disposableRetryWindow
+	if isRetry {
+		_, _ = g.measureUsage() // The estimate may still count the files of the refused attempt.
+	}
+	freeBytes, reservedBytes := g.EstimateSpace()
+	minFreeBytes := reservedBytes / 2
+	if isRetry && freeBytes >= reservedBytes {
+		minFreeBytes = reservedBytes + reservedBytes/16
+	}
+	if freeBytes-byteCount >= minFreeBytes {
+		return nil
+	}
+	g.disposableRefusalTime.Store(new(time.Now()))
+	return fmt.Errorf("%w: derived data must leave %d bytes free", syscall.ENOSPC, minFreeBytes)
 }
 
 // runSync lets the Guard detect a stall of sync, and hides its error.

@@ -51,6 +51,8 @@ type Guard struct {
 	syncFailure      atomic.Pointer[error]
 	// waitingCount is the number of writes that wait for space.
 	waitingCount atomic.Int64
+	// disposableRefusalTime is the time of the last error of checkDisposableSpace, or nil.
+	disposableRefusalTime atomic.Pointer[time.Time]
 
 	syncTotalsMutex sync.Mutex
 	syncTotals      SyncTotals
