@@ -12,4 +12,4 @@ Letting each connection send one uncharged response was rejected, since memory w
 **Tests.** `TestPausedPeersAreDisconnectedOnlyIfOthersWaitForTheBudget` failed before. The reproduction script `paused-peers-stop-all-downloads` passes: its download ends 4 s after the pause.
 
 **Very slow links.** Ten gateways kept downloading three chunks each from one holder for 100 s. At 1 Mbit/s for all of them, 63 connections closed, against 4 before the fix, and no download succeeded either way,
-since a chunk must arrive within 10 s. At 60 Mbit/s, 2 closed against none, and 9 downloads succeeded against 8. The reconnections thus cost no download, and the rule stays.
+since a chunk then [had to arrive within 10 s](bug-slow-holder-link-fails-downloads.md). At 60 Mbit/s, 2 closed against none, and 9 downloads succeeded against 8. The reconnections thus cost no download, and the rule stays.

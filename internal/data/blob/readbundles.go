@@ -186,6 +186,8 @@ func (f *bundleFetch) lacksFirstBundle() bool {
 
 // readFromHolder asks on the bundle lane, and on the bulk lane for what does not fit that answer.
 func (f *bundleFetch) readFromHolder(ctx context.Context, peer *transport.Peer) (isLacking bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
 	method := getSmallBundlesMethod
 	for pending, isBulk := f.listMissing(f.indexes), false; len(pending) > 0; method, isBulk = getBulkBundlesMethod, true {
 		if isBulk && !f.allowsBulk || f.remainingBytes.Load() <= 0 && !f.lacksFirstBundle() {

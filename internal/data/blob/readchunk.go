@@ -1,6 +1,7 @@
 package blob
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,6 +26,8 @@ const (
 	readHedgeDelay = 20 * time.Millisecond
 	// readTimeout bounds the calls to one holder.
 	readTimeout = 10 * time.Second
+	// maxChunkReadTimeout replaces readTimeout while the bytes of a chunk, or those ahead of it, are arriving.
+	maxChunkReadTimeout = time.Minute
 	// readRetryWindow is how long a read repeats its attempts after a connection failure.
 	readRetryWindow = 2 * time.Second
 )
@@ -59,7 +62,7 @@ func (c *Client) listHolders(ctx context.Context, groupID uint64) ([]topology.No
 	}), nil
 }
 
-// readFromHolders calls read for the group's other holders, hedged, until one call succeeds. read
+// readFromHolders calls read for the group's other holders, hedged, until one call succeeds. read sets its timeout, and
 // reports whether the holder lacked something; after a success such holders are told to repair.
 func (c *Client) readFromHolders(ctx context.Context, groupID uint64, hedgeDelay time.Duration, read func(context.Context, *transport.Peer) (isLacking bool, err error)) error {
 	for startTime := time.Now(); ; {
@@ -78,8 +81,6 @@ func (c *Client) readFromHolders(ctx context.Context, groupID uint64, hedgeDelay
 			}
 		}
 		_, err = transport.Hedge(ctx, len(holders), hedgeDelay, func(ctx context.Context, index int) (struct{}, error) {
-			ctx, cancel := context.WithTimeout(ctx, readTimeout)
-			defer cancel()
 			isLacking, err := read(ctx, c.env.Peers.GetPeer(holders[index]))
 			if isLacking {
 				mutex.Lock()
@@ -133,9 +134,11 @@ func (c *Client) GetChunk(ctx context.Context, ref object.ChunkRef) ([]byte, err
 	request := &blobpb.FetchRequest{GroupId: ref.GroupID, Kind: blobpb.Kind_KIND_CHUNK, Ids: appendItemIDs(nil, id)}
 	hedgeDelay := readHedgeDelay + time.Duration(ref.Size)*time.Second/hedgeBytesPerSecond
 	err := c.readFromHolders(ctx, ref.GroupID, hedgeDelay, func(ctx context.Context, peer *transport.Peer) (bool, error) {
+		ctx, cancel := transport.WithTransferTimeout(ctx, readTimeout, maxChunkReadTimeout)
+		defer cancel()
 		response, err := fetchMethod.Call(ctx, peer, request)
 		if err != nil {
-			return false, err
+			return false, cmp.Or(context.Cause(ctx), err)
 		}
 		if len(response.Items) != 1 || !isChunkIntact(response.Items[0], ref) {
 			return true, fmt.Errorf("chunk %v is missing or differs from its reference", id)

@@ -102,12 +102,16 @@ func (c throttledConnection) Write(data []byte) (writtenBytes int, err error) {
 	return writtenBytes, err
 }
 
+func (f *fixture) newThrottledPeer(t *testing.T) *Peer {
+	return f.newPool(t, PoolConfig{Dial: func(ctx context.Context, address string) (net.Conn, error) {
+		socket, err := f.network.NewDialer(clientAddress)(ctx, address)
+		return throttledConnection{socket}, err
+	}}).GetPeer(f.peer.GetTarget())
+}
+
 func TestSlowTransferIsNotSilence(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		peer := f.newPool(t, PoolConfig{Dial: func(ctx context.Context, address string) (net.Conn, error) {
-			socket, err := f.network.NewDialer(clientAddress)(ctx, address)
-			return throttledConnection{socket}, err
-		}}).GetPeer(f.peer.GetTarget())
+		peer := f.newThrottledPeer(t)
 		customMethod.Handle(f.server, handleEcho)
 		result := startCustomCall(t.Context(), peer, &testMessage{Data: make([]byte, 200<<10)})
 		for len(result) == 0 {

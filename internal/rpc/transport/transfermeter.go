@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/palisade-docs/quire/internal/base/lifetime"
 )
 
 const (
@@ -92,6 +94,26 @@ func (m *TransferMeter) TakeTransferTime(maxHandlerTime time.Duration) (longest 
 		call.seen, longest = state, max(longest, duration)
 	}
 	return longest
+}
+
+// WithTransferTimeout returns a context that ends after timeout, with context.DeadlineExceeded as its cause. At each
+// expiry it is extended by twice the transfer time of its calls, at most by timeout, and to maxTimeout in total.
+func WithTransferTimeout(parent context.Context, timeout, maxTimeout time.Duration) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(parent)
+	meter, deadline := &TransferMeter{Context: ctx}, time.Now().Add(maxTimeout)
+	timer := time.AfterFunc(timeout, func() {
+		defer cancel(context.DeadlineExceeded)
+		for {
+			extension := min(2*meter.TakeTransferTime(timeout), timeout, time.Until(deadline))
+			if extension <= 0 || !lifetime.Sleep(ctx, extension) {
+				return
+			}
+		}
+	})
+	return meter, func() {
+		timer.Stop()
+		cancel(nil)
+	}
 }
 
 // GetTransferredBytes returns the payload bytes, in both directions, that the connection of the outstanding call
