@@ -10,6 +10,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/client/routing"
 	"github.com/palisade-docs/quire/internal/rpc/admission"
+	"github.com/palisade-docs/quire/internal/rpc/api"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
@@ -46,7 +47,7 @@ const (
 //
 // A transaction without writes commits nothing, and its Result.Version is its snapshot.
 func (c *Client) Transact(ctx context.Context, function func(*Tx) error, options ...TransactOption) (Result, error) {
-	return c.runTransaction(ctx, &transaction{client: c, function: function}, options)
+	return c.runTransaction(ctx, &transaction{client: c, function: function, uploadsAllBodies: api.HasBodyUploads(ctx)}, options)
 }
 
 func (c *Client) runTransaction(ctx context.Context, run *transaction, options []TransactOption) (_ Result, err error) {

@@ -11,7 +11,7 @@ import (
 // maxUnresolvedCount is the size of unresolvedCommits above which each commit resolves the oldest.
 const maxUnresolvedCount = 1024
 
-// unresolvedCommit is a call of Transact with blind writes that has returned ErrOutcomeUnknown.
+// unresolvedCommit is a call of Transact that has returned ErrOutcomeUnknown.
 type unresolvedCommit struct {
 	id       string
 	snapshot Version
@@ -29,18 +29,20 @@ type unresolvedCommits struct {
 func (u *unresolvedCommits) addCommit(tx *Tx) {
 	var keys []string
 	for index := range tx.writes {
-		switch w := &tx.writes[index]; {
-		case w.overwrite:
+		switch w := &tx.writes[index]; w.kind {
+		case writeCopy:
 			keys = append(keys, w.destination)
-		case w.isBlind():
+		case writeMove:
+			keys = append(keys, w.key, w.destination)
+		default:
 			keys = append(keys, w.key)
 		}
 	}
 	slices.Sort(keys)
 	added := unresolvedCommit{id: tx.id, snapshot: tx.session.version}
 	for _, key := range keys {
-		// A newer write of a key that tx has read aborts it. buildDependencies has sorted those keys.
-		if _, isRead := slices.BinarySearch(tx.reads.keys, key); !isRead && !added.overlapsKey(key) {
+		// A key that tx has read counts too: a recursive delete does not write it if it is absent.
+		if !added.overlapsKey(key) {
 			added.keys = append(added.keys, key)
 		}
 	}

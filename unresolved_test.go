@@ -61,3 +61,33 @@ func TestIdempotentPutWithAnUnknownOutcomeIsResolvedBeforeANewerWriteOfItsKey(t 
 		})
 	}
 }
+
+func TestUnknownWriteOfAKeyThatWasReadIsResolvedBeforeANewerWrite(t *testing.T) {
+	putReport := func(tx *quire.Tx) { tx.Put("to/report", nil) }
+	deleteFolder := func(tx *quire.Tx) { tx.DeletePrefix("to/") }
+	for name, test := range map[string]struct {
+		readKey               string
+		lateWrite, newerWrite func(*quire.Tx)
+	}{
+		"recursive copy": {"to/", func(tx *quire.Tx) { tx.CopyPrefix("from/", "to/", quire.Overwrite()) }, putReport},
+		"create":         {"to/report", putReport, deleteFolder},
+		"move":           {"other", func(tx *quire.Tx) { tx.Move("from/report", "to/report") }, deleteFolder},
+	} {
+		runWithMock(t, func(t *testing.T, mock *mockCluster, client *quire.Client) {
+			mock.scriptReplies("Commit", slices.Repeat([]interceptor{refuseWith(errcode.OutcomeUnknown)}, 10_000)...)
+			_, err := client.Transact(t.Context(), func(tx *quire.Tx) error {
+				tx.DependOnKey(test.readKey)
+				test.lateWrite(tx)
+				return nil
+			})
+			lateID := extractError(t, err, quire.ErrOutcomeUnknown).ID
+			mock.setInterceptor(nil)
+			tx := client.Begin()
+			test.newerWrite(tx)
+			_, err = tx.Commit(t.Context())
+			requireNoError(t, err)
+			outcome, _ := client.GetOutcome(t.Context(), lateID)
+			requireEqual(t, name+": the reason of the late write", outcome.Reason, quire.ReasonResolved)
+		})
+	}
+}

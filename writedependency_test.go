@@ -12,6 +12,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/rpc/api"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
+	"github.com/palisade-docs/quire/internal/tools/cli/txnrequest"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
@@ -67,5 +68,27 @@ func TestWriteDependencyCommitsOverASlowLinkBesideAnotherWriter(t *testing.T) {
 		}, quire.LimitRetriesToTimeout())
 		requireNoError(t, err)
 		requireEqual(t, "the first attempt had a conflict", result.Attempts > 1, true)
+	})
+}
+
+// One transfer of the bodies takes 18 s, so two of them outlast the conflict window.
+func TestTxnWithASnapshotCommitsOverASlowLinkBesideAWriterOfAnUnreadKey(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := testcluster.Start(t, testcluster.Options{NodeCount: 1})
+		writer, client := cluster.Connect(), connectOverSlowLink(t, cluster.GetClientConfig(), 100_000)
+		first, err := writer.Put(t.Context(), "input", nil)
+		requireNoError(t, err)
+		tasks := lifetime.NewGroup()
+		defer tasks.Stop()
+		tasks.StartPeriodic(2*time.Second, func(ctx context.Context) { _, _ = writer.Put(ctx, "status", nil) })
+		request := txnrequest.Request{
+			Snapshot: first.Version, Reads: []txnrequest.Read{{Key: "input"}},
+			Writes: []txnrequest.Write{{Operation: txnrequest.OperationPut, Key: "status"}},
+		}
+		for body := range slices.Chunk(createRandomBody(1_800_000), 100_000) {
+			request.Writes = append(request.Writes, txnrequest.Write{Operation: txnrequest.OperationPut, Key: fmt.Sprint("documents/", len(request.Writes)), Text: string(body)})
+		}
+		_, err = request.Commit(t.Context(), client)
+		requireNoError(t, err)
 	})
 }

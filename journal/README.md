@@ -356,3 +356,7 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - [A committed id was refused or reported as aborted after a restore](bug-wrong-outcomes-after-restore.md)
 - [`export` made a private file readable by all](bug-export-widens-permissions.md)
 - [A canceled `Connect` did not match `context.Canceled`](bug-canceled-connect-is-unavailable.md)
+- [A Go client's late write passed its own newer write](bug-late-write-of-a-read-key.md)
+- [A restore that resumed after its comparison undid a delete](bug-resumed-restore-undoes-delete.md)
+- [A slow `txn` with a snapshot expired between two validations](bug-slow-txn-expires-between-validations.md)
+- [A running node committed beside a new `follow-history` file](bug-running-node-ignores-choice-file.md)

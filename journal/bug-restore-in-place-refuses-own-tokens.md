@@ -4,6 +4,10 @@
 
 **Cause.** Such a backup names no tokens, so the restore declared unknown id owners, to which every valid token counted as unrelated.
 
-**Fix.** It declares none if the backup has the destination's cluster id. That cluster keeps what it knew of its owners before the restore, so this has no cost.
+**Failed attempt.** Declaring none for the backup's own cluster let an id commit twice, as another model-made test showed: 0.3.0 kept no record of revoked tokens.
+
+**Fix.** For that cluster, the restore declares unknown owners and exempts the tokens that are valid.
+
+**Cost.** Each later token that can write needs `--replaces` or `--separate`, as after a restore into a new cluster.
 
 **Test.** `TestRestoreInPlaceOfABackupWithoutIDOwnersKeepsTheTokens`.

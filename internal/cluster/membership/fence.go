@@ -97,7 +97,7 @@ func (f *Fence) Start(observer Observer) {
 	decideMethod.Handle(f.env.Server, f.decideRecovery)
 	f.tasks.StartPeriodic(recoveryPollInterval, f.saveTermEnds)
 	f.tasks.StartPeriodic(recoveryPollInterval, f.pollFencedPeer)
-	f.tasks.StartPeriodic(recoveryPollInterval, f.pollChoiceFiles)
+	f.tasks.StartPeriodic(recoveryPollInterval, func(context.Context) { f.applyChoiceFiles() })
 	f.tasks.StartPeriodic(recoveryPollInterval, func(context.Context) {
 		if !observer.HasHeardLeader() {
 			// exchangeTimeout bounds the number of concurrent polls.

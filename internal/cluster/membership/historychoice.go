@@ -1,7 +1,6 @@
 package membership
 
 import (
-	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -48,13 +47,6 @@ func (m *Member) removeChoiceFiles() error {
 		}
 	}
 	return err
-}
-
-// pollChoiceFiles skips the disk access unless the node has a choice file or has met another history.
-func (f *Fence) pollChoiceFiles(context.Context) {
-	if f.isHistoryDiscarded.Load() || f.member.fencedPeer.Load() != nil {
-		f.applyChoiceFiles()
-	}
 }
 
 // applyChoiceFiles isolates the node while a choice file names another history than its own.

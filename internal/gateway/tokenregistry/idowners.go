@@ -199,16 +199,24 @@ func (r *Registry) RecordChosenID(ctx context.Context, accessKeyID string) error
 	return err
 }
 
-// IsOwnerPage reports whether page has the format of ExportOwners, or is api.UnknownOwnersPage.
+// IsOwnerPage reports whether page has the format of ExportOwners, or stands for such a page.
 func IsOwnerPage(page []byte) bool {
-	return len(page) > 0 && page[0] == api.OwnerPageFormat || string(page) == api.UnknownOwnersPage
+	return len(page) > 0 && page[0] == api.OwnerPageFormat || isUnknownOwnersPage(page)
+}
+
+func isUnknownOwnersPage(page []byte) bool {
+	return string(page) == api.UnknownOwnersPage || string(page) == api.UnknownFormerOwnersPage
+}
+
+func (r *Registry) fetchOwners(ctx context.Context) (*tokenregistrypb.TokenList, error) {
+	return sequencer.CallLeader(ctx, r.leader, false, func(ctx context.Context, peer *transport.Peer) (*tokenregistrypb.TokenList, error) {
+		return listOwnersMethod.Call(ctx, peer, &tokenregistrypb.FetchRequest{})
+	})
 }
 
 // ExportOwners returns a page of all id owners and other principals for a backup.
 func (r *Registry) ExportOwners(ctx context.Context) ([]byte, error) {
-	owners, err := sequencer.CallLeader(ctx, r.leader, false, func(ctx context.Context, peer *transport.Peer) (*tokenregistrypb.TokenList, error) {
-		return listOwnersMethod.Call(ctx, peer, &tokenregistrypb.FetchRequest{})
-	})
+	owners, err := r.fetchOwners(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -225,8 +233,15 @@ func (r *Registry) ImportOwners(ctx context.Context, page []byte) error {
 	if len(page) > maxOwnerPageBytes || owners.UnmarshalVT(page[1:]) != nil || slices.ContainsFunc(owners.Tokens, isInvalid) {
 		return errcode.New(errcode.InvalidArgument, "page has %d bytes, and is not an outcome page of format version %d", len(page), api.OwnerPageFormat)
 	}
-	if string(page) == api.UnknownOwnersPage {
-		owners.Tokens = []*topologypb.AccessToken{{AccessKeyId: unknownOwnerID, Rights: uint32(auth.RightWrite)}}
+	if string(page) == api.UnknownFormerOwnersPage {
+		known, err := r.fetchOwners(ctx)
+		if err != nil {
+			return err
+		}
+		owners.Tokens = slices.Clone(known.Tokens)
+	}
+	if isUnknownOwnersPage(page) {
+		owners.Tokens = append(owners.Tokens, &topologypb.AccessToken{AccessKeyId: unknownOwnerID, Rights: uint32(auth.RightWrite)})
 	}
 	_, err := sequencer.CallLeader(ctx, r.leader, true, func(ctx context.Context, peer *transport.Peer) (*tokenregistrypb.TokenList, error) {
 		return importOwnersMethod.Call(ctx, peer, owners)

@@ -9,3 +9,6 @@ const OwnerPageFormat = 2
 
 // UnknownOwnersPage stands for that page if the source, a cluster of release 0.3.0, exported only decisions.
 const UnknownOwnersPage = "\x04"
+
+// UnknownFormerOwnersPage is UnknownOwnersPage for a restore into the source, which knows the owners that are still valid.
+const UnknownFormerOwnersPage = "\x05"

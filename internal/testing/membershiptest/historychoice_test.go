@@ -212,3 +212,27 @@ func TestNodeThatMissedTwoRecoveriesRejoins(t *testing.T) {
 		f.requireObjects()
 	})
 }
+
+func TestRunningNodesAcknowledgeNoCommitAfterTheCreationOfAChoiceFile(t *testing.T) {
+	runRecoveryBesideLaterVoters(t, false, func(f *fixture, others []int) {
+		f.isDivergenceExpected.Store(true)
+		f.Heal()
+		time.Sleep(30 * time.Second)
+		f.CutPower(f.listOtherIndexes(others)...)
+		for _, index := range others {
+			f.requireNoError(f.GetFS(index).RemoveAll(divergedPath))
+			f.Restart(index)
+		}
+		client := f.Connect(others...)
+		f.requireCommit(client)
+		for _, index := range others {
+			file, err := f.GetFS(index).Create(f.getChoicePath(index), vfs.WriteCategoryUnspecified)
+			f.requireNoError(err)
+			f.requireNoError(file.Close())
+		}
+		time.Sleep(time.Second)
+		if err := f.putObject(client); err == nil {
+			f.t.Error("a put into the discarded history succeeded, expected an error")
+		}
+	})
+}

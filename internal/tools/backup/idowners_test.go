@@ -117,6 +117,9 @@ func TestRestoreInPlaceOfABackupWithoutIDOwnersKeepsTheTokens(t *testing.T) {
 		requireNoError(t, putWithID(t, service, "acme/other"))
 		_, err = root.CreateToken(t.Context(), quire.TokenOptions{Prefix: "acme/"})
 		requireError(t, err, quire.ErrAlreadyExists)
+		// Release 0.3.0 kept no record of a revoked token, so any prefix may have had an id owner.
+		_, err = root.CreateToken(t.Context(), quire.TokenOptions{Prefix: "other/"})
+		requireError(t, err, quire.ErrAlreadyExists)
 	})
 }
 

@@ -19,6 +19,8 @@ const (
 	// markerPrefix and a hash form the marker key.
 	markerPrefix   = keyspace.RestoreMarkerPrefix
 	holdNamePrefix = "restoring."
+	// comparedAttribute is the metadata key of a marker whose restore has passed its comparison.
+	comparedAttribute = "compared"
 	// deletePageCount is the number of keys that one transaction of deleteKeys deletes.
 	deletePageCount = 1000
 )
@@ -74,17 +76,33 @@ func (r *restorer) selectRestoredManifest(markerKey string) (*manifest, error) {
 	return r.selectManifest(r.options)
 }
 
-// statWithMarker returns the object or nil for each of keys. It fails if the marker is absent.
+// statWithMarker returns the object or nil for each of keys. It fails if the marker is absent or compared.
 func (r *restorer) statWithMarker(ctx context.Context, tx *quire.Tx, keys []string) ([]*quire.ObjectInfo, error) {
 	// The first key selects the gateway, so the marker comes last.
 	results, err := tx.Read(ctx, quire.Reads{Stats: append(slices.Clip(keys), r.markerKey)})
 	if err != nil {
 		return nil, err
 	}
-	if results.Stats[len(keys)] == nil {
+	if marker := results.Stats[len(keys)]; marker == nil || isCompared(marker) {
 		return nil, fmt.Errorf("another client has deleted the marker key %q, or has finished this restore", r.markerKey)
 	}
 	return results.Stats[:len(keys)], nil
+}
+
+func isCompared(marker *quire.ObjectInfo) bool { return marker.Metadata[comparedAttribute] != "" }
+
+// recordComparison keeps later runs from writing objects. Without the receipts, they would miss other clients' deletes.
+func (r *restorer) recordComparison(ctx context.Context) error {
+	_, err := r.client.Transact(ctx, func(tx *quire.Tx) error {
+		_, err := r.statWithMarker(ctx, tx, nil)
+		tx.Put(r.markerKey, r.formatMarkerBody(), quire.WithMetadata(map[string]string{comparedAttribute: "true"}))
+		return err
+	})
+	return err
+}
+
+func (r *restorer) formatMarkerBody() []byte {
+	return fmt.Appendf(nil, "The restore of a backup of version %d is unfinished.\n", r.manifest.version)
 }
 
 // deleteKeys deletes every key under prefix, in transactions that each call checkPrecondition, unless that is nil.

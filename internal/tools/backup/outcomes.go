@@ -110,9 +110,12 @@ func (r *restorer) importOutcomePages(ctx context.Context) error {
 		isOwnerPage := bytes.HasPrefix(page, []byte{api.OwnerPageFormat})
 		hasDecisions, hasOwners = hasDecisions || !isOwnerPage, hasOwners || isOwnerPage
 	}
-	// The backup's own cluster already has its tokens.
-	if hasDecisions && !hasOwners && r.manifest.clusterID != r.client.GetClusterID() {
-		if err := r.client.ImportOutcomes(ctx, []byte(api.UnknownOwnersPage)); err != nil {
+	if hasDecisions && !hasOwners {
+		page := api.UnknownOwnersPage
+		if r.manifest.clusterID == r.client.GetClusterID() {
+			page = api.UnknownFormerOwnersPage
+		}
+		if err := r.client.ImportOutcomes(ctx, []byte(page)); err != nil {
 			return err
 		}
 	}

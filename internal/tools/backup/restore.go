@@ -69,6 +69,29 @@ func Restore(ctx context.Context, client *quire.Client, options Options) (Summar
 		err = r.prepareDestination(ctx)
 	}
 	if err == nil {
+		err = r.restoreContents(ctx)
+	}
+	if err == nil {
+		err = r.deleteKeys(ctx, r.getReceiptPrefix(), nil)
+	}
+	if err == nil {
+		// holdVersion has warned about a read-only backup.
+		_ = r.writeHold(r.getFinalHoldPath())
+		result, err = client.Delete(ctx, r.markerKey)
+	}
+	if err != nil {
+		return Summary{}, fmt.Errorf("%w: %w", ErrUnfinished, err)
+	}
+	return r.finishRestore(ctx, result.Version), nil
+}
+
+// restoreContents writes and compares everything, unless an earlier run has done so.
+func (r *restorer) restoreContents(ctx context.Context) error {
+	results, err := r.client.Read(ctx, quire.Reads{Stats: []string{r.markerKey}})
+	if err == nil && results.Stats[0] != nil && isCompared(results.Stats[0]) {
+		return nil
+	}
+	if err == nil {
 		err = r.restoreObjects(ctx)
 	}
 	if err == nil {
@@ -84,17 +107,9 @@ func Restore(ctx context.Context, client *quire.Client, options Options) (Summar
 		err = r.compareListing(ctx)
 	}
 	if err == nil {
-		err = r.deleteKeys(ctx, r.getReceiptPrefix(), nil)
+		err = r.recordComparison(ctx)
 	}
-	if err == nil {
-		// holdVersion has warned about a read-only backup.
-		_ = r.writeHold(r.getFinalHoldPath())
-		result, err = client.Delete(ctx, r.markerKey)
-	}
-	if err != nil {
-		return Summary{}, fmt.Errorf("%w: %w", ErrUnfinished, err)
-	}
-	return r.finishRestore(ctx, result.Version), nil
+	return err
 }
 
 // confirmCompletion ends a restore that was interrupted after it had sent the delete of its marker.
@@ -136,7 +151,7 @@ func (r *restorer) prepareDestination(ctx context.Context) error {
 	_, err := r.client.Transact(ctx, func(tx *quire.Tx) error {
 		markerKey, err := findMarkerKey(ctx, tx)
 		if markerKey == "" {
-			tx.Put(r.markerKey, fmt.Appendf(nil, "The restore of a backup of version %d is unfinished.\n", r.manifest.version))
+			tx.Put(r.markerKey, r.formatMarkerBody())
 		} else if markerKey != r.markerKey {
 			return newOtherRestoreError(markerKey)
 		}

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"context"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -122,5 +123,30 @@ func TestRestoreResumesAfterTheDeleteOfItsMarker(t *testing.T) {
 		}
 		_, err = Restore(t.Context(), destination, newOptions(fs))
 		requireError(t, err, ErrClusterNotEmpty)
+	})
+}
+
+func TestRestoreThatResumesAfterItsComparisonUndoesNoDelete(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, fs, _ := createBackup(t)
+		destination := startEmptyCluster(t, 1)
+		ctx, interrupt := context.WithCancel(t.Context())
+		defer interrupt()
+		_, err := Restore(ctx, destination, newOptions(observeOperations(fs, func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpCreate && strings.Contains(op.Path, ".final.") {
+				interrupt()
+			}
+			return nil
+		})))
+		requireError(t, err, ErrUnfinished)
+		_, err = destination.Delete(t.Context(), getNoteKey(1))
+		requireNoError(t, err)
+		requireError(t, CheckNoRestore(t.Context(), destination), ErrRestoreInProgress)
+
+		_, err = Restore(t.Context(), destination, newOptions(fs))
+		requireNoError(t, err)
+		requireNoError(t, CheckNoRestore(t.Context(), destination))
+		_, err = destination.Get(t.Context(), getNoteKey(1))
+		requireError(t, err, quire.ErrNotFound)
 	})
 }

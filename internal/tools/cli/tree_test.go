@@ -155,6 +155,24 @@ func TestExportDoesNotWriteThroughLinksToTheOutside(t *testing.T) {
 	requireTree(t, destination, map[string]string{"file": "exported"})
 }
 
+func TestExportByRootKeepsTheOwnerOfAReplacedFile(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("only root can change the owner of a file")
+	}
+	t.Parallel()
+	prefix, destination := getNamespace(t)+"/", t.TempDir()
+	putText(t, prefix+"file", "exported")
+	writeTree(t, destination, map[string]string{"file": "original"})
+	requireNoError(t, os.Chown(filepath.Join(destination, "file"), 1234, 5678))
+	runCommand(t, "export", prefix, destination)
+	requireTree(t, destination, map[string]string{"file": "exported"})
+	info, err := os.Stat(filepath.Join(destination, "file"))
+	requireNoError(t, err)
+	if owner := info.Sys().(*syscall.Stat_t); owner.Uid != 1234 || owner.Gid != 5678 {
+		t.Errorf("the replaced file has the owner %d:%d, expected 1234:5678", owner.Uid, owner.Gid)
+	}
+}
+
 func TestExportKeepsThePermissionsOfAReplacedFile(t *testing.T) {
 	t.Parallel()
 	prefix, destination := getNamespace(t)+"/", t.TempDir()

@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/tools/progress"
@@ -158,7 +159,10 @@ func (x exporter) writeFile(ctx context.Context, path, finalPath string, body io
 		return err
 	}
 	if replaced, err := x.root.Lstat(finalPath); err == nil && replaced.Mode().IsRegular() {
-		// A file system without permission bits refuses the change.
+		// Only root can give a file away, and some file systems have no owners or permission bits.
+		if owner, hasOwner := replaced.Sys().(*syscall.Stat_t); hasOwner && file.Chown(int(owner.Uid), int(owner.Gid)) != nil {
+			_ = file.Chown(-1, int(owner.Gid))
+		}
 		_ = file.Chmod(replaced.Mode().Perm())
 	}
 	if _, err = io.Copy(io.MultiWriter(file, x.progress.NewWriter(ctx)), body); err == nil && (!isSyncShared || !x.isOnRootDevice(file)) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/errcode"
@@ -17,6 +18,8 @@ const (
 	// maxValidationBytes splits a validation, because a record compresses read keys less than written ones.
 	maxValidationBytes = keyspace.MaxRecordBytes / 2
 	readOverheadBytes  = 16
+	// slowAttemptDuration is the shortest conflict window.
+	slowAttemptDuration = time.Second
 )
 
 // RunGuardedTransaction is Client.Transact with a dependency on every written key. A killed command
@@ -28,10 +31,15 @@ func RunGuardedTransaction(ctx context.Context, client *quire.Client, function f
 // commitGuardedAtSnapshot commits a request that has a snapshot and no id. The dependency on its written keys
 // must not abort it, so after a conflict it moves to a newer snapshot, through which its own dependencies are unchanged.
 func (r *Request) commitGuardedAtSnapshot(ctx context.Context, client *quire.Client, uploads []*quire.Upload) (quire.Result, error) {
+	startTime := time.Now()
 	result, err := r.commitOnce(api.WithWriteDependency(ctx), client, uploads, quire.AtSnapshot(r.Snapshot))
 	firstAbort, _ := errors.AsType[*quire.Error](err)
 	if !errors.Is(err, quire.ErrConflict) {
 		return result, err
+	}
+	if time.Since(startTime) >= slowAttemptDuration {
+		// At most one transfer of the bodies then lies between two validations.
+		ctx = api.WithBodyUploads(ctx)
 	}
 	validatedSnapshot, dependencies := r.Snapshot, r.listDependencies()
 	result, err = RunGuardedTransaction(ctx, client, func(tx *quire.Tx) error {
