@@ -343,3 +343,24 @@ The changes that the table omits only add tests or cases. Nobody else has checke
 
 The journal admitted a remainder that had no test and no row in the README. It is an **open bug**: `TestKnownIssueMoveBehindManyLockHoldersExhaustsItsAttempts`.
 One fixed refusal had no test. `TestTxnCopiesTheDirectoryOfItsTokenWithoutAFinalSlash` fails without that fix.
+
+## The fixes after 3abe91e
+
+This review is model-made, by a model that wrote none of the changes. It read every change to an existing test or harness up to c60c2d9, and did not run the old forms.
+CI, the scripts and the planted defects are unchanged. Nothing needed restoring. The changes that the table omits add tests or cases, move code, or turn a known issue into a normal test.
+
+| Change | Verdict |
+|---|---|
+| Two checks that `ReadBody` and `Watch` fit the default gRPC limit are known issues, and a third expects 4 MiB | **Weaker**, and justified: they passed only by shortening the answer, against the schema of 0.3.0. Both keep their sizes, and have a row in the README |
+| `TestLargePDFWaitsForSpillSpaceOnTheSmallestNode` replaced a known issue | The same peak limit, in the child that refused. **Narrower**: it no longer demands the text without spill space |
+| The large encrypted PDF file is skipped with `-short` | **Narrower** in the race run only. The normal run has the same file and limit |
+| The lost-body test expects `damaged` beside an intact duplicate | Justified, since the old count depended on partitions. The counts stay exact, with one more check |
+| Two recovery tests take the operator's step for the later voters | Justified. The old forms demanded the loss of acknowledged commits. All assertions remain, and a divergence after the step fails |
+| The test of a large body's admission reads its counter later | As strict. Simultaneous admissions now count against it, with the same exact count and hold time |
+| Test clients may write hidden keys | As strict: they could before, and so still reach the node's checks. `TestProgramsCannotWriteHiddenKeys` uses an ordinary client |
+| The format tests add a version offset; two more files may use the wall clock | As strict. The offset is 0 for the old archives, and those files handle S3 dates |
+| `TestUndecidedIDWithANewerSnapshotSkipsNoValidation` expects an abort, not an unknown outcome | Stricter. It still checks the body |
+
+The review also read the tests that 8a64b4f named in the guarantees. Two rows named a test of something else: a changing file in `put` instead of `import`, and JSON syntax instead of unknown fields.
+The `ETag` row lacked a test of a changed body, and the rows of exit codes and of a backup under load said more than their tests. All five are corrected.
+No named test sent a request without TLS to a node with a key. `TestClusterKeySecuresClientsAndPeers` now does.

@@ -164,6 +164,9 @@ func TestClusterKeySecuresClientsAndPeers(t *testing.T) {
 			t.Errorf("%s returned %d, expected %d", test.path, statusCode, test.statusCode)
 		}
 	}
+	if statusCode, _ := sendRequest(t, client, "http://"+config.Endpoints[0]+"/metrics", "", addToken); statusCode != http.StatusBadRequest {
+		t.Errorf("a request without TLS returned status %d, expected 400", statusCode)
+	}
 }
 
 func TestPeerOfAnotherReleaseIsRefusedAndLoggedOnce(t *testing.T) {
