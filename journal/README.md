@@ -360,3 +360,5 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - [A restore that resumed after its comparison undid a delete](bug-resumed-restore-undoes-delete.md)
 - [A slow `txn` with a snapshot expired between two validations](bug-slow-txn-expires-between-validations.md)
 - [A running node committed beside a new `follow-history` file](bug-running-node-ignores-choice-file.md)
+- [A voter that another history had removed was told to empty its directory](bug-removed-voter-told-to-empty.md)
+- [The forced removal of a node with unreadable data recorded no loss](bug-forced-removal-of-unreadable-data.md)

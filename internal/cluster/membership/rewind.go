@@ -40,7 +40,8 @@ func (f *Fence) requestRewind(ctx context.Context, answer *membershippb.Recoveri
 			!hasDivergedBy(identity.TermEnds, gap, rewind.Version) && !hasDivergedBy(currentEnds, gap, rewind.Version)
 	})
 	if f.isRemovedIn(answer.Map) {
-		f.env.OnFatal(fmt.Errorf("%w; it is no longer a member, so empty %s to join as a new one, "+
+		f.env.OnFatal(fmt.Errorf("%w; it is no longer a member of the recovered history, which lacks any later commit of this node's own; "+
+			"to keep or back up those commits, stop the recovered nodes and start this one again; to discard them, empty %s to join as a new member, "+
 			"once `quire cluster status` reports no unavailable data", cause, f.member.config.Directory))
 		return
 	}

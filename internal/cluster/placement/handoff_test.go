@@ -115,8 +115,8 @@ func TestHandoffWithoutAnUploadCheckGetsOne(t *testing.T) {
 }
 
 func TestForcedRemovalOfAPossibleOnlyCopyAcceptsItsLoss(t *testing.T) {
-	for _, c := range []struct{ isHandoff, arePeersUnverified, expectsLoss bool }{
-		{isHandoff: true, expectsLoss: true}, {arePeersUnverified: true, expectsLoss: true}, {},
+	for _, c := range []struct{ isHandoff, arePeersUnverified, isUnreadable, expectsLoss bool }{
+		{isHandoff: true, expectsLoss: true}, {arePeersUnverified: true, expectsLoss: true}, {isUnreadable: true, expectsLoss: true}, {},
 	} {
 		m := newModel(t, 1, 7, 1, new(uint32(1)))
 		m.settle()
@@ -131,7 +131,11 @@ func TestForcedRemovalOfAPossibleOnlyCopyAcceptsItsLoss(t *testing.T) {
 				m.input.Health[peerID].Report.UnverifiedGroups = []uint64{group.Id}
 			}
 		}
-		m.input.Health[id] = NodeHealth{}
+		if c.isUnreadable {
+			m.input.Health[id].Report.UnreadableItemCount = 1
+		} else {
+			m.input.Health[id] = NodeHealth{}
+		}
 		// The repetition must change nothing.
 		for range 2 {
 			next, err := RemoveNode(m.input, id, true)

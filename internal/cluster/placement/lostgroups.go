@@ -59,7 +59,8 @@ func listOnlyCopyGroups(input Input, id topology.NodeID) (groupIDs []uint64) {
 	removed := p.getMember(id)
 	isOtherDown := func(m *member) bool { return m != removed && m.isMember() && !m.IsUp }
 	for _, set := range p.groups {
-		if removed.isMember() && set.mayHaveOnlyCopy(removed) && (slices.Contains(set.pendingHandoffs, removed) || !slices.ContainsFunc(set.members, isOtherDown)) {
+		mayHaveOnlyCopy := removed.isMember() && (set.mayHaveOnlyCopy(removed) || slices.Contains(set.members, removed) && removed.hasUncountedData())
+		if mayHaveOnlyCopy && (slices.Contains(set.pendingHandoffs, removed) || !slices.ContainsFunc(set.members, isOtherDown)) {
 			groupIDs = append(groupIDs, set.id)
 		}
 	}

@@ -64,10 +64,13 @@ func runFixture(t *testing.T, options testcluster.Options, test func(*testing.T,
 			}
 		}
 		options.OnNodeFailure = func(index int, err error) {
-			if f.isDivergenceExpected.Load() && strings.Contains(err.Error(), "has diverged") {
+			switch {
+			case f.isDivergenceExpected.Load() && strings.Contains(err.Error(), "has diverged"):
 				_, _ = fmt.Fprint(choicePathRecorder{f, index}, err)
-			} else if !strings.Contains(err.Error(), "no longer a member") {
+			case !strings.Contains(err.Error(), "no longer a member"):
 				t.Errorf("node %d failed: %v", index, err)
+			case strings.Contains(err.Error(), "it is no longer a member") && !strings.Contains(err.Error(), "back up"):
+				t.Errorf("node %d has met another history, and its error advises no backup: %v", index, err)
 			}
 		}
 		startCluster(f, options)
