@@ -29,6 +29,11 @@ So that documents do not wait for ever, macOS and file systems without `fallocat
 
 **Tests.** `TestLargePDFWaitsForSpillSpaceOnTheSmallestNode` fails without the fix. See also `TestRefusedBufferIsATransientError`.
 
+**Regression.** A model-made tester found that eight PDF files that each fit failed each other, since the limit is that of the process. The first was indexed after 17 to 26 s, and all after 26 to 36 s.
+The child now repeats a refused extraction that overlapped another, one at a time and up to four times. A retry may use a further sixteenth of the node's memory, for the waiting bodies. It omits the text
+that was already sent, and fails if that differs. The first version always failed there, so a refused attempt no longer flushes its output. The files now take 5 and 17 s, against 3 and 7 s on a free disk.
+See `TestDocumentThatFitsAloneIsExtractedAfterAConcurrentOne` and `TestOutputBeforeARefusedBufferIsAPrefixOfTheText`.
+
 ## Keys and recovery
 
 Bindings grew with the stored keys. After 200 copies of a folder with 4,000 long keys, the node had reached 678 MiB with an eighth of them indexed, and the index grew further after a restart.

@@ -11,6 +11,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/contenttype"
 	"github.com/palisade-docs/quire/internal/index/analysis"
 	"github.com/palisade-docs/quire/internal/index/extraction/pdfium"
+	"github.com/palisade-docs/quire/internal/index/extraction/spillmemory"
 )
 
 // MaxDocumentBytes is the size of the largest body whose text is extracted. Plain text has no limit.
@@ -61,6 +62,10 @@ func writeTextWithBudget(ctx context.Context, output io.Writer, body []byte, var
 	}()
 	e := extractor{ctx: ctx, output: bufio.NewWriter(output), budget: limits, alternativeTextBytes: limits.textBytes}
 	reason := e.extractBody(body, variant)
+	if errors.Is(e.err, spillmemory.ErrCannotSpill) {
+		// The buffered output may end with the separators of an incomplete page, which a retry could not continue.
+		return e.err
+	}
 	if e.isPartial {
 		reason = cmp.Or(reason, Partial)
 	}

@@ -3,6 +3,7 @@
 package extraction
 
 import (
+	"errors"
 	"io"
 	"strings"
 	"testing"
@@ -35,6 +36,23 @@ func TestRefusedBufferIsATransientError(t *testing.T) {
 			if err == nil || !strings.Contains(err.Error(), "cannot spill") || maxBytes > 128<<20 {
 				t.Fatalf("%s with a limit of %d bytes: error %v, expected refusals and then a success", name, maxBytes, err)
 			}
+		}
+	}
+}
+
+// A retry can continue the output only if that is a prefix of the complete text.
+func TestOutputBeforeARefusedBufferIsAPrefixOfTheText(t *testing.T) {
+	if testing.Short() {
+		t.Skip("under the race detector PDFium is interpreted, and needs minutes")
+	}
+	body := extractiontest.BuildPDF("first) Tj " + strings.Repeat("(a) Tj ", 50_000) + "(last")
+	expected := "first" + strings.Repeat("a", 50_000) + "last"
+	// These limits admit PDFium's initial memory, and refuse a growth within the page.
+	for _, maxBytes := range []int64{19 << 20, 20 << 20} {
+		var text strings.Builder
+		err := WriteText(spillmemory.WithPolicy(t.Context(), spillmemory.Policy{MaxUnspilledBytes: maxBytes}), &text, body, Variant{})
+		if !errors.Is(err, spillmemory.ErrCannotSpill) || !strings.HasPrefix(expected, text.String()) {
+			t.Errorf("limit of %d bytes: output %.20q with error %v, expected a prefix of %.20q and a refusal", maxBytes, &text, err, expected)
 		}
 	}
 }

@@ -38,9 +38,8 @@ func alignExtent(byteCount int) int {
 
 // ReserveBuffer returns an empty Buffer that can grow to maxBytes, which is positive. The caller closes it.
 func ReserveBuffer(ctx context.Context, maxBytes int) (*Buffer, error) {
-	policy, _ := ctx.Value(policyKey{}).(Policy)
 	reserved, err := unix.Mmap(-1, 0, alignExtent(maxBytes), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
-	return &Buffer{policy: policy, reserved: reserved}, err
+	return &Buffer{policy: GetPolicy(ctx), reserved: reserved}, err
 }
 
 // GrowTo returns the buffer with the length byteCount, which is at least the previous one.
@@ -66,7 +65,7 @@ func (b *Buffer) addExtent(extent []byte) error {
 		b.addFileExtent(extent)
 	} else if maxBytes := b.policy.MaxUnspilledBytes; maxBytes > 0 && totalBytes > maxBytes {
 		b.addAnonymousBytes(-len(extent))
-		return fmt.Errorf("extraction buffers need over %d bytes and cannot spill to %q; free disk space or raise --memory-mib: %w", maxBytes, b.policy.Directory, spillError)
+		return fmt.Errorf("extraction buffers need over %d bytes and %w to %q; free disk space or raise --memory-mib: %w", maxBytes, ErrCannotSpill, b.policy.Directory, spillError)
 	}
 	return nil
 }

@@ -1,6 +1,12 @@
 package spillmemory
 
-import "context"
+import (
+	"context"
+	"errors"
+)
+
+// ErrCannotSpill is the cause of a growth that fails above Policy.MaxUnspilledBytes.
+var ErrCannotSpill = errors.New("cannot spill")
 
 // Policy decides which bytes spill to files. With the zero Policy none do.
 type Policy struct {
@@ -17,4 +23,10 @@ type policyKey struct{}
 // WithPolicy returns a context whose buffers follow policy.
 func WithPolicy(ctx context.Context, policy Policy) context.Context {
 	return context.WithValue(ctx, policyKey{}, policy)
+}
+
+// GetPolicy returns the zero Policy if ctx has none.
+func GetPolicy(ctx context.Context) Policy {
+	policy, _ := ctx.Value(policyKey{}).(Policy)
+	return policy
 }

@@ -70,15 +70,21 @@ type Document struct {
 }
 
 func (d Document) writeText(ctx context.Context, output io.Writer) error {
-	body, release, err := spillmemory.AllocateBytes(ctx, int(d.Size))
-	if err != nil {
+	var body []byte
+	var release func()
+	if err := processRetries.runExtraction(ctx, output, func(ctx context.Context, _ io.Writer) (err error) {
+		body, release, err = spillmemory.AllocateBytes(ctx, int(d.Size))
+		return err
+	}); err != nil {
 		return err
 	}
 	defer release()
 	if _, err := io.ReadFull(d.Body, body); err != nil {
 		return err
 	}
-	return extraction.WriteText(ctx, output, body, d.Variant)
+	return processRetries.runExtraction(ctx, output, func(ctx context.Context, output io.Writer) error {
+		return extraction.WriteText(ctx, output, body, d.Variant)
+	})
 }
 
 // OpenText returns the output of WriteText as a stream, which ends with convertError of its result.

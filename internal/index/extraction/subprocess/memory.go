@@ -44,6 +44,13 @@ func getSpillPolicy() spillmemory.Policy {
 	}
 }
 
+// addRetryAllowance raises MaxUnspilledBytes by the limit of the bodies, which the documents that wait for a retry still hold.
+func addRetryAllowance(ctx context.Context) context.Context {
+	policy := spillmemory.GetPolicy(ctx)
+	policy.MaxUnspilledBytes += policy.MaxUnspilledBytes / (bodyMemoryDivisor / unspilledMemoryDivisor)
+	return spillmemory.WithPolicy(ctx, policy)
+}
+
 // copyingWriter passes only copies to output. A canceled HTTP/2 stream may read its last write after its buffer is unmapped.
 type copyingWriter struct {
 	output io.Writer
