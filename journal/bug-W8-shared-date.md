@@ -68,3 +68,16 @@ A process cannot step its own clock, so the check on real processes stated `chan
 Cost: at most 288 hidden keys a day, and one commit for the first read of a period. A date condition that passes takes one more read. While commits are unavailable, such reads
 wait 1 s, once in 10 s, and their dates are unprotected until the gateway's retry succeeds. An object that is written in a closed period, after a step back of over 10 minutes
 or after a corrected forward step of both a gateway and a node, gets no 304 for its own date and fails `If-Unmodified-Since` with it.
+
+### A period that is closed at the start of a restore
+
+A model-made tester found that a running gateway could close a period again between a restore's deletion of the hidden keys and its marker. The restored objects of that period then
+counted as modified since their own date. The transaction that puts the marker now deletes the periods, and a gateway reads the marker in the transaction that closes one.
+`TestPeriodThatIsClosedAtTheStartOfARestoreAffectsNoRestoredObject` failed before.
+
+### Open: a stated date whose period has no record
+
+The same tester showed that a backward step still hides a write if the gateway restarts before it can commit a period, or if an earlier release stated the date.
+`TestKnownIssueClockStepHidesAWriteAfterAGatewayLosesAPendingPeriod` shows it. No fix was built. The cluster then stores nothing about the stated date, so after the read window its state
+equals that of an object that was written once, at the earlier time. Closing all periods at a gateway's start would read every key, and a native write could still precede it.
+Refusing the read would make old objects unreadable through S3 on full disks, and would not cover earlier releases. A floor under the change times is rejected above.

@@ -147,17 +147,37 @@ func (r *restorer) prepareDestination(ctx context.Context) error {
 	if err := r.deleteKeys(ctx, keyspace.HiddenPrefix, CheckNoRestore); err != nil {
 		return err
 	}
-	// Only a finished restore ends the refusal of chosen ids, so the marker is put also beside another client's write.
-	_, err := r.client.Transact(ctx, func(tx *quire.Tx) error {
-		markerKey, err := findMarkerKey(ctx, tx)
-		if markerKey == "" {
-			tx.Put(r.markerKey, r.formatMarkerBody())
-		} else if markerKey != r.markerKey {
-			return newOtherRestoreError(markerKey)
+	for hasMarker := false; !hasMarker; {
+		if _, err := r.client.Transact(ctx, func(tx *quire.Tx) (err error) {
+			hasMarker, err = r.putMarker(ctx, tx)
+			return err
+		}); err != nil {
+			return err
 		}
-		return err
-	})
-	return err
+	}
+	return nil
+}
+
+// putMarker deletes a page of the date periods that an S3 gateway has closed again, and puts the marker with the last page.
+// Only a finished restore ends the refusal of chosen ids, so the marker is put also beside another client's write.
+func (r *restorer) putMarker(ctx context.Context, tx *quire.Tx) (hasMarker bool, err error) {
+	if markerKey, err := findMarkerKey(ctx, tx); err != nil || markerKey == r.markerKey {
+		return err == nil, err
+	} else if markerKey != "" {
+		return false, newOtherRestoreError(markerKey)
+	}
+	periods, err := tx.List(ctx, keyspace.DatePeriodsPrefix, quire.Recursive(), quire.WithLimit(deletePageCount))
+	if err != nil {
+		return false, err
+	}
+	for _, entry := range periods.Entries {
+		tx.Delete(entry.Key)
+	}
+	if periods.NextStart != "" {
+		return false, nil
+	}
+	tx.Put(r.markerKey, r.formatMarkerBody())
+	return true, nil
 }
 
 func newOtherRestoreError(markerKey string) error {

@@ -32,7 +32,7 @@ func (s *Server) migrateBuckets(ctx context.Context) error {
 	if _, err := root.Stat(ctx, bucketMigrationKey); !errors.Is(err, quire.ErrNotFound) {
 		return err
 	}
-	if err := s.checkNoRestore(ctx); err != nil {
+	if err := checkNoRestore(ctx, root); err != nil {
 		return err
 	}
 	for item, err := range root.Scan(ctx, "") {

@@ -93,8 +93,8 @@ func (s *Server) getPeriodState(date time.Time, version quire.Version) periodSta
 }
 
 // checkNoRestore returns errRestoreInProgress if a restore has yet to write objects with old dates.
-func (s *Server) checkNoRestore(ctx context.Context) error {
-	for item, err := range s.callers.root.Scan(ctx, keyspace.RestoreMarkerPrefix, quire.Recursive()) {
+func checkNoRestore(ctx context.Context, reader quire.Reader) error {
+	for item, err := range reader.Scan(ctx, keyspace.RestoreMarkerPrefix, quire.Recursive()) {
 		if err != nil {
 			return err
 		} else if keyspace.IsRestoreMarker(item.Key) {
@@ -121,7 +121,7 @@ func (s *Server) closePeriods(ctx context.Context, periods []keyspace.DatePeriod
 					tx.Put(reads.Stats[index], nil, quire.WithContentType(uploadContentType))
 				}
 			}
-			return s.checkNoRestore(ctx)
+			return checkNoRestore(ctx, tx)
 		})
 		if err != nil {
 			return err

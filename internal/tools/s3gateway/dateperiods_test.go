@@ -1,6 +1,9 @@
 package s3gateway
 
 import (
+	"context"
+	"errors"
+	"net"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -11,7 +14,10 @@ import (
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/node"
+	"github.com/palisade-docs/quire/internal/rpc/api"
+	"github.com/palisade-docs/quire/internal/testing/knownissue"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 	"github.com/palisade-docs/quire/internal/tools/backup"
 	"github.com/palisade-docs/quire/internal/tools/progress"
@@ -187,5 +193,69 @@ func TestReadDuringARestoreClosesNoPeriodUntilItEnds(t *testing.T) {
 		f.requireSuccess(nil, f.server.removeDateRecords(f.Context(), time.Now().Add(-dateRecordRetention)))
 		f.expectModified(second, false)
 		f.expectModified(putOldObject("acme/third"), true)
+	})
+}
+
+func TestPeriodThatIsClosedAtTheStartOfARestoreAffectsNoRestoredObject(t *testing.T) {
+	runWithClockFixture(t, func(f *clockFixture) {
+		f.setClockOffset(-time.Hour)
+		unchanged := f.recreateObject("acme/key", "body")
+		f.setClockOffset(0)
+		options := backup.Options{FS: vfs.NewMem(), Directory: "/backup", Warn: func(string) {}, Progress: &progress.Counters{}}
+		f.requireSuccess(backup.Create(f.Context(), f.client, options))
+		f.requireSuccess(f.client.Delete(f.Context(), unchanged.Key))
+		// The restore needs several commits to delete these records.
+		f.requireSuccess(f.server.callers.root.Transact(f.Context(), func(tx *quire.Tx) error {
+			for version := range quire.Version(5000) {
+				dateRecord{key: unchanged.Key, version: version}.addPut(tx)
+			}
+			return nil
+		}))
+		closer := lifetime.NewGroup()
+		defer closer.Stop()
+		closer.Start(func(ctx context.Context) {
+			for err := error(nil); ctx.Err() == nil && !errors.Is(err, errRestoreInProgress); time.Sleep(100 * time.Microsecond) {
+				err = f.server.closePeriods(ctx, []keyspace.DatePeriod{keyspace.GetDatePeriod(unchanged.ChangeTime)})
+			}
+		})
+		f.requireSuccess(backup.Restore(f.Context(), f.connectWithLatency(), options))
+		f.expectModified(unchanged, false)
+	})
+}
+
+// delayedConn delays each read by 1 ms.
+type delayedConn struct{ net.Conn }
+
+func (c delayedConn) Read(buffer []byte) (int, error) {
+	defer time.Sleep(time.Millisecond)
+	return c.Conn.Read(buffer)
+}
+
+func (f *clockFixture) connectWithLatency() *quire.Client {
+	config := f.cluster.GetClientConfig()
+	dial := config.Dial
+	config.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+		connection, err := dial(ctx, address)
+		return delayedConn{connection}, err
+	}
+	client, err := quire.Connect(api.WithHiddenWrites(f.Context()), config)
+	f.requireSuccess(nil, err)
+	f.Cleanup(func() { client.Close() })
+	return client
+}
+
+func TestKnownIssueClockStepHidesAWriteAfterAGatewayLosesAPendingPeriod(t *testing.T) {
+	knownissue.ExpectFailure(t, "is modified since")
+	runWithClockFixture(t, func(f *clockFixture) {
+		f.setClockOffset(-time.Hour)
+		first := f.recreateObject("acme/key", "first")
+		f.setClockOffset(0)
+		f.server.periods.recordFailure()
+		f.newRequest().recordOpenDates("", first)
+		f.replaceGateway()
+		f.requireSuccess(nil, f.server.removeDateRecords(f.Context(), time.Now().Add(-dateRecordRetention)))
+		f.setClockOffset(-2 * time.Hour)
+		f.recreateObject(first.Key, "second")
+		f.expectModified(first, true)
 	})
 }
