@@ -142,27 +142,7 @@ func (r *request) commitDeletes(deleteKeys func(ctx context.Context, tx *quire.T
 	if err != nil {
 		return err
 	}
-	// A request with a group class deletes its key unconditionally.
-	if r.groupClass == "" || witnessKey != r.getObjectKey() {
-		r.restrictGroupClass("with witness " + witnessKey)
-		var witnessVersion quire.Version
-		err = r.runTransaction(func(ctx context.Context, tx *quire.Tx) error {
-			if err := deleteKeys(ctx, tx); err != nil {
-				return err
-			}
-			witness, err := tx.Stat(ctx, witnessKey)
-			// A witness that others keep writing would win every conflict, whereas the listing below waits for a turn.
-			if witnessVersion = cmp.Or(witnessVersion, witness.Version); errors.Is(err, quire.ErrNotFound) || err == nil && witness.Version != witnessVersion {
-				return errWitnessDeleted
-			}
-			return err
-		})
-		if !errors.Is(err, errWitnessDeleted) {
-			return err
-		}
-	}
-	r.restrictGroupClass("with a marker")
-	return r.runTransaction(func(ctx context.Context, tx *quire.Tx) error {
+	deleteWithMarker := func(ctx context.Context, tx *quire.Tx) error {
 		if _, err := r.readBucket(ctx, tx); err != nil {
 			return err
 		}
@@ -170,7 +150,26 @@ func (r *request) commitDeletes(deleteKeys func(ctx context.Context, tx *quire.T
 			return err
 		}
 		return r.putMarkerIfEmpty(ctx, tx)
-	})
+	}
+	// A request with a group class deletes its key unconditionally.
+	if r.groupClass == "" || witnessKey != r.getObjectKey() {
+		r.restrictGroupClass("with witness " + witnessKey)
+		var witnessVersion quire.Version
+		_, err = r.commitWithFallback(func(ctx context.Context, tx *quire.Tx) error {
+			if err := deleteKeys(ctx, tx); err != nil {
+				return err
+			}
+			witness, err := tx.Stat(ctx, witnessKey)
+			// A witness that others keep writing would win every conflict, whereas the listing of deleteWithMarker waits for a turn.
+			if witnessVersion = cmp.Or(witnessVersion, witness.Version); errors.Is(err, quire.ErrNotFound) || err == nil && witness.Version != witnessVersion {
+				return errWitnessDeleted
+			}
+			return err
+		}, deleteWithMarker)
+		return err
+	}
+	r.restrictGroupClass("with a marker")
+	return r.runTransaction(deleteWithMarker)
 }
 
 func (r *request) putMarkerIfEmpty(ctx context.Context, tx *quire.Tx) error {

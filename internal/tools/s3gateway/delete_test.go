@@ -2,6 +2,7 @@ package s3gateway
 
 import (
 	"context"
+	"sync"
 	"testing"
 	"time"
 
@@ -49,6 +50,40 @@ func TestDeleteStopsDependingOnAWitnessThatIsRewritten(t *testing.T) {
 		})
 		if err != nil || attemptCount > 3 {
 			f.Errorf("the delete returned %v after %d attempts, expected nil after at most 3", err, attemptCount)
+		}
+	})
+}
+
+func TestDeleteKeepsItsKeyLockWhenItsWitnessIsRewritten(t *testing.T) {
+	runWithClockFixture(t, func(f *clockFixture) {
+		f.recreateObject("acme/key", "old")
+		version := f.recreateObject("acme/witness", "body").Version
+		newQueuedRequest := func() *request {
+			r := f.newRequest()
+			r.bucket, r.key, r.guard = "acme", "key", latewrite.NewGuard(nil, time.Minute, r.startTime, version)
+			r.queueWrite()
+			return r
+		}
+		putResult := make(chan error, 1)
+		startPut := sync.OnceFunc(func() {
+			go func() {
+				putResult <- newQueuedRequest().runTransaction(func(_ context.Context, tx *quire.Tx) error {
+					tx.Put("acme/key", []byte("new"))
+					return nil
+				})
+			}()
+			time.Sleep(10 * time.Millisecond)
+			f.requireSuccess(f.client.Put(f.Context(), "acme/witness", nil))
+		})
+		f.requireSuccess(nil, newQueuedRequest().commitDeletes(func(ctx context.Context, tx *quire.Tx) error {
+			tx.Delete("acme/key")
+			_, err := tx.GetSnapshot(ctx)
+			startPut()
+			return err
+		}))
+		f.requireSuccess(nil, <-putResult)
+		if _, err := f.client.Stat(f.Context(), "acme/key"); err != nil {
+			f.Errorf("the put that followed the delete is lost: %v", err)
 		}
 	})
 }

@@ -33,6 +33,12 @@ func (r *request) runTransaction(function transactionFunc) error {
 
 // commitTransaction is runTransaction with the version of the commit.
 func (r *request) commitTransaction(function transactionFunc) (quire.Version, error) {
+	return r.commitWithFallback(function, nil)
+}
+
+// commitWithFallback continues with fallback, unless that is nil, once function returns errWitnessDeleted.
+// It keeps the lock of the key and the stall timer, so that fallback undoes no later write.
+func (r *request) commitWithFallback(function, fallback transactionFunc) (quire.Version, error) {
 	var committedVersion quire.Version
 	parent := r.ctx
 	if r.isQueued {
@@ -56,6 +62,11 @@ func (r *request) commitTransaction(function transactionFunc) (quire.Version, er
 	}
 	ctx, cancel := context.WithTimeout(parent, transactionTimeout)
 	defer cancel()
+	ungroupedCtx := ctx
+	if fallback != nil {
+		ungroupedCtx, cancel = context.WithTimeout(r.ctx, transactionTimeout)
+		defer cancel()
+	}
 	for {
 		result, err := r.client.Transact(ctx, func(tx *quire.Tx) error {
 			if err := function(ctx, tx); err != nil || r.guard == nil {
@@ -63,6 +74,11 @@ func (r *request) commitTransaction(function transactionFunc) (quire.Version, er
 			}
 			return r.checkAttempt(ctx, tx)
 		})
+		if fallback != nil && errors.Is(err, errWitnessDeleted) {
+			// fallback has other reads than the members of the write group.
+			function, fallback, ctx = fallback, nil, ungroupedCtx
+			continue
+		}
 		if errors.Is(err, errStalled) {
 			result, err = r.commitAtKnownVersion(ctx, function)
 		}
