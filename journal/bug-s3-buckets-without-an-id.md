@@ -12,3 +12,8 @@ Doing so at each start was rejected: a native copy of S3 objects would become a 
 
 Cost: a write by a token inside a bucket takes two to four more reads. A write of over 30 s into a bucket without a record may wait 2 s for the journal.
 The migration lists every prefix that has only native objects, once.
+
+**Regression.** A model-made test showed that valid puts then got `NoSuchBucket`, after a native recursive delete or a token's delete of the last object.
+The evidence is now a hidden key that only DeleteBucket writes, at the cost of one more write there (`TestWriteInProgressOutlivesDeletesOfObjects`).
+
+**Open.** The gateway notes the bucket only after the first 8 KiB of a body (`TestKnownIssuePutWhoseHeaderPrecedesDeleteBucketRevivesTheBucket`). No fix was tried.

@@ -271,7 +271,9 @@ func (r *request) commitBucketDeletion(deleteHiddenKeys func(ctx context.Context
 		// Writes in flight depend on the marker's key, also if it is absent.
 		tx.Delete(r.getBucketPrefix())
 		tx.DeletePrefix(r.getBucketPrefix())
-		return deleteHiddenKeys(ctx, tx, bucketID)
+		err = deleteHiddenKeys(ctx, tx, bucketID)
+		r.recordBucketDeletion(tx)
+		return err
 	})
 }
 

@@ -63,16 +63,32 @@ func (t *writeTarget) checkWitness(ctx context.Context) error {
 	case err != nil:
 		return err
 	case current.key == previous.key && current.version == previous.version:
-	case current.key == "" || current.bucketID != previous.bucketID || r.isBucketDeletedSince(ctx, previous, current.snapshot):
+	case current.bucketID != previous.bucketID || r.isBucketDeletedSince(ctx, previous, current.snapshot):
 		return r.newNoSuchBucketError()
 	}
 	t.witness = current
 	return nil
 }
 
-// isBucketDeletedSince reports whether a recursive delete of the whole bucket is known to have followed the snapshot of witness.
+// getBucketDeletionKey returns a hidden key that never exists, and that only DeleteBucket writes.
+// A bucket name may be too long for it.
+func (r *request) getBucketDeletionKey() (key string, isValid bool) {
+	key = r.getBucketRecordKey() + ".quire-s3/deleted"
+	return key, len(key) <= quire.MaxKeyBytes
+}
+
+func (r *request) recordBucketDeletion(tx *quire.Tx) {
+	if key, isValid := r.getBucketDeletionKey(); isValid {
+		tx.Delete(key)
+	}
+}
+
+// isBucketDeletedSince reports whether a DeleteBucket is known to have followed the snapshot of witness.
 func (r *request) isBucketDeletedSince(ctx context.Context, witness bucketWitness, through quire.Version) bool {
 	root, tombstone := r.server.callers.root, keyspace.FormatPrefixTombstone(r.getBucketPrefix())
+	if key, isValid := r.getBucketDeletionKey(); isValid {
+		tombstone = key
+	}
 	if info, err := root.Stat(ctx, witness.key); err == nil && info.Version == witness.version {
 		return false
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/testing/knownissue"
 )
 
 func TestWriteInProgressNoticesOnlyTheDeletionOfItsBucket(t *testing.T) {
@@ -27,11 +28,7 @@ func checkBucketDeletionDuringWrite(t *testing.T, commitDelay time.Duration) {
 				target := writeTarget{request: r, key: "acme/team/key", witness: witness}
 				for _, isDeleted := range []bool{false, true} {
 					if isDeleted {
-						f.requireSuccess(f.client.Transact(f.Context(), func(tx *quire.Tx) error {
-							tx.DeletePrefix(r.getBucketPrefix())
-							tx.DeletePrefix(r.getBucketRecordKey())
-							return nil
-						}))
+						f.commitBucketDeletion(r)
 					}
 					f.recreateObject("acme/first", "body")
 					time.Sleep(commitDelay)
@@ -42,6 +39,60 @@ func checkBucketDeletionDuringWrite(t *testing.T, commitDelay time.Duration) {
 			})
 		}
 	}
+}
+
+func TestWriteInProgressOutlivesDeletesOfObjects(t *testing.T) {
+	for tokenPrefix, addWrites := range map[string]func(*quire.Tx){
+		"acme/team/": func(tx *quire.Tx) { tx.Delete("acme/team/first") },
+		"": func(tx *quire.Tx) {
+			tx.DeletePrefix("acme/")
+			tx.Put("acme/second", nil)
+		},
+	} {
+		runWithClockFixture(t, func(f *clockFixture) {
+			f.recreateObject("acme/team/first", "body")
+			r := f.newRequest()
+			r.bucket, r.tokenPrefix = "acme", tokenPrefix
+			witness, err := r.findBucketWitness()
+			f.requireSuccess(nil, err)
+			tx := f.client.Begin()
+			addWrites(tx)
+			f.requireSuccess(tx.Commit(f.Context()))
+			target := writeTarget{request: r, key: "acme/team/key", witness: witness}
+			if _, _, err := target.readState(f.Context(), f.client.Begin()); err != nil {
+				f.Errorf("token prefix %q: the error is %v, expected none", tokenPrefix, err)
+			}
+		})
+	}
+}
+
+func TestKnownIssuePutWhoseHeaderPrecedesDeleteBucketRevivesTheBucket(t *testing.T) {
+	knownissue.ExpectFailure(t, "expected NoSuchBucket")
+	runWithClockFixture(t, func(f *clockFixture) {
+		f.recreateObject("acme/", "")
+		r := f.newRequest()
+		r.bucket, r.tokenPrefix = "acme", "acme/team/"
+		time.Sleep(200 * time.Millisecond)
+		f.commitBucketDeletion(r)
+		witness, err := r.findBucketWitness()
+		if err == nil {
+			target := writeTarget{request: r, key: "acme/team/key", witness: witness}
+			_, _, err = target.readState(f.Context(), f.client.Begin())
+		}
+		if !isNoSuchBucket(err) {
+			f.Errorf("the error is %v, expected NoSuchBucket", err)
+		}
+	})
+}
+
+// commitBucketDeletion commits the writes of DeleteBucket, also if the bucket of r has objects.
+func (f *clockFixture) commitBucketDeletion(r *request) {
+	f.requireSuccess(f.client.Transact(f.Context(), func(tx *quire.Tx) error {
+		tx.DeletePrefix(r.getBucketPrefix())
+		tx.DeletePrefix(r.getBucketRecordKey())
+		r.recordBucketDeletion(tx)
+		return nil
+	}))
 }
 
 func TestBucketsOfEarlierReleasesGetRecordsOnce(t *testing.T) {
