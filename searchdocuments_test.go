@@ -103,3 +103,31 @@ func TestTextSearchMatchesFileNames(t *testing.T) {
 		requireEqual(t, "keys after a move", searchKeys(t, client, "", "outlook annual -q3"), "plans/Outlook.docx")
 	})
 }
+
+func TestEncodedTextIsFoundOrPartial(t *testing.T) {
+	runWithCluster(t, oneNode, func(t *testing.T, _ *testcluster.Cluster, client *quire.Client) {
+		streamedPrefix := strings.Repeat(" ", 1<<20)
+		for index, test := range []struct {
+			body     string
+			expected quire.TextStatus
+		}{
+			{`{"city": "in\nZ\u00fcrich"}`, quire.TextIndexed},
+			{"[" + streamedPrefix + `"Z\u00fcrich"]`, quire.TextIndexed},
+			{streamedPrefix + `Z&#252;rich`, quire.TextIndexed},
+			{"city;Z\xfcrich\r\n", quire.TextIndexed},
+			{streamedPrefix + "Z\xfcrich", quire.TextIndexed},
+			{"<html>Z\xfcrich", quire.TextIndexed},
+			{"Zurich \xe4\xee\xe3\xee\xe2\xee\xf0", quire.TextPartial},              // Windows-1251
+			{streamedPrefix + "Zurich \x93\x8c\x8b\x9e\x81\x42", quire.TextPartial}, // Shift JIS
+			{"Zurich a\x00b\x00", quire.TextPartial},
+		} {
+			scope := fmt.Sprint(index, "/")
+			result, err := client.Put(t.Context(), scope+"a", []byte(test.body), quire.WithContentType("text/plain"))
+			requireNoError(t, err)
+			status, err := client.GetTextStatus(t.Context(), scope+"a", quire.WithMinVersion(result.Version))
+			requireNoError(t, err)
+			requireEqual(t, "status in scope "+scope, status, test.expected)
+			requireEqual(t, "keys in scope "+scope, searchKeys(t, client, scope, "Zürich"), scope+"a")
+		}
+	})
+}

@@ -70,6 +70,7 @@ Figures here are history, taken at the commit that added them. The current ones 
 - [Text segments and query evaluation](text-segments.md)
 - [Tokenizer](tokenizer.md)
 - [Extracting the text of documents](document-extraction.md)
+- [`indexed` only if no text was left unread](extraction-coverage.md)
 - [Slow bodies and other tenants](deferred-documents.md)
 - [Words as people type them, and file names](typed-words.md)
 - [Search queries: one version across partitions and pages](search-queries.md)
@@ -172,6 +173,9 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - W13: [Equal bytes and an equal type gave different hits](bug-W13-equal-bytes-equal-hits.md)
 - W14: [Files were reported as indexed although their words were not found](bug-W14-displayed-text-missed.md)
 - W15: [The console showed stale and unknown values as current](bug-W15-stale-console.md)
+- W16, W18: [Escapes and Windows-1252 bytes hid words](bug-W16-W18-escapes-and-legacy-bytes.md)
+- W17: [Chart labels and spreadsheet footers were not found](extraction-coverage.md)
+- W19: [A filter in a query matched nothing](bug-W19-filter-syntax-matched-nothing.md)
 - [C1: one commit of deep keys exhausted every voter](bug-C1-conflict-history-memory.md)
 - [C2: copies within one commit expanded without a reservation](bug-C2-commit-expansion.md)
 - [C3: a backlog of large commits exhausted replicas and voters](bug-C3-backlog-memory.md)

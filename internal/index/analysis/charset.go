@@ -51,11 +51,23 @@ func isDecoded(body []byte, charset string) bool {
 }
 
 // NewDecodingReader returns the text of body as valid UTF-8. A byte order mark overrides charset.
+// In UTF-8, which an empty or unknown charset stands for, invalid bytes are decoded as Windows-1252.
 func NewDecodingReader(body io.Reader, charset string) io.Reader {
 	var fallback transform.Transformer = transform.Nop
 	if declared, err := htmlindex.Get(charset); err == nil && charset != DefaultCharset {
 		fallback = declared.NewDecoder()
 	}
 	// BOMOverride does not validate the bytes after a UTF-8 byte order mark.
-	return transform.NewReader(transform.NewReader(body, unicode.BOMOverride(fallback)), unicode.UTF8.NewDecoder())
+	return transform.NewReader(transform.NewReader(body, unicode.BOMOverride(fallback)), new(legacyByteDecoder))
+}
+
+// HasUndecodedText reports whether Text has U+FFFD, which every decoder substitutes for input that it cannot read,
+// or a single byte between NULs, as UTF-16 without a byte order mark has.
+func (b *Batch) HasUndecodedText() bool {
+	for rest, hasNUL := b.Text, true; hasNUL; {
+		if _, rest, hasNUL = bytes.Cut(rest, []byte{0}); len(rest) > 1 && rest[0] != 0 && rest[1] == 0 {
+			return true
+		}
+	}
+	return bytes.Contains(b.Text, []byte("\ufffd"))
 }

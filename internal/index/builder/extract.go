@@ -31,8 +31,7 @@ func (l *lineage) addBody(ctx context.Context, writer *segment.Writer, job token
 	if !isStreamed(descriptor) {
 		switch {
 		case extraction.IsPlainText(body.content, variant):
-			text, textType := extraction.GetBufferedText(body.content, descriptor.ContentType)
-			writer.AddBytes(document, text, textType)
+			writer.AddBytes(document, extraction.GetBufferedText(body.content, variant), "")
 		case extraction.IsBinary(body.content, variant):
 			writer.AddSkipped(document, string(extraction.NotText))
 		case !job.allowsContainer && extraction.IsContainer(body.content, variant):
@@ -48,11 +47,7 @@ func (l *lineage) addBody(ctx context.Context, writer *segment.Writer, job token
 	case err != nil:
 		return err
 	case extraction.IsPlainText(head, variant):
-		text, textType, err := extraction.OpenPlainText(reader, head[:contenttype.HeadBytes], descriptor.ContentType, openBody)
-		if err != nil {
-			return err
-		}
-		return l.addLongText(writer, document, text, textType)
+		return l.addLongText(writer, document, extraction.OpenPlainText(reader, head, variant, openBody))
 	case extraction.IsBinary(head, variant):
 		writer.AddSkipped(document, string(extraction.NotText))
 		return nil
@@ -74,7 +69,7 @@ func (l *lineage) addExtractedText(ctx context.Context, writer *segment.Writer, 
 	})
 	head, err := io.ReadAll(io.LimitReader(text, maxBufferedBodyBytes+1))
 	if err == nil && len(head) > maxBufferedBodyBytes {
-		err = l.addLongText(writer, document, io.MultiReader(bytes.NewReader(head), text), "")
+		err = l.addLongText(writer, document, io.MultiReader(bytes.NewReader(head), text))
 	} else if err == nil {
 		writer.AddBytes(document, head, "")
 	}
@@ -90,10 +85,10 @@ func (l *lineage) addExtractedText(ctx context.Context, writer *segment.Writer, 
 }
 
 // addLongText adds text whose postings may spill to files.
-func (l *lineage) addLongText(writer *segment.Writer, document uint32, text io.Reader, contentType string) error {
+func (l *lineage) addLongText(writer *segment.Writer, document uint32, text io.Reader) error {
 	// Most texts need no spill, so an unwritable directory matters only if the writer fails.
 	directoryError := l.host.config.FS.MkdirAll(l.directory.GetSpillPath(), 0o700)
-	if err := writer.AddDocument(document, text, contentType); err != nil {
+	if err := writer.AddDocument(document, text, ""); err != nil {
 		return errors.Join(err, directoryError)
 	}
 	return nil

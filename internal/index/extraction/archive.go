@@ -16,6 +16,7 @@ import (
 )
 
 const (
+	openDocumentManifest = "META-INF/manifest.xml"
 	maxArchiveEntryCount = 100_000
 	// maxXMLTokenBytes bounds a tag or a run of text, which the decoder holds in memory.
 	maxXMLTokenBytes = 8 << 20
@@ -25,7 +26,8 @@ const (
 // archive is a ZIP file whose XML parts are being read.
 type archive struct {
 	*extractor
-	files []*zip.File
+	files        []*zip.File
+	visitedParts map[*zip.File]bool
 	// patternsByName maps the lower-case name of a part to its entry in patternsByPartType.
 	patternsByName map[string]string
 	// hasCellEscapes applies decodeCellEscapes to all character data.
@@ -43,25 +45,47 @@ func (e *extractor) extractArchive(body []byte) SkipReason {
 	if reader == nil || hasExcessCompressedBytes(reader.File, len(body)) {
 		return Damaged
 	}
-	a := &archive{extractor: e, files: reader.File}
+	a := &archive{extractor: e, files: reader.File, visitedParts: map[*zip.File]bool{}}
 	switch a.readPartTypes(); {
 	case a.hasPart("word/document*.xml"):
-		return a.writeParts(getOfficeRole, "word/document*.xml", "word/footnotes.xml", "word/endnotes.xml", "word/comments.xml",
+		return a.writeParts(officeDialect, "word/document*.xml", "word/footnotes.xml", "word/endnotes.xml", "word/comments.xml",
 			"word/header*.xml", "word/footer*.xml", "word/diagrams/data*.xml", "word/charts/chart*.xml")
 	case a.hasPart("ppt/presentation.xml"):
-		return a.writeParts(getOfficeRole, "ppt/slides/*.xml", "ppt/notesSlides/*.xml", "ppt/comments/*.xml", "ppt/diagrams/data*.xml", "ppt/charts/chart*.xml")
+		return a.writeParts(officeDialect, "ppt/slides/*.xml", "ppt/notesSlides/*.xml", "ppt/comments/*.xml", "ppt/diagrams/data*.xml", "ppt/charts/chart*.xml")
 	case a.hasPart("xl/workbook.xml"):
 		a.writeWorkbook()
-		return a.writeParts(getOfficeRole, "xl/comments*.xml", "xl/drawings/*.xml", "xl/charts/chart*.xml")
+		return a.writeParts(officeDialect, "xl/comments*.xml", "xl/drawings/*.xml", "xl/charts/chart*.xml")
 	case a.hasPart("xl/workbook.bin"):
 		return UnsupportedFormat
 	case a.hasEncryptedParts():
 		return Encrypted
 	case a.hasPart("content.xml") && a.hasPart(openDocumentManifest):
-		return a.writeParts(getOpenDocumentRole, "content.xml", "styles.xml", "*/content.xml")
+		return a.writeParts(openDocumentDialect, "content.xml", "styles.xml", "*/content.xml")
 	}
 	return NotText
 }
+
+// writeParts writes the text of the parts that match patterns, then that of all others, and returns a.reason.
+func (a *archive) writeParts(markup dialect, patterns ...string) SkipReason {
+	for _, pattern := range patterns {
+		writer := markupWriter{extractor: a.extractor, dialect: markup}
+		a.visitTokens(pattern, writer.visitToken)
+		a.flushAsides()
+	}
+	a.writeRemainingParts(markup)
+	return a.reason
+}
+
+// hasEncryptedParts reports whether the archive is an OpenDocument file with a password.
+func (a *archive) hasEncryptedParts() (isEncrypted bool) {
+	a.visitTokens(openDocumentManifest, func(token xml.Token) {
+		element, isStart := token.(xml.StartElement)
+		isEncrypted = isEncrypted || isStart && element.Name.Local == "encryption-data"
+	})
+	return isEncrypted
+}
+
+func getPartName(part *zip.File) string { return strings.ReplaceAll(part.Name, `\`, "/") }
 
 // hasExcessCompressedBytes reports whether files have more compressed bytes than their archive, so that they overlap.
 // Each would decompress the shared bytes again, and empty deflate blocks yield no output to charge.
@@ -81,7 +105,7 @@ func (a *archive) hasPart(pattern string) bool { return len(a.findParts(pattern)
 // findParts returns the files that match pattern by name or by type, with slide2.xml before slide10.xml.
 func (a *archive) findParts(pattern string) (parts []*zip.File) {
 	for _, file := range a.files {
-		name := strings.ReplaceAll(file.Name, `\`, "/")
+		name := getPartName(file)
 		if isMatch, _ := path.Match(pattern, name); isMatch || a.patternsByName[strings.ToLower(name)] == pattern {
 			parts = append(parts, file)
 		}
@@ -97,6 +121,7 @@ func (a *archive) visitTokens(pattern string, visit func(xml.Token)) {
 		if a.reason != "" || a.err != nil {
 			return
 		}
+		a.visitedParts[part] = true
 		if err := a.decodePart(part, visit); errors.Is(err, TooLarge) {
 			a.reason = TooLarge
 		} else if err != nil {

@@ -41,6 +41,12 @@ func (e *extractor) closeAside() {
 	e.asides.open = e.asides.open[:last]
 }
 
+func (e *extractor) writeAside(text []byte) {
+	e.openAside()
+	e.writeBytes(text)
+	e.closeAside()
+}
+
 // flushAsides closes and writes all asides. Their text has been charged to the budget.
 func (e *extractor) flushAsides() {
 	for len(e.asides.open) > 0 {

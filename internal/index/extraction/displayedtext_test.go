@@ -86,7 +86,7 @@ func TestUTF8LabelOverridesOnlyAnOutdatedDeclaration(t *testing.T) {
 		expectPhrase(t, "<html><meta charset="+test.charset+">"+test.word, GetVariant(&object.Descriptor{ContentType: contenttype.HTML}), test.expected)
 		body := []byte(`<?xml version="1.0" encoding="` + test.charset + `"?>` + test.word)
 		for _, contentType := range []string{contenttype.XML, "application/xml;Charset=UTF-8"} {
-			if terms := analysis.ListTerms(GetBufferedText(body, contentType)); !slices.Contains(terms, test.expected) {
+			if terms := analysis.ListTerms(GetBufferedText(body, GetVariant(&object.Descriptor{ContentType: contentType})), ""); !slices.Contains(terms, test.expected) {
 				t.Errorf("body %q of type %q has the terms %q, expected %q", body, contentType, terms, test.expected)
 			}
 		}

@@ -42,7 +42,7 @@ func listExamples() []example {
 			"word/document.xml", `<w:p><w:r><w:t>Kün</w:t></w:r> <w:r><w:t>digung</w:t><w:tab/><w:t>R&amp;D</w:t><w:delText>old</w:delText>`+
 				`<w:instrText>PAGE</w:instrText></w:r></w:p><mc:Fallback><w:t>copy</w:t></mc:Fallback><w:p><w:t>next</w:t></w:p>`), "kundigung r d next note"},
 		{"pptx", buildZip("ppt/presentation.xml", "", "ppt/slides/slide10.xml", `<a:p><a:t>ten</a:t></a:p>`, "ppt/slides/slide2.xml", `<a:p><a:t>two</a:t></a:p>`,
-			"ppt/slideMasters/slideMaster1.xml", `<a:t>Click</a:t>`, "ppt/notesSlides/notesSlide1.xml", `<a:p><a:t>notes</a:t></a:p>`), "two ten notes"},
+			"ppt/slideMasters/slideMaster1.xml", `<p:sp><p:ph/><a:t>Click</a:t></p:sp>`, "ppt/notesSlides/notesSlide1.xml", `<a:p><a:t>notes</a:t></a:p>`), "two ten notes"},
 		{"xlsx", buildZip(
 			"xl/workbook.xml", `<sheet name="Plan"/>`,
 			"xl/sharedStrings.xml", `<si><t>unused</t></si><si><r><t>bud</t></r><r><t>get</t></r><rPh><t>guide</t></rPh></si>`,

@@ -79,7 +79,7 @@ func writeTextWithBudget(ctx context.Context, output io.Writer, body []byte, var
 func (e *extractor) extractBody(body []byte, variant Variant) SkipReason {
 	switch detectFormat(body, variant) {
 	case contenttype.PlainText:
-		e.writeDecodedText(body, variant.Charset)
+		e.extractPlainText(body, variant)
 	case contenttype.HTML:
 		e.extractHTML(body, variant)
 	case contenttype.Mail:
@@ -126,10 +126,17 @@ func (e *extractor) writeString(text string) {
 
 // writeDecodedText is writeBytes of decodeText, without a copy of the text. That may have three times the bytes of body.
 func (e *extractor) writeDecodedText(body []byte, charset string) {
-	byteCount := countDecodedBytes(body, charset)
-	if e.chargeBytes(&e.budget.textBytes, byteCount) {
-		// The anonymous struct hides ReadFrom, which would bypass the buffer.
-		_, e.err = io.CopyBuffer(struct{ io.Writer }{e.getWriter()}, analysis.NewDecodingReader(bytes.NewReader(body), charset), make([]byte, min(byteCount+1, 32<<10)))
+	e.copyText(analysis.NewDecodingReader(bytes.NewReader(body), charset))
+}
+
+// copyText is writeBytes for a reader whose only error is io.EOF.
+func (e *extractor) copyText(text io.Reader) {
+	buffer := make([]byte, 4<<10)
+	for e.err == nil {
+		byteCount, err := text.Read(buffer)
+		if e.writeBytes(buffer[:byteCount]); err != nil {
+			return
+		}
 	}
 }
 

@@ -1,124 +1,101 @@
 package extraction
 
-import "encoding/xml"
-
-const openDocumentManifest = "META-INF/manifest.xml"
-
-// elementRole is a set of flags that says what an XML element means for the text.
-type elementRole uint8
-
-const (
-	// roleText makes the character data in the element text.
-	roleText elementRole = 1 << iota
-	// roleBreak separates words at both tags of the element.
-	roleBreak
-	// roleHidden omits everything in the element.
-	roleHidden
-	// roleAside moves the text of the element behind the text that surrounds it.
-	roleAside
-	// roleUnreadable stands for text in another format, which is not extracted.
-	roleUnreadable
-	// roleFloating positions the content of the element outside the line of its anchor.
-	roleFloating
-	// roleInlineBreak is roleBreak, except within a floating or hidden element.
-	roleInlineBreak
+import (
+	"bytes"
+	"encoding/xml"
+	"regexp"
+	"unicode"
 )
 
-// getOfficeRole covers WordprocessingML and DrawingML, which split words over runs at will.
-func getOfficeRole(localName string) elementRole {
-	switch localName {
-	case "t":
-		return roleText
-	case "text":
-		return roleText | roleBreak
-	case "p", "br", "cr", "tab", "ptab", "noBreakHyphen", "sym", "footnoteReference", "endnoteReference":
-		return roleBreak
-	case "txbxContent":
-		return roleAside | roleInlineBreak
-	case "anchor":
-		return roleFloating
-	case "altChunk", "OLEObject", "oleObj":
-		return roleUnreadable
-	case "Fallback", "moveFrom", "rt", "rPh": // Repeated content, and phonetic guides.
-		return roleHidden
-	}
-	return 0
+// markupWriter writes the text of a sequence of XML tokens. It sets isPartial for letters that its dialect does not account for.
+type markupWriter struct {
+	*extractor
+	dialect
+	textDepth, hiddenDepth, floatingDepth int
+	// leafRole is the role of the last tag if that was a start tag.
+	leafRole                 elementRole
+	numberFormat             numberFormat
+	hasText, isInPlaceholder bool
 }
 
-func getOpenDocumentRole(localName string) elementRole {
-	switch localName {
-	case "p", "h":
-		return roleText | roleBreak
-	case "s", "tab", "line-break", "title", "desc", "creator":
-		return roleBreak
-	case "annotation":
-		return roleAside
-	case "note", "frame", "custom-shape":
-		return roleAside | roleBreak
-	case "object-ole":
-		return roleUnreadable
-	case "tracked-changes", "binary-data", "ruby-text":
-		return roleHidden
-	}
-	return 0
-}
-
-// writeParts writes the text of the parts that match patterns, and returns a.reason.
-func (a *archive) writeParts(getRole func(localName string) elementRole, patterns ...string) SkipReason {
-	for _, pattern := range patterns {
-		textDepth, hiddenDepth, floatingDepth, hasText := 0, 0, 0, false
-		applyTag := func(name xml.Name, depthChange int) {
-			role := getRole(name.Local)
-			if role&roleText != 0 {
-				textDepth += depthChange
-			}
-			if role&roleHidden != 0 {
-				hiddenDepth += depthChange
-			}
-			if role&roleFloating != 0 {
-				floatingDepth += depthChange
-			}
-			if role&roleInlineBreak != 0 && floatingDepth == 0 && hiddenDepth == 0 {
-				role |= roleBreak
-			}
-			if role&roleBreak != 0 && hasText {
-				a.writeBreak()
-				hasText = false
-			}
-			if role&roleAside != 0 && depthChange > 0 {
-				a.openAside()
-			} else if role&roleAside != 0 {
-				a.closeAside()
-				hasText = true // The surrounding text may end within a word.
-			}
-			a.isPartial = a.isPartial || role&roleUnreadable != 0
+func (w *markupWriter) visitToken(token xml.Token) {
+	switch token := token.(type) {
+	case xml.StartElement:
+		if w.leafRole = w.applyTag(token.Name.Local, 1); w.leafRole&roleNumberFormat != 0 {
+			w.numberFormat = numberFormat{}
 		}
-		a.visitTokens(pattern, func(token xml.Token) {
-			switch token := token.(type) {
-			case xml.StartElement:
-				applyTag(token.Name, 1)
-				if formValue := getAttribute(token, "current-value"); formValue != "" && hiddenDepth == 0 {
-					a.writeString(formValue + "\n") // OpenDocument lists the controls of a form outside its paragraphs.
-				}
-			case xml.EndElement:
-				applyTag(token.Name, -1)
-			case xml.CharData:
-				if textDepth > 0 && hiddenDepth == 0 {
-					a.writeBytes(token)
-					hasText = true
-				}
+		for _, name := range w.textAttributes[token.Name.Local] {
+			if value := getAttribute(token, name); value != "" && w.hiddenDepth == 0 {
+				w.writeAside([]byte(value))
 			}
-		})
-		a.flushAsides()
+		}
+	case xml.EndElement:
+		w.applyTag(token.Name.Local, -1)
+		w.leafRole = 0
+	case xml.CharData:
+		if w.hiddenDepth <= 0 && !w.isInPlaceholder {
+			w.writeCharacterData(token)
+		}
 	}
-	return a.reason
 }
 
-// hasEncryptedParts reports whether the archive is an OpenDocument file with a password.
-func (a *archive) hasEncryptedParts() (isEncrypted bool) {
-	a.visitTokens(openDocumentManifest, func(token xml.Token) {
-		element, isStart := token.(xml.StartElement)
-		isEncrypted = isEncrypted || isStart && element.Name.Local == "encryption-data"
+func (w *markupWriter) writeCharacterData(text []byte) {
+	switch {
+	case w.textDepth > 0:
+		w.writeBytes(text)
+		w.hasText = true
+	case w.leafRole&roleValue != 0:
+		w.writeString(w.numberFormat.formatNumber(string(text), false) + "\n")
+	case w.leafRole&roleNumberFormat != 0:
+		w.numberFormat = parseNumberFormat(string(text))
+	case w.leafRole&rolePageHeader != 0:
+		w.writeAside(removePageHeaderCodes(text))
+	case w.leafRole&roleSetting == 0 && bytes.ContainsFunc(text, unicode.IsLetter):
+		w.isPartial = true
+	}
+}
+
+func (w *markupWriter) applyTag(localName string, depthChange int) elementRole {
+	role := w.getRole(localName)
+	if role&roleText != 0 {
+		w.textDepth += depthChange
+	}
+	if role&roleHidden != 0 {
+		w.hiddenDepth += depthChange
+	}
+	if role&roleFloating != 0 {
+		w.floatingDepth += depthChange
+	}
+	if role&roleInlineBreak != 0 && w.floatingDepth == 0 && w.hiddenDepth == 0 {
+		role |= roleBreak
+	}
+	if role&roleBreak != 0 && w.hasText {
+		w.writeBreak()
+		w.hasText = false
+	}
+	if role&roleAside != 0 && depthChange > 0 {
+		w.openAside()
+	} else if role&roleAside != 0 {
+		w.closeAside()
+		w.hasText = true // The surrounding text may end within a word.
+	}
+	w.isPartial = w.isPartial || role&roleUnreadable != 0
+	w.isInPlaceholder = w.omitsPlaceholders && (localName == "ph" || w.isInPlaceholder && localName != "sp")
+	return role
+}
+
+// pageHeaderCode matches a font, a color, a font size, or a code of one character.
+var pageHeaderCode = regexp.MustCompile(`&("[^"]*"|K[[:xdigit:]+-]{6}|\d+|.)`)
+
+// removePageHeaderCodes deletes the codes that format characters, and replaces those of sections and fields by a space.
+func removePageHeaderCodes(text []byte) []byte {
+	return pageHeaderCode.ReplaceAllFunc(text, func(code []byte) []byte {
+		switch {
+		case code[1] == '&':
+			return code[1:]
+		case bytes.ContainsAny(code[1:2], `"KBIUESOH0123456789`):
+			return nil
+		}
+		return []byte(" ")
 	})
-	return isEncrypted
 }

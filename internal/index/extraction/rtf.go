@@ -72,10 +72,14 @@ func (e *extractor) parseRTF(body []byte, charset string) (reason SkipReason, ha
 	if declared, err := htmlindex.Get(charset); err == nil && !isUTF8 {
 		p.documentEncoding, p.hasDeclaredEncoding = declared, true
 	}
+	replacement := "\ufffd"
+	if e.isAlternativeReading {
+		replacement = " " // The first reading has decoded invalid UTF-8.
+	}
 	for reason = Damaged; len(p.input) > 0 && e.err == nil; {
 		if p.input[0] >= utf8.RuneSelf && p.skippedCount <= 0 && !p.isHidden {
 			if hasUnescapedText = true; isUTF8 {
-				p.addText(string(bytes.ToValidUTF8(p.takeWhile(func(_ int, value byte) bool { return value >= utf8.RuneSelf }), []byte("\ufffd"))))
+				p.addText(string(bytes.ToValidUTF8(p.takeWhile(func(_ int, value byte) bool { return value >= utf8.RuneSelf }), []byte(replacement))))
 				continue
 			}
 		}

@@ -23,9 +23,7 @@ func (p *rtfParser) writeGroupText(text []byte) {
 func (p *rtfParser) flushInstruction() {
 	if text, isWordArt := bytes.CutPrefix(p.instruction, []byte("gtextUNICODE")); isWordArt {
 		p.writeBreak()
-		p.openAside()
-		p.writeBytes(text)
-		p.closeAside()
+		p.writeAside(text)
 	} else if match := rubyField.FindSubmatch(p.instruction); match != nil {
 		p.writeBytes(match[1])
 	}

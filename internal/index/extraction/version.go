@@ -1,7 +1,12 @@
 package extraction
 
-// Version identifies the mapping from bodies to text: the rules of this package, whose number a change
-// to them or to a limit must increment, and the parsers. A test compares the modules with go.mod.
-const Version = "extraction 9, " + parserModules
+// Version identifies the mapping from bodies to text. An index with another Version is rebuilt.
+const Version = "extraction " + sourceDigest + ", " + parserModules
 
-const parserModules = "github.com/emersion/go-message v0.18.2, github.com/klippa-app/go-pdfium v1.22.0, golang.org/x/image v0.48.0, golang.org/x/net v0.63.0"
+// sourceDigest covers the code that turns a body into terms. TestVersionCoversTheSource fails and prints
+// the new value after any change to that code other than to comments and white space.
+const sourceDigest = "387b5933cfbcea64"
+
+// A test compares parserModules with go.mod.
+const parserModules = "github.com/emersion/go-message v0.18.2, github.com/klippa-app/go-pdfium v1.22.0, " +
+	"golang.org/x/image v0.48.0, golang.org/x/net v0.63.0, golang.org/x/text v0.44.0"

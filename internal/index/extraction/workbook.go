@@ -69,15 +69,20 @@ func (w *workbook) readNumberFormats() {
 }
 
 // visitValues calls visit with each element named localName, and the text of its t and v elements.
+// It writes the text outside those elements, such as a header.
 func (w *workbook) visitValues(pattern, localName string, visit func(element xml.StartElement, value []byte)) {
 	var element xml.StartElement
 	var value []byte
 	isInValue, isInPhoneticGuide := false, false
+	otherText := markupWriter{extractor: w.extractor, dialect: officeDialect}
+	defer w.flushAsides()
 	w.visitTokens(pattern, func(token xml.Token) {
+		if element.Name.Local == "" {
+			otherText.visitToken(token)
+		}
 		switch token := token.(type) {
 		case xml.StartElement:
 			name := token.Name.Local
-			w.isPartial = w.isPartial || name == "oleObject"
 			if name == localName {
 				element, value = token, value[:0]
 			}

@@ -12,36 +12,6 @@ import (
 	"github.com/palisade-docs/quire/internal/index/analysis"
 )
 
-// OpenPlainText returns the input of the tokenizer and its content type, for a body for which IsPlainText holds.
-// head is the start of body, and reopenBody returns another reader of the whole body.
-func OpenPlainText(body io.Reader, head []byte, contentType string, reopenBody func() io.Reader) (text io.Reader, textType string, err error) {
-	declared := findXMLEncoding(head)
-	if declared == "" {
-		return body, contentType, nil
-	}
-	switch analysis.FindCharset(contentType) {
-	case "":
-	case analysis.DefaultCharset:
-		if isAmbiguous, err := needsUTF8Reading(reopenBody(), declared); isAmbiguous || err != nil {
-			return io.MultiReader(body, strings.NewReader("\n"), analysis.NewDecodingReader(reopenBody(), declared)), contentType, err
-		}
-	default:
-		return body, contentType, nil
-	}
-	return body, "text/xml; charset=" + declared, nil
-}
-
-// GetBufferedText is OpenPlainText for a body in memory.
-func GetBufferedText(body []byte, contentType string) (text []byte, textType string) {
-	if findXMLEncoding(body) == "" {
-		return body, contentType
-	}
-	openBody := func() io.Reader { return bytes.NewReader(body) }
-	reader, textType, _ := OpenPlainText(openBody(), body, contentType, openBody) // A bytes.Reader does not fail.
-	text, _ = io.ReadAll(reader)
-	return text, textType
-}
-
 // needsUTF8Reading reports whether a body with "charset=utf-8" in its content type is read as UTF-8 in addition to
 // declaredCharset, which body names. The label cannot decide between them, since every detected HTML or XML type has it.
 // Nor can the bytes, since text in a double-byte encoding may be valid UTF-8.

@@ -116,8 +116,7 @@ func (b *snippetBuilder) buildSnippet(ctx context.Context, flow admission.Flow, 
 	}
 	variant := extraction.GetVariant(descriptor)
 	if extraction.IsPlainText(head, variant) {
-		text, textType := extraction.GetBufferedText(head, descriptor.ContentType)
-		return query.BuildSnippet(bytes.NewReader(text), textType)
+		return query.BuildSnippet(bytes.NewReader(extraction.GetBufferedText(head, variant)), "")
 	}
 	document := subprocess.Document{Body: io.MultiReader(bytes.NewReader(head), body), Size: descriptor.Size, Variant: variant, Flow: flow}
 	// The extraction ends at the first match. After a timeout or damage, the text so far still gives a snippet.

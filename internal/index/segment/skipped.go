@@ -25,7 +25,8 @@ const PartialReason = string(extraction.Partial)
 
 // MarkPartial records that the text of the last added document is incomplete. The mark counts as one token.
 func (w *Writer) MarkPartial() {
-	if w.err == nil {
+	if w.err == nil && !w.isPartial {
+		w.isPartial = true
 		w.addBatch(analysis.NewTermBatch(skippedTermPrefix + PartialReason))
 	}
 }

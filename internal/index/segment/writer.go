@@ -26,7 +26,9 @@ type Writer struct {
 	nextID uint64
 	// documentStartBytes is GetMemoryBytes before the buffered part of the current document.
 	documentStartBytes int
-	err                error
+	// hasUndecodedText and isPartial describe the last added document.
+	hasUndecodedText, isPartial bool
+	err                         error
 
 	spillFS        vfs.FS
 	spillDirectory string
@@ -60,6 +62,7 @@ func (w *Writer) AddDocument(id uint32, body io.Reader, contentType string) erro
 		w.removeLastDocument()
 		return err
 	}
+	w.finishDocument()
 	return w.err
 }
 
@@ -67,6 +70,7 @@ func (w *Writer) AddDocument(id uint32, body io.Reader, contentType string) erro
 func (w *Writer) AddBytes(id uint32, body []byte, contentType string) {
 	if w.startDocument(id) {
 		w.tokenizer.TokenizeBytes(body, contentType, w.addBatch)
+		w.finishDocument()
 	}
 }
 
@@ -115,7 +119,14 @@ func (w *Writer) startDocument(id uint32) bool {
 	}
 	w.nextID, w.documentStartBytes = uint64(id)+1, w.GetMemoryBytes()
 	w.ids, w.tokenCounts = append(w.ids, id), append(w.tokenCounts, 0)
+	w.hasUndecodedText, w.isPartial = false, false
 	return true
+}
+
+func (w *Writer) finishDocument() {
+	if w.hasUndecodedText {
+		w.MarkPartial()
+	}
 }
 
 func (w *Writer) addBatch(batch *analysis.Batch) bool {
@@ -124,6 +135,7 @@ func (w *Writer) addBatch(batch *analysis.Batch) bool {
 			return false
 		}
 	}
+	w.hasUndecodedText = w.hasUndecodedText || batch.HasUndecodedText()
 	w.tokens = w.terms.appendNumbers(w.tokens, batch)
 	w.tokenCounts[len(w.ids)-1] += uint32(len(batch.Tokens))
 	return true

@@ -2,6 +2,7 @@ package textquery
 
 import (
 	"fmt"
+	"regexp"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -20,6 +21,9 @@ const (
 	// MaxClauseTerms bounds the terms of one word or phrase.
 	MaxClauseTerms = 64
 )
+
+// filterSyntax matches the start of name:value. It does not match a time, a URL, a Windows path, "std::sort" or a final colon.
+var filterSyntax = regexp.MustCompile(`^\+?([A-Za-z][\pL\pN_.-]*):(?:[^\s\pZ:/\\)]|/[^/])`)
 
 // lexeme is an operator, a parenthesis, a clause, or the end of the query.
 type lexeme struct {
@@ -151,6 +155,10 @@ func (l *lexeme) scanText(text string) (rest string, err error) {
 	default:
 		end := findWordEnd(text)
 		content, rest = text[:end], text[end:]
+		if match := filterSyntax.FindStringSubmatch(text); match != nil {
+			return "", newSyntaxError(l.offset, `the filter %s: is not supported; to search for the text itself, put it in quotation marks: "%s"`,
+				match[1], strings.Join(strings.FieldsFunc(content, isQuote), " "))
+		}
 	}
 	rest, isPrefix := strings.CutPrefix(rest, "*")
 	if following, size := utf8.DecodeRuneInString(rest); isPrefix && size > 0 && !isDelimiter(following) {

@@ -92,3 +92,22 @@ func TestQueriesMatchAsTyped(t *testing.T) {
 		}
 	}
 }
+
+func TestFiltersAreRefusedWithAnEquivalentPhrase(t *testing.T) {
+	for text, phrase := range map[string]string{
+		"budget owner:ann": `"owner:ann"`, "budget -type:text/plain": `"type:text/plain"`, "(size:>5)": `"size:>5"`, "path:/a": `"path:/a"`,
+		`owner:"Ann Lee"`: `"owner:"`, "name:*.go": `"name:"`, "meta.owner:(a OR b)": `"meta.owner:"`,
+	} {
+		if _, err := Parse(text); !errcode.Has(err, errcode.InvalidArgument) || !strings.HasSuffix(err.Error(), phrase) {
+			t.Errorf("Parse(%q): error %v, expected invalid_argument that ends with %s", text, err, phrase)
+		}
+		if !parseQuery(t, phrase).MatchBody([]byte(text), "") {
+			t.Errorf("query %s does not match %q", phrase, text)
+		}
+	}
+	for _, text := range []string{"12:30", "Re: budget", "https://example.com/a:b", "std::sort", `C:\Users`, "(note:)", "2024-03-15T10:00"} {
+		if !parseQuery(t, text).MatchBody([]byte(text), "") {
+			t.Errorf("query %q does not match itself", text)
+		}
+	}
+}
