@@ -45,6 +45,11 @@ func WithProgressEvents() WatchOption {
 // WatchEvent is one committed transaction. Every earlier one under the prefix precedes it.
 type WatchEvent struct {
 	Version Version
+	// Time is when the cluster ordered the transaction. It never decreases as Version rises, even if clocks step.
+	// Time and Principal are zero in a progress event, and for a commit of release 0.4.0 or earlier.
+	Time time.Time
+	// Principal is "root", or the principal of the token that committed the transaction.
+	Principal string
 	// Changes holds all of the transaction's writes under the prefix, in key order.
 	Changes []Change
 }
@@ -139,7 +144,10 @@ func (c *Client) fetchRemainingChanges(ctx context.Context, call *routing.Option
 }
 
 func convertTransaction(transaction *quirev1.WatchedTransaction) WatchEvent {
-	event := WatchEvent{Version: transaction.Version, Changes: make([]Change, len(transaction.Changes))}
+	event := WatchEvent{Version: transaction.Version, Principal: transaction.Principal, Changes: make([]Change, len(transaction.Changes))}
+	if transaction.TimeMs != 0 {
+		event.Time = time.UnixMilli(int64(transaction.TimeMs)).UTC()
+	}
 	for index, change := range transaction.Changes {
 		event.Changes[index].Key = change.Key
 		if info := change.Object; info != nil {

@@ -14,10 +14,11 @@ const typicalKeyCount = 16
 
 // commitAttempt is the state of one Commit call.
 type commitAttempt struct {
-	id           string
-	record       certifier.Record
-	outcome      certifier.Outcome
-	nextSnapshot keyspace.Version
+	id            string
+	principalName string
+	record        certifier.Record
+	outcome       certifier.Outcome
+	nextSnapshot  keyspace.Version
 	// deadline is zero for a commit that is not small.
 	deadline   time.Time
 	changeTime changeTime

@@ -5,6 +5,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/base/codec"
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
@@ -17,7 +18,9 @@ import (
 // Commit decides a transaction.
 func (g *Gateway) Commit(ctx context.Context, request *quirev1.CommitRequest) (*quirev1.CommitResponse, error) {
 	startTime := time.Now()
-	attempt := &commitAttempt{id: request.Id, group: request.WriteGroup, guard: GetWriteGuard(ctx), turnTicket: turn.Ticket(request.TurnTicket)}
+	attempt := &commitAttempt{
+		id: request.Id, principalName: getPrincipalName(ctx), group: request.WriteGroup, guard: GetWriteGuard(ctx), turnTicket: turn.Ticket(request.TurnTicket),
+	}
 	attempt.dependsOnWrites = request.DependsOnWrites
 	response, err := g.decideRequest(ctx, request, attempt)
 	g.endOwnTurn(attempt)
@@ -173,9 +176,10 @@ func (g *Gateway) encodeCommit(attempt *commitAttempt, mutations []object.Mutati
 	if descriptorBytes > keyspace.MaxBundleBytes {
 		return batchItem{}, newBundleLimitError(descriptorBytes)
 	}
+	fields := codec.AppendField(make(codec.Fields, 0, 64), object.TagPrincipal, attempt.principalName)
 	item := batchItem{
 		snapshot:   record.Snapshot,
-		bundle:     object.AppendBundle(make([]byte, 0, keyBytes/2+descriptorBytes+128), mutations),
+		bundle:     object.AppendBundle(make([]byte, 0, keyBytes/2+descriptorBytes+128), mutations, fields),
 		recipients: appendRecipients(make([]topology.NodeID, 0, 6), g.config.View.GetState(), mutations),
 	}
 	for _, mutation := range mutations {

@@ -55,7 +55,7 @@ func (g *Gateway) ImportOutcomes(ctx context.Context, request *quirev1.ImportOut
 func (g *Gateway) importOutcome(record *certifier.Record) error {
 	item := batchItem{snapshot: record.Snapshot}
 	if !record.IsResolve {
-		item.bundle = object.AppendBundle(nil, nil)
+		item.bundle = object.AppendBundle(nil, nil, nil)
 		record.BundleHash = object.HashBundle(item.bundle)
 	}
 	item.record = certifier.AppendRecord(nil, record)

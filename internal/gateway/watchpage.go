@@ -48,7 +48,10 @@ func buildWatchResponse(ctx context.Context, memory *memoryMeter, changes shard.
 	}
 	response := &quirev1.WatchResponse{Through: changes.Through}
 	for _, commit := range changes.Commits {
-		transaction := &quirev1.WatchedTransaction{Version: commit.Version, Changes: make([]*quirev1.Change, 0, len(commit.Mutations))}
+		transaction := &quirev1.WatchedTransaction{
+			Version: commit.Version, TimeMs: commit.TimeMs, Principal: commit.GetPrincipal(), Changes: make([]*quirev1.Change, 0, len(commit.Mutations)),
+		}
+		remainingBytes -= transaction.SizeVT()
 		for _, mutation := range commit.Mutations {
 			change, err := convertMutation(memory, commit.Version, mutation)
 			if err != nil {

@@ -151,7 +151,7 @@ func (g *Gateway) retryInGroup(ctx context.Context, member *retryMember, mutatio
 		member.isDecided, member.err = true, err
 		return
 	}
-	follower := &commitAttempt{record: attempt.record}
+	follower := &commitAttempt{record: attempt.record, principalName: attempt.principalName}
 	follower.record.ReadKeys, follower.record.ReadRanges = nil, nil
 	if item, err := g.encodeCommit(follower, mutations); err == nil && len(item.bundle) <= maxBatchBytes/2 && certifier.EncodedRecord(item.record).MarkChained() {
 		member.item = &item

@@ -25,7 +25,12 @@ func (m Mutation) IsDelete() bool { return len(m.Descriptor) == 0 }
 
 // Commit is the mutations of one committed transaction, sorted by key.
 type Commit struct {
-	Version   keyspace.Version
+	Version keyspace.Version
+	// TimeMs is the Unix time that the log assigned. It never decreases as Version rises, and is 0 for a commit of
+	// release 0.4.0 or earlier.
+	TimeMs uint64
+	// Fields are those of the bundle.
+	Fields    codec.Fields
 	Mutations []Mutation
 }
 
@@ -62,7 +67,7 @@ type BundleRef struct {
 func HashBundle(bundle []byte) BundleHash { return sha256.Sum256(bundle) }
 
 // AppendBundle appends the encoding of mutations, which are sorted by key and have distinct keys.
-func AppendBundle(buffer []byte, mutations []Mutation) []byte {
+func AppendBundle(buffer []byte, mutations []Mutation, fields codec.Fields) []byte {
 	keyBytes := 0
 	for _, mutation := range mutations {
 		keyBytes += len(mutation.Key)
@@ -74,7 +79,7 @@ func AppendBundle(buffer []byte, mutations []Mutation) []byte {
 		buffer = codec.AppendBytes(codec.AppendKey(buffer, previous, mutation.Key), mutation.Descriptor)
 		previous = mutation.Key
 	}
-	return buffer
+	return append(buffer, fields...)
 }
 
 // GetDecodedBundleBytes returns the memory of bundle and of its decoded mutations, whose keys are not compressed.
@@ -85,12 +90,12 @@ func GetDecodedBundleBytes(bundle []byte) int {
 	return len(bundle) + mutationCount*int(unsafe.Sizeof(Mutation{})) + int(min(reader.ReadUvarint(), uint64(mutationCount)*keyspace.MaxKeyBytes))
 }
 
-// DecodeBundle appends the mutations of bundle to mutations. Their descriptors alias bundle, and
+// DecodeBundle appends the mutations of bundle to mutations. Their descriptors and the fields alias bundle, and
 // their keys share one allocation.
-func DecodeBundle(mutations []Mutation, bundle []byte) ([]Mutation, error) {
+func DecodeBundle(mutations []Mutation, bundle []byte) ([]Mutation, codec.Fields, error) {
 	reader := codec.NewReader(bundle)
 	if version := reader.ReadUint8(); version != bundleFormatVersion {
-		return nil, fmt.Errorf("bundle has format version %d, expected %d: %w", version, bundleFormatVersion, codec.ErrMalformed)
+		return nil, nil, fmt.Errorf("bundle has format version %d, expected %d: %w", version, bundleFormatVersion, codec.ErrMalformed)
 	}
 	mutationCount := reader.ReadCount()
 	var keys strings.Builder
@@ -103,8 +108,9 @@ func DecodeBundle(mutations []Mutation, bundle []byte) ([]Mutation, error) {
 		keys.Write(key)
 		mutations = append(mutations, Mutation{Key: keys.String()[offset:], Descriptor: reader.ReadBytes()})
 	}
-	if err := reader.Finish(); err != nil {
-		return nil, fmt.Errorf("bundle of %d bytes: %w", len(bundle), err)
+	fields, err := reader.FinishWithFields()
+	if err != nil {
+		return nil, nil, fmt.Errorf("bundle of %d bytes: %w", len(bundle), err)
 	}
-	return mutations, nil
+	return mutations, fields, nil
 }

@@ -15,6 +15,9 @@ const MaxWriteTimeMs = 253_402_300_799_999
 
 const descriptorFormatVersion = 1
 
+// fieldsMarker separates a complete body from the fields. No chunk reference starts with it, since group ids are positive.
+const fieldsMarker = 0
+
 const (
 	flagText = 1 << iota
 	flagInline
@@ -69,6 +72,8 @@ type Descriptor struct {
 	ChangeTimeMs uint64
 	Inline       []byte
 	Chunks       []ChunkRef
+	// Fields follow the body, so a packed listing omits them.
+	Fields codec.Fields
 }
 
 // Append appends the encoding of d to buffer.
@@ -111,20 +116,23 @@ func (d *Descriptor) Append(buffer []byte) []byte {
 	for _, chunk := range d.Chunks {
 		buffer = chunk.Append(buffer)
 	}
+	if len(d.Fields) > 0 {
+		buffer = append(append(buffer, fieldsMarker), d.Fields...)
+	}
 	return buffer
 }
 
 // HasChunks reports whether an encoded Descriptor has chunk references instead of an inline body.
 func HasChunks(encoded []byte) bool { return len(encoded) > 1 && encoded[1]&flagInline == 0 }
 
-// DecodeHeader sets every field of d except Inline and Chunks, which it clears.
+// DecodeHeader sets every field of d except Inline, Chunks and Fields, which it clears.
 func (d *Descriptor) DecodeHeader(encoded []byte) error {
 	reader := codec.NewReader(encoded)
 	_, err := d.readHeader(&reader)
 	return err
 }
 
-// Decode sets every field of d. Inline aliases encoded.
+// Decode sets every field of d. Inline and Fields alias encoded.
 func (d *Descriptor) Decode(encoded []byte) error {
 	reader := codec.NewReader(encoded)
 	flags, err := d.readHeader(&reader)
@@ -133,10 +141,10 @@ func (d *Descriptor) Decode(encoded []byte) error {
 	}
 	var bodySize uint64
 	if flags&flagInline != 0 {
-		d.Inline = reader.GetRemaining()
+		d.Inline = reader.ReadFixed(int(min(d.Size, uint64(len(reader.GetRemaining())))))
 		bodySize = uint64(len(d.Inline))
 	} else {
-		for len(reader.GetRemaining()) > 0 {
+		for len(reader.GetRemaining()) > 0 && (bodySize < d.Size || reader.GetRemaining()[0] != fieldsMarker) {
 			chunk := ReadChunkRef(&reader)
 			d.Chunks = append(d.Chunks, chunk)
 			bodySize += uint64(chunk.Size)
@@ -144,6 +152,12 @@ func (d *Descriptor) Decode(encoded []byte) error {
 	}
 	if reader.Err() != nil || bodySize != d.Size {
 		return fmt.Errorf("descriptor of size %d has %d body bytes: %w", d.Size, bodySize, codec.ErrMalformed)
+	}
+	if len(reader.GetRemaining()) > 0 && (reader.ReadUint8() != fieldsMarker || len(reader.GetRemaining()) == 0) {
+		reader.Fail()
+	}
+	if d.Fields, err = reader.FinishWithFields(); err != nil {
+		return fmt.Errorf("fields of a descriptor of size %d: %w", d.Size, err)
 	}
 	return nil
 }

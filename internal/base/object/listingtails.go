@@ -8,7 +8,7 @@ import (
 )
 
 // The tail of a descriptor is the part that a packed listing lacks: its inline body or its chunk
-// references. The tails of a listing are, for each entry, the length plus 1 and the bytes, or 0 for a
+// references, and its fields. The tails of a listing are, for each entry, the length plus 1 and the bytes, or 0 for a
 // tail above maxListedTailBytes. The tails of joined listings are concatenated.
 const maxListedTailBytes = 128
 

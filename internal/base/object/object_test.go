@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"github.com/palisade-docs/quire/internal/base/codec"
 )
 
 func drawDescriptor(t *rapid.T) Descriptor {
@@ -26,12 +28,16 @@ func drawDescriptor(t *rapid.T) Descriptor {
 	}
 	for range rapid.IntRange(0, 3).Draw(t, "chunkCount") {
 		chunk := rapid.Make[ChunkRef]().Draw(t, "chunk")
+		chunk.GroupID = max(chunk.GroupID, 1)
 		descriptor.Chunks = append(descriptor.Chunks, chunk)
 		descriptor.Size += uint64(chunk.Size)
 	}
 	if descriptor.Chunks == nil {
 		descriptor.Inline = []byte(rapid.String().Draw(t, "inline"))
 		descriptor.Size = uint64(len(descriptor.Inline))
+	}
+	if rapid.Bool().Draw(t, "hasFields") {
+		descriptor.Fields = codec.AppendField(nil, optionalTag, rapid.String().Draw(t, "field"))
 	}
 	return descriptor
 }
@@ -57,11 +63,11 @@ func TestBundleRoundTripAndTruncation(t *testing.T) {
 		for _, key := range slices.Sorted(maps.Keys(writes)) {
 			expected = append(expected, Mutation{Key: key, Descriptor: writes[key]})
 		}
-		bundle := AppendBundle(nil, expected)
-		if decoded, err := DecodeBundle(nil, bundle); err != nil || !slices.EqualFunc(decoded, expected, isEqualMutation) {
+		bundle := AppendBundle(nil, expected, nil)
+		if decoded, _, err := DecodeBundle(nil, bundle); err != nil || !slices.EqualFunc(decoded, expected, isEqualMutation) {
 			t.Fatalf("decoded %v with error %v, expected %v", decoded, err, expected)
 		}
-		if _, err := DecodeBundle(nil, bundle[:rapid.IntRange(0, len(bundle)-1).Draw(t, "length")]); err == nil {
+		if _, _, err := DecodeBundle(nil, bundle[:rapid.IntRange(0, len(bundle)-1).Draw(t, "length")]); err == nil {
 			t.Fatal("a truncated bundle was accepted")
 		}
 	})
@@ -69,26 +75,26 @@ func TestBundleRoundTripAndTruncation(t *testing.T) {
 
 func FuzzDecodeDescriptor(f *testing.F) {
 	f.Add((&Descriptor{Size: 2, Inline: []byte("ab"), Metadata: map[string]string{"k": "v"}}).Append(nil))
-	f.Add((&Descriptor{Size: 9, Chunks: []ChunkRef{{GroupID: 1, Size: 9}}}).Append(nil))
+	f.Add((&Descriptor{Size: 9, Chunks: []ChunkRef{{GroupID: 1, Size: 9}}, Fields: codec.AppendField(nil, optionalTag, "x")}).Append(nil))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		var first, second Descriptor
 		if first.Decode(encoded) != nil {
 			return
 		}
-		if err := second.Decode(first.Append(nil)); err != nil || second.Size != first.Size || second.SHA256 != first.SHA256 {
+		if err := second.Decode(first.Append(nil)); err != nil || second.Size != first.Size || second.SHA256 != first.SHA256 || !bytes.Equal(first.Fields, second.Fields) {
 			t.Fatalf("descriptor %+v became %+v with error %v", first, second, err)
 		}
 	})
 }
 
 func FuzzDecodeBundle(f *testing.F) {
-	f.Add(AppendBundle(nil, []Mutation{{Key: "a/b", Descriptor: []byte("d")}, {Key: "a/c"}}))
+	f.Add(AppendBundle(nil, []Mutation{{Key: "a/b", Descriptor: []byte("d")}, {Key: "a/c"}}, codec.AppendField(nil, TagPrincipal, "root")))
 	f.Fuzz(func(t *testing.T, bundle []byte) {
-		first, err := DecodeBundle(nil, bundle)
+		first, fields, err := DecodeBundle(nil, bundle)
 		if err != nil {
 			return
 		}
-		if second, err := DecodeBundle(nil, AppendBundle(nil, first)); err != nil || !slices.EqualFunc(first, second, isEqualMutation) {
+		if second, secondFields, err := DecodeBundle(nil, AppendBundle(nil, first, fields)); err != nil || !bytes.Equal(fields, secondFields) || !slices.EqualFunc(first, second, isEqualMutation) {
 			t.Fatalf("mutations %v became %v with error %v", first, second, err)
 		}
 	})
@@ -100,7 +106,7 @@ func TestListingRoundTripOmitsBodies(t *testing.T) {
 		for _, key := range rapid.SliceOf(rapid.StringMatching(`[ab/]{1,20}`)).Draw(t, "keys") {
 			descriptor, version := drawDescriptor(t), rapid.Uint64().Draw(t, "version")
 			entries = append(entries, Entry{Key: key, Version: version, Descriptor: descriptor.Append(nil)})
-			descriptor.Inline, descriptor.Chunks = nil, nil
+			descriptor.Inline, descriptor.Chunks, descriptor.Fields = nil, nil, nil
 			expected = append(expected, rebuildEntry(key, version, descriptor))
 		}
 		splitIndex := rapid.IntRange(0, len(entries)).Draw(t, "splitIndex")

@@ -20,7 +20,7 @@ import (
 // any other write, so earlier releases refuse the directory from then on. All versions have the same identity.
 const (
 	oldestDirectoryFormatVersion = 1
-	directoryFormatVersion       = 4
+	directoryFormatVersion       = 5
 )
 
 // The identity is stored twice, because no peer can restore it. The copies are written in this

@@ -13,8 +13,9 @@ import (
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 )
 
-// Blocks of format version 1 have no Position and no Huffman coding. Version 3 added the filter.
-const blockFormatVersion = 3
+// Blocks of format version 1 have no Position and no Huffman coding. Version 3 added the filter, and 4 the
+// times and fields of commits.
+const blockFormatVersion = 4
 
 // Block holds every commit in (After, Through] that writes into Ranges, restricted to Ranges.
 type Block struct {

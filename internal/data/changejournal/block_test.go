@@ -16,7 +16,7 @@ func TestLargeBundleIsEncodedWithoutACopy(t *testing.T) {
 		{Version: 2, Mutations: []object.Mutation{{Key: "a", Descriptor: []byte("small")}}},
 		{Version: 5, Mutations: []object.Mutation{{Key: "b", Descriptor: make([]byte, 100_000)}}},
 	}
-	bundle := object.AppendBundle(nil, commits[1].Mutations)
+	bundle := object.AppendBundle(nil, commits[1].Mutations, nil)
 	header, rest := new(blockEncoder).encode(Block{After: 1, Through: 5, Commits: commits, Bundles: [][]byte{nil, bundle}})
 	if &rest[0] != &bundle[0] {
 		t.Error("the record has a copy of the bundle")

@@ -1,6 +1,7 @@
 package changejournal
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"sort"
@@ -13,9 +14,13 @@ import (
 // mutationOverheadBytes is the size of an object.Mutation.
 const mutationOverheadBytes = 40
 
+// timedCommitsPrefix starts a list of commits that have times. An empty list, and one of release 0.4.0 or earlier, starts
+// with its counts of commits and of mutations, which never have these values.
+const timedCommitsPrefix = "\x00\x01"
+
 // GetCommitBytes returns the size by which commit counts toward a byte limit.
 func GetCommitBytes(commit object.Commit) int {
-	byteCount := len(commit.Mutations) * mutationOverheadBytes
+	byteCount := len(commit.Fields) + len(commit.Mutations)*mutationOverheadBytes
 	for _, mutation := range commit.Mutations {
 		byteCount += len(mutation.Key) + len(mutation.Descriptor)
 	}
@@ -59,48 +64,59 @@ func appendCommits(buffer []byte, commits []object.Commit, bundles [][]byte) []b
 	for _, commit := range commits {
 		mutationCount += len(commit.Mutations)
 	}
+	if len(commits) > 0 {
+		buffer = append(buffer, timedCommitsPrefix...)
+	}
 	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(len(commits))), uint64(mutationCount))
-	var previous keyspace.Version
+	var previous object.Commit
 	for index, commit := range commits {
-		buffer = append(binary.AppendUvarint(buffer, commit.Version-previous), 0, 0, 0, 0)
+		buffer = binary.AppendUvarint(buffer, commit.Version-previous.Version)
+		buffer = append(binary.AppendUvarint(buffer, commit.TimeMs-previous.TimeMs), 0, 0, 0, 0)
 		offset := len(buffer)
 		if bundles != nil && bundles[index] != nil {
 			buffer = append(buffer, bundles[index]...)
 		} else {
-			buffer = object.AppendBundle(buffer, commit.Mutations)
+			buffer = object.AppendBundle(buffer, commit.Mutations, commit.Fields)
 		}
 		binary.LittleEndian.PutUint32(buffer[offset-4:], uint32(len(buffer)-offset))
-		previous = commit.Version
+		previous = commit
 	}
 	return buffer
 }
 
 // sumDecodedBytes returns the memory of the result of DecodeCommits, without decoding or validating the bundles.
 func sumDecodedBytes(encoded []byte) (byteCount int) {
+	encoded, hasTimes := bytes.CutPrefix(encoded, []byte(timedCommitsPrefix))
 	reader := codec.NewReader(encoded)
 	commitCount := reader.ReadCount()
 	reader.ReadCount()
 	for range commitCount {
-		reader.ReadUvarint()
+		if reader.ReadUvarint(); hasTimes {
+			reader.ReadUvarint()
+		}
 		byteCount += object.GetDecodedBundleBytes(reader.ReadFixed(int(reader.ReadUint32())))
 	}
 	return byteCount
 }
 
-// DecodeCommits parses a value written by AppendCommits. The descriptors alias encoded.
+// DecodeCommits parses a value written by AppendCommits. The descriptors and fields alias encoded.
 func DecodeCommits(encoded []byte) ([]object.Commit, error) {
+	encoded, hasTimes := bytes.CutPrefix(encoded, []byte(timedCommitsPrefix))
 	reader := codec.NewReader(encoded)
 	commits := make([]object.Commit, reader.ReadCount())
 	mutations := make([]object.Mutation, 0, reader.ReadCount())
-	var version keyspace.Version
+	var commit object.Commit
 	for index := range commits {
-		version += reader.ReadUvarint()
+		if commit.Version += reader.ReadUvarint(); hasTimes {
+			commit.TimeMs += reader.ReadUvarint()
+		}
 		offset := len(mutations)
 		var err error
-		if mutations, err = object.DecodeBundle(mutations, reader.ReadFixed(int(reader.ReadUint32()))); err != nil {
-			return nil, fmt.Errorf("commit %d: %w", version, err)
+		if mutations, commit.Fields, err = object.DecodeBundle(mutations, reader.ReadFixed(int(reader.ReadUint32()))); err != nil {
+			return nil, fmt.Errorf("commit %d: %w", commit.Version, err)
 		}
-		commits[index] = object.Commit{Version: version, Mutations: mutations[offset:len(mutations):len(mutations)]}
+		commit.Mutations = mutations[offset:len(mutations):len(mutations)]
+		commits[index] = commit
 	}
 	return commits, reader.Finish()
 }

@@ -1,6 +1,7 @@
 package changejournal
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -96,5 +97,5 @@ func decodeHuffman(encoded []byte) ([]byte, error) {
 
 // hasCommits reports whether body may have commits. The encoding of none is never compressed.
 func hasCommits(body []byte) bool {
-	return len(body) < 2 || body[0] != compressionNone || body[1] != 0
+	return !bytes.Equal(body, []byte{compressionNone, 0, 0})
 }

@@ -60,7 +60,7 @@ func (l *fakeLog) Fetch(ctx context.Context, ranges keyspace.RangeSet, after, aw
 		page, floor, changed := feed.Page{Through: l.getVersion()}, l.floor, l.changed
 		for _, commit := range l.model.Commits[after-keyspace.InitialVersion:] {
 			if len(storetest.RestrictCommit(commit, ranges).Mutations) > 0 {
-				page.Commits = append(page.Commits, feed.Commit{Version: commit.Version, Bundle: object.BundleRef{Batch: object.BatchRef{BatchID: commit.Version}}})
+				page.Commits = append(page.Commits, feed.Commit{Version: commit.Version, TimeMs: commit.TimeMs, Bundle: object.BundleRef{Batch: object.BatchRef{BatchID: commit.Version}}})
 			}
 		}
 		l.mutex.Unlock()
@@ -92,7 +92,7 @@ func (l *fakeLog) GetBundles(ctx context.Context, refs []object.BundleRef, maxBy
 		if version <= l.floor || version == l.missingVersion {
 			return nil, errcode.New(errcode.Unavailable, "bundle %d is missing", version)
 		}
-		bundles[index] = object.AppendBundle(nil, l.model.Commits[version-keyspace.InitialVersion-1].Mutations)
+		bundles[index] = object.AppendBundle(nil, l.model.Commits[version-keyspace.InitialVersion-1].Mutations, nil)
 		if maxBytes -= len(bundles[index]); maxBytes <= 0 {
 			break
 		}
@@ -214,7 +214,7 @@ func (c *testCluster) startNode(id topology.NodeID, disk vfs.FS) {
 func (c *testCluster) commit(mutations ...object.Mutation) keyspace.Version {
 	version := c.log.getVersion() + 1
 	c.log.update(func() {
-		c.log.model.Commits = append(c.log.model.Commits, object.Commit{Version: version, Mutations: mutations})
+		c.log.model.Commits = append(c.log.model.Commits, object.Commit{Version: version, TimeMs: version / 2, Mutations: mutations})
 	})
 	return version
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/base/codec"
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/heapsize"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
@@ -147,17 +148,18 @@ func decodeCommits(references []feed.Commit, bundles [][]byte, ranges keyspace.R
 	isFiltered := !ranges.Covers(keyspace.FullRange)
 	for index, reference := range references {
 		offset, bundle := len(mutations), bundles[index]
-		if mutations, err = object.DecodeBundle(mutations, bundle); err == nil && isFiltered {
+		var fields codec.Fields
+		if mutations, fields, err = object.DecodeBundle(mutations, bundle); err == nil && isFiltered {
 			if kept := filterMutations(mutations[offset:], ranges); offset+len(kept) < len(mutations) {
-				bundle = object.AppendBundle(nil, kept)
-				mutations, err = object.DecodeBundle(mutations[:offset], bundle)
+				bundle = object.AppendBundle(nil, kept, fields)
+				mutations, fields, err = object.DecodeBundle(mutations[:offset], bundle)
 			}
 		}
 		if err != nil {
 			return nil, nil, fmt.Errorf("commit %d: %w", reference.Version, err)
 		}
 		if len(mutations) > offset {
-			commits = append(commits, object.Commit{Version: reference.Version, Mutations: mutations[offset:]})
+			commits = append(commits, object.Commit{Version: reference.Version, TimeMs: reference.TimeMs, Fields: fields, Mutations: mutations[offset:]})
 			encodings = append(encodings, bundle)
 		}
 	}

@@ -28,11 +28,11 @@ func TestDecodedCommitsRetainOnlyTheirRanges(t *testing.T) {
 		mutations[index] = object.Mutation{Key: fmt.Sprintf("folder/%04d", index), Descriptor: bytes.Repeat([]byte{byte(index)}, 100)}
 	}
 	ranges := keyspace.NewRangeSet(keyspace.Range{Start: mutations[1].Key, End: mutations[1+keptCount].Key})
-	expected := object.AppendBundle(nil, mutations[1:1+keptCount])
+	expected := object.AppendBundle(nil, mutations[1:1+keptCount], nil)
 	initialBytes := measureLiveBytes()
 	references, bundles := make([]feed.Commit, maxApplyCommitCount), make([][]byte, maxApplyCommitCount)
 	for index := range bundles {
-		bundles[index] = object.AppendBundle(nil, mutations)
+		bundles[index] = object.AppendBundle(nil, mutations, nil)
 	}
 	commits, encodings, err := decodeCommits(references, bundles, ranges)
 	if err != nil || len(commits) != maxApplyCommitCount {
@@ -42,7 +42,7 @@ func TestDecodedCommitsRetainOnlyTheirRanges(t *testing.T) {
 	retainedBytes, countedBytes := measureLiveBytes()-initialBytes, 0
 	for index, commit := range commits {
 		countedBytes += changejournal.GetCommitBytes(commit)
-		if !bytes.Equal(encodings[index], expected) || !bytes.Equal(object.AppendBundle(nil, commit.Mutations), expected) {
+		if !bytes.Equal(encodings[index], expected) || !bytes.Equal(object.AppendBundle(nil, commit.Mutations, nil), expected) {
 			t.Fatalf("commit %d differs from the mutations in %v", index, ranges)
 		}
 	}

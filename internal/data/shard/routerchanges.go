@@ -247,8 +247,9 @@ func mergeCommits(low, high []object.Commit) []object.Commit {
 		case low[0].Version > high[0].Version:
 			merged, high = append(merged, high[0]), high[1:]
 		default:
-			merged = append(merged, object.Commit{Version: low[0].Version, Mutations: slices.Concat(low[0].Mutations, high[0].Mutations)})
-			low, high = low[1:], high[1:]
+			commit := low[0]
+			commit.Mutations = slices.Concat(commit.Mutations, high[0].Mutations)
+			merged, low, high = append(merged, commit), low[1:], high[1:]
 		}
 	}
 	return append(append(merged, low...), high...)

@@ -47,7 +47,7 @@ func BenchmarkApply(b *testing.B) {
 func generateEntry(generator *certifiertest.RecordGenerator, marks *topologypb.Watermarks, oldPercent int) []byte {
 	if marks.LogIndex%1000 == 0 {
 		floor := &certifierpb.Command_SetFeedFloor{SetFeedFloor: &certifierpb.SetFeedFloor{Version: marks.Version}}
-		return certifier.StampEntry(0, certifier.EncodeCommand(&certifierpb.Command{Kind: floor}))
+		return certifier.StampEntry(certifier.EntryTime{}, certifier.EncodeCommand(&certifierpb.Command{Kind: floor}))
 	}
 	records := make([][]byte, benchmarkBatchSize)
 	for index := range records {
@@ -57,7 +57,7 @@ func generateEntry(generator *certifiertest.RecordGenerator, marks *topologypb.W
 		}
 		records[index] = generator.AppendRecord(make([]byte, 0, 1024), marks.Version-min(age, marks.Version-1))
 	}
-	return certifier.StampEntry(1, certifier.EncodeBatch(object.BatchRef{GroupID: 1, BatchID: 2}, records))
+	return certifier.StampEntry(certifier.EntryTime{ElapsedMs: 1}, certifier.EncodeBatch(object.BatchRef{GroupID: 1, BatchID: 2}, records))
 }
 
 func getHistoryBytes(b *testing.B, registry *prometheus.Registry) float64 {

@@ -76,7 +76,7 @@ func (m *Machine) prefetchRecords(records []decodedRecord) {
 func (m *Machine) applyRecord(record *decodedRecord, entryFormat byte, index int, outcome *Outcome) (err error) {
 	if record.isMalformed {
 		outcome.Status = StatusInvalid
-		return nil
+		return record.unknownFieldErr
 	}
 	logIndex := m.state.Watermarks.LogIndex
 	isReplay := logIndex <= m.recovered.index

@@ -9,10 +9,12 @@ import (
 	"github.com/palisade-docs/quire/internal/ordering/certifier/certifierpb"
 )
 
-// A log entry is the format version, the increment of log time as a varint, and a body. A body is
+// A log entry is the format version, the two varints of an EntryTime, and a body. A body is
 // its kind followed by an encoded Command, or by the group id, the batch id and the records.
 const (
-	entryFormatVersion = 3
+	entryFormatVersion = 4
+	// Through untimedFormatVersion, an entry has no wall time.
+	untimedFormatVersion = 3
 	// undecidedExpiryFormatVersion has the same layout. Through this format, a chosen id with an expired or
 	// foreign snapshot gets StatusExpired, and no decision.
 	undecidedExpiryFormatVersion = 2
@@ -63,10 +65,18 @@ func marshalMessage(message interface{ MarshalVT() ([]byte, error) }) []byte {
 	return data
 }
 
-// StampEntry returns the log entry that advances log time by elapsedMs and then applies body.
-func StampEntry(elapsedMs uint64, body []byte) []byte {
-	entry := append(make([]byte, 0, 1+binary.MaxVarintLen64+len(body)), entryFormatVersion)
-	return append(binary.AppendUvarint(entry, elapsedMs), body...)
+// EntryTime is the leader's reading of its clocks for one log entry.
+type EntryTime struct {
+	// ElapsedMs is the increment of log time.
+	ElapsedMs uint64
+	// WallTimeMs is the Unix time, or 0 in an entry of release 0.4.0 or earlier.
+	WallTimeMs uint64
+}
+
+// StampEntry returns the log entry that advances the log's clocks by entryTime and then applies body.
+func StampEntry(entryTime EntryTime, body []byte) []byte {
+	entry := append(make([]byte, 0, 1+2*binary.MaxVarintLen64+len(body)), entryFormatVersion)
+	return append(binary.AppendUvarint(binary.AppendUvarint(entry, entryTime.ElapsedMs), entryTime.WallTimeMs), body...)
 }
 
 func isLegacyEntry(entry []byte) bool { return len(entry) > 0 && entry[0] == legacyEntryFormatVersion }
@@ -75,14 +85,18 @@ func isLegacyEntry(entry []byte) bool { return len(entry) > 0 && entry[0] == leg
 func isNewerEntry(entry []byte) bool { return len(entry) > 0 && entry[0] > entryFormatVersion }
 
 // splitEntry parses the header of entry. The kind is 0 if the header is malformed.
-func splitEntry(entry []byte) (elapsedMs uint64, kind uint8, payload []byte) {
+func splitEntry(entry []byte) (entryTime EntryTime, kind uint8, payload []byte) {
 	reader := codec.NewReader(entry)
-	if version := reader.ReadUint8(); version < legacyEntryFormatVersion || version > entryFormatVersion {
-		return 0, 0, nil
+	version := reader.ReadUint8()
+	if version < legacyEntryFormatVersion || version > entryFormatVersion {
+		return EntryTime{}, 0, nil
 	}
-	elapsedMs = min(reader.ReadUvarint(), maxElapsedMs)
+	entryTime.ElapsedMs = min(reader.ReadUvarint(), maxElapsedMs)
+	if version > untimedFormatVersion {
+		entryTime.WallTimeMs = min(reader.ReadUvarint(), object.MaxWriteTimeMs)
+	}
 	kind = reader.ReadUint8()
-	return elapsedMs, kind, reader.GetRemaining()
+	return entryTime, kind, reader.GetRemaining()
 }
 
 // DecodeEntry splits a batch entry into records that alias entry. It fails for any other entry.

@@ -120,7 +120,7 @@ func encodeRecords(elapsedMs uint64, records ...Record) []byte {
 	for index := range records {
 		encoded[index] = AppendRecord(nil, &records[index])
 	}
-	return StampEntry(elapsedMs, EncodeBatch(object.BatchRef{GroupID: 1, BatchID: 2}, encoded))
+	return StampEntry(EntryTime{ElapsedMs: elapsedMs}, EncodeBatch(object.BatchRef{GroupID: 1, BatchID: 2}, encoded))
 }
 
 func encodeCommand(elapsedMs uint64, kind any) []byte {
@@ -141,5 +141,5 @@ func encodeCommand(elapsedMs uint64, kind any) []byte {
 	default:
 		panic(fmt.Sprintf("unknown command kind %T", kind))
 	}
-	return StampEntry(elapsedMs, EncodeCommand(&command))
+	return StampEntry(EntryTime{ElapsedMs: elapsedMs}, EncodeCommand(&command))
 }

@@ -49,7 +49,7 @@ func requireHistoryWithinMinBudget(t *testing.T, leader, follower *testVoter) {
 	decideRecord := func(record Record) (outcome Outcome) {
 		body := EncodeBatch(object.BatchRef{}, [][]byte{AppendRecord(nil, &record)})
 		requireNoError(t, leader.PrecheckBatch(t.Context(), body, func(body []byte) error {
-			expected, actual := leader.applyNext(StampEntry(0, body)), follower.applyNext(StampEntry(0, body))
+			expected, actual := leader.applyNext(StampEntry(EntryTime{}, body)), follower.applyNext(StampEntry(EntryTime{}, body))
 			if len(expected.Outcomes) > 0 {
 				outcome = expected.Outcomes[0]
 				requireEqual(t, "outcome of the follower", actual.Outcomes[0], outcome)

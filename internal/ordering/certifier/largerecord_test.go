@@ -115,7 +115,7 @@ func (v *testVoter) applyBesideTraffic(body []byte) (maxDuration time.Duration) 
 		}
 	}
 	runBesideTraffic(func() { body = v.precheckBatch(body) })
-	applyEntry(StampEntry(0, body))
+	applyEntry(StampEntry(EntryTime{}, body))
 	runBesideTraffic(func() { v.history.drainDeferred(context.Background()) })
 	return maxDuration
 }
@@ -162,7 +162,7 @@ func TestLargeRecordsMatchBruteForce(t *testing.T) {
 	var commits []Record // indexed by version - 2
 	countByReason := map[Reason]int{}
 	decideRecord := func(record Record, body []byte) {
-		entry := StampEntry(10, body)
+		entry := StampEntry(EntryTime{ElapsedMs: 10}, body)
 		result := leader.applyNext(entry)
 		if other := deferring.applyNext(entry); !reflect.DeepEqual(result, other) {
 			t.Fatalf("the voters decided %+v and %+v", result, other)
@@ -225,7 +225,7 @@ func TestSerialCheckOfALargeReadSetFollowsTheNewerWrites(t *testing.T) {
 		if queryCount > 40 {
 			t.Errorf("%s needs %d queries for one newer write, expected at most 40", shape.name, queryCount)
 		}
-		requireEqual(t, "status of "+shape.name, voter.applyNext(StampEntry(0, body)).Outcomes[0].Status, StatusCommitted)
+		requireEqual(t, "status of "+shape.name, voter.applyNext(StampEntry(EntryTime{}, body)).Outcomes[0].Status, StatusCommitted)
 	}
 }
 

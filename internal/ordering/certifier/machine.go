@@ -172,8 +172,9 @@ func (m *Machine) applyEntry(index uint64, entry []byte) (*Result, error) {
 	if isNewerEntry(entry) {
 		return nil, fmt.Errorf("the entry has format version %d, expected at most %d; run the release that wrote it", entry[0], entryFormatVersion)
 	}
-	elapsedMs, kind, payload := splitEntry(entry)
-	m.state.beginEntry(index, elapsedMs, isLegacyEntry(entry))
+	entryTime, kind, payload := splitEntry(entry)
+	m.state.advanceCommitTime(entryTime)
+	m.state.beginEntry(index, entryTime.ElapsedMs, isLegacyEntry(entry))
 	m.advanceOutcomeFloors()
 
 	result := &Result{}
@@ -195,7 +196,7 @@ func (m *Machine) applyEntry(index uint64, entry []byte) (*Result, error) {
 	m.advanceOutcomeFloors()
 	m.history.trimBelow(marks.ConflictFloor)
 	if marks.Version > previousVersion && m.config.Listener != nil {
-		m.config.Listener.Publish(Decision{LogIndex: index, FirstVersion: marks.Version + 1 - uint64(len(committed)), Committed: committed}, entry)
+		m.config.Listener.Publish(Decision{LogIndex: index, FirstVersion: marks.Version + 1 - uint64(len(committed)), TimeMs: marks.CommitTimeMs, Committed: committed}, entry)
 	}
 	m.publishState()
 	return result, nil

@@ -123,6 +123,8 @@ type Result struct {
 // Decision lists the commits of one log entry.
 type Decision struct {
 	LogIndex, FirstVersion uint64
+	// TimeMs is the commit time of all of them.
+	TimeMs uint64
 	// Committed holds the indexes of the committed records. Their versions count up from FirstVersion.
 	// It is empty for a version gap, which ends at FirstVersion - 1.
 	Committed []uint32

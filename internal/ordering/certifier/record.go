@@ -18,7 +18,7 @@ import (
 //	id hash, snapshot
 //	id snapshot                 if only flagOtherIDSnapshot
 //	request hash                if flagsRequestHash
-//	(a resolve record ends here)
+//	(a resolve record continues with its fields)
 //	oldest lease epoch          if flagHasUploads
 //	checked lease epoch         if the oldest has hasCheckedEpochBit
 //	later lease epochs          if the oldest has hasLaterEpochsBit: count; each is its distance from the oldest
@@ -26,6 +26,7 @@ import (
 //	write keys                  count; each is shared length << 1 | is read, suffix (see writekeys.go)
 //	read keys, not written      count; each is base, shared length, suffix
 //	ranges                      count; each is base, shared length, suffix, shared length, suffix
+//	fields                      to the end of the record
 //
 // A key shares a prefix with the one before it. A non-zero base names a write key (base - 1) to
 // share with instead, so the path of a folder that is both read and written is stored once.
@@ -75,6 +76,9 @@ type Record struct {
 	// RequestHash identifies a chosen id and its writes without their principal. At most one record commits with each
 	// value but zero.
 	RequestHash [16]byte
+	// Fields has no tags yet. A voter stops at a required field that it does not implement, since any
+	// verdict could differ from that of the other voters.
+	Fields codec.Fields
 }
 
 // AppendRecord appends the encoding of record.
@@ -82,7 +86,7 @@ func AppendRecord(buffer []byte, record *Record) []byte {
 	recordStart := len(buffer)
 	buffer = appendRecordHeader(buffer, record)
 	if record.IsResolve {
-		return buffer
+		return append(buffer, record.Fields...)
 	}
 	var stackBuffer [16]string
 	unwrittenKeys, readKeys := stackBuffer[:0], record.ReadKeys
@@ -116,7 +120,7 @@ func AppendRecord(buffer []byte, record *Record) []byte {
 		buffer = codec.AppendKey(buffer, readRange.Start, readRange.End)
 		previous = readRange.End
 	}
-	return buffer
+	return append(buffer, record.Fields...)
 }
 
 func appendRecordHeader(buffer []byte, record *Record) []byte {

@@ -1,6 +1,7 @@
 package certifier
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"pgregory.net/rapid"
 
+	"github.com/palisade-docs/quire/internal/base/codec"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
@@ -151,6 +153,7 @@ func FuzzApply(f *testing.F) {
 	f.Add(encodeRecords(100, Record{Snapshot: 1, WriteKeys: []string{"a/first-note.md", "b/first-note.md"}}))
 	keys := generateSparseKeys(random, 3*restartInterval, "-note.md")
 	f.Add(encodeRecords(100, Record{Snapshot: 1, ReadKeys: keys[9:], WriteKeys: keys[:99], ReadRanges: []keyspace.Range{{Start: keys[0], End: keys[1]}}}))
+	f.Add(encodeRecords(100, Record{Snapshot: 1, WriteKeys: []string{"a"}, Fields: codec.AppendField(nil, 2, "value")}))
 	f.Add(append([]byte{entryFormatVersion + 1}, encodeCommand(100, &certifierpb.Tick{})[1:]...))
 	f.Fuzz(func(t *testing.T, entry []byte) {
 		voter, control := newTestVoter(t, nil), newTestVoter(t, nil)
@@ -163,7 +166,12 @@ func FuzzApply(f *testing.F) {
 			}
 			return
 		}
-		result := voter.applyNext(entry)
+		applied, err := voter.Apply(voter.GetWatermarks().LogIndex+1, entry)
+		if errors.Is(err, codec.ErrUnknownField) {
+			return
+		}
+		requireNoError(t, err)
+		result := applied.(*Result)
 		batch, _ := DecodeEntry(entry)
 		requireEqual(t, "outcome count", len(result.Outcomes), len(batch.Records))
 		for index, record := range batch.Records {
@@ -174,7 +182,8 @@ func FuzzApply(f *testing.F) {
 				t.Fatalf("VisitWriteKeys gave %q, expected %q", keys, decoded.listWriteKeys())
 			}
 		}
-		control.applyNext(encodeCommand(voter.GetWatermarks().LogTimeMs, &certifierpb.Tick{}))
+		entryTime, _, _ := splitEntry(entry)
+		control.applyNext(StampEntry(entryTime, tickBody))
 		if result.Err != nil && (!proto.Equal(voter.state.State, control.state.State) || voter.outcomes.GetUnfrozenCount() != 1) {
 			t.Fatalf("an entry that failed with %v left state %v, expected %v", result.Err, voter.state.State, control.state.State)
 		}

@@ -1,6 +1,8 @@
 package certifier
 
 import (
+	"errors"
+
 	"github.com/palisade-docs/quire/internal/base/codec"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/ordering/certifier/conflict"
@@ -18,6 +20,8 @@ const (
 type decodedRecord struct {
 	// isMalformed makes the other fields meaningless.
 	isMalformed bool
+	// unknownFieldErr is set if the record is well-formed, and has a required field of a later release.
+	unknownFieldErr error
 	recordHeader
 	// large has the keys of a record with flagIsLarge. The following lists are then empty.
 	large     *largeRecord
@@ -55,7 +59,10 @@ func (d *decodedRecord) decode(encoded EncodedRecord) {
 		d.separateReadList.Assign(d.readKeys)
 		d.readList = &d.separateReadList
 	}
-	d.isMalformed = reader.Finish() != nil
+	_, err := reader.FinishWithFields()
+	if d.isMalformed, d.unknownFieldErr = err != nil, nil; errors.Is(err, codec.ErrUnknownField) {
+		d.unknownFieldErr = err
+	}
 }
 
 func (d *decodedRecord) decodeWriteKeys(encoded EncodedRecord, reader *codec.Reader) {

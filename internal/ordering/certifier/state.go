@@ -136,7 +136,7 @@ func (s *state) advanceBundleFloor() {
 func (s *state) copyWatermarks() *topologypb.Watermarks {
 	marks := s.Watermarks
 	return &topologypb.Watermarks{
-		LogIndex: marks.LogIndex, Version: marks.Version, LogTimeMs: marks.LogTimeMs,
+		LogIndex: marks.LogIndex, Version: marks.Version, LogTimeMs: marks.LogTimeMs, CommitTimeMs: marks.CommitTimeMs,
 		ConflictFloor: marks.ConflictFloor, ReadFloor: marks.ReadFloor, FeedFloor: marks.FeedFloor,
 		BundleFloor: marks.BundleFloor, LeaseFloor: marks.LeaseFloor, OutcomeFloor: marks.OutcomeFloor,
 		UnheldLeaseFloor: marks.UnheldLeaseFloor, HeldEpochs: marks.HeldEpochs, CheckedLeaseEpoch: marks.CheckedLeaseEpoch,

@@ -1,6 +1,7 @@
 package certifier
 
 import (
+	"encoding/binary"
 	"testing"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
@@ -8,9 +9,16 @@ import (
 	"github.com/palisade-docs/quire/internal/storage/durable"
 )
 
+func convertEntry(entry []byte, formatVersion byte) []byte {
+	if formatVersion == entryFormatVersion {
+		return entry
+	}
+	entryTime, kind, payload := splitEntry(entry)
+	return append(append(binary.AppendUvarint([]byte{formatVersion}, entryTime.ElapsedMs), kind), payload...)
+}
+
 func (v *testVoter) applyLegacyEntry(entry []byte) *Result {
-	entry[0] = legacyEntryFormatVersion
-	return v.applyNext(entry)
+	return v.applyNext(convertEntry(entry, legacyEntryFormatVersion))
 }
 
 // An expired outcome may remain in the files of only some voters, so it must stay invisible on all.
@@ -90,7 +98,7 @@ func TestChosenIDWithAnExpiredSnapshotCannotRunLater(t *testing.T) {
 	} {
 		id := NewTransactionID("user", test.id)
 		entry := encodeRecords(0, Record{ID: id, Snapshot: test.snapshot, IsResolve: true})
-		entry[0] = test.entryFormat
+		entry = convertEntry(entry, test.entryFormat)
 		requireEqual(t, test.id+": resolve", voter.applyNext(entry).Outcomes[0].Status, test.expectedResolve)
 		requireEqual(t, test.id+": send", voter.applyRecord(Record{ID: id, Snapshot: voter.GetVersion()}).Status, test.expectedSend)
 	}

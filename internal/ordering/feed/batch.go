@@ -74,7 +74,7 @@ func (b *decidedBatch) appendMatches(buffer []byte, ranges keyspace.RangeSet, af
 		version := b.FirstVersion + uint64(position)
 		if version > after && (matchesAll || parsed.getSpans().isOverlapping(position, ranges)) {
 			bundle := object.BundleRef{Batch: batch.Ref, Index: recordIndex, Hash: batch.Records[recordIndex].GetBundleHash()}
-			buffer = appendCommit(buffer, Commit{Version: version, Bundle: bundle})
+			buffer = appendCommit(buffer, Commit{Version: version, TimeMs: b.TimeMs, Bundle: bundle})
 		}
 	}
 	return buffer, nil

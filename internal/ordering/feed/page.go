@@ -14,12 +14,14 @@ import (
 var fetchMethod = transport.NewMethod[feedpb.FetchRequest, feedpb.FetchResponse]("feed.Fetch", transport.LaneBundle).WithOptionalPayload()
 
 // minCommitBytes is the size of an encoded commit whose varints have one byte each.
-const minCommitBytes = 3 + 8 + len(object.BundleHash{})
+const minCommitBytes = 4 + 8 + len(object.BundleHash{})
 
 // Commit names the bundle of one committed transaction.
 type Commit struct {
 	Version keyspace.Version
-	Bundle  object.BundleRef
+	// TimeMs is object.Commit.TimeMs.
+	TimeMs uint64
+	Bundle object.BundleRef
 	// Content is the verified bundle, or nil if the voter did not send it.
 	Content []byte
 }
@@ -33,6 +35,7 @@ type Page struct {
 
 func appendCommit(buffer []byte, commit Commit) []byte {
 	buffer = binary.AppendUvarint(buffer, commit.Version)
+	buffer = binary.AppendUvarint(buffer, commit.TimeMs)
 	buffer = binary.AppendUvarint(buffer, commit.Bundle.Batch.GroupID)
 	buffer = binary.LittleEndian.AppendUint64(buffer, commit.Bundle.Batch.BatchID)
 	buffer = binary.AppendUvarint(buffer, uint64(commit.Bundle.Index))
@@ -45,6 +48,7 @@ func decodeCommits(encoded []byte) ([]Commit, error) {
 	for len(reader.GetRemaining()) > 0 {
 		commit := Commit{
 			Version: reader.ReadUvarint(),
+			TimeMs:  reader.ReadUvarint(),
 			Bundle: object.BundleRef{
 				Batch: object.BatchRef{GroupID: reader.ReadUvarint(), BatchID: reader.ReadUint64()},
 				Index: uint32(reader.ReadUvarint()),

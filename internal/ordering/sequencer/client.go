@@ -67,9 +67,7 @@ type Client struct {
 // NewClient returns a Client for the node of env.
 func NewClient(env environment.Environment) *Client {
 	tasks := lifetime.NewGroup()
-	leader := &leaderTracker{nodeID: env.NodeID, peers: env.Peers, view: env.View, tasks: tasks}
-	leader.clocks.startTime, leader.clocks.startTimesMs = time.Now(), map[topology.NodeID]int64{}
-	tasks.StartPeriodic(time.Second, func(context.Context) { leader.pollClocks(env.Clock.ReadInstant().GetUnixMilli()) })
+	leader := startLeaderTracker(env, tasks)
 	tasks.StartPeriodic(time.Second, func(context.Context) { leader.isOutageLasting() })
 	return &Client{
 		nodeID: env.NodeID, clock: env.Clock, leader: leader, tasks: tasks,

@@ -6,8 +6,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/base/clock"
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/cluster/environment"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/ordering/sequencer/sequencerpb"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
@@ -44,6 +46,7 @@ type leaderTracker struct {
 	peers  *topology.Peers
 	view   *topology.View
 	tasks  *lifetime.Group
+	clock  clock.Clock
 	clocks voterClocks
 
 	mutex      sync.Mutex
@@ -53,6 +56,13 @@ type leaderTracker struct {
 	// logTimeMs is that of the node's view, as first seen at progressTime.
 	logTimeMs    uint64
 	progressTime time.Time
+}
+
+func startLeaderTracker(env environment.Environment, tasks *lifetime.Group) *leaderTracker {
+	t := &leaderTracker{nodeID: env.NodeID, peers: env.Peers, view: env.View, tasks: tasks, clock: env.Clock}
+	t.clocks.startTime, t.clocks.startTimesMs, t.clocks.medianKnown = time.Now(), map[topology.NodeID]int64{}, make(chan struct{})
+	tasks.StartPeriodic(time.Second, t.pollClocks)
+	return t
 }
 
 // isOutageLasting must be called about once a second, to notice when log time stops.

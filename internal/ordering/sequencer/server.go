@@ -29,6 +29,8 @@ type Server struct {
 	checkVersions   func() error
 	tasks           *lifetime.Group
 	wallClock       clock.Clock
+	// voters samples the wall clocks of the voters.
+	voters *leaderTracker
 	// clockID and startTime define the clock of append deadlines.
 	clockID   uint64
 	startTime time.Time
@@ -45,6 +47,7 @@ type Server struct {
 func NewServer(env environment.Environment, log *consensus.Node, machine *certifier.Machine, feedServer *feed.Server, checkMembership, checkVersions func() error) *Server {
 	s := &Server{log: log, machine: machine, feed: feedServer, checkMembership: checkMembership, checkVersions: checkVersions, tasks: lifetime.NewGroup()}
 	s.wallClock, s.clockID, s.startTime = env.Clock, rand.Uint64(), time.Now()
+	s.voters = startLeaderTracker(env, s.tasks)
 	certifyMethod.Handle(env.Server, s.certify)
 	commandMethod.Handle(env.Server, s.propose)
 	readPositionMethod.Handle(env.Server, s.readPosition)
@@ -85,7 +88,8 @@ func (s *Server) certify(ctx context.Context, request *sequencerpb.ProposeReques
 }
 
 func (s *Server) propose(ctx context.Context, request *sequencerpb.ProposeRequest) (*sequencerpb.ProposeResponse, error) {
-	applied, err := s.log.Propose(ctx, certifier.StampEntry(s.takeElapsedMs(), request.Body))
+	entryTime := certifier.EntryTime{WallTimeMs: s.voters.readEntryTimeMs(ctx, s.log.IsLeader()), ElapsedMs: s.takeElapsedMs()}
+	applied, err := s.log.Propose(ctx, certifier.StampEntry(entryTime, request.Body))
 	if err != nil {
 		return nil, err
 	}

@@ -21,7 +21,7 @@ const (
 	PeerPathPrefix = "/quire/peer"
 	// PeerPath is the URL path at which nodes connect to each other. It ends with the version of their
 	// messages, which rises when they change incompatibly.
-	PeerPath = PeerPathPrefix + "/5"
+	PeerPath = PeerPathPrefix + "/6"
 	// ClientPath is the URL path at which clients connect.
 	ClientPath = "/quire/client"
 

@@ -3,6 +3,7 @@ package cli
 import (
 	"encoding/json"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -89,7 +90,10 @@ func TestWatchPrintsOneLinePerTransaction(t *testing.T) {
 	putText(t, getNamespace(t)+"-outside", "")
 	moveVersion := runJSON(t, "mv", prefix+"a", prefix+"b").Version
 	deleteVersion := runJSON(t, "rm", prefix+"b").Version
-	lines := strings.Split(runCommand(t, "watch", prefix, "--from", fmt.Sprint(from), "--count", "2").requireExitCode(0).stdout, "\n")
+	output := runCommand(t, "watch", prefix, "--from", fmt.Sprint(from), "--count", "2").requireExitCode(0).stdout
+	timeAndPrincipal := regexp.MustCompile(`"time":"[-0-9T:.]+Z","principal":"root",`)
+	requireEqual(t, "lines with a time and a principal", len(timeAndPrincipal.FindAllString(output, -1)), 2)
+	lines := strings.Split(timeAndPrincipal.ReplaceAllString(output, ""), "\n")
 	requireEqual(t, "line count", len(lines), 3)
 	requireContains(t, lines[0], fmt.Sprintf(`{"version":%d,"changes":[{"op":"delete","key":"%sa"},{"op":"put","key":"%[2]sb","size":4,`, moveVersion, prefix))
 	requireEqual(t, "second line", lines[1], fmt.Sprintf(`{"version":%d,"changes":[{"op":"delete","key":"%sb"}]}`, deleteVersion, prefix))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -13,8 +14,10 @@ import (
 
 // transactionJSON is one line of the output of watch.
 type transactionJSON struct {
-	Version uint64       `json:"version"`
-	Changes []changeJSON `json:"changes"`
+	Version   uint64       `json:"version"`
+	Time      time.Time    `json:"time,omitzero"`
+	Principal string       `json:"principal,omitempty"`
+	Changes   []changeJSON `json:"changes"`
 }
 
 // changeJSON has the fields of stat for a put, and only the key for a delete.
@@ -80,7 +83,7 @@ func describeWatchError(err error, after quire.Version) error {
 }
 
 func newTransactionJSON(event quire.WatchEvent) transactionJSON {
-	transaction := transactionJSON{Version: event.Version}
+	transaction := transactionJSON{Version: event.Version, Time: event.Time, Principal: event.Principal}
 	for _, change := range event.Changes {
 		converted := changeJSON{Operation: "delete", Key: change.Key}
 		if change.Object != nil {

@@ -573,7 +573,11 @@ type WatchedTransaction struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// In key order.
-	Changes       []*Change `protobuf:"bytes,2,rep,name=changes,proto3" json:"changes,omitempty"`
+	Changes []*Change `protobuf:"bytes,2,rep,name=changes,proto3" json:"changes,omitempty"`
+	// The Unix time of the commit, which never decreases as the version rises. 0 for a commit of release 0.4.0 or earlier.
+	TimeMs uint64 `protobuf:"varint,3,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// "root", or the principal of the token that committed. Empty for a commit of release 0.4.0 or earlier.
+	Principal     string `protobuf:"bytes,4,opt,name=principal,proto3" json:"principal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -620,6 +624,20 @@ func (x *WatchedTransaction) GetChanges() []*Change {
 		return x.Changes
 	}
 	return nil
+}
+
+func (x *WatchedTransaction) GetTimeMs() uint64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *WatchedTransaction) GetPrincipal() string {
+	if x != nil {
+		return x.Principal
+	}
+	return ""
 }
 
 type Change struct {
@@ -1325,10 +1343,12 @@ const file_proto_quire_v1_search_proto_rawDesc = "" +
 	"\rWatchResponse\x12@\n" +
 	"\ftransactions\x18\x01 \x03(\v2\x1c.quire.v1.WatchedTransactionR\ftransactions\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x12$\n" +
-	"\x0enext_start_key\x18\x03 \x01(\tR\fnextStartKey\"Z\n" +
+	"\x0enext_start_key\x18\x03 \x01(\tR\fnextStartKey\"\x91\x01\n" +
 	"\x12WatchedTransaction\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12*\n" +
-	"\achanges\x18\x02 \x03(\v2\x10.quire.v1.ChangeR\achanges\"H\n" +
+	"\achanges\x18\x02 \x03(\v2\x10.quire.v1.ChangeR\achanges\x12\x17\n" +
+	"\atime_ms\x18\x03 \x01(\x04R\x06timeMs\x12\x1c\n" +
+	"\tprincipal\x18\x04 \x01(\tR\tprincipal\"H\n" +
 	"\x06Change\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12,\n" +
 	"\x06object\x18\x02 \x01(\v2\x14.quire.v1.ObjectInfoR\x06object\"\x17\n" +

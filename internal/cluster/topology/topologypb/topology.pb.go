@@ -1600,6 +1600,8 @@ type Watermarks struct {
 	// The newest commit.
 	Version   uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	LogTimeMs uint64 `protobuf:"varint,3,opt,name=log_time_ms,json=logTimeMs,proto3" json:"log_time_ms,omitempty"`
+	// The Unix time of the entry at log_index. It never decreases, so no later commit has an earlier time.
+	CommitTimeMs uint64 `protobuf:"varint,50,opt,name=commit_time_ms,json=commitTimeMs,proto3" json:"commit_time_ms,omitempty"`
 	// The oldest snapshot that can commit.
 	ConflictFloor uint64 `protobuf:"varint,4,opt,name=conflict_floor,json=conflictFloor,proto3" json:"conflict_floor,omitempty"`
 	// The oldest snapshot that is readable without a pin.
@@ -1678,6 +1680,13 @@ func (x *Watermarks) GetVersion() uint64 {
 func (x *Watermarks) GetLogTimeMs() uint64 {
 	if x != nil {
 		return x.LogTimeMs
+	}
+	return 0
+}
+
+func (x *Watermarks) GetCommitTimeMs() uint64 {
+	if x != nil {
+		return x.CommitTimeMs
 	}
 	return 0
 }
@@ -2753,12 +2762,13 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x127\n" +
 	"\x05range\x18\x03 \x01(\v2!.quire.internal.topology.KeyRangeR\x05range\x12\"\n" +
 	"\rexpires_at_ms\x18\x04 \x01(\x04R\vexpiresAtMs\x12\x14\n" +
-	"\x05owner\x18\x05 \x01(\tR\x05owner\"\x87\x05\n" +
+	"\x05owner\x18\x05 \x01(\tR\x05owner\"\xad\x05\n" +
 	"\n" +
 	"Watermarks\x12\x1b\n" +
 	"\tlog_index\x18\x01 \x01(\x04R\blogIndex\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1e\n" +
-	"\vlog_time_ms\x18\x03 \x01(\x04R\tlogTimeMs\x12%\n" +
+	"\vlog_time_ms\x18\x03 \x01(\x04R\tlogTimeMs\x12$\n" +
+	"\x0ecommit_time_ms\x182 \x01(\x04R\fcommitTimeMs\x12%\n" +
 	"\x0econflict_floor\x18\x04 \x01(\x04R\rconflictFloor\x12\x1d\n" +
 	"\n" +
 	"read_floor\x18\x05 \x01(\x04R\treadFloor\x12\x1d\n" +

@@ -516,6 +516,7 @@ func (m *Watermarks) CloneVT() *Watermarks {
 	r.LogIndex = m.LogIndex
 	r.Version = m.Version
 	r.LogTimeMs = m.LogTimeMs
+	r.CommitTimeMs = m.CommitTimeMs
 	r.ConflictFloor = m.ConflictFloor
 	r.ReadFloor = m.ReadFloor
 	r.FeedFloor = m.FeedFloor
@@ -2376,6 +2377,13 @@ func (m *Watermarks) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CommitTimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitTimeMs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.CheckedLeaseEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CheckedLeaseEpoch))
 		i--
@@ -3952,6 +3960,9 @@ func (m *Watermarks) SizeVT() (n int) {
 	}
 	if m.CheckedLeaseEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CheckedLeaseEpoch))
+	}
+	if m.CommitTimeMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CommitTimeMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8846,6 +8857,25 @@ func (m *Watermarks) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CheckedLeaseEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitTimeMs", wireType)
+			}
+			m.CommitTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommitTimeMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -15441,6 +15471,25 @@ func (m *Watermarks) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CheckedLeaseEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitTimeMs", wireType)
+			}
+			m.CommitTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommitTimeMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

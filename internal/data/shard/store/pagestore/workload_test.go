@@ -116,7 +116,7 @@ func (w *folderWorkload) newManifest(owner *folder) object.Mutation {
 // newCommit passes mutations through a bundle, which gives them the memory layout of a replica's.
 func (w *folderWorkload) newCommit(mutations []object.Mutation) object.Commit {
 	slices.SortFunc(mutations, func(a, b object.Mutation) int { return strings.Compare(a.Key, b.Key) })
-	mutations, _ = object.DecodeBundle(mutations[:0], object.AppendBundle(nil, mutations))
+	mutations, _, _ = object.DecodeBundle(mutations[:0], object.AppendBundle(nil, mutations, nil))
 	w.version++
 	return object.Commit{Version: w.version, Mutations: mutations}
 }

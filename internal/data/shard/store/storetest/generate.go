@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/palisade-docs/quire/internal/base/codec"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
 )
@@ -57,7 +58,7 @@ func (g Generator) DrawCommit(version keyspace.Version) object.Commit {
 		keys[index] = g.DrawKey()
 	}
 	slices.Sort(keys)
-	commit := object.Commit{Version: version}
+	commit := object.Commit{Version: version, TimeMs: version / 2, Fields: codec.AppendField(nil, object.TagPrincipal, fmt.Sprint(version))}
 	for _, key := range slices.Compact(keys) {
 		mutation := object.Mutation{Key: key}
 		if g.IntN(5) < 2 {

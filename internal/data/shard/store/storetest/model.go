@@ -56,7 +56,7 @@ func (m *Model) GetChanges(keyRange keyspace.Range, after, through keyspace.Vers
 
 // RestrictCommit returns commit without the mutations outside ranges.
 func RestrictCommit(commit object.Commit, ranges keyspace.RangeSet) object.Commit {
-	restricted := object.Commit{Version: commit.Version}
+	restricted := object.Commit{Version: commit.Version, TimeMs: commit.TimeMs, Fields: commit.Fields}
 	for _, mutation := range commit.Mutations {
 		if ranges.Contains(mutation.Key) {
 			restricted.Mutations = append(restricted.Mutations, mutation)
@@ -75,7 +75,7 @@ func AreEntriesEqual(a, b []object.Entry) bool {
 // AreCommitsEqual reports whether a and b have equal elements.
 func AreCommitsEqual(a, b []object.Commit) bool {
 	return slices.EqualFunc(a, b, func(a, b object.Commit) bool {
-		return a.Version == b.Version && slices.EqualFunc(a.Mutations, b.Mutations, func(a, b object.Mutation) bool {
+		return a.Version == b.Version && a.TimeMs == b.TimeMs && string(a.Fields) == string(b.Fields) && slices.EqualFunc(a.Mutations, b.Mutations, func(a, b object.Mutation) bool {
 			return a.Key == b.Key && string(a.Descriptor) == string(b.Descriptor)
 		})
 	})

@@ -1,0 +1,19 @@
+package object
+
+import "github.com/palisade-docs/quire/internal/base/codec"
+
+// The tags of descriptors and of bundles share one sequence. A writer emits a new required field only at a cluster
+// version that includes it.
+//
+// A descriptor's field, such as an erasure code or a wrapped encryption key, never changes the meaning of the header,
+// which listings carry alone. A bundle's field describes the transaction, so it holds for any subset of the mutations.
+const (
+	// TagPrincipal is the bundle field with the name of the principal that committed the transaction.
+	TagPrincipal codec.Tag = 2
+)
+
+// GetPrincipal returns the name of the principal that made c, or "" for a commit of release 0.4.0 or earlier.
+func (c Commit) GetPrincipal() string {
+	name, _ := c.Fields.Find(TagPrincipal)
+	return string(name)
+}
