@@ -58,6 +58,7 @@ type Client struct {
 	router   *routing.Router
 	// allowsHiddenWrites is true only for Quire's own tools.
 	allowsHiddenWrites bool
+	ignoresRestores    atomic.Bool
 	// direct is nil without Config.DirectReads.
 	direct       *directReader
 	versions     versionTracker

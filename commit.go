@@ -57,6 +57,7 @@ func (t *Tx) prepareRequest(ctx context.Context) error {
 		}
 	}
 	request := &quirev1.CommitRequest{Reads: t.reads.buildDependencies(), Writes: make([]*quirev1.Write, len(t.writes))}
+	request.IgnoresRestore = t.session.client.ignoresRestores.Load()
 	request.DependsOnWrites = api.HasWriteDependency(ctx)
 	isBlind := len(request.Reads) == 0 && !request.DependsOnWrites
 	for index := range t.writes {

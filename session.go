@@ -40,7 +40,7 @@ type session struct {
 
 // sendRead sends request at the session's version. It records no dependency.
 func (s *session) sendRead(ctx context.Context, request *quirev1.ReadRequest) (*readResponse, error) {
-	request.Snapshot = s.version
+	request.Snapshot, request.IgnoresRestore = s.version, s.client.ignoresRestores.Load()
 	if s.reads != nil {
 		s.gateway = s.client.router.PickCommitGateway(s.gateway)
 	}

@@ -103,7 +103,10 @@ func (c *Client) Watch(ctx context.Context, prefix string, options ...WatchOptio
 // hedging, whose timer would wake each watch five times a second. The connection detects a silent gateway.
 func (c *Client) pollChanges(ctx context.Context, call *routing.Options, prefix string, after Version, isIdle bool) (*quirev1.WatchResponse, error) {
 	newRequest := func(wait time.Duration) *quirev1.WatchRequest {
-		return &quirev1.WatchRequest{Prefix: prefix, After: after, MaxWaitMs: uint64(wait.Milliseconds()), MaxResponseBytes: maxWatchResponseBytes}
+		return &quirev1.WatchRequest{
+			Prefix: prefix, After: after, IgnoresRestore: c.ignoresRestores.Load(),
+			MaxWaitMs: uint64(wait.Milliseconds()), MaxResponseBytes: maxWatchResponseBytes,
+		}
 	}
 	if isIdle && call.Gateway.IsUsable() {
 		wait := lifetime.AddJitter(maxIdlePollWait)
@@ -115,7 +118,7 @@ func (c *Client) pollChanges(ctx context.Context, call *routing.Options, prefix 
 		}
 		// Only a gateway with a quorum answers the request for a fresh snapshot.
 		var probe routing.Options
-		if _, err := sendRequest(ctx, c, &probe, api.Watch.Call, &quirev1.WatchRequest{Prefix: prefix}); err != nil {
+		if _, err := sendRequest(ctx, c, &probe, api.Watch.Call, &quirev1.WatchRequest{Prefix: prefix, IgnoresRestore: true}); err != nil {
 			return nil, err
 		}
 		call.Gateway = probe.Gateway
@@ -127,7 +130,7 @@ func (c *Client) pollChanges(ctx context.Context, call *routing.Options, prefix 
 func (c *Client) fetchRemainingChanges(ctx context.Context, call *routing.Options, prefix string, response *quirev1.WatchResponse) error {
 	for response.NextStartKey != "" && len(response.Transactions) == 1 {
 		part, err := sendRequest(ctx, c, call, api.Watch.Call, &quirev1.WatchRequest{
-			Prefix: prefix, After: response.Through, StartKey: response.NextStartKey,
+			Prefix: prefix, After: response.Through, StartKey: response.NextStartKey, IgnoresRestore: c.ignoresRestores.Load(),
 			MaxWaitMs: uint64(call.ServerWait.Milliseconds()), MaxResponseBytes: maxWatchResponseBytes,
 		})
 		if err != nil {

@@ -48,6 +48,7 @@ func (c *Controller) getStatus(ctx context.Context, _ *quirev1.GetClusterStatusR
 			MoveCount: uint64(shards.MovingCount + groups.MovingCount),
 		},
 	}
+	reportRestoreFences(response, clusterMap)
 	for _, node := range clusterMap.Nodes {
 		status := describeNode(node, input.Health[node.Id], assessment.Assignments[node.Id], slices.Contains(input.RaftVoters, node.Id))
 		status.VoterLagCommits, status.ReplicaLagCommits = countLagCommits(input, node.Id)

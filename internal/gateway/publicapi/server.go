@@ -102,6 +102,7 @@ func NewServer(config Config) *Server {
 	routeMethod(s, api.BeginHistory, (*Backend).beginHistory)
 	routeMethod(s, api.ExportOutcomes, (*Backend).exportOutcomes)
 	routeMethod(s, api.ImportOutcomes, (*Backend).importOutcomes)
+	routeMethod(s, api.SetRestoreFence, (*Backend).SetRestoreFence)
 	s.objects.read = routeMethod(s, api.Read, recordLoad((*Backend).Read))
 	s.objects.readBody = admitEachCall(s, api.ReadBody.GetName(), routeMethod(s, api.ReadBody, recordLoad((*Backend).ReadBody)))
 	s.objects.uploadPart = admitEachCall(s, api.UploadPart.GetName(), routeMethod(s, api.UploadPart, (*Backend).UploadPart))
@@ -109,7 +110,7 @@ func NewServer(config Config) *Server {
 	s.objects.renewUpload = routeMethod(s, api.RenewUpload, (*Backend).RenewUpload)
 	s.objects.commit = admitEachCall(s, api.Commit.GetName(), handleMethod(s, api.Commit, s.serveCommit))
 	routeMethod(s, api.LocateShards, (*Backend).LocateShards)
-	routeMethod(s, api.ResolveVersions, (*Backend).ResolveVersions)
+	routeMethod(s, api.ResolveVersions, (*Backend).resolveUnfencedVersions)
 	routeMethod(s, api.ReadApplied, (*Backend).readAppliedAndRecordLoad)
 	s.objects.takeTurn = routeMethod(s, api.TakeTurn, (*Backend).TakeTurn)
 	s.objects.endTurn = routeMethod(s, api.EndTurn, (*Backend).EndTurn)
@@ -118,7 +119,7 @@ func NewServer(config Config) *Server {
 	routeMethod(s, api.ResolveOutcome, (*Backend).resolveAndRecordOwner)
 	s.objects.pinSnapshot = routeMethod(s, api.PinSnapshot, (*Backend).PinSnapshot)
 	s.objects.unpinSnapshot = routeMethod(s, api.UnpinSnapshot, (*Backend).UnpinSnapshot)
-	routeMethod(s, api.Search, recordLoad((*Backend).Search))
+	routeMethod(s, api.Search, recordLoad((*Backend).searchAfterRestores))
 	routeMethod(s, api.Watch, (*Backend).Watch)
 	// This has no access rule, because the tombstones are outside the prefix of the caller's token.
 	s.objects.readJournal = admitEachCall(s, api.Watch.GetName(), func(ctx context.Context, request *quirev1.WatchRequest) (*quirev1.WatchResponse, error) {
@@ -160,7 +161,7 @@ func handleMethod[Request, Response any, RequestPointer transport.MessagePointer
 	s *Server, method transport.Method[Request, Response, RequestPointer, ResponsePointer],
 	handler func(context.Context, *Request) (*Response, error),
 ) handlerFunc[Request, Response] {
-	handler = guardHandler(s, method.GetName(), handler)
+	handler = guardHandler(s, method.GetName(), fenceHandler(s, handler))
 	method.Handle(s.framed, handler)
 	added := newEndpoint(method.GetName(), newMessageShape(any(new(Request)).(proto.Message).ProtoReflect().Descriptor()))
 	s.endpoints[added.name] = added

@@ -49,6 +49,8 @@ type Client struct {
 	isAwaitingSummary atomic.Bool
 	// witnessRotation advances after an unconfirmed read round, which moves off a slow follower.
 	witnessRotation atomic.Uint64
+	// RestoreFenceEpoch is the epoch of a map that has the restore fences of every version known to the Client.
+	RestoreFenceEpoch atomic.Uint64
 
 	mutex sync.Mutex
 	// version and logTimeMs are the newest values that a leader has confirmed, at heardAt.
@@ -221,6 +223,7 @@ func (c *Client) recordPosition(position *sequencerpb.Position, startedAt clock.
 	if startedAt.IsAfter(c.confirmedAt) {
 		c.confirmedAt = startedAt
 	}
+	c.RestoreFenceEpoch.Store(max(c.RestoreFenceEpoch.Load(), position.GetRestoreFenceEpoch()))
 	c.version, c.lastGapEnd = max(c.version, position.GetVersion()), max(c.lastGapEnd, position.GetLastGapEnd())
 	c.logTimeMs = max(c.logTimeMs, position.GetLogTimeMs())
 	c.heardAt = c.clock.ReadInstant()

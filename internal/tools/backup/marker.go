@@ -19,6 +19,8 @@ const (
 	// markerPrefix and a hash form the marker key.
 	markerPrefix   = keyspace.RestoreMarkerPrefix
 	holdNamePrefix = "restoring."
+	// wholeStoreSource is the source of the fence of all keys. The marker identifies the backup.
+	wholeStoreSource = "whole store"
 	// comparedAttribute is the metadata key of a marker whose restore has passed its comparison.
 	comparedAttribute = "compared"
 	// deletePageCount is the number of keys that one transaction of deleteKeys deletes.
@@ -208,4 +210,20 @@ func (r *restorer) releaseVersion() {
 			r.removeHold(r.getPath(name))
 		}
 	}
+}
+
+// AbandonRestore makes the keys of an unfinished restore into prefix available as they are, and reports whether there was one.
+func AbandonRestore(ctx context.Context, client *quire.Client, prefix string) (wasUnfinished bool, err error) {
+	var markerKey string
+	if prefix == "" {
+		markerKey, err = findMarkerKey(ctx, client)
+	}
+	if markerKey != "" {
+		// Without the marker, a restore that still runs writes nothing more.
+		err = (&restorer{client: client}).deleteKeys(ctx, markerKey, nil)
+	}
+	if err == nil {
+		wasUnfinished, err = client.EndRestoreFence(ctx, prefix, "")
+	}
+	return wasUnfinished || markerKey != "", err
 }

@@ -119,6 +119,6 @@ func (r *restorer) importOutcomePages(ctx context.Context) error {
 			return err
 		}
 	}
-	_, err := r.client.Copy(ctx, r.markerKey, r.markerKey, quire.Overwrite(), quire.ReplaceAttributes("", map[string]string{importedMetadataName: "true"}))
+	_, err := r.client.Copy(ctx, r.markerKey, r.markerKey, quire.Overwrite(), quire.ReplaceAttributes("", map[string]string{comparedAttribute: "true", importedMetadataName: "true"}))
 	return err
 }

@@ -30,9 +30,10 @@ type restorer struct {
 }
 
 // Restore writes every object of the backup to an empty cluster, or resumes an unfinished restore of
-// the same backup.
+// the same backup. Other clients get ErrUnavailable until it ends; client ignores restore fences from now on.
 func Restore(ctx context.Context, client *quire.Client, options Options) (Summary, error) {
 	r := &restorer{store: store{options.FS, options.Directory}, options: options, client: client, streamLimit: options.newStreamLimit()}
+	client.IgnoreRestoreFences()
 	foundMarkerKey, err := findMarkerKey(ctx, client)
 	if err != nil {
 		return Summary{}, err
@@ -85,30 +86,35 @@ func Restore(ctx context.Context, client *quire.Client, options Options) (Summar
 	return r.finishRestore(ctx, result.Version), nil
 }
 
-// restoreContents writes and compares everything, unless an earlier run has done so.
+// restoreContents does the steps that the marker does not show as done. The fence ends before the import of the
+// outcomes, so that the version of each outcome is readable.
 func (r *restorer) restoreContents(ctx context.Context) error {
 	results, err := r.client.Read(ctx, quire.Reads{Stats: []string{r.markerKey}})
-	if err == nil && results.Stats[0] != nil && isCompared(results.Stats[0]) {
-		return nil
+	if err == nil && (results.Stats[0] == nil || !isCompared(results.Stats[0])) {
+		err = r.restoreKeys(ctx)
 	}
 	if err == nil {
-		err = r.restoreObjects(ctx)
-	}
-	if err == nil {
-		err = r.restoreHiddenRecords(ctx)
-	}
-	if err == nil {
-		err = r.recordDroppedDates(ctx)
+		_, err = r.client.EndRestoreFence(ctx, "", wholeStoreSource)
 	}
 	if err == nil {
 		err = r.restoreOutcomes(ctx)
 	}
-	if err == nil {
-		err = r.compareListing(ctx)
+	return err
+}
+
+// restoreKeys writes and compares the objects and the hidden records, behind the fence.
+func (r *restorer) restoreKeys(ctx context.Context) error {
+	steps := []func(context.Context) error{r.beginFence, r.restoreObjects, r.restoreHiddenRecords, r.recordDroppedDates, r.compareListing, r.recordComparison}
+	for _, runStep := range steps {
+		if err := runStep(ctx); err != nil {
+			return err
+		}
 	}
-	if err == nil {
-		err = r.recordComparison(ctx)
-	}
+	return nil
+}
+
+func (r *restorer) beginFence(ctx context.Context) error {
+	_, err := r.client.BeginRestoreFence(ctx, "", wholeStoreSource)
 	return err
 }
 
@@ -144,6 +150,9 @@ func (r *restorer) finishRestore(ctx context.Context, version quire.Version) Sum
 
 // prepareDestination deletes the hidden keys, which describe the previous history, and then puts the marker.
 func (r *restorer) prepareDestination(ctx context.Context) error {
+	if err := r.beginFence(ctx); err != nil {
+		return err
+	}
 	if err := r.deleteKeys(ctx, keyspace.HiddenPrefix, CheckNoRestore); err != nil {
 		return err
 	}

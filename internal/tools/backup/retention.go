@@ -147,6 +147,11 @@ func (w *writer) isInUseByRestore(ctx context.Context, m *manifest) (bool, error
 	return true, nil
 }
 
+// isSharpShrink reports whether later has at most half of the objects or of the bytes of earlier.
+func isSharpShrink(earlier, later *manifest) bool {
+	return earlier.objectCount > 0 && later.objectCount <= earlier.objectCount/2 || earlier.byteCount > 0 && later.byteCount <= earlier.byteCount/2
+}
+
 // removeOldVersions removes the versions beyond Options.KeepCount.
 // It neither counts nor removes a version that may be of another cluster or history.
 func (w *writer) removeOldVersions() error {
@@ -158,16 +163,27 @@ func (w *writer) removeOldVersions() error {
 	if err != nil {
 		return err
 	}
-	ownCount := uint(1)
+	// oldestKept is the oldest version that stays so far.
+	ownCount, oldestKept := uint(1), &w.manifest
 	for _, version := range slices.Backward(versions) {
 		path := w.getPath(formatEarlierManifestName(version))
+		m, err := w.readManifestFile(formatEarlierManifestName(version))
+		if errors.Is(err, ErrDamaged) {
+			m = oldestKept
+		} else if err != nil {
+			return err
+		}
 		switch isOwn, err := w.isOwnVersion(version); {
 		case err != nil:
 			return err
 		case !isOwn:
 			w.options.Warn(fmt.Sprintf("version %d is retained, because it may be of another cluster or history; to remove it, delete %s", version, path))
 		case ownCount < w.options.KeepCount:
-			ownCount++
+			ownCount, oldestKept = ownCount+1, m
+		case isSharpShrink(m, oldestKept):
+			w.options.Warn(fmt.Sprintf("version %d is retained, because it has %d objects of %d bytes and version %d has only %d of %d; to remove it, delete %s",
+				version, m.objectCount, m.byteCount, oldestKept.version, oldestKept.objectCount, oldestKept.byteCount, path))
+			oldestKept = m
 		case findHoldName(names, version) != "":
 			w.options.Warn(fmt.Sprintf("version %d is retained for an unfinished restore; if that was abandoned, delete %s", version, w.getPath(findHoldName(names, version))))
 		default:

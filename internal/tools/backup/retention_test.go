@@ -254,3 +254,15 @@ func TestFailedRunKeepsTheHoldOfAConcurrentRestore(t *testing.T) {
 		}
 	})
 }
+
+func TestKeepCountSparesTheLastVersionBeforeASharpShrink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source, files, fullVersion := createSmallBackup(t)
+		requireNoError(t, discardResult(source.DeletePrefix(t.Context(), "", quire.AllowWholeStore())))
+		for range 3 {
+			summary, err := updateWithoutLargeBody(t, source, files, 1)
+			requireNoError(t, err)
+			requireVersions(t, files.fs, fullVersion, summary.Version)
+		}
+	})
+}

@@ -89,9 +89,11 @@ func TestUpdatesRetainEarlierVersionsUntilKeepCountIsSet(t *testing.T) {
 		options.KeepCount = 2
 		summary, err := Create(t.Context(), source, options)
 		requireNoError(t, err)
-		// The first version names no cluster, so only the deletion of its manifest removes it.
-		requireVersions(t, fs, original.Version, expectedVersions[3], summary.Version)
-		requireNoError(t, fs.Remove(fs.PathJoin(testDirectory, formatEarlierManifestName(original.Version))))
+		// The first version names no cluster, and the second precedes a sharp shrink, so only the deletion of its manifest removes each.
+		requireVersions(t, fs, original.Version, expectedVersions[1], expectedVersions[3], summary.Version)
+		for _, version := range expectedVersions[:2] {
+			requireNoError(t, fs.Remove(fs.PathJoin(testDirectory, formatEarlierManifestName(version))))
+		}
 		_, err = Create(t.Context(), source, options)
 		requireNoError(t, err)
 		requireVersions(t, fs, expectedVersions[3], summary.Version)

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/tools/backup"
 )
 
@@ -72,14 +73,24 @@ func (inv *invocation) newRestoreCommand() *cobra.Command {
 		Short: "Write a backup to an empty cluster",
 		Long: `Verify the backup in DIRECTORY, write it to an empty cluster of any size, and compare the two.
 
-Run it again to resume. Start other clients only after it has finished. The search indexes build by
-themselves.`,
+Run it again to resume. Other clients get "unavailable" until it has finished or is abandoned. The
+search indexes build by themselves.`,
 		Example: "  quire restore /backups/monday",
-		Args:    expectArguments("DIRECTORY"),
-		PreRunE: func(_ *cobra.Command, args []string) error { return checkDirectoryArgument(args[0]) },
 	}
 	options := registerBackupFlags(command)
+	shouldAbandon := command.Flags().Bool("abandon", false, "end an unfinished restore, and serve the objects that it has written; takes no argument")
+	command.Args = func(command *cobra.Command, args []string) error {
+		if *shouldAbandon {
+			return expectArguments()(command, args)
+		} else if err := expectArguments("DIRECTORY")(command, args); err != nil {
+			return err
+		}
+		return checkDirectoryArgument(args[0])
+	}
 	inv.setClientAction(command, func(ctx context.Context, client *quire.Client, args []string) error {
+		if *shouldAbandon {
+			return inv.abandonRestore(ctx, client, "")
+		}
 		summary, err := inv.runWithBackup(*options, args[0], func(options backup.Options) (backup.Summary, error) { return backup.Restore(ctx, client, options) })
 		if err != nil {
 			return annotateBackupError(err)
@@ -88,6 +99,16 @@ themselves.`,
 			formatCount(summary.ObjectCount, "object"), formatBytes(summary.ByteCount), summary.BackupVersion, summary.Version)
 	})
 	return command
+}
+
+func (inv *invocation) abandonRestore(ctx context.Context, client *quire.Client, prefix string) error {
+	wasUnfinished, err := backup.AbandonRestore(ctx, client, prefix)
+	if err != nil {
+		return annotateBackupError(err)
+	} else if !wasUnfinished {
+		return addHint(errcode.New(errcode.NotFound, "no restore into prefix %q is unfinished", prefix), "`quire cluster status` lists the unfinished restores.")
+	}
+	return inv.printResult(struct{}{}, "Abandoned the restore; the objects that it has written are available, and the others are absent")
 }
 
 func checkDirectoryArgument(directory string) error {
@@ -137,11 +158,11 @@ func annotateBackupError(err error) error {
 	annotated := &annotatedError{error: err, hasManyRequests: errors.Is(err, backup.ErrUnfinished)}
 	switch {
 	case errors.Is(err, backup.ErrClusterChanged):
-		annotated.hint = "Stop the other clients, remove the key with `quire rm`, and run the same command again."
+		annotated.hint = "Remove the key with `quire rm --ignore-restore`, and run the same command again."
 	case errors.Is(err, quire.ErrPermissionDenied):
 		annotated.hint = "Use a token without a prefix. A restore also needs the right to write, and only root or the token that began it can finish it."
 	case errors.Is(err, backup.ErrRestoreInProgress):
-		annotated.hint = "Run `quire restore` again to finish it. To abandon it, remove the keys that start with the marker key."
+		annotated.hint = "Run `quire restore` again to finish it, or `quire restore --abandon`."
 	case annotated.hasManyRequests:
 		annotated.hint = strings.TrimSpace(defaultHints[getErrorCode(err)] + " Run the same command again to finish it.")
 	case errors.Is(err, backup.ErrNotBackup):

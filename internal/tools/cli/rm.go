@@ -21,6 +21,7 @@ under "acme/inbox/" in one transaction, and neither deletes "acme/inbox.manifest
 	}
 	isRecursive := command.Flags().BoolP("recursive", "r", false, "delete every key under the directory KEY")
 	isAllConfirmed := command.Flags().Bool("all", false, "allow --recursive with an empty KEY, which deletes every object")
+	ignoresRestore := command.Flags().Bool("ignore-restore", false, "delete also in the range of an unfinished restore")
 	command.PreRunE = func(_ *cobra.Command, args []string) error {
 		if *isRecursive && args[0] == "" && !*isAllConfirmed {
 			return newUsageError("--recursive with an empty KEY deletes every object; add --all to confirm")
@@ -28,6 +29,9 @@ under "acme/inbox/" in one transaction, and neither deletes "acme/inbox.manifest
 		return nil
 	}
 	inv.setClientAction(command, func(ctx context.Context, client *quire.Client, args []string) error {
+		if *ignoresRestore {
+			client.IgnoreRestoreFences()
+		}
 		result, err := client.Transact(ctx, func(tx *quire.Tx) error {
 			switch {
 			case !*isRecursive:

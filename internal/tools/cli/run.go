@@ -17,6 +17,7 @@ import (
 	"github.com/palisade-docs/quire/internal/rpc/api"
 	"github.com/palisade-docs/quire/internal/tools/cli/filetree"
 	"github.com/palisade-docs/quire/internal/tools/clientflags"
+	"github.com/palisade-docs/quire/internal/tools/localpath"
 )
 
 // invocation is the state of one Run.
@@ -92,6 +93,7 @@ Exit codes: 0 success; 1 any other error; 2 usage; 3 aborted; 4 refused, with no
 		inv.newDemoCommand(), inv.newDevCommand(), inv.newServerCommand(), inv.newExtractorCommand(), inv.newClusterCommand(), inv.newTokenCommand())
 	root.AddCommand(inv.newVersionCommand())
 	inv.registerCompletions(root)
+	localpath.GuardCommands(root)
 	inv.trackStart(root)
 	return root
 }

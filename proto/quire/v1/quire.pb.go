@@ -275,9 +275,11 @@ type ReadRequest struct {
 	// If set, the time until the caller gives up. See turn_refusal.
 	TimeoutMs uint32 `protobuf:"varint,8,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	// The wait for the turn after which the response is turn_pending. It is clamped to 100 to 2,000.
-	TurnWaitMs    uint32 `protobuf:"varint,9,opt,name=turn_wait_ms,json=turnWaitMs,proto3" json:"turn_wait_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TurnWaitMs uint32 `protobuf:"varint,9,opt,name=turn_wait_ms,json=turnWaitMs,proto3" json:"turn_wait_ms,omitempty"`
+	// Serves the request also in the range of an unfinished restore.
+	IgnoresRestore bool `protobuf:"varint,70,opt,name=ignores_restore,json=ignoresRestore,proto3" json:"ignores_restore,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReadRequest) Reset() {
@@ -371,6 +373,13 @@ func (x *ReadRequest) GetTurnWaitMs() uint32 {
 		return x.TurnWaitMs
 	}
 	return 0
+}
+
+func (x *ReadRequest) GetIgnoresRestore() bool {
+	if x != nil {
+		return x.IgnoresRestore
+	}
+	return false
 }
 
 type Get struct {
@@ -826,9 +835,11 @@ type ReadBodyRequest struct {
 	// 0 means 4 MiB, which is also the maximum. A gRPC client with the default message limit needs less, such as 2 MiB.
 	Length uint64 `protobuf:"varint,4,opt,name=length,proto3" json:"length,omitempty"`
 	// Read this finished upload instead of a key. The response then has no snapshot and no object.
-	UploadHandle  []byte `protobuf:"bytes,40,opt,name=upload_handle,json=uploadHandle,proto3" json:"upload_handle,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	UploadHandle []byte `protobuf:"bytes,40,opt,name=upload_handle,json=uploadHandle,proto3" json:"upload_handle,omitempty"`
+	// Serves the request also in the range of an unfinished restore.
+	IgnoresRestore bool `protobuf:"varint,70,opt,name=ignores_restore,json=ignoresRestore,proto3" json:"ignores_restore,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReadBodyRequest) Reset() {
@@ -894,6 +905,13 @@ func (x *ReadBodyRequest) GetUploadHandle() []byte {
 		return x.UploadHandle
 	}
 	return nil
+}
+
+func (x *ReadBodyRequest) GetIgnoresRestore() bool {
+	if x != nil {
+		return x.IgnoresRestore
+	}
+	return false
 }
 
 type ReadBodyResponse struct {
@@ -1314,8 +1332,10 @@ type CommitRequest struct {
 	// For Quire's own tools. The transaction also depends on every key that it writes, and on the recursive deletes
 	// and moves above those that get a value. These dependencies do not count as reads.
 	DependsOnWrites bool `protobuf:"varint,7,opt,name=depends_on_writes,json=dependsOnWrites,proto3" json:"depends_on_writes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Serves the request also in the range of an unfinished restore.
+	IgnoresRestore bool `protobuf:"varint,70,opt,name=ignores_restore,json=ignoresRestore,proto3" json:"ignores_restore,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CommitRequest) Reset() {
@@ -1393,6 +1413,13 @@ func (x *CommitRequest) GetWriteGroup() *WriteGroup {
 func (x *CommitRequest) GetDependsOnWrites() bool {
 	if x != nil {
 		return x.DependsOnWrites
+	}
+	return false
+}
+
+func (x *CommitRequest) GetIgnoresRestore() bool {
+	if x != nil {
+		return x.IgnoresRestore
 	}
 	return false
 }
@@ -2419,9 +2446,11 @@ type ConfirmSnapshotRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Snapshot uint64                 `protobuf:"varint,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	// The keys and the listing prefixes that were read, at most 1,000.
-	Keys          []string `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Keys []string `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	// Serves the request also in the range of an unfinished restore.
+	IgnoresRestore bool `protobuf:"varint,70,opt,name=ignores_restore,json=ignoresRestore,proto3" json:"ignores_restore,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ConfirmSnapshotRequest) Reset() {
@@ -2466,6 +2495,13 @@ func (x *ConfirmSnapshotRequest) GetKeys() []string {
 		return x.Keys
 	}
 	return nil
+}
+
+func (x *ConfirmSnapshotRequest) GetIgnoresRestore() bool {
+	if x != nil {
+		return x.IgnoresRestore
+	}
+	return false
 }
 
 type ConfirmSnapshotResponse struct {
@@ -4828,6 +4864,114 @@ func (*ImportOutcomesResponse) Descriptor() ([]byte, []int) {
 	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{68}
 }
 
+type SetRestoreFenceRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty for all keys.
+	Prefix string `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// Identifies the restored data. A fence that overlaps an active one is refused unless both fields are equal.
+	Source string `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
+	// Ends the active fence of prefix, if source is empty or its source.
+	IsEnded       bool `protobuf:"varint,3,opt,name=is_ended,json=isEnded,proto3" json:"is_ended,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetRestoreFenceRequest) Reset() {
+	*x = SetRestoreFenceRequest{}
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[69]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetRestoreFenceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetRestoreFenceRequest) ProtoMessage() {}
+
+func (x *SetRestoreFenceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[69]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetRestoreFenceRequest.ProtoReflect.Descriptor instead.
+func (*SetRestoreFenceRequest) Descriptor() ([]byte, []int) {
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{69}
+}
+
+func (x *SetRestoreFenceRequest) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *SetRestoreFenceRequest) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
+func (x *SetRestoreFenceRequest) GetIsEnded() bool {
+	if x != nil {
+		return x.IsEnded
+	}
+	return false
+}
+
+type SetRestoreFenceResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The fence was active before this request.
+	WasActive     bool `protobuf:"varint,1,opt,name=was_active,json=wasActive,proto3" json:"was_active,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetRestoreFenceResponse) Reset() {
+	*x = SetRestoreFenceResponse{}
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[70]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetRestoreFenceResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetRestoreFenceResponse) ProtoMessage() {}
+
+func (x *SetRestoreFenceResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[70]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetRestoreFenceResponse.ProtoReflect.Descriptor instead.
+func (*SetRestoreFenceResponse) Descriptor() ([]byte, []int) {
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{70}
+}
+
+func (x *SetRestoreFenceResponse) GetWasActive() bool {
+	if x != nil {
+		return x.WasActive
+	}
+	return false
+}
+
 var File_proto_quire_v1_quire_proto protoreflect.FileDescriptor
 
 const file_proto_quire_v1_quire_proto_rawDesc = "" +
@@ -4853,7 +4997,7 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\x15content_type_declared\x18\t \x01(\bR\x13contentTypeDeclared\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb8\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe1\x02\n" +
 	"\vReadRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12!\n" +
 	"\x04gets\x18\x02 \x03(\v2\r.quire.v1.GetR\x04gets\x12$\n" +
@@ -4868,7 +5012,8 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\n" +
 	"timeout_ms\x18\b \x01(\rR\ttimeoutMs\x12 \n" +
 	"\fturn_wait_ms\x18\t \x01(\rR\n" +
-	"turnWaitMs\"4\n" +
+	"turnWaitMs\x12'\n" +
+	"\x0fignores_restore\x18F \x01(\bR\x0eignoresRestore\"4\n" +
 	"\x03Get\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1b\n" +
 	"\twith_body\x18\x02 \x01(\bR\bwithBody\"\x86\x01\n" +
@@ -4905,13 +5050,14 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\fsealed_tails\x18\x05 \x01(\fR\vsealedTails\"?\n" +
 	"\vChildPrefix\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x18\n" +
-	"\awitness\x18\x02 \x01(\tR\awitness\"\x94\x01\n" +
+	"\awitness\x18\x02 \x01(\tR\awitness\"\xbd\x01\n" +
 	"\x0fReadBodyRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x16\n" +
 	"\x06length\x18\x04 \x01(\x04R\x06length\x12#\n" +
-	"\rupload_handle\x18( \x01(\fR\fuploadHandle\"\x88\x01\n" +
+	"\rupload_handle\x18( \x01(\fR\fuploadHandle\x12'\n" +
+	"\x0fignores_restore\x18F \x01(\bR\x0eignoresRestore\"\x88\x01\n" +
 	"\x10ReadBodyResponse\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12,\n" +
 	"\x06object\x18\x02 \x01(\v2\x14.quire.v1.ObjectInfoR\x06object\x12\x12\n" +
@@ -4936,7 +5082,7 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\x12RenewUploadRequest\x12$\n" +
 	"\x0ehandle_or_part\x18\x01 \x01(\fR\fhandleOrPart\"0\n" +
 	"\x13RenewUploadResponse\x12\x19\n" +
-	"\blease_ms\x18\x01 \x01(\x04R\aleaseMs\"\x98\x02\n" +
+	"\blease_ms\x18\x01 \x01(\x04R\aleaseMs\"\xc1\x02\n" +
 	"\rCommitRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\x12.\n" +
@@ -4946,7 +5092,8 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"turnTicket\x125\n" +
 	"\vwrite_group\x18\x06 \x01(\v2\x14.quire.v1.WriteGroupR\n" +
 	"writeGroup\x12*\n" +
-	"\x11depends_on_writes\x18\a \x01(\bR\x0fdependsOnWrites\"F\n" +
+	"\x11depends_on_writes\x18\a \x01(\bR\x0fdependsOnWrites\x12'\n" +
+	"\x0fignores_restore\x18F \x01(\bR\x0eignoresRestore\"F\n" +
 	"\n" +
 	"WriteGroup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
@@ -5031,10 +5178,11 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\bprefixes\x18\x04 \x03(\tR\bprefixes\"F\n" +
 	"\x10TakeTurnResponse\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\x06R\x06ticket\x12\x1a\n" +
-	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\"H\n" +
+	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\"q\n" +
 	"\x16ConfirmSnapshotRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12\x12\n" +
-	"\x04keys\x18\x02 \x03(\tR\x04keys\"5\n" +
+	"\x04keys\x18\x02 \x03(\tR\x04keys\x12'\n" +
+	"\x0fignores_restore\x18F \x01(\bR\x0eignoresRestore\"5\n" +
 	"\x17ConfirmSnapshotResponse\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\"K\n" +
 	"\x0eEndTurnRequest\x12\x16\n" +
@@ -5209,7 +5357,14 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\x15ImportOutcomesRequest\x12\x12\n" +
 	"\x04page\x18\x01 \x01(\fR\x04page\x12\x17\n" +
 	"\ais_last\x18\x02 \x01(\bR\x06isLast\"\x18\n" +
-	"\x16ImportOutcomesResponse2\xc0\a\n" +
+	"\x16ImportOutcomesResponse\"c\n" +
+	"\x16SetRestoreFenceRequest\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x16\n" +
+	"\x06source\x18\x02 \x01(\tR\x06source\x12\x19\n" +
+	"\bis_ended\x18\x03 \x01(\bR\aisEnded\"8\n" +
+	"\x17SetRestoreFenceResponse\x12\x1d\n" +
+	"\n" +
+	"was_active\x18\x01 \x01(\bR\twasActive2\xc0\a\n" +
 	"\fStoreService\x125\n" +
 	"\x04Read\x12\x15.quire.v1.ReadRequest\x1a\x16.quire.v1.ReadResponse\x12A\n" +
 	"\bReadBody\x12\x19.quire.v1.ReadBodyRequest\x1a\x1a.quire.v1.ReadBodyResponse\x12G\n" +
@@ -5225,7 +5380,7 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"GetOutcome\x12\x1b.quire.v1.GetOutcomeRequest\x1a\x1c.quire.v1.GetOutcomeResponse\x12S\n" +
 	"\x0eResolveOutcome\x12\x1f.quire.v1.ResolveOutcomeRequest\x1a .quire.v1.ResolveOutcomeResponse\x12J\n" +
 	"\vPinSnapshot\x12\x1c.quire.v1.PinSnapshotRequest\x1a\x1d.quire.v1.PinSnapshotResponse\x12P\n" +
-	"\rUnpinSnapshot\x12\x1e.quire.v1.UnpinSnapshotRequest\x1a\x1f.quire.v1.UnpinSnapshotResponse2\xbe\x06\n" +
+	"\rUnpinSnapshot\x12\x1e.quire.v1.UnpinSnapshotRequest\x1a\x1f.quire.v1.UnpinSnapshotResponse2\x96\a\n" +
 	"\x0eClusterService\x12J\n" +
 	"\vInitCluster\x12\x1c.quire.v1.InitClusterRequest\x1a\x1d.quire.v1.InitClusterResponse\x12M\n" +
 	"\fGetEndpoints\x12\x1d.quire.v1.GetEndpointsRequest\x1a\x1e.quire.v1.GetEndpointsResponse\x12Y\n" +
@@ -5237,7 +5392,8 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\x0eRecoverCluster\x12\x1f.quire.v1.RecoverClusterRequest\x1a .quire.v1.RecoverClusterResponse\x12M\n" +
 	"\fBeginHistory\x12\x1d.quire.v1.BeginHistoryRequest\x1a\x1e.quire.v1.BeginHistoryResponse\x12S\n" +
 	"\x0eExportOutcomes\x12\x1f.quire.v1.ExportOutcomesRequest\x1a .quire.v1.ExportOutcomesResponse\x12S\n" +
-	"\x0eImportOutcomes\x12\x1f.quire.v1.ImportOutcomesRequest\x1a .quire.v1.ImportOutcomesResponseB7Z5github.com/palisade-docs/quire/proto/quire/v1;quirev1b\x06proto3"
+	"\x0eImportOutcomes\x12\x1f.quire.v1.ImportOutcomesRequest\x1a .quire.v1.ImportOutcomesResponse\x12V\n" +
+	"\x0fSetRestoreFence\x12 .quire.v1.SetRestoreFenceRequest\x1a!.quire.v1.SetRestoreFenceResponseB7Z5github.com/palisade-docs/quire/proto/quire/v1;quirev1b\x06proto3"
 
 var (
 	file_proto_quire_v1_quire_proto_rawDescOnce sync.Once
@@ -5251,7 +5407,7 @@ func file_proto_quire_v1_quire_proto_rawDescGZIP() []byte {
 	return file_proto_quire_v1_quire_proto_rawDescData
 }
 
-var file_proto_quire_v1_quire_proto_msgTypes = make([]protoimpl.MessageInfo, 72)
+var file_proto_quire_v1_quire_proto_msgTypes = make([]protoimpl.MessageInfo, 74)
 var file_proto_quire_v1_quire_proto_goTypes = []any{
 	(*ErrorDetail)(nil),              // 0: quire.v1.ErrorDetail
 	(*KeyRange)(nil),                 // 1: quire.v1.KeyRange
@@ -5322,12 +5478,14 @@ var file_proto_quire_v1_quire_proto_goTypes = []any{
 	(*ExportOutcomesResponse)(nil),   // 66: quire.v1.ExportOutcomesResponse
 	(*ImportOutcomesRequest)(nil),    // 67: quire.v1.ImportOutcomesRequest
 	(*ImportOutcomesResponse)(nil),   // 68: quire.v1.ImportOutcomesResponse
-	nil,                              // 69: quire.v1.ObjectInfo.MetadataEntry
-	nil,                              // 70: quire.v1.Put.MetadataEntry
-	nil,                              // 71: quire.v1.Attributes.MetadataEntry
+	(*SetRestoreFenceRequest)(nil),   // 69: quire.v1.SetRestoreFenceRequest
+	(*SetRestoreFenceResponse)(nil),  // 70: quire.v1.SetRestoreFenceResponse
+	nil,                              // 71: quire.v1.ObjectInfo.MetadataEntry
+	nil,                              // 72: quire.v1.Put.MetadataEntry
+	nil,                              // 73: quire.v1.Attributes.MetadataEntry
 }
 var file_proto_quire_v1_quire_proto_depIdxs = []int32{
-	69, // 0: quire.v1.ObjectInfo.metadata:type_name -> quire.v1.ObjectInfo.MetadataEntry
+	71, // 0: quire.v1.ObjectInfo.metadata:type_name -> quire.v1.ObjectInfo.MetadataEntry
 	4,  // 1: quire.v1.ReadRequest.gets:type_name -> quire.v1.Get
 	5,  // 2: quire.v1.ReadRequest.lists:type_name -> quire.v1.List
 	7,  // 3: quire.v1.ReadResponse.gets:type_name -> quire.v1.GetResult
@@ -5344,9 +5502,9 @@ var file_proto_quire_v1_quire_proto_depIdxs = []int32{
 	23, // 14: quire.v1.Write.delete:type_name -> quire.v1.Delete
 	24, // 15: quire.v1.Write.move:type_name -> quire.v1.Transfer
 	24, // 16: quire.v1.Write.copy:type_name -> quire.v1.Transfer
-	70, // 17: quire.v1.Put.metadata:type_name -> quire.v1.Put.MetadataEntry
+	72, // 17: quire.v1.Put.metadata:type_name -> quire.v1.Put.MetadataEntry
 	25, // 18: quire.v1.Transfer.attributes:type_name -> quire.v1.Attributes
-	71, // 19: quire.v1.Attributes.metadata:type_name -> quire.v1.Attributes.MetadataEntry
+	73, // 19: quire.v1.Attributes.metadata:type_name -> quire.v1.Attributes.MetadataEntry
 	26, // 20: quire.v1.CommitResponse.outcome:type_name -> quire.v1.Outcome
 	1,  // 21: quire.v1.CommitResponse.conflict_range:type_name -> quire.v1.KeyRange
 	28, // 22: quire.v1.CommitResponse.contention:type_name -> quire.v1.Contention
@@ -5384,31 +5542,33 @@ var file_proto_quire_v1_quire_proto_depIdxs = []int32{
 	63, // 54: quire.v1.ClusterService.BeginHistory:input_type -> quire.v1.BeginHistoryRequest
 	65, // 55: quire.v1.ClusterService.ExportOutcomes:input_type -> quire.v1.ExportOutcomesRequest
 	67, // 56: quire.v1.ClusterService.ImportOutcomes:input_type -> quire.v1.ImportOutcomesRequest
-	6,  // 57: quire.v1.StoreService.Read:output_type -> quire.v1.ReadResponse
-	11, // 58: quire.v1.StoreService.ReadBody:output_type -> quire.v1.ReadBodyResponse
-	13, // 59: quire.v1.StoreService.UploadPart:output_type -> quire.v1.UploadPartResponse
-	15, // 60: quire.v1.StoreService.FinishUpload:output_type -> quire.v1.FinishUploadResponse
-	17, // 61: quire.v1.StoreService.RenewUpload:output_type -> quire.v1.RenewUploadResponse
-	27, // 62: quire.v1.StoreService.Commit:output_type -> quire.v1.CommitResponse
-	30, // 63: quire.v1.StoreService.TakeTurn:output_type -> quire.v1.TakeTurnResponse
-	34, // 64: quire.v1.StoreService.EndTurn:output_type -> quire.v1.EndTurnResponse
-	32, // 65: quire.v1.StoreService.ConfirmSnapshot:output_type -> quire.v1.ConfirmSnapshotResponse
-	36, // 66: quire.v1.StoreService.GetOutcome:output_type -> quire.v1.GetOutcomeResponse
-	38, // 67: quire.v1.StoreService.ResolveOutcome:output_type -> quire.v1.ResolveOutcomeResponse
-	40, // 68: quire.v1.StoreService.PinSnapshot:output_type -> quire.v1.PinSnapshotResponse
-	42, // 69: quire.v1.StoreService.UnpinSnapshot:output_type -> quire.v1.UnpinSnapshotResponse
-	45, // 70: quire.v1.ClusterService.InitCluster:output_type -> quire.v1.InitClusterResponse
-	47, // 71: quire.v1.ClusterService.GetEndpoints:output_type -> quire.v1.GetEndpointsResponse
-	50, // 72: quire.v1.ClusterService.GetClusterStatus:output_type -> quire.v1.GetClusterStatusResponse
-	55, // 73: quire.v1.ClusterService.ConfigureCluster:output_type -> quire.v1.ConfigureClusterResponse
-	57, // 74: quire.v1.ClusterService.DrainNode:output_type -> quire.v1.DrainNodeResponse
-	59, // 75: quire.v1.ClusterService.RemoveNode:output_type -> quire.v1.RemoveNodeResponse
-	61, // 76: quire.v1.ClusterService.RecoverCluster:output_type -> quire.v1.RecoverClusterResponse
-	64, // 77: quire.v1.ClusterService.BeginHistory:output_type -> quire.v1.BeginHistoryResponse
-	66, // 78: quire.v1.ClusterService.ExportOutcomes:output_type -> quire.v1.ExportOutcomesResponse
-	68, // 79: quire.v1.ClusterService.ImportOutcomes:output_type -> quire.v1.ImportOutcomesResponse
-	57, // [57:80] is the sub-list for method output_type
-	34, // [34:57] is the sub-list for method input_type
+	69, // 57: quire.v1.ClusterService.SetRestoreFence:input_type -> quire.v1.SetRestoreFenceRequest
+	6,  // 58: quire.v1.StoreService.Read:output_type -> quire.v1.ReadResponse
+	11, // 59: quire.v1.StoreService.ReadBody:output_type -> quire.v1.ReadBodyResponse
+	13, // 60: quire.v1.StoreService.UploadPart:output_type -> quire.v1.UploadPartResponse
+	15, // 61: quire.v1.StoreService.FinishUpload:output_type -> quire.v1.FinishUploadResponse
+	17, // 62: quire.v1.StoreService.RenewUpload:output_type -> quire.v1.RenewUploadResponse
+	27, // 63: quire.v1.StoreService.Commit:output_type -> quire.v1.CommitResponse
+	30, // 64: quire.v1.StoreService.TakeTurn:output_type -> quire.v1.TakeTurnResponse
+	34, // 65: quire.v1.StoreService.EndTurn:output_type -> quire.v1.EndTurnResponse
+	32, // 66: quire.v1.StoreService.ConfirmSnapshot:output_type -> quire.v1.ConfirmSnapshotResponse
+	36, // 67: quire.v1.StoreService.GetOutcome:output_type -> quire.v1.GetOutcomeResponse
+	38, // 68: quire.v1.StoreService.ResolveOutcome:output_type -> quire.v1.ResolveOutcomeResponse
+	40, // 69: quire.v1.StoreService.PinSnapshot:output_type -> quire.v1.PinSnapshotResponse
+	42, // 70: quire.v1.StoreService.UnpinSnapshot:output_type -> quire.v1.UnpinSnapshotResponse
+	45, // 71: quire.v1.ClusterService.InitCluster:output_type -> quire.v1.InitClusterResponse
+	47, // 72: quire.v1.ClusterService.GetEndpoints:output_type -> quire.v1.GetEndpointsResponse
+	50, // 73: quire.v1.ClusterService.GetClusterStatus:output_type -> quire.v1.GetClusterStatusResponse
+	55, // 74: quire.v1.ClusterService.ConfigureCluster:output_type -> quire.v1.ConfigureClusterResponse
+	57, // 75: quire.v1.ClusterService.DrainNode:output_type -> quire.v1.DrainNodeResponse
+	59, // 76: quire.v1.ClusterService.RemoveNode:output_type -> quire.v1.RemoveNodeResponse
+	61, // 77: quire.v1.ClusterService.RecoverCluster:output_type -> quire.v1.RecoverClusterResponse
+	64, // 78: quire.v1.ClusterService.BeginHistory:output_type -> quire.v1.BeginHistoryResponse
+	66, // 79: quire.v1.ClusterService.ExportOutcomes:output_type -> quire.v1.ExportOutcomesResponse
+	68, // 80: quire.v1.ClusterService.ImportOutcomes:output_type -> quire.v1.ImportOutcomesResponse
+	70, // 81: quire.v1.ClusterService.SetRestoreFence:output_type -> quire.v1.SetRestoreFenceResponse
+	58, // [58:82] is the sub-list for method output_type
+	34, // [34:58] is the sub-list for method input_type
 	34, // [34:34] is the sub-list for extension type_name
 	34, // [34:34] is the sub-list for extension extendee
 	0,  // [0:34] is the sub-list for field type_name
@@ -5440,7 +5600,7 @@ func file_proto_quire_v1_quire_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_quire_v1_quire_proto_rawDesc), len(file_proto_quire_v1_quire_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   72,
+			NumMessages:   74,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

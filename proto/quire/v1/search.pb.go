@@ -436,9 +436,11 @@ type WatchRequest struct {
 	// With 0, each transaction is whole, and one above 96 MiB fails with too_large.
 	MaxResponseBytes uint32 `protobuf:"varint,4,opt,name=max_response_bytes,json=maxResponseBytes,proto3" json:"max_response_bytes,omitempty"`
 	// The previous response's next_start_key.
-	StartKey      string `protobuf:"bytes,5,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StartKey string `protobuf:"bytes,5,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
+	// Serves the request also in the range of an unfinished restore.
+	IgnoresRestore bool `protobuf:"varint,70,opt,name=ignores_restore,json=ignoresRestore,proto3" json:"ignores_restore,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *WatchRequest) Reset() {
@@ -504,6 +506,13 @@ func (x *WatchRequest) GetStartKey() string {
 		return x.StartKey
 	}
 	return ""
+}
+
+func (x *WatchRequest) GetIgnoresRestore() bool {
+	if x != nil {
+		return x.IgnoresRestore
+	}
+	return false
 }
 
 type WatchResponse struct {
@@ -1333,13 +1342,14 @@ const file_proto_quire_v1_search_proto_rawDesc = "" +
 	"highlights\"3\n" +
 	"\tHighlight\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\rR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\rR\x03end\"\xa7\x01\n" +
+	"\x03end\x18\x02 \x01(\rR\x03end\"\xd0\x01\n" +
 	"\fWatchRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x1e\n" +
 	"\vmax_wait_ms\x18\x03 \x01(\x04R\tmaxWaitMs\x12,\n" +
 	"\x12max_response_bytes\x18\x04 \x01(\rR\x10maxResponseBytes\x12\x1b\n" +
-	"\tstart_key\x18\x05 \x01(\tR\bstartKey\"\x91\x01\n" +
+	"\tstart_key\x18\x05 \x01(\tR\bstartKey\x12'\n" +
+	"\x0fignores_restore\x18F \x01(\bR\x0eignoresRestore\"\x91\x01\n" +
 	"\rWatchResponse\x12@\n" +
 	"\ftransactions\x18\x01 \x03(\v2\x1c.quire.v1.WatchedTransactionR\ftransactions\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x12$\n" +

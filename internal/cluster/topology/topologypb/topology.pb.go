@@ -122,8 +122,12 @@ type ClusterMap struct {
 	OutcomeImport *OutcomeImport `protobuf:"bytes,81,opt,name=outcome_import,json=outcomeImport,proto3" json:"outcome_import,omitempty"`
 	// No version is assigned until there is a version gap.
 	NeedsInitialGap bool `protobuf:"varint,82,opt,name=needs_initial_gap,json=needsInitialGap,proto3" json:"needs_initial_gap,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The active fences and the latest ended ones, in the order of their last change.
+	RestoreFences []*RestoreFence `protobuf:"bytes,120,rep,name=restore_fences,json=restoreFences,proto3" json:"restore_fences,omitempty"`
+	// The epoch of the last map that changed restore_fences.
+	RestoreFenceEpoch uint64 `protobuf:"varint,121,opt,name=restore_fence_epoch,json=restoreFenceEpoch,proto3" json:"restore_fence_epoch,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ClusterMap) Reset() {
@@ -329,6 +333,20 @@ func (x *ClusterMap) GetNeedsInitialGap() bool {
 		return x.NeedsInitialGap
 	}
 	return false
+}
+
+func (x *ClusterMap) GetRestoreFences() []*RestoreFence {
+	if x != nil {
+		return x.RestoreFences
+	}
+	return nil
+}
+
+func (x *ClusterMap) GetRestoreFenceEpoch() uint64 {
+	if x != nil {
+		return x.RestoreFenceEpoch
+	}
+	return 0
 }
 
 // VersionGap is the jump of the version counter at a restore or a forced recovery. Another history may have
@@ -568,6 +586,77 @@ func (x *OutcomeImport) GetRefusalEndMs() uint64 {
 	return 0
 }
 
+// RestoreFence hides the incomplete states of a prefix that a restore writes: the versions from start_version,
+// and below end_version.
+type RestoreFence struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Prefix       string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Source       string                 `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
+	StartVersion uint64                 `protobuf:"varint,3,opt,name=start_version,json=startVersion,proto3" json:"start_version,omitempty"`
+	// 0 while the fence is active.
+	EndVersion    uint64 `protobuf:"varint,4,opt,name=end_version,json=endVersion,proto3" json:"end_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestoreFence) Reset() {
+	*x = RestoreFence{}
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreFence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreFence) ProtoMessage() {}
+
+func (x *RestoreFence) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreFence.ProtoReflect.Descriptor instead.
+func (*RestoreFence) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *RestoreFence) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *RestoreFence) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
+func (x *RestoreFence) GetStartVersion() uint64 {
+	if x != nil {
+		return x.StartVersion
+	}
+	return 0
+}
+
+func (x *RestoreFence) GetEndVersion() uint64 {
+	if x != nil {
+		return x.EndVersion
+	}
+	return 0
+}
+
 // RestartMark is the first change of the map after an election among voters that recovered without a leader.
 type RestartMark struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -583,7 +672,7 @@ type RestartMark struct {
 
 func (x *RestartMark) Reset() {
 	*x = RestartMark{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[5]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -595,7 +684,7 @@ func (x *RestartMark) String() string {
 func (*RestartMark) ProtoMessage() {}
 
 func (x *RestartMark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[5]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -608,7 +697,7 @@ func (x *RestartMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestartMark.ProtoReflect.Descriptor instead.
 func (*RestartMark) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{5}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RestartMark) GetId() uint64 {
@@ -647,7 +736,7 @@ type MapEdits struct {
 
 func (x *MapEdits) Reset() {
 	*x = MapEdits{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[6]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -659,7 +748,7 @@ func (x *MapEdits) String() string {
 func (*MapEdits) ProtoMessage() {}
 
 func (x *MapEdits) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[6]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -672,7 +761,7 @@ func (x *MapEdits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapEdits.ProtoReflect.Descriptor instead.
 func (*MapEdits) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{6}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *MapEdits) GetNodes() []uint32 {
@@ -725,7 +814,7 @@ type AccessToken struct {
 
 func (x *AccessToken) Reset() {
 	*x = AccessToken{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[7]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -737,7 +826,7 @@ func (x *AccessToken) String() string {
 func (*AccessToken) ProtoMessage() {}
 
 func (x *AccessToken) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[7]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -750,7 +839,7 @@ func (x *AccessToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessToken.ProtoReflect.Descriptor instead.
 func (*AccessToken) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{7}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AccessToken) GetAccessKeyId() string {
@@ -829,7 +918,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[8]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -841,7 +930,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[8]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -854,7 +943,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{8}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Settings) GetConflictWindowMs() uint64 {
@@ -952,7 +1041,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[9]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -964,7 +1053,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[9]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -977,7 +1066,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Node) GetId() uint64 {
@@ -1102,7 +1191,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[10]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1114,7 +1203,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[10]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1127,7 +1216,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Shard) GetId() uint64 {
@@ -1238,7 +1327,7 @@ type BlobGroup struct {
 
 func (x *BlobGroup) Reset() {
 	*x = BlobGroup{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[11]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1250,7 +1339,7 @@ func (x *BlobGroup) String() string {
 func (*BlobGroup) ProtoMessage() {}
 
 func (x *BlobGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[11]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1263,7 +1352,7 @@ func (x *BlobGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlobGroup.ProtoReflect.Descriptor instead.
 func (*BlobGroup) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{11}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *BlobGroup) GetId() uint64 {
@@ -1383,7 +1472,7 @@ type UploadCheck struct {
 
 func (x *UploadCheck) Reset() {
 	*x = UploadCheck{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[12]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1395,7 +1484,7 @@ func (x *UploadCheck) String() string {
 func (*UploadCheck) ProtoMessage() {}
 
 func (x *UploadCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[12]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1408,7 +1497,7 @@ func (x *UploadCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadCheck.ProtoReflect.Descriptor instead.
 func (*UploadCheck) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *UploadCheck) GetLeaseEpoch() uint64 {
@@ -1444,7 +1533,7 @@ type IndexPartition struct {
 
 func (x *IndexPartition) Reset() {
 	*x = IndexPartition{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[13]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1456,7 +1545,7 @@ func (x *IndexPartition) String() string {
 func (*IndexPartition) ProtoMessage() {}
 
 func (x *IndexPartition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[13]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1469,7 +1558,7 @@ func (x *IndexPartition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexPartition.ProtoReflect.Descriptor instead.
 func (*IndexPartition) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{13}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *IndexPartition) GetId() uint64 {
@@ -1529,7 +1618,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[14]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1541,7 +1630,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[14]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1554,7 +1643,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{14}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Pin) GetId() string {
@@ -1635,7 +1724,7 @@ type Watermarks struct {
 
 func (x *Watermarks) Reset() {
 	*x = Watermarks{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[15]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1647,7 +1736,7 @@ func (x *Watermarks) String() string {
 func (*Watermarks) ProtoMessage() {}
 
 func (x *Watermarks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[15]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1660,7 +1749,7 @@ func (x *Watermarks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watermarks.ProtoReflect.Descriptor instead.
 func (*Watermarks) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Watermarks) GetLogIndex() uint64 {
@@ -1803,7 +1892,7 @@ type CommitPosition struct {
 
 func (x *CommitPosition) Reset() {
 	*x = CommitPosition{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[16]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1815,7 +1904,7 @@ func (x *CommitPosition) String() string {
 func (*CommitPosition) ProtoMessage() {}
 
 func (x *CommitPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[16]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1828,7 +1917,7 @@ func (x *CommitPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitPosition.ProtoReflect.Descriptor instead.
 func (*CommitPosition) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{16}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CommitPosition) GetVersion() uint64 {
@@ -1932,7 +2021,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[17]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1944,7 +2033,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[17]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1957,7 +2046,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{17}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *NodeReport) GetNodeId() uint64 {
@@ -2231,7 +2320,7 @@ type NodeSignals struct {
 
 func (x *NodeSignals) Reset() {
 	*x = NodeSignals{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[18]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2243,7 +2332,7 @@ func (x *NodeSignals) String() string {
 func (*NodeSignals) ProtoMessage() {}
 
 func (x *NodeSignals) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[18]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2256,7 +2345,7 @@ func (x *NodeSignals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSignals.ProtoReflect.Descriptor instead.
 func (*NodeSignals) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{18}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *NodeSignals) GetRoundTrips() []*RoundTrip {
@@ -2304,7 +2393,7 @@ type RoundTrip struct {
 
 func (x *RoundTrip) Reset() {
 	*x = RoundTrip{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[19]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2316,7 +2405,7 @@ func (x *RoundTrip) String() string {
 func (*RoundTrip) ProtoMessage() {}
 
 func (x *RoundTrip) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[19]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2329,7 +2418,7 @@ func (x *RoundTrip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoundTrip.ProtoReflect.Descriptor instead.
 func (*RoundTrip) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{19}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RoundTrip) GetVoterId() uint64 {
@@ -2363,7 +2452,7 @@ type IndexPartitionReport struct {
 
 func (x *IndexPartitionReport) Reset() {
 	*x = IndexPartitionReport{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[20]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2375,7 +2464,7 @@ func (x *IndexPartitionReport) String() string {
 func (*IndexPartitionReport) ProtoMessage() {}
 
 func (x *IndexPartitionReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[20]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2388,7 +2477,7 @@ func (x *IndexPartitionReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexPartitionReport.ProtoReflect.Descriptor instead.
 func (*IndexPartitionReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{20}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *IndexPartitionReport) GetId() uint64 {
@@ -2436,7 +2525,7 @@ type GroupEpoch struct {
 
 func (x *GroupEpoch) Reset() {
 	*x = GroupEpoch{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[21]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2448,7 +2537,7 @@ func (x *GroupEpoch) String() string {
 func (*GroupEpoch) ProtoMessage() {}
 
 func (x *GroupEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[21]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2461,7 +2550,7 @@ func (x *GroupEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupEpoch.ProtoReflect.Descriptor instead.
 func (*GroupEpoch) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{21}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GroupEpoch) GetGroupId() uint64 {
@@ -2487,7 +2576,7 @@ type ShardReports struct {
 
 func (x *ShardReports) Reset() {
 	*x = ShardReports{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[22]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2499,7 +2588,7 @@ func (x *ShardReports) String() string {
 func (*ShardReports) ProtoMessage() {}
 
 func (x *ShardReports) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[22]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2512,7 +2601,7 @@ func (x *ShardReports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReports.ProtoReflect.Descriptor instead.
 func (*ShardReports) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{22}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ShardReports) GetReports() []*ShardReport {
@@ -2539,7 +2628,7 @@ type ShardReport struct {
 
 func (x *ShardReport) Reset() {
 	*x = ShardReport{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[23]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2551,7 +2640,7 @@ func (x *ShardReport) String() string {
 func (*ShardReport) ProtoMessage() {}
 
 func (x *ShardReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[23]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2564,7 +2653,7 @@ func (x *ShardReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
 func (*ShardReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{23}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ShardReport) GetId() uint64 {
@@ -2609,8 +2698,7 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"3internal/cluster/topology/topologypb/topology.proto\x12\x17quire.internal.topology\"2\n" +
 	"\bKeyRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\"\xfa\n" +
-	"\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"\xf8\v\n" +
 	"\n" +
 	"ClusterMap\x12\x1d\n" +
 	"\n" +
@@ -2641,7 +2729,9 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\rupload_checks\x18? \x03(\v2$.quire.internal.topology.UploadCheckR\fuploadChecks\x12F\n" +
 	"\fversion_gaps\x18P \x03(\v2#.quire.internal.topology.VersionGapR\vversionGaps\x12M\n" +
 	"\x0eoutcome_import\x18Q \x01(\v2&.quire.internal.topology.OutcomeImportR\routcomeImport\x12*\n" +
-	"\x11needs_initial_gap\x18R \x01(\bR\x0fneedsInitialGapB\x19\n" +
+	"\x11needs_initial_gap\x18R \x01(\bR\x0fneedsInitialGap\x12L\n" +
+	"\x0erestore_fences\x18x \x03(\v2%.quire.internal.topology.RestoreFenceR\rrestoreFences\x12.\n" +
+	"\x13restore_fence_epoch\x18y \x01(\x04R\x11restoreFenceEpochB\x19\n" +
 	"\x17_stated_fault_tolerance\"\xfc\x02\n" +
 	"\n" +
 	"VersionGap\x12\x0e\n" +
@@ -2663,7 +2753,13 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"\\\n" +
 	"\rOutcomeImport\x12%\n" +
 	"\x0eprincipal_name\x18\x01 \x01(\tR\rprincipalName\x12$\n" +
-	"\x0erefusal_end_ms\x18\x02 \x01(\x04R\frefusalEndMs\"G\n" +
+	"\x0erefusal_end_ms\x18\x02 \x01(\x04R\frefusalEndMs\"\x84\x01\n" +
+	"\fRestoreFence\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x16\n" +
+	"\x06source\x18\x02 \x01(\tR\x06source\x12#\n" +
+	"\rstart_version\x18\x03 \x01(\x04R\fstartVersion\x12\x1f\n" +
+	"\vend_version\x18\x04 \x01(\x04R\n" +
+	"endVersion\"G\n" +
 	"\vRestartMark\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
@@ -2881,68 +2977,70 @@ func file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP() []by
 	return file_internal_cluster_topology_topologypb_topology_proto_rawDescData
 }
 
-var file_internal_cluster_topology_topologypb_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_internal_cluster_topology_topologypb_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_internal_cluster_topology_topologypb_topology_proto_goTypes = []any{
 	(*KeyRange)(nil),             // 0: quire.internal.topology.KeyRange
 	(*ClusterMap)(nil),           // 1: quire.internal.topology.ClusterMap
 	(*VersionGap)(nil),           // 2: quire.internal.topology.VersionGap
 	(*TermEnd)(nil),              // 3: quire.internal.topology.TermEnd
 	(*OutcomeImport)(nil),        // 4: quire.internal.topology.OutcomeImport
-	(*RestartMark)(nil),          // 5: quire.internal.topology.RestartMark
-	(*MapEdits)(nil),             // 6: quire.internal.topology.MapEdits
-	(*AccessToken)(nil),          // 7: quire.internal.topology.AccessToken
-	(*Settings)(nil),             // 8: quire.internal.topology.Settings
-	(*Node)(nil),                 // 9: quire.internal.topology.Node
-	(*Shard)(nil),                // 10: quire.internal.topology.Shard
-	(*BlobGroup)(nil),            // 11: quire.internal.topology.BlobGroup
-	(*UploadCheck)(nil),          // 12: quire.internal.topology.UploadCheck
-	(*IndexPartition)(nil),       // 13: quire.internal.topology.IndexPartition
-	(*Pin)(nil),                  // 14: quire.internal.topology.Pin
-	(*Watermarks)(nil),           // 15: quire.internal.topology.Watermarks
-	(*CommitPosition)(nil),       // 16: quire.internal.topology.CommitPosition
-	(*NodeReport)(nil),           // 17: quire.internal.topology.NodeReport
-	(*NodeSignals)(nil),          // 18: quire.internal.topology.NodeSignals
-	(*RoundTrip)(nil),            // 19: quire.internal.topology.RoundTrip
-	(*IndexPartitionReport)(nil), // 20: quire.internal.topology.IndexPartitionReport
-	(*GroupEpoch)(nil),           // 21: quire.internal.topology.GroupEpoch
-	(*ShardReports)(nil),         // 22: quire.internal.topology.ShardReports
-	(*ShardReport)(nil),          // 23: quire.internal.topology.ShardReport
+	(*RestoreFence)(nil),         // 5: quire.internal.topology.RestoreFence
+	(*RestartMark)(nil),          // 6: quire.internal.topology.RestartMark
+	(*MapEdits)(nil),             // 7: quire.internal.topology.MapEdits
+	(*AccessToken)(nil),          // 8: quire.internal.topology.AccessToken
+	(*Settings)(nil),             // 9: quire.internal.topology.Settings
+	(*Node)(nil),                 // 10: quire.internal.topology.Node
+	(*Shard)(nil),                // 11: quire.internal.topology.Shard
+	(*BlobGroup)(nil),            // 12: quire.internal.topology.BlobGroup
+	(*UploadCheck)(nil),          // 13: quire.internal.topology.UploadCheck
+	(*IndexPartition)(nil),       // 14: quire.internal.topology.IndexPartition
+	(*Pin)(nil),                  // 15: quire.internal.topology.Pin
+	(*Watermarks)(nil),           // 16: quire.internal.topology.Watermarks
+	(*CommitPosition)(nil),       // 17: quire.internal.topology.CommitPosition
+	(*NodeReport)(nil),           // 18: quire.internal.topology.NodeReport
+	(*NodeSignals)(nil),          // 19: quire.internal.topology.NodeSignals
+	(*RoundTrip)(nil),            // 20: quire.internal.topology.RoundTrip
+	(*IndexPartitionReport)(nil), // 21: quire.internal.topology.IndexPartitionReport
+	(*GroupEpoch)(nil),           // 22: quire.internal.topology.GroupEpoch
+	(*ShardReports)(nil),         // 23: quire.internal.topology.ShardReports
+	(*ShardReport)(nil),          // 24: quire.internal.topology.ShardReport
 }
 var file_internal_cluster_topology_topologypb_topology_proto_depIdxs = []int32{
-	8,  // 0: quire.internal.topology.ClusterMap.settings:type_name -> quire.internal.topology.Settings
-	9,  // 1: quire.internal.topology.ClusterMap.nodes:type_name -> quire.internal.topology.Node
-	10, // 2: quire.internal.topology.ClusterMap.shards:type_name -> quire.internal.topology.Shard
-	11, // 3: quire.internal.topology.ClusterMap.blob_groups:type_name -> quire.internal.topology.BlobGroup
-	13, // 4: quire.internal.topology.ClusterMap.index_partitions:type_name -> quire.internal.topology.IndexPartition
-	7,  // 5: quire.internal.topology.ClusterMap.access_tokens:type_name -> quire.internal.topology.AccessToken
-	7,  // 6: quire.internal.topology.ClusterMap.former_tokens:type_name -> quire.internal.topology.AccessToken
-	5,  // 7: quire.internal.topology.ClusterMap.restart_marks:type_name -> quire.internal.topology.RestartMark
-	12, // 8: quire.internal.topology.ClusterMap.upload_checks:type_name -> quire.internal.topology.UploadCheck
+	9,  // 0: quire.internal.topology.ClusterMap.settings:type_name -> quire.internal.topology.Settings
+	10, // 1: quire.internal.topology.ClusterMap.nodes:type_name -> quire.internal.topology.Node
+	11, // 2: quire.internal.topology.ClusterMap.shards:type_name -> quire.internal.topology.Shard
+	12, // 3: quire.internal.topology.ClusterMap.blob_groups:type_name -> quire.internal.topology.BlobGroup
+	14, // 4: quire.internal.topology.ClusterMap.index_partitions:type_name -> quire.internal.topology.IndexPartition
+	8,  // 5: quire.internal.topology.ClusterMap.access_tokens:type_name -> quire.internal.topology.AccessToken
+	8,  // 6: quire.internal.topology.ClusterMap.former_tokens:type_name -> quire.internal.topology.AccessToken
+	6,  // 7: quire.internal.topology.ClusterMap.restart_marks:type_name -> quire.internal.topology.RestartMark
+	13, // 8: quire.internal.topology.ClusterMap.upload_checks:type_name -> quire.internal.topology.UploadCheck
 	2,  // 9: quire.internal.topology.ClusterMap.version_gaps:type_name -> quire.internal.topology.VersionGap
 	4,  // 10: quire.internal.topology.ClusterMap.outcome_import:type_name -> quire.internal.topology.OutcomeImport
-	3,  // 11: quire.internal.topology.VersionGap.term_ends:type_name -> quire.internal.topology.TermEnd
-	0,  // 12: quire.internal.topology.Shard.range:type_name -> quire.internal.topology.KeyRange
-	0,  // 13: quire.internal.topology.IndexPartition.range:type_name -> quire.internal.topology.KeyRange
-	13, // 14: quire.internal.topology.IndexPartition.predecessors:type_name -> quire.internal.topology.IndexPartition
-	0,  // 15: quire.internal.topology.Pin.range:type_name -> quire.internal.topology.KeyRange
-	14, // 16: quire.internal.topology.Watermarks.pins:type_name -> quire.internal.topology.Pin
-	3,  // 17: quire.internal.topology.Watermarks.term_ends:type_name -> quire.internal.topology.TermEnd
-	0,  // 18: quire.internal.topology.NodeReport.held_ranges:type_name -> quire.internal.topology.KeyRange
-	21, // 19: quire.internal.topology.NodeReport.copied_groups:type_name -> quire.internal.topology.GroupEpoch
-	21, // 20: quire.internal.topology.NodeReport.empty_groups:type_name -> quire.internal.topology.GroupEpoch
-	21, // 21: quire.internal.topology.NodeReport.handed_off_groups:type_name -> quire.internal.topology.GroupEpoch
-	21, // 22: quire.internal.topology.NodeReport.audited_groups:type_name -> quire.internal.topology.GroupEpoch
-	22, // 23: quire.internal.topology.NodeReport.shards:type_name -> quire.internal.topology.ShardReports
-	20, // 24: quire.internal.topology.NodeReport.index_partitions:type_name -> quire.internal.topology.IndexPartitionReport
-	18, // 25: quire.internal.topology.NodeReport.signals:type_name -> quire.internal.topology.NodeSignals
-	0,  // 26: quire.internal.topology.NodeReport.journal_gap_ranges:type_name -> quire.internal.topology.KeyRange
-	19, // 27: quire.internal.topology.NodeSignals.round_trips:type_name -> quire.internal.topology.RoundTrip
-	23, // 28: quire.internal.topology.ShardReports.reports:type_name -> quire.internal.topology.ShardReport
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	5,  // 11: quire.internal.topology.ClusterMap.restore_fences:type_name -> quire.internal.topology.RestoreFence
+	3,  // 12: quire.internal.topology.VersionGap.term_ends:type_name -> quire.internal.topology.TermEnd
+	0,  // 13: quire.internal.topology.Shard.range:type_name -> quire.internal.topology.KeyRange
+	0,  // 14: quire.internal.topology.IndexPartition.range:type_name -> quire.internal.topology.KeyRange
+	14, // 15: quire.internal.topology.IndexPartition.predecessors:type_name -> quire.internal.topology.IndexPartition
+	0,  // 16: quire.internal.topology.Pin.range:type_name -> quire.internal.topology.KeyRange
+	15, // 17: quire.internal.topology.Watermarks.pins:type_name -> quire.internal.topology.Pin
+	3,  // 18: quire.internal.topology.Watermarks.term_ends:type_name -> quire.internal.topology.TermEnd
+	0,  // 19: quire.internal.topology.NodeReport.held_ranges:type_name -> quire.internal.topology.KeyRange
+	22, // 20: quire.internal.topology.NodeReport.copied_groups:type_name -> quire.internal.topology.GroupEpoch
+	22, // 21: quire.internal.topology.NodeReport.empty_groups:type_name -> quire.internal.topology.GroupEpoch
+	22, // 22: quire.internal.topology.NodeReport.handed_off_groups:type_name -> quire.internal.topology.GroupEpoch
+	22, // 23: quire.internal.topology.NodeReport.audited_groups:type_name -> quire.internal.topology.GroupEpoch
+	23, // 24: quire.internal.topology.NodeReport.shards:type_name -> quire.internal.topology.ShardReports
+	21, // 25: quire.internal.topology.NodeReport.index_partitions:type_name -> quire.internal.topology.IndexPartitionReport
+	19, // 26: quire.internal.topology.NodeReport.signals:type_name -> quire.internal.topology.NodeSignals
+	0,  // 27: quire.internal.topology.NodeReport.journal_gap_ranges:type_name -> quire.internal.topology.KeyRange
+	20, // 28: quire.internal.topology.NodeSignals.round_trips:type_name -> quire.internal.topology.RoundTrip
+	24, // 29: quire.internal.topology.ShardReports.reports:type_name -> quire.internal.topology.ShardReport
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_topology_topologypb_topology_proto_init() }
@@ -2957,7 +3055,7 @@ func file_internal_cluster_topology_topologypb_topology_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_topology_topologypb_topology_proto_rawDesc), len(file_internal_cluster_topology_topologypb_topology_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -153,10 +153,12 @@ type Position struct {
 	CommitTerm  uint64 `protobuf:"varint,7,opt,name=commit_term,json=commitTerm,proto3" json:"commit_term,omitempty"`
 	CommitIndex uint64 `protobuf:"varint,8,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
 	// Watermarks.last_gap_end at version or later.
-	LastGapEnd    uint64      `protobuf:"varint,15,opt,name=last_gap_end,json=lastGapEnd,proto3" json:"last_gap_end,omitempty"`
-	LeaderTime    *LeaderTime `protobuf:"bytes,9,opt,name=leader_time,json=leaderTime,proto3" json:"leader_time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LastGapEnd uint64 `protobuf:"varint,15,opt,name=last_gap_end,json=lastGapEnd,proto3" json:"last_gap_end,omitempty"`
+	// ClusterMap.restore_fence_epoch at version or later.
+	RestoreFenceEpoch uint64      `protobuf:"varint,70,opt,name=restore_fence_epoch,json=restoreFenceEpoch,proto3" json:"restore_fence_epoch,omitempty"`
+	LeaderTime        *LeaderTime `protobuf:"bytes,9,opt,name=leader_time,json=leaderTime,proto3" json:"leader_time,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Position) Reset() {
@@ -248,6 +250,13 @@ func (x *Position) GetCommitIndex() uint64 {
 func (x *Position) GetLastGapEnd() uint64 {
 	if x != nil {
 		return x.LastGapEnd
+	}
+	return 0
+}
+
+func (x *Position) GetRestoreFenceEpoch() uint64 {
+	if x != nil {
+		return x.RestoreFenceEpoch
 	}
 	return 0
 }
@@ -639,7 +648,7 @@ const file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDesc = "" 
 	"LeaderTime\x12\x19\n" +
 	"\bclock_id\x18\x01 \x01(\x06R\aclockId\x12\x1d\n" +
 	"\n" +
-	"elapsed_ms\x18\x02 \x01(\x03R\telapsedMs\"\xdc\x02\n" +
+	"elapsed_ms\x18\x02 \x01(\x03R\telapsedMs\"\x8c\x03\n" +
 	"\bPosition\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1e\n" +
 	"\vlog_time_ms\x18\x02 \x01(\x04R\tlogTimeMs\x12#\n" +
@@ -651,7 +660,8 @@ const file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDesc = "" 
 	"commitTerm\x12!\n" +
 	"\fcommit_index\x18\b \x01(\x04R\vcommitIndex\x12 \n" +
 	"\flast_gap_end\x18\x0f \x01(\x04R\n" +
-	"lastGapEnd\x12E\n" +
+	"lastGapEnd\x12.\n" +
+	"\x13restore_fence_epoch\x18F \x01(\x04R\x11restoreFenceEpoch\x12E\n" +
 	"\vleader_time\x18\t \x01(\v2$.quire.internal.sequencer.LeaderTimeR\n" +
 	"leaderTime\"\x88\x02\n" +
 	"\aOutcome\x12\x16\n" +

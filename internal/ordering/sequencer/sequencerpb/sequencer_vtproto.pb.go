@@ -75,6 +75,7 @@ func (m *Position) CloneVT() *Position {
 	r.CommitTerm = m.CommitTerm
 	r.CommitIndex = m.CommitIndex
 	r.LastGapEnd = m.LastGapEnd
+	r.RestoreFenceEpoch = m.RestoreFenceEpoch
 	r.LeaderTime = m.LeaderTime.CloneVT()
 	if rhs := m.Summary; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -355,6 +356,13 @@ func (m *Position) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RestoreFenceEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestoreFenceEpoch))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.LastGapEnd != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastGapEnd))
@@ -848,6 +856,9 @@ func (m *Position) SizeVT() (n int) {
 	}
 	if m.LastGapEnd != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastGapEnd))
+	}
+	if m.RestoreFenceEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RestoreFenceEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1506,6 +1517,25 @@ func (m *Position) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastGapEnd |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoreFenceEpoch", wireType)
+			}
+			m.RestoreFenceEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestoreFenceEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2806,6 +2836,25 @@ func (m *Position) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastGapEnd |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoreFenceEpoch", wireType)
+			}
+			m.RestoreFenceEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestoreFenceEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/tools/localpath"
 )
 
 const maxRequestBytes = 256 << 20
@@ -179,6 +180,8 @@ func (d *decoder) readWriteField(write *Write, name string, at location) (err er
 	case "file":
 		if write.File, err = d.readString(at); err == nil && write.File == "" {
 			err = d.newError(at, "expected a file path, found an empty string")
+		} else if localpath.IsURL(write.File) {
+			err = d.newError(at, "expected a local file path, found a URL")
 		}
 	case "content_type":
 		write.ContentType, err = d.readString(at)

@@ -15,6 +15,7 @@ import (
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/heapsize"
 	"github.com/palisade-docs/quire/internal/tools/clientflags"
+	"github.com/palisade-docs/quire/internal/tools/localpath"
 	"github.com/palisade-docs/quire/internal/tools/s3gateway"
 )
 
@@ -58,6 +59,9 @@ func Run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int 
 	flags.DurationVar(&o.uploadExpiry, "upload-expiry", s3gateway.DefaultUploadExpiry, "abort a multipart upload that has received no part for `DURATION`")
 
 	err := flags.Parse(arguments)
+	if err == nil {
+		err = localpath.CheckFlags(flags)
+	}
 	switch {
 	case errors.Is(err, pflag.ErrHelp):
 		return 0

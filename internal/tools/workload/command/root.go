@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/palisade-docs/quire/internal/base/heapsize"
+	"github.com/palisade-docs/quire/internal/tools/localpath"
 	"github.com/palisade-docs/quire/internal/tools/workload"
 )
 
@@ -67,6 +68,7 @@ func (p Program) Run(ctx context.Context, arguments []string, stdout, stderr io.
 	root.PersistentFlags().BoolVar(&i.isJSON, "json", false, "print one JSON object")
 	p.RegisterFlags(root.PersistentFlags())
 	root.AddCommand(i.newLoadCommand(), i.newRunCommand(), i.newCapacityCommand(), i.newAuditCommand(), i.newMergeCommand(), i.newAgentCommand())
+	localpath.GuardCommands(root)
 	root.SetArgs(arguments)
 	root.SetOut(stdout)
 	root.SetErr(stderr)

@@ -100,6 +100,9 @@ const (
 	// ClusterServiceImportOutcomesProcedure is the fully-qualified name of the ClusterService's
 	// ImportOutcomes RPC.
 	ClusterServiceImportOutcomesProcedure = "/quire.v1.ClusterService/ImportOutcomes"
+	// ClusterServiceSetRestoreFenceProcedure is the fully-qualified name of the ClusterService's
+	// SetRestoreFence RPC.
+	ClusterServiceSetRestoreFenceProcedure = "/quire.v1.ClusterService/SetRestoreFence"
 )
 
 // StoreServiceClient is a client for the quire.v1.StoreService service.
@@ -589,6 +592,8 @@ type ClusterServiceClient interface {
 	// ImportOutcomes adopts such a page of another cluster, whose objects this one has copied. Only
 	// root and the caller of BeginHistory can import, from that call until the last page.
 	ImportOutcomes(context.Context, *v1.ImportOutcomesRequest) (*v1.ImportOutcomesResponse, error)
+	// Makes the keys under a prefix unavailable while a restore writes them, or available again.
+	SetRestoreFence(context.Context, *v1.SetRestoreFenceRequest) (*v1.SetRestoreFenceResponse, error)
 }
 
 // NewClusterServiceClient constructs a client for the quire.v1.ClusterService service. By default,
@@ -662,6 +667,12 @@ func NewClusterServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(clusterServiceMethods.ByName("ImportOutcomes")),
 			connect.WithClientOptions(opts...),
 		),
+		setRestoreFence: connect.NewClient[v1.SetRestoreFenceRequest, v1.SetRestoreFenceResponse](
+			httpClient,
+			baseURL+ClusterServiceSetRestoreFenceProcedure,
+			connect.WithSchema(clusterServiceMethods.ByName("SetRestoreFence")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -677,6 +688,7 @@ type clusterServiceClient struct {
 	beginHistory     *connect.Client[v1.BeginHistoryRequest, v1.BeginHistoryResponse]
 	exportOutcomes   *connect.Client[v1.ExportOutcomesRequest, v1.ExportOutcomesResponse]
 	importOutcomes   *connect.Client[v1.ImportOutcomesRequest, v1.ImportOutcomesResponse]
+	setRestoreFence  *connect.Client[v1.SetRestoreFenceRequest, v1.SetRestoreFenceResponse]
 }
 
 // InitCluster calls quire.v1.ClusterService.InitCluster.
@@ -769,6 +781,15 @@ func (c *clusterServiceClient) ImportOutcomes(ctx context.Context, req *v1.Impor
 	return nil, err
 }
 
+// SetRestoreFence calls quire.v1.ClusterService.SetRestoreFence.
+func (c *clusterServiceClient) SetRestoreFence(ctx context.Context, req *v1.SetRestoreFenceRequest) (*v1.SetRestoreFenceResponse, error) {
+	response, err := c.setRestoreFence.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ClusterServiceHandler is an implementation of the quire.v1.ClusterService service.
 type ClusterServiceHandler interface {
 	// InitCluster makes a cluster from running nodes whose data directories are empty.
@@ -794,6 +815,8 @@ type ClusterServiceHandler interface {
 	// ImportOutcomes adopts such a page of another cluster, whose objects this one has copied. Only
 	// root and the caller of BeginHistory can import, from that call until the last page.
 	ImportOutcomes(context.Context, *v1.ImportOutcomesRequest) (*v1.ImportOutcomesResponse, error)
+	// Makes the keys under a prefix unavailable while a restore writes them, or available again.
+	SetRestoreFence(context.Context, *v1.SetRestoreFenceRequest) (*v1.SetRestoreFenceResponse, error)
 }
 
 // NewClusterServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -863,6 +886,12 @@ func NewClusterServiceHandler(svc ClusterServiceHandler, opts ...connect.Handler
 		connect.WithSchema(clusterServiceMethods.ByName("ImportOutcomes")),
 		connect.WithHandlerOptions(opts...),
 	)
+	clusterServiceSetRestoreFenceHandler := connect.NewUnaryHandlerSimple(
+		ClusterServiceSetRestoreFenceProcedure,
+		svc.SetRestoreFence,
+		connect.WithSchema(clusterServiceMethods.ByName("SetRestoreFence")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/quire.v1.ClusterService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case ClusterServiceInitClusterProcedure:
@@ -885,6 +914,8 @@ func NewClusterServiceHandler(svc ClusterServiceHandler, opts ...connect.Handler
 			clusterServiceExportOutcomesHandler.ServeHTTP(w, r)
 		case ClusterServiceImportOutcomesProcedure:
 			clusterServiceImportOutcomesHandler.ServeHTTP(w, r)
+		case ClusterServiceSetRestoreFenceProcedure:
+			clusterServiceSetRestoreFenceHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -932,4 +963,8 @@ func (UnimplementedClusterServiceHandler) ExportOutcomes(context.Context, *v1.Ex
 
 func (UnimplementedClusterServiceHandler) ImportOutcomes(context.Context, *v1.ImportOutcomesRequest) (*v1.ImportOutcomesResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quire.v1.ClusterService.ImportOutcomes is not implemented"))
+}
+
+func (UnimplementedClusterServiceHandler) SetRestoreFence(context.Context, *v1.SetRestoreFenceRequest) (*v1.SetRestoreFenceResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quire.v1.ClusterService.SetRestoreFence is not implemented"))
 }

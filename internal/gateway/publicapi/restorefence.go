@@ -1,0 +1,179 @@
+package publicapi
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
+	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
+)
+
+// latestVersion stands for the fresh snapshot of a request that states none.
+const latestVersion = math.MaxUint64
+
+// fenceHandler returns handler behind the fences of restores, if its requests name keys. It checks again after the
+// call, because a node may learn of a fence only with the call's snapshot. See journal/bug-W21-partial-restore.md.
+func fenceHandler[Request, Response any](s *Server, handler handlerFunc[Request, Response]) handlerFunc[Request, Response] {
+	if _, hasKeys := fencedPrefix("").overlapsRequest(new(Request)); !hasKeys {
+		return handler
+	}
+	return func(ctx context.Context, request *Request) (*Response, error) {
+		backend, err := s.getBackend()
+		if err == nil {
+			err = backend.checkRestoreFences(ctx, request, getSnapshot(request))
+		}
+		if err != nil {
+			return nil, err
+		}
+		response, err := handler(ctx, request)
+		if _, isCommit := any(request).(*quirev1.CommitRequest); isCommit && !errcode.Has(err, errcode.NotFound) {
+			return response, err // A refusal would state that the commit had no effect.
+		}
+		if err := backend.checkRestoreFences(ctx, request, cmp.Or(getSnapshot(response), getSnapshot(request))); err != nil {
+			return nil, err
+		}
+		return response, err
+	}
+}
+
+func getSnapshot(message any) keyspace.Version {
+	if versioned, hasSnapshot := message.(interface{ GetSnapshot() uint64 }); hasSnapshot {
+		return versioned.GetSnapshot()
+	}
+	return 0
+}
+
+// checkRestoreFences returns the refusal of request at snapshot, which is 0 for a fresh one.
+func (b *Backend) checkRestoreFences(ctx context.Context, request any, snapshot keyspace.Version) error {
+	snapshot = cmp.Or(snapshot, latestVersion)
+	fence, err := b.findRestoreFence(ctx, request, snapshot)
+	if fence != nil && fence.EndVersion == 0 {
+		// The read round reveals an end that this node's map lacks.
+		if _, err = b.ChooseSnapshot(ctx, 0); err == nil {
+			fence, err = b.findRestoreFence(ctx, request, snapshot)
+		}
+	}
+	switch {
+	case fence == nil || err != nil:
+		return err
+	case fence.EndVersion == 0:
+		refusal := errcode.New(errcode.Unavailable, "%s", topology.DescribeRestoreFence(fence))
+		refusal.IsLasting = true
+		return refusal
+	}
+	switch request.(type) {
+	case *quirev1.CommitRequest, *quirev1.ConfirmSnapshotRequest:
+		return nil // Both compare their keys with the later commits, and a resent commit must get its outcome.
+	}
+	refusal := errcode.New(errcode.SnapshotTooOld, "at version %d, a restore of prefix %q was unfinished; it ended at version %d", snapshot, fence.Prefix, fence.EndVersion)
+	refusal.OldestVersion = fence.EndVersion
+	return refusal
+}
+
+// findRestoreFence returns the latest fence that covers snapshot and a key of request, or nil.
+func (b *Backend) findRestoreFence(ctx context.Context, request any, snapshot keyspace.Version) (*topologypb.RestoreFence, error) {
+	fences, err := b.GetRestoreFences(ctx)
+	for _, fence := range slices.Backward(fences) {
+		if snapshot < fence.StartVersion || fence.EndVersion != 0 && snapshot >= fence.EndVersion {
+			// A commit writes at the latest version, whatever its snapshot.
+			if _, isCommit := request.(*quirev1.CommitRequest); !isCommit || fence.EndVersion != 0 {
+				continue
+			}
+		}
+		if exempt, canIgnore := request.(interface{ GetIgnoresRestore() bool }); canIgnore && exempt.GetIgnoresRestore() {
+			break
+		}
+		if overlaps, _ := fencedPrefix(fence.Prefix).overlapsRequest(request); overlaps {
+			return fence, nil
+		}
+	}
+	return nil, err
+}
+
+// searchAfterRestores repeats a search whose indexes have not reached the end of a restore, and waits for them.
+func (b *Backend) searchAfterRestores(ctx context.Context, request *quirev1.SearchRequest) (*quirev1.SearchResponse, error) {
+	for {
+		response, err := b.Search(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		fence, err := b.findRestoreFence(ctx, request, response.Version)
+		if fence.GetEndVersion() <= request.MinVersion {
+			return response, err
+		}
+		request.MinVersion = fence.EndVersion
+	}
+}
+
+// resolveUnfencedVersions makes the client discard its direct reads of fenced keys, and keep the others of the batch.
+func (b *Backend) resolveUnfencedVersions(ctx context.Context, request *quirev1.ResolveVersionsRequest) (*quirev1.ResolveVersionsResponse, error) {
+	response, err := b.ResolveVersions(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	fences, err := b.GetRestoreFences(ctx)
+	for _, fence := range fences {
+		for index := 0; fence.EndVersion == 0 && index < len(request.Keys); index++ {
+			if fencedPrefix(fence.Prefix).overlapsPrefix(request.Keys[index]) {
+				response.EquivalentVersions[index] = latestVersion
+			}
+		}
+	}
+	return response, err
+}
+
+// fencedPrefix is the prefix of a fence. The empty one also covers the hidden keys.
+type fencedPrefix string
+
+// overlapsRequest reports whether request can reach a key under p, and whether any request of its type can.
+func (p fencedPrefix) overlapsRequest(request any) (overlaps, hasKeys bool) {
+	switch request := request.(type) {
+	case *quirev1.ReadRequest:
+		return slices.ContainsFunc(request.Lists, p.overlapsList) ||
+			slices.ContainsFunc(request.Gets, func(get *quirev1.Get) bool { return p.containsKey(get.GetKey()) }), true
+	case *quirev1.ReadBodyRequest:
+		return p.containsKey(request.Key), true
+	case *quirev1.ConfirmSnapshotRequest:
+		return slices.ContainsFunc(request.Keys, p.containsKey), true
+	case *quirev1.WatchRequest:
+		return p.overlapsPrefix(request.Prefix), true
+	case *quirev1.SearchRequest:
+		literalPrefix := request.GetPath()[:strings.IndexAny(request.GetPath()+"*", `*?[{\`)]
+		return p.overlapsPrefix(request.Scope) && p.overlapsPrefix(request.GetPrefix()) && p.overlapsPrefix(literalPrefix), true
+	case *quirev1.CommitRequest:
+		return slices.ContainsFunc(request.Writes, p.overlapsWrite), true
+	}
+	return false, false
+}
+
+// containsKey exempts the marker of a restore, by which other tools detect one.
+func (p fencedPrefix) containsKey(key string) bool {
+	return strings.HasPrefix(key, string(p)) && !strings.HasPrefix(key, keyspace.RestoreMarkerPrefix)
+}
+
+func (p fencedPrefix) overlapsPrefix(prefix string) bool {
+	return p.containsKey(prefix) || strings.HasPrefix(string(p), prefix)
+}
+
+func (p fencedPrefix) overlapsOperand(key string, isRecursive bool) bool {
+	return p.containsKey(key) || isRecursive && p.overlapsPrefix(key)
+}
+
+// overlapsList is false for a listing that shows all keys under p as at most one child prefix, such as that of the tenants.
+func (p fencedPrefix) overlapsList(list *quirev1.List) bool {
+	isInChildPrefix := strings.Contains(strings.TrimPrefix(string(p), list.GetPrefix()), "/")
+	return p.overlapsOperand(list.GetPrefix(), list.GetRecursive() || !isInChildPrefix)
+}
+
+func (p fencedPrefix) overlapsWrite(write *quirev1.Write) bool {
+	if transfer := cmp.Or(write.GetMove(), write.GetCopy()); transfer != nil {
+		return p.overlapsOperand(transfer.From, transfer.Recursive) || p.overlapsOperand(transfer.To, transfer.Recursive)
+	}
+	return p.overlapsOperand(cmp.Or(write.GetPut().GetKey(), write.GetDelete().GetKey()), write.GetDelete().GetRecursive())
+}

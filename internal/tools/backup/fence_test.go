@@ -1,0 +1,88 @@
+package backup
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/testing/testcluster"
+)
+
+func discardResult[Result any](_ Result, err error) error { return err }
+
+// callEachMethod returns, by name, the errors of the ways to reach the keys under prefix.
+func callEachMethod(t *testing.T, client *quire.Client, prefix string) map[string]error {
+	ctx := t.Context()
+	errorsByMethod := map[string]error{
+		"Read":   discardResult(client.Read(ctx, quire.Reads{Gets: []string{prefix + "absent"}})),
+		"List":   discardResult(client.List(ctx, prefix)),
+		"Search": discardResult(client.Search(ctx, quire.MatchPrefix(prefix))),
+		"Delete": discardResult(client.Delete(ctx, prefix+"absent")),
+		"Transact": discardResult(client.Transact(ctx, func(tx *quire.Tx) error {
+			return discardResult(tx.List(ctx, prefix))
+		})),
+	}
+	for _, err := range client.Watch(ctx, prefix, quire.WithProgressEvents()) {
+		errorsByMethod["Watch"] = err
+		break
+	}
+	return errorsByMethod
+}
+
+func requireFenced(t *testing.T, client *quire.Client, prefix string, isFenced bool) {
+	t.Helper()
+	for method, err := range callEachMethod(t, client, prefix) {
+		if isRefused := errors.Is(err, quire.ErrUnavailable) && strings.Contains(err.Error(), "restore"); isRefused != isFenced || !isFenced && err != nil {
+			t.Errorf("%s of %q returned %v, expected a refusal: %t", method, prefix, err, isFenced)
+		}
+	}
+}
+
+func TestUnfinishedRestoreIsUnavailableToOtherClients(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source, fs, _ := createBackup(t)
+		cluster := testcluster.Start(t, testcluster.Options{NodeCount: 1, Seed: 1})
+		interruptRestore(t, cluster.Connect(), fs)
+		cluster.Kill(0)
+		cluster.Restart(0)
+		other := cluster.Connect()
+		requireFenced(t, other, "notes/", true)
+		if status, err := other.GetClusterStatus(t.Context()); err != nil || status.Healthy || !strings.Contains(strings.Join(status.Problems, ""), "restore") {
+			t.Fatalf("the status is %+v with error %v, expected a problem that names the restore", status, err)
+		}
+		partial, err := other.Snapshot(t.Context())
+		requireNoError(t, err)
+		defer partial.Close()
+
+		requireNoError(t, discardResult(Restore(t.Context(), cluster.Connect(), newOptions(fs))))
+		if result, err := other.Search(t.Context(), quire.MatchPrefix("notes/")); err != nil || result.Total != noteCount {
+			t.Fatalf("the search returned %+v with error %v, expected %d hits", result, err, noteCount)
+		}
+		requireError(t, discardResult(partial.List(t.Context(), "notes/")), quire.ErrSnapshotTooOld)
+		requireSameObjects(t, other, source)
+		requireFenced(t, other, "notes/", false)
+	})
+}
+
+func TestFenceAppliesAtOnceOnEveryNodeAndOnlyToItsPrefix(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := testcluster.Start(t, testcluster.Options{NodeCount: 4, Seed: 1})
+		restoring := cluster.Connect()
+		for index := range cluster.GetNodeCount() {
+			other := cluster.Connect(index)
+			requireNoError(t, discardResult(restoring.BeginRestoreFence(t.Context(), "acme/inbox/", "first")))
+			requireFenced(t, other, "acme/inbox/2026/", true)
+			requireFenced(t, other, "acme/outbox/", false)
+			requireNoError(t, discardResult(other.List(t.Context(), "acme/")))
+			requireError(t, discardResult(other.List(t.Context(), "acme/", quire.Recursive())), quire.ErrUnavailable)
+			requireError(t, discardResult(other.MovePrefix(t.Context(), "acme/", "moved/")), quire.ErrUnavailable)
+			requireError(t, discardResult(restoring.BeginRestoreFence(t.Context(), "acme/", "second")), quire.ErrAlreadyExists)
+			if wasUnfinished, err := AbandonRestore(t.Context(), restoring, "acme/inbox/"); err != nil || !wasUnfinished {
+				t.Fatalf("AbandonRestore returned %t and %v, expected true", wasUnfinished, err)
+			}
+			requireFenced(t, other, "acme/inbox/", false)
+		}
+	})
+}

@@ -1,0 +1,28 @@
+# W21: a killed restore served a part of the objects as the whole
+
+After `quire restore` was killed, the cluster was healthy, listed the objects written so far, and reported the rest as absent.
+`aws s3 sync --delete` then deleted 19,011 of a mirror's 30,000 files. Only other runs of `backup` and `restore` read the marker key.
+
+| Option | Result |
+|---|---|
+| Each read also reads the marker key | One more shard read for every request, and one hot key |
+| Restore under a hidden prefix, then move it | A move is one transaction, of bounded size |
+| A flag in the cluster map | Free, but maps reach nodes later than snapshots do, so a node could serve the first objects |
+| The same, and each position of the leader names the epoch of the last change | Chosen. A request costs two atomic loads before its call, and two after |
+
+A restore sets a fence on a prefix (`SetRestoreFence`) before its first write, and ends it after its comparison. `fenceHandler`
+wraps every public method whose requests name keys, so Go, gRPC, HTTP, S3, search, watch and export share it. It checks before the call,
+and again after it, once the node has the map that the call's snapshot needs. The restore's own requests set `ignores_restore`.
+
+Three cases were missing from the first design:
+
+- An export takes its snapshot during the restore, retries its listing until the end, and then lists a part. An ended fence therefore
+  stays in the map (the latest 32 do), and its versions get `snapshot_too_old`.
+- The indexes lag after the end. A search whose answer precedes the end is repeated with that minimum version.
+- A node whose map lacks the end refuses a read that follows `restore`. A refusal therefore takes a read round first.
+
+Not exact, for the moment between the start of a fence and the arrival of its map: a search without a minimum version may answer at an
+early version of the restore, which it states, and a commit may pass. The restore detects such a write, as before.
+
+Tests: `TestUnfinishedRestoreIsUnavailableToOtherClients`, `TestFenceAppliesAtOnceOnEveryNodeAndOnlyToItsPrefix`,
+`TestUnfinishedRestoreIsUnavailableOverHTTP`, `TestUnfinishedRestoreIsServiceUnavailable`.
