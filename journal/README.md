@@ -99,6 +99,7 @@ Figures here are history, taken at the commit that added them. The current ones 
 - [Transaction ids across restores and token changes](ids-across-restores.md)
 - [A watch costs what its prefix writes](watch-cost.md)
 - [S3 gateway](s3-gateway.md)
+- [The S3 gateway on net/http](s3-on-net-http.md) (W12, SEC9)
 - [Validators that detect changes](validators.md)
 - [Input that was accepted and ignored](ignored-input.md)
 - [The console and its statistics](console.md)
@@ -197,6 +198,7 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - SEC4: [A presigned URL from the future worked at once](bug-SEC4-future-presigned-url.md)
 - SEC5: [A new cluster key silently breaks the listed tokens](bug-SEC5-new-cluster-key.md)
 - SEC5: [A replacement token gained rights that no flag had stated](bug-SEC5-replacement-gains-rights.md)
+- SEC7: [A presigned listing of one prefix listed the bucket](bug-SEC7-version-2-listing.md)
 - H1: [With one voter dead, a restart or a pause of another stopped the cluster](bug-H1-dead-voter-and-restart.md)
 - H2: [A cluster whose data was intact got no leader](bug-H2-intact-data-without-a-leader.md)
 - H3: [Partial connectivity stopped commits or searches](bug-H3-partial-connectivity.md)

@@ -75,11 +75,11 @@ func (r *request) admitRequest() (err error) {
 	held := &r.resources
 	held.bucket = r.bucket
 	if held.requestTicket, err = r.server.requests.TryAdmit(held.getFlow(0), admission.SlotCost); err != nil {
-		r.exchange.Response().Header.SetConnectionClose()
+		r.closeAfterResponse()
 		return s3err.GetAPIError(s3err.ErrSlowDown)
 	}
 	switch {
-	case r.exchange.Method() != http.MethodGet:
+	case r.head.Method() != http.MethodGet:
 		return nil // The handler reserves for the body.
 	case r.key == "" || r.hasQuery("uploadId"):
 		held.className = "listings"

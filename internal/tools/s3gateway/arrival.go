@@ -2,29 +2,19 @@ package s3gateway
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"time"
-
-	"github.com/valyala/fasthttp"
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 )
-
-// arrivalHeader passes the time and the known version at the arrival of a request's header to its handler.
-// The HTTP server first waits for the start of the body, and a request may stall there.
-const arrivalHeader = "Quire-Arrival"
-
-// processStartTime is the origin of the monotonic times in arrivalHeader.
-var processStartTime = time.Now()
 
 const (
 	// versionRefreshInterval bounds the age of Server.knownVersion while the cluster is available.
 	versionRefreshInterval = time.Second
 	// minSampleInterval separates the reads of the version while requests with a body arrive.
 	minSampleInterval = 50 * time.Millisecond
-	// maxSampleCount outlasts the idleTimeout of a request that stalls before its handler runs, and that of a further stall.
+	// maxSampleCount outlasts the idleTimeout of a request whose body stalls, and that of a further stall.
 	maxSampleCount = int(3 * idleTimeout / minSampleInterval)
 )
 
@@ -73,30 +63,6 @@ func (r *request) applyArrivalVersion() {
 	}
 }
 
-// isOlderThanBucket reports whether CreateBucket certainly wrote record, which may be nil, after the header of r was read.
-func (r *request) isOlderThanBucket(record *quire.ObjectInfo) bool {
-	sample := r.server.findVersionSample(r.headerTime)
-	return sample != nil && getBucketID(record) != "" && sample.version < record.Version
-}
-
 func (s *Server) estimateArrival() (time.Time, quire.Version) {
 	return s.pauses.EstimateArrival(s.knownVersion.Load(), s.stallThreshold)
-}
-
-// recordArrival replaces any arrivalHeader that the caller has sent.
-func (s *Server) recordArrival(header *fasthttp.RequestHeader) fasthttp.RequestConfig {
-	header.Del(arrivalHeader)
-	arrivalTime, knownVersion := s.estimateArrival()
-	header.Set(arrivalHeader, fmt.Sprint(int64(arrivalTime.Sub(processStartTime)), int64(time.Since(processStartTime)), knownVersion))
-	if header.IsPut() || header.IsPost() {
-		s.needsSample.Store(true)
-	}
-	return fasthttp.RequestConfig{}
-}
-
-// parseArrival takes a value that recordArrival has written. After a pause, arrivalTime precedes headerTime.
-func parseArrival(value string) (arrivalTime, headerTime time.Time, knownVersion uint64) {
-	var arrivalOffset, headerOffset time.Duration
-	_, _ = fmt.Sscan(value, &arrivalOffset, &headerOffset, &knownVersion)
-	return processStartTime.Add(arrivalOffset), processStartTime.Add(headerOffset), knownVersion
 }

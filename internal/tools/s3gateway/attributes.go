@@ -65,7 +65,7 @@ func (r *request) parseAttributes() (attributes, error) {
 // parser, it sees the headers that came from the query.
 func (r *request) parseUserMetadata() (map[string]string, error) {
 	metadata, metadataBytes := map[string]string{}, 0
-	for header, value := range r.exchange.Request().Header.All() {
+	for header, value := range r.head.Request().Header.All() {
 		name, isMetadata := strings.CutPrefix(string(header), metadataHeaderPrefix)
 		if !isMetadata {
 			continue
@@ -112,7 +112,7 @@ func (r *request) setAttributeHeaders(info *quire.ObjectInfo) {
 	omittedCount := 0
 	for name, value := range info.Metadata {
 		if httpguts.ValidHeaderFieldName(name) {
-			r.exchange.Response().Header.Add("x-amz-meta-"+strings.ToLower(name), contenttype.EncodeHeaderValue(value))
+			r.addHeader("x-amz-meta-"+strings.ToLower(name), contenttype.EncodeHeaderValue(value))
 		} else if !strings.HasPrefix(name, internalNamePrefix) {
 			omittedCount++
 		}

@@ -42,11 +42,11 @@ func (a accountSource) GetUserAccount(accessKeyID string) (auth.Account, error) 
 	return auth.Account{Access: accessKeyID, Secret: acquired.token.Secret, Role: auth.RoleUser}, nil
 }
 
-// signedExchange gives versitygw two headers in the only forms that it accepts. The signature covers them as they were sent.
-type signedExchange struct{ fiber.Ctx }
+// signedHead gives versitygw two headers in the only forms that it accepts. The signature covers them as they were sent.
+type signedHead struct{ fiber.Ctx }
 
 // Get implements fiber.Ctx.
-func (s signedExchange) Get(name string, defaultValue ...string) string {
+func (s signedHead) Get(name string, defaultValue ...string) string {
 	value := s.Ctx.Get(name, defaultValue...)
 	switch name {
 	case "Content-Length":
@@ -67,17 +67,17 @@ func (r *request) authenticateCaller(encodedPath string) (err error) {
 	switch authorization := r.getHeader("Authorization"); {
 	case r.hasQuery("AWSAccessKeyId"):
 		r.region, err = defaultRegion, r.verifyPresignedV2(accounts, encodedPath)
-	case utils.IsPresignedURLAuth(r.exchange):
+	case utils.IsPresignedURLAuth(r.head):
 		r.region = parseRegion(r.getQuery("X-Amz-Credential"))
-		err = middlewares.VerifyPresignedV4Signature(root, accounts, r.region, hasBody)(signedExchange{r.exchange})
+		err = middlewares.VerifyPresignedV4Signature(root, accounts, r.region, hasBody)(signedHead{r.head})
 		err = cmp.Or(err, validateSigningTime(r.getQuery("X-Amz-Date")))
 	case authorization != "":
 		r.region = parseRegion(authorization)
 		r.framing = framingReader{wire: &r.wire, hasSignedTrailer: r.getHeader(payloadHashHeader) == "STREAMING-AWS4-HMAC-SHA256-PAYLOAD-TRAILER"}
-		utils.ContextKeyBodyReader.Set(r.exchange, &r.framing)
-		err = middlewares.VerifyV4Signature(root, accounts, r.region, hasBody, true, false)(signedExchange{r.exchange})
+		utils.ContextKeyBodyReader.Set(r.head, &r.framing)
+		err = middlewares.VerifyV4Signature(root, accounts, r.region, hasBody, true, false)(signedHead{r.head})
 		if err == nil && isStreaming {
-			r.decoder, _ = utils.ContextKeyBodyReader.Get(r.exchange).(middlewares.ChecksumReader)
+			r.decoder, _ = utils.ContextKeyBodyReader.Get(r.head).(middlewares.ChecksumReader)
 		}
 	default:
 		err = s3err.GetAPIError(s3err.ErrAccessDenied)

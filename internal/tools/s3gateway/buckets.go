@@ -226,7 +226,7 @@ func (r *request) createBucket() error {
 
 // deleteBucket also aborts the bucket's multipart uploads.
 func (r *request) deleteBucket() error {
-	r.exchange.Status(http.StatusNoContent)
+	r.response.status = http.StatusNoContent
 	var expectedID string
 	_, err := r.commitBucketDeletion(func(_ context.Context, tx *quire.Tx, bucketID string) error {
 		expectedID = bucketID

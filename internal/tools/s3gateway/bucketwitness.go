@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
@@ -50,6 +51,15 @@ func (r *request) findBucketWitness() (bucketWitness, error) {
 		return witness, nil
 	}
 	return witness, err
+}
+
+// readInitialWitness returns the result of its first call, which must precede the first read of the body.
+// A write then notices each DeleteBucket that commits while the gateway waits for the caller.
+func (r *request) readInitialWitness() (bucketWitness, error) {
+	if r.getInitialWitness == nil {
+		r.getInitialWitness = sync.OnceValues(r.findBucketWitness)
+	}
+	return r.getInitialWitness()
 }
 
 // checkWitness returns NoSuchBucket if the bucket was deleted after the snapshot of t.witness, which otherwise advances.

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire"
-	"github.com/palisade-docs/quire/internal/testing/knownissue"
 )
 
 func TestWriteInProgressNoticesOnlyTheDeletionOfItsBucket(t *testing.T) {
@@ -64,25 +63,6 @@ func TestWriteInProgressOutlivesDeletesOfObjects(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestKnownIssuePutWhoseHeaderPrecedesDeleteBucketRevivesTheBucket(t *testing.T) {
-	knownissue.ExpectFailure(t, "expected NoSuchBucket")
-	runWithClockFixture(t, func(f *clockFixture) {
-		f.recreateObject("acme/", "")
-		r := f.newRequest()
-		r.bucket, r.tokenPrefix = "acme", "acme/team/"
-		time.Sleep(200 * time.Millisecond)
-		f.commitBucketDeletion(r)
-		witness, err := r.findBucketWitness()
-		if err == nil {
-			target := writeTarget{request: r, key: "acme/team/key", witness: witness}
-			_, _, err = target.readState(f.Context(), f.client.Begin())
-		}
-		if !isNoSuchBucket(err) {
-			f.Errorf("the error is %v, expected NoSuchBucket", err)
-		}
-	})
 }
 
 // commitBucketDeletion commits the writes of DeleteBucket, also if the bucket of r has objects.

@@ -28,7 +28,7 @@ func TestOnlyARevocationFailsTheTokenCheckOfADownload(t *testing.T) {
 		requireNoError(err)
 		acquired, err := server.callers.acquireCaller(ctx, token.AccessKeyID)
 		requireNoError(err)
-		stream := &responseStream{source: &quire.BodyReader{}, resources: resources{server: server, caller: acquired}}
+		stream := bodyWriter{&request{server: server, response: response{stream: &quire.BodyReader{}}, resources: resources{caller: acquired}}}
 
 		cluster.Kill(0)
 		for range 15 {

@@ -57,7 +57,7 @@ func (r *request) completeUpload() error {
 		request: r, upload: r.locateUpload(r.getQuery("uploadId")), parts: document.Parts,
 		expectedSize: r.getHeader("X-Amz-Mp-Object-Size"), expectedType: types.ChecksumType(r.getHeader("X-Amz-Checksum-Type")),
 	}
-	if c.expectedChecksums, err = utils.ParseCompleteMpChecksumHeaders(r.exchange); err != nil {
+	if c.expectedChecksums, err = utils.ParseCompleteMpChecksumHeaders(r.head); err != nil {
 		return err
 	}
 	if c.target, err = r.findTarget(); err != nil {
@@ -66,7 +66,7 @@ func (r *request) completeUpload() error {
 	if err := r.resources.reserveBuffers(r.ctx, 2*streamBufferBytes); err != nil {
 		return err
 	}
-	location := r.exchange.BaseURL() + "/" + escapeURLText(c.target.key)
+	location := r.getBaseURL() + "/" + escapeURLText(c.target.key)
 	return r.sendSlowResult(func() (any, error) {
 		written, err := c.assembleObject()
 		if err != nil {

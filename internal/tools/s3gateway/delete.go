@@ -32,7 +32,7 @@ func (r *request) deleteObject() error {
 	if err != nil {
 		return err
 	}
-	r.exchange.Status(http.StatusNoContent)
+	r.response.status = http.StatusNoContent
 	return failures[0]
 }
 

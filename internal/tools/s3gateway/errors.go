@@ -27,10 +27,9 @@ func newNotImplementedError(format string, arguments ...any) error {
 }
 
 func (r *request) sendError(err error) {
-	failure, response := r.convertError(err), r.exchange.Response()
-	response.SetStatusCode(failure.StatusCode())
-	response.Header.SetContentType(xmlContentType)
-	response.SetBody(failure.XMLBody(r.id, ""))
+	failure := r.convertError(err)
+	r.response.status = failure.StatusCode()
+	r.sendDocument(failure.XMLBody(r.id, ""))
 }
 
 // convertError returns the S3 form of err, and logs an unexpected one.

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/aws/retry"
 	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/smithy-go"
@@ -69,7 +70,6 @@ func startFixtureWithSettings(t *testing.T, settings quire.InitOptions, options 
 	t.Parallel()
 	f := &fixture{T: t, ctx: t.Context(), httpClient: &http.Client{Transport: &http.Transport{DisableCompression: true}}}
 	f.fileSystem = &fillableFS{FS: vfs.NewMem()}
-	f.config.StallThreshold = time.Hour
 	for _, option := range options {
 		option(f)
 	}
@@ -145,10 +145,24 @@ func (c plainBodyClient) Do(request *http.Request) (*http.Response, error) {
 	return c.client.Do(request)
 }
 
+// newRetryer repeats only the refusal of a stalled write, which a pause of the test process can cause.
+// It repeats nothing for a gateway with a chosen StallThreshold.
+func (f *fixture) newRetryer() aws.Retryer {
+	if f.config.StallThreshold != 0 {
+		return aws.NopRetryer{}
+	}
+	return retry.NewStandard(func(options *retry.StandardOptions) {
+		options.MaxAttempts, options.MaxBackoff = 10, time.Second
+		options.Retryables = []retry.IsErrorRetryable{retry.IsErrorRetryableFunc(func(err error) aws.Ternary {
+			return aws.BoolTernary(getErrorCode(err) == "ServiceUnavailable" && strings.Contains(err.Error(), "delayed"))
+		})}
+	})
+}
+
 // newClient reads no configuration file, environment variable or instance metadata.
 func (f *fixture) newClient(token quire.Token) *s3.Client {
 	return s3.New(s3.Options{
-		BaseEndpoint: new(f.url), UsePathStyle: true, Region: "eu-central-1", HTTPClient: plainBodyClient{f.httpClient}, Retryer: aws.NopRetryer{},
+		BaseEndpoint: new(f.url), UsePathStyle: true, Region: "eu-central-1", HTTPClient: plainBodyClient{f.httpClient}, Retryer: f.newRetryer(),
 		Credentials:                credentials.NewStaticCredentialsProvider(token.AccessKeyID, token.Secret, ""),
 		RequestChecksumCalculation: aws.RequestChecksumCalculationWhenSupported,
 		ResponseChecksumValidation: aws.ResponseChecksumValidationWhenSupported,

@@ -78,7 +78,7 @@ var signatureParameters = headerSet{"X-Amz-Algorithm", "X-Amz-Credential", "X-Am
 // validateHeaders refuses each significant header that an operation with the accepted ones would ignore.
 func (r *request) validateHeaders(accepted headerSet) error {
 	var names []string
-	for encodedName, value := range r.exchange.Request().Header.All() {
+	for encodedName, value := range r.head.Request().Header.All() {
 		if !significantHeaders.containsHeader(string(encodedName)) {
 			continue
 		}
@@ -119,8 +119,8 @@ func validateHeader(name, value string, accepted headerSet) error {
 
 // copyQueryToHeaders restores the headers that a client has moved into the signed query.
 func (r *request) copyQueryToHeaders() error {
-	for encodedName, value := range r.exchange.Request().URI().QueryArgs().All() {
-		name, header := http.CanonicalHeaderKey(string(encodedName)), &r.exchange.Request().Header
+	for encodedName, value := range r.head.Request().URI().QueryArgs().All() {
+		name, header := http.CanonicalHeaderKey(string(encodedName)), &r.head.Request().Header
 		switch previous := header.Peek(name); {
 		case !strings.HasPrefix(strings.ToLower(name), "x-amz-"), signatureParameters.containsHeader(name):
 		case name == "X-Amz-Sdk-Checksum-Algorithm", name == "X-Amz-Checksum-Crc32" && string(value) == emptyCRC32:

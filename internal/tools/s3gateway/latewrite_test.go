@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
@@ -118,6 +119,7 @@ func checkLateWrite(t *testing.T, writes [2]writeFunc, isDisconnectVisible bool)
 	f.refreshKnownVersion()
 	connections := make(chan net.Conn, 1)
 	stalledClient := s3.New(f.client.Options(), func(options *s3.Options) {
+		options.Retryer = aws.NopRetryer{}
 		options.HTTPClient = &http.Client{Transport: &http.Transport{DisableKeepAlives: true, DialContext: func(_ context.Context, network, address string) (net.Conn, error) {
 			connection, err := net.Dial(network, address)
 			connections <- connection

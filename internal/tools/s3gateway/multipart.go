@@ -186,7 +186,7 @@ func (r *request) createUpload() error {
 	if byteCount := countMetadataBytes(stored.metadata); byteCount > maxUploadMetadataBytes {
 		return s3err.GetMetadataTooLargeErr(byteCount, maxUploadMetadataBytes)
 	}
-	algorithm, checksumType, err := utils.ParseCreateMpChecksumHeaders(r.exchange)
+	algorithm, checksumType, err := utils.ParseCreateMpChecksumHeaders(r.head)
 	if err != nil {
 		return err
 	}
@@ -212,7 +212,7 @@ func (r *request) createUpload() error {
 }
 
 func (r *request) abortUpload() error {
-	r.exchange.Status(http.StatusNoContent)
+	r.response.status = http.StatusNoContent
 	return r.commitDeletes(r.locateUpload(r.getQuery("uploadId")).deleteState)
 }
 

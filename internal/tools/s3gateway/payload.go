@@ -68,7 +68,7 @@ func (r *request) openPayload() (*payload, error) {
 	switch {
 	case r.decoder != nil:
 		var err error
-		if body.size, err = utils.ParseDecodedContentLength(r.exchange); err != nil {
+		if body.size, err = utils.ParseDecodedContentLength(r.head); err != nil {
 			return nil, err
 		}
 		body.source = &decodedReader{decoder: r.decoder, framing: &r.framing}
@@ -86,7 +86,7 @@ func (r *request) openPayload() (*payload, error) {
 	case body.size > maxPayloadBytes:
 		return nil, s3err.GetEntityTooLargeErr(body.size, maxPayloadBytes)
 	}
-	hasMD5 := len(r.exchange.Request().Header.PeekAll("Content-Md5")) > 0
+	hasMD5 := len(r.head.Request().Header.PeekAll("Content-Md5")) > 0
 	if body.expectedMD5 = r.getHeader("Content-Md5"); hasMD5 && !utils.IsValidChecksum(body.expectedMD5, types.ChecksumAlgorithmMd5) {
 		return nil, s3err.GetInvalidDigestErr(body.expectedMD5)
 	}
@@ -108,7 +108,7 @@ func (r *request) openChecksummedPayload(required types.ChecksumAlgorithm) (*pay
 			return nil, s3err.GetChecksumTypeMismatchErr(required, requested)
 		}
 	}
-	algorithm, values, err := utils.ParseChecksumHeadersAndSdkAlgo(r.exchange)
+	algorithm, values, err := utils.ParseChecksumHeadersAndSdkAlgo(r.head)
 	switch {
 	case err != nil:
 		return nil, err
@@ -128,7 +128,7 @@ func (r *request) openChecksummedPayload(required types.ChecksumAlgorithm) (*pay
 // encoding, the HTTP server ignores the body, so a digest must confirm that the caller has sent an empty one.
 func (r *request) openObjectPayload(required types.ChecksumAlgorithm) (*payload, error) {
 	body, err := r.openChecksummedPayload(required)
-	if err == nil && r.wire.stream == nil && cmp.Or(body.expectedSHA256, body.expectedMD5, body.expectedChecksum) == "" {
+	if err == nil && !r.wire.hasFraming() && cmp.Or(body.expectedSHA256, body.expectedMD5, body.expectedChecksum) == "" {
 		return nil, s3err.GetAPIError(s3err.ErrMissingContentLength)
 	}
 	return body, err

@@ -236,6 +236,26 @@ func TestSignatureVersion2GrantsOnlyItsRequestForAtMostAWeek(t *testing.T) {
 	}
 }
 
+func TestSignatureVersion2GrantsNoListing(t *testing.T) {
+	f := startFixture(t)
+	f.putObject("private/key", nil)
+	for target, resource := range map[string]string{
+		"/?": "/", "/acme?": "/acme", "/acme/?prefix=public/": "/acme/", "/acme?list-type=2&prefix=": "/acme?list-type=2",
+		"/acme?versions": "/acme?versions", "/acme?uploads": "/acme?uploads", "/acme?location": "/acme?location",
+	} {
+		expiry, signature := fmt.Sprint(time.Now().Add(time.Hour).Unix()), hmac.New(sha1.New, []byte(f.token.Secret))
+		signature.Write([]byte("GET\n\n\n" + expiry + "\n" + resource))
+		query := url.Values{"AWSAccessKeyId": {f.token.AccessKeyID}, "Expires": {expiry}, "Signature": {base64.StdEncoding.EncodeToString(signature.Sum(nil))}}
+		response, content := f.sendRequest(http.MethodGet, f.url+target+"&"+query.Encode(), http.Header{}, "")
+		if target == "/acme?location" {
+			f.requireEqual("the status of "+target, response.StatusCode, http.StatusOK)
+			continue
+		}
+		f.requireEqual("the status of "+target, response.StatusCode, http.StatusForbidden)
+		f.requireSubstring(content, "s3v4")
+	}
+}
+
 // Only the TLS layer is closed, so the socket shows no disconnect.
 func TestChunkedPutCommitsOnlyAfterItsLastChunk(t *testing.T) {
 	f := startFixture(t, withTLS)

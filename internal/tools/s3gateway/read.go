@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strconv"
 
 	"github.com/versity/versitygw/backend"
 	"github.com/versity/versitygw/s3err"
@@ -59,7 +60,7 @@ func (r *request) setObjectHeaders(info *quire.ObjectInfo, selected byteRange) {
 	r.setAttributeHeaders(info)
 	r.setHeader("Accept-Ranges", "bytes")
 	if selected.isPartial {
-		r.exchange.Status(http.StatusPartialContent)
+		r.response.status = http.StatusPartialContent
 		r.setHeader("Content-Range", fmt.Sprintf("bytes %d-%d/%d", selected.offset, selected.offset+selected.length-1, info.Size))
 	}
 	if selected.length == info.Size && r.getHeader("X-Amz-Checksum-Mode") != "" {
@@ -81,7 +82,7 @@ func (r *request) headObject() error {
 		return err
 	}
 	r.setObjectHeaders(&info, selected)
-	r.exchange.Response().Header.SetContentLength(int(selected.length))
+	r.setHeader("Content-Length", strconv.FormatInt(selected.length, 10))
 	return nil
 }
 

@@ -68,7 +68,10 @@ var (
 )
 
 func (r *request) runOperation() error {
-	uri := r.exchange.Request().URI()
+	if err := validateHead(r.wire.source); err != nil {
+		return err
+	}
+	uri := r.head.Request().URI()
 	encodedPath := string(uri.PathOriginal())
 	path, err := url.PathUnescape(encodedPath)
 	if err != nil || !utf8.ValidString(path) {
@@ -80,7 +83,7 @@ func (r *request) runOperation() error {
 	if err := r.authenticateCaller(encodedPath); err != nil {
 		// A revoked token could otherwise keep its share of the connections.
 		if r.server.anonymous.Listener.IsAssigned(r.wire.connection) {
-			r.exchange.Response().Header.SetConnectionClose()
+			r.closeAfterResponse()
 		}
 		return err
 	}
@@ -108,17 +111,17 @@ func (r *request) runOperation() error {
 			return routes[index].handle(r)
 		}
 	}
-	return newNotImplementedError("this %s operation", r.exchange.Method())
+	return newNotImplementedError("this %s operation", r.head.Method())
 }
 
 func (r *request) matchesRoute(candidate *route) bool {
-	if r.exchange.Method() != candidate.method || candidate.selector != "" && !r.hasQuery(candidate.selector) {
+	if r.head.Method() != candidate.method || candidate.selector != "" && !r.hasQuery(candidate.selector) {
 		return false
 	}
 	if slices.Contains(candidate.headers, copySourceHeader) && r.getHeader(copySourceHeader) == "" {
 		return false
 	}
-	for name := range r.exchange.Request().URI().QueryArgs().All() {
+	for name := range r.head.Request().URI().QueryArgs().All() {
 		isExtension := len(name) > 2 && strings.EqualFold(string(name[:2]), "x-")
 		if !isExtension && string(name) != candidate.selector && !slices.Contains(candidate.parameters, string(name)) {
 			return false
@@ -130,7 +133,7 @@ func (r *request) matchesRoute(candidate *route) bool {
 // validateInput refuses the input that the operation of selected would ignore.
 func (r *request) validateInput(selected *route) error {
 	var names []string
-	for name := range r.exchange.Request().URI().QueryArgs().All() {
+	for name := range r.head.Request().URI().QueryArgs().All() {
 		names = append(names, string(name))
 	}
 	slices.Sort(names)
@@ -152,6 +155,10 @@ func (r *request) validateInput(selected *route) error {
 
 // validateEmptyBody consumes a byte of the body, because a chunked one may be empty.
 func (r *request) validateEmptyBody() error {
+	if r.key != "" && r.wire.remainingBytes == chunkedLength {
+		// An operation that needs the witness gets the error again.
+		_, _ = r.readInitialWitness()
+	}
 	switch count, err := r.wire.Read(make([]byte, 1)); {
 	case count > 0:
 		return newInvalidArgumentError("The request has a body, and this operation takes none.")

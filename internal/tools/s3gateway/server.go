@@ -9,13 +9,12 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/http"
 	"runtime/debug"
 	"sync/atomic"
 	"time"
 
-	"github.com/gofiber/fiber/v3"
 	"github.com/versity/versitygw/s3api/middlewares"
-	"github.com/versity/versitygw/s3err"
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
@@ -28,7 +27,6 @@ const (
 	DefaultUploadExpiry = 7 * 24 * time.Hour
 
 	defaultHeartbeatInterval = 5 * time.Second
-	maxHeaderBytes           = 16 << 10
 	// idleTimeout closes a connection on which one read or write makes no progress.
 	idleTimeout       = time.Minute
 	shutdownTimeout   = 10 * time.Second
@@ -152,32 +150,20 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 			cancelRequests()
 		}
 	})
-	app := fiber.New(fiber.Config{
-		ServerHeader: "Quire", Immutable: true, StreamRequestBody: true, DisablePreParseMultipartForm: true,
-		Concurrency: s.getMaxOpenFileCount(), ReadBufferSize: maxHeaderBytes,
-		ReadTimeout: idleTimeout, WriteTimeout: idleTimeout, IdleTimeout: idleTimeout,
-		ErrorHandler: sendProtocolError,
-	})
-	app.Server().HeaderReceived, app.Server().ConnState = s.recordArrival, s.recordConnectionState
-	app.Use(func(exchange fiber.Ctx) error {
-		s.serveRequest(requestsCtx, exchange)
-		return nil
-	})
+	httpServer, limitedListener := s.newHTTPServer(requestsCtx), s.wrapListener(listener)
+	defer httpServer.Close()
 	served := make(chan error, 1)
-	go func() {
-		served <- app.Listener(s.wrapListener(listener), fiber.ListenConfig{DisableStartupMessage: true})
-	}()
+	go func() { served <- httpServer.Serve(limitedListener) }()
 	for sweeps := time.Tick(callerIdleTimeout); ; {
 		select {
 		case <-sweeps:
 			s.callers.evictIdleCallers()
 		case err := <-served:
-			return errors.Join(err, listener.Close())
+			return err
 		case <-ctx.Done():
-			err := app.ShutdownWithTimeout(shutdownTimeout)
-			// The shutdown does not close a listener that the app has yet to register.
-			_ = listener.Close()
-			if err = errors.Join(err, <-served); errors.Is(err, context.DeadlineExceeded) {
+			shutdownCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
+			err := errors.Join(httpServer.Shutdown(shutdownCtx), <-served)
+			if cancel(); errors.Is(err, context.DeadlineExceeded) {
 				s.logger.Warn("interrupted the requests that outlasted the shutdown timeout", "timeout", shutdownTimeout)
 			}
 			if replacement, isReplaced := errors.AsType[*ClusterReplacedError](context.Cause(ctx)); isReplaced {
@@ -188,28 +174,27 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	}
 }
 
-func (s *Server) serveRequest(ctx context.Context, exchange fiber.Ctx) {
-	r := newRequest(ctx, s, exchange)
+func (s *Server) serveRequest(ctx context.Context, writer http.ResponseWriter, source *http.Request) {
+	if source.ContentLength == 0 && source.Header.Get("Expect") != "" && source.ProtoAtLeast(1, 1) {
+		// net/http omits this for an empty body, and botocore then misreads the next response on the connection.
+		writer.WriteHeader(http.StatusContinue)
+	}
+	r := newRequest(ctx, s, writer, source)
+	defer r.resources.releaseAll()
+	r.prepareResponse()
+	if r.writeResponse() != nil {
+		// Only a closed connection tells the caller that a body is incomplete.
+		panic(http.ErrAbortHandler)
+	}
+}
+
+func (r *request) prepareResponse() {
 	defer func() {
 		if cause := recover(); cause != nil {
 			r.sendError(fmt.Errorf("panic: %v\n%s", cause, debug.Stack()))
-		}
-		r.resources.releaseAll()
-		if !r.wire.discardRemainder() {
-			exchange.Response().Header.SetConnectionClose()
 		}
 	}()
 	if err := r.runOperation(); err != nil {
 		r.sendError(err)
 	}
-}
-
-// sendProtocolError answers a request that is not valid HTTP.
-func sendProtocolError(exchange fiber.Ctx, err error) error {
-	var failure s3err.S3Error = s3err.GetAPIError(s3err.ErrCannotParseHTTPRequest)
-	if errors.Is(err, fiber.ErrRequestHeaderFieldsTooLarge) {
-		failure = s3err.GetRequestHeaderSectionTooLargeErr(maxHeaderBytes)
-	}
-	exchange.Response().Header.SetContentType(xmlContentType)
-	return exchange.Status(failure.StatusCode()).Send(failure.XMLBody("", ""))
 }

@@ -24,6 +24,15 @@ var signedV2Parameters = []string{
 	"select-type", "tagging", "torrent", "uploadId", "uploads", "versionId", "versioning", "versions", "website",
 }
 
+// errUnsignedListing also answers a URL without a prefix, since its holder may have removed one.
+var errUnsignedListing = newError(http.StatusForbidden, "AccessDenied", "Signature Version 2 does not sign the prefix of a listing. "+
+	"Presign it with Signature Version 4: in boto3, pass config=Config(signature_version='s3v4') to the client.")
+
+// isListing reports whether r may list buckets, objects, versions or uploads. The two exceptions are signed, and take no other parameter.
+func (r *request) isListing() bool {
+	return r.key == "" && r.head.Method() == http.MethodGet && !r.hasQuery("location") && !r.hasQuery("versioning")
+}
+
 // verifyPresignedV2 verifies a presigned URL of Signature Version 2, and then removes its parameters from the query.
 // encodedPath is the path as the caller sent it.
 func (r *request) verifyPresignedV2(accounts accountSource, encodedPath string) error {
@@ -37,10 +46,10 @@ func (r *request) verifyPresignedV2(accounts accountSource, encodedPath string) 
 	} else if err != nil {
 		return err
 	}
-	query := r.exchange.Request().URI().QueryArgs()
+	query := r.head.Request().URI().QueryArgs()
 	for _, name := range []string{"content-md5", "content-type"} {
 		if value := r.getQuery(name); value != "" && r.getHeader(name) == "" && httpguts.ValidHeaderFieldValue(value) {
-			r.exchange.Request().Header.Set(name, value)
+			r.head.Request().Header.Set(name, value)
 		}
 		query.Del(name)
 	}
@@ -52,6 +61,9 @@ func (r *request) verifyPresignedV2(accounts accountSource, encodedPath string) 
 	}) {
 		return newError(http.StatusForbidden, "SignatureDoesNotMatch", "The Signature is not that of this request with the secret of %q.", accessKeyID)
 	}
+	if r.isListing() {
+		return errUnsignedListing
+	}
 	for _, name := range []string{"AWSAccessKeyId", "Expires", "Signature"} {
 		query.Del(name)
 	}
@@ -61,16 +73,16 @@ func (r *request) verifyPresignedV2(accounts accountSource, encodedPath string) 
 // formatSignedV2Headers includes every x-amz- header and parameter, so that a holder of the URL can add none.
 func (r *request) formatSignedV2Headers() string {
 	valuesByName := map[string][]string{}
-	for encodedName, value := range r.exchange.Request().Header.All() {
+	for encodedName, value := range r.head.Request().Header.All() {
 		name := string(bytes.ToLower(encodedName))
 		valuesByName[name] = append(valuesByName[name], string(value))
 	}
-	for encodedName, value := range r.exchange.Request().URI().QueryArgs().All() {
+	for encodedName, value := range r.head.Request().URI().QueryArgs().All() {
 		if name, text := string(bytes.ToLower(encodedName)), string(bytes.TrimSpace(value)); !slices.Contains(valuesByName[name], text) {
 			valuesByName[name] = append(valuesByName[name], text)
 		}
 	}
-	lines := []string{r.exchange.Method(), r.getHeader("Content-Md5"), r.getHeader("Content-Type"), r.getQuery("Expires")}
+	lines := []string{r.head.Method(), r.getHeader("Content-Md5"), r.getHeader("Content-Type"), r.getQuery("Expires")}
 	for _, name := range slices.Sorted(maps.Keys(valuesByName)) {
 		if strings.HasPrefix(name, "x-amz-") {
 			lines = append(lines, name+":"+strings.Join(valuesByName[name], ","))

@@ -4,14 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/gofiber/fiber/v3"
-	"github.com/valyala/fasthttp"
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
@@ -130,28 +129,6 @@ func TestStalledPutIsRefusedOnlyForAWriteAfterItsArrival(t *testing.T) {
 	})
 }
 
-func TestPutWhoseHeaderPrecedesItsBucketIsRefused(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		ctx, client := t.Context(), testcluster.Start(t, testcluster.Options{NodeCount: 1}).Connect()
-		server, tasks := &Server{callers: &callerCache{root: client}}, lifetime.NewGroup()
-		defer tasks.Stop()
-		tasks.Start(server.refreshKnownVersionPeriodically)
-		r := &request{ctx: ctx, server: server, client: client, bucket: "acme", key: "key", headerTime: time.Now()}
-		time.Sleep(300 * time.Millisecond)
-		if _, err := client.Put(ctx, r.getBucketRecordKey(), nil, quire.WithMetadata(map[string]string{bucketIDName: "second"})); err != nil {
-			t.Fatal(err)
-		}
-		for _, expected := range []bool{true, false} {
-			time.Sleep(2 * versionRefreshInterval)
-			target := writeTarget{request: r, key: r.getObjectKey(), bucketID: "second"}
-			if _, _, err := target.readState(ctx, client.Begin()); isNoSuchBucket(err) != expected {
-				t.Errorf("the error is %v, expected NoSuchBucket: %v", err, expected)
-			}
-			r.headerTime = time.Now()
-		}
-	})
-}
-
 func TestStalledPutUndoesNoPartialNameDeleteOfAToken(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cluster := t.Context(), testcluster.Start(t, testcluster.Options{NodeCount: 1})
@@ -195,7 +172,7 @@ func TestBurstOfDeletesOfOneKeyThroughSeveralGatewaysCommits(t *testing.T) {
 }
 
 func copyFromSource(r *request, sourceIndex int) error {
-	r.exchange.Request().Header.Set(copySourceHeader, fmt.Sprint("acme/sources/", sourceIndex))
+	r.head.Request().Header.Set(copySourceHeader, fmt.Sprint("acme/sources/", sourceIndex))
 	return r.copyObject()
 }
 
@@ -206,7 +183,7 @@ func TestBurstOfCopiesOfOneSourceThroughSeveralGatewaysCommits(t *testing.T) {
 func TestCopyWithASourceConditionJoinsNoGroupOfOtherCopies(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := testcluster.Start(t, testcluster.Options{NodeCount: 1})
-		client, app := cluster.Connect(), fiber.New()
+		client := cluster.Connect()
 		source, err := client.Put(t.Context(), "acme/sources/0", nil)
 		if err != nil {
 			t.Fatal(err)
@@ -216,12 +193,12 @@ func TestCopyWithASourceConditionJoinsNoGroupOfOtherCopies(t *testing.T) {
 		var writers sync.WaitGroup
 		startTime := time.Now()
 		for index := range 40 {
-			r := newRequest(t.Context(), server, app.AcquireCtx(&fasthttp.RequestCtx{}))
+			r := newRequest(t.Context(), server, httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "/", nil))
 			r.client, r.bucket, r.key, r.resources.caller = client, "acme", "key", &caller{}
 			r.guard = latewrite.NewGuard(nil, time.Second, time.Now(), source.Version)
 			hasCondition := index%2 == 1
 			if hasCondition {
-				r.exchange.Request().Header.Set(copySourceHeader+"-If-Match", `"0"`)
+				r.head.Request().Header.Set(copySourceHeader+"-If-Match", `"0"`)
 			}
 			writers.Go(func() {
 				if err := copyFromSource(r, 0); (err != nil) != hasCondition {
@@ -278,7 +255,7 @@ func checkBurst(t *testing.T, write func(r *request, index int) error) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := testcluster.Start(t, testcluster.Options{NodeCount: 3})
 		clients := []*quire.Client{cluster.Connect(), cluster.Connect(), cluster.Connect()}
-		app, sources := fiber.New(), clients[0].Begin()
+		sources := clients[0].Begin()
 		for index := range 100 {
 			sources.Put(fmt.Sprint("acme/sources/", index), nil)
 		}
@@ -293,7 +270,7 @@ func checkBurst(t *testing.T, write func(r *request, index int) error) {
 		for _, client := range clients {
 			server := &Server{callers: &callerCache{root: client}, queues: newQueues(1<<30, time.Minute)}
 			for index := range 100 {
-				r := newRequest(t.Context(), server, app.AcquireCtx(&fasthttp.RequestCtx{}))
+				r := newRequest(t.Context(), server, httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "/", nil))
 				r.client, r.bucket, r.key, r.resources.caller = client, "acme", "key", &caller{}
 				r.guard = latewrite.NewGuard(nil, time.Second, time.Now(), knownVersion)
 				r.queueWrite()

@@ -10,9 +10,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/gofiber/fiber/v3"
-	"github.com/valyala/fasthttp"
 	"github.com/versity/versitygw/s3err"
+
+	"github.com/palisade-docs/quire/internal/rpc/latewrite"
 )
 
 const (
@@ -32,27 +32,33 @@ var (
 	errHTTPTrailer          = newInvalidArgumentError("An HTTP trailer is not supported. Send its fields as headers, or a checksum in an aws-chunked payload.")
 )
 
-// wireReader reads the HTTP body. Unlike the stream under it, it returns io.EOF only after all of
-// Content-Length, and stays at its end.
+// wireReader reads the HTTP body under the idle timeout. Its errors are io.EOF or S3 errors, and are permanent.
 type wireReader struct {
-	stream     io.Reader
+	source     *http.Request
 	connection net.Conn
 	// remainingBytes is negative for a chunked body.
 	remainingBytes int64
-	// headerCount is the length of header before the first read. The stream appends the unsigned fields of a trailer to header.
-	header      *fasthttp.RequestHeader
-	headerCount int
+	// isAwaitingContinue is set while the caller waits for status 100, which the first read sends.
+	isAwaitingContinue bool
 	// deadline, if set, replaces the idle timeout.
 	deadline time.Time
 	err      error
 }
 
-func newWireReader(exchange fiber.Ctx) wireReader {
-	reader := wireReader{stream: exchange.Request().BodyStream(), connection: exchange.RequestCtx().Conn(), header: &exchange.Request().Header, err: io.EOF}
-	if length := exchange.Request().Header.ContentLength(); reader.stream != nil && (length > 0 || length == chunkedLength) {
-		reader.remainingBytes, reader.err = int64(length), nil
+func newWireReader(source *http.Request) wireReader {
+	reader := wireReader{source: source, connection: latewrite.GetConnection(source.Context()), remainingBytes: source.ContentLength}
+	if source.ContentLength == 0 {
+		reader.err = io.EOF
+	} else {
+		// net/http refuses every other expectation.
+		reader.isAwaitingContinue = source.Header.Get("Expect") != ""
 	}
 	return reader
+}
+
+// hasFraming reports whether the request has Content-Length or chunked encoding.
+func (w *wireReader) hasFraming() bool {
+	return w.source.ContentLength != 0 || w.source.Header.Get("Content-Length") != ""
 }
 
 func (w *wireReader) Read(buffer []byte) (int, error) {
@@ -64,14 +70,12 @@ func (w *wireReader) Read(buffer []byte) (int, error) {
 		deadline = time.Now().Add(idleTimeout)
 	}
 	_ = w.connection.SetReadDeadline(deadline)
-	if w.remainingBytes < 0 && w.headerCount == 0 {
-		w.headerCount = w.header.Len()
-	}
-	count, err := w.stream.Read(buffer)
+	w.isAwaitingContinue = false
+	count, err := w.source.Body.Read(buffer)
 	switch w.remainingBytes -= int64(count); {
-	case err != nil && w.remainingBytes < 0 && w.header.Len() > w.headerCount:
+	case err != nil && hasTrailer(w.source):
 		w.err = errHTTPTrailer
-	case w.remainingBytes == 0, err == io.EOF && w.remainingBytes < 0 && !hasInputEnded(w.connection):
+	case errors.Is(err, io.EOF):
 		w.err = io.EOF
 	case errors.Is(err, os.ErrDeadlineExceeded):
 		w.err = newError(http.StatusBadRequest, "RequestTimeout", "No byte of the body arrived for %v.", idleTimeout)
@@ -79,6 +83,16 @@ func (w *wireReader) Read(buffer []byte) (int, error) {
 		w.err = errIncompleteBody
 	}
 	return count, w.err
+}
+
+// hasTrailer ignores the fields that source has declared and not sent.
+func hasTrailer(source *http.Request) bool {
+	for _, values := range source.Trailer {
+		if len(values) > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // discardRemainder reads the rest of the body, and reports whether the connection can be reused.

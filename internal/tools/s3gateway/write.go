@@ -31,7 +31,7 @@ func (r *request) findTarget() (writeTarget, error) {
 		return writeTarget{}, s3err.GetAPIError(s3err.ErrAccessDenied)
 	}
 	r.writtenKeys = []string{r.getObjectKey()}
-	witness, err := r.findBucketWitness()
+	witness, err := r.readInitialWitness()
 	return writeTarget{request: r, key: r.getObjectKey(), conditions: r.parseConditions(""), bucketID: witness.bucketID, witness: witness}, err
 }
 
@@ -59,7 +59,7 @@ func (t *writeTarget) readState(ctx context.Context, tx *quire.Tx) (current, mar
 	switch {
 	case r.isInsideBucket():
 		return current, nil, nil
-	case getBucketID(record) != t.bucketID || r.isOlderThanBucket(record):
+	case getBucketID(record) != t.bucketID:
 		return nil, nil, r.newNoSuchBucketError()
 	case cmp.Or(current, marker, record) == nil:
 		// This read is outside tx, so that the writes of other keys cause no conflict.
