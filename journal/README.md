@@ -155,6 +155,8 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - L18: [A recovery stopped the only holders of data that it had retained](bug-L18-recovery-fences-holders.md)
 - L19: [An image of a sole voter led a second cluster](bug-L19-seedless-image-forks.md)
 - L20: [An emptied disk and an old image lost a commit](bug-L20-empty-disk-and-old-image.md)
+- L20: [A damaged tail marker passed for a torn write](bug-L20-damaged-tail-marker.md)
+- L26: [Configuration changes outside the Raft library's contract](bug-L26-unlogged-configuration-changes.md)
 - L21: [Three gaps in the voter recovery rule](bug-L21-three-gaps-in-voter-recovery.md)
 - W1: [A restore in place kept the outcomes of commits that it removed](bug-W1-restore-keeps-outcomes.md)
 - W2: [Any token without a prefix could import outcomes into a live store](bug-W2-import-forges-outcomes.md)

@@ -43,8 +43,8 @@ A leader has an entry that no follower received, all lose power, and that entry 
 So the voters wait, and `cluster recover` continues.
 
 If both the last batch and its marker file are damaged after a power loss, the disk equals one that never finished that sync, and counts as an old image. Alone, that loses nothing (`TestDamagedLastBatchAndMarkerLoseNoCommit`).
-Beside f old images, the commit is lost without an error (`TestKnownIssueDamagedLastBatchAndMarkerCountAsAnOldImage`). No rule at the start can refuse only that case: a power loss during the leader's sync, before any follower has the batch,
-leaves the same voter files, and must need no operator. Syncing the marker after the log was rejected above for its latency.
+Beside f old images, the commit is lost without an error. No rule at the start can refuse only that case: a power loss during the leader's sync, before any follower has the batch,
+leaves the same voter files, and must need no operator. Syncing the marker after the log was rejected above for its latency. [That conclusion was wrong](bug-L20-damaged-tail-marker.md).
 
 ## Evidence and cost
 

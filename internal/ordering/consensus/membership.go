@@ -3,15 +3,11 @@ package consensus
 import (
 	"slices"
 
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/palisade-docs/quire/internal/ordering/consensus/consensuspb"
 	"github.com/palisade-docs/quire/internal/ordering/consensus/logstore"
 )
-
-// absentVoterID is the id of no node. It is the highest id that Raft does not reserve.
-const absentVoterID = raft.LocalApplyThread - 1
 
 // SetDesiredVoters sets the voters that the configuration converges to while this node leads. Call it
 // on every member. An empty list suspends the convergence.
@@ -44,7 +40,7 @@ func (n *Node) ExcludeLostVoters(ids []uint64) {
 		for _, id := range ids {
 			if n.leaderID == 0 && n.isVoter(id) && !slices.Contains(n.excludedVoters, id) && 2*(len(n.excludedVoters)+1) <= len(n.configuration.Voters) {
 				n.excludedVoters = append(n.excludedVoters, id)
-				n.raft.ApplyConfChange(&raftpb.ConfChange{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: &id})
+				removeRaftMember(n.raft, id)
 			}
 		}
 	})
@@ -176,24 +172,4 @@ func (n *Node) proposeMembershipChange(changeType raftpb.ConfChangeType, id uint
 	if n.raft.ProposeConfChange(change) == nil {
 		n.config.Logger.Info("proposed a Raft configuration", "voters", result.Voters, "learners", result.Learners, "dormant_voters", result.DormantVoters)
 	}
-}
-
-// resetProgress makes the leader forget what a restarted member has acknowledged. Raft never lowers
-// a match index within a term, so the member is removed and added again, in this node's memory only.
-// An absent voter takes its seat meanwhile, so that the quorum never shrinks.
-func (n *Node) resetProgress(id uint64) {
-	addition := raftpb.ConfChangeAddNode
-	if slices.Contains(n.configuration.Learners, id) {
-		addition = raftpb.ConfChangeAddLearnerNode
-	} else if !n.isVoter(id) {
-		return
-	}
-	applyChange := func(changeType raftpb.ConfChangeType, id uint64) {
-		n.raft.ApplyConfChange(&raftpb.ConfChange{Type: &changeType, NodeId: &id})
-	}
-	applyChange(raftpb.ConfChangeAddNode, absentVoterID)
-	applyChange(raftpb.ConfChangeRemoveNode, id)
-	applyChange(addition, id)
-	applyChange(raftpb.ConfChangeRemoveNode, absentVoterID)
-	n.getPeer(id).snapshotIndex = 0
 }

@@ -233,7 +233,8 @@ func (n *Node) handleMessage(encoded *consensuspb.RaftMessage) {
 		p := n.getPeer(encoded.From)
 		n.compareClocks(p, encoded.Incarnation, encoded.UptimeMs)
 		if p.incarnation != encoded.Incarnation && p.incarnation != 0 && n.leadership != nil {
-			n.resetProgress(encoded.From)
+			resetRaftProgress(n.raft, encoded.From)
+			p.snapshotIndex = 0
 		}
 		p.incarnation, p.silentTicks = encoded.Incarnation, 0
 		if raft.IsResponseMsg(message.GetType()) {

@@ -6,7 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"log"
+	"log/slog"
 	"math"
 	"slices"
 	"sync"
@@ -195,7 +195,7 @@ func Open(config Config) (*Node, error) {
 	n.activeAt.Store(new(config.Clock.ReadInstant()))
 	n.appliedIndex.Store(checkpointIndex)
 	n.advanceCommitPosition(max(checkpointIndex, n.log.State.Commit))
-	if n.raft, err = raft.NewRawNode(newRaftConfig(config.NodeID, store.Log)); err != nil {
+	if n.raft, err = raft.NewRawNode(newRaftConfig(config.NodeID, store.Log, config.Logger)); err != nil {
 		return nil, errors.Join(err, store.Files.Close())
 	}
 
@@ -218,13 +218,13 @@ func Open(config Config) (*Node, error) {
 	return n, nil
 }
 
-func newRaftConfig(id uint64, raftLog *logstore.Log) *raft.Config {
+func newRaftConfig(id uint64, raftLog *logstore.Log, logger *slog.Logger) *raft.Config {
 	return &raft.Config{
 		ID: id, Storage: raftLog, Applied: raftLog.State.Commit, ElectionTick: electionTicks, HeartbeatTick: heartbeatTicks,
 		AsyncStorageWrites: true, PreVote: true, CheckQuorum: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
 		MaxSizePerMsg: maxMessageBytes, MaxCommittedSizePerReady: maxBacklogBytes,
 		MaxInflightMsgs: maxInflightMessages, MaxInflightBytes: maxInflightBytes,
-		Logger: &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
+		Logger: raftLogger{logger},
 	}
 }
 

@@ -31,7 +31,11 @@ func WriteFile(fs vfs.FS, path string, formatVersion uint32, payload []byte) err
 	content = binary.LittleEndian.AppendUint32(append(content, fileMagic...), formatVersion)
 	content = append(content, payload...)
 	content = binary.LittleEndian.AppendUint32(content, codec.ComputeChecksum(content))
+	return ReplaceFile(fs, path, content)
+}
 
+// ReplaceFile is WriteFile for content that has its own format and checksums.
+func ReplaceFile(fs vfs.FS, path string, content []byte) error {
 	temporaryPath := path + ".tmp"
 	file, err := fs.Create(temporaryPath, vfs.WriteCategoryUnspecified)
 	if err != nil {

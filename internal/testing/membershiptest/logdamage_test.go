@@ -165,8 +165,7 @@ func TestDamagedLastBatchAndMarkerLoseNoCommit(t *testing.T) {
 	runCluster(t, newSeparatedOptions(6), func(_ *testing.T, f *fixture) { f.requireNoError(f.readAfterDamagedBatchAndMarker(false)) })
 }
 
-func TestKnownIssueDamagedLastBatchAndMarkerCountAsAnOldImage(t *testing.T) {
-	knownissue.ExpectFailure(t, "expected the object or unavailable")
+func TestDamagedLastBatchAndMarkerAndOldImageGiveNoWrongAnswer(t *testing.T) {
 	runCluster(t, newSeparatedOptions(6), func(t *testing.T, f *fixture) {
 		if err := f.readAfterDamagedBatchAndMarker(true); err != nil && !errors.Is(err, quire.ErrUnavailable) {
 			t.Errorf("a read returned %v, expected the object or unavailable", err)

@@ -165,9 +165,11 @@ type LogMetadata struct {
 	// The other voters that were known when damage was found. Empty once the log is repaired.
 	RepairPeers []uint64 `protobuf:"varint,6,rep,packed,name=repair_peers,json=repairPeers,proto3" json:"repair_peers,omitempty"`
 	// With repair_peers, if known: a log that reaches this position has every committed entry that the damage removed.
-	RepairBound   *Position `protobuf:"bytes,7,opt,name=repair_bound,json=repairBound,proto3" json:"repair_bound,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RepairBound *Position `protobuf:"bytes,7,opt,name=repair_bound,json=repairBound,proto3" json:"repair_bound,omitempty"`
+	// Both tail marker files have been written in sectors, so an unreadable one is damage and no torn write.
+	HasTailSectors bool `protobuf:"varint,8,opt,name=has_tail_sectors,json=hasTailSectors,proto3" json:"has_tail_sectors,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LogMetadata) Reset() {
@@ -247,6 +249,13 @@ func (x *LogMetadata) GetRepairBound() *Position {
 		return x.RepairBound
 	}
 	return nil
+}
+
+func (x *LogMetadata) GetHasTailSectors() bool {
+	if x != nil {
+		return x.HasTailSectors
+	}
+	return false
 }
 
 // Position identifies the last entry of a log.
@@ -1191,7 +1200,7 @@ const file_internal_ordering_consensus_consensuspb_consensus_proto_rawDesc = "" 
 	"\x04Base\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12M\n" +
-	"\rconfiguration\x18\x03 \x01(\v2'.quire.internal.consensus.ConfigurationR\rconfiguration\"\x9b\x02\n" +
+	"\rconfiguration\x18\x03 \x01(\v2'.quire.internal.consensus.ConfigurationR\rconfiguration\"\xc5\x02\n" +
 	"\vLogMetadata\x122\n" +
 	"\x04base\x18\x01 \x01(\v2\x1e.quire.internal.consensus.BaseR\x04base\x12#\n" +
 	"\rstart_segment\x18\x02 \x01(\x04R\fstartSegment\x12!\n" +
@@ -1199,7 +1208,8 @@ const file_internal_ordering_consensus_consensuspb_consensus_proto_rawDesc = "" 
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x05 \x01(\x04R\x04vote\x12!\n" +
 	"\frepair_peers\x18\x06 \x03(\x04R\vrepairPeers\x12E\n" +
-	"\frepair_bound\x18\a \x01(\v2\".quire.internal.consensus.PositionR\vrepairBound\"4\n" +
+	"\frepair_bound\x18\a \x01(\v2\".quire.internal.consensus.PositionR\vrepairBound\x12(\n" +
+	"\x10has_tail_sectors\x18\b \x01(\bR\x0ehasTailSectors\"4\n" +
 	"\bPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\x82\x02\n" +

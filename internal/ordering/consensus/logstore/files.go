@@ -36,6 +36,8 @@ type Files struct {
 	metadata     *consensuspb.LogMetadata
 	headers      []byte
 	tail         tailFiles
+	// pendingMarker replaces an unreadable marker once the metadata file records that damage. It is nil without retainedDamage.
+	pendingMarker *consensuspb.TailMarker
 	// isSoleCopy is set if the node may commit an entry by itself.
 	isSoleCopy atomic.Bool
 	// retainedDamage is set while metadata names the copy of a damaged log, and the metadata file does not.
@@ -150,6 +152,12 @@ func (f *Files) updateMetadata(update func(*consensuspb.LogMetadata)) error {
 	}
 	if err := f.writeMetadata(); err != nil {
 		return err
+	}
+	if f.pendingMarker != nil {
+		if err := f.tail.writeBothFiles(f.pendingMarker); err != nil {
+			return err
+		}
+		f.pendingMarker = nil
 	}
 	f.retainedDamage.Store(nil)
 	return f.wal.RemoveSegmentsBefore(f.metadata.StartSegment)

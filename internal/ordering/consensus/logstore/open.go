@@ -64,6 +64,7 @@ type Store struct {
 // replayer rebuilds a Log from its records.
 type replayer struct {
 	holeTracker
+	storedTail
 	log      *Log
 	metadata *consensuspb.LogMetadata
 	// damage is the first damage found. Later records contribute only their term and their voters.
@@ -76,8 +77,6 @@ type replayer struct {
 	lastPosition *consensuspb.Position
 	// lastRecord locates the last intact record with an entry, or else the start of the log.
 	lastRecord wal.Position
-	// tailMarker is the stored one, or nil.
-	tailMarker *consensuspb.TailMarker
 	// termStarts has the first entry of each run of intact records with one term.
 	termStarts []*consensuspb.Position
 	// newestVoters are the voters of the last configuration in any intact record.
@@ -106,7 +105,7 @@ func Open(options Options) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	if r.tailMarker, err = files.tail.readMarker(); err != nil {
+	if r.storedTail, err = files.tail.readMarkers(); err != nil {
 		return nil, err
 	}
 	files.metadata = r.metadata
@@ -275,6 +274,7 @@ func (r *replayer) finishOpen(options Options, files *Files) error {
 	if isSoleVoter && options.CheckpointIndex > r.log.lastIndex {
 		r.noteDamage(fmt.Errorf("the log ends at index %d, but the checkpoint is at index %d", r.log.lastIndex, options.CheckpointIndex))
 	}
+	r.noteMarkerDamage(isSoleVoter)
 	if r.damage == nil && (r.recordDamage != nil || r.hasReplacedHeader || r.isRebased) {
 		// Every damaged record is patched or compacted.
 		if err := copyLog(r.log, files, r.patchedData); err != nil {

@@ -13,7 +13,7 @@ func comparePositions(a, b *consensuspb.Position) int {
 // computeRepairBound returns LogMetadata.RepairBound for the damage that the replay has found, and for any earlier unrepaired one.
 func (r *replayer) computeRepairBound() *consensuspb.Position {
 	bound := r.tailMarker.GetLastEntry()
-	if bound == nil && (!r.isMetadataIntact || r.lastPosition == nil || r.commitIndex > r.lastPosition.Index) {
+	if r.markerLoss != nil || bound == nil && (!r.isMetadataIntact || r.lastPosition == nil || r.commitIndex > r.lastPosition.Index) {
 		return nil
 	}
 	if bound == nil || r.lastPosition != nil && comparePositions(r.lastPosition, bound) > 0 {

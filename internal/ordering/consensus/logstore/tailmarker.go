@@ -2,19 +2,11 @@ package logstore
 
 import (
 	"cmp"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
-	"io/fs"
 	"slices"
-	"syscall"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/palisade-docs/quire/internal/base/codec"
 	"github.com/palisade-docs/quire/internal/ordering/consensus/consensuspb"
-	"github.com/palisade-docs/quire/internal/storage/durable"
 	"github.com/palisade-docs/quire/internal/storage/wal"
 )
 
@@ -22,88 +14,8 @@ import (
 // before a tail marker in another file names it. A marker that is synced concurrently with its batch has a copy
 // of that batch, from which Open completes the log. Any other is synced afterward, so a log that ends before it is damaged.
 
-const (
-	// maxCopiedBytes bounds the records in a marker.
-	maxCopiedBytes = 256 << 10
-	// tailHeaderBytes is the size of a marker's length and CRC-32C, which precede it.
-	tailHeaderBytes = 8
-)
-
-// tailFiles overwrites two files in turn, so that a torn write leaves the previous marker. They are siblings of
-// the log's directory, and outlast its loss. It is not safe for concurrent use.
-type tailFiles struct {
-	fs           vfs.FS
-	logDirectory string
-	// files are nil until their first write.
-	files [2]vfs.File
-	// sequence is that of the newest stored marker.
-	sequence uint64
-	// lastEntry is that of the last marker that was written since Open, or nil.
-	lastEntry *consensuspb.Position
-}
-
-func (t *tailFiles) getPath(fileIndex uint64) string {
-	return fmt.Sprint(t.logDirectory, ".tail", fileIndex)
-}
-
-// readMarker returns the newest intact marker, or nil.
-func (t *tailFiles) readMarker() (newest *consensuspb.TailMarker, err error) {
-	for fileIndex := range uint64(len(t.files)) {
-		var content []byte
-		file, err := t.fs.Open(t.getPath(fileIndex))
-		if err == nil {
-			content, err = io.ReadAll(file)
-			err = errors.Join(err, file.Close())
-		}
-		if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.EIO) {
-			return nil, err
-		}
-		reader, marker := codec.NewReader(content), &consensuspb.TailMarker{}
-		length, checksum := reader.ReadUint32(), reader.ReadUint32()
-		encoded := reader.ReadFixed(int(length))
-		if reader.Err() == nil && codec.ComputeChecksum(encoded) == checksum && marker.UnmarshalVT(encoded) == nil && marker.Sequence > t.sequence {
-			newest, t.sequence = marker, marker.Sequence
-		}
-	}
-	return newest, nil
-}
-
-// writeMarker makes marker durable. The first write of a file replaces it, since it may be unreadable.
-func (t *tailFiles) writeMarker(marker *consensuspb.TailMarker) error {
-	t.sequence++
-	marker.Sequence, t.lastEntry = t.sequence, marker.LastEntry
-	fileIndex := t.sequence % uint64(len(t.files))
-	if t.files[fileIndex] == nil {
-		file, err := t.fs.Create(t.getPath(fileIndex), vfs.WriteCategoryUnspecified)
-		if err != nil {
-			return err
-		}
-		t.files[fileIndex] = file
-		if err := durable.SyncDirectory(t.fs, t.fs.PathDir(t.logDirectory)); err != nil {
-			return err
-		}
-	}
-	content := make([]byte, tailHeaderBytes+marker.SizeVT())
-	encoded := content[tailHeaderBytes:]
-	if _, err := marker.MarshalToSizedBufferVT(encoded); err != nil {
-		return err
-	}
-	binary.LittleEndian.PutUint32(content, uint32(len(encoded)))
-	binary.LittleEndian.PutUint32(content[4:], codec.ComputeChecksum(encoded))
-	if _, err := t.files[fileIndex].WriteAt(content, 0); err != nil {
-		return err
-	}
-	return t.files[fileIndex].SyncData()
-}
-
-func (t *tailFiles) closeFiles() (err error) {
-	for fileIndex, file := range t.files {
-		if t.files[fileIndex] = nil; file != nil {
-			err = errors.Join(err, file.Close())
-		}
-	}
-	return err
-}
+// maxCopiedBytes bounds the records in a marker.
+const maxCopiedBytes = 256 << 10
 
 // buildTailMarker returns the marker after the appended writes, or nil if they change only the hard state. It copies
 // their entries if those are small, and only extend a log that ended at previous, which may be nil.
@@ -197,11 +109,33 @@ func (r *replayer) applyTailMarker(files *Files) error {
 	return err
 }
 
+// noteMarkerDamage counts an unreadable marker as damage to the log, which may have lost the batch that the marker named.
+// The wal of a sole voter syncs its own length, and so needs no marker for that.
+func (r *replayer) noteMarkerDamage(isSoleVoter bool) {
+	if r.repairedDamage = errors.Join(r.repairedDamage, r.markerDamage); !r.metadata.HasTailSectors && (r.isMetadataIntact || r.damage == nil) {
+		// The log is new, or an earlier release wrote it.
+		r.markerLoss = nil
+	}
+	if isSoleVoter {
+		r.repairedDamage = errors.Join(r.repairedDamage, r.markerLoss)
+	} else if r.markerLoss != nil {
+		r.damage = errors.Join(r.damage, r.markerLoss)
+	}
+}
+
 // updateTailMarker makes a marker cover the replayed entries, since the node may acknowledge them without another write.
 func (r *replayer) updateTailMarker(files *Files) error {
-	last := r.log.getLastPosition()
-	if r.damage != nil && (r.tailMarker == nil || comparePositions(last, r.tailMarker.LastEntry) <= 0) {
-		return nil
+	marker := &consensuspb.TailMarker{LastEntry: r.log.getLastPosition(), Segment: r.lastRecord.Segment, Offset: r.lastRecord.Offset}
+	switch {
+	case r.damage == nil:
+		if err := files.tail.writeBothFiles(marker); err != nil || r.metadata.HasTailSectors {
+			return err
+		}
+		return files.updateMetadata(func(metadata *consensuspb.LogMetadata) { metadata.HasTailSectors = true })
+	case r.markerLoss != nil:
+		files.pendingMarker = marker
+	case r.tailMarker != nil && comparePositions(marker.LastEntry, r.tailMarker.LastEntry) > 0:
+		return files.tail.writeMarker(marker)
 	}
-	return files.tail.writeMarker(&consensuspb.TailMarker{LastEntry: last, Segment: r.lastRecord.Segment, Offset: r.lastRecord.Offset})
+	return nil
 }
