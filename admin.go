@@ -152,6 +152,8 @@ type RecoveryPlan struct {
 	RetainedLogIndex uint64 `json:"retained_log_index"`
 	// Obstacle says why a forced recovery is unnecessary or cannot work. It is empty if it can.
 	Obstacle string `json:"obstacle"`
+	// HasReleaseMismatch reports that Obstacle names a running voter of an incompatible release.
+	HasReleaseMismatch bool `json:"release_mismatch"`
 }
 
 // VoterStatus describes one voter of a RecoveryPlan.
@@ -174,12 +176,15 @@ func (c *Client) PlanRecovery(ctx context.Context) (*RecoveryPlan, error) {
 	if err != nil {
 		return nil, err
 	}
+	if mismatch := c.router.CheckReleases(); mismatch != nil && response.Leader == 0 {
+		response.Obstacle, response.HasReleaseMismatch = mismatch.Error(), true
+	}
 	if response.Obstacle == "" {
 		c.recoveryGateway.Store(options.Gateway)
 	}
 	plan := &RecoveryPlan{
 		Leader: response.Leader, MissingVoters: append([]uint64{}, response.MissingVoters...),
-		RetainedLogIndex: response.RetainedLogIndex, Obstacle: response.Obstacle,
+		RetainedLogIndex: response.RetainedLogIndex, Obstacle: response.Obstacle, HasReleaseMismatch: response.HasReleaseMismatch,
 	}
 	for _, voter := range response.Voters {
 		plan.Voters = append(plan.Voters, VoterStatus{

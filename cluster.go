@@ -14,6 +14,8 @@ import (
 type ClusterStatus struct {
 	ClusterID string  `json:"cluster_id"`
 	Version   Version `json:"version"`
+	// ClusterVersion is that of the formats that the nodes write. FinalizeUpgrade raises it.
+	ClusterVersion int `json:"cluster_version"`
 	// Leader is a node id.
 	Leader         uint64 `json:"leader"`
 	FaultTolerance int    `json:"fault_tolerance"`
@@ -61,6 +63,8 @@ type RepairStatus struct {
 type NodeStatus struct {
 	ID       uint64 `json:"id"`
 	Endpoint string `json:"endpoint"`
+	// Release is what `quire version` prints, or empty if the node has not reported to the leader.
+	Release string `json:"release"`
 	// State is "up", "down", "draining" or "drained".
 	State string `json:"state"`
 	// Roles holds any of "voter", "gateway", "shard", "blob" and "index".
@@ -107,6 +111,7 @@ func (c *Client) GetClusterStatus(ctx context.Context) (*ClusterStatus, error) {
 		ClusterID:            response.ClusterId,
 		Version:              response.Version,
 		Leader:               response.Leader,
+		ClusterVersion:       int(response.ClusterVersion),
 		FaultTolerance:       int(response.FaultTolerance),
 		Healthy:              response.Healthy,
 		ToleratedFailures:    int(response.ToleratedFailures),
@@ -133,6 +138,7 @@ func (c *Client) GetClusterStatus(ctx context.Context) (*ClusterStatus, error) {
 		status.Nodes[index] = NodeStatus{
 			ID:                  node.Id,
 			Endpoint:            node.Endpoint,
+			Release:             node.Release,
 			State:               node.State,
 			Roles:               append([]string{}, node.Roles...),
 			Host:                node.Host,

@@ -146,6 +146,7 @@ func (n *Node) startComponents(env environment.Environment, fence *membership.Fe
 		replica.FillReport(report)
 		indexes.FillReport(report)
 		n.fillResourceUsage(report)
+		n.fillRelease(report)
 		reportRewind(report)
 		n.discovery.FillReport(report)
 		report.IsStopping = n.isStopping.Load()

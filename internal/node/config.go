@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/palisade-docs/quire/internal/base/clock"
+	"github.com/palisade-docs/quire/internal/base/release"
 	"github.com/palisade-docs/quire/internal/cluster/placement"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/rpc/auth"
@@ -43,6 +44,8 @@ type Config struct {
 	OpenFileLimit int64
 	// ExtractorCommand is a command line that calls subprocess.Serve. Without it, the node parses documents itself.
 	ExtractorCommand []string
+	// Support replaces release.GetSupport, if set.
+	Support release.Support
 	// IsBusy replaces heartbeat.Sender.IsBusy, if set.
 	IsBusy func() bool
 	// PlanNextMap replaces placement.PlanNextMap, if set.

@@ -28,8 +28,6 @@ const (
 	idleTimeout       = 5 * time.Minute
 	// maxHeaderBytes is read before authentication. The longest key and metadata take 27 KiB once escaped.
 	maxHeaderBytes = 64 << 10
-	// otherReleaseLogInterval spaces the reports of peers of another release, which redial constantly.
-	otherReleaseLogInterval = time.Minute
 )
 
 // serveHTTP serves the listener, and returns a function that closes every connection and waits for
@@ -120,8 +118,7 @@ func (n *Node) serveRequest(writer http.ResponseWriter, request *http.Request, c
 	case path == transport.PeerPath:
 		err = errcode.New(errcode.Unauthenticated, "peers must present a certificate issued from this node's cluster key")
 	case strings.HasPrefix(path, transport.PeerPathPrefix):
-		err = errcode.New(errcode.Unavailable, "this node serves peers at %s, not %s; all nodes must run the same release", transport.PeerPath, path)
-		n.logOtherRelease(request)
+		err = n.refuseLegacyPeer(request)
 	case strings.HasPrefix(path, publicapi.PlainPathPrefix):
 		err = n.serveClient(writer, request, n.public)
 	default:
@@ -129,15 +126,6 @@ func (n *Node) serveRequest(writer http.ResponseWriter, request *http.Request, c
 	}
 	if err != nil {
 		publicapi.WriteError(writer, request, err)
-	}
-}
-
-// logOtherRelease reports the peer that sent request, since that peer only sees a node that does not answer.
-func (n *Node) logOtherRelease(request *http.Request) {
-	last := n.otherReleaseLogTime.Load()
-	if (last == nil || time.Since(*last) >= otherReleaseLogInterval) && n.otherReleaseLogTime.CompareAndSwap(last, new(time.Now())) {
-		n.config.Logger.Error("refused a node of another release; all nodes must run the same release",
-			"remote_address", request.RemoteAddr, "expected_path", transport.PeerPath)
 	}
 }
 

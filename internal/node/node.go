@@ -16,6 +16,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/heapsize"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/base/release"
 	"github.com/palisade-docs/quire/internal/cluster/membership"
 	"github.com/palisade-docs/quire/internal/cluster/statistics"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
@@ -63,9 +64,9 @@ type Node struct {
 	// logPatches is consensus.Config.Patches for the next start of the voter.
 	logPatches  logstore.Patches
 	replicaGate replicaGate
-	// otherReleaseLogTime is nil until a peer of another release has been reported.
-	otherReleaseLogTime atomic.Pointer[time.Time]
-	anonymous           connectionlimit.AnonymousConnections
+	// mismatchLogTime is nil until an incompatible peer has been reported.
+	mismatchLogTime atomic.Pointer[time.Time]
+	anonymous       connectionlimit.AnonymousConnections
 	// disk is config.FS.
 	disk *disk.Guard
 	// tasks holds the goroutine that starts the components and then follows the map.
@@ -106,6 +107,9 @@ func Start(config Config) (*Node, error) {
 
 func (n *Node) openDirectoryAndServe() error {
 	config := &n.config
+	if err := membership.CheckDirectory(membership.Config{FS: config.FS, Directory: config.DataDirectory, Support: config.Support}); err != nil {
+		return err
+	}
 	if err := durable.MakeDirectory(config.FS, config.DataDirectory); err != nil {
 		return fmt.Errorf("create data directory %s: %w", config.DataDirectory, err)
 	}
@@ -128,12 +132,13 @@ func (n *Node) openDirectoryAndServe() error {
 	n.peerServer.SetPeerMemory(memoryBytes)
 	n.member, err = membership.Open(membership.Config{
 		FS: config.FS, Directory: config.DataDirectory, Seeds: config.Seeds, Server: n.peerServer, Pool: n.newPool(), Logger: config.Logger,
-		Node:          &topologypb.Node{Address: config.AdvertiseAddress, Host: config.Host, Zone: config.Zone, DeclaredRole: config.Role},
-		GetAppliedMap: n.getAppliedMap, OnFatal: n.recordError,
+		Node:    &topologypb.Node{Address: config.AdvertiseAddress, Host: config.Host, Zone: config.Zone, DeclaredRole: config.Role},
+		Support: config.Support, GetAppliedMap: n.getAppliedMap, OnFatal: n.recordError,
 	})
 	if err != nil {
 		return err
 	}
+	n.peerServer.SetSupport(n.member.GetSupport)
 	if n.member.IsFirstStart {
 		if err := n.checkDirectoryIsEmpty(); err != nil {
 			return err
@@ -146,6 +151,7 @@ func (n *Node) openDirectoryAndServe() error {
 	n.public = publicapi.NewServer(publicapi.Config{
 		Logger: config.Logger, Metrics: n.registry, MemoryBytes: memoryBytes, InitCluster: n.member.InitCluster,
 	})
+	n.public.SetSupport(n.member.GetSupport)
 	n.peerServer.SetResponseAdmission(n.public.AdmitPeerCall)
 	n.stopServing = n.serveHTTP(serverTLS)
 	return nil
@@ -166,6 +172,7 @@ func (n *Node) newPool() *transport.Pool {
 	pool := transport.NewPool(transport.PoolConfig{
 		Dial: n.config.Dial, TLS: n.peerTLS, Path: transport.PeerPath, Local: n.peerServer, LocalAddress: n.config.AdvertiseAddress,
 		Header: http.Header{CallerHeader: {n.config.AdvertiseAddress}}, UpdateHeader: func(header http.Header) { n.member.AddLineageHeader(header) },
+		GetSupport: func() release.Support { return n.member.GetSupport() }, OnMismatch: n.logReleaseMismatch,
 		MemoryBytes: cmp.Or(n.config.MemoryBytes, heapsize.GetMemoryLimit()),
 	})
 	n.deferClose(pool.Close)

@@ -174,14 +174,14 @@ func TestPeerOfAnotherReleaseIsRefusedAndLoggedOnce(t *testing.T) {
 	started, err := node.Start(node.Config{DataDirectory: t.TempDir(), ListenAddress: "127.0.0.1:0", Logger: slog.New(slog.NewTextHandler(&output, nil))})
 	requireNoError(t, err)
 	// Release 0.1.0 connects to PeerPathPrefix.
-	for _, suffix := range []string{"", "/2", "/3", "/4"} {
+	for _, suffix := range []string{"", "/2", "/3", "/4", "/5"} {
 		statusCode, _ := sendRequest(t, http.DefaultClient, "http://"+started.GetAddress()+transport.PeerPathPrefix+suffix, "", nil)
 		if statusCode != http.StatusServiceUnavailable {
 			t.Errorf("got status %d, expected %d", statusCode, http.StatusServiceUnavailable)
 		}
 	}
 	requireNoError(t, started.Close())
-	if count := strings.Count(output.String(), "must run the same release"); count != 1 {
+	if count := strings.Count(output.String(), "runs release 0.4.0 or earlier"); count != 1 {
 		t.Errorf("the log has %d reports, expected 1:\n%s", count, &output)
 	}
 }

@@ -445,6 +445,9 @@ func (c *call[Request, Response]) buildError(ctx context.Context) error {
 	} else if c.isOutageLasting() {
 		failure.Message = "every reachable node refuses the request, and a prompt retry is unlikely to help"
 	}
+	if mismatch := c.router.describeReleaseMismatch(c.records); mismatch != "" {
+		return errors.Join(errcode.New(errcode.Unavailable, "%s", mismatch), ctx.Err())
+	}
 	// A reply names the cause, so unreachable gateways must not displace it.
 	var unanswered, answered []attemptRecord
 	for _, record := range c.records {

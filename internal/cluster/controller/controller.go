@@ -74,6 +74,7 @@ func Start(config Config) *Controller {
 	admitMethod.Handle(config.Server, c.admitNode)
 	getStatusMethod.Handle(config.Server, c.getStatus)
 	configureMethod.Handle(config.Server, c.configureCluster)
+	finalizeUpgradeMethod.Handle(config.Server, c.finalizeUpgrade)
 	drainMethod.Handle(config.Server, c.drainNode)
 	removeMethod.Handle(config.Server, c.removeNode)
 	skipVersionsMethod.Handle(config.Server, c.skipVersions)

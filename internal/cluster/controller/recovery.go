@@ -82,6 +82,9 @@ func (c *Client) ServeRecoveries(fence *membership.Fence, getAppliedVersion func
 // they wait for.
 func (c *Client) RecoverCluster(ctx context.Context, request *quirev1.RecoverClusterRequest) (*quirev1.RecoverClusterResponse, error) {
 	plan := c.planRecovery(ctx)
+	if err := c.env.Peers.CheckReleases(c.env.View.GetState().Map.GetVoterIDs()); err != nil && plan.Leader == 0 {
+		plan.Obstacle, plan.HasReleaseMismatch = err.Error(), true
+	}
 	if plan.Leader == 0 && plan.Obstacle != "" {
 		// A fenced node reaches only its own side.
 		silentIDs := slices.DeleteFunc(slices.Clone(c.env.View.GetState().Map.GetVoterIDs()), func(id topology.NodeID) bool { return slices.Contains(plan.voterIDs, id) })

@@ -34,7 +34,8 @@ func (c *Controller) getStatus(ctx context.Context, _ *quirev1.GetClusterStatusR
 		Healthy:              len(assessment.Problems) == 0,
 		ToleratedFailures:    int32(assessment.ToleratedFailures),
 		Problems:             assessment.Problems,
-		Notices:              assessment.Notices,
+		Notices:              append(assessment.Notices, assessUpgrade(input).listNotices()...),
+		ClusterVersion:       uint32(topology.GetClusterVersion(clusterMap)),
 		ShardCount:           uint64(len(clusterMap.Shards)),
 		BlobGroupCount:       uint64(len(clusterMap.BlobGroups)),
 		IndexPartitionCount:  uint64(len(clusterMap.IndexPartitions)),
@@ -49,10 +50,17 @@ func (c *Controller) getStatus(ctx context.Context, _ *quirev1.GetClusterStatusR
 		},
 	}
 	reportRestoreFences(response, clusterMap)
+	var downIDs []topology.NodeID
 	for _, node := range clusterMap.Nodes {
+		if !input.Health[node.Id].IsUp {
+			downIDs = append(downIDs, node.Id)
+		}
 		status := describeNode(node, input.Health[node.Id], assessment.Assignments[node.Id], slices.Contains(input.RaftVoters, node.Id))
 		status.VoterLagCommits, status.ReplicaLagCommits = countLagCommits(input, node.Id)
 		response.Nodes = append(response.Nodes, status)
+	}
+	if err := c.config.Peers.CheckReleases(downIDs); err != nil {
+		response.Healthy, response.Problems = false, slices.Insert(response.Problems, 0, err.Error())
 	}
 	return response, nil
 }
@@ -103,7 +111,7 @@ func (c *Controller) probeMembers(ctx context.Context, input placement.Input) (u
 func describeNode(node *topologypb.Node, health placement.NodeHealth, assignment *placement.Assignment, isRaftVoter bool) *quirev1.NodeStatus {
 	report := health.Report
 	status := &quirev1.NodeStatus{
-		Id: node.Id, Endpoint: node.Address, State: "up", Host: node.Host, Zone: node.Zone,
+		Id: node.Id, Endpoint: node.Address, State: "up", Host: node.Host, Zone: node.Zone, Release: report.GetRelease(),
 		AppliedVersion: report.GetAppliedVersion(), CpuSeconds: report.GetCpuSeconds(), DiskWriteBytes: report.GetDiskWriteBytes(),
 		LogBytes: report.GetLogBytes(), ResidentBytes: report.GetResidentBytes(),
 		DiskFreeBytes: report.GetDiskFreeBytes(), DiskTotalBytes: report.GetDiskTotalBytes(),

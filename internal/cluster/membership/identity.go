@@ -5,43 +5,42 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"net"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/palisade-docs/quire/internal/base/release"
 	"github.com/palisade-docs/quire/internal/cluster/membership/membershippb"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/storage/durable"
 )
 
-// directoryFormatVersion is the format of the identity file and of the data directory's layout. It must
-// rise with every release that stores something that its predecessor would misread. Open stores it before
-// any other write, so earlier releases refuse the directory from then on. All versions have the same identity.
-const (
-	oldestDirectoryFormatVersion = 1
-	directoryFormatVersion       = 5
-)
+// The format version of the identity file is the cluster version that the data directory requires. Open raises it to
+// release.BaseClusterVersion before any other write, so earlier releases refuse the directory from then on. All
+// versions have the same identity.
+const oldestDirectoryFormatVersion = 1
 
 // The identity is stored twice, because no peer can restore it. The copies are written in this
 // order and the first readable one counts, so a crash between the writes leaves the newer map.
 var identityFileNames = []string{"identity", "identity.copy"}
 
-// readIdentity returns nil if directory has no identity.
-func readIdentity(fileSystem vfs.FS, directory string) (*membershippb.Identity, error) {
+// readIdentity also returns the directory's format version. The identity is nil if the directory has none.
+func readIdentity(config Config) (*membershippb.Identity, release.ClusterVersion, error) {
 	var failures []error
 	for _, name := range identityFileNames {
-		path := fileSystem.PathJoin(directory, name)
+		path := config.FS.PathJoin(config.Directory, name)
 		identity := &membershippb.Identity{}
-		payload, _, err := durable.ReadFileSince(fileSystem, path, oldestDirectoryFormatVersion, directoryFormatVersion)
-		if errors.Is(err, durable.ErrNewerFormat) {
-			return nil, err
-		}
+		payload, version, err := durable.ReadFileSince(config.FS, path, oldestDirectoryFormatVersion, math.MaxUint32)
 		if err == nil {
+			if err := checkDirectoryVersion(config, release.ClusterVersion(version)); err != nil {
+				return nil, 0, err
+			}
 			err = identity.UnmarshalVT(payload)
 		}
 		if err == nil {
-			return identity, nil
+			return identity, release.ClusterVersion(version), nil
 		}
 		if !errors.Is(err, fs.ErrNotExist) {
 			failures = append(failures, fmt.Errorf("read %s: %w", path, err))
@@ -49,30 +48,30 @@ func readIdentity(fileSystem vfs.FS, directory string) (*membershippb.Identity, 
 	}
 	switch err := errors.Join(failures...); {
 	case errors.Is(err, syscall.EIO):
-		return nil, fmt.Errorf("%w; check the disk and start the node again", err)
+		return nil, 0, fmt.Errorf("%w; check the disk and start the node again", err)
 	case err != nil:
-		return nil, fmt.Errorf("%w; empty the data directory to let this node join as a new member", err)
+		return nil, 0, fmt.Errorf("%w; empty the data directory to let this node join as a new member", err)
 	}
-	return nil, nil
+	return nil, 0, nil
 }
 
-// verifyIdentityCopies returns an error unless both copies are intact, equal and of directoryFormatVersion.
-func verifyIdentityCopies(fileSystem vfs.FS, directory string) error {
-	first, firstErr := durable.ReadFile(fileSystem, fileSystem.PathJoin(directory, identityFileNames[0]), directoryFormatVersion)
-	second, secondErr := durable.ReadFile(fileSystem, fileSystem.PathJoin(directory, identityFileNames[1]), directoryFormatVersion)
+// verifyIdentityCopies returns an error unless both copies are intact, equal and of format version.
+func verifyIdentityCopies(fileSystem vfs.FS, directory string, version release.ClusterVersion) error {
+	first, firstErr := durable.ReadFile(fileSystem, fileSystem.PathJoin(directory, identityFileNames[0]), uint32(version))
+	second, secondErr := durable.ReadFile(fileSystem, fileSystem.PathJoin(directory, identityFileNames[1]), uint32(version))
 	if err := errors.Join(firstErr, secondErr); err != nil || bytes.Equal(first, second) {
 		return err
 	}
 	return errors.New("the copies of the identity differ")
 }
 
-func writeIdentity(fileSystem vfs.FS, directory string, identity *membershippb.Identity) error {
+func writeIdentity(fileSystem vfs.FS, directory string, identity *membershippb.Identity, version release.ClusterVersion) error {
 	payload, err := identity.MarshalVT()
 	if err != nil {
 		return err
 	}
 	for _, name := range identityFileNames {
-		if err := durable.WriteFile(fileSystem, fileSystem.PathJoin(directory, name), directoryFormatVersion, payload); err != nil {
+		if err := durable.WriteFile(fileSystem, fileSystem.PathJoin(directory, name), uint32(version), payload); err != nil {
 			return fmt.Errorf("write the node's identity: %w", err)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/palisade-docs/quire/internal/base/release"
 	"github.com/palisade-docs/quire/internal/cluster/membership/membershippb"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
@@ -16,7 +17,7 @@ import (
 )
 
 // previousDirectoryFormatVersion is that of the builds that cannot decode a record with several lease epochs.
-const previousDirectoryFormatVersion = 2
+const previousDirectoryFormatVersion = 4
 
 func TestDivergedFileOfAnEarlierFormatKeepsItsReason(t *testing.T) {
 	config := Config{FS: vfs.NewMem(), Directory: "/"}
@@ -46,11 +47,11 @@ func TestOpenMakesEarlierReleasesRefuseTheDirectory(t *testing.T) {
 		}
 	}
 
-	if err := durable.WriteFile(fs, "/data/"+identityFileNames[0], directoryFormatVersion+1, payload); err != nil {
+	if err := durable.WriteFile(fs, "/data/"+identityFileNames[0], uint32(release.GetSupport().Max)+1, payload); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := Open(config); !errors.Is(err, durable.ErrNewerFormat) {
-		t.Errorf("Open of a later release's directory returned error %v, expected ErrNewerFormat", err)
+	if _, err := Open(config); err == nil || !strings.Contains(err.Error(), "requires cluster version") {
+		t.Errorf("Open of a later release's directory returned error %v, expected a refusal", err)
 	}
 }
 
@@ -58,7 +59,7 @@ func TestOpenRefusesChangedPlacementFlags(t *testing.T) {
 	fs, logger := vfs.NewMem(), slog.New(slog.DiscardHandler)
 	stored := &topologypb.Node{Id: 7, Address: "a:1", Host: "host", Zone: "zone", DeclaredRole: "voter"}
 	identity := &membershippb.Identity{NodeId: 7, Map: &topologypb.ClusterMap{Nodes: []*topologypb.Node{stored}}}
-	if err := errors.Join(durable.MakeDirectory(fs, "/data"), writeIdentity(fs, "/data", identity)); err != nil {
+	if err := errors.Join(durable.MakeDirectory(fs, "/data"), writeIdentity(fs, "/data", identity, release.BaseClusterVersion)); err != nil {
 		t.Fatal(err)
 	}
 	for node, expected := range map[*topologypb.Node]string{

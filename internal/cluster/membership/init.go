@@ -40,6 +40,7 @@ func (m *Member) InitCluster(ctx context.Context, request *quirev1.InitClusterRe
 		return nil, err
 	}
 	initialMap.NeedsInitialGap = !request.CountFromOne
+	initialMap.ClusterVersion = uint32(m.findCommonClusterVersion(request.Endpoints))
 	offer := &membershippb.Identity{InitialMap: initialMap, Map: initialMap}
 	err = m.callEach(context.WithoutCancel(ctx), request.Endpoints, func(ctx context.Context, _ int, peer *transport.Peer) error {
 		_, err := adoptMethod.Call(ctx, peer, offer)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/release"
 	"github.com/palisade-docs/quire/internal/cluster/membership/membershippb"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
@@ -128,13 +129,13 @@ func (m *Member) stopDivergedNode(peer *membershippb.Lineage) error {
 func (m *Member) stopWithDivergedFile(reason error) {
 	if m.hasDiverged.CompareAndSwap(false, true) {
 		path := m.config.FS.PathJoin(m.config.Directory, divergedFileName)
-		m.config.OnFatal(errors.Join(reason, durable.WriteFile(m.config.FS, path, directoryFormatVersion, []byte(errcode.From(reason).Message))))
+		m.config.OnFatal(errors.Join(reason, durable.WriteFile(m.config.FS, path, oldestDirectoryFormatVersion, []byte(errcode.From(reason).Message))))
 	}
 }
 
 // checkNotDiverged returns the error with which stopWithDivergedFile ended an earlier process, if any.
 func checkNotDiverged(config Config) error {
-	reason, _, err := durable.ReadFileSince(config.FS, config.FS.PathJoin(config.Directory, divergedFileName), oldestDirectoryFormatVersion, directoryFormatVersion)
+	reason, _, err := durable.ReadFileSince(config.FS, config.FS.PathJoin(config.Directory, divergedFileName), oldestDirectoryFormatVersion, uint32(release.BaseClusterVersion))
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil

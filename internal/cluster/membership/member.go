@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/base/release"
 	"github.com/palisade-docs/quire/internal/cluster/membership/membershippb"
 	"github.com/palisade-docs/quire/internal/cluster/placement"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
@@ -36,6 +38,8 @@ var (
 type Config struct {
 	FS        vfs.FS
 	Directory string
+	// Support defaults to that of this program.
+	Support release.Support
 	// Node has the address, host, zone and declared role.
 	Node *topologypb.Node
 	// Seeds are the addresses that a node asks for admission, and once it has an identity, for a newer map.
@@ -60,6 +64,8 @@ type Member struct {
 	// updateSlot admits one call of updateIdentity at a time.
 	updateSlot  chan struct{}
 	hasDiverged atomic.Bool
+	// directoryVersion is the format version of the stored identity, or 0.
+	directoryVersion atomic.Uint32
 	// fencedPeer is the latest one, or nil.
 	fencedPeer     atomic.Pointer[fencedPeer]
 	fencedContacts fencedContacts
@@ -75,11 +81,13 @@ func Open(config Config) (*Member, error) {
 	if err := checkNotDiverged(config); err != nil {
 		return nil, err
 	}
-	identity, err := readIdentity(config.FS, config.Directory)
+	config.Support = cmp.Or(config.Support, release.GetSupport())
+	identity, directoryVersion, err := readIdentity(config)
 	if err != nil {
 		return nil, err
 	}
 	m := &Member{config: config, IsFirstStart: identity == nil, adopted: make(chan struct{}), updateSlot: make(chan struct{}, 1)}
+	m.directoryVersion.Store(uint32(directoryVersion))
 	m.fencedContacts.contacts = map[string]fencedContact{}
 	if m.config.Node = config.Node.CloneVT(); identity == nil {
 		m.config.Node.DiskId = rand.Text()
@@ -111,7 +119,7 @@ func Open(config Config) (*Member, error) {
 // repairIdentity adopts a stored identity. It writes nothing if both copies are intact, so that a
 // node starts on a full disk.
 func (m *Member) repairIdentity(identity *membershippb.Identity) error {
-	err := verifyIdentityCopies(m.config.FS, m.config.Directory)
+	err := verifyIdentityCopies(m.config.FS, m.config.Directory, m.GetSupport().Min)
 	if err == nil {
 		m.identity = identity
 		// A process that crashed may have renamed the files without a sync.
@@ -140,7 +148,7 @@ func (m *Member) getIdentity() *membershippb.Identity {
 
 // storeIdentity requires the mutex once the Member is shared.
 func (m *Member) storeIdentity(identity *membershippb.Identity) error {
-	err := writeIdentity(m.config.FS, m.config.Directory, identity)
+	err := m.persistIdentity(identity)
 	if err == nil {
 		m.identity = identity
 	}
@@ -213,7 +221,7 @@ func (m *Member) updateIdentity(change func(*membershippb.Identity)) error {
 		HasRaftLog: previous.HasRaftLog,
 	}
 	change(next)
-	if err := writeIdentity(m.config.FS, m.config.Directory, next); err != nil {
+	if err := m.persistIdentity(next); err != nil {
 		return err
 	}
 	m.mutex.Lock()

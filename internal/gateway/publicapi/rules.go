@@ -64,6 +64,7 @@ var rules = map[string]rule{
 	api.DropIndexes.GetName():      {rights: auth.RightAdmin},
 	api.RebuildIndexes.GetName():   {rights: auth.RightAdmin},
 	api.ConfigureCluster.GetName(): {rights: auth.RightAdmin},
+	api.FinalizeUpgrade.GetName():  {rights: auth.RightAdmin},
 	api.DrainNode.GetName():        {rights: auth.RightAdmin},
 
 	api.InitCluster.GetName():    {rights: auth.RightRoot},

@@ -13,6 +13,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/base/release"
 	"github.com/palisade-docs/quire/internal/cluster/controller"
 	"github.com/palisade-docs/quire/internal/cluster/statistics"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
@@ -74,6 +75,9 @@ type Config struct {
 	InitCluster func(context.Context, *quirev1.InitClusterRequest) (*quirev1.InitClusterResponse, error)
 }
 
+// SetSupport makes the server state the node's release in the handshake of each client.
+func (s *Server) SetSupport(getSupport func() release.Support) { s.framed.SetSupport(getSupport) }
+
 // NewServer returns a Server that serves only InitCluster until SetBackend is called.
 func NewServer(config Config) *Server {
 	s := &Server{
@@ -96,6 +100,7 @@ func NewServer(config Config) *Server {
 	routeMethod(s, api.GetClusterStatus, (*Backend).GetClusterStatus)
 	routeMethod(s, api.GetStatistics, (*Backend).GetStatistics)
 	routeMethod(s, api.ConfigureCluster, (*Backend).ConfigureCluster)
+	routeMethod(s, api.FinalizeUpgrade, (*Backend).FinalizeUpgrade)
 	routeMethod(s, api.DrainNode, (*Backend).DrainNode)
 	routeMethod(s, api.RemoveNode, (*Backend).RemoveNode)
 	routeMethod(s, api.RecoverCluster, (*Backend).RecoverCluster)

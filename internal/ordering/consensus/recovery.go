@@ -315,6 +315,9 @@ func (n *Node) describeWait() string {
 		reason = fmt.Sprintf("waiting for a leader to replicate the log through index %d of term %d", r.floor.Index, r.floor.Term)
 	}
 	missingVoters := n.listMissingVoters(r.answers)
+	if mismatch := n.config.Peers.CheckReleases(missingVoters); mismatch != nil && n.leaderID == 0 {
+		return mismatch.Error()
+	}
 	if mapWait := n.describeMapWait(); mapWait != "" && len(missingVoters) == 0 {
 		return "the disk may be an old image: " + mapWait
 	}

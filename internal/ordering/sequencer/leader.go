@@ -200,6 +200,9 @@ func CallLeader[Response any](ctx context.Context, client *Client, hasEffect boo
 			return response, errcode.New(errcode.OutcomeUnknown, "the leader did not confirm the proposal: %s", cause)
 		}
 		refusal := errcode.New(errcode.Unavailable, "this node cannot reach a leader with a majority: %s", cause)
+		if mismatch := tracker.peers.CheckReleases(tracker.view.GetState().Map.GetVoterIDs()); mismatch != nil {
+			refusal.Message = mismatch.Error()
+		}
 		refusal.IsLasting = tracker.isOutageLasting()
 		return response, refusal
 	}

@@ -46,7 +46,7 @@ func (f *fixture) limitRequests(t *testing.T) (expectAdmittedCount func(int64)) 
 
 // sendEchoRequest writes all but the last omittedBytes of a request of 3 MiB.
 func (f *fixture) sendEchoRequest(t *testing.T, omittedBytes int) net.Conn {
-	socket, _, err := f.pool.dialAndUpgrade(t.Context(), f.peer.GetTarget(), LaneRead)
+	socket, _, err := f.pool.dialAndUpgrade(t.Context(), f.peer, LaneRead)
 	requireNoError(t, err)
 	t.Cleanup(func() { closeSocket(socket) })
 	payload, err := (&testMessage{Data: make([]byte, 3<<20)}).MarshalVT()

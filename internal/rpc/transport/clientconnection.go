@@ -85,7 +85,7 @@ func (c *clientConnection) run(dialContext context.Context) {
 	c.mutex.Lock()
 	c.expectBytesLocked()
 	c.mutex.Unlock()
-	socket, serverClusterID, err := c.peer.pool.dialAndUpgrade(dialContext, c.peer.target, c.lane)
+	socket, serverClusterID, err := c.peer.pool.dialAndUpgrade(dialContext, c.peer, c.lane)
 	if err == nil {
 		if err = c.establish(socket, serverClusterID); err != nil {
 			closeSocket(socket)

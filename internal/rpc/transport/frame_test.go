@@ -76,7 +76,7 @@ func TestMalformedInputGetsATypedError(t *testing.T) {
 		customMethod.Handle(f.server, blockUntilCanceled)
 		unrelatedCall := startCustomCall(t.Context(), f.peer, nil)
 		for _, testCase := range cases {
-			socket, _, err := f.pool.dialAndUpgrade(t.Context(), f.peer.GetTarget(), LaneRead)
+			socket, _, err := f.pool.dialAndUpgrade(t.Context(), f.peer, LaneRead)
 			requireNoError(t, err)
 			_, err = socket.Write(testCase.input)
 			requireNoError(t, err)

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/palisade-docs/quire/internal/base/release"
 )
 
 const (
@@ -23,6 +25,8 @@ type Peer struct {
 	// connections and dialFailure are written under mutex and read without it.
 	connections [laneCount]atomic.Pointer[clientConnection]
 	dialFailure atomic.Pointer[dialFailure]
+	// support is nil before the first handshake with a node.
+	support atomic.Pointer[release.Support]
 	// isInDemand records that a caller asked for the peer while it was silent or being dialed.
 	isInDemand atomic.Bool
 

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"github.com/palisade-docs/quire/internal/base/release"
 )
 
 // Target is the destination of a call.
@@ -31,6 +33,9 @@ type PoolConfig struct {
 	Header http.Header
 	// UpdateHeader, unless it is nil, adds the values that change between upgrade requests.
 	UpdateHeader func(http.Header)
+	// GetSupport is nil for a client. OnMismatch, unless it is nil, gets the error of each handshake with an incompatible node.
+	GetSupport func() release.Support
+	OnMismatch func(error)
 	// Local, unless it is nil, serves calls to LocalAddress without encoding or a connection.
 	Local        *Server
 	LocalAddress string

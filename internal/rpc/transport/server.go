@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/release"
 	"github.com/palisade-docs/quire/internal/rpc/admission"
 )
 
@@ -23,7 +24,8 @@ import (
 type Server struct {
 	logger *slog.Logger
 	admit  AdmitFunc // nil if callers are trusted
-	// admitResponse may be nil.
+	// getSupport and admitResponse may be nil.
+	getSupport    func() release.Support
 	admitResponse func(ctx context.Context, methodName string) AdmittedCall
 	// peerBudgets and responseBudgets have zero values for the lanes without one.
 	peerBudgets     [laneCount]*admission.Queue
@@ -123,6 +125,9 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if err == nil {
 		err = s.checkExpected(expected)
 	}
+	if err == nil {
+		err = s.negotiateSupport(request.Header, writer.Header())
+	}
 	if err != nil {
 		WriteRefusal(writer, err)
 		return
@@ -137,7 +142,7 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		source = io.MultiReader(bytes.NewReader(bytes.Clone(earlyData)), source)
 	}
 	_ = socket.SetWriteDeadline(time.Now().Add(writeTimeout))
-	_, err = socket.Write(formatUpgradeResponse(s.identity.Load().clusterID))
+	_, err = socket.Write(formatUpgradeResponse(s.identity.Load().clusterID, writer.Header().Get(supportHeader)))
 	_ = socket.SetWriteDeadline(time.Time{})
 	connection := newServerConnection(context.WithoutCancel(request.Context()), s, socket, lane, expected)
 	if err != nil || !s.startConnection(connection, source) {

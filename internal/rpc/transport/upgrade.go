@@ -19,13 +19,13 @@ import (
 const (
 	// PeerPathPrefix begins the PeerPath of every release.
 	PeerPathPrefix = "/quire/peer"
-	// PeerPath is the URL path at which nodes connect to each other. It ends with the version of their
-	// messages, which rises when they change incompatibly.
+	// PeerPath is the URL path at which nodes connect to each other. It stays the same in later releases,
+	// which negotiate their messages. Each of release.Legacy has a path of its own.
 	PeerPath = PeerPathPrefix + "/6"
 	// ClientPath is the URL path at which clients connect.
 	ClientPath = "/quire/client"
 
-	// protocolToken is the value of the Upgrade header. It carries the version of the frame format.
+	// protocolToken names the frame format in the Upgrade header. A caller may offer several.
 	protocolToken = "quire/1"
 
 	clusterIDHeader = "Quire-Cluster-Id"
@@ -121,7 +121,7 @@ func getHTTPStatus(code errcode.Code) int {
 // parseUpgradeRequest returns the lane and the identity that the caller expects.
 func parseUpgradeRequest(request *http.Request) (Lane, identity, error) {
 	expected := identity{clusterID: request.Header.Get(clusterIDHeader)}
-	if token := request.Header.Get("Upgrade"); token != protocolToken || request.ProtoMajor != 1 {
+	if token := request.Header.Get("Upgrade"); !isProtocolOffered(token) || request.ProtoMajor != 1 {
 		return 0, expected, errcode.New(errcode.InvalidArgument,
 			"this endpoint requires an HTTP/1.1 upgrade to %q, got %s with upgrade %q", protocolToken, request.Proto, token)
 	}
@@ -135,13 +135,14 @@ func parseUpgradeRequest(request *http.Request) (Lane, identity, error) {
 	return Lane(lane), expected, nil
 }
 
-func formatUpgradeResponse(clusterID string) []byte {
-	return fmt.Appendf(nil, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n%s: %s\r\n\r\n",
-		protocolToken, clusterIDHeader, clusterID)
+func formatUpgradeResponse(clusterID, support string) []byte {
+	return fmt.Appendf(nil, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n%s: %s\r\n%s: %s\r\n\r\n",
+		protocolToken, clusterIDHeader, clusterID, supportHeader, support)
 }
 
 // dialAndUpgrade returns a socket that is ready for frames, and the server's cluster id.
-func (p *Pool) dialAndUpgrade(ctx context.Context, target Target, lane Lane) (socket net.Conn, clusterID string, err error) {
+func (p *Pool) dialAndUpgrade(ctx context.Context, peer *Peer, lane Lane) (socket net.Conn, clusterID string, err error) {
+	target := peer.target
 	rawSocket, err := p.config.Dial(ctx, target.Address)
 	if err != nil {
 		return nil, "", err
@@ -152,7 +153,8 @@ func (p *Pool) dialAndUpgrade(ctx context.Context, target Target, lane Lane) (so
 		socket = tls.Client(newRecordSocket(rawSocket), newClientTLSConfig(p.config.TLS, target.Address))
 	}
 	if err = p.newUpgradeRequest(target, lane).Write(socket); err == nil {
-		clusterID, err = readUpgradeResponse(socket)
+		header, refusal := readUpgradeResponse(socket)
+		clusterID, err = header.Get(clusterIDHeader), peer.recordSupport(header, refusal)
 	}
 	if !stopClosing() {
 		err = ctx.Err()
@@ -185,6 +187,9 @@ func (p *Pool) newUpgradeRequest(target Target, lane Lane) *http.Request {
 	if p.config.UpdateHeader != nil {
 		p.config.UpdateHeader(header)
 	}
+	if p.config.GetSupport != nil {
+		header.Set(supportHeader, formatSupport(p.config.GetSupport()))
+	}
 	header.Set("Connection", "Upgrade")
 	header.Set("Upgrade", protocolToken)
 	header.Set(laneHeader, strconv.Itoa(int(lane)))
@@ -193,29 +198,29 @@ func (p *Pool) newUpgradeRequest(target Target, lane Lane) *http.Request {
 	return &http.Request{Method: http.MethodGet, URL: &url.URL{Host: target.Address, Path: p.config.Path}, Header: header}
 }
 
-// readUpgradeResponse returns the server's cluster id. A refusal yields an *errcode.Error.
-func readUpgradeResponse(source io.Reader) (clusterID string, err error) {
+// readUpgradeResponse returns the response's header, also with the *errcode.Error of a refusal.
+func readUpgradeResponse(source io.Reader) (http.Header, error) {
 	reader := bufio.NewReader(io.LimitReader(source, maxUpgradeResponseBytes))
 	response, err := http.ReadResponse(reader, nil)
 	if err != nil {
-		return "", err
+		return nil, err
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusSwitchingProtocols {
 		body, _ := io.ReadAll(response.Body)
 		var refusal refusalBody
 		if json.Unmarshal(body, &refusal) == nil && refusal.Code != "" {
-			return "", &errcode.Error{Code: refusal.Code, Message: refusal.Message, IsLasting: response.Header.Get(lastingHeader) != ""}
+			return response.Header, &errcode.Error{Code: refusal.Code, Message: refusal.Message, IsLasting: response.Header.Get(lastingHeader) != ""}
 		}
-		return "", fmt.Errorf("unexpected HTTP status %d with body %.100q", response.StatusCode, body)
+		return nil, fmt.Errorf("unexpected HTTP status %d with body %.100q", response.StatusCode, body)
 	}
 	if token := response.Header.Get("Upgrade"); token != protocolToken {
-		return "", fmt.Errorf("server upgraded to %q, expected %q", token, protocolToken)
+		return nil, fmt.Errorf("server upgraded to %q, expected %q", token, protocolToken)
 	}
 	if reader.Buffered() > 0 {
-		return "", errors.New("server sent data before the first request")
+		return nil, errors.New("server sent data before the first request")
 	}
-	return response.Header.Get(clusterIDHeader), nil
+	return response.Header, nil
 }
 
 // closeSocket closes socket without the TLS closure alert, which blocks if the peer is not reading.

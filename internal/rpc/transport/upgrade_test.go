@@ -115,11 +115,20 @@ func TestTLSToAPlaintextServerNamesTheCause(t *testing.T) {
 }
 
 func FuzzReadUpgradeResponse(f *testing.F) {
-	f.Add(formatUpgradeResponse("alpha"))
+	f.Add(formatUpgradeResponse("alpha", ""))
 	f.Add([]byte("HTTP/1.1 401 Unauthorized\r\n\r\n{\"code\":\"unauthenticated\"}"))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if _, err := readUpgradeResponse(bytes.NewReader(data)); err == nil && !bytes.Contains(data, []byte(protocolToken)) {
 			t.Fatal("accepted a response without the protocol token")
 		}
 	})
+}
+
+func TestUpgradeAcceptsAnOfferThatIncludesItsProtocol(t *testing.T) {
+	pool := NewPool(PoolConfig{})
+	request := pool.newUpgradeRequest(Target{}, LaneRead)
+	request.ProtoMajor = 1
+	request.Header.Set("Upgrade", "quire/2, "+protocolToken)
+	_, _, err := parseUpgradeRequest(request)
+	requireNoError(t, err)
 }

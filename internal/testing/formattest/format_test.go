@@ -30,7 +30,10 @@ import (
 	"github.com/palisade-docs/quire/internal/tools/progress"
 )
 
-var release = flag.String("release", "", "write testdata/RELEASE.zip from the current code")
+var (
+	archiveName   = flag.String("release", "", "write testdata/RELEASE.zip from the current code")
+	crashInterval = flag.Int("crash-interval", 40, "crash the migration before every Nth write")
+)
 
 const (
 	nodeCount       = 3
@@ -85,7 +88,7 @@ func writeContents(t *testing.T, client *quire.Client) quire.Version {
 }
 
 func TestWriteArchive(t *testing.T) {
-	if *release == "" {
+	if *archiveName == "" {
 		t.Skip("-release is not set")
 	}
 	var archive bytes.Buffer
@@ -108,7 +111,7 @@ func TestWriteArchive(t *testing.T) {
 		}
 	})
 	requireNoError(t, writer.Close())
-	requireNoError(t, os.WriteFile(filepath.Join("testdata", *release+".zip"), archive.Bytes(), 0o644))
+	requireNoError(t, os.WriteFile(filepath.Join("testdata", *archiveName+".zip"), archive.Bytes(), 0o644))
 }
 
 func archiveDirectory(t *testing.T, writer *zip.Writer, source vfs.FS, sourcePath, name string) {
@@ -157,6 +160,12 @@ func (w errorLogWriter) Write(line []byte) (int, error) {
 	return len(line), nil
 }
 
+// failOnErrorLog detects a node that rejects a file and copies the data from its peers, which no read would reveal.
+func failOnErrorLog(t *testing.T, config *node.Config) {
+	errorHandler := slog.NewTextHandler(errorLogWriter{t}, &slog.HandlerOptions{Level: slog.LevelError})
+	config.Logger = slog.New(slog.NewMultiHandler(config.Logger.Handler(), errorHandler))
+}
+
 func TestEveryReleaseOpens(t *testing.T) {
 	archivePaths, err := filepath.Glob("testdata/*.zip")
 	if err != nil || len(archivePaths) == 0 {
@@ -171,11 +180,7 @@ func TestEveryReleaseOpens(t *testing.T) {
 		requireNoError(t, err)
 		t.Run(filepath.Base(archivePath)+"/data", func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				// A node that rejects a file logs an error and copies the data from its peers, which no read would reveal.
-				cluster := testcluster.Start(t, testcluster.Options{NodeCount: nodeCount, ConfigureNode: func(_ int, config *node.Config) {
-					errorHandler := slog.NewTextHandler(errorLogWriter{t}, &slog.HandlerOptions{Level: slog.LevelError})
-					config.Logger = slog.New(slog.NewMultiHandler(config.Logger.Handler(), errorHandler))
-				}})
+				cluster := testcluster.Start(t, testcluster.Options{NodeCount: nodeCount, ConfigureNode: func(_ int, config *node.Config) { failOnErrorLog(t, config) }})
 				for index := range nodeCount {
 					cluster.ReplaceDisk(index, extractDirectory(t, archive, fmt.Sprint(index), testcluster.DataDirectory))
 				}

@@ -100,6 +100,9 @@ func explainMissingLeader(ctx context.Context, client *quire.Client, err error) 
 	if planErr != nil || plan.Leader != 0 {
 		return err
 	}
+	if plan.HasReleaseMismatch {
+		return addHint(errcode.New(errcode.Unavailable, "%s", plan.Obstacle), "The cluster has no leader until then.")
+	}
 	err = errcode.New(errcode.Unavailable, "the cluster has no leader.\n%s", describeVoters(plan))
 	if plan.Obstacle != "" {
 		return addHint(err, "`quire cluster recover` cannot help: %s.", plan.Obstacle)
@@ -108,5 +111,5 @@ func explainMissingLeader(ctx context.Context, client *quire.Client, err error) 
 	if len(silentIDs) == 0 {
 		return err
 	}
-	return addHint(err, "Start voters %v, on the release that the others run and with free disk space. If they will not return, run `quire cluster recover`.", silentIDs)
+	return addHint(err, "Start voters %v, with free disk space. If they will not return, run `quire cluster recover`.", silentIDs)
 }

@@ -59,6 +59,7 @@ func printStatus(writer io.Writer, status *quire.ClusterStatus, load *quire.Clus
 	table := tabwriter.NewWriter(writer, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(table, "Cluster:\t%s (%s)\n", status.ClusterID, health)
 	fmt.Fprintf(table, "Version:\t%d\n", status.Version)
+	fmt.Fprintf(table, "Cluster version:\t%d\n", status.ClusterVersion)
 	fmt.Fprintf(table, "Leader:\tnode %d\n", status.Leader)
 	fmt.Fprintf(table, "Fault tolerance:\t%d\n", status.FaultTolerance)
 	fmt.Fprintf(table, "Tolerates now:\t%s\n", tolerance)
@@ -73,16 +74,16 @@ func printStatus(writer io.Writer, status *quire.ClusterStatus, load *quire.Clus
 		fmt.Fprintf(table, "Notice:\t%s\n", escapeText(notice))
 	}
 	printTurnWaitNotices(table, load.Folders)
-	fmt.Fprintln(table, "\nID\tENDPOINT\tSTATE\tHOST\tZONE\tAPPLIED\tVOTER-LAG\tREPLICA-LAG\tLATENCY-MS\tRTT-MS\tSYNC-MS\tCPU\tDISK-USED\tSHARDS\tGROUPS\tROLES")
+	fmt.Fprintln(table, "\nID\tENDPOINT\tSTATE\tHOST\tZONE\tAPPLIED\tVOTER-LAG\tREPLICA-LAG\tLATENCY-MS\tRTT-MS\tSYNC-MS\tCPU\tDISK-USED\tSHARDS\tGROUPS\tROLES\tRELEASE")
 	for _, node := range status.Nodes {
 		if node.SlowReason != "" {
 			node.State += ",slow"
 		}
 		diskUsedPercent := 100 * float64(node.DiskTotalBytes-node.DiskFreeBytes) / float64(max(node.DiskTotalBytes, 1))
-		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%d\t%d\t%d\t%.1f\t%.1f\t%.1f\t%.0f%%\t%.0f%%\t%d\t%d\t%s\n", node.ID, escapeText(node.Endpoint), node.State,
+		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%d\t%d\t%d\t%.1f\t%.1f\t%.1f\t%.0f%%\t%.0f%%\t%d\t%d\t%s\t%s\n", node.ID, escapeText(node.Endpoint), node.State,
 			escapeText(node.Host), escapeText(node.Zone), node.AppliedVersion, node.VoterLagCommits, node.ReplicaLagCommits,
 			load.Nodes[node.ID].MeanLatencyMs, node.RoundTripMs, node.SyncLatencyMs, 100*node.CPUUtilization, diskUsedPercent,
-			node.ShardCount, node.BlobGroupCount, strings.Join(node.Roles, ","))
+			node.ShardCount, node.BlobGroupCount, strings.Join(node.Roles, ","), escapeText(node.Release))
 	}
 	printPrefixLoads(table, "TENANT", load.Tenants)
 	printPrefixLoads(table, "FOLDER", load.Folders)

@@ -1,11 +1,12 @@
 package cli
 
 import (
-	"cmp"
 	"runtime"
 	"runtime/debug"
 
 	"github.com/spf13/cobra"
+
+	"github.com/palisade-docs/quire/internal/base/release"
 )
 
 // buildJSON is the output of version. `version` is not a field, because it is a number elsewhere.
@@ -18,9 +19,8 @@ type buildJSON struct {
 }
 
 func describeBuild() buildJSON {
-	build := buildJSON{Release: "(devel)", GoVersion: runtime.Version(), Platform: runtime.GOOS + "/" + runtime.GOARCH}
+	build := buildJSON{Release: release.GetSupport().Release, GoVersion: runtime.Version(), Platform: runtime.GOOS + "/" + runtime.GOARCH}
 	if info, isAvailable := debug.ReadBuildInfo(); isAvailable {
-		build.Release = cmp.Or(info.Main.Version, build.Release)
 		for _, setting := range info.Settings {
 			if setting.Key == "vcs.revision" {
 				build.Commit = setting.Value

@@ -3477,9 +3477,11 @@ type GetClusterStatusResponse struct {
 	// commit of `version`.
 	LogTimeMs uint64 `protobuf:"varint,17,opt,name=log_time_ms,json=logTimeMs,proto3" json:"log_time_ms,omitempty"`
 	// One for each restore and forced recovery, oldest first.
-	VersionGaps   []*VersionGap `protobuf:"bytes,30,rep,name=version_gaps,json=versionGaps,proto3" json:"version_gaps,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	VersionGaps []*VersionGap `protobuf:"bytes,30,rep,name=version_gaps,json=versionGaps,proto3" json:"version_gaps,omitempty"`
+	// The version of the formats that the nodes write. FinalizeUpgrade raises it.
+	ClusterVersion uint32 `protobuf:"varint,50,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetClusterStatusResponse) Reset() {
@@ -3636,6 +3638,13 @@ func (x *GetClusterStatusResponse) GetVersionGaps() []*VersionGap {
 		return x.VersionGaps
 	}
 	return nil
+}
+
+func (x *GetClusterStatusResponse) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
 }
 
 // VersionGap is a jump of the version from last_assigned to end. The cluster refuses the versions above
@@ -3823,8 +3832,10 @@ type NodeStatus struct {
 	// The file system of the data directory.
 	DiskFreeBytes  uint64 `protobuf:"varint,22,opt,name=disk_free_bytes,json=diskFreeBytes,proto3" json:"disk_free_bytes,omitempty"`
 	DiskTotalBytes uint64 `protobuf:"varint,23,opt,name=disk_total_bytes,json=diskTotalBytes,proto3" json:"disk_total_bytes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As `quire version` prints it. Empty if the node has not reported to the leader.
+	Release       string `protobuf:"bytes,50,opt,name=release,proto3" json:"release,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -4018,6 +4029,13 @@ func (x *NodeStatus) GetDiskTotalBytes() uint64 {
 	return 0
 }
 
+func (x *NodeStatus) GetRelease() string {
+	if x != nil {
+		return x.Release
+	}
+	return ""
+}
+
 type ConfigureClusterRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	FaultTolerance *uint32                `protobuf:"varint,1,opt,name=fault_tolerance,json=faultTolerance,proto3,oneof" json:"fault_tolerance,omitempty"`
@@ -4150,6 +4168,96 @@ func (x *ConfigureClusterResponse) GetMapEpoch() uint64 {
 	return 0
 }
 
+type FinalizeUpgradeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinalizeUpgradeRequest) Reset() {
+	*x = FinalizeUpgradeRequest{}
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[56]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinalizeUpgradeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinalizeUpgradeRequest) ProtoMessage() {}
+
+func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[56]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinalizeUpgradeRequest.ProtoReflect.Descriptor instead.
+func (*FinalizeUpgradeRequest) Descriptor() ([]byte, []int) {
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{56}
+}
+
+type FinalizeUpgradeResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The version in force.
+	ClusterVersion uint32 `protobuf:"varint,1,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	// The nodes that have yet to store the next version.
+	PendingNodes  []uint64 `protobuf:"varint,2,rep,packed,name=pending_nodes,json=pendingNodes,proto3" json:"pending_nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinalizeUpgradeResponse) Reset() {
+	*x = FinalizeUpgradeResponse{}
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[57]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinalizeUpgradeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinalizeUpgradeResponse) ProtoMessage() {}
+
+func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[57]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinalizeUpgradeResponse.ProtoReflect.Descriptor instead.
+func (*FinalizeUpgradeResponse) Descriptor() ([]byte, []int) {
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{57}
+}
+
+func (x *FinalizeUpgradeResponse) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
+func (x *FinalizeUpgradeResponse) GetPendingNodes() []uint64 {
+	if x != nil {
+		return x.PendingNodes
+	}
+	return nil
+}
+
 type DrainNodeRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	NodeId uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
@@ -4164,7 +4272,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[56]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4176,7 +4284,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[56]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4189,7 +4297,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{56}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *DrainNodeRequest) GetNodeId() uint64 {
@@ -4221,7 +4329,7 @@ type DrainNodeResponse struct {
 
 func (x *DrainNodeResponse) Reset() {
 	*x = DrainNodeResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[57]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4233,7 +4341,7 @@ func (x *DrainNodeResponse) String() string {
 func (*DrainNodeResponse) ProtoMessage() {}
 
 func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[57]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4246,7 +4354,7 @@ func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeResponse.ProtoReflect.Descriptor instead.
 func (*DrainNodeResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{57}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{59}
 }
 
 type RemoveNodeRequest struct {
@@ -4262,7 +4370,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[58]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4274,7 +4382,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[58]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4287,7 +4395,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{58}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *RemoveNodeRequest) GetNodeId() uint64 {
@@ -4319,7 +4427,7 @@ type RemoveNodeResponse struct {
 
 func (x *RemoveNodeResponse) Reset() {
 	*x = RemoveNodeResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[59]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4331,7 +4439,7 @@ func (x *RemoveNodeResponse) String() string {
 func (*RemoveNodeResponse) ProtoMessage() {}
 
 func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[59]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4344,7 +4452,7 @@ func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeResponse.ProtoReflect.Descriptor instead.
 func (*RemoveNodeResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{59}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{61}
 }
 
 type RecoverClusterRequest struct {
@@ -4357,7 +4465,7 @@ type RecoverClusterRequest struct {
 
 func (x *RecoverClusterRequest) Reset() {
 	*x = RecoverClusterRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[60]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4369,7 +4477,7 @@ func (x *RecoverClusterRequest) String() string {
 func (*RecoverClusterRequest) ProtoMessage() {}
 
 func (x *RecoverClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[60]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4382,7 +4490,7 @@ func (x *RecoverClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverClusterRequest.ProtoReflect.Descriptor instead.
 func (*RecoverClusterRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{60}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *RecoverClusterRequest) GetAbandonedVoters() []uint64 {
@@ -4402,14 +4510,16 @@ type RecoverClusterResponse struct {
 	// The end of the most recent reachable log. Entries after it are lost in a recovery.
 	RetainedLogIndex uint64 `protobuf:"varint,4,opt,name=retained_log_index,json=retainedLogIndex,proto3" json:"retained_log_index,omitempty"`
 	// Why a forced recovery is unnecessary or cannot work. Empty if it can.
-	Obstacle      string `protobuf:"bytes,5,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Obstacle string `protobuf:"bytes,5,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
+	// The obstacle is a running node of an incompatible release, which also explains a missing leader.
+	HasReleaseMismatch bool `protobuf:"varint,50,opt,name=has_release_mismatch,json=hasReleaseMismatch,proto3" json:"has_release_mismatch,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RecoverClusterResponse) Reset() {
 	*x = RecoverClusterResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[61]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4421,7 +4531,7 @@ func (x *RecoverClusterResponse) String() string {
 func (*RecoverClusterResponse) ProtoMessage() {}
 
 func (x *RecoverClusterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[61]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4434,7 +4544,7 @@ func (x *RecoverClusterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverClusterResponse.ProtoReflect.Descriptor instead.
 func (*RecoverClusterResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{61}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *RecoverClusterResponse) GetLeader() uint64 {
@@ -4472,6 +4582,13 @@ func (x *RecoverClusterResponse) GetObstacle() string {
 	return ""
 }
 
+func (x *RecoverClusterResponse) GetHasReleaseMismatch() bool {
+	if x != nil {
+		return x.HasReleaseMismatch
+	}
+	return false
+}
+
 type VoterStatus struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Id          uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -4486,7 +4603,7 @@ type VoterStatus struct {
 
 func (x *VoterStatus) Reset() {
 	*x = VoterStatus{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[62]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4498,7 +4615,7 @@ func (x *VoterStatus) String() string {
 func (*VoterStatus) ProtoMessage() {}
 
 func (x *VoterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[62]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4511,7 +4628,7 @@ func (x *VoterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoterStatus.ProtoReflect.Descriptor instead.
 func (*VoterStatus) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{62}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *VoterStatus) GetId() uint64 {
@@ -4566,7 +4683,7 @@ type BeginHistoryRequest struct {
 
 func (x *BeginHistoryRequest) Reset() {
 	*x = BeginHistoryRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[63]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4578,7 +4695,7 @@ func (x *BeginHistoryRequest) String() string {
 func (*BeginHistoryRequest) ProtoMessage() {}
 
 func (x *BeginHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[63]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4591,7 +4708,7 @@ func (x *BeginHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginHistoryRequest.ProtoReflect.Descriptor instead.
 func (*BeginHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{63}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *BeginHistoryRequest) GetId() uint64 {
@@ -4632,7 +4749,7 @@ type BeginHistoryResponse struct {
 
 func (x *BeginHistoryResponse) Reset() {
 	*x = BeginHistoryResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[64]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4644,7 +4761,7 @@ func (x *BeginHistoryResponse) String() string {
 func (*BeginHistoryResponse) ProtoMessage() {}
 
 func (x *BeginHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[64]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4657,7 +4774,7 @@ func (x *BeginHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginHistoryResponse.ProtoReflect.Descriptor instead.
 func (*BeginHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{64}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *BeginHistoryResponse) GetVersion() uint64 {
@@ -4679,7 +4796,7 @@ type ExportOutcomesRequest struct {
 
 func (x *ExportOutcomesRequest) Reset() {
 	*x = ExportOutcomesRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[65]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4691,7 +4808,7 @@ func (x *ExportOutcomesRequest) String() string {
 func (*ExportOutcomesRequest) ProtoMessage() {}
 
 func (x *ExportOutcomesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[65]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4704,7 +4821,7 @@ func (x *ExportOutcomesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportOutcomesRequest.ProtoReflect.Descriptor instead.
 func (*ExportOutcomesRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{65}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *ExportOutcomesRequest) GetVersion() uint64 {
@@ -4733,7 +4850,7 @@ type ExportOutcomesResponse struct {
 
 func (x *ExportOutcomesResponse) Reset() {
 	*x = ExportOutcomesResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[66]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4745,7 +4862,7 @@ func (x *ExportOutcomesResponse) String() string {
 func (*ExportOutcomesResponse) ProtoMessage() {}
 
 func (x *ExportOutcomesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[66]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4758,7 +4875,7 @@ func (x *ExportOutcomesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportOutcomesResponse.ProtoReflect.Descriptor instead.
 func (*ExportOutcomesResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{66}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *ExportOutcomesResponse) GetPage() []byte {
@@ -4786,7 +4903,7 @@ type ImportOutcomesRequest struct {
 
 func (x *ImportOutcomesRequest) Reset() {
 	*x = ImportOutcomesRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[67]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4798,7 +4915,7 @@ func (x *ImportOutcomesRequest) String() string {
 func (*ImportOutcomesRequest) ProtoMessage() {}
 
 func (x *ImportOutcomesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[67]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4811,7 +4928,7 @@ func (x *ImportOutcomesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportOutcomesRequest.ProtoReflect.Descriptor instead.
 func (*ImportOutcomesRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{67}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *ImportOutcomesRequest) GetPage() []byte {
@@ -4836,7 +4953,7 @@ type ImportOutcomesResponse struct {
 
 func (x *ImportOutcomesResponse) Reset() {
 	*x = ImportOutcomesResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[68]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4848,7 +4965,7 @@ func (x *ImportOutcomesResponse) String() string {
 func (*ImportOutcomesResponse) ProtoMessage() {}
 
 func (x *ImportOutcomesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[68]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4861,7 +4978,7 @@ func (x *ImportOutcomesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportOutcomesResponse.ProtoReflect.Descriptor instead.
 func (*ImportOutcomesResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{68}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{70}
 }
 
 type SetRestoreFenceRequest struct {
@@ -4878,7 +4995,7 @@ type SetRestoreFenceRequest struct {
 
 func (x *SetRestoreFenceRequest) Reset() {
 	*x = SetRestoreFenceRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[69]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4890,7 +5007,7 @@ func (x *SetRestoreFenceRequest) String() string {
 func (*SetRestoreFenceRequest) ProtoMessage() {}
 
 func (x *SetRestoreFenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[69]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4903,7 +5020,7 @@ func (x *SetRestoreFenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRestoreFenceRequest.ProtoReflect.Descriptor instead.
 func (*SetRestoreFenceRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{69}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *SetRestoreFenceRequest) GetPrefix() string {
@@ -4937,7 +5054,7 @@ type SetRestoreFenceResponse struct {
 
 func (x *SetRestoreFenceResponse) Reset() {
 	*x = SetRestoreFenceResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[70]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4949,7 +5066,7 @@ func (x *SetRestoreFenceResponse) String() string {
 func (*SetRestoreFenceResponse) ProtoMessage() {}
 
 func (x *SetRestoreFenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[70]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4962,7 +5079,7 @@ func (x *SetRestoreFenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRestoreFenceResponse.ProtoReflect.Descriptor instead.
 func (*SetRestoreFenceResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{70}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *SetRestoreFenceResponse) GetWasActive() bool {
@@ -5239,7 +5356,7 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\ais_down\x18\x04 \x01(\bR\x06isDown\x12\x17\n" +
 	"\ais_slow\x18\n" +
 	" \x01(\bR\x06isSlowJ\x04\b\x05\x10\x06\"\x19\n" +
-	"\x17GetClusterStatusRequest\"\xd1\x05\n" +
+	"\x17GetClusterStatusRequest\"\xfa\x05\n" +
 	"\x18GetClusterStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x18\n" +
@@ -5261,7 +5378,8 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\bsettings\x18\x0f \x01(\v2\x19.quire.v1.ClusterSettingsR\bsettings\x12\x1b\n" +
 	"\tmap_epoch\x18\x10 \x01(\x04R\bmapEpoch\x12\x1e\n" +
 	"\vlog_time_ms\x18\x11 \x01(\x04R\tlogTimeMs\x127\n" +
-	"\fversion_gaps\x18\x1e \x03(\v2\x14.quire.v1.VersionGapR\vversionGaps\"}\n" +
+	"\fversion_gaps\x18\x1e \x03(\v2\x14.quire.v1.VersionGapR\vversionGaps\x12'\n" +
+	"\x0fcluster_version\x182 \x01(\rR\x0eclusterVersion\"}\n" +
 	"\n" +
 	"VersionGap\x12\x1f\n" +
 	"\vlast_shared\x18\x01 \x01(\x04R\n" +
@@ -5275,7 +5393,7 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\x17unavailable_shard_count\x18\x03 \x01(\x04R\x15unavailableShardCount\x12?\n" +
 	"\x1cunavailable_blob_group_count\x18\x04 \x01(\x04R\x19unavailableBlobGroupCount\x12\x1d\n" +
 	"\n" +
-	"move_count\x18\x05 \x01(\x04R\tmoveCount\"\xb0\x06\n" +
+	"move_count\x18\x05 \x01(\x04R\tmoveCount\"\xca\x06\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1a\n" +
@@ -5304,7 +5422,8 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\x0fpaused_fraction\x18\x14 \x01(\x02R\x0epausedFraction\x12'\n" +
 	"\x0fcpu_utilization\x18\x15 \x01(\x02R\x0ecpuUtilization\x12&\n" +
 	"\x0fdisk_free_bytes\x18\x16 \x01(\x04R\rdiskFreeBytes\x12(\n" +
-	"\x10disk_total_bytes\x18\x17 \x01(\x04R\x0ediskTotalBytes\"\xee\x01\n" +
+	"\x10disk_total_bytes\x18\x17 \x01(\x04R\x0ediskTotalBytes\x12\x18\n" +
+	"\arelease\x182 \x01(\tR\arelease\"\xee\x01\n" +
 	"\x17ConfigureClusterRequest\x12,\n" +
 	"\x0ffault_tolerance\x18\x01 \x01(\rH\x00R\x0efaultTolerance\x88\x01\x01\x12=\n" +
 	"\x1buse_default_fault_tolerance\x18\x02 \x01(\bR\x18useDefaultFaultTolerance\x125\n" +
@@ -5314,7 +5433,11 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\x18ConfigureClusterResponse\x124\n" +
 	"\x16target_fault_tolerance\x18\x01 \x01(\rR\x14targetFaultTolerance\x125\n" +
 	"\bsettings\x18\x02 \x01(\v2\x19.quire.v1.ClusterSettingsR\bsettings\x12\x1b\n" +
-	"\tmap_epoch\x18\x03 \x01(\x04R\bmapEpoch\"`\n" +
+	"\tmap_epoch\x18\x03 \x01(\x04R\bmapEpoch\"\x18\n" +
+	"\x16FinalizeUpgradeRequest\"g\n" +
+	"\x17FinalizeUpgradeResponse\x12'\n" +
+	"\x0fcluster_version\x18\x01 \x01(\rR\x0eclusterVersion\x12#\n" +
+	"\rpending_nodes\x18\x02 \x03(\x04R\fpendingNodes\"`\n" +
 	"\x10DrainNodeRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x16\n" +
 	"\x06cancel\x18\x02 \x01(\bR\x06cancel\x12\x1b\n" +
@@ -5326,13 +5449,14 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\tmap_epoch\x18\x03 \x01(\x04R\bmapEpoch\"\x14\n" +
 	"\x12RemoveNodeResponse\"B\n" +
 	"\x15RecoverClusterRequest\x12)\n" +
-	"\x10abandoned_voters\x18\x01 \x03(\x04R\x0fabandonedVoters\"\xd0\x01\n" +
+	"\x10abandoned_voters\x18\x01 \x03(\x04R\x0fabandonedVoters\"\x82\x02\n" +
 	"\x16RecoverClusterResponse\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\x04R\x06leader\x12-\n" +
 	"\x06voters\x18\x02 \x03(\v2\x15.quire.v1.VoterStatusR\x06voters\x12%\n" +
 	"\x0emissing_voters\x18\x03 \x03(\x04R\rmissingVoters\x12,\n" +
 	"\x12retained_log_index\x18\x04 \x01(\x04R\x10retainedLogIndex\x12\x1a\n" +
-	"\bobstacle\x18\x05 \x01(\tR\bobstacle\"\xa3\x01\n" +
+	"\bobstacle\x18\x05 \x01(\tR\bobstacle\x120\n" +
+	"\x14has_release_mismatch\x182 \x01(\bR\x12hasReleaseMismatch\"\xa3\x01\n" +
 	"\vVoterStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1a\n" +
 	"\bendpoint\x18\x02 \x01(\tR\bendpoint\x12!\n" +
@@ -5380,12 +5504,13 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"GetOutcome\x12\x1b.quire.v1.GetOutcomeRequest\x1a\x1c.quire.v1.GetOutcomeResponse\x12S\n" +
 	"\x0eResolveOutcome\x12\x1f.quire.v1.ResolveOutcomeRequest\x1a .quire.v1.ResolveOutcomeResponse\x12J\n" +
 	"\vPinSnapshot\x12\x1c.quire.v1.PinSnapshotRequest\x1a\x1d.quire.v1.PinSnapshotResponse\x12P\n" +
-	"\rUnpinSnapshot\x12\x1e.quire.v1.UnpinSnapshotRequest\x1a\x1f.quire.v1.UnpinSnapshotResponse2\x96\a\n" +
+	"\rUnpinSnapshot\x12\x1e.quire.v1.UnpinSnapshotRequest\x1a\x1f.quire.v1.UnpinSnapshotResponse2\xee\a\n" +
 	"\x0eClusterService\x12J\n" +
 	"\vInitCluster\x12\x1c.quire.v1.InitClusterRequest\x1a\x1d.quire.v1.InitClusterResponse\x12M\n" +
 	"\fGetEndpoints\x12\x1d.quire.v1.GetEndpointsRequest\x1a\x1e.quire.v1.GetEndpointsResponse\x12Y\n" +
 	"\x10GetClusterStatus\x12!.quire.v1.GetClusterStatusRequest\x1a\".quire.v1.GetClusterStatusResponse\x12Y\n" +
-	"\x10ConfigureCluster\x12!.quire.v1.ConfigureClusterRequest\x1a\".quire.v1.ConfigureClusterResponse\x12D\n" +
+	"\x10ConfigureCluster\x12!.quire.v1.ConfigureClusterRequest\x1a\".quire.v1.ConfigureClusterResponse\x12V\n" +
+	"\x0fFinalizeUpgrade\x12 .quire.v1.FinalizeUpgradeRequest\x1a!.quire.v1.FinalizeUpgradeResponse\x12D\n" +
 	"\tDrainNode\x12\x1a.quire.v1.DrainNodeRequest\x1a\x1b.quire.v1.DrainNodeResponse\x12G\n" +
 	"\n" +
 	"RemoveNode\x12\x1b.quire.v1.RemoveNodeRequest\x1a\x1c.quire.v1.RemoveNodeResponse\x12S\n" +
@@ -5407,7 +5532,7 @@ func file_proto_quire_v1_quire_proto_rawDescGZIP() []byte {
 	return file_proto_quire_v1_quire_proto_rawDescData
 }
 
-var file_proto_quire_v1_quire_proto_msgTypes = make([]protoimpl.MessageInfo, 74)
+var file_proto_quire_v1_quire_proto_msgTypes = make([]protoimpl.MessageInfo, 76)
 var file_proto_quire_v1_quire_proto_goTypes = []any{
 	(*ErrorDetail)(nil),              // 0: quire.v1.ErrorDetail
 	(*KeyRange)(nil),                 // 1: quire.v1.KeyRange
@@ -5465,27 +5590,29 @@ var file_proto_quire_v1_quire_proto_goTypes = []any{
 	(*NodeStatus)(nil),               // 53: quire.v1.NodeStatus
 	(*ConfigureClusterRequest)(nil),  // 54: quire.v1.ConfigureClusterRequest
 	(*ConfigureClusterResponse)(nil), // 55: quire.v1.ConfigureClusterResponse
-	(*DrainNodeRequest)(nil),         // 56: quire.v1.DrainNodeRequest
-	(*DrainNodeResponse)(nil),        // 57: quire.v1.DrainNodeResponse
-	(*RemoveNodeRequest)(nil),        // 58: quire.v1.RemoveNodeRequest
-	(*RemoveNodeResponse)(nil),       // 59: quire.v1.RemoveNodeResponse
-	(*RecoverClusterRequest)(nil),    // 60: quire.v1.RecoverClusterRequest
-	(*RecoverClusterResponse)(nil),   // 61: quire.v1.RecoverClusterResponse
-	(*VoterStatus)(nil),              // 62: quire.v1.VoterStatus
-	(*BeginHistoryRequest)(nil),      // 63: quire.v1.BeginHistoryRequest
-	(*BeginHistoryResponse)(nil),     // 64: quire.v1.BeginHistoryResponse
-	(*ExportOutcomesRequest)(nil),    // 65: quire.v1.ExportOutcomesRequest
-	(*ExportOutcomesResponse)(nil),   // 66: quire.v1.ExportOutcomesResponse
-	(*ImportOutcomesRequest)(nil),    // 67: quire.v1.ImportOutcomesRequest
-	(*ImportOutcomesResponse)(nil),   // 68: quire.v1.ImportOutcomesResponse
-	(*SetRestoreFenceRequest)(nil),   // 69: quire.v1.SetRestoreFenceRequest
-	(*SetRestoreFenceResponse)(nil),  // 70: quire.v1.SetRestoreFenceResponse
-	nil,                              // 71: quire.v1.ObjectInfo.MetadataEntry
-	nil,                              // 72: quire.v1.Put.MetadataEntry
-	nil,                              // 73: quire.v1.Attributes.MetadataEntry
+	(*FinalizeUpgradeRequest)(nil),   // 56: quire.v1.FinalizeUpgradeRequest
+	(*FinalizeUpgradeResponse)(nil),  // 57: quire.v1.FinalizeUpgradeResponse
+	(*DrainNodeRequest)(nil),         // 58: quire.v1.DrainNodeRequest
+	(*DrainNodeResponse)(nil),        // 59: quire.v1.DrainNodeResponse
+	(*RemoveNodeRequest)(nil),        // 60: quire.v1.RemoveNodeRequest
+	(*RemoveNodeResponse)(nil),       // 61: quire.v1.RemoveNodeResponse
+	(*RecoverClusterRequest)(nil),    // 62: quire.v1.RecoverClusterRequest
+	(*RecoverClusterResponse)(nil),   // 63: quire.v1.RecoverClusterResponse
+	(*VoterStatus)(nil),              // 64: quire.v1.VoterStatus
+	(*BeginHistoryRequest)(nil),      // 65: quire.v1.BeginHistoryRequest
+	(*BeginHistoryResponse)(nil),     // 66: quire.v1.BeginHistoryResponse
+	(*ExportOutcomesRequest)(nil),    // 67: quire.v1.ExportOutcomesRequest
+	(*ExportOutcomesResponse)(nil),   // 68: quire.v1.ExportOutcomesResponse
+	(*ImportOutcomesRequest)(nil),    // 69: quire.v1.ImportOutcomesRequest
+	(*ImportOutcomesResponse)(nil),   // 70: quire.v1.ImportOutcomesResponse
+	(*SetRestoreFenceRequest)(nil),   // 71: quire.v1.SetRestoreFenceRequest
+	(*SetRestoreFenceResponse)(nil),  // 72: quire.v1.SetRestoreFenceResponse
+	nil,                              // 73: quire.v1.ObjectInfo.MetadataEntry
+	nil,                              // 74: quire.v1.Put.MetadataEntry
+	nil,                              // 75: quire.v1.Attributes.MetadataEntry
 }
 var file_proto_quire_v1_quire_proto_depIdxs = []int32{
-	71, // 0: quire.v1.ObjectInfo.metadata:type_name -> quire.v1.ObjectInfo.MetadataEntry
+	73, // 0: quire.v1.ObjectInfo.metadata:type_name -> quire.v1.ObjectInfo.MetadataEntry
 	4,  // 1: quire.v1.ReadRequest.gets:type_name -> quire.v1.Get
 	5,  // 2: quire.v1.ReadRequest.lists:type_name -> quire.v1.List
 	7,  // 3: quire.v1.ReadResponse.gets:type_name -> quire.v1.GetResult
@@ -5502,9 +5629,9 @@ var file_proto_quire_v1_quire_proto_depIdxs = []int32{
 	23, // 14: quire.v1.Write.delete:type_name -> quire.v1.Delete
 	24, // 15: quire.v1.Write.move:type_name -> quire.v1.Transfer
 	24, // 16: quire.v1.Write.copy:type_name -> quire.v1.Transfer
-	72, // 17: quire.v1.Put.metadata:type_name -> quire.v1.Put.MetadataEntry
+	74, // 17: quire.v1.Put.metadata:type_name -> quire.v1.Put.MetadataEntry
 	25, // 18: quire.v1.Transfer.attributes:type_name -> quire.v1.Attributes
-	73, // 19: quire.v1.Attributes.metadata:type_name -> quire.v1.Attributes.MetadataEntry
+	75, // 19: quire.v1.Attributes.metadata:type_name -> quire.v1.Attributes.MetadataEntry
 	26, // 20: quire.v1.CommitResponse.outcome:type_name -> quire.v1.Outcome
 	1,  // 21: quire.v1.CommitResponse.conflict_range:type_name -> quire.v1.KeyRange
 	28, // 22: quire.v1.CommitResponse.contention:type_name -> quire.v1.Contention
@@ -5518,7 +5645,7 @@ var file_proto_quire_v1_quire_proto_depIdxs = []int32{
 	51, // 30: quire.v1.GetClusterStatusResponse.version_gaps:type_name -> quire.v1.VersionGap
 	44, // 31: quire.v1.ConfigureClusterRequest.settings:type_name -> quire.v1.ClusterSettings
 	44, // 32: quire.v1.ConfigureClusterResponse.settings:type_name -> quire.v1.ClusterSettings
-	62, // 33: quire.v1.RecoverClusterResponse.voters:type_name -> quire.v1.VoterStatus
+	64, // 33: quire.v1.RecoverClusterResponse.voters:type_name -> quire.v1.VoterStatus
 	3,  // 34: quire.v1.StoreService.Read:input_type -> quire.v1.ReadRequest
 	10, // 35: quire.v1.StoreService.ReadBody:input_type -> quire.v1.ReadBodyRequest
 	12, // 36: quire.v1.StoreService.UploadPart:input_type -> quire.v1.UploadPartRequest
@@ -5536,39 +5663,41 @@ var file_proto_quire_v1_quire_proto_depIdxs = []int32{
 	46, // 48: quire.v1.ClusterService.GetEndpoints:input_type -> quire.v1.GetEndpointsRequest
 	49, // 49: quire.v1.ClusterService.GetClusterStatus:input_type -> quire.v1.GetClusterStatusRequest
 	54, // 50: quire.v1.ClusterService.ConfigureCluster:input_type -> quire.v1.ConfigureClusterRequest
-	56, // 51: quire.v1.ClusterService.DrainNode:input_type -> quire.v1.DrainNodeRequest
-	58, // 52: quire.v1.ClusterService.RemoveNode:input_type -> quire.v1.RemoveNodeRequest
-	60, // 53: quire.v1.ClusterService.RecoverCluster:input_type -> quire.v1.RecoverClusterRequest
-	63, // 54: quire.v1.ClusterService.BeginHistory:input_type -> quire.v1.BeginHistoryRequest
-	65, // 55: quire.v1.ClusterService.ExportOutcomes:input_type -> quire.v1.ExportOutcomesRequest
-	67, // 56: quire.v1.ClusterService.ImportOutcomes:input_type -> quire.v1.ImportOutcomesRequest
-	69, // 57: quire.v1.ClusterService.SetRestoreFence:input_type -> quire.v1.SetRestoreFenceRequest
-	6,  // 58: quire.v1.StoreService.Read:output_type -> quire.v1.ReadResponse
-	11, // 59: quire.v1.StoreService.ReadBody:output_type -> quire.v1.ReadBodyResponse
-	13, // 60: quire.v1.StoreService.UploadPart:output_type -> quire.v1.UploadPartResponse
-	15, // 61: quire.v1.StoreService.FinishUpload:output_type -> quire.v1.FinishUploadResponse
-	17, // 62: quire.v1.StoreService.RenewUpload:output_type -> quire.v1.RenewUploadResponse
-	27, // 63: quire.v1.StoreService.Commit:output_type -> quire.v1.CommitResponse
-	30, // 64: quire.v1.StoreService.TakeTurn:output_type -> quire.v1.TakeTurnResponse
-	34, // 65: quire.v1.StoreService.EndTurn:output_type -> quire.v1.EndTurnResponse
-	32, // 66: quire.v1.StoreService.ConfirmSnapshot:output_type -> quire.v1.ConfirmSnapshotResponse
-	36, // 67: quire.v1.StoreService.GetOutcome:output_type -> quire.v1.GetOutcomeResponse
-	38, // 68: quire.v1.StoreService.ResolveOutcome:output_type -> quire.v1.ResolveOutcomeResponse
-	40, // 69: quire.v1.StoreService.PinSnapshot:output_type -> quire.v1.PinSnapshotResponse
-	42, // 70: quire.v1.StoreService.UnpinSnapshot:output_type -> quire.v1.UnpinSnapshotResponse
-	45, // 71: quire.v1.ClusterService.InitCluster:output_type -> quire.v1.InitClusterResponse
-	47, // 72: quire.v1.ClusterService.GetEndpoints:output_type -> quire.v1.GetEndpointsResponse
-	50, // 73: quire.v1.ClusterService.GetClusterStatus:output_type -> quire.v1.GetClusterStatusResponse
-	55, // 74: quire.v1.ClusterService.ConfigureCluster:output_type -> quire.v1.ConfigureClusterResponse
-	57, // 75: quire.v1.ClusterService.DrainNode:output_type -> quire.v1.DrainNodeResponse
-	59, // 76: quire.v1.ClusterService.RemoveNode:output_type -> quire.v1.RemoveNodeResponse
-	61, // 77: quire.v1.ClusterService.RecoverCluster:output_type -> quire.v1.RecoverClusterResponse
-	64, // 78: quire.v1.ClusterService.BeginHistory:output_type -> quire.v1.BeginHistoryResponse
-	66, // 79: quire.v1.ClusterService.ExportOutcomes:output_type -> quire.v1.ExportOutcomesResponse
-	68, // 80: quire.v1.ClusterService.ImportOutcomes:output_type -> quire.v1.ImportOutcomesResponse
-	70, // 81: quire.v1.ClusterService.SetRestoreFence:output_type -> quire.v1.SetRestoreFenceResponse
-	58, // [58:82] is the sub-list for method output_type
-	34, // [34:58] is the sub-list for method input_type
+	56, // 51: quire.v1.ClusterService.FinalizeUpgrade:input_type -> quire.v1.FinalizeUpgradeRequest
+	58, // 52: quire.v1.ClusterService.DrainNode:input_type -> quire.v1.DrainNodeRequest
+	60, // 53: quire.v1.ClusterService.RemoveNode:input_type -> quire.v1.RemoveNodeRequest
+	62, // 54: quire.v1.ClusterService.RecoverCluster:input_type -> quire.v1.RecoverClusterRequest
+	65, // 55: quire.v1.ClusterService.BeginHistory:input_type -> quire.v1.BeginHistoryRequest
+	67, // 56: quire.v1.ClusterService.ExportOutcomes:input_type -> quire.v1.ExportOutcomesRequest
+	69, // 57: quire.v1.ClusterService.ImportOutcomes:input_type -> quire.v1.ImportOutcomesRequest
+	71, // 58: quire.v1.ClusterService.SetRestoreFence:input_type -> quire.v1.SetRestoreFenceRequest
+	6,  // 59: quire.v1.StoreService.Read:output_type -> quire.v1.ReadResponse
+	11, // 60: quire.v1.StoreService.ReadBody:output_type -> quire.v1.ReadBodyResponse
+	13, // 61: quire.v1.StoreService.UploadPart:output_type -> quire.v1.UploadPartResponse
+	15, // 62: quire.v1.StoreService.FinishUpload:output_type -> quire.v1.FinishUploadResponse
+	17, // 63: quire.v1.StoreService.RenewUpload:output_type -> quire.v1.RenewUploadResponse
+	27, // 64: quire.v1.StoreService.Commit:output_type -> quire.v1.CommitResponse
+	30, // 65: quire.v1.StoreService.TakeTurn:output_type -> quire.v1.TakeTurnResponse
+	34, // 66: quire.v1.StoreService.EndTurn:output_type -> quire.v1.EndTurnResponse
+	32, // 67: quire.v1.StoreService.ConfirmSnapshot:output_type -> quire.v1.ConfirmSnapshotResponse
+	36, // 68: quire.v1.StoreService.GetOutcome:output_type -> quire.v1.GetOutcomeResponse
+	38, // 69: quire.v1.StoreService.ResolveOutcome:output_type -> quire.v1.ResolveOutcomeResponse
+	40, // 70: quire.v1.StoreService.PinSnapshot:output_type -> quire.v1.PinSnapshotResponse
+	42, // 71: quire.v1.StoreService.UnpinSnapshot:output_type -> quire.v1.UnpinSnapshotResponse
+	45, // 72: quire.v1.ClusterService.InitCluster:output_type -> quire.v1.InitClusterResponse
+	47, // 73: quire.v1.ClusterService.GetEndpoints:output_type -> quire.v1.GetEndpointsResponse
+	50, // 74: quire.v1.ClusterService.GetClusterStatus:output_type -> quire.v1.GetClusterStatusResponse
+	55, // 75: quire.v1.ClusterService.ConfigureCluster:output_type -> quire.v1.ConfigureClusterResponse
+	57, // 76: quire.v1.ClusterService.FinalizeUpgrade:output_type -> quire.v1.FinalizeUpgradeResponse
+	59, // 77: quire.v1.ClusterService.DrainNode:output_type -> quire.v1.DrainNodeResponse
+	61, // 78: quire.v1.ClusterService.RemoveNode:output_type -> quire.v1.RemoveNodeResponse
+	63, // 79: quire.v1.ClusterService.RecoverCluster:output_type -> quire.v1.RecoverClusterResponse
+	66, // 80: quire.v1.ClusterService.BeginHistory:output_type -> quire.v1.BeginHistoryResponse
+	68, // 81: quire.v1.ClusterService.ExportOutcomes:output_type -> quire.v1.ExportOutcomesResponse
+	70, // 82: quire.v1.ClusterService.ImportOutcomes:output_type -> quire.v1.ImportOutcomesResponse
+	72, // 83: quire.v1.ClusterService.SetRestoreFence:output_type -> quire.v1.SetRestoreFenceResponse
+	59, // [59:84] is the sub-list for method output_type
+	34, // [34:59] is the sub-list for method input_type
 	34, // [34:34] is the sub-list for extension type_name
 	34, // [34:34] is the sub-list for extension extendee
 	0,  // [0:34] is the sub-list for field type_name
@@ -5600,7 +5729,7 @@ func file_proto_quire_v1_quire_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_quire_v1_quire_proto_rawDesc), len(file_proto_quire_v1_quire_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   74,
+			NumMessages:   76,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -126,8 +126,12 @@ type ClusterMap struct {
 	RestoreFences []*RestoreFence `protobuf:"bytes,120,rep,name=restore_fences,json=restoreFences,proto3" json:"restore_fences,omitempty"`
 	// The epoch of the last map that changed restore_fences.
 	RestoreFenceEpoch uint64 `protobuf:"varint,121,opt,name=restore_fence_epoch,json=restoreFenceEpoch,proto3" json:"restore_fence_epoch,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Writers may use the features of this release.ClusterVersion. 0 means the base version.
+	ClusterVersion uint32 `protobuf:"varint,150,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	// Each data directory that stores the map requires this version. It rises before cluster_version does.
+	RequiredClusterVersion uint32 `protobuf:"varint,151,opt,name=required_cluster_version,json=requiredClusterVersion,proto3" json:"required_cluster_version,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *ClusterMap) Reset() {
@@ -345,6 +349,20 @@ func (x *ClusterMap) GetRestoreFences() []*RestoreFence {
 func (x *ClusterMap) GetRestoreFenceEpoch() uint64 {
 	if x != nil {
 		return x.RestoreFenceEpoch
+	}
+	return 0
+}
+
+func (x *ClusterMap) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
+func (x *ClusterMap) GetRequiredClusterVersion() uint32 {
+	if x != nil {
+		return x.RequiredClusterVersion
 	}
 	return 0
 }
@@ -1956,6 +1974,10 @@ type NodeReport struct {
 	MapEpoch uint64 `protobuf:"varint,2,opt,name=map_epoch,json=mapEpoch,proto3" json:"map_epoch,omitempty"`
 	// Random for each process. It is 0 until the process has had the map of a leader.
 	Incarnation uint64 `protobuf:"fixed64,60,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// The node's release.Support. Its data directory durably requires min_cluster_version.
+	Release           string `protobuf:"bytes,150,opt,name=release,proto3" json:"release,omitempty"`
+	MinClusterVersion uint32 `protobuf:"varint,151,opt,name=min_cluster_version,json=minClusterVersion,proto3" json:"min_cluster_version,omitempty"`
+	MaxClusterVersion uint32 `protobuf:"varint,152,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
 	// The shard replica is complete through this version in held_ranges.
 	AppliedVersion uint64 `protobuf:"varint,3,opt,name=applied_version,json=appliedVersion,proto3" json:"applied_version,omitempty"`
 	// The shard replica would recover held_ranges through this version after a power loss.
@@ -2066,6 +2088,27 @@ func (x *NodeReport) GetMapEpoch() uint64 {
 func (x *NodeReport) GetIncarnation() uint64 {
 	if x != nil {
 		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *NodeReport) GetRelease() string {
+	if x != nil {
+		return x.Release
+	}
+	return ""
+}
+
+func (x *NodeReport) GetMinClusterVersion() uint32 {
+	if x != nil {
+		return x.MinClusterVersion
+	}
+	return 0
+}
+
+func (x *NodeReport) GetMaxClusterVersion() uint32 {
+	if x != nil {
+		return x.MaxClusterVersion
 	}
 	return 0
 }
@@ -2698,7 +2741,7 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"3internal/cluster/topology/topologypb/topology.proto\x12\x17quire.internal.topology\"2\n" +
 	"\bKeyRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\"\xf8\v\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"\xdd\f\n" +
 	"\n" +
 	"ClusterMap\x12\x1d\n" +
 	"\n" +
@@ -2731,7 +2774,9 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\x0eoutcome_import\x18Q \x01(\v2&.quire.internal.topology.OutcomeImportR\routcomeImport\x12*\n" +
 	"\x11needs_initial_gap\x18R \x01(\bR\x0fneedsInitialGap\x12L\n" +
 	"\x0erestore_fences\x18x \x03(\v2%.quire.internal.topology.RestoreFenceR\rrestoreFences\x12.\n" +
-	"\x13restore_fence_epoch\x18y \x01(\x04R\x11restoreFenceEpochB\x19\n" +
+	"\x13restore_fence_epoch\x18y \x01(\x04R\x11restoreFenceEpoch\x12(\n" +
+	"\x0fcluster_version\x18\x96\x01 \x01(\rR\x0eclusterVersion\x129\n" +
+	"\x18required_cluster_version\x18\x97\x01 \x01(\rR\x16requiredClusterVersionB\x19\n" +
 	"\x17_stated_fault_tolerance\"\xfc\x02\n" +
 	"\n" +
 	"VersionGap\x12\x0e\n" +
@@ -2890,12 +2935,15 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
 	"\tmap_epoch\x18\x02 \x01(\x04R\bmapEpoch\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1b\n" +
-	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\"\xc4\r\n" +
+	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\"\xc1\x0e\n" +
 	"\n" +
 	"NodeReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1b\n" +
 	"\tmap_epoch\x18\x02 \x01(\x04R\bmapEpoch\x12 \n" +
-	"\vincarnation\x18< \x01(\x06R\vincarnation\x12'\n" +
+	"\vincarnation\x18< \x01(\x06R\vincarnation\x12\x19\n" +
+	"\arelease\x18\x96\x01 \x01(\tR\arelease\x12/\n" +
+	"\x13min_cluster_version\x18\x97\x01 \x01(\rR\x11minClusterVersion\x12/\n" +
+	"\x13max_cluster_version\x18\x98\x01 \x01(\rR\x11maxClusterVersion\x12'\n" +
 	"\x0fapplied_version\x18\x03 \x01(\x04R\x0eappliedVersion\x12'\n" +
 	"\x0fdurable_version\x18\x04 \x01(\x04R\x0edurableVersion\x12B\n" +
 	"\vheld_ranges\x18\x05 \x03(\v2!.quire.internal.topology.KeyRangeR\n" +

@@ -82,6 +82,9 @@ const (
 	// ClusterServiceConfigureClusterProcedure is the fully-qualified name of the ClusterService's
 	// ConfigureCluster RPC.
 	ClusterServiceConfigureClusterProcedure = "/quire.v1.ClusterService/ConfigureCluster"
+	// ClusterServiceFinalizeUpgradeProcedure is the fully-qualified name of the ClusterService's
+	// FinalizeUpgrade RPC.
+	ClusterServiceFinalizeUpgradeProcedure = "/quire.v1.ClusterService/FinalizeUpgrade"
 	// ClusterServiceDrainNodeProcedure is the fully-qualified name of the ClusterService's DrainNode
 	// RPC.
 	ClusterServiceDrainNodeProcedure = "/quire.v1.ClusterService/DrainNode"
@@ -577,6 +580,8 @@ type ClusterServiceClient interface {
 	GetClusterStatus(context.Context, *v1.GetClusterStatusRequest) (*v1.GetClusterStatusResponse, error)
 	// ConfigureCluster changes the fault tolerance and the settings that the request has.
 	ConfigureCluster(context.Context, *v1.ConfigureClusterRequest) (*v1.ConfigureClusterResponse, error)
+	// FinalizeUpgrade activates the formats of the release that all nodes run. Repeat it until pending_nodes is empty.
+	FinalizeUpgrade(context.Context, *v1.FinalizeUpgradeRequest) (*v1.FinalizeUpgradeResponse, error)
 	// DrainNode starts moving every role and all data off a node. The node stays a member.
 	DrainNode(context.Context, *v1.DrainNodeRequest) (*v1.DrainNodeResponse, error)
 	// RemoveNode ends a node's membership for good. It needs only a quorum of voters.
@@ -631,6 +636,12 @@ func NewClusterServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(clusterServiceMethods.ByName("ConfigureCluster")),
 			connect.WithClientOptions(opts...),
 		),
+		finalizeUpgrade: connect.NewClient[v1.FinalizeUpgradeRequest, v1.FinalizeUpgradeResponse](
+			httpClient,
+			baseURL+ClusterServiceFinalizeUpgradeProcedure,
+			connect.WithSchema(clusterServiceMethods.ByName("FinalizeUpgrade")),
+			connect.WithClientOptions(opts...),
+		),
 		drainNode: connect.NewClient[v1.DrainNodeRequest, v1.DrainNodeResponse](
 			httpClient,
 			baseURL+ClusterServiceDrainNodeProcedure,
@@ -682,6 +693,7 @@ type clusterServiceClient struct {
 	getEndpoints     *connect.Client[v1.GetEndpointsRequest, v1.GetEndpointsResponse]
 	getClusterStatus *connect.Client[v1.GetClusterStatusRequest, v1.GetClusterStatusResponse]
 	configureCluster *connect.Client[v1.ConfigureClusterRequest, v1.ConfigureClusterResponse]
+	finalizeUpgrade  *connect.Client[v1.FinalizeUpgradeRequest, v1.FinalizeUpgradeResponse]
 	drainNode        *connect.Client[v1.DrainNodeRequest, v1.DrainNodeResponse]
 	removeNode       *connect.Client[v1.RemoveNodeRequest, v1.RemoveNodeResponse]
 	recoverCluster   *connect.Client[v1.RecoverClusterRequest, v1.RecoverClusterResponse]
@@ -721,6 +733,15 @@ func (c *clusterServiceClient) GetClusterStatus(ctx context.Context, req *v1.Get
 // ConfigureCluster calls quire.v1.ClusterService.ConfigureCluster.
 func (c *clusterServiceClient) ConfigureCluster(ctx context.Context, req *v1.ConfigureClusterRequest) (*v1.ConfigureClusterResponse, error) {
 	response, err := c.configureCluster.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// FinalizeUpgrade calls quire.v1.ClusterService.FinalizeUpgrade.
+func (c *clusterServiceClient) FinalizeUpgrade(ctx context.Context, req *v1.FinalizeUpgradeRequest) (*v1.FinalizeUpgradeResponse, error) {
+	response, err := c.finalizeUpgrade.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -800,6 +821,8 @@ type ClusterServiceHandler interface {
 	GetClusterStatus(context.Context, *v1.GetClusterStatusRequest) (*v1.GetClusterStatusResponse, error)
 	// ConfigureCluster changes the fault tolerance and the settings that the request has.
 	ConfigureCluster(context.Context, *v1.ConfigureClusterRequest) (*v1.ConfigureClusterResponse, error)
+	// FinalizeUpgrade activates the formats of the release that all nodes run. Repeat it until pending_nodes is empty.
+	FinalizeUpgrade(context.Context, *v1.FinalizeUpgradeRequest) (*v1.FinalizeUpgradeResponse, error)
 	// DrainNode starts moving every role and all data off a node. The node stays a member.
 	DrainNode(context.Context, *v1.DrainNodeRequest) (*v1.DrainNodeResponse, error)
 	// RemoveNode ends a node's membership for good. It needs only a quorum of voters.
@@ -848,6 +871,12 @@ func NewClusterServiceHandler(svc ClusterServiceHandler, opts ...connect.Handler
 		ClusterServiceConfigureClusterProcedure,
 		svc.ConfigureCluster,
 		connect.WithSchema(clusterServiceMethods.ByName("ConfigureCluster")),
+		connect.WithHandlerOptions(opts...),
+	)
+	clusterServiceFinalizeUpgradeHandler := connect.NewUnaryHandlerSimple(
+		ClusterServiceFinalizeUpgradeProcedure,
+		svc.FinalizeUpgrade,
+		connect.WithSchema(clusterServiceMethods.ByName("FinalizeUpgrade")),
 		connect.WithHandlerOptions(opts...),
 	)
 	clusterServiceDrainNodeHandler := connect.NewUnaryHandlerSimple(
@@ -902,6 +931,8 @@ func NewClusterServiceHandler(svc ClusterServiceHandler, opts ...connect.Handler
 			clusterServiceGetClusterStatusHandler.ServeHTTP(w, r)
 		case ClusterServiceConfigureClusterProcedure:
 			clusterServiceConfigureClusterHandler.ServeHTTP(w, r)
+		case ClusterServiceFinalizeUpgradeProcedure:
+			clusterServiceFinalizeUpgradeHandler.ServeHTTP(w, r)
 		case ClusterServiceDrainNodeProcedure:
 			clusterServiceDrainNodeHandler.ServeHTTP(w, r)
 		case ClusterServiceRemoveNodeProcedure:
@@ -939,6 +970,10 @@ func (UnimplementedClusterServiceHandler) GetClusterStatus(context.Context, *v1.
 
 func (UnimplementedClusterServiceHandler) ConfigureCluster(context.Context, *v1.ConfigureClusterRequest) (*v1.ConfigureClusterResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quire.v1.ClusterService.ConfigureCluster is not implemented"))
+}
+
+func (UnimplementedClusterServiceHandler) FinalizeUpgrade(context.Context, *v1.FinalizeUpgradeRequest) (*v1.FinalizeUpgradeResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quire.v1.ClusterService.FinalizeUpgrade is not implemented"))
 }
 
 func (UnimplementedClusterServiceHandler) DrainNode(context.Context, *v1.DrainNodeRequest) (*v1.DrainNodeResponse, error) {

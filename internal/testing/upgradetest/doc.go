@@ -1,0 +1,2 @@
+// Package upgradetest changes the releases and the keys of running clusters.
+package upgradetest
