@@ -31,6 +31,7 @@ Figures here are history, taken at the commit that added them. The current ones 
 
 ## Log and certifier
 
+- [Extensible fields, and the time and principal of a commit](extensible-formats.md)
 - [Consensus: threads, log and snapshots](consensus.md)
 - [Voter recovery](voter-recovery.md)
 - [A voter that stayed behind](voter-catch-up.md)
@@ -78,6 +79,7 @@ Figures here are history, taken at the commit that added them. The current ones 
 
 ## Nodes and cluster
 
+- [A cluster version, and rolling upgrades](cluster-version.md)
 - [Placement and repair](placement.md)
 - [Detecting a node that is slow but alive](slow-nodes.md)
 - [Full, stalled and damaged disks](disk-faults.md)
@@ -181,6 +183,7 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - W16, W18: [Escapes and Windows-1252 bytes hid words](bug-W16-W18-escapes-and-legacy-bytes.md)
 - W17: [Chart labels and spreadsheet footers were not found](extraction-coverage.md)
 - W19: [A filter in a query matched nothing](bug-W19-filter-syntax-matched-nothing.md)
+- W20: [A partial upgrade advised a forced recovery](bug-W20-partial-upgrade.md)
 - [C1: one commit of deep keys exhausted every voter](bug-C1-conflict-history-memory.md)
 - [C2: copies within one commit expanded without a reservation](bug-C2-commit-expansion.md)
 - [C3: a backlog of large commits exhausted replicas and voters](bug-C3-backlog-memory.md)
