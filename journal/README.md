@@ -172,6 +172,7 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - W7: [A resent S3 completion got another result](bug-W7-resent-completion.md)
 - W8: [The date of a delayed write matched after a restore](bug-W8-delayed-write-across-backup.md)
 - W8: [S3 date conditions missed a change within one second](bug-W8-shared-date.md)
+- W8: [A clock step hid a write from a date that no gateway had recorded](bug-W8-unrecorded-date.md)
 - W9: [If-Match missed a changed type on objects of release 0.2.0](bug-W9-if-match-old-type.md)
 - W9: [A restore changed ETags and `Last-Modified`](bug-W9-restore-changes-etag.md)
 - W10: [The function of Transact saw a stale snapshot](bug-W10-stale-attempt.md)

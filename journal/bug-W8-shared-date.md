@@ -75,9 +75,4 @@ A model-made tester found that a running gateway could close a period again betw
 counted as modified since their own date. The transaction that puts the marker now deletes the periods, and a gateway reads the marker in the transaction that closes one.
 `TestPeriodThatIsClosedAtTheStartOfARestoreAffectsNoRestoredObject` failed before.
 
-### Open: a stated date whose period has no record
-
-The same tester showed that a backward step still hides a write if the gateway restarts before it can commit a period, or if an earlier release stated the date.
-`TestKnownIssueClockStepHidesAWriteAfterAGatewayLosesAPendingPeriod` shows it. No fix was built. The cluster then stores nothing about the stated date, so after the read window its state
-equals that of an object that was written once, at the earlier time. Closing all periods at a gateway's start would read every key, and a native write could still precede it.
-Refusing the read would make old objects unreadable through S3 on full disks, and would not cover earlier releases. A floor under the change times is rejected above.
+A date whose period has no record has [its own entry](bug-W8-unrecorded-date.md).

@@ -57,6 +57,8 @@ var rules = map[string]rule{
 
 	api.SetRestoreFence.GetName(): {rights: auth.RightRead | auth.RightWrite, confineRequest: scope.refuseRequest},
 
+	api.ListRepeatedTimes.GetName(): {rights: auth.RightRead, confineRequest: scope.refuseRequest},
+
 	api.GetClusterStatus.GetName(): {rights: auth.RightStatus},
 	api.GetIndexStatus.GetName():   {rights: auth.RightStatus},
 	api.GetStatistics.GetName():    {rights: auth.RightStatus},

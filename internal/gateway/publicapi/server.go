@@ -105,6 +105,7 @@ func NewServer(config Config) *Server {
 	routeMethod(s, api.RemoveNode, (*Backend).RemoveNode)
 	routeMethod(s, api.RecoverCluster, (*Backend).RecoverCluster)
 	routeMethod(s, api.BeginHistory, (*Backend).beginHistory)
+	routeMethod(s, api.ListRepeatedTimes, (*Backend).ListRepeatedTimes)
 	routeMethod(s, api.ExportOutcomes, (*Backend).exportOutcomes)
 	routeMethod(s, api.ImportOutcomes, (*Backend).importOutcomes)
 	routeMethod(s, api.SetRestoreFence, (*Backend).SetRestoreFence)

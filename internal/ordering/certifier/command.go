@@ -53,6 +53,7 @@ func (s *state) setMap(command *certifierpb.SetMap) error {
 			return errcode.New(errcode.InvalidArgument, "the store was empty at version %d, and is at version %d", gap.LastAssigned, s.Watermarks.Version)
 		}
 		s.ChosenIdFloor = gap.End
+		s.resetClockSpans()
 	}
 	s.Map, s.settings = clusterMap, resolveSettings(clusterMap)
 	s.Watermarks.LastGapEnd = topology.GetLastGapEnd(clusterMap)

@@ -19,6 +19,7 @@ import (
 	"github.com/palisade-docs/quire/internal/ordering/certifier/certifierpb"
 	"github.com/palisade-docs/quire/internal/ordering/certifier/outcomestore"
 	"github.com/palisade-docs/quire/internal/storage/durable"
+	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
 // ErrCorrupt is wrapped by every error that reports a damaged or missing checkpoint or outcome
@@ -73,6 +74,8 @@ type Machine struct {
 	watermarks atomic.Pointer[topologypb.Watermarks]
 	clusterMap atomic.Pointer[topologypb.ClusterMap]
 	failure    atomic.Pointer[error]
+	// repeatedTimes is the result of findRepeatedTimes.
+	repeatedTimes atomic.Pointer[[]*quirev1.RepeatedTime]
 }
 
 // Open loads the checkpoint in config.Directory, or creates the initial one. The caller then applies
@@ -119,6 +122,7 @@ func (m *Machine) resetState(checkpoint *certifierpb.Checkpoint, message *certif
 	if m.config.Listener != nil {
 		m.config.Listener.Reset(message.Watermarks.Version)
 	}
+	m.publishRepeatedTimes()
 	m.publishState()
 }
 
@@ -193,6 +197,9 @@ func (m *Machine) applyEntry(index uint64, entry []byte) (*Result, error) {
 	}
 
 	m.state.finishEntry(previousVersion)
+	if m.state.recordWallTime(entryTime.WallTimeMs, previousVersion) {
+		m.publishRepeatedTimes()
+	}
 	m.advanceOutcomeFloors()
 	m.history.trimBelow(marks.ConflictFloor)
 	if marks.Version > previousVersion && m.config.Listener != nil {

@@ -52,6 +52,7 @@ func NewServer(env environment.Environment, log *consensus.Node, machine *certif
 	commandMethod.Handle(env.Server, s.propose)
 	readPositionMethod.Handle(env.Server, s.readPosition)
 	lookupMethod.Handle(env.Server, s.lookupOutcome)
+	repeatedTimesMethod.Handle(env.Server, s.listRepeatedTimes)
 	exportMethod.Handle(env.Server, s.exportOutcomes)
 	findLeaderMethod.Handle(env.Server, s.findLeader)
 	checkMembershipMethod.Handle(env.Server, s.serveMembershipCheck)

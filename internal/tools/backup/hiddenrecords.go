@@ -25,9 +25,14 @@ func (t table) hasHiddenRecords() bool { return len(t) > 0 && keyspace.IsHidden(
 
 // scanSavedKeys yields the objects and then the hidden records, which is their key order. It adds a record for each
 // forced recovery and each backward step of the clocks, because the versions that show one do not survive a restore.
-func scanSavedKeys(ctx context.Context, objectReader, recordReader *quire.Snapshot) iter.Seq2[quire.ListItem, error] {
+func scanSavedKeys(ctx context.Context, client *quire.Client, objectReader, recordReader *quire.Snapshot) iter.Seq2[quire.ListItem, error] {
 	return func(yield func(quire.ListItem, error) bool) {
 		periods, err := readClosedPeriods(ctx, recordReader)
+		if err != nil {
+			yield(quire.ListItem{}, err)
+			return
+		}
+		steps, err := readClockSteps(ctx, client)
 		if err != nil {
 			yield(quire.ListItem{}, err)
 			return
@@ -38,11 +43,12 @@ func scanSavedKeys(ctx context.Context, objectReader, recordReader *quire.Snapsh
 				return
 			}
 			periods.addObject(&item.ObjectInfo)
+			steps.addObject(&item.ObjectInfo)
 			if !keyspace.IsSameHistory(item.Version, objectReader.Version()) {
 				survivors.AddObject(item.Version, item.ChangeTime.Unix())
 			}
 		}
-		pendingKeys := listDroppedDatesKeys(survivors, periods)
+		pendingKeys := listDroppedDatesKeys(survivors, periods, steps)
 		// yieldPendingRecords yields those below nextKey, or all if it is empty. It omits one that is stored as nextKey.
 		yieldPendingRecords := func(nextKey string) bool {
 			for ; len(pendingKeys) > 0 && (nextKey == "" || pendingKeys[0] <= nextKey); pendingKeys = pendingKeys[1:] {
@@ -67,8 +73,8 @@ func scanSavedKeys(ctx context.Context, objectReader, recordReader *quire.Snapsh
 
 // listDroppedDatesKeys returns the sorted keys of the dates that a version may have had which a forced recovery
 // has dropped, or a write with no later date has replaced.
-func listDroppedDatesKeys(survivors keyspace.SurvivorSeconds, periods closedPeriods) []string {
-	keys := periods.listRepeatedDatesKeys()
+func listDroppedDatesKeys(survivors keyspace.SurvivorSeconds, periods closedPeriods, steps clockSteps) []string {
+	keys := append(periods.listRepeatedDatesKeys(), steps.listRepeatedDatesKeys()...)
 	for _, second := range survivors {
 		keys = append(keys, keyspace.FormatDroppedDatesKey(second-keyspace.MaxCommitDelaySeconds, second))
 	}

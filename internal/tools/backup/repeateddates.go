@@ -59,3 +59,37 @@ func (c closedPeriods) listRepeatedDatesKeys() (keys []string) {
 	}
 	return keys
 }
+
+// clockStep is a range of times that the cluster's log shows as repeated.
+type clockStep struct {
+	quire.RepeatedTime
+	// hasLaterObject is set if an object was written after the range, and has no later date.
+	hasLaterObject bool
+}
+
+type clockSteps []clockStep
+
+func readClockSteps(ctx context.Context, client *quire.Client) (steps clockSteps, err error) {
+	times, _, err := client.ListRepeatedTimes(ctx)
+	for _, repeated := range times {
+		steps = append(steps, clockStep{RepeatedTime: repeated})
+	}
+	return steps, err
+}
+
+func (c clockSteps) addObject(info *quire.ObjectInfo) {
+	for index, step := range c {
+		if step.LastVersion < info.Version && info.ChangeTime.Unix() <= step.Last.Unix() {
+			c[index].hasLaterObject = true
+		}
+	}
+}
+
+func (c clockSteps) listRepeatedDatesKeys() (keys []string) {
+	for _, step := range c {
+		if step.hasLaterObject {
+			keys = append(keys, keyspace.FormatDroppedDatesKey(step.First.Unix(), step.Last.Unix()))
+		}
+	}
+	return keys
+}

@@ -53,7 +53,7 @@ func (w *writer) saveObjects(ctx context.Context, client *quire.Client) error {
 	return w.options.runWorkers(ctx, func(ctx context.Context, submit func(func() error)) error {
 		var objects table
 		var packBytes int64
-		for item, err := range scanSavedKeys(ctx, w.snapshot, recordSnapshot) {
+		for item, err := range scanSavedKeys(ctx, client, w.snapshot, recordSnapshot) {
 			if err != nil {
 				return err
 			}

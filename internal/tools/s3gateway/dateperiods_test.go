@@ -17,7 +17,6 @@ import (
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/node"
 	"github.com/palisade-docs/quire/internal/rpc/api"
-	"github.com/palisade-docs/quire/internal/testing/knownissue"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 	"github.com/palisade-docs/quire/internal/tools/backup"
 	"github.com/palisade-docs/quire/internal/tools/progress"
@@ -32,8 +31,11 @@ type clockFixture struct {
 	server      *Server
 }
 
-func startClockFixture(t *testing.T) *clockFixture {
+func startClockFixture(t *testing.T) *clockFixture { return startClockFixtureAt(t, 0) }
+
+func startClockFixtureAt(t *testing.T, clockOffset time.Duration) *clockFixture {
 	f := &clockFixture{T: t}
+	f.clockOffset.Store(int64(clockOffset))
 	f.cluster = testcluster.Start(t, testcluster.Options{NodeCount: 1, ConfigureNode: func(_ int, config *node.Config) {
 		config.Clock = func() time.Time { return time.Now().Add(time.Duration(f.clockOffset.Load())) }
 	}})
@@ -244,8 +246,7 @@ func (f *clockFixture) connectWithLatency() *quire.Client {
 	return client
 }
 
-func TestKnownIssueClockStepHidesAWriteAfterAGatewayLosesAPendingPeriod(t *testing.T) {
-	knownissue.ExpectFailure(t, "is modified since")
+func TestClockStepHidesNoWriteAfterAGatewayLosesAPendingPeriod(t *testing.T) {
 	runWithClockFixture(t, func(f *clockFixture) {
 		f.setClockOffset(-time.Hour)
 		first := f.recreateObject("acme/key", "first")
@@ -257,5 +258,39 @@ func TestKnownIssueClockStepHidesAWriteAfterAGatewayLosesAPendingPeriod(t *testi
 		f.setClockOffset(-2 * time.Hour)
 		f.recreateObject(first.Key, "second")
 		f.expectModified(first, true)
+
+		options := backup.Options{FS: vfs.NewMem(), Directory: "/backup", Warn: func(string) {}, Progress: &progress.Counters{}}
+		f.requireSuccess(backup.Create(f.Context(), f.client, options))
+		restored := startClockFixtureAt(f.T, -2*time.Hour)
+		f.requireSuccess(backup.Restore(f.Context(), restored.client, options))
+		restored.expectModified(first, true)
 	})
+}
+
+// No gateway records a date before the write, as with an earlier release.
+func TestClockStepDuringARestartHidesNoWrite(t *testing.T) {
+	for _, isDateShared := range []bool{false, true} {
+		runWithClockFixture(t, func(f *clockFixture) {
+			unchanged := f.recreateObject("acme/unchanged", "first")
+			f.setClockOffset(time.Hour)
+			time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(1100 * time.Millisecond)))
+			first := f.recreateObject("acme/key", "first")
+			f.cluster.Kill(0)
+			f.setClockOffset(time.Hour - time.Minute)
+			f.cluster.Restart(0)
+			f.cluster.WaitUntilHealthy(time.Minute)
+			if isDateShared {
+				time.Sleep(time.Until(first.ChangeTime) - time.Duration(f.clockOffset.Load()))
+			}
+			if second := f.recreateObject(first.Key, "second"); getLastModified(second).Equal(getLastModified(first)) != isDateShared {
+				f.Fatalf("the change times are %v and %v, expected the same second: %v", first.ChangeTime, second.ChangeTime, isDateShared)
+			}
+			f.setClockOffset(2 * time.Hour)
+			f.requireSuccess(nil, f.server.closePeriods(f.Context(), []keyspace.DatePeriod{keyspace.GetDatePeriod(first.ChangeTime)}))
+			f.expectModified(first, true)
+			f.expectModified(unchanged, false)
+			unchanged.ChangeTime = first.ChangeTime
+			f.expectModified(unchanged, false)
+		})
+	}
 }

@@ -62,6 +62,9 @@ func (r *request) isModifiedSince(info *quire.ObjectInfo, date time.Time) (bool,
 	if isLater, err := r.isWrittenAfterPeriod(info, date); isLater || err != nil {
 		return isLater, err
 	}
+	if isLater, err := r.isWrittenAfterClockStep(info, date); isLater || err != nil {
+		return isLater, err
+	}
 	if isShared, err := r.mayBeOfOtherHistory(info, date); isShared || err != nil {
 		return isShared, err
 	}

@@ -69,6 +69,7 @@ type Server struct {
 	callers           *callerCache
 	recordedDates     dateCache
 	periods           periodCache
+	repeatedTimes     atomic.Pointer[repeatedTimes]
 	tlsConfig         *tls.Config
 	openFileLimit     int64
 	anonymous         connectionlimit.AnonymousConnections

@@ -3718,6 +3718,157 @@ func (x *VersionGap) GetTimeMs() uint64 {
 	return 0
 }
 
+type ListRepeatedTimesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListRepeatedTimesRequest) Reset() {
+	*x = ListRepeatedTimesRequest{}
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[52]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListRepeatedTimesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListRepeatedTimesRequest) ProtoMessage() {}
+
+func (x *ListRepeatedTimesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[52]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListRepeatedTimesRequest.ProtoReflect.Descriptor instead.
+func (*ListRepeatedTimesRequest) Descriptor() ([]byte, []int) {
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{52}
+}
+
+type ListRepeatedTimesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A fresh version. `times` has every range that affects the versions through it.
+	Version       uint64          `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Times         []*RepeatedTime `protobuf:"bytes,2,rep,name=times,proto3" json:"times,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListRepeatedTimesResponse) Reset() {
+	*x = ListRepeatedTimesResponse{}
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[53]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListRepeatedTimesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListRepeatedTimesResponse) ProtoMessage() {}
+
+func (x *ListRepeatedTimesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[53]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListRepeatedTimesResponse.ProtoReflect.Descriptor instead.
+func (*ListRepeatedTimesResponse) Descriptor() ([]byte, []int) {
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{53}
+}
+
+func (x *ListRepeatedTimesResponse) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *ListRepeatedTimesResponse) GetTimes() []*RepeatedTime {
+	if x != nil {
+		return x.Times
+	}
+	return nil
+}
+
+// RepeatedTime is an inclusive range of Unix times. A version above last_version was written after all of
+// them, whatever its own change time is.
+type RepeatedTime struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FirstMs       uint64                 `protobuf:"varint,1,opt,name=first_ms,json=firstMs,proto3" json:"first_ms,omitempty"`
+	LastMs        uint64                 `protobuf:"varint,2,opt,name=last_ms,json=lastMs,proto3" json:"last_ms,omitempty"`
+	LastVersion   uint64                 `protobuf:"varint,3,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RepeatedTime) Reset() {
+	*x = RepeatedTime{}
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[54]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RepeatedTime) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RepeatedTime) ProtoMessage() {}
+
+func (x *RepeatedTime) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[54]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RepeatedTime.ProtoReflect.Descriptor instead.
+func (*RepeatedTime) Descriptor() ([]byte, []int) {
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{54}
+}
+
+func (x *RepeatedTime) GetFirstMs() uint64 {
+	if x != nil {
+		return x.FirstMs
+	}
+	return 0
+}
+
+func (x *RepeatedTime) GetLastMs() uint64 {
+	if x != nil {
+		return x.LastMs
+	}
+	return 0
+}
+
+func (x *RepeatedTime) GetLastVersion() uint64 {
+	if x != nil {
+		return x.LastVersion
+	}
+	return 0
+}
+
 type RepairStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Shards and blob groups with fewer usable copies than the target fault tolerance needs.
@@ -3734,7 +3885,7 @@ type RepairStatus struct {
 
 func (x *RepairStatus) Reset() {
 	*x = RepairStatus{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[52]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3746,7 +3897,7 @@ func (x *RepairStatus) String() string {
 func (*RepairStatus) ProtoMessage() {}
 
 func (x *RepairStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[52]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3759,7 +3910,7 @@ func (x *RepairStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairStatus.ProtoReflect.Descriptor instead.
 func (*RepairStatus) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{52}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *RepairStatus) GetDegradedShardCount() uint64 {
@@ -3840,7 +3991,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[53]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3852,7 +4003,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[53]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3865,7 +4016,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{53}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *NodeStatus) GetId() uint64 {
@@ -4051,7 +4202,7 @@ type ConfigureClusterRequest struct {
 
 func (x *ConfigureClusterRequest) Reset() {
 	*x = ConfigureClusterRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[54]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4063,7 +4214,7 @@ func (x *ConfigureClusterRequest) String() string {
 func (*ConfigureClusterRequest) ProtoMessage() {}
 
 func (x *ConfigureClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[54]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4076,7 +4227,7 @@ func (x *ConfigureClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureClusterRequest.ProtoReflect.Descriptor instead.
 func (*ConfigureClusterRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{54}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ConfigureClusterRequest) GetFaultTolerance() uint32 {
@@ -4119,7 +4270,7 @@ type ConfigureClusterResponse struct {
 
 func (x *ConfigureClusterResponse) Reset() {
 	*x = ConfigureClusterResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[55]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4131,7 +4282,7 @@ func (x *ConfigureClusterResponse) String() string {
 func (*ConfigureClusterResponse) ProtoMessage() {}
 
 func (x *ConfigureClusterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[55]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4144,7 +4295,7 @@ func (x *ConfigureClusterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureClusterResponse.ProtoReflect.Descriptor instead.
 func (*ConfigureClusterResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{55}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ConfigureClusterResponse) GetTargetFaultTolerance() uint32 {
@@ -4176,7 +4327,7 @@ type FinalizeUpgradeRequest struct {
 
 func (x *FinalizeUpgradeRequest) Reset() {
 	*x = FinalizeUpgradeRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[56]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4188,7 +4339,7 @@ func (x *FinalizeUpgradeRequest) String() string {
 func (*FinalizeUpgradeRequest) ProtoMessage() {}
 
 func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[56]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4201,7 +4352,7 @@ func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{56}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{59}
 }
 
 type FinalizeUpgradeResponse struct {
@@ -4216,7 +4367,7 @@ type FinalizeUpgradeResponse struct {
 
 func (x *FinalizeUpgradeResponse) Reset() {
 	*x = FinalizeUpgradeResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[57]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4228,7 +4379,7 @@ func (x *FinalizeUpgradeResponse) String() string {
 func (*FinalizeUpgradeResponse) ProtoMessage() {}
 
 func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[57]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4241,7 +4392,7 @@ func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeResponse.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{57}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *FinalizeUpgradeResponse) GetClusterVersion() uint32 {
@@ -4272,7 +4423,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[58]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4284,7 +4435,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[58]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4297,7 +4448,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{58}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *DrainNodeRequest) GetNodeId() uint64 {
@@ -4329,7 +4480,7 @@ type DrainNodeResponse struct {
 
 func (x *DrainNodeResponse) Reset() {
 	*x = DrainNodeResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[59]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4341,7 +4492,7 @@ func (x *DrainNodeResponse) String() string {
 func (*DrainNodeResponse) ProtoMessage() {}
 
 func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[59]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4354,7 +4505,7 @@ func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeResponse.ProtoReflect.Descriptor instead.
 func (*DrainNodeResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{59}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{62}
 }
 
 type RemoveNodeRequest struct {
@@ -4370,7 +4521,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[60]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4382,7 +4533,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[60]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4395,7 +4546,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{60}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *RemoveNodeRequest) GetNodeId() uint64 {
@@ -4427,7 +4578,7 @@ type RemoveNodeResponse struct {
 
 func (x *RemoveNodeResponse) Reset() {
 	*x = RemoveNodeResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[61]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4439,7 +4590,7 @@ func (x *RemoveNodeResponse) String() string {
 func (*RemoveNodeResponse) ProtoMessage() {}
 
 func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[61]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4452,7 +4603,7 @@ func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeResponse.ProtoReflect.Descriptor instead.
 func (*RemoveNodeResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{61}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{64}
 }
 
 type RecoverClusterRequest struct {
@@ -4465,7 +4616,7 @@ type RecoverClusterRequest struct {
 
 func (x *RecoverClusterRequest) Reset() {
 	*x = RecoverClusterRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[62]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4477,7 +4628,7 @@ func (x *RecoverClusterRequest) String() string {
 func (*RecoverClusterRequest) ProtoMessage() {}
 
 func (x *RecoverClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[62]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4490,7 +4641,7 @@ func (x *RecoverClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverClusterRequest.ProtoReflect.Descriptor instead.
 func (*RecoverClusterRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{62}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *RecoverClusterRequest) GetAbandonedVoters() []uint64 {
@@ -4519,7 +4670,7 @@ type RecoverClusterResponse struct {
 
 func (x *RecoverClusterResponse) Reset() {
 	*x = RecoverClusterResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[63]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4531,7 +4682,7 @@ func (x *RecoverClusterResponse) String() string {
 func (*RecoverClusterResponse) ProtoMessage() {}
 
 func (x *RecoverClusterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[63]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4544,7 +4695,7 @@ func (x *RecoverClusterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverClusterResponse.ProtoReflect.Descriptor instead.
 func (*RecoverClusterResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{63}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *RecoverClusterResponse) GetLeader() uint64 {
@@ -4603,7 +4754,7 @@ type VoterStatus struct {
 
 func (x *VoterStatus) Reset() {
 	*x = VoterStatus{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[64]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4615,7 +4766,7 @@ func (x *VoterStatus) String() string {
 func (*VoterStatus) ProtoMessage() {}
 
 func (x *VoterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[64]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4628,7 +4779,7 @@ func (x *VoterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoterStatus.ProtoReflect.Descriptor instead.
 func (*VoterStatus) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{64}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *VoterStatus) GetId() uint64 {
@@ -4683,7 +4834,7 @@ type BeginHistoryRequest struct {
 
 func (x *BeginHistoryRequest) Reset() {
 	*x = BeginHistoryRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[65]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4695,7 +4846,7 @@ func (x *BeginHistoryRequest) String() string {
 func (*BeginHistoryRequest) ProtoMessage() {}
 
 func (x *BeginHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[65]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4708,7 +4859,7 @@ func (x *BeginHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginHistoryRequest.ProtoReflect.Descriptor instead.
 func (*BeginHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{65}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *BeginHistoryRequest) GetId() uint64 {
@@ -4749,7 +4900,7 @@ type BeginHistoryResponse struct {
 
 func (x *BeginHistoryResponse) Reset() {
 	*x = BeginHistoryResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[66]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4761,7 +4912,7 @@ func (x *BeginHistoryResponse) String() string {
 func (*BeginHistoryResponse) ProtoMessage() {}
 
 func (x *BeginHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[66]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4774,7 +4925,7 @@ func (x *BeginHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginHistoryResponse.ProtoReflect.Descriptor instead.
 func (*BeginHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{66}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *BeginHistoryResponse) GetVersion() uint64 {
@@ -4796,7 +4947,7 @@ type ExportOutcomesRequest struct {
 
 func (x *ExportOutcomesRequest) Reset() {
 	*x = ExportOutcomesRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[67]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4808,7 +4959,7 @@ func (x *ExportOutcomesRequest) String() string {
 func (*ExportOutcomesRequest) ProtoMessage() {}
 
 func (x *ExportOutcomesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[67]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4821,7 +4972,7 @@ func (x *ExportOutcomesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportOutcomesRequest.ProtoReflect.Descriptor instead.
 func (*ExportOutcomesRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{67}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ExportOutcomesRequest) GetVersion() uint64 {
@@ -4850,7 +5001,7 @@ type ExportOutcomesResponse struct {
 
 func (x *ExportOutcomesResponse) Reset() {
 	*x = ExportOutcomesResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[68]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4862,7 +5013,7 @@ func (x *ExportOutcomesResponse) String() string {
 func (*ExportOutcomesResponse) ProtoMessage() {}
 
 func (x *ExportOutcomesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[68]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4875,7 +5026,7 @@ func (x *ExportOutcomesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportOutcomesResponse.ProtoReflect.Descriptor instead.
 func (*ExportOutcomesResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{68}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *ExportOutcomesResponse) GetPage() []byte {
@@ -4903,7 +5054,7 @@ type ImportOutcomesRequest struct {
 
 func (x *ImportOutcomesRequest) Reset() {
 	*x = ImportOutcomesRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[69]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4915,7 +5066,7 @@ func (x *ImportOutcomesRequest) String() string {
 func (*ImportOutcomesRequest) ProtoMessage() {}
 
 func (x *ImportOutcomesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[69]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4928,7 +5079,7 @@ func (x *ImportOutcomesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportOutcomesRequest.ProtoReflect.Descriptor instead.
 func (*ImportOutcomesRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{69}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *ImportOutcomesRequest) GetPage() []byte {
@@ -4953,7 +5104,7 @@ type ImportOutcomesResponse struct {
 
 func (x *ImportOutcomesResponse) Reset() {
 	*x = ImportOutcomesResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[70]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4965,7 +5116,7 @@ func (x *ImportOutcomesResponse) String() string {
 func (*ImportOutcomesResponse) ProtoMessage() {}
 
 func (x *ImportOutcomesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[70]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4978,7 +5129,7 @@ func (x *ImportOutcomesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportOutcomesResponse.ProtoReflect.Descriptor instead.
 func (*ImportOutcomesResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{70}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{73}
 }
 
 type SetRestoreFenceRequest struct {
@@ -4995,7 +5146,7 @@ type SetRestoreFenceRequest struct {
 
 func (x *SetRestoreFenceRequest) Reset() {
 	*x = SetRestoreFenceRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[71]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5007,7 +5158,7 @@ func (x *SetRestoreFenceRequest) String() string {
 func (*SetRestoreFenceRequest) ProtoMessage() {}
 
 func (x *SetRestoreFenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[71]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5020,7 +5171,7 @@ func (x *SetRestoreFenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRestoreFenceRequest.ProtoReflect.Descriptor instead.
 func (*SetRestoreFenceRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{71}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *SetRestoreFenceRequest) GetPrefix() string {
@@ -5054,7 +5205,7 @@ type SetRestoreFenceResponse struct {
 
 func (x *SetRestoreFenceResponse) Reset() {
 	*x = SetRestoreFenceResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[72]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5066,7 +5217,7 @@ func (x *SetRestoreFenceResponse) String() string {
 func (*SetRestoreFenceResponse) ProtoMessage() {}
 
 func (x *SetRestoreFenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[72]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5079,7 +5230,7 @@ func (x *SetRestoreFenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRestoreFenceResponse.ProtoReflect.Descriptor instead.
 func (*SetRestoreFenceResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{72}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *SetRestoreFenceResponse) GetWasActive() bool {
@@ -5386,7 +5537,15 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"lastShared\x12#\n" +
 	"\rlast_assigned\x18\x02 \x01(\x04R\flastAssigned\x12\x10\n" +
 	"\x03end\x18\x03 \x01(\x04R\x03end\x12\x17\n" +
-	"\atime_ms\x18\x04 \x01(\x04R\x06timeMs\"\x93\x02\n" +
+	"\atime_ms\x18\x04 \x01(\x04R\x06timeMs\"\x1a\n" +
+	"\x18ListRepeatedTimesRequest\"c\n" +
+	"\x19ListRepeatedTimesResponse\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12,\n" +
+	"\x05times\x18\x02 \x03(\v2\x16.quire.v1.RepeatedTimeR\x05times\"e\n" +
+	"\fRepeatedTime\x12\x19\n" +
+	"\bfirst_ms\x18\x01 \x01(\x04R\afirstMs\x12\x17\n" +
+	"\alast_ms\x18\x02 \x01(\x04R\x06lastMs\x12!\n" +
+	"\flast_version\x18\x03 \x01(\x04R\vlastVersion\"\x93\x02\n" +
 	"\fRepairStatus\x120\n" +
 	"\x14degraded_shard_count\x18\x01 \x01(\x04R\x12degradedShardCount\x129\n" +
 	"\x19degraded_blob_group_count\x18\x02 \x01(\x04R\x16degradedBlobGroupCount\x126\n" +
@@ -5504,7 +5663,7 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"GetOutcome\x12\x1b.quire.v1.GetOutcomeRequest\x1a\x1c.quire.v1.GetOutcomeResponse\x12S\n" +
 	"\x0eResolveOutcome\x12\x1f.quire.v1.ResolveOutcomeRequest\x1a .quire.v1.ResolveOutcomeResponse\x12J\n" +
 	"\vPinSnapshot\x12\x1c.quire.v1.PinSnapshotRequest\x1a\x1d.quire.v1.PinSnapshotResponse\x12P\n" +
-	"\rUnpinSnapshot\x12\x1e.quire.v1.UnpinSnapshotRequest\x1a\x1f.quire.v1.UnpinSnapshotResponse2\xee\a\n" +
+	"\rUnpinSnapshot\x12\x1e.quire.v1.UnpinSnapshotRequest\x1a\x1f.quire.v1.UnpinSnapshotResponse2\xcc\b\n" +
 	"\x0eClusterService\x12J\n" +
 	"\vInitCluster\x12\x1c.quire.v1.InitClusterRequest\x1a\x1d.quire.v1.InitClusterResponse\x12M\n" +
 	"\fGetEndpoints\x12\x1d.quire.v1.GetEndpointsRequest\x1a\x1e.quire.v1.GetEndpointsResponse\x12Y\n" +
@@ -5517,7 +5676,8 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\x0eRecoverCluster\x12\x1f.quire.v1.RecoverClusterRequest\x1a .quire.v1.RecoverClusterResponse\x12M\n" +
 	"\fBeginHistory\x12\x1d.quire.v1.BeginHistoryRequest\x1a\x1e.quire.v1.BeginHistoryResponse\x12S\n" +
 	"\x0eExportOutcomes\x12\x1f.quire.v1.ExportOutcomesRequest\x1a .quire.v1.ExportOutcomesResponse\x12S\n" +
-	"\x0eImportOutcomes\x12\x1f.quire.v1.ImportOutcomesRequest\x1a .quire.v1.ImportOutcomesResponse\x12V\n" +
+	"\x0eImportOutcomes\x12\x1f.quire.v1.ImportOutcomesRequest\x1a .quire.v1.ImportOutcomesResponse\x12\\\n" +
+	"\x11ListRepeatedTimes\x12\".quire.v1.ListRepeatedTimesRequest\x1a#.quire.v1.ListRepeatedTimesResponse\x12V\n" +
 	"\x0fSetRestoreFence\x12 .quire.v1.SetRestoreFenceRequest\x1a!.quire.v1.SetRestoreFenceResponseB7Z5github.com/palisade-docs/quire/proto/quire/v1;quirev1b\x06proto3"
 
 var (
@@ -5532,87 +5692,90 @@ func file_proto_quire_v1_quire_proto_rawDescGZIP() []byte {
 	return file_proto_quire_v1_quire_proto_rawDescData
 }
 
-var file_proto_quire_v1_quire_proto_msgTypes = make([]protoimpl.MessageInfo, 76)
+var file_proto_quire_v1_quire_proto_msgTypes = make([]protoimpl.MessageInfo, 79)
 var file_proto_quire_v1_quire_proto_goTypes = []any{
-	(*ErrorDetail)(nil),              // 0: quire.v1.ErrorDetail
-	(*KeyRange)(nil),                 // 1: quire.v1.KeyRange
-	(*ObjectInfo)(nil),               // 2: quire.v1.ObjectInfo
-	(*ReadRequest)(nil),              // 3: quire.v1.ReadRequest
-	(*Get)(nil),                      // 4: quire.v1.Get
-	(*List)(nil),                     // 5: quire.v1.List
-	(*ReadResponse)(nil),             // 6: quire.v1.ReadResponse
-	(*GetResult)(nil),                // 7: quire.v1.GetResult
-	(*ListResult)(nil),               // 8: quire.v1.ListResult
-	(*ChildPrefix)(nil),              // 9: quire.v1.ChildPrefix
-	(*ReadBodyRequest)(nil),          // 10: quire.v1.ReadBodyRequest
-	(*ReadBodyResponse)(nil),         // 11: quire.v1.ReadBodyResponse
-	(*UploadPartRequest)(nil),        // 12: quire.v1.UploadPartRequest
-	(*UploadPartResponse)(nil),       // 13: quire.v1.UploadPartResponse
-	(*FinishUploadRequest)(nil),      // 14: quire.v1.FinishUploadRequest
-	(*FinishUploadResponse)(nil),     // 15: quire.v1.FinishUploadResponse
-	(*RenewUploadRequest)(nil),       // 16: quire.v1.RenewUploadRequest
-	(*RenewUploadResponse)(nil),      // 17: quire.v1.RenewUploadResponse
-	(*CommitRequest)(nil),            // 18: quire.v1.CommitRequest
-	(*WriteGroup)(nil),               // 19: quire.v1.WriteGroup
-	(*ReadDependency)(nil),           // 20: quire.v1.ReadDependency
-	(*Write)(nil),                    // 21: quire.v1.Write
-	(*Put)(nil),                      // 22: quire.v1.Put
-	(*Delete)(nil),                   // 23: quire.v1.Delete
-	(*Transfer)(nil),                 // 24: quire.v1.Transfer
-	(*Attributes)(nil),               // 25: quire.v1.Attributes
-	(*Outcome)(nil),                  // 26: quire.v1.Outcome
-	(*CommitResponse)(nil),           // 27: quire.v1.CommitResponse
-	(*Contention)(nil),               // 28: quire.v1.Contention
-	(*TakeTurnRequest)(nil),          // 29: quire.v1.TakeTurnRequest
-	(*TakeTurnResponse)(nil),         // 30: quire.v1.TakeTurnResponse
-	(*ConfirmSnapshotRequest)(nil),   // 31: quire.v1.ConfirmSnapshotRequest
-	(*ConfirmSnapshotResponse)(nil),  // 32: quire.v1.ConfirmSnapshotResponse
-	(*EndTurnRequest)(nil),           // 33: quire.v1.EndTurnRequest
-	(*EndTurnResponse)(nil),          // 34: quire.v1.EndTurnResponse
-	(*GetOutcomeRequest)(nil),        // 35: quire.v1.GetOutcomeRequest
-	(*GetOutcomeResponse)(nil),       // 36: quire.v1.GetOutcomeResponse
-	(*ResolveOutcomeRequest)(nil),    // 37: quire.v1.ResolveOutcomeRequest
-	(*ResolveOutcomeResponse)(nil),   // 38: quire.v1.ResolveOutcomeResponse
-	(*PinSnapshotRequest)(nil),       // 39: quire.v1.PinSnapshotRequest
-	(*PinSnapshotResponse)(nil),      // 40: quire.v1.PinSnapshotResponse
-	(*UnpinSnapshotRequest)(nil),     // 41: quire.v1.UnpinSnapshotRequest
-	(*UnpinSnapshotResponse)(nil),    // 42: quire.v1.UnpinSnapshotResponse
-	(*InitClusterRequest)(nil),       // 43: quire.v1.InitClusterRequest
-	(*ClusterSettings)(nil),          // 44: quire.v1.ClusterSettings
-	(*InitClusterResponse)(nil),      // 45: quire.v1.InitClusterResponse
-	(*GetEndpointsRequest)(nil),      // 46: quire.v1.GetEndpointsRequest
-	(*GetEndpointsResponse)(nil),     // 47: quire.v1.GetEndpointsResponse
-	(*Endpoint)(nil),                 // 48: quire.v1.Endpoint
-	(*GetClusterStatusRequest)(nil),  // 49: quire.v1.GetClusterStatusRequest
-	(*GetClusterStatusResponse)(nil), // 50: quire.v1.GetClusterStatusResponse
-	(*VersionGap)(nil),               // 51: quire.v1.VersionGap
-	(*RepairStatus)(nil),             // 52: quire.v1.RepairStatus
-	(*NodeStatus)(nil),               // 53: quire.v1.NodeStatus
-	(*ConfigureClusterRequest)(nil),  // 54: quire.v1.ConfigureClusterRequest
-	(*ConfigureClusterResponse)(nil), // 55: quire.v1.ConfigureClusterResponse
-	(*FinalizeUpgradeRequest)(nil),   // 56: quire.v1.FinalizeUpgradeRequest
-	(*FinalizeUpgradeResponse)(nil),  // 57: quire.v1.FinalizeUpgradeResponse
-	(*DrainNodeRequest)(nil),         // 58: quire.v1.DrainNodeRequest
-	(*DrainNodeResponse)(nil),        // 59: quire.v1.DrainNodeResponse
-	(*RemoveNodeRequest)(nil),        // 60: quire.v1.RemoveNodeRequest
-	(*RemoveNodeResponse)(nil),       // 61: quire.v1.RemoveNodeResponse
-	(*RecoverClusterRequest)(nil),    // 62: quire.v1.RecoverClusterRequest
-	(*RecoverClusterResponse)(nil),   // 63: quire.v1.RecoverClusterResponse
-	(*VoterStatus)(nil),              // 64: quire.v1.VoterStatus
-	(*BeginHistoryRequest)(nil),      // 65: quire.v1.BeginHistoryRequest
-	(*BeginHistoryResponse)(nil),     // 66: quire.v1.BeginHistoryResponse
-	(*ExportOutcomesRequest)(nil),    // 67: quire.v1.ExportOutcomesRequest
-	(*ExportOutcomesResponse)(nil),   // 68: quire.v1.ExportOutcomesResponse
-	(*ImportOutcomesRequest)(nil),    // 69: quire.v1.ImportOutcomesRequest
-	(*ImportOutcomesResponse)(nil),   // 70: quire.v1.ImportOutcomesResponse
-	(*SetRestoreFenceRequest)(nil),   // 71: quire.v1.SetRestoreFenceRequest
-	(*SetRestoreFenceResponse)(nil),  // 72: quire.v1.SetRestoreFenceResponse
-	nil,                              // 73: quire.v1.ObjectInfo.MetadataEntry
-	nil,                              // 74: quire.v1.Put.MetadataEntry
-	nil,                              // 75: quire.v1.Attributes.MetadataEntry
+	(*ErrorDetail)(nil),               // 0: quire.v1.ErrorDetail
+	(*KeyRange)(nil),                  // 1: quire.v1.KeyRange
+	(*ObjectInfo)(nil),                // 2: quire.v1.ObjectInfo
+	(*ReadRequest)(nil),               // 3: quire.v1.ReadRequest
+	(*Get)(nil),                       // 4: quire.v1.Get
+	(*List)(nil),                      // 5: quire.v1.List
+	(*ReadResponse)(nil),              // 6: quire.v1.ReadResponse
+	(*GetResult)(nil),                 // 7: quire.v1.GetResult
+	(*ListResult)(nil),                // 8: quire.v1.ListResult
+	(*ChildPrefix)(nil),               // 9: quire.v1.ChildPrefix
+	(*ReadBodyRequest)(nil),           // 10: quire.v1.ReadBodyRequest
+	(*ReadBodyResponse)(nil),          // 11: quire.v1.ReadBodyResponse
+	(*UploadPartRequest)(nil),         // 12: quire.v1.UploadPartRequest
+	(*UploadPartResponse)(nil),        // 13: quire.v1.UploadPartResponse
+	(*FinishUploadRequest)(nil),       // 14: quire.v1.FinishUploadRequest
+	(*FinishUploadResponse)(nil),      // 15: quire.v1.FinishUploadResponse
+	(*RenewUploadRequest)(nil),        // 16: quire.v1.RenewUploadRequest
+	(*RenewUploadResponse)(nil),       // 17: quire.v1.RenewUploadResponse
+	(*CommitRequest)(nil),             // 18: quire.v1.CommitRequest
+	(*WriteGroup)(nil),                // 19: quire.v1.WriteGroup
+	(*ReadDependency)(nil),            // 20: quire.v1.ReadDependency
+	(*Write)(nil),                     // 21: quire.v1.Write
+	(*Put)(nil),                       // 22: quire.v1.Put
+	(*Delete)(nil),                    // 23: quire.v1.Delete
+	(*Transfer)(nil),                  // 24: quire.v1.Transfer
+	(*Attributes)(nil),                // 25: quire.v1.Attributes
+	(*Outcome)(nil),                   // 26: quire.v1.Outcome
+	(*CommitResponse)(nil),            // 27: quire.v1.CommitResponse
+	(*Contention)(nil),                // 28: quire.v1.Contention
+	(*TakeTurnRequest)(nil),           // 29: quire.v1.TakeTurnRequest
+	(*TakeTurnResponse)(nil),          // 30: quire.v1.TakeTurnResponse
+	(*ConfirmSnapshotRequest)(nil),    // 31: quire.v1.ConfirmSnapshotRequest
+	(*ConfirmSnapshotResponse)(nil),   // 32: quire.v1.ConfirmSnapshotResponse
+	(*EndTurnRequest)(nil),            // 33: quire.v1.EndTurnRequest
+	(*EndTurnResponse)(nil),           // 34: quire.v1.EndTurnResponse
+	(*GetOutcomeRequest)(nil),         // 35: quire.v1.GetOutcomeRequest
+	(*GetOutcomeResponse)(nil),        // 36: quire.v1.GetOutcomeResponse
+	(*ResolveOutcomeRequest)(nil),     // 37: quire.v1.ResolveOutcomeRequest
+	(*ResolveOutcomeResponse)(nil),    // 38: quire.v1.ResolveOutcomeResponse
+	(*PinSnapshotRequest)(nil),        // 39: quire.v1.PinSnapshotRequest
+	(*PinSnapshotResponse)(nil),       // 40: quire.v1.PinSnapshotResponse
+	(*UnpinSnapshotRequest)(nil),      // 41: quire.v1.UnpinSnapshotRequest
+	(*UnpinSnapshotResponse)(nil),     // 42: quire.v1.UnpinSnapshotResponse
+	(*InitClusterRequest)(nil),        // 43: quire.v1.InitClusterRequest
+	(*ClusterSettings)(nil),           // 44: quire.v1.ClusterSettings
+	(*InitClusterResponse)(nil),       // 45: quire.v1.InitClusterResponse
+	(*GetEndpointsRequest)(nil),       // 46: quire.v1.GetEndpointsRequest
+	(*GetEndpointsResponse)(nil),      // 47: quire.v1.GetEndpointsResponse
+	(*Endpoint)(nil),                  // 48: quire.v1.Endpoint
+	(*GetClusterStatusRequest)(nil),   // 49: quire.v1.GetClusterStatusRequest
+	(*GetClusterStatusResponse)(nil),  // 50: quire.v1.GetClusterStatusResponse
+	(*VersionGap)(nil),                // 51: quire.v1.VersionGap
+	(*ListRepeatedTimesRequest)(nil),  // 52: quire.v1.ListRepeatedTimesRequest
+	(*ListRepeatedTimesResponse)(nil), // 53: quire.v1.ListRepeatedTimesResponse
+	(*RepeatedTime)(nil),              // 54: quire.v1.RepeatedTime
+	(*RepairStatus)(nil),              // 55: quire.v1.RepairStatus
+	(*NodeStatus)(nil),                // 56: quire.v1.NodeStatus
+	(*ConfigureClusterRequest)(nil),   // 57: quire.v1.ConfigureClusterRequest
+	(*ConfigureClusterResponse)(nil),  // 58: quire.v1.ConfigureClusterResponse
+	(*FinalizeUpgradeRequest)(nil),    // 59: quire.v1.FinalizeUpgradeRequest
+	(*FinalizeUpgradeResponse)(nil),   // 60: quire.v1.FinalizeUpgradeResponse
+	(*DrainNodeRequest)(nil),          // 61: quire.v1.DrainNodeRequest
+	(*DrainNodeResponse)(nil),         // 62: quire.v1.DrainNodeResponse
+	(*RemoveNodeRequest)(nil),         // 63: quire.v1.RemoveNodeRequest
+	(*RemoveNodeResponse)(nil),        // 64: quire.v1.RemoveNodeResponse
+	(*RecoverClusterRequest)(nil),     // 65: quire.v1.RecoverClusterRequest
+	(*RecoverClusterResponse)(nil),    // 66: quire.v1.RecoverClusterResponse
+	(*VoterStatus)(nil),               // 67: quire.v1.VoterStatus
+	(*BeginHistoryRequest)(nil),       // 68: quire.v1.BeginHistoryRequest
+	(*BeginHistoryResponse)(nil),      // 69: quire.v1.BeginHistoryResponse
+	(*ExportOutcomesRequest)(nil),     // 70: quire.v1.ExportOutcomesRequest
+	(*ExportOutcomesResponse)(nil),    // 71: quire.v1.ExportOutcomesResponse
+	(*ImportOutcomesRequest)(nil),     // 72: quire.v1.ImportOutcomesRequest
+	(*ImportOutcomesResponse)(nil),    // 73: quire.v1.ImportOutcomesResponse
+	(*SetRestoreFenceRequest)(nil),    // 74: quire.v1.SetRestoreFenceRequest
+	(*SetRestoreFenceResponse)(nil),   // 75: quire.v1.SetRestoreFenceResponse
+	nil,                               // 76: quire.v1.ObjectInfo.MetadataEntry
+	nil,                               // 77: quire.v1.Put.MetadataEntry
+	nil,                               // 78: quire.v1.Attributes.MetadataEntry
 }
 var file_proto_quire_v1_quire_proto_depIdxs = []int32{
-	73, // 0: quire.v1.ObjectInfo.metadata:type_name -> quire.v1.ObjectInfo.MetadataEntry
+	76, // 0: quire.v1.ObjectInfo.metadata:type_name -> quire.v1.ObjectInfo.MetadataEntry
 	4,  // 1: quire.v1.ReadRequest.gets:type_name -> quire.v1.Get
 	5,  // 2: quire.v1.ReadRequest.lists:type_name -> quire.v1.List
 	7,  // 3: quire.v1.ReadResponse.gets:type_name -> quire.v1.GetResult
@@ -5629,9 +5792,9 @@ var file_proto_quire_v1_quire_proto_depIdxs = []int32{
 	23, // 14: quire.v1.Write.delete:type_name -> quire.v1.Delete
 	24, // 15: quire.v1.Write.move:type_name -> quire.v1.Transfer
 	24, // 16: quire.v1.Write.copy:type_name -> quire.v1.Transfer
-	74, // 17: quire.v1.Put.metadata:type_name -> quire.v1.Put.MetadataEntry
+	77, // 17: quire.v1.Put.metadata:type_name -> quire.v1.Put.MetadataEntry
 	25, // 18: quire.v1.Transfer.attributes:type_name -> quire.v1.Attributes
-	75, // 19: quire.v1.Attributes.metadata:type_name -> quire.v1.Attributes.MetadataEntry
+	78, // 19: quire.v1.Attributes.metadata:type_name -> quire.v1.Attributes.MetadataEntry
 	26, // 20: quire.v1.CommitResponse.outcome:type_name -> quire.v1.Outcome
 	1,  // 21: quire.v1.CommitResponse.conflict_range:type_name -> quire.v1.KeyRange
 	28, // 22: quire.v1.CommitResponse.contention:type_name -> quire.v1.Contention
@@ -5639,68 +5802,71 @@ var file_proto_quire_v1_quire_proto_depIdxs = []int32{
 	26, // 24: quire.v1.ResolveOutcomeResponse.outcome:type_name -> quire.v1.Outcome
 	44, // 25: quire.v1.InitClusterRequest.settings:type_name -> quire.v1.ClusterSettings
 	48, // 26: quire.v1.GetEndpointsResponse.endpoints:type_name -> quire.v1.Endpoint
-	53, // 27: quire.v1.GetClusterStatusResponse.nodes:type_name -> quire.v1.NodeStatus
-	52, // 28: quire.v1.GetClusterStatusResponse.repair:type_name -> quire.v1.RepairStatus
+	56, // 27: quire.v1.GetClusterStatusResponse.nodes:type_name -> quire.v1.NodeStatus
+	55, // 28: quire.v1.GetClusterStatusResponse.repair:type_name -> quire.v1.RepairStatus
 	44, // 29: quire.v1.GetClusterStatusResponse.settings:type_name -> quire.v1.ClusterSettings
 	51, // 30: quire.v1.GetClusterStatusResponse.version_gaps:type_name -> quire.v1.VersionGap
-	44, // 31: quire.v1.ConfigureClusterRequest.settings:type_name -> quire.v1.ClusterSettings
-	44, // 32: quire.v1.ConfigureClusterResponse.settings:type_name -> quire.v1.ClusterSettings
-	64, // 33: quire.v1.RecoverClusterResponse.voters:type_name -> quire.v1.VoterStatus
-	3,  // 34: quire.v1.StoreService.Read:input_type -> quire.v1.ReadRequest
-	10, // 35: quire.v1.StoreService.ReadBody:input_type -> quire.v1.ReadBodyRequest
-	12, // 36: quire.v1.StoreService.UploadPart:input_type -> quire.v1.UploadPartRequest
-	14, // 37: quire.v1.StoreService.FinishUpload:input_type -> quire.v1.FinishUploadRequest
-	16, // 38: quire.v1.StoreService.RenewUpload:input_type -> quire.v1.RenewUploadRequest
-	18, // 39: quire.v1.StoreService.Commit:input_type -> quire.v1.CommitRequest
-	29, // 40: quire.v1.StoreService.TakeTurn:input_type -> quire.v1.TakeTurnRequest
-	33, // 41: quire.v1.StoreService.EndTurn:input_type -> quire.v1.EndTurnRequest
-	31, // 42: quire.v1.StoreService.ConfirmSnapshot:input_type -> quire.v1.ConfirmSnapshotRequest
-	35, // 43: quire.v1.StoreService.GetOutcome:input_type -> quire.v1.GetOutcomeRequest
-	37, // 44: quire.v1.StoreService.ResolveOutcome:input_type -> quire.v1.ResolveOutcomeRequest
-	39, // 45: quire.v1.StoreService.PinSnapshot:input_type -> quire.v1.PinSnapshotRequest
-	41, // 46: quire.v1.StoreService.UnpinSnapshot:input_type -> quire.v1.UnpinSnapshotRequest
-	43, // 47: quire.v1.ClusterService.InitCluster:input_type -> quire.v1.InitClusterRequest
-	46, // 48: quire.v1.ClusterService.GetEndpoints:input_type -> quire.v1.GetEndpointsRequest
-	49, // 49: quire.v1.ClusterService.GetClusterStatus:input_type -> quire.v1.GetClusterStatusRequest
-	54, // 50: quire.v1.ClusterService.ConfigureCluster:input_type -> quire.v1.ConfigureClusterRequest
-	56, // 51: quire.v1.ClusterService.FinalizeUpgrade:input_type -> quire.v1.FinalizeUpgradeRequest
-	58, // 52: quire.v1.ClusterService.DrainNode:input_type -> quire.v1.DrainNodeRequest
-	60, // 53: quire.v1.ClusterService.RemoveNode:input_type -> quire.v1.RemoveNodeRequest
-	62, // 54: quire.v1.ClusterService.RecoverCluster:input_type -> quire.v1.RecoverClusterRequest
-	65, // 55: quire.v1.ClusterService.BeginHistory:input_type -> quire.v1.BeginHistoryRequest
-	67, // 56: quire.v1.ClusterService.ExportOutcomes:input_type -> quire.v1.ExportOutcomesRequest
-	69, // 57: quire.v1.ClusterService.ImportOutcomes:input_type -> quire.v1.ImportOutcomesRequest
-	71, // 58: quire.v1.ClusterService.SetRestoreFence:input_type -> quire.v1.SetRestoreFenceRequest
-	6,  // 59: quire.v1.StoreService.Read:output_type -> quire.v1.ReadResponse
-	11, // 60: quire.v1.StoreService.ReadBody:output_type -> quire.v1.ReadBodyResponse
-	13, // 61: quire.v1.StoreService.UploadPart:output_type -> quire.v1.UploadPartResponse
-	15, // 62: quire.v1.StoreService.FinishUpload:output_type -> quire.v1.FinishUploadResponse
-	17, // 63: quire.v1.StoreService.RenewUpload:output_type -> quire.v1.RenewUploadResponse
-	27, // 64: quire.v1.StoreService.Commit:output_type -> quire.v1.CommitResponse
-	30, // 65: quire.v1.StoreService.TakeTurn:output_type -> quire.v1.TakeTurnResponse
-	34, // 66: quire.v1.StoreService.EndTurn:output_type -> quire.v1.EndTurnResponse
-	32, // 67: quire.v1.StoreService.ConfirmSnapshot:output_type -> quire.v1.ConfirmSnapshotResponse
-	36, // 68: quire.v1.StoreService.GetOutcome:output_type -> quire.v1.GetOutcomeResponse
-	38, // 69: quire.v1.StoreService.ResolveOutcome:output_type -> quire.v1.ResolveOutcomeResponse
-	40, // 70: quire.v1.StoreService.PinSnapshot:output_type -> quire.v1.PinSnapshotResponse
-	42, // 71: quire.v1.StoreService.UnpinSnapshot:output_type -> quire.v1.UnpinSnapshotResponse
-	45, // 72: quire.v1.ClusterService.InitCluster:output_type -> quire.v1.InitClusterResponse
-	47, // 73: quire.v1.ClusterService.GetEndpoints:output_type -> quire.v1.GetEndpointsResponse
-	50, // 74: quire.v1.ClusterService.GetClusterStatus:output_type -> quire.v1.GetClusterStatusResponse
-	55, // 75: quire.v1.ClusterService.ConfigureCluster:output_type -> quire.v1.ConfigureClusterResponse
-	57, // 76: quire.v1.ClusterService.FinalizeUpgrade:output_type -> quire.v1.FinalizeUpgradeResponse
-	59, // 77: quire.v1.ClusterService.DrainNode:output_type -> quire.v1.DrainNodeResponse
-	61, // 78: quire.v1.ClusterService.RemoveNode:output_type -> quire.v1.RemoveNodeResponse
-	63, // 79: quire.v1.ClusterService.RecoverCluster:output_type -> quire.v1.RecoverClusterResponse
-	66, // 80: quire.v1.ClusterService.BeginHistory:output_type -> quire.v1.BeginHistoryResponse
-	68, // 81: quire.v1.ClusterService.ExportOutcomes:output_type -> quire.v1.ExportOutcomesResponse
-	70, // 82: quire.v1.ClusterService.ImportOutcomes:output_type -> quire.v1.ImportOutcomesResponse
-	72, // 83: quire.v1.ClusterService.SetRestoreFence:output_type -> quire.v1.SetRestoreFenceResponse
-	59, // [59:84] is the sub-list for method output_type
-	34, // [34:59] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	54, // 31: quire.v1.ListRepeatedTimesResponse.times:type_name -> quire.v1.RepeatedTime
+	44, // 32: quire.v1.ConfigureClusterRequest.settings:type_name -> quire.v1.ClusterSettings
+	44, // 33: quire.v1.ConfigureClusterResponse.settings:type_name -> quire.v1.ClusterSettings
+	67, // 34: quire.v1.RecoverClusterResponse.voters:type_name -> quire.v1.VoterStatus
+	3,  // 35: quire.v1.StoreService.Read:input_type -> quire.v1.ReadRequest
+	10, // 36: quire.v1.StoreService.ReadBody:input_type -> quire.v1.ReadBodyRequest
+	12, // 37: quire.v1.StoreService.UploadPart:input_type -> quire.v1.UploadPartRequest
+	14, // 38: quire.v1.StoreService.FinishUpload:input_type -> quire.v1.FinishUploadRequest
+	16, // 39: quire.v1.StoreService.RenewUpload:input_type -> quire.v1.RenewUploadRequest
+	18, // 40: quire.v1.StoreService.Commit:input_type -> quire.v1.CommitRequest
+	29, // 41: quire.v1.StoreService.TakeTurn:input_type -> quire.v1.TakeTurnRequest
+	33, // 42: quire.v1.StoreService.EndTurn:input_type -> quire.v1.EndTurnRequest
+	31, // 43: quire.v1.StoreService.ConfirmSnapshot:input_type -> quire.v1.ConfirmSnapshotRequest
+	35, // 44: quire.v1.StoreService.GetOutcome:input_type -> quire.v1.GetOutcomeRequest
+	37, // 45: quire.v1.StoreService.ResolveOutcome:input_type -> quire.v1.ResolveOutcomeRequest
+	39, // 46: quire.v1.StoreService.PinSnapshot:input_type -> quire.v1.PinSnapshotRequest
+	41, // 47: quire.v1.StoreService.UnpinSnapshot:input_type -> quire.v1.UnpinSnapshotRequest
+	43, // 48: quire.v1.ClusterService.InitCluster:input_type -> quire.v1.InitClusterRequest
+	46, // 49: quire.v1.ClusterService.GetEndpoints:input_type -> quire.v1.GetEndpointsRequest
+	49, // 50: quire.v1.ClusterService.GetClusterStatus:input_type -> quire.v1.GetClusterStatusRequest
+	57, // 51: quire.v1.ClusterService.ConfigureCluster:input_type -> quire.v1.ConfigureClusterRequest
+	59, // 52: quire.v1.ClusterService.FinalizeUpgrade:input_type -> quire.v1.FinalizeUpgradeRequest
+	61, // 53: quire.v1.ClusterService.DrainNode:input_type -> quire.v1.DrainNodeRequest
+	63, // 54: quire.v1.ClusterService.RemoveNode:input_type -> quire.v1.RemoveNodeRequest
+	65, // 55: quire.v1.ClusterService.RecoverCluster:input_type -> quire.v1.RecoverClusterRequest
+	68, // 56: quire.v1.ClusterService.BeginHistory:input_type -> quire.v1.BeginHistoryRequest
+	70, // 57: quire.v1.ClusterService.ExportOutcomes:input_type -> quire.v1.ExportOutcomesRequest
+	72, // 58: quire.v1.ClusterService.ImportOutcomes:input_type -> quire.v1.ImportOutcomesRequest
+	52, // 59: quire.v1.ClusterService.ListRepeatedTimes:input_type -> quire.v1.ListRepeatedTimesRequest
+	74, // 60: quire.v1.ClusterService.SetRestoreFence:input_type -> quire.v1.SetRestoreFenceRequest
+	6,  // 61: quire.v1.StoreService.Read:output_type -> quire.v1.ReadResponse
+	11, // 62: quire.v1.StoreService.ReadBody:output_type -> quire.v1.ReadBodyResponse
+	13, // 63: quire.v1.StoreService.UploadPart:output_type -> quire.v1.UploadPartResponse
+	15, // 64: quire.v1.StoreService.FinishUpload:output_type -> quire.v1.FinishUploadResponse
+	17, // 65: quire.v1.StoreService.RenewUpload:output_type -> quire.v1.RenewUploadResponse
+	27, // 66: quire.v1.StoreService.Commit:output_type -> quire.v1.CommitResponse
+	30, // 67: quire.v1.StoreService.TakeTurn:output_type -> quire.v1.TakeTurnResponse
+	34, // 68: quire.v1.StoreService.EndTurn:output_type -> quire.v1.EndTurnResponse
+	32, // 69: quire.v1.StoreService.ConfirmSnapshot:output_type -> quire.v1.ConfirmSnapshotResponse
+	36, // 70: quire.v1.StoreService.GetOutcome:output_type -> quire.v1.GetOutcomeResponse
+	38, // 71: quire.v1.StoreService.ResolveOutcome:output_type -> quire.v1.ResolveOutcomeResponse
+	40, // 72: quire.v1.StoreService.PinSnapshot:output_type -> quire.v1.PinSnapshotResponse
+	42, // 73: quire.v1.StoreService.UnpinSnapshot:output_type -> quire.v1.UnpinSnapshotResponse
+	45, // 74: quire.v1.ClusterService.InitCluster:output_type -> quire.v1.InitClusterResponse
+	47, // 75: quire.v1.ClusterService.GetEndpoints:output_type -> quire.v1.GetEndpointsResponse
+	50, // 76: quire.v1.ClusterService.GetClusterStatus:output_type -> quire.v1.GetClusterStatusResponse
+	58, // 77: quire.v1.ClusterService.ConfigureCluster:output_type -> quire.v1.ConfigureClusterResponse
+	60, // 78: quire.v1.ClusterService.FinalizeUpgrade:output_type -> quire.v1.FinalizeUpgradeResponse
+	62, // 79: quire.v1.ClusterService.DrainNode:output_type -> quire.v1.DrainNodeResponse
+	64, // 80: quire.v1.ClusterService.RemoveNode:output_type -> quire.v1.RemoveNodeResponse
+	66, // 81: quire.v1.ClusterService.RecoverCluster:output_type -> quire.v1.RecoverClusterResponse
+	69, // 82: quire.v1.ClusterService.BeginHistory:output_type -> quire.v1.BeginHistoryResponse
+	71, // 83: quire.v1.ClusterService.ExportOutcomes:output_type -> quire.v1.ExportOutcomesResponse
+	73, // 84: quire.v1.ClusterService.ImportOutcomes:output_type -> quire.v1.ImportOutcomesResponse
+	53, // 85: quire.v1.ClusterService.ListRepeatedTimes:output_type -> quire.v1.ListRepeatedTimesResponse
+	75, // 86: quire.v1.ClusterService.SetRestoreFence:output_type -> quire.v1.SetRestoreFenceResponse
+	61, // [61:87] is the sub-list for method output_type
+	35, // [35:61] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_proto_quire_v1_quire_proto_init() }
@@ -5722,14 +5888,14 @@ func file_proto_quire_v1_quire_proto_init() {
 		(*Write_Copy)(nil),
 	}
 	file_proto_quire_v1_quire_proto_msgTypes[43].OneofWrappers = []any{}
-	file_proto_quire_v1_quire_proto_msgTypes[54].OneofWrappers = []any{}
+	file_proto_quire_v1_quire_proto_msgTypes[57].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_quire_v1_quire_proto_rawDesc), len(file_proto_quire_v1_quire_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   76,
+			NumMessages:   79,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -579,8 +579,10 @@ type State struct {
 	NextPinSummary []*topologypb.Pin `protobuf:"bytes,12,rep,name=next_pin_summary,json=nextPinSummary,proto3" json:"next_pin_summary,omitempty"`
 	// The version and the range at which the sweep continues. Unset between sweeps.
 	PinSweepCursor *topologypb.Pin `protobuf:"bytes,13,opt,name=pin_sweep_cursor,json=pinSweepCursor,proto3" json:"pin_sweep_cursor,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// In the order of versions.
+	ClockSpans    []*ClockSpan `protobuf:"bytes,60,rep,name=clock_spans,json=clockSpans,proto3" json:"clock_spans,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -711,6 +713,83 @@ func (x *State) GetPinSweepCursor() *topologypb.Pin {
 	return nil
 }
 
+func (x *State) GetClockSpans() []*ClockSpan {
+	if x != nil {
+		return x.ClockSpans
+	}
+	return nil
+}
+
+// ClockSpan holds the wall times of consecutive commits, between which the clocks did not step back.
+type ClockSpan struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	FirstMs     uint64                 `protobuf:"varint,1,opt,name=first_ms,json=firstMs,proto3" json:"first_ms,omitempty"`
+	LastMs      uint64                 `protobuf:"varint,2,opt,name=last_ms,json=lastMs,proto3" json:"last_ms,omitempty"`
+	LastVersion uint64                 `protobuf:"varint,3,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
+	// Only the oldest span can have one, after a merge. last_version then precedes its first step.
+	HasBackwardStep bool `protobuf:"varint,4,opt,name=has_backward_step,json=hasBackwardStep,proto3" json:"has_backward_step,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *ClockSpan) Reset() {
+	*x = ClockSpan{}
+	mi := &file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClockSpan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClockSpan) ProtoMessage() {}
+
+func (x *ClockSpan) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClockSpan.ProtoReflect.Descriptor instead.
+func (*ClockSpan) Descriptor() ([]byte, []int) {
+	return file_internal_ordering_certifier_certifierpb_certifier_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ClockSpan) GetFirstMs() uint64 {
+	if x != nil {
+		return x.FirstMs
+	}
+	return 0
+}
+
+func (x *ClockSpan) GetLastMs() uint64 {
+	if x != nil {
+		return x.LastMs
+	}
+	return 0
+}
+
+func (x *ClockSpan) GetLastVersion() uint64 {
+	if x != nil {
+		return x.LastVersion
+	}
+	return 0
+}
+
+func (x *ClockSpan) GetHasBackwardStep() bool {
+	if x != nil {
+		return x.HasBackwardStep
+	}
+	return false
+}
+
 type LeaseHold struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Epoch       uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -723,7 +802,7 @@ type LeaseHold struct {
 
 func (x *LeaseHold) Reset() {
 	*x = LeaseHold{}
-	mi := &file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes[9]
+	mi := &file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -735,7 +814,7 @@ func (x *LeaseHold) String() string {
 func (*LeaseHold) ProtoMessage() {}
 
 func (x *LeaseHold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes[9]
+	mi := &file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -748,7 +827,7 @@ func (x *LeaseHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseHold.ProtoReflect.Descriptor instead.
 func (*LeaseHold) Descriptor() ([]byte, []int) {
-	return file_internal_ordering_certifier_certifierpb_certifier_proto_rawDescGZIP(), []int{9}
+	return file_internal_ordering_certifier_certifierpb_certifier_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LeaseHold) GetEpoch() uint64 {
@@ -785,7 +864,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes[10]
+	mi := &file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -797,7 +876,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes[10]
+	mi := &file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -810,7 +889,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_internal_ordering_certifier_certifierpb_certifier_proto_rawDescGZIP(), []int{10}
+	return file_internal_ordering_certifier_certifierpb_certifier_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Window) GetFloor() uint64 {
@@ -840,7 +919,7 @@ type WindowSample struct {
 
 func (x *WindowSample) Reset() {
 	*x = WindowSample{}
-	mi := &file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes[11]
+	mi := &file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -852,7 +931,7 @@ func (x *WindowSample) String() string {
 func (*WindowSample) ProtoMessage() {}
 
 func (x *WindowSample) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes[11]
+	mi := &file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -865,7 +944,7 @@ func (x *WindowSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WindowSample.ProtoReflect.Descriptor instead.
 func (*WindowSample) Descriptor() ([]byte, []int) {
-	return file_internal_ordering_certifier_certifierpb_certifier_proto_rawDescGZIP(), []int{11}
+	return file_internal_ordering_certifier_certifierpb_certifier_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *WindowSample) GetFirstClock() uint64 {
@@ -900,7 +979,7 @@ type BundleFloorCandidate struct {
 
 func (x *BundleFloorCandidate) Reset() {
 	*x = BundleFloorCandidate{}
-	mi := &file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes[12]
+	mi := &file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -912,7 +991,7 @@ func (x *BundleFloorCandidate) String() string {
 func (*BundleFloorCandidate) ProtoMessage() {}
 
 func (x *BundleFloorCandidate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes[12]
+	mi := &file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -925,7 +1004,7 @@ func (x *BundleFloorCandidate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BundleFloorCandidate.ProtoReflect.Descriptor instead.
 func (*BundleFloorCandidate) Descriptor() ([]byte, []int) {
-	return file_internal_ordering_certifier_certifierpb_certifier_proto_rawDescGZIP(), []int{12}
+	return file_internal_ordering_certifier_certifierpb_certifier_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *BundleFloorCandidate) GetVersion() uint64 {
@@ -966,7 +1045,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes[13]
+	mi := &file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -978,7 +1057,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes[13]
+	mi := &file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -991,7 +1070,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_ordering_certifier_certifierpb_certifier_proto_rawDescGZIP(), []int{13}
+	return file_internal_ordering_certifier_certifierpb_certifier_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Checkpoint) GetState() []byte {
@@ -1076,7 +1155,7 @@ type OutcomeRun struct {
 
 func (x *OutcomeRun) Reset() {
 	*x = OutcomeRun{}
-	mi := &file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes[14]
+	mi := &file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1088,7 +1167,7 @@ func (x *OutcomeRun) String() string {
 func (*OutcomeRun) ProtoMessage() {}
 
 func (x *OutcomeRun) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes[14]
+	mi := &file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1101,7 +1180,7 @@ func (x *OutcomeRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeRun.ProtoReflect.Descriptor instead.
 func (*OutcomeRun) Descriptor() ([]byte, []int) {
-	return file_internal_ordering_certifier_certifierpb_certifier_proto_rawDescGZIP(), []int{14}
+	return file_internal_ordering_certifier_certifierpb_certifier_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *OutcomeRun) GetFileNumber() uint64 {
@@ -1216,7 +1295,7 @@ const file_internal_ordering_certifier_certifierpb_certifier_proto_rawDesc = "" 
 	"\tHoldLease\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x15\n" +
 	"\x06ttl_ms\x18\x02 \x01(\x04R\x05ttlMs\x12\x19\n" +
-	"\bis_exact\x18\x03 \x01(\bR\aisExact\"\xa9\a\n" +
+	"\bis_exact\x18\x03 \x01(\bR\aisExact\"\xef\a\n" +
 	"\x05State\x12C\n" +
 	"\n" +
 	"watermarks\x18\x01 \x01(\v2#.quire.internal.topology.WatermarksR\n" +
@@ -1237,7 +1316,14 @@ const file_internal_ordering_certifier_certifierpb_certifier_proto_rawDesc = "" 
 	" \x03(\v2..quire.internal.certifier.BundleFloorCandidateR\x15bundleFloorCandidates\x12&\n" +
 	"\x0fchosen_id_floor\x18\v \x01(\x04R\rchosenIdFloor\x12F\n" +
 	"\x10next_pin_summary\x18\f \x03(\v2\x1c.quire.internal.topology.PinR\x0enextPinSummary\x12F\n" +
-	"\x10pin_sweep_cursor\x18\r \x01(\v2\x1c.quire.internal.topology.PinR\x0epinSweepCursor\"q\n" +
+	"\x10pin_sweep_cursor\x18\r \x01(\v2\x1c.quire.internal.topology.PinR\x0epinSweepCursor\x12D\n" +
+	"\vclock_spans\x18< \x03(\v2#.quire.internal.certifier.ClockSpanR\n" +
+	"clockSpans\"\x8e\x01\n" +
+	"\tClockSpan\x12\x19\n" +
+	"\bfirst_ms\x18\x01 \x01(\x04R\afirstMs\x12\x17\n" +
+	"\alast_ms\x18\x02 \x01(\x04R\x06lastMs\x12!\n" +
+	"\flast_version\x18\x03 \x01(\x04R\vlastVersion\x12*\n" +
+	"\x11has_backward_step\x18\x04 \x01(\bR\x0fhasBackwardStep\"q\n" +
 	"\tLeaseHold\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\"\n" +
 	"\rexpires_at_ms\x18\x02 \x01(\x04R\vexpiresAtMs\x12*\n" +
@@ -1295,7 +1381,7 @@ func file_internal_ordering_certifier_certifierpb_certifier_proto_rawDescGZIP() 
 	return file_internal_ordering_certifier_certifierpb_certifier_proto_rawDescData
 }
 
-var file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_ordering_certifier_certifierpb_certifier_proto_goTypes = []any{
 	(*Command)(nil),               // 0: quire.internal.certifier.Command
 	(*Tick)(nil),                  // 1: quire.internal.certifier.Tick
@@ -1306,17 +1392,18 @@ var file_internal_ordering_certifier_certifierpb_certifier_proto_goTypes = []any
 	(*RemovePin)(nil),             // 6: quire.internal.certifier.RemovePin
 	(*HoldLease)(nil),             // 7: quire.internal.certifier.HoldLease
 	(*State)(nil),                 // 8: quire.internal.certifier.State
-	(*LeaseHold)(nil),             // 9: quire.internal.certifier.LeaseHold
-	(*Window)(nil),                // 10: quire.internal.certifier.Window
-	(*WindowSample)(nil),          // 11: quire.internal.certifier.WindowSample
-	(*BundleFloorCandidate)(nil),  // 12: quire.internal.certifier.BundleFloorCandidate
-	(*Checkpoint)(nil),            // 13: quire.internal.certifier.Checkpoint
-	(*OutcomeRun)(nil),            // 14: quire.internal.certifier.OutcomeRun
-	(*topologypb.ClusterMap)(nil), // 15: quire.internal.topology.ClusterMap
-	(*topologypb.MapEdits)(nil),   // 16: quire.internal.topology.MapEdits
-	(*topologypb.KeyRange)(nil),   // 17: quire.internal.topology.KeyRange
-	(*topologypb.Watermarks)(nil), // 18: quire.internal.topology.Watermarks
-	(*topologypb.Pin)(nil),        // 19: quire.internal.topology.Pin
+	(*ClockSpan)(nil),             // 9: quire.internal.certifier.ClockSpan
+	(*LeaseHold)(nil),             // 10: quire.internal.certifier.LeaseHold
+	(*Window)(nil),                // 11: quire.internal.certifier.Window
+	(*WindowSample)(nil),          // 12: quire.internal.certifier.WindowSample
+	(*BundleFloorCandidate)(nil),  // 13: quire.internal.certifier.BundleFloorCandidate
+	(*Checkpoint)(nil),            // 14: quire.internal.certifier.Checkpoint
+	(*OutcomeRun)(nil),            // 15: quire.internal.certifier.OutcomeRun
+	(*topologypb.ClusterMap)(nil), // 16: quire.internal.topology.ClusterMap
+	(*topologypb.MapEdits)(nil),   // 17: quire.internal.topology.MapEdits
+	(*topologypb.KeyRange)(nil),   // 18: quire.internal.topology.KeyRange
+	(*topologypb.Watermarks)(nil), // 19: quire.internal.topology.Watermarks
+	(*topologypb.Pin)(nil),        // 20: quire.internal.topology.Pin
 }
 var file_internal_ordering_certifier_certifierpb_certifier_proto_depIdxs = []int32{
 	1,  // 0: quire.internal.certifier.Command.tick:type_name -> quire.internal.certifier.Tick
@@ -1326,28 +1413,29 @@ var file_internal_ordering_certifier_certifierpb_certifier_proto_depIdxs = []int
 	6,  // 4: quire.internal.certifier.Command.remove_pin:type_name -> quire.internal.certifier.RemovePin
 	7,  // 5: quire.internal.certifier.Command.hold_lease:type_name -> quire.internal.certifier.HoldLease
 	4,  // 6: quire.internal.certifier.Command.raise_conflict_floor:type_name -> quire.internal.certifier.RaiseConflictFloor
-	15, // 7: quire.internal.certifier.SetMap.map:type_name -> quire.internal.topology.ClusterMap
-	16, // 8: quire.internal.certifier.SetMap.edits:type_name -> quire.internal.topology.MapEdits
-	17, // 9: quire.internal.certifier.SetPin.range:type_name -> quire.internal.topology.KeyRange
-	18, // 10: quire.internal.certifier.State.watermarks:type_name -> quire.internal.topology.Watermarks
-	15, // 11: quire.internal.certifier.State.map:type_name -> quire.internal.topology.ClusterMap
-	9,  // 12: quire.internal.certifier.State.lease_holds:type_name -> quire.internal.certifier.LeaseHold
-	10, // 13: quire.internal.certifier.State.key_window:type_name -> quire.internal.certifier.Window
-	10, // 14: quire.internal.certifier.State.conflict_window:type_name -> quire.internal.certifier.Window
-	10, // 15: quire.internal.certifier.State.read_window:type_name -> quire.internal.certifier.Window
-	10, // 16: quire.internal.certifier.State.outcome_window:type_name -> quire.internal.certifier.Window
-	10, // 17: quire.internal.certifier.State.journal_window:type_name -> quire.internal.certifier.Window
-	12, // 18: quire.internal.certifier.State.bundle_floor_candidates:type_name -> quire.internal.certifier.BundleFloorCandidate
-	19, // 19: quire.internal.certifier.State.next_pin_summary:type_name -> quire.internal.topology.Pin
-	19, // 20: quire.internal.certifier.State.pin_sweep_cursor:type_name -> quire.internal.topology.Pin
-	11, // 21: quire.internal.certifier.Window.samples:type_name -> quire.internal.certifier.WindowSample
-	14, // 22: quire.internal.certifier.Checkpoint.outcome_runs:type_name -> quire.internal.certifier.OutcomeRun
-	19, // 23: quire.internal.certifier.Checkpoint.pins:type_name -> quire.internal.topology.Pin
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	16, // 7: quire.internal.certifier.SetMap.map:type_name -> quire.internal.topology.ClusterMap
+	17, // 8: quire.internal.certifier.SetMap.edits:type_name -> quire.internal.topology.MapEdits
+	18, // 9: quire.internal.certifier.SetPin.range:type_name -> quire.internal.topology.KeyRange
+	19, // 10: quire.internal.certifier.State.watermarks:type_name -> quire.internal.topology.Watermarks
+	16, // 11: quire.internal.certifier.State.map:type_name -> quire.internal.topology.ClusterMap
+	10, // 12: quire.internal.certifier.State.lease_holds:type_name -> quire.internal.certifier.LeaseHold
+	11, // 13: quire.internal.certifier.State.key_window:type_name -> quire.internal.certifier.Window
+	11, // 14: quire.internal.certifier.State.conflict_window:type_name -> quire.internal.certifier.Window
+	11, // 15: quire.internal.certifier.State.read_window:type_name -> quire.internal.certifier.Window
+	11, // 16: quire.internal.certifier.State.outcome_window:type_name -> quire.internal.certifier.Window
+	11, // 17: quire.internal.certifier.State.journal_window:type_name -> quire.internal.certifier.Window
+	13, // 18: quire.internal.certifier.State.bundle_floor_candidates:type_name -> quire.internal.certifier.BundleFloorCandidate
+	20, // 19: quire.internal.certifier.State.next_pin_summary:type_name -> quire.internal.topology.Pin
+	20, // 20: quire.internal.certifier.State.pin_sweep_cursor:type_name -> quire.internal.topology.Pin
+	9,  // 21: quire.internal.certifier.State.clock_spans:type_name -> quire.internal.certifier.ClockSpan
+	12, // 22: quire.internal.certifier.Window.samples:type_name -> quire.internal.certifier.WindowSample
+	15, // 23: quire.internal.certifier.Checkpoint.outcome_runs:type_name -> quire.internal.certifier.OutcomeRun
+	20, // 24: quire.internal.certifier.Checkpoint.pins:type_name -> quire.internal.topology.Pin
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_internal_ordering_certifier_certifierpb_certifier_proto_init() }
@@ -1370,7 +1458,7 @@ func file_internal_ordering_certifier_certifierpb_certifier_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ordering_certifier_certifierpb_certifier_proto_rawDesc), len(file_internal_ordering_certifier_certifierpb_certifier_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -103,6 +103,9 @@ const (
 	// ClusterServiceImportOutcomesProcedure is the fully-qualified name of the ClusterService's
 	// ImportOutcomes RPC.
 	ClusterServiceImportOutcomesProcedure = "/quire.v1.ClusterService/ImportOutcomes"
+	// ClusterServiceListRepeatedTimesProcedure is the fully-qualified name of the ClusterService's
+	// ListRepeatedTimes RPC.
+	ClusterServiceListRepeatedTimesProcedure = "/quire.v1.ClusterService/ListRepeatedTimes"
 	// ClusterServiceSetRestoreFenceProcedure is the fully-qualified name of the ClusterService's
 	// SetRestoreFence RPC.
 	ClusterServiceSetRestoreFenceProcedure = "/quire.v1.ClusterService/SetRestoreFence"
@@ -597,6 +600,8 @@ type ClusterServiceClient interface {
 	// ImportOutcomes adopts such a page of another cluster, whose objects this one has copied. Only
 	// root and the caller of BeginHistory can import, from that call until the last page.
 	ImportOutcomes(context.Context, *v1.ImportOutcomesRequest) (*v1.ImportOutcomesResponse, error)
+	// ListRepeatedTimes returns the change times that backward steps of the voters' clocks have repeated.
+	ListRepeatedTimes(context.Context, *v1.ListRepeatedTimesRequest) (*v1.ListRepeatedTimesResponse, error)
 	// Makes the keys under a prefix unavailable while a restore writes them, or available again.
 	SetRestoreFence(context.Context, *v1.SetRestoreFenceRequest) (*v1.SetRestoreFenceResponse, error)
 }
@@ -678,6 +683,12 @@ func NewClusterServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(clusterServiceMethods.ByName("ImportOutcomes")),
 			connect.WithClientOptions(opts...),
 		),
+		listRepeatedTimes: connect.NewClient[v1.ListRepeatedTimesRequest, v1.ListRepeatedTimesResponse](
+			httpClient,
+			baseURL+ClusterServiceListRepeatedTimesProcedure,
+			connect.WithSchema(clusterServiceMethods.ByName("ListRepeatedTimes")),
+			connect.WithClientOptions(opts...),
+		),
 		setRestoreFence: connect.NewClient[v1.SetRestoreFenceRequest, v1.SetRestoreFenceResponse](
 			httpClient,
 			baseURL+ClusterServiceSetRestoreFenceProcedure,
@@ -689,18 +700,19 @@ func NewClusterServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 
 // clusterServiceClient implements ClusterServiceClient.
 type clusterServiceClient struct {
-	initCluster      *connect.Client[v1.InitClusterRequest, v1.InitClusterResponse]
-	getEndpoints     *connect.Client[v1.GetEndpointsRequest, v1.GetEndpointsResponse]
-	getClusterStatus *connect.Client[v1.GetClusterStatusRequest, v1.GetClusterStatusResponse]
-	configureCluster *connect.Client[v1.ConfigureClusterRequest, v1.ConfigureClusterResponse]
-	finalizeUpgrade  *connect.Client[v1.FinalizeUpgradeRequest, v1.FinalizeUpgradeResponse]
-	drainNode        *connect.Client[v1.DrainNodeRequest, v1.DrainNodeResponse]
-	removeNode       *connect.Client[v1.RemoveNodeRequest, v1.RemoveNodeResponse]
-	recoverCluster   *connect.Client[v1.RecoverClusterRequest, v1.RecoverClusterResponse]
-	beginHistory     *connect.Client[v1.BeginHistoryRequest, v1.BeginHistoryResponse]
-	exportOutcomes   *connect.Client[v1.ExportOutcomesRequest, v1.ExportOutcomesResponse]
-	importOutcomes   *connect.Client[v1.ImportOutcomesRequest, v1.ImportOutcomesResponse]
-	setRestoreFence  *connect.Client[v1.SetRestoreFenceRequest, v1.SetRestoreFenceResponse]
+	initCluster       *connect.Client[v1.InitClusterRequest, v1.InitClusterResponse]
+	getEndpoints      *connect.Client[v1.GetEndpointsRequest, v1.GetEndpointsResponse]
+	getClusterStatus  *connect.Client[v1.GetClusterStatusRequest, v1.GetClusterStatusResponse]
+	configureCluster  *connect.Client[v1.ConfigureClusterRequest, v1.ConfigureClusterResponse]
+	finalizeUpgrade   *connect.Client[v1.FinalizeUpgradeRequest, v1.FinalizeUpgradeResponse]
+	drainNode         *connect.Client[v1.DrainNodeRequest, v1.DrainNodeResponse]
+	removeNode        *connect.Client[v1.RemoveNodeRequest, v1.RemoveNodeResponse]
+	recoverCluster    *connect.Client[v1.RecoverClusterRequest, v1.RecoverClusterResponse]
+	beginHistory      *connect.Client[v1.BeginHistoryRequest, v1.BeginHistoryResponse]
+	exportOutcomes    *connect.Client[v1.ExportOutcomesRequest, v1.ExportOutcomesResponse]
+	importOutcomes    *connect.Client[v1.ImportOutcomesRequest, v1.ImportOutcomesResponse]
+	listRepeatedTimes *connect.Client[v1.ListRepeatedTimesRequest, v1.ListRepeatedTimesResponse]
+	setRestoreFence   *connect.Client[v1.SetRestoreFenceRequest, v1.SetRestoreFenceResponse]
 }
 
 // InitCluster calls quire.v1.ClusterService.InitCluster.
@@ -802,6 +814,15 @@ func (c *clusterServiceClient) ImportOutcomes(ctx context.Context, req *v1.Impor
 	return nil, err
 }
 
+// ListRepeatedTimes calls quire.v1.ClusterService.ListRepeatedTimes.
+func (c *clusterServiceClient) ListRepeatedTimes(ctx context.Context, req *v1.ListRepeatedTimesRequest) (*v1.ListRepeatedTimesResponse, error) {
+	response, err := c.listRepeatedTimes.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // SetRestoreFence calls quire.v1.ClusterService.SetRestoreFence.
 func (c *clusterServiceClient) SetRestoreFence(ctx context.Context, req *v1.SetRestoreFenceRequest) (*v1.SetRestoreFenceResponse, error) {
 	response, err := c.setRestoreFence.CallUnary(ctx, connect.NewRequest(req))
@@ -838,6 +859,8 @@ type ClusterServiceHandler interface {
 	// ImportOutcomes adopts such a page of another cluster, whose objects this one has copied. Only
 	// root and the caller of BeginHistory can import, from that call until the last page.
 	ImportOutcomes(context.Context, *v1.ImportOutcomesRequest) (*v1.ImportOutcomesResponse, error)
+	// ListRepeatedTimes returns the change times that backward steps of the voters' clocks have repeated.
+	ListRepeatedTimes(context.Context, *v1.ListRepeatedTimesRequest) (*v1.ListRepeatedTimesResponse, error)
 	// Makes the keys under a prefix unavailable while a restore writes them, or available again.
 	SetRestoreFence(context.Context, *v1.SetRestoreFenceRequest) (*v1.SetRestoreFenceResponse, error)
 }
@@ -915,6 +938,12 @@ func NewClusterServiceHandler(svc ClusterServiceHandler, opts ...connect.Handler
 		connect.WithSchema(clusterServiceMethods.ByName("ImportOutcomes")),
 		connect.WithHandlerOptions(opts...),
 	)
+	clusterServiceListRepeatedTimesHandler := connect.NewUnaryHandlerSimple(
+		ClusterServiceListRepeatedTimesProcedure,
+		svc.ListRepeatedTimes,
+		connect.WithSchema(clusterServiceMethods.ByName("ListRepeatedTimes")),
+		connect.WithHandlerOptions(opts...),
+	)
 	clusterServiceSetRestoreFenceHandler := connect.NewUnaryHandlerSimple(
 		ClusterServiceSetRestoreFenceProcedure,
 		svc.SetRestoreFence,
@@ -945,6 +974,8 @@ func NewClusterServiceHandler(svc ClusterServiceHandler, opts ...connect.Handler
 			clusterServiceExportOutcomesHandler.ServeHTTP(w, r)
 		case ClusterServiceImportOutcomesProcedure:
 			clusterServiceImportOutcomesHandler.ServeHTTP(w, r)
+		case ClusterServiceListRepeatedTimesProcedure:
+			clusterServiceListRepeatedTimesHandler.ServeHTTP(w, r)
 		case ClusterServiceSetRestoreFenceProcedure:
 			clusterServiceSetRestoreFenceHandler.ServeHTTP(w, r)
 		default:
@@ -998,6 +1029,10 @@ func (UnimplementedClusterServiceHandler) ExportOutcomes(context.Context, *v1.Ex
 
 func (UnimplementedClusterServiceHandler) ImportOutcomes(context.Context, *v1.ImportOutcomesRequest) (*v1.ImportOutcomesResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quire.v1.ClusterService.ImportOutcomes is not implemented"))
+}
+
+func (UnimplementedClusterServiceHandler) ListRepeatedTimes(context.Context, *v1.ListRepeatedTimesRequest) (*v1.ListRepeatedTimesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quire.v1.ClusterService.ListRepeatedTimes is not implemented"))
 }
 
 func (UnimplementedClusterServiceHandler) SetRestoreFence(context.Context, *v1.SetRestoreFenceRequest) (*v1.SetRestoreFenceResponse, error) {

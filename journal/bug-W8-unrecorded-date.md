@@ -1,0 +1,30 @@
+# A clock step hid a write from a date that no gateway had recorded
+
+**Found by** a model-made test of [date periods](bug-W8-shared-date.md). A gateway stated a date while commits failed, or an earlier release did. Most voters'
+clocks stepped back, and a native write replaced the object. Date conditions took it for unmodified.
+
+**Cause.** All evidence of a step came from commits of S3 gateways. Without those, the cluster's state equalled that of an object that was written once.
+
+| Option | Verdict |
+|---|---|
+| A date without a closed period counts as modified | Wrong in plain use: `If-Unmodified-Since` with yesterday or tomorrow would fail for an unchanged object. Also incomplete: any later read closes the period, behind the hidden write |
+| Refuse a read whose date cannot be recorded | Makes objects unreadable on full disks, and misses earlier releases |
+| A floor under the change times | One wrong forward step moves it for good |
+| The log keeps only the latest time that it has reached | After a corrected step of a year, no object matches its own date for a year |
+| The log keeps the spans of time that had commits | Chosen |
+
+Log entries now have the wall time of a majority of the voters. The certifier keeps up to 64 spans, each with its last version, and starts one at a backward step of over 2 s, or at a
+commit after a minute without any. The part of a span that a later one reaches again is a repeated time. An S3 gateway counts an object with a higher version as modified since
+each such date. A backup stores the ranges as dropped dates, because versions do not survive a restore.
+
+**Wrong guesses.** Looking only at entries with commits missed a step after which the next write fell into the same second again. Letting the first span of every cluster begin in 1970
+made a restored object fail its own date; only an upgrade and a restore do that now.
+
+**Tests.** `TestClockStepHidesNoWriteAfterAGatewayLosesAPendingPeriod` was the expected failure. See also `TestClockStepDuringARestartHidesNoWrite` and the property test
+`TestEveryTimeBeforeABackwardStepIsRepeated`. A process cannot step its own clock, so no step was tried on real processes.
+
+**Cost.** A few comparisons for each entry. A date condition that passes asks the leader if the object is newer than the gateway's last answer.
+
+**Limits.** These cases still need the gateway's own records, so they are missed if the date was also stated without one: a step that no entry shows (during the stop for the upgrade
+to 0.5.0, between a backup and its restore, or within an outage that outlasts it), and a date from a node whose clock was over 2 s ahead of the voters'.
+If change times were always those of the majority, the spans could replace the date periods.

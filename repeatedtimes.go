@@ -1,0 +1,31 @@
+package quire
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/client/routing"
+	"github.com/palisade-docs/quire/internal/rpc/api"
+	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
+)
+
+// RepeatedTime is an inclusive range of change times that the voters' clocks had passed at LastVersion, and then
+// stepped back over. A later version was written after all of them, whatever its own change time is.
+type RepeatedTime struct {
+	First, Last time.Time
+	LastVersion Version
+}
+
+// ListRepeatedTimes returns the ranges that affect the versions through a fresh one, and that version.
+// It needs a token that can read every key. A cluster of release 0.4.0 or earlier reports none, through version 0.
+func (c *Client) ListRepeatedTimes(ctx context.Context) (times []RepeatedTime, through Version, err error) {
+	response, err := sendRequest(ctx, c, &routing.Options{}, api.ListRepeatedTimes.Call, &quirev1.ListRepeatedTimesRequest{})
+	if coded, isCoded := errors.AsType[*Error](err); isCoded && coded.Code == CodeUnknownEndpoint {
+		return nil, 0, nil
+	}
+	for _, message := range response.GetTimes() {
+		times = append(times, RepeatedTime{time.UnixMilli(int64(message.FirstMs)).UTC(), time.UnixMilli(int64(message.LastMs)).UTC(), message.LastVersion})
+	}
+	return times, response.GetVersion(), err
+}
