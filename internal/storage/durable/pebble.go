@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -15,8 +16,8 @@ import (
 // NewPebbleOptions returns the options that every Pebble store starts from: a fixed format version,
 // small caches and no routine logging.
 //
-// onFatal receives what Pebble would panic on: a failed write of the manifest, a failed sync of the
-// directory, a broken invariant. The store then creates, renames and removes no file, and can still
+// A broken invariant exits the process. onFatal receives a failed write of the manifest and a failed sync of
+// the directory. The store then creates, renames and removes no file, and can still
 // be closed. The caller must disregard every later result, including the success of a flush. onFatal
 // also receives corruption, unless the caller replaces EventListener.DataCorruption to repair it.
 func NewPebbleOptions(fs vfs.FS, logger *slog.Logger, onFatal func(error)) *pebble.Options {
@@ -59,10 +60,12 @@ func (l pebbleLogger) Errorf(format string, arguments ...any) {
 	l.logger.Error("pebble: " + fmt.Sprintf(format, arguments...))
 }
 
-// Fatalf reports a broken invariant. It returns, because a panic on one of Pebble's goroutines
-// would end the process before the node has stopped.
+// Fatalf logs a failed commit or a broken invariant, and exits the process. If it returned, Pebble would report
+// the commit as successful. Pebble may hold its mutex here, so a blocked or recovered goroutine would block Close.
 func (l pebbleLogger) Fatalf(format string, arguments ...any) {
-	l.fs.failStore(fmt.Errorf("pebble: %s", fmt.Sprintf(format, arguments...)))
+	l.fs.isFenced.Store(true)
+	l.logger.Error("node failed", "error", "pebble: "+fmt.Sprintf(format, arguments...))
+	os.Exit(1)
 }
 
 // tableRetryDelay paces Pebble, which repeats a failed flush at once and without end.

@@ -1,6 +1,9 @@
 package durable
 
 import (
+	"log/slog"
+	"os"
+	"os/exec"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -44,4 +47,31 @@ func TestFailedManifestSyncStopsPebbleWithoutPanic(t *testing.T) {
 		}
 		_ = database.Close() // It may report the failure again, but must return.
 	})
+}
+
+// Pebble reports a failed commit only through Fatalf, and returns nil if that call returns.
+func TestFailedPebbleCommitExitsTheProcess(t *testing.T) {
+	const childVariable = "QUIRE_TEST_FAILED_PEBBLE_COMMIT"
+	if os.Getenv(childVariable) != "" {
+		var isFailing atomic.Bool
+		fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if isFailing.Load() && strings.HasSuffix(operation.Path, ".log") {
+				return syscall.EIO
+			}
+			return nil
+		}))
+		database, err := pebble.Open("store", NewPebbleOptions(fs, slog.Default(), nil))
+		if err != nil {
+			t.Fatal(err)
+		}
+		isFailing.Store(true)
+		t.Logf("Set returned %v", database.Set([]byte("key"), nil, pebble.Sync))
+		return
+	}
+	command := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$")
+	command.Env = append(os.Environ(), childVariable+"=1")
+	output, err := command.CombinedOutput()
+	if command.ProcessState.ExitCode() != 1 || !strings.Contains(string(output), "fatal commit error") || strings.Contains(string(output), "Set returned") {
+		t.Errorf("the child process ended with %v, expected exit code 1 inside Set and a log of the cause; output:\n%s", err, output)
+	}
 }
