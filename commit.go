@@ -58,8 +58,8 @@ func (t *Tx) prepareRequest(ctx context.Context) error {
 	}
 	request := &quirev1.CommitRequest{Reads: t.reads.buildDependencies(), Writes: make([]*quirev1.Write, len(t.writes))}
 	request.IgnoresRestore = t.session.client.ignoresRestores.Load()
-	request.DependsOnWrites = api.HasWriteDependency(ctx)
-	isBlind := len(request.Reads) == 0 && !request.DependsOnWrites
+	request.DependsOnWrites = api.HasWriteDependency(ctx) || t.dependsOnWrites
+	isBlind := len(request.Reads) == 0 && !api.HasWriteDependency(ctx)
 	for index := range t.writes {
 		request.Writes[index] = t.writes[index].buildMessage()
 		isBlind = isBlind && t.writes[index].isBlind()
@@ -132,6 +132,7 @@ func (t *Tx) sendRequest(ctx context.Context) error {
 	if response.NextSnapshot != 0 {
 		t.session.client.versions.observeVersion(response.NextSnapshot, requestTime)
 	}
+	t.session.client.versions.advanceRecentVersion(max(response.NextSnapshot, response.Outcome.GetVersion()))
 	t.session.gateway = options.Gateway
 	t.recordDecision(response)
 	return nil

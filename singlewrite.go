@@ -67,8 +67,11 @@ func (c *Client) CopyPrefix(ctx context.Context, from, to string, options ...Tra
 	return c.commitWrite(ctx, newTransferWrite(writeCopy, true, from, to, options))
 }
 
+// commitWrite depends on the keys that it writes. A request that arrives after the call has timed out
+// then conflicts with a newer write instead of undoing it. Only a running call retries.
 func (c *Client) commitWrite(ctx context.Context, only write) (Result, error) {
 	run := &transaction{client: c, function: func(tx *Tx) error {
+		tx.dependsOnWrites = true
 		tx.addWrite(only)
 		return nil
 	}}

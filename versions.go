@@ -19,6 +19,8 @@ const (
 type versionObservation struct {
 	version Version
 	time    time.Time
+	// latestVersion is the highest version seen while this observation was the recent one, or 0.
+	latestVersion atomic.Uint64
 }
 
 // versionTracker remembers two observations. It only saves round trips and pins: no answer depends
@@ -30,6 +32,7 @@ type versionTracker struct {
 // observeVersion records that version was the newest at some moment after requestTime.
 func (t *versionTracker) observeVersion(version Version, requestTime time.Time) {
 	if recent := t.recent.Load(); recent != nil && requestTime.Sub(recent.time) < observationInterval {
+		t.advanceRecentVersion(version)
 		return
 	}
 	observation := &versionObservation{version: version, time: requestTime}
@@ -39,10 +42,20 @@ func (t *versionTracker) observeVersion(version Version, requestTime time.Time) 
 	}
 }
 
+// advanceRecentVersion raises the result of getRecentVersion to version, so that a write does not
+// conflict with an earlier one of the same client.
+func (t *versionTracker) advanceRecentVersion(version Version) {
+	for recent := t.recent.Load(); recent != nil; {
+		if latest := recent.latestVersion.Load(); latest >= version || recent.latestVersion.CompareAndSwap(latest, version) {
+			return
+		}
+	}
+}
+
 // getRecentVersion returns a version that was the newest a short time ago, or 0.
 func (t *versionTracker) getRecentVersion() Version {
 	if recent := t.recent.Load(); recent != nil && time.Since(recent.time) < maxRecentVersionAge {
-		return recent.version
+		return max(recent.version, recent.latestVersion.Load())
 	}
 	return 0
 }
