@@ -128,15 +128,17 @@ func (c *Client) setDraining(ctx context.Context, id uint64, isDraining bool) er
 
 // RemoveOptions holds the options of RemoveNode.
 type RemoveOptions struct {
-	// Force removes the node even if it may have the only copy of some data, or if the fault tolerance falls.
+	// Force removes the node even if the fault tolerance falls. It accepts no loss of data.
 	Force bool
+	// AcceptDataLoss removes the node even if it may have the only copy of some data, which is then lost.
+	AcceptDataLoss bool
 }
 
 // RemoveNode ends a node's membership for good. Its process stops if it is running, after a voter has
 // handed over its vote.
 func (c *Client) RemoveNode(ctx context.Context, id uint64, options RemoveOptions) error {
 	_, err := invokeCommand(ctx, c, api.RemoveNode.Call, true, func(mapEpoch uint64) *quirev1.RemoveNodeRequest {
-		return &quirev1.RemoveNodeRequest{NodeId: id, Force: options.Force, MapEpoch: mapEpoch}
+		return &quirev1.RemoveNodeRequest{NodeId: id, Force: options.Force, AcceptDataLoss: options.AcceptDataLoss, MapEpoch: mapEpoch}
 	})
 	return err
 }

@@ -27,6 +27,8 @@ type Config struct {
 	Seeds []string
 	// Host and Zone are the node's failure domains. The default Host is that of AdvertiseAddress.
 	Host, Zone string
+	// BootID identifies the running kernel, if set. Nodes without a Host that share it count as one host.
+	BootID string
 	// Role is empty, or one of the roles of package placement.
 	Role string
 	// ClusterKey enables TLS and authentication. Without it the node listens on loopback only.
@@ -79,6 +81,9 @@ func (c *Config) openListener() error {
 	if host == "" || net.ParseIP(host).IsUnspecified() {
 		_ = c.Listener.Close()
 		return fmt.Errorf("other nodes cannot dial %s: pass --advertise HOST:PORT", c.AdvertiseAddress)
+	}
+	if c.Host != "" {
+		c.BootID = ""
 	}
 	c.Host = cmp.Or(c.Host, host)
 	return nil

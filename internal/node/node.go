@@ -132,7 +132,7 @@ func (n *Node) openDirectoryAndServe() error {
 	n.peerServer.SetPeerMemory(memoryBytes)
 	n.member, err = membership.Open(membership.Config{
 		FS: config.FS, Directory: config.DataDirectory, Seeds: config.Seeds, Server: n.peerServer, Pool: n.newPool(), Logger: config.Logger,
-		Node:    &topologypb.Node{Address: config.AdvertiseAddress, Host: config.Host, Zone: config.Zone, DeclaredRole: config.Role},
+		Node:    &topologypb.Node{Address: config.AdvertiseAddress, Host: config.Host, Zone: config.Zone, DeclaredRole: config.Role, BootId: config.BootID},
 		Support: config.Support, GetAppliedMap: n.getAppliedMap, OnFatal: n.recordError,
 	})
 	if err != nil {

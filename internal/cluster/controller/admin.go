@@ -27,7 +27,7 @@ func (c *Controller) admitNode(ctx context.Context, request *controllerpb.AdmitR
 				return nil, errcode.New(errcode.Unavailable, "node %d joined at %s during the verification of that address", node.Id, node.Address)
 			}
 		}
-		return placement.AdmitNode(input.Map, request.Node)
+		return placement.AdmitNode(input.Map, placement.InferJoiningHost(input, request.Node))
 	})
 	return &controllerpb.AdmitResponse{Map: clusterMap, Position: heartbeat.GetAppliedPosition(c.config.Machine, c.config.Log).Encode()}, err
 }
@@ -89,19 +89,16 @@ func (c *Controller) removeNode(ctx context.Context, request *quirev1.RemoveNode
 	if err != nil {
 		return nil, err
 	}
-	var forcedID topology.NodeID
-	if request.Force {
-		forcedID = request.NodeId
-	}
+	overrides := placement.Overrides{AcceptsLowerTolerance: request.Force, AcceptsDataLoss: request.AcceptDataLoss}
 	unreadyIDs, outdatedIDs := c.probeMembers(ctx, input)
 	isRetired := false
-	clusterMap, err := c.forceMapChange(ctx, forcedID, func(input placement.Input) (*topologypb.ClusterMap, error) {
+	clusterMap, err := c.forceMapChange(ctx, overrides, func(input placement.Input) (*topologypb.ClusterMap, error) {
 		for id, health := range input.Health {
 			// The removal must not rely on a node that has stopped or restarted since its last heartbeat.
 			health.IsUp = health.IsUp && !slices.Contains(outdatedIDs, id) && !slices.Contains(unreadyIDs, id)
 			input.Health[id] = health
 		}
-		next, err := placement.RemoveNode(input, request.NodeId, request.Force)
+		next, err := placement.RemoveNode(input, request.NodeId, overrides)
 		if err != nil {
 			return nil, err
 		}

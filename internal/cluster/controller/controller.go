@@ -185,11 +185,11 @@ func (c *Controller) readInput(ctx context.Context) (placement.Input, error) {
 // changeMap proposes the map that change derives from the current one, and returns the map that is
 // then in force. change returns input.Map to leave the map as it is.
 func (c *Controller) changeMap(ctx context.Context, change func(placement.Input) (*topologypb.ClusterMap, error)) (*topologypb.ClusterMap, error) {
-	return c.forceMapChange(ctx, 0, change)
+	return c.forceMapChange(ctx, placement.Overrides{}, change)
 }
 
-// forceMapChange is changeMap with the forcedID of placement.ValidateChange.
-func (c *Controller) forceMapChange(ctx context.Context, forcedID topology.NodeID, change func(placement.Input) (*topologypb.ClusterMap, error)) (*topologypb.ClusterMap, error) {
+// forceMapChange is changeMap with the overrides of placement.ValidateChange.
+func (c *Controller) forceMapChange(ctx context.Context, overrides placement.Overrides, change func(placement.Input) (*topologypb.ClusterMap, error)) (*topologypb.ClusterMap, error) {
 	select {
 	case c.mapSlot <- struct{}{}:
 		defer func() { <-c.mapSlot }()
@@ -211,7 +211,7 @@ func (c *Controller) forceMapChange(ctx context.Context, forcedID topology.NodeI
 		return nil, err
 	}
 	if next != input.Map {
-		if err := placement.ValidateChange(input, next, forcedID); err != nil {
+		if err := placement.ValidateChange(input, next, overrides); err != nil {
 			return nil, err
 		}
 		// The validation of a retirement holds only for the voters in input.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/release"
 	"github.com/palisade-docs/quire/internal/cluster/membership/membershippb"
+	"github.com/palisade-docs/quire/internal/cluster/placement"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/storage/durable"
 )
@@ -86,7 +87,7 @@ func checkNodeFlags(config Config, stored *topologypb.Node) error {
 	}
 	defaultHost, _, _ := net.SplitHostPort(given.Address)
 	for _, flag := range []struct{ name, given, stored, defaultValue string }{
-		{"--host", given.Host, stored.Host, defaultHost}, {"--zone", given.Zone, stored.Zone, ""}, {"--role", given.DeclaredRole, stored.DeclaredRole, ""},
+		{"--host", given.Host, placement.GetDeclaredHost(stored), defaultHost}, {"--zone", given.Zone, stored.Zone, ""}, {"--role", given.DeclaredRole, stored.DeclaredRole, ""},
 	} {
 		if flag.given != flag.stored && flag.given != flag.defaultValue {
 			return fmt.Errorf("%s is %q, but node %d joined with %q; start it without that flag, and to change it, drain and remove the node and let it join again",

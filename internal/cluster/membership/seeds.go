@@ -95,6 +95,7 @@ func (d *Discovery) listWitnessAddresses(clusterMap *topology.Map, seeds []strin
 // FillReport sets the fields of report that list seeds and fenced peers.
 func (d *Discovery) FillReport(report *topologypb.NodeReport) {
 	d.hasLeaderMap.Store(report.Incarnation != 0)
+	report.BootId = d.member.config.Node.BootId
 	report.FencedAddresses = d.member.fencedContacts.listAddresses()
 	for _, seed := range d.member.getIdentity().UnusedSeeds {
 		report.UnusedSeeds = append(report.UnusedSeeds, d.member.resolveSeed(seed))

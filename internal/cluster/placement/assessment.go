@@ -161,7 +161,7 @@ func (p *planner) assessNodes(a *Assessment) {
 			problems = append(problems, fmt.Sprintf("%s is handing off the data of %d blob groups; keep it running until that ends", name, handoffCounts[m]))
 		case handoffCounts[m] > 0:
 			problems = append(problems, fmt.Sprintf("%s has not reported for %v, and may have the only copy of data in %d blob groups, which were repaired from restarted nodes; "+
-				"start it, wait one upload lease for a check of that data, or run `quire cluster remove --force %d` if its disk is gone", name, silence, handoffCounts[m], m.Id))
+				"start it, wait one upload lease for a check of that data, or run `quire cluster remove --accept-data-loss %d` if its disk is gone", name, silence, handoffCounts[m], m.Id))
 		case m.IsUndialable:
 			problems = append(problems, name+" sends heartbeats, but the leader's calls do not reach it, so it counts as down; check its port and the network, or stop it")
 		case !m.IsUp:

@@ -57,7 +57,7 @@ func TestGroupThatLostAQuorumTakesNoWritesOnOneStorageHost(t *testing.T) {
 	m.settle()
 	lastIndex := len(m.input.Map.BlobGroups) - 1
 	for _, id := range m.input.Map.BlobGroups[lastIndex].Members[:2] {
-		next, err := RemoveNode(m.input, id, true)
+		next, err := RemoveNode(m.input, id, Overrides{AcceptsLowerTolerance: true, AcceptsDataLoss: true})
 		if err != nil {
 			t.Fatal(err)
 		}

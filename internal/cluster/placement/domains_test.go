@@ -204,7 +204,7 @@ func TestRandomLayoutsSurviveWhatTheStatusClaims(t *testing.T) {
 				m.setMap(AdmitNode(m.input.Map, added))
 			case 4:
 				if next, err := SetDraining(m.input.Map, node.Id, !node.IsDraining); err == nil {
-					m.setMap(next, ValidateChange(m.input, next, 0))
+					m.setMap(next, ValidateChange(m.input, next, Overrides{}))
 				}
 			default:
 				m.restoreNodes()
@@ -353,16 +353,16 @@ func TestStalledMemberOfEveryQuorumGetsNoWrites(t *testing.T) {
 
 func TestRemovalKeepsTheHostsEven(t *testing.T) {
 	m := newLayoutModel(t, "a b c a b", "xxxxx")
-	if _, err := RemoveNode(m.input, 5, false); !strings.Contains(fmt.Sprint(err), "would fall to 0") {
+	if _, err := RemoveNode(m.input, 5, Overrides{}); !strings.Contains(fmt.Sprint(err), "would fall to 0") {
 		t.Fatalf("the removal returned %v, expected a refusal", err)
 	}
 	for _, id := range []topology.NodeID{4, 5} {
 		next, err := SetDraining(m.input.Map, id, true)
-		m.setMap(next, cmp.Or(err, ValidateChange(m.input, next, 0)))
+		m.setMap(next, cmp.Or(err, ValidateChange(m.input, next, Overrides{})))
 	}
 	m.settle()
 	for _, id := range []topology.NodeID{4, 5} {
-		m.setMap(RemoveNode(m.input, id, false))
+		m.setMap(RemoveNode(m.input, id, Overrides{}))
 	}
 	if tolerance := m.requireHealthy().FaultTolerance; len(m.input.Map.Nodes) != 3 || tolerance != 1 {
 		t.Errorf("got %d nodes and fault tolerance %d, expected 3 and 1", len(m.input.Map.Nodes), tolerance)
@@ -376,7 +376,7 @@ func TestNoWriteQuorumIsInTheSmallerOfTwoZones(t *testing.T) {
 func TestRemovalReliesOnNoStalledDisk(t *testing.T) {
 	m := newLayoutModel(t, "av bv cv ds es fs gs", "xxxxxxx")
 	m.input.Health[4].Report.IsDiskStalled = true
-	if _, err := RemoveNode(m.input, 5, false); !strings.Contains(fmt.Sprint(err), "data would be lost") {
+	if _, err := RemoveNode(m.input, 5, Overrides{}); !strings.Contains(fmt.Sprint(err), "data would be lost") {
 		t.Errorf("the removal returned %v, expected a refusal", err)
 	}
 }
@@ -392,7 +392,7 @@ func TestStalledNodesCountTowardTheMajorityInARemoval(t *testing.T) {
 		m.input.Health[id].Report.IsDiskStalled = true
 	}
 	m.input.Map.BlobGroups = filterItems(m.input.Map.BlobGroups, func(group *topologypb.BlobGroup) bool { return !group.IsForBundles })
-	if _, err := RemoveNode(m.input, 9, false); err != nil {
+	if _, err := RemoveNode(m.input, 9, Overrides{}); err != nil {
 		t.Errorf("the removal returned %v, expected nil", err)
 	}
 }

@@ -38,7 +38,7 @@ func TestOldImagesLoseNoItem(t *testing.T) {
 			case event < 8:
 				m.setMap(AdmitNode(m.input.Map, m.describeNewNode()))
 			case !slices.Contains(m.input.RaftVoters, id):
-				m.setMap(RemoveNode(m.input, id, false))
+				m.setMap(RemoveNode(m.input, id, Overrides{}))
 			}
 			m.runSteps(2 + 20*m.random.IntN(2))
 			for _, group := range m.input.Map.BlobGroups {
@@ -138,7 +138,7 @@ func TestForcedRemovalOfAPossibleOnlyCopyAcceptsItsLoss(t *testing.T) {
 		}
 		// The repetition must change nothing.
 		for range 2 {
-			next, err := RemoveNode(m.input, id, true)
+			next, err := RemoveNode(m.input, id, Overrides{AcceptsLowerTolerance: true, AcceptsDataLoss: true})
 			if err != nil {
 				t.Fatal(err)
 			}

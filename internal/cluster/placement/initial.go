@@ -18,8 +18,9 @@ func NewInitialMap(clusterID string, nodes []*topologypb.Node, faultTolerance *u
 	}
 	health := Health{}
 	for _, node := range nodes {
-		health[appendNode(clusterMap, node).Id] = NodeHealth{IsUp: true, Report: &topologypb.NodeReport{}}
+		health[appendNode(clusterMap, node).Id] = NodeHealth{IsUp: true, Report: &topologypb.NodeReport{BootId: node.BootId}}
 	}
+	inferHosts(clusterMap, health)
 	if err := validateStatedTolerance(clusterMap); err != nil {
 		return nil, err
 	}
@@ -39,6 +40,7 @@ func NewInitialMap(clusterID string, nodes []*topologypb.Node, faultTolerance *u
 func appendNode(clusterMap *topologypb.ClusterMap, node *topologypb.Node) *topologypb.Node {
 	member := &topologypb.Node{
 		Id: clusterMap.NextNodeId, Address: node.Address, Host: node.Host, Zone: node.Zone, DiskId: node.DiskId, DeclaredRole: node.DeclaredRole,
+		IsHostInferred: node.IsHostInferred,
 	}
 	clusterMap.NextNodeId++
 	clusterMap.Nodes = append(clusterMap.Nodes, member)

@@ -22,7 +22,7 @@ func (m *model) checkStep(previous Input) {
 	if next.FaultTolerance > before.FaultTolerance && len(previous.RaftVoters) < 2*int(next.FaultTolerance)+1 {
 		m.t.Fatalf("fault tolerance %d is reported with voters %v", next.FaultTolerance, previous.RaftVoters)
 	}
-	if err := ValidateChange(previous, next, 0); err != nil {
+	if err := ValidateChange(previous, next, Overrides{}); err != nil {
 		m.t.Fatalf("the planner's map is refused: %v: %v", err, next)
 	}
 	m.checkShards()

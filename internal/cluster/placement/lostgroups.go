@@ -17,7 +17,7 @@ func (set *replicaSet) listLostMembers() []*member {
 	return retired
 }
 
-// acceptLostItems follows the forced removal of id. Each of its groups that has lost a write quorum gets the remaining
+// acceptLostItems follows the removal of id with AcceptsDataLoss. Each of its groups that has lost a write quorum gets the remaining
 // holders as its members, and a quorum of 1. That stops its writes, and lets a repair copy the union of their items.
 func (p *planner) acceptLostItems(id topology.NodeID) (isChanged bool) {
 	p.createPools()
@@ -99,7 +99,7 @@ func (set *replicaSet) describeUnavailability() string {
 	if lost := set.listLostMembers(); lost != nil && set.shard != nil {
 		nextStep = "they have left the cluster, so restore a backup into a new one"
 	} else if lost != nil {
-		nextStep = fmt.Sprintf("nodes %v have left the cluster, and `quire cluster remove --force %d` gives up their data and repairs the rest", getSortedIDs(lost), lost[0].Id)
+		nextStep = fmt.Sprintf("nodes %v have left the cluster, and `quire cluster remove --accept-data-loss %d` gives up their data and repairs the rest", getSortedIDs(lost), lost[0].Id)
 	}
 	return fmt.Sprintf("%s on nodes %v; %s", name, getSortedIDs(set.members), nextStep)
 }

@@ -88,12 +88,12 @@ func SetDraining(current *topologypb.ClusterMap, id topology.NodeID, isDraining 
 	return next, nil
 }
 
-// RemoveNode retires a node's id. Unless isForced, a running voter first hands over its vote: the result
+// RemoveNode retires a node's id. Without AcceptsLowerTolerance, a running voter first hands over its vote: the result
 // then still has the node, and the caller repeats the call until Raft has removed the voter.
-func RemoveNode(input Input, id topology.NodeID, isForced bool) (*topologypb.ClusterMap, error) {
+func RemoveNode(input Input, id topology.NodeID, overrides Overrides) (*topologypb.ClusterMap, error) {
 	index, err := findNodeIndex(input.Map, id)
 	if err != nil && id > 0 && id < input.Map.NextNodeId {
-		if next := beginNextMap(input.Map); isForced && newPlanner(input, next).acceptLostItems(id) {
+		if next := beginNextMap(input.Map); overrides.AcceptsDataLoss && newPlanner(input, next).acceptLostItems(id) {
 			return next, nil
 		}
 		return input.Map, nil
@@ -116,13 +116,13 @@ func RemoveNode(input Input, id topology.NodeID, isForced bool) (*topologypb.Clu
 		// Without the successor among the desired voters, Raft would reduce the configuration by another voter.
 		newPlanner(input, next).assignVoters()
 	}
-	if isForced {
+	if overrides.AcceptsDataLoss {
 		newPlanner(input, next).acceptLostItems(id)
 	}
-	if !isForced && input.Health[id].IsUp && slices.Contains(input.RaftVoters, id) {
-		next, err = handOverVote(input, next)
+	if !overrides.AcceptsLowerTolerance && input.Health[id].IsUp && slices.Contains(input.RaftVoters, id) {
+		next, err = handOverVote(input, next, overrides)
 	} else {
-		err = ValidateChange(input, next, id*uint64(convertBool(isForced)))
+		err = ValidateChange(input, next, overrides)
 	}
 	if err != nil {
 		code := errcode.From(err).Code
@@ -137,10 +137,10 @@ func RemoveNode(input Input, id topology.NodeID, isForced bool) (*topologypb.Clu
 
 // handOverVote returns input.Map with the desired voters of final, which is the map without the running voter.
 // It fails if final would be refused after the handover.
-func handOverVote(input Input, final *topologypb.ClusterMap) (*topologypb.ClusterMap, error) {
+func handOverVote(input Input, final *topologypb.ClusterMap, overrides Overrides) (*topologypb.ClusterMap, error) {
 	desired, afterHandover := GetDesiredVoters(final), input
 	afterHandover.RaftVoters = desired
-	if err := ValidateChange(afterHandover, final, 0); err != nil {
+	if err := ValidateChange(afterHandover, final, overrides); err != nil {
 		return nil, err
 	}
 	if len(desired) <= 2*int(min(final.FaultTolerance, GetTargetTolerance(final))) {

@@ -21,7 +21,7 @@ func TestReplacementRetiresTheOldIDAndInheritsItsVote(t *testing.T) {
 	if repeated, err := AdmitNode(next, replacement); repeated != next || err != nil {
 		t.Errorf("a repeated admission changed the map or returned %v", err)
 	}
-	if repeated, err := RemoveNode(Input{Map: next}, 2, false); repeated != next || err != nil {
+	if repeated, err := RemoveNode(Input{Map: next}, 2, Overrides{}); repeated != next || err != nil {
 		t.Errorf("the removal of the retired id changed the map or returned %v", err)
 	}
 }
@@ -43,8 +43,8 @@ func TestOperatorChangesAreRefused(t *testing.T) {
 		`role is "cook"`:                      getError(AdmitNode(stated.input.Map, &topologypb.Node{Address: "new", DiskId: "new", DeclaredRole: "cook"})),
 		"cannot drain node0":                  getError(SetDraining(stated.input.Map, 1, true)),
 		"node 4 is not a member":              getError(SetDraining(stated.input.Map, 4, true)),
-		"cannot remove node0: fault":          getError(RemoveNode(stated.input, 1, false)),
-		"(1 of 3) are not a quorum":           getError(RemoveNode(degraded.input, 1, true)),
+		"cannot remove node0: fault":          getError(RemoveNode(stated.input, 1, Overrides{})),
+		"(1 of 3) are not a quorum":           getError(RemoveNode(degraded.input, 1, Overrides{AcceptsLowerTolerance: true, AcceptsDataLoss: true})),
 		"needs 5 voters":                      configure(&quirev1.ConfigureClusterRequest{FaultTolerance: new(uint32(2))}),
 		"the minimum is 30m0s":                configureSettings(&quirev1.ClusterSettings{OutcomeRetentionMs: 29 * 60_000}),
 		"the repair delay is 1000 ms":         configureSettings(&quirev1.ClusterSettings{RepairDelayMs: 1000}),
@@ -86,5 +86,23 @@ func TestFullNodeReceivesNoData(t *testing.T) {
 	if next == m.input.Map || slices.ContainsFunc(next.Shards, func(shard *topologypb.Shard) bool { return slices.Contains(shard.Joining, 5) }) ||
 		slices.ContainsFunc(next.BlobGroups, func(group *topologypb.BlobGroup) bool { return slices.Contains(group.Joining, 5) }) {
 		t.Errorf("the repair of node 1 is missing or uses full node 5: %v", next)
+	}
+}
+
+func TestEachRemovalOverrideAcceptsOneConsequence(t *testing.T) {
+	m := newLayoutModel(t, "av bv cv ds es fs gs", "xxxxxxx")
+	m.input.Health[4].Report.IsDiskStalled = true
+	if _, err := RemoveNode(m.input, 5, Overrides{AcceptsLowerTolerance: true}); err == nil || !strings.Contains(err.Error(), "--accept-data-loss") {
+		t.Errorf("the removal of an only copy with AcceptsLowerTolerance returned %v, expected a refusal", err)
+	}
+	if _, err := RemoveNode(m.input, 5, Overrides{AcceptsDataLoss: true}); err != nil {
+		t.Errorf("the removal of an only copy with AcceptsDataLoss returned %v", err)
+	}
+	m = newLayoutModel(t, "a b c", "xxx")
+	if _, err := RemoveNode(m.input, 3, Overrides{AcceptsDataLoss: true}); err == nil || !strings.Contains(err.Error(), "would fall to 0") {
+		t.Errorf("the removal of one of three nodes with AcceptsDataLoss returned %v, expected a refusal", err)
+	}
+	if _, err := RemoveNode(m.input, 3, Overrides{AcceptsLowerTolerance: true}); err != nil {
+		t.Errorf("the removal of one of three nodes with AcceptsLowerTolerance returned %v", err)
 	}
 }

@@ -19,6 +19,7 @@ const modelRepairDelay = 15 * time.Second
 
 // modelNode follows the contracts of a blob holder, a shard replica and an index builder.
 type modelNode struct {
+	bootID                 string
 	isRunning, isDestroyed bool
 	health                 NodeHealth
 	held                   keyspace.RangeSet
@@ -77,7 +78,7 @@ func newModelWithLayout(t rapid.TB, seed uint64, nodeCount, zoneCount int, fault
 	m.input = Input{Map: clusterMap, Watermarks: &topologypb.Watermarks{Version: 1, FeedFloor: 1}, RaftVoters: GetDesiredVoters(clusterMap)}
 	m.setMap(clusterMap, nil)
 	for id, node := range m.nodes {
-		node.held = topology.NewMap(clusterMap).GetAssignedRanges(id)
+		node.held, node.bootID = topology.NewMap(clusterMap).GetAssignedRanges(id), nodes[id-1].BootId
 	}
 	m.runSteps(10)
 	return m
@@ -194,7 +195,7 @@ func (m *model) advanceNode(clusterMap *topology.Map, id topology.NodeID) {
 		node.health.IsUp = node.health.Report != nil && node.health.Silence < 2*time.Second
 		return
 	}
-	report := &topologypb.NodeReport{NodeId: id, MapEpoch: clusterMap.Epoch, DurableVersion: m.input.Watermarks.Version, Shards: &topologypb.ShardReports{}}
+	report := &topologypb.NodeReport{NodeId: id, MapEpoch: clusterMap.Epoch, BootId: node.bootID, DurableVersion: m.input.Watermarks.Version, Shards: &topologypb.ShardReports{}}
 	for _, group := range clusterMap.BlobGroups {
 		m.advanceGroup(id, group, report)
 	}

@@ -90,7 +90,9 @@ func PlanNextMap(input Input) *topologypb.ClusterMap {
 	if !input.Health.HasMajority() {
 		return input.Map
 	}
-	p := newPlanner(input, input.Map.CloneVT())
+	next := input.Map.CloneVT()
+	inferHosts(next, input.Health)
+	p := newPlanner(input, next)
 	p.next.Epoch++
 	p.next.FaultTolerance = min(p.next.FaultTolerance, p.targetTolerance)
 	p.recordUnreadableData()

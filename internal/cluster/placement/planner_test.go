@@ -51,7 +51,7 @@ func (m *model) applyRandomEvent(t *rapid.T) {
 	case event == "drain":
 		m.setMap(SetDraining(m.input.Map, member.Id, !member.IsDraining))
 	case event == "remove" && (node.isDestroyed || m.canDestroyNode() || AssessRedundancy(m.input).Assignments[member.Id].IsEmpty):
-		m.setMap(RemoveNode(m.input, member.Id, false))
+		m.setMap(RemoveNode(m.input, member.Id, Overrides{}))
 	case event == "configure" && isEvery(m.input.Map.Nodes, func(node *topologypb.Node) bool { return !m.nodes[node.Id].isDestroyed }):
 		m.setMap(ConfigureCluster(m.input.Map, &quirev1.ConfigureClusterRequest{FaultTolerance: new(rapid.Uint32Range(0, 3).Draw(t, "fault_tolerance"))}))
 	}
@@ -135,7 +135,7 @@ func TestShrunkClusterRetiresItsEmptyGroups(t *testing.T) {
 		for _, node := range m.input.Map.Nodes[test.remainingCount:] {
 			m.setMap(SetDraining(m.input.Map, node.Id, true))
 			m.settle()
-			m.setMap(RemoveNode(m.input, node.Id, false))
+			m.setMap(RemoveNode(m.input, node.Id, Overrides{}))
 		}
 		m.settle()
 		openCount := countIf(m.input.Map.BlobGroups, func(group *topologypb.BlobGroup) bool { return !group.IsSealed })

@@ -58,7 +58,7 @@ func TestSilentNodeKeepsTheOnlyJournal(t *testing.T) {
 	for _, health := range []NodeHealth{{}, {Report: &topologypb.NodeReport{}, HeldRanges: m.input.Health[2].HeldRanges}} {
 		health.Silence = 5 * time.Second
 		m.input.Health[1] = health
-		if _, err := RemoveNode(m.input, 1, false); err == nil || AssessRedundancy(m.input).Assignments[1].IsEmpty {
+		if _, err := RemoveNode(m.input, 1, Overrides{}); err == nil || AssessRedundancy(m.input).Assignments[1].IsEmpty {
 			t.Errorf("node 1 counts as drained, or its removal returned %v, expected a refusal", err)
 		}
 	}
@@ -78,14 +78,14 @@ func TestStalledNodeTakesNoIndexPartition(t *testing.T) {
 func TestInterruptedRemovalOfASeedlessVoterAllowsNoGrowth(t *testing.T) {
 	m := newModel(t, 1, 2, 1, nil)
 	m.settle()
-	m.setMap(RemoveNode(m.input, 1, false))
+	m.setMap(RemoveNode(m.input, 1, Overrides{}))
 	m.input.RaftVoters, m.input.LeaderID, m.input.LeaderSeeds = []uint64{2}, 2, []string{m.input.Map.Nodes[0].Address}
 	next, err := AdmitNode(m.input.Map, m.describeNewNode())
-	if err != nil || ValidateChange(m.input, next, 0) == nil {
+	if err != nil || ValidateChange(m.input, next, Overrides{}) == nil {
 		t.Fatalf("AdmitNode returned %v, expected a map that ValidateChange refuses", err)
 	}
 	m.input.Health[1].Report.Seeds = []string{m.input.Map.Nodes[1].Address}
-	if err := ValidateChange(m.input, next, 0); err != nil {
+	if err := ValidateChange(m.input, next, Overrides{}); err != nil {
 		t.Errorf("ValidateChange returned %v after node 1 reported a seed", err)
 	}
 }

@@ -10,11 +10,17 @@ import (
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 )
 
+// Overrides holds the consequences of a removal that the operator has accepted. Neither field implies the other.
+type Overrides struct {
+	// AcceptsLowerTolerance skips the checks of the fault tolerance and of the node majority, and a voter's handover.
+	AcceptsLowerTolerance bool
+	// AcceptsDataLoss discards the data and the change journal that only the removed node may have.
+	AcceptsDataLoss bool
+}
+
 // ValidateChange returns an error unless next may follow input.Map. Every map passes it before it is
 // proposed, whether it comes from the planner, a joining node or an operator.
-//
-// forcedID is 0, or the node whose data and share of the fault tolerance the operator has given up.
-func ValidateChange(input Input, next *topologypb.ClusterMap, forcedID topology.NodeID) error {
+func ValidateChange(input Input, next *topologypb.ClusterMap, overrides Overrides) error {
 	// lostIDs are the nodes whose data is given up.
 	var lostIDs []topology.NodeID
 	for _, node := range ListRetiredNodes(input.Map, next) {
@@ -25,13 +31,16 @@ func ValidateChange(input Input, next *topologypb.ClusterMap, forcedID topology.
 		if err := validateQuorum(input, next); err != nil {
 			return err
 		}
-		if isReplaced || node.Id == forcedID {
+		if isReplaced || overrides.AcceptsDataLoss {
 			lostIDs = append(lostIDs, node.Id)
 		} else if err := validateRetirement(input, node.Id); err != nil {
 			return err
 		}
+		if err := validateNodeMajority(input, node.Id); err != nil && !isReplaced && !overrides.AcceptsLowerTolerance {
+			return err
+		}
 	}
-	if err := validateCopies(topology.NewMap(input.Map), topology.NewMap(next), lostIDs); err != nil || forcedID != 0 {
+	if err := validateCopies(topology.NewMap(input.Map), topology.NewMap(next), lostIDs); err != nil || overrides.AcceptsLowerTolerance {
 		return err
 	}
 	return cmp.Or(validateTolerance(input.Map, next), validateSeeds(input, next), validateFormerVoterSeeds(input, next), validateUnusedSeeds(input, next))
@@ -130,22 +139,27 @@ func validateQuorum(input Input, next *topologypb.ClusterMap) error {
 	return nil
 }
 
-// validateRetirement requires that the running nodes have all data and keep their majority without the node id.
+// validateRetirement requires that the running nodes have all data without the node id.
 func validateRetirement(input Input, id topology.NodeID) error {
 	p := newObserver(input)
 	retired := p.getMember(id)
 	isLost := func(set *replicaSet) bool { return set.mayHaveOnlyCopy(retired) }
 	if shardCount, groupCount := countIf(p.shards, isLost), countIf(p.groups, isLost); shardCount+groupCount > 0 {
 		return errcode.New(errcode.InvalidArgument, "data would be lost, because the other nodes that are up may lack data of %d shards and %d blob groups; "+
-			"start the nodes that are down and drain this one, or pass --force if its disk is gone", shardCount, groupCount)
+			"start the nodes that are down and drain this one, or pass --accept-data-loss if its disk is gone", shardCount, groupCount)
 	}
 	if retired.hasUncountedData() {
 		return errcode.New(errcode.InvalidArgument, "data would be lost, because node %d has chunks, bundles or blob files that are unreadable and have no known "+
-			"other copy; make its disk readable and drain it, or pass --force to give that data up", id)
+			"other copy; make its disk readable and drain it, or pass --accept-data-loss to give that data up", id)
 	}
 	if shardCount := countIf(p.shards, func(set *replicaSet) bool { return set.hasOnlyJournal(retired) }); shardCount > 0 {
 		return errcode.New(errcode.Unavailable, "other nodes are still copying its change journal of %d shards; run `quire cluster drain %d --wait` first", shardCount, id)
 	}
+	return nil
+}
+
+// validateNodeMajority requires that the running nodes keep their majority without the node id.
+func validateNodeMajority(input Input, id topology.NodeID) error {
 	others := maps.Clone(input.Health)
 	if delete(others, id); input.Health.HasMajority() && !others.HasMajority() {
 		return errcode.New(errcode.InvalidArgument, "no majority of the other %d nodes is up, so commits would stop; start or remove the nodes that are down first", len(others))
@@ -176,7 +190,8 @@ func validateCopies(current, next *topology.Map, lostIDs []topology.NodeID) erro
 
 // validateTolerance lets the fault tolerance fall only with a change of the stated one.
 func validateTolerance(current, next *topologypb.ClusterMap) error {
-	before, after := countCapacity(current.Nodes, next.StatedFaultTolerance), countCapacity(next.Nodes, next.StatedFaultTolerance)
+	// A corrected host lowers only the reported fault tolerance, so both sides use the hosts of next.
+	before, after := countCapacity(copyWithHosts(current.Nodes, next.Nodes), next.StatedFaultTolerance), countCapacity(next.Nodes, next.StatedFaultTolerance)
 	previousF := min(current.FaultTolerance, before.getTolerance())
 	nextF := min(previousF, after.getTolerance())
 	// A join takes no node away. Hosts could not be added or filled one node at a time if it were refused.

@@ -24,7 +24,7 @@ func (f *fixture) replaceNodes(indexes ...int) {
 		if slices.ContainsFunc(indexes, func(index int) bool { return member.Endpoint == f.GetAddress(index) }) {
 			f.AddNode()
 			f.waitUntil("the node is removed", func() bool {
-				return f.client.RemoveNode(f.t.Context(), member.ID, quire.RemoveOptions{Force: true}) == nil
+				return f.client.RemoveNode(f.t.Context(), member.ID, quire.RemoveOptions{Force: true, AcceptDataLoss: true}) == nil
 			})
 		}
 	}

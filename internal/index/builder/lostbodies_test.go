@@ -105,7 +105,7 @@ func TestForcedRemovalWithoutALossKeepsTheIndexes(t *testing.T) {
 		f.CutPower(6)
 		member := status.Nodes[slices.IndexFunc(status.Nodes, func(member quire.NodeStatus) bool { return member.Endpoint == f.GetAddress(6) })]
 		f.waitUntil("the node is removed", func() bool {
-			return f.client.RemoveNode(t.Context(), member.ID, quire.RemoveOptions{Force: true}) == nil
+			return f.client.RemoveNode(t.Context(), member.ID, quire.RemoveOptions{Force: true, AcceptDataLoss: true}) == nil
 		})
 		f.WaitUntilHealthy(waitTimeout)
 		if count := dropCount.Load(); count != 0 {

@@ -115,6 +115,7 @@ func TestAuditKeepsADeadNodeWithTheOnlyCopy(t *testing.T) {
 		f.restartNodes(4, 5, 6)
 		time.Sleep(2 * time.Minute)
 		f.requireRefusal(admin.RemoveNode(t.Context(), id, quire.RemoveOptions{}), "data would be lost")
+		f.requireRefusal(admin.RemoveNode(t.Context(), id, quire.RemoveOptions{Force: true}), "--accept-data-loss")
 		f.Restart(3)
 		f.waitUntilSettled(7)
 		f.requireObjects()

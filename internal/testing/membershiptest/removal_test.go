@@ -29,13 +29,13 @@ func TestSurvivingCopyIsRepairedAfterForcedRemovals(t *testing.T) {
 					f.WipeDisk(6)
 					f.restartNodes(5, 6)
 					time.Sleep(recoveryTimeout)
-					f.requireProblem("`quire cluster remove --force ")
+					f.requireProblem("`quire cluster remove --accept-data-loss ")
 				}
 				for _, id := range ids {
 					if !isReplaced {
 						f.getNodeStatus(f.AddNode())
 					}
-					f.retryUntilSuccess(func() error { return admin.RemoveNode(t.Context(), id, quire.RemoveOptions{Force: true}) })
+					f.retryUntilSuccess(func() error { return admin.RemoveNode(t.Context(), id, quire.RemoveOptions{Force: true, AcceptDataLoss: true}) })
 				}
 				f.WaitUntilHealthy(recoveryTimeout)
 				f.CutPower(3)
@@ -128,7 +128,7 @@ func runWithLostUploads(t *testing.T, isReplaced bool) {
 		} else {
 			for _, id := range ids {
 				f.getNodeStatus(f.AddNode())
-				f.retryUntilSuccess(func() error { return client.RemoveNode(t.Context(), id, quire.RemoveOptions{Force: true}) })
+				f.retryUntilSuccess(func() error { return client.RemoveNode(t.Context(), id, quire.RemoveOptions{Force: true, AcceptDataLoss: true}) })
 			}
 			f.WaitUntilHealthy(recoveryTimeout)
 		}

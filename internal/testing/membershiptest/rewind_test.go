@@ -361,7 +361,7 @@ func TestDroppedRemovalOfAllStorageNodesStrandsNoData(t *testing.T) {
 		f.requireObjects()
 		admin = f.Connect(laggingIndex)
 		for id := uint64(4); id <= 6; id++ {
-			f.requireNoError(admin.RemoveNode(t.Context(), id, quire.RemoveOptions{Force: true}))
+			f.requireNoError(admin.RemoveNode(t.Context(), id, quire.RemoveOptions{Force: true, AcceptDataLoss: true}))
 		}
 		f.waitUntilSettled(6)
 		f.requireObjects()

@@ -118,7 +118,8 @@ would lose data or the voters' quorum, or lower the fault tolerance.`,
 		Args:    expectArguments("NODE"),
 	}
 	var options quire.RemoveOptions
-	command.Flags().BoolVar(&options.Force, "force", false, "remove the node even if it may have the only copy of some data, or if the fault tolerance falls")
+	command.Flags().BoolVar(&options.Force, "force", false, "remove the node even if the fault tolerance falls")
+	command.Flags().BoolVar(&options.AcceptDataLoss, "accept-data-loss", false, "remove the node even if it may have the only copy of some data, which is then lost")
 	inv.setClientAction(command, func(ctx context.Context, client *quire.Client, args []string) error {
 		id, err := resolveNode(ctx, client, args[0])
 		if err != nil {

@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"runtime"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -28,7 +29,11 @@ type serverFlags struct {
 	memoryMiB      uint32
 }
 
-const minMemoryMiB = 512
+const (
+	minMemoryMiB = 512
+	// bootIDPath exists only on Linux. Without it, the advertised address alone identifies a host.
+	bootIDPath = "/proc/sys/kernel/random/boot_id"
+)
 
 func (inv *invocation) newServerCommand() *cobra.Command {
 	var flags serverFlags
@@ -50,7 +55,7 @@ a --join node belongs to a cluster. Listening beyond loopback requires --cluster
 	set.StringVar(&flags.config.ListenAddress, "listen", clientflags.DefaultEndpoint, "`HOST:PORT` to listen on")
 	set.StringVar(&flags.config.AdvertiseAddress, "advertise", "", "`HOST:PORT` that clients and other nodes dial (default: --listen)")
 	set.StringSliceVar(&flags.config.Seeds, "join", nil, "other nodes of the cluster, `HOST:PORT[,...]`")
-	set.StringVar(&flags.config.Host, "host", "", "`NAME` of this machine; copies are placed on distinct hosts (default: the advertised host)")
+	set.StringVar(&flags.config.Host, "host", "", "`NAME` of this machine; copies are placed on distinct hosts (default: one host for each running kernel)")
 	set.StringVar(&flags.config.Zone, "zone", "", "`NAME` of this machine's zone; copies are spread over zones")
 	set.StringVar(&flags.config.Role, "role", "", "restrict the node to one `ROLE`: voter, gateway or storage (default: any)")
 	set.StringVar(&flags.clusterKeyFile, "cluster-key", "", "`FILE` from \"quire cluster keygen\"; enables TLS and authentication (default $QUIRE_CLUSTER_KEY)")
@@ -74,6 +79,9 @@ func (inv *invocation) runServer(ctx context.Context, flags serverFlags) error {
 	executable, err := os.Executable()
 	if err != nil {
 		return err
+	}
+	if bootID, err := os.ReadFile(bootIDPath); err == nil {
+		config.BootID = strings.TrimSpace(string(bootID))
 	}
 	config.ExtractorCommand = []string{executable, extractorCommandName}
 	for err = runNode(ctx, config); errors.Is(err, membership.ErrRestartRequired); err = runNode(ctx, config) {

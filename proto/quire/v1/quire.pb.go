@@ -4511,12 +4511,14 @@ func (*DrainNodeResponse) Descriptor() ([]byte, []int) {
 type RemoveNodeRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	NodeId uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	// Removes the node even if it may have the only copy of some data, or if the fault tolerance falls.
+	// Removes the node even if the fault tolerance falls. It accepts no loss of data.
 	Force bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
 	// See DrainNodeRequest.
-	MapEpoch      uint64 `protobuf:"varint,3,opt,name=map_epoch,json=mapEpoch,proto3" json:"map_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MapEpoch uint64 `protobuf:"varint,3,opt,name=map_epoch,json=mapEpoch,proto3" json:"map_epoch,omitempty"`
+	// Removes the node even if it may have the only copy of some data, which is then lost.
+	AcceptDataLoss bool `protobuf:"varint,4,opt,name=accept_data_loss,json=acceptDataLoss,proto3" json:"accept_data_loss,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RemoveNodeRequest) Reset() {
@@ -4568,6 +4570,13 @@ func (x *RemoveNodeRequest) GetMapEpoch() uint64 {
 		return x.MapEpoch
 	}
 	return 0
+}
+
+func (x *RemoveNodeRequest) GetAcceptDataLoss() bool {
+	if x != nil {
+		return x.AcceptDataLoss
+	}
+	return false
 }
 
 type RemoveNodeResponse struct {
@@ -5601,11 +5610,12 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x16\n" +
 	"\x06cancel\x18\x02 \x01(\bR\x06cancel\x12\x1b\n" +
 	"\tmap_epoch\x18\x03 \x01(\x04R\bmapEpoch\"\x13\n" +
-	"\x11DrainNodeResponse\"_\n" +
+	"\x11DrainNodeResponse\"\x89\x01\n" +
 	"\x11RemoveNodeRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x14\n" +
 	"\x05force\x18\x02 \x01(\bR\x05force\x12\x1b\n" +
-	"\tmap_epoch\x18\x03 \x01(\x04R\bmapEpoch\"\x14\n" +
+	"\tmap_epoch\x18\x03 \x01(\x04R\bmapEpoch\x12(\n" +
+	"\x10accept_data_loss\x18\x04 \x01(\bR\x0eacceptDataLoss\"\x14\n" +
 	"\x12RemoveNodeResponse\"B\n" +
 	"\x15RecoverClusterRequest\x12)\n" +
 	"\x10abandoned_voters\x18\x01 \x03(\x04R\x0fabandonedVoters\"\x82\x02\n" +

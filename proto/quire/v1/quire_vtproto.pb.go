@@ -1577,6 +1577,7 @@ func (m *RemoveNodeRequest) CloneVT() *RemoveNodeRequest {
 	r.NodeId = m.NodeId
 	r.Force = m.Force
 	r.MapEpoch = m.MapEpoch
+	r.AcceptDataLoss = m.AcceptDataLoss
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -5861,6 +5862,16 @@ func (m *RemoveNodeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AcceptDataLoss {
+		i--
+		if m.AcceptDataLoss {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.MapEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MapEpoch))
 		i--
@@ -8105,6 +8116,9 @@ func (m *RemoveNodeRequest) SizeVT() (n int) {
 	}
 	if m.MapEpoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MapEpoch))
+	}
+	if m.AcceptDataLoss {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -18052,6 +18066,26 @@ func (m *RemoveNodeRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptDataLoss", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptDataLoss = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -29313,6 +29347,26 @@ func (m *RemoveNodeRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptDataLoss", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptDataLoss = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

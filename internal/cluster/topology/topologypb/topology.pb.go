@@ -1052,9 +1052,13 @@ type Node struct {
 	HasUnreadableData bool   `protobuf:"varint,20,opt,name=has_unreadable_data,json=hasUnreadableData,proto3" json:"has_unreadable_data,omitempty"`
 	UnindexedQuorum   uint32 `protobuf:"varint,21,opt,name=unindexed_quorum,json=unindexedQuorum,proto3" json:"unindexed_quorum,omitempty"`
 	// The node gave up the only vote without another member in --join, and has reported none since.
-	NeedsSeed     bool `protobuf:"varint,22,opt,name=needs_seed,json=needsSeed,proto3" json:"needs_seed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NeedsSeed bool `protobuf:"varint,22,opt,name=needs_seed,json=needsSeed,proto3" json:"needs_seed,omitempty"`
+	// NodeReport.boot_id of a node that asks to become a member. No map stores it, since a reboot changes it.
+	BootId string `protobuf:"bytes,30,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	// The node joined with the host of its address, and host is that of another node with the same boot id.
+	IsHostInferred bool `protobuf:"varint,31,opt,name=is_host_inferred,json=isHostInferred,proto3" json:"is_host_inferred,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
@@ -1181,6 +1185,20 @@ func (x *Node) GetUnindexedQuorum() uint32 {
 func (x *Node) GetNeedsSeed() bool {
 	if x != nil {
 		return x.NeedsSeed
+	}
+	return false
+}
+
+func (x *Node) GetBootId() string {
+	if x != nil {
+		return x.BootId
+	}
+	return ""
+}
+
+func (x *Node) GetIsHostInferred() bool {
+	if x != nil {
+		return x.IsHostInferred
 	}
 	return false
 }
@@ -2037,8 +2055,10 @@ type NodeReport struct {
 	UnusedSeeds []string `protobuf:"bytes,110,rep,name=unused_seeds,json=unusedSeeds,proto3" json:"unused_seeds,omitempty"`
 	// The addresses of running nodes of this cluster that keep showing other forced recoveries.
 	FencedAddresses []string `protobuf:"bytes,112,rep,name=fenced_addresses,json=fencedAddresses,proto3" json:"fenced_addresses,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The boot id of the node's kernel. It is empty if the node runs with --host, or the system has none.
+	BootId        string `protobuf:"bytes,170,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
@@ -2342,6 +2362,13 @@ func (x *NodeReport) GetFencedAddresses() []string {
 		return x.FencedAddresses
 	}
 	return nil
+}
+
+func (x *NodeReport) GetBootId() string {
+	if x != nil {
+		return x.BootId
+	}
+	return ""
 }
 
 // NodeSignals describes a node's speed in about the last second.
@@ -2836,7 +2863,7 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\x0fupload_lease_ms\x18\x06 \x01(\x04R\ruploadLeaseMs\x12&\n" +
 	"\x0frepair_delay_ms\x18\a \x01(\x04R\rrepairDelayMs\x12&\n" +
 	"\x0fmax_shard_bytes\x18\b \x01(\x04R\rmaxShardBytes\x12=\n" +
-	"\x1bmax_index_partition_objects\x18\t \x01(\x04R\x18maxIndexPartitionObjects\"\xc1\x03\n" +
+	"\x1bmax_index_partition_objects\x18\t \x01(\x04R\x18maxIndexPartitionObjects\"\x84\x04\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -2855,7 +2882,9 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\x13has_unreadable_data\x18\x14 \x01(\bR\x11hasUnreadableData\x12)\n" +
 	"\x10unindexed_quorum\x18\x15 \x01(\rR\x0funindexedQuorum\x12\x1d\n" +
 	"\n" +
-	"needs_seed\x18\x16 \x01(\bR\tneedsSeed\"\xd6\x02\n" +
+	"needs_seed\x18\x16 \x01(\bR\tneedsSeed\x12\x17\n" +
+	"\aboot_id\x18\x1e \x01(\tR\x06bootId\x12(\n" +
+	"\x10is_host_inferred\x18\x1f \x01(\bR\x0eisHostInferred\"\xd6\x02\n" +
 	"\x05Shard\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x127\n" +
 	"\x05range\x18\x02 \x01(\v2!.quire.internal.topology.KeyRangeR\x05range\x12\x1a\n" +
@@ -2935,7 +2964,7 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
 	"\tmap_epoch\x18\x02 \x01(\x04R\bmapEpoch\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1b\n" +
-	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\"\xc1\x0e\n" +
+	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\"\xdb\x0e\n" +
 	"\n" +
 	"NodeReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1b\n" +
@@ -2980,7 +3009,8 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\x0esurplus_groups\x18` \x03(\x04R\rsurplusGroups\x12\x14\n" +
 	"\x05seeds\x18a \x03(\tR\x05seeds\x12!\n" +
 	"\funused_seeds\x18n \x03(\tR\vunusedSeeds\x12)\n" +
-	"\x10fenced_addresses\x18p \x03(\tR\x0ffencedAddresses\"\xfa\x01\n" +
+	"\x10fenced_addresses\x18p \x03(\tR\x0ffencedAddresses\x12\x18\n" +
+	"\aboot_id\x18\xaa\x01 \x01(\tR\x06bootId\"\xfa\x01\n" +
 	"\vNodeSignals\x12C\n" +
 	"\vround_trips\x18\x01 \x03(\v2\".quire.internal.topology.RoundTripR\n" +
 	"roundTrips\x12&\n" +
