@@ -14,6 +14,7 @@ import (
 	"github.com/palisade-docs/quire/internal/rpc/admission"
 	"github.com/palisade-docs/quire/internal/rpc/api"
 	"github.com/palisade-docs/quire/internal/rpc/auth"
+	"github.com/palisade-docs/quire/internal/rpc/latewrite"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
 )
 
@@ -56,6 +57,7 @@ type Client struct {
 	pool     *transport.Pool
 	tasks    *lifetime.Group
 	router   *routing.Router
+	keyLocks latewrite.KeyLocks
 	// allowsHiddenWrites is true only for Quire's own tools.
 	allowsHiddenWrites bool
 	ignoresRestores    atomic.Bool

@@ -91,3 +91,28 @@ func TestConcurrentPutsOfOneKeyAllCommit(t *testing.T) {
 		requireNoError(t, puts.Wait())
 	})
 }
+
+func TestConcurrentPutsOfOneKeyByOneClientHaveNoConflict(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client := testcluster.Start(t, testcluster.Options{NodeCount: 3}).Connect()
+		results := make([]quire.Result, 300)
+		var puts errgroup.Group
+		for index := range results {
+			puts.Go(func() (err error) {
+				results[index], err = client.Put(t.Context(), "acme/key", fmt.Append(nil, index))
+				return err
+			})
+		}
+		requireNoError(t, puts.Wait())
+		lastIndex := 0
+		for index, result := range results {
+			requireEqual(t, "attempts", result.Attempts, 1)
+			if result.Version > results[lastIndex].Version {
+				lastIndex = index
+			}
+		}
+		object, err := client.Get(t.Context(), "acme/key")
+		requireNoError(t, err)
+		requireEqual(t, "body", string(object.Body), fmt.Sprint(lastIndex))
+	})
+}

@@ -75,6 +75,10 @@ func (c *Client) commitWrite(ctx context.Context, only write) (Result, error) {
 		tx.addWrite(only)
 		return nil
 	}}
+	// A larger body is uploaded during the commit, which must not delay the queue.
+	if only.isBlind() && (only.put == nil || len(only.put.body) <= maxEmbeddedBodyBytes) {
+		return c.runQueuedWrite(ctx, run, only)
+	}
 	if _, hasDeadline := ctx.Deadline(); only.isRecursive && !hasDeadline {
 		run.retryTimeout = c.timeout
 	}
