@@ -160,6 +160,9 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - L20: [A damaged tail marker passed for a torn write](bug-L20-damaged-tail-marker.md)
 - L26: [Configuration changes outside the Raft library's contract](bug-L26-unlogged-configuration-changes.md)
 - L21: [Three gaps in the voter recovery rule](bug-L21-three-gaps-in-voter-recovery.md)
+- L25: [Pebble continued after a fatal error](bug-L25-pebble-fatal-returned.md)
+- L28: [A Go client's late `Put` undid another client's write](bug-L28-late-write-of-the-go-client.md)
+- L29: [One `--force` accepted both a lower fault tolerance and lost data](bug-L29-force-accepted-data-loss.md)
 - W1: [A restore in place kept the outcomes of commits that it removed](bug-W1-restore-keeps-outcomes.md)
 - W2: [Any token without a prefix could import outcomes into a live store](bug-W2-import-forges-outcomes.md)
 - W3: [A resolution at an old snapshot did not stop a chosen id](bug-W3-resolve-expired-chosen-id.md)
@@ -185,6 +188,7 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - W17: [Chart labels and spreadsheet footers were not found](extraction-coverage.md)
 - W19: [A filter in a query matched nothing](bug-W19-filter-syntax-matched-nothing.md)
 - W20: [A partial upgrade advised a forced recovery](bug-W20-partial-upgrade.md)
+- W22: [Three addresses of one machine counted as three hosts](bug-W22-one-machine-many-addresses.md)
 - [C1: one commit of deep keys exhausted every voter](bug-C1-conflict-history-memory.md)
 - [C2: copies within one commit expanded without a reservation](bug-C2-commit-expansion.md)
 - [C3: a backlog of large commits exhausted replicas and voters](bug-C3-backlog-memory.md)
