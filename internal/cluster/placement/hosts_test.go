@@ -10,7 +10,7 @@ import (
 
 // newAddressModel returns a cluster of nodes without --host, each at an address of its own, that joined with bootID.
 func newAddressModel(t *testing.T, nodeCount int, bootID string) *model {
-	return newModelWithLayout(t, 1, nodeCount, 1, new(uint32(1)), func(index int, node *topologypb.Node) {
+	return newModelWithLayout(t, 1, nodeCount, 1, new(uint32(1)), func(_ int, node *topologypb.Node) {
 		node.Address, node.BootId = node.Host+":7400", bootID
 	})
 }
