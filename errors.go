@@ -29,6 +29,8 @@ const (
 	CodeUnauthenticated  = errcode.Unauthenticated
 	CodePermissionDenied = errcode.PermissionDenied
 	CodeUnknownEndpoint  = errcode.UnknownEndpoint
+	// CodePreconditionFailed refuses an administrative change that is unconfirmed or outdated.
+	CodePreconditionFailed = errcode.PreconditionFailed
 )
 
 // Codes of transaction states other than committed.
@@ -68,6 +70,8 @@ var (
 	ErrIDReused         error = sentinel(CodeIDReused)
 	ErrOutcomeUnknown   error = sentinel(CodeOutcomeUnknown)
 	ErrOutcomeExpired   error = sentinel(CodeOutcomeExpired)
+
+	ErrPreconditionFailed error = sentinel(CodePreconditionFailed)
 )
 
 // sentinel is a Code or the reason of an abort.

@@ -238,7 +238,7 @@ func (t *transaction) runAttempt(ctx context.Context) (result Result, isRetryabl
 	if failure.Code == CodeOutcomeUnknown {
 		t.client.unresolved.addCommit(tx)
 	}
-	isRetryable = errors.Is(err, ErrConflict) || errors.Is(err, ErrSnapshotTooOld)
+	isRetryable = errors.Is(err, ErrConflict) || errors.Is(err, ErrSnapshotTooOld) && !tx.isSourceTooOld(err)
 	if next := tx.decision.GetNextSnapshot(); next > tx.session.version {
 		t.nextSnapshot = next
 	}

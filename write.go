@@ -27,6 +27,8 @@ type write struct {
 	// key is the source of a transfer.
 	key, destination string
 	put              *putWrite
+	// past, if set, makes a copy a revert.
+	past *quirev1.PastSource
 	transferOptions
 }
 
@@ -64,7 +66,7 @@ func (w *write) validateWrite() error {
 			return newError(CodeInvalidArgument, "ReplaceAttributes applies to one key, not to the prefix %q", w.key)
 		case w.attributes != nil:
 			return w.attributes.validateAttributes(w.destination)
-		case w.key == w.destination:
+		case w.key == w.destination && w.past == nil:
 			return newError(CodeInvalidArgument, "source and destination are both %q", w.key)
 		}
 	}
@@ -158,7 +160,7 @@ func (w *write) buildMessage() *quirev1.Write {
 		}}}
 	}
 	transfer := &quirev1.Transfer{
-		From: w.key, To: w.destination, Overwrite: w.overwrite, Recursive: w.isRecursive, ChangeTimeMs: w.changeTimeMs,
+		From: w.key, To: w.destination, Overwrite: w.overwrite, Recursive: w.isRecursive, ChangeTimeMs: w.changeTimeMs, Past: w.past,
 		AllowPartialName: w.scope.AllowsPartialName, AllowWholeStore: w.scope.AllowsWholeStore,
 	}
 	if w.attributes != nil {

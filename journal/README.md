@@ -62,6 +62,7 @@ Figures here are history, taken at the commit that added them. The current ones 
 - [Repair from nodes that may have lost data](repair-sources.md)
 - [Ordering garbage collection against commits](leases.md)
 - [Collecting chunks](garbage-collection.md)
+- [Retained history](retained-history.md)
 
 ## Indexes and search
 

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/data/turn"
 	"github.com/palisade-docs/quire/internal/ordering/certifier"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
@@ -22,6 +23,9 @@ type commitAttempt struct {
 	// deadline is zero for a commit that is not small.
 	deadline   time.Time
 	changeTime changeTime
+	moves      object.MoveEncoder
+	// revert is nil unless the commit has planned one.
+	revert     *quirev1.RevertResult
 	turnTicket turn.Ticket
 	// retryTicket is the turn and lock that the gateway has taken for a retry under guard, or 0.
 	// Its holder has called BeginRetryProposal, and waits for no other turn or lock.

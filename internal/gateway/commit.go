@@ -177,6 +177,9 @@ func (g *Gateway) encodeCommit(attempt *commitAttempt, mutations []object.Mutati
 		return batchItem{}, newBundleLimitError(descriptorBytes)
 	}
 	fields := codec.AppendField(make(codec.Fields, 0, 64), object.TagPrincipal, attempt.principalName)
+	if moves := attempt.moves.Encoded; len(moves) > 0 {
+		fields = codec.AppendField(fields, object.TagMoves, moves)
+	}
 	item := batchItem{
 		snapshot:   record.Snapshot,
 		bundle:     object.AppendBundle(make([]byte, 0, keyBytes/2+descriptorBytes+128), mutations, fields),
@@ -215,6 +218,7 @@ func (a *commitAttempt) buildResponse(request *quirev1.CommitRequest) (*quirev1.
 		ConflictKey:  a.outcome.ConflictKey,
 		NextSnapshot: a.nextSnapshot,
 		Contention:   a.describeContention(),
+		Revert:       a.revert,
 	}
 	if conflict := a.outcome.ConflictRange; !conflict.IsEmpty() {
 		response.ConflictRange = &quirev1.KeyRange{Start: []byte(conflict.Start), End: []byte(conflict.End)}

@@ -75,7 +75,7 @@ func (g *Gateway) PinSnapshot(ctx context.Context, request *quirev1.PinSnapshotR
 		pin.Owner, class = "", "downloads"
 	}
 	err = g.applyLeaseCommand(ctx, class, &certifierpb.Command{Kind: &certifierpb.Command_SetPin{SetPin: pin}})
-	return &quirev1.PinSnapshotResponse{LeaseMs: pinLeaseMs}, err
+	return &quirev1.PinSnapshotResponse{LeaseMs: pinLeaseMs}, g.shards.ignoreIfRetained(ctx, err, request.Prefix, request.Snapshot)
 }
 
 // UnpinSnapshot removes a pin if it exists.

@@ -10,12 +10,15 @@ import (
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/data/shard"
+	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
 // value is the state of a key inside a transaction. The zero value is an absent key.
 type value struct {
 	descriptor []byte
 	body       *newBody
+	// movedFrom is the key that the object has at the snapshot, if moves have brought it here.
+	movedFrom string
 }
 
 func (v value) exists() bool { return len(v.descriptor) > 0 || v.body != nil }
@@ -63,7 +66,12 @@ func (g *Gateway) planCommit(ctx context.Context, attempt *commitAttempt, writes
 		states: make([]keyState, 0, 2*len(writes)), memory: memoryMeter{ctx: ctx},
 	}
 	timer := startStage(g.metrics.resolveSeconds)
-	if err := p.applyWrites(ctx, writes); err != nil {
+	if len(writes) == 1 && writes[0].past != nil {
+		attempt.revert = new(quirev1.RevertResult)
+		if err := (revertPlan{planner: p, write: writes[0], result: attempt.revert}).planWrites(ctx, g.ChooseSnapshot); err != nil {
+			return nil, err
+		}
+	} else if err := p.applyWrites(ctx, writes); err != nil {
 		// An earlier write may have failed.
 		return nil, cmp.Or(checkAbsence(ctx, g.shards, p.snapshot, p.uncheckedKeys), err)
 	}
@@ -115,6 +123,9 @@ func (g *Gateway) planCommit(ctx context.Context, attempt *commitAttempt, writes
 	mutations := make([]object.Mutation, len(written))
 	for index, state := range written {
 		mutations[index] = object.Mutation{Key: state.key, Descriptor: state.getDescriptor()}
+		if state.exists() {
+			attempt.moves.AddKey(state.key, state.movedFrom)
+		}
 	}
 	return mutations, nil
 }
@@ -333,13 +344,18 @@ func (w *write) getDestination(source string) string { return w.destination + so
 // transferKeys removes the sources of a move before it writes any destination, so that a prefix
 // can move into or out of itself.
 func (p *planner) transferKeys(w write, sources []keyState, destinations []string) error {
-	for _, source := range sources {
+	for index, source := range sources {
 		if !source.exists() {
 			return errcode.New(errcode.NotFound, "source key %q does not exist at version %d", source.key, p.snapshot)
 		}
-		if w.kind == writeMove {
-			p.writeKey(source.key, value{})
+		if w.kind != writeMove {
+			sources[index].movedFrom = ""
+			continue
 		}
+		if !p.findState(source.key).isWritten {
+			sources[index].movedFrom = source.key
+		}
+		p.writeKey(source.key, value{})
 	}
 	for index, source := range sources {
 		destination := destinations[index]
@@ -354,6 +370,9 @@ func (p *planner) transferKeys(w write, sources []keyState, destinations []strin
 			if err != nil {
 				return err
 			}
+		}
+		if source.movedFrom = sources[index].movedFrom; source.movedFrom == destination {
+			source.movedFrom = ""
 		}
 		p.writeKey(destination, source.value)
 	}

@@ -117,7 +117,7 @@ func (g *Gateway) readMetered(ctx context.Context, memory *memoryMeter, request 
 	// Task i is listing i, and the last task is all the gets.
 	taskCount := len(request.Lists) + min(len(request.Gets), 1)
 	if taskCount == 0 {
-		return response, g.checkReadable(snapshot)
+		return response, g.shards.ignoreIfRetained(ctx, g.checkReadable(snapshot), "", snapshot)
 	}
 	return response, runTasks(ctx, taskCount, !isLocal || len(request.Lists) > 1, func(ctx context.Context, index int) (err error) {
 		if index == len(request.Lists) {
@@ -248,6 +248,13 @@ func describeEntries(memory *memoryMeter, entries []object.Entry) ([]*quirev1.Ob
 		messages[index] = infos[index].fill(entry, &descriptor)
 	}
 	return messages, nil
+}
+
+// DescribeEntry returns the public form of an entry that exists. Its descriptor needs only the header.
+func DescribeEntry(entry object.Entry) (*quirev1.ObjectInfo, error) {
+	var descriptor object.Descriptor
+	err := descriptor.DecodeHeader(entry.Descriptor)
+	return new(objectInfo).fill(entry, &descriptor), err
 }
 
 // objectInfo holds a message together with its hash, so that a listing allocates once.

@@ -7,6 +7,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/data/retention/retentionpb"
 	"github.com/palisade-docs/quire/internal/data/shard"
 	"github.com/palisade-docs/quire/internal/ordering/recency"
 )
@@ -74,4 +75,17 @@ func (r shardReader) readPage(snapshot keyspace.Version, keys []string, cacheKey
 		r.cache.offerPage(cacheKey, span, page)
 	}
 	return page, err
+}
+
+// ignoreIfRetained returns err, unless that is SnapshotTooOld and a retention may keep version readable for some
+// keys under prefix. Each read then gets its own answer.
+func (r shardReader) ignoreIfRetained(ctx context.Context, err error, prefix string, version keyspace.Version) error {
+	if !errcode.Has(err, errcode.SnapshotTooOld) {
+		return err
+	}
+	rules, listErr := r.router.ListRetentions(ctx, &retentionpb.RulesRequest{Prefix: prefix, Through: version, Limit: 1, IsCoveringOnly: true})
+	if listErr != nil || len(rules) > 0 {
+		return listErr
+	}
+	return err
 }

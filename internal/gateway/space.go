@@ -24,7 +24,7 @@ func noteGarbage(hints GarbageHints, writes []write, version keyspace.Version) {
 	var replacedKeys []string
 	for index := range writes {
 		switch w := &writes[index]; {
-		case w.kind == writeDelete || w.isOverwrite || w.kind == writePut && len(w.body.descriptor.Chunks) > 0:
+		case w.kind == writeDelete || w.isOverwrite || w.past != nil || w.kind == writePut && len(w.body.descriptor.Chunks) > 0:
 			hints.NoteRemoval(version)
 			return
 		case w.kind == writePut:

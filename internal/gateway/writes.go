@@ -31,6 +31,8 @@ type write struct {
 	body                     *newBody
 	// attributes, if set, replaces those of a transfer's source.
 	attributes *quirev1.Attributes
+	// past, if set, makes a copy a revert.
+	past *quirev1.PastSource
 	// source is the descriptor of key at the snapshot, once sealedSource has been verified.
 	sealedSource, source []byte
 	// messageBytes is the size of the write in the request, without its body.
@@ -60,7 +62,10 @@ func (g *Gateway) parseWrites(ctx context.Context, messages []*quirev1.Write) ([
 	recursiveCount := 0
 	for index, message := range messages {
 		var err error
-		if writes[index], err = g.parseWrite(ctx, message); err != nil {
+		if writes[index], err = g.parseWrite(ctx, message); err == nil && writes[index].past != nil {
+			err = validateRevert(writes[index], len(messages))
+		}
+		if err != nil {
 			cause := errcode.From(err)
 			return nil, errcode.New(cause.Code, "writes[%d]: %s", index, cause.Message)
 		}
@@ -103,7 +108,7 @@ func (g *Gateway) parseWrite(ctx context.Context, message *quirev1.Write) (write
 func parseTransfer(kind writeKind, message *quirev1.Transfer) (write, error) {
 	parsed := write{
 		kind: kind, key: message.GetFrom(), destination: message.GetTo(), sealedSource: message.GetSealedSource(),
-		isRecursive: message.GetRecursive(), isOverwrite: message.GetOverwrite(), attributes: message.GetAttributes(),
+		isRecursive: message.GetRecursive(), isOverwrite: message.GetOverwrite(), attributes: message.GetAttributes(), past: message.GetPast(),
 	}
 	scope := keyspace.RecursiveScope{AllowsPartialName: message.GetAllowPartialName(), AllowsWholeStore: message.GetAllowWholeStore()}
 	if err := scope.ValidateOperands(parsed.key, parsed.destination, parsed.isRecursive, true); err != nil {
@@ -115,7 +120,7 @@ func parseTransfer(kind writeKind, message *quirev1.Transfer) (write, error) {
 		}
 		return parsed, validateAttributes(attributes.ContentType, attributes.Metadata)
 	}
-	if parsed.key == parsed.destination {
+	if parsed.key == parsed.destination && parsed.past == nil {
 		return write{}, errcode.New(errcode.InvalidArgument, "source and destination are both %q", parsed.key)
 	}
 	return parsed, nil

@@ -17,6 +17,7 @@ import (
 	"github.com/palisade-docs/quire/internal/data/collector"
 	"github.com/palisade-docs/quire/internal/data/shard"
 	"github.com/palisade-docs/quire/internal/gateway"
+	"github.com/palisade-docs/quire/internal/gateway/historyservice"
 	"github.com/palisade-docs/quire/internal/gateway/publicapi"
 	"github.com/palisade-docs/quire/internal/gateway/tokenregistry"
 	"github.com/palisade-docs/quire/internal/index/builder"
@@ -176,6 +177,7 @@ func (n *Node) startComponents(env environment.Environment, fence *membership.Fe
 	env.Metrics.MustRegister(clusterCollector{isLeader: n.isLeader, controller: controllerClient})
 	n.public.SetBackend(&publicapi.Backend{
 		Gateway: commitGateway, Client: controllerClient, Registry: tokens, Aggregator: aggregator, NodeID: env.NodeID, View: routingEnv.View,
+		Service:  historyservice.New(commitGateway, shards, routingEnv.View),
 		Searcher: query.NewCoordinator(routingEnv, shards, blobs, extractor, commitGateway.ChooseSnapshot), IndexAdmin: builder.NewAdmin(env),
 	})
 	return nil

@@ -162,6 +162,15 @@ func (d *Descriptor) Decode(encoded []byte) error {
 	return nil
 }
 
+// GetHeader returns the part of an encoded Descriptor that DecodeHeader reads.
+func GetHeader(encoded []byte) []byte {
+	reader := codec.NewReader(encoded)
+	if len(encoded) > 0 {
+		_, _ = new(Descriptor).readHeader(&reader) // DecodeHeader reports a malformed header.
+	}
+	return encoded[:len(encoded)-len(reader.GetRemaining())]
+}
+
 // CountMetadataEntries returns the number of metadata entries of an encoded Descriptor, or 0 if it is malformed.
 func CountMetadataEntries(encoded []byte) int {
 	reader := codec.NewReader(encoded)

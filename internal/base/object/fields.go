@@ -10,6 +10,8 @@ import "github.com/palisade-docs/quire/internal/base/codec"
 const (
 	// TagPrincipal is the bundle field with the name of the principal that committed the transaction.
 	TagPrincipal codec.Tag = 2
+	// TagMoves is the bundle field with the sources of the keys that moves wrote. See MoveEncoder.
+	TagMoves codec.Tag = 4
 )
 
 // GetPrincipal returns the name of the principal that made c, or "" for a commit of release 0.4.0 or earlier.

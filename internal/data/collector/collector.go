@@ -85,6 +85,9 @@ func Start(config Config) *Collector {
 	c.tasks.StartPeriodic(pollInterval, func(ctx context.Context) {
 		c.marks.releaseExpired()
 		c.requestSweepProof(ctx)
+		if config.Replica.TakeErasureHint() {
+			c.NoteRemoval(config.View.GetState().Watermarks.ReadFloor)
+		}
 		c.sendHints(ctx)
 	})
 	c.tasks.StartPeriodic(pollInterval, c.runCycleIfDue)

@@ -3,6 +3,7 @@ package shard
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -60,7 +61,9 @@ func (c *reconciler) listCandidates(part shardPart, isExhaustive bool) []topolog
 func (c *reconciler) probePeer(ctx context.Context, id topology.NodeID, keyRange keyspace.Range, leaseOwner topology.NodeID) (*shardpb.ProbeResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	return probeMethod.Call(ctx, c.env.Peers.GetPeer(id), &shardpb.ProbeRequest{Range: topology.EncodeRange(keyRange), LeaseOwner: leaseOwner})
+	return probeMethod.Call(ctx, c.env.Peers.GetPeer(id), &shardpb.ProbeRequest{
+		Range: topology.EncodeRange(keyRange), LeaseOwner: leaseOwner, NeedsRetentions: leaseOwner != 0 && len(c.ranges.Load().tracked) == 0,
+	})
 }
 
 // findCopies returns the parts of ranges that selectRanges accepts in the response of an undamaged peer.
@@ -126,8 +129,11 @@ func (c *reconciler) importFromPeer(ctx context.Context, source topology.NodeID,
 	}
 	keyRange = topology.DecodeRange(offer.HeldRanges[0])
 	if len(c.ranges.Load().tracked) == 0 {
-		if err := c.skipToVersion(ctx, max(offer.AppliedVersion, offer.Floor)); err != nil {
+		if err := c.skipToVersion(ctx, offer.AppliedVersion, offer); err != nil {
 			return err
+		}
+		if c.lacksRetentions {
+			return sourceError{fmt.Errorf("the source has the retentions of version %d, expected %d", offer.AppliedVersion, c.progress.getApplied())}
 		}
 	}
 	// The source no longer has the history that a transfer through a version below its floor needs.
@@ -139,16 +145,19 @@ func (c *reconciler) importFromPeer(ctx context.Context, source topology.NodeID,
 		through = c.progress.getApplied()
 		c.updateRanges(func(next *rangeState) { next.tracked = next.tracked.Union(keyspace.RangeSet{keyRange}) })
 		c.progress.interruptPoll()
-		return c.store.DropRange(keyRange)
+		return c.dropData(keyspace.RangeSet{keyRange})
 	})
 	if err != nil {
 		return err
 	}
-	return c.importPages(ctx, source, &transfer{remaining: keyRange, through: through})
+	return c.importPages(ctx, &transfer{source: source, remaining: keyRange, through: through})
 }
 
 // transfer is the state of one import from one source.
 type transfer struct {
+	source topology.NodeID
+	// isRows selects the rows of the range instead of its live keys.
+	isRows bool
 	// remaining is the part that is not held yet.
 	remaining keyspace.Range
 	// through is the version above which the replica applies the commits of the range itself.
@@ -160,9 +169,9 @@ type transfer struct {
 	floors versionmap.Map
 }
 
-func (c *reconciler) importPages(ctx context.Context, source topology.NodeID, t *transfer) error {
+func (c *reconciler) importPages(ctx context.Context, t *transfer) error {
 	for pageCount := 1; ; pageCount++ {
-		isDone, err := c.importPage(ctx, source, t)
+		isDone, err := c.importPage(ctx, t)
 		if isDone {
 			return c.holdImportedKeys(ctx, t, t.remaining.End)
 		}
@@ -183,15 +192,15 @@ func (c *reconciler) importPages(ctx context.Context, source topology.NodeID, t 
 	}
 }
 
-func (c *reconciler) importPage(ctx context.Context, source topology.NodeID, t *transfer) (isDone bool, err error) {
+func (c *reconciler) importPage(ctx context.Context, t *transfer) (isDone bool, err error) {
 	if err := c.waitForImportSpace(ctx, t.remaining); err != nil {
 		return false, err
 	}
 	callContext, cancel := context.WithTimeout(ctx, exportPageTimeout)
 	defer cancel()
-	response, err := exportMethod.Call(callContext, c.env.Peers.GetPeer(source), &shardpb.ExportRequest{
+	response, err := exportMethod.Call(callContext, c.env.Peers.GetPeer(t.source), &shardpb.ExportRequest{
 		Range: topology.EncodeRange(t.remaining), Through: t.through, LeaseOwner: c.env.NodeID,
-		CursorKey: t.cursorKey, CursorVersion: t.cursorVersion,
+		CursorKey: t.cursorKey, CursorVersion: t.cursorVersion, IsRows: t.isRows,
 	})
 	if err != nil {
 		return false, sourceError{err}
@@ -212,7 +221,28 @@ func (c *reconciler) importPage(ctx context.Context, source topology.NodeID, t *
 		t.cursorKey, t.cursorVersion = part[len(part)-1].Key, part[len(part)-1].Version
 	}
 	c.metrics.importedBytes.Add(float64(len(response.Entries)))
+	if t.isRows && response.IsDone {
+		// The source may have erased rows because of a commit that the replica has yet to apply.
+		if err := c.waitForVersion(ctx, response.AppliedVersion); err != nil {
+			return false, sourceError{err}
+		}
+		c.retentions.ImportHorizons(response.Horizons)
+	}
 	return response.IsDone, nil
+}
+
+// importRows copies the rows of keyRange, whose live keys are complete. The rows that the replica has derived so far
+// lack the values that were not yet imported, so those are replaced too.
+func (c *reconciler) importRows(ctx context.Context, source topology.NodeID, keyRange keyspace.Range) error {
+	t, isDone := &transfer{source: source, remaining: keyRange, isRows: true}, false
+	err := c.writeLock.run(ctx, func() error {
+		t.through, isDone = c.progress.getApplied(), len(c.retentions.ExportHorizons(keyRange)) == 0
+		return dropRows(c.store, keyRange)
+	})
+	for err == nil && !isDone {
+		isDone, err = c.importPage(ctx, t)
+	}
+	return err
 }
 
 // holdImportedKeys makes the remaining keys below end held, and durable unless damage blocks checkpoints.
@@ -221,12 +251,18 @@ func (c *reconciler) holdImportedKeys(ctx context.Context, t *transfer, end stri
 	if len(imported) == 0 {
 		return nil
 	}
+	if err := c.importRows(ctx, t.source, imported[0]); err != nil {
+		return err
+	}
 	t.remaining.Start = imported[0].End
 	err := c.writeLock.run(ctx, func() error {
 		if err := c.raiseFloors(t.floors.Restrict(imported)); err != nil {
 			return err
 		}
 		c.updateRanges(func(next *rangeState) { next.held = next.held.Union(imported) })
+		if c.retentions.HasRules() {
+			c.sweeper.importedRanges = c.sweeper.importedRanges.Union(imported)
+		}
 		return nil
 	})
 	if err != nil {

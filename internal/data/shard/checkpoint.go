@@ -205,7 +205,7 @@ func (r *Replica) beginCheckpoint(ctx context.Context, begin func(metadata []byt
 			return errCheckpointBlocked
 		}
 		state.version, state.held = r.progress.getApplied(), r.ranges.Load().held
-		metadata, err := encodeCheckpoint(state.version, state.held)
+		metadata, err := r.encodeCheckpoint(state.version, state.held)
 		if err != nil {
 			return err
 		}
@@ -231,6 +231,10 @@ func (r *Replica) finishCheckpoint(ctx context.Context, state *checkpointState, 
 	return nil
 }
 
-func encodeCheckpoint(version keyspace.Version, held keyspace.RangeSet) ([]byte, error) {
-	return (&shardpb.Checkpoint{FormatVersion: checkpointFormatVersion, AppliedVersion: version, HeldRanges: topology.EncodeRangeSet(held)}).MarshalVT()
+// encodeCheckpoint needs writeLock.
+func (r *Replica) encodeCheckpoint(version keyspace.Version, held keyspace.RangeSet) ([]byte, error) {
+	return (&shardpb.Checkpoint{
+		FormatVersion: checkpointFormatVersion, AppliedVersion: version, HeldRanges: topology.EncodeRangeSet(held),
+		Retentions: r.retentions.Encode(), LacksRetentions: r.lacksRetentions,
+	}).MarshalVT()
 }

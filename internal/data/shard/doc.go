@@ -9,6 +9,9 @@
 // there too. A range that is tracked and not held is being imported from a peer. Once it is
 // held, the replica copies the retained journal entries that it lacks into a backfill.
 //
+// Under a retention, the store also has rows for each held range; see package retention. They answer the reads below
+// the floors. Every replica receives and journals the commits of keyspace.RetentionRange, even if it does not track that.
+//
 // Invariants:
 //   - A replica answers at a version only if it is complete through that version, and both before
 //     and after the read it holds the whole range and no floor there is above the version.

@@ -2,11 +2,13 @@ package shard
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/data/retention"
 	"github.com/palisade-docs/quire/internal/data/shard/shardpb"
 	"github.com/palisade-docs/quire/internal/data/shard/store"
 )
@@ -47,6 +49,9 @@ func (r *Replica) handleProbe(ctx context.Context, request *shardpb.ProbeRequest
 		response.AssignedRanges = topology.EncodeRangeSet(held.Intersect(r.env.View.GetState().Map.GetAssignedRanges(r.env.NodeID)))
 		response.Floor = r.ranges.Load().floors.GetMax(keyRange)
 		response.JournalGapEnd = r.getJournalGaps().GetMax(keyRange)
+		if request.NeedsRetentions {
+			response.Retentions = r.retentions.Encode()
+		}
 		if request.LeaseOwner != 0 {
 			r.leases[request.LeaseOwner] = lease{keyRange: held[0], expiry: time.Now().Add(leaseDuration)}
 		}
@@ -58,7 +63,7 @@ func (r *Replica) handleProbe(ctx context.Context, request *shardpb.ProbeRequest
 func (r *Replica) handleExport(ctx context.Context, request *shardpb.ExportRequest) (*shardpb.ExportResponse, error) {
 	keyRange := topology.DecodeRange(request.Range)
 	cursor := store.Cursor{Key: request.CursorKey, Version: request.CursorVersion}
-	entries, isDone, err := r.exportPage(ctx, keyRange, request.Through, cursor)
+	entries, isDone, err := r.exportPage(ctx, exportScope{keyRange: keyRange, through: request.Through, isRows: request.IsRows}, cursor)
 	if err != nil {
 		return nil, err
 	}
@@ -70,6 +75,16 @@ func (r *Replica) handleExport(ctx context.Context, request *shardpb.ExportReque
 			return r.newNotHeldError(keyRange)
 		}
 		response.Floors = state.floors.Restrict(keyspace.NewRangeSet(keyRange)).Append(nil)
+		if request.IsRows {
+			if isDone {
+				response.Horizons, response.AppliedVersion = r.retentions.ExportHorizons(keyRange), r.progress.getApplied()
+			}
+			// The live keys above keyRange may follow.
+			if granted, isLeased := r.leases[request.LeaseOwner]; isLeased {
+				r.leases[request.LeaseOwner] = lease{keyRange: granted.keyRange, expiry: time.Now().Add(leaseDuration)}
+			}
+			return nil
+		}
 		if r.leases[request.LeaseOwner] = (lease{keyRange: keyRange, expiry: time.Now().Add(leaseDuration)}); isDone {
 			delete(r.leases, request.LeaseOwner)
 		}
@@ -81,21 +96,53 @@ func (r *Replica) handleExport(ctx context.Context, request *shardpb.ExportReque
 	return response, r.waitForTransferBytes(ctx, request.LeaseOwner, keyRange.Start, len(response.Entries))
 }
 
-func (r *Replica) exportPage(ctx context.Context, keyRange keyspace.Range, through keyspace.Version, cursor store.Cursor) (entries []object.Entry, isDone bool, err error) {
-	if err := r.waitForVersion(ctx, through); err != nil {
+// exportScope selects the live keys or the rows of a range.
+type exportScope struct {
+	keyRange keyspace.Range
+	through  keyspace.Version
+	isRows   bool
+}
+
+func (r *Replica) exportPage(ctx context.Context, scope exportScope, cursor store.Cursor) (entries []object.Entry, isDone bool, err error) {
+	if err := r.waitForVersion(ctx, scope.through); err != nil {
 		return nil, false, err
 	}
-	err = r.readStore(
-		func(state *rangeState) error { return r.checkRange(state, keyRange, through) },
-		func() (err error) {
-			entries, isDone, err = r.store.Export(keyRange, through, cursor, r.options.TransferPageBytes)
-			return err
-		})
+	stored, check := retention.GetLiveRange(scope.keyRange), func(state *rangeState) error { return r.checkRange(state, scope.keyRange, scope.through) }
+	if scope.isRows {
+		stored, check = retention.GetRowRange(scope.keyRange), func(state *rangeState) error { return r.retained.checkRows(state, scope.keyRange) }
+	}
+	err = r.readStore(check, func() (err error) {
+		entries, isDone, err = r.store.Export(stored, scope.through, cursor, r.options.TransferPageBytes)
+		return err
+	})
 	return entries, isDone, err
 }
 
+// scanExport calls visit for each page of scope, at the rate of background work.
+func (r *Replica) scanExport(ctx context.Context, scope exportScope, visit func([]object.Entry) error) error {
+	for cursor, isDone := (store.Cursor{}), scope.keyRange.IsEmpty(); !isDone; {
+		entries, isLastPage, err := r.exportPage(ctx, scope, cursor)
+		if err != nil {
+			return err
+		}
+		if err := visit(entries); err != nil {
+			return err
+		}
+		byteCount := 0
+		for _, entry := range entries {
+			cursor = store.Cursor{Key: entry.Key, Version: entry.Version}
+			byteCount += store.GetEntryBytes(entry)
+		}
+		if err := r.env.Background.WaitForBytes(ctx, byteCount); err != nil {
+			return err
+		}
+		isDone = isLastPage
+	}
+	return nil
+}
+
 // ScanDescriptors calls visit for the descriptor of every retained version of keyRange through the
-// given version, pinned ones included, at the rate of background work. It fails with Unavailable
+// given version, pinned ones and rows included, at the rate of background work. It fails with Unavailable
 // unless the replica holds the range throughout; the scan is then incomplete.
 //
 // It fails with SnapshotTooOld if the floor passes version, because a descriptor that was moved
@@ -108,36 +155,36 @@ func (r *Replica) ScanDescriptors(ctx context.Context, keyRange keyspace.Range, 
 	if err := r.writeLock.run(ctx, r.followReadFloors); err != nil {
 		return err
 	}
-	for cursor, isDone := (store.Cursor{}), keyRange.IsEmpty(); !isDone; {
-		entries, isLastPage, err := r.exportPage(ctx, keyRange, version, cursor)
-		if err != nil {
-			return err
-		}
-		byteCount := 0
+	visitPage := func(entries []object.Entry) error {
 		for _, entry := range entries {
-			if entry.Exists() {
-				if err := visit(entry.Descriptor); err != nil {
-					return err
-				}
+			descriptor, err := retention.GetStoredDescriptor(entry)
+			if len(descriptor) > 0 {
+				err = visit(descriptor)
 			}
-			cursor = store.Cursor{Key: entry.Key, Version: entry.Version}
-			byteCount += store.GetEntryBytes(entry)
+			if err != nil {
+				return err
+			}
 		}
-		if err := r.env.Background.WaitForBytes(ctx, byteCount); err != nil {
-			return err
-		}
-		isDone = isLastPage
+		return nil
 	}
-	return nil
+	err := r.scanExport(ctx, exportScope{keyRange: keyRange, through: version, isRows: true}, func(rows []object.Entry) error {
+		rows, err := r.sweeper.removeExpiredRows(rows, version)
+		return errors.Join(err, visitPage(rows))
+	})
+	if err != nil {
+		return err
+	}
+	// This comes last, because its check of the floor must also cover the scan of the rows. See rowSweeper.runSweep.
+	return r.scanExport(ctx, exportScope{keyRange: keyRange, through: version}, visitPage)
 }
 
-// EstimateRange returns the approximate stored size of keyRange, and a key above its start that
+// EstimateRange returns the approximate stored size of keyRange with its rows, and a key above its start that
 // divides it about evenly, or "" if there is none. Both are zero if the range is not held.
 func (r *Replica) EstimateRange(keyRange keyspace.Range) (byteCount uint64, splitKey string) {
 	if keyRange.IsEmpty() || !r.ranges.Load().held.Covers(keyRange) {
 		return 0, ""
 	}
-	byteCount, splitKey, err := r.store.EstimateRange(keyRange)
+	byteCount, splitKey, err := retention.EstimateRange(r.store, keyRange)
 	if r.convertStoreError(err) != nil {
 		return 0, ""
 	}

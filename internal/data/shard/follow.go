@@ -116,7 +116,7 @@ func (r *Replica) pollFeed(ctx context.Context) (changejournal.Block, feed.Page,
 	if isUrgent {
 		awaitedVersion = block.After + 1
 	}
-	page, err := r.feed.Fetch(pollContext, block.Ranges, block.After, awaitedVersion, idlePollTimeout)
+	page, err := r.feed.Fetch(pollContext, addRetentionRange(block.Ranges), block.After, awaitedVersion, idlePollTimeout)
 	switch {
 	case err == nil:
 		if r.feedFloor.Load() != r.getLastRetainedVersion() {
@@ -174,6 +174,26 @@ func decodeCommits(references []feed.Commit, bundles [][]byte, ranges keyspace.R
 	return commits, encodings, nil
 }
 
+// addRetentionRange returns the ranges whose commits a replica receives and journals if it tracks the given ones.
+func addRetentionRange(tracked keyspace.RangeSet) keyspace.RangeSet {
+	if tracked.Covers(keyspace.RetentionRange) {
+		return tracked
+	}
+	return tracked.Union(keyspace.RangeSet{keyspace.RetentionRange})
+}
+
+// applyCommits applies commits, which are restricted to addRetentionRange(tracked), to the retentions and the store.
+func (r *Replica) applyCommits(commits []object.Commit, tracked keyspace.RangeSet) error {
+	if r.retentions.ApplyCommits(commits) {
+		// The journal shares commits.
+		commits = slices.Clone(commits)
+		for index := range commits {
+			commits[index].Mutations = filterMutations(slices.Clone(commits[index].Mutations), tracked)
+		}
+	}
+	return r.store.Apply(commits)
+}
+
 // filterMutations removes, in place, the mutations outside ranges.
 func filterMutations(mutations []object.Mutation, ranges keyspace.RangeSet) []object.Mutation {
 	return slices.DeleteFunc(mutations, func(mutation object.Mutation) bool { return !ranges.Contains(mutation.Key) })
@@ -223,7 +243,7 @@ func (r *Replica) applyBlock(ctx context.Context, block changejournal.Block) err
 		if r.isSuperseded(block) {
 			return errPollSuperseded
 		}
-		if err := r.store.Apply(block.Commits); err != nil {
+		if err := r.applyCommits(block.Commits, block.Ranges); err != nil {
 			return err
 		}
 		if err := r.journal.Append(block); err != nil {

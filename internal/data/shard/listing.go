@@ -44,11 +44,21 @@ func newListingBuilder(options ListOptions, end string) listingBuilder {
 	return builder
 }
 
-func (b *listingBuilder) scanRange(source store.Reader, version keyspace.Version, keyRange keyspace.Range) error {
-	scanner, supportsDeadline := source.(store.DeadlineScanner)
-	if !supportsDeadline {
-		return source.Scan(version, keyRange, b.addEntry)
+// unboundedScanner is a store.DeadlineScanner that ignores the deadline.
+type unboundedScanner struct{ store.Reader }
+
+func (s unboundedScanner) ScanUntil(version keyspace.Version, keyRange keyspace.Range, _ time.Time, visit store.Visitor) (string, error) {
+	return "", s.Scan(version, keyRange, visit)
+}
+
+func getDeadlineScanner(source store.Reader) store.DeadlineScanner {
+	if scanner, supportsDeadline := source.(store.DeadlineScanner); supportsDeadline {
+		return scanner
 	}
+	return unboundedScanner{source}
+}
+
+func (b *listingBuilder) scanRange(scanner store.DeadlineScanner, version keyspace.Version, keyRange keyspace.Range) error {
 	nextStart, err := scanner.ScanUntil(version, keyRange, b.deadline, b.addEntry)
 	if nextStart != "" {
 		b.page.NextStart = nextStart

@@ -61,7 +61,7 @@ func (r *Replica) loadPart(ctx context.Context, block changejournal.Block, refer
 		}
 		bundles = append(bundles, reference.Content)
 	}
-	part.block.Commits, part.block.Bundles, part.err = decodeCommits(references[:len(bundles)], bundles, block.Ranges)
+	part.block.Commits, part.block.Bundles, part.err = decodeCommits(references[:len(bundles)], bundles, addRetentionRange(block.Ranges))
 	// The page must not retain the bundles that have been applied.
 	clear(references[:len(bundles)])
 	part.pending = references[len(bundles):]

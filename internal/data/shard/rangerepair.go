@@ -7,6 +7,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/data/retention"
 	"github.com/palisade-docs/quire/internal/data/shard/shardpb"
 	"github.com/palisade-docs/quire/internal/data/shard/store"
 )
@@ -69,7 +70,8 @@ func (r *Replica) scanForDamage(ctx context.Context) error {
 		return nil
 	}
 	for _, part := range c.splitByShard(r.ranges.Load().held) {
-		if err := r.readWholeRange(ctx, part.keyRange); errors.Is(err, store.ErrCorrupt) {
+		stored := retention.ListStoredRanges(part.keyRange)
+		if err := errors.Join(r.readWholeRange(ctx, stored[0]), r.readWholeRange(ctx, stored[1])); errors.Is(err, store.ErrCorrupt) {
 			scan.damaged = scan.damaged.Union(keyspace.RangeSet{part.keyRange})
 		} else if err != nil {
 			return err

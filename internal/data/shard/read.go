@@ -10,6 +10,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/data/retention"
 	"github.com/palisade-docs/quire/internal/data/shard/store"
 )
 
@@ -117,6 +118,15 @@ func (r *Replica) getEntries(version keyspace.Version, entries []object.Entry) e
 	if isSampled() && len(entries) > 0 {
 		r.sampler.addKey(entries[rand.IntN(len(entries))].Key)
 	}
+	err := r.getLiveEntries(version, entries)
+	if r.retained.mayRetain(err) {
+		return r.retained.getEntries(version, entries)
+	}
+	return err
+}
+
+// getLiveEntries is getEntries for a version at or above the floors.
+func (r *Replica) getLiveEntries(version keyspace.Version, entries []object.Entry) error {
 	return r.readStore(
 		func(state *rangeState) error { return r.checkKeys(state, entries, version) },
 		func() error { return r.store.Get(version, entries) })
@@ -139,22 +149,24 @@ func (r *Replica) listEntries(version keyspace.Version, options ListOptions) (Pa
 	if scanned.IsEmpty() {
 		return Page{}, r.newNotHeldError(options.Range)
 	}
-	if err := r.checkReadFloor(scanned, version); err != nil {
-		return Page{}, err
-	}
 	if isSampled() {
 		r.sampler.addKey(scanned.Start)
 	}
 	var builder listingBuilder
-	err := r.readStore(
-		func(state *rangeState) error { return r.checkRange(state, scanned, version) },
-		func() error {
-			builder = newListingBuilder(options, scanned.End)
-			if version < r.env.View.GetState().Watermarks.ReadFloor {
-				builder.deadline = time.Now().Add(maxPinnedScanDuration)
-			}
-			return errors.Join(builder.scanRange(r.store, version, scanned), builder.finishPage())
-		})
+	scanSource := func(source store.DeadlineScanner) error {
+		builder = newListingBuilder(options, scanned.End)
+		if version < r.env.View.GetState().Watermarks.ReadFloor {
+			builder.deadline = time.Now().Add(maxPinnedScanDuration)
+		}
+		return errors.Join(builder.scanRange(source, version, retention.GetLiveRange(scanned)), builder.finishPage())
+	}
+	err := r.checkReadFloor(scanned, version)
+	if err == nil {
+		err = r.readStore(
+			func(state *rangeState) error { return r.checkRange(state, scanned, version) },
+			func() error { return scanSource(getDeadlineScanner(r.store)) })
+	}
+	err = r.retained.retryBelowFloor(err, scanned, func(reader retention.Reader) error { return scanSource(reader) })
 	if builder.page.NextStart >= options.Range.End {
 		builder.page.NextStart = ""
 	}

@@ -222,7 +222,7 @@ func (c *reconciler) clearForReseeding(ctx context.Context) (isCleared bool, err
 		})
 	})
 	if err == nil {
-		err = c.skipToVersion(ctx, minVersion)
+		err = c.skipToVersion(ctx, minVersion, nil)
 	}
 	return err == nil, err
 }
@@ -244,9 +244,14 @@ func (c *reconciler) selectReplacingRanges(response *shardpb.ProbeResponse) keys
 	})
 }
 
-// skipToVersion raises the applied version of a replica that tracks no range.
-func (c *reconciler) skipToVersion(ctx context.Context, version keyspace.Version) error {
+// skipToVersion raises the applied version of a replica that tracks no range. It takes the retentions of source,
+// which is nil or has applied that version.
+func (c *reconciler) skipToVersion(ctx context.Context, version keyspace.Version, source *shardpb.ProbeResponse) error {
 	restartJournal := func() error {
+		if applied := c.progress.getApplied(); version > applied || version == applied && c.lacksRetentions {
+			c.retentions.ReplaceRules(source.GetRetentions())
+			c.lacksRetentions = source == nil
+		}
 		if version <= c.progress.getApplied() {
 			return nil
 		}

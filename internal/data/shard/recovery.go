@@ -16,6 +16,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/data/changejournal"
+	"github.com/palisade-docs/quire/internal/data/retention"
 	"github.com/palisade-docs/quire/internal/data/shard/shardpb"
 	"github.com/palisade-docs/quire/internal/data/shard/store"
 	"github.com/palisade-docs/quire/internal/storage/durable"
@@ -57,7 +58,8 @@ func (r *Replica) recoverState(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	r.store = opened
+	r.store, r.lacksRetentions = opened, metadata.LacksRetentions
+	r.retentions.ReplaceRules(metadata.Retentions)
 	held, applied := topology.DecodeRangeSet(metadata.HeldRanges), metadata.AppliedVersion
 	// This removes unfinished imports and drops.
 	if err := r.dropData(keyspace.RangeSet{keyspace.FullRange}.Subtract(held)); err != nil {
@@ -123,7 +125,7 @@ func (r *Replica) waitForOlderChanges(ctx context.Context) bool {
 // openStore also returns the metadata of the last checkpoint, which is all zero for a new store.
 func (r *Replica) openStore(directory string) (store.Store, *shardpb.Checkpoint, error) {
 	opened, err := r.options.OpenStore(store.Config{
-		FS: r.env.FS, Disk: r.env.Disk, Directory: directory, Logger: r.env.Logger,
+		FS: r.env.FS, Disk: r.env.Disk, Directory: directory, Logger: r.env.Logger, NewRowEncoder: r.retentions.NewRowEncoder,
 		OnCorruption: r.reportCorruption, OnFatal: r.env.OnFatal, MinDeferredBytes: r.options.MinDeferredBytes,
 	})
 	if err != nil {
@@ -162,7 +164,7 @@ func (r *Replica) replayJournal(held keyspace.RangeSet, applied keyspace.Version
 		}
 		commits, isLarge := batch, heapsize.IsLargeAllocation(batchBytes)
 		batch, batchBytes = make([]object.Commit, 0, len(commits)), 0
-		applier.Go(func() error { return r.store.Apply(commits) })
+		applier.Go(func() error { return r.applyCommits(commits, held) })
 		if isLarge {
 			return applier.Wait()
 		}
@@ -177,7 +179,7 @@ func (r *Replica) replayJournal(held keyspace.RangeSet, applied keyspace.Version
 		isFiltered := !slices.Equal(block.Ranges, held)
 		for _, commit := range commits {
 			if isFiltered {
-				commit.Mutations = filterMutations(commit.Mutations, held)
+				commit.Mutations = filterMutations(commit.Mutations, addRetentionRange(held))
 			}
 			batch, batchBytes = append(batch, commit), batchBytes+changejournal.GetCommitBytes(commit)
 		}
@@ -192,12 +194,21 @@ func (r *Replica) replayJournal(held keyspace.RangeSet, applied keyspace.Version
 	return applied, cmp.Or(err, applier.Wait())
 }
 
-// dropData removes ranges from the store. No checkpoint may list them as held.
+// dropData removes ranges and their rows from the store. No checkpoint may list them as held.
 func (r *Replica) dropData(ranges keyspace.RangeSet) error {
 	for _, keyRange := range ranges {
-		if err := r.store.DropRange(keyRange); err != nil {
+		if err := errors.Join(r.store.DropRange(retention.GetLiveRange(keyRange)), dropRows(r.store, keyRange)); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// dropRows splits no page of a store without rows.
+func dropRows(target store.Store, keyRange keyspace.Range) error {
+	rowRange := retention.GetRowRange(keyRange)
+	if byteCount, _, err := target.EstimateRange(rowRange); err == nil && byteCount == 0 {
+		return nil
+	}
+	return target.DropRange(rowRange)
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/data/changejournal"
+	"github.com/palisade-docs/quire/internal/data/retention"
 	"github.com/palisade-docs/quire/internal/data/shard/store"
 	"github.com/palisade-docs/quire/internal/data/shard/store/pagestore"
 	"github.com/palisade-docs/quire/internal/data/shard/versionmap"
@@ -95,6 +96,13 @@ type Replica struct {
 	changeCache changeCache
 	leases      map[topology.NodeID]lease
 
+	// retentions reflects the applied version, unless lacksRetentions is set. That lasts from a skip of commits to the
+	// next import. Changes of both need writeLock.
+	retentions      retention.Table
+	lacksRetentions bool
+	retained        historyServer
+	sweeper         rowSweeper
+
 	// olderChangesRecovered is closed once the journal and the backfills list all their stored commits.
 	olderChangesRecovered chan struct{}
 	backfills             atomic.Pointer[backfillState]
@@ -167,6 +175,7 @@ func openReplica(env environment.Environment, directory string, options Options)
 		flushSignal: lifetime.NewSignal(), damageScanSignal: lifetime.NewSignal(), leases: map[topology.NodeID]lease{}, olderChangesRecovered: make(chan struct{}),
 	}
 	r.backfills.Store(&backfillState{})
+	r.retained.replica, r.sweeper.replica = r, r
 	r.Turns, r.progress.promptSignal = turn.NewTable(env.NodeID, r), lifetime.NewSignal()
 	if err := r.recoverState(r.tasks.GetContext()); err != nil {
 		r.tasks.Stop()
@@ -184,6 +193,8 @@ func (r *Replica) Start(feed Feed, bundles BundleSource) {
 	r.startTask(r.runCheckpoints)
 	r.startTask(r.runReclamation)
 	r.startTask(r.recoverOlderChanges)
+	r.startTask(r.sweeper.runSweeps)
+	r.tasks.StartPeriodic(expiryPollInterval, func(context.Context) { r.retained.readClockMs() })
 	r.tasks.Start(r.measureShards)
 	r.tasks.Start(r.journal.RunNotifier)
 	r.tasks.Start(r.detectStalls)

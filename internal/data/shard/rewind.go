@@ -9,6 +9,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/cluster/environment"
+	"github.com/palisade-docs/quire/internal/data/retention"
 	"github.com/palisade-docs/quire/internal/data/shard/store"
 	"github.com/palisade-docs/quire/internal/storage/durable"
 )
@@ -77,14 +78,16 @@ func (r *Replica) copyStore(ctx context.Context, directory string, ranges keyspa
 	}
 	defer func() { err = errors.Join(err, target.Close()) }()
 	for _, keyRange := range ranges {
-		if err := r.copyRange(ctx, target, keyRange, version); err != nil {
-			return err
+		for _, stored := range retention.ListStoredRanges(keyRange) {
+			if err := r.copyRange(ctx, target, stored, version); err != nil {
+				return err
+			}
 		}
 	}
 	if err := target.RaiseFloors(r.ranges.Load().floors.Restrict(ranges)); err != nil {
 		return err
 	}
-	metadata, err := encodeCheckpoint(version, ranges)
+	metadata, err := r.encodeCheckpoint(version, ranges)
 	if err != nil {
 		return err
 	}

@@ -189,6 +189,16 @@ func callReplicas[T any](ctx context.Context, r *Router, candidates []topology.N
 	return first.value, first.refusal
 }
 
+// callShard is callReplicas for the shard of key, with retries under the latest map.
+func callShard[T any](ctx context.Context, r *Router, key string, call func(context.Context, *transport.Peer) (T, error)) (answer T, err error) {
+	err = retryUnavailable(ctx, func(bool) (err error) {
+		shard, _ := r.env.View.GetState().Map.FindShard(key)
+		answer, err = callReplicas(ctx, r, r.orderReplicas(shard), call)
+		return err
+	})
+	return answer, err
+}
+
 // newUnavailableError reports that no candidate answered. It wraps the error of an ended ctx.
 func newUnavailableError(ctx context.Context, candidates []topology.NodeID, cause error) error {
 	text := strings.ReplaceAll(fmt.Sprint(cause), "\n", "; ")

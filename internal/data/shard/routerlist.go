@@ -110,22 +110,17 @@ func (r *Router) listFromOneReplica(ctx context.Context, version uint64, options
 		IsDelimited: options.IsDelimited, Limit: uint64(options.Limit), MaxBytes: uint64(options.MaxBytes),
 		IsPacked: options.IsPacked, IncludesTails: options.IncludesTails,
 	}
-	err = retryUnavailable(ctx, func(bool) (err error) {
-		shard, _ := r.env.View.GetState().Map.FindShard(options.Range.Start)
-		page, err = callReplicas(ctx, r, r.orderReplicas(shard), func(ctx context.Context, peer *transport.Peer) (Page, error) {
-			response, err := listMethod.Call(ctx, peer, request)
-			if err != nil {
-				return Page{}, err
-			}
-			part := Page{Witnesses: response.Witnesses, NextStart: string(response.NextStart)}
-			if request.IsPacked {
-				part.PackedEntries, part.Tails = response.Entries, slices.Clip(response.Tails)
-			} else {
-				part.Entries, err = decodeEntries(response.Entries)
-			}
-			return part, err
-		})
-		return err
+	return callShard(ctx, r, options.Range.Start, func(ctx context.Context, peer *transport.Peer) (Page, error) {
+		response, err := listMethod.Call(ctx, peer, request)
+		if err != nil {
+			return Page{}, err
+		}
+		part := Page{Witnesses: response.Witnesses, NextStart: string(response.NextStart)}
+		if request.IsPacked {
+			part.PackedEntries, part.Tails = response.Entries, slices.Clip(response.Tails)
+		} else {
+			part.Entries, err = decodeEntries(response.Entries)
+		}
+		return part, err
 	})
-	return page, err
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
@@ -30,13 +31,15 @@ func (r *Replica) registerHandlers() {
 	probeMethod.Handle(r.env.Server, r.handleProbe)
 	changesMethod.Handle(r.env.Server, r.handleReadChanges)
 	exportMethod.Handle(r.env.Server, r.handleExport)
+	queryHistoryMethod.Handle(r.env.Server, r.retained.handleQuery)
+	listRulesMethod.Handle(r.env.Server, r.retained.handleListRules)
 }
 
 func (r *Replica) handleGet(ctx context.Context, request *shardpb.GetRequest) (*shardpb.GetResponse, error) {
 	entries := newEntries(request.Keys)
 	if r.progress.getApplied() < request.Version {
 		// A replica that lacks a key refuses without the wait.
-		if err := r.checkKeys(r.ranges.Load(), entries, request.Version); err != nil {
+		if err := r.checkKeys(r.ranges.Load(), entries, request.Version); errcode.Has(err, errcode.Unavailable) {
 			return nil, err
 		}
 		if err := r.admitRead(ctx, request.Version); err != nil {

@@ -32,10 +32,8 @@ func (o *objectServer) getObject(writer http.ResponseWriter, request *http.Reque
 	}
 	rangeHeader, isGet := request.Header.Get("Range"), request.Method == http.MethodGet
 	read := &quirev1.ReadRequest{Gets: []*quirev1.Get{{Key: key, WithBody: isGet && rangeHeader == "" && expected.ifNoneMatch == nil}}}
-	if query.Has("snapshot") {
-		if read.Snapshot, err = strconv.ParseUint(query.Get("snapshot"), 10, 64); err != nil || read.Snapshot == 0 {
-			return errcode.New(errcode.InvalidArgument, "snapshot is %.40q; expected a version of at least 1", query.Get("snapshot"))
-		}
+	if read.Snapshot, err = o.resolveSnapshotParameter(request.Context(), key, query); err != nil {
+		return err
 	}
 	response, err := o.read(request.Context(), read)
 	if err != nil {

@@ -125,6 +125,9 @@ func (b *Backend) commitAndRecordOwner(ctx context.Context, request *quirev1.Com
 	if err := b.recordOwner(ctx, request.Id); err != nil {
 		return nil, err
 	}
+	if err := b.checkRetentionWrites(ctx, request.Writes); err != nil {
+		return nil, err
+	}
 	return b.Commit(ctx, request)
 }
 

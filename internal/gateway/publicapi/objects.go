@@ -48,6 +48,7 @@ type objectServer struct {
 	renewUpload   handlerFunc[quirev1.RenewUploadRequest, quirev1.RenewUploadResponse]
 	readJournal   handlerFunc[quirev1.WatchRequest, quirev1.WatchResponse]
 	commit        handlerFunc[quirev1.CommitRequest, quirev1.CommitResponse]
+	resolveTime   handlerFunc[quirev1.ResolveTimeRequest, quirev1.ResolveTimeResponse]
 	pinSnapshot   handlerFunc[quirev1.PinSnapshotRequest, quirev1.PinSnapshotResponse]
 	unpinSnapshot handlerFunc[quirev1.UnpinSnapshotRequest, quirev1.UnpinSnapshotResponse]
 	takeTurn      handlerFunc[quirev1.TakeTurnRequest, quirev1.TakeTurnResponse]

@@ -28,6 +28,9 @@ func fenceHandler[Request, Response any](s *Server, handler handlerFunc[Request,
 		if err == nil {
 			err = backend.checkRestoreFences(ctx, request, getSnapshot(request))
 		}
+		if source := getRevertSource(request); source != nil && err == nil {
+			err = backend.checkRestoreFences(ctx, source, source.Snapshot)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -40,6 +43,16 @@ func fenceHandler[Request, Response any](s *Server, handler handlerFunc[Request,
 		}
 		return response, err
 	}
+}
+
+// getRevertSource returns nil, or the read at an earlier version that request implies.
+func getRevertSource(request any) *quirev1.ReadRequest {
+	commit, _ := request.(*quirev1.CommitRequest)
+	if len(commit.GetWrites()) == 0 || commit.Writes[0].GetCopy().GetPast() == nil {
+		return nil
+	}
+	copied := commit.Writes[0].GetCopy()
+	return &quirev1.ReadRequest{Snapshot: copied.Past.Version, Lists: []*quirev1.List{{Prefix: copied.From, Recursive: true}}}
 }
 
 func getSnapshot(message any) keyspace.Version {
@@ -143,6 +156,10 @@ func (p fencedPrefix) overlapsRequest(request any) (overlaps, hasKeys bool) {
 		return slices.ContainsFunc(request.Keys, p.containsKey), true
 	case *quirev1.WatchRequest:
 		return p.overlapsPrefix(request.Prefix), true
+	case *quirev1.ListChangesRequest:
+		return p.overlapsPrefix(request.Prefix), true
+	case *quirev1.ListVersionsRequest:
+		return p.containsKey(request.Key), true
 	case *quirev1.SearchRequest:
 		literalPrefix := request.GetPath()[:strings.IndexAny(request.GetPath()+"*", `*?[{\`)]
 		return p.overlapsPrefix(request.Scope) && p.overlapsPrefix(request.GetPrefix()) && p.overlapsPrefix(literalPrefix), true

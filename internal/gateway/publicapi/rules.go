@@ -59,6 +59,14 @@ var rules = map[string]rule{
 
 	api.ListRepeatedTimes.GetName(): {rights: auth.RightRead, confineRequest: scope.refuseRequest},
 
+	api.ResolveTime.GetName():  {rights: auth.RightRead, confineRequest: adaptCheck(scope.confineTime)},
+	api.ListVersions.GetName(): {rights: auth.RightRead, confineRequest: adaptCheck(scope.confineVersions)},
+	api.ListChanges.GetName():  {rights: auth.RightRead, confineRequest: adaptCheck(scope.confineChanges)},
+	api.SetRetention.GetName(): {rights: auth.RightAdmin},
+	api.PurgeHistory.GetName(): {rights: auth.RightAdmin},
+	// Backend.listRetentions checks the rights.
+	api.ListRetentions.GetName(): {confineRequest: adaptCheck(scope.confineRetentions)},
+
 	api.GetClusterStatus.GetName(): {rights: auth.RightStatus},
 	api.GetIndexStatus.GetName():   {rights: auth.RightStatus},
 	api.GetStatistics.GetName():    {rights: auth.RightStatus},

@@ -65,8 +65,10 @@ func appendTextFields(names []string, message protoreflect.MessageDescriptor) []
 func TestEveryTextFieldOfAnObjectRequestIsReviewed(t *testing.T) {
 	confined := strings.Fields(`Get.key List.prefix ReadBodyRequest.key PinSnapshotRequest.prefix WatchRequest.prefix TakeTurnRequest.name TakeTurnRequest.prefixes
 		ReadDependency.key ReadDependency.prefix ReadDependency.listing KeyRange.start KeyRange.end
-		Put.key Delete.key Transfer.from Transfer.to SearchRequest.scope SearchRequest.prefix LocateShardsRequest.prefix ConfirmSnapshotRequest.keys`)
-	boundedByConfinedField := strings.Fields(`List.start WatchRequest.start_key SearchRequest.path SearchRequest.text SearchRequest.page_token Transfer.sealed_source`)
+		Put.key Delete.key Transfer.from Transfer.to SearchRequest.scope SearchRequest.prefix LocateShardsRequest.prefix ConfirmSnapshotRequest.keys
+		ResolveTimeRequest.prefix ResolveTimeRequest.key ListVersionsRequest.key VersionCursor.key ListRetentionsRequest.prefix ListChangesRequest.prefix`)
+	boundedByConfinedField := strings.Fields(`List.start WatchRequest.start_key SearchRequest.path SearchRequest.text SearchRequest.page_token Transfer.sealed_source
+		ListRetentionsRequest.start ListChangesRequest.start PastSource.start`)
 	scopedToPrincipal := strings.Fields(`CommitRequest.id GetOutcomeRequest.id ResolveOutcomeRequest.id PinSnapshotRequest.pin_id
 		UnpinSnapshotRequest.pin_id Put.upload_handle ReadBodyRequest.upload_handle UploadPartRequest.previous_part
 		FinishUploadRequest.parts RenewUploadRequest.handle_or_part`)

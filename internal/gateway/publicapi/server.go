@@ -18,6 +18,7 @@ import (
 	"github.com/palisade-docs/quire/internal/cluster/statistics"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/gateway"
+	"github.com/palisade-docs/quire/internal/gateway/historyservice"
 	"github.com/palisade-docs/quire/internal/gateway/tokenregistry"
 	"github.com/palisade-docs/quire/internal/rpc/admission"
 	"github.com/palisade-docs/quire/internal/rpc/admission/admissionmetrics"
@@ -33,6 +34,7 @@ type Backend struct {
 	*controller.Client
 	*tokenregistry.Registry
 	*statistics.Aggregator
+	*historyservice.Service
 	Searcher
 	IndexAdmin
 	NodeID topology.NodeID
@@ -134,6 +136,7 @@ func NewServer(config Config) *Server {
 	routeMethod(s, api.GetIndexStatus, (*Backend).GetIndexStatus)
 	routeMethod(s, api.DropIndexes, (*Backend).DropIndexes)
 	routeMethod(s, api.RebuildIndexes, (*Backend).RebuildIndexes)
+	s.routeHistoryMethods()
 	routeMethod(s, api.CreateToken, (*Backend).CreateToken)
 	routeMethod(s, api.ListTokens, (*Backend).ListTokens)
 	routeMethod(s, api.LookupToken, (*Backend).LookupToken)

@@ -20,6 +20,8 @@ const (
 	kindUnset
 	// kindChangeTime precedes a transfer that states one.
 	kindChangeTime
+	// kindPast precedes a transfer that has a past source.
+	kindPast
 
 	flagAttributes = 1 << 5
 	flagRecursive  = 1 << 6
@@ -98,6 +100,9 @@ func appendTransfer(buffer []byte, header byte, transfer *quirev1.Transfer) []by
 	}
 	if changeTimeMs := transfer.GetChangeTimeMs(); changeTimeMs != 0 {
 		buffer = binary.AppendUvarint(append(buffer, kindChangeTime), changeTimeMs)
+	}
+	if past := transfer.GetPast(); past != nil {
+		buffer = binary.AppendUvarint(appendOperands(buffer, kindPast, past.Batched, string(past.Start), ""), past.Version)
 	}
 	attributes := transfer.GetAttributes()
 	if attributes == nil {

@@ -50,6 +50,7 @@ type Options struct {
 	// These are as in history.Header. OutcomeRetention defaults to 30 minutes.
 	Prefix           string
 	IsExclusive      bool
+	IsRetained       bool
 	SnapshotWindow   time.Duration
 	OutcomeRetention time.Duration
 	JournalRetention time.Duration
@@ -109,6 +110,11 @@ func (l *Load) startWorkers(ctx context.Context, output io.Writer) error {
 			return err
 		}
 	}
+	if options.IsRetained {
+		if _, err := client.store.SetRetention(ctx, options.Prefix, retentionDuration); err != nil {
+			return err
+		}
+	}
 	listing, err := client.store.List(ctx, options.Prefix, quire.Recursive(), quire.WithLimit(1))
 	if err != nil {
 		return err
@@ -120,7 +126,7 @@ func (l *Load) startWorkers(ctx context.Context, output io.Writer) error {
 	l.recorder.Writer = history.NewWriter(output, history.Header{
 		Prefix: options.Prefix, StartVersion: listing.Version, IsExclusive: options.IsExclusive,
 		SnapshotWindow: options.SnapshotWindow, OutcomeRetention: cmp.Or(options.OutcomeRetention, minOutcomeRetention),
-		JournalRetention: options.JournalRetention,
+		JournalRetention: options.JournalRetention, IsRetained: options.IsRetained,
 	})
 	for _, worker := range workers {
 		l.workers.Start(func(stopCtx context.Context) { worker.run(ctx, stopCtx) })
@@ -131,6 +137,9 @@ func (l *Load) startWorkers(ctx context.Context, output io.Writer) error {
 		}
 		l.workers.Start(func(stopCtx context.Context) { newObserver(2*index).runSearches(ctx, stopCtx) })
 		l.workers.Start(newObserver(2*index + 1).runWatches)
+		if options.IsRetained {
+			l.workers.Start(func(stopCtx context.Context) { newObserver(2*len(workers)+index).runPastReads(ctx, stopCtx) })
+		}
 	}
 	return nil
 }

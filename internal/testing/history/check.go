@@ -107,6 +107,10 @@ func (c *checker) checkOperation(operation *Operation) {
 		c.checkFinalRead(operation)
 	case KindCommit:
 		c.checkConflictKey(operation)
+	case KindVersions:
+		c.checkVersions(operation)
+	case KindChanges:
+		c.checkChanges(operation)
 	case KindRollback:
 		c.checkRollback(operation)
 	}
@@ -149,7 +153,9 @@ func (c *checker) checkError(operation *Operation) {
 			c.checkTokenExpiry(operation)
 		} else if operation.Kind == KindSearch || operation.Kind == KindWatch {
 			isExplained = operation.Kind == KindSearch && c.isForeignVersion(operation.Search.MinVersion)
-		} else if isExplained = true; !c.mayHaveExpired(operation, operation.End, c.header.SnapshotWindow) {
+		} else if isExplained = true; c.header.IsRetained && (operation.Kind == KindRead || operation.Past != nil) && !c.isForeignVersion(operation.Snapshot) {
+			c.addViolation(RuleRetainedHistory, operation, "a retained version was refused: %s", operation.Message)
+		} else if !c.mayHaveExpired(operation, operation.End, c.header.SnapshotWindow) {
 			c.addViolation(RuleExpiry, operation, "snapshot %d was refused as too old within the window of %v", operation.Snapshot, c.header.SnapshotWindow)
 		}
 	case ErrorOutcomeExpired:

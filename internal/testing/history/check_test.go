@@ -37,6 +37,15 @@ func TestDoctoredHistoryFails(t *testing.T) {
 			s.versionGaps, o["final"].Snapshot = []VersionGap{{LastShared: 6, LastAssigned: 6, End: 100}}, 101
 		}},
 
+		{"a retained version is refused", RuleRetainedHistory, "old read", func(s *script, o operations) {
+			s.header.IsRetained, o["old read"].Error = true, ErrorSnapshotTooOld
+		}},
+		{"the versions lack a write", RuleRetainedHistory, "versions", func(_ *script, o operations) { o["versions"].Past = &Past{Key: "e/a"} }},
+		{"the versions end at a move", RuleRetainedHistory, "versions", func(_ *script, o operations) { o["versions"].Past.Writes = o["versions"].Past.Writes[:1] }},
+		{"a time precedes its commit", RuleRetainedHistory, "versions", func(_ *script, o operations) { o["versions"].Past.VersionAtTime = 3 }},
+		{"the changes lack a key", RuleRetainedHistory, "changes", func(_ *script, o operations) { o["changes"].Past.Writes = nil }},
+		{"a change has a false source", RuleRetainedHistory, "changes", func(_ *script, o operations) { o["changes"].Past.Writes[0].MovedFrom = "x" }},
+
 		{"a listing lacks an entry", RuleSnapshotRead, "list", func(_ *script, o operations) { o["list"].Reads[0].Objects = o["list"].Reads[0].Objects[:1] }},
 		{"a listing lacks a child prefix", RuleSnapshotRead, "list", func(_ *script, o operations) { o["list"].Reads[0].Prefixes = nil }},
 		{"a listing is out of order", RuleSnapshotRead, "list", func(_ *script, o operations) { slices.Reverse(o["list"].Reads[0].Objects) }},

@@ -172,6 +172,11 @@ func decodeOperation(line []byte, operation *Operation) error {
 		return nil
 	case KindSearch:
 		return operation.Search.validateFields()
+	case KindVersions, KindChanges:
+		if past := operation.Past; past == nil || past.VersionAtTime != 0 && len(past.Writes) == 0 {
+			return fmt.Errorf("%s has no past, or a version_at_time without writes", operation.Kind)
+		}
+		return nil
 	case KindWatch:
 		if operation.Watch == nil {
 			return fmt.Errorf("%s has no watch", operation.Kind)

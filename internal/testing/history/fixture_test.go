@@ -111,6 +111,11 @@ func newValidScript() *script {
 	s.addOperation("old read", Operation{Kind: KindRead, Snapshot: 2, Reads: []Read{{Query: Query{Key: "d/s/2"}, Objects: []Object{newObject("d/s/2", 2, "S2")}}}})
 	s.addOperation("keyed", newCommit("keyed", 5, Outcome{Version: 6}, []Query{{Key: "d/z"}}, Write{Kind: WriteDelete, Key: "d/z"}))
 	s.addOperation("snapshot", Operation{Kind: KindRead, IsFresh: true, Snapshot: 6})
+	moved := PastWrite{Object: newObject("e/a", 4, "A"), MovedFrom: "d/a"}
+	s.addOperation("versions", Operation{Kind: KindVersions, Past: &Past{
+		Key: "e/a", Writes: []PastWrite{moved, {Object: newObject("d/a", 2, "A")}}, VersionAtTime: 4, VersionBeforeTime: 3,
+	}})
+	s.addOperation("changes", Operation{Kind: KindChanges, IsFresh: true, Snapshot: 6, Past: &Past{Key: "e/", After: 2, Writes: []PastWrite{moved}}})
 	s.addOperation("final", newFinalRead(6, newObject("d/1", 5, "S1"), newObject("d/2", 5, "S3"), newObject("e/a", 4, "A")))
 	s.byName["abort"].ConflictKey, s.byName["keyed"].IdempotencyKey = "d/a", "key"
 	return s

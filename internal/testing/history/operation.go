@@ -22,6 +22,8 @@ type Header struct {
 	OutcomeRetention time.Duration `json:"outcome_retention_ns"`
 	// JournalRetention is the cluster's journal retention, or 0 if unknown.
 	JournalRetention time.Duration `json:"journal_retention_ns"`
+	// IsRetained means that a retention keeps every version of Prefix from StartVersion on.
+	IsRetained bool `json:"is_retained,omitempty"`
 }
 
 // Kind is the type of an Operation.
@@ -46,6 +48,9 @@ const (
 	// KindSearch has Search, and KindWatch has Watch.
 	KindSearch Kind = "search"
 	KindWatch  Kind = "watch"
+	// KindVersions and KindChanges have Past.
+	KindVersions Kind = "versions"
+	KindChanges  Kind = "changes"
 	// KindEvent has only a Message, such as the description of a fault. It is not checked.
 	KindEvent Kind = "event"
 )
@@ -92,6 +97,7 @@ type Operation struct {
 	Reads   []Read  `json:"reads,omitempty"`
 	Search  *Search `json:"search,omitempty"`
 	Watch   *Watch  `json:"watch,omitempty"`
+	Past    *Past   `json:"past,omitempty"`
 
 	ID             string `json:"id,omitempty"`
 	IdempotencyKey string `json:"idempotency_key,omitempty"`

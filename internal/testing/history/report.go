@@ -52,6 +52,8 @@ const (
 	RuleSearchVersion Rule = "search_version"
 	// RuleWatchEvents means that a watch yields each transaction under its prefix once, whole and in order.
 	RuleWatchEvents Rule = "watch_events"
+	// RuleRetainedHistory means that no retained version is refused, and that versions, changes and times equal the model.
+	RuleRetainedHistory Rule = "retained_history"
 	// RuleExpiry means that no snapshot, outcome or journal entry expires before its window has passed.
 	RuleExpiry Rule = "expiry"
 	// RuleErrorCode means that a valid request fails only with a code that a fault can explain.

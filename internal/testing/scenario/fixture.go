@@ -44,7 +44,8 @@ type Options struct {
 	// ConfigureNode and OnNodeFailure are as in testcluster.Options.
 	ConfigureNode func(index int, config *node.Config)
 	OnNodeFailure func(index int, err error)
-	// MaxSnapshotLifetime is as in chaos.Options.
+	// These are as in chaos.Options.
+	IsRetained          bool
 	MaxSnapshotLifetime time.Duration
 	// IsLight selects a load with a fifth of the requests and no large bodies, for long scenarios.
 	IsLight bool
@@ -95,8 +96,8 @@ func StartFixture(t *testing.T, options Options) *Fixture {
 	}
 	f := &Fixture{Cluster: cluster, Recording: StartRecording(t, chaos.Options{
 		Config: config, WorkerCount: WorkerCount, Seed: options.Seed, ThinkTime: thinkTime, OmitsLargeBodies: options.IsLight,
-		MaxSnapshotLifetime: options.MaxSnapshotLifetime,
-		SnapshotWindow:      ConflictWindow, OutcomeRetention: outcomeRetention, JournalRetention: journalRetention,
+		MaxSnapshotLifetime: options.MaxSnapshotLifetime, IsRetained: options.IsRetained,
+		SnapshotWindow: ConflictWindow, OutcomeRetention: outcomeRetention, JournalRetention: journalRetention,
 	})}
 	time.Sleep(warmUpDuration)
 	return f

@@ -54,13 +54,15 @@ var exitCodes = map[errcode.Code]int{
 	errcode.IDReused:         exitRefused,
 	errcode.OutcomeUnknown:   exitOutcomeUnknown,
 	errcode.OutcomeExpired:   exitOutcomeUnknown,
+
+	errcode.PreconditionFailed: exitRefused,
 }
 
 // defaultHints holds the next step for the codes whose next step is the same in every command.
 var defaultHints = map[errcode.Code]string{
 	errcode.Unavailable:      "Check that --endpoint lists a running node, and run `quire cluster status`. `quire dev` starts a local cluster.",
 	errcode.Unauthenticated:  "Pass --ca-file and --token-file, or --cluster-key.",
-	errcode.SnapshotTooOld:   "Use a newer version, or none for the latest. `quire backup` keeps a version for good.",
+	errcode.SnapshotTooOld:   "Use a newer version, or none for the latest. `quire retention set` keeps history, and `quire backup` keeps a version for good.",
 	errcode.JournalTruncated: "Run `quire ls` again, and watch --from the version of that listing.",
 	errcode.NoSpace:          "Delete objects or add nodes. `quire cluster status` shows their state.",
 	errcode.PermissionDenied: "Use a token whose prefix and rights cover this request; `quire token create` makes one.",

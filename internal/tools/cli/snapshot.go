@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"strconv"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -27,24 +28,69 @@ func (f *versionFlag) Set(text string) error {
 	return nil
 }
 
-func registerAtFlag(command *cobra.Command) *versionFlag {
-	at := new(versionFlag)
-	command.Flags().Var(at, "at", "read at version `V` (default: the latest)")
+// pointFlag is a pflag.Value for a version or a time. The zero value means that the flag is absent.
+type pointFlag struct {
+	text    string
+	version versionFlag
+	instant time.Time
+}
+
+func (f *pointFlag) String() string { return f.text }
+
+func (f *pointFlag) Type() string { return "version|time" }
+
+func (f *pointFlag) Set(text string) (err error) {
+	*f = pointFlag{text: text}
+	if f.instant, err = time.Parse(time.RFC3339, text); err != nil && f.version.Set(text) != nil {
+		return errors.New("expected a version, which is a positive integer, or an RFC 3339 time such as 2027-01-09T07:30:00Z")
+	}
+	return nil
+}
+
+func (f *pointFlag) requireValue(flagName string) error {
+	if f.text == "" {
+		return newUsageError("missing %s", flagName)
+	}
+	return nil
+}
+
+// timeResolver is ResolveTime or ResolveKeyTime of a quire.Client.
+type timeResolver func(ctx context.Context, keyOrPrefix string, instant time.Time) (quire.Version, error)
+
+// resolveVersion returns 0 if the flag is absent.
+func (f *pointFlag) resolveVersion(ctx context.Context, resolveTime timeResolver, keyOrPrefix string) (quire.Version, error) {
+	if f.text == "" || f.version != 0 {
+		return quire.Version(f.version), nil
+	}
+	return resolveTime(ctx, keyOrPrefix, f.instant)
+}
+
+func (f *pointFlag) openSnapshot(ctx context.Context, client *quire.Client, resolveTime timeResolver, keyOrPrefix string) (*quire.Snapshot, error) {
+	switch version, err := f.resolveVersion(ctx, resolveTime, keyOrPrefix); {
+	case err != nil:
+		return nil, err
+	case version == 0:
+		return client.Snapshot(ctx, quire.PinOnlyPrefix(keyOrPrefix))
+	default:
+		return client.SnapshotAt(ctx, version, quire.PinOnlyPrefix(keyOrPrefix))
+	}
+}
+
+func registerAtFlag(command *cobra.Command) *pointFlag {
+	at := new(pointFlag)
+	command.Flags().Var(at, "at", "read at the version, or RFC 3339 time, `T` (default: the latest)")
 	return at
 }
 
 // openSnapshot returns a snapshot that keeps the keys under prefix readable until it is closed.
-func openSnapshot(ctx context.Context, client *quire.Client, at versionFlag, prefix string) (*quire.Snapshot, error) {
-	if at == 0 {
-		return client.Snapshot(ctx, quire.PinOnlyPrefix(prefix))
-	}
-	return client.SnapshotAt(ctx, quire.Version(at), quire.PinOnlyPrefix(prefix))
+func openSnapshot(ctx context.Context, client *quire.Client, at pointFlag, prefix string) (*quire.Snapshot, error) {
+	return at.openSnapshot(ctx, client, client.ResolveTime, prefix)
 }
 
-// openSnapshotForKey is openSnapshot with errors that speak of a key instead of a prefix.
-func openSnapshotForKey(ctx context.Context, client *quire.Client, at versionFlag, key string) (*quire.Snapshot, error) {
+// openSnapshotForKey is openSnapshot for a key instead of a prefix.
+func openSnapshotForKey(ctx context.Context, client *quire.Client, at pointFlag, key string) (*quire.Snapshot, error) {
 	if err := keyspace.ValidateKey(key); err != nil {
 		return nil, err
 	}
-	return openSnapshot(ctx, client, at, key)
+	return at.openSnapshot(ctx, client, client.ResolveKeyTime, key)
 }

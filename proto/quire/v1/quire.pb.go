@@ -1935,7 +1935,9 @@ type Transfer struct {
 	// Optional: the descriptor of `from` at the snapshot, as a replica authenticated it. It saves a read.
 	SealedSource []byte `protobuf:"bytes,8,opt,name=sealed_source,json=sealedSource,proto3" json:"sealed_source,omitempty"`
 	// As in Put, for the destination. It excludes recursive, and outlasts later writes of the transaction.
-	ChangeTimeMs  uint64 `protobuf:"varint,9,opt,name=change_time_ms,json=changeTimeMs,proto3" json:"change_time_ms,omitempty"`
+	ChangeTimeMs uint64 `protobuf:"varint,9,opt,name=change_time_ms,json=changeTimeMs,proto3" json:"change_time_ms,omitempty"`
+	// Makes a copy a revert. It must be the only write of its transaction.
+	Past          *PastSource `protobuf:"bytes,20,opt,name=past,proto3" json:"past,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2033,6 +2035,147 @@ func (x *Transfer) GetChangeTimeMs() uint64 {
 	return 0
 }
 
+func (x *Transfer) GetPast() *PastSource {
+	if x != nil {
+		return x.Past
+	}
+	return nil
+}
+
+// PastSource reads the source of a copy at an earlier version, and skips the destinations that already have their object.
+// `to` may equal `from`: objects are then replaced, and deleted if they were absent at that version.
+type PastSource struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// Stop well within the limits of a transaction, and report next_start.
+	Batched bool `protobuf:"varint,2,opt,name=batched,proto3" json:"batched,omitempty"`
+	// The previous batch's next_start.
+	Start         []byte `protobuf:"bytes,3,opt,name=start,proto3" json:"start,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PastSource) Reset() {
+	*x = PastSource{}
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PastSource) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PastSource) ProtoMessage() {}
+
+func (x *PastSource) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PastSource.ProtoReflect.Descriptor instead.
+func (*PastSource) Descriptor() ([]byte, []int) {
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *PastSource) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *PastSource) GetBatched() bool {
+	if x != nil {
+		return x.Batched
+	}
+	return false
+}
+
+func (x *PastSource) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+type RevertResult struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The objects of the source, and those of them that were written.
+	ObjectCount  uint64 `protobuf:"varint,1,opt,name=object_count,json=objectCount,proto3" json:"object_count,omitempty"`
+	WrittenCount uint64 `protobuf:"varint,2,opt,name=written_count,json=writtenCount,proto3" json:"written_count,omitempty"`
+	DeletedCount uint64 `protobuf:"varint,3,opt,name=deleted_count,json=deletedCount,proto3" json:"deleted_count,omitempty"`
+	// Empty after the last batch.
+	NextStart     []byte `protobuf:"bytes,4,opt,name=next_start,json=nextStart,proto3" json:"next_start,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevertResult) Reset() {
+	*x = RevertResult{}
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevertResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevertResult) ProtoMessage() {}
+
+func (x *RevertResult) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevertResult.ProtoReflect.Descriptor instead.
+func (*RevertResult) Descriptor() ([]byte, []int) {
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *RevertResult) GetObjectCount() uint64 {
+	if x != nil {
+		return x.ObjectCount
+	}
+	return 0
+}
+
+func (x *RevertResult) GetWrittenCount() uint64 {
+	if x != nil {
+		return x.WrittenCount
+	}
+	return 0
+}
+
+func (x *RevertResult) GetDeletedCount() uint64 {
+	if x != nil {
+		return x.DeletedCount
+	}
+	return 0
+}
+
+func (x *RevertResult) GetNextStart() []byte {
+	if x != nil {
+		return x.NextStart
+	}
+	return nil
+}
+
 type Attributes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty keeps the source's.
@@ -2044,7 +2187,7 @@ type Attributes struct {
 
 func (x *Attributes) Reset() {
 	*x = Attributes{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[25]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2056,7 +2199,7 @@ func (x *Attributes) String() string {
 func (*Attributes) ProtoMessage() {}
 
 func (x *Attributes) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[25]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2069,7 +2212,7 @@ func (x *Attributes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attributes.ProtoReflect.Descriptor instead.
 func (*Attributes) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{25}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Attributes) GetContentType() string {
@@ -2101,7 +2244,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[26]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2113,7 +2256,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[26]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2126,7 +2269,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{26}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Outcome) GetId() string {
@@ -2172,14 +2315,16 @@ type CommitResponse struct {
 	// Set with a conflict.
 	Contention *Contention `protobuf:"bytes,7,opt,name=contention,proto3" json:"contention,omitempty"`
 	// The answering node is marked as slow, so the caller should call GetEndpoints again.
-	IsNodeSlow    bool `protobuf:"varint,8,opt,name=is_node_slow,json=isNodeSlow,proto3" json:"is_node_slow,omitempty"`
+	IsNodeSlow bool `protobuf:"varint,8,opt,name=is_node_slow,json=isNodeSlow,proto3" json:"is_node_slow,omitempty"`
+	// Set for a copy with `past`, unless this is the earlier decision of a resend that could not be planned again.
+	Revert        *RevertResult `protobuf:"bytes,20,opt,name=revert,proto3" json:"revert,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[27]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2191,7 +2336,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[27]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2204,7 +2349,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{27}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CommitResponse) GetOutcome() *Outcome {
@@ -2263,6 +2408,13 @@ func (x *CommitResponse) GetIsNodeSlow() bool {
 	return false
 }
 
+func (x *CommitResponse) GetRevert() *RevertResult {
+	if x != nil {
+		return x.Revert
+	}
+	return nil
+}
+
 type Contention struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The folder or key to pass to TakeTurn.
@@ -2275,7 +2427,7 @@ type Contention struct {
 
 func (x *Contention) Reset() {
 	*x = Contention{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[28]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2287,7 +2439,7 @@ func (x *Contention) String() string {
 func (*Contention) ProtoMessage() {}
 
 func (x *Contention) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[28]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2300,7 +2452,7 @@ func (x *Contention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Contention.ProtoReflect.Descriptor instead.
 func (*Contention) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{28}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Contention) GetName() string {
@@ -2333,7 +2485,7 @@ type TakeTurnRequest struct {
 
 func (x *TakeTurnRequest) Reset() {
 	*x = TakeTurnRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[29]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2345,7 +2497,7 @@ func (x *TakeTurnRequest) String() string {
 func (*TakeTurnRequest) ProtoMessage() {}
 
 func (x *TakeTurnRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[29]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2358,7 +2510,7 @@ func (x *TakeTurnRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeTurnRequest.ProtoReflect.Descriptor instead.
 func (*TakeTurnRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{29}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *TakeTurnRequest) GetName() string {
@@ -2400,7 +2552,7 @@ type TakeTurnResponse struct {
 
 func (x *TakeTurnResponse) Reset() {
 	*x = TakeTurnResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[30]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2412,7 +2564,7 @@ func (x *TakeTurnResponse) String() string {
 func (*TakeTurnResponse) ProtoMessage() {}
 
 func (x *TakeTurnResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[30]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2425,7 +2577,7 @@ func (x *TakeTurnResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeTurnResponse.ProtoReflect.Descriptor instead.
 func (*TakeTurnResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{30}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *TakeTurnResponse) GetTicket() uint64 {
@@ -2455,7 +2607,7 @@ type ConfirmSnapshotRequest struct {
 
 func (x *ConfirmSnapshotRequest) Reset() {
 	*x = ConfirmSnapshotRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[31]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2467,7 +2619,7 @@ func (x *ConfirmSnapshotRequest) String() string {
 func (*ConfirmSnapshotRequest) ProtoMessage() {}
 
 func (x *ConfirmSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[31]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2480,7 +2632,7 @@ func (x *ConfirmSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{31}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ConfirmSnapshotRequest) GetSnapshot() uint64 {
@@ -2514,7 +2666,7 @@ type ConfirmSnapshotResponse struct {
 
 func (x *ConfirmSnapshotResponse) Reset() {
 	*x = ConfirmSnapshotResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[32]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2526,7 +2678,7 @@ func (x *ConfirmSnapshotResponse) String() string {
 func (*ConfirmSnapshotResponse) ProtoMessage() {}
 
 func (x *ConfirmSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[32]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2539,7 +2691,7 @@ func (x *ConfirmSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{32}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ConfirmSnapshotResponse) GetSnapshot() uint64 {
@@ -2560,7 +2712,7 @@ type EndTurnRequest struct {
 
 func (x *EndTurnRequest) Reset() {
 	*x = EndTurnRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[33]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2572,7 +2724,7 @@ func (x *EndTurnRequest) String() string {
 func (*EndTurnRequest) ProtoMessage() {}
 
 func (x *EndTurnRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[33]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2585,7 +2737,7 @@ func (x *EndTurnRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndTurnRequest.ProtoReflect.Descriptor instead.
 func (*EndTurnRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{33}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *EndTurnRequest) GetTicket() uint64 {
@@ -2610,7 +2762,7 @@ type EndTurnResponse struct {
 
 func (x *EndTurnResponse) Reset() {
 	*x = EndTurnResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[34]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2622,7 +2774,7 @@ func (x *EndTurnResponse) String() string {
 func (*EndTurnResponse) ProtoMessage() {}
 
 func (x *EndTurnResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[34]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2635,7 +2787,7 @@ func (x *EndTurnResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndTurnResponse.ProtoReflect.Descriptor instead.
 func (*EndTurnResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{34}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{36}
 }
 
 type GetOutcomeRequest struct {
@@ -2647,7 +2799,7 @@ type GetOutcomeRequest struct {
 
 func (x *GetOutcomeRequest) Reset() {
 	*x = GetOutcomeRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[35]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2659,7 +2811,7 @@ func (x *GetOutcomeRequest) String() string {
 func (*GetOutcomeRequest) ProtoMessage() {}
 
 func (x *GetOutcomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[35]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2672,7 +2824,7 @@ func (x *GetOutcomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutcomeRequest.ProtoReflect.Descriptor instead.
 func (*GetOutcomeRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{35}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetOutcomeRequest) GetId() string {
@@ -2691,7 +2843,7 @@ type GetOutcomeResponse struct {
 
 func (x *GetOutcomeResponse) Reset() {
 	*x = GetOutcomeResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[36]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2703,7 +2855,7 @@ func (x *GetOutcomeResponse) String() string {
 func (*GetOutcomeResponse) ProtoMessage() {}
 
 func (x *GetOutcomeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[36]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2716,7 +2868,7 @@ func (x *GetOutcomeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutcomeResponse.ProtoReflect.Descriptor instead.
 func (*GetOutcomeResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{36}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetOutcomeResponse) GetOutcome() *Outcome {
@@ -2737,7 +2889,7 @@ type ResolveOutcomeRequest struct {
 
 func (x *ResolveOutcomeRequest) Reset() {
 	*x = ResolveOutcomeRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[37]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2749,7 +2901,7 @@ func (x *ResolveOutcomeRequest) String() string {
 func (*ResolveOutcomeRequest) ProtoMessage() {}
 
 func (x *ResolveOutcomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[37]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2762,7 +2914,7 @@ func (x *ResolveOutcomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveOutcomeRequest.ProtoReflect.Descriptor instead.
 func (*ResolveOutcomeRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{37}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ResolveOutcomeRequest) GetId() string {
@@ -2788,7 +2940,7 @@ type ResolveOutcomeResponse struct {
 
 func (x *ResolveOutcomeResponse) Reset() {
 	*x = ResolveOutcomeResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[38]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2800,7 +2952,7 @@ func (x *ResolveOutcomeResponse) String() string {
 func (*ResolveOutcomeResponse) ProtoMessage() {}
 
 func (x *ResolveOutcomeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[38]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2813,7 +2965,7 @@ func (x *ResolveOutcomeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveOutcomeResponse.ProtoReflect.Descriptor instead.
 func (*ResolveOutcomeResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{38}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ResolveOutcomeResponse) GetOutcome() *Outcome {
@@ -2836,7 +2988,7 @@ type PinSnapshotRequest struct {
 
 func (x *PinSnapshotRequest) Reset() {
 	*x = PinSnapshotRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[39]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2848,7 +3000,7 @@ func (x *PinSnapshotRequest) String() string {
 func (*PinSnapshotRequest) ProtoMessage() {}
 
 func (x *PinSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[39]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2861,7 +3013,7 @@ func (x *PinSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*PinSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{39}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *PinSnapshotRequest) GetPinId() string {
@@ -2895,7 +3047,7 @@ type PinSnapshotResponse struct {
 
 func (x *PinSnapshotResponse) Reset() {
 	*x = PinSnapshotResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[40]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2907,7 +3059,7 @@ func (x *PinSnapshotResponse) String() string {
 func (*PinSnapshotResponse) ProtoMessage() {}
 
 func (x *PinSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[40]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2920,7 +3072,7 @@ func (x *PinSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*PinSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{40}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *PinSnapshotResponse) GetLeaseMs() uint64 {
@@ -2939,7 +3091,7 @@ type UnpinSnapshotRequest struct {
 
 func (x *UnpinSnapshotRequest) Reset() {
 	*x = UnpinSnapshotRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[41]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2951,7 +3103,7 @@ func (x *UnpinSnapshotRequest) String() string {
 func (*UnpinSnapshotRequest) ProtoMessage() {}
 
 func (x *UnpinSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[41]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2964,7 +3116,7 @@ func (x *UnpinSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnpinSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*UnpinSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{41}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *UnpinSnapshotRequest) GetPinId() string {
@@ -2982,7 +3134,7 @@ type UnpinSnapshotResponse struct {
 
 func (x *UnpinSnapshotResponse) Reset() {
 	*x = UnpinSnapshotResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[42]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2994,7 +3146,7 @@ func (x *UnpinSnapshotResponse) String() string {
 func (*UnpinSnapshotResponse) ProtoMessage() {}
 
 func (x *UnpinSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[42]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3007,7 +3159,7 @@ func (x *UnpinSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnpinSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*UnpinSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{42}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{44}
 }
 
 type InitClusterRequest struct {
@@ -3026,7 +3178,7 @@ type InitClusterRequest struct {
 
 func (x *InitClusterRequest) Reset() {
 	*x = InitClusterRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[43]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3038,7 +3190,7 @@ func (x *InitClusterRequest) String() string {
 func (*InitClusterRequest) ProtoMessage() {}
 
 func (x *InitClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[43]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3051,7 +3203,7 @@ func (x *InitClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitClusterRequest.ProtoReflect.Descriptor instead.
 func (*InitClusterRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{43}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *InitClusterRequest) GetEndpoints() []string {
@@ -3100,7 +3252,7 @@ type ClusterSettings struct {
 
 func (x *ClusterSettings) Reset() {
 	*x = ClusterSettings{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[44]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3112,7 +3264,7 @@ func (x *ClusterSettings) String() string {
 func (*ClusterSettings) ProtoMessage() {}
 
 func (x *ClusterSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[44]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3125,7 +3277,7 @@ func (x *ClusterSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterSettings.ProtoReflect.Descriptor instead.
 func (*ClusterSettings) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{44}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ClusterSettings) GetConflictWindowMs() uint64 {
@@ -3194,7 +3346,7 @@ type InitClusterResponse struct {
 
 func (x *InitClusterResponse) Reset() {
 	*x = InitClusterResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[45]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3206,7 +3358,7 @@ func (x *InitClusterResponse) String() string {
 func (*InitClusterResponse) ProtoMessage() {}
 
 func (x *InitClusterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[45]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3219,7 +3371,7 @@ func (x *InitClusterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitClusterResponse.ProtoReflect.Descriptor instead.
 func (*InitClusterResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{45}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *InitClusterResponse) GetClusterId() string {
@@ -3244,7 +3396,7 @@ type GetEndpointsRequest struct {
 
 func (x *GetEndpointsRequest) Reset() {
 	*x = GetEndpointsRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[46]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3256,7 +3408,7 @@ func (x *GetEndpointsRequest) String() string {
 func (*GetEndpointsRequest) ProtoMessage() {}
 
 func (x *GetEndpointsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[46]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3269,7 +3421,7 @@ func (x *GetEndpointsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEndpointsRequest.ProtoReflect.Descriptor instead.
 func (*GetEndpointsRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{46}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{48}
 }
 
 type GetEndpointsResponse struct {
@@ -3284,7 +3436,7 @@ type GetEndpointsResponse struct {
 
 func (x *GetEndpointsResponse) Reset() {
 	*x = GetEndpointsResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[47]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3296,7 +3448,7 @@ func (x *GetEndpointsResponse) String() string {
 func (*GetEndpointsResponse) ProtoMessage() {}
 
 func (x *GetEndpointsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[47]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3309,7 +3461,7 @@ func (x *GetEndpointsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEndpointsResponse.ProtoReflect.Descriptor instead.
 func (*GetEndpointsResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{47}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *GetEndpointsResponse) GetClusterId() string {
@@ -3349,7 +3501,7 @@ type Endpoint struct {
 
 func (x *Endpoint) Reset() {
 	*x = Endpoint{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[48]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3361,7 +3513,7 @@ func (x *Endpoint) String() string {
 func (*Endpoint) ProtoMessage() {}
 
 func (x *Endpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[48]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3374,7 +3526,7 @@ func (x *Endpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Endpoint.ProtoReflect.Descriptor instead.
 func (*Endpoint) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{48}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Endpoint) GetNodeId() uint64 {
@@ -3420,7 +3572,7 @@ type GetClusterStatusRequest struct {
 
 func (x *GetClusterStatusRequest) Reset() {
 	*x = GetClusterStatusRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[49]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3432,7 +3584,7 @@ func (x *GetClusterStatusRequest) String() string {
 func (*GetClusterStatusRequest) ProtoMessage() {}
 
 func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[49]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3445,7 +3597,7 @@ func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{49}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{51}
 }
 
 type GetClusterStatusResponse struct {
@@ -3486,7 +3638,7 @@ type GetClusterStatusResponse struct {
 
 func (x *GetClusterStatusResponse) Reset() {
 	*x = GetClusterStatusResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[50]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3498,7 +3650,7 @@ func (x *GetClusterStatusResponse) String() string {
 func (*GetClusterStatusResponse) ProtoMessage() {}
 
 func (x *GetClusterStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[50]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3511,7 +3663,7 @@ func (x *GetClusterStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{50}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *GetClusterStatusResponse) GetClusterId() string {
@@ -3662,7 +3814,7 @@ type VersionGap struct {
 
 func (x *VersionGap) Reset() {
 	*x = VersionGap{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[51]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3674,7 +3826,7 @@ func (x *VersionGap) String() string {
 func (*VersionGap) ProtoMessage() {}
 
 func (x *VersionGap) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[51]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3687,7 +3839,7 @@ func (x *VersionGap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionGap.ProtoReflect.Descriptor instead.
 func (*VersionGap) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{51}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *VersionGap) GetLastShared() uint64 {
@@ -3726,7 +3878,7 @@ type ListRepeatedTimesRequest struct {
 
 func (x *ListRepeatedTimesRequest) Reset() {
 	*x = ListRepeatedTimesRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[52]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3738,7 +3890,7 @@ func (x *ListRepeatedTimesRequest) String() string {
 func (*ListRepeatedTimesRequest) ProtoMessage() {}
 
 func (x *ListRepeatedTimesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[52]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3751,7 +3903,7 @@ func (x *ListRepeatedTimesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRepeatedTimesRequest.ProtoReflect.Descriptor instead.
 func (*ListRepeatedTimesRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{52}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{54}
 }
 
 type ListRepeatedTimesResponse struct {
@@ -3765,7 +3917,7 @@ type ListRepeatedTimesResponse struct {
 
 func (x *ListRepeatedTimesResponse) Reset() {
 	*x = ListRepeatedTimesResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[53]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3777,7 +3929,7 @@ func (x *ListRepeatedTimesResponse) String() string {
 func (*ListRepeatedTimesResponse) ProtoMessage() {}
 
 func (x *ListRepeatedTimesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[53]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3790,7 +3942,7 @@ func (x *ListRepeatedTimesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRepeatedTimesResponse.ProtoReflect.Descriptor instead.
 func (*ListRepeatedTimesResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{53}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ListRepeatedTimesResponse) GetVersion() uint64 {
@@ -3820,7 +3972,7 @@ type RepeatedTime struct {
 
 func (x *RepeatedTime) Reset() {
 	*x = RepeatedTime{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[54]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3832,7 +3984,7 @@ func (x *RepeatedTime) String() string {
 func (*RepeatedTime) ProtoMessage() {}
 
 func (x *RepeatedTime) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[54]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3845,7 +3997,7 @@ func (x *RepeatedTime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepeatedTime.ProtoReflect.Descriptor instead.
 func (*RepeatedTime) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{54}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *RepeatedTime) GetFirstMs() uint64 {
@@ -3885,7 +4037,7 @@ type RepairStatus struct {
 
 func (x *RepairStatus) Reset() {
 	*x = RepairStatus{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[55]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3897,7 +4049,7 @@ func (x *RepairStatus) String() string {
 func (*RepairStatus) ProtoMessage() {}
 
 func (x *RepairStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[55]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3910,7 +4062,7 @@ func (x *RepairStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairStatus.ProtoReflect.Descriptor instead.
 func (*RepairStatus) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{55}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *RepairStatus) GetDegradedShardCount() uint64 {
@@ -3991,7 +4143,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[56]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4003,7 +4155,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[56]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4016,7 +4168,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{56}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *NodeStatus) GetId() uint64 {
@@ -4202,7 +4354,7 @@ type ConfigureClusterRequest struct {
 
 func (x *ConfigureClusterRequest) Reset() {
 	*x = ConfigureClusterRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[57]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4214,7 +4366,7 @@ func (x *ConfigureClusterRequest) String() string {
 func (*ConfigureClusterRequest) ProtoMessage() {}
 
 func (x *ConfigureClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[57]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4227,7 +4379,7 @@ func (x *ConfigureClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureClusterRequest.ProtoReflect.Descriptor instead.
 func (*ConfigureClusterRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{57}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ConfigureClusterRequest) GetFaultTolerance() uint32 {
@@ -4270,7 +4422,7 @@ type ConfigureClusterResponse struct {
 
 func (x *ConfigureClusterResponse) Reset() {
 	*x = ConfigureClusterResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[58]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4282,7 +4434,7 @@ func (x *ConfigureClusterResponse) String() string {
 func (*ConfigureClusterResponse) ProtoMessage() {}
 
 func (x *ConfigureClusterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[58]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4295,7 +4447,7 @@ func (x *ConfigureClusterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureClusterResponse.ProtoReflect.Descriptor instead.
 func (*ConfigureClusterResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{58}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ConfigureClusterResponse) GetTargetFaultTolerance() uint32 {
@@ -4327,7 +4479,7 @@ type FinalizeUpgradeRequest struct {
 
 func (x *FinalizeUpgradeRequest) Reset() {
 	*x = FinalizeUpgradeRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[59]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4339,7 +4491,7 @@ func (x *FinalizeUpgradeRequest) String() string {
 func (*FinalizeUpgradeRequest) ProtoMessage() {}
 
 func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[59]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4352,7 +4504,7 @@ func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{59}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{61}
 }
 
 type FinalizeUpgradeResponse struct {
@@ -4367,7 +4519,7 @@ type FinalizeUpgradeResponse struct {
 
 func (x *FinalizeUpgradeResponse) Reset() {
 	*x = FinalizeUpgradeResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[60]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4379,7 +4531,7 @@ func (x *FinalizeUpgradeResponse) String() string {
 func (*FinalizeUpgradeResponse) ProtoMessage() {}
 
 func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[60]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4392,7 +4544,7 @@ func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeResponse.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{60}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *FinalizeUpgradeResponse) GetClusterVersion() uint32 {
@@ -4423,7 +4575,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[61]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4435,7 +4587,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[61]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4448,7 +4600,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{61}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *DrainNodeRequest) GetNodeId() uint64 {
@@ -4480,7 +4632,7 @@ type DrainNodeResponse struct {
 
 func (x *DrainNodeResponse) Reset() {
 	*x = DrainNodeResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[62]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4492,7 +4644,7 @@ func (x *DrainNodeResponse) String() string {
 func (*DrainNodeResponse) ProtoMessage() {}
 
 func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[62]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4505,7 +4657,7 @@ func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeResponse.ProtoReflect.Descriptor instead.
 func (*DrainNodeResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{62}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{64}
 }
 
 type RemoveNodeRequest struct {
@@ -4523,7 +4675,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[63]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4535,7 +4687,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[63]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4548,7 +4700,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{63}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *RemoveNodeRequest) GetNodeId() uint64 {
@@ -4587,7 +4739,7 @@ type RemoveNodeResponse struct {
 
 func (x *RemoveNodeResponse) Reset() {
 	*x = RemoveNodeResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[64]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4599,7 +4751,7 @@ func (x *RemoveNodeResponse) String() string {
 func (*RemoveNodeResponse) ProtoMessage() {}
 
 func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[64]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4612,7 +4764,7 @@ func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeResponse.ProtoReflect.Descriptor instead.
 func (*RemoveNodeResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{64}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{66}
 }
 
 type RecoverClusterRequest struct {
@@ -4625,7 +4777,7 @@ type RecoverClusterRequest struct {
 
 func (x *RecoverClusterRequest) Reset() {
 	*x = RecoverClusterRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[65]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4637,7 +4789,7 @@ func (x *RecoverClusterRequest) String() string {
 func (*RecoverClusterRequest) ProtoMessage() {}
 
 func (x *RecoverClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[65]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4650,7 +4802,7 @@ func (x *RecoverClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverClusterRequest.ProtoReflect.Descriptor instead.
 func (*RecoverClusterRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{65}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *RecoverClusterRequest) GetAbandonedVoters() []uint64 {
@@ -4679,7 +4831,7 @@ type RecoverClusterResponse struct {
 
 func (x *RecoverClusterResponse) Reset() {
 	*x = RecoverClusterResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[66]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4691,7 +4843,7 @@ func (x *RecoverClusterResponse) String() string {
 func (*RecoverClusterResponse) ProtoMessage() {}
 
 func (x *RecoverClusterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[66]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4704,7 +4856,7 @@ func (x *RecoverClusterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverClusterResponse.ProtoReflect.Descriptor instead.
 func (*RecoverClusterResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{66}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *RecoverClusterResponse) GetLeader() uint64 {
@@ -4763,7 +4915,7 @@ type VoterStatus struct {
 
 func (x *VoterStatus) Reset() {
 	*x = VoterStatus{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[67]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4775,7 +4927,7 @@ func (x *VoterStatus) String() string {
 func (*VoterStatus) ProtoMessage() {}
 
 func (x *VoterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[67]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4788,7 +4940,7 @@ func (x *VoterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoterStatus.ProtoReflect.Descriptor instead.
 func (*VoterStatus) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{67}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *VoterStatus) GetId() uint64 {
@@ -4843,7 +4995,7 @@ type BeginHistoryRequest struct {
 
 func (x *BeginHistoryRequest) Reset() {
 	*x = BeginHistoryRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[68]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4855,7 +5007,7 @@ func (x *BeginHistoryRequest) String() string {
 func (*BeginHistoryRequest) ProtoMessage() {}
 
 func (x *BeginHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[68]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4868,7 +5020,7 @@ func (x *BeginHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginHistoryRequest.ProtoReflect.Descriptor instead.
 func (*BeginHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{68}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *BeginHistoryRequest) GetId() uint64 {
@@ -4909,7 +5061,7 @@ type BeginHistoryResponse struct {
 
 func (x *BeginHistoryResponse) Reset() {
 	*x = BeginHistoryResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[69]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4921,7 +5073,7 @@ func (x *BeginHistoryResponse) String() string {
 func (*BeginHistoryResponse) ProtoMessage() {}
 
 func (x *BeginHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[69]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4934,7 +5086,7 @@ func (x *BeginHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginHistoryResponse.ProtoReflect.Descriptor instead.
 func (*BeginHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{69}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *BeginHistoryResponse) GetVersion() uint64 {
@@ -4956,7 +5108,7 @@ type ExportOutcomesRequest struct {
 
 func (x *ExportOutcomesRequest) Reset() {
 	*x = ExportOutcomesRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[70]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4968,7 +5120,7 @@ func (x *ExportOutcomesRequest) String() string {
 func (*ExportOutcomesRequest) ProtoMessage() {}
 
 func (x *ExportOutcomesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[70]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4981,7 +5133,7 @@ func (x *ExportOutcomesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportOutcomesRequest.ProtoReflect.Descriptor instead.
 func (*ExportOutcomesRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{70}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *ExportOutcomesRequest) GetVersion() uint64 {
@@ -5010,7 +5162,7 @@ type ExportOutcomesResponse struct {
 
 func (x *ExportOutcomesResponse) Reset() {
 	*x = ExportOutcomesResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[71]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5022,7 +5174,7 @@ func (x *ExportOutcomesResponse) String() string {
 func (*ExportOutcomesResponse) ProtoMessage() {}
 
 func (x *ExportOutcomesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[71]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5035,7 +5187,7 @@ func (x *ExportOutcomesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportOutcomesResponse.ProtoReflect.Descriptor instead.
 func (*ExportOutcomesResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{71}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *ExportOutcomesResponse) GetPage() []byte {
@@ -5063,7 +5215,7 @@ type ImportOutcomesRequest struct {
 
 func (x *ImportOutcomesRequest) Reset() {
 	*x = ImportOutcomesRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[72]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5075,7 +5227,7 @@ func (x *ImportOutcomesRequest) String() string {
 func (*ImportOutcomesRequest) ProtoMessage() {}
 
 func (x *ImportOutcomesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[72]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5088,7 +5240,7 @@ func (x *ImportOutcomesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportOutcomesRequest.ProtoReflect.Descriptor instead.
 func (*ImportOutcomesRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{72}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *ImportOutcomesRequest) GetPage() []byte {
@@ -5113,7 +5265,7 @@ type ImportOutcomesResponse struct {
 
 func (x *ImportOutcomesResponse) Reset() {
 	*x = ImportOutcomesResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[73]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5125,7 +5277,7 @@ func (x *ImportOutcomesResponse) String() string {
 func (*ImportOutcomesResponse) ProtoMessage() {}
 
 func (x *ImportOutcomesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[73]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5138,7 +5290,7 @@ func (x *ImportOutcomesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportOutcomesResponse.ProtoReflect.Descriptor instead.
 func (*ImportOutcomesResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{73}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{75}
 }
 
 type SetRestoreFenceRequest struct {
@@ -5155,7 +5307,7 @@ type SetRestoreFenceRequest struct {
 
 func (x *SetRestoreFenceRequest) Reset() {
 	*x = SetRestoreFenceRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[74]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5167,7 +5319,7 @@ func (x *SetRestoreFenceRequest) String() string {
 func (*SetRestoreFenceRequest) ProtoMessage() {}
 
 func (x *SetRestoreFenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[74]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5180,7 +5332,7 @@ func (x *SetRestoreFenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRestoreFenceRequest.ProtoReflect.Descriptor instead.
 func (*SetRestoreFenceRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{74}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *SetRestoreFenceRequest) GetPrefix() string {
@@ -5214,7 +5366,7 @@ type SetRestoreFenceResponse struct {
 
 func (x *SetRestoreFenceResponse) Reset() {
 	*x = SetRestoreFenceResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[75]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5226,7 +5378,7 @@ func (x *SetRestoreFenceResponse) String() string {
 func (*SetRestoreFenceResponse) ProtoMessage() {}
 
 func (x *SetRestoreFenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[75]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5239,7 +5391,7 @@ func (x *SetRestoreFenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRestoreFenceResponse.ProtoReflect.Descriptor instead.
 func (*SetRestoreFenceResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{75}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *SetRestoreFenceResponse) GetWasActive() bool {
@@ -5407,7 +5559,7 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1c\n" +
 	"\trecursive\x18\x02 \x01(\bR\trecursive\x12,\n" +
 	"\x12allow_partial_name\x18\x03 \x01(\bR\x10allowPartialName\x12*\n" +
-	"\x11allow_whole_store\x18\x04 \x01(\bR\x0fallowWholeStore\"\xc5\x02\n" +
+	"\x11allow_whole_store\x18\x04 \x01(\bR\x0fallowWholeStore\"\xef\x02\n" +
 	"\bTransfer\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x1c\n" +
@@ -5419,7 +5571,19 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\x12allow_partial_name\x18\x06 \x01(\bR\x10allowPartialName\x12*\n" +
 	"\x11allow_whole_store\x18\a \x01(\bR\x0fallowWholeStore\x12#\n" +
 	"\rsealed_source\x18\b \x01(\fR\fsealedSource\x12$\n" +
-	"\x0echange_time_ms\x18\t \x01(\x04R\fchangeTimeMs\"\xac\x01\n" +
+	"\x0echange_time_ms\x18\t \x01(\x04R\fchangeTimeMs\x12(\n" +
+	"\x04past\x18\x14 \x01(\v2\x14.quire.v1.PastSourceR\x04past\"V\n" +
+	"\n" +
+	"PastSource\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x18\n" +
+	"\abatched\x18\x02 \x01(\bR\abatched\x12\x14\n" +
+	"\x05start\x18\x03 \x01(\fR\x05start\"\x9a\x01\n" +
+	"\fRevertResult\x12!\n" +
+	"\fobject_count\x18\x01 \x01(\x04R\vobjectCount\x12#\n" +
+	"\rwritten_count\x18\x02 \x01(\x04R\fwrittenCount\x12#\n" +
+	"\rdeleted_count\x18\x03 \x01(\x04R\fdeletedCount\x12\x1d\n" +
+	"\n" +
+	"next_start\x18\x04 \x01(\fR\tnextStart\"\xac\x01\n" +
 	"\n" +
 	"Attributes\x12!\n" +
 	"\fcontent_type\x18\x01 \x01(\tR\vcontentType\x12>\n" +
@@ -5431,7 +5595,7 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1c\n" +
 	"\tcommitted\x18\x02 \x01(\bR\tcommitted\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reason\"\xd1\x02\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\"\x81\x03\n" +
 	"\x0eCommitResponse\x12+\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x11.quire.v1.OutcomeR\aoutcome\x12\x1b\n" +
 	"\tid_reused\x18\x02 \x01(\bR\bidReused\x12\x1a\n" +
@@ -5443,7 +5607,8 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"contention\x18\a \x01(\v2\x14.quire.v1.ContentionR\n" +
 	"contention\x12 \n" +
 	"\fis_node_slow\x18\b \x01(\bR\n" +
-	"isNodeSlow\"=\n" +
+	"isNodeSlow\x12.\n" +
+	"\x06revert\x18\x14 \x01(\v2\x16.quire.v1.RevertResultR\x06revert\"=\n" +
 	"\n" +
 	"Contention\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
@@ -5702,7 +5867,7 @@ func file_proto_quire_v1_quire_proto_rawDescGZIP() []byte {
 	return file_proto_quire_v1_quire_proto_rawDescData
 }
 
-var file_proto_quire_v1_quire_proto_msgTypes = make([]protoimpl.MessageInfo, 79)
+var file_proto_quire_v1_quire_proto_msgTypes = make([]protoimpl.MessageInfo, 81)
 var file_proto_quire_v1_quire_proto_goTypes = []any{
 	(*ErrorDetail)(nil),               // 0: quire.v1.ErrorDetail
 	(*KeyRange)(nil),                  // 1: quire.v1.KeyRange
@@ -5729,63 +5894,65 @@ var file_proto_quire_v1_quire_proto_goTypes = []any{
 	(*Put)(nil),                       // 22: quire.v1.Put
 	(*Delete)(nil),                    // 23: quire.v1.Delete
 	(*Transfer)(nil),                  // 24: quire.v1.Transfer
-	(*Attributes)(nil),                // 25: quire.v1.Attributes
-	(*Outcome)(nil),                   // 26: quire.v1.Outcome
-	(*CommitResponse)(nil),            // 27: quire.v1.CommitResponse
-	(*Contention)(nil),                // 28: quire.v1.Contention
-	(*TakeTurnRequest)(nil),           // 29: quire.v1.TakeTurnRequest
-	(*TakeTurnResponse)(nil),          // 30: quire.v1.TakeTurnResponse
-	(*ConfirmSnapshotRequest)(nil),    // 31: quire.v1.ConfirmSnapshotRequest
-	(*ConfirmSnapshotResponse)(nil),   // 32: quire.v1.ConfirmSnapshotResponse
-	(*EndTurnRequest)(nil),            // 33: quire.v1.EndTurnRequest
-	(*EndTurnResponse)(nil),           // 34: quire.v1.EndTurnResponse
-	(*GetOutcomeRequest)(nil),         // 35: quire.v1.GetOutcomeRequest
-	(*GetOutcomeResponse)(nil),        // 36: quire.v1.GetOutcomeResponse
-	(*ResolveOutcomeRequest)(nil),     // 37: quire.v1.ResolveOutcomeRequest
-	(*ResolveOutcomeResponse)(nil),    // 38: quire.v1.ResolveOutcomeResponse
-	(*PinSnapshotRequest)(nil),        // 39: quire.v1.PinSnapshotRequest
-	(*PinSnapshotResponse)(nil),       // 40: quire.v1.PinSnapshotResponse
-	(*UnpinSnapshotRequest)(nil),      // 41: quire.v1.UnpinSnapshotRequest
-	(*UnpinSnapshotResponse)(nil),     // 42: quire.v1.UnpinSnapshotResponse
-	(*InitClusterRequest)(nil),        // 43: quire.v1.InitClusterRequest
-	(*ClusterSettings)(nil),           // 44: quire.v1.ClusterSettings
-	(*InitClusterResponse)(nil),       // 45: quire.v1.InitClusterResponse
-	(*GetEndpointsRequest)(nil),       // 46: quire.v1.GetEndpointsRequest
-	(*GetEndpointsResponse)(nil),      // 47: quire.v1.GetEndpointsResponse
-	(*Endpoint)(nil),                  // 48: quire.v1.Endpoint
-	(*GetClusterStatusRequest)(nil),   // 49: quire.v1.GetClusterStatusRequest
-	(*GetClusterStatusResponse)(nil),  // 50: quire.v1.GetClusterStatusResponse
-	(*VersionGap)(nil),                // 51: quire.v1.VersionGap
-	(*ListRepeatedTimesRequest)(nil),  // 52: quire.v1.ListRepeatedTimesRequest
-	(*ListRepeatedTimesResponse)(nil), // 53: quire.v1.ListRepeatedTimesResponse
-	(*RepeatedTime)(nil),              // 54: quire.v1.RepeatedTime
-	(*RepairStatus)(nil),              // 55: quire.v1.RepairStatus
-	(*NodeStatus)(nil),                // 56: quire.v1.NodeStatus
-	(*ConfigureClusterRequest)(nil),   // 57: quire.v1.ConfigureClusterRequest
-	(*ConfigureClusterResponse)(nil),  // 58: quire.v1.ConfigureClusterResponse
-	(*FinalizeUpgradeRequest)(nil),    // 59: quire.v1.FinalizeUpgradeRequest
-	(*FinalizeUpgradeResponse)(nil),   // 60: quire.v1.FinalizeUpgradeResponse
-	(*DrainNodeRequest)(nil),          // 61: quire.v1.DrainNodeRequest
-	(*DrainNodeResponse)(nil),         // 62: quire.v1.DrainNodeResponse
-	(*RemoveNodeRequest)(nil),         // 63: quire.v1.RemoveNodeRequest
-	(*RemoveNodeResponse)(nil),        // 64: quire.v1.RemoveNodeResponse
-	(*RecoverClusterRequest)(nil),     // 65: quire.v1.RecoverClusterRequest
-	(*RecoverClusterResponse)(nil),    // 66: quire.v1.RecoverClusterResponse
-	(*VoterStatus)(nil),               // 67: quire.v1.VoterStatus
-	(*BeginHistoryRequest)(nil),       // 68: quire.v1.BeginHistoryRequest
-	(*BeginHistoryResponse)(nil),      // 69: quire.v1.BeginHistoryResponse
-	(*ExportOutcomesRequest)(nil),     // 70: quire.v1.ExportOutcomesRequest
-	(*ExportOutcomesResponse)(nil),    // 71: quire.v1.ExportOutcomesResponse
-	(*ImportOutcomesRequest)(nil),     // 72: quire.v1.ImportOutcomesRequest
-	(*ImportOutcomesResponse)(nil),    // 73: quire.v1.ImportOutcomesResponse
-	(*SetRestoreFenceRequest)(nil),    // 74: quire.v1.SetRestoreFenceRequest
-	(*SetRestoreFenceResponse)(nil),   // 75: quire.v1.SetRestoreFenceResponse
-	nil,                               // 76: quire.v1.ObjectInfo.MetadataEntry
-	nil,                               // 77: quire.v1.Put.MetadataEntry
-	nil,                               // 78: quire.v1.Attributes.MetadataEntry
+	(*PastSource)(nil),                // 25: quire.v1.PastSource
+	(*RevertResult)(nil),              // 26: quire.v1.RevertResult
+	(*Attributes)(nil),                // 27: quire.v1.Attributes
+	(*Outcome)(nil),                   // 28: quire.v1.Outcome
+	(*CommitResponse)(nil),            // 29: quire.v1.CommitResponse
+	(*Contention)(nil),                // 30: quire.v1.Contention
+	(*TakeTurnRequest)(nil),           // 31: quire.v1.TakeTurnRequest
+	(*TakeTurnResponse)(nil),          // 32: quire.v1.TakeTurnResponse
+	(*ConfirmSnapshotRequest)(nil),    // 33: quire.v1.ConfirmSnapshotRequest
+	(*ConfirmSnapshotResponse)(nil),   // 34: quire.v1.ConfirmSnapshotResponse
+	(*EndTurnRequest)(nil),            // 35: quire.v1.EndTurnRequest
+	(*EndTurnResponse)(nil),           // 36: quire.v1.EndTurnResponse
+	(*GetOutcomeRequest)(nil),         // 37: quire.v1.GetOutcomeRequest
+	(*GetOutcomeResponse)(nil),        // 38: quire.v1.GetOutcomeResponse
+	(*ResolveOutcomeRequest)(nil),     // 39: quire.v1.ResolveOutcomeRequest
+	(*ResolveOutcomeResponse)(nil),    // 40: quire.v1.ResolveOutcomeResponse
+	(*PinSnapshotRequest)(nil),        // 41: quire.v1.PinSnapshotRequest
+	(*PinSnapshotResponse)(nil),       // 42: quire.v1.PinSnapshotResponse
+	(*UnpinSnapshotRequest)(nil),      // 43: quire.v1.UnpinSnapshotRequest
+	(*UnpinSnapshotResponse)(nil),     // 44: quire.v1.UnpinSnapshotResponse
+	(*InitClusterRequest)(nil),        // 45: quire.v1.InitClusterRequest
+	(*ClusterSettings)(nil),           // 46: quire.v1.ClusterSettings
+	(*InitClusterResponse)(nil),       // 47: quire.v1.InitClusterResponse
+	(*GetEndpointsRequest)(nil),       // 48: quire.v1.GetEndpointsRequest
+	(*GetEndpointsResponse)(nil),      // 49: quire.v1.GetEndpointsResponse
+	(*Endpoint)(nil),                  // 50: quire.v1.Endpoint
+	(*GetClusterStatusRequest)(nil),   // 51: quire.v1.GetClusterStatusRequest
+	(*GetClusterStatusResponse)(nil),  // 52: quire.v1.GetClusterStatusResponse
+	(*VersionGap)(nil),                // 53: quire.v1.VersionGap
+	(*ListRepeatedTimesRequest)(nil),  // 54: quire.v1.ListRepeatedTimesRequest
+	(*ListRepeatedTimesResponse)(nil), // 55: quire.v1.ListRepeatedTimesResponse
+	(*RepeatedTime)(nil),              // 56: quire.v1.RepeatedTime
+	(*RepairStatus)(nil),              // 57: quire.v1.RepairStatus
+	(*NodeStatus)(nil),                // 58: quire.v1.NodeStatus
+	(*ConfigureClusterRequest)(nil),   // 59: quire.v1.ConfigureClusterRequest
+	(*ConfigureClusterResponse)(nil),  // 60: quire.v1.ConfigureClusterResponse
+	(*FinalizeUpgradeRequest)(nil),    // 61: quire.v1.FinalizeUpgradeRequest
+	(*FinalizeUpgradeResponse)(nil),   // 62: quire.v1.FinalizeUpgradeResponse
+	(*DrainNodeRequest)(nil),          // 63: quire.v1.DrainNodeRequest
+	(*DrainNodeResponse)(nil),         // 64: quire.v1.DrainNodeResponse
+	(*RemoveNodeRequest)(nil),         // 65: quire.v1.RemoveNodeRequest
+	(*RemoveNodeResponse)(nil),        // 66: quire.v1.RemoveNodeResponse
+	(*RecoverClusterRequest)(nil),     // 67: quire.v1.RecoverClusterRequest
+	(*RecoverClusterResponse)(nil),    // 68: quire.v1.RecoverClusterResponse
+	(*VoterStatus)(nil),               // 69: quire.v1.VoterStatus
+	(*BeginHistoryRequest)(nil),       // 70: quire.v1.BeginHistoryRequest
+	(*BeginHistoryResponse)(nil),      // 71: quire.v1.BeginHistoryResponse
+	(*ExportOutcomesRequest)(nil),     // 72: quire.v1.ExportOutcomesRequest
+	(*ExportOutcomesResponse)(nil),    // 73: quire.v1.ExportOutcomesResponse
+	(*ImportOutcomesRequest)(nil),     // 74: quire.v1.ImportOutcomesRequest
+	(*ImportOutcomesResponse)(nil),    // 75: quire.v1.ImportOutcomesResponse
+	(*SetRestoreFenceRequest)(nil),    // 76: quire.v1.SetRestoreFenceRequest
+	(*SetRestoreFenceResponse)(nil),   // 77: quire.v1.SetRestoreFenceResponse
+	nil,                               // 78: quire.v1.ObjectInfo.MetadataEntry
+	nil,                               // 79: quire.v1.Put.MetadataEntry
+	nil,                               // 80: quire.v1.Attributes.MetadataEntry
 }
 var file_proto_quire_v1_quire_proto_depIdxs = []int32{
-	76, // 0: quire.v1.ObjectInfo.metadata:type_name -> quire.v1.ObjectInfo.MetadataEntry
+	78, // 0: quire.v1.ObjectInfo.metadata:type_name -> quire.v1.ObjectInfo.MetadataEntry
 	4,  // 1: quire.v1.ReadRequest.gets:type_name -> quire.v1.Get
 	5,  // 2: quire.v1.ReadRequest.lists:type_name -> quire.v1.List
 	7,  // 3: quire.v1.ReadResponse.gets:type_name -> quire.v1.GetResult
@@ -5802,81 +5969,83 @@ var file_proto_quire_v1_quire_proto_depIdxs = []int32{
 	23, // 14: quire.v1.Write.delete:type_name -> quire.v1.Delete
 	24, // 15: quire.v1.Write.move:type_name -> quire.v1.Transfer
 	24, // 16: quire.v1.Write.copy:type_name -> quire.v1.Transfer
-	77, // 17: quire.v1.Put.metadata:type_name -> quire.v1.Put.MetadataEntry
-	25, // 18: quire.v1.Transfer.attributes:type_name -> quire.v1.Attributes
-	78, // 19: quire.v1.Attributes.metadata:type_name -> quire.v1.Attributes.MetadataEntry
-	26, // 20: quire.v1.CommitResponse.outcome:type_name -> quire.v1.Outcome
-	1,  // 21: quire.v1.CommitResponse.conflict_range:type_name -> quire.v1.KeyRange
-	28, // 22: quire.v1.CommitResponse.contention:type_name -> quire.v1.Contention
-	26, // 23: quire.v1.GetOutcomeResponse.outcome:type_name -> quire.v1.Outcome
-	26, // 24: quire.v1.ResolveOutcomeResponse.outcome:type_name -> quire.v1.Outcome
-	44, // 25: quire.v1.InitClusterRequest.settings:type_name -> quire.v1.ClusterSettings
-	48, // 26: quire.v1.GetEndpointsResponse.endpoints:type_name -> quire.v1.Endpoint
-	56, // 27: quire.v1.GetClusterStatusResponse.nodes:type_name -> quire.v1.NodeStatus
-	55, // 28: quire.v1.GetClusterStatusResponse.repair:type_name -> quire.v1.RepairStatus
-	44, // 29: quire.v1.GetClusterStatusResponse.settings:type_name -> quire.v1.ClusterSettings
-	51, // 30: quire.v1.GetClusterStatusResponse.version_gaps:type_name -> quire.v1.VersionGap
-	54, // 31: quire.v1.ListRepeatedTimesResponse.times:type_name -> quire.v1.RepeatedTime
-	44, // 32: quire.v1.ConfigureClusterRequest.settings:type_name -> quire.v1.ClusterSettings
-	44, // 33: quire.v1.ConfigureClusterResponse.settings:type_name -> quire.v1.ClusterSettings
-	67, // 34: quire.v1.RecoverClusterResponse.voters:type_name -> quire.v1.VoterStatus
-	3,  // 35: quire.v1.StoreService.Read:input_type -> quire.v1.ReadRequest
-	10, // 36: quire.v1.StoreService.ReadBody:input_type -> quire.v1.ReadBodyRequest
-	12, // 37: quire.v1.StoreService.UploadPart:input_type -> quire.v1.UploadPartRequest
-	14, // 38: quire.v1.StoreService.FinishUpload:input_type -> quire.v1.FinishUploadRequest
-	16, // 39: quire.v1.StoreService.RenewUpload:input_type -> quire.v1.RenewUploadRequest
-	18, // 40: quire.v1.StoreService.Commit:input_type -> quire.v1.CommitRequest
-	29, // 41: quire.v1.StoreService.TakeTurn:input_type -> quire.v1.TakeTurnRequest
-	33, // 42: quire.v1.StoreService.EndTurn:input_type -> quire.v1.EndTurnRequest
-	31, // 43: quire.v1.StoreService.ConfirmSnapshot:input_type -> quire.v1.ConfirmSnapshotRequest
-	35, // 44: quire.v1.StoreService.GetOutcome:input_type -> quire.v1.GetOutcomeRequest
-	37, // 45: quire.v1.StoreService.ResolveOutcome:input_type -> quire.v1.ResolveOutcomeRequest
-	39, // 46: quire.v1.StoreService.PinSnapshot:input_type -> quire.v1.PinSnapshotRequest
-	41, // 47: quire.v1.StoreService.UnpinSnapshot:input_type -> quire.v1.UnpinSnapshotRequest
-	43, // 48: quire.v1.ClusterService.InitCluster:input_type -> quire.v1.InitClusterRequest
-	46, // 49: quire.v1.ClusterService.GetEndpoints:input_type -> quire.v1.GetEndpointsRequest
-	49, // 50: quire.v1.ClusterService.GetClusterStatus:input_type -> quire.v1.GetClusterStatusRequest
-	57, // 51: quire.v1.ClusterService.ConfigureCluster:input_type -> quire.v1.ConfigureClusterRequest
-	59, // 52: quire.v1.ClusterService.FinalizeUpgrade:input_type -> quire.v1.FinalizeUpgradeRequest
-	61, // 53: quire.v1.ClusterService.DrainNode:input_type -> quire.v1.DrainNodeRequest
-	63, // 54: quire.v1.ClusterService.RemoveNode:input_type -> quire.v1.RemoveNodeRequest
-	65, // 55: quire.v1.ClusterService.RecoverCluster:input_type -> quire.v1.RecoverClusterRequest
-	68, // 56: quire.v1.ClusterService.BeginHistory:input_type -> quire.v1.BeginHistoryRequest
-	70, // 57: quire.v1.ClusterService.ExportOutcomes:input_type -> quire.v1.ExportOutcomesRequest
-	72, // 58: quire.v1.ClusterService.ImportOutcomes:input_type -> quire.v1.ImportOutcomesRequest
-	52, // 59: quire.v1.ClusterService.ListRepeatedTimes:input_type -> quire.v1.ListRepeatedTimesRequest
-	74, // 60: quire.v1.ClusterService.SetRestoreFence:input_type -> quire.v1.SetRestoreFenceRequest
-	6,  // 61: quire.v1.StoreService.Read:output_type -> quire.v1.ReadResponse
-	11, // 62: quire.v1.StoreService.ReadBody:output_type -> quire.v1.ReadBodyResponse
-	13, // 63: quire.v1.StoreService.UploadPart:output_type -> quire.v1.UploadPartResponse
-	15, // 64: quire.v1.StoreService.FinishUpload:output_type -> quire.v1.FinishUploadResponse
-	17, // 65: quire.v1.StoreService.RenewUpload:output_type -> quire.v1.RenewUploadResponse
-	27, // 66: quire.v1.StoreService.Commit:output_type -> quire.v1.CommitResponse
-	30, // 67: quire.v1.StoreService.TakeTurn:output_type -> quire.v1.TakeTurnResponse
-	34, // 68: quire.v1.StoreService.EndTurn:output_type -> quire.v1.EndTurnResponse
-	32, // 69: quire.v1.StoreService.ConfirmSnapshot:output_type -> quire.v1.ConfirmSnapshotResponse
-	36, // 70: quire.v1.StoreService.GetOutcome:output_type -> quire.v1.GetOutcomeResponse
-	38, // 71: quire.v1.StoreService.ResolveOutcome:output_type -> quire.v1.ResolveOutcomeResponse
-	40, // 72: quire.v1.StoreService.PinSnapshot:output_type -> quire.v1.PinSnapshotResponse
-	42, // 73: quire.v1.StoreService.UnpinSnapshot:output_type -> quire.v1.UnpinSnapshotResponse
-	45, // 74: quire.v1.ClusterService.InitCluster:output_type -> quire.v1.InitClusterResponse
-	47, // 75: quire.v1.ClusterService.GetEndpoints:output_type -> quire.v1.GetEndpointsResponse
-	50, // 76: quire.v1.ClusterService.GetClusterStatus:output_type -> quire.v1.GetClusterStatusResponse
-	58, // 77: quire.v1.ClusterService.ConfigureCluster:output_type -> quire.v1.ConfigureClusterResponse
-	60, // 78: quire.v1.ClusterService.FinalizeUpgrade:output_type -> quire.v1.FinalizeUpgradeResponse
-	62, // 79: quire.v1.ClusterService.DrainNode:output_type -> quire.v1.DrainNodeResponse
-	64, // 80: quire.v1.ClusterService.RemoveNode:output_type -> quire.v1.RemoveNodeResponse
-	66, // 81: quire.v1.ClusterService.RecoverCluster:output_type -> quire.v1.RecoverClusterResponse
-	69, // 82: quire.v1.ClusterService.BeginHistory:output_type -> quire.v1.BeginHistoryResponse
-	71, // 83: quire.v1.ClusterService.ExportOutcomes:output_type -> quire.v1.ExportOutcomesResponse
-	73, // 84: quire.v1.ClusterService.ImportOutcomes:output_type -> quire.v1.ImportOutcomesResponse
-	53, // 85: quire.v1.ClusterService.ListRepeatedTimes:output_type -> quire.v1.ListRepeatedTimesResponse
-	75, // 86: quire.v1.ClusterService.SetRestoreFence:output_type -> quire.v1.SetRestoreFenceResponse
-	61, // [61:87] is the sub-list for method output_type
-	35, // [35:61] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	79, // 17: quire.v1.Put.metadata:type_name -> quire.v1.Put.MetadataEntry
+	27, // 18: quire.v1.Transfer.attributes:type_name -> quire.v1.Attributes
+	25, // 19: quire.v1.Transfer.past:type_name -> quire.v1.PastSource
+	80, // 20: quire.v1.Attributes.metadata:type_name -> quire.v1.Attributes.MetadataEntry
+	28, // 21: quire.v1.CommitResponse.outcome:type_name -> quire.v1.Outcome
+	1,  // 22: quire.v1.CommitResponse.conflict_range:type_name -> quire.v1.KeyRange
+	30, // 23: quire.v1.CommitResponse.contention:type_name -> quire.v1.Contention
+	26, // 24: quire.v1.CommitResponse.revert:type_name -> quire.v1.RevertResult
+	28, // 25: quire.v1.GetOutcomeResponse.outcome:type_name -> quire.v1.Outcome
+	28, // 26: quire.v1.ResolveOutcomeResponse.outcome:type_name -> quire.v1.Outcome
+	46, // 27: quire.v1.InitClusterRequest.settings:type_name -> quire.v1.ClusterSettings
+	50, // 28: quire.v1.GetEndpointsResponse.endpoints:type_name -> quire.v1.Endpoint
+	58, // 29: quire.v1.GetClusterStatusResponse.nodes:type_name -> quire.v1.NodeStatus
+	57, // 30: quire.v1.GetClusterStatusResponse.repair:type_name -> quire.v1.RepairStatus
+	46, // 31: quire.v1.GetClusterStatusResponse.settings:type_name -> quire.v1.ClusterSettings
+	53, // 32: quire.v1.GetClusterStatusResponse.version_gaps:type_name -> quire.v1.VersionGap
+	56, // 33: quire.v1.ListRepeatedTimesResponse.times:type_name -> quire.v1.RepeatedTime
+	46, // 34: quire.v1.ConfigureClusterRequest.settings:type_name -> quire.v1.ClusterSettings
+	46, // 35: quire.v1.ConfigureClusterResponse.settings:type_name -> quire.v1.ClusterSettings
+	69, // 36: quire.v1.RecoverClusterResponse.voters:type_name -> quire.v1.VoterStatus
+	3,  // 37: quire.v1.StoreService.Read:input_type -> quire.v1.ReadRequest
+	10, // 38: quire.v1.StoreService.ReadBody:input_type -> quire.v1.ReadBodyRequest
+	12, // 39: quire.v1.StoreService.UploadPart:input_type -> quire.v1.UploadPartRequest
+	14, // 40: quire.v1.StoreService.FinishUpload:input_type -> quire.v1.FinishUploadRequest
+	16, // 41: quire.v1.StoreService.RenewUpload:input_type -> quire.v1.RenewUploadRequest
+	18, // 42: quire.v1.StoreService.Commit:input_type -> quire.v1.CommitRequest
+	31, // 43: quire.v1.StoreService.TakeTurn:input_type -> quire.v1.TakeTurnRequest
+	35, // 44: quire.v1.StoreService.EndTurn:input_type -> quire.v1.EndTurnRequest
+	33, // 45: quire.v1.StoreService.ConfirmSnapshot:input_type -> quire.v1.ConfirmSnapshotRequest
+	37, // 46: quire.v1.StoreService.GetOutcome:input_type -> quire.v1.GetOutcomeRequest
+	39, // 47: quire.v1.StoreService.ResolveOutcome:input_type -> quire.v1.ResolveOutcomeRequest
+	41, // 48: quire.v1.StoreService.PinSnapshot:input_type -> quire.v1.PinSnapshotRequest
+	43, // 49: quire.v1.StoreService.UnpinSnapshot:input_type -> quire.v1.UnpinSnapshotRequest
+	45, // 50: quire.v1.ClusterService.InitCluster:input_type -> quire.v1.InitClusterRequest
+	48, // 51: quire.v1.ClusterService.GetEndpoints:input_type -> quire.v1.GetEndpointsRequest
+	51, // 52: quire.v1.ClusterService.GetClusterStatus:input_type -> quire.v1.GetClusterStatusRequest
+	59, // 53: quire.v1.ClusterService.ConfigureCluster:input_type -> quire.v1.ConfigureClusterRequest
+	61, // 54: quire.v1.ClusterService.FinalizeUpgrade:input_type -> quire.v1.FinalizeUpgradeRequest
+	63, // 55: quire.v1.ClusterService.DrainNode:input_type -> quire.v1.DrainNodeRequest
+	65, // 56: quire.v1.ClusterService.RemoveNode:input_type -> quire.v1.RemoveNodeRequest
+	67, // 57: quire.v1.ClusterService.RecoverCluster:input_type -> quire.v1.RecoverClusterRequest
+	70, // 58: quire.v1.ClusterService.BeginHistory:input_type -> quire.v1.BeginHistoryRequest
+	72, // 59: quire.v1.ClusterService.ExportOutcomes:input_type -> quire.v1.ExportOutcomesRequest
+	74, // 60: quire.v1.ClusterService.ImportOutcomes:input_type -> quire.v1.ImportOutcomesRequest
+	54, // 61: quire.v1.ClusterService.ListRepeatedTimes:input_type -> quire.v1.ListRepeatedTimesRequest
+	76, // 62: quire.v1.ClusterService.SetRestoreFence:input_type -> quire.v1.SetRestoreFenceRequest
+	6,  // 63: quire.v1.StoreService.Read:output_type -> quire.v1.ReadResponse
+	11, // 64: quire.v1.StoreService.ReadBody:output_type -> quire.v1.ReadBodyResponse
+	13, // 65: quire.v1.StoreService.UploadPart:output_type -> quire.v1.UploadPartResponse
+	15, // 66: quire.v1.StoreService.FinishUpload:output_type -> quire.v1.FinishUploadResponse
+	17, // 67: quire.v1.StoreService.RenewUpload:output_type -> quire.v1.RenewUploadResponse
+	29, // 68: quire.v1.StoreService.Commit:output_type -> quire.v1.CommitResponse
+	32, // 69: quire.v1.StoreService.TakeTurn:output_type -> quire.v1.TakeTurnResponse
+	36, // 70: quire.v1.StoreService.EndTurn:output_type -> quire.v1.EndTurnResponse
+	34, // 71: quire.v1.StoreService.ConfirmSnapshot:output_type -> quire.v1.ConfirmSnapshotResponse
+	38, // 72: quire.v1.StoreService.GetOutcome:output_type -> quire.v1.GetOutcomeResponse
+	40, // 73: quire.v1.StoreService.ResolveOutcome:output_type -> quire.v1.ResolveOutcomeResponse
+	42, // 74: quire.v1.StoreService.PinSnapshot:output_type -> quire.v1.PinSnapshotResponse
+	44, // 75: quire.v1.StoreService.UnpinSnapshot:output_type -> quire.v1.UnpinSnapshotResponse
+	47, // 76: quire.v1.ClusterService.InitCluster:output_type -> quire.v1.InitClusterResponse
+	49, // 77: quire.v1.ClusterService.GetEndpoints:output_type -> quire.v1.GetEndpointsResponse
+	52, // 78: quire.v1.ClusterService.GetClusterStatus:output_type -> quire.v1.GetClusterStatusResponse
+	60, // 79: quire.v1.ClusterService.ConfigureCluster:output_type -> quire.v1.ConfigureClusterResponse
+	62, // 80: quire.v1.ClusterService.FinalizeUpgrade:output_type -> quire.v1.FinalizeUpgradeResponse
+	64, // 81: quire.v1.ClusterService.DrainNode:output_type -> quire.v1.DrainNodeResponse
+	66, // 82: quire.v1.ClusterService.RemoveNode:output_type -> quire.v1.RemoveNodeResponse
+	68, // 83: quire.v1.ClusterService.RecoverCluster:output_type -> quire.v1.RecoverClusterResponse
+	71, // 84: quire.v1.ClusterService.BeginHistory:output_type -> quire.v1.BeginHistoryResponse
+	73, // 85: quire.v1.ClusterService.ExportOutcomes:output_type -> quire.v1.ExportOutcomesResponse
+	75, // 86: quire.v1.ClusterService.ImportOutcomes:output_type -> quire.v1.ImportOutcomesResponse
+	55, // 87: quire.v1.ClusterService.ListRepeatedTimes:output_type -> quire.v1.ListRepeatedTimesResponse
+	77, // 88: quire.v1.ClusterService.SetRestoreFence:output_type -> quire.v1.SetRestoreFenceResponse
+	63, // [63:89] is the sub-list for method output_type
+	37, // [37:63] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_proto_quire_v1_quire_proto_init() }
@@ -5897,15 +6066,15 @@ func file_proto_quire_v1_quire_proto_init() {
 		(*Write_Move)(nil),
 		(*Write_Copy)(nil),
 	}
-	file_proto_quire_v1_quire_proto_msgTypes[43].OneofWrappers = []any{}
-	file_proto_quire_v1_quire_proto_msgTypes[57].OneofWrappers = []any{}
+	file_proto_quire_v1_quire_proto_msgTypes[45].OneofWrappers = []any{}
+	file_proto_quire_v1_quire_proto_msgTypes[59].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_quire_v1_quire_proto_rawDesc), len(file_proto_quire_v1_quire_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   79,
+			NumMessages:   81,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

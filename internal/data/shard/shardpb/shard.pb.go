@@ -8,6 +8,7 @@ package shardpb
 
 import (
 	topologypb "github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
+	retentionpb "github.com/palisade-docs/quire/internal/data/retention/retentionpb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -29,8 +30,11 @@ type Checkpoint struct {
 	// The store is complete through this version in held_ranges.
 	AppliedVersion uint64                 `protobuf:"varint,2,opt,name=applied_version,json=appliedVersion,proto3" json:"applied_version,omitempty"`
 	HeldRanges     []*topologypb.KeyRange `protobuf:"bytes,3,rep,name=held_ranges,json=heldRanges,proto3" json:"held_ranges,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The retentions at applied_version, unless lacks_retentions.
+	Retentions      *retentionpb.Table `protobuf:"bytes,4,opt,name=retentions,proto3" json:"retentions,omitempty"`
+	LacksRetentions bool               `protobuf:"varint,5,opt,name=lacks_retentions,json=lacksRetentions,proto3" json:"lacks_retentions,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Checkpoint) Reset() {
@@ -82,6 +86,20 @@ func (x *Checkpoint) GetHeldRanges() []*topologypb.KeyRange {
 		return x.HeldRanges
 	}
 	return nil
+}
+
+func (x *Checkpoint) GetRetentions() *retentionpb.Table {
+	if x != nil {
+		return x.Retentions
+	}
+	return nil
+}
+
+func (x *Checkpoint) GetLacksRetentions() bool {
+	if x != nil {
+		return x.LacksRetentions
+	}
+	return false
 }
 
 type GetRequest struct {
@@ -511,9 +529,10 @@ type ProbeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Range *topologypb.KeyRange   `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
 	// If not 0, the floors of the range stop rising under a lease for this node.
-	LeaseOwner    uint64 `protobuf:"varint,2,opt,name=lease_owner,json=leaseOwner,proto3" json:"lease_owner,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LeaseOwner      uint64 `protobuf:"varint,2,opt,name=lease_owner,json=leaseOwner,proto3" json:"lease_owner,omitempty"`
+	NeedsRetentions bool   `protobuf:"varint,3,opt,name=needs_retentions,json=needsRetentions,proto3" json:"needs_retentions,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ProbeRequest) Reset() {
@@ -560,6 +579,13 @@ func (x *ProbeRequest) GetLeaseOwner() uint64 {
 	return 0
 }
 
+func (x *ProbeRequest) GetNeedsRetentions() bool {
+	if x != nil {
+		return x.NeedsRetentions
+	}
+	return false
+}
+
 type ProbeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The parts of the range that are held and durable.
@@ -576,8 +602,10 @@ type ProbeResponse struct {
 	JournalGapEnd uint64 `protobuf:"varint,7,opt,name=journal_gap_end,json=journalGapEnd,proto3" json:"journal_gap_end,omitempty"`
 	// is_damaged, unless a scan has found the damage only outside the range.
 	IsRangeDamaged bool `protobuf:"varint,8,opt,name=is_range_damaged,json=isRangeDamaged,proto3" json:"is_range_damaged,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With needs_retentions and a held range: the retentions at applied_version.
+	Retentions    *retentionpb.Table `protobuf:"bytes,9,opt,name=retentions,proto3" json:"retentions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ProbeResponse) Reset() {
@@ -666,6 +694,13 @@ func (x *ProbeResponse) GetIsRangeDamaged() bool {
 	return false
 }
 
+func (x *ProbeResponse) GetRetentions() *retentionpb.Table {
+	if x != nil {
+		return x.Retentions
+	}
+	return nil
+}
+
 // ExportRequest reads one page of a range's history. It renews the lease, and the last page ends it.
 type ExportRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -674,6 +709,8 @@ type ExportRequest struct {
 	LeaseOwner    uint64                 `protobuf:"varint,3,opt,name=lease_owner,json=leaseOwner,proto3" json:"lease_owner,omitempty"`
 	CursorKey     string                 `protobuf:"bytes,4,opt,name=cursor_key,json=cursorKey,proto3" json:"cursor_key,omitempty"`
 	CursorVersion uint64                 `protobuf:"varint,5,opt,name=cursor_version,json=cursorVersion,proto3" json:"cursor_version,omitempty"`
+	// Read the rows of the range instead of its live keys.
+	IsRows        bool `protobuf:"varint,6,opt,name=is_rows,json=isRows,proto3" json:"is_rows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -743,15 +780,25 @@ func (x *ExportRequest) GetCursorVersion() uint64 {
 	return 0
 }
 
+func (x *ExportRequest) GetIsRows() bool {
+	if x != nil {
+		return x.IsRows
+	}
+	return false
+}
+
 type ExportResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Packed entries.
 	Entries []byte `protobuf:"bytes,1,opt,name=entries,proto3" json:"entries,omitempty"`
 	IsDone  bool   `protobuf:"varint,2,opt,name=is_done,json=isDone,proto3" json:"is_done,omitempty"`
 	// An encoded version map: the floors of the range after the page was read.
-	Floors        []byte `protobuf:"bytes,3,opt,name=floors,proto3" json:"floors,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Floors []byte `protobuf:"bytes,3,opt,name=floors,proto3" json:"floors,omitempty"`
+	// With the last page of rows: the retentions of the range after it was read, and the version that they reflect.
+	Horizons       []*retentionpb.Rule `protobuf:"bytes,4,rep,name=horizons,proto3" json:"horizons,omitempty"`
+	AppliedVersion uint64              `protobuf:"varint,5,opt,name=applied_version,json=appliedVersion,proto3" json:"applied_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ExportResponse) Reset() {
@@ -805,17 +852,35 @@ func (x *ExportResponse) GetFloors() []byte {
 	return nil
 }
 
+func (x *ExportResponse) GetHorizons() []*retentionpb.Rule {
+	if x != nil {
+		return x.Horizons
+	}
+	return nil
+}
+
+func (x *ExportResponse) GetAppliedVersion() uint64 {
+	if x != nil {
+		return x.AppliedVersion
+	}
+	return 0
+}
+
 var File_internal_data_shard_shardpb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_data_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
-	"'internal/data/shard/shardpb/shard.proto\x12\x14quire.internal.shard\x1a3internal/cluster/topology/topologypb/topology.proto\"\xa0\x01\n" +
+	"'internal/data/shard/shardpb/shard.proto\x12\x14quire.internal.shard\x1a3internal/cluster/topology/topologypb/topology.proto\x1a3internal/data/retention/retentionpb/retention.proto\"\x8c\x02\n" +
 	"\n" +
 	"Checkpoint\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12'\n" +
 	"\x0fapplied_version\x18\x02 \x01(\x04R\x0eappliedVersion\x12B\n" +
 	"\vheld_ranges\x18\x03 \x03(\v2!.quire.internal.topology.KeyRangeR\n" +
-	"heldRanges\":\n" +
+	"heldRanges\x12?\n" +
+	"\n" +
+	"retentions\x18\x04 \x01(\v2\x1f.quire.internal.retention.TableR\n" +
+	"retentions\x12)\n" +
+	"\x10lacks_retentions\x18\x05 \x01(\bR\x0flacksRetentions\":\n" +
 	"\n" +
 	"GetRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
@@ -849,11 +914,12 @@ const file_internal_data_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x0fChangesResponse\x12\x18\n" +
 	"\acommits\x18\x01 \x01(\fR\acommits\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x12#\n" +
-	"\romitted_bytes\x18\x03 \x01(\x04R\fomittedBytes\"h\n" +
+	"\romitted_bytes\x18\x03 \x01(\x04R\fomittedBytes\"\x93\x01\n" +
 	"\fProbeRequest\x127\n" +
 	"\x05range\x18\x01 \x01(\v2!.quire.internal.topology.KeyRangeR\x05range\x12\x1f\n" +
 	"\vlease_owner\x18\x02 \x01(\x04R\n" +
-	"leaseOwner\"\xf8\x02\n" +
+	"leaseOwner\x12)\n" +
+	"\x10needs_retentions\x18\x03 \x01(\bR\x0fneedsRetentions\"\xb9\x03\n" +
 	"\rProbeResponse\x12B\n" +
 	"\vheld_ranges\x18\x01 \x03(\v2!.quire.internal.topology.KeyRangeR\n" +
 	"heldRanges\x12J\n" +
@@ -864,7 +930,10 @@ const file_internal_data_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
 	"is_damaged\x18\x06 \x01(\bR\tisDamaged\x12&\n" +
 	"\x0fjournal_gap_end\x18\a \x01(\x04R\rjournalGapEnd\x12(\n" +
-	"\x10is_range_damaged\x18\b \x01(\bR\x0eisRangeDamaged\"\xc9\x01\n" +
+	"\x10is_range_damaged\x18\b \x01(\bR\x0eisRangeDamaged\x12?\n" +
+	"\n" +
+	"retentions\x18\t \x01(\v2\x1f.quire.internal.retention.TableR\n" +
+	"retentions\"\xe2\x01\n" +
 	"\rExportRequest\x127\n" +
 	"\x05range\x18\x01 \x01(\v2!.quire.internal.topology.KeyRangeR\x05range\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x12\x1f\n" +
@@ -872,11 +941,14 @@ const file_internal_data_shard_shardpb_shard_proto_rawDesc = "" +
 	"leaseOwner\x12\x1d\n" +
 	"\n" +
 	"cursor_key\x18\x04 \x01(\tR\tcursorKey\x12%\n" +
-	"\x0ecursor_version\x18\x05 \x01(\x04R\rcursorVersion\"[\n" +
+	"\x0ecursor_version\x18\x05 \x01(\x04R\rcursorVersion\x12\x17\n" +
+	"\ais_rows\x18\x06 \x01(\bR\x06isRows\"\xc0\x01\n" +
 	"\x0eExportResponse\x12\x18\n" +
 	"\aentries\x18\x01 \x01(\fR\aentries\x12\x17\n" +
 	"\ais_done\x18\x02 \x01(\bR\x06isDone\x12\x16\n" +
-	"\x06floors\x18\x03 \x01(\fR\x06floorsB<Z:github.com/palisade-docs/quire/internal/data/shard/shardpbb\x06proto3"
+	"\x06floors\x18\x03 \x01(\fR\x06floors\x12:\n" +
+	"\bhorizons\x18\x04 \x03(\v2\x1e.quire.internal.retention.RuleR\bhorizons\x12'\n" +
+	"\x0fapplied_version\x18\x05 \x01(\x04R\x0eappliedVersionB<Z:github.com/palisade-docs/quire/internal/data/shard/shardpbb\x06proto3"
 
 var (
 	file_internal_data_shard_shardpb_shard_proto_rawDescOnce sync.Once
@@ -904,19 +976,24 @@ var file_internal_data_shard_shardpb_shard_proto_goTypes = []any{
 	(*ExportRequest)(nil),       // 9: quire.internal.shard.ExportRequest
 	(*ExportResponse)(nil),      // 10: quire.internal.shard.ExportResponse
 	(*topologypb.KeyRange)(nil), // 11: quire.internal.topology.KeyRange
+	(*retentionpb.Table)(nil),   // 12: quire.internal.retention.Table
+	(*retentionpb.Rule)(nil),    // 13: quire.internal.retention.Rule
 }
 var file_internal_data_shard_shardpb_shard_proto_depIdxs = []int32{
 	11, // 0: quire.internal.shard.Checkpoint.held_ranges:type_name -> quire.internal.topology.KeyRange
-	11, // 1: quire.internal.shard.ChangesRequest.range:type_name -> quire.internal.topology.KeyRange
-	11, // 2: quire.internal.shard.ProbeRequest.range:type_name -> quire.internal.topology.KeyRange
-	11, // 3: quire.internal.shard.ProbeResponse.held_ranges:type_name -> quire.internal.topology.KeyRange
-	11, // 4: quire.internal.shard.ProbeResponse.assigned_ranges:type_name -> quire.internal.topology.KeyRange
-	11, // 5: quire.internal.shard.ExportRequest.range:type_name -> quire.internal.topology.KeyRange
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	12, // 1: quire.internal.shard.Checkpoint.retentions:type_name -> quire.internal.retention.Table
+	11, // 2: quire.internal.shard.ChangesRequest.range:type_name -> quire.internal.topology.KeyRange
+	11, // 3: quire.internal.shard.ProbeRequest.range:type_name -> quire.internal.topology.KeyRange
+	11, // 4: quire.internal.shard.ProbeResponse.held_ranges:type_name -> quire.internal.topology.KeyRange
+	11, // 5: quire.internal.shard.ProbeResponse.assigned_ranges:type_name -> quire.internal.topology.KeyRange
+	12, // 6: quire.internal.shard.ProbeResponse.retentions:type_name -> quire.internal.retention.Table
+	11, // 7: quire.internal.shard.ExportRequest.range:type_name -> quire.internal.topology.KeyRange
+	13, // 8: quire.internal.shard.ExportResponse.horizons:type_name -> quire.internal.retention.Rule
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_data_shard_shardpb_shard_proto_init() }

@@ -28,6 +28,8 @@ type Config struct {
 	// MinDeferredBytes is the size of the old versions below which no checkpoint of a DeferringStore is
 	// deferred. The store writes them as they arise then, instead of in one burst for each checkpoint.
 	MinDeferredBytes int64
+	// NewRowEncoder, if set, is called by a RowStore once for each of its goroutines.
+	NewRowEncoder func() RowEncoder
 	// OnCorruption reports damage that background work found. It must not block.
 	OnCorruption func(error)
 	// OnFatal reports a background write or sync that failed.

@@ -29,6 +29,7 @@ func (f *loadFlags) registerFlags(flags *pflag.FlagSet) {
 	flags.Uint64Var(&f.options.Seed, "seed", 0, "`SEED` of the clients and the faults (default random)")
 	flags.IntVar(&f.options.WorkerCount, "clients", 12, "`COUNT` of concurrent clients")
 	flags.DurationVar(&f.options.ThinkTime, "think-time", 2*time.Millisecond, "mean `DURATION` between two actions of a client")
+	flags.BoolVar(&f.options.IsRetained, "retention", false, "set a retention, and read the whole past too")
 }
 
 // resolveValues validates the flags, and draws a seed if none was given.

@@ -3,7 +3,6 @@ package pagestore
 import (
 	"unsafe"
 
-	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
 )
 
@@ -17,7 +16,7 @@ const (
 
 // update is the mutations of one commit that fall into one group, or into one page.
 type update struct {
-	version   keyspace.Version
+	commit    *object.Commit
 	mutations []object.Mutation
 	group     *group
 	page      *page
@@ -29,11 +28,12 @@ func prefetchSlice[T any](items []T) {
 
 // assignUpdates divides commits by group, and gives all updates of a group to the same worker.
 func assignUpdates(root *directoryRoot, commits []object.Commit, workers []worker) {
-	for _, commit := range commits {
+	for position := range commits {
+		commit := &commits[position]
 		for mutations := commit.Mutations; len(mutations) > 0; {
 			index, count := root.starts.findRun(mutations, 0)
 			found, assigned := root.groups[index].Load(), &workers[index%len(workers)]
-			assigned.groupUpdates = append(assigned.groupUpdates, update{version: commit.Version, mutations: mutations[:count], group: found})
+			assigned.groupUpdates = append(assigned.groupUpdates, update{commit: commit, mutations: mutations[:count], group: found})
 			mutations = mutations[count:]
 		}
 	}
@@ -53,7 +53,7 @@ func appendPageUpdates(pageUpdates, groupUpdates []update) []update {
 			index, count := next.group.starts.findRun(mutations, minIndex)
 			found := next.group.pages[index]
 			prefetchMemory(unsafe.Pointer(found), int(unsafe.Sizeof(*found)))
-			pageUpdates = append(pageUpdates, update{version: next.version, mutations: mutations[:count], page: found})
+			pageUpdates = append(pageUpdates, update{commit: next.commit, mutations: mutations[:count], page: found})
 			mutations, minIndex = mutations[count:], index+1
 		}
 	}

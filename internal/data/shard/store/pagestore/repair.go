@@ -58,7 +58,8 @@ func (w *skippedWrites) addCommits(p *page, source pageSource, commits ...object
 	}
 	byteCount := skippedItemBytes
 	for _, commit := range commits {
-		copied := object.Commit{Version: commit.Version}
+		copied := object.Commit{Version: commit.Version, TimeMs: commit.TimeMs, Fields: slices.Clone(commit.Fields)}
+		byteCount += len(commit.Fields)
 		for _, mutation := range commit.Mutations {
 			if p.keyRange.Contains(mutation.Key) {
 				copied.Mutations = append(copied.Mutations, object.Mutation{Key: strings.Clone(mutation.Key), Descriptor: slices.Clone(mutation.Descriptor)})
@@ -173,7 +174,7 @@ func (s *Store) repairPage(p *page, skipped *skippedPage) error {
 	s.skipped.removePage(p)
 	s.buffers.releaseBuffer(s.replaceImage(p, image, false))
 	for _, commit := range skipped.commits {
-		if err := s.workers[0].applyUpdate(update{page: p, version: commit.Version, mutations: commit.Mutations}); err != nil {
+		if err := errors.Join(s.workers[0].applyUpdate(update{page: p, commit: &commit, mutations: commit.Mutations}), s.writeRows(s.workers[:1])); err != nil {
 			// repairedRange stays unreadable, and no checkpoint may contain it.
 			s.config.OnFatal(s.files.fail(err))
 			return err

@@ -97,6 +97,9 @@ func (o Options) Open(config store.Config) (store.Store, error) {
 		flushSignal: lifetime.NewSignal(), tasks: lifetime.NewGroup(),
 	}
 	s.workers = slices.Repeat([]worker{{Store: s}}, max(o.WorkerCount, min(runtime.GOMAXPROCS(0), maxReplayWorkerCount)))
+	for index := 0; index < len(s.workers) && config.NewRowEncoder != nil; index++ {
+		s.workers[index].rows.encoder = config.NewRowEncoder()
+	}
 	if err := s.recoverState(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open shard store %s: %w", config.Directory, err), s.Close())
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"strings"
 
 	"github.com/palisade-docs/quire/internal/base/heapsize"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
@@ -25,6 +26,7 @@ type worker struct {
 	*Store
 	groupUpdates, pageUpdates []update
 	records                   recordBuilder
+	rows                      rowBuffer
 	// loadBuffer receives the content of an evicted page, and baseBuffer that of a basePage.
 	loadBuffer, baseBuffer []byte
 	// spareBuffer is the last replaced page buffer. It is in this core's cache, which makes it the
@@ -47,6 +49,16 @@ func (s *Store) Apply(commits []object.Commit) (err error) {
 		commits = commits[1:]
 	}
 	workers := s.workers[:s.chooseWorkerCount(len(commits))]
+	err = cmp.Or(s.applyCommits(commits, workers), s.writeRows(workers))
+	s.appliedVersion = max(s.appliedVersion, lastVersion)
+	if err != nil {
+		// No checkpoint may contain a part of a commit.
+		return s.files.fail(err)
+	}
+	return nil
+}
+
+func (s *Store) applyCommits(commits []object.Commit, workers []worker) (err error) {
 	assignUpdates(s.directory.root.Load(), commits, workers)
 	for index := range workers[1:] {
 		s.runningWorkers.Go(workers[index+1].applyUpdates)
@@ -56,12 +68,7 @@ func (s *Store) Apply(commits []object.Commit) (err error) {
 	for index := range workers {
 		err = cmp.Or(err, workers[index].err)
 	}
-	s.appliedVersion = max(s.appliedVersion, lastVersion)
-	if err != nil {
-		// No checkpoint may contain a part of a commit.
-		return s.files.fail(err)
-	}
-	return nil
+	return err
 }
 
 func (s *Store) chooseWorkerCount(commitCount int) int {
@@ -92,14 +99,14 @@ func (w *worker) applyUpdates() {
 // applyUpdate applies an update whose page an earlier one may have split.
 func (w *worker) applyUpdate(next update) error {
 	if !next.page.isRetired {
-		return w.applyToPage(next.page, next.version, next.mutations)
+		return w.applyToPage(next.page, next.commit, next.mutations)
 	}
 	for mutations := next.mutations; len(mutations) > 0; {
 		p, count := w.directory.findPage(mutations[0].Key), 1
 		for count < len(mutations) && mutations[count].Key < p.keyRange.End {
 			count++
 		}
-		if err := w.applyToPage(p, next.version, mutations[:count]); err != nil {
+		if err := w.applyToPage(p, next.commit, mutations[:count]); err != nil {
 			return err
 		}
 		mutations = mutations[count:]
@@ -127,14 +134,17 @@ func growForMutations(output []byte, pageBytes int, mutations []object.Mutation)
 	return slices.Grow(output, byteCount)
 }
 
-func (w *worker) applyToPage(p *page, version keyspace.Version, mutations []object.Mutation) error {
-	hasHistory, base := false, w.loadBase(p)
+func (w *worker) applyToPage(p *page, commit *object.Commit, mutations []object.Mutation) error {
+	version, hasHistory, derivesRows, base := commit.Version, false, w.rows.isEnabled(), w.loadBase(p)
 	basePosition := cursor{data: base.data}
 	result, err := w.editPage(p, func(changes editor) editor {
 		changes.output = growForMutations(changes.output, p.size, mutations)
 		for _, mutation := range mutations {
-			removed := changes.removeKey(mutation.Key)
-			if removed != nil || mutation.IsDelete() {
+			removed, isRow := changes.removeKey(mutation.Key), strings.HasPrefix(mutation.Key, store.RowPrefix)
+			if derivesRows && !isRow {
+				w.rows.addRow(commit, mutation, removed)
+			}
+			if !isRow && (removed != nil || mutation.IsDelete()) {
 				if !hasHistory {
 					hasHistory = true
 					w.records.beginRecord(p, version)
@@ -155,8 +165,9 @@ func (w *worker) applyToPage(p *page, version keyspace.Version, mutations []obje
 		return changes
 	})
 	if err != nil {
-		return w.skipCommit(p, object.Commit{Version: version, Mutations: mutations}, err)
+		return w.skipCommit(p, object.Commit{Version: version, TimeMs: commit.TimeMs, Fields: commit.Fields, Mutations: mutations}, err)
 	}
+	w.rows.finishEdit(version)
 	result.base, result.mutations = base, mutations
 	return w.publishEdit(p, result, hasHistory)
 }

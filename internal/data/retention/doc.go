@@ -1,0 +1,12 @@
+// Package retention keeps the history of the keys under a retention as rows of the shard store.
+//
+// A row describes one write, and has the value that the write replaced (row.go). Every replica has the Table of all
+// retentions and purges, which it derives from the commits of keyspace.RetentionRange. A Reader combines rows and live
+// keys into earlier states, and lists writes. The package has no clock and no goroutine. See journal/retained-history.md.
+//
+// Invariants:
+//   - The rows of a key range are one range of the store, so they are transferred and dropped with their keys.
+//   - A replica has a row for every write after the Horizon of a key that it holds, except for deletes of absent keys.
+//   - A Horizon never moves back. Rows may therefore be derived under a later Table than that of their commit.
+//   - A row is erased only after the Horizon has passed it. A read checks the Horizon after it has read the rows.
+package retention

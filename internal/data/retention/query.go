@@ -1,0 +1,191 @@
+package retention
+
+import (
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/data/retention/retentionpb"
+)
+
+// A query of a range ends at the first key after one of these limits.
+const (
+	maxQueryRowCount = 1 << 17
+	maxChangeCount   = 1000
+	maxChangeBytes   = 1 << 20
+)
+
+// RunQuery answers query for keyRange, which is not empty and starts its range.
+func (r Reader) RunQuery(keyRange keyspace.Range, query *retentionpb.Query) (result *retentionpb.Result, err error) {
+	switch kind := query.Kind.(type) {
+	case *retentionpb.Query_EventLimit:
+		result, err = r.listEvents(keyRange.Start, query.Through, max(int(kind.EventLimit), 1))
+	case *retentionpb.Query_ChangesAfter:
+		result, err = r.listChanges(keyRange, kind.ChangesAfter, query.Through)
+		if err == nil {
+			err = r.addHeaders(result)
+		}
+	default:
+		result, err = r.resolveTime(keyRange, query.GetResolveTimeMs(), query.Through)
+	}
+	if errors.Is(err, ErrNoRetention) {
+		return nil, errcode.New(errcode.SnapshotTooOld, "no retention covers all of %q, so it has no history", keyRange.Start)
+	}
+	return result, err
+}
+
+// resolveTime returns the version before the first write in keyRange after timeMs, and at most through. Of all
+// versions with the state at timeMs, the horizon passes that one last.
+func (r Reader) resolveTime(keyRange keyspace.Range, timeMs uint64, through keyspace.Version) (*retentionpb.Result, error) {
+	var run keyRun
+	result, rowCount := &retentionpb.Result{Version: through}, 0
+	err := r.visitRows(GetRowRange(keyRange), func(rowKey string, next *row) string {
+		switch rowCount++; {
+		case run.addRow(rowKey) && rowCount > maxQueryRowCount:
+			result.NextStart = []byte(DecodeRowKey(rowKey))
+			return keyspace.MaxBound
+		case next.timeMs > timeMs:
+			if result.Version = min(result.Version, next.version-1); run.rowCount >= maxSteppedRowCount {
+				return replaceRowVersion(rowKey, math.MaxUint64)
+			}
+		}
+		return ""
+	})
+	if err != nil {
+		return nil, err
+	}
+	covered, err := r.Table.findCoverage(keyRange, r.NowMs)
+	if err == nil && timeMs < covered.TimeMs {
+		err = covered.newTooOldError("time " + FormatTime(timeMs))
+	}
+	result.Version = max(result.Version, covered.Version)
+	return result, err
+}
+
+// listChanges returns the last write in (after, through] of each key. Its MovedFrom is that of the last move
+// into the key that no delete followed.
+func (r Reader) listChanges(keyRange keyspace.Range, after, through keyspace.Version) (*retentionpb.Result, error) {
+	result := &retentionpb.Result{}
+	return result, r.readRetained(keyRange, after, func() (uint64, error) {
+		var run keyRun
+		var change *retentionpb.Event
+		endTimeMs, rowCount := uint64(math.MaxUint64), 0
+		err := r.visitRows(GetRowRange(keyRange), func(rowKey string, next *row) string {
+			if rowCount++; run.addRow(rowKey) {
+				if change = nil; rowCount > maxQueryRowCount || len(result.Events) == maxChangeCount {
+					result.NextStart = []byte(DecodeRowKey(rowKey))
+					return keyspace.MaxBound
+				}
+			}
+			if next.version <= after && run.rowCount >= maxSteppedRowCount {
+				return replaceRowVersion(rowKey, after+1)
+			}
+			if next.version > after && next.version <= through {
+				if endTimeMs = min(endTimeMs, next.timeMs); change == nil {
+					change = &retentionpb.Event{Key: DecodeRowKey(rowKey), WasPresent: next.previous.Exists()}
+					result.Events = append(result.Events, change)
+				}
+				updateChange(change, next)
+			}
+			return ""
+		})
+		return endTimeMs, err
+	})
+}
+
+// addHeaders sets the headers of changes, and truncates them at maxChangeBytes.
+func (r Reader) addHeaders(changes *retentionpb.Result) error {
+	byteCount := 0
+	for index, change := range changes.Events {
+		if byteCount >= maxChangeBytes {
+			changes.Events, changes.NextStart = changes.Events[:index], []byte(change.Key)
+			break
+		}
+		if !change.IsDelete {
+			entry, err := r.GetEntry(change.Version, change.Key)
+			if err != nil {
+				return err
+			}
+			change.Header = slices.Clone(object.GetHeader(entry.Descriptor))
+		}
+		byteCount += change.SizeVT()
+	}
+	return nil
+}
+
+func updateChange(change *retentionpb.Event, next *row) {
+	change.Version, change.TimeMs, change.IsDelete = next.version, next.timeMs, next.flags&flagDelete != 0
+	if change.Principal != string(next.principal) {
+		change.Principal = string(next.principal)
+	}
+	if next.flags&(flagDelete|flagMove) != 0 {
+		change.MovedFrom, change.MoveVersion = next.getMoveSource(change.Key), next.version
+	}
+}
+
+// listEvents returns the newest retained writes of key at or below through. The last page ends with the write
+// of the value that the key had at the horizon. Without a retention, that is the live value.
+func (r Reader) listEvents(key string, through keyspace.Version, limit int) (*retentionpb.Result, error) {
+	value, next, err := r.findEntry(through, key)
+	if err != nil {
+		return nil, err
+	}
+	rows, hasOlderRows, err := r.findLastRows(key, through, limit)
+	if err != nil {
+		return nil, err
+	}
+	covered, err := r.Table.findCoverage(GetKeyRange(key), r.NowMs)
+	if err != nil {
+		covered.Version = r.AppliedVersion
+	}
+	result := &retentionpb.Result{}
+	if !covered.retainsRow(&next) {
+		return result, nil
+	}
+	for _, current := range slices.Backward(rows) {
+		if !covered.retainsRow(&current) {
+			hasOlderRows = false
+			break
+		}
+		event := current.buildEvent(key)
+		event.Header, value = object.GetHeader(value.Descriptor), current.previous
+		result.Events = append(result.Events, event)
+	}
+	if hasOlderRows {
+		result.Version = rows[0].version - 1
+	} else if value.Exists() {
+		result.Events = append(result.Events, &retentionpb.Event{Key: key, Version: value.Version, Header: object.GetHeader(value.Descriptor)})
+	}
+	return result, nil
+}
+
+// findLastRows returns up to limit of the last rows of key at or below through, in ascending order, with only the headers of
+// their descriptors. The store scans only forward, so it bisects the versions until few enough rows remain.
+func (r Reader) findLastRows(key string, through keyspace.Version, limit int) (rows []row, hasOlderRows bool, err error) {
+	// Once low is not 0, there are rows both at or below it and above it, and none above high.
+	for low, after, high := keyspace.Version(0), keyspace.Version(0), through; ; after = low + (high-low)/2 {
+		hasMore := false
+		rows = rows[:0]
+		err := r.visitRows(getVersionRange(key, after, high), func(_ string, next *row) string {
+			if hasMore = len(rows) == limit; hasMore {
+				return keyspace.MaxBound
+			}
+			copied := *next
+			copied.principal, copied.sourcePrefix = slices.Clone(next.principal), slices.Clone(next.sourcePrefix)
+			copied.previous.Descriptor = slices.Clone(object.GetHeader(next.previous.Descriptor))
+			rows = append(rows, copied)
+			return ""
+		})
+		switch {
+		case err == nil && hasMore:
+			low = rows[limit-1].version
+		case err == nil && len(rows) == 0 && after > low:
+			high = after
+		default:
+			return rows, low > 0 && len(rows) > 0, err
+		}
+	}
+}

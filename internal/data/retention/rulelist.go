@@ -1,0 +1,120 @@
+package retention
+
+import (
+	"iter"
+	"slices"
+	"sort"
+	"strings"
+
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/data/retention/retentionpb"
+)
+
+// Horizon is the oldest readable state. A state is readable if its version is at least Version, and it was still
+// current at TimeMs.
+type Horizon struct {
+	Version keyspace.Version
+	TimeMs  uint64
+}
+
+func (h *Horizon) raiseTo(other Horizon) {
+	h.Version, h.TimeMs = max(h.Version, other.Version), max(h.TimeMs, other.TimeMs)
+}
+
+func (h Horizon) retainsRow(r *row) bool { return r.version > h.Version && r.timeMs >= h.TimeMs }
+
+// rule is a retentionpb.Rule.
+type rule struct {
+	prefix       string
+	durationMs   uint64
+	oldest       Horizon
+	changeTimeMs uint64
+	// sweepTimeMs is the time of this process's last sweep of the prefix, or 0.
+	sweepTimeMs uint64
+}
+
+func (r *rule) getHorizon(nowMs uint64) Horizon {
+	return Horizon{Version: r.oldest.Version, TimeMs: max(r.oldest.TimeMs, nowMs-min(nowMs, r.durationMs))}
+}
+
+func (r *rule) getRange() keyspace.Range { return keyspace.NewPrefixRange(r.prefix) }
+
+func (r *rule) encodeRule() *retentionpb.Rule {
+	return &retentionpb.Rule{Prefix: r.prefix, DurationMs: r.durationMs, OldestVersion: r.oldest.Version, OldestTimeMs: r.oldest.TimeMs, ChangeTimeMs: r.changeTimeMs}
+}
+
+// ruleList is sorted by prefix.
+type ruleList []*rule
+
+func decodeRules(messages []*retentionpb.Rule) (rules ruleList) {
+	for _, message := range messages {
+		rules = append(rules, &rule{
+			prefix: strings.Clone(message.Prefix), durationMs: message.DurationMs, changeTimeMs: message.ChangeTimeMs,
+			oldest: Horizon{Version: message.OldestVersion, TimeMs: message.OldestTimeMs},
+		})
+	}
+	return rules
+}
+
+func (l ruleList) encodeRules() (messages []*retentionpb.Rule) {
+	for _, next := range l {
+		messages = append(messages, next.encodeRule())
+	}
+	return messages
+}
+
+// countRulesBelow returns the number of rules whose prefix is below bound.
+func (l ruleList) countRulesBelow(bound string) int {
+	return sort.Search(len(l), func(index int) bool { return l[index].prefix >= bound })
+}
+
+// findRule returns nil if prefix has no rule.
+func (l ruleList) findRule(prefix string) *rule {
+	if index := l.countRulesBelow(prefix); index < len(l) && l[index].prefix == prefix {
+		return l[index]
+	}
+	return nil
+}
+
+func (l *ruleList) findOrAddRule(prefix string) *rule {
+	found := l.findRule(prefix)
+	if found == nil {
+		found = &rule{prefix: strings.Clone(prefix)}
+		*l = slices.Insert(*l, l.countRulesBelow(prefix), found)
+	}
+	return found
+}
+
+// matchKey yields the rules whose prefix starts key, longest first.
+func (l ruleList) matchKey(key string) iter.Seq[*rule] {
+	return func(yield func(*rule) bool) {
+		for candidates, rest := l, key; ; {
+			count := sort.Search(len(candidates), func(index int) bool { return candidates[index].prefix > rest })
+			if count == 0 {
+				return
+			}
+			// Every other prefix of rest is also one of its nearest predecessor.
+			nearest := candidates[count-1]
+			candidates, rest = candidates[:count-1], rest[:keyspace.GetCommonPrefixLength(nearest.prefix, rest)]
+			if len(rest) == len(nearest.prefix) && !yield(nearest) {
+				return
+			}
+		}
+	}
+}
+
+// matchRange yields, in prefix order, the rules that apply to any key of keyRange, which is not empty.
+func (l ruleList) matchRange(keyRange keyspace.Range) iter.Seq[*rule] {
+	return func(yield func(*rule) bool) {
+		startIndex := l.countRulesBelow(keyRange.Start)
+		enclosing := slices.Collect(l[:startIndex].matchKey(keyRange.Start))
+		slices.Reverse(enclosing)
+		for _, part := range [...]ruleList{enclosing, l[startIndex:l.countRulesBelow(keyRange.End)]} {
+			for _, next := range part {
+				if !yield(next) {
+					return
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,210 @@
+package retention
+
+import (
+	"errors"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/data/retention/retentionpb"
+)
+
+// ErrNoRetention reports that no single retention covers a range.
+var ErrNoRetention = errors.New("no retention covers the range")
+
+// Table has the retentions and purges of the cluster. The zero value is empty. It is safe for concurrent use.
+type Table struct {
+	mutex         sync.RWMutex
+	rules, purges ruleList
+	hasRules      atomic.Bool
+}
+
+const durationMetadataName = "duration-ms"
+
+// FormatRuleMetadata returns the metadata of a key under keyspace.RetentionRulePrefix.
+func FormatRuleMetadata(durationMs uint64) map[string]string {
+	return map[string]string{durationMetadataName: strconv.FormatUint(durationMs, 10)}
+}
+
+// ParseRuleMetadata is the inverse of FormatRuleMetadata.
+func ParseRuleMetadata(metadata map[string]string) (durationMs uint64, err error) {
+	return strconv.ParseUint(metadata[durationMetadataName], 10, 64)
+}
+
+// HasRules reports whether any prefix has a retention, or had one and may still have rows.
+func (t *Table) HasRules() bool { return t.hasRules.Load() }
+
+// Encode returns nil for an empty table.
+func (t *Table) Encode() *retentionpb.Table {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	if len(t.rules)+len(t.purges) == 0 {
+		return nil
+	}
+	return &retentionpb.Table{Rules: t.rules.encodeRules(), Purges: t.purges.encodeRules()}
+}
+
+// ReplaceRules makes t equal to encoded, which may be nil.
+func (t *Table) ReplaceRules(encoded *retentionpb.Table) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.rules, t.purges = decodeRules(encoded.GetRules()), decodeRules(encoded.GetPurges())
+	t.hasRules.Store(len(t.rules) > 0)
+}
+
+// ApplyCommits applies the mutations in keyspace.RetentionRange, and reports whether there is one.
+func (t *Table) ApplyCommits(commits []object.Commit) (isChanged bool) {
+	for index := range commits {
+		commit := &commits[index]
+		for position := len(commit.Mutations) - 1; position >= 0 && commit.Mutations[position].Key >= keyspace.RetentionRange.Start; position-- {
+			if mutation := commit.Mutations[position]; mutation.Key < keyspace.RetentionRange.End {
+				t.applyMutation(mutation, Horizon{Version: commit.Version, TimeMs: commit.TimeMs})
+				isChanged = true
+			}
+		}
+	}
+	return isChanged
+}
+
+// applyMutation ignores a malformed rule.
+func (t *Table) applyMutation(mutation object.Mutation, commit Horizon) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if prefix, isPurge := strings.CutPrefix(mutation.Key, keyspace.PurgePrefix); isPurge {
+		purge := t.purges.findOrAddRule(prefix)
+		purge.oldest, purge.changeTimeMs = commit, commit.TimeMs
+	}
+	prefix, isRule := strings.CutPrefix(mutation.Key, keyspace.RetentionRulePrefix)
+	durationMs, err := parseRuleDuration(mutation)
+	if !isRule || err != nil {
+		return
+	}
+	changed := t.rules.findOrAddRule(prefix)
+	if changed.oldest = changed.getHorizon(commit.TimeMs); changed.durationMs == 0 {
+		changed.oldest = commit
+	}
+	if durationMs != changed.durationMs {
+		changed.changeTimeMs = commit.TimeMs
+	}
+	changed.durationMs = durationMs
+	t.hasRules.Store(true)
+}
+
+func parseRuleDuration(mutation object.Mutation) (durationMs uint64, err error) {
+	if mutation.IsDelete() {
+		return 0, nil
+	}
+	var descriptor object.Descriptor
+	if err := descriptor.DecodeHeader(mutation.Descriptor); err != nil {
+		return 0, err
+	}
+	return ParseRuleMetadata(descriptor.Metadata)
+}
+
+func (t *Table) isRecorded(key string) bool {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	for matching := range t.rules.matchKey(key) {
+		if matching.durationMs > 0 {
+			return key < ordinaryKeys.End
+		}
+	}
+	return false
+}
+
+// ListRules returns the retentions that request selects, with their horizons at nowMs.
+func (t *Table) ListRules(request *retentionpb.RulesRequest, nowMs uint64) (rules []*retentionpb.Rule) {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	for matching := range t.rules.matchRange(keyspace.NewPrefixRange(request.Prefix)) {
+		if len(rules) == int(request.Limit) || keyspace.IsHidden(request.Prefix) {
+			break
+		}
+		if matching.durationMs == 0 || matching.prefix < request.Start {
+			continue
+		}
+		current := *matching
+		current.oldest = matching.getHorizon(nowMs)
+		for purge := range t.purges.matchKey(matching.prefix) {
+			current.oldest.raiseTo(purge.oldest)
+		}
+		if !request.IsCoveringOnly || current.oldest.Version <= request.Through {
+			rules = append(rules, current.encodeRule())
+		}
+	}
+	return rules
+}
+
+// ExportHorizons returns the rules of keyRange, which tell the receiver of its rows what the replica has erased.
+func (t *Table) ExportHorizons(keyRange keyspace.Range) (rules []*retentionpb.Rule) {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	for matching := range t.rules.matchRange(keyRange) {
+		rules = append(rules, matching.encodeRule())
+	}
+	return rules
+}
+
+// ImportHorizons takes the result of ExportHorizons of a replica that has applied no more commits than this one.
+func (t *Table) ImportHorizons(rules []*retentionpb.Rule) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, imported := range decodeRules(rules) {
+		if own := t.rules.findRule(imported.prefix); own != nil {
+			own.oldest.raiseTo(imported.oldest)
+		}
+	}
+}
+
+// coverage is the Horizon of a range, and the retention or purge that sets it.
+type coverage struct {
+	Horizon
+	prefix  string
+	isPurge bool
+}
+
+// findCoverage returns ErrNoRetention, or what is readable at nowMs in all of keyRange, which is not empty.
+func (t *Table) findCoverage(keyRange keyspace.Range, nowMs uint64) (found coverage, err error) {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	err = ErrNoRetention
+	for matching := range t.rules.matchKey(keyRange.Start) {
+		horizon := matching.getHorizon(nowMs)
+		isOlder := err != nil || horizon.TimeMs < found.TimeMs || horizon.TimeMs == found.TimeMs && horizon.Version < found.Version
+		if isOlder && matching.durationMs > 0 && matching.getRange().Covers(keyRange) {
+			found, err = coverage{Horizon: horizon, prefix: matching.prefix}, nil
+		}
+	}
+	for purge := range t.purges.matchRange(keyRange) {
+		if purge.oldest.Version > found.Version && purge.oldest.TimeMs >= found.TimeMs {
+			found.prefix, found.isPurge = purge.prefix, true
+		}
+		found.raiseTo(purge.oldest)
+	}
+	return found, err
+}
+
+// newTooOldError refuses a read at point, which names a version or a time.
+func (c coverage) newTooOldError(point string) error {
+	cause := "is outside the retention"
+	if c.isPurge {
+		cause = "precedes the purge"
+	}
+	err := errcode.New(errcode.SnapshotTooOld, "%s %s of prefix %q; the history begins at %s", point, cause, c.prefix, FormatTime(c.TimeMs))
+	err.OldestVersion = c.Version
+	return err
+}
+
+func (c coverage) newVersionError(version keyspace.Version) error {
+	return c.newTooOldError("version " + strconv.FormatUint(version, 10))
+}
+
+// FormatTime returns a Unix time in the form of RFC 3339.
+func FormatTime(timeMs uint64) string {
+	return time.UnixMilli(int64(timeMs)).UTC().Format(time.RFC3339Nano)
+}

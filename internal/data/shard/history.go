@@ -1,0 +1,160 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/base/clock"
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
+	"github.com/palisade-docs/quire/internal/data/retention"
+	"github.com/palisade-docs/quire/internal/data/retention/retentionpb"
+	"github.com/palisade-docs/quire/internal/data/shard/store"
+	"github.com/palisade-docs/quire/internal/rpc/transport"
+)
+
+var (
+	queryHistoryMethod = transport.NewMethod[retentionpb.Query, retentionpb.Result]("shard.QueryHistory", transport.LaneBulk).WithResponseAdmission()
+	listRulesMethod    = transport.NewMethod[retentionpb.RulesRequest, retentionpb.Table]("shard.ListRetentions", transport.LaneRead)
+)
+
+// maxHistoryLag bounds how far a replica that serves history is behind the log. Otherwise it could serve rows whose
+// chunks are gone after a purge. With the duration of a commit, it is below erasureDelay.
+const maxHistoryLag = 30 * time.Second
+
+// historyServer reads the retained history of a replica, which includes the versions below its floors.
+type historyServer struct {
+	replica *Replica
+	// lastSample is the newest sample, and appliedSample the newest whose version the replica has applied. Both may be nil.
+	lastSample, appliedSample atomic.Pointer[logSample]
+}
+
+// logSample is a position of the log, and when the node first saw it.
+type logSample struct {
+	marks   *topologypb.Watermarks
+	instant clock.Instant
+}
+
+// readClockMs returns the cluster's commit time, and whether the replica is within maxHistoryLag of the log.
+func (h *historyServer) readClockMs() (timeMs uint64, isCurrent bool) {
+	env, sample := h.replica.env, h.lastSample.Load()
+	marks, applied := env.View.GetState().Watermarks, h.replica.progress.getApplied()
+	if sample != nil && sample.marks.Version <= applied {
+		h.appliedSample.Store(sample)
+	}
+	if marks.CommitTimeMs > 0 && (sample == nil || sample.marks.Version <= applied && sample.marks.LogIndex < marks.LogIndex) {
+		h.lastSample.Store(&logSample{marks: marks, instant: env.Clock.ReadInstant()})
+		return h.readClockMs()
+	}
+	if sample = h.appliedSample.Load(); sample == nil {
+		return marks.CommitTimeMs, false
+	}
+	return marks.CommitTimeMs, env.Clock.GetAge(sample.instant) <= maxHistoryLag
+}
+
+// checkRows returns Unavailable unless state has all rows of keyRange through the version that was applied before the call.
+func (h *historyServer) checkRows(state *rangeState, keyRange keyspace.Range) error {
+	r := h.replica
+	if !state.held.Covers(keyRange) {
+		return r.newNotHeldError(keyRange)
+	}
+	if rows, hasRows := r.store.(store.RowStore); hasRows && rows.HasSkippedWrites(keyRange) {
+		return errcode.New(errcode.Unavailable, "node %d has a damaged page in range %v", r.env.NodeID, keyRange)
+	}
+	return nil
+}
+
+// readRange is Replica.readStore for the rows and the live keys of keyRange.
+func (h *historyServer) readRange(keyRange keyspace.Range, read func(retention.Reader) error) (refusal error) {
+	r := h.replica
+	nowMs, isCurrent := h.readClockMs()
+	reader := retention.Reader{Store: r.store, Table: &r.retentions, AppliedVersion: r.progress.getApplied(), NowMs: nowMs}
+	err := r.readStore(
+		func(state *rangeState) error {
+			if !isCurrent || state.floors.GetMax(keyRange) > reader.AppliedVersion {
+				return errcode.New(errcode.Unavailable, "node %d is too far behind the log to serve history", r.env.NodeID)
+			}
+			return h.checkRows(state, keyRange)
+		},
+		func() error {
+			if refusal = read(reader); errors.Is(refusal, retention.ErrNoRetention) || errcode.Has(refusal, errcode.SnapshotTooOld) {
+				return nil
+			}
+			return refusal
+		})
+	if err != nil {
+		return err
+	}
+	return refusal
+}
+
+// retryBelowFloor returns liveErr, the result of a read of the live keys, unless a retention decides the read instead.
+func (h *historyServer) retryBelowFloor(liveErr error, keyRange keyspace.Range, read func(retention.Reader) error) error {
+	if !h.mayRetain(liveErr) {
+		return liveErr
+	}
+	if err := h.readRange(keyRange, read); !errors.Is(err, retention.ErrNoRetention) {
+		return err
+	}
+	return liveErr
+}
+
+func (h *historyServer) mayRetain(liveErr error) bool {
+	return liveErr != nil && h.replica.retentions.HasRules() && errcode.Has(liveErr, errcode.SnapshotTooOld)
+}
+
+// getEntries reads each key through a pin or a retention.
+func (h *historyServer) getEntries(version keyspace.Version, entries []object.Entry) error {
+	for index := range entries {
+		key := entries[index].Key
+		err := h.retryBelowFloor(h.replica.getLiveEntries(version, entries[index:index+1]), retention.GetKeyRange(key), func(reader retention.Reader) error {
+			found, err := reader.GetEntry(version, key)
+			entries[index].Version, entries[index].Descriptor = found.Version, found.Descriptor
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (h *historyServer) handleQuery(ctx context.Context, query *retentionpb.Query) (result *retentionpb.Result, err error) {
+	r, keyRange := h.replica, topology.DecodeRange(query.Range)
+	scanned := keyspace.Range{Start: keyRange.Start, End: min(keyRange.End, r.findHeldEnd(keyRange.Start))}
+	if scanned.IsEmpty() {
+		return nil, r.newNotHeldError(keyRange)
+	}
+	if err := r.admitRead(ctx, query.Through); err != nil {
+		return nil, err
+	}
+	err = h.readRange(scanned, func(reader retention.Reader) (err error) {
+		result, err = reader.RunQuery(scanned, query)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	if len(result.NextStart) == 0 && scanned.End < keyRange.End {
+		result.NextStart = []byte(scanned.End)
+	}
+	return result, nil
+}
+
+func (h *historyServer) handleListRules(ctx context.Context, request *retentionpb.RulesRequest) (*retentionpb.Table, error) {
+	r := h.replica
+	// A replica without ranges does not follow the feed.
+	if r.findHeldEnd(request.Prefix) == "" {
+		return nil, r.newNotHeldError(retention.GetKeyRange(request.Prefix))
+	}
+	if err := r.admitRead(ctx, request.Through); err != nil {
+		return nil, err
+	}
+	nowMs, _ := h.readClockMs()
+	return &retentionpb.Table{Rules: r.retentions.ListRules(request, nowMs)}, nil
+}

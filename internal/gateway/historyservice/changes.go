@@ -1,0 +1,101 @@
+package historyservice
+
+import (
+	"context"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/data/retention"
+	"github.com/palisade-docs/quire/internal/data/retention/retentionpb"
+	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
+)
+
+const (
+	// An object that was moved more than maxFollowedMoveCount times is reported as new.
+	maxFollowedMoveCount = 16
+	maxParallelQueries   = 16
+)
+
+// ListChanges returns one page of the difference between two versions.
+func (s *Service) ListChanges(ctx context.Context, request *quirev1.ListChangesRequest) (*quirev1.ListChangesResponse, error) {
+	snapshot, err := s.chooseChangesSnapshot(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	response, keyRange := &quirev1.ListChangesResponse{Snapshot: snapshot}, keyspace.NewPrefixRange(request.Prefix)
+	if keyRange.Start = max(keyRange.Start, string(request.Start)); keyRange.IsEmpty() {
+		return response, nil
+	}
+	result, err := s.queryChanges(ctx, keyRange, request.After, snapshot)
+	if err != nil {
+		return nil, err
+	}
+	queries, queryContext := errgroup.WithContext(ctx)
+	queries.SetLimit(maxParallelQueries)
+	for _, event := range result.Events {
+		if event.IsDelete && !event.WasPresent {
+			continue
+		}
+		change, err := describeEvent(ctx, event)
+		response.Changes = append(response.Changes, change)
+		queries.Go(func() error {
+			if err == nil {
+				change.MovedFrom, err = s.findOrigin(queryContext, event, request.After)
+			}
+			return err
+		})
+	}
+	response.NextStart = result.NextStart
+	return response, queries.Wait()
+}
+
+// chooseChangesSnapshot validates request.
+func (s *Service) chooseChangesSnapshot(ctx context.Context, request *quirev1.ListChangesRequest) (keyspace.Version, error) {
+	switch err := validatePrefix(request.Prefix); {
+	case err != nil:
+		return 0, err
+	case request.After == 0:
+		return 0, errcode.New(errcode.InvalidArgument, "after is 0; expected the version of an earlier listing or ListChanges")
+	case len(request.Start) > keyspace.MaxKeyBytes+1 || len(request.Start) > 0 && request.Snapshot == 0:
+		return 0, errcode.New(errcode.InvalidArgument, "start and snapshot must be the next_start and snapshot of the previous page")
+	case request.Snapshot != 0 && request.Snapshot < request.After:
+		return 0, errcode.New(errcode.InvalidArgument, "snapshot %d is below after, which is %d", request.Snapshot, request.After)
+	}
+	if _, err := s.gateway.ChooseSnapshot(ctx, request.After); err != nil {
+		return 0, err
+	}
+	return s.gateway.ChooseSnapshot(ctx, request.Snapshot)
+}
+
+func (s *Service) queryChanges(ctx context.Context, keyRange keyspace.Range, after, through keyspace.Version) (*retentionpb.Result, error) {
+	return s.shards.QueryHistory(ctx, &retentionpb.Query{Range: topology.EncodeRange(keyRange), Through: through, Kind: &retentionpb.Query_ChangesAfter{ChangesAfter: after}})
+}
+
+// findOrigin returns the other key that the object of change had at version, or "".
+func (s *Service) findOrigin(ctx context.Context, change *retentionpb.Event, version keyspace.Version) (string, error) {
+	for event, moveCount := change, 0; moveCount < maxFollowedMoveCount; moveCount++ {
+		source := getVisibleSource(ctx, event)
+		if source == "" {
+			break
+		}
+		result, err := s.queryChanges(ctx, retention.GetKeyRange(source), version, event.MoveVersion-1)
+		if errcode.Has(err, errcode.SnapshotTooOld) {
+			// Without the history of source, the object may have been created there after version.
+			break
+		} else if err != nil {
+			return "", err
+		}
+		if len(result.Events) > 0 && (!result.Events[0].WasPresent || result.Events[0].MoveVersion != 0) {
+			event = result.Events[0]
+			continue
+		}
+		if source == change.Key {
+			break
+		}
+		return source, nil
+	}
+	return "", nil
+}

@@ -1,0 +1,118 @@
+package historyservice
+
+import (
+	"context"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/data/retention"
+	"github.com/palisade-docs/quire/internal/data/retention/retentionpb"
+	"github.com/palisade-docs/quire/internal/ordering/certifier"
+	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
+)
+
+// maxDurationMs is 100 years.
+const maxDurationMs = 36_525 * 24 * 60 * 60 * 1000
+
+func validateRulePrefix(prefix *string) error {
+	switch {
+	case prefix == nil:
+		return errcode.New(errcode.InvalidArgument, `prefix is required; "" covers every object`)
+	case len(*prefix) > keyspace.MaxRetentionPrefixBytes:
+		return errcode.New(errcode.InvalidArgument, "prefix has %d bytes; the limit for a retention or purge is %d", len(*prefix), keyspace.MaxRetentionPrefixBytes)
+	}
+	return validatePrefix(*prefix)
+}
+
+// ListRetentions returns one page of retentions.
+func (s *Service) ListRetentions(ctx context.Context, request *quirev1.ListRetentionsRequest) (*quirev1.ListRetentionsResponse, error) {
+	if err := validatePrefix(request.Prefix); err != nil {
+		return nil, err
+	}
+	snapshot, err := s.gateway.ChooseSnapshot(ctx, 0)
+	if err != nil {
+		return nil, err
+	}
+	rules, err := s.shards.ListRetentions(ctx, &retentionpb.RulesRequest{Prefix: request.Prefix, Through: snapshot, Start: request.Start, Limit: maxPageItemCount + 1})
+	response := &quirev1.ListRetentionsResponse{Snapshot: snapshot}
+	if len(rules) > maxPageItemCount {
+		rules, response.NextStart = rules[:maxPageItemCount], rules[maxPageItemCount].Prefix
+	}
+	for _, rule := range rules {
+		response.Retentions = append(response.Retentions, &quirev1.Retention{Prefix: rule.Prefix, DurationMs: rule.DurationMs, OldestTimeMs: rule.OldestTimeMs})
+	}
+	return response, err
+}
+
+// SetRetention commits the hidden key of a retention.
+func (s *Service) SetRetention(ctx context.Context, request *quirev1.SetRetentionRequest) (*quirev1.SetRetentionResponse, error) {
+	if err := validateRulePrefix(request.Prefix); err != nil {
+		return nil, err
+	}
+	if request.DurationMs > maxDurationMs {
+		return nil, errcode.New(errcode.InvalidArgument, "duration_ms is %d; the limit is %d, which is 100 years", request.DurationMs, uint64(maxDurationMs))
+	}
+	key := keyspace.RetentionRulePrefix + request.GetPrefix()
+	write := &quirev1.Write{Operation: &quirev1.Write_Put{Put: &quirev1.Put{Key: key, Metadata: retention.FormatRuleMetadata(request.DurationMs)}}}
+	if request.DurationMs == 0 {
+		write = newDelete(key)
+	}
+	// A second read tells whether an abort was caused by another copy of this request.
+	for isAborted := false; ; isAborted = true {
+		current, err := s.gateway.Read(ctx, &quirev1.ReadRequest{Gets: []*quirev1.Get{{Key: key}}})
+		if err != nil {
+			return nil, err
+		}
+		switch durationMs, _ := retention.ParseRuleMetadata(current.Gets[0].Object.GetMetadata()); {
+		case durationMs == request.DurationMs:
+			return &quirev1.SetRetentionResponse{Version: current.Snapshot}, nil
+		case isAborted:
+			return nil, errcode.New(errcode.PreconditionFailed, "the retention of %q may have changed since the request began", request.GetPrefix())
+		case durationMs > request.DurationMs && !request.AllowErasure:
+			return nil, errcode.New(errcode.PreconditionFailed, "the retention of %q is %v, and a shorter one erases history; set allow_erasure (AllowErasure in Go)",
+				request.GetPrefix(), time.Duration(durationMs)*time.Millisecond)
+		}
+		snapshot := request.Snapshot
+		if snapshot == 0 {
+			snapshot = current.Snapshot
+		}
+		if outcome, err := s.commitWrite(ctx, key, write, snapshot); err != nil || outcome.Committed {
+			return &quirev1.SetRetentionResponse{Version: outcome.GetVersion()}, err
+		}
+	}
+}
+
+// PurgeHistory commits the hidden key of a purge.
+func (s *Service) PurgeHistory(ctx context.Context, request *quirev1.PurgeHistoryRequest) (*quirev1.PurgeHistoryResponse, error) {
+	if err := validateRulePrefix(request.Prefix); err != nil {
+		return nil, err
+	}
+	snapshot, err := s.gateway.ChooseSnapshot(ctx, request.Snapshot)
+	if err != nil {
+		return nil, err
+	}
+	key := keyspace.PurgePrefix + request.GetPrefix()
+	outcome, err := s.commitWrite(ctx, key, newDelete(key), snapshot)
+	switch {
+	case err != nil || outcome.Committed:
+		return &quirev1.PurgeHistoryResponse{Version: outcome.GetVersion()}, err
+	case outcome.Reason == certifier.ReasonConflict.String():
+		// Another purge of the prefix has committed since the request began.
+		version, err := s.gateway.ChooseSnapshot(ctx, 0)
+		return &quirev1.PurgeHistoryResponse{Version: version}, err
+	}
+	return nil, errcode.New(errcode.PreconditionFailed, "the purge at snapshot %d was aborted: %s", snapshot, outcome.Reason)
+}
+
+func newDelete(key string) *quirev1.Write {
+	return &quirev1.Write{Operation: &quirev1.Write_Delete{Delete: &quirev1.Delete{Key: key}}}
+}
+
+// commitWrite commits write unless key was written after snapshot.
+func (s *Service) commitWrite(ctx context.Context, key string, write *quirev1.Write, snapshot keyspace.Version) (*quirev1.Outcome, error) {
+	response, err := s.gateway.Commit(ctx, &quirev1.CommitRequest{
+		Snapshot: snapshot, Reads: []*quirev1.ReadDependency{{Target: &quirev1.ReadDependency_Key{Key: key}}}, Writes: []*quirev1.Write{write},
+	})
+	return response.GetOutcome(), err
+}

@@ -1,0 +1,65 @@
+package historyservice
+
+import (
+	"context"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/data/retention"
+	"github.com/palisade-docs/quire/internal/data/retention/retentionpb"
+	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
+)
+
+const (
+	// A time up to maxFutureMs after the newest commit time is awaited, which covers an idle log and a caller's clock error.
+	maxFutureMs       = 2000
+	commitTimeTimeout = 5 * time.Second
+)
+
+// ResolveTime returns the version before the first write after the time.
+func (s *Service) ResolveTime(ctx context.Context, request *quirev1.ResolveTimeRequest) (*quirev1.ResolveTimeResponse, error) {
+	keyRange, err := retention.GetKeyRange(request.Key), validateKey(request.Key)
+	if request.Key == "" {
+		keyRange, err = keyspace.NewPrefixRange(request.Prefix), validatePrefix(request.Prefix)
+	} else if request.Prefix != "" {
+		err = errcode.New(errcode.InvalidArgument, "both key and prefix are set")
+	}
+	if err != nil {
+		return nil, err
+	}
+	through, err := s.waitForCommitTime(ctx, request.TimeMs)
+	version := through
+	for err == nil && !keyRange.IsEmpty() {
+		var result *retentionpb.Result
+		result, err = s.shards.QueryHistory(ctx, &retentionpb.Query{
+			Range: topology.EncodeRange(keyRange), Through: through, Kind: &retentionpb.Query_ResolveTimeMs{ResolveTimeMs: request.TimeMs},
+		})
+		if version, keyRange.Start = min(version, result.GetVersion()), string(result.GetNextStart()); keyRange.Start == "" {
+			break
+		}
+	}
+	return &quirev1.ResolveTimeResponse{Version: version}, err
+}
+
+// waitForCommitTime returns a version after which every commit has a time above timeMs.
+func (s *Service) waitForCommitTime(ctx context.Context, timeMs uint64) (keyspace.Version, error) {
+	ctx, cancel := context.WithTimeout(ctx, commitTimeTimeout)
+	defer cancel()
+	for first, state := s.view.GetState().Watermarks, s.view.GetState(); ; state = s.view.GetState() {
+		marks := state.Watermarks
+		if marks.CommitTimeMs > timeMs {
+			return marks.Version, nil
+		}
+		// Only watermarks that arrived during the call are known to be recent.
+		if marks.LogIndex > first.LogIndex && marks.CommitTimeMs > 0 && timeMs-marks.CommitTimeMs > maxFutureMs {
+			return 0, errcode.New(errcode.InvalidArgument, "time %s is in the future: the cluster's time is %s", retention.FormatTime(timeMs), retention.FormatTime(marks.CommitTimeMs))
+		}
+		select {
+		case <-state.Superseded:
+		case <-ctx.Done():
+			return 0, errcode.New(errcode.Unavailable, "the node has not heard that the log has passed the time %s", retention.FormatTime(timeMs))
+		}
+	}
+}

@@ -1,0 +1,95 @@
+package publicapi
+
+import (
+	"cmp"
+	"context"
+	"net/url"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/rpc/api"
+	"github.com/palisade-docs/quire/internal/rpc/auth"
+	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
+)
+
+func (s *Server) routeHistoryMethods() {
+	routeMethod(s, api.SetRetention, (*Backend).SetRetention)
+	routeMethod(s, api.ListRetentions, (*Backend).listRetentions)
+	s.objects.resolveTime = routeMethod(s, api.ResolveTime, (*Backend).ResolveTime)
+	routeMethod(s, api.ListVersions, (*Backend).ListVersions)
+	routeMethod(s, api.ListChanges, (*Backend).ListChanges)
+	routeMethod(s, api.PurgeHistory, (*Backend).PurgeHistory)
+}
+
+// listRetentions needs either of the rights read and admin.
+func (b *Backend) listRetentions(ctx context.Context, request *quirev1.ListRetentionsRequest) (*quirev1.ListRetentionsResponse, error) {
+	principal, _ := auth.GetPrincipal(ctx)
+	if err := principal.CheckRights(auth.RightRead); err != nil && principal.CheckRights(auth.RightAdmin) != nil {
+		return nil, err
+	}
+	return b.ListRetentions(ctx, request)
+}
+
+func (s scope) confineRetentions(request *quirev1.ListRetentionsRequest) error {
+	return s.narrowPrefix("prefix", &request.Prefix)
+}
+
+func (s scope) confineTime(request *quirev1.ResolveTimeRequest) error {
+	return s.checkKey("key or prefix", cmp.Or(request.Key, request.Prefix))
+}
+
+func (s scope) confineChanges(request *quirev1.ListChangesRequest) error {
+	return s.checkKey("prefix", request.Prefix)
+}
+
+func (s scope) confineVersions(request *quirev1.ListVersionsRequest) error {
+	for _, cursor := range request.Cursors {
+		if err := s.checkKey("cursor key", cursor.GetKey()); err != nil {
+			return err
+		}
+	}
+	return s.checkKey("key", request.Key)
+}
+
+// checkRetentionWrites keeps a token that can overwrite objects from erasing their history too. A restore writes the
+// retentions of its backup.
+func (b *Backend) checkRetentionWrites(ctx context.Context, writes []*quirev1.Write) error {
+	if !slices.ContainsFunc(writes, mayWriteRetention) {
+		return nil
+	}
+	principal, _ := auth.GetPrincipal(ctx)
+	refusal := principal.CheckRights(auth.RightAdmin)
+	if refusal == nil {
+		return nil
+	}
+	if restore, err := b.GetOutcomeImport(ctx); err != nil || restore.PrincipalName == principal.Name {
+		return err
+	}
+	return refusal
+}
+
+func mayWriteRetention(write *quirev1.Write) bool {
+	for _, name := range [...]string{write.GetPut().GetKey(), write.GetDelete().GetKey(), write.GetMove().GetFrom(), write.GetMove().GetTo(), write.GetCopy().GetTo()} {
+		if keyspace.IsHidden(name) && keyspace.NewPrefixRange(name).Overlaps(keyspace.RetentionRange) {
+			return true
+		}
+	}
+	return false
+}
+
+// resolveSnapshotParameter returns the version that the query parameter "snapshot" names for key, or 0 without one.
+func (o *objectServer) resolveSnapshotParameter(ctx context.Context, key string, query url.Values) (keyspace.Version, error) {
+	text := query.Get("snapshot")
+	if version, err := strconv.ParseUint(text, 10, 64); !query.Has("snapshot") || err == nil && version > 0 {
+		return version, nil
+	}
+	instant, err := time.Parse(time.RFC3339, text)
+	if err != nil {
+		return 0, errcode.New(errcode.InvalidArgument, `snapshot is %.40q; expected a version of at least 1, or an RFC 3339 time with "+" written as %%2B`, text)
+	}
+	response, err := o.resolveTime(ctx, &quirev1.ResolveTimeRequest{Key: key, TimeMs: uint64(max(instant.UnixMilli(), 0))})
+	return response.GetVersion(), err
+}

@@ -1,0 +1,150 @@
+package gateway
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"strings"
+
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/data/shard"
+	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
+)
+
+// A batch of a revert ends at one of these limits.
+const (
+	maxRevertBatchWriteCount = 10_000
+	maxRevertBatchKeyCount   = 100_000
+	maxRevertBatchBytes      = keyspace.MaxRecordBytes / 2
+)
+
+// entryStream lists a key or a prefix at one version.
+type entryStream struct {
+	shards  shardReader
+	version keyspace.Version
+	// options.Range is the part that is not loaded.
+	options shard.ListOptions
+	entries []object.Entry
+}
+
+// newEntryStream starts at the key name+start.
+func newEntryStream(shards shardReader, version keyspace.Version, name, start string, isPrefix bool) *entryStream {
+	keyRange := keyspace.Range{Start: name + start, End: keyspace.GetSuccessor(name)}
+	if isPrefix {
+		keyRange.End = keyspace.NewPrefixRange(name).End
+	}
+	return &entryStream{shards: shards, version: version, options: shard.ListOptions{Range: keyRange, Prefix: name, Limit: maxListLimit, MaxBytes: smallPageBytes}}
+}
+
+// peekSuffix returns the next key without the stream's prefix, or keyspace.MaxBound at the end.
+func (s *entryStream) peekSuffix(ctx context.Context) (string, error) {
+	for len(s.entries) == 0 {
+		if s.options.Range.IsEmpty() {
+			return keyspace.MaxBound, nil
+		}
+		page, err := s.shards.listPage(ctx, s.version, s.options)
+		if err != nil {
+			return "", err
+		}
+		s.entries, s.options.Range.Start = page.Entries, cmp.Or(page.NextStart, keyspace.MaxBound)
+	}
+	return s.entries[0].Key[len(s.options.Prefix):], nil
+}
+
+// takeDescriptor consumes the next entry if it has suffix, and otherwise returns nil.
+func (s *entryStream) takeDescriptor(suffix string) (descriptor []byte) {
+	if len(s.entries) > 0 && s.entries[0].Key[len(s.options.Prefix):] == suffix {
+		descriptor, s.entries = s.entries[0].Descriptor, s.entries[1:]
+	}
+	return descriptor
+}
+
+// revertPlan turns a copy with a PastSource into the writes of a planner.
+type revertPlan struct {
+	*planner
+	write  write
+	result *quirev1.RevertResult
+}
+
+func validateRevert(w write, writeCount int) error {
+	switch {
+	case w.kind != writeCopy || w.attributes != nil || len(w.sealedSource) > 0 || writeCount > 1:
+		return errcode.New(errcode.InvalidArgument, "past applies only to a copy without attributes and sealed_source that is the only write of its transaction")
+	case w.past.Version == 0:
+		return errcode.New(errcode.InvalidArgument, "past.version is 0; expected the version to revert to")
+	}
+	return cmp.Or(keyspace.ValidateVisibility(w.key), keyspace.ValidateVisibility(w.destination), validateBound("the destination with past.start", append([]byte(w.destination), w.past.Start...)))
+}
+
+// planWrites merges the old source with the current destination, so that only the differences take memory.
+func (r revertPlan) planWrites(ctx context.Context, validateVersion func(context.Context, keyspace.Version) (keyspace.Version, error)) error {
+	w := r.write
+	if _, err := validateVersion(ctx, w.past.Version); err != nil {
+		return err
+	}
+	sources := newEntryStream(r.shards, w.past.Version, w.key, string(w.past.Start), w.isRecursive)
+	destinations := newEntryStream(r.shards, r.snapshot, w.destination, string(w.past.Start), w.isRecursive)
+	readRange, keyCount := destinations.options.Range, 0
+	for ; ; keyCount++ {
+		sourceSuffix, sourceErr := sources.peekSuffix(ctx)
+		destinationSuffix, destinationErr := destinations.peekSuffix(ctx)
+		if err := cmp.Or(sourceErr, destinationErr); err != nil {
+			return err
+		}
+		suffix := min(sourceSuffix, destinationSuffix)
+		if suffix == keyspace.MaxBound || sourceSuffix == keyspace.MaxBound && w.key != w.destination {
+			break
+		}
+		if w.past.Batched && (keyCount >= maxRevertBatchKeyCount || r.writeCount >= maxRevertBatchWriteCount || r.operandBytes >= maxRevertBatchBytes) {
+			r.result.NextStart = []byte(suffix)
+			break
+		}
+		if err := r.revertKey(suffix, sources.takeDescriptor(suffix), destinations.takeDescriptor(suffix)); err != nil {
+			return err
+		}
+	}
+	if keyCount == 0 && len(w.past.Start) == 0 {
+		return errcode.New(errcode.NotFound, "%q has no object at version %d", w.key, w.past.Version)
+	}
+	r.reads.ranges = append(r.reads.ranges, readRange)
+	return nil
+}
+
+func (r revertPlan) revertKey(suffix string, old, current []byte) error {
+	isInPlace := r.write.key == r.write.destination
+	if old != nil {
+		r.result.ObjectCount++
+	}
+	if old == nil && !isInPlace || isSameObject(old, current) {
+		return nil
+	}
+	// suffix and old share their memory with a whole page.
+	key, err := r.internKey(strings.Clone(r.write.destination + suffix))
+	switch {
+	case err != nil:
+		return err
+	case old == nil:
+		r.result.DeletedCount++
+	case current != nil && !isInPlace && !r.write.isOverwrite:
+		return newOccupiedError(key, r.snapshot)
+	default:
+		r.result.WrittenCount++
+	}
+	if r.writeKey(key, value{descriptor: bytes.Clone(old)}); r.writeCount > keyspace.MaxWriteCount {
+		return errcode.New(errcode.TooLarge, "the revert changes more than %d keys, which needs batches", keyspace.MaxWriteCount)
+	}
+	return r.chargeOperand(len(key) + len(old))
+}
+
+// isSameObject reports whether two descriptors differ in at most their change times.
+func isSameObject(first, second []byte) bool {
+	if len(first) == 0 || len(second) == 0 {
+		return false
+	}
+	var firstBuffer, secondBuffer [256]byte
+	first, firstErr := object.AppendWithChangeTime(firstBuffer[:0], first, 0)
+	second, secondErr := object.AppendWithChangeTime(secondBuffer[:0], second, 0)
+	return firstErr == nil && secondErr == nil && bytes.Equal(first, second)
+}

@@ -1,0 +1,2 @@
+// Package retentiontest tests retained history on simulated clusters, through the Go client.
+package retentiontest

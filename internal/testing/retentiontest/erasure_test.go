@@ -1,0 +1,79 @@
+package retentiontest
+
+import (
+	"testing"
+	"time"
+
+	"github.com/palisade-docs/quire"
+)
+
+func (f *fixture) waitUntilErased(timeout time.Duration, text string) {
+	f.Helper()
+	for deadline := time.Now().Add(timeout); len(f.findFiles(text)) > 0; time.Sleep(20 * time.Second) {
+		if time.Now().After(deadline) {
+			f.Fatalf("after %v, %d bytes are still in %q", timeout, len(text), f.findFiles(text))
+		}
+	}
+}
+
+func TestExpiryErasesOnlyWhatNoRetentionKeeps(t *testing.T) {
+	runFixture(t, 1, func(f *fixture) {
+		ctx, expiredBody, keptBody, revertedBody := f.Context(), f.generateBody(100_000), f.generateBody(1000), f.generateBody(1000)
+		f.setRetention("t/", time.Minute)
+		f.setRetention("t/long/", time.Hour)
+		f.putText("t/short/expired", expiredBody)
+		f.putText("t/short/reverted", revertedBody)
+		version := f.putText("t/long/a", keptBody)
+		requireValue(f.client.DeletePrefix(ctx, "t/"))
+		f.passReadWindow()
+		f.requireTree("t/short/", version, tree{"t/short/expired": expiredBody, "t/short/reverted": revertedBody})
+		reverted := requireValue(f.client.Revert(ctx, "t/short/reverted", version)).Version
+		time.Sleep(time.Minute)
+		f.requireError(getError(f.readTree(f.client, "t/", version)), quire.ErrSnapshotTooOld, `outside the retention of prefix "t/"`)
+		f.waitUntilErased(6*time.Minute, expiredBody)
+
+		// A longer retention brings nothing back, also after a restart.
+		f.setRetention("t/", 2*time.Hour)
+		f.cluster.CutPower(0)
+		f.cluster.Restart(0)
+		f.cluster.WaitUntilHealthy(time.Minute)
+		f.requireError(getError(f.readTree(f.client, "t/", version)), quire.ErrSnapshotTooOld, "outside the retention")
+		f.requireError(getError(f.client.ListChanges(ctx, "t/", version)), quire.ErrSnapshotTooOld, "outside the retention")
+		f.requireWrites(f.client.ListVersions(ctx, "t/short/expired"))
+		f.requireTree("t/long/", version, tree{"t/long/a": keptBody})
+		f.requireTree("t/", reverted, tree{"t/short/reverted": revertedBody})
+
+		f.requireError(getError(f.client.SetRetention(ctx, "t/long/", 0)), quire.ErrPreconditionFailed, "erases history")
+		f.setRetention("t/long/", 0)
+		f.passReadWindow()
+		f.requireError(getError(f.readTree(f.client, "t/long/", version)), quire.ErrSnapshotTooOld, "")
+	})
+}
+
+func TestPurgeErasesBytesFromEveryDisk(t *testing.T) {
+	runFixture(t, 3, func(f *fixture) {
+		ctx, chunkedBody, inlineBody, keptBody := f.Context(), f.generateBody(150_000), f.generateBody(60), f.generateBody(200_000)
+		f.setRetention("t/", time.Hour)
+		f.putText("t/user/chunked", chunkedBody)
+		f.putText("t/user/inline", inlineBody)
+		version := f.putText("t/other/a", keptBody)
+		requireValue(f.client.DeletePrefix(ctx, "t/"))
+		f.putText("t/user/inline", "current")
+		time.Sleep(70 * time.Second)
+		if len(f.findFiles(chunkedBody)) < 3 || len(f.findFiles(inlineBody)) < 3 {
+			f.Fatal("findFiles does not find the retained bodies on each node")
+		}
+		purged := requireValue(f.client.Purge(ctx, "t/user/"))
+		f.putText("t/user/inline", "later")
+		f.passReadWindow()
+		for range 2 {
+			f.requireError(getError(f.readTree(f.client, "t/user/", version)), quire.ErrSnapshotTooOld, `precedes the purge of prefix "t/user/"`)
+			f.requireError(getError(f.client.RevertPrefix(ctx, "t/", version)), quire.ErrSnapshotTooOld, `precedes the purge of prefix "t/user/"`)
+			f.requireWrites(f.client.ListVersions(ctx, "t/user/chunked"))
+			f.requireWrites(f.client.ListVersions(ctx, "t/user/inline"), "t/user/inline=5", "t/user/inline=7")
+			f.requireTree("t/other/", version, tree{"t/other/a": keptBody})
+			f.requireTree("t/", purged, tree{"t/user/inline": "current"})
+			f.waitUntilErased(10*time.Minute, chunkedBody)
+		}
+	})
+}

@@ -1,0 +1,131 @@
+package cli
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/hex"
+	"fmt"
+	"iter"
+
+	"github.com/spf13/cobra"
+
+	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/base/errcode"
+)
+
+// objectVersionJSON is an element of the output of versions and of changes.
+type objectVersionJSON struct {
+	Key       string        `json:"key"`
+	Version   quire.Version `json:"version"`
+	Time      string        `json:"time"`
+	Principal string        `json:"principal"`
+	IsDeleted bool          `json:"deleted"`
+	Size      int64         `json:"size"`
+	SHA256    string        `json:"sha256"`
+	MovedFrom string        `json:"moved_from"`
+}
+
+func newObjectVersionJSON(written quire.ObjectVersion) objectVersionJSON {
+	converted := objectVersionJSON{
+		Key: written.Key, Version: written.Version, Time: written.Time.Format(timeLayout), Principal: written.Principal,
+		IsDeleted: written.IsDeleted, Size: written.Size, MovedFrom: written.MovedFrom,
+	}
+	if !written.IsDeleted {
+		converted.SHA256 = hex.EncodeToString(written.SHA256[:])
+	}
+	return converted
+}
+
+func (v objectVersionJSON) formatLine() string {
+	size, source := fmt.Sprint(v.Size), ""
+	if v.IsDeleted {
+		size = "deleted"
+	}
+	if v.MovedFrom != "" {
+		source = "  moved from " + escapeText(v.MovedFrom)
+	}
+	return fmt.Sprintf("%d  %s  %s  %12s  %s%s\n", v.Version, v.Time, cmp.Or(escapeText(v.Principal), "-"), size, escapeText(v.Key), source)
+}
+
+func (inv *invocation) newVersionsCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "versions KEY",
+		Short: "List the retained versions of an object, across its moves",
+		Long: `List the retained writes of KEY, newest first, and those of each object before it was moved to KEY.
+
+The columns are version, time, principal, size and key. "quire get KEY --at VERSION" reads a line's body.`,
+		Args: expectArguments("KEY"),
+	}
+	inv.setClientAction(command, func(ctx context.Context, client *quire.Client, args []string) error {
+		emptyErr := errcode.New(errcode.NotFound, "key %q does not exist and has no retained version", args[0])
+		return inv.printObjectVersions(`{"versions":[`, client.ListVersions(ctx, args[0]), emptyErr)
+	})
+	return command
+}
+
+func (inv *invocation) newChangesCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "changes PREFIX --from T",
+		Short: "List the keys under a prefix that have changed since a version",
+		Long: `List the last write of each key under PREFIX that has changed since T, which lies within a retention.
+
+The columns are those of "quire versions". Pass the reported version as --from of the next call.`,
+		Args: expectArguments("PREFIX"),
+	}
+	var from pointFlag
+	command.Flags().Var(&from, "from", "the version, or RFC 3339 time, `T` that the caller has")
+	command.PreRunE = func(*cobra.Command, []string) error { return from.requireValue("--from") }
+	inv.setClientAction(command, func(ctx context.Context, client *quire.Client, args []string) error {
+		after, err := from.resolveVersion(ctx, client.ResolveTime, args[0])
+		if err != nil {
+			return err
+		}
+		changes, err := client.ListChanges(ctx, args[0], after)
+		if err == nil {
+			err = inv.printObjectVersions(fmt.Sprintf(`{"version":%d,"changes":[`, changes.Version), changes.Changes, nil)
+		}
+		if err == nil && !inv.isJSON {
+			fmt.Fprintf(inv.stderr, "Complete through version %d\n", changes.Version)
+		}
+		return err
+	})
+	return command
+}
+
+// printObjectVersions streams versions as lines, or as the JSON array that jsonStart opens. Without any, it returns
+// emptyErr unless that is nil. After a late failure the JSON stays unterminated, so no parser accepts a part.
+func (inv *invocation) printObjectVersions(jsonStart string, versions iter.Seq2[quire.ObjectVersion, error], emptyErr error) error {
+	output, separator, byteCount := bufio.NewWriterSize(inv.stdout, listingBufferBytes), "", 0
+	writeText := func(text string) {
+		byteCount += len(text)
+		_, _ = output.WriteString(text) // Flush reports the error.
+	}
+	if inv.isJSON {
+		writeText(jsonStart)
+	}
+	var encoded bytes.Buffer
+	for written, err := range versions {
+		if encoded.Reset(); err == nil {
+			err = newJSONEncoder(&encoded).Encode(newObjectVersionJSON(written))
+		}
+		switch {
+		case err != nil:
+			inv.hasUsedStdout = output.Buffered() < byteCount
+			return err
+		case inv.isJSON:
+			writeText(separator + string(bytes.TrimSpace(encoded.Bytes())))
+		default:
+			writeText(newObjectVersionJSON(written).formatLine())
+		}
+		separator, emptyErr = ",", nil
+	}
+	if emptyErr != nil {
+		return emptyErr
+	}
+	if inv.isJSON {
+		writeText("]}\n")
+	}
+	return output.Flush()
+}

@@ -1,0 +1,80 @@
+package quire
+
+import (
+	"context"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/client/routing"
+	"github.com/palisade-docs/quire/internal/rpc/api"
+	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
+)
+
+// Retention keeps every state of the keys under Prefix readable for Duration after it was replaced.
+// A key under several retentions is kept as long as any of them says.
+type Retention struct {
+	Prefix   string
+	Duration time.Duration
+	// OldestTime is that of the oldest readable state. A purge of a part of Prefix is not reflected.
+	OldestTime time.Time
+}
+
+// RetentionOption is an option of SetRetention.
+type RetentionOption func(*retentionOptions)
+
+type retentionOptions struct{ allowsErasure bool }
+
+// AllowErasure lets SetRetention shorten or remove a retention, which erases the history beyond the new duration.
+func AllowErasure() RetentionOption {
+	return func(options *retentionOptions) { options.allowsErasure = true }
+}
+
+// SetRetention sets the retention of prefix, and returns a version at which it is in effect. A duration of 0 removes it.
+// Without AllowErasure, a shorter duration than the current one fails with ErrPreconditionFailed. It needs the right admin.
+func (c *Client) SetRetention(ctx context.Context, prefix string, duration time.Duration, options ...RetentionOption) (Version, error) {
+	if duration != 0 && duration < time.Millisecond {
+		return 0, newError(CodeInvalidArgument, "duration is %v; expected at least 1ms, or 0 to remove the retention", duration)
+	}
+	snapshot, err := c.readRetentionSnapshot(ctx, prefix)
+	if err != nil {
+		return 0, err
+	}
+	response, err := invokeChange(ctx, c, api.SetRetention.Call, &quirev1.SetRetentionRequest{
+		Prefix: &prefix, DurationMs: uint64(duration.Milliseconds()), AllowErasure: applyOptions(options).allowsErasure, Snapshot: snapshot,
+	})
+	return response.GetVersion(), err
+}
+
+// Purge erases the history under prefix: every deleted or replaced object, and who wrote what. Current objects and
+// the retention stay. Earlier states of prefix, and listings that include it, become unreadable. It needs the right admin.
+func (c *Client) Purge(ctx context.Context, prefix string) (Version, error) {
+	snapshot, err := c.readRetentionSnapshot(ctx, prefix)
+	if err != nil {
+		return 0, err
+	}
+	response, err := invokeChange(ctx, c, api.PurgeHistory.Call, &quirev1.PurgeHistoryRequest{Prefix: &prefix, Snapshot: snapshot})
+	return response.GetVersion(), err
+}
+
+// readRetentionSnapshot returns a fresh version, without the right read.
+func (c *Client) readRetentionSnapshot(ctx context.Context, prefix string) (Version, error) {
+	response, err := sendRequest(ctx, c, &routing.Options{}, api.ListRetentions.Call, &quirev1.ListRetentionsRequest{Prefix: prefix})
+	return response.GetSnapshot(), err
+}
+
+// ListRetentions returns, in prefix order, the retentions that apply to any key under prefix.
+func (c *Client) ListRetentions(ctx context.Context, prefix string) (retentions []Retention, err error) {
+	for start := ""; ; {
+		response, err := sendRequest(ctx, c, &routing.Options{}, api.ListRetentions.Call, &quirev1.ListRetentionsRequest{Prefix: prefix, Start: start})
+		if err != nil {
+			return nil, err
+		}
+		for _, message := range response.Retentions {
+			retentions = append(retentions, Retention{
+				Prefix: message.Prefix, Duration: convertMilliseconds(message.DurationMs), OldestTime: time.UnixMilli(int64(message.OldestTimeMs)).UTC(),
+			})
+		}
+		if start = response.NextStart; start == "" {
+			return retentions, nil
+		}
+	}
+}
