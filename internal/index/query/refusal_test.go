@@ -6,11 +6,13 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
@@ -318,5 +320,28 @@ func TestSmallerQueriesDoNotStarveALargeScope(t *testing.T) {
 		if _, err := s.handleRequest(t.Context(), request); err != nil {
 			t.Errorf("a large query among short smaller ones returned %v; expected an answer", err)
 		}
+	})
+}
+
+func TestTimeoutOnAStalledDiskIsNotAttributedToTheQuery(t *testing.T) {
+	runWithTwoPartitions(t, func(t *testing.T, f *fixture) {
+		var isStalled atomic.Bool
+		fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(errorfs.Op) error {
+			if isStalled.Swap(false) {
+				time.Sleep(evaluationTimeout + time.Millisecond)
+			}
+			return nil
+		}))
+		partition := f.partitions[1]
+		err := partition.segments[0].WriteFile(fs, "segment")
+		if err == nil {
+			partition.segments[0], err = segment.Open(fs, "segment")
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		partition.publishFrom(2)
+		isStalled.Store(true)
+		f.checkRefusal(newTextRequest(`"lost red"`), errcode.IndexUnavailable, "disk")
 	})
 }

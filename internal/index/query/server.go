@@ -173,6 +173,7 @@ func (s *server) evaluateRequest(
 		workerCount += int(ticket.GetCost() / admission.SlotCost)
 	}
 	var err error
+	earlierReadDuration := segment.SumSlowReadDurations(g.Segments)
 	if selector.Kind == generation.KindText {
 		err = s.evaluateText(ctx, view, workerCount, g, request, response)
 	} else {
@@ -183,6 +184,9 @@ func (s *server) evaluateRequest(
 		s.catalog.ReportCorruption(selector.PartitionID, err)
 		return errcode.New(errcode.IndexUnavailable, "the text index is damaged and will be rebuilt: %v", err)
 	case errors.Is(err, context.DeadlineExceeded):
+		if duration := segment.SumSlowReadDurations(g.Segments) - earlierReadDuration; duration > evaluationTimeout/2 {
+			return errcode.New(errcode.IndexUnavailable, "reads of the text index stalled for %v; retry, and check the node's disk", duration.Round(time.Millisecond))
+		}
 		return errcode.New(errcode.TooLarge, "the query ran for more than %v; narrow its scope or make it more specific", evaluationTimeout)
 	}
 	return err

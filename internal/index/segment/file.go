@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -50,8 +51,23 @@ func Open(fs vfs.FS, path string) (*Segment, error) {
 	return s, nil
 }
 
+// minSlowReadDuration exceeds the latency of a working disk.
+const minSlowReadDuration = 50 * time.Millisecond
+
+// SumSlowReadDurations returns the total duration of the finished reads of segments that took at least minSlowReadDuration.
+func SumSlowReadDurations(segments []*Segment) (total time.Duration) {
+	for _, s := range segments {
+		total += time.Duration(s.slowReadNanoseconds.Load())
+	}
+	return total
+}
+
 func (s *Segment) readFile(buffer []byte, offset int64) error {
+	startTime := time.Now()
 	count, err := s.file.ReadAt(buffer, offset)
+	if duration := time.Since(startTime); duration >= minSlowReadDuration {
+		s.slowReadNanoseconds.Add(int64(duration))
+	}
 	switch {
 	case count == len(buffer):
 		return nil

@@ -35,6 +35,8 @@ type Segment struct {
 	// removeFile is set if the file is temporary.
 	removeFile func()
 
+	slowReadNanoseconds atomic.Int64
+
 	// skipped caches GetSkippedDocuments.
 	skipped atomic.Pointer[map[string]*roaring.Bitmap]
 
