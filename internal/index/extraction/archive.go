@@ -60,7 +60,7 @@ func (e *extractor) extractArchive(body []byte) SkipReason {
 	case a.hasEncryptedParts():
 		return Encrypted
 	case a.hasPart("content.xml") && a.hasPart(openDocumentManifest):
-		return a.writeParts(openDocumentDialect, "content.xml", "styles.xml", "*/content.xml")
+		return a.writeParts(openDocumentDialect, "content.xml", "styles.xml")
 	}
 	return NotText
 }

@@ -50,7 +50,7 @@ func listExamples() []example {
 				`<cellXfs><xf/><xf numFmtId="14"/><xf numFmtId="10"/><xf numFmtId="164"/></cellXfs>`,
 			"xl/worksheets/sheet1.xml", `<c t="s"><v>1</v></c><c><f>SUM(A1)</f><v>4.0999999999999996</v></c><c s="1"><v>45366</v></c>`+
 				`<c s="2"><v>0.125</v></c><c s="3"><v>2134</v></c><c t="inlineStr"><is><t>inline</t></is></c><c t="b"><v>1</v></c>`),
-			"plan budget 4 1 2024 03 15 12 50 02134 inline true"},
+			"plan budget 4 1 2024 03 15 12 50 02134 inline true 02134days"},
 		{"odt", buildZip("META-INF/manifest.xml", "", "content.xml",
 			`<text:tracked-changes><text:p>old</text:p></text:tracked-changes><text:h>Title</text:h><text:p>a<text:s/>b<text:span>c</text:span></text:p>`), "title a bc"},
 		{"html", []byte(`<html><style>p{}</style><script>if (a<b) hidden()</script><p><b>third</b> qu<i>arter</i><p>K&uuml;ndigung<!-- no --><td>é`), "third quarter kundigung e"},

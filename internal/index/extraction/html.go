@@ -81,6 +81,8 @@ func startsWithFragment(tokenizer *html.Tokenizer) bool {
 func (e *extractor) writeVisibleText(tokenizer *html.Tokenizer, allowsCDATA bool) (isHidden, hasAmbiguousSection bool) {
 	tokenizer.AllowCDATA(allowsCDATA)
 	hasFinalDigit, isAfterSuperscriptTag := false, false
+	var splitter wordSplitter
+	defer e.flushAsides()
 	for kind := tokenizer.Next(); kind != html.ErrorToken && e.err == nil; kind = tokenizer.Next() {
 		if section, isCDATA := bytes.CutPrefix(tokenizer.Raw(), []byte(cdataStart)); isCDATA && !isHidden {
 			hasAmbiguousSection = hasAmbiguousSection || !allowsCDATA || bytes.ContainsAny(section, "<&")
@@ -93,18 +95,25 @@ func (e *extractor) writeVisibleText(tokenizer *html.Tokenizer, allowsCDATA bool
 					e.writeBreak()
 				}
 				e.writeBytes(text)
+				splitter.addText(e, text)
 				hasFinalDigit, isAfterSuperscriptTag = unicode.IsDigit(rune(text[len(text)-1])), false
 			}
 		case html.StartTagToken, html.EndTagToken, html.SelfClosingTagToken:
-			name, _ := tokenizer.TagName()
+			name, hasAttributes := tokenizer.TagName()
 			element := atom.Lookup(name)
 			isHidden = kind == html.StartTagToken && (element == atom.Script || element == atom.Style)
-			if !isHidden {
+			if kind != html.EndTagToken {
+				splitter.isStyled = hasAttributes && e.writeDisplayedAttributes(tokenizer, element)
+			}
+			splitter.isAtStyledTag = splitter.isAtStyledTag || splitter.isStyled
+			displaysTags := kind == html.StartTagToken && (element == atom.Textarea || element == atom.Xmp || element == atom.Plaintext)
+			if !isHidden && !displaysTags {
 				tokenizer.NextIsNotRawText()
 			}
 			if kind == html.StartTagToken && element == atom.Sup {
 				isAfterSuperscriptTag = true
 			} else if !isInlineElement(element) {
+				splitter.lastWord = splitter.lastWord[:0]
 				e.writeBreak()
 			}
 		default:

@@ -128,6 +128,7 @@ func (e *extractor) extractEntity(header message.Header, body []byte, charset st
 			content = decodeTextInto(buffer, content, declared)
 		}
 		variant.Charset = analysis.DefaultCharset
+		e.isPartial = e.isPartial || undecodableCharset.MatchString(declared)
 	}
 	if mediaType == "text/plain" && strings.EqualFold(parameters["format"], "flowed") && strings.EqualFold(parameters["delsp"], "yes") {
 		content = joinFlowedLines(content)

@@ -1,6 +1,7 @@
 package extraction
 
 import (
+	"bufio"
 	"bytes"
 	"regexp"
 	"slices"
@@ -14,6 +15,9 @@ var encodingField = regexp.MustCompile(`content-transfer-encoding:\s*(base64|quo
 
 // partSyntax matches the hyphens of a boundary, or the empty line after the header of a part.
 var partSyntax = regexp.MustCompile(`--|\n\r?\n`)
+
+// undecodableCharset matches the encodings without a decoder whose text would pass for ASCII.
+var undecodableCharset = regexp.MustCompile(`utf-7|iso-2022-(kr|cn)|hz-gb`)
 
 // supportedEncodings are the values of Content-Transfer-Encoding that go-message decodes.
 var supportedEncodings = []string{"", "7bit", "8bit", "binary", "base64", "quoted-printable"}
@@ -31,6 +35,9 @@ func (e *extractor) writeUnparsedMail(source []byte, charset string) {
 
 // isMediaOrSignature reports whether a part that is NotText has no text to lose, unlike an archive or an encrypted message.
 func isMediaOrSignature(declaredType string, content []byte) bool {
+	if strings.HasSuffix(declaredType, "emf") || strings.HasSuffix(declaredType, "wmf") {
+		return isMetafileWithoutText(bufio.NewReader(bytes.NewReader(content)))
+	}
 	return slices.ContainsFunc([]string{declaredType, contenttype.DetectType(content)}, func(mediaType string) bool {
 		category, subtype, _ := strings.Cut(mediaType, "/")
 		return category == "image" || category == "audio" || category == "video" || strings.HasSuffix(subtype, "-signature")

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/xml"
 	"regexp"
+	"strings"
 	"unicode"
 )
 
@@ -13,9 +14,10 @@ type markupWriter struct {
 	dialect
 	textDepth, hiddenDepth, floatingDepth int
 	// leafRole is the role of the last tag if that was a start tag.
-	leafRole                 elementRole
-	numberFormat             numberFormat
-	hasText, isInPlaceholder bool
+	leafRole                                elementRole
+	numberFormat                            numberFormat
+	fieldCode                               []byte
+	hasText, isInPlaceholder, isSpreadsheet bool
 }
 
 func (w *markupWriter) visitToken(token xml.Token) {
@@ -24,10 +26,9 @@ func (w *markupWriter) visitToken(token xml.Token) {
 		if w.leafRole = w.applyTag(token.Name.Local, 1); w.leafRole&roleNumberFormat != 0 {
 			w.numberFormat = numberFormat{}
 		}
-		for _, name := range w.textAttributes[token.Name.Local] {
-			if value := getAttribute(token, name); value != "" && w.hiddenDepth == 0 {
-				w.writeAside([]byte(value))
-			}
+		w.isSpreadsheet = w.isSpreadsheet || token.Name.Local == "spreadsheet"
+		if text := getAttributeText(token, w.isSpreadsheet); w.hiddenDepth == 0 && strings.TrimSpace(text) != "" {
+			w.writeAside([]byte(text))
 		}
 	case xml.EndElement:
 		w.applyTag(token.Name.Local, -1)
@@ -45,9 +46,12 @@ func (w *markupWriter) writeCharacterData(text []byte) {
 		w.writeBytes(text)
 		w.hasText = true
 	case w.leafRole&roleValue != 0:
-		w.writeString(w.numberFormat.formatNumber(string(text), false) + "\n")
+		w.writeNumber(w.numberFormat, string(text), false)
+		w.writeBreak()
 	case w.leafRole&roleNumberFormat != 0:
 		w.numberFormat = parseNumberFormat(string(text))
+	case w.leafRole&roleFieldCode != 0:
+		w.fieldCode = append(w.fieldCode, text[:min(len(text), maxInstructionBytes-len(w.fieldCode))]...)
 	case w.leafRole&rolePageHeader != 0:
 		w.writeAside(removePageHeaderCodes(text))
 	case w.leafRole&roleSetting == 0 && bytes.ContainsFunc(text, unicode.IsLetter):
@@ -81,6 +85,10 @@ func (w *markupWriter) applyTag(localName string, depthChange int) elementRole {
 	}
 	w.isPartial = w.isPartial || role&roleUnreadable != 0
 	w.isInPlaceholder = w.omitsPlaceholders && (localName == "ph" || w.isInPlaceholder && localName != "sp")
+	if localName == "fldChar" {
+		w.writeFieldText(w.fieldCode)
+		w.fieldCode, w.hasText = w.fieldCode[:0], true
+	}
 	return role
 }
 

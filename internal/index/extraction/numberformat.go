@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode"
 	"unicode/utf8"
 )
 
@@ -20,7 +21,7 @@ const (
 var secondsByElapsedUnit = map[string]int64{"h": 3600, "hh": 3600, "m": 60, "mm": 60, "s": 1, "ss": 1}
 
 // numberFormat is the part of a spreadsheet's number format that decides the words of a cell. Digit
-// grouping and the order of a date depend on the reader's locale, and are left out. The zero value is "General".
+// grouping and the order of a date depend on the reader's locale, and are left to displayFormat. The zero value is "General".
 type numberFormat struct {
 	timeLayout                           string
 	isPercentage                         bool
@@ -31,6 +32,8 @@ type numberFormat struct {
 	scaleExponent int
 	// condition is nil unless the section has one.
 	condition *formatCondition
+	// display applies to the numbers of the section, and textDisplay to the strings of the whole format.
+	display, textDisplay displayFormat
 }
 
 // formatCondition is a comparison such as "[>=1000]". alternative formats the numbers that fail it.
@@ -71,8 +74,8 @@ func removeFormatLiterals(code string) (section, elapsedUnit string, condition *
 			_, code, _ = strings.Cut(code, `"`)
 		case '[':
 			var content string
-			if content, code, _ = strings.Cut(code, "]"); secondsByElapsedUnit[content] > 0 {
-				elapsedUnit = strings.Clone(content) // A substring would retain all of code.
+			if content, code, _ = strings.Cut(code, "]"); secondsByElapsedUnit[strings.ToLower(content)] > 0 {
+				elapsedUnit = strings.Clone(strings.ToLower(content)) // A substring would retain all of code.
 			} else if condition == nil {
 				condition = parseFormatCondition(content)
 			}
@@ -83,24 +86,30 @@ func removeFormatLiterals(code string) (section, elapsedUnit string, condition *
 			symbols.WriteByte(symbol)
 		}
 	}
-	return strings.ReplaceAll(symbols.String(), "general", ""), elapsedUnit, condition, strings.TrimPrefix(code, ";")
+	return strings.ReplaceAll(strings.ToLower(symbols.String()), "general", ""), elapsedUnit, condition, strings.TrimPrefix(code, ";")
 }
 
 func getBuiltInFormatCode(id int) string {
 	switch {
-	case id == 1, id == 3, id == 37, id == 38:
+	case id == 1:
 		return "0"
-	case id == 2, id == 4, id == 39, id == 40:
+	case id == 2:
 		return "0.00"
+	case id == 3, id == 37, id == 38:
+		return "#,##0"
+	case id == 4, id == 39, id == 40:
+		return "#,##0.00"
+	case id >= 15 && id <= 19:
+		return []string{"d-mmm-yy", "d-mmm", "mmm-yy", "h:mm AM/PM", "h:mm:ss AM/PM"}[id-15]
 	case id == 9:
 		return "0%"
 	case id == 10:
 		return "0.00%"
-	case id >= 14 && id <= 17, id >= 27 && id <= 31, id >= 50 && id <= 58:
+	case id == 14, id >= 27 && id <= 31, id >= 50 && id <= 58:
 		return "y"
 	case id == 46:
 		return "[h]"
-	case id >= 18 && id <= 21, id == 45, id == 47:
+	case id == 20, id == 21, id == 45, id == 47:
 		return "h"
 	case id == 22:
 		return "y h"
@@ -109,7 +118,11 @@ func getBuiltInFormatCode(id int) string {
 }
 
 func parseNumberFormat(code string) numberFormat {
-	return parseFormatSections(strings.ToLower(code), maxFormatConditionCount)
+	format := parseFormatSections(code, maxFormatConditionCount)
+	if lastSection := code[strings.LastIndexByte(code, ';')+1:]; strings.Contains(lastSection, "@") && strings.ContainsFunc(lastSection, unicode.IsLetter) {
+		format.textDisplay = parseDisplayFormat(lastSection)
+	}
+	return format
 }
 
 // hasNumberSection reports whether code starts with a section other than the one for text.
@@ -121,6 +134,9 @@ func hasNumberSection(code string) bool {
 func parseFormatSections(code string, maxConditionCount int) numberFormat {
 	section, elapsedUnit, condition, rest := removeFormatLiterals(code)
 	format := parseFormatSymbols(section, elapsedUnit)
+	if elapsedUnit == "" {
+		format.display = parseDisplayFormat(strings.TrimSuffix(code[:len(code)-len(rest)], ";"))
+	}
 	if condition == nil && hasNumberSection(rest) {
 		// The sections are for positive numbers, negative numbers and zero. Without the third, zero uses the first.
 		_, _, _, afterNext := removeFormatLiterals(rest)
@@ -134,7 +150,7 @@ func parseFormatSections(code string, maxConditionCount int) numberFormat {
 }
 
 func parseFormatSymbols(code, elapsedUnit string) numberFormat {
-	switch hasDate, hasTime := strings.ContainsAny(code, "yd"), strings.ContainsAny(code, "hs"); {
+	switch hasDate, hasTime := strings.ContainsAny(code, "yd") || strings.Contains(code, "mmm"), strings.ContainsAny(code, "hs"); {
 	case elapsedUnit != "":
 		return numberFormat{elapsedUnit: elapsedUnit}
 	case hasDate && hasTime:
@@ -158,15 +174,20 @@ func parseFormatSymbols(code, elapsedUnit string) numberFormat {
 	return format
 }
 
-func (f numberFormat) formatNumber(stored string, hasEpoch1904 bool) string {
+// formatNumber returns the canonical form of stored, and the section of f that applies to it.
+func (f numberFormat) formatNumber(stored string, hasEpoch1904 bool) (canonical string, section numberFormat) {
 	number, isValid := parseDecimal(stored)
 	if !isValid {
-		return stored
+		return stored, numberFormat{}
 	}
 	number = number.roundDigits(displayedDigitCount)
 	for f.condition != nil && !f.condition.acceptsNumber(number) {
 		f = f.condition.alternative
 	}
+	return f.formatDecimal(number, stored, hasEpoch1904), f
+}
+
+func (f numberFormat) formatDecimal(number decimal, stored string, hasEpoch1904 bool) string {
 	number = number.shiftPoint(f.scaleExponent)
 	if (f.timeLayout != "" || f.elapsedUnit != "") && number.pointIndex < displayedDigitCount {
 		switch days, _ := strconv.ParseFloat(number.formatFixedPoint(1, displayedDigitCount), 64); {

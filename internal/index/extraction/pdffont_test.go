@@ -118,3 +118,13 @@ func TestMalformedFontProgramCausesNoPanic(t *testing.T) {
 		})
 	}
 }
+
+func TestPrivateDictionaryOfACompactFontIsChecked(t *testing.T) {
+	// The Top DICT places one glyph at offset 24, and a Private DICT of 2 bytes at offset 30.
+	const program = "\x01\x00\x04\x01" + "\x00\x01\x01\x01\x02A" + "\x00\x01\x01\x01\x06\xa3\x11\x8d\xa9\x12" + "\x00\x00\x00\x00" + "\x00\x01\x01\x01\x02\x0e"
+	for dictionary, expected := range map[string]bool{"\x8b\x14": true, "\x8b\x8b": false, "\x19\x14": false, "\x0c\x80": false} {
+		if _, isIntact := checkFontProgram([]byte(program + dictionary)); isIntact != expected {
+			t.Errorf("Private DICT %q: isIntact is %v, expected %v", dictionary, isIntact, expected)
+		}
+	}
+}

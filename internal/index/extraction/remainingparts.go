@@ -18,7 +18,7 @@ var undisplayedPart = regexp.MustCompile(`^(` + strings.Join([]string{
 	`(.*/)?(meta|settings)\.xml|layout-cache|(configurations2|basic|scripts|dialogs|fonts|customui)/.*`,
 	`(word|xl|ppt)/((theme|fonts|printersettings|webextensions|tags|ctrlprops|persons)/.*|vba[^/]*|customproperty\d*\.bin)`,
 	// Previews and copies of text that another part has.
-	`(.*/)?(thumbnails|objectreplacements)/.*|(word|xl|ppt)/diagrams/drawing\d*\.xml|xl/tables/.*`,
+	`(.*/)?(thumbnails|objectreplacements)/.*|(word|xl|ppt)/diagrams/drawing\d*\.xml|xl/tables/.*|pictures/tablepreview.*`,
 	// Sources of displayed values, and revisions. The anchor of a displayed embedding has roleUnreadable.
 	`(word|xl|ppt)/embeddings/.*|word/glossary/.*|xl/(externallinks|pivotcache|model|revisions)/.*`,
 }, "|") + `)$`)
@@ -33,9 +33,12 @@ func (a *archive) writeRemainingParts(markup dialect) {
 			continue
 		}
 		writer := markupWriter{extractor: a.extractor, dialect: markup}
-		if strings.HasSuffix(name, ".svg") {
+		switch {
+		case strings.HasSuffix(name, "/content.xml"):
+			writer.dialect = embeddedObjectDialect
+		case strings.HasSuffix(name, ".svg"):
 			writer.dialect = svgDialect
-		} else if slideMasterPart.MatchString(name) {
+		case slideMasterPart.MatchString(name):
 			writer.dialect = slideMasterDialect
 		}
 		if !a.writeUnknownPart(part, &writer) {

@@ -27,6 +27,7 @@ const (
 	// roleValue is for a label or a number, which the preceding roleNumberFormat applies to.
 	roleValue
 	roleNumberFormat
+	roleFieldCode
 	// rolePageHeader is for text with the formatting codes of a spreadsheet's header or footer.
 	rolePageHeader
 )
@@ -34,23 +35,16 @@ const (
 // dialect describes the XML of a family of formats.
 type dialect struct {
 	getRole func(localName string) elementRole
-	// textAttributes maps the local name of an element to those of its displayed attributes.
-	textAttributes map[string][]string
 	// omitsPlaceholders hides the shapes of a slide master whose text is only a prompt.
 	omitsPlaceholders bool
 }
 
 var (
-	officeDialect = dialect{getRole: getOfficeRole, textAttributes: map[string][]string{
-		"textpath": {"string"}, "listEntry": {"val"}, "dataValidation": {"promptTitle", "prompt"}, "slicer": {"caption"}, "timeline": {"caption"},
-	}}
-	slideMasterDialect  = dialect{getRole: getOfficeRole, omitsPlaceholders: true}
-	openDocumentDialect = dialect{getRole: getOpenDocumentRole, textAttributes: map[string][]string{
-		"text": {"current-value"}, "textarea": {"current-value"}, "formatted-text": {"current-value"}, "combobox": {"current-value"},
-		"number": {"current-value"}, "date": {"current-value"}, "time": {"current-value"}, "file": {"current-value"},
-		"button": {"label"}, "checkbox": {"label"}, "radio": {"label"}, "fixed-text": {"label"}, "frame": {"label"}, "option": {"label"}, "column": {"label"},
-	}}
-	svgDialect = dialect{getRole: getSVGRole}
+	officeDialect         = dialect{getRole: getOfficeRole}
+	slideMasterDialect    = dialect{getRole: getOfficeRole, omitsPlaceholders: true}
+	openDocumentDialect   = dialect{getRole: getOpenDocumentRole}
+	embeddedObjectDialect = dialect{getRole: getEmbeddedObjectRole}
+	svgDialect            = dialect{getRole: getSVGRole}
 )
 
 // getOfficeRole covers Office Open XML, which splits words over runs at will.
@@ -64,11 +58,13 @@ func getOfficeRole(localName string) elementRole {
 		return roleBreak
 	case "txbxContent":
 		return roleAside | roleInlineBreak
+	case "rt":
+		return roleAside
 	case "anchor":
 		return roleFloating
 	case "altChunk", "OLEObject", "oleObj", "oleObject", "objectEmbed":
 		return roleUnreadable
-	case "Fallback", "moveFrom", "rt", "rPh", "ClientData": // Repeated content, phonetic guides, and the settings of a control.
+	case "Fallback", "moveFrom", "rPh", "ClientData": // Repeated content, the readings of cells, and the settings of a control.
 		return roleHidden
 	case "v", "pt", "name":
 		return roleValue
@@ -76,7 +72,9 @@ func getOfficeRole(localName string) elementRole {
 		return roleNumberFormat
 	case "oddHeader", "oddFooter", "evenHeader", "evenFooter", "firstHeader", "firstFooter":
 		return rolePageHeader
-	case "instrText", "delText", "delInstrText", "fldData", "align", "attrName", "tableStyleId", "author", "separator", "binary",
+	case "instrText":
+		return roleFieldCode
+	case "id", "delText", "delInstrText", "fldData", "align", "attrName", "tableStyleId", "author", "separator", "binary",
 		"f", "nf", "formula", "formula1", "formula2", "sqref", "definedName":
 		return roleSetting
 	}
@@ -95,9 +93,11 @@ func getOpenDocumentRole(localName string) elementRole {
 		return roleAside | roleSetting
 	case "note", "frame", "custom-shape":
 		return roleAside | roleBreak
+	case "ruby-text":
+		return roleAside
 	case "object-ole":
 		return roleUnreadable
-	case "tracked-changes", "binary-data", "ruby-text":
+	case "tracked-changes", "binary-data":
 		return roleHidden
 	case "date", "text", "embedded-text", "currency-symbol", "index-title-template", "index-entry-span":
 		return roleSetting
@@ -105,6 +105,14 @@ func getOpenDocumentRole(localName string) elementRole {
 		return roleValue
 	}
 	return 0
+}
+
+// getEmbeddedObjectRole adds the literals of number formats, since a chart does not store the text of its axes.
+func getEmbeddedObjectRole(localName string) elementRole {
+	if localName == "text" || localName == "currency-symbol" {
+		return roleValue
+	}
+	return getOpenDocumentRole(localName)
 }
 
 func getSVGRole(localName string) elementRole {

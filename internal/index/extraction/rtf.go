@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"slices"
 	"strconv"
+	"unicode"
 	"unicode/utf16"
 	"unicode/utf8"
 
@@ -29,6 +30,8 @@ type rtfGroup struct {
 	isInstruction bool
 	// isShapeFallback is set where a shape is repeated for older readers.
 	isShapeFallback bool
+	// isMetafile is set in a WMF or EMF picture before its data.
+	isMetafile bool
 	// asideCount is the number of open asides.
 	asideCount int
 	font       int
@@ -82,6 +85,10 @@ func (e *extractor) parseRTF(body []byte, charset string) (reason SkipReason, ha
 				p.addText(string(bytes.ToValidUTF8(p.takeWhile(func(_ int, value byte) bool { return value >= utf8.RuneSelf }), []byte(replacement))))
 				continue
 			}
+		}
+		if p.isMetafile && unicode.Is(unicode.ASCII_Hex_Digit, rune(p.input[0])) {
+			p.checkHexadecimalMetafile()
+			continue
 		}
 		switch value := p.takeBytes(1)[0]; value {
 		case '{':
@@ -160,7 +167,10 @@ func (p *rtfParser) flushText() {
 }
 
 // textDestinations are the optional destinations that hold text of the document.
-var textDestinations = [][]byte{[]byte(`\footnote`), []byte(`\shpinst`), []byte(`\annotation`), []byte(`\fldinst`), []byte(`\do\`)}
+var textDestinations = [][]byte{
+	[]byte(`\footnote`), []byte(`\shpinst`), []byte(`\annotation`), []byte(`\fldinst`), []byte(`\do\`),
+	[]byte(`\moMath`), []byte(`\formfield`), []byte(`\ffl `),
+}
 
 // parseControl consumes what follows a backslash.
 func (p *rtfParser) parseControl() {
@@ -184,6 +194,7 @@ func (p *rtfParser) parseControl() {
 	case `\`, "{", "}":
 		p.addByte(symbol[0])
 	case "*":
+		p.isMetafile = false
 		p.isHidden = p.isHidden || !slices.ContainsFunc(textDestinations, func(word []byte) bool { return bytes.HasPrefix(p.input, word) })
 	case "~", "\r", "\n":
 		p.addText(" ")
@@ -194,7 +205,8 @@ func (p *rtfParser) parseControl() {
 
 func (p *rtfParser) applyControlWord(word []byte, parameter int) {
 	switch string(word) {
-	case "par", "line", "tab", "cell", "nestcell", "row", "page", "sect", "column", "emspace", "enspace", "bullet", "qmspace":
+	case "par", "line", "tab", "cell", "nestcell", "row", "page", "sect", "column", "emspace", "enspace", "bullet", "qmspace",
+		"mmath", "me", "mnum", "mden", "msub", "msup":
 		p.addText("\n")
 	case "footnote", "annotation", "shptxt", "dptxbxtext", "header", "headerl", "headerr", "headerf", "footer", "footerl", "footerr", "footerf":
 		if p.flushText(); string(word) != "annotation" { // Only a comment is invisible at its anchor.
@@ -210,8 +222,16 @@ func (p *rtfParser) applyControlWord(word []byte, parameter int) {
 		p.addText("'")
 	case "ldblquote", "rdblquote":
 		p.addText(`"`)
-	case "fonttbl", "colortbl", "stylesheet", "info", "pict", "objdata", "listtable", "listoverridetable":
+	case "fonttbl", "colortbl", "stylesheet", "info", "pict", "listtable", "listoverridetable":
 		p.isHidden = true
+	case "objdata":
+		p.isHidden, p.isPartial = true, true
+	case "wmetafile", "emfblip":
+		p.isMetafile = true
+	case "ffl":
+		p.flushText()
+		p.openAside()
+		p.asideCount, p.isInstruction = len(p.asides.open), false
 	case "fldinst", "sp":
 		p.flushText()
 		p.isInstruction = true
@@ -220,7 +240,9 @@ func (p *rtfParser) applyControlWord(word []byte, parameter int) {
 	case "do":
 		p.isHidden = p.isHidden || p.isShapeFallback
 	case "bin":
-		p.takeBytes(parameter)
+		if data := p.takeBytes(parameter); p.isMetafile {
+			p.checkMetafile(bytes.NewReader(data))
+		}
 	case "uc":
 		p.fallbackCount = parameter
 	case "u":
@@ -229,6 +251,8 @@ func (p *rtfParser) applyControlWord(word []byte, parameter int) {
 		if declared := findEncoding(parameter); declared != nil {
 			p.documentEncoding, p.hasDeclaredEncoding = declared, parameter == utf8CodePage
 		}
+	case "mac", "pc", "pca":
+		p.documentEncoding = findEncoding(map[string]int{"mac": 10000, "pc": 437, "pca": 850}[string(word)])
 	case "fcharset":
 		if len(p.fontEncodings) < maxFontCount && (parameter != 0 || !p.hasDeclaredEncoding) {
 			p.fontEncodings[p.font] = findEncoding(codePagesByFontCharset[parameter])
@@ -265,6 +289,12 @@ var (
 
 // findEncoding returns nil for an unknown Windows code page.
 func findEncoding(codePage int) encoding.Encoding {
+	switch codePage {
+	case 437:
+		return charmap.CodePage437
+	case 850:
+		return charmap.CodePage850
+	}
 	name, isListed := charsetsByCodePage[codePage]
 	if !isListed {
 		name = "windows-" + strconv.Itoa(codePage)

@@ -8,8 +8,21 @@ import (
 // maxInstructionBytes exceeds the length of any WordArt text or phonetic guide.
 const maxInstructionBytes = 64 << 10
 
-// rubyField matches the field that puts a phonetic guide above its base text, which is the submatch.
-var rubyField = regexp.MustCompile(`^\s*EQ\s.*\\s\\(?:up|do)\s*\d+\(.*?\)[,;](.*)\)`)
+var (
+	// rubyField matches the field that puts a phonetic guide above its base text. They are the submatches.
+	rubyField   = regexp.MustCompile(`^\s*EQ\s.*\\s\\(?:up|do)\s*\d+\((.*?)\)[,;](.*)\)`)
+	buttonField = regexp.MustCompile(`(?i)^\s*(?:MACRO|GOTO)BUTTON\s+\S+(.*)`)
+)
+
+// writeFieldText writes the displayed text of the fields of Word that have it in their code instead of a result.
+func (e *extractor) writeFieldText(code []byte) {
+	if match := rubyField.FindSubmatch(code); match != nil {
+		e.writeAside(match[1])
+		e.writeBytes(match[2])
+	} else if match := buttonField.FindSubmatch(code); match != nil {
+		e.writeAside(match[1]) // LibreOffice repeats it as the result.
+	}
+}
 
 func (p *rtfParser) writeGroupText(text []byte) {
 	if p.isInstruction {
@@ -19,13 +32,13 @@ func (p *rtfParser) writeGroupText(text []byte) {
 	}
 }
 
-// flushInstruction writes the displayed text of a complete instruction: WordArt, or the base of a phonetic guide.
+// flushInstruction writes the displayed text of a complete instruction: WordArt or a field.
 func (p *rtfParser) flushInstruction() {
 	if text, isWordArt := bytes.CutPrefix(p.instruction, []byte("gtextUNICODE")); isWordArt {
 		p.writeBreak()
 		p.writeAside(text)
-	} else if match := rubyField.FindSubmatch(p.instruction); match != nil {
-		p.writeBytes(match[1])
+	} else {
+		p.writeFieldText(p.instruction)
 	}
 	p.instruction = p.instruction[:0]
 }

@@ -8,6 +8,9 @@ import (
 // maxStyleCount exceeds what Excel allows.
 const maxStyleCount = 1 << 17
 
+// maxFormatCodeBytes bounds the memory of the parsed number formats of a workbook.
+const maxFormatCodeBytes = 1 << 20
+
 // workbook holds the tables to which the cells of an xlsx file refer.
 type workbook struct {
 	*archive
@@ -45,21 +48,25 @@ func (a *archive) writeWorkbook() {
 }
 
 func (w *workbook) readNumberFormats() {
-	customFormats, isInCellStyles := map[int]numberFormat{}, false
+	remainingCodeBytes := maxFormatCodeBytes
+	formatsByID, isInCellStyles := map[int]numberFormat{}, false
 	w.visitTokens("xl/styles.xml", func(token xml.Token) {
 		element, _ := token.(xml.StartElement)
-		if len(customFormats)+len(w.numberFormats) > maxStyleCount {
+		if len(formatsByID)+len(w.numberFormats) > maxStyleCount {
 			return
 		}
 		switch id, _ := strconv.Atoi(getAttribute(element, "numFmtId")); element.Name.Local {
 		case "numFmt":
-			customFormats[id] = parseNumberFormat(getAttribute(element, "formatCode"))
+			if code := getAttribute(element, "formatCode"); w.chargeBytes(&remainingCodeBytes, min(len(code), maxSectionBytes)) {
+				formatsByID[id] = parseNumberFormat(code)
+			}
 		case "cellXfs", "cellStyleXfs":
 			isInCellStyles = element.Name.Local == "cellXfs"
 		case "xf":
-			format, isCustom := customFormats[id]
-			if !isCustom {
+			format, isParsed := formatsByID[id]
+			if !isParsed {
 				format = parseNumberFormat(getBuiltInFormatCode(id))
+				formatsByID[id] = format
 			}
 			if isInCellStyles {
 				w.numberFormats = append(w.numberFormats, format)
@@ -105,6 +112,10 @@ func (w *workbook) writeCell(cell xml.StartElement, value []byte) {
 	if len(value) == 0 {
 		return
 	}
+	var format numberFormat
+	if style, _ := strconv.Atoi(getAttribute(cell, "s")); style >= 0 && style < len(w.numberFormats) {
+		format = w.numberFormats[style]
+	}
 	switch getAttribute(cell, "t") {
 	case "s":
 		index, err := strconv.Atoi(string(value))
@@ -112,17 +123,19 @@ func (w *workbook) writeCell(cell xml.StartElement, value []byte) {
 			w.reason = Damaged
 			return
 		}
-		w.writeBytes(w.sharedText[w.sharedOffsets[index]:w.sharedOffsets[index+1]])
+		w.writeTextCell(format, w.sharedText[w.sharedOffsets[index]:w.sharedOffsets[index+1]])
 	case "b":
 		w.writeString(strconv.FormatBool(value[0] != '0'))
 	case "", "n":
-		var format numberFormat
-		if style, _ := strconv.Atoi(getAttribute(cell, "s")); style >= 0 && style < len(w.numberFormats) {
-			format = w.numberFormats[style]
-		}
-		w.writeString(format.formatNumber(string(value), w.hasEpoch1904))
+		w.writeNumber(format, string(value), w.hasEpoch1904)
 	default:
-		w.writeBytes(value)
+		w.writeTextCell(format, value)
 	}
 	w.writeBreak()
+}
+
+func (w *workbook) writeTextCell(format numberFormat, text []byte) {
+	if w.writeBytes(text); len(format.textDisplay.tokens) > 0 {
+		w.writeDisplayedValue(numberFormat{display: format.textDisplay}, string(text))
+	}
 }

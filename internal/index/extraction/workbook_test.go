@@ -43,7 +43,7 @@ func TestNumbersAreFormattedAsDisplayed(t *testing.T) {
 		{"0.0625", "[mm]:ss", "90:00"},
 		{"0.0625", "[s]", "5400"},
 	} {
-		if actual := parseNumberFormat(test.code).formatNumber(test.stored, false); actual != test.expected {
+		if actual, _ := parseNumberFormat(test.code).formatNumber(test.stored, false); actual != test.expected {
 			t.Errorf("%s with the format %s is %q, expected %q", test.stored, test.code, actual, test.expected)
 		}
 	}
@@ -55,7 +55,8 @@ func TestRoundingEqualsRationalArithmetic(t *testing.T) {
 		stored := fmt.Sprintf("%d.%03de%d", random.IntN(200)-100, random.IntN(1000), random.IntN(16)-8)
 		format := numberFormat{integerDigitCount: 1, decimalDigitCount: random.IntN(6)}
 		rational, _ := new(big.Rat).SetString(stored)
-		if actual, expected := format.formatNumber(stored, false), rational.FloatString(format.decimalDigitCount); actual != expected {
+		expected := rational.FloatString(format.decimalDigitCount)
+		if actual, _ := format.formatNumber(stored, false); actual != expected {
 			t.Fatalf("%s is formatted as %q, expected %q", stored, actual, expected)
 		}
 	}
@@ -74,7 +75,7 @@ func FuzzFormatNumber(f *testing.F) {
 	f.Add("-9.995e-1", "0.00,%")
 	f.Add("1.6875", "[h]:mm")
 	f.Fuzz(func(t *testing.T, stored, code string) {
-		if text := parseNumberFormat(code).formatNumber(stored, false); len(text) > len(stored)+500 {
+		if text, _ := parseNumberFormat(code).formatNumber(stored, false); len(text) > len(stored)+500 {
 			t.Errorf("%q with the format %q has %d bytes, expected at most 500 more than the input", stored, code, len(text))
 		}
 	})

@@ -9,7 +9,9 @@ import (
 // Constants of PDFium's public headers.
 const (
 	formTypeNone, formTypeXFA                          = 0, 2
-	objectImage, objectForm                            = 3, 5
+	objectText, objectImage, objectForm                = 1, 3, 5
+	subtypeNote, subtypeFreeText                       = 1, 3
+	fieldTypeCheckBox, fieldTypeRadioButton            = 2, 3
 	subtypeLink, subtypePopup                          = 2, 16
 	subtypeFileAttachment, subtypeWidget               = 17, 20
 	fieldTypeComboBox, fieldTypeListBox, fieldTypeText = 4, 5, 6
@@ -33,43 +35,43 @@ func (i *instance) openForm(document uint64) uint64 {
 	return i.callFunction("FPDFDOC_InitFormFillEnvironment", document, i.allocateBytes(info))
 }
 
-// hasImage also counts a form XObject, in which some scanners wrap the image.
-func (i *instance) hasImage(page uint64) bool {
-	for index := range uint64(max(0, int32(i.callFunction("FPDFPage_CountObjects", page)))) {
-		if objectType := i.callFunction("FPDFPageObj_GetType", i.callFunction("FPDFPage_GetObject", page, index)); objectType == objectImage || objectType == objectForm {
-			return true
-		}
-	}
-	return false
-}
-
-// readAnnotations sets result.Annotations, and result.HasOmission for an attached file. form is 0 if the file has none.
+// readAnnotations sets result.Annotations, and result.HasOmission for an attached file or an appearance with unread text.
+// form is 0 if the file has none.
 func (i *instance) readAnnotations(form, page uint64, result *Page) {
 	const maxAnnotationBytes = 64 << 20
 	contentsKey, valueKey := i.allocateBytes([]byte("Contents\x00")), i.allocateBytes([]byte("V\x00"))
 	defer i.callFunction("free", contentsKey)
 	defer i.callFunction("free", valueKey)
 	var lines strings.Builder
-	for index := range uint64(max(0, int32(i.callFunction("FPDFPage_GetAnnotCount", page)))) {
+	for index := range i.callForCount("FPDFPage_GetAnnotCount", page) {
 		if lines.Len() > maxAnnotationBytes {
 			result.HasOmission = true
 			break
 		}
 		annotation := i.callFunction("FPDFPage_GetAnnot", page, index)
-		switch i.callFunction("FPDFAnnot_GetSubtype", annotation) {
+		// isComplete is set if line has all words of the appearance.
+		line, isComplete := "", false
+		switch subtype := i.callFunction("FPDFAnnot_GetSubtype", annotation); subtype {
 		case subtypeLink, subtypePopup:
+			isComplete = true
 		case subtypeFileAttachment:
 			result.HasOmission = true
 		case subtypeWidget:
 			switch int32(i.callFunction("FPDFAnnot_GetFormFieldType", form, annotation)) {
 			case fieldTypeComboBox, fieldTypeListBox, fieldTypeText:
-				lines.WriteString(i.readLine("FPDFAnnot_GetFormFieldValue", form, annotation))
+				line = i.readLine("FPDFAnnot_GetFormFieldValue", form, annotation)
 			case -1: // The widget belongs to no form, as after a merge of files.
-				lines.WriteString(i.readLine("FPDFAnnot_GetStringValue", annotation, valueKey))
+				line = i.readLine("FPDFAnnot_GetStringValue", annotation, valueKey)
+			case fieldTypeCheckBox, fieldTypeRadioButton:
+				isComplete = true
 			}
+			isComplete = isComplete || line != ""
 		default:
-			lines.WriteString(i.readLine("FPDFAnnot_GetStringValue", annotation, contentsKey))
+			line = i.readLine("FPDFAnnot_GetStringValue", annotation, contentsKey)
+			isComplete = subtype == subtypeNote || subtype == subtypeFreeText && line != ""
 		}
+		lines.WriteString(line)
+		result.HasOmission = result.HasOmission || !isComplete && i.hasTextInAppearance(annotation)
 		i.callFunction("FPDFPage_CloseAnnot", annotation)
 	}
 	result.Annotations = lines.String()

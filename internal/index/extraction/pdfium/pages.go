@@ -28,6 +28,7 @@ type Budget struct {
 }
 
 // LineEndHyphen stands in the text of a page for a hyphen between letters, and the line break after it.
+// It also replaces a line break that may lie within a rotated word.
 const LineEndHyphen = '\ufffe'
 
 // Page is the text of one page.
@@ -35,7 +36,7 @@ type Page struct {
 	Text string
 	// Annotations has a line for each form value and each comment.
 	Annotations string
-	// HasOmission is set if the page has an image and no text, a right-to-left vowel mark, or mostly characters without a Unicode value. It is also set
+	// HasOmission is set if the page may display words that Text and Annotations lack. It is also set
 	// if the file has attachments or an XFA form, or is encrypted and has an invalid cross-reference table.
 	HasOmission bool
 }
@@ -93,7 +94,7 @@ func (i *instance) visitPages(file []byte, visit func(Page) bool) error {
 		textPage := i.callFunction("FPDFText_LoadPage", page)
 		result := Page{Text: i.readText(textPage)}
 		result.HasOmission = hasOmission || strings.ContainsFunc(result.Text, isRightToLeftMark) || i.hasUnmappedText(textPage) ||
-			strings.TrimSpace(result.Text) == "" && i.hasImage(page)
+			i.isPictureOfText(page, result.Text)
 		if i.readAnnotations(form, page, &result); !visit(result) {
 			return nil
 		}

@@ -3,6 +3,7 @@ package pdfium
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 	"unicode"
 	"unicode/utf16"
 )
@@ -15,6 +16,8 @@ const (
 	// rectangleBytes is the size of an FS_RECTF.
 	rectangleBytes = 16
 )
+
+var lineBreak = []uint16{'\r', '\n'}
 
 // glyph is a character, or half of a surrogate pair, with its box on the page.
 type glyph struct {
@@ -29,6 +32,7 @@ func (i *instance) readText(textPage uint64) string {
 	defer i.callFunction("free", address)
 	var units []uint16
 	var run []glyph
+	var previous glyph
 	var phrase rightToLeftPhrase
 	flushRun := func() {
 		if len(run) == 0 {
@@ -39,7 +43,7 @@ func (i *instance) readText(textPage uint64) string {
 		phrase.addWord(units, start, run)
 		run = run[:0]
 	}
-	for index := range uint64(max(0, int32(i.callFunction("FPDFText_CountChars", textPage)))) {
+	for index := range i.callForCount("FPDFText_CountChars", textPage) {
 		code := rune(i.callFunction("FPDFText_GetUnicode", textPage, index))
 		if code == hyphenCode {
 			code = LineEndHyphen
@@ -56,26 +60,18 @@ func (i *instance) readText(textPage uint64) string {
 				matrix, _ := i.module.Memory().Read(uint32(address), matrixBytes)
 				current.position = getBaselinePosition(current, matrix)
 			}
-			run = append(run, current)
+			if lineEnd := len(units) - len(lineBreak); len(run) == 0 && lineEnd > 0 && units[lineEnd-1] == uint16(previous.code) &&
+				slices.Equal(units[lineEnd:], lineBreak) && i.callFunction("FPDFText_GetMatrix", textPage, index, address) != 0 {
+				if matrix, _ := i.module.Memory().Read(uint32(address), matrixBytes); continuesRotatedWord(previous, current, matrix) {
+					units = append(units[:lineEnd], LineEndHyphen)
+				}
+			}
+			run, previous = append(run, current), current
 		}
 	}
 	flushRun()
 	phrase.restoreWordOrder(units)
 	return string(utf16.Decode(units))
-}
-
-// hasUnmappedText reports whether most of a sample of the characters have no Unicode value, as after the loss of a
-// ToUnicode map. Intact files have a few such characters, mostly mathematical symbols.
-func (i *instance) hasUnmappedText(textPage uint64) bool {
-	const maxSampleCount = 64
-	characterCount := uint64(max(0, int32(i.callFunction("FPDFText_CountChars", textPage))))
-	sampleCount, unmappedCount := min(characterCount, maxSampleCount), uint64(0)
-	for index := range sampleCount {
-		if i.callFunction("FPDFText_HasUnicodeMapError", textPage, index*characterCount/sampleCount) == 1 {
-			unmappedCount++
-		}
-	}
-	return unmappedCount > sampleCount/2
 }
 
 func decodeFloat(encoded []byte) float32 {
