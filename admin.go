@@ -150,6 +150,8 @@ type RecoveryPlan struct {
 	Voters []VoterStatus `json:"voters"`
 	// MissingVoters are those that restarted voters wait for. A reachable one has a damaged log.
 	MissingVoters []uint64 `json:"missing_voters"`
+	// SilentEndpoints are the members and seeds that do not answer. If they run, they may have a leader of their own.
+	SilentEndpoints []string `json:"silent_endpoints"`
 	// RetainedLogIndex is the end of the most recent reachable log. Commits after it would be lost.
 	RetainedLogIndex uint64 `json:"retained_log_index"`
 	// Obstacle says why a forced recovery is unnecessary or cannot work. It is empty if it can.
@@ -187,6 +189,7 @@ func (c *Client) PlanRecovery(ctx context.Context) (*RecoveryPlan, error) {
 	plan := &RecoveryPlan{
 		Leader: response.Leader, MissingVoters: append([]uint64{}, response.MissingVoters...),
 		RetainedLogIndex: response.RetainedLogIndex, Obstacle: response.Obstacle, HasReleaseMismatch: response.HasReleaseMismatch,
+		SilentEndpoints: append([]string{}, response.SilentEndpoints...),
 	}
 	for _, voter := range response.Voters {
 		plan.Voters = append(plan.Voters, VoterStatus{
@@ -198,13 +201,15 @@ func (c *Client) PlanRecovery(ctx context.Context) (*RecoveryPlan, error) {
 
 // ForceRecovery makes the restarted voters continue without plan.MissingVoters. It loses acknowledged
 // commits that only those voters have, and refuses if another voter has gone missing since the plan.
-func (c *Client) ForceRecovery(ctx context.Context, plan *RecoveryPlan) error {
+// stoppedEndpoints are the addresses at which the caller has verified that no node of the cluster runs. The
+// recovery is refused unless they include every node that does not answer.
+func (c *Client) ForceRecovery(ctx context.Context, plan *RecoveryPlan, stoppedEndpoints ...string) error {
 	if plan.Obstacle != "" {
 		return newError(CodeInvalidArgument, "cannot force a recovery: %s", plan.Obstacle)
 	}
 	// A node across a partition refuses the recovery, and its reply would cancel the running one.
 	options := &routing.Options{Gateway: c.recoveryGateway.Load(), IsDecision: true, HedgeDelay: routing.BulkHedgeDelay, ServerWait: recoveryDuration}
-	_, err := sendRequest(ctx, c, options, api.RecoverCluster.Call, &quirev1.RecoverClusterRequest{AbandonedVoters: plan.MissingVoters})
+	_, err := sendRequest(ctx, c, options, api.RecoverCluster.Call, &quirev1.RecoverClusterRequest{AbandonedVoters: plan.MissingVoters, StoppedEndpoints: stoppedEndpoints})
 	if err != nil && options.HasUnknownEffect {
 		return newUnknownChangeError(err)
 	}

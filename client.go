@@ -44,6 +44,8 @@ type Config struct {
 	// popular key. Set it in a few busy clients of a large cluster whose gateways limit the reads.
 	// It has no effect with DisableDiscovery or a token with a prefix. See journal/direct-reads.md.
 	DirectReads bool
+	// Lineage is a result of GetLineage, or empty. The new Client then refuses the nodes that the earlier one would.
+	Lineage string
 	// Dial opens connections. The default uses TCP.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
 }
@@ -109,7 +111,9 @@ func newClient(config Config) (*Client, error) {
 			return nil, newError(CodeInvalidArgument, "Config.CACertificate is invalid: %s", convertError(err).Message)
 		}
 	}
-	client := &Client{
+	var client *Client
+	poolConfig.UpdateHeader = func(header http.Header) { client.router.AddLineageHeader(header) }
+	client = &Client{
 		timeout:      cmp.Or(config.Timeout, defaultTimeout),
 		pinDelay:     cmp.Or(config.PinDelay, defaultPinDelay),
 		pool:         transport.NewPool(poolConfig),
@@ -120,6 +124,7 @@ func newClient(config Config) (*Client, error) {
 	}
 	client.source = client
 	client.router = routing.NewRouter(client.pool, client.tasks, config.Endpoints, client.timeout)
+	client.router.SetLineage(config.Lineage)
 	return client, nil
 }
 
@@ -149,6 +154,10 @@ func (c *Client) Close() error {
 
 // GetEndpoints returns the addresses of the discovered and the configured nodes, for the Config of another Client.
 func (c *Client) GetEndpoints() []string { return c.router.GetAddresses() }
+
+// GetLineage returns an opaque description of the cluster's voters as the Client last saw them, for Config.Lineage.
+// A node that runs on a disk image from before those voters gives the Client ErrUnavailable instead of old data.
+func (c *Client) GetLineage() string { return c.router.GetLineage() }
 
 func (c *Client) openSession(context.Context) (*session, error) {
 	return &session{client: c, gateway: c.router.PickCommitGateway(nil)}, nil

@@ -19,6 +19,8 @@ already caused a refusal. The cost is a restart without an unused address in `--
 
 ## Open
 
+[A later fix](bug-L22-recovery-beside-later-voters.md) makes the operator name each silent node as stopped, and replaced the test below.
+
 Later voters that run behind a partition commit until the first contact, and then [stop with those commits](bug-voters-later-commits-discarded-at-contact.md) (`TestKnownIssueLaterVotersCommitUntilTheyLearnOfARecovery`). No message reaches them, and they may have joined
 after the image, so the recovering side cannot always know of them. Refusing a recovery beside a silent majority was not built: it would also refuse one after the destruction of that majority.
 Without such a seed, the reachable disks and all messages are the same whether the silent nodes are destroyed or commit behind a partition, so no rule can tell the two apart.

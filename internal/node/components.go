@@ -161,7 +161,7 @@ func (n *Node) startComponents(env environment.Environment, fence *membership.Fe
 	n.deferClose(garbage.Close)
 
 	controllerClient := controller.NewClient(env, leader)
-	controllerClient.ServeRecoveries(fence, replica.GetAppliedVersion, heartbeats.HasHeardLeader)
+	controllerClient.ServeRecoveries(fence, replica.GetAppliedVersion, heartbeats.HasHeardLeader, n.discovery.ListSilentSeeds)
 	n.deferClose(fence.Close)
 	n.member.ServeJoins(controllerClient.AdmitNode)
 	isBusy := n.config.IsBusy

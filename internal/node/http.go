@@ -139,13 +139,17 @@ func (n *Node) serveClient(writer http.ResponseWriter, request *http.Request, ha
 	if err != nil {
 		return err
 	}
+	ctx, err := publicapi.WithCallerLineage(auth.WithPrincipal(request.Context(), principal), request.Header)
+	if err != nil {
+		return err
+	}
 	connection := latewrite.GetConnection(request.Context())
 	if err := n.anonymous.Listener.AssignConnection(principal.Validity, connection, principal.AccessKeyID, revokedConnectionTimeout); err != nil {
 		writer.Header().Set("Connection", "close")
 		return err
 	}
 	n.anonymous.RemoveConnection(connection)
-	serveUntilRevoked(principal.Validity, writer, request.WithContext(auth.WithPrincipal(request.Context(), principal)), handler)
+	serveUntilRevoked(principal.Validity, writer, request.WithContext(ctx), handler)
 	return nil
 }
 

@@ -21,37 +21,37 @@ func getUnverifiedRewindName(gap *topologypb.VersionGap) string {
 }
 
 // rewindStorage carries out identity.Rewind before any component runs, and returns the new identity. The
-// voter copies its state from the leader again. The blobs of dropped commits are left to the collection.
+// voter copies its state from the leader again. The previous state stays in the result of preserveHistory.
 func (n *Node) rewindStorage(ctx context.Context, identity *membershippb.Identity) (*membershippb.Identity, error) {
 	env := environment.Environment{
 		NodeID: identity.NodeId, FS: n.config.FS, Disk: n.disk, View: topology.NewView(topology.NewMap(identity.Map)),
 		Logger: n.config.Logger, MemoryBytes: n.config.MemoryBytes, OnFatal: n.recordError,
 	}
-	// The replica may have the only copy of the retained commits above the version of the rewind.
-	shouldPreserve := false
+	preservedPath, err := n.preserveHistory()
+	if err != nil {
+		return nil, fmt.Errorf("preserve the commits that `quire cluster recover` dropped: %w; check the disk and start the node again", err)
+	}
 	for _, gap := range identity.Rewind.Answer.GetMap().GetVersionGaps() {
-		if gap.LastAssigned <= identity.Rewind.Version {
-			continue
-		}
-		if shouldPreserve = true; identity.Rewind.IsUnverified {
+		// The replica may have the only copy of the retained commits above the version of the rewind.
+		if identity.Rewind.IsUnverified && gap.LastAssigned > identity.Rewind.Version {
 			if err := durable.WriteFile(env.FS, n.getPath(getUnverifiedRewindName(gap)), unverifiedRewindFormatVersion, nil); err != nil {
 				return nil, err
 			}
 		}
 	}
-	if err := shard.RewindReplica(ctx, env, n.getPath(shardDirectory), n.getShardOptions(), identity.Rewind.Version, shouldPreserve); err != nil {
+	if err := shard.RewindReplica(ctx, env, n.getPath(shardDirectory), n.getShardOptions(), identity.Rewind.Version, env.FS.PathJoin(preservedPath, shardDirectory)); err != nil {
 		return nil, fmt.Errorf("discard the commits that `quire cluster recover` dropped: %w; if that lasts, empty %s to join as a new member, "+
 			"once `quire cluster status` reports no unavailable data", err, n.config.DataDirectory)
 	}
 	if err := errors.Join(env.FS.RemoveAll(n.getPath(voterDirectory)), env.FS.RemoveAll(n.getPath(indexDirectory)), durable.SyncDirectory(env.FS, n.config.DataDirectory)); err != nil {
 		return nil, err
 	}
-	env.Logger.Warn("discarded what a forced recovery dropped", "version", identity.Rewind.Version)
+	env.Logger.Warn("moved what a forced recovery dropped to another directory", "version", identity.Rewind.Version, "directory", preservedPath)
 	return n.member.FinishRewind(ctx)
 }
 
-// newRewindReporter returns a function that sets NodeReport.RewindProblems without any disk access.
-// The leader discards no retained commit while a node reports one.
+// newRewindReporter returns a function that sets NodeReport.RewindProblems and DroppedHistoryPaths without any disk access.
+// The leader discards no retained commit while a node reports a problem.
 func (n *Node) newRewindReporter(view *topology.View) func(*topologypb.NodeReport) {
 	unrewound := shard.GetUnrewoundDirectory(shardDirectory)
 	hasUnrewoundReplica := n.hasPath(unrewound)
@@ -59,7 +59,9 @@ func (n *Node) newRewindReporter(view *topology.View) func(*topologypb.NodeRepor
 	for _, gap := range view.GetState().Map.VersionGaps {
 		isUnverified[gap.Id] = gap.HasUnconfirmedCommits && n.hasPath(getUnverifiedRewindName(gap))
 	}
+	getDroppedHistories := n.watchDroppedHistories()
 	return func(report *topologypb.NodeReport) {
+		report.DroppedHistoryPaths = getDroppedHistories()
 		for _, gap := range view.GetState().Map.VersionGaps {
 			if gap.HasUnconfirmedCommits && isUnverified[gap.Id] {
 				report.RewindProblems = append(report.RewindProblems, fmt.Sprintf("cannot tell whether it had applied the versions %d to %d that `quire cluster recover` retained; "+

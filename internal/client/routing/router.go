@@ -45,6 +45,8 @@ type Router struct {
 	otherMemberTime atomic.Pointer[time.Time]
 	// fallback is the other member that last answered in place of a failed gateway, or nil.
 	fallback atomic.Pointer[Gateway]
+	// lineage holds the string of GetLineage.
+	lineage atomic.Value
 }
 
 // NewRouter returns a Router whose calls fail after timeout without progress, and end with tasks.
@@ -58,7 +60,7 @@ func NewRouter(pool *transport.Pool, tasks *lifetime.Group, seeds []string, time
 	return r
 }
 
-// Connect waits for an answer of one seed, and then keeps discovering nodes if shouldDiscover.
+// Connect waits for an answer of one seed, and then keeps refreshing the lineage, and the nodes if shouldDiscover.
 func (r *Router) Connect(ctx context.Context, shouldDiscover bool) error {
 	response, err := r.fetchEndpoints(ctx)
 	if errcode.Has(err, errcode.Unauthenticated) && len(r.seeds) > 1 {
@@ -76,11 +78,12 @@ func (r *Router) Connect(ctx context.Context, shouldDiscover bool) error {
 	r.ClusterID = response.ClusterId
 	r.ReadWindowMs.Store(response.ReadWindowMs)
 	r.pool.SetClusterID(response.ClusterId)
+	r.SetLineage(response.Lineage)
 	if shouldDiscover {
 		r.setEndpoints(response.Endpoints)
-		r.tasks.Start(r.runDiscovery)
 		r.tasks.Start(r.runLocation)
 	}
+	r.tasks.Start(func(ctx context.Context) { r.runDiscovery(ctx, shouldDiscover) })
 	return nil
 }
 
@@ -118,11 +121,11 @@ func (r *Router) PickGroupGateway(current *Gateway, groupID uint64) *Gateway {
 }
 
 func (r *Router) fetchEndpoints(ctx context.Context) (*quirev1.GetEndpointsResponse, error) {
-	return Call(ctx, r, &Options{}, api.GetEndpoints.Call, &quirev1.GetEndpointsRequest{})
+	return Call(ctx, r, &Options{}, api.GetEndpoints.Call, &quirev1.GetEndpointsRequest{Lineage: r.GetLineage()})
 }
 
-// runDiscovery refreshes the gateways periodically and on request, until ctx ends.
-func (r *Router) runDiscovery(ctx context.Context) {
+// runDiscovery refreshes the lineage, and the gateways if shouldDiscover, periodically and on request, until ctx ends.
+func (r *Router) runDiscovery(ctx context.Context, shouldDiscover bool) {
 	// A node that has just started does not know the leader yet.
 	r.requestRefresh()
 	for lifetime.Sleep(ctx, minDiscoveryInterval) {
@@ -133,7 +136,9 @@ func (r *Router) runDiscovery(ctx context.Context) {
 		case <-time.After(lifetime.AddJitter(maxDiscoveryInterval)):
 		}
 		if response, err := r.fetchEndpoints(ctx); err == nil {
-			r.setEndpoints(response.Endpoints)
+			if r.SetLineage(response.Lineage); shouldDiscover {
+				r.setEndpoints(response.Endpoints)
+			}
 			r.ReadWindowMs.Store(response.ReadWindowMs)
 		}
 	}

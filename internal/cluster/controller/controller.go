@@ -46,8 +46,6 @@ type Config struct {
 	VerifyAddress func(context.Context, *topologypb.Node) error
 	// ResolveSeeds is that of membership.Member.
 	ResolveSeeds func() []string
-	// ListSilentSeeds is that of membership.Discovery.
-	ListSilentSeeds func() []string
 	// PlanNextMap defaults to placement.PlanNextMap.
 	PlanNextMap func(placement.Input) *topologypb.ClusterMap
 }

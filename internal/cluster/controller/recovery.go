@@ -40,7 +40,7 @@ func (c *Controller) describeVoter(ctx context.Context, request *controllerpb.De
 	status, report := log.GetStatus(), log.GetRecoveryReport()
 	response := &controllerpb.DescribeVoterResponse{
 		LeaderId: status.LeaderID, Voters: status.Voters, WaitReason: status.WaitReason, Applied: heartbeat.GetAppliedPosition(c.config.Machine, log).Encode(),
-		MissingVoters: report.MissingVoters, DormantVoters: report.DormantVoters, RetainedLogIndex: report.RetainedPosition.Index, SilentSeeds: c.config.ListSilentSeeds(),
+		MissingVoters: report.MissingVoters, DormantVoters: report.DormantVoters, RetainedLogIndex: report.RetainedPosition.Index,
 		DamagedVoters: report.DamagedVoters, StoredCommit: topology.CommitPosition{Term: report.StoredCommit.Term, LogIndex: report.StoredCommit.Index}.Encode(),
 	}
 	for _, replica := range report.Replicas {
@@ -53,7 +53,7 @@ func (c *Controller) describeVoter(ctx context.Context, request *controllerpb.De
 
 // ServeRecoveries makes the node report the newest committed state that it has seen, which a forced
 // recovery must retain, and starts fence. getAppliedVersion returns the version of the node's shard replica.
-func (c *Client) ServeRecoveries(fence *membership.Fence, getAppliedVersion func() keyspace.Version, hasHeardLeader func() bool) {
+func (c *Client) ServeRecoveries(fence *membership.Fence, getAppliedVersion func() keyspace.Version, hasHeardLeader func() bool, listSilentSeeds func() []string) {
 	c.fence = fence
 	getSeenState := func(ctx context.Context) (membership.SeenState, error) {
 		view := c.env.View
@@ -68,9 +68,15 @@ func (c *Client) ServeRecoveries(fence *membership.Fence, getAppliedVersion func
 			WatermarkIndex: state.Watermarks.LogIndex, Position: position,
 		}, nil
 	}
-	describeMemberMethod.Handle(c.env.Server, func(ctx context.Context, _ *controllerpb.DescribeMemberRequest) (*controllerpb.DescribeMemberResponse, error) {
+	describeMemberMethod.Handle(c.env.Server, func(ctx context.Context, request *controllerpb.DescribeMemberRequest) (*controllerpb.DescribeMemberResponse, error) {
 		seen, err := getSeenState(ctx)
-		return &controllerpb.DescribeMemberResponse{Version: seen.Version, MapEpoch: seen.MapEpoch, LogIndex: seen.WatermarkIndex, Position: seen.Position.Encode()}, err
+		response := &controllerpb.DescribeMemberResponse{
+			Version: seen.Version, MapEpoch: seen.MapEpoch, LogIndex: seen.WatermarkIndex, Position: seen.Position.Encode(), OtherAddresses: listSilentSeeds(),
+		}
+		if clusterMap := c.env.View.GetState().Map; clusterMap.Epoch > request.KnownMapEpoch {
+			response.OtherAddresses = append(response.OtherAddresses, listAddresses(clusterMap)...)
+		}
+		return response, err
 	})
 	fence.Start(membership.Observer{GetSeenState: getSeenState, HasHeardLeader: hasHeardLeader, ConfirmLeader: func(ctx context.Context) error {
 		_, err := c.leader.BeginReadVersion().WaitForVersion(ctx)
@@ -79,7 +85,7 @@ func (c *Client) ServeRecoveries(fence *membership.Fence, getAppliedVersion func
 }
 
 // RecoverCluster describes the voters, and forces their recovery if request abandons every voter that
-// they wait for.
+// they wait for and names every silent node as stopped.
 func (c *Client) RecoverCluster(ctx context.Context, request *quirev1.RecoverClusterRequest) (*quirev1.RecoverClusterResponse, error) {
 	plan := c.planRecovery(ctx)
 	if err := c.env.Peers.CheckReleases(c.env.View.GetState().Map.GetVoterIDs()); err != nil && plan.Leader == 0 {
@@ -100,6 +106,10 @@ func (c *Client) RecoverCluster(ctx context.Context, request *quirev1.RecoverClu
 	}
 	if slices.ContainsFunc(plan.MissingVoters, func(id uint64) bool { return !slices.Contains(request.AbandonedVoters, id) }) {
 		return nil, errcode.New(errcode.InvalidArgument, "voters %v are missing now, but the request abandons only %v", plan.MissingVoters, request.AbandonedVoters)
+	}
+	if addresses := slices.DeleteFunc(slices.Clone(plan.SilentEndpoints), func(address string) bool { return slices.Contains(request.StoppedEndpoints, address) }); len(addresses) > 0 {
+		return nil, errcode.New(errcode.InvalidArgument, "cannot force a recovery: the nodes at %v do not answer, and may still commit behind a partition; "+
+			"start or reconnect them, or stop them and name them as stopped", addresses)
 	}
 	if err := c.forceRecovery(ctx, plan); err != nil {
 		return nil, errcode.New(errcode.OutcomeUnknown, "the forced recovery was interrupted: %s", errcode.From(err).Message)

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync"
-	"time"
 
 	"github.com/palisade-docs/quire/internal/cluster/controller/controllerpb"
 	"github.com/palisade-docs/quire/internal/cluster/membership"
@@ -14,9 +12,6 @@ import (
 	"github.com/palisade-docs/quire/internal/ordering/consensus"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
-
-// describeTimeout is short, since the voters that matter here are those that do not answer.
-const describeTimeout = time.Second
 
 // recoveryPlan is what the answers of the members say about a forced recovery.
 type recoveryPlan struct {
@@ -29,43 +24,15 @@ type recoveryPlan struct {
 	lostIDs []topology.NodeID
 }
 
-// describeMembers returns the answers of the voters and of the members, by node id.
-func (c *Client) describeMembers(ctx context.Context, clusterMap *topology.Map) (map[topology.NodeID]*controllerpb.DescribeVoterResponse, map[topology.NodeID]membership.SeenState) {
-	ctx, cancel := context.WithTimeout(ctx, describeTimeout)
-	defer cancel()
-	voters, members := map[topology.NodeID]*controllerpb.DescribeVoterResponse{}, map[topology.NodeID]membership.SeenState{}
-	var mutex sync.Mutex
-	var calls sync.WaitGroup
-	for _, member := range clusterMap.Nodes {
-		calls.Go(func() {
-			peer := c.env.Peers.GetPeer(member.Id)
-			state, err := describeMemberMethod.Call(ctx, peer, &controllerpb.DescribeMemberRequest{})
-			var voter *controllerpb.DescribeVoterResponse
-			if err == nil && member.IsVoter {
-				voter, _ = describeVoterMethod.Call(ctx, peer, &controllerpb.DescribeVoterRequest{})
-			}
-			mutex.Lock()
-			defer mutex.Unlock()
-			if err == nil {
-				voters[member.Id] = voter
-				members[member.Id] = membership.SeenState{
-					Version: state.Version, MapEpoch: state.MapEpoch, WatermarkIndex: state.LogIndex, Position: topology.DecodeCommitPosition(state.Position),
-				}
-			}
-		})
-	}
-	calls.Wait()
-	return voters, members
-}
-
 func getLastPosition(answer *controllerpb.DescribeVoterResponse) consensus.LogPosition {
 	return consensus.LogPosition{Term: answer.GetLastLogTerm(), Index: answer.GetLastLogIndex()}
 }
 
 func (c *Client) planRecovery(ctx context.Context) *recoveryPlan {
 	clusterMap := c.env.View.GetState().Map
-	voters, members := c.describeMembers(ctx, clusterMap)
-	plan := &recoveryPlan{RecoverClusterResponse: &quirev1.RecoverClusterResponse{}, memberIDs: slices.Sorted(maps.Keys(members))}
+	survey := c.surveyMembers(ctx, clusterMap)
+	voters, members := survey.voters, survey.members
+	plan := &recoveryPlan{RecoverClusterResponse: &quirev1.RecoverClusterResponse{SilentEndpoints: survey.silentAddresses}, memberIDs: slices.Sorted(maps.Keys(members))}
 	configuration := clusterMap.GetVoterIDs()
 	var newest *controllerpb.DescribeVoterResponse
 	for _, id := range configuration {
@@ -99,13 +66,6 @@ func (c *Client) planRecovery(ctx context.Context) *recoveryPlan {
 	plan.MissingVoters = slices.Compact(slices.Sorted(slices.Values(append(plan.MissingVoters, plan.lostIDs...))))
 	if plan.Obstacle = findRecoveryObstacle(plan.RecoverClusterResponse, configuration, slices.Clone(plan.voterIDs)); plan.Obstacle != "" {
 		return plan
-	}
-	for _, id := range plan.voterIDs {
-		if seeds := voters[id].SilentSeeds; len(seeds) > 0 {
-			plan.Obstacle = fmt.Sprintf("the seeds %v of voter %d do not answer, and may be later voters that still commit; start or reconnect them, "+
-				"or if they are not running nodes of this cluster, restart that voter without them in --join", seeds, id)
-			return plan
-		}
 	}
 	// A learner cannot be elected, so its log is not retained.
 	var last consensus.LogPosition

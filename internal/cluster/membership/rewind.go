@@ -97,6 +97,19 @@ func (f *Fence) saveTermEnds(context.Context) {
 	}
 }
 
+// GetHistoryName returns a file name component that identifies the state which a pending Rewind replaces.
+func (m *Member) GetHistoryName() string {
+	identity := m.getIdentity()
+	return fmt.Sprintf("%016x-%d", sumRecoveryIDs(&membershippb.Recoveries{Recoveries: identity.Recoveries}), identity.Map.Epoch)
+}
+
+// ExportIdentity durably writes the node's identity, without its pending Rewind, into directory.
+func (m *Member) ExportIdentity(directory string) error {
+	identity := m.getIdentity().CloneVT()
+	identity.Rewind = nil
+	return writeIdentity(m.config.FS, directory, identity, m.GetSupport().Min)
+}
+
 // FinishRewind adopts the recoveries and the map of the identity's Rewind, and returns the new identity. The
 // caller has discarded the node's state above the version of the Rewind. A node whose join was dropped first joins under a new id.
 func (m *Member) FinishRewind(ctx context.Context) (*membershippb.Identity, error) {

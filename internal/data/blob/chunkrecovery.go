@@ -8,13 +8,16 @@ import (
 	"io/fs"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/palisade-docs/quire/internal/cluster/environment"
 	"github.com/palisade-docs/quire/internal/storage/durable"
 	"github.com/palisade-docs/quire/internal/storage/wal"
 )
 
 const (
-	packBytes = 64 << 20
+	packDirectory = "packs"
+	packBytes     = 64 << 20
 	// packsPerIndexFlush bounds the replay after a crash when chunks are too large to fill a memtable.
 	packsPerIndexFlush = 8
 	// indexBatchEntries bounds the rows that one index write changes.
@@ -25,6 +28,12 @@ const (
 	closedCheckpointFileName      = "closed-checkpoint"
 	closedCheckpointFormatVersion = 1
 )
+
+// IsPackFile reports whether path, in the directory of a closed Holder, is a pack. Packs are not recycled, and each
+// start begins a new one, so two directories may share such a file.
+func IsPackFile(fileSystem vfs.FS, path string) bool {
+	return fileSystem.PathBase(fileSystem.PathDir(path)) == packDirectory && wal.IsSegmentFile(path)
+}
 
 // chunkListener receives the damage that a chunkStore finds. None of its functions may block.
 type chunkListener struct {
@@ -92,7 +101,7 @@ func (s *chunkStore) replayPacks(onDamage func(uint64, error)) error {
 		return fmt.Errorf("the index is at pack %d, but was closed at pack %d", checkpoint, closedCheckpoint)
 	}
 	options := wal.Options{
-		FS: s.env.FS, Directory: s.env.FS.PathJoin(s.directory, "packs"), SegmentBytes: packBytes,
+		FS: s.env.FS, Directory: s.env.FS.PathJoin(s.directory, packDirectory), SegmentBytes: packBytes,
 		ReplayFrom: checkpoint, Salvage: true, ShouldPace: s.env.Background.IsServingCommits, IsSoleCopy: func() bool { return mayHoldSoleCopy(s.env) },
 		OnSkippedRecord: s.unindexed.addSkippedRecord,
 		OnDamage: func(pack uint64, err error) {

@@ -3,7 +3,6 @@ package shard
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io/fs"
 	"slices"
 
@@ -16,15 +15,14 @@ import (
 
 // Suffixes of a replica's directory during RewindReplica.
 const (
-	rewoundSuffix   = ".rewound"
-	droppedSuffix   = ".dropped"
-	preservedSuffix = ".before-rewind-"
+	rewoundSuffix = ".rewound"
+	droppedSuffix = ".dropped"
 )
 
 // RewindReplica replaces the closed replica in directory by its state at version, without a change journal and
-// without the ranges that no longer have that state. The caller repeats it after a crash. With shouldPreserve, or
-// if a range is omitted, the replaced files stay beside directory.
-func RewindReplica(ctx context.Context, env environment.Environment, directory string, options Options, version keyspace.Version, shouldPreserve bool) error {
+// without the ranges that no longer have that state. The caller repeats it after a crash. The replaced files
+// move to preservedDirectory, whose parent exists.
+func RewindReplica(ctx context.Context, env environment.Environment, directory string, options Options, version keyspace.Version, preservedDirectory string) error {
 	rewound, dropped := directory+rewoundSuffix, directory+droppedSuffix
 	// The directory is missing only between the two renames.
 	if _, err := env.FS.Stat(directory); !errors.Is(err, fs.ErrNotExist) {
@@ -41,12 +39,12 @@ func RewindReplica(ctx context.Context, env environment.Environment, directory s
 		if err := errors.Join(source.copyStore(ctx, rewound, kept, reachedVersion), source.closeFiles()); err != nil {
 			return err
 		}
-		replaced := dropped
 		if len(kept) < len(state.held) {
-			replaced = GetUnrewoundDirectory(directory)
-		} else if shouldPreserve {
-			replaced = fmt.Sprint(directory, preservedSuffix, version)
+			if err := durable.MakeDirectory(env.FS, GetUnrewoundDirectory(directory)); err != nil {
+				return err
+			}
 		}
+		replaced := preservedDirectory
 		// A repetition must not replace the original files by rewound ones.
 		if _, err := env.FS.Stat(replaced); err == nil {
 			replaced = dropped
@@ -61,7 +59,7 @@ func RewindReplica(ctx context.Context, env environment.Environment, directory s
 	return env.FS.RemoveAll(dropped)
 }
 
-// GetUnrewoundDirectory returns where RewindReplica leaves the replica of directory if it has omitted a range.
+// GetUnrewoundDirectory returns the marker that RewindReplica creates if it omits a range of the replica in directory.
 func GetUnrewoundDirectory(directory string) string { return directory + ".unrewound" }
 
 // copyStore writes ranges through version to a new replica in directory.

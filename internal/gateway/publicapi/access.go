@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/rpc/api"
 	"github.com/palisade-docs/quire/internal/rpc/auth"
 )
 
@@ -66,8 +67,11 @@ func (s *Server) CheckReadiness(ctx context.Context) error {
 // guardHandler returns handler behind the rule of its method. Every call of every protocol passes
 // through the result. A framed connection is authenticated once, so each call checks for revocation.
 func guardHandler[Request, Response any](s *Server, methodName string, handler handlerFunc[Request, Response]) handlerFunc[Request, Response] {
-	methodRule := getRule(methodName)
+	methodRule, isRecovery := getRule(methodName), methodName == api.RecoverCluster.GetName()
 	return func(ctx context.Context, request *Request) (*Response, error) {
+		if err := s.checkCallerLineage(ctx); err != nil && !isRecovery {
+			return nil, err
+		}
 		principal, _ := auth.GetPrincipal(ctx)
 		if principal.IsRoot() {
 			return handler(ctx, request)

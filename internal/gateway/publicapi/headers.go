@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/rpc/api"
 )
 
 // significantHeaderPrefixes match the headers that change the meaning of a plain HTTP call.
@@ -27,7 +28,7 @@ var supportedHeaders = map[string][]string{
 }
 
 // singleValueHeaders are those of which a call reads only the first value.
-var singleValueHeaders = []string{"Content-Type", "Content-Encoding", "Range", "If-Range", sha256Header}
+var singleValueHeaders = []string{"Content-Type", "Content-Encoding", "Range", "If-Range", sha256Header, api.LineageHeader}
 
 // validateHeaders refuses the input that the method of request would ignore.
 func validateHeaders(request *http.Request) error {
@@ -38,7 +39,7 @@ func validateHeaders(request *http.Request) error {
 	for name, values := range request.Header {
 		isSignificant := slices.ContainsFunc(significantHeaderPrefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
 		switch {
-		case isSignificant && !slices.Contains(supported, name):
+		case isSignificant && name != api.LineageHeader && !slices.Contains(supported, name):
 			return errcode.New(errcode.InvalidArgument, "header %.40s is not supported; %s takes %s", name, request.Method, strings.Join(supported, ", "))
 		case len(values) > 1 && slices.Contains(singleValueHeaders, name):
 			return errcode.New(errcode.InvalidArgument, "header %s has %d values; expected one", name, len(values))

@@ -73,7 +73,7 @@ func TestEveryTextFieldOfAnObjectRequestIsReviewed(t *testing.T) {
 		UnpinSnapshotRequest.pin_id Put.upload_handle ReadBodyRequest.upload_handle UploadPartRequest.previous_part
 		FinishUploadRequest.parts RenewUploadRequest.handle_or_part`)
 	content := strings.Fields(`Put.body Put.content_type Put.expected_sha256 UploadPartRequest.data UploadPartRequest.sha256_state
-		FinishUploadRequest.expected_sha256 Attributes.content_type`)
+		FinishUploadRequest.expected_sha256 Attributes.content_type GetEndpointsRequest.lineage`)
 	refusedForAPrefix := []string{"ResolveVersionsRequest.keys", "ExportOutcomesRequest.cursor", "ImportOutcomesRequest.page", "SetRestoreFenceRequest.prefix", "SetRestoreFenceRequest.source"}
 	reviewed := slices.Concat(refusedForAPrefix, confined, boundedByConfinedField, scopedToPrincipal, content)
 	for name, method := range listMethods() {

@@ -191,9 +191,17 @@ func routeMethod[Request, Response any, RequestPointer transport.MessagePointer[
 	})
 }
 
-func (b *Backend) getEndpoints(context.Context, *quirev1.GetEndpointsRequest) (*quirev1.GetEndpointsResponse, error) {
+func (b *Backend) getEndpoints(_ context.Context, request *quirev1.GetEndpointsRequest) (*quirev1.GetEndpointsResponse, error) {
 	state := b.View.GetState()
-	response := &quirev1.GetEndpointsResponse{ClusterId: state.Map.ClusterId, ReadWindowMs: state.Map.Settings.GetReadWindowMs()}
+	// The lineage of the caller's connection may be older.
+	seen, err := topology.DecodeClientLineage(request.Lineage)
+	if err == nil {
+		err = b.checkLineage(state.Map, seen)
+	}
+	if err != nil {
+		return nil, err
+	}
+	response := &quirev1.GetEndpointsResponse{ClusterId: state.Map.ClusterId, ReadWindowMs: state.Map.Settings.GetReadWindowMs(), Lineage: topology.EncodeClientLineage(state.Map.ClusterMap)}
 	for _, node := range state.Map.Nodes {
 		response.Endpoints = append(response.Endpoints, &quirev1.Endpoint{
 			NodeId: node.Id, Address: node.Address, IsCommitGateway: node.IsCommitGateway, IsDown: state.IsDown(node.Id),

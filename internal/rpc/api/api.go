@@ -65,3 +65,6 @@ var (
 	DropIndexes    = transport.NewMethod[quirev1.DropIndexesRequest, quirev1.DropIndexesResponse](searchService+"DropIndexes", transport.LaneRead)
 	RebuildIndexes = transport.NewMethod[quirev1.RebuildIndexesRequest, quirev1.RebuildIndexesResponse](searchService+"RebuildIndexes", transport.LaneRead)
 )
+
+// LineageHeader carries the GetEndpointsResponse.Lineage that the caller has seen.
+const LineageHeader = "Quire-Lineage"

@@ -49,6 +49,9 @@ func Open(options Options, replay func(position Position, payload []byte) error)
 	return l, nil
 }
 
+// IsSegmentFile reports whether path, in the directory of a log, is a segment.
+func IsSegmentFile(path string) bool { return strings.HasSuffix(path, segmentSuffix) }
+
 // listFiles collects the spare files and returns the segment numbers in ascending order.
 func (l *Log) listFiles() ([]uint64, error) {
 	fs, directory := l.options.FS, l.options.Directory

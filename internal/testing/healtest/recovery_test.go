@@ -96,7 +96,7 @@ func (f *unrecordedFixture) forceRecovery(indexes ...int) {
 	admin := f.Connect(indexes...)
 	plan, err := admin.PlanRecovery(f.t.Context())
 	if err == nil {
-		err = admin.ForceRecovery(f.t.Context(), plan)
+		err = admin.ForceRecovery(f.t.Context(), plan, plan.SilentEndpoints...)
 	}
 	if err != nil {
 		f.t.Fatalf("the forced recovery with plan %+v failed: %v", plan, err)

@@ -44,7 +44,7 @@ func TestCutOffVoterDoesNotDecideAForcedRecovery(t *testing.T) {
 						f.Kill(coordinator)
 					})
 				}
-				if err := admin.ForceRecovery(t.Context(), plan); !errors.Is(err, expected) {
+				if err := admin.ForceRecovery(t.Context(), plan, plan.SilentEndpoints...); !errors.Is(err, expected) {
 					t.Fatalf("the forced recovery returned %v, expected %v", err, expected)
 				}
 				if !isCoordinatorKilled {

@@ -19,7 +19,7 @@ func (f *unrecordedFixture) startRecovery(ctx context.Context, index int) <-chan
 		f.t.Fatalf("node %d returned the recovery plan %+v and the error %v, expected no obstacle", index, plan, err)
 	}
 	result := make(chan error, 1)
-	go func() { result <- admin.ForceRecovery(ctx, plan) }()
+	go func() { result <- admin.ForceRecovery(ctx, plan, plan.SilentEndpoints...) }()
 	return result
 }
 

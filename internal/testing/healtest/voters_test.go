@@ -49,7 +49,7 @@ func TestNoMajorityForgetsACommit(t *testing.T) {
 					f.requireRefusal(failoverTimeout, keeper)
 					plan, err := f.admin.PlanRecovery(f.t.Context())
 					f.requireNoError(err)
-					f.requireNoError(f.admin.ForceRecovery(f.t.Context(), plan))
+					f.requireNoError(f.admin.ForceRecovery(f.t.Context(), plan, plan.SilentEndpoints...))
 					f.forcedRecoveryCount++
 				}
 				f.requireMarker(2*failoverTimeout, m)
@@ -63,7 +63,7 @@ func TestNoMajorityForgetsACommit(t *testing.T) {
 func TestForcedRecoveryEndsTheWaitForADeadVoter(t *testing.T) {
 	runScenario(t, scenarioOptions{nodeCount: 3}, func(t *testing.T, f *fixture) {
 		plan, err := f.admin.PlanRecovery(t.Context())
-		if f.requireNoError(err); plan.Leader == 0 || !errors.Is(f.admin.ForceRecovery(t.Context(), plan), quire.ErrInvalidArgument) {
+		if f.requireNoError(err); plan.Leader == 0 || !errors.Is(f.admin.ForceRecovery(t.Context(), plan, plan.SilentEndpoints...), quire.ErrInvalidArgument) {
 			t.Fatalf("a cluster with a leader accepted plan %+v", plan)
 		}
 		deadID := f.findMember(f.getStatus(), 2).ID
@@ -90,7 +90,7 @@ func TestForcedRecoveryEndsTheWaitForADeadVoter(t *testing.T) {
 		if err := f.admin.ForceRecovery(t.Context(), &quire.RecoveryPlan{MissingVoters: []uint64{99}}); !errors.Is(err, quire.ErrInvalidArgument) {
 			t.Errorf("a plan for other voters returned %v", err)
 		}
-		f.requireNoError(f.admin.ForceRecovery(t.Context(), plan))
+		f.requireNoError(f.admin.ForceRecovery(t.Context(), plan, plan.SilentEndpoints...))
 		f.forcedRecoveryCount++
 		f.requireMarker(failoverTimeout, m)
 		f.replaceNodes(2)
@@ -126,7 +126,7 @@ func TestForcedRecoveryRefusesToDropAppliedCommits(t *testing.T) {
 				if f.requireNoError(err); !strings.Contains(plan.Obstacle, "have seen committed entries") {
 					t.Errorf("got plan %+v, expected an obstacle that names the nodes with version %d", plan, m.version)
 				}
-				if err := f.admin.ForceRecovery(t.Context(), plan); !errors.Is(err, quire.ErrInvalidArgument) {
+				if err := f.admin.ForceRecovery(t.Context(), plan, plan.SilentEndpoints...); !errors.Is(err, quire.ErrInvalidArgument) {
 					t.Fatalf("the forced recovery returned %v, expected a refusal", err)
 				}
 				f.Restart(keeper)

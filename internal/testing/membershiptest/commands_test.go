@@ -97,7 +97,7 @@ func TestForcedRecoveryContinuesWithHalfOfTheVoters(t *testing.T) {
 				time.Sleep(5 * time.Second)
 				plan, err := admin.PlanRecovery(t.Context())
 				f.requireNoError(err)
-				f.requireNoError(admin.ForceRecovery(t.Context(), plan))
+				f.requireNoError(admin.ForceRecovery(t.Context(), plan, plan.SilentEndpoints...))
 				f.waitUntilSettled(voterCount + 1)
 				f.requireObjects()
 			})

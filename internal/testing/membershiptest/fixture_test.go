@@ -155,7 +155,7 @@ func (f *fixture) forceRecovery(indexes ...int) {
 	admin := f.Connect(indexes...)
 	plan, err := admin.PlanRecovery(f.t.Context())
 	f.requireNoError(err)
-	f.requireNoError(admin.ForceRecovery(f.t.Context(), plan))
+	f.requireNoError(admin.ForceRecovery(f.t.Context(), plan, plan.SilentEndpoints...))
 }
 
 // retryUntilSuccess repeats operation every second, and fails the test unless it succeeds within recoveryTimeout.

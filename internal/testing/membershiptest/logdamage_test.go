@@ -181,7 +181,7 @@ func TestForcedRecoveryKeepsCommitsThatADamagedLogProves(t *testing.T) {
 		for _, expected := range []string{"start it on its current disk", "on their current disks"} {
 			plan, err := admin.PlanRecovery(t.Context())
 			f.requireNoError(err)
-			f.requireRefusal(admin.ForceRecovery(t.Context(), plan), expected)
+			f.requireRefusal(admin.ForceRecovery(t.Context(), plan, plan.SilentEndpoints...), expected)
 			f.Kill(indexes[1])
 			time.Sleep(5 * time.Second)
 		}

@@ -97,7 +97,7 @@ func TestReturningVoterRevokesUnfinishedRecovery(t *testing.T) {
 				var recovery errgroup.Group
 				ctx, cancel := context.WithCancel(t.Context())
 				defer cancel()
-				recovery.Go(func() error { return admin.ForceRecovery(ctx, plan) })
+				recovery.Go(func() error { return admin.ForceRecovery(ctx, plan, plan.SilentEndpoints...) })
 				if time.Sleep(100 * time.Millisecond); isInterrupted {
 					cancel()
 					f.CutPower(laggingIndex)
@@ -190,7 +190,7 @@ func TestUnfinishedRecoveryIsRevokedWithoutALostVoter(t *testing.T) {
 		f.requireNoError(err)
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 		defer cancel()
-		if admin.ForceRecovery(ctx, plan) == nil {
+		if admin.ForceRecovery(ctx, plan, plan.SilentEndpoints...) == nil {
 			t.Fatal("the recovery ended before its interruption")
 		}
 		f.WipeDisk(revertedIndex)
@@ -287,7 +287,7 @@ func TestVoterRejoinsAfterItsRevocationWasOvertaken(t *testing.T) {
 		f.requireNoError(err)
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 		defer cancel()
-		if admin.ForceRecovery(ctx, plan) == nil {
+		if admin.ForceRecovery(ctx, plan, plan.SilentEndpoints...) == nil {
 			t.Fatal("the recovery ended before its interruption")
 		}
 		f.Restart(holderIndex)

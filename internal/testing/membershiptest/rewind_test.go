@@ -204,7 +204,7 @@ func TestRecoveryAfterAPowerCutDuringAJoin(t *testing.T) {
 			if err != nil || plan.Leader != 0 {
 				return err
 			}
-			return client.ForceRecovery(t.Context(), plan)
+			return client.ForceRecovery(t.Context(), plan, plan.SilentEndpoints...)
 		})
 		f.requireCommit(client)
 	})
@@ -291,7 +291,10 @@ func TestRewindPreservesAReplicaThatMayHaveRetainedCommits(t *testing.T) {
 	runRecoveryWithAnUncommittedEntry(t, func(t *testing.T, f *fixture, _ *quire.Client) {
 		for _, index := range []int{3, 4, 5} {
 			names, err := f.GetFS(index).List(testcluster.DataDirectory)
-			if !slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, "shard.before-rewind-") }) {
+			if !slices.ContainsFunc(names, func(name string) bool {
+				_, err := f.GetFS(index).Stat(path.Join(testcluster.DataDirectory, name, "shard"))
+				return strings.HasPrefix(name, "dropped-history-") && err == nil
+			}) {
 				t.Errorf("node %d has the files %q (error %v), expected its previous replica too", index, names, err)
 			}
 		}

@@ -12,13 +12,21 @@ import (
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/node"
-	"github.com/palisade-docs/quire/internal/testing/knownissue"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
 // runRecoveryBesideLaterVoters forces the recovery of two nodes whose votes the dropped history has moved. The others are a
-// quorum, and are still cut off when test runs. With isOutage they are stopped too.
+// quorum, and are still cut off when test runs. Without isOutage they run, although the operator has named them as stopped.
 func runRecoveryBesideLaterVoters(t *testing.T, isOutage bool, test func(f *fixture, others []int)) {
+	runImagesBesideLaterVoters(t, isOutage, func(f *fixture, recovered, others []int) {
+		f.forceRecovery(recovered[0])
+		time.Sleep(3 * time.Second)
+		test(f, others)
+	})
+}
+
+// runImagesBesideLaterVoters runs test just before that recovery.
+func runImagesBesideLaterVoters(t *testing.T, isOutage bool, test func(f *fixture, recovered, others []int)) {
 	options := testcluster.Options{NodeCount: 5, Init: quire.InitOptions{FaultTolerance: new(1), RepairDelay: 3 * time.Second}}
 	runCluster(t, options, func(t *testing.T, f *fixture) {
 		f.waitUntilSettled(5)
@@ -43,9 +51,7 @@ func runRecoveryBesideLaterVoters(t *testing.T, isOutage bool, test func(f *fixt
 		f.Partition(recovered, others)
 		f.ReplaceDisk(recovered[1], image)
 		f.restartNodes(recovered...)
-		f.forceRecovery(recovered[0])
-		time.Sleep(3 * time.Second)
-		test(f, others)
+		test(f, recovered, others)
 	})
 }
 
@@ -332,19 +338,29 @@ func TestRecoveryIsRefusedWhileAnUnknownSeedIsSilent(t *testing.T) {
 		admin := f.Connect(0)
 		plan, err := admin.PlanRecovery(t.Context())
 		f.requireNoError(err)
-		f.requireRefusal(admin.ForceRecovery(t.Context(), plan), laterAddress)
-		hasLaterSeed = false
-		f.Restart(1)
-		f.forceRecovery(0)
+		f.requireRefusal(admin.ForceRecovery(t.Context(), plan, f.GetAddress(2)), laterAddress)
+		f.requireNoError(admin.ForceRecovery(t.Context(), plan, f.GetAddress(2), laterAddress))
 		f.requireCommit(admin)
 	})
 }
 
-func TestKnownIssueLaterVotersCommitUntilTheyLearnOfARecovery(t *testing.T) {
-	knownissue.ExpectFailure(t, "expected unavailable")
-	runRecoveryBesideLaterVoters(t, false, func(f *fixture, others []int) {
-		if err := f.putObject(f.Connect(others...)); !errors.Is(err, quire.ErrUnavailable) {
-			f.t.Errorf("a put into the dropped history returned %v, expected unavailable", err)
+func TestRecoveryIsRefusedUntilEverySilentMemberIsNamedAsStopped(t *testing.T) {
+	runImagesBesideLaterVoters(t, false, func(f *fixture, recovered, others []int) {
+		time.Sleep(5 * time.Second)
+		admin := f.Connect(recovered[0])
+		plan, err := admin.PlanRecovery(f.t.Context())
+		f.requireNoError(err)
+		f.requireRefusal(admin.ForceRecovery(f.t.Context(), plan), "name them as stopped")
+		for _, index := range others {
+			named := slices.DeleteFunc(slices.Clone(plan.SilentEndpoints), func(endpoint string) bool { return endpoint == f.GetAddress(index) })
+			f.requireRefusal(admin.ForceRecovery(f.t.Context(), plan, named...), fmt.Sprintf("[%s]", f.GetAddress(index)))
 		}
+		f.requireCommit(f.Connect(others...))
+		if err := f.putObject(admin); !errors.Is(err, quire.ErrUnavailable) {
+			f.t.Errorf("a put through the nodes on old disks returned %v, expected unavailable", err)
+		}
+		f.Heal()
+		f.waitUntilSettled(5)
+		f.requireObjects()
 	})
 }

@@ -54,8 +54,10 @@ func TestRecoverAsksBeforeItActs(t *testing.T) {
 		text := runCommand(t, "cluster", "status", endpointFlag, "--timeout", "1500ms").stderr
 		return strings.Contains(text, "does not answer") && strings.Contains(text, "run `quire cluster recover`")
 	})
-	requireContains(t, runCommandWithInput(t, "no\n", "cluster", "recover", endpointFlag).requireExitCode(4).stderr, "are lost for good", "not confirmed")
+	stoppedEndpoint := cluster.GetEndpoints()[2]
+	requireContains(t, runCommand(t, "cluster", "recover", endpointFlag, "--yes").requireExitCode(4).stderr, "--stopped "+stoppedEndpoint)
+	requireContains(t, runCommandWithInput(t, "no\n", "cluster", "recover", endpointFlag, "--stopped", stoppedEndpoint).requireExitCode(4).stderr, "are dropped", "not confirmed")
 	runCommand(t, "get", "key", endpointFlag, "--timeout", "500ms").requireExitCode(4)
-	requireContains(t, runCommandWithInput(t, "yes\n", "cluster", "recover", endpointFlag).requireExitCode(0).stdout, "is the leader")
+	requireContains(t, runCommandWithInput(t, "yes\n", "cluster", "recover", endpointFlag, "--stopped", stoppedEndpoint).requireExitCode(0).stdout, "is the leader")
 	requireEqual(t, "body", getText(t, "key", endpointFlag), "body")
 }

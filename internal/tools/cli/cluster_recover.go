@@ -21,10 +21,13 @@ func (inv *invocation) newRecoverCommand() *cobra.Command {
 		Long: `Make restarted voters continue without the voters that will not return.
 
 A voter cannot tell its disk from an older copy of that disk. After a restart it therefore waits for a
-leader or for all other voters. This command ends that wait. It says what may be lost, and asks first.`,
+leader or for all other voters. This command ends that wait. It says what may be lost, and asks first.
+
+Nodes that do not answer may still commit behind a partition. Make sure that each is stopped, and name it in --stopped.`,
 		Args: expectArguments(),
 	}
 	isConfirmed := command.Flags().Bool("yes", false, "do not ask for confirmation")
+	stoppedEndpoints := command.Flags().StringSlice("stopped", nil, "the silent nodes that are verified to be stopped, `HOST:PORT[,...]`")
 	inv.setClientAction(command, func(ctx context.Context, client *quire.Client, _ []string) error {
 		plan, err := client.PlanRecovery(ctx)
 		if err != nil {
@@ -33,16 +36,20 @@ leader or for all other voters. This command ends that wait. It says what may be
 		if plan.Obstacle != "" {
 			return errcode.New(errcode.InvalidArgument, "cannot force a recovery: %s", plan.Obstacle)
 		}
+		if endpoints := slices.DeleteFunc(slices.Clone(plan.SilentEndpoints), func(endpoint string) bool { return slices.Contains(*stoppedEndpoints, endpoint) }); len(endpoints) > 0 {
+			return addHint(errcode.New(errcode.InvalidArgument, "cannot force a recovery: the nodes at %v do not answer, and may still commit behind a partition", endpoints),
+				"Start or reconnect them. Otherwise make sure that they stay stopped until the cluster has a leader, and pass --stopped %s.", strings.Join(plan.SilentEndpoints, ","))
+		}
 		fmt.Fprintf(inv.stderr, "%s\nThe cluster would continue without voters %v, from log index %d.\n"+
-			"Acknowledged commits after that index are lost for good. There can be some only if a reachable voter\n"+
+			"Acknowledged commits after that index are dropped. There can be some only if a reachable voter\n"+
 			"runs on an older copy of its disk, or on a damaged one. If a missing voter can return, start it instead.\n"+
-			"A node that does not answer now rejoins later, and then discards the lost commits that it has.\n"+
+			"A stopped node rejoins when it starts, and moves such commits to its subdirectory dropped-history-*.\n"+
 			"All indexes are rebuilt.\n",
 			escapeMessage(describeVoters(plan)), plan.MissingVoters, plan.RetainedLogIndex)
 		if !*isConfirmed && !inv.askForConfirmation(ctx) {
 			return addHint(errcode.New(errcode.InvalidArgument, "the recovery was not confirmed, and nothing has changed"), `Type "yes", or pass --yes.`)
 		}
-		if err := client.ForceRecovery(ctx, plan); err != nil {
+		if err := client.ForceRecovery(ctx, plan, *stoppedEndpoints...); err != nil {
 			return addRepeatHint(err)
 		}
 		status, err := client.GetClusterStatus(ctx)

@@ -148,7 +148,7 @@ func (c *callerCache) getClient(ctx context.Context, acquired *caller) (*quire.C
 		c.evictExcessClients()
 		config := c.config
 		// The configured endpoints may be down, or gone for good.
-		config.Token, config.Endpoints = acquired.token.GetCredential(), c.root.GetEndpoints()
+		config.Token, config.Endpoints, config.Lineage = acquired.token.GetCredential(), c.root.GetEndpoints(), c.root.GetLineage()
 		client, err := quire.Connect(api.WithHiddenWrites(ctx), config)
 		c.mutex.Lock()
 		defer c.mutex.Unlock()

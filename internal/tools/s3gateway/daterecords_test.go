@@ -163,7 +163,7 @@ func TestLastDateBeforeEachForcedRecoveryDoesNotMatchEvenAfterARestore(t *testin
 			time.Sleep(30 * time.Second)
 			plan, err := client.PlanRecovery(ctx)
 			requireSuccess(nil, err)
-			requireSuccess(nil, client.ForceRecovery(ctx, plan))
+			requireSuccess(nil, client.ForceRecovery(ctx, plan, plan.SilentEndpoints...))
 			cluster.Restart(2)
 			time.Sleep(10 * time.Second)
 		}

@@ -3389,7 +3389,9 @@ func (x *InitClusterResponse) GetFaultTolerance() uint32 {
 }
 
 type GetEndpointsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That of the previous response, if any. The call fails with unavailable instead of returning an outdated one.
+	Lineage       string `protobuf:"bytes,1,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3424,12 +3426,22 @@ func (*GetEndpointsRequest) Descriptor() ([]byte, []int) {
 	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{48}
 }
 
+func (x *GetEndpointsRequest) GetLineage() string {
+	if x != nil {
+		return x.Lineage
+	}
+	return ""
+}
+
 type GetEndpointsResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	Endpoints []*Endpoint            `protobuf:"bytes,2,rep,name=endpoints,proto3" json:"endpoints,omitempty"`
 	// How long a superseded version stays readable without a pin.
-	ReadWindowMs  uint64 `protobuf:"varint,3,opt,name=read_window_ms,json=readWindowMs,proto3" json:"read_window_ms,omitempty"`
+	ReadWindowMs uint64 `protobuf:"varint,3,opt,name=read_window_ms,json=readWindowMs,proto3" json:"read_window_ms,omitempty"`
+	// Opaque. A request with this value in the header Quire-Lineage gets unavailable from a node that runs on a disk
+	// image from before the current voters.
+	Lineage       string `protobuf:"bytes,10,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3483,6 +3495,13 @@ func (x *GetEndpointsResponse) GetReadWindowMs() uint64 {
 		return x.ReadWindowMs
 	}
 	return 0
+}
+
+func (x *GetEndpointsResponse) GetLineage() string {
+	if x != nil {
+		return x.Lineage
+	}
+	return ""
 }
 
 type Endpoint struct {
@@ -4771,8 +4790,11 @@ type RecoverClusterRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The voters to continue without. If empty, the call changes nothing.
 	AbandonedVoters []uint64 `protobuf:"varint,1,rep,packed,name=abandoned_voters,json=abandonedVoters,proto3" json:"abandoned_voters,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The addresses at which the operator has verified that no node of this cluster runs. The recovery is refused
+	// unless they include all silent_endpoints.
+	StoppedEndpoints []string `protobuf:"bytes,10,rep,name=stopped_endpoints,json=stoppedEndpoints,proto3" json:"stopped_endpoints,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RecoverClusterRequest) Reset() {
@@ -4812,6 +4834,13 @@ func (x *RecoverClusterRequest) GetAbandonedVoters() []uint64 {
 	return nil
 }
 
+func (x *RecoverClusterRequest) GetStoppedEndpoints() []string {
+	if x != nil {
+		return x.StoppedEndpoints
+	}
+	return nil
+}
+
 type RecoverClusterResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The leader that a voter names, or 0.
@@ -4825,8 +4854,10 @@ type RecoverClusterResponse struct {
 	Obstacle string `protobuf:"bytes,5,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
 	// The obstacle is a running node of an incompatible release, which also explains a missing leader.
 	HasReleaseMismatch bool `protobuf:"varint,50,opt,name=has_release_mismatch,json=hasReleaseMismatch,proto3" json:"has_release_mismatch,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The members and seeds that do not answer. If they run, they may have a leader of their own.
+	SilentEndpoints []string `protobuf:"bytes,10,rep,name=silent_endpoints,json=silentEndpoints,proto3" json:"silent_endpoints,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RecoverClusterResponse) Reset() {
@@ -4899,6 +4930,13 @@ func (x *RecoverClusterResponse) GetHasReleaseMismatch() bool {
 		return x.HasReleaseMismatch
 	}
 	return false
+}
+
+func (x *RecoverClusterResponse) GetSilentEndpoints() []string {
+	if x != nil {
+		return x.SilentEndpoints
+	}
+	return nil
 }
 
 type VoterStatus struct {
@@ -5667,13 +5705,16 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\x13InitClusterResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12'\n" +
-	"\x0ffault_tolerance\x18\x02 \x01(\rR\x0efaultTolerance\"\x15\n" +
-	"\x13GetEndpointsRequest\"\x8d\x01\n" +
+	"\x0ffault_tolerance\x18\x02 \x01(\rR\x0efaultTolerance\"/\n" +
+	"\x13GetEndpointsRequest\x12\x18\n" +
+	"\alineage\x18\x01 \x01(\tR\alineage\"\xa7\x01\n" +
 	"\x14GetEndpointsResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x120\n" +
 	"\tendpoints\x18\x02 \x03(\v2\x12.quire.v1.EndpointR\tendpoints\x12$\n" +
-	"\x0eread_window_ms\x18\x03 \x01(\x04R\freadWindowMs\"\xa1\x01\n" +
+	"\x0eread_window_ms\x18\x03 \x01(\x04R\freadWindowMs\x12\x18\n" +
+	"\alineage\x18\n" +
+	" \x01(\tR\alineage\"\xa1\x01\n" +
 	"\bEndpoint\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12*\n" +
@@ -5781,16 +5822,20 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\x05force\x18\x02 \x01(\bR\x05force\x12\x1b\n" +
 	"\tmap_epoch\x18\x03 \x01(\x04R\bmapEpoch\x12(\n" +
 	"\x10accept_data_loss\x18\x04 \x01(\bR\x0eacceptDataLoss\"\x14\n" +
-	"\x12RemoveNodeResponse\"B\n" +
+	"\x12RemoveNodeResponse\"o\n" +
 	"\x15RecoverClusterRequest\x12)\n" +
-	"\x10abandoned_voters\x18\x01 \x03(\x04R\x0fabandonedVoters\"\x82\x02\n" +
+	"\x10abandoned_voters\x18\x01 \x03(\x04R\x0fabandonedVoters\x12+\n" +
+	"\x11stopped_endpoints\x18\n" +
+	" \x03(\tR\x10stoppedEndpoints\"\xad\x02\n" +
 	"\x16RecoverClusterResponse\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\x04R\x06leader\x12-\n" +
 	"\x06voters\x18\x02 \x03(\v2\x15.quire.v1.VoterStatusR\x06voters\x12%\n" +
 	"\x0emissing_voters\x18\x03 \x03(\x04R\rmissingVoters\x12,\n" +
 	"\x12retained_log_index\x18\x04 \x01(\x04R\x10retainedLogIndex\x12\x1a\n" +
 	"\bobstacle\x18\x05 \x01(\tR\bobstacle\x120\n" +
-	"\x14has_release_mismatch\x182 \x01(\bR\x12hasReleaseMismatch\"\xa3\x01\n" +
+	"\x14has_release_mismatch\x182 \x01(\bR\x12hasReleaseMismatch\x12)\n" +
+	"\x10silent_endpoints\x18\n" +
+	" \x03(\tR\x0fsilentEndpoints\"\xa3\x01\n" +
 	"\vVoterStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1a\n" +
 	"\bendpoint\x18\x02 \x01(\tR\bendpoint\x12!\n" +

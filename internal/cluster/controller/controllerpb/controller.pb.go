@@ -192,9 +192,7 @@ type DescribeVoterResponse struct {
 	// The voters whose damaged logs may have had entries that no reachable log has.
 	DamagedVoters []uint64 `protobuf:"varint,10,rep,packed,name=damaged_voters,json=damagedVoters,proto3" json:"damaged_voters,omitempty"`
 	// The term and log index that the voter's damaged log shows as committed, or zeros.
-	StoredCommit *topologypb.CommitPosition `protobuf:"bytes,11,opt,name=stored_commit,json=storedCommit,proto3" json:"stored_commit,omitempty"`
-	// The voter's seeds that its map does not know, and that do not answer.
-	SilentSeeds   []string `protobuf:"bytes,12,rep,name=silent_seeds,json=silentSeeds,proto3" json:"silent_seeds,omitempty"`
+	StoredCommit  *topologypb.CommitPosition `protobuf:"bytes,11,opt,name=stored_commit,json=storedCommit,proto3" json:"stored_commit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -306,15 +304,10 @@ func (x *DescribeVoterResponse) GetStoredCommit() *topologypb.CommitPosition {
 	return nil
 }
 
-func (x *DescribeVoterResponse) GetSilentSeeds() []string {
-	if x != nil {
-		return x.SilentSeeds
-	}
-	return nil
-}
-
 type DescribeMemberRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The epoch of the caller's map.
+	KnownMapEpoch uint64 `protobuf:"varint,1,opt,name=known_map_epoch,json=knownMapEpoch,proto3" json:"known_map_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -349,6 +342,13 @@ func (*DescribeMemberRequest) Descriptor() ([]byte, []int) {
 	return file_internal_cluster_controller_controllerpb_controller_proto_rawDescGZIP(), []int{4}
 }
 
+func (x *DescribeMemberRequest) GetKnownMapEpoch() uint64 {
+	if x != nil {
+		return x.KnownMapEpoch
+	}
+	return 0
+}
+
 // DescribeMemberResponse has the newest committed state that a member has seen.
 type DescribeMemberResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -357,9 +357,11 @@ type DescribeMemberResponse struct {
 	LogIndex uint64 `protobuf:"varint,2,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
 	MapEpoch uint64 `protobuf:"varint,3,opt,name=map_epoch,json=mapEpoch,proto3" json:"map_epoch,omitempty"`
 	// The newest position that the member has observed. After a restart it may not cover the fields above.
-	Position      *topologypb.CommitPosition `protobuf:"bytes,4,opt,name=position,proto3" json:"position,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Position *topologypb.CommitPosition `protobuf:"bytes,4,opt,name=position,proto3" json:"position,omitempty"`
+	// The member's silent seeds that its map does not know, and the members of that map if it is above known_map_epoch.
+	OtherAddresses []string `protobuf:"bytes,10,rep,name=other_addresses,json=otherAddresses,proto3" json:"other_addresses,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *DescribeMemberResponse) Reset() {
@@ -416,6 +418,13 @@ func (x *DescribeMemberResponse) GetMapEpoch() uint64 {
 func (x *DescribeMemberResponse) GetPosition() *topologypb.CommitPosition {
 	if x != nil {
 		return x.Position
+	}
+	return nil
+}
+
+func (x *DescribeMemberResponse) GetOtherAddresses() []string {
+	if x != nil {
+		return x.OtherAddresses
 	}
 	return nil
 }
@@ -733,7 +742,7 @@ const file_internal_cluster_controller_controllerpb_controller_proto_rawDesc = "
 	"\x14DescribeVoterRequest\x12C\n" +
 	"\bretained\x18\x01 \x01(\v2'.quire.internal.topology.CommitPositionR\bretained\x12\x1f\n" +
 	"\vlost_voters\x18\x02 \x03(\x04R\n" +
-	"lostVoters\"\x8e\x04\n" +
+	"lostVoters\"\xf1\x03\n" +
 	"\x15DescribeVoterResponse\x12\x1b\n" +
 	"\tleader_id\x18\x01 \x01(\x04R\bleaderId\x12\x16\n" +
 	"\x06voters\x18\x02 \x03(\x04R\x06voters\x12\x1f\n" +
@@ -747,14 +756,16 @@ const file_internal_cluster_controller_controllerpb_controller_proto_rawDesc = "
 	"\x0edormant_voters\x18\t \x03(\x04R\rdormantVoters\x12%\n" +
 	"\x0edamaged_voters\x18\n" +
 	" \x03(\x04R\rdamagedVoters\x12L\n" +
-	"\rstored_commit\x18\v \x01(\v2'.quire.internal.topology.CommitPositionR\fstoredCommit\x12!\n" +
-	"\fsilent_seeds\x18\f \x03(\tR\vsilentSeeds\"\x17\n" +
-	"\x15DescribeMemberRequest\"\xb1\x01\n" +
+	"\rstored_commit\x18\v \x01(\v2'.quire.internal.topology.CommitPositionR\fstoredCommitJ\x04\b\f\x10\r\"?\n" +
+	"\x15DescribeMemberRequest\x12&\n" +
+	"\x0fknown_map_epoch\x18\x01 \x01(\x04R\rknownMapEpoch\"\xda\x01\n" +
 	"\x16DescribeMemberResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
 	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\x12\x1b\n" +
 	"\tmap_epoch\x18\x03 \x01(\x04R\bmapEpoch\x12C\n" +
-	"\bposition\x18\x04 \x01(\v2'.quire.internal.topology.CommitPositionR\bposition\"\xea\x01\n" +
+	"\bposition\x18\x04 \x01(\v2'.quire.internal.topology.CommitPositionR\bposition\x12'\n" +
+	"\x0fother_addresses\x18\n" +
+	" \x03(\tR\x0eotherAddresses\"\xea\x01\n" +
 	"\x13SkipVersionsRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12'\n" +
 	"\x0fforeign_version\x18\x02 \x01(\x04R\x0eforeignVersion\x12%\n" +

@@ -739,6 +739,68 @@ func (x *RestartMark) GetTerm() uint64 {
 	return 0
 }
 
+// ClientLineage describes the newest cluster map that a client has seen.
+type ClientLineage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Has only the fields that topology.GetLineage sets.
+	Map           *ClusterMap `protobuf:"bytes,1,opt,name=map,proto3" json:"map,omitempty"`
+	VoterDigest   uint64      `protobuf:"fixed64,2,opt,name=voter_digest,json=voterDigest,proto3" json:"voter_digest,omitempty"`
+	GapIds        []uint64    `protobuf:"fixed64,3,rep,packed,name=gap_ids,json=gapIds,proto3" json:"gap_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClientLineage) Reset() {
+	*x = ClientLineage{}
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClientLineage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClientLineage) ProtoMessage() {}
+
+func (x *ClientLineage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClientLineage.ProtoReflect.Descriptor instead.
+func (*ClientLineage) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ClientLineage) GetMap() *ClusterMap {
+	if x != nil {
+		return x.Map
+	}
+	return nil
+}
+
+func (x *ClientLineage) GetVoterDigest() uint64 {
+	if x != nil {
+		return x.VoterDigest
+	}
+	return 0
+}
+
+func (x *ClientLineage) GetGapIds() []uint64 {
+	if x != nil {
+		return x.GapIds
+	}
+	return nil
+}
+
 // MapEdits rebuilds the long lists of a ClusterMap from those of a base map. It accompanies a map whose
 // lists have only the new elements. Each field is a sequence of triples: the number of new elements to
 // take, and then the first index and the number of the base's elements to take.
@@ -754,7 +816,7 @@ type MapEdits struct {
 
 func (x *MapEdits) Reset() {
 	*x = MapEdits{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[7]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -766,7 +828,7 @@ func (x *MapEdits) String() string {
 func (*MapEdits) ProtoMessage() {}
 
 func (x *MapEdits) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[7]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -779,7 +841,7 @@ func (x *MapEdits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapEdits.ProtoReflect.Descriptor instead.
 func (*MapEdits) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{7}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *MapEdits) GetNodes() []uint32 {
@@ -832,7 +894,7 @@ type AccessToken struct {
 
 func (x *AccessToken) Reset() {
 	*x = AccessToken{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[8]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -844,7 +906,7 @@ func (x *AccessToken) String() string {
 func (*AccessToken) ProtoMessage() {}
 
 func (x *AccessToken) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[8]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -857,7 +919,7 @@ func (x *AccessToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessToken.ProtoReflect.Descriptor instead.
 func (*AccessToken) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{8}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AccessToken) GetAccessKeyId() string {
@@ -936,7 +998,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[9]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -948,7 +1010,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[9]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -961,7 +1023,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Settings) GetConflictWindowMs() uint64 {
@@ -1063,7 +1125,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[10]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1075,7 +1137,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[10]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1088,7 +1150,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Node) GetId() uint64 {
@@ -1227,7 +1289,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[11]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1239,7 +1301,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[11]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1252,7 +1314,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{11}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Shard) GetId() uint64 {
@@ -1363,7 +1425,7 @@ type BlobGroup struct {
 
 func (x *BlobGroup) Reset() {
 	*x = BlobGroup{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[12]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1375,7 +1437,7 @@ func (x *BlobGroup) String() string {
 func (*BlobGroup) ProtoMessage() {}
 
 func (x *BlobGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[12]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1388,7 +1450,7 @@ func (x *BlobGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlobGroup.ProtoReflect.Descriptor instead.
 func (*BlobGroup) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *BlobGroup) GetId() uint64 {
@@ -1508,7 +1570,7 @@ type UploadCheck struct {
 
 func (x *UploadCheck) Reset() {
 	*x = UploadCheck{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[13]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1520,7 +1582,7 @@ func (x *UploadCheck) String() string {
 func (*UploadCheck) ProtoMessage() {}
 
 func (x *UploadCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[13]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1533,7 +1595,7 @@ func (x *UploadCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadCheck.ProtoReflect.Descriptor instead.
 func (*UploadCheck) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{13}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *UploadCheck) GetLeaseEpoch() uint64 {
@@ -1569,7 +1631,7 @@ type IndexPartition struct {
 
 func (x *IndexPartition) Reset() {
 	*x = IndexPartition{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[14]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1581,7 +1643,7 @@ func (x *IndexPartition) String() string {
 func (*IndexPartition) ProtoMessage() {}
 
 func (x *IndexPartition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[14]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1594,7 +1656,7 @@ func (x *IndexPartition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexPartition.ProtoReflect.Descriptor instead.
 func (*IndexPartition) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{14}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *IndexPartition) GetId() uint64 {
@@ -1654,7 +1716,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[15]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1666,7 +1728,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[15]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1679,7 +1741,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Pin) GetId() string {
@@ -1760,7 +1822,7 @@ type Watermarks struct {
 
 func (x *Watermarks) Reset() {
 	*x = Watermarks{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[16]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1772,7 +1834,7 @@ func (x *Watermarks) String() string {
 func (*Watermarks) ProtoMessage() {}
 
 func (x *Watermarks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[16]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1785,7 +1847,7 @@ func (x *Watermarks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watermarks.ProtoReflect.Descriptor instead.
 func (*Watermarks) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{16}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Watermarks) GetLogIndex() uint64 {
@@ -1928,7 +1990,7 @@ type CommitPosition struct {
 
 func (x *CommitPosition) Reset() {
 	*x = CommitPosition{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[17]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1940,7 +2002,7 @@ func (x *CommitPosition) String() string {
 func (*CommitPosition) ProtoMessage() {}
 
 func (x *CommitPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[17]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1953,7 +2015,7 @@ func (x *CommitPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitPosition.ProtoReflect.Descriptor instead.
 func (*CommitPosition) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{17}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CommitPosition) GetVersion() uint64 {
@@ -2056,14 +2118,16 @@ type NodeReport struct {
 	// The addresses of running nodes of this cluster that keep showing other forced recoveries.
 	FencedAddresses []string `protobuf:"bytes,112,rep,name=fenced_addresses,json=fencedAddresses,proto3" json:"fenced_addresses,omitempty"`
 	// The boot id of the node's kernel. It is empty if the node runs with --host, or the system has none.
-	BootId        string `protobuf:"bytes,170,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BootId string `protobuf:"bytes,170,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	// The directories in which the node keeps what forced recoveries dropped.
+	DroppedHistoryPaths []string `protobuf:"bytes,140,rep,name=dropped_history_paths,json=droppedHistoryPaths,proto3" json:"dropped_history_paths,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[18]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2075,7 +2139,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[18]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2088,7 +2152,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{18}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *NodeReport) GetNodeId() uint64 {
@@ -2371,6 +2435,13 @@ func (x *NodeReport) GetBootId() string {
 	return ""
 }
 
+func (x *NodeReport) GetDroppedHistoryPaths() []string {
+	if x != nil {
+		return x.DroppedHistoryPaths
+	}
+	return nil
+}
+
 // NodeSignals describes a node's speed in about the last second.
 type NodeSignals struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2390,7 +2461,7 @@ type NodeSignals struct {
 
 func (x *NodeSignals) Reset() {
 	*x = NodeSignals{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[19]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2402,7 +2473,7 @@ func (x *NodeSignals) String() string {
 func (*NodeSignals) ProtoMessage() {}
 
 func (x *NodeSignals) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[19]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2415,7 +2486,7 @@ func (x *NodeSignals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSignals.ProtoReflect.Descriptor instead.
 func (*NodeSignals) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{19}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *NodeSignals) GetRoundTrips() []*RoundTrip {
@@ -2463,7 +2534,7 @@ type RoundTrip struct {
 
 func (x *RoundTrip) Reset() {
 	*x = RoundTrip{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[20]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2475,7 +2546,7 @@ func (x *RoundTrip) String() string {
 func (*RoundTrip) ProtoMessage() {}
 
 func (x *RoundTrip) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[20]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2488,7 +2559,7 @@ func (x *RoundTrip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoundTrip.ProtoReflect.Descriptor instead.
 func (*RoundTrip) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{20}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RoundTrip) GetVoterId() uint64 {
@@ -2522,7 +2593,7 @@ type IndexPartitionReport struct {
 
 func (x *IndexPartitionReport) Reset() {
 	*x = IndexPartitionReport{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[21]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2534,7 +2605,7 @@ func (x *IndexPartitionReport) String() string {
 func (*IndexPartitionReport) ProtoMessage() {}
 
 func (x *IndexPartitionReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[21]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2547,7 +2618,7 @@ func (x *IndexPartitionReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexPartitionReport.ProtoReflect.Descriptor instead.
 func (*IndexPartitionReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{21}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *IndexPartitionReport) GetId() uint64 {
@@ -2595,7 +2666,7 @@ type GroupEpoch struct {
 
 func (x *GroupEpoch) Reset() {
 	*x = GroupEpoch{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[22]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2607,7 +2678,7 @@ func (x *GroupEpoch) String() string {
 func (*GroupEpoch) ProtoMessage() {}
 
 func (x *GroupEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[22]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2620,7 +2691,7 @@ func (x *GroupEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupEpoch.ProtoReflect.Descriptor instead.
 func (*GroupEpoch) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{22}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GroupEpoch) GetGroupId() uint64 {
@@ -2646,7 +2717,7 @@ type ShardReports struct {
 
 func (x *ShardReports) Reset() {
 	*x = ShardReports{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[23]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2658,7 +2729,7 @@ func (x *ShardReports) String() string {
 func (*ShardReports) ProtoMessage() {}
 
 func (x *ShardReports) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[23]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2671,7 +2742,7 @@ func (x *ShardReports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReports.ProtoReflect.Descriptor instead.
 func (*ShardReports) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{23}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ShardReports) GetReports() []*ShardReport {
@@ -2698,7 +2769,7 @@ type ShardReport struct {
 
 func (x *ShardReport) Reset() {
 	*x = ShardReport{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[24]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2710,7 +2781,7 @@ func (x *ShardReport) String() string {
 func (*ShardReport) ProtoMessage() {}
 
 func (x *ShardReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[24]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2723,7 +2794,7 @@ func (x *ShardReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
 func (*ShardReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{24}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ShardReport) GetId() uint64 {
@@ -2835,7 +2906,11 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\vRestartMark\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"\x84\x01\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\x82\x01\n" +
+	"\rClientLineage\x125\n" +
+	"\x03map\x18\x01 \x01(\v2#.quire.internal.topology.ClusterMapR\x03map\x12!\n" +
+	"\fvoter_digest\x18\x02 \x01(\x06R\vvoterDigest\x12\x17\n" +
+	"\agap_ids\x18\x03 \x03(\x06R\x06gapIds\"\x84\x01\n" +
 	"\bMapEdits\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\rR\x05nodes\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\rR\x06shards\x12\x1f\n" +
@@ -2964,7 +3039,7 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
 	"\tmap_epoch\x18\x02 \x01(\x04R\bmapEpoch\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1b\n" +
-	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\"\xdb\x0e\n" +
+	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\"\x90\x0f\n" +
 	"\n" +
 	"NodeReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1b\n" +
@@ -3010,7 +3085,8 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\x05seeds\x18a \x03(\tR\x05seeds\x12!\n" +
 	"\funused_seeds\x18n \x03(\tR\vunusedSeeds\x12)\n" +
 	"\x10fenced_addresses\x18p \x03(\tR\x0ffencedAddresses\x12\x18\n" +
-	"\aboot_id\x18\xaa\x01 \x01(\tR\x06bootId\"\xfa\x01\n" +
+	"\aboot_id\x18\xaa\x01 \x01(\tR\x06bootId\x123\n" +
+	"\x15dropped_history_paths\x18\x8c\x01 \x03(\tR\x13droppedHistoryPaths\"\xfa\x01\n" +
 	"\vNodeSignals\x12C\n" +
 	"\vround_trips\x18\x01 \x03(\v2\".quire.internal.topology.RoundTripR\n" +
 	"roundTrips\x12&\n" +
@@ -3055,7 +3131,7 @@ func file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP() []by
 	return file_internal_cluster_topology_topologypb_topology_proto_rawDescData
 }
 
-var file_internal_cluster_topology_topologypb_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_internal_cluster_topology_topologypb_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_internal_cluster_topology_topologypb_topology_proto_goTypes = []any{
 	(*KeyRange)(nil),             // 0: quire.internal.topology.KeyRange
 	(*ClusterMap)(nil),           // 1: quire.internal.topology.ClusterMap
@@ -3064,61 +3140,63 @@ var file_internal_cluster_topology_topologypb_topology_proto_goTypes = []any{
 	(*OutcomeImport)(nil),        // 4: quire.internal.topology.OutcomeImport
 	(*RestoreFence)(nil),         // 5: quire.internal.topology.RestoreFence
 	(*RestartMark)(nil),          // 6: quire.internal.topology.RestartMark
-	(*MapEdits)(nil),             // 7: quire.internal.topology.MapEdits
-	(*AccessToken)(nil),          // 8: quire.internal.topology.AccessToken
-	(*Settings)(nil),             // 9: quire.internal.topology.Settings
-	(*Node)(nil),                 // 10: quire.internal.topology.Node
-	(*Shard)(nil),                // 11: quire.internal.topology.Shard
-	(*BlobGroup)(nil),            // 12: quire.internal.topology.BlobGroup
-	(*UploadCheck)(nil),          // 13: quire.internal.topology.UploadCheck
-	(*IndexPartition)(nil),       // 14: quire.internal.topology.IndexPartition
-	(*Pin)(nil),                  // 15: quire.internal.topology.Pin
-	(*Watermarks)(nil),           // 16: quire.internal.topology.Watermarks
-	(*CommitPosition)(nil),       // 17: quire.internal.topology.CommitPosition
-	(*NodeReport)(nil),           // 18: quire.internal.topology.NodeReport
-	(*NodeSignals)(nil),          // 19: quire.internal.topology.NodeSignals
-	(*RoundTrip)(nil),            // 20: quire.internal.topology.RoundTrip
-	(*IndexPartitionReport)(nil), // 21: quire.internal.topology.IndexPartitionReport
-	(*GroupEpoch)(nil),           // 22: quire.internal.topology.GroupEpoch
-	(*ShardReports)(nil),         // 23: quire.internal.topology.ShardReports
-	(*ShardReport)(nil),          // 24: quire.internal.topology.ShardReport
+	(*ClientLineage)(nil),        // 7: quire.internal.topology.ClientLineage
+	(*MapEdits)(nil),             // 8: quire.internal.topology.MapEdits
+	(*AccessToken)(nil),          // 9: quire.internal.topology.AccessToken
+	(*Settings)(nil),             // 10: quire.internal.topology.Settings
+	(*Node)(nil),                 // 11: quire.internal.topology.Node
+	(*Shard)(nil),                // 12: quire.internal.topology.Shard
+	(*BlobGroup)(nil),            // 13: quire.internal.topology.BlobGroup
+	(*UploadCheck)(nil),          // 14: quire.internal.topology.UploadCheck
+	(*IndexPartition)(nil),       // 15: quire.internal.topology.IndexPartition
+	(*Pin)(nil),                  // 16: quire.internal.topology.Pin
+	(*Watermarks)(nil),           // 17: quire.internal.topology.Watermarks
+	(*CommitPosition)(nil),       // 18: quire.internal.topology.CommitPosition
+	(*NodeReport)(nil),           // 19: quire.internal.topology.NodeReport
+	(*NodeSignals)(nil),          // 20: quire.internal.topology.NodeSignals
+	(*RoundTrip)(nil),            // 21: quire.internal.topology.RoundTrip
+	(*IndexPartitionReport)(nil), // 22: quire.internal.topology.IndexPartitionReport
+	(*GroupEpoch)(nil),           // 23: quire.internal.topology.GroupEpoch
+	(*ShardReports)(nil),         // 24: quire.internal.topology.ShardReports
+	(*ShardReport)(nil),          // 25: quire.internal.topology.ShardReport
 }
 var file_internal_cluster_topology_topologypb_topology_proto_depIdxs = []int32{
-	9,  // 0: quire.internal.topology.ClusterMap.settings:type_name -> quire.internal.topology.Settings
-	10, // 1: quire.internal.topology.ClusterMap.nodes:type_name -> quire.internal.topology.Node
-	11, // 2: quire.internal.topology.ClusterMap.shards:type_name -> quire.internal.topology.Shard
-	12, // 3: quire.internal.topology.ClusterMap.blob_groups:type_name -> quire.internal.topology.BlobGroup
-	14, // 4: quire.internal.topology.ClusterMap.index_partitions:type_name -> quire.internal.topology.IndexPartition
-	8,  // 5: quire.internal.topology.ClusterMap.access_tokens:type_name -> quire.internal.topology.AccessToken
-	8,  // 6: quire.internal.topology.ClusterMap.former_tokens:type_name -> quire.internal.topology.AccessToken
+	10, // 0: quire.internal.topology.ClusterMap.settings:type_name -> quire.internal.topology.Settings
+	11, // 1: quire.internal.topology.ClusterMap.nodes:type_name -> quire.internal.topology.Node
+	12, // 2: quire.internal.topology.ClusterMap.shards:type_name -> quire.internal.topology.Shard
+	13, // 3: quire.internal.topology.ClusterMap.blob_groups:type_name -> quire.internal.topology.BlobGroup
+	15, // 4: quire.internal.topology.ClusterMap.index_partitions:type_name -> quire.internal.topology.IndexPartition
+	9,  // 5: quire.internal.topology.ClusterMap.access_tokens:type_name -> quire.internal.topology.AccessToken
+	9,  // 6: quire.internal.topology.ClusterMap.former_tokens:type_name -> quire.internal.topology.AccessToken
 	6,  // 7: quire.internal.topology.ClusterMap.restart_marks:type_name -> quire.internal.topology.RestartMark
-	13, // 8: quire.internal.topology.ClusterMap.upload_checks:type_name -> quire.internal.topology.UploadCheck
+	14, // 8: quire.internal.topology.ClusterMap.upload_checks:type_name -> quire.internal.topology.UploadCheck
 	2,  // 9: quire.internal.topology.ClusterMap.version_gaps:type_name -> quire.internal.topology.VersionGap
 	4,  // 10: quire.internal.topology.ClusterMap.outcome_import:type_name -> quire.internal.topology.OutcomeImport
 	5,  // 11: quire.internal.topology.ClusterMap.restore_fences:type_name -> quire.internal.topology.RestoreFence
 	3,  // 12: quire.internal.topology.VersionGap.term_ends:type_name -> quire.internal.topology.TermEnd
-	0,  // 13: quire.internal.topology.Shard.range:type_name -> quire.internal.topology.KeyRange
-	0,  // 14: quire.internal.topology.IndexPartition.range:type_name -> quire.internal.topology.KeyRange
-	14, // 15: quire.internal.topology.IndexPartition.predecessors:type_name -> quire.internal.topology.IndexPartition
-	0,  // 16: quire.internal.topology.Pin.range:type_name -> quire.internal.topology.KeyRange
-	15, // 17: quire.internal.topology.Watermarks.pins:type_name -> quire.internal.topology.Pin
-	3,  // 18: quire.internal.topology.Watermarks.term_ends:type_name -> quire.internal.topology.TermEnd
-	0,  // 19: quire.internal.topology.NodeReport.held_ranges:type_name -> quire.internal.topology.KeyRange
-	22, // 20: quire.internal.topology.NodeReport.copied_groups:type_name -> quire.internal.topology.GroupEpoch
-	22, // 21: quire.internal.topology.NodeReport.empty_groups:type_name -> quire.internal.topology.GroupEpoch
-	22, // 22: quire.internal.topology.NodeReport.handed_off_groups:type_name -> quire.internal.topology.GroupEpoch
-	22, // 23: quire.internal.topology.NodeReport.audited_groups:type_name -> quire.internal.topology.GroupEpoch
-	23, // 24: quire.internal.topology.NodeReport.shards:type_name -> quire.internal.topology.ShardReports
-	21, // 25: quire.internal.topology.NodeReport.index_partitions:type_name -> quire.internal.topology.IndexPartitionReport
-	19, // 26: quire.internal.topology.NodeReport.signals:type_name -> quire.internal.topology.NodeSignals
-	0,  // 27: quire.internal.topology.NodeReport.journal_gap_ranges:type_name -> quire.internal.topology.KeyRange
-	20, // 28: quire.internal.topology.NodeSignals.round_trips:type_name -> quire.internal.topology.RoundTrip
-	24, // 29: quire.internal.topology.ShardReports.reports:type_name -> quire.internal.topology.ShardReport
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	1,  // 13: quire.internal.topology.ClientLineage.map:type_name -> quire.internal.topology.ClusterMap
+	0,  // 14: quire.internal.topology.Shard.range:type_name -> quire.internal.topology.KeyRange
+	0,  // 15: quire.internal.topology.IndexPartition.range:type_name -> quire.internal.topology.KeyRange
+	15, // 16: quire.internal.topology.IndexPartition.predecessors:type_name -> quire.internal.topology.IndexPartition
+	0,  // 17: quire.internal.topology.Pin.range:type_name -> quire.internal.topology.KeyRange
+	16, // 18: quire.internal.topology.Watermarks.pins:type_name -> quire.internal.topology.Pin
+	3,  // 19: quire.internal.topology.Watermarks.term_ends:type_name -> quire.internal.topology.TermEnd
+	0,  // 20: quire.internal.topology.NodeReport.held_ranges:type_name -> quire.internal.topology.KeyRange
+	23, // 21: quire.internal.topology.NodeReport.copied_groups:type_name -> quire.internal.topology.GroupEpoch
+	23, // 22: quire.internal.topology.NodeReport.empty_groups:type_name -> quire.internal.topology.GroupEpoch
+	23, // 23: quire.internal.topology.NodeReport.handed_off_groups:type_name -> quire.internal.topology.GroupEpoch
+	23, // 24: quire.internal.topology.NodeReport.audited_groups:type_name -> quire.internal.topology.GroupEpoch
+	24, // 25: quire.internal.topology.NodeReport.shards:type_name -> quire.internal.topology.ShardReports
+	22, // 26: quire.internal.topology.NodeReport.index_partitions:type_name -> quire.internal.topology.IndexPartitionReport
+	20, // 27: quire.internal.topology.NodeReport.signals:type_name -> quire.internal.topology.NodeSignals
+	0,  // 28: quire.internal.topology.NodeReport.journal_gap_ranges:type_name -> quire.internal.topology.KeyRange
+	21, // 29: quire.internal.topology.NodeSignals.round_trips:type_name -> quire.internal.topology.RoundTrip
+	25, // 30: quire.internal.topology.ShardReports.reports:type_name -> quire.internal.topology.ShardReport
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_topology_topologypb_topology_proto_init() }
@@ -3133,7 +3211,7 @@ func file_internal_cluster_topology_topologypb_topology_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_topology_topologypb_topology_proto_rawDesc), len(file_internal_cluster_topology_topologypb_topology_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

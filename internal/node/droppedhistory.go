@@ -1,0 +1,83 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/data/blob"
+	"github.com/palisade-docs/quire/internal/storage/durable"
+)
+
+const (
+	// droppedHistoryPrefix begins the name of a subdirectory that is the node's data directory from before a rewind.
+	// Only the operator deletes it.
+	droppedHistoryPrefix = "dropped-history-"
+	// partialHistoryDirectory gets such a name once it is complete.
+	partialHistoryDirectory = "dropped-history.partial"
+	// droppedHistoryPollInterval is the delay until the status reflects a deletion.
+	droppedHistoryPollInterval = 5 * time.Second
+)
+
+// preserveHistory returns the path of a data directory with the node's state before its pending rewind, except for
+// the shard replica, which the caller moves there. A repetition after a crash keeps the first result.
+func (n *Node) preserveHistory() (string, error) {
+	fileSystem, name := n.config.FS, droppedHistoryPrefix+n.member.GetHistoryName()
+	path, partialPath := n.getPath(name), n.getPath(partialHistoryDirectory)
+	if n.hasPath(name) {
+		return path, durable.SyncDirectory(fileSystem, n.config.DataDirectory)
+	}
+	if err := fileSystem.RemoveAll(partialPath); err != nil {
+		return "", err
+	}
+	if err := durable.MakeDirectory(fileSystem, partialPath); err != nil {
+		return "", err
+	}
+	for _, entry := range []string{keyMarkerFileName, voterDirectory, blobDirectory} {
+		// The rewind removes the voter's files without opening them.
+		isImmutable := func(path string) bool { return entry == voterDirectory || blob.IsPackFile(fileSystem, path) }
+		if err := durable.CloneTree(fileSystem, n.getPath(entry), fileSystem.PathJoin(partialPath, entry), isImmutable); err != nil {
+			return "", err
+		}
+	}
+	// This also syncs partialPath.
+	if err := n.member.ExportIdentity(partialPath); err != nil {
+		return "", err
+	}
+	if err := fileSystem.Rename(partialPath, path); err != nil {
+		return "", err
+	}
+	return path, durable.SyncDirectory(fileSystem, n.config.DataDirectory)
+}
+
+// listDroppedHistories returns the sorted results of preserveHistory that still exist.
+func (n *Node) listDroppedHistories() (paths []string, err error) {
+	names, err := n.config.FS.List(n.config.DataDirectory)
+	for _, name := range slices.Sorted(slices.Values(names)) {
+		if strings.HasPrefix(name, droppedHistoryPrefix) {
+			paths = append(paths, n.getPath(name))
+		}
+	}
+	return paths, err
+}
+
+// watchDroppedHistories returns a function that gives a recent result of listDroppedHistories without any disk access.
+func (n *Node) watchDroppedHistories() func() []string {
+	var latest atomic.Pointer[[]string]
+	latest.Store(new([]string))
+	n.tasks.Start(func(ctx context.Context) {
+		for {
+			paths, err := n.listDroppedHistories()
+			if err == nil {
+				latest.Store(&paths)
+			}
+			if err == nil && len(paths) == 0 || !lifetime.Sleep(ctx, droppedHistoryPollInterval) {
+				return
+			}
+		}
+	})
+	return func() []string { return *latest.Load() }
+}
