@@ -39,9 +39,9 @@ type TokenOptions struct {
 	Prefix string
 	// AllowPartialName accepts a Prefix such as "acme", which also covers "acme-2/a".
 	AllowPartialName bool
-	// ReadOnly withholds RightWrite, and NoObjects withholds RightRead too.
+	// ReadOnly grants RightRead without RightWrite. NoObjects grants neither.
 	ReadOnly, NoObjects bool
-	// Rights are granted in addition.
+	// Rights, unless it is empty, replaces the default of RightRead and RightWrite. RightWrite includes RightRead.
 	Rights []Right
 	// Description tells operators what the token is for. It has at most 128 bytes.
 	Description string
@@ -96,9 +96,10 @@ func (c *Client) CreateToken(ctx context.Context, options TokenOptions) (Token, 
 		Description: options.Description, Replaces: options.Replaces, Separate: options.Separate,
 	}
 	if !options.NoObjects {
-		request.Rights = append(request.Rights, string(RightRead))
-		if !options.ReadOnly {
-			request.Rights = append(request.Rights, string(RightWrite))
+		if options.ReadOnly || slices.Contains(options.Rights, RightWrite) {
+			request.Rights = []string{string(RightRead)}
+		} else if len(options.Rights) == 0 {
+			request.Rights = []string{string(RightRead), string(RightWrite)}
 		}
 	}
 	for _, right := range options.Rights {

@@ -211,6 +211,7 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - SEC4: [A presigned URL from the future worked at once](bug-SEC4-future-presigned-url.md)
 - SEC5: [A new cluster key silently breaks the listed tokens](bug-SEC5-new-cluster-key.md)
 - SEC5: [A replacement token gained rights that no flag had stated](bug-SEC5-replacement-gains-rights.md)
+- SEC6: [A token for metrics could delete every object](bug-SEC6-cluster-right-granted-objects.md)
 - SEC7: [A presigned listing of one prefix listed the bucket](bug-SEC7-version-2-listing.md)
 - H1: [With one voter dead, a restart or a pause of another stopped the cluster](bug-H1-dead-voter-and-restart.md)
 - H2: [A cluster whose data was intact got no leader](bug-H2-intact-data-without-a-leader.md)

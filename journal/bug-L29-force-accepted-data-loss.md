@@ -16,3 +16,5 @@ Neither implies the other: accepting the loss of one dead disk says nothing abou
 so an existing script gets a refusal and loses nothing.
 
 **Test.** `TestEachRemovalOverrideAcceptsOneConsequence`.
+On real processes, the reproduction script `forced-removal-never-repairs` now meets the refusal. A copy that expects it,
+and then passes `--accept-data-loss`, passes.

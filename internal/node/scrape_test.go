@@ -68,7 +68,7 @@ func TestNodeWithoutQuorumServesOnlyMetricsToKnownTokens(t *testing.T) {
 func TestReadsWithUnconfirmedTokensCountAsFailed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := testcluster.Start(t, testcluster.Options{NodeCount: 3})
-		token, err := cluster.Connect().CreateToken(t.Context(), quire.TokenOptions{Rights: []quire.Right{quire.RightMetrics}})
+		token, err := cluster.Connect().CreateToken(t.Context(), quire.TokenOptions{ReadOnly: true, Rights: []quire.Right{quire.RightMetrics}})
 		requireNoError(t, err)
 		config := cluster.GetClientConfig(0)
 		config.Token = token.Secret

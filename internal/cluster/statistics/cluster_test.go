@@ -147,7 +147,7 @@ func TestLoadShowsAFolderWithLongWaitsOnlyToItsReaders(t *testing.T) {
 			t.Errorf("the folder's load is %+v, expected waits of %v ms and a commit every %v", folder, expectedWaitMs, holdTime)
 		}
 		for canRead, name := range map[bool]string{true: "acme/inbox/", false: "hidden-1"} {
-			metrics := scrapeLeader(t, cluster, quire.TokenOptions{NoObjects: !canRead, Rights: []quire.Right{quire.RightMetrics}})
+			metrics := scrapeLeader(t, cluster, quire.TokenOptions{ReadOnly: canRead, Rights: []quire.Right{quire.RightMetrics}})
 			if !strings.Contains(metrics, `quire_load_turn_wait_seconds{name="`+name+`",scope="folder"}`) || strings.Contains(metrics, "acme") != canRead {
 				t.Errorf("with canRead = %t, the metrics do not name the folder as %s alone", canRead, name)
 			}

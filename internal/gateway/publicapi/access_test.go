@@ -83,7 +83,7 @@ func TestEachRightAllowsOnlyItsCalls(t *testing.T) {
 			{"POST", "/quire.v1.ClusterService/InitCluster", ""},
 		}
 		for _, name := range strings.Fields("read write status metrics pprof admin") {
-			token := f.createToken(quire.TokenOptions{NoObjects: name != "write", Rights: []quire.Right{quire.Right(name)}})
+			token := f.createToken(quire.TokenOptions{Rights: []quire.Right{quire.Right(name)}})
 			for _, call := range calls {
 				expected := http.StatusForbidden
 				if strings.Contains(call.allowedTokens, name) {
@@ -111,12 +111,12 @@ func TestIndexPartitionBoundsNeedTheReadRight(t *testing.T) {
 	runWithCluster(t, testcluster.Options{NodeCount: 1}, func(f *fixture) {
 		for _, right := range []quire.Right{quire.RightStatus, quire.RightAdmin} {
 			for _, lacksRead := range []bool{false, true} {
-				token := f.createToken(quire.TokenOptions{NoObjects: lacksRead, Rights: []quire.Right{right}})
+				token := f.createToken(quire.TokenOptions{ReadOnly: !lacksRead, Rights: []quire.Right{right}})
 				body := f.expectCallStatus(http.StatusOK, token, "SearchService/GetIndexStatus", "{}").body
 				status, err := f.connectWithToken(token).GetIndexStatus(f.Context())
 				f.requireNoError(err)
 				if strings.Contains(body, `"range"`) == lacksRead || status.Partitions[0].IsRangeHidden != lacksRead {
-					f.Errorf("a token with right %s and NoObjects=%v got %s and %+v", right, lacksRead, body, status.Partitions[0])
+					f.Errorf("a token with right %s and lacksRead=%v got %s and %+v", right, lacksRead, body, status.Partitions[0])
 				}
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"text/tabwriter"
 
@@ -24,21 +25,21 @@ func (inv *invocation) newTokenCreateCommand() *cobra.Command {
 	var rights []string
 	command := &cobra.Command{
 		Use: "create", Short: "Create a token and print its access key id and secret", Args: expectArguments(),
-		Long: `Create a token and print its access key id and secret.
+		Long: `Create a token and print its access key id, secret, scope and rights.
 
 Pass the secret in QUIRE_TOKEN or --token-file, or as an HTTP bearer token. S3 tools need both values.`,
 		Example: `  quire token create --prefix acme/
   quire token create --read-only --allow status,metrics --description console
-  quire token create --no-objects --allow metrics --description prometheus
+  quire token create --allow metrics --description prometheus
   quire token create --replaces ACCESS_KEY_ID`,
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.Prefix, "prefix", "", "limit the token to the keys that start with `PREFIX`, which ends with /")
 	isWholeStore := flags.Bool("whole-store", false, "confirm that the replacement of a revoked or unknown token has no prefix")
 	flags.BoolVar(&options.AllowPartialName, "allow-partial-name", false, "accept a prefix without a final /: acme then also covers acme-2/a")
-	flags.BoolVar(&options.ReadOnly, "read-only", false, "allow no writes")
+	flags.BoolVar(&options.ReadOnly, "read-only", false, "allow reads, but no writes")
 	flags.BoolVar(&options.NoObjects, "no-objects", false, "allow neither reads nor writes")
-	flags.StringSliceVar(&rights, "allow", nil, "grant cluster-wide `RIGHTS` too: status, metrics, pprof, admin")
+	flags.StringSliceVar(&rights, "allow", nil, "grant `RIGHTS` instead of the default read,write: read, write, status, metrics, pprof, admin")
 	flags.StringVar(&options.Description, "description", "", "`TEXT` that says what the token is for")
 	flags.StringVar(&options.Replaces, "replaces", "", "share the transaction ids and idempotency keys of token `ID`, and default to its settings")
 	flags.BoolVar(&options.Separate, "separate", false, "replace no token, although another one with this prefix uses chosen transaction ids")
@@ -59,7 +60,7 @@ Pass the secret in QUIRE_TOKEN or --token-file, or as an HTTP bearer token. S3 t
 		return nil
 	}
 	inv.setClientAction(command, func(ctx context.Context, client *quire.Client, _ []string) error {
-		if err := inv.inheritTokenOptions(ctx, client, &options, *isWholeStore, flags.Changed("read-only") || flags.Changed("no-objects"), flags.Changed("allow")); err != nil {
+		if err := inv.inheritTokenOptions(ctx, client, &options, *isWholeStore, flags.Changed("read-only") || flags.Changed("no-objects") || flags.Changed("allow")); err != nil {
 			return err
 		}
 		token, err := client.CreateToken(ctx, options)
@@ -71,13 +72,14 @@ Pass the secret in QUIRE_TOKEN or --token-file, or as an HTTP bearer token. S3 t
 		case err != nil:
 			return err
 		}
-		return inv.printResult(token, "access_key_id: %s\nsecret:        %s", token.AccessKeyID, token.Secret)
+		return inv.printResult(token, "access_key_id: %s\nsecret:        %s\nscope:         %s\nrights:        %s",
+			token.AccessKeyID, token.Secret, formatTokenScope(token), formatRights(token))
 	})
 	return command
 }
 
 // inheritTokenOptions fills the unstated options from the token that options replaces, if that is valid.
-func (inv *invocation) inheritTokenOptions(ctx context.Context, client *quire.Client, options *quire.TokenOptions, isWholeStore, hasObjectRights, hasClusterRights bool) error {
+func (inv *invocation) inheritTokenOptions(ctx context.Context, client *quire.Client, options *quire.TokenOptions, isWholeStore, hasStatedRights bool) error {
 	if !auth.IsAccessKeyID(options.Replaces) {
 		return nil
 	}
@@ -95,13 +97,28 @@ func (inv *invocation) inheritTokenOptions(ctx context.Context, client *quire.Cl
 	}
 	options.Description = cmp.Or(options.Description, replaced.Description)
 	options.AllowPartialName = options.AllowPartialName || options.Prefix == replaced.Prefix
-	options.NoObjects = options.NoObjects || !hasObjectRights
-	for _, right := range replaced.Rights {
-		if isObjectRight := right == quire.RightRead || right == quire.RightWrite; !hasObjectRights && (isObjectRight || !hasClusterRights) {
-			options.Rights = append(options.Rights, right)
-		}
+	if !hasStatedRights {
+		options.Rights = replaced.Rights
 	}
 	return err
+}
+
+func formatRights(token quire.Token) string {
+	names := make([]string, len(token.Rights))
+	for index, right := range token.Rights {
+		names[index] = string(right)
+	}
+	return strings.Join(names, ",")
+}
+
+func formatTokenScope(token quire.Token) string {
+	switch {
+	case !slices.Contains(token.Rights, quire.RightRead):
+		return "no objects"
+	case token.Prefix == "":
+		return "every key"
+	}
+	return fmt.Sprintf("keys that start with %q", token.Prefix)
 }
 
 func (inv *invocation) newTokenListCommand() *cobra.Command {
@@ -117,11 +134,7 @@ func (inv *invocation) newTokenListCommand() *cobra.Command {
 		table := tabwriter.NewWriter(inv.stdout, 0, 0, 2, ' ', 0)
 		fmt.Fprintln(table, "ACCESS KEY ID\tPREFIX\tRIGHTS\tDESCRIPTION")
 		for _, token := range tokens {
-			rights := make([]string, len(token.Rights))
-			for index, right := range token.Rights {
-				rights[index] = string(right)
-			}
-			fmt.Fprintf(table, "%s\t%q\t%s\t%s\n", token.AccessKeyID, token.Prefix, strings.Join(rights, ","), escapeText(token.Description))
+			fmt.Fprintf(table, "%s\t%q\t%s\t%s\n", token.AccessKeyID, token.Prefix, formatRights(token), escapeText(token.Description))
 		}
 		return table.Flush()
 	})

@@ -67,7 +67,7 @@ func TestResendUnderAReplacementTokenCommitsOnce(t *testing.T) {
 	reader := createToken("--read-only", "--allow", "metrics")
 	requireEqual(t, "inherited rights", fmt.Sprint(createToken("--replaces", reader.AccessKeyID).Rights), fmt.Sprint(reader.Rights))
 	monitor := createToken("--replaces", reader.AccessKeyID, "--allow", "status")
-	requireEqual(t, "rights after --allow", fmt.Sprint(monitor.Rights), "[read status]")
+	requireEqual(t, "rights after --allow", fmt.Sprint(monitor.Rights), "[status]")
 	runJSON(t, "token", "revoke", reader.AccessKeyID)
 	runCommand(t, "token", "create", "--replaces", reader.AccessKeyID, "--json").requireExitCode(4)
 	runCommand(t, "token", "create", "--replaces", reader.AccessKeyID, "--whole-store", "--json").requireError(4, "invalid_argument", "rights")
@@ -107,4 +107,24 @@ func TestReplacementOfAnUnknownTokenNeedsAnExplicitScope(t *testing.T) {
 		replaceUnknownToken(flags...).requireExitCode(0)
 	}
 	replaceUnknownToken("--whole-store", "--prefix", "acme/").requireExitCode(2)
+}
+
+func TestTokenHasOnlyTheStatedRights(t *testing.T) {
+	var writer quire.Token
+	requireNoError(t, json.Unmarshal([]byte(runCommand(t, "token", "create", "--separate", "--json").requireExitCode(0).stdout), &writer))
+	for _, test := range []struct{ flags, expectedScope, expectedRights string }{
+		{"--allow metrics", "no objects", "metrics"},
+		{"--allow status,pprof", "no objects", "status,pprof"},
+		{"--allow metrics --replaces " + writer.AccessKeyID, "no objects", "metrics"},
+		{"--allow metrics --read-only", "every key", "read,metrics"},
+		{"--allow read,write,metrics --separate", "every key", "read,write,metrics"},
+		{"--allow read --prefix stated/", `keys that start with "stated/"`, "read"},
+		{"--prefix stated/", `keys that start with "stated/"`, "read,write"},
+	} {
+		arguments := strings.Fields("token create " + test.flags)
+		var token struct{ Rights []string }
+		requireNoError(t, json.Unmarshal([]byte(runCommand(t, append(arguments, "--json")...).requireExitCode(0).stdout), &token))
+		requireEqual(t, "rights after "+test.flags, strings.Join(token.Rights, ","), test.expectedRights)
+		requireContains(t, runCommand(t, arguments...).requireExitCode(0).stdout, "scope:         "+test.expectedScope+"\n", "rights:        "+test.expectedRights+"\n")
+	}
 }
