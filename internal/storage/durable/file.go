@@ -14,8 +14,8 @@ import (
 
 // A file is the magic, the format version, the payload, and the CRC-32C of all three.
 const (
-	fileMagic     = "QRDF"
-	headerBytes   = len(fileMagic) + 4
+	FileMagic     = "QRDF"
+	headerBytes   = len(FileMagic) + 4
 	checksumBytes = 4
 )
 
@@ -25,13 +25,17 @@ var ErrCorrupt = errors.New("corrupt file")
 // ErrNewerFormat reports an intact file whose format version is above the supported ones.
 var ErrNewerFormat = errors.New("a newer release has written the file, and only such a release can read it")
 
+// EncodeFile returns the content that WriteFile writes.
+func EncodeFile(formatVersion uint32, payload []byte) []byte {
+	content := make([]byte, 0, headerBytes+len(payload)+checksumBytes)
+	content = binary.LittleEndian.AppendUint32(append(content, FileMagic...), formatVersion)
+	content = append(content, payload...)
+	return binary.LittleEndian.AppendUint32(content, codec.ComputeChecksum(content))
+}
+
 // WriteFile atomically replaces the file at path. Calls for one path must not be concurrent.
 func WriteFile(fs vfs.FS, path string, formatVersion uint32, payload []byte) error {
-	content := make([]byte, 0, headerBytes+len(payload)+checksumBytes)
-	content = binary.LittleEndian.AppendUint32(append(content, fileMagic...), formatVersion)
-	content = append(content, payload...)
-	content = binary.LittleEndian.AppendUint32(content, codec.ComputeChecksum(content))
-	return ReplaceFile(fs, path, content)
+	return ReplaceFile(fs, path, EncodeFile(formatVersion, payload))
 }
 
 // ReplaceFile is WriteFile for content that has its own format and checksums.
@@ -72,12 +76,17 @@ func ReadFileSince(fs vfs.FS, path string, oldestVersion, formatVersion uint32) 
 	if err = errors.Join(err, file.Close()); err != nil {
 		return nil, 0, fmt.Errorf("read %s: %w", path, ClassifyReadError(err, ErrCorrupt))
 	}
+	return DecodeFile(path, content, oldestVersion, formatVersion)
+}
+
+// DecodeFile is ReadFileSince for the content of the file. Its errors name path.
+func DecodeFile(path string, content []byte, oldestVersion, formatVersion uint32) (payload []byte, version uint32, err error) {
 	end := len(content) - checksumBytes
-	if end < headerBytes || string(content[:len(fileMagic)]) != fileMagic ||
+	if end < headerBytes || string(content[:len(FileMagic)]) != FileMagic ||
 		binary.LittleEndian.Uint32(content[end:]) != codec.ComputeChecksum(content[:end]) {
 		return nil, 0, fmt.Errorf("%s (%d bytes): %w", path, len(content), ErrCorrupt)
 	}
-	if version = binary.LittleEndian.Uint32(content[len(fileMagic):]); version > formatVersion {
+	if version = binary.LittleEndian.Uint32(content[len(FileMagic):]); version > formatVersion {
 		return nil, 0, fmt.Errorf("%s has format version %d, expected %d: %w", path, version, formatVersion, ErrNewerFormat)
 	} else if version < oldestVersion {
 		return nil, 0, fmt.Errorf("%s has format version %d, expected %d", path, version, formatVersion)

@@ -1,0 +1,54 @@
+// Package storage holds the files of a backup in a directory or an S3 bucket, and can encrypt them in either.
+// A file's name is relative to the backup, with "/" as the separator.
+package storage
+
+import (
+	"errors"
+	"io"
+)
+
+// ErrCorrupt is wrapped by the error of a read that the stored bytes cause, as opposed to the network or access rights.
+var ErrCorrupt = errors.New("corrupt file")
+
+// Storage is safe for concurrent use, except for writes of one name. It serves one operation, whose context it may hold.
+type Storage interface {
+	// Open returns an error that wraps fs.ErrNotExist for an absent file.
+	Open(name string) (io.ReadCloser, error)
+	// Write creates or replaces a file atomically and durably. It publishes nothing if a read of content fails.
+	Write(name string, content io.Reader) error
+	Exists(name string) (bool, error)
+	// List returns the files and subdirectories in directory, which is "" for the top level. An absent one is empty.
+	List(directory string) ([]string, error)
+	// Rename may leave both names after a crash.
+	Rename(from, to string) error
+	// Remove accepts an absent file and an empty subdirectory. It is durable at the top level.
+	Remove(name string) error
+	// Lock excludes other writers until the result is closed, or the process ends.
+	Lock() (io.Closer, error)
+	// Locate returns the path or URL under which an operator finds the file.
+	Locate(name string) string
+	// IsRemote reports that a server checks each write and repairs its own copies, and that reads are costly.
+	IsRemote() bool
+}
+
+// LockName starts the names of the files that Lock creates.
+const LockName = "lock"
+
+type readCloser struct {
+	io.Reader
+	io.Closer
+}
+
+// errorMappingReader applies mapError to each error of source but io.EOF.
+type errorMappingReader struct {
+	source   io.Reader
+	mapError func(error) error
+}
+
+func (r errorMappingReader) Read(buffer []byte) (int, error) {
+	count, err := r.source.Read(buffer)
+	if err != nil && err != io.EOF {
+		err = r.mapError(err)
+	}
+	return count, err
+}
