@@ -3,6 +3,7 @@ package quire
 import (
 	"context"
 
+	"github.com/palisade-docs/quire/internal/client/routing"
 	"github.com/palisade-docs/quire/internal/rpc/api"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
@@ -21,6 +22,12 @@ func (c *Client) BeginRestoreFence(ctx context.Context, prefix, source string) (
 func (c *Client) EndRestoreFence(ctx context.Context, prefix, source string) (wasActive bool, err error) {
 	response, err := invokeChange(ctx, c, api.SetRestoreFence.Call, &quirev1.SetRestoreFenceRequest{Prefix: prefix, Source: source, IsEnded: true})
 	return response.GetWasActive(), err
+}
+
+// GetRestoreFence returns the source of the active fence of exactly prefix, or "". It needs a token that can read every key.
+func (c *Client) GetRestoreFence(ctx context.Context, prefix string) (source string, err error) {
+	response, err := sendRequest(ctx, c, &routing.Options{}, api.GetRestoreFence.Call, &quirev1.GetRestoreFenceRequest{Prefix: prefix})
+	return response.GetSource(), err
 }
 
 // IgnoreRestoreFences exempts all later reads, writes and watches of c from BeginRestoreFence.

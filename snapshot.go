@@ -54,6 +54,14 @@ func (c *Client) SnapshotAt(ctx context.Context, version Version, options ...Sna
 	return c.openSnapshot(ctx, version, options)
 }
 
+// ReadAt is a single Read at version. Unlike SnapshotAt, it neither checks nor pins the version beforehand.
+func (c *Client) ReadAt(ctx context.Context, version Version, reads Reads) (*ReadResults, error) {
+	if version == 0 {
+		return nil, newZeroVersionError()
+	}
+	return reader{&Snapshot{template: session{client: c, version: version}}}.Read(ctx, reads)
+}
+
 func newZeroVersionError() *Error {
 	return newError(CodeInvalidArgument, "snapshot version is 0; the first version is %d", keyspace.InitialVersion)
 }

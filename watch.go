@@ -26,6 +26,7 @@ type WatchOption func(*watchOptions)
 type watchOptions struct {
 	after             Version
 	hasProgressEvents bool
+	includesHidden    bool
 }
 
 // AfterVersion starts with the first transaction above version. Pass the Version of a listing, of a
@@ -40,6 +41,11 @@ func AfterVersion(version Version) WatchOption {
 // sends a request every 2 s while it is idle, ten times as often as others.
 func WithProgressEvents() WatchOption {
 	return func(options *watchOptions) { options.hasProgressEvents = true }
+}
+
+// WithHiddenKeys makes a watch of the empty prefix include the keys in which Quire's own tools keep records.
+func WithHiddenKeys() WatchOption {
+	return func(options *watchOptions) { options.includesHidden = true }
 }
 
 // WatchEvent is one committed transaction. Every earlier one under the prefix precedes it.
@@ -59,6 +65,8 @@ type Change struct {
 	Key string
 	// Object is nil for a delete, which may be of an absent key.
 	Object *ObjectInfo
+	// MovedFrom is the key that had the object before the transaction, if it was moved from under the watched prefix.
+	MovedFrom string
 }
 
 // Watch yields each transaction that writes under prefix exactly once, in version order, and fails
@@ -71,14 +79,17 @@ func (c *Client) Watch(ctx context.Context, prefix string, options ...WatchOptio
 		settings := applyOptions(options)
 		var call routing.Options
 		isIdle := false
+		template := &quirev1.WatchRequest{
+			Prefix: prefix, MaxResponseBytes: maxWatchResponseBytes, IncludesHidden: settings.includesHidden, IgnoresRestore: c.ignoresRestores.Load(),
+		}
 		for after, yielded := settings.after, Version(0); ; {
 			// The start is fixed by a request that does not wait, so that a failover cannot skip a commit.
 			if after != 0 {
 				call.ServerWait = watchPollWait
 			}
-			response, err := c.pollChanges(ctx, &call, prefix, after, isIdle)
+			response, err := c.pollChanges(ctx, &call, template, after, isIdle)
 			if err == nil {
-				err = c.fetchRemainingChanges(ctx, &call, prefix, response)
+				err = c.fetchRemainingChanges(ctx, &call, template, response)
 			}
 			if err != nil {
 				yield(WatchEvent{}, err)
@@ -101,12 +112,11 @@ func (c *Client) Watch(ctx context.Context, prefix string, options ...WatchOptio
 
 // pollChanges sends one request of a watch. That of an idle watch first goes to the last gateway without
 // hedging, whose timer would wake each watch five times a second. The connection detects a silent gateway.
-func (c *Client) pollChanges(ctx context.Context, call *routing.Options, prefix string, after Version, isIdle bool) (*quirev1.WatchResponse, error) {
+func (c *Client) pollChanges(ctx context.Context, call *routing.Options, template *quirev1.WatchRequest, after Version, isIdle bool) (*quirev1.WatchResponse, error) {
 	newRequest := func(wait time.Duration) *quirev1.WatchRequest {
-		return &quirev1.WatchRequest{
-			Prefix: prefix, After: after, IgnoresRestore: c.ignoresRestores.Load(),
-			MaxWaitMs: uint64(wait.Milliseconds()), MaxResponseBytes: maxWatchResponseBytes,
-		}
+		request := template.CloneVT()
+		request.After, request.MaxWaitMs = after, uint64(wait.Milliseconds())
+		return request
 	}
 	if isIdle && call.Gateway.IsUsable() {
 		wait := lifetime.AddJitter(maxIdlePollWait)
@@ -118,7 +128,7 @@ func (c *Client) pollChanges(ctx context.Context, call *routing.Options, prefix 
 		}
 		// Only a gateway with a quorum answers the request for a fresh snapshot.
 		var probe routing.Options
-		if _, err := sendRequest(ctx, c, &probe, api.Watch.Call, &quirev1.WatchRequest{Prefix: prefix, IgnoresRestore: true}); err != nil {
+		if _, err := sendRequest(ctx, c, &probe, api.Watch.Call, &quirev1.WatchRequest{Prefix: template.Prefix, IgnoresRestore: true}); err != nil {
 			return nil, err
 		}
 		call.Gateway = probe.Gateway
@@ -127,12 +137,11 @@ func (c *Client) pollChanges(ctx context.Context, call *routing.Options, prefix 
 }
 
 // fetchRemainingChanges completes a response that holds the first part of a transaction.
-func (c *Client) fetchRemainingChanges(ctx context.Context, call *routing.Options, prefix string, response *quirev1.WatchResponse) error {
+func (c *Client) fetchRemainingChanges(ctx context.Context, call *routing.Options, template *quirev1.WatchRequest, response *quirev1.WatchResponse) error {
 	for response.NextStartKey != "" && len(response.Transactions) == 1 {
-		part, err := sendRequest(ctx, c, call, api.Watch.Call, &quirev1.WatchRequest{
-			Prefix: prefix, After: response.Through, StartKey: response.NextStartKey, IgnoresRestore: c.ignoresRestores.Load(),
-			MaxWaitMs: uint64(call.ServerWait.Milliseconds()), MaxResponseBytes: maxWatchResponseBytes,
-		})
+		request := template.CloneVT()
+		request.After, request.StartKey, request.MaxWaitMs = response.Through, response.NextStartKey, uint64(call.ServerWait.Milliseconds())
+		part, err := sendRequest(ctx, c, call, api.Watch.Call, request)
 		if err != nil {
 			return err
 		}

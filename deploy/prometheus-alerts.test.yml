@@ -72,3 +72,15 @@ tests:
           - {labels: '{alertname="QuireNodeUnreachable"}', value: 2}
           - {labels: '{alertname="QuireReducedRedundancy"}', value: 2}
           - {labels: '{alertname="QuireUnhealthy"}', value: 2}
+
+  - name: a backup that lags or has stopped
+    interval: 1m
+    input_series:
+      - {series: 'quire_backup_lag_seconds{job="backup-quire", instance="current"}', values: 1+0x5}
+      - {series: 'quire_backup_lag_seconds{job="backup-quire", instance="lagging"}', values: 1+60x5}
+      - {series: 'up{job="backup-quire", instance="stopped"}', values: 1 0+0x4}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 4m
+        exp_samples:
+          - {labels: '{alertname="QuireBackupBehind"}', value: 2}

@@ -119,3 +119,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The voters of {{ $labels.job }} started {{ $value | printf \"%.0f\" }} elections in 15 minutes."
+
+  # The job that scrapes `quire backup --follow` needs a name that starts with "backup-quire".
+  - name: quire-backup
+    rules:
+      - alert: QuireBackupBehind
+        expr: quire_backup_lag_seconds > 60 or up{job=~"backup-quire.*"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The backup on {{ $labels.instance }} has stopped, or is over a minute behind."

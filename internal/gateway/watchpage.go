@@ -26,6 +26,9 @@ const (
 // getWatchRange validates request, and returns the keys that it reads.
 func getWatchRange(request *quirev1.WatchRequest) (keyspace.Range, error) {
 	keyRange := keyspace.NewPrefixRange(request.Prefix)
+	if request.Prefix == "" && request.IncludesHidden {
+		keyRange = keyspace.FullRange
+	}
 	switch err := keyspace.ValidatePrefix(request.Prefix); {
 	case err != nil:
 		return keyRange, err

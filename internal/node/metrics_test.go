@@ -17,7 +17,8 @@ func TestEveryMetricOfTheAlertRulesExists(t *testing.T) {
 	initCluster(t, quire.Config{Endpoints: []string{address}})
 	_, exposition := sendRequest(t, http.DefaultClient, "http://"+address+"/metrics", "", nil)
 
-	withoutComments := regexp.MustCompile(`(?m)^\s*#.*$`).ReplaceAllString(string(rules), "")
+	nodeRules, _, _ := strings.Cut(string(rules), "- name: quire-backup")
+	withoutComments := regexp.MustCompile(`(?m)^\s*#.*$`).ReplaceAllString(nodeRules, "")
 	selectors := regexp.MustCompile(`((?:quire|process)_\w+)(?:\{(\w+="\w+")\})?`).FindAllStringSubmatch(withoutComments, -1)
 	if len(selectors) == 0 {
 		t.Fatal("the rules name no metric")

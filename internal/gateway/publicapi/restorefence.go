@@ -109,6 +109,19 @@ func (b *Backend) findRestoreFence(ctx context.Context, request any, snapshot ke
 	return nil, err
 }
 
+func (b *Backend) getRestoreFence(ctx context.Context, request *quirev1.GetRestoreFenceRequest) (*quirev1.GetRestoreFenceResponse, error) {
+	if _, err := b.ChooseSnapshot(ctx, 0); err != nil {
+		return nil, err
+	}
+	fences, err := b.GetRestoreFences(ctx)
+	for _, fence := range fences {
+		if fence.EndVersion == 0 && fence.Prefix == request.Prefix {
+			return &quirev1.GetRestoreFenceResponse{Source: fence.Source}, nil
+		}
+	}
+	return &quirev1.GetRestoreFenceResponse{}, err
+}
+
 // searchAfterRestores repeats a search whose indexes have not reached the end of a restore, and waits for them.
 func (b *Backend) searchAfterRestores(ctx context.Context, request *quirev1.SearchRequest) (*quirev1.SearchResponse, error) {
 	for {

@@ -55,6 +55,7 @@ var rules = map[string]rule{
 	api.ExportOutcomes.GetName(): {rights: auth.RightRead, confineRequest: scope.refuseRequest},
 	api.ImportOutcomes.GetName(): {rights: auth.RightRead | auth.RightWrite, confineRequest: scope.refuseRequest},
 
+	api.GetRestoreFence.GetName(): {rights: auth.RightRead, confineRequest: scope.refuseRequest},
 	api.SetRestoreFence.GetName(): {rights: auth.RightRead | auth.RightWrite, confineRequest: scope.refuseRequest},
 
 	api.ListRepeatedTimes.GetName(): {rights: auth.RightRead, confineRequest: scope.refuseRequest},

@@ -111,6 +111,7 @@ func NewServer(config Config) *Server {
 	routeMethod(s, api.ExportOutcomes, (*Backend).exportOutcomes)
 	routeMethod(s, api.ImportOutcomes, (*Backend).importOutcomes)
 	routeMethod(s, api.SetRestoreFence, (*Backend).SetRestoreFence)
+	routeMethod(s, api.GetRestoreFence, (*Backend).getRestoreFence)
 	s.objects.read = routeMethod(s, api.Read, recordLoad((*Backend).Read))
 	s.objects.readBody = admitEachCall(s, api.ReadBody.GetName(), routeMethod(s, api.ReadBody, recordLoad((*Backend).ReadBody)))
 	s.objects.uploadPart = admitEachCall(s, api.UploadPart.GetName(), routeMethod(s, api.UploadPart, (*Backend).UploadPart))

@@ -49,6 +49,7 @@ var (
 	ExportOutcomes   = transport.NewMethod[quirev1.ExportOutcomesRequest, quirev1.ExportOutcomesResponse](clusterService+"ExportOutcomes", transport.LaneBulk)
 	ImportOutcomes   = transport.NewMethod[quirev1.ImportOutcomesRequest, quirev1.ImportOutcomesResponse](clusterService+"ImportOutcomes", transport.LaneBulk)
 	SetRestoreFence  = transport.NewMethod[quirev1.SetRestoreFenceRequest, quirev1.SetRestoreFenceResponse](clusterService+"SetRestoreFence", transport.LaneRead)
+	GetRestoreFence  = transport.NewMethod[quirev1.GetRestoreFenceRequest, quirev1.GetRestoreFenceResponse](clusterService+"GetRestoreFence", transport.LaneRead)
 	FinalizeUpgrade  = transport.NewMethod[quirev1.FinalizeUpgradeRequest, quirev1.FinalizeUpgradeResponse](clusterService+"FinalizeUpgrade", transport.LaneRead)
 	DrainNode        = transport.NewMethod[quirev1.DrainNodeRequest, quirev1.DrainNodeResponse](clusterService+"DrainNode", transport.LaneRead)
 	RemoveNode       = transport.NewMethod[quirev1.RemoveNodeRequest, quirev1.RemoveNodeResponse](clusterService+"RemoveNode", transport.LaneRead)

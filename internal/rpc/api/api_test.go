@@ -14,7 +14,7 @@ func TestEveryRPCHasAMethod(t *testing.T) {
 		GetOutcome.GetName(), ResolveOutcome.GetName(), PinSnapshot.GetName(), UnpinSnapshot.GetName(),
 		InitCluster.GetName(), GetEndpoints.GetName(), GetClusterStatus.GetName(),
 		ConfigureCluster.GetName(), DrainNode.GetName(), RemoveNode.GetName(), RecoverCluster.GetName(), BeginHistory.GetName(),
-		ExportOutcomes.GetName(), ImportOutcomes.GetName(), ListRepeatedTimes.GetName(), SetRestoreFence.GetName(),
+		ExportOutcomes.GetName(), ImportOutcomes.GetName(), ListRepeatedTimes.GetName(), SetRestoreFence.GetName(), GetRestoreFence.GetName(),
 	}
 	var expected []string
 	services := quirev1.File_proto_quire_v1_quire_proto.Services()

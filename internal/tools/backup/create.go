@@ -5,76 +5,111 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
 
 	"github.com/palisade-docs/quire"
-	"github.com/palisade-docs/quire/internal/storage/durable"
+	"github.com/palisade-docs/quire/internal/tools/backup/storage"
 )
 
 // maxSnapshotCount bounds the snapshots of one Create. It takes another one only after its pin has
 // expired, for example while the process was suspended.
 const maxSnapshotCount = 4
 
-// Create writes one version of every object to the directory, or resumes an unfinished backup there.
+// updater holds the lock of a backup.
+type updater struct {
+	store
+	lock             io.Closer
+	options          Options
+	client           *quire.Client
+	clusterID        string
+	transferredBytes atomic.Int64
+	// bodyTransfers maps the file name of each large body in transfer to a channel that is closed at its end.
+	bodyTransfers sync.Map
+	// referenceMutex is read-locked while the log adds a reference to a large body, and locked while unreferenced ones are removed.
+	referenceMutex sync.RWMutex
+	// logPosition is the end of the last segment while the log runs, and otherwise 0.
+	logPosition atomic.Uint64
+	// logBytes counts the segments and their parts since the last snapshot.
+	logBytes atomic.Int64
+}
+
+// Create writes one version of every object to the backup, or resumes an unfinished one.
 // It resumes at the same version if that is still readable and CanReplace is not set, and otherwise at the latest one.
 func Create(ctx context.Context, client *quire.Client, options Options) (Summary, error) {
-	if err := checkOutcomeExport(ctx, client); err != nil {
-		return Summary{}, err
-	}
-	files := store{options.FS, options.Directory}
-	lock, err := files.lockForWriting(options.CanReplace)
+	u, err := openUpdater(ctx, client, options)
 	if err != nil {
 		return Summary{}, err
 	}
-	defer lock.Close()
-	if err := files.checkSource(ctx, client); err != nil {
+	defer u.lock.Close()
+	m, err := u.saveSnapshot(ctx, func(quire.Version) {})
+	if err != nil {
 		return Summary{}, err
 	}
-	var transferredBytes atomic.Int64
+	summary := m.buildSummary()
+	summary.TransferredByteCount = u.transferredBytes.Load()
+	return summary, nil
+}
+
+// openUpdater locks a backup that client's cluster may update. The caller closes the lock.
+func openUpdater(ctx context.Context, client *quire.Client, options Options) (*updater, error) {
+	if err := checkOutcomeExport(ctx, client); err != nil {
+		return nil, err
+	}
+	files, err := openStore(ctx, options)
+	if err != nil {
+		return nil, err
+	}
+	lock, err := files.lockForWriting(options.CanReplace)
+	if err != nil {
+		return nil, err
+	}
+	if err := files.checkSource(ctx, client); err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	return &updater{store: files, lock: lock, options: options, client: client, clusterID: client.GetClusterID()}, nil
+}
+
+// saveSnapshot calls onStart with the version of each snapshot that it begins to write.
+func (u *updater) saveSnapshot(ctx context.Context, onStart func(quire.Version)) (*manifest, error) {
 	var version quire.Version
-	if unfinished := files.readCheckpoint(); unfinished.clusterID == client.GetClusterID() && !options.CanReplace {
-		options.Warn(fmt.Sprintf("resuming the unfinished backup of version %d, which has no later commit", unfinished.version))
+	unfinished := u.readCheckpoint()
+	if unfinished.clusterID == u.clusterID && !u.options.CanReplace {
+		u.options.Warn(fmt.Sprintf("resuming the unfinished backup of version %d, which has no later commit", unfinished.version))
 		version = unfinished.version
 	}
-	isResumed := files.hasFile(files.getPath(checkpointName))
 	for snapshotCount := 1; ; snapshotCount++ {
 		startSecond := uint64(max(time.Now().Unix(), 0))
-		snapshot, err := openSnapshot(ctx, client, version, options.Warn)
+		snapshot, err := openSnapshot(ctx, u.client, version, u.options.Warn)
 		if err != nil && snapshotCount == 1 {
-			return Summary{}, err
+			return nil, err
 		} else if err != nil {
-			return Summary{}, fmt.Errorf("%w: %w", ErrUnfinished, err)
+			return nil, fmt.Errorf("%w: %w", ErrUnfinished, err)
 		}
-		w := &writer{
-			store: files, options: options, clusterID: client.GetClusterID(), snapshot: snapshot,
-			streamLimit: options.newStreamLimit(), transferredBytes: &transferredBytes,
-		}
+		w := &writer{updater: u, snapshot: snapshot, streamLimit: u.options.newStreamLimit(), largeBodies: map[digest]bool{}}
+		w.manifest = manifest{version: snapshot.Version(), clusterID: u.clusterID, time: time.Now().UTC().Truncate(time.Millisecond)}
 		if snapshot.Version() != version {
-			w.snapshotSecond = startSecond
+			w.manifest.snapshotSecond = startSecond
 		}
-		err = errors.Join(w.writeBackup(ctx, client), snapshot.Close())
-		if err == nil {
-			summary := w.manifest.buildSummary()
-			summary.TransferredByteCount = transferredBytes.Load()
-			return summary, nil
+		if err = errors.Join(w.writeBackup(ctx, u.client, onStart), snapshot.Close()); err == nil {
+			return &w.manifest, nil
 		}
 		// A run that has filled the disk by itself keeps its files, so that it can resume once there is space.
-		if errors.Is(err, syscall.ENOSPC) && snapshotCount == 1 && (isResumed || transferredBytes.Load() == 0) {
-			removalErr := files.removeUnnamedFiles(ctx, options.Warn, map[digest]bool{}, map[digest]bool{})
+		if errors.Is(err, syscall.ENOSPC) && snapshotCount == 1 && (unfinished.version != 0 || u.transferredBytes.Load() == 0) {
+			removalErr := u.removeUnnamedFiles(ctx, map[digest]bool{}, map[digest]bool{})
 			if err = errors.Join(err, removalErr); removalErr == nil {
 				version = 0
 				continue
 			}
 		}
 		if !errors.Is(err, quire.ErrSnapshotTooOld) || snapshotCount == maxSnapshotCount {
-			return Summary{}, fmt.Errorf("%w: %w", ErrUnfinished, err)
+			return nil, fmt.Errorf("%w: %w", ErrUnfinished, err)
 		}
-		warnOfExpiry(options.Warn, snapshot.Version())
+		warnOfExpiry(u.options.Warn, snapshot.Version())
 		version = 0
 	}
 }
@@ -95,35 +130,37 @@ func warnOfExpiry(warn func(string), version quire.Version) {
 	warn(fmt.Sprintf("version %d is no longer readable; continuing at the latest version with the bodies already saved", version))
 }
 
-// lockForWriting creates the directory if it is absent, and refuses one that Create must not change.
+// lockForWriting refuses a location that Create must not change.
 func (s store) lockForWriting(canReplace bool) (io.Closer, error) {
-	names, err := s.fs.List(s.directory)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	names, err := s.List("")
+	if err != nil {
 		return nil, err
 	}
-	// The subdirectories are created after the checkpoint, so other files next to these are tolerated.
-	if !s.hasPackDirectory() || !slices.Contains(names, bodiesName) {
+	// Other files are tolerated beside a backup that has begun.
+	hasData := slices.Contains(names, packsName) || slices.Contains(names, legacyPacksName) && slices.Contains(names, bodiesName)
+	if !hasData && s.readPosition(sourceName).clusterID == "" && s.readCheckpoint().clusterID == "" {
 		for _, name := range names {
-			if !slices.Contains([]string{lockName, checkpointName, packsName, legacyPacksName, "lost+found"}, strings.TrimSuffix(name, temporarySuffix)) {
-				return nil, fmt.Errorf("%w: %s contains %q", ErrNotBackup, s.directory, name)
+			isLease := s.IsRemote() && strings.HasPrefix(name, storage.LockName+".")
+			if !isLease && !slices.Contains([]string{storage.LockName, checkpointName, legacyPacksName, "lost+found"}, strings.TrimSuffix(name, temporarySuffix)) {
+				return nil, fmt.Errorf("%w: %s contains %q", ErrNotBackup, s.Locate(""), name)
 			}
 		}
 	}
-	if err := durable.MakeDirectory(s.fs, s.directory); err != nil {
-		return nil, err
+	lock, err := s.Lock()
+	if err != nil || canReplace {
+		return lock, err
 	}
-	lock, err := s.fs.Lock(s.getPath(lockName))
+	if names, err = s.List(""); slices.Contains(names, manifestName) && !slices.Contains(names, checkpointName) {
+		err = fmt.Errorf("%w in %s", ErrBackupExists, s.Locate(""))
+	}
 	if err != nil {
-		return nil, fmt.Errorf("lock %s, which another backup may be writing: %w", s.directory, err)
-	}
-	if !canReplace && s.hasFile(s.getPath(manifestName)) && !s.hasFile(s.getPath(checkpointName)) {
-		return nil, errors.Join(fmt.Errorf("%w in %s", ErrBackupExists, s.directory), lock.Close())
+		return nil, errors.Join(err, lock.Close())
 	}
 	return lock, nil
 }
 
 // writeBackup saves the snapshot, publishes its manifest, and removes the files that no retained version names.
-func (w *writer) writeBackup(ctx context.Context, client *quire.Client) error {
+func (w *writer) writeBackup(ctx context.Context, client *quire.Client, onStart func(quire.Version)) error {
 	if err := CheckNoRestore(ctx, w.snapshot); err != nil {
 		return err
 	}
@@ -139,22 +176,12 @@ func (w *writer) writeBackup(ctx context.Context, client *quire.Client) error {
 	if err := w.writeCheckpoint(checkpoint{w.snapshot.Version(), w.clusterID}); err != nil {
 		return err
 	}
-	subdirectories := []string{packsName, bodiesName}
-	for _, name := range subdirectories {
-		if err := durable.MakeDirectory(w.fs, w.getPath(name)); err != nil {
-			return err
-		}
-	}
+	onStart(w.snapshot.Version())
 	if err := w.saveObjects(ctx, client); err != nil {
 		return err
 	}
 	if err := w.saveOutcomes(ctx, client); err != nil {
 		return err
-	}
-	for _, name := range subdirectories {
-		if err := durable.SyncDirectory(w.fs, w.getPath(name)); err != nil {
-			return err
-		}
 	}
 	if err := w.recordSource(); err != nil {
 		return err
@@ -165,8 +192,5 @@ func (w *writer) writeBackup(ctx context.Context, client *quire.Client) error {
 	if err := w.removeUnretained(ctx); err != nil {
 		return err
 	}
-	if err := w.fs.Remove(w.getPath(checkpointName)); err != nil {
-		return err
-	}
-	return durable.SyncDirectory(w.fs, w.directory)
+	return w.Remove(checkpointName)
 }

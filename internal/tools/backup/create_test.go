@@ -33,7 +33,7 @@ func createUnfinishedBackup(t *testing.T, client *quire.Client, fs vfs.FS) quire
 		return nil
 	})))
 	requireError(t, err, ErrUnfinished)
-	return store{fs, testDirectory}.readCheckpoint().version
+	return newTestStore(fs).readCheckpoint().version
 }
 
 func requireRestoredCopy(t *testing.T, fs vfs.FS, expected quire.Reader) {
@@ -65,7 +65,7 @@ func TestBackupHasOneVersionDespiteWritesBeyondTheReadWindow(t *testing.T) {
 		options.WorkerCount = 1
 		summary, err := Create(t.Context(), source, options)
 		requireNoError(t, err)
-		if summary != expected || !hasDeleted.Load() {
+		if summary.Time = expected.Time; summary != expected || !hasDeleted.Load() {
 			t.Fatalf("summary is %+v, expected %+v", summary, expected)
 		}
 		requireRestoredCopy(t, fs, reference)
@@ -97,7 +97,7 @@ func TestBackupResumesAfterAPowerLossAtAnyStep(t *testing.T) {
 			}
 			summary, err := Verify(t.Context(), newOptions(image))
 			requireNoError(t, err)
-			if summary.TransferredByteCount = expected.TransferredByteCount; summary != expected {
+			if summary.TransferredByteCount, summary.Time = expected.TransferredByteCount, expected.Time; summary != expected {
 				t.Fatalf("image %d has %+v, expected %+v", index, summary, expected)
 			}
 		}
@@ -109,7 +109,7 @@ func TestBackupResumesAtItsVersionAndContinuesAPartialBody(t *testing.T) {
 		source, fs := startLoadedCluster(t), vfs.NewMem()
 		version := createUnfinishedBackup(t, source, fs)
 		body := generateBody(3, largeBodyBytes)
-		path := store{fs, testDirectory}.getFilePath(bodiesName, sha256.Sum256(body))
+		path := newTestStore(fs).getFilePath(bodiesName, sha256.Sum256(body))
 		requireNoError(t, fs.Remove(path))
 		writeFile(t, fs, path+temporarySuffix, body[:largeBodyBytes-1000])
 		_, err := source.DeletePrefix(t.Context(), "media/")

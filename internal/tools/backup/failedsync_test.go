@@ -14,7 +14,7 @@ import (
 func TestBackupResumedAfterAFailedSyncSurvivesPowerLoss(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		source, device, memory := startLoadedCluster(t), &faultfs.Device{}, vfs.NewMem()
-		bodyPath := store{fs: memory, directory: testDirectory}.getFilePath(bodiesName, sha256.Sum256(generateBody(3, largeBodyBytes)))
+		bodyPath := newTestStore(memory).getFilePath(bodiesName, sha256.Sum256(generateBody(3, largeBodyBytes)))
 		device.FailNextSync(func(path string) bool { return path == bodyPath+temporarySuffix })
 		_, err := Create(t.Context(), source, newOptions(device.Mount(memory)))
 		requireError(t, err, syscall.EIO)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
+	"github.com/palisade-docs/quire/internal/tools/backup/storage"
 	"github.com/palisade-docs/quire/internal/tools/progress"
 )
 
@@ -130,4 +131,20 @@ func writeFile(t testing.TB, fs vfs.FS, path string, content []byte) {
 	requireNoError(t, err)
 	_, err = file.Write(bytes.Clone(content))
 	requireNoError(t, errors.Join(err, file.Close()))
+}
+
+// testStore is a store in testDirectory.
+type testStore struct {
+	store
+	fs vfs.FS
+}
+
+func newTestStore(fs vfs.FS) testStore {
+	return testStore{store{Storage: storage.NewDirectory(fs, testDirectory)}, fs}
+}
+
+func (s testStore) getPath(name string) string { return s.Locate(name) }
+
+func (s testStore) getFilePath(subdirectory string, name digest) string {
+	return s.Locate(formatFileName(subdirectory, name))
 }

@@ -91,7 +91,7 @@ func TestResendUnderATokenWithAnotherPrefixIsRefused(t *testing.T) {
 }
 
 func createBackupWithoutIDOwners(t *testing.T, client *quire.Client) Options {
-	files := store{vfs.NewMem(), testDirectory}
+	files := newTestStore(vfs.NewMem())
 	_, err := Create(t.Context(), client, newOptions(files.fs))
 	requireNoError(t, err)
 	m, err := files.readManifest(nil)

@@ -2,11 +2,14 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
+	"time"
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/codec"
@@ -14,10 +17,13 @@ import (
 )
 
 // The format of the manifests and the checkpoint. Format 2 lacks the outcome pages and the cluster id at the end.
-// Formats 2 and 3 lack the snapshot time.
+// Formats 2 and 3 lack the snapshot time. Format 5 is format 4 with a length prefix, followed by codec.Fields.
 const (
-	manifestFormat       = 4
+	manifestFormat       = 5
+	snapshotTimeFormat   = 4
 	oldestManifestFormat = 2
+
+	tagManifestTime codec.Tag = 2
 )
 
 // manifest describes a complete version of a backup.
@@ -32,6 +38,8 @@ type manifest struct {
 	clusterID string
 	// snapshotSecond is a Unix time, by the clock of the backup, at which no later version was committed, or 0.
 	snapshotSecond uint64
+	// time is not before the commit of version, by the clock of the backup. It is zero if it is unknown.
+	time time.Time
 }
 
 func (m *manifest) encodeManifest() []byte {
@@ -81,38 +89,60 @@ func decodeManifest(encoded []byte, hasSnapshotTime bool) (*manifest, error) {
 }
 
 func (m *manifest) buildSummary() Summary {
-	return Summary{Version: m.version, ObjectCount: m.objectCount, ByteCount: m.byteCount}
+	return Summary{Version: m.version, Time: m.time, ObjectCount: m.objectCount, ByteCount: m.byteCount}
+}
+
+func decodeManifestFile(payload []byte, format uint32) (*manifest, error) {
+	if format < manifestFormat {
+		m, err := decodeManifest(payload, format >= snapshotTimeFormat)
+		if m.snapshotSecond != 0 {
+			m.time = time.Unix(int64(m.snapshotSecond)+1, 0).UTC()
+		}
+		return m, err
+	}
+	reader := codec.NewReader(payload)
+	m, err := decodeManifest(reader.ReadBytes(), true)
+	fields, fieldsErr := reader.FinishWithFields()
+	encodedTime, _ := fields.Find(tagManifestTime)
+	m.time = readTime(new(codec.NewReader(encodedTime)))
+	return m, cmp.Or(err, fieldsErr)
 }
 
 func (s store) readManifestFile(name string) (*manifest, error) {
-	path := s.getPath(name)
-	payload, format, err := durable.ReadFileSince(s.fs, path, oldestManifestFormat, manifestFormat)
-	if errors.Is(err, durable.ErrCorrupt) {
-		return nil, newDamageError(path, "fails its checksum")
-	} else if err != nil {
+	payload, format, err := s.readVersionedFile(name, oldestManifestFormat, manifestFormat)
+	if err != nil {
 		return nil, err
 	}
-	m, err := decodeManifest(payload, format == manifestFormat)
+	m, err := decodeManifestFile(payload, format)
 	if err != nil {
-		return nil, newDamageError(path, "is invalid: %v", err)
+		return nil, s.classifyDecodingError(name, err)
 	}
 	return m, nil
 }
 
+// classifyDecodingError does not report the file of a later release as damaged, which would let an update replace it.
+func (s store) classifyDecodingError(name string, err error) error {
+	if errors.Is(err, codec.ErrUnknownField) {
+		return fmt.Errorf("%s: %w", s.Locate(name), err)
+	}
+	return s.newDamageError(name, "is invalid: %v", err)
+}
+
 func (s store) writeManifestFile(name string, m *manifest) error {
-	return durable.WriteFile(s.fs, s.getPath(name), manifestFormat, m.encodeManifest())
+	payload := codec.AppendField(codec.AppendBytes(nil, m.encodeManifest()), tagManifestTime, binary.AppendUvarint(nil, encodeTime(m.time)))
+	return s.writeFile(name, durable.EncodeFile(manifestFormat, payload))
 }
 
 // readManifest returns the manifest of the latest complete version.
 func (s store) readManifest(warn func(string)) (*manifest, error) {
-	path := s.getPath(manifestName)
 	m, err := s.readManifestFile(manifestName)
-	switch {
-	case errors.Is(err, fs.ErrNotExist) && (s.hasFile(s.getPath(checkpointName)) || s.hasPackDirectory()):
-		return nil, fmt.Errorf("%w: %s is missing", ErrIncomplete, path)
-	case errors.Is(err, fs.ErrNotExist):
-		return nil, fmt.Errorf("%w: %s does not exist", ErrNotBackup, path)
-	case err != nil:
+	if errors.Is(err, fs.ErrNotExist) {
+		names, err := s.List("")
+		if slices.Contains(names, checkpointName) || hasPackDirectory(names) {
+			return nil, fmt.Errorf("%w: %s is missing", ErrIncomplete, s.Locate(manifestName))
+		}
+		return nil, cmp.Or(err, fmt.Errorf("%w: %s does not exist", ErrNotBackup, s.Locate(manifestName)))
+	} else if err != nil {
 		return nil, err
 	}
 	if version := s.readCheckpoint().version; version != 0 && version != m.version {
@@ -135,11 +165,11 @@ func (s store) writeCheckpoint(c checkpoint) error { return s.writePosition(chec
 
 // readPosition returns the version and the cluster id in the named file, or the zero value if it is unreadable.
 func (s store) readPosition(name string) checkpoint {
-	payload, _, _ := durable.ReadFileSince(s.fs, s.getPath(name), oldestManifestFormat, manifestFormat)
+	payload, _, _ := s.readVersionedFile(name, oldestManifestFormat, manifestFormat)
 	reader := codec.NewReader(payload)
 	return checkpoint{version: reader.ReadUvarint(), clusterID: string(reader.GetRemaining())}
 }
 
 func (s store) writePosition(name string, c checkpoint) error {
-	return durable.WriteFile(s.fs, s.getPath(name), manifestFormat, append(binary.AppendUvarint(nil, c.version), c.clusterID...))
+	return s.writeFile(name, durable.EncodeFile(manifestFormat, append(binary.AppendUvarint(nil, c.version), c.clusterID...)))
 }

@@ -4,21 +4,19 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
-	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 	"strings"
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
-	"github.com/palisade-docs/quire/internal/storage/durable"
 )
 
 const (
 	// markerPrefix and a hash form the marker key.
-	markerPrefix   = keyspace.RestoreMarkerPrefix
-	holdNamePrefix = "restoring."
+	markerPrefix     = keyspace.RestoreMarkerPrefix
+	holdNamePrefix   = "restoring."
+	markerBodyFormat = "The restore of a backup of version %d is unfinished.\n"
 	// wholeStoreSource is the source of the fence of all keys. The marker identifies the backup.
 	wholeStoreSource = "whole store"
 	// comparedAttribute is the metadata key of a marker whose restore has passed its comparison.
@@ -40,8 +38,15 @@ func (m *manifest) formatLegacyMarkerKey() string {
 	return fmt.Sprintf("%s%x", markerPrefix, sha256.Sum256(m.encodeManifest()))
 }
 
-func (m *manifest) matchesMarkerKey(key string) bool {
-	return key == m.formatMarkerKey() || key == m.formatLegacyMarkerKey()
+// formatMarkerKey needs the packs only for a snapshot without a cluster id, which has no log.
+func (p *restorePoint) formatMarkerKey() string {
+	m := *p.base
+	m.version = p.version
+	return m.formatMarkerKey()
+}
+
+func (p *restorePoint) matchesMarkerKey(key string) bool {
+	return key == p.formatMarkerKey() || len(p.chain) == 0 && key == p.base.formatLegacyMarkerKey()
 }
 
 // findMarkerKey returns the marker of an unfinished restore, or "".
@@ -63,19 +68,22 @@ func CheckNoRestore(ctx context.Context, reader quire.Reader) error {
 	return err
 }
 
-// selectRestoredManifest is selectManifest, except that an unfinished restore of an earlier version continues by default.
-func (r *restorer) selectRestoredManifest(markerKey string) (*manifest, error) {
-	if r.options.Version == 0 {
-		// selectManifest reports an unreadable directory.
-		versions, _ := r.listEarlierVersions(0)
-		for index := 0; markerKey != "" && index < len(versions); index++ {
-			if m, err := r.readManifestFile(formatEarlierManifestName(versions[index])); err == nil && m.matchesMarkerKey(markerKey) {
-				r.options.Warn(fmt.Sprintf("resuming the restore of version %d, which is not the latest of the backup", m.version))
-				return m, nil
-			}
+// selectRestoredPoint is selectPoint, except that an unfinished restore of an earlier version continues by default.
+func (r *restorer) selectRestoredPoint(ctx context.Context, markerKey string) (*restorePoint, error) {
+	if markerKey == "" || r.options.Version != 0 || !r.options.Time.IsZero() {
+		return r.selectPoint(r.options)
+	}
+	marker, err := r.client.Get(ctx, markerKey)
+	if err != nil {
+		return nil, err
+	}
+	options := r.options
+	if _, err := fmt.Sscanf(string(marker.Body), markerBodyFormat, &options.Version); err == nil {
+		if point, err := r.selectPoint(options); err == nil && point.matchesMarkerKey(markerKey) {
+			return point, nil
 		}
 	}
-	return r.selectManifest(r.options)
+	return r.selectPoint(r.options)
 }
 
 // statWithMarker returns the object or nil for each of keys. It fails if the marker is absent or compared.
@@ -104,7 +112,7 @@ func (r *restorer) recordComparison(ctx context.Context) error {
 }
 
 func (r *restorer) formatMarkerBody() []byte {
-	return fmt.Appendf(nil, "The restore of a backup of version %d is unfinished.\n", r.manifest.version)
+	return fmt.Appendf(nil, markerBodyFormat, r.manifest.version)
 }
 
 // deleteKeys deletes every key under prefix, in transactions that each call checkPrecondition, unless that is nil.
@@ -148,7 +156,7 @@ func findHoldName(names []string, version quire.Version) string {
 // checkNoStartingRestore returns ErrRestoreInProgress if the snapshot is empty and a restore into its cluster
 // holds a version. That restore has not put its marker yet, so its next run would select the empty version.
 func (w *writer) checkNoStartingRestore(ctx context.Context) error {
-	names, err := w.fs.List(w.directory)
+	names, err := w.List("")
 	index := slices.IndexFunc(names, func(name string) bool {
 		return strings.HasPrefix(name, holdNamePrefix) && strings.HasSuffix(name, "."+w.clusterID)
 	})
@@ -159,55 +167,48 @@ func (w *writer) checkNoStartingRestore(ctx context.Context) error {
 	if err != nil || len(listing.Entries) > 0 {
 		return err
 	}
-	return fmt.Errorf("%w, which has written no object yet; if it was abandoned, delete %s", ErrRestoreInProgress, w.getPath(names[index]))
+	return fmt.Errorf("%w, which has written no object yet; if it was abandoned, delete %s", ErrRestoreInProgress, w.Locate(names[index]))
 }
 
-// generateHoldPath gives each run that has no marker yet a file of its own, which it can remove beside another run.
-func (r *restorer) generateHoldPath(isResumed bool) string {
-	name := formatHoldPrefix(r.manifest.version)
+// generateHoldName gives each run that has no marker yet a file of its own, which it can remove beside another run.
+func (r *restorer) generateHoldName(isResumed bool) string {
+	name := formatHoldPrefix(r.point.base.version)
 	if !isResumed {
 		name += rand.Text() + "."
 	}
-	return r.getPath(name + r.client.GetClusterID())
+	return name + r.client.GetClusterID()
 }
 
-// getFinalHoldPath returns the hold that shows that a restore has done every step but the delete of its marker.
-func (r *restorer) getFinalHoldPath() string {
-	return r.getPath(formatHoldPrefix(r.manifest.version) + "final." + r.client.GetClusterID())
-}
-
-func (r *restorer) writeHold(path string) error {
-	if err := r.writeFile(path, nil); err != nil {
-		return err
-	}
-	return durable.SyncDirectory(r.fs, r.directory)
+// getFinalHoldName returns the hold that shows that a restore has done every step but the delete of its marker.
+func (r *restorer) getFinalHoldName() string {
+	return formatHoldPrefix(r.point.base.version) + "final." + r.client.GetClusterID()
 }
 
 // holdVersion cannot fail the restore, because a backup may be read-only.
-func (r *restorer) holdVersion(path string) {
-	if err := r.writeHold(path); err != nil {
-		r.options.Warn(fmt.Sprintf("`backup --keep` could remove version %d during this restore: %v", r.manifest.version, err))
+func (r *restorer) holdVersion(name string) {
+	if err := r.writeFile(name, nil); err != nil {
+		r.options.Warn(fmt.Sprintf("`backup --keep` could remove version %d during this restore: %v", r.point.base.version, err))
 	}
 }
 
-func (r *restorer) removeHold(path string) {
-	if !r.hasFile(path) {
+func (r *restorer) removeHold(name string) {
+	if isPresent, _ := r.Exists(name); !isPresent {
 		return
 	}
-	if err := r.fs.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := r.Remove(name); err != nil {
 		r.options.Warn(err.Error())
 	}
 }
 
 // releaseVersion removes the holds of all runs of a finished restore.
 func (r *restorer) releaseVersion() {
-	names, err := r.fs.List(r.directory)
+	names, err := r.List("")
 	if err != nil {
 		r.options.Warn(err.Error())
 	}
 	for _, name := range names {
-		if strings.HasPrefix(name, formatHoldPrefix(r.manifest.version)) && strings.HasSuffix(name, "."+r.client.GetClusterID()) {
-			r.removeHold(r.getPath(name))
+		if strings.HasPrefix(name, formatHoldPrefix(r.point.base.version)) && strings.HasSuffix(name, "."+r.client.GetClusterID()) {
+			r.removeHold(name)
 		}
 	}
 }

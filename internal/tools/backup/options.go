@@ -4,14 +4,16 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/tools/backup/storage"
 	"github.com/palisade-docs/quire/internal/tools/progress"
 )
 
@@ -33,6 +35,8 @@ var (
 	ErrVersionNotRetained = errcode.New(errcode.NotFound, "the backup has no version")
 	ErrRestoreInProgress  = errcode.New(errcode.InvalidArgument, "the cluster has an unfinished restore")
 	ErrClusterNotEmpty    = errcode.New(errcode.AlreadyExists, "the cluster is not empty")
+	ErrPrefixNotEmpty     = errcode.New(errcode.AlreadyExists, "the destination prefix is not empty")
+	ErrNoObjects          = errcode.New(errcode.NotFound, "the backup has no object")
 )
 
 // ErrUnfinished is wrapped by the error of a backup or restore that may have had an effect. The
@@ -42,19 +46,36 @@ var ErrUnfinished = errors.New("stopped before the end")
 // ErrClusterChanged reports a write by another client during a restore.
 var ErrClusterChanged = errors.New("the cluster differs from the backup")
 
-// Options configures Create, Verify and Restore.
+// Options configures Create, Follow, Prune, Verify and Restore.
 type Options struct {
-	// FS has the backup at Directory. Required.
+	// Directory is a path in FS, or an s3:// URL. Both are required.
 	FS        vfs.FS
 	Directory string
+	// S3Endpoint replaces the server of the AWS configuration.
+	S3Endpoint string
+	// Key encrypts the backup, unless it is nil.
+	Key *storage.Key
 	// WorkerCount is the number of packs in flight. A quarter as many large bodies are.
 	WorkerCount uint
 	// CanReplace lets Create add the latest version to a complete backup.
 	CanReplace bool
 	// KeepCount makes Create remove all but this many of the newest versions. 0 retains all.
 	KeepCount uint
-	// Version selects the version for Verify and Restore. 0 is the latest.
+	// KeepDuration is the alternative to KeepCount that retains what is needed to restore any instant of that period.
+	KeepDuration time.Duration
+	// Version or Time selects the state for Verify and Restore. Without either it is the latest.
 	Version quire.Version
+	Time    time.Time
+	// Prefix makes Restore write only the objects under it, into a running cluster. Into replaces it in their keys.
+	Prefix, Into string
+	// CanOverwrite lets the Restore of a prefix replace and delete the objects of its destination.
+	CanOverwrite bool
+	// SnapshotInterval is the longest time between two snapshots of Follow.
+	SnapshotInterval time.Duration
+	// OnSnapshot receives each complete snapshot of Follow, which requires it.
+	OnSnapshot func(Summary)
+	// Metrics receives the metrics of Follow, unless it is nil.
+	Metrics prometheus.Registerer
 	// ShouldCountObjects makes Create list the snapshot one more time, for the totals of Progress.
 	ShouldCountObjects bool
 	// Warn receives the events that do not stop the work. Required.
@@ -70,11 +91,17 @@ type Summary struct {
 	Version quire.Version `json:"version"`
 	// BackupVersion is set by a restore.
 	BackupVersion quire.Version `json:"backup_version,omitempty"`
-	ObjectCount   int64         `json:"object_count"`
-	ByteCount     int64         `json:"byte_count"`
+	// Time is that of the backup's state, or zero if it is unknown.
+	Time        time.Time `json:"time,omitzero"`
+	ObjectCount int64     `json:"object_count"`
+	ByteCount   int64     `json:"byte_count"`
 	// TransferredByteCount is the size of the bodies that this call read from or sent to the cluster.
 	TransferredByteCount int64 `json:"transferred_byte_count"`
 }
+
+func (o Options) getDestination() string { return cmp.Or(o.Into, o.Prefix) }
+
+func (o Options) isPartial() bool { return o.getDestination() != "" }
 
 func (o Options) getWorkerCount() int {
 	return int(min(cmp.Or(o.WorkerCount, DefaultWorkerCount), maxWorkerCount))
@@ -91,8 +118,4 @@ func (o Options) runWorkers(ctx context.Context, dispatch func(ctx context.Conte
 	group.SetLimit(1 + o.getWorkerCount())
 	group.Go(func() error { return dispatch(ctx, group.Go) })
 	return group.Wait()
-}
-
-func newDamageError(path, format string, arguments ...any) error {
-	return fmt.Errorf("%w: %s %s", ErrDamaged, path, fmt.Sprintf(format, arguments...))
 }

@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 
 	"github.com/palisade-docs/quire"
@@ -38,10 +37,7 @@ func (w *writer) saveOutcomes(ctx context.Context, client *quire.Client) error {
 		if _, err := w.readOutcomePage(name); err == nil {
 			continue
 		}
-		if err := w.writeFile(w.getFilePath(bodiesName, name), page); err != nil {
-			return err
-		}
-		if _, err := w.readOutcomePage(name); err != nil {
+		if err := w.writeVerifiedFile(formatFileName(bodiesName, name), page); err != nil {
 			return err
 		}
 	}
@@ -50,17 +46,7 @@ func (w *writer) saveOutcomes(ctx context.Context, client *quire.Client) error {
 
 // readOutcomePage returns a verified page.
 func (s store) readOutcomePage(name digest) ([]byte, error) {
-	path := s.getFilePath(bodiesName, name)
-	file, _, err := s.openFile(path)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	page, err := io.ReadAll(io.LimitReader(file, maxTableBytes))
-	if actual := sha256.Sum256(page); err == nil && actual != name {
-		return nil, newDamageError(path, "has SHA-256 %x (transaction outcomes)", actual)
-	}
-	return page, classifyReadError(path, err)
+	return s.readHashedFile(formatFileName(bodiesName, name), name)
 }
 
 // hasOutcomes is false for a version of release 0.2.0 or earlier.

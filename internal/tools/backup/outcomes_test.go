@@ -63,7 +63,7 @@ func TestIdempotencyKeyCommitsOnceAcrossARestore(t *testing.T) {
 		// The backup resumes at a version that lacks the last commit.
 		options := newOptions(vfs.NewMem())
 		requireNoError(t, options.FS.MkdirAll(testDirectory, 0o700))
-		requireNoError(t, store{options.FS, testDirectory}.writeCheckpoint(checkpoint{saved.Version, service.GetClusterID()}))
+		requireNoError(t, newTestStore(options.FS).writeCheckpoint(checkpoint{saved.Version, service.GetClusterID()}))
 		_, err = Create(t.Context(), source.Connect(), options)
 		requireNoError(t, err)
 		_, err = Restore(t.Context(), destination.Connect(), options)
@@ -120,10 +120,10 @@ func TestChosenIDsOfSeveralPagesSurviveARestore(t *testing.T) {
 			t.Errorf("the key has version %d and error %v, expected no write after version %d", info.Version, err, restored.Version)
 		}
 
-		files := store{options.FS, testDirectory}
+		files := newTestStore(options.FS)
 		m, err := files.selectManifest(options)
 		requireNoError(t, err)
-		requireNoError(t, files.writeFile(files.getFilePath(bodiesName, m.outcomePages[1]), []byte{1}))
+		requireNoError(t, files.writeFile(formatFileName(bodiesName, m.outcomePages[1]), []byte{1}))
 		_, err = Verify(t.Context(), options)
 		requireError(t, err, ErrDamaged)
 	})

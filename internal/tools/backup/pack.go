@@ -38,12 +38,17 @@ type table []quire.ObjectInfo
 
 func isPacked(info *quire.ObjectInfo) bool { return info.Size <= maxPackedBodyBytes }
 
+func getAttributeBytes(info *quire.ObjectInfo) int64 {
+	byteCount := len(info.ContentType)
+	for name, value := range info.Metadata {
+		byteCount += len(name) + len(value)
+	}
+	return int64(byteCount)
+}
+
 // getPackedBytes returns the share of info in maxPackBytes.
 func getPackedBytes(info *quire.ObjectInfo) int64 {
-	byteCount := int64(len(info.Key) + len(info.ContentType))
-	for name, value := range info.Metadata {
-		byteCount += int64(len(name) + len(value))
-	}
+	byteCount := int64(len(info.Key)) + getAttributeBytes(info)
 	if isPacked(info) {
 		byteCount += info.Size
 	}
@@ -88,12 +93,39 @@ func isSameObject(stored, expected *quire.ObjectInfo) bool {
 		(expected.WriteTime.IsZero() || stored.WriteTime.Equal(expected.WriteTime))
 }
 
+// appendObject appends everything but the key.
+func appendObject(buffer []byte, info *quire.ObjectInfo) []byte {
+	return binary.AppendUvarint(appendAttributes(buffer, info), encodeTime(info.ChangeTime))
+}
+
+// readObject reads the result of appendObject in the given format version.
+func readObject(reader *codec.Reader, version uint8, info *quire.ObjectInfo) {
+	info.IsTypeDeclared = version > oldestFormatVersion && reader.ReadUint8()&flagTypeDeclared != 0
+	size := reader.ReadUvarint()
+	info.Size = int64(size)
+	copy(info.SHA256[:], reader.ReadFixed(sha256.Size))
+	info.WriteTime = readTime(reader)
+	info.ContentType = string(reader.ReadBytes())
+	if pairCount := reader.ReadCount(); pairCount > 0 {
+		info.Metadata = make(map[string]string)
+		for range pairCount {
+			name := string(reader.ReadBytes())
+			info.Metadata[name] = string(reader.ReadBytes())
+		}
+	}
+	if version > oldestFormatVersion {
+		info.ChangeTime = readTime(reader)
+	}
+	if size > quire.MaxObjectBytes {
+		reader.Fail()
+	}
+}
+
 func (t table) encodeTable() []byte {
 	buffer := binary.AppendUvarint([]byte{formatVersion}, uint64(len(t)))
 	previousKey := ""
 	for index := range t {
-		buffer = appendAttributes(codec.AppendKey(buffer, previousKey, t[index].Key), &t[index])
-		buffer = binary.AppendUvarint(buffer, encodeTime(t[index].ChangeTime))
+		buffer = appendObject(codec.AppendKey(buffer, previousKey, t[index].Key), &t[index])
 		previousKey = t[index].Key
 	}
 	return buffer
@@ -115,23 +147,8 @@ func decodeTable(encoded []byte) (table, error) {
 	for index := range objects {
 		info := &objects[index]
 		key = reader.ReadKey(key)
-		info.IsTypeDeclared = version > oldestFormatVersion && reader.ReadUint8()&flagTypeDeclared != 0
-		size := reader.ReadUvarint()
-		info.Key, info.Size = string(key), int64(size)
-		copy(info.SHA256[:], reader.ReadFixed(sha256.Size))
-		info.WriteTime = readTime(&reader)
-		info.ContentType = string(reader.ReadBytes())
-		if pairCount := reader.ReadCount(); pairCount > 0 {
-			info.Metadata = make(map[string]string)
-			for range pairCount {
-				name := string(reader.ReadBytes())
-				info.Metadata[name] = string(reader.ReadBytes())
-			}
-		}
-		if version > oldestFormatVersion {
-			info.ChangeTime = readTime(&reader)
-		}
-		if info.Key <= previousKey || size > quire.MaxObjectBytes {
+		info.Key = string(key)
+		if readObject(&reader, version, info); info.Key <= previousKey {
 			reader.Fail()
 		}
 		previousKey = info.Key

@@ -1,13 +1,9 @@
 package backup
 
 import (
-	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io"
-	"iter"
 	"strings"
 	"sync/atomic"
 
@@ -19,44 +15,60 @@ import (
 
 type restorer struct {
 	store
-	options          Options
-	client           *quire.Client
-	manifest         *manifest
-	markerKey        string
-	streamLimit      *semaphore.Weighted
-	transferredBytes atomic.Int64
+	options Options
+	client  *quire.Client
+	point   *restorePoint
+	// manifest is set by loadState.
+	manifest *manifest
+	// markerKey identifies the restore of all keys, and fenceSource that of a prefix. The latter starts with the version.
+	markerKey, fenceSource string
+	streamLimit            *semaphore.Weighted
+	transferredBytes       atomic.Int64
 	// latestSecond is the latest Unix change time of the objects, once restoreObjects has run.
 	latestSecond int64
 }
 
-// Restore writes every object of the backup to an empty cluster, or resumes an unfinished restore of
-// the same backup. Other clients get ErrUnavailable until it ends; client ignores restore fences from now on.
+// Restore writes every object of the backup to an empty cluster, or those of Options.Prefix to a running one, or resumes
+// an unfinished restore. Other clients get ErrUnavailable until it ends; client ignores restore fences from now on.
 func Restore(ctx context.Context, client *quire.Client, options Options) (Summary, error) {
-	r := &restorer{store: store{options.FS, options.Directory}, options: options, client: client, streamLimit: options.newStreamLimit()}
+	files, err := openStore(ctx, options)
+	if err != nil {
+		return Summary{}, err
+	}
+	r := &restorer{store: files, options: options, client: client, streamLimit: options.newStreamLimit()}
 	client.IgnoreRestoreFences()
+	defer func() { r.scratch.removeFiles(options.Warn) }()
+	if options.isPartial() {
+		return restorePrefix(ctx, r)
+	}
+	return r.restoreCluster(ctx)
+}
+
+func (r *restorer) restoreCluster(ctx context.Context) (Summary, error) {
+	client := r.client
 	foundMarkerKey, err := findMarkerKey(ctx, client)
 	if err != nil {
 		return Summary{}, err
 	}
-	if r.manifest, err = r.selectRestoredManifest(foundMarkerKey); err != nil {
+	if r.point, err = r.selectRestoredPoint(ctx, foundMarkerKey); err != nil {
 		return Summary{}, err
 	}
-	if r.markerKey = foundMarkerKey; !r.manifest.matchesMarkerKey(foundMarkerKey) {
-		r.markerKey = r.manifest.formatMarkerKey()
+	if r.markerKey = foundMarkerKey; !r.point.matchesMarkerKey(foundMarkerKey) {
+		r.markerKey = r.point.formatMarkerKey()
 	}
 	// BeginRestore repeats this check.
 	isResumed, err := r.checkDestination(ctx, client)
-	if errors.Is(err, ErrClusterNotEmpty) && r.hasFile(r.getFinalHoldPath()) {
+	if hasFinalHold, _ := r.Exists(r.getFinalHoldName()); hasFinalHold && errors.Is(err, ErrClusterNotEmpty) {
 		return r.confirmCompletion(ctx, err)
 	} else if err != nil {
 		return Summary{}, err
 	}
 	if !isResumed {
-		r.removeHold(r.getFinalHoldPath())
+		r.removeHold(r.getFinalHoldName())
 	}
-	holdPath := r.generateHoldPath(isResumed)
+	holdPath := r.generateHoldName(isResumed)
 	r.holdVersion(holdPath)
-	if err = r.verifyFiles(ctx, r.manifest, options); err == nil && !isResumed {
+	if err = r.loadVerifiedState(ctx); err == nil && !isResumed {
 		_, err = client.BeginRestore(ctx, r.manifest.version, r.manifest.hasOutcomes())
 	}
 	if err != nil {
@@ -77,13 +89,25 @@ func Restore(ctx context.Context, client *quire.Client, options Options) (Summar
 	}
 	if err == nil {
 		// holdVersion has warned about a read-only backup.
-		_ = r.writeHold(r.getFinalHoldPath())
+		_ = r.writeFile(r.getFinalHoldName(), nil)
 		result, err = client.Delete(ctx, r.markerKey)
 	}
 	if err != nil {
 		return Summary{}, fmt.Errorf("%w: %w", ErrUnfinished, err)
 	}
 	return r.finishRestore(ctx, result.Version), nil
+}
+
+func (r *restorer) loadState(ctx context.Context) (err error) {
+	r.store, r.manifest, err = r.replayPoint(ctx, r.point, r.options)
+	return err
+}
+
+func (r *restorer) loadVerifiedState(ctx context.Context) error {
+	if err := r.loadState(ctx); err != nil {
+		return err
+	}
+	return r.verifyFiles(ctx, r.manifest, r.options)
 }
 
 // restoreContents does the steps that the marker does not show as done. The fence ends before the import of the
@@ -123,6 +147,9 @@ func (r *restorer) beginFence(ctx context.Context) error {
 func (r *restorer) confirmCompletion(ctx context.Context, refusal error) (Summary, error) {
 	current, err := r.client.Read(ctx, quire.Reads{})
 	if err == nil {
+		err = r.loadState(ctx)
+	}
+	if err == nil {
 		err = r.compareListing(ctx)
 	}
 	if errors.Is(err, ErrClusterChanged) {
@@ -143,6 +170,10 @@ func (r *restorer) finishRestore(ctx context.Context, version quire.Version) Sum
 		r.options.Warn("the backup has no transaction outcomes for some or all of its objects, so the cluster refuses chosen ids and idempotency keys for its outcome retention; " +
 			"if no client will resend a transaction from before the backup, end that with `quire outcome --accept-lost`")
 	}
+	return r.buildRestoreSummary(version)
+}
+
+func (r *restorer) buildRestoreSummary(version quire.Version) Summary {
 	summary := r.manifest.buildSummary()
 	summary.Version, summary.BackupVersion, summary.TransferredByteCount = version, r.manifest.version, r.transferredBytes.Load()
 	return summary
@@ -210,246 +241,4 @@ func (r *restorer) checkDestination(ctx context.Context, reader quire.Reader) (h
 		}
 	}
 	return false, nil
-}
-
-// largeObject is an object with a large body that a worker is restoring.
-type largeObject struct {
-	key string
-	// restored is closed once the object is in the cluster.
-	restored chan struct{}
-}
-
-func (r *restorer) restoreObjects(ctx context.Context) error {
-	r.options.Progress.StartPhase("Restoring", r.manifest.objectCount, r.manifest.byteCount)
-	// originals has the first large object for each combination of body and attributes.
-	originals := make(map[digest]largeObject)
-	return r.options.runWorkers(ctx, func(ctx context.Context, submit func(func() error)) error {
-		return r.visitTables(ctx, r.manifest, func(name digest, objects table) error {
-			if objects.hasHiddenRecords() {
-				return nil
-			}
-			submit(func() error { return r.restorePack(ctx, name) })
-			for index := range objects {
-				info := &objects[index]
-				r.latestSecond = max(r.latestSecond, r.completeAttributes(*info).ChangeTime.Unix())
-				if isPacked(info) {
-					continue
-				}
-				attributes := sha256.Sum256(appendAttributes(nil, info))
-				if original, isDuplicate := originals[attributes]; isDuplicate {
-					submit(func() error { return r.copyLargeObject(ctx, original, info) })
-					continue
-				}
-				original := largeObject{info.Key, make(chan struct{})}
-				originals[attributes] = original
-				submit(func() error {
-					err := r.uploadLargeObject(ctx, info)
-					if err == nil {
-						close(original.restored)
-					}
-					return err
-				})
-			}
-			return nil
-		})
-	})
-}
-
-// findMissing returns the objects that the cluster lacks. It fails if the marker is absent or a key
-// has another object or was deleted, so a transaction that calls it cannot replace another client's write.
-func (r *restorer) findMissing(ctx context.Context, reader *quire.Tx, objects ...*quire.ObjectInfo) ([]*quire.ObjectInfo, error) {
-	var keys []string
-	for _, info := range objects {
-		keys = append(keys, info.Key)
-	}
-	stats, err := r.statWithMarker(ctx, reader, keys)
-	if err != nil {
-		return nil, err
-	}
-	var missing []*quire.ObjectInfo
-	var overwrittenKey string
-	for index, stored := range stats {
-		if stored == nil {
-			missing = append(missing, objects[index])
-		} else if !isSameObject(stored, objects[index]) {
-			overwrittenKey = stored.Key
-		}
-	}
-	if len(missing) > 0 || overwrittenKey != "" {
-		if err := r.checkReceipt(ctx, reader, r.formatReceiptKey(objects), missing, overwrittenKey); err != nil {
-			return nil, err
-		}
-	}
-	return missing, nil
-}
-
-type writeFunc func(*quire.Tx, *quire.ObjectInfo) error
-
-// writeMissing commits write for each of objects that the cluster lacks.
-func (r *restorer) writeMissing(ctx context.Context, write writeFunc, objects ...*quire.ObjectInfo) (writtenBytes int64, err error) {
-	_, err = r.client.Transact(ctx, func(tx *quire.Tx) error {
-		missing, err := r.findMissing(ctx, tx, objects...)
-		writtenBytes = 0
-		for _, info := range missing {
-			if err := write(tx, info); err != nil {
-				return err
-			}
-			writtenBytes += info.Size
-		}
-		if len(missing) > 0 {
-			tx.Put(r.formatReceiptKey(objects), nil)
-		}
-		return err
-	})
-	if errors.Is(err, errGroupSplit) || errors.Is(err, quire.ErrTooLarge) && len(objects) > 1 {
-		return r.writeHalves(ctx, write, objects)
-	}
-	return writtenBytes, err
-}
-
-// writeHalves is writeMissing for objects whose metadata exceeds a node's memory for one request.
-func (r *restorer) writeHalves(ctx context.Context, write writeFunc, objects []*quire.ObjectInfo) (int64, error) {
-	if _, err := r.client.Transact(ctx, func(tx *quire.Tx) error {
-		_, err := r.statWithMarker(ctx, tx, nil)
-		tx.Put(r.formatReceiptKey(objects)+splitSuffix, nil)
-		return err
-	}); err != nil {
-		return 0, err
-	}
-	firstBytes, err := r.writeMissing(ctx, write, objects[:len(objects)/2]...)
-	if err != nil {
-		return 0, err
-	}
-	secondBytes, err := r.writeMissing(ctx, write, objects[len(objects)/2:]...)
-	return firstBytes + secondBytes, err
-}
-
-// completeAttributes adds the change time that an object of release 0.2.0 or earlier has.
-func (r *restorer) completeAttributes(info quire.ObjectInfo) quire.ObjectInfo {
-	if r.manifest.clusterID == "" {
-		info.ChangeTime = cmp.Or(info.ChangeTime, info.WriteTime)
-	}
-	return info
-}
-
-func (r *restorer) restorePack(ctx context.Context, name digest) error {
-	objects, bodies, err := r.readPack(name)
-	if err != nil {
-		return err
-	}
-	var packed []*quire.ObjectInfo
-	for index := range objects {
-		if isPacked(&objects[index]) {
-			packed = append(packed, &objects[index])
-		}
-	}
-	if len(packed) == 0 {
-		return nil
-	}
-	writtenBytes, err := r.writeMissing(ctx, func(tx *quire.Tx, info *quire.ObjectInfo) error {
-		tx.Put(info.Key, bodies[info.SHA256], quire.RestoreAttributes(r.completeAttributes(*info)))
-		return nil
-	}, packed...)
-	r.transferredBytes.Add(writtenBytes)
-	r.options.Progress.AddDone(objects.countPacked())
-	return err
-}
-
-func (r *restorer) uploadLargeObject(ctx context.Context, info *quire.ObjectInfo) error {
-	defer r.options.Progress.AddDone(1, 0)
-	var missing []*quire.ObjectInfo
-	if _, err := r.client.Transact(ctx, func(tx *quire.Tx) (err error) {
-		missing, err = r.findMissing(ctx, tx, info)
-		return err
-	}); err != nil || len(missing) == 0 {
-		r.options.Progress.AddDone(0, info.Size)
-		return err
-	}
-	if err := r.streamLimit.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	defer r.streamLimit.Release(1)
-	file, _, err := r.openFile(r.getFilePath(bodiesName, info.SHA256))
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	upload, err := r.client.Upload(ctx, io.TeeReader(file, r.options.Progress.NewWriter(ctx)), quire.ExpectSize(info.Size), quire.ExpectSHA256(info.SHA256))
-	if err != nil {
-		return fmt.Errorf("upload the body of key %q: %w", info.Key, err)
-	}
-	defer upload.Release()
-	r.transferredBytes.Add(info.Size)
-	_, err = r.writeMissing(ctx, func(tx *quire.Tx, info *quire.ObjectInfo) error {
-		tx.PutUpload(info.Key, upload, quire.RestoreAttributes(r.completeAttributes(*info)))
-		return nil
-	}, info)
-	return err
-}
-
-// copyLargeObject shares the body of original. That was submitted earlier, so it has a worker.
-func (r *restorer) copyLargeObject(ctx context.Context, original largeObject, info *quire.ObjectInfo) error {
-	select {
-	case <-original.restored:
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-	_, err := r.writeMissing(ctx, func(tx *quire.Tx, info *quire.ObjectInfo) error {
-		source, err := tx.Stat(ctx, original.key)
-		if source.Key = info.Key; errors.Is(err, quire.ErrNotFound) || err == nil && !isSameObject(&source, info) {
-			return newChangedError(original.key, "was written by another client")
-		}
-		tx.Copy(original.key, info.Key, quire.RestoreChangeTime(r.completeAttributes(*info)))
-		return err
-	}, info)
-	r.options.Progress.AddDone(1, info.Size)
-	return err
-}
-
-// compareListing checks that one snapshot has the marker, the objects of the backup and no others.
-func (r *restorer) compareListing(ctx context.Context) error {
-	r.options.Progress.StartPhase("Comparing", r.manifest.objectCount, r.manifest.byteCount)
-	pullItem, stop := iter.Pull2(r.client.Scan(ctx, "", quire.Recursive()))
-	defer stop()
-	receiptPrefix := r.getReceiptPrefix()
-	// readStored returns an empty key at the end.
-	readStored := func() (quire.ListItem, error) {
-		item, err, _ := pullItem()
-		for item.Key == r.markerKey || strings.HasPrefix(item.Key, receiptPrefix) {
-			item, err, _ = pullItem()
-		}
-		return item, err
-	}
-	err := r.visitTables(ctx, r.manifest, func(_ digest, objects table) error {
-		if objects.hasHiddenRecords() {
-			return nil
-		}
-		for index := range objects {
-			expected := &objects[index]
-			switch stored, err := readStored(); {
-			case err != nil:
-				return err
-			case stored.Key == "" || stored.Key > expected.Key:
-				return newChangedError(expected.Key, "is absent")
-			case stored.Key < expected.Key:
-				return newChangedError(stored.Key, "is not in the backup")
-			case !isSameObject(&stored.ObjectInfo, expected):
-				return newChangedError(stored.Key, "has another object")
-			}
-			r.options.Progress.AddDone(1, expected.Size)
-		}
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	stored, err := readStored()
-	if stored.Key != "" {
-		return newChangedError(stored.Key, "is not in the backup")
-	}
-	return err
-}
-
-func newChangedError(key, difference string) error {
-	return fmt.Errorf("%w: key %q %s", ErrClusterChanged, key, difference)
 }

@@ -29,7 +29,7 @@ func createBackup(t *testing.T) (*quire.Client, *vfs.MemFS, Summary) {
 
 // interruptRestore fails a restore at its last pack. The verification opens each pack twice.
 func interruptRestore(t *testing.T, destination *quire.Client, fs vfs.FS) {
-	files := store{fs, testDirectory}
+	files := newTestStore(fs)
 	m, err := files.readManifest(nil)
 	requireNoError(t, err)
 	var openCount atomic.Int32
@@ -159,7 +159,7 @@ func TestRestoreSplitsAPackThatExceedsTheMemoryOfARequest(t *testing.T) {
 		requireNoError(t, err)
 		cluster := testcluster.Start(t, testcluster.Options{NodeCount: 1, ConfigureNode: func(_ int, config *node.Config) { config.MemoryBytes = 256 << 20 }})
 		destination := cluster.Connect()
-		m, err := store{fs, testDirectory}.readManifest(nil)
+		m, err := newTestStore(fs).readManifest(nil)
 		requireNoError(t, err)
 		// A key that the backup lacks stops the restore after it has written every object.
 		for _, key := range []string{m.formatLegacyMarkerKey(), "unrelated"} {
@@ -205,6 +205,8 @@ func TestDamagedOrIncompleteBackupIsNotRestored(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		source, fs, _ := createBackup(t)
 		destination, manifestPath := startEmptyCluster(t, 1), fs.PathJoin(testDirectory, manifestName)
+		original, err := newTestStore(fs).readManifestFile(manifestName)
+		requireNoError(t, err)
 		requireRefusal := func(expected error) {
 			t.Helper()
 			_, err := Restore(t.Context(), destination, newOptions(fs))
@@ -236,7 +238,10 @@ func TestDamagedOrIncompleteBackupIsNotRestored(t *testing.T) {
 			options.CanReplace = true
 			_, err := Create(t.Context(), source, options)
 			requireNoError(t, err)
-			if !bytes.Equal(readFile(t, fs, path), content) {
+			repaired, err := newTestStore(fs).readManifestFile(manifestName)
+			requireNoError(t, err)
+			// A new manifest has a new time.
+			if !original.hasSameContent(*repaired) || path != manifestPath && !bytes.Equal(readFile(t, fs, path), content) {
 				t.Fatalf("the update did not repair %s", path)
 			}
 		}

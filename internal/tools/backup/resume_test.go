@@ -17,7 +17,7 @@ func TestRestoreResumesAfterAnUpdateAtTheSameVersion(t *testing.T) {
 	for name, isHeld := range map[string]bool{"held": true, "read_only_backup": false} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				source, destination, files := startLoadedCluster(t), startEmptyCluster(t, 1), store{vfs.NewMem(), testDirectory}
+				source, destination, files := startLoadedCluster(t), startEmptyCluster(t, 1), newTestStore(vfs.NewMem())
 				updateWithNewToken := func() {
 					_, err := source.CreateToken(t.Context(), quire.TokenOptions{})
 					requireNoError(t, err)
@@ -49,7 +49,7 @@ func TestRootFinishesARestoreWithoutImportState(t *testing.T) {
 		requireNoError(t, putWithID(t, source, "id"))
 		_, err := Create(t.Context(), source, options)
 		requireNoError(t, err)
-		m, err := store{options.FS, testDirectory}.readManifest(nil)
+		m, err := newTestStore(options.FS).readManifest(nil)
 		requireNoError(t, err)
 		root := cluster.Connect()
 		service, _ := connectWithTokenOptions(t, cluster, quire.TokenOptions{})

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,9 +9,9 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/palisade-docs/quire"
-	"github.com/palisade-docs/quire/internal/storage/durable"
 )
 
 // damagedManifestPrefix and a number name a former latest manifest whose version is unknown.
@@ -21,19 +22,26 @@ func formatEarlierManifestName(version quire.Version) string {
 }
 
 // ListVersions returns the complete versions of a backup in ascending order.
-func ListVersions(options Options) ([]quire.Version, error) {
-	files := store{options.FS, options.Directory}
-	latest, err := files.readManifest(func(string) {})
+func ListVersions(ctx context.Context, options Options) ([]quire.Version, error) {
+	files, err := openStore(ctx, options)
 	if err != nil {
 		return nil, err
 	}
-	versions, err := files.listEarlierVersions(latest.version)
+	return files.listVersions()
+}
+
+func (s store) listVersions() ([]quire.Version, error) {
+	latest, err := s.readManifest(func(string) {})
+	if err != nil {
+		return nil, err
+	}
+	versions, err := s.listEarlierVersions(latest.version)
 	return append(versions, latest.version), err
 }
 
 // listEarlierVersions returns the retained versions other than latestVersion, in ascending order.
 func (s store) listEarlierVersions(latestVersion quire.Version) (versions []quire.Version, err error) {
-	names, err := s.fs.List(s.directory)
+	names, err := s.List("")
 	for _, name := range names {
 		version, _ := strconv.ParseUint(strings.TrimPrefix(name, manifestName+"."), 10, 64)
 		if name == formatEarlierManifestName(version) && version != latestVersion {
@@ -61,37 +69,36 @@ func (s store) selectManifest(options Options) (*manifest, error) {
 	if err != nil || m.version == options.Version {
 		return m, err
 	}
-	versions, err := ListVersions(options)
-	return nil, errors.Join(err, fmt.Errorf("%w %d: %s has the versions %v", ErrVersionNotRetained, options.Version, s.directory, versions))
+	versions, err := s.listVersions()
+	return nil, errors.Join(err, fmt.Errorf("%w %d: %s has the versions %v", ErrVersionNotRetained, options.Version, s.Locate(""), versions))
 }
 
 // retainDamagedManifest keeps a latest manifest that is damaged, or an empty file for a lost one. Another copy
 // of the backup may have it intact, so the files of its version must stay.
 func (w *writer) retainDamagedManifest() error {
-	_, err := w.readManifestFile(manifestName)
-	isLost := errors.Is(err, fs.ErrNotExist) && w.hasPackDirectory() && !w.hasFile(w.getPath(checkpointName))
-	if !isLost && !errors.Is(err, ErrDamaged) {
-		return nil
-	}
-	var path string
-	for number := 1; path == "" || w.hasFile(path); number++ {
-		path = w.getPath(damagedManifestPrefix + strconv.Itoa(number))
-	}
-	if isLost {
-		err = w.writeFile(path, nil)
-	} else {
-		err = w.fs.Rename(w.getPath(manifestName), path)
-	}
+	names, err := w.List("")
 	if err != nil {
 		return err
 	}
-	return durable.SyncDirectory(w.fs, w.directory)
+	_, err = w.readManifestFile(manifestName)
+	isLost := errors.Is(err, fs.ErrNotExist) && hasPackDirectory(names) && !slices.Contains(names, checkpointName)
+	if !isLost && !errors.Is(err, ErrDamaged) {
+		return nil
+	}
+	var name string
+	for number := 1; name == "" || slices.Contains(names, name); number++ {
+		name = damagedManifestPrefix + strconv.Itoa(number)
+	}
+	if isLost {
+		return w.writeFile(name, nil)
+	}
+	return w.Rename(manifestName, name)
 }
 
 // findRecoverableManifests returns, by file name, the damaged manifests that are readable again.
 func (s store) findRecoverableManifests() map[string]*manifest {
 	manifests := map[string]*manifest{}
-	names, _ := s.fs.List(s.directory)
+	names, _ := s.List("")
 	for _, name := range names {
 		if !strings.HasPrefix(name, damagedManifestPrefix) {
 			continue
@@ -104,13 +111,17 @@ func (s store) findRecoverableManifests() map[string]*manifest {
 }
 
 // recoverManifests gives each recoverable manifest the name of its version.
-func (w *writer) recoverManifests() (err error) {
+func (w *writer) recoverManifests() error {
 	for name, m := range w.findRecoverableManifests() {
-		if path := w.getPath(formatEarlierManifestName(m.version)); !w.hasFile(path) {
-			err = errors.Join(err, w.fs.Rename(w.getPath(name), path))
+		isPresent, err := w.Exists(formatEarlierManifestName(m.version))
+		if err == nil && !isPresent {
+			err = w.Rename(name, formatEarlierManifestName(m.version))
+		}
+		if err != nil {
+			return err
 		}
 	}
-	return err
+	return nil
 }
 
 // publishManifest makes w.manifest the latest version, and retains the previous one.
@@ -123,7 +134,10 @@ func (w *writer) publishManifest(ctx context.Context) error {
 		if err := w.writeManifestFile(formatEarlierManifestName(previous.version), previous); err != nil {
 			return err
 		}
-	case !previous.hasSameContent(w.manifest):
+	case previous.hasSameContent(w.manifest):
+		w.manifest.time = cmp.Or(previous.time, w.manifest.time)
+	default:
+		w.manifest.time = cmp.Or(previous.time, w.manifest.time)
 		if isInUse, err := w.isInUseByRestore(ctx, previous); isInUse || err != nil {
 			return err
 		}
@@ -133,7 +147,7 @@ func (w *writer) publishManifest(ctx context.Context) error {
 
 // isInUseByRestore reports, with a warning, whether a restore holds m and the files of m are intact.
 func (w *writer) isInUseByRestore(ctx context.Context, m *manifest) (bool, error) {
-	names, err := w.fs.List(w.directory)
+	names, err := w.List("")
 	holdName := findHoldName(names, m.version)
 	if holdName == "" {
 		return false, err
@@ -143,7 +157,7 @@ func (w *writer) isInUseByRestore(ctx context.Context, m *manifest) (bool, error
 	} else if err != nil {
 		return false, err
 	}
-	w.options.Warn(fmt.Sprintf("version %d keeps its earlier manifest for an unfinished restore; if that was abandoned, delete %s", m.version, w.getPath(holdName)))
+	w.options.Warn(fmt.Sprintf("version %d keeps its earlier manifest for an unfinished restore; if that was abandoned, delete %s", m.version, w.Locate(holdName)))
 	return true, nil
 }
 
@@ -152,21 +166,21 @@ func isSharpShrink(earlier, later *manifest) bool {
 	return earlier.objectCount > 0 && later.objectCount <= earlier.objectCount/2 || earlier.byteCount > 0 && later.byteCount <= earlier.byteCount/2
 }
 
-// removeOldVersions removes the versions beyond Options.KeepCount.
+// removeOldVersions removes the versions beyond Options.KeepCount or Options.KeepDuration.
 // It neither counts nor removes a version that may be of another cluster or history.
-func (w *writer) removeOldVersions() error {
+func (w *writer) removeOldVersions(ctx context.Context) error {
 	versions, err := w.listEarlierVersions(w.manifest.version)
-	if err != nil || w.options.KeepCount == 0 {
+	if err != nil || w.options.KeepCount == 0 && w.options.KeepDuration == 0 {
 		return err
 	}
-	names, err := w.fs.List(w.directory)
+	names, err := w.List("")
 	if err != nil {
 		return err
 	}
 	// oldestKept is the oldest version that stays so far.
 	ownCount, oldestKept := uint(1), &w.manifest
-	for _, version := range slices.Backward(versions) {
-		path := w.getPath(formatEarlierManifestName(version))
+	nextVersions := append(slices.Clone(versions), w.manifest.version)[1:]
+	for index, version := range slices.Backward(versions) {
 		m, err := w.readManifestFile(formatEarlierManifestName(version))
 		if errors.Is(err, ErrDamaged) {
 			m = oldestKept
@@ -177,17 +191,17 @@ func (w *writer) removeOldVersions() error {
 		case err != nil:
 			return err
 		case !isOwn:
-			w.options.Warn(fmt.Sprintf("version %d is retained, because it may be of another cluster or history; to remove it, delete %s", version, path))
-		case ownCount < w.options.KeepCount:
+			w.options.Warn(fmt.Sprintf("version %d is retained, because it may be of another cluster or history; `backup --remove %[1]d` removes it", version))
+		case ownCount < w.options.KeepCount || w.options.KeepDuration > 0 && (oldestKept.time.IsZero() || time.Since(oldestKept.time) < w.options.KeepDuration):
 			ownCount, oldestKept = ownCount+1, m
 		case isSharpShrink(m, oldestKept):
-			w.options.Warn(fmt.Sprintf("version %d is retained, because it has %d objects of %d bytes and version %d has only %d of %d; to remove it, delete %s",
-				version, m.objectCount, m.byteCount, oldestKept.version, oldestKept.objectCount, oldestKept.byteCount, path))
+			w.options.Warn(fmt.Sprintf("version %d is retained, because it has %d objects of %d bytes and version %d has only %d of %d; `backup --remove %[1]d` removes it",
+				version, m.objectCount, m.byteCount, oldestKept.version, oldestKept.objectCount, oldestKept.byteCount))
 			oldestKept = m
 		case findHoldName(names, version) != "":
-			w.options.Warn(fmt.Sprintf("version %d is retained for an unfinished restore; if that was abandoned, delete %s", version, w.getPath(findHoldName(names, version))))
+			w.options.Warn(fmt.Sprintf("version %d is retained for an unfinished restore; if that was abandoned, delete %s", version, w.Locate(findHoldName(names, version))))
 		default:
-			if err := w.fs.Remove(path); err != nil {
+			if err := w.removeVersion(ctx, version, nextVersions[index]); err != nil {
 				return err
 			}
 		}
@@ -200,66 +214,62 @@ func (w *writer) removeUnretained(ctx context.Context) error {
 	if err := w.recoverManifests(); err != nil {
 		return err
 	}
-	if err := w.removeOldVersions(); err != nil {
+	if err := w.removeOldVersions(ctx); err != nil {
 		return err
 	}
 	packs := make(map[digest]bool, len(w.manifest.packs))
 	for _, name := range w.manifest.packs {
 		packs[name] = true
 	}
-	return w.removeUnnamedFiles(ctx, w.options.Warn, packs, w.largeBodies)
+	return w.removeUnnamedFiles(ctx, packs, w.largeBodies)
 }
 
 // removeUnnamedFiles removes the packs and bodies that no manifest names, unless a manifest or a table is
 // damaged. The sets are those of markFiles.
-func (s store) removeUnnamedFiles(ctx context.Context, warn func(string), packs, largeBodies map[digest]bool) error {
-	if err := durable.SyncDirectory(s.fs, s.directory); err != nil {
+func (u *updater) removeUnnamedFiles(ctx context.Context, packs, largeBodies map[digest]bool) error {
+	// This also makes the removals of an interrupted run durable.
+	if err := u.Remove(manifestName + temporarySuffix); err != nil {
 		return err
 	}
-	names, err := s.fs.List(s.directory)
+	names, err := u.List("")
 	if err != nil {
 		return err
 	}
 	if !slices.Contains(names, manifestName) && !slices.Contains(names, checkpointName) {
 		return nil // The latest manifest may be lost.
 	}
+	var versions []quire.Version
 	for _, name := range names {
 		if name != manifestName && !strings.HasPrefix(name, manifestName+".") || strings.HasSuffix(name, temporarySuffix) {
 			continue
 		}
-		if err := s.markFiles(ctx, name, packs, largeBodies); errors.Is(err, ErrDamaged) {
-			warn(fmt.Sprintf("%v; no file is removed while %s exists", err, s.getPath(name)))
+		m, err := u.readManifestFile(name)
+		if err == nil {
+			versions, err = append(versions, m.version), u.markFiles(ctx, m, packs, largeBodies)
+		}
+		if errors.Is(err, ErrDamaged) {
+			u.options.Warn(fmt.Sprintf("%v; no file is removed while %s exists", err, u.Locate(name)))
 			return nil
 		} else if err != nil {
 			return err
 		}
 	}
-	return errors.Join(s.removeUnreferenced(packsName, packs), s.removeUnreferenced(bodiesName, largeBodies))
+	return errors.Join(u.removeUnreferenced(ctx, packsName, packs), u.removeUnreachableLog(ctx, versions), u.removeUnreferencedBodies(ctx, largeBodies))
 }
 
-// markFiles adds the files of the named manifest to the sets. largeBodies has those of every member of packs.
-func (s store) markFiles(ctx context.Context, manifestFileName string, packs, largeBodies map[digest]bool) error {
-	m, err := s.readManifestFile(manifestFileName)
-	if err != nil {
-		return err
-	}
+// markFiles adds the files of m to the sets. largeBodies has those of every member of packs.
+func (s store) markFiles(ctx context.Context, m *manifest, packs, largeBodies map[digest]bool) error {
 	for _, name := range m.outcomePages {
 		largeBodies[name] = true
 	}
-	for _, name := range m.packs {
-		if packs[name] {
-			continue
-		}
-		objects, err := s.readTable(name)
-		if err = errors.Join(err, ctx.Err()); err != nil {
-			return err
-		}
+	unmarked := slices.DeleteFunc(m.packs, func(name digest) bool { return packs[name] })
+	return prefetchInOrder(ctx, unmarked, tablePrefetchCount, s.readTable, func(name digest, objects table) error {
 		packs[name] = true
 		for index := range objects {
 			if info := &objects[index]; !isPacked(info) {
 				largeBodies[info.SHA256] = true
 			}
 		}
-	}
-	return nil
+		return nil
+	})
 }

@@ -15,8 +15,8 @@ import (
 )
 
 // createSmallBackup saves the keys "common" and "large".
-func createSmallBackup(t *testing.T) (*quire.Client, store, quire.Version) {
-	source, files := startEmptyCluster(t, 1), store{vfs.NewMem(), testDirectory}
+func createSmallBackup(t *testing.T) (*quire.Client, testStore, quire.Version) {
+	source, files := startEmptyCluster(t, 1), newTestStore(vfs.NewMem())
 	_, err := source.Transact(t.Context(), func(tx *quire.Tx) error {
 		tx.Put("common", []byte("body"))
 		tx.Put("large", generateBody(1, maxPackedBodyBytes+1))
@@ -29,7 +29,7 @@ func createSmallBackup(t *testing.T) (*quire.Client, store, quire.Version) {
 }
 
 // updateWithoutLargeBody deletes the key "large", and then updates the backup.
-func updateWithoutLargeBody(t *testing.T, client *quire.Client, files store, keepCount uint) (Summary, error) {
+func updateWithoutLargeBody(t *testing.T, client *quire.Client, files testStore, keepCount uint) (Summary, error) {
 	_, err := client.Delete(t.Context(), "large")
 	requireNoError(t, err)
 	options := newUpdateOptions(files.fs)
@@ -126,16 +126,16 @@ func TestUpdateRetainsTheFilesOfADamagedOrLostManifest(t *testing.T) {
 }
 
 // failReads returns files on a file system where reads of path fail until the file is written again.
-func failReads(files store, path string) store {
+func failReads(files testStore, path string) testStore {
 	var isRewritten atomic.Bool
-	return store{observeOperations(files.fs, func(op errorfs.Op) error {
+	return newTestStore(observeOperations(files.fs, func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpFileSync && op.Path == path+temporarySuffix {
 			isRewritten.Store(true)
 		} else if op.Kind == errorfs.OpFileRead && op.Path == path && !isRewritten.Load() {
 			return syscall.EIO
 		}
 		return nil
-	}), files.directory}
+	}))
 }
 
 func TestUpdateSurvivesAnyUnreadableFile(t *testing.T) {
@@ -163,13 +163,13 @@ func TestUpdateReclaimsTheFilesThatFilledItsDisk(t *testing.T) {
 		_, err := source.Put(t.Context(), "large", generateBody(2, maxPackedBodyBytes+1))
 		requireNoError(t, err)
 		// The disk is full while it has a partial body.
-		limited := store{observeOperations(files.fs, func(op errorfs.Op) error {
+		limited := newTestStore(observeOperations(files.fs, func(op errorfs.Op) error {
 			names, _ := files.fs.List(files.getPath(bodiesName))
 			if op.Kind == errorfs.OpFileSync && strings.Contains(strings.Join(names, " "), temporarySuffix) && strings.HasSuffix(op.Path, temporarySuffix) {
 				return syscall.ENOSPC
 			}
 			return nil
-		}), testDirectory}
+		}))
 		_, err = Create(t.Context(), source, newUpdateOptions(limited.fs))
 		requireError(t, err, syscall.ENOSPC)
 		summary, err := updateWithoutLargeBody(t, source, limited, 0)
@@ -181,7 +181,7 @@ func TestUpdateReclaimsTheFilesThatFilledItsDisk(t *testing.T) {
 func TestUnfinishedRestoreRetainsItsVersionAndIsNotSaved(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		source, fs, created := createBackup(t)
-		destination, files := startEmptyCluster(t, 1), store{fs, testDirectory}
+		destination, files := startEmptyCluster(t, 1), newTestStore(fs)
 		interruptRestore(t, destination, fs)
 		if _, err := Create(t.Context(), destination, newOptions(vfs.NewMem())); err == nil || !strings.Contains(err.Error(), "unfinished restore") {
 			t.Errorf("the backup of the destination has the error %v, expected a refusal", err)
@@ -237,7 +237,7 @@ func TestBackupIsRefusedWhileARestoreInPlaceVerifies(t *testing.T) {
 func TestFailedRunKeepsTheHoldOfAConcurrentRestore(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		source, fs, created := createBackup(t)
-		destination, files := startEmptyCluster(t, 1), store{fs, testDirectory}
+		destination, files := startEmptyCluster(t, 1), newTestStore(fs)
 		var hasStarted atomic.Bool
 		_, err := Restore(t.Context(), destination, newOptions(observeOperations(fs, func(op errorfs.Op) error {
 			if op.Kind == errorfs.OpOpen && strings.HasPrefix(op.Path, files.getPath(bodiesName)) && !hasStarted.Swap(true) {

@@ -27,22 +27,27 @@ func (s store) loadSavedPacks(ctx context.Context) (*savedPackCursor, error) {
 		return nil, err
 	}
 	cursor := &savedPackCursor{}
-	for _, fileName := range names {
+	readSavedPack := func(fileName string) (*savedPack, error) {
 		name, isValid := parseFileName(fileName)
 		if !isValid {
-			continue
+			return nil, nil
 		}
 		objects, err := s.readTable(name)
 		if errors.Is(err, ErrDamaged) {
-			continue
-		}
-		if err = errors.Join(err, ctx.Err()); err != nil {
+			return nil, nil
+		} else if err != nil {
 			return nil, err
 		}
-		cursor.upcoming = append(cursor.upcoming, savedPack{name, objects[0].Key, objects[len(objects)-1].Key})
+		return &savedPack{name, objects[0].Key, objects[len(objects)-1].Key}, nil
 	}
+	err = prefetchInOrder(ctx, names, tablePrefetchCount, readSavedPack, func(_ string, pack *savedPack) error {
+		if pack != nil {
+			cursor.upcoming = append(cursor.upcoming, *pack)
+		}
+		return nil
+	})
 	slices.SortFunc(cursor.upcoming, func(a, b savedPack) int { return strings.Compare(a.firstKey, b.firstKey) })
-	return cursor, nil
+	return cursor, err
 }
 
 // hasBoundaryBefore reports whether a saved pack begins after the previous key and not after key.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"iter"
 	"slices"
 
 	"github.com/palisade-docs/quire"
@@ -21,7 +22,7 @@ func (s store) checkSource(ctx context.Context, client *quire.Client) error {
 	}
 	clusterID := cmp.Or(saved.clusterID, s.readPosition(sourceName).clusterID, s.readCheckpoint().clusterID)
 	if clusterID != "" && clusterID != client.GetClusterID() {
-		return fmt.Errorf("%w: %s is of cluster %s, and the endpoint is in cluster %s", ErrOtherCluster, s.directory, clusterID, client.GetClusterID())
+		return fmt.Errorf("%w: %s is of cluster %s, and the endpoint is in cluster %s", ErrOtherCluster, s.Locate(""), clusterID, client.GetClusterID())
 	}
 	snapshot, err := client.Snapshot(ctx)
 	if err != nil {
@@ -31,35 +32,50 @@ func (s store) checkSource(ctx context.Context, client *quire.Client) error {
 	if err := CheckNoRestore(ctx, snapshot); err != nil {
 		return err
 	}
-	switch {
+	switch names, err := s.List(""); {
+	case err != nil:
+		return err
 	case snapshot.Version() < saved.version:
-		return fmt.Errorf("%w: %s has version %d, and the cluster is only at version %d", ErrOtherCluster, s.directory, saved.version, snapshot.Version())
+		return fmt.Errorf("%w: %s has version %d, and the cluster is only at version %d", ErrOtherCluster, s.Locate(""), saved.version, snapshot.Version())
 	case snapshot.Version() == saved.version && saved.clusterID == "":
 		return s.checkAllObjects(ctx, snapshot, saved)
-	case clusterID != "" || !s.hasPackDirectory():
+	case clusterID != "" || !hasPackDirectory(names):
 		return nil
 	case !keyspace.IsSameHistory(saved.version, snapshot.Version()):
-		return fmt.Errorf("%w: %s names no cluster id, and the cluster has been restored or recovered", ErrOtherCluster, s.directory)
+		return fmt.Errorf("%w: %s names no cluster id, and the cluster has been restored or recovered", ErrOtherCluster, s.Locate(""))
 	}
 	return s.checkCommonObject(ctx, snapshot)
 }
 
 // readNewestIntactManifest returns an empty manifest if there is none.
 func (s store) readNewestIntactManifest() (*manifest, error) {
-	versions, err := s.listEarlierVersions(0)
-	if err != nil {
-		return nil, err
-	}
-	names := []string{manifestName}
-	for _, version := range slices.Backward(versions) {
-		names = append(names, formatEarlierManifestName(version))
-	}
-	for _, name := range names {
-		if m, err := s.readManifestFile(name); !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, ErrDamaged) {
-			return m, err
-		}
+	for m, err := range s.scanIntactManifests() {
+		return m, err
 	}
 	return &manifest{}, nil
+}
+
+// scanIntactManifests yields the snapshots, newest first.
+func (s store) scanIntactManifests() iter.Seq2[*manifest, error] {
+	return func(yield func(*manifest, error) bool) {
+		yieldFile := func(name string) bool {
+			m, err := s.readManifestFile(name)
+			return errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrDamaged) || yield(m, err)
+		}
+		if !yieldFile(manifestName) {
+			return
+		}
+		versions, err := s.listEarlierVersions(0)
+		if err != nil {
+			yield(nil, err)
+			return
+		}
+		for _, version := range slices.Backward(versions) {
+			if !yieldFile(formatEarlierManifestName(version)) {
+				return
+			}
+		}
+	}
 }
 
 // recordSource names the cluster in a file of its own, which identifies the versions whose manifests get damaged.
@@ -90,7 +106,7 @@ func (s store) checkAllObjects(ctx context.Context, snapshot quire.Reader, saved
 		if err != nil {
 			return err
 		} else if commonCount < objectCount {
-			return fmt.Errorf("%w: %s and the cluster have different objects at version %d", ErrOtherCluster, s.directory, saved.version)
+			return fmt.Errorf("%w: %s and the cluster have different objects at version %d", ErrOtherCluster, s.Locate(""), saved.version)
 		}
 	}
 	return nil
@@ -107,7 +123,7 @@ func (s store) checkCommonObject(ctx context.Context, reader quire.Reader) error
 			return err
 		}
 	}
-	return fmt.Errorf("%w: %s names no cluster id, and the cluster has none of its objects", ErrOtherCluster, s.directory)
+	return fmt.Errorf("%w: %s names no cluster id, and the cluster has none of its objects", ErrOtherCluster, s.Locate(""))
 }
 
 // countCommonObjects returns how many of a pack's objects reader has unchanged.

@@ -1,6 +1,9 @@
 package backup
 
 import (
+	"bytes"
+	"cmp"
+	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
@@ -10,39 +13,43 @@ import (
 	"io/fs"
 	"strings"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/storage/durable"
+	"github.com/palisade-docs/quire/internal/tools/backup/storage"
 )
 
 const (
 	manifestName    = "manifest"
 	checkpointName  = "checkpoint"
-	lockName        = "lock"
 	sourceName      = "source"
 	packsName       = "packs-v2"
 	bodiesName      = "bodies"
-	temporarySuffix = ".tmp"
+	temporarySuffix = storage.TemporarySuffix
 
 	copyBufferBytes = 256 << 10
+	// maxFileBytes bounds each file but a large body.
+	maxFileBytes = 256 << 20
 )
 
-// store reads and writes the files of one backup directory.
+// store reads and writes the files of one backup.
 type store struct {
-	fs        vfs.FS
-	directory string
+	storage.Storage
+	// scratch has the derived packs. It is nil except after replayPoint.
+	scratch *scratch
 }
 
-func (s store) getPath(name string) string { return s.fs.PathJoin(s.directory, name) }
-
-func (s store) getFilePath(subdirectory string, name digest) string {
-	return s.fs.PathJoin(s.directory, subdirectory, hex.EncodeToString(name[:]))
+// openStore returns a store for use until ctx ends.
+func openStore(ctx context.Context, options Options) (files store, err error) {
+	if files.Storage = storage.NewDirectory(options.FS, options.Directory); storage.IsS3URL(options.Directory) {
+		files.Storage, err = storage.OpenS3(ctx, options.Directory, options.S3Endpoint)
+	}
+	if err == nil {
+		files.Storage, err = storage.ApplyKey(files.Storage, options.Key, sourceName, checkpointName, manifestName)
+	}
+	return files, err
 }
 
-func (s store) hasFile(path string) bool {
-	_, err := s.fs.Stat(path)
-	return err == nil
+func formatFileName(subdirectory string, name digest) string {
+	return subdirectory + "/" + hex.EncodeToString(name[:])
 }
 
 func parseFileName(name string) (parsed digest, isValid bool) {
@@ -53,55 +60,83 @@ func parseFileName(name string) (parsed digest, isValid bool) {
 	return digest(decoded), true
 }
 
-// classifyReadError reports an unreadable file as damaged, so that an update replaces it.
-func classifyReadError(path string, err error) error {
-	if errors.Is(durable.ClassifyReadError(err, ErrDamaged), ErrDamaged) {
-		return newDamageError(path, "is unreadable: %v", err)
+func (s store) newDamageError(name, format string, arguments ...any) error {
+	return fmt.Errorf("%w: %s %s", ErrDamaged, s.Locate(name), fmt.Sprintf(format, arguments...))
+}
+
+// classifyReadError reports a missing or unreadable file as damaged, so that an update replaces it.
+func (s store) classifyReadError(name string, err error) error {
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return s.newDamageError(name, "is missing")
+	case errors.Is(err, storage.ErrCorrupt):
+		return s.newDamageError(name, "is unreadable: %v", err)
 	}
 	return err
 }
 
-// openFile opens a file that the backup must have.
-func (s store) openFile(path string) (vfs.File, int64, error) {
-	file, err := s.fs.Open(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, 0, newDamageError(path, "is missing")
-	} else if err != nil {
-		return nil, 0, classifyReadError(path, err)
-	}
-	info, err := file.Stat()
+// readFile returns up to maxFileBytes of a file.
+func (s store) readFile(name string) ([]byte, error) {
+	file, err := s.Open(name)
 	if err != nil {
-		return nil, 0, errors.Join(err, file.Close())
+		return nil, err
 	}
-	return file, info.Size(), nil
+	defer file.Close()
+	return io.ReadAll(io.LimitReader(file, maxFileBytes))
+}
+
+// readHashedFile returns a file that the backup must have, with the expected SHA-256.
+func (s store) readHashedFile(name string, expected digest) ([]byte, error) {
+	content, err := s.readFile(name)
+	if actual := sha256.Sum256(content); err == nil && actual != expected {
+		return nil, s.newDamageError(name, "has SHA-256 %x", actual)
+	}
+	return content, s.classifyReadError(name, err)
+}
+
+// readVersionedFile decodes a result of durable.EncodeFile. The error wraps fs.ErrNotExist for an absent file.
+func (s store) readVersionedFile(name string, oldestFormat, newestFormat uint32) (payload []byte, format uint32, err error) {
+	content, err := s.readFile(name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, 0, err
+	} else if err == nil {
+		payload, format, err = durable.DecodeFile(s.Locate(name), content, oldestFormat, newestFormat)
+	}
+	if errors.Is(err, durable.ErrCorrupt) {
+		return nil, 0, s.newDamageError(name, "fails its checksum")
+	}
+	return payload, format, s.classifyReadError(name, err)
 }
 
 // readTable returns the verified table of a pack.
 func (s store) readTable(name digest) (table, error) {
-	objects, _, err := s.readPackFile(name, false)
+	objects, _, err := s.readAnyPack(name, false)
 	return objects, err
 }
 
 // readPack returns the verified table and bodies of a pack.
 func (s store) readPack(name digest) (table, map[digest][]byte, error) {
-	return s.readPackFile(name, true)
+	return s.readAnyPack(name, true)
 }
 
 func (s store) readPackFile(name digest, withBodies bool) (table, map[digest][]byte, error) {
-	path := s.findPackPath(name)
-	file, remainingBytes, err := s.openFile(path)
+	file, path, err := s.openPack(name)
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, s.classifyReadError(path, err)
 	}
 	defer file.Close()
+	readAtMost := func(length int64) ([]byte, error) {
+		length = min(length, maxTableBytes)
+		data := bytes.NewBuffer(make([]byte, 0, length+bytes.MinRead))
+		_, err := data.ReadFrom(io.LimitReader(file, length))
+		return data.Bytes(), s.classifyReadError(path, err)
+	}
 	readBytes := func(length int64) ([]byte, error) {
-		if length > min(remainingBytes, maxTableBytes) {
-			return nil, newDamageError(path, "is truncated or has a wrong length: expected %d more bytes, found %d", length, remainingBytes)
+		data, err := readAtMost(length)
+		if err == nil && int64(len(data)) < length {
+			return nil, s.newDamageError(path, "is truncated or has a wrong length: expected %d more bytes, found %d", length, len(data))
 		}
-		remainingBytes -= length
-		data := make([]byte, length)
-		_, err := io.ReadFull(file, data)
-		return data, classifyReadError(path, err)
+		return data, err
 	}
 	encoded, err := readBytes(tableLengthBytes)
 	if err == nil {
@@ -111,38 +146,39 @@ func (s store) readPackFile(name digest, withBodies bool) (table, map[digest][]b
 		return nil, nil, err
 	}
 	if actual := sha256.Sum256(encoded); actual != name {
-		return nil, nil, newDamageError(path, "has a table with SHA-256 %x", actual)
+		return nil, nil, s.newDamageError(path, "has a table with SHA-256 %x", actual)
 	}
 	objects, err := decodeTable(encoded)
 	if err != nil {
-		return nil, nil, newDamageError(path, "has an invalid table: %v", err)
+		return nil, nil, s.newDamageError(path, "has an invalid table: %v", err)
 	}
 	if !withBodies {
 		return objects, nil, nil
 	}
-	content, err := readBytes(remainingBytes)
+	_, bodyBytes := objects.countPacked()
+	content, err := readAtMost(bodyBytes + 1)
 	if err != nil {
 		return nil, nil, err
 	}
-	bodies, err := splitBodies(path, objects, content)
+	bodies, err := s.splitBodies(path, objects, content)
 	return objects, bodies, err
 }
 
-func splitBodies(path string, objects table, content []byte) (map[digest][]byte, error) {
+func (s store) splitBodies(path string, objects table, content []byte) (map[digest][]byte, error) {
 	bodies := make(map[digest][]byte, len(objects))
 	for _, info := range objects.listPackedBodies() {
 		if int64(len(content)) < info.Size || sha256.Sum256(content[:info.Size]) != info.SHA256 {
-			return nil, newDamageError(path, "does not have the body of key %q with SHA-256 %x", info.Key, info.SHA256)
+			return nil, s.newDamageError(path, "does not have the body of key %q with SHA-256 %x", info.Key, info.SHA256)
 		}
 		bodies[info.SHA256], content = content[:info.Size], content[info.Size:]
 	}
 	if len(content) > 0 {
-		return nil, newDamageError(path, "has %d bytes after its last body", len(content))
+		return nil, s.newDamageError(path, "has bytes after its last body")
 	}
 	return bodies, nil
 }
 
-// writePack creates the pack of objects, whose encoding is encodedTable, and reads it back.
+// writePack creates the pack of objects, whose encoding is encodedTable, and reads a local one back.
 func (s store) writePack(objects table, encodedTable []byte, bodies map[digest][]byte) error {
 	_, bodyBytes := objects.countPacked()
 	content := make([]byte, 0, tableLengthBytes+len(encodedTable)+int(bodyBytes))
@@ -151,61 +187,44 @@ func (s store) writePack(objects table, encodedTable []byte, bodies map[digest][
 		content = append(content, bodies[info.SHA256]...)
 	}
 	name := sha256.Sum256(encodedTable)
-	err := s.writeFile(s.getFilePath(packsName, name), content)
-	if err == nil {
+	err := s.writeFile(formatFileName(packsName, name), content)
+	if err == nil && !s.IsRemote() {
 		_, _, err = s.readPack(name)
 	}
 	return err
 }
 
-// writeFile gives the file its name only once it is synced.
-func (s store) writeFile(path string, content []byte) error {
-	file, err := s.fs.Create(path+temporarySuffix, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	if _, err = file.Write(content); err == nil {
-		err = file.Sync()
-	}
-	if err = errors.Join(err, file.Close()); err == nil {
-		err = s.fs.Rename(path+temporarySuffix, path)
+func (s store) writeFile(name string, content []byte) error {
+	return s.Write(name, bytes.NewReader(content))
+}
+
+// writeVerifiedFile is writeFile that reads a local file back.
+func (s store) writeVerifiedFile(name string, content []byte) error {
+	expected := sha256.Sum256(content)
+	err := s.writeFile(name, content)
+	if err == nil && !s.IsRemote() {
+		_, err = s.readHashedFile(name, expected)
 	}
 	return err
 }
 
-// verifyBody checks that the file at path is the body of info, and copies it to observer.
-func (s store) verifyBody(path string, info *quire.ObjectInfo, observer io.Writer) error {
-	file, size, err := s.openFile(path)
-	if err != nil {
-		return fmt.Errorf("%w (the body of key %q)", err, info.Key)
-	}
-	defer file.Close()
-	if size != info.Size {
-		return newDamageError(path, "has %d bytes, expected %d (the body of key %q)", size, info.Size, info.Key)
-	}
-	hash := sha256.New()
-	if _, err := io.CopyBuffer(io.MultiWriter(hash, observer), io.LimitReader(file, size), make([]byte, copyBufferBytes)); err != nil {
-		return classifyReadError(path, err)
-	}
-	if actual := digest(hash.Sum(nil)); actual != info.SHA256 {
-		return newDamageError(path, "has SHA-256 %x (the body of key %q)", actual, info.Key)
-	}
-	return nil
+// removeUnreferenced removes the backup's files in subdirectory that referenced does not name.
+func (u *updater) removeUnreferenced(ctx context.Context, subdirectory string, referenced map[digest]bool) error {
+	return u.removeMatching(ctx, subdirectory, func(name string) bool {
+		parsed, isValid := parseFileName(name)
+		return isValid && !referenced[parsed]
+	})
 }
 
-// removeUnreferenced removes the backup's files in subdirectory that referenced does not name.
-func (s store) removeUnreferenced(subdirectory string, referenced map[digest]bool) error {
-	names, err := s.fs.List(s.getPath(subdirectory))
-	if err != nil {
-		return err
-	}
-	for _, name := range names {
-		stem, isTemporary := strings.CutSuffix(name, temporarySuffix)
-		if parsed, isValid := parseFileName(stem); isValid && (isTemporary || !referenced[parsed]) {
-			if err := s.fs.Remove(s.fs.PathJoin(s.directory, subdirectory, name)); err != nil {
-				return err
+// removeMatching removes the files in subdirectory, finished or not, whose final names satisfy isRemoved.
+func (u *updater) removeMatching(ctx context.Context, subdirectory string, isRemoved func(name string) bool) error {
+	return u.options.runWorkers(ctx, func(ctx context.Context, submit func(func() error)) error {
+		names, err := u.List(subdirectory)
+		for _, name := range names {
+			if isRemoved(strings.TrimSuffix(name, temporarySuffix)) && ctx.Err() == nil {
+				submit(func() error { return u.Remove(subdirectory + "/" + name) })
 			}
 		}
-	}
-	return nil
+		return cmp.Or(err, ctx.Err())
+	})
 }

@@ -21,7 +21,7 @@ func newUpdateOptions(fs vfs.FS) Options {
 }
 
 // removeClusterID rewrites the manifest in the format of release 0.2.0.
-func removeClusterID(t *testing.T, files store) {
+func removeClusterID(t *testing.T, files testStore) {
 	m, err := files.readManifest(nil)
 	requireNoError(t, err)
 	m.clusterID = ""
@@ -30,13 +30,13 @@ func removeClusterID(t *testing.T, files store) {
 }
 
 func TestUpdateRefusesAnotherCluster(t *testing.T) {
-	for name, prepareDirectory := range map[string]func(*testing.T, *quire.Client, store){
-		"complete":           func(*testing.T, *quire.Client, store) {},
-		"without_cluster_id": func(t *testing.T, _ *quire.Client, files store) { removeClusterID(t, files) },
-		"damaged_manifest": func(t *testing.T, _ *quire.Client, files store) {
+	for name, prepareDirectory := range map[string]func(*testing.T, *quire.Client, testStore){
+		"complete":           func(*testing.T, *quire.Client, testStore) {},
+		"without_cluster_id": func(t *testing.T, _ *quire.Client, files testStore) { removeClusterID(t, files) },
+		"damaged_manifest": func(t *testing.T, _ *quire.Client, files testStore) {
 			writeFile(t, files.fs, files.getPath(manifestName), nil)
 		},
-		"unfinished": func(t *testing.T, source *quire.Client, files store) {
+		"unfinished": func(t *testing.T, source *quire.Client, files testStore) {
 			requireNoError(t, files.fs.RemoveAll(testDirectory))
 			createUnfinishedBackup(t, source, files.fs)
 		},
@@ -44,7 +44,7 @@ func TestUpdateRefusesAnotherCluster(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				source, fs, _ := createBackup(t)
-				prepareDirectory(t, source, store{fs, testDirectory})
+				prepareDirectory(t, source, newTestStore(fs))
 				other, expectedListing := startEmptyCluster(t, 1), fs.String()
 				// The second attempt finds a higher version than the backup's, and one of its keys.
 				for range 2 {
@@ -66,7 +66,7 @@ func TestUpdateRefusesAnotherCluster(t *testing.T) {
 func TestUpdatesRetainEarlierVersionsUntilKeepCountIsSet(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		source, fs, original := createBackup(t)
-		removeClusterID(t, store{fs, testDirectory})
+		removeClusterID(t, newTestStore(fs))
 		snapshot, err := source.SnapshotAt(t.Context(), original.Version)
 		requireNoError(t, err)
 		defer snapshot.Close()
@@ -115,7 +115,7 @@ func requireVersions(t *testing.T, fs vfs.FS, expected ...quire.Version) {
 func verifyEveryVersion(t *testing.T, fs vfs.FS) []quire.Version {
 	t.Helper()
 	options := newOptions(fs)
-	versions, err := ListVersions(options)
+	versions, err := ListVersions(t.Context(), options)
 	requireNoError(t, err)
 	for _, options.Version = range versions {
 		_, err := Verify(t.Context(), options)
@@ -167,7 +167,7 @@ func TestUpdateIsRestorableAfterAPowerLossAtAnyStep(t *testing.T) {
 
 func TestInsertsIntoAFullPackDoNotEachAddAPack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		source, files := startEmptyCluster(t, 1), store{vfs.NewMem(), testDirectory}
+		source, files := startEmptyCluster(t, 1), newTestStore(vfs.NewMem())
 		_, err := source.Transact(t.Context(), func(tx *quire.Tx) error {
 			for index := range maxPackObjectCount {
 				tx.Put(getNoteKey(index), generateBody(index, 8))

@@ -4,20 +4,26 @@ import (
 	"cmp"
 	"context"
 	"errors"
+
+	"github.com/palisade-docs/quire/internal/tools/progress"
 )
 
-// Verify reads one whole version of the backup and checks it against its manifest. It needs no cluster and no
-// write access.
+// Verify reads one whole version of the backup, with its snapshot and the log between them. It needs no cluster and
+// no write access.
 func Verify(ctx context.Context, options Options) (Summary, error) {
-	files := store{options.FS, options.Directory}
-	m, err := files.selectManifest(options)
-	if err == nil {
-		if err = files.verifyFiles(ctx, m, options); errors.Is(err, ErrDamaged) {
-			// An update may have removed the version meanwhile.
-			options.Version = m.version
-			if _, selectionErr := files.selectManifest(options); errors.Is(selectionErr, ErrVersionNotRetained) {
-				err = selectionErr
-			}
+	files, err := openStore(ctx, options)
+	if err != nil {
+		return Summary{}, err
+	}
+	point, err := files.selectPoint(options)
+	if err != nil {
+		return Summary{}, err
+	}
+	m, err := files.verifyPoint(ctx, point, options)
+	if errors.Is(err, ErrDamaged) {
+		// An update may have removed the version meanwhile.
+		if _, selectionErr := files.selectManifest(Options{Version: point.base.version}); errors.Is(selectionErr, ErrVersionNotRetained) {
+			err = selectionErr
 		}
 	}
 	if err != nil {
@@ -26,10 +32,53 @@ func Verify(ctx context.Context, options Options) (Summary, error) {
 	return m.buildSummary(), nil
 }
 
+func (s store) verifyPoint(ctx context.Context, point *restorePoint, options Options) (*manifest, error) {
+	seenBodies := map[digest]bool{}
+	if err := s.verifyUnseenFiles(ctx, point.base, options, seenBodies); err != nil {
+		return nil, err
+	}
+	if err := s.verifyLog(ctx, point, options, seenBodies); err != nil {
+		return nil, err
+	}
+	// The replay shows that each moved body exists.
+	replayed, m, err := s.replayPoint(ctx, point, options)
+	replayed.scratch.removeFiles(options.Warn)
+	return m, err
+}
+
+// verifyLog reads the segments of point, their parts, and their large bodies other than seenBodies.
+func (s store) verifyLog(ctx context.Context, point *restorePoint, options Options, seenBodies map[digest]bool) error {
+	return options.runWorkers(ctx, func(ctx context.Context, submit func(func() error)) error {
+		return prefetchInOrder(ctx, point.chain, segmentPrefetchCount, s.readSegment, func(owner segment, content *segmentContent) error {
+			for _, name := range content.parts {
+				submit(func() error {
+					_, err := s.readHashedFile(owner.formatBodyName(name), name)
+					return err
+				})
+			}
+			for _, commit := range point.selectCommits(content) {
+				for _, change := range commit.Changes {
+					if info := change.Object; info != nil && !isPacked(info) && !seenBodies[info.SHA256] {
+						seenBodies[info.SHA256] = true
+						submit(func() error {
+							return s.verifyBody(formatFileName(bodiesName, info.SHA256), info, new(progress.Counters).NewWriter(ctx))
+						})
+					}
+				}
+			}
+			return nil
+		})
+	})
+}
+
 func (s store) verifyFiles(ctx context.Context, m *manifest, options Options) error {
+	return s.verifyUnseenFiles(ctx, m, options, map[digest]bool{})
+}
+
+// verifyUnseenFiles skips the large bodies in seenBodies, and adds the others.
+func (s store) verifyUnseenFiles(ctx context.Context, m *manifest, options Options, seenBodies map[digest]bool) error {
 	counters := options.Progress
 	counters.StartPhase("Verifying", m.objectCount, m.byteCount)
-	seenBodies := make(map[digest]bool)
 	err := options.runWorkers(ctx, func(ctx context.Context, submit func(func() error)) error {
 		return s.visitTables(ctx, m, func(name digest, objects table) error {
 			submit(func() error {
@@ -46,7 +95,7 @@ func (s store) verifyFiles(ctx context.Context, m *manifest, options Options) er
 					seenBodies[info.SHA256] = true
 					submit(func() error {
 						defer counters.AddDone(1, 0)
-						return s.verifyBody(s.getFilePath(bodiesName, info.SHA256), info, counters.NewWriter(ctx))
+						return s.verifyBody(formatFileName(bodiesName, info.SHA256), info, counters.NewWriter(ctx))
 					})
 				}
 			}
@@ -54,7 +103,9 @@ func (s store) verifyFiles(ctx context.Context, m *manifest, options Options) er
 		})
 	})
 	for index := 0; index < len(m.outcomePages) && err == nil; index++ {
-		_, err = s.readOutcomePage(m.outcomePages[index])
+		if m.outcomePages[index] != suspensionPageName {
+			_, err = s.readOutcomePage(m.outcomePages[index])
+		}
 		err = cmp.Or(err, ctx.Err())
 	}
 	return err
@@ -64,16 +115,9 @@ func (s store) verifyFiles(ctx context.Context, m *manifest, options Options) er
 func (s store) visitTables(ctx context.Context, m *manifest, visit func(name digest, objects table) error) error {
 	var objectCount, byteCount int64
 	var previousKey string
-	for _, name := range m.packs {
-		if err := ctx.Err(); err != nil {
-			return err
-		}
-		objects, err := s.readTable(name)
-		if err != nil {
-			return err
-		}
+	err := prefetchInOrder(ctx, m.packs, tablePrefetchCount, s.readTable, func(name digest, objects table) error {
 		if objects[0].Key <= previousKey {
-			return newDamageError(s.getPath(manifestName), "has key %q after key %q", objects[0].Key, previousKey)
+			return s.newDamageError(manifestName, "has key %q after key %q", objects[0].Key, previousKey)
 		}
 		if !objects.hasHiddenRecords() {
 			objectCount += int64(len(objects))
@@ -81,12 +125,13 @@ func (s store) visitTables(ctx context.Context, m *manifest, visit func(name dig
 		for index := range objects {
 			byteCount, previousKey = byteCount+objects[index].Size, objects[index].Key
 		}
-		if err := visit(name, objects); err != nil {
-			return err
-		}
+		return visit(name, objects)
+	})
+	if err != nil {
+		return err
 	}
 	if objectCount != m.objectCount || byteCount != m.byteCount {
-		return newDamageError(s.getPath(manifestName), "states %d objects of %d bytes, but its packs have %d of %d", m.objectCount, m.byteCount, objectCount, byteCount)
+		return s.newDamageError(manifestName, "states %d objects of %d bytes, but its packs have %d of %d", m.objectCount, m.byteCount, objectCount, byteCount)
 	}
 	return nil
 }

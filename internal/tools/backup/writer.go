@@ -5,32 +5,23 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
-	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
-	"github.com/palisade-docs/quire/internal/storage/durable"
-	"github.com/palisade-docs/quire/internal/tools/progress"
 )
 
 // writer saves the objects of one snapshot.
 type writer struct {
-	store
-	options          Options
-	clusterID        string
-	snapshot         *quire.Snapshot
-	streamLimit      *semaphore.Weighted
-	transferredBytes *atomic.Int64
+	*updater
+	snapshot    *quire.Snapshot
+	streamLimit *semaphore.Weighted
 
 	// Only the goroutine that lists the snapshot writes these.
-	manifest       manifest
-	snapshotSecond uint64
-	largeBodies    map[digest]bool
+	manifest    manifest
+	largeBodies map[digest]bool
 }
 
 func (w *writer) saveObjects(ctx context.Context, client *quire.Client) error {
@@ -49,7 +40,6 @@ func (w *writer) saveObjects(ctx context.Context, client *quire.Client) error {
 	if err != nil {
 		return err
 	}
-	w.manifest, w.largeBodies = manifest{version: w.snapshot.Version(), clusterID: w.clusterID, snapshotSecond: w.snapshotSecond}, make(map[digest]bool)
 	return w.options.runWorkers(ctx, func(ctx context.Context, submit func(func() error)) error {
 		var objects table
 		var packBytes int64
@@ -120,18 +110,27 @@ func (w *writer) submitObjects(ctx context.Context, submit func(func() error), o
 			w.options.Progress.AddDone(1, info.Size)
 		default:
 			w.largeBodies[info.SHA256] = true
-			submit(func() error { return w.saveLargeBody(ctx, info) })
+			submit(func() error {
+				defer w.options.Progress.AddDone(1, 0)
+				return bodyTransfer{w.updater, w.snapshot, info, w.options.Progress}.saveBody(ctx, w.streamLimit)
+			})
 		}
 	}
 }
 
-// savePack reads from the cluster only the bodies that no overlapping pack has.
+// savePack reads from the cluster only the bodies that no overlapping pack has. It downloads no remote pack.
 func (w *writer) savePack(ctx context.Context, objects table, encodedTable []byte, overlapping []savedPack) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
 	name, needed := sha256.Sum256(encodedTable), objects.listPackedBodies()
 	bodies := make(map[digest][]byte, len(needed))
+	if w.IsRemote() {
+		if slices.ContainsFunc(overlapping, func(pack savedPack) bool { return pack.name == name }) {
+			return nil
+		}
+		overlapping = nil
+	}
 	for _, pack := range overlapping {
 		_, savedBodies, err := w.readPack(pack.name)
 		switch {
@@ -168,69 +167,4 @@ func (w *writer) savePack(ctx context.Context, objects table, encodedTable []byt
 		}
 	}
 	return w.writePack(objects, encodedTable, bodies)
-}
-
-// saveLargeBody keeps an intact file, and continues a partial one.
-func (w *writer) saveLargeBody(ctx context.Context, info *quire.ObjectInfo) error {
-	if err := w.streamLimit.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	defer w.streamLimit.Release(1)
-	defer w.options.Progress.AddDone(1, 0)
-	path := w.getFilePath(bodiesName, info.SHA256)
-	if w.hasFile(path) {
-		err := w.verifyBody(path, info, w.options.Progress.NewWriter(ctx))
-		if !errors.Is(err, ErrDamaged) {
-			return err
-		}
-		w.options.Warn(err.Error() + "; reading it again")
-	}
-	temporaryPath := path + temporarySuffix
-	err := w.downloadBody(ctx, temporaryPath, info)
-	if errors.Is(err, ErrDamaged) {
-		// A power loss may have left unwritten blocks in the partial file.
-		if err = w.fs.Remove(temporaryPath); err == nil {
-			err = w.downloadBody(ctx, temporaryPath, info)
-		}
-	}
-	if err != nil {
-		return err
-	}
-	return w.fs.Rename(temporaryPath, path)
-}
-
-// downloadBody appends the part of the body that the file at path lacks, and reads the file back.
-func (w *writer) downloadBody(ctx context.Context, path string, info *quire.ObjectInfo) error {
-	file, err := w.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	if err = w.appendRemainder(ctx, file, info); err == nil {
-		err = file.Sync()
-	}
-	if err = errors.Join(err, file.Close()); err != nil {
-		return err
-	}
-	return w.verifyBody(path, info, new(progress.Counters).NewWriter(ctx))
-}
-
-func (w *writer) appendRemainder(ctx context.Context, file vfs.File, info *quire.ObjectInfo) error {
-	fileInfo, err := file.Stat()
-	if err != nil {
-		return err
-	}
-	offset := fileInfo.Size()
-	// The sync of the run that wrote these bytes may have failed.
-	if err := durable.RewriteRange(file, 0, offset); err != nil {
-		return durable.ClassifyReadError(err, ErrDamaged)
-	}
-	w.options.Progress.AddDone(0, offset)
-	body, err := w.snapshot.OpenRange(ctx, info.Key, offset, -1)
-	if err != nil {
-		return err
-	}
-	defer body.Close()
-	writtenBytes, err := body.WriteTo(io.MultiWriter(io.NewOffsetWriter(file, offset), w.options.Progress.NewWriter(ctx)))
-	w.transferredBytes.Add(writtenBytes)
-	return err
 }

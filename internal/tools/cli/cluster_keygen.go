@@ -39,7 +39,13 @@ func (inv *invocation) newKeygenCommand() *cobra.Command {
 		Long: `Write a new cluster key to FILE, and its CA certificate and root token beside it.
 For cluster.key these are cluster.crt and cluster.token. No existing file is overwritten.`,
 		Args: expectArguments("FILE"),
-		RunE: func(_ *cobra.Command, args []string) error { return inv.runKeygen(args[0]) },
+	}
+	isBackupKey := command.Flags().Bool("backup", false, "write only a key that encrypts backups")
+	command.RunE = func(_ *cobra.Command, args []string) error {
+		if *isBackupKey {
+			return inv.writeBackupKey(args[0])
+		}
+		return inv.runKeygen(args[0])
 	}
 	command.Flags().AddFlag(inv.clientFlagSet.Lookup("json"))
 	return command
@@ -62,11 +68,7 @@ func (inv *invocation) runKeygen(keyPath string) error {
 		{paths.TokenFile, []byte(key.GetRootToken() + "\n"), 0o600},
 	}
 	for index, file := range files {
-		err := writeNewFile(file.path, file.content, file.mode)
-		if errors.Is(err, fs.ErrExist) {
-			err = errcode.New(errcode.AlreadyExists, "%s exists and is never overwritten; choose another FILE", file.path)
-		}
-		if err != nil {
+		if err := writeNewFile(file.path, file.content, file.mode); err != nil {
 			for _, written := range files[:index] {
 				err = errors.Join(err, os.Remove(written.path))
 			}
@@ -79,7 +81,9 @@ func (inv *invocation) runKeygen(keyPath string) error {
 // writeNewFile durably creates path, which must not exist. It leaves no partial file.
 func writeNewFile(path string, content []byte, mode fs.FileMode) error {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
-	if err != nil {
+	if errors.Is(err, fs.ErrExist) {
+		return errcode.New(errcode.AlreadyExists, "%s exists and is never overwritten; choose another FILE", path)
+	} else if err != nil {
 		return err
 	}
 	_, err = file.Write(content)

@@ -30,7 +30,7 @@ func (inv *invocation) registerCompletions(command *cobra.Command) {
 			switch strings.Trim(argumentNames[len(args)], "[]") {
 			case "FILE":
 				return nil, cobra.ShellCompDirectiveDefault
-			case "DIRECTORY":
+			case "DIRECTORY", "LOCATION":
 				return nil, cobra.ShellCompDirectiveFilterDirs
 			case "KEY", "PREFIX", "FROM", "TO":
 				return inv.completeKey(command.Context(), partial)

@@ -5331,6 +5331,95 @@ func (*ImportOutcomesResponse) Descriptor() ([]byte, []int) {
 	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{75}
 }
 
+type GetRestoreFenceRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Prefix        string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetRestoreFenceRequest) Reset() {
+	*x = GetRestoreFenceRequest{}
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[76]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetRestoreFenceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetRestoreFenceRequest) ProtoMessage() {}
+
+func (x *GetRestoreFenceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[76]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetRestoreFenceRequest.ProtoReflect.Descriptor instead.
+func (*GetRestoreFenceRequest) Descriptor() ([]byte, []int) {
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{76}
+}
+
+func (x *GetRestoreFenceRequest) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+type GetRestoreFenceResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The source of the active fence of exactly that prefix, or empty.
+	Source        string `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetRestoreFenceResponse) Reset() {
+	*x = GetRestoreFenceResponse{}
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[77]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetRestoreFenceResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetRestoreFenceResponse) ProtoMessage() {}
+
+func (x *GetRestoreFenceResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[77]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetRestoreFenceResponse.ProtoReflect.Descriptor instead.
+func (*GetRestoreFenceResponse) Descriptor() ([]byte, []int) {
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{77}
+}
+
+func (x *GetRestoreFenceResponse) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
 type SetRestoreFenceRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty for all keys.
@@ -5345,7 +5434,7 @@ type SetRestoreFenceRequest struct {
 
 func (x *SetRestoreFenceRequest) Reset() {
 	*x = SetRestoreFenceRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[76]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5357,7 +5446,7 @@ func (x *SetRestoreFenceRequest) String() string {
 func (*SetRestoreFenceRequest) ProtoMessage() {}
 
 func (x *SetRestoreFenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[76]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5370,7 +5459,7 @@ func (x *SetRestoreFenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRestoreFenceRequest.ProtoReflect.Descriptor instead.
 func (*SetRestoreFenceRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{76}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *SetRestoreFenceRequest) GetPrefix() string {
@@ -5404,7 +5493,7 @@ type SetRestoreFenceResponse struct {
 
 func (x *SetRestoreFenceResponse) Reset() {
 	*x = SetRestoreFenceResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[77]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5416,7 +5505,7 @@ func (x *SetRestoreFenceResponse) String() string {
 func (*SetRestoreFenceResponse) ProtoMessage() {}
 
 func (x *SetRestoreFenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[77]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5429,7 +5518,7 @@ func (x *SetRestoreFenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRestoreFenceResponse.ProtoReflect.Descriptor instead.
 func (*SetRestoreFenceResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{77}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *SetRestoreFenceResponse) GetWasActive() bool {
@@ -5860,7 +5949,11 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\x15ImportOutcomesRequest\x12\x12\n" +
 	"\x04page\x18\x01 \x01(\fR\x04page\x12\x17\n" +
 	"\ais_last\x18\x02 \x01(\bR\x06isLast\"\x18\n" +
-	"\x16ImportOutcomesResponse\"c\n" +
+	"\x16ImportOutcomesResponse\"0\n" +
+	"\x16GetRestoreFenceRequest\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\tR\x06prefix\"1\n" +
+	"\x17GetRestoreFenceResponse\x12\x16\n" +
+	"\x06source\x18\x01 \x01(\tR\x06source\"c\n" +
 	"\x16SetRestoreFenceRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12\x19\n" +
@@ -5883,7 +5976,7 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"GetOutcome\x12\x1b.quire.v1.GetOutcomeRequest\x1a\x1c.quire.v1.GetOutcomeResponse\x12S\n" +
 	"\x0eResolveOutcome\x12\x1f.quire.v1.ResolveOutcomeRequest\x1a .quire.v1.ResolveOutcomeResponse\x12J\n" +
 	"\vPinSnapshot\x12\x1c.quire.v1.PinSnapshotRequest\x1a\x1d.quire.v1.PinSnapshotResponse\x12P\n" +
-	"\rUnpinSnapshot\x12\x1e.quire.v1.UnpinSnapshotRequest\x1a\x1f.quire.v1.UnpinSnapshotResponse2\xcc\b\n" +
+	"\rUnpinSnapshot\x12\x1e.quire.v1.UnpinSnapshotRequest\x1a\x1f.quire.v1.UnpinSnapshotResponse2\xa4\t\n" +
 	"\x0eClusterService\x12J\n" +
 	"\vInitCluster\x12\x1c.quire.v1.InitClusterRequest\x1a\x1d.quire.v1.InitClusterResponse\x12M\n" +
 	"\fGetEndpoints\x12\x1d.quire.v1.GetEndpointsRequest\x1a\x1e.quire.v1.GetEndpointsResponse\x12Y\n" +
@@ -5898,7 +5991,8 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\x0eExportOutcomes\x12\x1f.quire.v1.ExportOutcomesRequest\x1a .quire.v1.ExportOutcomesResponse\x12S\n" +
 	"\x0eImportOutcomes\x12\x1f.quire.v1.ImportOutcomesRequest\x1a .quire.v1.ImportOutcomesResponse\x12\\\n" +
 	"\x11ListRepeatedTimes\x12\".quire.v1.ListRepeatedTimesRequest\x1a#.quire.v1.ListRepeatedTimesResponse\x12V\n" +
-	"\x0fSetRestoreFence\x12 .quire.v1.SetRestoreFenceRequest\x1a!.quire.v1.SetRestoreFenceResponseB7Z5github.com/palisade-docs/quire/proto/quire/v1;quirev1b\x06proto3"
+	"\x0fSetRestoreFence\x12 .quire.v1.SetRestoreFenceRequest\x1a!.quire.v1.SetRestoreFenceResponse\x12V\n" +
+	"\x0fGetRestoreFence\x12 .quire.v1.GetRestoreFenceRequest\x1a!.quire.v1.GetRestoreFenceResponseB7Z5github.com/palisade-docs/quire/proto/quire/v1;quirev1b\x06proto3"
 
 var (
 	file_proto_quire_v1_quire_proto_rawDescOnce sync.Once
@@ -5912,7 +6006,7 @@ func file_proto_quire_v1_quire_proto_rawDescGZIP() []byte {
 	return file_proto_quire_v1_quire_proto_rawDescData
 }
 
-var file_proto_quire_v1_quire_proto_msgTypes = make([]protoimpl.MessageInfo, 81)
+var file_proto_quire_v1_quire_proto_msgTypes = make([]protoimpl.MessageInfo, 83)
 var file_proto_quire_v1_quire_proto_goTypes = []any{
 	(*ErrorDetail)(nil),               // 0: quire.v1.ErrorDetail
 	(*KeyRange)(nil),                  // 1: quire.v1.KeyRange
@@ -5990,14 +6084,16 @@ var file_proto_quire_v1_quire_proto_goTypes = []any{
 	(*ExportOutcomesResponse)(nil),    // 73: quire.v1.ExportOutcomesResponse
 	(*ImportOutcomesRequest)(nil),     // 74: quire.v1.ImportOutcomesRequest
 	(*ImportOutcomesResponse)(nil),    // 75: quire.v1.ImportOutcomesResponse
-	(*SetRestoreFenceRequest)(nil),    // 76: quire.v1.SetRestoreFenceRequest
-	(*SetRestoreFenceResponse)(nil),   // 77: quire.v1.SetRestoreFenceResponse
-	nil,                               // 78: quire.v1.ObjectInfo.MetadataEntry
-	nil,                               // 79: quire.v1.Put.MetadataEntry
-	nil,                               // 80: quire.v1.Attributes.MetadataEntry
+	(*GetRestoreFenceRequest)(nil),    // 76: quire.v1.GetRestoreFenceRequest
+	(*GetRestoreFenceResponse)(nil),   // 77: quire.v1.GetRestoreFenceResponse
+	(*SetRestoreFenceRequest)(nil),    // 78: quire.v1.SetRestoreFenceRequest
+	(*SetRestoreFenceResponse)(nil),   // 79: quire.v1.SetRestoreFenceResponse
+	nil,                               // 80: quire.v1.ObjectInfo.MetadataEntry
+	nil,                               // 81: quire.v1.Put.MetadataEntry
+	nil,                               // 82: quire.v1.Attributes.MetadataEntry
 }
 var file_proto_quire_v1_quire_proto_depIdxs = []int32{
-	78, // 0: quire.v1.ObjectInfo.metadata:type_name -> quire.v1.ObjectInfo.MetadataEntry
+	80, // 0: quire.v1.ObjectInfo.metadata:type_name -> quire.v1.ObjectInfo.MetadataEntry
 	4,  // 1: quire.v1.ReadRequest.gets:type_name -> quire.v1.Get
 	5,  // 2: quire.v1.ReadRequest.lists:type_name -> quire.v1.List
 	7,  // 3: quire.v1.ReadResponse.gets:type_name -> quire.v1.GetResult
@@ -6014,10 +6110,10 @@ var file_proto_quire_v1_quire_proto_depIdxs = []int32{
 	23, // 14: quire.v1.Write.delete:type_name -> quire.v1.Delete
 	24, // 15: quire.v1.Write.move:type_name -> quire.v1.Transfer
 	24, // 16: quire.v1.Write.copy:type_name -> quire.v1.Transfer
-	79, // 17: quire.v1.Put.metadata:type_name -> quire.v1.Put.MetadataEntry
+	81, // 17: quire.v1.Put.metadata:type_name -> quire.v1.Put.MetadataEntry
 	27, // 18: quire.v1.Transfer.attributes:type_name -> quire.v1.Attributes
 	25, // 19: quire.v1.Transfer.past:type_name -> quire.v1.PastSource
-	80, // 20: quire.v1.Attributes.metadata:type_name -> quire.v1.Attributes.MetadataEntry
+	82, // 20: quire.v1.Attributes.metadata:type_name -> quire.v1.Attributes.MetadataEntry
 	28, // 21: quire.v1.CommitResponse.outcome:type_name -> quire.v1.Outcome
 	1,  // 22: quire.v1.CommitResponse.conflict_range:type_name -> quire.v1.KeyRange
 	30, // 23: quire.v1.CommitResponse.contention:type_name -> quire.v1.Contention
@@ -6059,35 +6155,37 @@ var file_proto_quire_v1_quire_proto_depIdxs = []int32{
 	72, // 59: quire.v1.ClusterService.ExportOutcomes:input_type -> quire.v1.ExportOutcomesRequest
 	74, // 60: quire.v1.ClusterService.ImportOutcomes:input_type -> quire.v1.ImportOutcomesRequest
 	54, // 61: quire.v1.ClusterService.ListRepeatedTimes:input_type -> quire.v1.ListRepeatedTimesRequest
-	76, // 62: quire.v1.ClusterService.SetRestoreFence:input_type -> quire.v1.SetRestoreFenceRequest
-	6,  // 63: quire.v1.StoreService.Read:output_type -> quire.v1.ReadResponse
-	11, // 64: quire.v1.StoreService.ReadBody:output_type -> quire.v1.ReadBodyResponse
-	13, // 65: quire.v1.StoreService.UploadPart:output_type -> quire.v1.UploadPartResponse
-	15, // 66: quire.v1.StoreService.FinishUpload:output_type -> quire.v1.FinishUploadResponse
-	17, // 67: quire.v1.StoreService.RenewUpload:output_type -> quire.v1.RenewUploadResponse
-	29, // 68: quire.v1.StoreService.Commit:output_type -> quire.v1.CommitResponse
-	32, // 69: quire.v1.StoreService.TakeTurn:output_type -> quire.v1.TakeTurnResponse
-	36, // 70: quire.v1.StoreService.EndTurn:output_type -> quire.v1.EndTurnResponse
-	34, // 71: quire.v1.StoreService.ConfirmSnapshot:output_type -> quire.v1.ConfirmSnapshotResponse
-	38, // 72: quire.v1.StoreService.GetOutcome:output_type -> quire.v1.GetOutcomeResponse
-	40, // 73: quire.v1.StoreService.ResolveOutcome:output_type -> quire.v1.ResolveOutcomeResponse
-	42, // 74: quire.v1.StoreService.PinSnapshot:output_type -> quire.v1.PinSnapshotResponse
-	44, // 75: quire.v1.StoreService.UnpinSnapshot:output_type -> quire.v1.UnpinSnapshotResponse
-	47, // 76: quire.v1.ClusterService.InitCluster:output_type -> quire.v1.InitClusterResponse
-	49, // 77: quire.v1.ClusterService.GetEndpoints:output_type -> quire.v1.GetEndpointsResponse
-	52, // 78: quire.v1.ClusterService.GetClusterStatus:output_type -> quire.v1.GetClusterStatusResponse
-	60, // 79: quire.v1.ClusterService.ConfigureCluster:output_type -> quire.v1.ConfigureClusterResponse
-	62, // 80: quire.v1.ClusterService.FinalizeUpgrade:output_type -> quire.v1.FinalizeUpgradeResponse
-	64, // 81: quire.v1.ClusterService.DrainNode:output_type -> quire.v1.DrainNodeResponse
-	66, // 82: quire.v1.ClusterService.RemoveNode:output_type -> quire.v1.RemoveNodeResponse
-	68, // 83: quire.v1.ClusterService.RecoverCluster:output_type -> quire.v1.RecoverClusterResponse
-	71, // 84: quire.v1.ClusterService.BeginHistory:output_type -> quire.v1.BeginHistoryResponse
-	73, // 85: quire.v1.ClusterService.ExportOutcomes:output_type -> quire.v1.ExportOutcomesResponse
-	75, // 86: quire.v1.ClusterService.ImportOutcomes:output_type -> quire.v1.ImportOutcomesResponse
-	55, // 87: quire.v1.ClusterService.ListRepeatedTimes:output_type -> quire.v1.ListRepeatedTimesResponse
-	77, // 88: quire.v1.ClusterService.SetRestoreFence:output_type -> quire.v1.SetRestoreFenceResponse
-	63, // [63:89] is the sub-list for method output_type
-	37, // [37:63] is the sub-list for method input_type
+	78, // 62: quire.v1.ClusterService.SetRestoreFence:input_type -> quire.v1.SetRestoreFenceRequest
+	76, // 63: quire.v1.ClusterService.GetRestoreFence:input_type -> quire.v1.GetRestoreFenceRequest
+	6,  // 64: quire.v1.StoreService.Read:output_type -> quire.v1.ReadResponse
+	11, // 65: quire.v1.StoreService.ReadBody:output_type -> quire.v1.ReadBodyResponse
+	13, // 66: quire.v1.StoreService.UploadPart:output_type -> quire.v1.UploadPartResponse
+	15, // 67: quire.v1.StoreService.FinishUpload:output_type -> quire.v1.FinishUploadResponse
+	17, // 68: quire.v1.StoreService.RenewUpload:output_type -> quire.v1.RenewUploadResponse
+	29, // 69: quire.v1.StoreService.Commit:output_type -> quire.v1.CommitResponse
+	32, // 70: quire.v1.StoreService.TakeTurn:output_type -> quire.v1.TakeTurnResponse
+	36, // 71: quire.v1.StoreService.EndTurn:output_type -> quire.v1.EndTurnResponse
+	34, // 72: quire.v1.StoreService.ConfirmSnapshot:output_type -> quire.v1.ConfirmSnapshotResponse
+	38, // 73: quire.v1.StoreService.GetOutcome:output_type -> quire.v1.GetOutcomeResponse
+	40, // 74: quire.v1.StoreService.ResolveOutcome:output_type -> quire.v1.ResolveOutcomeResponse
+	42, // 75: quire.v1.StoreService.PinSnapshot:output_type -> quire.v1.PinSnapshotResponse
+	44, // 76: quire.v1.StoreService.UnpinSnapshot:output_type -> quire.v1.UnpinSnapshotResponse
+	47, // 77: quire.v1.ClusterService.InitCluster:output_type -> quire.v1.InitClusterResponse
+	49, // 78: quire.v1.ClusterService.GetEndpoints:output_type -> quire.v1.GetEndpointsResponse
+	52, // 79: quire.v1.ClusterService.GetClusterStatus:output_type -> quire.v1.GetClusterStatusResponse
+	60, // 80: quire.v1.ClusterService.ConfigureCluster:output_type -> quire.v1.ConfigureClusterResponse
+	62, // 81: quire.v1.ClusterService.FinalizeUpgrade:output_type -> quire.v1.FinalizeUpgradeResponse
+	64, // 82: quire.v1.ClusterService.DrainNode:output_type -> quire.v1.DrainNodeResponse
+	66, // 83: quire.v1.ClusterService.RemoveNode:output_type -> quire.v1.RemoveNodeResponse
+	68, // 84: quire.v1.ClusterService.RecoverCluster:output_type -> quire.v1.RecoverClusterResponse
+	71, // 85: quire.v1.ClusterService.BeginHistory:output_type -> quire.v1.BeginHistoryResponse
+	73, // 86: quire.v1.ClusterService.ExportOutcomes:output_type -> quire.v1.ExportOutcomesResponse
+	75, // 87: quire.v1.ClusterService.ImportOutcomes:output_type -> quire.v1.ImportOutcomesResponse
+	55, // 88: quire.v1.ClusterService.ListRepeatedTimes:output_type -> quire.v1.ListRepeatedTimesResponse
+	79, // 89: quire.v1.ClusterService.SetRestoreFence:output_type -> quire.v1.SetRestoreFenceResponse
+	77, // 90: quire.v1.ClusterService.GetRestoreFence:output_type -> quire.v1.GetRestoreFenceResponse
+	64, // [64:91] is the sub-list for method output_type
+	37, // [37:64] is the sub-list for method input_type
 	37, // [37:37] is the sub-list for extension type_name
 	37, // [37:37] is the sub-list for extension extendee
 	0,  // [0:37] is the sub-list for field type_name
@@ -6119,7 +6217,7 @@ func file_proto_quire_v1_quire_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_quire_v1_quire_proto_rawDesc), len(file_proto_quire_v1_quire_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   81,
+			NumMessages:   83,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -439,6 +439,8 @@ type WatchRequest struct {
 	StartKey string `protobuf:"bytes,5,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
 	// Serves the request also in the range of an unfinished restore.
 	IgnoresRestore bool `protobuf:"varint,70,opt,name=ignores_restore,json=ignoresRestore,proto3" json:"ignores_restore,omitempty"`
+	// With the empty prefix: also watch the hidden keys.
+	IncludesHidden bool `protobuf:"varint,71,opt,name=includes_hidden,json=includesHidden,proto3" json:"includes_hidden,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -511,6 +513,13 @@ func (x *WatchRequest) GetStartKey() string {
 func (x *WatchRequest) GetIgnoresRestore() bool {
 	if x != nil {
 		return x.IgnoresRestore
+	}
+	return false
+}
+
+func (x *WatchRequest) GetIncludesHidden() bool {
+	if x != nil {
+		return x.IncludesHidden
 	}
 	return false
 }
@@ -1342,14 +1351,15 @@ const file_proto_quire_v1_search_proto_rawDesc = "" +
 	"highlights\"3\n" +
 	"\tHighlight\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\rR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\rR\x03end\"\xd0\x01\n" +
+	"\x03end\x18\x02 \x01(\rR\x03end\"\xf9\x01\n" +
 	"\fWatchRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x1e\n" +
 	"\vmax_wait_ms\x18\x03 \x01(\x04R\tmaxWaitMs\x12,\n" +
 	"\x12max_response_bytes\x18\x04 \x01(\rR\x10maxResponseBytes\x12\x1b\n" +
 	"\tstart_key\x18\x05 \x01(\tR\bstartKey\x12'\n" +
-	"\x0fignores_restore\x18F \x01(\bR\x0eignoresRestore\"\x91\x01\n" +
+	"\x0fignores_restore\x18F \x01(\bR\x0eignoresRestore\x12'\n" +
+	"\x0fincludes_hidden\x18G \x01(\bR\x0eincludesHidden\"\x91\x01\n" +
 	"\rWatchResponse\x12@\n" +
 	"\ftransactions\x18\x01 \x03(\v2\x1c.quire.v1.WatchedTransactionR\ftransactions\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x12$\n" +

@@ -88,8 +88,8 @@ func (d *Directory) Rename(from, to string) error {
 
 // Remove implements Storage.
 func (d *Directory) Remove(name string) error {
-	if err := d.fs.Remove(d.Locate(name)); err != nil || path.Dir(name) != "." {
-		return ignoreAbsence(err)
+	if err := ignoreAbsence(d.fs.Remove(d.Locate(name))); err != nil || path.Dir(name) != "." {
+		return err
 	}
 	return durable.SyncDirectory(d.fs, d.root)
 }

@@ -109,6 +109,9 @@ const (
 	// ClusterServiceSetRestoreFenceProcedure is the fully-qualified name of the ClusterService's
 	// SetRestoreFence RPC.
 	ClusterServiceSetRestoreFenceProcedure = "/quire.v1.ClusterService/SetRestoreFence"
+	// ClusterServiceGetRestoreFenceProcedure is the fully-qualified name of the ClusterService's
+	// GetRestoreFence RPC.
+	ClusterServiceGetRestoreFenceProcedure = "/quire.v1.ClusterService/GetRestoreFence"
 )
 
 // StoreServiceClient is a client for the quire.v1.StoreService service.
@@ -604,6 +607,7 @@ type ClusterServiceClient interface {
 	ListRepeatedTimes(context.Context, *v1.ListRepeatedTimesRequest) (*v1.ListRepeatedTimesResponse, error)
 	// Makes the keys under a prefix unavailable while a restore writes them, or available again.
 	SetRestoreFence(context.Context, *v1.SetRestoreFenceRequest) (*v1.SetRestoreFenceResponse, error)
+	GetRestoreFence(context.Context, *v1.GetRestoreFenceRequest) (*v1.GetRestoreFenceResponse, error)
 }
 
 // NewClusterServiceClient constructs a client for the quire.v1.ClusterService service. By default,
@@ -695,6 +699,12 @@ func NewClusterServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(clusterServiceMethods.ByName("SetRestoreFence")),
 			connect.WithClientOptions(opts...),
 		),
+		getRestoreFence: connect.NewClient[v1.GetRestoreFenceRequest, v1.GetRestoreFenceResponse](
+			httpClient,
+			baseURL+ClusterServiceGetRestoreFenceProcedure,
+			connect.WithSchema(clusterServiceMethods.ByName("GetRestoreFence")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -713,6 +723,7 @@ type clusterServiceClient struct {
 	importOutcomes    *connect.Client[v1.ImportOutcomesRequest, v1.ImportOutcomesResponse]
 	listRepeatedTimes *connect.Client[v1.ListRepeatedTimesRequest, v1.ListRepeatedTimesResponse]
 	setRestoreFence   *connect.Client[v1.SetRestoreFenceRequest, v1.SetRestoreFenceResponse]
+	getRestoreFence   *connect.Client[v1.GetRestoreFenceRequest, v1.GetRestoreFenceResponse]
 }
 
 // InitCluster calls quire.v1.ClusterService.InitCluster.
@@ -832,6 +843,15 @@ func (c *clusterServiceClient) SetRestoreFence(ctx context.Context, req *v1.SetR
 	return nil, err
 }
 
+// GetRestoreFence calls quire.v1.ClusterService.GetRestoreFence.
+func (c *clusterServiceClient) GetRestoreFence(ctx context.Context, req *v1.GetRestoreFenceRequest) (*v1.GetRestoreFenceResponse, error) {
+	response, err := c.getRestoreFence.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ClusterServiceHandler is an implementation of the quire.v1.ClusterService service.
 type ClusterServiceHandler interface {
 	// InitCluster makes a cluster from running nodes whose data directories are empty.
@@ -863,6 +883,7 @@ type ClusterServiceHandler interface {
 	ListRepeatedTimes(context.Context, *v1.ListRepeatedTimesRequest) (*v1.ListRepeatedTimesResponse, error)
 	// Makes the keys under a prefix unavailable while a restore writes them, or available again.
 	SetRestoreFence(context.Context, *v1.SetRestoreFenceRequest) (*v1.SetRestoreFenceResponse, error)
+	GetRestoreFence(context.Context, *v1.GetRestoreFenceRequest) (*v1.GetRestoreFenceResponse, error)
 }
 
 // NewClusterServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -950,6 +971,12 @@ func NewClusterServiceHandler(svc ClusterServiceHandler, opts ...connect.Handler
 		connect.WithSchema(clusterServiceMethods.ByName("SetRestoreFence")),
 		connect.WithHandlerOptions(opts...),
 	)
+	clusterServiceGetRestoreFenceHandler := connect.NewUnaryHandlerSimple(
+		ClusterServiceGetRestoreFenceProcedure,
+		svc.GetRestoreFence,
+		connect.WithSchema(clusterServiceMethods.ByName("GetRestoreFence")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/quire.v1.ClusterService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case ClusterServiceInitClusterProcedure:
@@ -978,6 +1005,8 @@ func NewClusterServiceHandler(svc ClusterServiceHandler, opts ...connect.Handler
 			clusterServiceListRepeatedTimesHandler.ServeHTTP(w, r)
 		case ClusterServiceSetRestoreFenceProcedure:
 			clusterServiceSetRestoreFenceHandler.ServeHTTP(w, r)
+		case ClusterServiceGetRestoreFenceProcedure:
+			clusterServiceGetRestoreFenceHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -1037,4 +1066,8 @@ func (UnimplementedClusterServiceHandler) ListRepeatedTimes(context.Context, *v1
 
 func (UnimplementedClusterServiceHandler) SetRestoreFence(context.Context, *v1.SetRestoreFenceRequest) (*v1.SetRestoreFenceResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quire.v1.ClusterService.SetRestoreFence is not implemented"))
+}
+
+func (UnimplementedClusterServiceHandler) GetRestoreFence(context.Context, *v1.GetRestoreFenceRequest) (*v1.GetRestoreFenceResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quire.v1.ClusterService.GetRestoreFence is not implemented"))
 }

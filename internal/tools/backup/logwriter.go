@@ -1,0 +1,164 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/storage/durable"
+)
+
+const (
+	// segmentInterval is the least time between two segments, unless the first was full.
+	segmentInterval = time.Second
+	// maxSegmentBytes bounds the estimated memory of a segment's commits. As much again may wait for the next one.
+	maxSegmentBytes       = 64 << 20
+	changeOverheadBytes   = 200
+	maxPendingCommitCount = 1 << 17
+	// repinInterval is how often the pin of the log's position advances.
+	repinInterval = 10 * time.Second
+)
+
+// errLogGap reports that only a new snapshot can continue the backup.
+var errLogGap = errors.New("the cluster no longer has the commits that follow the backup")
+
+// logWriter saves the commits after a version as segments.
+type logWriter struct {
+	*updater
+	// next has the after and isFirst of the next segment.
+	next segment
+	// onSaved receives each version through which all commits are saved.
+	onSaved      func(quire.Version)
+	pending      chan quire.WatchEvent
+	pendingBytes *semaphore.Weighted
+	// pin keeps the bodies of unsaved commits readable. It may be nil.
+	pin *quire.Snapshot
+}
+
+// writeLog returns only with an error.
+func (u *updater) writeLog(ctx context.Context, next segment, onSaved func(quire.Version)) error {
+	l := &logWriter{
+		updater: u, next: next, onSaved: onSaved,
+		pending: make(chan quire.WatchEvent, maxPendingCommitCount), pendingBytes: semaphore.NewWeighted(2 * maxSegmentBytes),
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return l.receiveCommits(ctx, next.after) })
+	group.Go(func() error { return l.saveCommits(ctx) })
+	return group.Wait()
+}
+
+func estimateCommitBytes(commit quire.WatchEvent) (byteCount int64) {
+	for _, change := range commit.Changes {
+		if byteCount += changeOverheadBytes + int64(len(change.Key)+len(change.MovedFrom)); change.Object != nil {
+			byteCount += getAttributeBytes(change.Object)
+		}
+	}
+	return min(byteCount, maxSegmentBytes)
+}
+
+func (l *logWriter) receiveCommits(ctx context.Context, after quire.Version) error {
+	for commit, err := range l.client.Watch(ctx, "", quire.AfterVersion(after), quire.WithProgressEvents(), quire.WithHiddenKeys()) {
+		if errors.Is(err, quire.ErrJournalTruncated) {
+			return fmt.Errorf("%w: %w", errLogGap, err)
+		}
+		for index, change := range commit.Changes {
+			if keyspace.IsHidden(change.Key) && change.Object != nil && !isHiddenRecord(change.Object) {
+				commit.Changes[index] = quire.Change{Key: change.Key}
+			}
+		}
+		if err = cmp.Or(err, l.pendingBytes.Acquire(ctx, estimateCommitBytes(commit))); err != nil {
+			return err
+		}
+		select {
+		case l.pending <- commit:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+func (l *logWriter) saveCommits(ctx context.Context) error {
+	repinTicker := time.NewTicker(repinInterval)
+	defer repinTicker.Stop()
+	defer l.replacePin(nil)
+	position := l.next.after
+	for l.pinVersion(ctx, position); ctx.Err() == nil; {
+		select {
+		case <-ctx.Done():
+		case <-repinTicker.C:
+			l.pinVersion(ctx, position)
+		case first := <-l.pending:
+			startTime := time.Now()
+			commits, byteCount := l.takePending(first)
+			position = commits[len(commits)-1].Version
+			if err := l.saveSegment(ctx, commits); err != nil {
+				return err
+			}
+			l.pendingBytes.Release(byteCount)
+			if l.onSaved(position); byteCount < maxSegmentBytes {
+				lifetime.Sleep(ctx, segmentInterval-time.Since(startTime))
+			}
+		}
+	}
+	return ctx.Err()
+}
+
+// pinVersion ignores a failure, which matters only if a later read finds a body expired.
+func (l *logWriter) pinVersion(ctx context.Context, version quire.Version) {
+	if l.pin != nil && l.pin.Version() == version {
+		return
+	}
+	if pin, err := l.client.SnapshotAt(ctx, version); err == nil {
+		l.replacePin(pin)
+	}
+}
+
+func (l *logWriter) replacePin(pin *quire.Snapshot) {
+	if l.pin != nil {
+		_ = l.pin.Close()
+	}
+	l.pin = pin
+}
+
+func (l *logWriter) takePending(first quire.WatchEvent) (commits []quire.WatchEvent, byteCount int64) {
+	for commit := first; ; commit = <-l.pending {
+		commits, byteCount = append(commits, commit), byteCount+estimateCommitBytes(commit)
+		if byteCount >= maxSegmentBytes || len(l.pending) == 0 {
+			return commits, byteCount
+		}
+	}
+}
+
+// saveSegment writes the bodies of events, and then their segment. It writes nothing for progress events alone.
+func (l *logWriter) saveSegment(ctx context.Context, events []quire.WatchEvent) (err error) {
+	name := l.next
+	name.through = events[len(events)-1].Version
+	content := segmentContent{commits: slices.DeleteFunc(events, func(event quire.WatchEvent) bool { return len(event.Changes) == 0 })}
+	if len(content.commits) == 0 {
+		return nil
+	}
+	name.timeMs = encodeTime(content.commits[len(content.commits)-1].Time)
+	if content.parts, err = l.saveLogBodies(ctx, name, content.commits); err != nil {
+		return err
+	}
+	payload, err := compressData(content.encodeSegment(name))
+	if err == nil {
+		err = l.writeVerifiedFile(name.formatName(), durable.EncodeFile(segmentFormat, payload))
+	}
+	if err == nil {
+		l.next = segment{after: name.through}
+		l.logPosition.Store(name.through)
+		l.logBytes.Add(int64(len(payload)))
+	}
+	return err
+}

@@ -1,0 +1,137 @@
+package backup
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/palisade-docs/quire"
+)
+
+// restorePoint is a version that a backup can restore: a snapshot, and the commits of chain through version.
+type restorePoint struct {
+	base    *manifest
+	chain   []segment
+	version quire.Version
+	// time is that of the snapshot or of the last commit, or zero if it is unknown.
+	time time.Time
+}
+
+// selectPoint returns the state at options.Version or options.Time, or else the latest.
+func (s store) selectPoint(options Options) (*restorePoint, error) {
+	segments, err := s.listSegments()
+	switch {
+	case err != nil:
+		return nil, err
+	case options.Version != 0:
+		return s.selectVersion(segments, options.Version)
+	case !options.Time.IsZero():
+		return s.selectTime(segments, options)
+	}
+	base, err := s.readManifest(options.Warn)
+	if err != nil {
+		return nil, err
+	}
+	chain, through := findChain(segments, base.version, math.MaxUint64)
+	if index := slices.IndexFunc(segments, func(later segment) bool { return later.after > through }); index >= 0 && !segments[index].isFirst {
+		return nil, s.newDamageError(logName, "lacks the commits after version %d through %d; the former can be restored by its number", through, segments[index].after)
+	}
+	return s.buildPoint(base, chain, through)
+}
+
+func (s store) buildPoint(base *manifest, chain []segment, version quire.Version) (*restorePoint, error) {
+	point := &restorePoint{base, chain, version, base.time}
+	if len(chain) == 0 {
+		return point, nil
+	} else if len(chain) > 1 {
+		point.time = time.UnixMilli(int64(chain[len(chain)-2].timeMs)).UTC()
+	}
+	content, err := s.readSegment(chain[len(chain)-1])
+	if err != nil {
+		return nil, err
+	}
+	for _, commit := range point.selectCommits(content) {
+		point.time = commit.Time
+	}
+	return point, nil
+}
+
+// selectCommits removes the commits from content that the snapshot has, or that follow p.
+func (p *restorePoint) selectCommits(content *segmentContent) []quire.WatchEvent {
+	content.commits = slices.DeleteFunc(content.commits, func(commit quire.WatchEvent) bool {
+		return commit.Version <= p.base.version || commit.Version > p.version
+	})
+	return content.commits
+}
+
+func (s store) selectVersion(segments []segment, version quire.Version) (*restorePoint, error) {
+	base, selectionErr := s.selectManifest(Options{Version: version})
+	if selectionErr == nil {
+		return s.buildPoint(base, nil, version)
+	} else if !errors.Is(selectionErr, ErrVersionNotRetained) && !errors.Is(selectionErr, ErrDamaged) && !errors.Is(selectionErr, ErrIncomplete) {
+		return nil, selectionErr
+	}
+	for base, err := range s.scanIntactManifests() {
+		if err != nil {
+			return nil, err
+		}
+		if chain, through := findChain(segments, base.version, version); base.version < version && version <= through {
+			return s.buildPoint(base, chain, version)
+		}
+	}
+	return nil, selectionErr
+}
+
+// selectTime returns the latest state that is not after options.Time. It warns unless the log shows that no commit is in between.
+func (s store) selectTime(segments []segment, options Options) (*restorePoint, error) {
+	timeMs := encodeTime(options.Time)
+	for base, err := range s.scanIntactManifests() {
+		if err != nil {
+			return nil, err
+		}
+		chain, _ := findChain(segments, base.version, math.MaxUint64)
+		version, isExact, err := s.findLastCommit(chain, timeMs)
+		if err != nil {
+			return nil, err
+		}
+		// The log's times are by the cluster's clock, so they override that of a snapshot.
+		isBaseLater := base.time.IsZero() || base.time.After(options.Time) ||
+			slices.ContainsFunc(segments, func(earlier segment) bool { return earlier.through <= base.version && earlier.timeMs > timeMs })
+		if version < base.version && (isBaseLater || version != 0) {
+			continue
+		}
+		point, err := s.selectVersion(segments, max(version, base.version))
+		if err == nil && !isExact {
+			options.Warn(fmt.Sprintf("the backup has no commit between %s and %s; using the state at the former time",
+				point.time.Format(time.RFC3339Nano), options.Time.UTC().Format(time.RFC3339Nano)))
+		}
+		return point, err
+	}
+	if _, err := s.readManifest(func(string) {}); err != nil {
+		return nil, err
+	}
+	return nil, fmt.Errorf("%w at or before %s", ErrVersionNotRetained, options.Time.UTC().Format(time.RFC3339Nano))
+}
+
+// findLastCommit returns the last version in chain whose commit is not after timeMs, or 0, and whether chain has a later commit.
+func (s store) findLastCommit(chain []segment, timeMs uint64) (version quire.Version, hasLater bool, err error) {
+	for _, name := range chain {
+		if name.timeMs <= timeMs {
+			version = name.through
+			continue
+		}
+		content, err := s.readSegment(name)
+		if err != nil {
+			return 0, false, err
+		}
+		for _, commit := range content.commits {
+			if encodeTime(commit.Time) <= timeMs {
+				version = commit.Version
+			}
+		}
+		return version, true, nil
+	}
+	return version, false, nil
+}

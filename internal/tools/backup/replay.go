@@ -1,0 +1,134 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"iter"
+	"slices"
+	"sort"
+	"sync"
+	"sync/atomic"
+
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+)
+
+// segmentPrefetchCount is low because a decoded segment can take maxSegmentBytes.
+const segmentPrefetchCount = 8
+
+// replay derives the packs of a restore point, or of one prefix of it. A derived pack is a table in the scratch database.
+// Its bodies are there too if the log wrote their keys, and otherwise in its origin, the snapshot's pack of the same range.
+type replay struct {
+	// files has no scratch database.
+	files   store
+	scratch *scratch
+	options Options
+	point   *restorePoint
+	// parts has those of point.chain.
+	parts []logPart
+
+	mutex sync.Mutex
+	// missingCount is the number of bodies that the scratch database lacks.
+	missingCount atomic.Int64
+}
+
+type logPart struct {
+	owner segment
+	name  digest
+}
+
+// replayPoint returns a store that has the packs of the returned manifest. The caller removes its scratch database, also after an error.
+func (s store) replayPoint(ctx context.Context, point *restorePoint, options Options) (store, *manifest, error) {
+	if len(point.chain) == 0 && !options.isPartial() {
+		return s, point.base, nil
+	}
+	db, err := openScratch()
+	if err != nil {
+		return s, nil, err
+	}
+	r := &replay{files: s, scratch: db, options: options, point: point}
+	options.Progress.StartPhase("Replaying", 0, 0)
+	s.scratch = db
+	var m *manifest
+	packs, err := r.selectPacks()
+	if err == nil {
+		err = prefetchInOrder(ctx, point.chain, segmentPrefetchCount, s.readSegment, func(owner segment, content *segmentContent) error {
+			for _, name := range content.parts {
+				r.parts = append(r.parts, logPart{owner, name})
+			}
+			options.Progress.AddDone(int64(len(content.commits)), 0)
+			return db.applyCommits(point.selectCommits(content), r.isSelected)
+		})
+	}
+	if err == nil {
+		err = r.collectBodies(ctx, packs)
+	}
+	if err == nil {
+		m, err = r.derivePacks(ctx, packs)
+	}
+	return s, m, err
+}
+
+func (r *replay) isSelected(key string) bool {
+	return !r.options.isPartial() || keyspace.MatchesPrefix(key, r.options.Prefix)
+}
+
+// selectPacks returns the packs of the snapshot that may have selected keys.
+func (r *replay) selectPacks() (packs []digest, err error) {
+	if packs = r.point.base.packs; !r.options.isPartial() {
+		return packs, nil
+	}
+	findPack := func(key string) int {
+		return sort.Search(len(packs), func(index int) bool {
+			objects, readErr := r.files.readTable(packs[index])
+			err = cmp.Or(err, readErr)
+			return readErr != nil || objects[len(objects)-1].Key >= key
+		})
+	}
+	keyRange := keyspace.NewPrefixRange(r.options.Prefix)
+	start, end := findPack(keyRange.Start), min(findPack(keyRange.End)+1, len(packs))
+	return packs[min(start, end):end], err
+}
+
+// derivePacks merges the changes into the tables of packs.
+func (r *replay) derivePacks(ctx context.Context, packs []digest) (*manifest, error) {
+	builder := &packBuilder{scratch: r.scratch, options: r.options, manifest: r.point.describeState()}
+	pullChange, stop := iter.Pull2(r.scratch.scanChanges)
+	defer stop()
+	change, changeErr, hasChange := pullChange()
+	// addChangesThrough reports whether a change has replaced key.
+	addChangesThrough := func(key string) (isReplaced bool, err error) {
+		for ; hasChange && change.Key <= key && err == nil; change, changeErr, hasChange = pullChange() {
+			if isReplaced, err = change.Key == key, cmp.Or(changeErr, ctx.Err()); err == nil && change.Object != nil {
+				err = builder.addObject(*change.Object)
+			}
+		}
+		return isReplaced, err
+	}
+	err := prefetchInOrder(ctx, packs, tablePrefetchCount, r.files.readTable, func(name digest, objects table) error {
+		builder.origin = name
+		for _, info := range objects {
+			isReplaced, err := addChangesThrough(info.Key)
+			if err == nil && !isReplaced && r.isSelected(info.Key) {
+				err = builder.addObject(info)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return builder.finishPack()
+	})
+	if err == nil {
+		_, err = addChangesThrough(keyspace.MaxBound)
+	}
+	return builder.manifest, cmp.Or(err, builder.finishPack())
+}
+
+// describeState returns the manifest of p without its packs and totals. The log has no outcomes, so a restore beyond the
+// snapshot refuses chosen ids without a decision. snapshotSecond stays, so that every later S3 date counts as modified.
+func (p *restorePoint) describeState() *manifest {
+	m := &manifest{version: p.version, time: p.time, clusterID: p.base.clusterID, snapshotSecond: p.base.snapshotSecond, outcomePages: p.base.outcomePages}
+	if len(p.chain) > 0 && !m.hasSuspensionPage() {
+		m.outcomePages = append(slices.Clip(m.outcomePages), suspensionPageName)
+	}
+	return m
+}

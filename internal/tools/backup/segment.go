@@ -1,0 +1,182 @@
+package backup
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/base/codec"
+)
+
+const (
+	logName       = "log"
+	logBodiesName = "log-bodies"
+	segmentFormat = 1
+	// segmentNameFormat sorts by version.
+	segmentNameFormat = "%020d-%020d-%d-%t"
+)
+
+// The kinds of a change in a segment.
+const (
+	changeDelete = iota
+	changePut
+	// changeMove has no body in the segment, because an earlier version of the chain has it.
+	changeMove
+)
+
+// segment names a file with every commit in (after, through]. A chain is a snapshot and the contiguous segments after it.
+type segment struct {
+	after, through quire.Version
+	// timeMs is the Unix time of the last commit.
+	timeMs uint64
+	// isFirst is set if a snapshot began at after, so that no earlier segment is expected.
+	isFirst bool
+}
+
+func (s segment) formatName() string {
+	return logName + "/" + fmt.Sprintf(segmentNameFormat, s.after, s.through, s.timeMs, s.isFirst)
+}
+
+func parseSegmentName(name string) (parsed segment, isValid bool) {
+	_, err := fmt.Sscanf(name, segmentNameFormat, &parsed.after, &parsed.through, &parsed.timeMs, &parsed.isFirst)
+	return parsed, err == nil && parsed.formatName() == logName+"/"+name
+}
+
+// formatBodyName names a part of the segment's small bodies, or the empty file that references one of its large bodies.
+func (s segment) formatBodyName(name digest) string {
+	return fmt.Sprintf("%s/%020d-%x", logBodiesName, s.through, name)
+}
+
+func parseBodyName(name string) (through quire.Version, parsed digest, isValid bool) {
+	number, suffix, _ := strings.Cut(name, "-")
+	through, err := strconv.ParseUint(number, 10, 64)
+	parsed, isValid = parseFileName(suffix)
+	return through, parsed, isValid && err == nil
+}
+
+// segmentContent is the payload of a segment.
+type segmentContent struct {
+	// parts has the SHA-256 of each file of small bodies.
+	parts   []digest
+	commits []quire.WatchEvent
+}
+
+// needsBody reports whether the segment of change must supply its body.
+func needsBody(change *quire.Change) bool {
+	return change.Object != nil && change.Object.Size > 0 && change.MovedFrom == ""
+}
+
+// encodeSegment ends each commit, and the whole, with codec.Fields, of which none is defined yet.
+func (c *segmentContent) encodeSegment(name segment) []byte {
+	buffer := appendDigests(codec.AppendBytes(nil, name.formatName()), c.parts)
+	buffer = binary.AppendUvarint(buffer, uint64(len(c.commits)))
+	for _, commit := range c.commits {
+		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, commit.Version-name.after), encodeTime(commit.Time))
+		buffer = binary.AppendUvarint(codec.AppendBytes(buffer, commit.Principal), uint64(len(commit.Changes)))
+		previousKey := ""
+		for _, change := range commit.Changes {
+			switch buffer, previousKey = codec.AppendKey(buffer, previousKey, change.Key), change.Key; {
+			case change.Object == nil:
+				buffer = append(buffer, changeDelete)
+			case change.MovedFrom == "":
+				buffer = appendObject(append(buffer, changePut), change.Object)
+			default:
+				buffer = appendObject(codec.AppendBytes(append(buffer, changeMove), change.MovedFrom), change.Object)
+			}
+		}
+		buffer = codec.AppendBytes(buffer, codec.Fields(nil))
+	}
+	return buffer
+}
+
+func decodeSegment(name segment, encoded []byte) (*segmentContent, error) {
+	reader := codec.NewReader(encoded)
+	if storedName := string(reader.ReadBytes()); storedName != name.formatName() {
+		return nil, fmt.Errorf("it was written as %.100q", storedName)
+	}
+	content := &segmentContent{parts: readDigests(&reader)}
+	for count := reader.ReadCount(); count > 0 && reader.Err() == nil; count-- {
+		content.commits = append(content.commits, readCommit(&reader, name.after))
+		if _, err := new(codec.NewReader(reader.ReadBytes())).FinishWithFields(); err != nil {
+			return nil, err
+		}
+	}
+	_, err := reader.FinishWithFields()
+	return content, err
+}
+
+func readCommit(reader *codec.Reader, after quire.Version) quire.WatchEvent {
+	commit := quire.WatchEvent{Version: after + reader.ReadUvarint(), Time: readTime(reader), Principal: string(reader.ReadBytes())}
+	var key []byte
+	for count := reader.ReadCount(); count > 0 && reader.Err() == nil; count-- {
+		key = reader.ReadKey(key)
+		change, kind := quire.Change{Key: string(key)}, reader.ReadUint8()
+		if kind > changeMove {
+			reader.Fail()
+		} else if kind == changeMove {
+			change.MovedFrom = string(reader.ReadBytes())
+		}
+		if kind != changeDelete {
+			change.Object = &quire.ObjectInfo{Key: change.Key}
+			readObject(reader, formatVersion, change.Object)
+		}
+		commit.Changes = append(commit.Changes, change)
+	}
+	return commit
+}
+
+func (s store) readSegment(name segment) (*segmentContent, error) {
+	payload, _, err := s.readVersionedFile(name.formatName(), segmentFormat, segmentFormat)
+	if err != nil {
+		return nil, s.classifyReadError(name.formatName(), err)
+	}
+	var content *segmentContent
+	if payload, err = decompressData(payload); err == nil {
+		content, err = decodeSegment(name, payload)
+	}
+	if err != nil {
+		return nil, s.classifyDecodingError(name.formatName(), err)
+	}
+	return content, nil
+}
+
+// readPart returns the bodies in a part, each of which has a length prefix.
+func (s store) readPart(owner segment, name digest) (map[digest][]byte, error) {
+	content, err := s.readHashedFile(owner.formatBodyName(name), name)
+	if err == nil {
+		content, err = decompressData(content)
+	}
+	bodies, reader := map[digest][]byte{}, codec.NewReader(content)
+	for err == nil && len(reader.GetRemaining()) > 0 {
+		body := reader.ReadBytes()
+		bodies[sha256.Sum256(body)] = body
+	}
+	return bodies, cmp.Or(err, reader.Err())
+}
+
+// listSegments returns the segments in the order of their first versions.
+func (s store) listSegments() (segments []segment, err error) {
+	names, err := s.List(logName)
+	slices.Sort(names)
+	for _, name := range names {
+		if parsed, isValid := parseSegmentName(name); isValid {
+			segments = append(segments, parsed)
+		}
+	}
+	return segments, err
+}
+
+// findChain returns contiguous segments from version until they reach limit or a hole, and the last version that they have.
+func findChain(segments []segment, version, limit quire.Version) (chain []segment, through quire.Version) {
+	for _, candidate := range segments {
+		if version < limit && candidate.after <= version && version < candidate.through {
+			chain, version = append(chain, candidate), candidate.through
+		}
+	}
+	return chain, version
+}
