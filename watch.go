@@ -161,7 +161,7 @@ func convertTransaction(transaction *quirev1.WatchedTransaction) WatchEvent {
 		event.Time = time.UnixMilli(int64(transaction.TimeMs)).UTC()
 	}
 	for index, change := range transaction.Changes {
-		event.Changes[index].Key = change.Key
+		event.Changes[index] = Change{Key: change.Key, MovedFrom: change.MovedFrom}
 		if info := change.Object; info != nil {
 			event.Changes[index].Object = new(convertObjectInfo(info))
 		}

@@ -75,7 +75,7 @@ func (g *Gateway) Watch(ctx context.Context, request *quirev1.WatchRequest) (*qu
 		changes.Through = min(changes.Through, after+1)
 		changes.Commits, _ = changejournal.SplitCommits(changes.Commits, changes.Through)
 	}
-	return buildWatchResponse(ctx, memory, changes, request.MaxResponseBytes)
+	return buildWatchResponse(ctx, memory, changes, request)
 }
 
 // readChanges learns the size of a large page first, and holds no data while it waits for the memory.

@@ -44,13 +44,15 @@ func getWatchRange(request *quirev1.WatchRequest) (keyspace.Range, error) {
 }
 
 // buildWatchResponse splits only the first transaction. A later one that does not fit is left to the next call.
-func buildWatchResponse(ctx context.Context, memory *memoryMeter, changes shard.Changes, maxResponseBytes uint32) (*quirev1.WatchResponse, error) {
+func buildWatchResponse(ctx context.Context, memory *memoryMeter, changes shard.Changes, request *quirev1.WatchRequest) (*quirev1.WatchResponse, error) {
 	remainingBytes := math.MaxInt
-	if maxResponseBytes != 0 {
-		remainingBytes = min(int(maxResponseBytes), max(admission.GetMaxRequestMemory(ctx)/watchMemoryDivisor, minWatchResponseBytes)) - watchTrailerBytes
+	if request.MaxResponseBytes != 0 {
+		remainingBytes = min(int(request.MaxResponseBytes), max(admission.GetMaxRequestMemory(ctx)/watchMemoryDivisor, minWatchResponseBytes)) - watchTrailerBytes
 	}
 	response := &quirev1.WatchResponse{Through: changes.Through}
+	var moves object.Moves
 	for _, commit := range changes.Commits {
+		moves = commit.DecodeMoves(moves[:0])
 		transaction := &quirev1.WatchedTransaction{
 			Version: commit.Version, TimeMs: commit.TimeMs, Principal: commit.GetPrincipal(), Changes: make([]*quirev1.Change, 0, len(commit.Mutations)),
 		}
@@ -60,6 +62,7 @@ func buildWatchResponse(ctx context.Context, memory *memoryMeter, changes shard.
 			if err != nil {
 				return nil, err
 			}
+			change.MovedFrom = findWatchedSource(moves, mutation, request.Prefix)
 			remainingBytes -= change.SizeVT() + changeFramingBytes + metadataEntryBytes*len(change.Object.GetMetadata())
 			if remainingBytes < 0 {
 				if response.Through = commit.Version - 1; len(response.Transactions) == 0 {
@@ -85,4 +88,16 @@ func convertMutation(memory *memoryMeter, version keyspace.Version, mutation obj
 	}
 	change.Object = new(objectInfo).fill(object.Entry{Key: mutation.Key, Version: version}, &descriptor)
 	return change, nil
+}
+
+// findWatchedSource returns the source of a move, or "". It omits one outside prefix, which the caller's token may not cover.
+func findWatchedSource(moves object.Moves, mutation object.Mutation, prefix string) string {
+	sourcePrefix, destinationPrefixBytes, isMove := moves.FindSource(mutation.Key)
+	if !isMove || mutation.IsDelete() {
+		return ""
+	}
+	if source := sourcePrefix + mutation.Key[destinationPrefixBytes:]; keyspace.MatchesPrefix(source, prefix) {
+		return source
+	}
+	return ""
 }

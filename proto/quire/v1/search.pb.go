@@ -662,7 +662,9 @@ type Change struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	// Unset for a delete.
-	Object        *ObjectInfo `protobuf:"bytes,2,opt,name=object,proto3" json:"object,omitempty"`
+	Object *ObjectInfo `protobuf:"bytes,2,opt,name=object,proto3" json:"object,omitempty"`
+	// The key that had the object before the transaction, if it was moved from under the request's prefix.
+	MovedFrom     string `protobuf:"bytes,3,opt,name=moved_from,json=movedFrom,proto3" json:"moved_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -709,6 +711,13 @@ func (x *Change) GetObject() *ObjectInfo {
 		return x.Object
 	}
 	return nil
+}
+
+func (x *Change) GetMovedFrom() string {
+	if x != nil {
+		return x.MovedFrom
+	}
+	return ""
 }
 
 type GetIndexStatusRequest struct {
@@ -1368,10 +1377,12 @@ const file_proto_quire_v1_search_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12*\n" +
 	"\achanges\x18\x02 \x03(\v2\x10.quire.v1.ChangeR\achanges\x12\x17\n" +
 	"\atime_ms\x18\x03 \x01(\x04R\x06timeMs\x12\x1c\n" +
-	"\tprincipal\x18\x04 \x01(\tR\tprincipal\"H\n" +
+	"\tprincipal\x18\x04 \x01(\tR\tprincipal\"g\n" +
 	"\x06Change\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12,\n" +
-	"\x06object\x18\x02 \x01(\v2\x14.quire.v1.ObjectInfoR\x06object\"\x17\n" +
+	"\x06object\x18\x02 \x01(\v2\x14.quire.v1.ObjectInfoR\x06object\x12\x1d\n" +
+	"\n" +
+	"moved_from\x18\x03 \x01(\tR\tmovedFrom\"\x17\n" +
 	"\x15GetIndexStatusRequest\"r\n" +
 	"\x16GetIndexStatusResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12>\n" +

@@ -47,7 +47,7 @@ type errorMappingReader struct {
 
 func (r errorMappingReader) Read(buffer []byte) (int, error) {
 	count, err := r.source.Read(buffer)
-	if err != nil && err != io.EOF {
+	if err != nil && !errors.Is(err, io.EOF) {
 		err = r.mapError(err)
 	}
 	return count, err
