@@ -14,7 +14,6 @@ import (
 	"github.com/palisade-docs/quire/internal/rpc/admission"
 	"github.com/palisade-docs/quire/internal/rpc/api"
 	"github.com/palisade-docs/quire/internal/rpc/auth"
-	"github.com/palisade-docs/quire/internal/rpc/latewrite"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
 )
 
@@ -54,12 +53,12 @@ type Config struct {
 // Each of its read methods takes a fresh snapshot, which includes every acknowledged commit.
 type Client struct {
 	reader
-	timeout  time.Duration
-	pinDelay time.Duration
-	pool     *transport.Pool
-	tasks    *lifetime.Group
-	router   *routing.Router
-	keyLocks latewrite.KeyLocks
+	timeout     time.Duration
+	pinDelay    time.Duration
+	pool        *transport.Pool
+	tasks       *lifetime.Group
+	router      *routing.Router
+	writeQueues writeQueues
 	// allowsHiddenWrites is true only for Quire's own tools.
 	allowsHiddenWrites bool
 	ignoresRestores    atomic.Bool

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -114,5 +115,33 @@ func TestConcurrentPutsOfOneKeyByOneClientHaveNoConflict(t *testing.T) {
 		object, err := client.Get(t.Context(), "acme/key")
 		requireNoError(t, err)
 		requireEqual(t, "body", string(object.Body), fmt.Sprint(lastIndex))
+	})
+}
+
+func TestQueuedPutsFailConcurrentlyWithoutALeader(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := testcluster.Start(t, testcluster.Options{NodeCount: 3})
+		client := cluster.Connect()
+		_, err := client.Put(t.Context(), "key", nil)
+		requireNoError(t, err)
+		cluster.Kill(0)
+		cluster.Kill(1)
+		// Only the first round begins with a recent version.
+		for round := range 2 {
+			var puts sync.WaitGroup
+			getFirstFailureTime := sync.OnceValue(time.Now)
+			for range 30 {
+				puts.Go(func() {
+					_, err := client.Put(t.Context(), fmt.Sprint("key-", round), nil)
+					// The queue may time out only while its first put is still running.
+					isAfterFirstFailure := getFirstFailureTime().Before(time.Now())
+					if err == nil || isAfterFirstFailure && strings.Contains(err.Error(), "the earlier writes") {
+						t.Errorf("a put of round %d returned %v, expected the error of the outage and no timeout of the queue", round, err)
+					}
+				})
+				synctest.Wait()
+			}
+			puts.Wait()
+		}
 	})
 }

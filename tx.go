@@ -189,12 +189,19 @@ func newSealedError() *Error {
 	return newError(CodeInvalidArgument, "the transaction was used after Commit or Rollback")
 }
 
-func (t *Tx) addWrite(next write) {
+func (c *Client) validateWrite(next write) error {
 	err := next.validateWrite()
-	if !t.session.client.allowsHiddenWrites {
+	if !c.allowsHiddenWrites {
 		err = cmp.Or(err, keyspace.ValidateVisibility(next.key), keyspace.ValidateVisibility(next.destination))
 	}
-	if !t.acceptOperation(err) {
+	if err != nil {
+		return convertError(err)
+	}
+	return nil
+}
+
+func (t *Tx) addWrite(next write) {
+	if !t.acceptOperation(t.session.client.validateWrite(next)) {
 		return
 	}
 	if next.put != nil && next.put.dependsOnKey {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/rpc/api"
@@ -11,9 +12,23 @@ import (
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
+// writeQueues orders a client's single writes of each key. No guarantee depends on it.
+type writeQueues struct {
+	locks latewrite.KeyLocks
+	// outageCount counts the queued writes that have failed because the cluster was unavailable.
+	outageCount atomic.Uint64
+}
+
 // runQueuedWrite commits run, whose one write is blind, after this client's earlier writes of the same key.
 // Those that wait together commit as one write group, since they would otherwise conflict with each other.
 func (c *Client) runQueuedWrite(ctx context.Context, run *transaction, only write) (result Result, err error) {
+	if c.versions.getRecentVersion() == 0 {
+		// An empty transaction takes the snapshot outside the queue, so that an outage fails all callers concurrently.
+		if _, err := c.Transact(ctx, func(*Tx) error { return c.validateWrite(only) }); err != nil {
+			return Result{}, err
+		}
+	}
+	outageCount := c.writeQueues.outageCount.Load()
 	guard := latewrite.NewGuard(nil, latewrite.DefaultStallThreshold, time.Now(), 0)
 	// The members of a group must have equal dependencies.
 	guard.GroupClass = fmt.Sprint(only.kind, only.put != nil && only.put.dependsOnKey)
@@ -28,17 +43,26 @@ func (c *Client) runQueuedWrite(ctx context.Context, run *transaction, only writ
 		// ctx expires first, so that the error wraps its cause.
 		timeout += time.Until(deadline)
 	}
-	unlock, lockErr := c.keyLocks.LockKey(ctx, only.key, guard, timeout)
+	unlock, lockErr := c.writeQueues.locks.LockKey(ctx, only.key, guard, timeout)
 	if lockErr != nil && ctx.Err() != nil {
 		return Result{}, newContextError(ctx)
 	} else if lockErr != nil {
 		return Result{}, convertError(lockErr)
 	}
+	if !isFinished && c.writeQueues.outageCount.Load() != outageCount {
+		// Each write would otherwise wait for the failures of all earlier ones.
+		unlock(0)
+		return c.runTransaction(ctx, run, nil)
+	}
 	defer unlock(0)
 	if isFinished {
 		return result, err
 	}
-	return c.runTransaction(api.WithWriteGroupSource(ctx, guard.StartGroup), run, nil)
+	result, err = c.runTransaction(api.WithWriteGroupSource(ctx, guard.StartGroup), run, nil)
+	if ctx.Err() == nil && (errors.Is(err, ErrUnavailable) || errors.Is(err, ErrOutcomeUnknown)) {
+		c.writeQueues.outageCount.Add(1)
+	}
+	return result, err
 }
 
 // commitInGroup makes one attempt of run as a member of the group of invitation.

@@ -28,6 +28,9 @@ The median of a lone put was 0.2 to 0.5 ms higher in each pair, while the runs o
 commit once per round trip, so a client now queues its writes of a key, and commits them as a write group, as the S3 gateway does.
 Separate clients of one key still take turns.
 
+The first queue failed its writes one after another in an outage: four puts returned after 3, 6, 9 and 12 s, as the reproduction script
+`token-commit-without-leader` showed. A write now takes a missing snapshot before it queues, and the waiting writes run concurrently once one has failed.
+
 ## `Transact` is unchanged
 
 A version that also guarded the blind writes of `Transact` failed the history checker's `true_conflict` rule in the fault tests:
