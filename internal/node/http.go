@@ -19,6 +19,7 @@ import (
 	"github.com/palisade-docs/quire/internal/rpc/auth"
 	"github.com/palisade-docs/quire/internal/rpc/connectionlimit"
 	"github.com/palisade-docs/quire/internal/rpc/latewrite"
+	"github.com/palisade-docs/quire/internal/rpc/slowlink"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
 	"github.com/palisade-docs/quire/internal/tools/console"
 )
@@ -28,6 +29,8 @@ const (
 	idleTimeout       = 5 * time.Minute
 	// maxHeaderBytes is read before authentication. The longest key and metadata take 27 KiB once escaped.
 	maxHeaderBytes = 64 << 10
+	// maxStreamCount limits an HTTP/2 connection. A gRPC client queues further calls, also behind waiting watches.
+	maxStreamCount = 4096
 )
 
 // serveHTTP serves the listener, and returns a function that closes every connection and waits for
@@ -47,15 +50,22 @@ func (n *Node) serveHTTP(serverTLS *tls.Config) (stop func()) {
 	var requests sync.RWMutex
 	server := &http.Server{
 		TLSConfig: serverTLS, ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes, Protocols: &http.Protocols{},
-		HTTP2:    &http.HTTP2Config{MaxReceiveBufferPerStream: n.public.GetStreamWindowBytes()},
-		ErrorLog: slog.NewLogLogger(n.config.Logger.Handler(), slog.LevelDebug),
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams: maxStreamCount, MaxReceiveBufferPerStream: n.public.GetStreamWindowBytes(),
+			// The deadline of a stream only queues a reset, which a full socket never sends.
+			WriteByteTimeout: slowlink.ResponseTimeout,
+		},
+		WriteTimeout: slowlink.HandlerTimeout,
+		ErrorLog:     slog.NewLogLogger(n.config.Logger.Handler(), slog.LevelDebug),
 		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			if !requests.TryRLock() {
 				publicapi.WriteError(writer, request, errcode.New(errcode.Unavailable, "the node is stopping"))
 				return
 			}
 			defer requests.RUnlock()
-			n.serveRequest(writer, request, mux)
+			response := n.limitResponse(writer, request)
+			n.serveRequest(response, request, mux)
+			response.Finish()
 		}),
 	}
 	server.ConnState = n.anonymous.RecordState
@@ -86,7 +96,7 @@ func (n *Node) serveHTTP(serverTLS *tls.Config) (stop func()) {
 	}
 }
 
-func (n *Node) serveRequest(writer http.ResponseWriter, request *http.Request, clientHandler http.Handler) {
+func (n *Node) serveRequest(writer *slowlink.Response, request *http.Request, clientHandler http.Handler) {
 	if request.ContentLength != 0 {
 		// This also bounds the wait of net/http for the body of a refused request. A handler extends it.
 		_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(transport.GetBodyTimeout(0)))
@@ -110,7 +120,11 @@ func (n *Node) serveRequest(writer http.ResponseWriter, request *http.Request, c
 	case path == "/healthz":
 		writeHealth(writer, true)
 	case path == "/readyz":
-		writeHealth(writer, n.public.CheckReadiness(request.Context()) == nil)
+		// No admission covers this wait.
+		releaseBudget := writer.ChargeBudget()
+		isReady := n.public.CheckReadiness(request.Context()) == nil
+		releaseBudget()
+		writeHealth(writer, isReady)
 	case path == transport.PeerPath && (key == nil || auth.IsPeer(request.TLS)):
 		if err = n.member.CheckLineageHeader(request.Header); err == nil {
 			n.peerServer.ServeHTTP(writer, request)
@@ -130,7 +144,7 @@ func (n *Node) serveRequest(writer http.ResponseWriter, request *http.Request, c
 }
 
 // serveClient passes request to handler with its principal, or returns why it has none.
-func (n *Node) serveClient(writer http.ResponseWriter, request *http.Request, handler http.Handler) error {
+func (n *Node) serveClient(writer *slowlink.Response, request *http.Request, handler http.Handler) error {
 	if err := connectionlimit.GetClientRefusal(request.Context()); err != nil {
 		writer.Header().Set("Connection", "close")
 		return err
@@ -149,6 +163,7 @@ func (n *Node) serveClient(writer http.ResponseWriter, request *http.Request, ha
 		return err
 	}
 	n.anonymous.RemoveConnection(connection)
+	writer.Budget = n.responses.authenticated
 	serveUntilRevoked(principal.Validity, writer, request.WithContext(ctx), handler)
 	return nil
 }

@@ -67,6 +67,7 @@ type Node struct {
 	// mismatchLogTime is nil until an incompatible peer has been reported.
 	mismatchLogTime atomic.Pointer[time.Time]
 	anonymous       connectionlimit.AnonymousConnections
+	responses       responseBudgets
 	// disk is config.FS.
 	disk *disk.Guard
 	// tasks holds the goroutine that starts the components and then follows the map.
@@ -148,6 +149,7 @@ func (n *Node) openDirectoryAndServe() error {
 	if err := n.enforceKeyRequirement(); err != nil {
 		return err
 	}
+	n.responses = newResponseBudgets(memoryBytes)
 	n.public = publicapi.NewServer(publicapi.Config{
 		Logger: config.Logger, Metrics: n.registry, MemoryBytes: memoryBytes, InitCluster: n.member.InitCluster,
 	})

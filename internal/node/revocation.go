@@ -5,9 +5,11 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/rpc/slowlink"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
 )
 
@@ -82,7 +84,18 @@ func (e *revocableExchange) Read(buffer []byte) (byteCount int, err error) {
 
 func (e *revocableExchange) Close() error { return e.body.Close() }
 
-func (e *revocableExchange) Write(data []byte) (int, error) {
+// Write checks the token before each extension of the write deadline.
+func (e *revocableExchange) Write(data []byte) (writtenBytes int, err error) {
+	for chunk := range slices.Chunk(data, slowlink.MaxWriteBytes) {
+		count, err := e.writeChunk(chunk)
+		if writtenBytes += count; err != nil {
+			return writtenBytes, err
+		}
+	}
+	return writtenBytes, nil
+}
+
+func (e *revocableExchange) writeChunk(data []byte) (int, error) {
 	e.setFlag(&e.isWriting, true)
 	defer e.setFlag(&e.isWriting, false)
 	if e.validity.Err() != nil {

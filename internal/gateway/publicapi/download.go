@@ -8,7 +8,6 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
-	"time"
 
 	"github.com/palisade-docs/quire/internal/base/contenttype"
 	"github.com/palisade-docs/quire/internal/base/errcode"
@@ -130,10 +129,7 @@ func (w *bodyWriter) writeData(data []byte) error {
 		}
 		w.writer.WriteHeader(status)
 	}
-	controller := http.NewResponseController(w.writer)
-	// Both protocols of the node's server support deadlines.
-	defer func() { _ = controller.SetWriteDeadline(time.Time{}) }()
-	_, err := slowlink.Writer{Destination: w.writer, SetDeadline: controller.SetWriteDeadline, Timeout: stallTimeout}.Write(data)
+	_, err := w.writer.Write(data)
 	return err
 }
 

@@ -22,6 +22,7 @@ func getHandlerOptions() []connect.HandlerOption {
 	return []connect.HandlerOption{
 		connect.WithCodec(jsonCodec{"json"}),
 		connect.WithCodec(jsonCodec{"json; charset=utf-8"}),
+		connect.WithInterceptors(connect.UnaryInterceptorFunc(convertCallErrors)),
 		connect.WithCompressMinBytes(minCodecBytes),
 	}
 }

@@ -29,8 +29,7 @@ type rpcCall struct {
 
 func (c *rpcCall) Write(data []byte) (int, error) {
 	c.releaseCodecSlot()
-	// The server clears the deadline after each response.
-	return slowlink.Writer{Destination: c.ResponseWriter, SetDeadline: c.body.controller.SetWriteDeadline, Timeout: stallTimeout}.Write(data)
+	return c.ResponseWriter.Write(data)
 }
 
 // Flush implements http.Flusher. An error means that the caller has gone.
@@ -106,6 +105,7 @@ func newRPCHandler[Request, Response any, ResponsePointer transport.MessagePoint
 		defer call.releaseCodecSlot()
 		emptied := request.WithContext(context.WithValue(admitted, rpcCallKey{}, call))
 		emptied.Body = body.getEmptyMessage()
+		call.presetErrorCode()
 		protocols.ServeHTTP(call, emptied)
 	}
 }

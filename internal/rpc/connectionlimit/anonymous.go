@@ -21,13 +21,8 @@ type AnonymousConnections struct {
 func (a *AnonymousConnections) RecordState(connection net.Conn, state http.ConnState) {
 	switch state {
 	case http.StateNew:
-		evicted := a.addConnection(connection)
-		if secured, isTLS := evicted.(interface{ NetConn() net.Conn }); isTLS {
-			// Closing the TLS layer would wait for the peer to read an alert.
-			evicted = secured.NetConn()
-		}
-		if evicted != nil {
-			_ = evicted.Close()
+		if evicted := a.addConnection(connection); evicted != nil {
+			CloseSocket(evicted)
 		}
 	case http.StateClosed, http.StateHijacked:
 		a.RemoveConnection(connection)
@@ -57,4 +52,19 @@ func (a *AnonymousConnections) RemoveConnection(connection net.Conn) {
 		a.byAge.Remove(element)
 		delete(a.elements, connection)
 	}
+}
+
+// HasConnection reports whether connection is open and has presented no credential.
+func (a *AnonymousConnections) HasConnection(connection net.Conn) bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.elements[connection] != nil
+}
+
+// CloseSocket closes connection at once. Closing its TLS layer would wait for the peer to read an alert.
+func CloseSocket(connection net.Conn) {
+	if secured, isTLS := connection.(interface{ NetConn() net.Conn }); isTLS {
+		connection = secured.NetConn()
+	}
+	_ = connection.Close()
 }

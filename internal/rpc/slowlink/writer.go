@@ -1,4 +1,4 @@
-// Package slowlink writes responses under a timeout that only a stalled receiver reaches.
+// Package slowlink writes responses under a timeout that only a stalled receiver reaches, and bounds the memory of those that wait.
 package slowlink
 
 import (
@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// maxWriteBytes is how much a receiver must take within Writer.Timeout.
-	maxWriteBytes  = 32 << 10
+	// MaxWriteBytes is how much a receiver must take within Writer.Timeout.
+	MaxWriteBytes  = 32 << 10
 	maxUnsentBytes = 64 << 10
 )
 
@@ -27,7 +27,7 @@ func (w Writer) Write(data []byte) (writtenBytes int, err error) {
 		// The write reports a closed connection.
 		_ = w.SetDeadline(time.Now().Add(w.Timeout))
 		var count int
-		count, err = w.Destination.Write(data[writtenBytes:min(len(data), writtenBytes+maxWriteBytes)])
+		count, err = w.Destination.Write(data[writtenBytes:min(len(data), writtenBytes+MaxWriteBytes)])
 		writtenBytes += count
 	}
 	return writtenBytes, err

@@ -49,6 +49,8 @@ var allowedWallClockUses = map[string]string{
 	"internal/tools/s3gateway/multipart.go":     "orders the ids of one key's uploads for their listing",
 	"internal/tools/s3gateway/multipartlist.go": "reports the write time",
 	"internal/tools/s3gateway/read.go":          "reports the change time",
+	"internal/tools/s3gateway/repeatedtimes.go": "evaluates date conditions",
+	"repeatedtimes.go":                          "reports repeated times",
 	"internal/cluster/statistics/history.go":    "labels samples for display",
 }
 
