@@ -83,8 +83,8 @@ func (r shardReader) ignoreIfRetained(ctx context.Context, err error, prefix str
 	if !errcode.Has(err, errcode.SnapshotTooOld) {
 		return err
 	}
-	rules, listErr := r.router.ListRetentions(ctx, &retentionpb.RulesRequest{Prefix: prefix, Through: version, Limit: 1, IsCoveringOnly: true})
-	if listErr != nil || len(rules) > 0 {
+	table, listErr := r.router.ListRetentions(ctx, &retentionpb.RulesRequest{Prefix: prefix, Through: version, Limit: 1, IsCoveringOnly: true})
+	if listErr != nil || len(table.Rules) > 0 {
 		return listErr
 	}
 	return err

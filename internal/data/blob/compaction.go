@@ -37,7 +37,11 @@ func (u packUsage) isSparse(livePercent int64) bool {
 		// With its readable chunks elsewhere, an operator can remove the file.
 		return u.entryCount > 0 && livePercent != fullDiskMaxLivePercent
 	}
-	return u.IsDamaged || u.liveBytes*100 <= (u.Bytes-wal.SegmentOverheadBytes)*livePercent
+	recordBytes := u.Bytes - wal.SegmentOverheadBytes
+	if livePercent == anyGarbagePercent {
+		return u.IsDamaged || u.liveBytes < recordBytes
+	}
+	return u.IsDamaged || u.liveBytes*100 <= recordBytes*livePercent
 }
 
 // compactPacks moves the live chunks out of the packs with at most livePercent, and removes those packs.

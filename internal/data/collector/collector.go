@@ -82,6 +82,7 @@ func Start(config Config) *Collector {
 	fetchMethod.Handle(config.Server, c.marks.handleFetch)
 	releaseMethod.HandleInOrder(config.Server, func(request *collectorpb.ReleaseRequest) { c.marks.releaseCycle(request.CycleId) })
 	c.tasks.Start(c.checkReplacements)
+	c.tasks.Start(func(ctx context.Context) { runErasures(ctx, config) })
 	c.tasks.StartPeriodic(pollInterval, func(ctx context.Context) {
 		c.marks.releaseExpired()
 		c.requestSweepProof(ctx)

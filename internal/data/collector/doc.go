@@ -3,11 +3,12 @@
 // The leader runs one cycle at a time (cycle.go), when hints from the gateways say that there may be
 // garbage (hints.go, schedule.go). One replica of each shard marks the chunks that it references
 // (marks.go). Then each blob group's marks are gathered on one node, which sweeps the group's holders
-// (sweep.go). The leader handles no chunk id, and nothing here is stored.
+// (sweep.go). The leader handles no chunk id, and nothing here is stored. After a purge, each node also
+// rewrites its files that have garbage (erasure.go).
 //
 // Invariants:
 //   - A cycle takes its version S and the expired lease epochs from one log position. After that position, a
-//     chunk of such an epoch can enter a commit only as a copy of a descriptor that exists at S.
+//     chunk of such an epoch can enter a commit only as a copy of a descriptor that exists at S, or that a retention keeps.
 //   - Every range is scanned through S, whenever it is scanned, in all versions that its replica
 //     retains. A replica's floors never pass those of the log, so that includes every pinned version.
 //   - A scan fails if a floor passes S. The cycle pins S only so that it can finish.

@@ -1,6 +1,7 @@
 package retention
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -14,8 +15,10 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/data/retention/retentionpb"
 	"github.com/palisade-docs/quire/internal/data/shard/store"
 	"github.com/palisade-docs/quire/internal/data/shard/store/pagestore"
+	"github.com/palisade-docs/quire/internal/testing/faultfs"
 )
 
 var modelPrefixes = []string{"", "a", "a/", "a/a", "b/"}
@@ -33,6 +36,23 @@ type model struct {
 	states  map[keyspace.Version]map[string]keyspace.Version
 	rules   map[string]modelRule
 	purges  map[string]keyspace.Version
+	// hasFixedRules keeps the commits from changing rules and purges.
+	hasFixedRules bool
+}
+
+func newModel(t *testing.T, seed uint64) *model {
+	return &model{
+		T: t, random: rand.New(rand.NewPCG(seed, 0)), version: 1, rules: map[string]modelRule{}, purges: map[string]keyspace.Version{},
+		states: map[keyspace.Version]map[string]keyspace.Version{1: {}},
+	}
+}
+
+func (m *model) openStore(fs vfs.FS, onCorruption func(error)) {
+	opened, err := pagestore.Options{PageBytes: 512}.Open(store.Config{
+		FS: fs, Directory: "store", Logger: slog.Default(), NewRowEncoder: m.table.NewRowEncoder, OnCorruption: onCorruption,
+	})
+	m.requireNoError(err)
+	m.store = opened.(store.RowStore)
 }
 
 func (m *model) requireNoError(err error) {
@@ -78,7 +98,7 @@ func (m *model) applyRandomCommit() {
 		}
 		commit.Mutations = append(commit.Mutations, mutation)
 	}
-	if m.states[m.version] = state; m.random.IntN(15) == 0 {
+	if m.states[m.version] = state; !m.hasFixedRules && m.random.IntN(15) == 0 {
 		commit.Mutations = append(commit.Mutations, m.generateRuleChange())
 	}
 	m.table.ApplyCommits([]object.Commit{commit})
@@ -177,13 +197,8 @@ func (m *model) checkKey(reader Reader, key string, version keyspace.Version) {
 func TestReadsMatchTheModel(t *testing.T) {
 	answerCount := 0
 	for seed := range uint64(20) {
-		m := &model{
-			T: t, random: rand.New(rand.NewPCG(seed, 0)), version: 1, rules: map[string]modelRule{}, purges: map[string]keyspace.Version{},
-			states: map[keyspace.Version]map[string]keyspace.Version{1: {}},
-		}
-		opened, err := pagestore.Options{PageBytes: 512}.Open(store.Config{FS: vfs.NewMem(), Directory: "store", Logger: slog.Default(), NewRowEncoder: m.table.NewRowEncoder})
-		m.requireNoError(err)
-		m.store = opened.(store.RowStore)
+		m := newModel(t, seed)
+		m.openStore(vfs.NewMem(), nil)
 		for range 400 {
 			if m.applyRandomCommit(); m.random.IntN(10) == 0 {
 				m.sweepRows()
@@ -199,9 +214,40 @@ func TestReadsMatchTheModel(t *testing.T) {
 				m.checkKey(reader, key, version)
 			}
 		}
-		m.requireNoError(opened.Close())
+		m.requireNoError(m.store.Close())
 	}
 	if answerCount < 1000 {
 		t.Fatalf("%d listings were answered, expected at least 1000", answerCount)
+	}
+}
+
+func TestRepairDerivesTheRowsOfSkippedWrites(t *testing.T) {
+	var damage error
+	m, device := newModel(t, 1), &faultfs.Device{}
+	fs, recordDamage := device.Mount(vfs.NewMem()), func(err error) { damage = err }
+	m.table.ReplaceRules(&retentionpb.Table{Rules: []*retentionpb.Rule{{DurationMs: 1000}}})
+	m.rules[""], m.hasFixedRules = modelRule{durationMs: 1000}, true
+	applyCommits := func() {
+		for range 50 {
+			m.applyRandomCommit()
+		}
+	}
+	m.openStore(fs, recordDamage)
+	applyCommits()
+	waitUntilDurable, err := m.store.BeginCheckpoint(nil)
+	m.requireNoError(err)
+	m.requireNoError(errors.Join(waitUntilDurable(t.Context()), m.store.Close()))
+	m.openStore(fs, recordDamage)
+	defer m.store.Close()
+	device.FailReads(func(string, int64) bool { return true })
+	if applyCommits(); !m.store.HasSkippedWrites(ordinaryKeys) {
+		t.Fatal("no write was skipped")
+	}
+	device.FailReads(nil)
+	m.requireNoError(m.store.(store.RepairingStore).RepairDamage(damage))
+	reader := Reader{Store: m.store, Table: &m.table, AppliedVersion: m.version, NowMs: m.version}
+	for version := range m.states {
+		m.checkListing(reader, "", version, false)
+		m.checkKey(reader, m.chooseKey(), version)
 	}
 }

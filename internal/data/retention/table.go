@@ -19,9 +19,10 @@ var ErrNoRetention = errors.New("no retention covers the range")
 
 // Table has the retentions and purges of the cluster. The zero value is empty. It is safe for concurrent use.
 type Table struct {
-	mutex         sync.RWMutex
-	rules, purges ruleList
-	hasRules      atomic.Bool
+	mutex           sync.RWMutex
+	rules, purges   ruleList
+	hasRules        atomic.Bool
+	lastPurgeTimeMs atomic.Uint64
 }
 
 const durationMetadataName = "duration-ms"
@@ -39,14 +40,17 @@ func ParseRuleMetadata(metadata map[string]string) (durationMs uint64, err error
 // HasRules reports whether any prefix has a retention, or had one and may still have rows.
 func (t *Table) HasRules() bool { return t.hasRules.Load() }
 
+// GetLastPurgeTimeMs returns the time of the newest purge, or 0.
+func (t *Table) GetLastPurgeTimeMs() uint64 { return t.lastPurgeTimeMs.Load() }
+
 // Encode returns nil for an empty table.
 func (t *Table) Encode() *retentionpb.Table {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	if len(t.rules)+len(t.purges) == 0 {
+	if len(t.rules)+len(t.purges) == 0 && t.GetLastPurgeTimeMs() == 0 {
 		return nil
 	}
-	return &retentionpb.Table{Rules: t.rules.encodeRules(), Purges: t.purges.encodeRules()}
+	return &retentionpb.Table{Rules: t.rules.encodeRules(), Purges: t.purges.encodeRules(), LastPurgeTimeMs: t.GetLastPurgeTimeMs()}
 }
 
 // ReplaceRules makes t equal to encoded, which may be nil.
@@ -54,6 +58,7 @@ func (t *Table) ReplaceRules(encoded *retentionpb.Table) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.rules, t.purges = decodeRules(encoded.GetRules()), decodeRules(encoded.GetPurges())
+	t.lastPurgeTimeMs.Store(encoded.GetLastPurgeTimeMs())
 	t.hasRules.Store(len(t.rules) > 0)
 }
 
@@ -78,6 +83,7 @@ func (t *Table) applyMutation(mutation object.Mutation, commit Horizon) {
 	if prefix, isPurge := strings.CutPrefix(mutation.Key, keyspace.PurgePrefix); isPurge {
 		purge := t.purges.findOrAddRule(prefix)
 		purge.oldest, purge.changeTimeMs = commit, commit.TimeMs
+		t.lastPurgeTimeMs.Store(commit.TimeMs)
 	}
 	prefix, isRule := strings.CutPrefix(mutation.Key, keyspace.RetentionRulePrefix)
 	durationMs, err := parseRuleDuration(mutation)

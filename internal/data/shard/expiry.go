@@ -140,3 +140,15 @@ func (s *rowSweeper) eraseExpiredRows(ctx context.Context, rows []object.Entry, 
 
 // TakeErasureHint reports whether the replica has erased history since the last call.
 func (r *Replica) TakeErasureHint() bool { return r.sweeper.hasErasedRows.Swap(false) }
+
+// EraseGarbage makes the bytes that are garbage now leave the files of the store, over the next checkpoints, and those
+// of the journal. It returns about the size of the data that this rewrites.
+func (r *Replica) EraseGarbage(ctx context.Context) (liveBytes int64, err error) {
+	err = r.checkpointLock.run(ctx, func() (err error) {
+		if rows, hasRows := r.store.(store.RowStore); hasRows {
+			liveBytes, err = rows.RetireFiles()
+		}
+		return err
+	})
+	return liveBytes, errors.Join(err, r.journalLock.run(ctx, r.journal.RetireFiles))
+}

@@ -156,5 +156,5 @@ func (h *historyServer) handleListRules(ctx context.Context, request *retentionp
 		return nil, err
 	}
 	nowMs, _ := h.readClockMs()
-	return &retentionpb.Table{Rules: r.retentions.ListRules(request, nowMs)}, nil
+	return &retentionpb.Table{Rules: r.retentions.ListRules(request, nowMs), LastPurgeTimeMs: r.retentions.GetLastPurgeTimeMs()}, nil
 }

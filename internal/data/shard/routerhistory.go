@@ -14,10 +14,9 @@ func (r *Router) QueryHistory(ctx context.Context, query *retentionpb.Query) (*r
 	})
 }
 
-// ListRetentions returns the rules that request selects.
-func (r *Router) ListRetentions(ctx context.Context, request *retentionpb.RulesRequest) ([]*retentionpb.Rule, error) {
-	table, err := callShard(ctx, r, request.Prefix, func(ctx context.Context, peer *transport.Peer) (*retentionpb.Table, error) {
+// ListRetentions returns the rules that request selects, and the time of the last purge.
+func (r *Router) ListRetentions(ctx context.Context, request *retentionpb.RulesRequest) (*retentionpb.Table, error) {
+	return callShard(ctx, r, request.Prefix, func(ctx context.Context, peer *transport.Peer) (*retentionpb.Table, error) {
 		return listRulesMethod.Call(ctx, peer, request)
 	})
-	return table.GetRules(), err
 }

@@ -34,8 +34,8 @@ func (s *Service) ListRetentions(ctx context.Context, request *quirev1.ListReten
 	if err != nil {
 		return nil, err
 	}
-	rules, err := s.shards.ListRetentions(ctx, &retentionpb.RulesRequest{Prefix: request.Prefix, Through: snapshot, Start: request.Start, Limit: maxPageItemCount + 1})
-	response := &quirev1.ListRetentionsResponse{Snapshot: snapshot}
+	table, err := s.shards.ListRetentions(ctx, &retentionpb.RulesRequest{Prefix: request.Prefix, Through: snapshot, Start: request.Start, Limit: maxPageItemCount + 1})
+	rules, response := table.GetRules(), &quirev1.ListRetentionsResponse{Snapshot: snapshot}
 	if len(rules) > maxPageItemCount {
 		rules, response.NextStart = rules[:maxPageItemCount], rules[maxPageItemCount].Prefix
 	}
@@ -58,6 +58,7 @@ func (s *Service) SetRetention(ctx context.Context, request *quirev1.SetRetentio
 	if request.DurationMs == 0 {
 		write = newDelete(key)
 	}
+	// An unchanged duration is committed too, which realigns the replicas after a forced recovery.
 	// A second read tells whether an abort was caused by another copy of this request.
 	for isAborted := false; ; isAborted = true {
 		current, err := s.gateway.Read(ctx, &quirev1.ReadRequest{Gets: []*quirev1.Get{{Key: key}}})
@@ -65,7 +66,7 @@ func (s *Service) SetRetention(ctx context.Context, request *quirev1.SetRetentio
 			return nil, err
 		}
 		switch durationMs, _ := retention.ParseRuleMetadata(current.Gets[0].Object.GetMetadata()); {
-		case durationMs == request.DurationMs:
+		case isAborted && durationMs == request.DurationMs:
 			return &quirev1.SetRetentionResponse{Version: current.Snapshot}, nil
 		case isAborted:
 			return nil, errcode.New(errcode.PreconditionFailed, "the retention of %q may have changed since the request began", request.GetPrefix())

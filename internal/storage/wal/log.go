@@ -112,6 +112,8 @@ type Log struct {
 	// openSegments have an open file, least recently opened first.
 	openSegments []*segment
 	sparePaths   []string
+	// The segments through lastRetiredSegment are not recycled.
+	lastRetiredSegment uint64
 	// syncedLength is the durable length of the active segment.
 	syncedLength          uint32
 	writeCount, syncCount uint64

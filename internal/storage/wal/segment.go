@@ -226,7 +226,7 @@ func (l *Log) removeSegments(start, end uint64) error {
 		target.isRemoved = true
 		l.segments = slices.Delete(l.segments, index, index+1)
 		isRecycled := l.options.Recycle && target.headerErr == nil && target.replacedHeaderErr == nil && !target.hasDamagedRecord &&
-			len(l.sparePaths) < maxSpareCount && int(target.length) <= 2*l.options.SegmentBytes
+			target.header.number > l.lastRetiredSegment && len(l.sparePaths) < maxSpareCount && int(target.length) <= 2*l.options.SegmentBytes
 		files := l.detachIdleFiles()
 		l.mutex.Unlock()
 		closeFiles(files)

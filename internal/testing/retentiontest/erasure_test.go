@@ -50,9 +50,9 @@ func TestExpiryErasesOnlyWhatNoRetentionKeeps(t *testing.T) {
 	})
 }
 
-func TestPurgeErasesBytesFromEveryDisk(t *testing.T) {
-	runFixture(t, 3, func(f *fixture) {
-		ctx, chunkedBody, inlineBody, keptBody := f.Context(), f.generateBody(150_000), f.generateBody(60), f.generateBody(200_000)
+func TestPurgeErasesBytesFromEveryFile(t *testing.T) {
+	runFixture(t, 1, func(f *fixture) {
+		ctx, chunkedBody, inlineBody, keptBody := f.Context(), f.generateBody(1000), f.generateBody(60), f.generateBody(200_000)
 		f.setRetention("t/", time.Hour)
 		f.putText("t/user/chunked", chunkedBody)
 		f.putText("t/user/inline", inlineBody)
@@ -60,8 +60,8 @@ func TestPurgeErasesBytesFromEveryDisk(t *testing.T) {
 		requireValue(f.client.DeletePrefix(ctx, "t/"))
 		f.putText("t/user/inline", "current")
 		time.Sleep(70 * time.Second)
-		if len(f.findFiles(chunkedBody)) < 3 || len(f.findFiles(inlineBody)) < 3 {
-			f.Fatal("findFiles does not find the retained bodies on each node")
+		if len(f.findFiles(chunkedBody)) == 0 || len(f.findFiles(inlineBody)) == 0 {
+			f.Fatal("findFiles does not find the retained bodies")
 		}
 		purged := requireValue(f.client.Purge(ctx, "t/user/"))
 		f.putText("t/user/inline", "later")
@@ -73,7 +73,15 @@ func TestPurgeErasesBytesFromEveryDisk(t *testing.T) {
 			f.requireWrites(f.client.ListVersions(ctx, "t/user/inline"), "t/user/inline=5", "t/user/inline=7")
 			f.requireTree("t/other/", version, tree{"t/other/a": keptBody})
 			f.requireTree("t/", purged, tree{"t/user/inline": "current"})
-			f.waitUntilErased(10*time.Minute, chunkedBody)
+			f.waitUntilErased(15*time.Minute, chunkedBody)
+			f.waitUntilErased(15*time.Minute, inlineBody)
+			// The journals must still replay a commit that follows their retired segments.
+			later := f.putText("later", "")
+			time.Sleep(time.Second)
+			f.cluster.CutPower(0)
+			f.cluster.Restart(0)
+			f.cluster.WaitUntilHealthy(time.Minute)
+			f.requireTree("later", later, tree{"later": ""})
 		}
 	})
 }

@@ -24,11 +24,12 @@ const (
 
 // Table has both lists in prefix order.
 type Table struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Rules         []*Rule                `protobuf:"bytes,1,rep,name=rules,proto3" json:"rules,omitempty"`
-	Purges        []*Rule                `protobuf:"bytes,2,rep,name=purges,proto3" json:"purges,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Rules           []*Rule                `protobuf:"bytes,1,rep,name=rules,proto3" json:"rules,omitempty"`
+	Purges          []*Rule                `protobuf:"bytes,2,rep,name=purges,proto3" json:"purges,omitempty"`
+	LastPurgeTimeMs uint64                 `protobuf:"varint,3,opt,name=last_purge_time_ms,json=lastPurgeTimeMs,proto3" json:"last_purge_time_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Table) Reset() {
@@ -73,6 +74,13 @@ func (x *Table) GetPurges() []*Rule {
 		return x.Purges
 	}
 	return nil
+}
+
+func (x *Table) GetLastPurgeTimeMs() uint64 {
+	if x != nil {
+		return x.LastPurgeTimeMs
+	}
+	return 0
 }
 
 // Rule is a retention or a purge of a prefix.
@@ -532,10 +540,11 @@ var File_internal_data_retention_retentionpb_retention_proto protoreflect.FileDe
 
 const file_internal_data_retention_retentionpb_retention_proto_rawDesc = "" +
 	"\n" +
-	"3internal/data/retention/retentionpb/retention.proto\x12\x18quire.internal.retention\x1a3internal/cluster/topology/topologypb/topology.proto\"u\n" +
+	"3internal/data/retention/retentionpb/retention.proto\x12\x18quire.internal.retention\x1a3internal/cluster/topology/topologypb/topology.proto\"\xa2\x01\n" +
 	"\x05Table\x124\n" +
 	"\x05rules\x18\x01 \x03(\v2\x1e.quire.internal.retention.RuleR\x05rules\x126\n" +
-	"\x06purges\x18\x02 \x03(\v2\x1e.quire.internal.retention.RuleR\x06purges\"\xb2\x01\n" +
+	"\x06purges\x18\x02 \x03(\v2\x1e.quire.internal.retention.RuleR\x06purges\x12+\n" +
+	"\x12last_purge_time_ms\x18\x03 \x01(\x04R\x0flastPurgeTimeMs\"\xb2\x01\n" +
 	"\x04Rule\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x1f\n" +
 	"\vduration_ms\x18\x02 \x01(\x04R\n" +

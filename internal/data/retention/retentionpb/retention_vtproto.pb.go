@@ -26,6 +26,7 @@ func (m *Table) CloneVT() *Table {
 		return (*Table)(nil)
 	}
 	r := new(Table)
+	r.LastPurgeTimeMs = m.LastPurgeTimeMs
 	if rhs := m.Rules; rhs != nil {
 		tmpContainer := make([]*Rule, len(rhs))
 		for k, v := range rhs {
@@ -234,6 +235,11 @@ func (m *Table) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LastPurgeTimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastPurgeTimeMs))
+		i--
+		dAtA[i] = 0x18
 	}
 	if len(m.Purges) > 0 {
 		for iNdEx := len(m.Purges) - 1; iNdEx >= 0; iNdEx-- {
@@ -665,6 +671,9 @@ func (m *Table) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.LastPurgeTimeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastPurgeTimeMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -936,6 +945,25 @@ func (m *Table) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastPurgeTimeMs", wireType)
+			}
+			m.LastPurgeTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastPurgeTimeMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1977,6 +2005,25 @@ func (m *Table) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastPurgeTimeMs", wireType)
+			}
+			m.LastPurgeTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastPurgeTimeMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -23,6 +23,9 @@ type RowStore interface {
 	Store
 	// DeleteRows is a Writer method that removes the rows with the ascending keys.
 	DeleteRows(keys []string) error
+	// RetireFiles makes the following checkpoints move the live data out of all existing files, and delete those. It
+	// returns about the size of that data, and does not run concurrently with a checkpoint or Reset.
+	RetireFiles() (liveBytes int64, err error)
 	// HasSkippedWrites reports whether damage has delayed a write in keyRange, whose row is then missing.
 	HasSkippedWrites(keyRange keyspace.Range) bool
 }

@@ -51,10 +51,13 @@ func (s *Store) selectSparseFiles() (selected []fileUsage) {
 		percent = shortageSparsePercent
 	}
 	// Referenced files take their space twice until their old values expire. Those that have moved already come first.
-	referencedBudgetBytes := budgetBytes
+	referencedBudgetBytes, retiredCount := budgetBytes, 0
 	for _, usage := range *s.fileUsages.Load() {
 		if usage.liveBytes >= fileBytes*percent/100 {
-			break
+			if !s.files.isRetired(usage.number) || !usage.hasPages || retiredCount == maxRetiredMoveCount || percent > sparsePercent {
+				continue
+			}
+			retiredCount++
 		}
 		if usage.isReferenced {
 			if referencedBudgetBytes -= fileBytes; referencedBudgetBytes < 0 {

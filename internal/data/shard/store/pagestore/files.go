@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -84,6 +85,8 @@ type fileSet struct {
 	disk      *disk.Guard
 	directory string
 	fileBytes int
+	// The files through lastRetiredNumber are emptied by checkpoints, and are not reused.
+	lastRetiredNumber atomic.Uint32
 
 	// mutex guards the fields below, and referenceCount and isUnsynced of each file.
 	mutex      sync.Mutex
@@ -274,11 +277,16 @@ func (f *fileSet) releaseFiles(numbers []uint32) (surplus []*dataFile) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for _, number := range numbers {
-		f.spares = append(f.spares, f.files[number])
+		if file := f.files[number]; f.isRetired(number) {
+			surplus = append(surplus, file)
+			delete(f.files, number)
+		} else {
+			f.spares = append(f.spares, file)
+		}
 	}
 	keptCount := min(2*f.startedCount, len(f.spares))
 	f.startedCount = 0
-	return f.detachSparesLocked(keptCount)
+	return append(surplus, f.detachSparesLocked(keptCount)...)
 }
 
 // removeSparesIfFull does not wait for the next checkpoint, which may lack the free space to begin.
