@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/data/retention/retentionpb"
 )
 
@@ -28,19 +29,29 @@ type rule struct {
 	prefix       string
 	durationMs   uint64
 	oldest       Horizon
-	changeTimeMs uint64
+	updateTimeMs uint64
+	// formerDurations are merged into oldest once the jumps before their ends are known. The elements are immutable.
+	formerDurations []*retentionpb.FormerDuration
 	// sweepTimeMs is the time of this process's last sweep of the prefix, or 0.
 	sweepTimeMs uint64
 }
 
-func (r *rule) getHorizon(nowMs uint64) Horizon {
-	return Horizon{Version: r.oldest.Version, TimeMs: max(r.oldest.TimeMs, nowMs-min(nowMs, r.durationMs))}
+func (r *rule) getHorizon(nowMs uint64, jumps topology.TimeJumps) Horizon {
+	horizon := r.oldest
+	for _, former := range r.formerDurations {
+		horizon.TimeMs = max(horizon.TimeMs, jumps.SubtractDuration(former.EndTimeMs, former.DurationMs))
+	}
+	horizon.TimeMs = max(horizon.TimeMs, jumps.SubtractDuration(nowMs, r.durationMs))
+	return horizon
 }
 
 func (r *rule) getRange() keyspace.Range { return keyspace.NewPrefixRange(r.prefix) }
 
 func (r *rule) encodeRule() *retentionpb.Rule {
-	return &retentionpb.Rule{Prefix: r.prefix, DurationMs: r.durationMs, OldestVersion: r.oldest.Version, OldestTimeMs: r.oldest.TimeMs, ChangeTimeMs: r.changeTimeMs}
+	return &retentionpb.Rule{
+		Prefix: r.prefix, DurationMs: r.durationMs, OldestVersion: r.oldest.Version, OldestTimeMs: r.oldest.TimeMs,
+		UpdateTimeMs: r.updateTimeMs, FormerDurations: slices.Clip(r.formerDurations),
+	}
 }
 
 // ruleList is sorted by prefix.
@@ -49,8 +60,8 @@ type ruleList []*rule
 func decodeRules(messages []*retentionpb.Rule) (rules ruleList) {
 	for _, message := range messages {
 		rules = append(rules, &rule{
-			prefix: strings.Clone(message.Prefix), durationMs: message.DurationMs, changeTimeMs: message.ChangeTimeMs,
-			oldest: Horizon{Version: message.OldestVersion, TimeMs: message.OldestTimeMs},
+			prefix: strings.Clone(message.Prefix), durationMs: message.DurationMs, updateTimeMs: message.UpdateTimeMs,
+			oldest: Horizon{Version: message.OldestVersion, TimeMs: message.OldestTimeMs}, formerDurations: message.FormerDurations,
 		})
 	}
 	return rules

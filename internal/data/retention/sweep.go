@@ -20,7 +20,10 @@ func (t *Table) BeginSweep(timeMs uint64) keyspace.RangeSet {
 	var ranges []keyspace.Range
 	for _, list := range [...]ruleList{t.rules, t.purges} {
 		for _, next := range list {
-			if next.sweepTimeMs <= next.changeTimeMs || next.durationMs > 0 && timeMs >= next.sweepTimeMs+min(next.durationMs/sweepsPerDuration, maxSweepIntervalMs) {
+			if len(next.formerDurations) > 0 && next.updateTimeMs < next.sweepTimeMs {
+				next.oldest, next.formerDurations = next.getHorizon(next.sweepTimeMs, t.jumps), nil
+			}
+			if next.sweepTimeMs <= next.updateTimeMs || next.durationMs > 0 && timeMs >= next.sweepTimeMs+min(next.durationMs/sweepsPerDuration, maxSweepIntervalMs) {
 				ranges, next.sweepTimeMs = append(ranges, next.getRange()), timeMs
 			}
 		}
@@ -46,12 +49,12 @@ func (t *Table) expireRow(key string, candidate *row, timeMs uint64) (isExpired 
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for purge := range t.purges.matchKey(key) {
-		if purge.changeTimeMs < timeMs && candidate.version <= purge.oldest.Version {
+		if purge.updateTimeMs < timeMs && candidate.version <= purge.oldest.Version {
 			return true
 		}
 	}
 	for matching := range t.rules.matchKey(key) {
-		if matching.changeTimeMs >= timeMs || matching.durationMs > 0 && matching.getHorizon(timeMs).retainsRow(candidate) {
+		if matching.updateTimeMs >= timeMs || matching.durationMs > 0 && matching.getHorizon(timeMs, t.jumps).retainsRow(candidate) {
 			return false
 		}
 	}
@@ -67,7 +70,7 @@ func (t *Table) FinishSweep(timeMs uint64, unswept keyspace.RangeSet) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	isErased := func(r *rule) bool {
-		return r.durationMs == 0 && r.sweepTimeMs > r.changeTimeMs && !unswept.Overlaps(r.getRange())
+		return r.durationMs == 0 && r.sweepTimeMs > r.updateTimeMs && !unswept.Overlaps(r.getRange())
 	}
 	t.rules = slices.DeleteFunc(t.rules, isErased)
 	t.purges = slices.DeleteFunc(t.purges, func(purge *rule) bool { return isErased(purge) && t.mergePurge(purge, timeMs) })
@@ -77,7 +80,7 @@ func (t *Table) FinishSweep(timeMs uint64, unswept keyspace.RangeSet) {
 // mergePurge moves the horizon of purge into the retentions that it overlaps, unless one retains earlier versions of other keys.
 func (t *Table) mergePurge(purge *rule, timeMs uint64) (isMerged bool) {
 	for matching := range t.rules.matchRange(purge.getRange()) {
-		horizon := matching.getHorizon(timeMs)
+		horizon := matching.getHorizon(timeMs, t.jumps)
 		if len(matching.prefix) < len(purge.prefix) && horizon.Version < purge.oldest.Version && horizon.TimeMs <= purge.oldest.TimeMs {
 			return false
 		}

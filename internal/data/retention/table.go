@@ -11,6 +11,8 @@ import (
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/data/retention/retentionpb"
 )
 
@@ -19,8 +21,11 @@ var ErrNoRetention = errors.New("no retention covers the range")
 
 // Table has the retentions and purges of the cluster. The zero value is empty. It is safe for concurrent use.
 type Table struct {
-	mutex           sync.RWMutex
-	rules, purges   ruleList
+	mutex         sync.RWMutex
+	rules, purges ruleList
+	// jumps are those before the commit time jumpsTimeMs.
+	jumps           topology.TimeJumps
+	jumpsTimeMs     uint64
 	hasRules        atomic.Bool
 	lastPurgeTimeMs atomic.Uint64
 }
@@ -42,6 +47,15 @@ func (t *Table) HasRules() bool { return t.hasRules.Load() }
 
 // GetLastPurgeTimeMs returns the time of the newest purge, or 0.
 func (t *Table) GetLastPurgeTimeMs() uint64 { return t.lastPurgeTimeMs.Load() }
+
+// ObserveWatermarks must precede each use of their commit time as the current time.
+func (t *Table) ObserveWatermarks(marks *topologypb.Watermarks) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if marks.CommitTimeMs > t.jumpsTimeMs {
+		t.jumps, t.jumpsTimeMs = marks.TimeJumps, marks.CommitTimeMs
+	}
+}
 
 // Encode returns nil for an empty table.
 func (t *Table) Encode() *retentionpb.Table {
@@ -82,7 +96,7 @@ func (t *Table) applyMutation(mutation object.Mutation, commit Horizon) {
 	defer t.mutex.Unlock()
 	if prefix, isPurge := strings.CutPrefix(mutation.Key, keyspace.PurgePrefix); isPurge {
 		purge := t.purges.findOrAddRule(prefix)
-		purge.oldest, purge.changeTimeMs = commit, commit.TimeMs
+		purge.oldest, purge.updateTimeMs = commit, commit.TimeMs
 		t.lastPurgeTimeMs.Store(commit.TimeMs)
 	}
 	prefix, isRule := strings.CutPrefix(mutation.Key, keyspace.RetentionRulePrefix)
@@ -91,14 +105,16 @@ func (t *Table) applyMutation(mutation object.Mutation, commit Horizon) {
 		return
 	}
 	changed := t.rules.findOrAddRule(prefix)
-	if changed.oldest = changed.getHorizon(commit.TimeMs); changed.durationMs == 0 {
-		changed.oldest = commit
-	}
-	if durationMs != changed.durationMs {
-		changed.changeTimeMs = commit.TimeMs
-	}
-	changed.durationMs = durationMs
 	t.hasRules.Store(true)
+	switch changed.durationMs {
+	case durationMs:
+		return
+	case 0:
+		changed.oldest, changed.formerDurations = commit, nil
+	default:
+		changed.formerDurations = append(changed.formerDurations, &retentionpb.FormerDuration{DurationMs: changed.durationMs, EndTimeMs: commit.TimeMs})
+	}
+	changed.durationMs, changed.updateTimeMs = durationMs, commit.TimeMs
 }
 
 func parseRuleDuration(mutation object.Mutation) (durationMs uint64, err error) {
@@ -135,7 +151,7 @@ func (t *Table) ListRules(request *retentionpb.RulesRequest, nowMs uint64) (rule
 			continue
 		}
 		current := *matching
-		current.oldest = matching.getHorizon(nowMs)
+		current.oldest = matching.getHorizon(nowMs, t.jumps)
 		for purge := range t.purges.matchKey(matching.prefix) {
 			current.oldest.raiseTo(purge.oldest)
 		}
@@ -180,7 +196,7 @@ func (t *Table) findCoverage(keyRange keyspace.Range, nowMs uint64) (found cover
 	defer t.mutex.RUnlock()
 	err = ErrNoRetention
 	for matching := range t.rules.matchKey(keyRange.Start) {
-		horizon := matching.getHorizon(nowMs)
+		horizon := matching.getHorizon(nowMs, t.jumps)
 		isOlder := err != nil || horizon.TimeMs < found.TimeMs || horizon.TimeMs == found.TimeMs && horizon.Version < found.Version
 		if isOlder && matching.durationMs > 0 && matching.getRange().Covers(keyRange) {
 			found, err = coverage{Horizon: horizon, prefix: matching.prefix}, nil

@@ -87,6 +87,7 @@ func (s *rowSweeper) runSweep(ctx context.Context) error {
 	if err != nil || start.CommitTimeMs == 0 {
 		return err
 	}
+	r.retentions.ObserveWatermarks(start)
 	if s.unswept = s.unswept.Union(r.retentions.BeginSweep(start.CommitTimeMs)); len(s.unswept) == 0 && !r.retentions.HasRules() {
 		return nil
 	}

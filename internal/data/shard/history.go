@@ -44,6 +44,7 @@ type logSample struct {
 func (h *historyServer) readClockMs() (timeMs uint64, isCurrent bool) {
 	env, sample := h.replica.env, h.lastSample.Load()
 	marks, applied := env.View.GetState().Watermarks, h.replica.progress.getApplied()
+	h.replica.retentions.ObserveWatermarks(marks)
 	if sample != nil && sample.marks.Version <= applied {
 		h.appliedSample.Store(sample)
 	}

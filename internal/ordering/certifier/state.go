@@ -136,7 +136,7 @@ func (s *state) advanceBundleFloor() {
 func (s *state) copyWatermarks() *topologypb.Watermarks {
 	marks := s.Watermarks
 	return &topologypb.Watermarks{
-		LogIndex: marks.LogIndex, Version: marks.Version, LogTimeMs: marks.LogTimeMs, CommitTimeMs: marks.CommitTimeMs,
+		LogIndex: marks.LogIndex, Version: marks.Version, LogTimeMs: marks.LogTimeMs, CommitTimeMs: marks.CommitTimeMs, TimeJumps: marks.TimeJumps,
 		ConflictFloor: marks.ConflictFloor, ReadFloor: marks.ReadFloor, FeedFloor: marks.FeedFloor,
 		BundleFloor: marks.BundleFloor, LeaseFloor: marks.LeaseFloor, OutcomeFloor: marks.OutcomeFloor,
 		UnheldLeaseFloor: marks.UnheldLeaseFloor, HeldEpochs: marks.HeldEpochs, CheckedLeaseEpoch: marks.CheckedLeaseEpoch,

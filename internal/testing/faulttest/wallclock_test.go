@@ -23,6 +23,12 @@ const modulePath = "github.com/palisade-docs/quire"
 
 // allowedWallClockUses maps each file that may use wall-clock time to its purpose.
 var allowedWallClockUses = map[string]string{
+	"retention.go":                               "reports a commit time",
+	"objectversions.go":                          "sends and reports commit times",
+	"internal/data/retention/table.go":           "formats a commit time",
+	"internal/gateway/historyservice/service.go": "reports the change time",
+	"internal/gateway/publicapi/retention.go":    "parses a stated commit time",
+
 	"decode.go":  "reports the write time",
 	"history.go": "reports the time of a version gap",
 	"internal/cluster/controller/versiongap.go": "records the time of a version gap",

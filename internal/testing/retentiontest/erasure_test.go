@@ -85,3 +85,16 @@ func TestPurgeErasesBytesFromEveryFile(t *testing.T) {
 		}
 	})
 }
+
+func TestForwardClockStepExpiresNothing(t *testing.T) {
+	runFixture(t, 1, func(f *fixture) {
+		body := f.generateBody(1000)
+		f.setRetention("t/", time.Hour)
+		version := f.putText("t/a", body)
+		f.putText("t/a", "replacement")
+		f.clockOffset.Store(int64(365 * 24 * time.Hour))
+		f.setRetention("t/", 2*time.Hour)
+		time.Sleep(5 * time.Minute)
+		f.requireTree("t/", version, tree{"t/a": body})
+	})
+}

@@ -10,11 +10,13 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/node"
 	"github.com/palisade-docs/quire/internal/testing/scenario"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
@@ -28,16 +30,23 @@ type fixture struct {
 	cluster *testcluster.Cluster
 	client  *quire.Client
 	random  *rand.Rand
+	// clockOffset is added to the wall clocks of all nodes.
+	clockOffset atomic.Int64
 }
 
 func runFixture(t *testing.T, nodeCount int, run func(*fixture)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		cluster := testcluster.Start(t, testcluster.Options{NodeCount: nodeCount, HasInitialGap: true, Init: quire.InitOptions{
+		f := &fixture{T: t, random: rand.New(rand.NewPCG(1, 2))}
+		setClock := func(_ int, config *node.Config) {
+			config.Clock = func() time.Time { return time.Now().Add(time.Duration(f.clockOffset.Load())) }
+		}
+		f.cluster = testcluster.Start(t, testcluster.Options{NodeCount: nodeCount, ConfigureNode: setClock, HasInitialGap: true, Init: quire.InitOptions{
 			ConflictWindow: scenario.ConflictWindow, ReadWindow: scenario.ReadWindow, JournalRetention: scenario.JournalRetention,
 			UploadLease: scenario.UploadLease, FaultTolerance: new(min(1, nodeCount/2)),
 		}})
-		run(&fixture{T: t, cluster: cluster, client: cluster.Connect(), random: rand.New(rand.NewPCG(1, 2))})
+		f.client = f.cluster.Connect()
+		run(f)
 	})
 }
 

@@ -1789,6 +1789,8 @@ type Watermarks struct {
 	LogTimeMs uint64 `protobuf:"varint,3,opt,name=log_time_ms,json=logTimeMs,proto3" json:"log_time_ms,omitempty"`
 	// The Unix time of the entry at log_index. It never decreases, so no later commit has an earlier time.
 	CommitTimeMs uint64 `protobuf:"varint,50,opt,name=commit_time_ms,json=commitTimeMs,proto3" json:"commit_time_ms,omitempty"`
+	// The latest outages and forward steps of the clocks, oldest first. Retentions do not count them.
+	TimeJumps []*TimeJump `protobuf:"bytes,70,rep,name=time_jumps,json=timeJumps,proto3" json:"time_jumps,omitempty"`
 	// The oldest snapshot that can commit.
 	ConflictFloor uint64 `protobuf:"varint,4,opt,name=conflict_floor,json=conflictFloor,proto3" json:"conflict_floor,omitempty"`
 	// The oldest snapshot that is readable without a pin.
@@ -1876,6 +1878,13 @@ func (x *Watermarks) GetCommitTimeMs() uint64 {
 		return x.CommitTimeMs
 	}
 	return 0
+}
+
+func (x *Watermarks) GetTimeJumps() []*TimeJump {
+	if x != nil {
+		return x.TimeJumps
+	}
+	return nil
 }
 
 func (x *Watermarks) GetConflictFloor() uint64 {
@@ -1976,6 +1985,59 @@ func (x *Watermarks) GetTermEnds() []*TermEnd {
 	return nil
 }
 
+// TimeJump is a rise of commit time, to end_ms, that exceeds that of log time by length_ms.
+type TimeJump struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	EndMs         uint64                 `protobuf:"varint,1,opt,name=end_ms,json=endMs,proto3" json:"end_ms,omitempty"`
+	LengthMs      uint64                 `protobuf:"varint,2,opt,name=length_ms,json=lengthMs,proto3" json:"length_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TimeJump) Reset() {
+	*x = TimeJump{}
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TimeJump) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TimeJump) ProtoMessage() {}
+
+func (x *TimeJump) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TimeJump.ProtoReflect.Descriptor instead.
+func (*TimeJump) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *TimeJump) GetEndMs() uint64 {
+	if x != nil {
+		return x.EndMs
+	}
+	return 0
+}
+
+func (x *TimeJump) GetLengthMs() uint64 {
+	if x != nil {
+		return x.LengthMs
+	}
+	return 0
+}
+
 // CommitPosition states that the entries which produced version and map_epoch lie at or below
 // log_index, and were committed in term or an earlier one.
 type CommitPosition struct {
@@ -1990,7 +2052,7 @@ type CommitPosition struct {
 
 func (x *CommitPosition) Reset() {
 	*x = CommitPosition{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[18]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2002,7 +2064,7 @@ func (x *CommitPosition) String() string {
 func (*CommitPosition) ProtoMessage() {}
 
 func (x *CommitPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[18]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2015,7 +2077,7 @@ func (x *CommitPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitPosition.ProtoReflect.Descriptor instead.
 func (*CommitPosition) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{18}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CommitPosition) GetVersion() uint64 {
@@ -2127,7 +2189,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[19]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2139,7 +2201,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[19]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2152,7 +2214,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{19}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *NodeReport) GetNodeId() uint64 {
@@ -2461,7 +2523,7 @@ type NodeSignals struct {
 
 func (x *NodeSignals) Reset() {
 	*x = NodeSignals{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[20]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2473,7 +2535,7 @@ func (x *NodeSignals) String() string {
 func (*NodeSignals) ProtoMessage() {}
 
 func (x *NodeSignals) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[20]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2486,7 +2548,7 @@ func (x *NodeSignals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSignals.ProtoReflect.Descriptor instead.
 func (*NodeSignals) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{20}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *NodeSignals) GetRoundTrips() []*RoundTrip {
@@ -2534,7 +2596,7 @@ type RoundTrip struct {
 
 func (x *RoundTrip) Reset() {
 	*x = RoundTrip{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[21]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2546,7 +2608,7 @@ func (x *RoundTrip) String() string {
 func (*RoundTrip) ProtoMessage() {}
 
 func (x *RoundTrip) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[21]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2559,7 +2621,7 @@ func (x *RoundTrip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoundTrip.ProtoReflect.Descriptor instead.
 func (*RoundTrip) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{21}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RoundTrip) GetVoterId() uint64 {
@@ -2593,7 +2655,7 @@ type IndexPartitionReport struct {
 
 func (x *IndexPartitionReport) Reset() {
 	*x = IndexPartitionReport{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[22]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2605,7 +2667,7 @@ func (x *IndexPartitionReport) String() string {
 func (*IndexPartitionReport) ProtoMessage() {}
 
 func (x *IndexPartitionReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[22]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2618,7 +2680,7 @@ func (x *IndexPartitionReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexPartitionReport.ProtoReflect.Descriptor instead.
 func (*IndexPartitionReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{22}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *IndexPartitionReport) GetId() uint64 {
@@ -2666,7 +2728,7 @@ type GroupEpoch struct {
 
 func (x *GroupEpoch) Reset() {
 	*x = GroupEpoch{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[23]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2678,7 +2740,7 @@ func (x *GroupEpoch) String() string {
 func (*GroupEpoch) ProtoMessage() {}
 
 func (x *GroupEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[23]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2691,7 +2753,7 @@ func (x *GroupEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupEpoch.ProtoReflect.Descriptor instead.
 func (*GroupEpoch) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{23}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GroupEpoch) GetGroupId() uint64 {
@@ -2717,7 +2779,7 @@ type ShardReports struct {
 
 func (x *ShardReports) Reset() {
 	*x = ShardReports{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[24]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2729,7 +2791,7 @@ func (x *ShardReports) String() string {
 func (*ShardReports) ProtoMessage() {}
 
 func (x *ShardReports) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[24]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2742,7 +2804,7 @@ func (x *ShardReports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReports.ProtoReflect.Descriptor instead.
 func (*ShardReports) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{24}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ShardReports) GetReports() []*ShardReport {
@@ -2769,7 +2831,7 @@ type ShardReport struct {
 
 func (x *ShardReport) Reset() {
 	*x = ShardReport{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[25]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2781,7 +2843,7 @@ func (x *ShardReport) String() string {
 func (*ShardReport) ProtoMessage() {}
 
 func (x *ShardReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[25]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2794,7 +2856,7 @@ func (x *ShardReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
 func (*ShardReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{25}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ShardReport) GetId() uint64 {
@@ -3007,13 +3069,15 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x127\n" +
 	"\x05range\x18\x03 \x01(\v2!.quire.internal.topology.KeyRangeR\x05range\x12\"\n" +
 	"\rexpires_at_ms\x18\x04 \x01(\x04R\vexpiresAtMs\x12\x14\n" +
-	"\x05owner\x18\x05 \x01(\tR\x05owner\"\xad\x05\n" +
+	"\x05owner\x18\x05 \x01(\tR\x05owner\"\xef\x05\n" +
 	"\n" +
 	"Watermarks\x12\x1b\n" +
 	"\tlog_index\x18\x01 \x01(\x04R\blogIndex\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1e\n" +
 	"\vlog_time_ms\x18\x03 \x01(\x04R\tlogTimeMs\x12$\n" +
-	"\x0ecommit_time_ms\x182 \x01(\x04R\fcommitTimeMs\x12%\n" +
+	"\x0ecommit_time_ms\x182 \x01(\x04R\fcommitTimeMs\x12@\n" +
+	"\n" +
+	"time_jumps\x18F \x03(\v2!.quire.internal.topology.TimeJumpR\ttimeJumps\x12%\n" +
 	"\x0econflict_floor\x18\x04 \x01(\x04R\rconflictFloor\x12\x1d\n" +
 	"\n" +
 	"read_floor\x18\x05 \x01(\x04R\treadFloor\x12\x1d\n" +
@@ -3034,7 +3098,10 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"lastGapEnd\x12\x1d\n" +
 	"\n" +
 	"entry_term\x18\x1e \x01(\x04R\tentryTerm\x12=\n" +
-	"\tterm_ends\x18\x1f \x03(\v2 .quire.internal.topology.TermEndR\btermEnds\"x\n" +
+	"\tterm_ends\x18\x1f \x03(\v2 .quire.internal.topology.TermEndR\btermEnds\">\n" +
+	"\bTimeJump\x12\x15\n" +
+	"\x06end_ms\x18\x01 \x01(\x04R\x05endMs\x12\x1b\n" +
+	"\tlength_ms\x18\x02 \x01(\x04R\blengthMs\"x\n" +
 	"\x0eCommitPosition\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
 	"\tmap_epoch\x18\x02 \x01(\x04R\bmapEpoch\x12\x12\n" +
@@ -3131,7 +3198,7 @@ func file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP() []by
 	return file_internal_cluster_topology_topologypb_topology_proto_rawDescData
 }
 
-var file_internal_cluster_topology_topologypb_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_internal_cluster_topology_topologypb_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_internal_cluster_topology_topologypb_topology_proto_goTypes = []any{
 	(*KeyRange)(nil),             // 0: quire.internal.topology.KeyRange
 	(*ClusterMap)(nil),           // 1: quire.internal.topology.ClusterMap
@@ -3151,14 +3218,15 @@ var file_internal_cluster_topology_topologypb_topology_proto_goTypes = []any{
 	(*IndexPartition)(nil),       // 15: quire.internal.topology.IndexPartition
 	(*Pin)(nil),                  // 16: quire.internal.topology.Pin
 	(*Watermarks)(nil),           // 17: quire.internal.topology.Watermarks
-	(*CommitPosition)(nil),       // 18: quire.internal.topology.CommitPosition
-	(*NodeReport)(nil),           // 19: quire.internal.topology.NodeReport
-	(*NodeSignals)(nil),          // 20: quire.internal.topology.NodeSignals
-	(*RoundTrip)(nil),            // 21: quire.internal.topology.RoundTrip
-	(*IndexPartitionReport)(nil), // 22: quire.internal.topology.IndexPartitionReport
-	(*GroupEpoch)(nil),           // 23: quire.internal.topology.GroupEpoch
-	(*ShardReports)(nil),         // 24: quire.internal.topology.ShardReports
-	(*ShardReport)(nil),          // 25: quire.internal.topology.ShardReport
+	(*TimeJump)(nil),             // 18: quire.internal.topology.TimeJump
+	(*CommitPosition)(nil),       // 19: quire.internal.topology.CommitPosition
+	(*NodeReport)(nil),           // 20: quire.internal.topology.NodeReport
+	(*NodeSignals)(nil),          // 21: quire.internal.topology.NodeSignals
+	(*RoundTrip)(nil),            // 22: quire.internal.topology.RoundTrip
+	(*IndexPartitionReport)(nil), // 23: quire.internal.topology.IndexPartitionReport
+	(*GroupEpoch)(nil),           // 24: quire.internal.topology.GroupEpoch
+	(*ShardReports)(nil),         // 25: quire.internal.topology.ShardReports
+	(*ShardReport)(nil),          // 26: quire.internal.topology.ShardReport
 }
 var file_internal_cluster_topology_topologypb_topology_proto_depIdxs = []int32{
 	10, // 0: quire.internal.topology.ClusterMap.settings:type_name -> quire.internal.topology.Settings
@@ -3179,24 +3247,25 @@ var file_internal_cluster_topology_topologypb_topology_proto_depIdxs = []int32{
 	0,  // 15: quire.internal.topology.IndexPartition.range:type_name -> quire.internal.topology.KeyRange
 	15, // 16: quire.internal.topology.IndexPartition.predecessors:type_name -> quire.internal.topology.IndexPartition
 	0,  // 17: quire.internal.topology.Pin.range:type_name -> quire.internal.topology.KeyRange
-	16, // 18: quire.internal.topology.Watermarks.pins:type_name -> quire.internal.topology.Pin
-	3,  // 19: quire.internal.topology.Watermarks.term_ends:type_name -> quire.internal.topology.TermEnd
-	0,  // 20: quire.internal.topology.NodeReport.held_ranges:type_name -> quire.internal.topology.KeyRange
-	23, // 21: quire.internal.topology.NodeReport.copied_groups:type_name -> quire.internal.topology.GroupEpoch
-	23, // 22: quire.internal.topology.NodeReport.empty_groups:type_name -> quire.internal.topology.GroupEpoch
-	23, // 23: quire.internal.topology.NodeReport.handed_off_groups:type_name -> quire.internal.topology.GroupEpoch
-	23, // 24: quire.internal.topology.NodeReport.audited_groups:type_name -> quire.internal.topology.GroupEpoch
-	24, // 25: quire.internal.topology.NodeReport.shards:type_name -> quire.internal.topology.ShardReports
-	22, // 26: quire.internal.topology.NodeReport.index_partitions:type_name -> quire.internal.topology.IndexPartitionReport
-	20, // 27: quire.internal.topology.NodeReport.signals:type_name -> quire.internal.topology.NodeSignals
-	0,  // 28: quire.internal.topology.NodeReport.journal_gap_ranges:type_name -> quire.internal.topology.KeyRange
-	21, // 29: quire.internal.topology.NodeSignals.round_trips:type_name -> quire.internal.topology.RoundTrip
-	25, // 30: quire.internal.topology.ShardReports.reports:type_name -> quire.internal.topology.ShardReport
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	18, // 18: quire.internal.topology.Watermarks.time_jumps:type_name -> quire.internal.topology.TimeJump
+	16, // 19: quire.internal.topology.Watermarks.pins:type_name -> quire.internal.topology.Pin
+	3,  // 20: quire.internal.topology.Watermarks.term_ends:type_name -> quire.internal.topology.TermEnd
+	0,  // 21: quire.internal.topology.NodeReport.held_ranges:type_name -> quire.internal.topology.KeyRange
+	24, // 22: quire.internal.topology.NodeReport.copied_groups:type_name -> quire.internal.topology.GroupEpoch
+	24, // 23: quire.internal.topology.NodeReport.empty_groups:type_name -> quire.internal.topology.GroupEpoch
+	24, // 24: quire.internal.topology.NodeReport.handed_off_groups:type_name -> quire.internal.topology.GroupEpoch
+	24, // 25: quire.internal.topology.NodeReport.audited_groups:type_name -> quire.internal.topology.GroupEpoch
+	25, // 26: quire.internal.topology.NodeReport.shards:type_name -> quire.internal.topology.ShardReports
+	23, // 27: quire.internal.topology.NodeReport.index_partitions:type_name -> quire.internal.topology.IndexPartitionReport
+	21, // 28: quire.internal.topology.NodeReport.signals:type_name -> quire.internal.topology.NodeSignals
+	0,  // 29: quire.internal.topology.NodeReport.journal_gap_ranges:type_name -> quire.internal.topology.KeyRange
+	22, // 30: quire.internal.topology.NodeSignals.round_trips:type_name -> quire.internal.topology.RoundTrip
+	26, // 31: quire.internal.topology.ShardReports.reports:type_name -> quire.internal.topology.ShardReport
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_topology_topologypb_topology_proto_init() }
@@ -3211,7 +3280,7 @@ func file_internal_cluster_topology_topologypb_topology_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_topology_topologypb_topology_proto_rawDesc), len(file_internal_cluster_topology_topologypb_topology_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -93,9 +93,10 @@ type Rule struct {
 	OldestVersion uint64 `protobuf:"varint,3,opt,name=oldest_version,json=oldestVersion,proto3" json:"oldest_version,omitempty"`
 	OldestTimeMs  uint64 `protobuf:"varint,4,opt,name=oldest_time_ms,json=oldestTimeMs,proto3" json:"oldest_time_ms,omitempty"`
 	// The time of the last commit that changed the rule.
-	ChangeTimeMs  uint64 `protobuf:"varint,5,opt,name=change_time_ms,json=changeTimeMs,proto3" json:"change_time_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	UpdateTimeMs    uint64            `protobuf:"varint,5,opt,name=update_time_ms,json=updateTimeMs,proto3" json:"update_time_ms,omitempty"`
+	FormerDurations []*FormerDuration `protobuf:"bytes,6,rep,name=former_durations,json=formerDurations,proto3" json:"former_durations,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Rule) Reset() {
@@ -156,9 +157,69 @@ func (x *Rule) GetOldestTimeMs() uint64 {
 	return 0
 }
 
-func (x *Rule) GetChangeTimeMs() uint64 {
+func (x *Rule) GetUpdateTimeMs() uint64 {
 	if x != nil {
-		return x.ChangeTimeMs
+		return x.UpdateTimeMs
+	}
+	return 0
+}
+
+func (x *Rule) GetFormerDurations() []*FormerDuration {
+	if x != nil {
+		return x.FormerDurations
+	}
+	return nil
+}
+
+// FormerDuration applied until end_time_ms. What it had expired by then stays unreadable.
+type FormerDuration struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	DurationMs    uint64                 `protobuf:"varint,1,opt,name=duration_ms,json=durationMs,proto3" json:"duration_ms,omitempty"`
+	EndTimeMs     uint64                 `protobuf:"varint,2,opt,name=end_time_ms,json=endTimeMs,proto3" json:"end_time_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FormerDuration) Reset() {
+	*x = FormerDuration{}
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FormerDuration) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FormerDuration) ProtoMessage() {}
+
+func (x *FormerDuration) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FormerDuration.ProtoReflect.Descriptor instead.
+func (*FormerDuration) Descriptor() ([]byte, []int) {
+	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *FormerDuration) GetDurationMs() uint64 {
+	if x != nil {
+		return x.DurationMs
+	}
+	return 0
+}
+
+func (x *FormerDuration) GetEndTimeMs() uint64 {
+	if x != nil {
+		return x.EndTimeMs
 	}
 	return 0
 }
@@ -185,7 +246,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[2]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -197,7 +258,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[2]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -210,7 +271,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{2}
+	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Event) GetKey() string {
@@ -293,7 +354,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[3]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -305,7 +366,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[3]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -318,7 +379,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{3}
+	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Query) GetRange() *topologypb.KeyRange {
@@ -407,7 +468,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[4]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -419,7 +480,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[4]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -432,7 +493,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{4}
+	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Result) GetEvents() []*Event {
@@ -473,7 +534,7 @@ type RulesRequest struct {
 
 func (x *RulesRequest) Reset() {
 	*x = RulesRequest{}
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[5]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -485,7 +546,7 @@ func (x *RulesRequest) String() string {
 func (*RulesRequest) ProtoMessage() {}
 
 func (x *RulesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[5]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -498,7 +559,7 @@ func (x *RulesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RulesRequest.ProtoReflect.Descriptor instead.
 func (*RulesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{5}
+	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RulesRequest) GetPrefix() string {
@@ -544,14 +605,19 @@ const file_internal_data_retention_retentionpb_retention_proto_rawDesc = "" +
 	"\x05Table\x124\n" +
 	"\x05rules\x18\x01 \x03(\v2\x1e.quire.internal.retention.RuleR\x05rules\x126\n" +
 	"\x06purges\x18\x02 \x03(\v2\x1e.quire.internal.retention.RuleR\x06purges\x12+\n" +
-	"\x12last_purge_time_ms\x18\x03 \x01(\x04R\x0flastPurgeTimeMs\"\xb2\x01\n" +
+	"\x12last_purge_time_ms\x18\x03 \x01(\x04R\x0flastPurgeTimeMs\"\x87\x02\n" +
 	"\x04Rule\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x1f\n" +
 	"\vduration_ms\x18\x02 \x01(\x04R\n" +
 	"durationMs\x12%\n" +
 	"\x0eoldest_version\x18\x03 \x01(\x04R\roldestVersion\x12$\n" +
 	"\x0eoldest_time_ms\x18\x04 \x01(\x04R\foldestTimeMs\x12$\n" +
-	"\x0echange_time_ms\x18\x05 \x01(\x04R\fchangeTimeMs\"\x82\x02\n" +
+	"\x0eupdate_time_ms\x18\x05 \x01(\x04R\fupdateTimeMs\x12S\n" +
+	"\x10former_durations\x18\x06 \x03(\v2(.quire.internal.retention.FormerDurationR\x0fformerDurations\"Q\n" +
+	"\x0eFormerDuration\x12\x1f\n" +
+	"\vduration_ms\x18\x01 \x01(\x04R\n" +
+	"durationMs\x12\x1e\n" +
+	"\vend_time_ms\x18\x02 \x01(\x04R\tendTimeMs\"\x82\x02\n" +
 	"\x05Event\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x17\n" +
@@ -596,26 +662,28 @@ func file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP() []by
 	return file_internal_data_retention_retentionpb_retention_proto_rawDescData
 }
 
-var file_internal_data_retention_retentionpb_retention_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_data_retention_retentionpb_retention_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_data_retention_retentionpb_retention_proto_goTypes = []any{
 	(*Table)(nil),               // 0: quire.internal.retention.Table
 	(*Rule)(nil),                // 1: quire.internal.retention.Rule
-	(*Event)(nil),               // 2: quire.internal.retention.Event
-	(*Query)(nil),               // 3: quire.internal.retention.Query
-	(*Result)(nil),              // 4: quire.internal.retention.Result
-	(*RulesRequest)(nil),        // 5: quire.internal.retention.RulesRequest
-	(*topologypb.KeyRange)(nil), // 6: quire.internal.topology.KeyRange
+	(*FormerDuration)(nil),      // 2: quire.internal.retention.FormerDuration
+	(*Event)(nil),               // 3: quire.internal.retention.Event
+	(*Query)(nil),               // 4: quire.internal.retention.Query
+	(*Result)(nil),              // 5: quire.internal.retention.Result
+	(*RulesRequest)(nil),        // 6: quire.internal.retention.RulesRequest
+	(*topologypb.KeyRange)(nil), // 7: quire.internal.topology.KeyRange
 }
 var file_internal_data_retention_retentionpb_retention_proto_depIdxs = []int32{
 	1, // 0: quire.internal.retention.Table.rules:type_name -> quire.internal.retention.Rule
 	1, // 1: quire.internal.retention.Table.purges:type_name -> quire.internal.retention.Rule
-	6, // 2: quire.internal.retention.Query.range:type_name -> quire.internal.topology.KeyRange
-	2, // 3: quire.internal.retention.Result.events:type_name -> quire.internal.retention.Event
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	2, // 2: quire.internal.retention.Rule.former_durations:type_name -> quire.internal.retention.FormerDuration
+	7, // 3: quire.internal.retention.Query.range:type_name -> quire.internal.topology.KeyRange
+	3, // 4: quire.internal.retention.Result.events:type_name -> quire.internal.retention.Event
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_data_retention_retentionpb_retention_proto_init() }
@@ -623,7 +691,7 @@ func file_internal_data_retention_retentionpb_retention_proto_init() {
 	if File_internal_data_retention_retentionpb_retention_proto != nil {
 		return
 	}
-	file_internal_data_retention_retentionpb_retention_proto_msgTypes[3].OneofWrappers = []any{
+	file_internal_data_retention_retentionpb_retention_proto_msgTypes[4].OneofWrappers = []any{
 		(*Query_EventLimit)(nil),
 		(*Query_ChangesAfter)(nil),
 		(*Query_ResolveTimeMs)(nil),
@@ -634,7 +702,7 @@ func file_internal_data_retention_retentionpb_retention_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_data_retention_retentionpb_retention_proto_rawDesc), len(file_internal_data_retention_retentionpb_retention_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
