@@ -27,6 +27,10 @@ The client refreshes its lineage about every 30 s, now also with `DisableDiscove
 
 At its first contact with the grown cluster, the node stops and changes no file but `diverged`. Without that file and cut off again, it serves its commits for a backup.
 
+With its clients refused, the node usually has no such commit, and stopping it only cost a replica and an operator's step. So a single node whose version and map have not changed since the fork,
+but for restart marks, moves its files to `dropped-history-*` and joins as a new member. A commit that races with that decision is in that directory too.
+
 ## Evidence
 
-`TestClientOfAGrownClusterRefusesAnImageOfItsFirstNode` covers the refusal and that step, and `TestMayServeLineage` the rule. On real processes, the check no longer finds a stale read or a reused version.
+`TestClientOfAGrownClusterRefusesAnImageOfItsFirstNode` covers the refusal and that step, `TestImageFromBeforeGrowthRejoinsIfItHasNotCommitted` the join, and `TestMayServeLineage` the rule.
+On real processes, the unchanged check passes.

@@ -44,6 +44,9 @@ const (
 // runMember starts the components, and then follows the node's entry in the map until ctx ends.
 func (n *Node) runMember(ctx context.Context) error {
 	identity, err := n.member.WaitForIdentity(ctx)
+	if identity.GetRejoinAddress() != "" {
+		return n.abandonHistory()
+	}
 	if identity.GetRewind() != nil {
 		identity, err = n.rewindStorage(ctx, identity)
 	}

@@ -1,13 +1,17 @@
 package node
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/cluster/membership"
 	"github.com/palisade-docs/quire/internal/data/blob"
 	"github.com/palisade-docs/quire/internal/storage/durable"
 )
@@ -22,9 +26,9 @@ const (
 	droppedHistoryPollInterval = 5 * time.Second
 )
 
-// preserveHistory returns the path of a data directory with the node's state before its pending rewind, except for
-// the shard replica, which the caller moves there. A repetition after a crash keeps the first result.
-func (n *Node) preserveHistory() (string, error) {
+// preserveHistory returns the path of a new data directory with the node's identity, its blobs and the subdirectories
+// removedNames, which the caller then removes without opening them. A repetition after a crash keeps the first result.
+func (n *Node) preserveHistory(removedNames ...string) (string, error) {
 	fileSystem, name := n.config.FS, droppedHistoryPrefix+n.member.GetHistoryName()
 	path, partialPath := n.getPath(name), n.getPath(partialHistoryDirectory)
 	if n.hasPath(name) {
@@ -36,9 +40,10 @@ func (n *Node) preserveHistory() (string, error) {
 	if err := durable.MakeDirectory(fileSystem, partialPath); err != nil {
 		return "", err
 	}
-	for _, entry := range []string{keyMarkerFileName, voterDirectory, blobDirectory} {
-		// The rewind removes the voter's files without opening them.
-		isImmutable := func(path string) bool { return entry == voterDirectory || blob.IsPackFile(fileSystem, path) }
+	for _, entry := range slices.Compact(slices.Sorted(slices.Values(append([]string{keyMarkerFileName, blobDirectory}, removedNames...)))) {
+		isImmutable := func(path string) bool {
+			return slices.Contains(removedNames, entry) || blob.IsPackFile(fileSystem, path)
+		}
 		if err := durable.CloneTree(fileSystem, n.getPath(entry), fileSystem.PathJoin(partialPath, entry), isImmutable); err != nil {
 			return "", err
 		}
@@ -80,4 +85,20 @@ func (n *Node) watchDroppedHistories() func() []string {
 		}
 	})
 	return func() []string { return *latest.Load() }
+}
+
+// abandonHistory moves the node's state to the result of preserveHistory. It returns ErrRestartRequired once the data directory has no identity.
+func (n *Node) abandonHistory() error {
+	fileSystem := n.config.FS
+	path, err := n.preserveHistory(voterDirectory, blobDirectory, shardDirectory)
+	if err != nil {
+		return err
+	}
+	for _, name := range []string{voterDirectory, blobDirectory, shardDirectory, indexDirectory} {
+		err = errors.Join(err, fileSystem.RemoveAll(n.getPath(name)))
+	}
+	if err := errors.Join(err, durable.SyncDirectory(fileSystem, n.config.DataDirectory)); err != nil {
+		return err
+	}
+	return fmt.Errorf("the files of an old disk image are now in %s; %w", path, cmp.Or(n.member.RemoveIdentity(), membership.ErrRestartRequired))
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/cluster/controller"
 	"github.com/palisade-docs/quire/internal/cluster/environment"
@@ -64,6 +65,23 @@ func (n *Node) getAppliedMap() *topologypb.ClusterMap {
 		return running.machine.GetMap()
 	}
 	return nil
+}
+
+func (n *Node) readProposedMap() (proposed *topologypb.ClusterMap, err error) {
+	if running := n.voter.Load(); running != nil {
+		err = running.log.VisitUnappliedProposals(func(entry []byte) bool {
+			proposed = certifier.DecodeProposedMap(entry)
+			return proposed == nil
+		})
+	}
+	return proposed, err
+}
+
+func (n *Node) getAppliedVersion() keyspace.Version {
+	if running := n.voter.Load(); running != nil {
+		return running.machine.GetVersion()
+	}
+	return 0
 }
 
 func (n *Node) startVoter(env environment.Environment, initialMap *topologypb.ClusterMap) (err error) {

@@ -14,6 +14,7 @@ import (
 	"github.com/palisade-docs/quire/internal/cluster/heartbeat"
 	"github.com/palisade-docs/quire/internal/cluster/membership"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/gateway/tokenregistry"
 	"github.com/palisade-docs/quire/internal/ordering/consensus"
 	"github.com/palisade-docs/quire/internal/ordering/sequencer"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
@@ -78,7 +79,10 @@ func (c *Client) ServeRecoveries(fence *membership.Fence, getAppliedVersion func
 		}
 		return response, err
 	})
-	fence.Start(membership.Observer{GetSeenState: getSeenState, HasHeardLeader: hasHeardLeader, ConfirmLeader: func(ctx context.Context) error {
+	revokeTokens := func(ctx context.Context, accessKeyIDs []string) error {
+		return tokenregistry.RevokeTokens(ctx, c.leader, accessKeyIDs)
+	}
+	fence.Start(membership.Observer{GetSeenState: getSeenState, RevokeTokens: revokeTokens, HasHeardLeader: hasHeardLeader, ConfirmLeader: func(ctx context.Context) error {
 		_, err := c.leader.BeginReadVersion().WaitForVersion(ctx)
 		return err
 	}})

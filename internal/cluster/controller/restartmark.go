@@ -67,6 +67,6 @@ func (c *Controller) markRestart(ctx context.Context) error {
 	}
 	next := current.CloneVT()
 	next.Epoch++
-	topology.AppendRestartMark(next, rand.Uint64(), c.config.Log.GetStatus().Term)
+	topology.AppendRestartMark(next, rand.Uint64(), c.config.Log.GetStatus().Term, c.config.Machine.GetVersion())
 	return c.proposeMap(ctx, current, next)
 }

@@ -96,6 +96,7 @@ func appendVersionGap(input placement.Input, gap *topologypb.VersionGap, foreign
 	gap.End = topology.ChooseGapEnd(max(gap.LastAssigned, foreignVersion), rand.Uint64())
 	next := input.Map.CloneVT()
 	next.Epoch++
+	gap.MapEpoch = next.Epoch
 	next.VersionGaps = append(next.VersionGaps, gap)
 	return next
 }

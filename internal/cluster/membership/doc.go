@@ -11,5 +11,6 @@
 //     if that has a leader, restarts without what was dropped. If its own voters may have committed
 //     after the recovery, it stops until the operator chooses a history.
 //   - Each peer connection shows the caller's lineage. A node refuses a peer with another history, and
-//     stops for good if its own history is the one that descends from old disk images.
+//     stops for good if its own history is the one that descends from old disk images. A single node that has
+//     changed nothing in it joins as a new member instead.
 package membership

@@ -54,6 +54,8 @@ type Observer struct {
 	HasHeardLeader func() bool
 	// ConfirmLeader returns nil if a majority of the voters follows one leader after the call began.
 	ConfirmLeader func(context.Context) error
+	// RevokeTokens returns nil once the leader has revoked the valid ones of accessKeyIDs.
+	RevokeTokens func(ctx context.Context, accessKeyIDs []string) error
 }
 
 // Fence separates the nodes that have adopted different sets of forced recoveries. It makes the set part
@@ -95,6 +97,7 @@ func (f *Fence) Start(observer Observer) {
 	f.observer = observer
 	exchangeMethod.Handle(f.env.Server, f.answerExchange)
 	decideMethod.Handle(f.env.Server, f.decideRecovery)
+	revokeTokensMethod.Handle(f.env.Server, f.revokeTokens)
 	f.tasks.StartPeriodic(recoveryPollInterval, f.saveTermEnds)
 	f.tasks.StartPeriodic(recoveryPollInterval, f.pollFencedPeer)
 	f.tasks.StartPeriodic(recoveryPollInterval, func(context.Context) { f.applyChoiceFiles() })
@@ -152,7 +155,12 @@ func (f *Fence) pollRandomMember(ctx context.Context) {
 }
 
 func (f *Fence) exchangeRecoveries(ctx context.Context, target transport.Target, offer *membershippb.Recoveries) (*membershippb.Recoveries, error) {
-	return exchangeMethod.Call(ctx, f.member.config.Pool.GetPeer(target), offer)
+	answer, err := exchangeMethod.Call(ctx, f.member.config.Pool.GetPeer(target), offer)
+	if err != nil {
+		return nil, err
+	}
+	// Only a confirmed answer has a map.
+	return answer, f.shareTokenRevocations(ctx, target, answer.Map)
 }
 
 func (f *Fence) answerExchange(ctx context.Context, offer *membershippb.Recoveries) (*membershippb.Recoveries, error) {

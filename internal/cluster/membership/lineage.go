@@ -116,6 +116,9 @@ func (m *Member) CheckLeaderMap(readCurrent func() (*topologypb.ClusterMap, erro
 
 // stopDivergedNode also prevents later starts, since the node's data may contradict the versions of the cluster.
 func (m *Member) stopDivergedNode(peer *membershippb.Lineage) error {
+	if m.getIdentity().RejoinAddress != "" || isIdleFork(m.config.GetAppliedMap(), peer.Map, m.config.GetAppliedVersion()) {
+		return m.requestRejoin(peer)
+	}
 	path := m.config.FS.PathJoin(m.config.Directory, divergedFileName)
 	err := errcode.New(errcode.Unavailable, "node %s has diverged from its cluster: it followed a leader that was elected on an old disk image, and node %s has "+
 		"another history with map epoch %d; empty %s to join as a new member once `quire cluster status` there reports no unavailable data, "+

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/base/release"
 	"github.com/palisade-docs/quire/internal/cluster/membership/membershippb"
@@ -50,6 +51,10 @@ type Config struct {
 	Logger *slog.Logger
 	// GetAppliedMap returns the map that the node's voter has applied, or nil.
 	GetAppliedMap func() *topologypb.ClusterMap
+	// ReadProposedMap returns the last map in that voter's log if it is unapplied, and otherwise nil. It may lack members and placements.
+	ReadProposedMap func() (*topologypb.ClusterMap, error)
+	// GetAppliedVersion returns the newest version of that voter, or 0.
+	GetAppliedVersion func() keyspace.Version
 	// OnFatal reports a failure after which the node must stop.
 	OnFatal func(error)
 }
@@ -181,9 +186,15 @@ func (m *Member) adoptIdentity(offer *membershippb.Identity) error {
 func (m *Member) WaitForIdentity(ctx context.Context) (*membershippb.Identity, error) {
 	tasks := lifetime.NewGroup()
 	defer tasks.Stop()
-	if m.IsFirstStart && len(m.config.Seeds) > 0 {
-		requester := admissionRequester{member: m, seeds: m.config.Seeds}
-		tasks.StartPeriodic(joinInterval, func(ctx context.Context) { requester.askNextSeed(ctx, m.adoptIdentity) })
+	if m.IsFirstStart {
+		seeds, err := m.listJoinSeeds()
+		if err != nil {
+			return nil, err
+		}
+		if len(seeds) > 0 {
+			requester := admissionRequester{member: m, seeds: seeds}
+			tasks.StartPeriodic(joinInterval, func(ctx context.Context) { requester.askNextSeed(ctx, m.adoptIdentity) })
+		}
 	}
 	select {
 	case <-m.adopted:
@@ -218,7 +229,7 @@ func (m *Member) updateIdentity(change func(*membershippb.Identity)) error {
 		NodeId: previous.NodeId, InitialMap: previous.InitialMap, Map: previous.Map, MapPosition: previous.MapPosition, Recoveries: previous.Recoveries, Rewind: previous.Rewind,
 		ForcedRecoveryIds: previous.ForcedRecoveryIds, RevokedRecoveryIds: previous.RevokedRecoveryIds, DiscardedRecoveryIds: previous.DiscardedRecoveryIds,
 		TermEnds: previous.TermEnds, DroppedHolderAddresses: previous.DroppedHolderAddresses, SeedAddresses: previous.SeedAddresses, UnusedSeeds: previous.UnusedSeeds,
-		HasRaftLog: previous.HasRaftLog,
+		HasRaftLog: previous.HasRaftLog, RejoinAddress: previous.RejoinAddress,
 	}
 	change(next)
 	if err := m.persistIdentity(next); err != nil {

@@ -179,7 +179,7 @@ func (p *planner) assessNodes(a *Assessment) {
 			problems = append(problems, name+" "+problem)
 		}
 		for _, path := range m.Report.GetDroppedHistoryPaths() {
-			notices = append(notices, fmt.Sprintf("%s keeps the commits that `quire cluster recover` dropped in the data directory %s; back them up if they are needed, and then delete it", name, path))
+			notices = append(notices, fmt.Sprintf("%s keeps a history that it gave up in the data directory %s; back up its commits if they are needed, and then delete it", name, path))
 		}
 		if evidence := m.SlowEvidence; m.IsUp && evidence != nil {
 			notices = append(notices, fmt.Sprintf("%s is slow, so traffic avoids it: %s; %s, or run `quire cluster drain %d`", name, evidence.DescribeReason(), evidence.DescribeNextStep(), m.Id))

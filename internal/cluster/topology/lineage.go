@@ -10,10 +10,10 @@ import (
 // maxRestartMarkCount bounds ClusterMap.RestartMarks. A fork before the oldest mark is not detected.
 const maxRestartMarkCount = 64
 
-// AppendRestartMark records in next, which is not yet committed, a restart that the leader of term ended.
-func AppendRestartMark(next *topologypb.ClusterMap, id, term uint64) {
+// AppendRestartMark records in next, which is not yet committed, a restart that the leader of term ended at version.
+func AppendRestartMark(next *topologypb.ClusterMap, id, term, version uint64) {
 	marks := next.RestartMarks[max(0, len(next.RestartMarks)+1-maxRestartMarkCount):]
-	next.RestartMarks = append(slices.Clone(marks), &topologypb.RestartMark{Id: id, Epoch: next.Epoch, Term: term})
+	next.RestartMarks = append(slices.Clone(marks), &topologypb.RestartMark{Id: id, Epoch: next.Epoch, Term: term, Version: version})
 }
 
 // GetLineage returns a map with only the fields of clusterMap that identify its history.

@@ -11,7 +11,7 @@ import (
 func advanceMap(current *topologypb.ClusterMap, isRestart bool, random *rand.Rand) *topologypb.ClusterMap {
 	next := current.CloneVT()
 	if next.Epoch++; isRestart {
-		topology.AppendRestartMark(next, random.Uint64(), next.Epoch)
+		topology.AppendRestartMark(next, random.Uint64(), next.Epoch, 1)
 	} else {
 		next.NextNodeId++
 	}

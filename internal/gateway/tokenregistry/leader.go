@@ -36,7 +36,7 @@ type Leader struct {
 func (l Leader) Serve(server *transport.Server) {
 	fetchMethod.Handle(server, l.fetchTokens)
 	addMethod.Handle(server, l.addToken)
-	removeMethod.Handle(server, l.removeToken)
+	removeMethod.Handle(server, l.removeTokens)
 	adoptKeyMethod.Handle(server, l.adoptKey)
 	markOwnerMethod.Handle(server, l.markOwner)
 	listOwnersMethod.Handle(server, l.listOwners)
@@ -66,7 +66,7 @@ func (l Leader) addToken(ctx context.Context, addition *tokenregistrypb.AddReque
 			if existing.RequestId != token.RequestId {
 				continue
 			}
-			token.AccessKeyId, token.HasNoChosenIds = existing.AccessKeyId, existing.HasNoChosenIds
+			token.AccessKeyId, token.HasNoChosenIds, token.CreationEpoch = existing.AccessKeyId, existing.HasNoChosenIds, existing.CreationEpoch
 			if !proto.Equal(token, existing) || !strings.HasPrefix(existing.AccessKeyId, replacedName) {
 				return nil, errcode.New(errcode.AlreadyExists, "request_id %q created token %s with other parameters", token.RequestId, existing.AccessKeyId)
 			}
@@ -81,7 +81,7 @@ func (l Leader) addToken(ctx context.Context, addition *tokenregistrypb.AddReque
 		if err := checkSuccession(next, request, addition.IsSeparate); err != nil {
 			return nil, err
 		}
-		token.HasNoChosenIds = true
+		token.HasNoChosenIds, token.CreationEpoch = true, next.Epoch
 		if token.AccessKeyId = auth.GenerateAccessKeyID(); replacedName != "" {
 			token.AccessKeyId = auth.GenerateReplacementID(request.AccessKeyId)
 		}
@@ -89,22 +89,6 @@ func (l Leader) addToken(ctx context.Context, addition *tokenregistrypb.AddReque
 		return next, nil
 	})
 	return token, err
-}
-
-func (l Leader) removeToken(ctx context.Context, request *tokenregistrypb.RemoveRequest) (*tokenregistrypb.RemoveResponse, error) {
-	response := &tokenregistrypb.RemoveResponse{}
-	_, err := l.ChangeMap(ctx, func(current *topologypb.ClusterMap) (*topologypb.ClusterMap, error) {
-		index := findToken(current, request.AccessKeyId)
-		if response.WasPresent = index >= 0; !response.WasPresent {
-			return current, nil
-		}
-		next := current.CloneVT()
-		next.Epoch++
-		addFormerTokens(next, next.AccessTokens[index])
-		next.AccessTokens = slices.Delete(next.AccessTokens, index, index+1)
-		return next, nil
-	})
-	return response, err
 }
 
 // findToken returns the index of a valid token, or -1.

@@ -97,7 +97,7 @@ func (r *Registry) RevokeToken(ctx context.Context, request *quirev1.RevokeToken
 	}
 	hasUnknownEffect := false
 	response, err := sequencer.CallLeader(ctx, r.leader, true, func(ctx context.Context, peer *transport.Peer) (*tokenregistrypb.RemoveResponse, error) {
-		response, err := removeMethod.Call(ctx, peer, &tokenregistrypb.RemoveRequest{AccessKeyId: request.AccessKeyId})
+		response, err := removeMethod.Call(ctx, peer, &tokenregistrypb.RemoveRequest{AccessKeyIds: []string{request.AccessKeyId}})
 		hasUnknownEffect = hasUnknownEffect || errors.Is(err, transport.ErrNoReply) || errcode.Has(err, errcode.OutcomeUnknown)
 		return response, err
 	})

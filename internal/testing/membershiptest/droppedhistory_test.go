@@ -83,6 +83,15 @@ func TestRewoundNodesKeepTheDroppedHistoryRunnable(t *testing.T) {
 	})
 }
 
+// newGrowthOptions describes one node, which starts without seeds while isReverted is true.
+func newGrowthOptions(isReverted *bool) testcluster.Options {
+	return testcluster.Options{NodeCount: 1, ConfigureNode: func(index int, config *node.Config) {
+		if index == 0 && *isReverted {
+			config.Seeds = nil
+		}
+	}}
+}
+
 // The first node starts on its image from before the growth, without seeds and cut off, which it cannot tell from a restart.
 func TestClientOfAGrownClusterRefusesAnImageOfItsFirstNode(t *testing.T) {
 	t.Parallel()
@@ -94,12 +103,7 @@ func TestClientOfAGrownClusterRefusesAnImageOfItsFirstNode(t *testing.T) {
 // With isRestarted, restarts raise the map epoch of the image above that of the grown cluster.
 func runImageFromBeforeGrowth(t *testing.T, isRestarted bool) {
 	isReverted := false
-	configureNode := func(index int, config *node.Config) {
-		if isReverted && index == 0 {
-			config.Seeds = nil
-		}
-	}
-	runCluster(t, testcluster.Options{NodeCount: 1, ConfigureNode: configureNode}, func(t *testing.T, f *fixture) {
+	runCluster(t, newGrowthOptions(&isReverted), func(t *testing.T, f *fixture) {
 		clients, image := map[string]*quire.Client{"connected before the growth": f.Connect(0)}, f.CopyDisk(0)
 		f.AddNode()
 		f.AddNode()
@@ -138,5 +142,83 @@ func runImageFromBeforeGrowth(t *testing.T, isRestarted bool) {
 		f.CutPower(1, 2)
 		f.Restart(0)
 		f.requireObjects()
+	})
+}
+
+func TestImageFromBeforeGrowthRejoinsIfItHasNotCommitted(t *testing.T) {
+	isReverted := false
+	runCluster(t, newGrowthOptions(&isReverted), func(t *testing.T, f *fixture) {
+		f.waitUntilSettled(1)
+		image := f.CopyDisk(0)
+		f.AddNode()
+		f.AddNode()
+		f.waitUntilSettled(3)
+		f.putObjects(3)
+		f.Partition([]int{0}, []int{1, 2})
+		isReverted = true
+		f.ReplaceDisk(0, image)
+		f.Restart(0)
+		time.Sleep(10 * time.Second)
+		if nodeCount := len(f.getStatusThrough(0).Nodes); nodeCount != 1 {
+			t.Fatalf("the image leads a cluster of %d nodes, expected 1", nodeCount)
+		}
+		f.Heal()
+		time.Sleep(10 * time.Second)
+		f.waitUntilSettled(3)
+		if f.findDroppedHistory(0) == "" {
+			t.Error("no notice names the directory with the files of the image")
+		}
+		f.Stop(1)
+		f.requireObjects()
+	})
+}
+
+func TestTokenRevocationSurvivesARecoveryThatDropsIt(t *testing.T) {
+	t.Parallel()
+	for _, crashDelay := range []time.Duration{0, 3 * time.Second} {
+		t.Run(fmt.Sprint(crashDelay), func(t *testing.T) { runRecoveryAfterRevocation(t, crashDelay) })
+	}
+}
+
+// Without crashDelay, the follower has the revocation only in its log.
+func runRecoveryAfterRevocation(t *testing.T, crashDelay time.Duration) {
+	runCluster(t, testcluster.Options{NodeCount: 3}, func(t *testing.T, f *fixture) {
+		indexes := f.listLeaderFirst()
+		leader, follower, lagging := indexes[0], indexes[1], indexes[2]
+		createToken := func(replacedID string) quire.Token {
+			token, err := f.Connect(lagging).CreateToken(t.Context(), quire.TokenOptions{Replaces: replacedID})
+			f.requireNoError(err)
+			return token
+		}
+		revoked := createToken("")
+		successor := createToken(revoked.AccessKeyID)
+		time.Sleep(3 * time.Second)
+		f.CutPower(lagging)
+		time.Sleep(3 * time.Second)
+		image := f.CopyDisk(leader)
+		f.requireNoError(f.Connect(leader).RevokeToken(t.Context(), revoked.AccessKeyID))
+		time.Sleep(crashDelay)
+		f.CutPower(indexes...)
+		f.ReplaceDisk(leader, image)
+		f.restartNodes(leader, lagging)
+		f.forceRecovery(lagging)
+		f.requireCommit(f.Connect(lagging))
+		later := createToken(revoked.AccessKeyID)
+		f.Restart(follower)
+		f.waitUntilSettled(3)
+		time.Sleep(time.Second)
+		for index := range f.GetNodeCount() {
+			for secret, expected := range map[string]error{revoked.Secret: quire.ErrUnauthenticated, successor.Secret: nil, later.Secret: nil} {
+				config := f.GetClientConfig(index)
+				config.Token = secret
+				client, err := quire.Connect(t.Context(), config)
+				if err == nil {
+					client.Close()
+				}
+				if !errors.Is(err, expected) {
+					t.Errorf("Connect to node %d with a token returned %v, expected %v", index, err, expected)
+				}
+			}
+		}
 	})
 }

@@ -35,7 +35,9 @@ func TestSurvivingCopyIsRepairedAfterForcedRemovals(t *testing.T) {
 					if !isReplaced {
 						f.getNodeStatus(f.AddNode())
 					}
-					f.retryUntilSuccess(func() error { return admin.RemoveNode(t.Context(), id, quire.RemoveOptions{Force: true, AcceptDataLoss: true}) })
+					f.retryUntilSuccess(func() error {
+						return admin.RemoveNode(t.Context(), id, quire.RemoveOptions{Force: true, AcceptDataLoss: true})
+					})
 				}
 				f.WaitUntilHealthy(recoveryTimeout)
 				f.CutPower(3)
@@ -128,7 +130,9 @@ func runWithLostUploads(t *testing.T, isReplaced bool) {
 		} else {
 			for _, id := range ids {
 				f.getNodeStatus(f.AddNode())
-				f.retryUntilSuccess(func() error { return client.RemoveNode(t.Context(), id, quire.RemoveOptions{Force: true, AcceptDataLoss: true}) })
+				f.retryUntilSuccess(func() error {
+					return client.RemoveNode(t.Context(), id, quire.RemoveOptions{Force: true, AcceptDataLoss: true})
+				})
 			}
 			f.WaitUntilHealthy(recoveryTimeout)
 		}

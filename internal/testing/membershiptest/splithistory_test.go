@@ -118,7 +118,9 @@ func TestRemovedNodesDoNotImposeTheirRecovery(t *testing.T) {
 		f.requireCommit(client)
 		for _, index := range recovered {
 			id := f.getNodeStatus(index).ID
-			f.retryUntilSuccess(func() error { return client.RemoveNode(f.t.Context(), id, quire.RemoveOptions{Force: true, AcceptDataLoss: true}) })
+			f.retryUntilSuccess(func() error {
+				return client.RemoveNode(f.t.Context(), id, quire.RemoveOptions{Force: true, AcceptDataLoss: true})
+			})
 		}
 		f.requireCommit(client)
 		f.restartNodes(recovered...)

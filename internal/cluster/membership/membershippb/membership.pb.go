@@ -50,7 +50,9 @@ type Identity struct {
 	// The seeds that were neither present nor former members in a leader's map. They stay listed after a join.
 	UnusedSeeds []string `protobuf:"bytes,20,rep,name=unused_seeds,json=unusedSeeds,proto3" json:"unused_seeds,omitempty"`
 	// The node has created a Raft log, so a missing one is damage.
-	HasRaftLog    bool `protobuf:"varint,21,opt,name=has_raft_log,json=hasRaftLog,proto3" json:"has_raft_log,omitempty"`
+	HasRaftLog bool `protobuf:"varint,21,opt,name=has_raft_log,json=hasRaftLog,proto3" json:"has_raft_log,omitempty"`
+	// If set, the next start moves the node's files aside, and it then joins through this address as a new member.
+	RejoinAddress string `protobuf:"bytes,30,opt,name=rejoin_address,json=rejoinAddress,proto3" json:"rejoin_address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -181,6 +183,13 @@ func (x *Identity) GetHasRaftLog() bool {
 		return x.HasRaftLog
 	}
 	return false
+}
+
+func (x *Identity) GetRejoinAddress() string {
+	if x != nil {
+		return x.RejoinAddress
+	}
+	return ""
 }
 
 // Rewind lets a node that has seen dropped entries continue with the state that a forced recovery retained.
@@ -697,6 +706,50 @@ func (x *DecideRequest) GetIsRevoked() bool {
 	return false
 }
 
+type RevokeTokensRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	AccessKeyIds  []string               `protobuf:"bytes,1,rep,name=access_key_ids,json=accessKeyIds,proto3" json:"access_key_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokeTokensRequest) Reset() {
+	*x = RevokeTokensRequest{}
+	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokeTokensRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokeTokensRequest) ProtoMessage() {}
+
+func (x *RevokeTokensRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokeTokensRequest.ProtoReflect.Descriptor instead.
+func (*RevokeTokensRequest) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_membership_membershippb_membership_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *RevokeTokensRequest) GetAccessKeyIds() []string {
+	if x != nil {
+		return x.AccessKeyIds
+	}
+	return nil
+}
+
 type Empty struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -705,7 +758,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[9]
+	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -717,7 +770,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[9]
+	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -730,14 +783,14 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_membership_membershippb_membership_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_membership_membershippb_membership_proto_rawDescGZIP(), []int{10}
 }
 
 var File_internal_cluster_membership_membershippb_membership_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_membership_membershippb_membership_proto_rawDesc = "" +
 	"\n" +
-	"9internal/cluster/membership/membershippb/membership.proto\x12\x19quire.internal.membership\x1a3internal/cluster/topology/topologypb/topology.proto\"\xe3\x06\n" +
+	"9internal/cluster/membership/membershippb/membership.proto\x12\x19quire.internal.membership\x1a3internal/cluster/topology/topologypb/topology.proto\"\x8a\a\n" +
 	"\bIdentity\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12D\n" +
 	"\vinitial_map\x18\x02 \x01(\v2#.quire.internal.topology.ClusterMapR\n" +
@@ -757,7 +810,8 @@ const file_internal_cluster_membership_membershippb_membership_proto_rawDesc = "
 	"\x0eseed_addresses\x18\f \x03(\v26.quire.internal.membership.Identity.SeedAddressesEntryR\rseedAddresses\x12!\n" +
 	"\funused_seeds\x18\x14 \x03(\tR\vunusedSeeds\x12 \n" +
 	"\fhas_raft_log\x18\x15 \x01(\bR\n" +
-	"hasRaftLog\x1a@\n" +
+	"hasRaftLog\x12%\n" +
+	"\x0erejoin_address\x18\x1e \x01(\tR\rrejoinAddress\x1a@\n" +
 	"\x12SeedAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x86\x01\n" +
@@ -801,7 +855,9 @@ const file_internal_cluster_membership_membershippb_membership_proto_rawDesc = "
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12?\n" +
 	"\brecovery\x18\x02 \x01(\v2#.quire.internal.membership.RecoveryR\brecovery\x12\x1d\n" +
 	"\n" +
-	"is_revoked\x18\x03 \x01(\bR\tisRevoked\"\a\n" +
+	"is_revoked\x18\x03 \x01(\bR\tisRevoked\";\n" +
+	"\x13RevokeTokensRequest\x12$\n" +
+	"\x0eaccess_key_ids\x18\x01 \x03(\tR\faccessKeyIds\"\a\n" +
 	"\x05EmptyBIZGgithub.com/palisade-docs/quire/internal/cluster/membership/membershippbb\x06proto3"
 
 var (
@@ -816,7 +872,7 @@ func file_internal_cluster_membership_membershippb_membership_proto_rawDescGZIP(
 	return file_internal_cluster_membership_membershippb_membership_proto_rawDescData
 }
 
-var file_internal_cluster_membership_membershippb_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_cluster_membership_membershippb_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_cluster_membership_membershippb_membership_proto_goTypes = []any{
 	(*Identity)(nil),                  // 0: quire.internal.membership.Identity
 	(*Rewind)(nil),                    // 1: quire.internal.membership.Rewind
@@ -827,31 +883,32 @@ var file_internal_cluster_membership_membershippb_membership_proto_goTypes = []a
 	(*JoinRequest)(nil),               // 6: quire.internal.membership.JoinRequest
 	(*Recoveries)(nil),                // 7: quire.internal.membership.Recoveries
 	(*DecideRequest)(nil),             // 8: quire.internal.membership.DecideRequest
-	(*Empty)(nil),                     // 9: quire.internal.membership.Empty
-	nil,                               // 10: quire.internal.membership.Identity.SeedAddressesEntry
-	(*topologypb.ClusterMap)(nil),     // 11: quire.internal.topology.ClusterMap
-	(*topologypb.CommitPosition)(nil), // 12: quire.internal.topology.CommitPosition
-	(*topologypb.TermEnd)(nil),        // 13: quire.internal.topology.TermEnd
-	(*topologypb.Node)(nil),           // 14: quire.internal.topology.Node
+	(*RevokeTokensRequest)(nil),       // 9: quire.internal.membership.RevokeTokensRequest
+	(*Empty)(nil),                     // 10: quire.internal.membership.Empty
+	nil,                               // 11: quire.internal.membership.Identity.SeedAddressesEntry
+	(*topologypb.ClusterMap)(nil),     // 12: quire.internal.topology.ClusterMap
+	(*topologypb.CommitPosition)(nil), // 13: quire.internal.topology.CommitPosition
+	(*topologypb.TermEnd)(nil),        // 14: quire.internal.topology.TermEnd
+	(*topologypb.Node)(nil),           // 15: quire.internal.topology.Node
 }
 var file_internal_cluster_membership_membershippb_membership_proto_depIdxs = []int32{
-	11, // 0: quire.internal.membership.Identity.initial_map:type_name -> quire.internal.topology.ClusterMap
-	11, // 1: quire.internal.membership.Identity.map:type_name -> quire.internal.topology.ClusterMap
+	12, // 0: quire.internal.membership.Identity.initial_map:type_name -> quire.internal.topology.ClusterMap
+	12, // 1: quire.internal.membership.Identity.map:type_name -> quire.internal.topology.ClusterMap
 	2,  // 2: quire.internal.membership.Identity.recoveries:type_name -> quire.internal.membership.Recovery
-	12, // 3: quire.internal.membership.Identity.map_position:type_name -> quire.internal.topology.CommitPosition
+	13, // 3: quire.internal.membership.Identity.map_position:type_name -> quire.internal.topology.CommitPosition
 	1,  // 4: quire.internal.membership.Identity.rewind:type_name -> quire.internal.membership.Rewind
-	13, // 5: quire.internal.membership.Identity.term_ends:type_name -> quire.internal.topology.TermEnd
-	10, // 6: quire.internal.membership.Identity.seed_addresses:type_name -> quire.internal.membership.Identity.SeedAddressesEntry
+	14, // 5: quire.internal.membership.Identity.term_ends:type_name -> quire.internal.topology.TermEnd
+	11, // 6: quire.internal.membership.Identity.seed_addresses:type_name -> quire.internal.membership.Identity.SeedAddressesEntry
 	7,  // 7: quire.internal.membership.Rewind.answer:type_name -> quire.internal.membership.Recoveries
-	12, // 8: quire.internal.membership.Recovery.retained:type_name -> quire.internal.topology.CommitPosition
-	11, // 9: quire.internal.membership.Lineage.map:type_name -> quire.internal.topology.ClusterMap
+	13, // 8: quire.internal.membership.Recovery.retained:type_name -> quire.internal.topology.CommitPosition
+	12, // 9: quire.internal.membership.Lineage.map:type_name -> quire.internal.topology.ClusterMap
 	3,  // 10: quire.internal.membership.DescribeRequest.lineage:type_name -> quire.internal.membership.Lineage
-	14, // 11: quire.internal.membership.DescribeResponse.node:type_name -> quire.internal.topology.Node
+	15, // 11: quire.internal.membership.DescribeResponse.node:type_name -> quire.internal.topology.Node
 	3,  // 12: quire.internal.membership.DescribeResponse.lineage:type_name -> quire.internal.membership.Lineage
-	14, // 13: quire.internal.membership.JoinRequest.node:type_name -> quire.internal.topology.Node
+	15, // 13: quire.internal.membership.JoinRequest.node:type_name -> quire.internal.topology.Node
 	2,  // 14: quire.internal.membership.Recoveries.recoveries:type_name -> quire.internal.membership.Recovery
-	11, // 15: quire.internal.membership.Recoveries.map:type_name -> quire.internal.topology.ClusterMap
-	12, // 16: quire.internal.membership.Recoveries.map_position:type_name -> quire.internal.topology.CommitPosition
+	12, // 15: quire.internal.membership.Recoveries.map:type_name -> quire.internal.topology.ClusterMap
+	13, // 16: quire.internal.membership.Recoveries.map_position:type_name -> quire.internal.topology.CommitPosition
 	2,  // 17: quire.internal.membership.DecideRequest.recovery:type_name -> quire.internal.membership.Recovery
 	18, // [18:18] is the sub-list for method output_type
 	18, // [18:18] is the sub-list for method input_type
@@ -871,7 +928,7 @@ func file_internal_cluster_membership_membershippb_membership_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_membership_membershippb_membership_proto_rawDesc), len(file_internal_cluster_membership_membershippb_membership_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -391,8 +391,10 @@ type VersionGap struct {
 	HasUnconfirmedCommits bool `protobuf:"varint,9,opt,name=has_unconfirmed_commits,json=hasUnconfirmedCommits,proto3" json:"has_unconfirmed_commits,omitempty"`
 	// The ascending versions of those commits whose bundles are lost, and that no replica has applied. They count as aborted.
 	DiscardedVersions []uint64 `protobuf:"varint,10,rep,packed,name=discarded_versions,json=discardedVersions,proto3" json:"discarded_versions,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The epoch of the first map with the gap. It is 0 for a gap of a release that did not record this.
+	MapEpoch      uint64 `protobuf:"varint,30,opt,name=map_epoch,json=mapEpoch,proto3" json:"map_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VersionGap) Reset() {
@@ -493,6 +495,13 @@ func (x *VersionGap) GetDiscardedVersions() []uint64 {
 		return x.DiscardedVersions
 	}
 	return nil
+}
+
+func (x *VersionGap) GetMapEpoch() uint64 {
+	if x != nil {
+		return x.MapEpoch
+	}
+	return 0
 }
 
 // TermEnd states that the entries which produced the versions through version are a prefix of the log of
@@ -683,7 +692,9 @@ type RestartMark struct {
 	// The epoch of the first map with this mark.
 	Epoch uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The term of the leader that added it.
-	Term          uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	Term uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	// The newest version before the mark. It is 0 for a mark of a release that did not record this.
+	Version       uint64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -735,6 +746,13 @@ func (x *RestartMark) GetEpoch() uint64 {
 func (x *RestartMark) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
+	}
+	return 0
+}
+
+func (x *RestartMark) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
 	}
 	return 0
 }
@@ -888,8 +906,10 @@ type AccessToken struct {
 	IsSeparate bool `protobuf:"varint,11,opt,name=is_separate,json=isSeparate,proto3" json:"is_separate,omitempty"`
 	// Identifies the key that derived the secret. It is 0 for a token of a release that did not record this.
 	KeyFingerprint uint64 `protobuf:"fixed64,12,opt,name=key_fingerprint,json=keyFingerprint,proto3" json:"key_fingerprint,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The epoch of the first map with the token. It is 0 for a token of a release that did not record this.
+	CreationEpoch uint64 `protobuf:"varint,30,opt,name=creation_epoch,json=creationEpoch,proto3" json:"creation_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AccessToken) Reset() {
@@ -974,6 +994,13 @@ func (x *AccessToken) GetIsSeparate() bool {
 func (x *AccessToken) GetKeyFingerprint() uint64 {
 	if x != nil {
 		return x.KeyFingerprint
+	}
+	return 0
+}
+
+func (x *AccessToken) GetCreationEpoch() uint64 {
+	if x != nil {
+		return x.CreationEpoch
 	}
 	return 0
 }
@@ -2937,7 +2964,7 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\x13restore_fence_epoch\x18y \x01(\x04R\x11restoreFenceEpoch\x12(\n" +
 	"\x0fcluster_version\x18\x96\x01 \x01(\rR\x0eclusterVersion\x129\n" +
 	"\x18required_cluster_version\x18\x97\x01 \x01(\rR\x16requiredClusterVersionB\x19\n" +
-	"\x17_stated_fault_tolerance\"\xfc\x02\n" +
+	"\x17_stated_fault_tolerance\"\x99\x03\n" +
 	"\n" +
 	"VersionGap\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1f\n" +
@@ -2952,7 +2979,8 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"nextNodeId\x126\n" +
 	"\x17has_unconfirmed_commits\x18\t \x01(\bR\x15hasUnconfirmedCommits\x12-\n" +
 	"\x12discarded_versions\x18\n" +
-	" \x03(\x04R\x11discardedVersions\"7\n" +
+	" \x03(\x04R\x11discardedVersions\x12\x1b\n" +
+	"\tmap_epoch\x18\x1e \x01(\x04R\bmapEpoch\"7\n" +
 	"\aTermEnd\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"\\\n" +
@@ -2964,11 +2992,12 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12#\n" +
 	"\rstart_version\x18\x03 \x01(\x04R\fstartVersion\x12\x1f\n" +
 	"\vend_version\x18\x04 \x01(\x04R\n" +
-	"endVersion\"G\n" +
+	"endVersion\"a\n" +
 	"\vRestartMark\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"\x82\x01\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x18\n" +
+	"\aversion\x18\x04 \x01(\x04R\aversion\"\x82\x01\n" +
 	"\rClientLineage\x125\n" +
 	"\x03map\x18\x01 \x01(\v2#.quire.internal.topology.ClusterMapR\x03map\x12!\n" +
 	"\fvoter_digest\x18\x02 \x01(\x06R\vvoterDigest\x12\x17\n" +
@@ -2978,7 +3007,7 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\x06shards\x18\x02 \x03(\rR\x06shards\x12\x1f\n" +
 	"\vblob_groups\x18\x03 \x03(\rR\n" +
 	"blobGroups\x12)\n" +
-	"\x10index_partitions\x18\x04 \x03(\rR\x0findexPartitions\"\x97\x02\n" +
+	"\x10index_partitions\x18\x04 \x03(\rR\x0findexPartitions\"\xbe\x02\n" +
 	"\vAccessToken\x12\"\n" +
 	"\raccess_key_id\x18\x01 \x01(\tR\vaccessKeyId\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x16\n" +
@@ -2990,7 +3019,8 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	" \x01(\bR\x0ehasNoChosenIds\x12\x1f\n" +
 	"\vis_separate\x18\v \x01(\bR\n" +
 	"isSeparate\x12'\n" +
-	"\x0fkey_fingerprint\x18\f \x01(\x06R\x0ekeyFingerprint\"\xa7\x03\n" +
+	"\x0fkey_fingerprint\x18\f \x01(\x06R\x0ekeyFingerprint\x12%\n" +
+	"\x0ecreation_epoch\x18\x1e \x01(\x04R\rcreationEpoch\"\xa7\x03\n" +
 	"\bSettings\x12,\n" +
 	"\x12conflict_window_ms\x18\x01 \x01(\x04R\x10conflictWindowMs\x12,\n" +
 	"\x12conflict_key_limit\x18\x02 \x01(\x04R\x10conflictKeyLimit\x12$\n" +

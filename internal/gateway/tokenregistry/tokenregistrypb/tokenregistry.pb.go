@@ -122,7 +122,7 @@ func (x *FetchResponse) GetTokens() []*topologypb.AccessToken {
 
 type RemoveRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	AccessKeyId   string                 `protobuf:"bytes,1,opt,name=access_key_id,json=accessKeyId,proto3" json:"access_key_id,omitempty"`
+	AccessKeyIds  []string               `protobuf:"bytes,1,rep,name=access_key_ids,json=accessKeyIds,proto3" json:"access_key_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -157,11 +157,11 @@ func (*RemoveRequest) Descriptor() ([]byte, []int) {
 	return file_internal_gateway_tokenregistry_tokenregistrypb_tokenregistry_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *RemoveRequest) GetAccessKeyId() string {
+func (x *RemoveRequest) GetAccessKeyIds() []string {
 	if x != nil {
-		return x.AccessKeyId
+		return x.AccessKeyIds
 	}
-	return ""
+	return nil
 }
 
 type RemoveResponse struct {
@@ -316,9 +316,9 @@ const file_internal_gateway_tokenregistry_tokenregistrypb_tokenregistry_proto_ra
 	"knownEpoch\"c\n" +
 	"\rFetchResponse\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12<\n" +
-	"\x06tokens\x18\x02 \x03(\v2$.quire.internal.topology.AccessTokenR\x06tokens\"3\n" +
-	"\rRemoveRequest\x12\"\n" +
-	"\raccess_key_id\x18\x01 \x01(\tR\vaccessKeyId\"1\n" +
+	"\x06tokens\x18\x02 \x03(\v2$.quire.internal.topology.AccessTokenR\x06tokens\"5\n" +
+	"\rRemoveRequest\x12$\n" +
+	"\x0eaccess_key_ids\x18\x01 \x03(\tR\faccessKeyIds\"1\n" +
 	"\x0eRemoveResponse\x12\x1f\n" +
 	"\vwas_present\x18\x01 \x01(\bR\n" +
 	"wasPresent\"I\n" +

@@ -73,7 +73,11 @@ func (m *RemoveRequest) CloneVT() *RemoveRequest {
 		return (*RemoveRequest)(nil)
 	}
 	r := new(RemoveRequest)
-	r.AccessKeyId = m.AccessKeyId
+	if rhs := m.AccessKeyIds; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.AccessKeyIds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -287,12 +291,14 @@ func (m *RemoveRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.AccessKeyId) > 0 {
-		i -= len(m.AccessKeyId)
-		copy(dAtA[i:], m.AccessKeyId)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AccessKeyId)))
-		i--
-		dAtA[i] = 0xa
+	if len(m.AccessKeyIds) > 0 {
+		for iNdEx := len(m.AccessKeyIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.AccessKeyIds[iNdEx])
+			copy(dAtA[i:], m.AccessKeyIds[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AccessKeyIds[iNdEx])))
+			i--
+			dAtA[i] = 0xa
+		}
 	}
 	return len(dAtA) - i, nil
 }
@@ -506,9 +512,11 @@ func (m *RemoveRequest) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	l = len(m.AccessKeyId)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	if len(m.AccessKeyIds) > 0 {
+		for _, s := range m.AccessKeyIds {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -785,7 +793,7 @@ func (m *RemoveRequest) UnmarshalVT(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AccessKeyId", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AccessKeyIds", wireType)
 			}
 			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
@@ -813,7 +821,7 @@ func (m *RemoveRequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.AccessKeyId = string(dAtA[iNdEx:postIndex])
+			m.AccessKeyIds = append(m.AccessKeyIds, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -1329,7 +1337,7 @@ func (m *RemoveRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AccessKeyId", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AccessKeyIds", wireType)
 			}
 			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
@@ -1361,7 +1369,7 @@ func (m *RemoveRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			if intStringLen > 0 {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
-			m.AccessKeyId = stringValue
+			m.AccessKeyIds = append(m.AccessKeyIds, stringValue)
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -1,0 +1,22 @@
+# A forced recovery made a revoked token valid again
+
+Tokens are part of the cluster map, so `cluster recover` from an older image dropped revocations with the commits. A node that had seen one then rewound to the recovered map and forgot it.
+
+## Fix
+
+Every exchange with the leader of another history first passes it the revocations that its map lacks. The node adopts that history, rewinds or stops only after they are committed there, so it need not store them.
+A token counts as revoked if the node's map lacks it, although it was created before that map and before the first version gap that only one history has. Tokens and gaps now record their map epochs for that.
+A token of an earlier release has none, and counts if its principal is among the 1,000 former ones.
+
+| Option | Result |
+|---|---|
+| Revoke all tokens at a recovery | Rejected. Most recoveries drop nothing, and every service would need a new secret |
+| A list of revoked ids in the map | Rejected. Each map change copies it, so it needs a limit, past which tokens revive |
+| Only the list of former principals | Rejected. It would also revoke a replacement that was created after the recovery |
+| Read only the stored and the applied map | Built. It passed in the simulation and failed on real processes: a leader that was killed right after its reply had the revocation only in its log. The node now also reads the last map there |
+
+A revocation that got `outcome_unknown` can therefore take effect when its node returns. Until a node that knows of it starts, a revoked token works, since no reachable disk says otherwise. The command now says so.
+
+## Evidence
+
+`TestTokenRevocationSurvivesARecoveryThatDropsIt` and `TestListRevokedTokens`. In a model-made script with three processes, the token got 200 from each node before the fix, and gets 401.
