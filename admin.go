@@ -156,6 +156,8 @@ type RecoveryPlan struct {
 	RetainedLogIndex uint64 `json:"retained_log_index"`
 	// Obstacle says why a forced recovery is unnecessary or cannot work. It is empty if it can.
 	Obstacle string `json:"obstacle"`
+	// ResumeObstacle is the same for ResumeCluster.
+	ResumeObstacle string `json:"resume_obstacle"`
 	// HasReleaseMismatch reports that Obstacle names a running voter of an incompatible release.
 	HasReleaseMismatch bool `json:"release_mismatch"`
 }
@@ -187,7 +189,7 @@ func (c *Client) PlanRecovery(ctx context.Context) (*RecoveryPlan, error) {
 		c.recoveryGateway.Store(options.Gateway)
 	}
 	plan := &RecoveryPlan{
-		Leader: response.Leader, MissingVoters: append([]uint64{}, response.MissingVoters...),
+		Leader: response.Leader, ResumeObstacle: response.ResumeObstacle, MissingVoters: append([]uint64{}, response.MissingVoters...),
 		RetainedLogIndex: response.RetainedLogIndex, Obstacle: response.Obstacle, HasReleaseMismatch: response.HasReleaseMismatch,
 		SilentEndpoints: append([]string{}, response.SilentEndpoints...),
 	}
@@ -197,6 +199,21 @@ func (c *Client) PlanRecovery(ctx context.Context) (*RecoveryPlan, error) {
 		})
 	}
 	return plan, nil
+}
+
+// ResumeCluster lets the voters elect a leader without plan.MissingVoters. The caller states that no other voter runs
+// on an older copy of its disk. It refuses if a reachable node has seen a commit that those voters lack, and changes
+// nothing if they have a leader. It does not wait for the election. stoppedEndpoints are as in ForceRecovery.
+func (c *Client) ResumeCluster(ctx context.Context, plan *RecoveryPlan, stoppedEndpoints ...string) error {
+	if plan.Leader != 0 {
+		return nil
+	}
+	if plan.ResumeObstacle != "" {
+		return newError(CodeInvalidArgument, "cannot resume: %s", plan.ResumeObstacle)
+	}
+	options := &routing.Options{Gateway: c.recoveryGateway.Load(), HedgeDelay: routing.BulkHedgeDelay}
+	_, err := sendRequest(ctx, c, options, api.ResumeCluster.Call, &quirev1.ResumeClusterRequest{LostVoters: plan.MissingVoters, StoppedEndpoints: stoppedEndpoints})
+	return err
 }
 
 // ForceRecovery makes the restarted voters continue without plan.MissingVoters. It loses acknowledged

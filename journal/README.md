@@ -34,6 +34,7 @@ Figures here are history, taken at the commit that added them. The current ones 
 - [Extensible fields, and the time and principal of a commit](extensible-formats.md)
 - [Consensus: threads, log and snapshots](consensus.md)
 - [Voter recovery](voter-recovery.md)
+- [Recovery without lost voters](lost-voters.md)
 - [A voter that stayed behind](voter-catch-up.md)
 - [Disk images from before a membership change](old-configurations.md)
 - [Suspends and machine snapshots](suspend.md)

@@ -165,6 +165,7 @@ func (n *Node) startComponents(env environment.Environment, fence *membership.Fe
 
 	controllerClient := controller.NewClient(env, leader)
 	controllerClient.ServeRecoveries(fence, replica.GetAppliedVersion, heartbeats.HasHeardLeader, n.discovery.ListSilentSeeds)
+	n.witnesses.SetClient(controllerClient)
 	n.deferClose(fence.Close)
 	n.member.ServeJoins(controllerClient.AdmitNode)
 	isBusy := n.config.IsBusy

@@ -17,6 +17,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/heapsize"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/base/release"
+	"github.com/palisade-docs/quire/internal/cluster/controller"
 	"github.com/palisade-docs/quire/internal/cluster/membership"
 	"github.com/palisade-docs/quire/internal/cluster/statistics"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
@@ -47,7 +48,8 @@ type Node struct {
 	// discovery is nil until the node has an identity.
 	discovery *membership.Discovery
 	// voter is nil until the node has that role.
-	voter atomic.Pointer[voter]
+	voter     atomic.Pointer[voter]
+	witnesses controller.Witnesses
 	// holder is nil until the storage is open.
 	holder atomic.Pointer[blob.Holder]
 	// view is nil until the node sends heartbeats, and isStopping is NodeReport.IsStopping.

@@ -106,7 +106,7 @@ func (n *Node) startVoter(env environment.Environment, initialMap *topologypb.Cl
 	log, err := consensus.Open(consensus.Config{
 		Environment: env, Directory: n.getPath(voterDirectory, "log"), Machine: machine,
 		InitialVoters: topology.NewMap(initialMap).GetVoterIDs(), IsFirstStart: n.member.IsFirstStart && !n.hasStoppedVoter,
-		DescribeMapWait: n.discovery.DescribeWait, Patches: n.logPatches, IsLogExpected: n.member.HasRaftLog(),
+		Witnesses: &n.witnesses, DescribeMapWait: n.discovery.DescribeWait, Patches: n.logPatches, IsLogExpected: n.member.HasRaftLog(),
 	})
 	n.logPatches = logstore.Patches{}
 	if err != nil {

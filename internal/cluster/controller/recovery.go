@@ -32,6 +32,8 @@ func (c *Controller) describeVoter(ctx context.Context, request *controllerpb.De
 			return nil, err
 		}
 		log.ExcludeLostVoters(request.LostVoters)
+	} else if len(request.LostVoters) > 0 {
+		log.ConfirmLostVoters(request.LostVoters, request.DormancyEndIndex)
 	}
 	for _, commitIndex := log.GetCommitPosition(); log.GetStatus().AppliedIndex < commitIndex; {
 		if !lifetime.Sleep(ctx, replayPollDelay) {
@@ -93,7 +95,7 @@ func (c *Client) ServeRecoveries(fence *membership.Fence, getAppliedVersion func
 func (c *Client) RecoverCluster(ctx context.Context, request *quirev1.RecoverClusterRequest) (*quirev1.RecoverClusterResponse, error) {
 	plan := c.planRecovery(ctx)
 	if err := c.env.Peers.CheckReleases(c.env.View.GetState().Map.GetVoterIDs()); err != nil && plan.Leader == 0 {
-		plan.Obstacle, plan.HasReleaseMismatch = err.Error(), true
+		plan.Obstacle, plan.ResumeObstacle, plan.HasReleaseMismatch = err.Error(), err.Error(), true
 	}
 	if plan.Leader == 0 && plan.Obstacle != "" {
 		// A fenced node reaches only its own side.
@@ -108,12 +110,8 @@ func (c *Client) RecoverCluster(ctx context.Context, request *quirev1.RecoverClu
 	if plan.Obstacle != "" {
 		return nil, errcode.New(errcode.InvalidArgument, "cannot force a recovery: %s", plan.Obstacle)
 	}
-	if slices.ContainsFunc(plan.MissingVoters, func(id uint64) bool { return !slices.Contains(request.AbandonedVoters, id) }) {
-		return nil, errcode.New(errcode.InvalidArgument, "voters %v are missing now, but the request abandons only %v", plan.MissingVoters, request.AbandonedVoters)
-	}
-	if addresses := slices.DeleteFunc(slices.Clone(plan.SilentEndpoints), func(address string) bool { return slices.Contains(request.StoppedEndpoints, address) }); len(addresses) > 0 {
-		return nil, errcode.New(errcode.InvalidArgument, "cannot force a recovery: the nodes at %v do not answer, and may still commit behind a partition; "+
-			"start or reconnect them, or stop them and name them as stopped", addresses)
+	if err := plan.checkConfirmation(request.AbandonedVoters, request.StoppedEndpoints); err != nil {
+		return nil, err
 	}
 	if err := c.forceRecovery(ctx, plan); err != nil {
 		return nil, errcode.New(errcode.OutcomeUnknown, "the forced recovery was interrupted: %s", errcode.From(err).Message)

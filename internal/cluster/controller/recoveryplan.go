@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/cluster/controller/controllerpb"
 	"github.com/palisade-docs/quire/internal/cluster/membership"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
@@ -22,6 +23,20 @@ type recoveryPlan struct {
 	memberIDs, voterIDs []topology.NodeID
 	// lostIDs is the result of listLostHalf.
 	lostIDs []topology.NodeID
+	// needsDormantVoter is set if the answering voters are a quorum only with a dormant one.
+	needsDormantVoter bool
+}
+
+// checkConfirmation returns an error unless the operator has named every missing voter and every silent node.
+func (p *recoveryPlan) checkConfirmation(voterIDs []topology.NodeID, stoppedEndpoints []string) error {
+	if slices.ContainsFunc(p.MissingVoters, func(id uint64) bool { return !slices.Contains(voterIDs, id) }) {
+		return errcode.New(errcode.InvalidArgument, "voters %v are missing now, but the request abandons only %v", p.MissingVoters, voterIDs)
+	}
+	if addresses := slices.DeleteFunc(slices.Clone(p.SilentEndpoints), func(address string) bool { return slices.Contains(stoppedEndpoints, address) }); len(addresses) > 0 {
+		return errcode.New(errcode.InvalidArgument, "the nodes at %v do not answer, and may still commit behind a partition; "+
+			"start or reconnect them, or stop them and name them as stopped", addresses)
+	}
+	return nil
 }
 
 func getLastPosition(answer *controllerpb.DescribeVoterResponse) consensus.LogPosition {
@@ -61,33 +76,47 @@ func (c *Client) planRecovery(ctx context.Context) *recoveryPlan {
 		configuration = slices.DeleteFunc(slices.Clone(newest.Voters), func(id topology.NodeID) bool { return slices.Contains(plan.lostIDs, id) })
 		if silentIDs := listIrreplaceableVoters(newest, plan.voterIDs); len(silentIDs) > 0 && plan.Leader == 0 {
 			plan.MissingVoters, plan.RetainedLogIndex = append(plan.MissingVoters, silentIDs...), max(plan.RetainedLogIndex, newest.LastLogIndex)
+			plan.needsDormantVoter = true
 		}
 	}
 	plan.MissingVoters = slices.Compact(slices.Sorted(slices.Values(append(plan.MissingVoters, plan.lostIDs...))))
-	if plan.Obstacle = findRecoveryObstacle(plan.RecoverClusterResponse, configuration, slices.Clone(plan.voterIDs)); plan.Obstacle != "" {
-		return plan
-	}
-	// A learner cannot be elected, so its log is not retained.
-	var last consensus.LogPosition
-	for _, id := range configuration {
-		if position := getLastPosition(voters[id]); last.IsBefore(position) {
-			last = position
+	if plan.Obstacle = findRecoveryObstacle(plan.RecoverClusterResponse, configuration, slices.Clone(plan.voterIDs)); plan.Obstacle == "" {
+		// A learner cannot be elected, so its log is not retained.
+		var last consensus.LogPosition
+		for _, id := range configuration {
+			if position := getLastPosition(voters[id]); last.IsBefore(position) {
+				last = position
+			}
 		}
+		plan.retained, plan.Obstacle = describeRetainedLog(last, voters, members), survey.describeMembersAhead(last, plan.MissingVoters)
 	}
-	plan.retained = describeRetainedLog(last, voters, members)
-	// A member that has seen a dropped entry holds the only trace of it, and would have to be emptied.
-	divergentIDs := slices.DeleteFunc(slices.Clone(plan.memberIDs), func(id topology.NodeID) bool {
-		return members[id].IsRetainedBy(plan.retained) && topology.DecodeCommitPosition(voters[id].GetStoredCommit()).IsInLog(last.Term, last.Index)
-	})
-	if len(divergentIDs) > 0 {
-		advice := "if a voter runs on an old image, start it on its current disk"
-		if silentIDs := slices.DeleteFunc(slices.Clone(plan.MissingVoters), func(id topology.NodeID) bool { return voters[id] != nil }); len(silentIDs) > 0 {
-			advice = fmt.Sprintf("start the voters %v on their current disks", silentIDs)
-		}
-		plan.Obstacle = fmt.Sprintf("nodes %v have seen committed entries that no reachable voter has, and would give wrong answers; "+
-			"%s, or restore a backup into a new cluster", divergentIDs, advice)
+	missingIDs := slices.DeleteFunc(slices.Clone(newest.GetVoters()), func(id topology.NodeID) bool { return !slices.Contains(plan.MissingVoters, id) })
+	if plan.ResumeObstacle = plan.Obstacle; plan.Obstacle == "" && 2*len(missingIDs) >= len(newest.GetVoters()) {
+		plan.ResumeObstacle = fmt.Sprintf("the lost or damaged voters %v are no minority, so only `quire cluster recover` continues, which may drop commits", missingIDs)
 	}
 	return plan
+}
+
+// listMembersAhead returns the members that have seen a commit which a log that ends at last may lack.
+func (s memberSurvey) listMembersAhead(last consensus.LogPosition) []topology.NodeID {
+	retained := describeRetainedLog(last, s.voters, s.members)
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.members)), func(id topology.NodeID) bool {
+		return s.members[id].IsRetainedBy(retained) && topology.DecodeCommitPosition(s.voters[id].GetStoredCommit()).IsInLog(last.Term, last.Index)
+	})
+}
+
+// describeMembersAhead returns the obstacle for listMembersAhead, or "". Such a member holds the only trace of its commits.
+func (s memberSurvey) describeMembersAhead(last consensus.LogPosition, missingVoters []topology.NodeID) string {
+	aheadIDs := s.listMembersAhead(last)
+	if len(aheadIDs) == 0 {
+		return ""
+	}
+	advice := "if a voter runs on an old image, start it on its current disk"
+	if silentIDs := slices.DeleteFunc(slices.Clone(missingVoters), func(id topology.NodeID) bool { return s.voters[id] != nil }); len(silentIDs) > 0 {
+		advice = fmt.Sprintf("start the voters %v on their current disks", silentIDs)
+	}
+	return fmt.Sprintf("nodes %v have seen committed entries that no reachable voter has, and would give wrong answers; "+
+		"%s, or restore a backup into a new cluster", aheadIDs, advice)
 }
 
 // listIrreplaceableVoters returns the voters outside reachableIDs if the others need a dormant one for a quorum, and otherwise nil.

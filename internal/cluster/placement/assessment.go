@@ -89,7 +89,7 @@ func (a *Assessment) AddUnreadyVoters(unreadyIDs []topology.NodeID) {
 // AddDormantVoters records that those of dormantIDs that are up still take part in no quorum.
 func (a *Assessment) AddDormantVoters(input Input, dormantIDs []topology.NodeID) {
 	if ids := filterItems(dormantIDs, func(id topology.NodeID) bool { return input.Health[id].IsUp }); len(ids) > 0 {
-		a.addProblem("voters %v are dormant until a quorum of the others has synced their return; if a stalled disk prevents that, stop its node and run `quire cluster recover`", ids)
+		a.addProblem("voters %v are dormant until a quorum of the others has synced their return; if a stalled disk prevents that, stop its node and run `quire cluster resume`", ids)
 	}
 }
 

@@ -81,6 +81,7 @@ var rules = map[string]rule{
 	api.InitCluster.GetName():    {rights: auth.RightRoot},
 	api.RemoveNode.GetName():     {rights: auth.RightRoot},
 	api.RecoverCluster.GetName(): {rights: auth.RightRoot},
+	api.ResumeCluster.GetName():  {rights: auth.RightRoot},
 	api.CreateToken.GetName():    {rights: auth.RightRoot},
 	api.ListTokens.GetName():     {rights: auth.RightRoot},
 	api.LookupToken.GetName():    {rights: auth.RightRoot},

@@ -106,6 +106,7 @@ func NewServer(config Config) *Server {
 	routeMethod(s, api.DrainNode, (*Backend).DrainNode)
 	routeMethod(s, api.RemoveNode, (*Backend).RemoveNode)
 	routeMethod(s, api.RecoverCluster, (*Backend).RecoverCluster)
+	routeMethod(s, api.ResumeCluster, (*Backend).ResumeCluster)
 	routeMethod(s, api.BeginHistory, (*Backend).beginHistory)
 	routeMethod(s, api.ListRepeatedTimes, (*Backend).ListRepeatedTimes)
 	routeMethod(s, api.ExportOutcomes, (*Backend).exportOutcomes)

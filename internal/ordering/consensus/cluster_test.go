@@ -75,6 +75,7 @@ type cluster struct {
 	// patches, syncDelay and readDelay apply to the nodes that start later.
 	patches              logstore.Patches
 	syncDelay, readDelay time.Duration
+	witnesses            fakeWitnesses
 	valueCount           atomic.Int64
 	mutex                sync.Mutex
 	members              map[uint64]*member
@@ -119,7 +120,7 @@ func (c *cluster) openMember(id uint64, isFirstStart bool) error {
 	m.machine.onApply = c.checkApplied
 	m.Node, err = consensus.Open(consensus.Config{
 		Environment: env, Directory: logDirectory, Machine: m.machine, InitialVoters: c.initialVoters,
-		IsFirstStart: isFirstStart, SegmentBytes: 64 << 10, Patches: c.patches,
+		IsFirstStart: isFirstStart, SegmentBytes: 64 << 10, Patches: c.patches, Witnesses: &c.witnesses,
 	})
 	if err == nil {
 		c.mutex.Lock()

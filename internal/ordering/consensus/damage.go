@@ -41,10 +41,16 @@ func (n *Node) FetchPatches(ctx context.Context) (_ logstore.Patches, hasProgres
 		}
 	}
 	if len(patches) == 0 {
-		if base := n.fetchBase(ctx, report); base != nil {
+		base, isPending := n.fetchBase(ctx, report)
+		if base != nil {
 			return logstore.Patches{Entries: n.config.Patches.Entries, Base: base}, true
 		}
-		return n.config.Patches, false
+		unchanged := n.config.Patches
+		n.runLocked(func() {
+			unchanged.IsExhausted = !isPending && 2*len(report.MissingVoters) < len(n.recovery.answers.listRequiredVoters())
+			n.awaitsPatches = n.awaitsPatches && !unchanged.IsExhausted
+		})
+		return unchanged, false
 	}
 	n.config.Logger.Info("fetched damaged entries of the Raft log from other voters", "patch_count", len(patches), "hole_count", len(n.holes))
 	maps.Copy(patches, n.config.Patches.Entries)
@@ -52,17 +58,17 @@ func (n *Node) FetchPatches(ctx context.Context) (_ logstore.Patches, hasProgres
 }
 
 // fetchBase returns a new Patches.Base, or nil. It acts only if the voters wait for the damaged log. A peer may first
-// send its checkpoint, which a later call finds.
-func (n *Node) fetchBase(ctx context.Context, report RecoveryReport) *consensuspb.Base {
+// send its checkpoint, which a later call finds; isPending reports that.
+func (n *Node) fetchBase(ctx context.Context, report RecoveryReport) (_ *consensuspb.Base, isPending bool) {
 	if !slices.Contains(report.DamagedVoters, n.config.NodeID) || n.GetRetainedDamage() == nil {
-		return nil
+		return nil, false
 	}
 	ctx, cancel := context.WithTimeout(ctx, readEntriesTimeout)
 	defer cancel()
 	request := &consensuspb.ReadBaseRequest{From: n.config.NodeID, CheckpointIndex: n.config.Machine.GetCheckpointIndex(), MaxIndex: report.StoredCommit.Index}
 	var baseIndex uint64
 	if !n.runLocked(func() { baseIndex = n.log.GetBaseIndex() }) {
-		return nil
+		return nil, false
 	}
 	for _, replica := range report.Replicas {
 		if !replica.IsReachable || replica.NodeID == n.config.NodeID {
@@ -70,10 +76,10 @@ func (n *Node) fetchBase(ctx context.Context, report RecoveryReport) *consensusp
 		}
 		response, err := readBaseMethod.Call(ctx, n.config.Peers.GetPeer(replica.NodeID), request)
 		if err == nil && (response.Base == nil || n.isCheckpointMissing || response.Base.Index > max(baseIndex, n.config.Patches.Base.GetIndex())) {
-			return response.Base.CloneVT()
+			return response.Base.CloneVT(), response.Base == nil
 		}
 	}
-	return nil
+	return nil, false
 }
 
 func (n *Node) handleReadBase(_ context.Context, request *consensuspb.ReadBaseRequest) (response *consensuspb.ReadBaseResponse, _ error) {

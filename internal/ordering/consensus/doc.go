@@ -12,7 +12,7 @@
 //   - A configuration takes effect when it is known to be committed, one node at a time.
 //   - The log is compacted only through an index that is checkpointed, committed and synced.
 //   - After every start but the first, the disk may be an old image. The node then takes no part in
-//     Raft until it has learned from its peers what it may have promised (recovery.go).
+//     Raft until it has learned from its peers what it may have promised (recovery.go, lostvoters.go).
 //     The same holds after a suspend, which may be a revert to a machine snapshot (suspend.go).
 //   - A leader forgets what a follower has acknowledged when that follower restarts.
 package consensus

@@ -81,7 +81,7 @@ func (n *Node) describeDormancy() string {
 		return ""
 	}
 	return fmt.Sprintf("voters %v were silent for over a minute, and count again only once a leader has heard them. Start or reconnect the other voters. "+
-		"If they will not return, `quire cluster recover` continues without them", ids)
+		"If they will not return, %s", ids, resumeAdvice)
 }
 
 func (n *Node) listDormantVoters() []uint64 {

@@ -17,7 +17,7 @@ const (
 
 // addForwardedAnswers queries the voters that answers lacks through the peers in it. Otherwise the voters at both
 // ends of a broken link would wait for each other. The recovery rule does not depend on the route of an answer.
-func (n *Node) addForwardedAnswers(ctx context.Context, answers answerSet) {
+func (n *Node) addForwardedAnswers(ctx context.Context, answers answerSet, minTerm uint64) {
 	if len(answers) == 0 || answers.findConfirmedLeader() != nil {
 		return
 	}
@@ -25,7 +25,7 @@ func (n *Node) addForwardedAnswers(ctx context.Context, answers answerSet) {
 	defer cancel()
 	peerIDs := slices.DeleteFunc(slices.Collect(maps.Keys(answers)), func(id uint64) bool { return id == n.config.NodeID })
 	for _, id := range n.listMissingVoters(answers) {
-		request := &consensuspb.QueryRequest{ShouldConfirmLeadership: true, TargetId: id}
+		request := &consensuspb.QueryRequest{ShouldConfirmLeadership: true, MinTerm: minTerm, TargetId: id}
 		for _, answer := range n.queryPeers(ctx, peerIDs, request, func(answerSet) bool { return true }) {
 			answers[id] = answer
 		}
@@ -35,5 +35,5 @@ func (n *Node) addForwardedAnswers(ctx context.Context, answers answerSet) {
 func (n *Node) forwardQuery(ctx context.Context, request *consensuspb.QueryRequest) (*consensuspb.QueryResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, forwardingTimeout)
 	defer cancel()
-	return queryMethod.Call(ctx, n.config.Peers.GetPeer(request.TargetId), &consensuspb.QueryRequest{ShouldConfirmLeadership: request.ShouldConfirmLeadership})
+	return queryMethod.Call(ctx, n.config.Peers.GetPeer(request.TargetId), &consensuspb.QueryRequest{ShouldConfirmLeadership: request.ShouldConfirmLeadership, MinTerm: request.MinTerm})
 }

@@ -30,16 +30,18 @@ type ruleVariant struct {
 	// keepsStaleAnswers admits a node on one round of answers, whatever restarted during it.
 	keepsStaleAnswers bool
 	ignoresFloor      bool
-	// countsLostDisks takes a lost disk for an answer with an empty log.
-	countsLostDisks bool
+	// skipsFence admits a node without a lost voter's answer, and without raising the term of the others.
+	skipsFence bool
+	// takesSilenceAsLoss takes intact voters for lost, so a minority of old images may exist in addition to them.
+	takesSilenceAsLoss bool
 	// ignoresRepairBounds takes a damaged log for an answer with its intact prefix.
 	ignoresRepairBounds bool
 }
 
 type modelBounds struct {
 	nodeCount, maxTerm, maxCampaigns, maxRestarts uint8
-	// lostCount is the number of nodes that may lose their disks, in addition to a minority of old images.
-	// They take every step, which covers a loss at any time.
+	// lostCount is the number of nodes that any recovery may take for lost. They count toward the faulty minority. They take
+	// every step, which covers a loss at any time, a process that outlives its disk, and a voter that returns on any image.
 	lostCount uint8
 	// allowsDamage lets any node lose a suffix of its log and keep its repair bound, in addition to a minority of old images.
 	allowsDamage bool
@@ -55,6 +57,9 @@ const (
 	roleAskingAll
 	roleAskingAdmitted
 	roleAskingLeader
+	// roleAskingRest has taken a voter for lost. roleFencing then asks again, with heardTerm as the minimum.
+	roleAskingRest
+	roleFencing
 )
 
 type modelNode struct {
@@ -78,13 +83,15 @@ type modelNode struct {
 func (n *modelNode) isAdmitted() bool { return n.role <= roleLeader }
 
 func (n *modelNode) needsAllAnswers() bool {
-	return n.role == roleAskingAll
+	return n.role == roleAskingAll || n.role >= roleAskingRest
 }
 
 // discardAnswers starts a new round. The model has only the second of the two rounds, which fails if a
 // node restarts after the first round and before its own answer.
 func (n *modelNode) discardAnswers() {
-	n.responders, n.floor, n.heardTerm = 0, max(n.log, n.repairBound), n.term
+	if n.responders, n.floor = 0, max(n.log, n.repairBound); n.role != roleFencing {
+		n.role, n.heardTerm = roleAskingAll, n.term
+	}
 }
 
 func (n *modelNode) adoptTerm(term uint8) {
@@ -125,10 +132,15 @@ type modelState struct {
 type modelKey [maxModelNodes + 1]uint32
 
 // getKey encodes the state with its nodes sorted, so that most symmetric states share a key.
-func (s *modelState) getKey(nodeCount int) (key modelKey) {
+func (s *modelState) getKey(nodeCount int, canRestart bool) (key modelKey) {
 	var order [maxModelNodes]uint64
 	for i := range nodeCount {
-		key[i] = s.nodes[i].getLocalKey()
+		node := s.nodes[i]
+		if !canRestart {
+			// Only a restart depends on these fields.
+			node.earlierLogs, node.isFaulty = 0, 0
+		}
+		key[i] = node.getLocalKey()
 	}
 	for i := range nodeCount {
 		signature := uint32(bits.OnesCount8(s.nodes[i].responders))
@@ -270,8 +282,11 @@ func (m *model) expandQueries(state *modelState, i, j int) {
 			node.role, node.heardTerm, node.floor, node.responders = roleAskingLeader, other.term, other.log, 1<<j
 		})
 	}
-	if m.countsLostDisks && asker.needsAllAnswers() && peer.isLost == 1 && asker.responders>>j&1 == 0 {
-		m.applyStep(state, modelStep{"assumes an empty log for", i, j}, func(_ *modelState, node, _ *modelNode) {
+	if asker.needsAllAnswers() && peer.isLost == 1 && asker.responders>>j&1 == 0 {
+		m.applyStep(state, modelStep{"assumes the loss of", i, j}, func(_ *modelState, node, _ *modelNode) {
+			if !m.skipsFence {
+				node.role = max(node.role, roleAskingRest)
+			}
 			m.addAnswer(node, j)
 		})
 	}
@@ -280,7 +295,7 @@ func (m *model) expandQueries(state *modelState, i, j int) {
 		return
 	}
 	m.applyStep(state, modelStep{"hears from", i, j}, func(_ *modelState, node, other *modelNode) {
-		if node.role == roleAskingLeader {
+		if node.role == roleAskingLeader || node.role == roleFencing {
 			other.adoptTerm(node.heardTerm)
 		}
 		if node.role != roleAskingLeader {
@@ -294,6 +309,13 @@ func (m *model) expandQueries(state *modelState, i, j int) {
 func (m *model) addAnswer(node *modelNode, j int) {
 	node.responders |= 1 << j
 	if node.needsAllAnswers() && bits.OnesCount8(node.responders) < int(m.nodeCount)-1 || !m.hasQuorum(node.responders) {
+		return
+	}
+	if node.role == roleAskingRest {
+		if node.heardTerm < m.maxTerm {
+			node.role, node.heardTerm = roleFencing, node.heardTerm+1
+			node.discardAnswers()
+		}
 		return
 	}
 	node.term = max(node.term, node.heardTerm)
@@ -316,7 +338,7 @@ func (m *model) expandRestarts(state *modelState, i int) {
 	current := state.nodes[i]
 	var faultyCount uint8
 	for j, node := range state.nodes {
-		if j != i && node.isFaulty == 1 {
+		if j != i && (node.isFaulty == 1 || node.isLost == 1 && !m.takesSilenceAsLoss) {
 			faultyCount++
 		}
 	}
@@ -355,6 +377,7 @@ func (m *model) restartNode(state *modelState, step modelStep, image modelNode) 
 				node.role, node.closedTerm = roleFollower, image.closedTerm
 			} else {
 				node.discardAnswers()
+				node.role = role
 			}
 			s.restartCount++
 			for j := range s.nodes {
@@ -362,7 +385,8 @@ func (m *model) restartNode(state *modelState, step modelStep, image modelNode) 
 				if other.role == roleCandidate && !m.hasQuorum(other.responders) && !m.keepsStaleVotes {
 					other.responders &^= 1 << step.node
 				}
-				if other.needsAllAnswers() && other.responders>>step.node&1 == 0 && !m.keepsStaleAnswers {
+				// A recovery may not notice the restart of a lost voter.
+				if other.needsAllAnswers() && other.responders>>step.node&1 == 0 && node.isLost == 0 && !m.keepsStaleAnswers {
 					other.discardAnswers()
 				}
 			}
@@ -384,7 +408,9 @@ func checkModel(bounds modelBounds, variant ruleVariant) (stateCount int, trace 
 		m.visit = visit
 		m.expandState(state)
 	}
-	getKey := func(state *modelState) modelKey { return state.getKey(int(bounds.nodeCount)) }
+	getKey := func(state *modelState) modelKey {
+		return state.getKey(int(bounds.nodeCount), state.restartCount < bounds.maxRestarts)
+	}
 	return exploreStates(initial, expandState, getKey, func(state *modelState) string { return state.findViolation(m.getQuorum()) })
 }
 

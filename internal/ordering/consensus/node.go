@@ -79,6 +79,8 @@ type Config struct {
 	// DescribeMapWait, if set, returns why the map in View may be outdated, or "" if no node that could be
 	// reached since recoveryStart has a newer one. It must not block or call the Node.
 	DescribeMapWait func(recoveryStart time.Time) string
+	// Witnesses, if set, lets the node recover without lost voters.
+	Witnesses Witnesses
 	// Patches is the result of FetchPatches of the previous Node on Directory, if any.
 	Patches logstore.Patches
 	// SegmentBytes is the target size of a log segment; 0 selects the default.
@@ -155,12 +157,14 @@ type Node struct {
 	retiredVoters []uint64
 	// excludedVoters are in configuration, but not in the configuration of raft. See ExcludeLostVoters.
 	excludedVoters []uint64
-	// forcedIndex is the last index that ForceRecovery retained, or 0. No dormancy through it applies.
+	// forcedIndex is the last index that ForceRecovery or ConfirmLostVoters retained, or 0. No dormancy through it applies.
 	forcedIndex uint64
 	// reachableVoters is QueryResponse.ReachableVoters.
 	reachableVoters []uint64
 	// storedCommit is QueryResponse.StoredCommit.
 	storedCommit *consensuspb.Position
+	// awaitsPatches is QueryResponse.AwaitsPatches.
+	awaitsPatches bool
 	// isCheckpointMissing is that of logstore.Store. It is immutable.
 	isCheckpointMissing bool
 }
@@ -192,6 +196,7 @@ func Open(config Config) (*Node, error) {
 		configuration: store.Log.GetConfiguration(store.Log.State.Commit),
 		proposals:     map[uint64]*proposal{}, peers: map[uint64]*peer{}, writes: newWriteQueue(),
 	}
+	n.awaitsPatches = (len(store.Holes) > 0 || store.IsCheckpointMissing) && !config.Patches.IsExhausted
 	n.activeAt.Store(new(config.Clock.ReadInstant()))
 	n.appliedIndex.Store(checkpointIndex)
 	n.advanceCommitPosition(max(checkpointIndex, n.log.State.Commit))

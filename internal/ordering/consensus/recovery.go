@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"context"
-	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -11,7 +10,6 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/ordering/consensus/consensuspb"
 )
@@ -44,6 +42,7 @@ type recovery struct {
 	answers answerSet
 	// heard holds the latest answer of each peer in any round.
 	heard answerSet
+	loss  lossRecovery
 }
 
 func (r *recovery) isComplete() bool { return r.isAdmitted && r.floor == LogPosition{} }
@@ -55,32 +54,6 @@ func (r *recovery) allowsVote(term uint64, candidatePosition LogPosition) bool {
 // findRetainedPosition returns the floor of a forced recovery, which lets dormant voters campaign too.
 func (r *recovery) findRetainedPosition() LogPosition {
 	return r.answers.findNewestPosition(r.answers.findCommittedConfiguration().GetVoters())
-}
-
-// ReplicaState is what one node has reported about its log.
-type ReplicaState struct {
-	NodeID, Term uint64
-	LastPosition LogPosition
-	// IsReachable means that the node answered the latest query.
-	IsReachable bool
-}
-
-// RecoveryReport is what a node knows for an operator's decision to force its recovery.
-type RecoveryReport struct {
-	IsRecovering bool
-	// Replicas are this node and the peers that it has heard from since Open, by ascending node id.
-	Replicas []ReplicaState
-	// MissingVoters did not answer the latest query.
-	MissingVoters []uint64
-	// DamagedVoters have answered, but may have acknowledged entries after RetainedPosition.
-	DamagedVoters []uint64
-	// StoredCommit is what the files of this node show as committed, while its log is damaged. It is otherwise zero.
-	StoredCommit LogPosition
-	// DormantVoters do not count toward a quorum until a recovery is forced.
-	DormantVoters []uint64
-	// RetainedPosition is the most recent log among the reachable voters. A forced recovery loses the
-	// committed entries after it, which only MissingVoters can hold.
-	RetainedPosition LogPosition
 }
 
 // startRecovery begins a new incarnation.
@@ -102,8 +75,14 @@ func (n *Node) isSufficient(answers, previous answerSet) bool {
 		return true
 	}
 	isAlone := slices.Equal(answers.listRequiredVoters(), []uint64{n.config.NodeID})
-	return answers.isStableSince(previous) && len(answers.listUncountedVoters()) == 0 && (!isAlone || len(n.recovery.repairPeers) == 0) &&
-		answers.findVoterWithLostCommit() == 0 && n.describeMapWait() == "" && len(n.listMissingVoters(answers)) == 0
+	absentIDs := n.listAbsentVoters(answers)
+	return answers.isStableSince(previous, absentIDs) && (!isAlone || len(n.recovery.repairPeers) == 0) &&
+		answers.findVoterWithLostCommit() == 0 && n.describeMapWait() == "" && (len(absentIDs) == 0 || n.advanceFence(answers, absentIDs))
+}
+
+// listAbsentVoters returns the voters whose answers are missing or worthless.
+func (n *Node) listAbsentVoters(answers answerSet) []uint64 {
+	return append(n.listMissingVoters(answers), answers.listUncountedVoters()...)
 }
 
 func (n *Node) describeMapWait() string {
@@ -154,10 +133,15 @@ func (n *Node) runRecovery(ctx context.Context, incarnation uint64) {
 func (n *Node) runQueryRound(ctx context.Context) {
 	var peerIDs []uint64
 	var own *consensuspb.QueryResponse
-	request := &consensuspb.QueryRequest{ShouldConfirmLeadership: true}
-	if !n.runLocked(func() { peerIDs, own = n.listQueryTargets(), n.describeState() }) {
+	var startTime time.Time
+	var loss lossRecovery
+	isRunning := n.runLocked(func() {
+		peerIDs, own, startTime, loss = n.listQueryTargets(), n.describeState(), n.recovery.startTime, n.recovery.loss
+	})
+	if !isRunning {
 		return
 	}
+	request := &consensuspb.QueryRequest{ShouldConfirmLeadership: true, MinTerm: loss.fenceTerm}
 	answers := n.queryPeers(ctx, peerIDs, request, func(answers answerSet) bool {
 		answers[n.config.NodeID] = own
 		// A dormant voter that runs may know that its dormancy has ended.
@@ -165,14 +149,16 @@ func (n *Node) runQueryRound(ctx context.Context) {
 		return answers.findConfirmedLeader() != nil || len(answers.listRequiredVoters()) > 1 && len(n.listMissingVoters(answers)) == 0 && !isPending
 	})
 	if time.Duration(own.UptimeMs)*time.Millisecond >= forwardingDelay {
-		n.addForwardedAnswers(ctx, answers)
+		n.addForwardedAnswers(ctx, answers, loss.fenceTerm)
 	}
+	answers[n.config.NodeID] = own
+	evidence := n.collectLossEvidence(ctx, startTime, loss, answers)
 	n.runLocked(func() {
 		r := &n.recovery
 		if n.incarnation.Load() != own.Incarnation {
 			return
 		}
-		answers[n.config.NodeID] = n.describeState()
+		answers[n.config.NodeID], r.loss.evidence = n.describeState(), evidence
 		if !r.isComplete() && n.isSufficient(answers, r.answers) {
 			term, floor := answers.getBounds()
 			if !r.isAdmitted && answers.findConfirmedLeader() == nil {
@@ -237,6 +223,9 @@ func (n *Node) handleQuery(ctx context.Context, request *consensuspb.QueryReques
 	if request.TargetId != 0 {
 		return n.forwardQuery(ctx, request)
 	}
+	if request.MinTerm > 0 {
+		n.runLocked(func() { n.adoptTerm(request.MinTerm) })
+	}
 	var answer *consensuspb.QueryResponse
 	var round *readRound
 	isRunning := n.runLocked(func() {
@@ -269,6 +258,7 @@ func (n *Node) describeState() *consensuspb.QueryResponse {
 		Incarnation: n.incarnation.Load(), Term: n.log.State.Term, LastTerm: position.Term, LastIndex: position.Index,
 		Configurations: n.log.ListConfigurations(), IsDamaged: len(n.recovery.repairPeers) > 0, IsRecovering: !n.recovery.isComplete(), UptimeMs: n.getUptimeMs(),
 		RepairBound: n.files.GetRepairBound(), ReachableVoters: n.reachableVoters, StoredCommit: n.storedCommit,
+		SyncedTerm: n.log.GetSyncedTerm(), AwaitsPatches: n.awaitsPatches,
 	}
 }
 
@@ -302,94 +292,4 @@ func (n *Node) checkFloorReached() bool {
 	}
 	r.floor, r.reachedIndex = LogPosition{}, n.log.GetLastIndex()
 	return true
-}
-
-// describeWait returns Status.WaitReason.
-func (n *Node) describeWait() string {
-	r := &n.recovery
-	if r.isComplete() || r.isAdmitted && !n.isVoter(n.config.NodeID) {
-		return ""
-	}
-	reason := "the disk may be an old image: waiting for a leader with a quorum, or for answers from all other voters"
-	if r.isAdmitted {
-		reason = fmt.Sprintf("waiting for a leader to replicate the log through index %d of term %d", r.floor.Index, r.floor.Term)
-	}
-	missingVoters := n.listMissingVoters(r.answers)
-	if mismatch := n.config.Peers.CheckReleases(missingVoters); mismatch != nil && n.leaderID == 0 {
-		return mismatch.Error()
-	}
-	if mapWait := n.describeMapWait(); mapWait != "" && len(missingVoters) == 0 {
-		return "the disk may be an old image: " + mapWait
-	}
-	// The voters of a newer map may have replaced the damaged ones.
-	requiredVoters := r.answers.listRequiredVoters()
-	isMapNewer := slices.ContainsFunc(missingVoters, func(id uint64) bool { return !slices.Contains(requiredVoters, id) })
-	if !r.isAdmitted && r.answers.hasDamagedQuorum() && !isMapNewer {
-		return "the files of a majority of the voters are damaged, so commits may be lost. Restore a backup into a new cluster"
-	}
-	if id := r.answers.findVoterWithLostCommit(); id != 0 && !r.isAdmitted && len(missingVoters) == 0 {
-		return fmt.Sprintf("the damaged log of voter %d had commits that no other voter has, so one of those may run on an old image. "+
-			"Start it on its current disk, or restore a backup into a new cluster", id)
-	}
-	if ids := r.answers.listUncountedVoters(); len(ids) > 0 && !r.isAdmitted && len(missingVoters) == 0 {
-		return fmt.Sprintf("the damaged logs of voters %v may have had entries that no other voter has. If a voter runs on an old image, start it on its current disk. "+
-			"Otherwise those entries were not committed, and `quire cluster recover` continues without them", ids)
-	}
-	if n.leaderID != 0 || len(missingVoters) == 0 {
-		return reason
-	}
-	return fmt.Sprintf("%s; voters %v have not answered. If they will not return, `quire cluster recover` "+
-		"continues without them and may lose commits", reason, missingVoters)
-}
-
-// GetRecoveryReport returns what the node's recovery has learned.
-func (n *Node) GetRecoveryReport() RecoveryReport {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	r := &n.recovery
-	r.answers[n.config.NodeID] = n.describeState()
-	maps.Copy(r.heard, r.answers)
-	report := RecoveryReport{IsRecovering: n.describeWait() != "", DormantVoters: n.listDormantVoters()}
-	if report.IsRecovering {
-		report.MissingVoters = n.listMissingVoters(r.answers)
-		report.DamagedVoters = r.answers.listUncountedVoters()
-	}
-	if len(r.repairPeers) > 0 && !r.isAdmitted {
-		report.StoredCommit = LogPosition{n.storedCommit.Term, n.storedCommit.Index}
-	}
-	report.RetainedPosition = r.findRetainedPosition()
-	for _, id := range slices.Sorted(maps.Keys(r.heard)) {
-		answer := r.heard[id]
-		report.Replicas = append(report.Replicas, ReplicaState{id, answer.Term, getLastPosition(answer), r.answers[id] != nil})
-	}
-	return report
-}
-
-// ForceRecovery makes a node rely on the voters that it can reach, dormant ones included. It is the operator's
-// override: if the others hold the only copies of committed entries, those are lost. Call it on every
-// voter; a quorum of the configuration must still be running. It does nothing on a node
-// that has a leader. It fails if every reachable log is before retained, which the caller has promised to
-// keep, or behind the node's state machine, since later entries would contradict that state.
-func (n *Node) ForceRecovery(retained LogPosition) (err error) {
-	n.runLocked(func() {
-		r := &n.recovery
-		if n.leaderID != 0 {
-			return
-		}
-		if n.forcedIndex = retained.Index; r.isComplete() {
-			return
-		}
-		r.answers[n.config.NodeID] = n.describeState()
-		term, _ := r.answers.getBounds()
-		floor := r.findRetainedPosition()
-		if appliedIndex := n.appliedIndex.Load(); appliedIndex > floor.Index || floor.IsBefore(retained) {
-			err = errcode.New(errcode.Unavailable, "voter %d reaches no log beyond index %d of term %d, but has applied index %d and must retain index %d of term %d",
-				n.config.NodeID, floor.Index, floor.Term, appliedIndex, retained.Index, retained.Term)
-			return
-		}
-		n.config.Logger.Warn("forced the recovery", "missing_voters", n.listMissingVoters(r.answers), "last_index", floor.Index)
-		n.adoptBounds(term+forcedTermIncrement, floor)
-		n.publishStatus()
-	})
-	return err
 }

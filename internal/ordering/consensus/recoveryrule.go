@@ -19,9 +19,8 @@ import (
 // An old image also has an old configuration. So the second case needs the newest cluster map that the
 // node can find (Config.DescribeMapWait), and an answer from the voters of that map too.
 //
-// A voter that has lost its disk never answers, and nothing stands in for it: it and this node may have been the
-// only holders of a commit. Only an operator can rule that out (ForceRecovery). The same holds for a voter whose log is
-// damaged, unless another log reaches the last entry that it may have acknowledged, its repair bound.
+// The answer of a voter whose log is damaged is worthless, unless another log reaches the last entry that it may have
+// acknowledged, its repair bound. lostvoters.go says when the second case may do without such a voter, or without a silent one.
 //
 // The node is then admitted. It adopts the highest term heard and votes only in later ones. It votes
 // only for a log at or above the floor, the most recent position heard, and campaigns only once its
@@ -58,19 +57,30 @@ func (answers answerSet) findCommittedConfiguration() *consensuspb.Configuration
 
 // listActiveVoters returns the voters of configuration that are not dormant.
 func listActiveVoters(configuration *consensuspb.Configuration) []uint64 {
-	return slices.DeleteFunc(slices.Clone(configuration.GetVoters()), func(id uint64) bool { return slices.Contains(configuration.DormantVoters, id) })
+	return subtractIDs(configuration.GetVoters(), configuration.GetDormantVoters())
 }
 
-// listRequiredVoters returns the voters of the newest committed configuration and of every later one, except the dormant ones.
-func (answers answerSet) listRequiredVoters() []uint64 {
-	committed := answers.findCommittedConfiguration()
-	ids := listActiveVoters(committed)
+func subtractIDs(ids, excludedIDs []uint64) []uint64 {
+	return slices.DeleteFunc(slices.Clone(ids), func(id uint64) bool { return slices.Contains(excludedIDs, id) })
+}
+
+// listPossibleConfigurations returns the newest committed configuration and every later one.
+func (answers answerSet) listPossibleConfigurations() []*consensuspb.Configuration {
+	configurations := []*consensuspb.Configuration{answers.findCommittedConfiguration()}
 	for _, answer := range answers {
 		for _, configuration := range answer.Configurations {
-			if configuration.Index > committed.GetIndex() {
-				ids = append(ids, listActiveVoters(configuration)...)
+			if configuration.Index > configurations[0].GetIndex() {
+				configurations = append(configurations, configuration)
 			}
 		}
+	}
+	return configurations
+}
+
+// listRequiredVoters returns the voters of listPossibleConfigurations, except the dormant ones.
+func (answers answerSet) listRequiredVoters() (ids []uint64) {
+	for _, configuration := range answers.listPossibleConfigurations() {
+		ids = append(ids, listActiveVoters(configuration)...)
 	}
 	slices.Sort(ids)
 	return slices.Compact(ids)
@@ -124,10 +134,10 @@ func (answers answerSet) findConfirmedLeader() *consensuspb.QueryResponse {
 	return nil
 }
 
-// isStableSince reports whether every required voter answered both now and in previous, which was
+// isStableSince reports whether every required voter but lostIDs answered both now and in previous, which was
 // complete before these answers were requested, without a restart in between.
-func (answers answerSet) isStableSince(previous answerSet) bool {
-	return !slices.ContainsFunc(answers.listRequiredVoters(), func(id uint64) bool {
+func (answers answerSet) isStableSince(previous answerSet, lostIDs []uint64) bool {
+	return !slices.ContainsFunc(subtractIDs(answers.listRequiredVoters(), lostIDs), func(id uint64) bool {
 		return answers[id] == nil || answers[id].Incarnation != previous[id].GetIncarnation()
 	})
 }

@@ -54,6 +54,7 @@ var (
 	DrainNode        = transport.NewMethod[quirev1.DrainNodeRequest, quirev1.DrainNodeResponse](clusterService+"DrainNode", transport.LaneRead)
 	RemoveNode       = transport.NewMethod[quirev1.RemoveNodeRequest, quirev1.RemoveNodeResponse](clusterService+"RemoveNode", transport.LaneRead)
 	RecoverCluster   = transport.NewMethod[quirev1.RecoverClusterRequest, quirev1.RecoverClusterResponse](clusterService+"RecoverCluster", transport.LaneRead)
+	ResumeCluster    = transport.NewMethod[quirev1.ResumeClusterRequest, quirev1.ResumeClusterResponse](clusterService+"ResumeCluster", transport.LaneRead)
 
 	ListRepeatedTimes = transport.NewMethod[quirev1.ListRepeatedTimesRequest, quirev1.ListRepeatedTimesResponse](clusterService+"ListRepeatedTimes", transport.LaneRead)
 )

@@ -43,6 +43,8 @@ const (
 	FaultPartition FaultKind = "partition"
 	// FaultPowerLoss cuts the power of any number of nodes, up to all.
 	FaultPowerLoss FaultKind = "power-loss"
+	// FaultOutageWithDiskLoss stops all nodes at once, and restarts up to f of them on empty disks.
+	FaultOutageWithDiskLoss FaultKind = "outage-with-disk-loss"
 	// FaultIndexDrop and FaultIndexRebuild are the operator's commands.
 	FaultIndexDrop    FaultKind = "index-drop"
 	FaultIndexRebuild FaultKind = "index-rebuild"
@@ -83,6 +85,8 @@ func (s *scheduler) drawFault(ctx context.Context, kind FaultKind, victims []int
 			s.cluster.(PowerCluster).CutPower(isPartial, affected...)
 			return nil
 		}, applyToNodes(affected, s.cluster.Restart), nil}
+	case FaultOutageWithDiskLoss:
+		return s.drawOutageWithDiskLoss(ctx, tolerated[:min(len(tolerated), s.faultTolerance)])
 	case FaultIndexDrop, FaultIndexRebuild, FaultIndexFileLoss:
 		return s.drawIndexFault(ctx, kind, victims)
 	case FaultOldImage, FaultJoin, FaultDrain, FaultReplacement:

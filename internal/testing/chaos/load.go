@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -140,6 +141,10 @@ func (l *Load) startWorkers(ctx context.Context, output io.Writer) error {
 		if options.IsRetained {
 			l.workers.Start(func(stopCtx context.Context) { newObserver(2*len(workers)+index).runPastReads(ctx, stopCtx) })
 		}
+	}
+	if len(workers) > 0 {
+		confirmer := &worker{generator: newGenerator(options.Seed, math.MaxUint64, options.Prefix), load: l, client: client}
+		l.workers.Start(func(stopCtx context.Context) { confirmer.runConfirmations(ctx, stopCtx) })
 	}
 	return nil
 }

@@ -62,6 +62,9 @@ func InjectFaults(ctx context.Context, cluster Cluster, load *Load, schedule Sch
 	if _, hasDisks := cluster.(DiskCluster); !hasDisks && slices.Contains(schedule.Kinds, FaultIndexFileLoss) {
 		return nil, fmt.Errorf("this cluster does not support fault %q", FaultIndexFileLoss)
 	}
+	if _, canWipe := cluster.(WipeCluster); !canWipe && slices.Contains(schedule.Kinds, FaultOutageWithDiskLoss) {
+		return nil, fmt.Errorf("this cluster does not support fault %q", FaultOutageWithDiskLoss)
+	}
 	kinds, hasMembershipFaults := slices.Clone(schedule.Kinds), slices.ContainsFunc(schedule.Kinds, isMembershipFault)
 	if _, hasImages := cluster.(ImageCluster); !hasImages && hasMembershipFaults {
 		return nil, fmt.Errorf("this cluster does not support fault %q", kinds[slices.IndexFunc(kinds, isMembershipFault)])

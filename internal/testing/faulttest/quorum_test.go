@@ -39,7 +39,7 @@ func TestDeferredSyncsAcknowledgeNothingEarly(t *testing.T) {
 					return nil
 				})
 				cluster := testcluster.Start(t, testcluster.Options{
-					NodeCount: len(roles), Init: quire.InitOptions{FaultTolerance: new(1)},
+					NodeCount: len(roles), HasInitialGap: true, Init: quire.InitOptions{FaultTolerance: new(1)},
 					ConfigureNode: func(index int, config *node.Config) {
 						if config.Role = roles[index]; slices.Contains(stalledIndexes, index) {
 							config.FS = errorfs.Wrap(config.FS, delaySyncs)

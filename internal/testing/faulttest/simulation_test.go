@@ -49,6 +49,24 @@ func TestSeparateRolesUnderRandomFaults(t *testing.T) {
 	}
 }
 
+func TestOutagesWithDiskLoss(t *testing.T) {
+	t.Parallel()
+	separateRoles := slices.Concat(slices.Repeat([]string{placement.RoleVoter}, 5), slices.Repeat([]string{placement.RoleStorage}, 5))
+	for _, roles := range [][]string{make([]string, 3), make([]string, 5), separateRoles} {
+		options := scenario.Options{
+			NodeCount: len(roles), Seed: *firstSeed, IsLight: true, ConfigureNode: func(index int, config *node.Config) { config.Role = roles[index] },
+		}
+		t.Run(fmt.Sprintf("nodes=%d,seed=%d", len(roles), options.Seed), func(t *testing.T) {
+			scenario.Run(t, options, func(t *testing.T, f *scenario.Fixture) {
+				schedule := chaos.Schedule{Seed: options.Seed, Duration: *faultDuration, Progress: t.Output(), Kinds: []chaos.FaultKind{chaos.FaultOutageWithDiskLoss}}
+				if _, err := chaos.InjectFaults(t.Context(), f.Cluster, f.Load, schedule); err != nil {
+					t.Error(err)
+				}
+			})
+		})
+	}
+}
+
 func injectRandomFaults(t *testing.T, f *scenario.Fixture, seed uint64) {
 	t.Logf("replay: go test ./internal/testing/faulttest -run '%s' -fault.seed=%d -fault.seed-count=1 -fault.duration=%v", t.Name(), seed, *faultDuration)
 	_, err := chaos.InjectFaults(t.Context(), f.Cluster, f.Load, chaos.Schedule{

@@ -44,7 +44,7 @@ func TestUndetectedOldImagesStopAtFirstContact(t *testing.T) {
 				f, images := &unrecordedFixture{t: t}, map[int]*vfs.MemFS{}
 				seedlessIndexes, nodeCount := test.original, len(test.original)+len(test.added)
 				f.Cluster = testcluster.Start(t, testcluster.Options{
-					NodeCount: len(test.original), OnNodeFailure: func(index int, err error) { f.failures.Store(index, err) },
+					NodeCount: len(test.original), HasInitialGap: true, OnNodeFailure: func(index int, err error) { f.failures.Store(index, err) },
 					ConfigureNode: func(index int, config *node.Config) {
 						if slices.Contains(seedlessIndexes, index) {
 							config.Seeds = nil

@@ -84,7 +84,7 @@ func runScenario(t *testing.T, options scenarioOptions, scenario func(*testing.T
 			init.FaultTolerance = new(2)
 		}
 		f.Cluster = testcluster.Start(t, testcluster.Options{
-			NodeCount: options.nodeCount, Seed: 1, Init: init, LogLevel: slog.LevelInfo, OnNodeFailure: f.checkNodeFailure,
+			NodeCount: options.nodeCount, HasInitialGap: true, Seed: 1, Init: init, LogLevel: slog.LevelInfo, OnNodeFailure: f.checkNodeFailure,
 			ConfigureNode: func(index int, config *node.Config) {
 				config.Zone = fmt.Sprint("zone", index%max(1, options.zoneCount))
 				if slices.Contains(options.seedlessIndexes, index) && (options.nodeCount > 1 || f.hasRestoredImages) {
@@ -145,7 +145,8 @@ func (f *fixture) checkHistory() {
 	}
 	f.requireNoError(f.load.Finish(f.t.Context(), addresses...))
 	var versionGaps []history.VersionGap
-	for _, gap := range f.getStatus().VersionGaps {
+	// The gap of cluster init precedes the history.
+	for _, gap := range f.getStatus().VersionGaps[1:] {
 		versionGaps = append(versionGaps, history.VersionGap{LastShared: gap.LastShared, LastAssigned: gap.LastAssigned, End: gap.End})
 	}
 	if len(versionGaps) != f.forcedRecoveryCount {

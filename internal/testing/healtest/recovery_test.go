@@ -27,7 +27,7 @@ func startUnrecorded(t *testing.T, nodeCount int, seed uint64) *unrecordedFixtur
 func startUnrecordedWithTolerance(t *testing.T, nodeCount, faultTolerance int, seed uint64) *unrecordedFixture {
 	f := &unrecordedFixture{t: t}
 	f.Cluster = testcluster.Start(t, testcluster.Options{
-		NodeCount: nodeCount, Seed: seed, Init: quire.InitOptions{FaultTolerance: &faultTolerance},
+		NodeCount: nodeCount, HasInitialGap: true, Seed: seed, Init: quire.InitOptions{FaultTolerance: &faultTolerance},
 		OnNodeFailure: func(index int, err error) { f.failures.Store(index, err) },
 	})
 	f.Network.SetDelay(200*time.Microsecond, time.Millisecond)

@@ -19,7 +19,7 @@ func TestShrunkClusterRetiresOnlyEmptyBlobGroups(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		init := quire.InitOptions{ConflictWindow: conflictWindow, ReadWindow: readWindow, UploadLease: 6 * time.Second}
-		f := &fixture{t: t, Cluster: testcluster.Start(t, testcluster.Options{NodeCount: 4, Seed: 1, Init: init})}
+		f := &fixture{t: t, Cluster: testcluster.Start(t, testcluster.Options{NodeCount: 4, HasInitialGap: true, Seed: 1, Init: init})}
 		client, body := f.Connect(0, 1, 2), bytes.Repeat([]byte{1}, noteSize)
 		// Each put chooses one of the four groups at random.
 		const objectCount = 100

@@ -15,7 +15,7 @@ import (
 // startWithWallClocks starts a cluster whose wall clocks can step. A forward step is all that a suspend leaves behind.
 func startWithWallClocks(t *testing.T, nodeCount int) (f *unrecordedFixture, stepWallClock func(index int, step time.Duration)) {
 	offsets := make([]atomic.Int64, nodeCount)
-	cluster := testcluster.Start(t, testcluster.Options{NodeCount: nodeCount, ConfigureNode: func(index int, config *node.Config) {
+	cluster := testcluster.Start(t, testcluster.Options{NodeCount: nodeCount, HasInitialGap: true, ConfigureNode: func(index int, config *node.Config) {
 		config.Clock = func() time.Time { return time.Now().Add(time.Duration(offsets[index].Load())) }
 	}})
 	return &unrecordedFixture{Cluster: cluster, t: t}, func(index int, step time.Duration) { offsets[index].Add(int64(step)) }

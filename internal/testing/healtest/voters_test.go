@@ -19,18 +19,18 @@ import (
 func TestNoMajorityForgetsACommit(t *testing.T) {
 	t.Parallel()
 	for _, test := range []struct {
-		name      string
-		nodeCount int
-		isEmptied bool
-	}{{"3_emptied", 3, true}, {"3_old_image", 3, false}, {"5_emptied", 5, true}, {"5_old_images", 5, false}} {
+		name         string
+		nodeCount    int
+		emptiedCount int
+	}{{"3_emptied", 3, 1}, {"3_old_image", 3, 0}, {"5_emptied", 5, 2}, {"5_emptied_and_old_image", 5, 1}, {"5_old_images", 5, 0}} {
 		t.Run(test.name, func(t *testing.T) {
 			runScenario(t, scenarioOptions{nodeCount: test.nodeCount}, func(_ *testing.T, f *fixture) {
 				const keeper = 0
 				others := f.listNodesExcept(keeper)
 				forgetters, isolated := others[:len(others)/2], others[len(others)/2:]
 				images := map[int]*vfs.MemFS{}
-				for _, index := range forgetters {
-					if images[index] = vfs.NewCrashableMem(); !test.isEmptied {
+				for ordinal, index := range forgetters {
+					if images[index] = vfs.NewCrashableMem(); ordinal >= test.emptiedCount {
 						images[index] = f.CopyDisk(index)
 					}
 				}
@@ -44,13 +44,12 @@ func TestNoMajorityForgetsACommit(t *testing.T) {
 				f.Heal()
 				f.requireRefusal(2*repairDelay, isolated...)
 
-				if f.Restart(keeper); test.isEmptied {
-					// Only an operator knows that the keeper's disk is no old image.
+				if f.Restart(keeper); test.emptiedCount == len(forgetters) {
+					// Every node is a voter, so only an operator knows that the keeper's disk is no old image.
 					f.requireRefusal(failoverTimeout, keeper)
 					plan, err := f.admin.PlanRecovery(f.t.Context())
 					f.requireNoError(err)
-					f.requireNoError(f.admin.ForceRecovery(f.t.Context(), plan, plan.SilentEndpoints...))
-					f.forcedRecoveryCount++
+					f.requireNoError(f.admin.ResumeCluster(f.t.Context(), plan))
 				}
 				f.requireMarker(2*failoverTimeout, m)
 				f.requireService(2 * failoverTimeout)
@@ -81,7 +80,7 @@ func TestForcedRecoveryEndsTheWaitForADeadVoter(t *testing.T) {
 		}
 		f.Restart(1 - leader)
 		f.requireRefusal(failoverTimeout, 0, 1)
-		if _, err := f.admin.GetClusterStatus(t.Context()); err == nil || !strings.Contains(err.Error(), "quire cluster recover") {
+		if _, err := f.admin.GetClusterStatus(t.Context()); err == nil || !strings.Contains(err.Error(), "quire cluster resume") {
 			t.Errorf("the status without a leader has error %v, expected the override's name", err)
 		}
 		if plan, err = f.admin.PlanRecovery(t.Context()); err != nil || plan.Obstacle != "" || !slices.Equal(plan.MissingVoters, []uint64{deadID}) {

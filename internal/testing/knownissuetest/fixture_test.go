@@ -33,6 +33,7 @@ func runCluster(t *testing.T, options testcluster.Options, test func(*testing.T,
 				t.Errorf("node %d failed: %v", index, err)
 			}
 		}
+		options.HasInitialGap = true
 		cluster := testcluster.Start(t, options)
 		// A node halts by waiting on a mutex for its HTTP handlers, which stops the simulated clock. So they end first.
 		t.Cleanup(func() { time.Sleep(5 * time.Second) })

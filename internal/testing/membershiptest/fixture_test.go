@@ -73,6 +73,7 @@ func runFixture(t *testing.T, options testcluster.Options, test func(*testing.T,
 				t.Errorf("node %d has met another history, and its error advises no backup: %v", index, err)
 			}
 		}
+		options.HasInitialGap = true
 		startCluster(f, options)
 		f.Network.SetDelay(200*time.Microsecond, time.Millisecond)
 		f.putObjects(20)

@@ -272,25 +272,30 @@ func (f *fixture) removeRaftFiles(index int, names ...string) {
 
 // checkRestartWithDamagedLongestLog calls damageFiles while all voters are stopped, and only the leader has its last entry.
 func checkRestartWithDamagedLongestLog(t *testing.T, damageFiles func(f *fixture, leader int)) {
-	runCluster(t, newSeparatedOptions(6), func(t *testing.T, f *fixture) {
+	runCluster(t, newSeparatedOptions(6), func(_ *testing.T, f *fixture) {
 		client := f.Connect(3)
 		// The voters compact their logs meanwhile.
 		for range 12 {
 			f.requireCommit(client)
 			time.Sleep(10 * time.Second)
 		}
-		leader := f.FindLeader()
-		f.requireCommit(client)
-		f.Partition([]int{leader}, []int{(leader + 1) % 3, (leader + 2) % 3})
-		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
-		defer cancel()
-		_, _ = client.Put(ctx, "unacknowledged", nil) // Only the leader appends it.
-		f.CutPower(0, 1, 2)
-		f.Heal()
-		damageFiles(f, leader)
+		damageFiles(f, f.stopVotersWithLongerLeaderLog(client))
 		f.restartNodes(0, 1, 2)
 		f.requireCommit(client)
 		f.waitUntilSettled(6)
 		f.requireObjects()
 	})
+}
+
+// stopVotersWithLongerLeaderLog cuts the power of three voters while only the leader has its last entry, and returns the leader's index.
+func (f *fixture) stopVotersWithLongerLeaderLog(client *quire.Client) int {
+	leader := f.FindLeader()
+	f.requireCommit(client)
+	f.Partition([]int{leader}, []int{(leader + 1) % 3, (leader + 2) % 3})
+	ctx, cancel := context.WithTimeout(f.t.Context(), 100*time.Millisecond)
+	defer cancel()
+	_, _ = client.Put(ctx, "unacknowledged", nil) // Only the leader appends it.
+	f.CutPower(0, 1, 2)
+	f.Heal()
+	return leader
 }

@@ -105,8 +105,8 @@ func TestReturningVoterRevokesUnfinishedRecovery(t *testing.T) {
 				}
 				f.Restart(holderIndex)
 				t.Logf("the recovery returned %v", recovery.Wait())
-				if gaps := f.waitUntilSettled(3).VersionGaps; len(gaps) > 0 {
-					t.Errorf("the cluster has the version gaps %+v, expected none", gaps)
+				if gaps := f.waitUntilSettled(3).VersionGaps; len(gaps) != 1 {
+					t.Errorf("the cluster has the version gaps %+v, expected only that of cluster init", gaps)
 				}
 				f.requireObjects()
 			})

@@ -84,6 +84,11 @@ var defects = []defect{
 		"gateway", "TestConfirmSnapshotRefusesAChangedFolder", `the confirmation of snapshot`,
 	},
 	{
+		"confirm_changed_snapshot_under_faults",
+		"gateway/confirm.go", "if isChanged ||", "if isChanged && false ||",
+		"testing/faulttest", "TestRandomFaults/^nodes=[35],", `(current_reads|snapshot_read): line`,
+	},
+	{
 		"skip_range_check",
 		"ordering/certifier/certify.go", "if m.history.isRangeWritten(", "if false && m.history.isRangeWritten(",
 		"testing/faulttest", "TestRandomFaults/^nodes=3,", `read_set: line`,

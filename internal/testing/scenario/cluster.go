@@ -46,6 +46,7 @@ func StartCluster(t *testing.T, diskBytes int64, options testcluster.Options) *C
 	if options.NodeCount > 9 {
 		options.Init.FaultTolerance = new(2)
 	}
+	options.HasInitialGap = true
 	c.Cluster = testcluster.Start(t, options)
 	c.Network.SetDelay(networkDelay, networkJitter)
 	return c
@@ -103,6 +104,12 @@ func (c *Cluster) SaveImage(index int) (restoreImage func()) {
 		return nil
 	}
 	return func() { c.ReplaceDisk(index, image.CrashClone(vfs.CrashCloneCfg{})) }
+}
+
+// EmptyDisk implements chaos.WipeCluster.
+func (c *Cluster) EmptyDisk(index int) error {
+	c.WipeDisk(index)
+	return nil
 }
 
 // Restart implements chaos.PowerCluster.

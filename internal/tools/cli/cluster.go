@@ -15,7 +15,7 @@ func (inv *invocation) newClusterCommand() *cobra.Command {
 	}
 	command.Flags().AddFlagSet(inv.clientFlagSet)
 	command.AddCommand(inv.newKeygenCommand(), inv.newInitCommand(), inv.newStatusCommand(),
-		inv.newConfigureCommand(), inv.newDrainCommand(), inv.newRemoveNodeCommand(), inv.newRecoverCommand(),
+		inv.newConfigureCommand(), inv.newDrainCommand(), inv.newRemoveNodeCommand(), inv.newResumeCommand(), inv.newRecoverCommand(),
 		inv.newFinalizeUpgradeCommand())
 	return command
 }

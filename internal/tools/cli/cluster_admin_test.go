@@ -41,23 +41,28 @@ func TestConfigureDrainAndRemove(t *testing.T) {
 	requireEqual(t, "body", getText(t, "key", endpointFlag), "body")
 }
 
-func TestRecoverAsksBeforeItActs(t *testing.T) {
+func TestRecoverAsksBeforeItActs(t *testing.T) { checkElectionCommand(t, "recover", "are dropped") }
+
+func TestResumeAsksBeforeItActs(t *testing.T) { checkElectionCommand(t, "resume", "older copy") }
+
+func checkElectionCommand(t *testing.T, name, expectedWarning string) {
 	t.Parallel()
 	cluster, endpointFlag := startOwnCluster(t, 3)
 	runCommandWithInput(t, "body", "put", "key", "-", endpointFlag).requireExitCode(0)
 	runCommand(t, "cluster", "recover", endpointFlag, "--yes", "--json").requireError(4, "invalid_argument", "nothing to recover")
+	runCommand(t, "cluster", "resume", endpointFlag).requireExitCode(0)
 	requireNoError(t, cluster.Kill(2))
 	requireNoError(t, cluster.Kill(1))
 	requireNoError(t, cluster.Restart(1))
 
-	waitUntil(t, "the status names the override", func() bool {
+	waitUntil(t, "the status names the operator's step", func() bool {
 		text := runCommand(t, "cluster", "status", endpointFlag, "--timeout", "1500ms").stderr
-		return strings.Contains(text, "does not answer") && strings.Contains(text, "run `quire cluster recover`")
+		return strings.Contains(text, "does not answer") && strings.Contains(text, "run `quire cluster resume`")
 	})
 	stoppedEndpoint := cluster.GetEndpoints()[2]
-	requireContains(t, runCommand(t, "cluster", "recover", endpointFlag, "--yes").requireExitCode(4).stderr, "--stopped "+stoppedEndpoint)
-	requireContains(t, runCommandWithInput(t, "no\n", "cluster", "recover", endpointFlag, "--stopped", stoppedEndpoint).requireExitCode(4).stderr, "are dropped", "not confirmed")
+	requireContains(t, runCommand(t, "cluster", name, endpointFlag, "--yes").requireExitCode(4).stderr, "--stopped "+stoppedEndpoint)
+	requireContains(t, runCommandWithInput(t, "no\n", "cluster", name, endpointFlag, "--stopped", stoppedEndpoint).requireExitCode(4).stderr, expectedWarning, "not confirmed")
 	runCommand(t, "get", "key", endpointFlag, "--timeout", "500ms").requireExitCode(4)
-	requireContains(t, runCommandWithInput(t, "yes\n", "cluster", "recover", endpointFlag, "--stopped", stoppedEndpoint).requireExitCode(0).stdout, "is the leader")
+	requireContains(t, runCommandWithInput(t, "yes\n", "cluster", name, endpointFlag, "--stopped", stoppedEndpoint).requireExitCode(0).stdout, "is the leader")
 	requireEqual(t, "body", getText(t, "key", endpointFlag), "body")
 }

@@ -17,8 +17,8 @@ import (
 func (inv *invocation) newRecoverCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "recover",
-		Short: "Make restarted voters continue without the voters that will not return",
-		Long: `Make restarted voters continue without the voters that will not return.
+		Short: "Force an election that may drop commits, if resume cannot help",
+		Long: `Force an election that may drop commits. Try "quire cluster resume" first.
 
 A voter cannot tell its disk from an older copy of that disk. After a restart it therefore waits for a
 leader or for all other voters. This command ends that wait. It says what may be lost, and asks first.
@@ -27,7 +27,7 @@ Nodes that do not answer may still commit behind a partition. Make sure that eac
 		Args: expectArguments(),
 	}
 	isConfirmed := command.Flags().Bool("yes", false, "do not ask for confirmation")
-	stoppedEndpoints := command.Flags().StringSlice("stopped", nil, "the silent nodes that are verified to be stopped, `HOST:PORT[,...]`")
+	stoppedEndpoints := addStoppedFlag(command)
 	inv.setClientAction(command, func(ctx context.Context, client *quire.Client, _ []string) error {
 		plan, err := client.PlanRecovery(ctx)
 		if err != nil {
@@ -36,9 +36,8 @@ Nodes that do not answer may still commit behind a partition. Make sure that eac
 		if plan.Obstacle != "" {
 			return errcode.New(errcode.InvalidArgument, "cannot force a recovery: %s", plan.Obstacle)
 		}
-		if endpoints := slices.DeleteFunc(slices.Clone(plan.SilentEndpoints), func(endpoint string) bool { return slices.Contains(*stoppedEndpoints, endpoint) }); len(endpoints) > 0 {
-			return addHint(errcode.New(errcode.InvalidArgument, "cannot force a recovery: the nodes at %v do not answer, and may still commit behind a partition", endpoints),
-				"Start or reconnect them. Otherwise make sure that they stay stopped until the cluster has a leader, and pass --stopped %s.", strings.Join(plan.SilentEndpoints, ","))
+		if err := checkStoppedEndpoints(plan, *stoppedEndpoints); err != nil {
+			return err
 		}
 		fmt.Fprintf(inv.stderr, "%s\nThe cluster would continue without voters %v, from log index %d.\n"+
 			"Acknowledged commits after that index are dropped. There can be some only if a reachable voter\n"+
@@ -64,6 +63,18 @@ Nodes that do not answer may still commit behind a partition. Make sure that eac
 		return inv.printResult(plan, "Node %d is the leader at version %d.", status.Leader, status.Version)
 	})
 	return command
+}
+
+func addStoppedFlag(command *cobra.Command) *[]string {
+	return command.Flags().StringSlice("stopped", nil, "the silent nodes that are verified to be stopped, `HOST:PORT[,...]`")
+}
+
+func checkStoppedEndpoints(plan *quire.RecoveryPlan, stoppedEndpoints []string) error {
+	if endpoints := slices.DeleteFunc(slices.Clone(plan.SilentEndpoints), func(endpoint string) bool { return slices.Contains(stoppedEndpoints, endpoint) }); len(endpoints) > 0 {
+		return addHint(errcode.New(errcode.InvalidArgument, "the nodes at %v do not answer, and may still commit behind a partition", endpoints),
+			"Start or reconnect them. Otherwise make sure that they stay stopped until the cluster has a leader, and pass --stopped %s.", strings.Join(plan.SilentEndpoints, ","))
+	}
+	return nil
 }
 
 func (inv *invocation) askForConfirmation(ctx context.Context) bool {
@@ -112,12 +123,12 @@ func explainMissingLeader(ctx context.Context, client *quire.Client, err error) 
 		return addHint(errcode.New(errcode.Unavailable, "%s", plan.Obstacle), "The cluster has no leader until then.")
 	}
 	err = errcode.New(errcode.Unavailable, "the cluster has no leader.\n%s", describeVoters(plan))
-	if plan.Obstacle != "" {
-		return addHint(err, "`quire cluster recover` cannot help: %s.", plan.Obstacle)
+	if plan.ResumeObstacle != "" {
+		return addHint(err, "`quire cluster resume` cannot help: %s.", plan.ResumeObstacle)
 	}
 	silentIDs := listSilentVoters(plan)
 	if len(silentIDs) == 0 {
 		return err
 	}
-	return addHint(err, "Start voters %v, with free disk space. If they will not return, run `quire cluster recover`.", silentIDs)
+	return addHint(err, "Start voters %v, with free disk space. If they will not return, run `quire cluster resume`.", silentIDs)
 }

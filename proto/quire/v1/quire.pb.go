@@ -4852,6 +4852,8 @@ type RecoverClusterResponse struct {
 	RetainedLogIndex uint64 `protobuf:"varint,4,opt,name=retained_log_index,json=retainedLogIndex,proto3" json:"retained_log_index,omitempty"`
 	// Why a forced recovery is unnecessary or cannot work. Empty if it can.
 	Obstacle string `protobuf:"bytes,5,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
+	// The same for ResumeCluster.
+	ResumeObstacle string `protobuf:"bytes,6,opt,name=resume_obstacle,json=resumeObstacle,proto3" json:"resume_obstacle,omitempty"`
 	// The obstacle is a running node of an incompatible release, which also explains a missing leader.
 	HasReleaseMismatch bool `protobuf:"varint,50,opt,name=has_release_mismatch,json=hasReleaseMismatch,proto3" json:"has_release_mismatch,omitempty"`
 	// The members and seeds that do not answer. If they run, they may have a leader of their own.
@@ -4925,6 +4927,13 @@ func (x *RecoverClusterResponse) GetObstacle() string {
 	return ""
 }
 
+func (x *RecoverClusterResponse) GetResumeObstacle() string {
+	if x != nil {
+		return x.ResumeObstacle
+	}
+	return ""
+}
+
 func (x *RecoverClusterResponse) GetHasReleaseMismatch() bool {
 	if x != nil {
 		return x.HasReleaseMismatch
@@ -4937,6 +4946,96 @@ func (x *RecoverClusterResponse) GetSilentEndpoints() []string {
 		return x.SilentEndpoints
 	}
 	return nil
+}
+
+type ResumeClusterRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The missing_voters of a RecoverClusterResponse. The caller states that no other voter runs on an old disk image.
+	LostVoters []uint64 `protobuf:"varint,1,rep,packed,name=lost_voters,json=lostVoters,proto3" json:"lost_voters,omitempty"`
+	// As in RecoverClusterRequest.
+	StoppedEndpoints []string `protobuf:"bytes,2,rep,name=stopped_endpoints,json=stoppedEndpoints,proto3" json:"stopped_endpoints,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *ResumeClusterRequest) Reset() {
+	*x = ResumeClusterRequest{}
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[69]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResumeClusterRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResumeClusterRequest) ProtoMessage() {}
+
+func (x *ResumeClusterRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[69]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResumeClusterRequest.ProtoReflect.Descriptor instead.
+func (*ResumeClusterRequest) Descriptor() ([]byte, []int) {
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{69}
+}
+
+func (x *ResumeClusterRequest) GetLostVoters() []uint64 {
+	if x != nil {
+		return x.LostVoters
+	}
+	return nil
+}
+
+func (x *ResumeClusterRequest) GetStoppedEndpoints() []string {
+	if x != nil {
+		return x.StoppedEndpoints
+	}
+	return nil
+}
+
+type ResumeClusterResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResumeClusterResponse) Reset() {
+	*x = ResumeClusterResponse{}
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[70]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResumeClusterResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResumeClusterResponse) ProtoMessage() {}
+
+func (x *ResumeClusterResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[70]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResumeClusterResponse.ProtoReflect.Descriptor instead.
+func (*ResumeClusterResponse) Descriptor() ([]byte, []int) {
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{70}
 }
 
 type VoterStatus struct {
@@ -4953,7 +5052,7 @@ type VoterStatus struct {
 
 func (x *VoterStatus) Reset() {
 	*x = VoterStatus{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[69]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4965,7 +5064,7 @@ func (x *VoterStatus) String() string {
 func (*VoterStatus) ProtoMessage() {}
 
 func (x *VoterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[69]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4978,7 +5077,7 @@ func (x *VoterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoterStatus.ProtoReflect.Descriptor instead.
 func (*VoterStatus) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{69}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *VoterStatus) GetId() uint64 {
@@ -5033,7 +5132,7 @@ type BeginHistoryRequest struct {
 
 func (x *BeginHistoryRequest) Reset() {
 	*x = BeginHistoryRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[70]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5045,7 +5144,7 @@ func (x *BeginHistoryRequest) String() string {
 func (*BeginHistoryRequest) ProtoMessage() {}
 
 func (x *BeginHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[70]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5058,7 +5157,7 @@ func (x *BeginHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginHistoryRequest.ProtoReflect.Descriptor instead.
 func (*BeginHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{70}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *BeginHistoryRequest) GetId() uint64 {
@@ -5099,7 +5198,7 @@ type BeginHistoryResponse struct {
 
 func (x *BeginHistoryResponse) Reset() {
 	*x = BeginHistoryResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[71]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5111,7 +5210,7 @@ func (x *BeginHistoryResponse) String() string {
 func (*BeginHistoryResponse) ProtoMessage() {}
 
 func (x *BeginHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[71]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5124,7 +5223,7 @@ func (x *BeginHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginHistoryResponse.ProtoReflect.Descriptor instead.
 func (*BeginHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{71}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *BeginHistoryResponse) GetVersion() uint64 {
@@ -5146,7 +5245,7 @@ type ExportOutcomesRequest struct {
 
 func (x *ExportOutcomesRequest) Reset() {
 	*x = ExportOutcomesRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[72]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5158,7 +5257,7 @@ func (x *ExportOutcomesRequest) String() string {
 func (*ExportOutcomesRequest) ProtoMessage() {}
 
 func (x *ExportOutcomesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[72]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5171,7 +5270,7 @@ func (x *ExportOutcomesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportOutcomesRequest.ProtoReflect.Descriptor instead.
 func (*ExportOutcomesRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{72}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *ExportOutcomesRequest) GetVersion() uint64 {
@@ -5200,7 +5299,7 @@ type ExportOutcomesResponse struct {
 
 func (x *ExportOutcomesResponse) Reset() {
 	*x = ExportOutcomesResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[73]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5212,7 +5311,7 @@ func (x *ExportOutcomesResponse) String() string {
 func (*ExportOutcomesResponse) ProtoMessage() {}
 
 func (x *ExportOutcomesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[73]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5225,7 +5324,7 @@ func (x *ExportOutcomesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportOutcomesResponse.ProtoReflect.Descriptor instead.
 func (*ExportOutcomesResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{73}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *ExportOutcomesResponse) GetPage() []byte {
@@ -5253,7 +5352,7 @@ type ImportOutcomesRequest struct {
 
 func (x *ImportOutcomesRequest) Reset() {
 	*x = ImportOutcomesRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[74]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5265,7 +5364,7 @@ func (x *ImportOutcomesRequest) String() string {
 func (*ImportOutcomesRequest) ProtoMessage() {}
 
 func (x *ImportOutcomesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[74]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5278,7 +5377,7 @@ func (x *ImportOutcomesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportOutcomesRequest.ProtoReflect.Descriptor instead.
 func (*ImportOutcomesRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{74}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *ImportOutcomesRequest) GetPage() []byte {
@@ -5303,7 +5402,7 @@ type ImportOutcomesResponse struct {
 
 func (x *ImportOutcomesResponse) Reset() {
 	*x = ImportOutcomesResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[75]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5315,7 +5414,7 @@ func (x *ImportOutcomesResponse) String() string {
 func (*ImportOutcomesResponse) ProtoMessage() {}
 
 func (x *ImportOutcomesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[75]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5328,7 +5427,7 @@ func (x *ImportOutcomesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportOutcomesResponse.ProtoReflect.Descriptor instead.
 func (*ImportOutcomesResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{75}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{77}
 }
 
 type GetRestoreFenceRequest struct {
@@ -5340,7 +5439,7 @@ type GetRestoreFenceRequest struct {
 
 func (x *GetRestoreFenceRequest) Reset() {
 	*x = GetRestoreFenceRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[76]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5352,7 +5451,7 @@ func (x *GetRestoreFenceRequest) String() string {
 func (*GetRestoreFenceRequest) ProtoMessage() {}
 
 func (x *GetRestoreFenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[76]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5365,7 +5464,7 @@ func (x *GetRestoreFenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRestoreFenceRequest.ProtoReflect.Descriptor instead.
 func (*GetRestoreFenceRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{76}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *GetRestoreFenceRequest) GetPrefix() string {
@@ -5385,7 +5484,7 @@ type GetRestoreFenceResponse struct {
 
 func (x *GetRestoreFenceResponse) Reset() {
 	*x = GetRestoreFenceResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[77]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5397,7 +5496,7 @@ func (x *GetRestoreFenceResponse) String() string {
 func (*GetRestoreFenceResponse) ProtoMessage() {}
 
 func (x *GetRestoreFenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[77]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5410,7 +5509,7 @@ func (x *GetRestoreFenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRestoreFenceResponse.ProtoReflect.Descriptor instead.
 func (*GetRestoreFenceResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{77}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *GetRestoreFenceResponse) GetSource() string {
@@ -5434,7 +5533,7 @@ type SetRestoreFenceRequest struct {
 
 func (x *SetRestoreFenceRequest) Reset() {
 	*x = SetRestoreFenceRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[78]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5446,7 +5545,7 @@ func (x *SetRestoreFenceRequest) String() string {
 func (*SetRestoreFenceRequest) ProtoMessage() {}
 
 func (x *SetRestoreFenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[78]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5459,7 +5558,7 @@ func (x *SetRestoreFenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRestoreFenceRequest.ProtoReflect.Descriptor instead.
 func (*SetRestoreFenceRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{78}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *SetRestoreFenceRequest) GetPrefix() string {
@@ -5493,7 +5592,7 @@ type SetRestoreFenceResponse struct {
 
 func (x *SetRestoreFenceResponse) Reset() {
 	*x = SetRestoreFenceResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[79]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5505,7 +5604,7 @@ func (x *SetRestoreFenceResponse) String() string {
 func (*SetRestoreFenceResponse) ProtoMessage() {}
 
 func (x *SetRestoreFenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[79]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5518,7 +5617,7 @@ func (x *SetRestoreFenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRestoreFenceResponse.ProtoReflect.Descriptor instead.
 func (*SetRestoreFenceResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{79}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *SetRestoreFenceResponse) GetWasActive() bool {
@@ -5915,16 +6014,22 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\x15RecoverClusterRequest\x12)\n" +
 	"\x10abandoned_voters\x18\x01 \x03(\x04R\x0fabandonedVoters\x12+\n" +
 	"\x11stopped_endpoints\x18\n" +
-	" \x03(\tR\x10stoppedEndpoints\"\xad\x02\n" +
+	" \x03(\tR\x10stoppedEndpoints\"\xd6\x02\n" +
 	"\x16RecoverClusterResponse\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\x04R\x06leader\x12-\n" +
 	"\x06voters\x18\x02 \x03(\v2\x15.quire.v1.VoterStatusR\x06voters\x12%\n" +
 	"\x0emissing_voters\x18\x03 \x03(\x04R\rmissingVoters\x12,\n" +
 	"\x12retained_log_index\x18\x04 \x01(\x04R\x10retainedLogIndex\x12\x1a\n" +
-	"\bobstacle\x18\x05 \x01(\tR\bobstacle\x120\n" +
+	"\bobstacle\x18\x05 \x01(\tR\bobstacle\x12'\n" +
+	"\x0fresume_obstacle\x18\x06 \x01(\tR\x0eresumeObstacle\x120\n" +
 	"\x14has_release_mismatch\x182 \x01(\bR\x12hasReleaseMismatch\x12)\n" +
 	"\x10silent_endpoints\x18\n" +
-	" \x03(\tR\x0fsilentEndpoints\"\xa3\x01\n" +
+	" \x03(\tR\x0fsilentEndpoints\"d\n" +
+	"\x14ResumeClusterRequest\x12\x1f\n" +
+	"\vlost_voters\x18\x01 \x03(\x04R\n" +
+	"lostVoters\x12+\n" +
+	"\x11stopped_endpoints\x18\x02 \x03(\tR\x10stoppedEndpoints\"\x17\n" +
+	"\x15ResumeClusterResponse\"\xa3\x01\n" +
 	"\vVoterStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1a\n" +
 	"\bendpoint\x18\x02 \x01(\tR\bendpoint\x12!\n" +
@@ -5976,7 +6081,7 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"GetOutcome\x12\x1b.quire.v1.GetOutcomeRequest\x1a\x1c.quire.v1.GetOutcomeResponse\x12S\n" +
 	"\x0eResolveOutcome\x12\x1f.quire.v1.ResolveOutcomeRequest\x1a .quire.v1.ResolveOutcomeResponse\x12J\n" +
 	"\vPinSnapshot\x12\x1c.quire.v1.PinSnapshotRequest\x1a\x1d.quire.v1.PinSnapshotResponse\x12P\n" +
-	"\rUnpinSnapshot\x12\x1e.quire.v1.UnpinSnapshotRequest\x1a\x1f.quire.v1.UnpinSnapshotResponse2\xa4\t\n" +
+	"\rUnpinSnapshot\x12\x1e.quire.v1.UnpinSnapshotRequest\x1a\x1f.quire.v1.UnpinSnapshotResponse2\xf6\t\n" +
 	"\x0eClusterService\x12J\n" +
 	"\vInitCluster\x12\x1c.quire.v1.InitClusterRequest\x1a\x1d.quire.v1.InitClusterResponse\x12M\n" +
 	"\fGetEndpoints\x12\x1d.quire.v1.GetEndpointsRequest\x1a\x1e.quire.v1.GetEndpointsResponse\x12Y\n" +
@@ -5986,7 +6091,8 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\tDrainNode\x12\x1a.quire.v1.DrainNodeRequest\x1a\x1b.quire.v1.DrainNodeResponse\x12G\n" +
 	"\n" +
 	"RemoveNode\x12\x1b.quire.v1.RemoveNodeRequest\x1a\x1c.quire.v1.RemoveNodeResponse\x12S\n" +
-	"\x0eRecoverCluster\x12\x1f.quire.v1.RecoverClusterRequest\x1a .quire.v1.RecoverClusterResponse\x12M\n" +
+	"\x0eRecoverCluster\x12\x1f.quire.v1.RecoverClusterRequest\x1a .quire.v1.RecoverClusterResponse\x12P\n" +
+	"\rResumeCluster\x12\x1e.quire.v1.ResumeClusterRequest\x1a\x1f.quire.v1.ResumeClusterResponse\x12M\n" +
 	"\fBeginHistory\x12\x1d.quire.v1.BeginHistoryRequest\x1a\x1e.quire.v1.BeginHistoryResponse\x12S\n" +
 	"\x0eExportOutcomes\x12\x1f.quire.v1.ExportOutcomesRequest\x1a .quire.v1.ExportOutcomesResponse\x12S\n" +
 	"\x0eImportOutcomes\x12\x1f.quire.v1.ImportOutcomesRequest\x1a .quire.v1.ImportOutcomesResponse\x12\\\n" +
@@ -6006,7 +6112,7 @@ func file_proto_quire_v1_quire_proto_rawDescGZIP() []byte {
 	return file_proto_quire_v1_quire_proto_rawDescData
 }
 
-var file_proto_quire_v1_quire_proto_msgTypes = make([]protoimpl.MessageInfo, 83)
+var file_proto_quire_v1_quire_proto_msgTypes = make([]protoimpl.MessageInfo, 85)
 var file_proto_quire_v1_quire_proto_goTypes = []any{
 	(*ErrorDetail)(nil),               // 0: quire.v1.ErrorDetail
 	(*KeyRange)(nil),                  // 1: quire.v1.KeyRange
@@ -6077,23 +6183,25 @@ var file_proto_quire_v1_quire_proto_goTypes = []any{
 	(*RemoveNodeResponse)(nil),        // 66: quire.v1.RemoveNodeResponse
 	(*RecoverClusterRequest)(nil),     // 67: quire.v1.RecoverClusterRequest
 	(*RecoverClusterResponse)(nil),    // 68: quire.v1.RecoverClusterResponse
-	(*VoterStatus)(nil),               // 69: quire.v1.VoterStatus
-	(*BeginHistoryRequest)(nil),       // 70: quire.v1.BeginHistoryRequest
-	(*BeginHistoryResponse)(nil),      // 71: quire.v1.BeginHistoryResponse
-	(*ExportOutcomesRequest)(nil),     // 72: quire.v1.ExportOutcomesRequest
-	(*ExportOutcomesResponse)(nil),    // 73: quire.v1.ExportOutcomesResponse
-	(*ImportOutcomesRequest)(nil),     // 74: quire.v1.ImportOutcomesRequest
-	(*ImportOutcomesResponse)(nil),    // 75: quire.v1.ImportOutcomesResponse
-	(*GetRestoreFenceRequest)(nil),    // 76: quire.v1.GetRestoreFenceRequest
-	(*GetRestoreFenceResponse)(nil),   // 77: quire.v1.GetRestoreFenceResponse
-	(*SetRestoreFenceRequest)(nil),    // 78: quire.v1.SetRestoreFenceRequest
-	(*SetRestoreFenceResponse)(nil),   // 79: quire.v1.SetRestoreFenceResponse
-	nil,                               // 80: quire.v1.ObjectInfo.MetadataEntry
-	nil,                               // 81: quire.v1.Put.MetadataEntry
-	nil,                               // 82: quire.v1.Attributes.MetadataEntry
+	(*ResumeClusterRequest)(nil),      // 69: quire.v1.ResumeClusterRequest
+	(*ResumeClusterResponse)(nil),     // 70: quire.v1.ResumeClusterResponse
+	(*VoterStatus)(nil),               // 71: quire.v1.VoterStatus
+	(*BeginHistoryRequest)(nil),       // 72: quire.v1.BeginHistoryRequest
+	(*BeginHistoryResponse)(nil),      // 73: quire.v1.BeginHistoryResponse
+	(*ExportOutcomesRequest)(nil),     // 74: quire.v1.ExportOutcomesRequest
+	(*ExportOutcomesResponse)(nil),    // 75: quire.v1.ExportOutcomesResponse
+	(*ImportOutcomesRequest)(nil),     // 76: quire.v1.ImportOutcomesRequest
+	(*ImportOutcomesResponse)(nil),    // 77: quire.v1.ImportOutcomesResponse
+	(*GetRestoreFenceRequest)(nil),    // 78: quire.v1.GetRestoreFenceRequest
+	(*GetRestoreFenceResponse)(nil),   // 79: quire.v1.GetRestoreFenceResponse
+	(*SetRestoreFenceRequest)(nil),    // 80: quire.v1.SetRestoreFenceRequest
+	(*SetRestoreFenceResponse)(nil),   // 81: quire.v1.SetRestoreFenceResponse
+	nil,                               // 82: quire.v1.ObjectInfo.MetadataEntry
+	nil,                               // 83: quire.v1.Put.MetadataEntry
+	nil,                               // 84: quire.v1.Attributes.MetadataEntry
 }
 var file_proto_quire_v1_quire_proto_depIdxs = []int32{
-	80, // 0: quire.v1.ObjectInfo.metadata:type_name -> quire.v1.ObjectInfo.MetadataEntry
+	82, // 0: quire.v1.ObjectInfo.metadata:type_name -> quire.v1.ObjectInfo.MetadataEntry
 	4,  // 1: quire.v1.ReadRequest.gets:type_name -> quire.v1.Get
 	5,  // 2: quire.v1.ReadRequest.lists:type_name -> quire.v1.List
 	7,  // 3: quire.v1.ReadResponse.gets:type_name -> quire.v1.GetResult
@@ -6110,10 +6218,10 @@ var file_proto_quire_v1_quire_proto_depIdxs = []int32{
 	23, // 14: quire.v1.Write.delete:type_name -> quire.v1.Delete
 	24, // 15: quire.v1.Write.move:type_name -> quire.v1.Transfer
 	24, // 16: quire.v1.Write.copy:type_name -> quire.v1.Transfer
-	81, // 17: quire.v1.Put.metadata:type_name -> quire.v1.Put.MetadataEntry
+	83, // 17: quire.v1.Put.metadata:type_name -> quire.v1.Put.MetadataEntry
 	27, // 18: quire.v1.Transfer.attributes:type_name -> quire.v1.Attributes
 	25, // 19: quire.v1.Transfer.past:type_name -> quire.v1.PastSource
-	82, // 20: quire.v1.Attributes.metadata:type_name -> quire.v1.Attributes.MetadataEntry
+	84, // 20: quire.v1.Attributes.metadata:type_name -> quire.v1.Attributes.MetadataEntry
 	28, // 21: quire.v1.CommitResponse.outcome:type_name -> quire.v1.Outcome
 	1,  // 22: quire.v1.CommitResponse.conflict_range:type_name -> quire.v1.KeyRange
 	30, // 23: quire.v1.CommitResponse.contention:type_name -> quire.v1.Contention
@@ -6129,7 +6237,7 @@ var file_proto_quire_v1_quire_proto_depIdxs = []int32{
 	56, // 33: quire.v1.ListRepeatedTimesResponse.times:type_name -> quire.v1.RepeatedTime
 	46, // 34: quire.v1.ConfigureClusterRequest.settings:type_name -> quire.v1.ClusterSettings
 	46, // 35: quire.v1.ConfigureClusterResponse.settings:type_name -> quire.v1.ClusterSettings
-	69, // 36: quire.v1.RecoverClusterResponse.voters:type_name -> quire.v1.VoterStatus
+	71, // 36: quire.v1.RecoverClusterResponse.voters:type_name -> quire.v1.VoterStatus
 	3,  // 37: quire.v1.StoreService.Read:input_type -> quire.v1.ReadRequest
 	10, // 38: quire.v1.StoreService.ReadBody:input_type -> quire.v1.ReadBodyRequest
 	12, // 39: quire.v1.StoreService.UploadPart:input_type -> quire.v1.UploadPartRequest
@@ -6151,41 +6259,43 @@ var file_proto_quire_v1_quire_proto_depIdxs = []int32{
 	63, // 55: quire.v1.ClusterService.DrainNode:input_type -> quire.v1.DrainNodeRequest
 	65, // 56: quire.v1.ClusterService.RemoveNode:input_type -> quire.v1.RemoveNodeRequest
 	67, // 57: quire.v1.ClusterService.RecoverCluster:input_type -> quire.v1.RecoverClusterRequest
-	70, // 58: quire.v1.ClusterService.BeginHistory:input_type -> quire.v1.BeginHistoryRequest
-	72, // 59: quire.v1.ClusterService.ExportOutcomes:input_type -> quire.v1.ExportOutcomesRequest
-	74, // 60: quire.v1.ClusterService.ImportOutcomes:input_type -> quire.v1.ImportOutcomesRequest
-	54, // 61: quire.v1.ClusterService.ListRepeatedTimes:input_type -> quire.v1.ListRepeatedTimesRequest
-	78, // 62: quire.v1.ClusterService.SetRestoreFence:input_type -> quire.v1.SetRestoreFenceRequest
-	76, // 63: quire.v1.ClusterService.GetRestoreFence:input_type -> quire.v1.GetRestoreFenceRequest
-	6,  // 64: quire.v1.StoreService.Read:output_type -> quire.v1.ReadResponse
-	11, // 65: quire.v1.StoreService.ReadBody:output_type -> quire.v1.ReadBodyResponse
-	13, // 66: quire.v1.StoreService.UploadPart:output_type -> quire.v1.UploadPartResponse
-	15, // 67: quire.v1.StoreService.FinishUpload:output_type -> quire.v1.FinishUploadResponse
-	17, // 68: quire.v1.StoreService.RenewUpload:output_type -> quire.v1.RenewUploadResponse
-	29, // 69: quire.v1.StoreService.Commit:output_type -> quire.v1.CommitResponse
-	32, // 70: quire.v1.StoreService.TakeTurn:output_type -> quire.v1.TakeTurnResponse
-	36, // 71: quire.v1.StoreService.EndTurn:output_type -> quire.v1.EndTurnResponse
-	34, // 72: quire.v1.StoreService.ConfirmSnapshot:output_type -> quire.v1.ConfirmSnapshotResponse
-	38, // 73: quire.v1.StoreService.GetOutcome:output_type -> quire.v1.GetOutcomeResponse
-	40, // 74: quire.v1.StoreService.ResolveOutcome:output_type -> quire.v1.ResolveOutcomeResponse
-	42, // 75: quire.v1.StoreService.PinSnapshot:output_type -> quire.v1.PinSnapshotResponse
-	44, // 76: quire.v1.StoreService.UnpinSnapshot:output_type -> quire.v1.UnpinSnapshotResponse
-	47, // 77: quire.v1.ClusterService.InitCluster:output_type -> quire.v1.InitClusterResponse
-	49, // 78: quire.v1.ClusterService.GetEndpoints:output_type -> quire.v1.GetEndpointsResponse
-	52, // 79: quire.v1.ClusterService.GetClusterStatus:output_type -> quire.v1.GetClusterStatusResponse
-	60, // 80: quire.v1.ClusterService.ConfigureCluster:output_type -> quire.v1.ConfigureClusterResponse
-	62, // 81: quire.v1.ClusterService.FinalizeUpgrade:output_type -> quire.v1.FinalizeUpgradeResponse
-	64, // 82: quire.v1.ClusterService.DrainNode:output_type -> quire.v1.DrainNodeResponse
-	66, // 83: quire.v1.ClusterService.RemoveNode:output_type -> quire.v1.RemoveNodeResponse
-	68, // 84: quire.v1.ClusterService.RecoverCluster:output_type -> quire.v1.RecoverClusterResponse
-	71, // 85: quire.v1.ClusterService.BeginHistory:output_type -> quire.v1.BeginHistoryResponse
-	73, // 86: quire.v1.ClusterService.ExportOutcomes:output_type -> quire.v1.ExportOutcomesResponse
-	75, // 87: quire.v1.ClusterService.ImportOutcomes:output_type -> quire.v1.ImportOutcomesResponse
-	55, // 88: quire.v1.ClusterService.ListRepeatedTimes:output_type -> quire.v1.ListRepeatedTimesResponse
-	79, // 89: quire.v1.ClusterService.SetRestoreFence:output_type -> quire.v1.SetRestoreFenceResponse
-	77, // 90: quire.v1.ClusterService.GetRestoreFence:output_type -> quire.v1.GetRestoreFenceResponse
-	64, // [64:91] is the sub-list for method output_type
-	37, // [37:64] is the sub-list for method input_type
+	69, // 58: quire.v1.ClusterService.ResumeCluster:input_type -> quire.v1.ResumeClusterRequest
+	72, // 59: quire.v1.ClusterService.BeginHistory:input_type -> quire.v1.BeginHistoryRequest
+	74, // 60: quire.v1.ClusterService.ExportOutcomes:input_type -> quire.v1.ExportOutcomesRequest
+	76, // 61: quire.v1.ClusterService.ImportOutcomes:input_type -> quire.v1.ImportOutcomesRequest
+	54, // 62: quire.v1.ClusterService.ListRepeatedTimes:input_type -> quire.v1.ListRepeatedTimesRequest
+	80, // 63: quire.v1.ClusterService.SetRestoreFence:input_type -> quire.v1.SetRestoreFenceRequest
+	78, // 64: quire.v1.ClusterService.GetRestoreFence:input_type -> quire.v1.GetRestoreFenceRequest
+	6,  // 65: quire.v1.StoreService.Read:output_type -> quire.v1.ReadResponse
+	11, // 66: quire.v1.StoreService.ReadBody:output_type -> quire.v1.ReadBodyResponse
+	13, // 67: quire.v1.StoreService.UploadPart:output_type -> quire.v1.UploadPartResponse
+	15, // 68: quire.v1.StoreService.FinishUpload:output_type -> quire.v1.FinishUploadResponse
+	17, // 69: quire.v1.StoreService.RenewUpload:output_type -> quire.v1.RenewUploadResponse
+	29, // 70: quire.v1.StoreService.Commit:output_type -> quire.v1.CommitResponse
+	32, // 71: quire.v1.StoreService.TakeTurn:output_type -> quire.v1.TakeTurnResponse
+	36, // 72: quire.v1.StoreService.EndTurn:output_type -> quire.v1.EndTurnResponse
+	34, // 73: quire.v1.StoreService.ConfirmSnapshot:output_type -> quire.v1.ConfirmSnapshotResponse
+	38, // 74: quire.v1.StoreService.GetOutcome:output_type -> quire.v1.GetOutcomeResponse
+	40, // 75: quire.v1.StoreService.ResolveOutcome:output_type -> quire.v1.ResolveOutcomeResponse
+	42, // 76: quire.v1.StoreService.PinSnapshot:output_type -> quire.v1.PinSnapshotResponse
+	44, // 77: quire.v1.StoreService.UnpinSnapshot:output_type -> quire.v1.UnpinSnapshotResponse
+	47, // 78: quire.v1.ClusterService.InitCluster:output_type -> quire.v1.InitClusterResponse
+	49, // 79: quire.v1.ClusterService.GetEndpoints:output_type -> quire.v1.GetEndpointsResponse
+	52, // 80: quire.v1.ClusterService.GetClusterStatus:output_type -> quire.v1.GetClusterStatusResponse
+	60, // 81: quire.v1.ClusterService.ConfigureCluster:output_type -> quire.v1.ConfigureClusterResponse
+	62, // 82: quire.v1.ClusterService.FinalizeUpgrade:output_type -> quire.v1.FinalizeUpgradeResponse
+	64, // 83: quire.v1.ClusterService.DrainNode:output_type -> quire.v1.DrainNodeResponse
+	66, // 84: quire.v1.ClusterService.RemoveNode:output_type -> quire.v1.RemoveNodeResponse
+	68, // 85: quire.v1.ClusterService.RecoverCluster:output_type -> quire.v1.RecoverClusterResponse
+	70, // 86: quire.v1.ClusterService.ResumeCluster:output_type -> quire.v1.ResumeClusterResponse
+	73, // 87: quire.v1.ClusterService.BeginHistory:output_type -> quire.v1.BeginHistoryResponse
+	75, // 88: quire.v1.ClusterService.ExportOutcomes:output_type -> quire.v1.ExportOutcomesResponse
+	77, // 89: quire.v1.ClusterService.ImportOutcomes:output_type -> quire.v1.ImportOutcomesResponse
+	55, // 90: quire.v1.ClusterService.ListRepeatedTimes:output_type -> quire.v1.ListRepeatedTimesResponse
+	81, // 91: quire.v1.ClusterService.SetRestoreFence:output_type -> quire.v1.SetRestoreFenceResponse
+	79, // 92: quire.v1.ClusterService.GetRestoreFence:output_type -> quire.v1.GetRestoreFenceResponse
+	65, // [65:93] is the sub-list for method output_type
+	37, // [37:65] is the sub-list for method input_type
 	37, // [37:37] is the sub-list for extension type_name
 	37, // [37:37] is the sub-list for extension extendee
 	0,  // [0:37] is the sub-list for field type_name
@@ -6217,7 +6327,7 @@ func file_proto_quire_v1_quire_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_quire_v1_quire_proto_rawDesc), len(file_proto_quire_v1_quire_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   83,
+			NumMessages:   85,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -125,10 +125,13 @@ type DescribeVoterRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If set, forces the voter's recovery first, provided that it reaches a log at or above this term and index.
 	Retained *topologypb.CommitPosition `protobuf:"bytes,1,opt,name=retained,proto3" json:"retained,omitempty"`
-	// With retained: the voters without a disk that the voter excludes from its quorums.
-	LostVoters    []uint64 `protobuf:"varint,2,rep,packed,name=lost_voters,json=lostVoters,proto3" json:"lost_voters,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// With retained: the voters without a disk that the voter excludes from its quorums. Without: the voters that
+	// the operator has confirmed as lost.
+	LostVoters []uint64 `protobuf:"varint,2,rep,packed,name=lost_voters,json=lostVoters,proto3" json:"lost_voters,omitempty"`
+	// With that confirmation: no dormancy through this log index applies any longer.
+	DormancyEndIndex uint64 `protobuf:"varint,3,opt,name=dormancy_end_index,json=dormancyEndIndex,proto3" json:"dormancy_end_index,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *DescribeVoterRequest) Reset() {
@@ -173,6 +176,13 @@ func (x *DescribeVoterRequest) GetLostVoters() []uint64 {
 		return x.LostVoters
 	}
 	return nil
+}
+
+func (x *DescribeVoterRequest) GetDormancyEndIndex() uint64 {
+	if x != nil {
+		return x.DormancyEndIndex
+	}
+	return 0
 }
 
 type DescribeVoterResponse struct {
@@ -738,11 +748,12 @@ const file_internal_cluster_controller_controllerpb_controller_proto_rawDesc = "
 	"\x04node\x18\x01 \x01(\v2\x1d.quire.internal.topology.NodeR\x04node\"\x8b\x01\n" +
 	"\rAdmitResponse\x125\n" +
 	"\x03map\x18\x01 \x01(\v2#.quire.internal.topology.ClusterMapR\x03map\x12C\n" +
-	"\bposition\x18\x02 \x01(\v2'.quire.internal.topology.CommitPositionR\bposition\"|\n" +
+	"\bposition\x18\x02 \x01(\v2'.quire.internal.topology.CommitPositionR\bposition\"\xaa\x01\n" +
 	"\x14DescribeVoterRequest\x12C\n" +
 	"\bretained\x18\x01 \x01(\v2'.quire.internal.topology.CommitPositionR\bretained\x12\x1f\n" +
 	"\vlost_voters\x18\x02 \x03(\x04R\n" +
-	"lostVoters\"\xf1\x03\n" +
+	"lostVoters\x12,\n" +
+	"\x12dormancy_end_index\x18\x03 \x01(\x04R\x10dormancyEndIndex\"\xf1\x03\n" +
 	"\x15DescribeVoterResponse\x12\x1b\n" +
 	"\tleader_id\x18\x01 \x01(\x04R\bleaderId\x12\x16\n" +
 	"\x06voters\x18\x02 \x03(\x04R\x06voters\x12\x1f\n" +

@@ -82,6 +82,7 @@ func (m *DescribeVoterRequest) CloneVT() *DescribeVoterRequest {
 		return (*DescribeVoterRequest)(nil)
 	}
 	r := new(DescribeVoterRequest)
+	r.DormancyEndIndex = m.DormancyEndIndex
 	if rhs := m.Retained; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface {
 			CloneVT() *topologypb.CommitPosition
@@ -471,6 +472,11 @@ func (m *DescribeVoterRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DormancyEndIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DormancyEndIndex))
+		i--
+		dAtA[i] = 0x18
 	}
 	if len(m.LostVoters) > 0 {
 		var pksize2 int
@@ -1176,6 +1182,9 @@ func (m *DescribeVoterRequest) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.DormancyEndIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DormancyEndIndex))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1778,6 +1787,25 @@ func (m *DescribeVoterRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field LostVoters", wireType)
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DormancyEndIndex", wireType)
+			}
+			m.DormancyEndIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DormancyEndIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -3535,6 +3563,25 @@ func (m *DescribeVoterRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field LostVoters", wireType)
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DormancyEndIndex", wireType)
+			}
+			m.DormancyEndIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DormancyEndIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

@@ -645,6 +645,8 @@ type QueryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A leader should confirm its leadership with a quorum before it answers.
 	ShouldConfirmLeadership bool `protobuf:"varint,1,opt,name=should_confirm_leadership,json=shouldConfirmLeadership,proto3" json:"should_confirm_leadership,omitempty"`
+	// The node adopts this term, if it is higher than its own, before it answers.
+	MinTerm uint64 `protobuf:"varint,2,opt,name=min_term,json=minTerm,proto3" json:"min_term,omitempty"`
 	// If not 0, the receiver forwards the request to this node, and returns that node's answer.
 	TargetId      uint64 `protobuf:"varint,3,opt,name=target_id,json=targetId,proto3" json:"target_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -688,6 +690,13 @@ func (x *QueryRequest) GetShouldConfirmLeadership() bool {
 	return false
 }
 
+func (x *QueryRequest) GetMinTerm() uint64 {
+	if x != nil {
+		return x.MinTerm
+	}
+	return 0
+}
+
 func (x *QueryRequest) GetTargetId() uint64 {
 	if x != nil {
 		return x.TargetId
@@ -717,7 +726,11 @@ type QueryResponse struct {
 	// The other voters that answered the node's latest periodic query.
 	ReachableVoters []uint64 `protobuf:"varint,12,rep,packed,name=reachable_voters,json=reachableVoters,proto3" json:"reachable_voters,omitempty"`
 	// With is_damaged: the highest index and term that the node's intact records or its checkpoint showed as committed at its start.
-	StoredCommit  *Position `protobuf:"bytes,13,opt,name=stored_commit,json=storedCommit,proto3" json:"stored_commit,omitempty"`
+	StoredCommit *Position `protobuf:"bytes,13,opt,name=stored_commit,json=storedCommit,proto3" json:"stored_commit,omitempty"`
+	// The highest term that the node has synced.
+	SyncedTerm uint64 `protobuf:"varint,14,opt,name=synced_term,json=syncedTerm,proto3" json:"synced_term,omitempty"`
+	// With is_damaged: entries of other voters may still extend the node's log.
+	AwaitsPatches bool `protobuf:"varint,15,opt,name=awaits_patches,json=awaitsPatches,proto3" json:"awaits_patches,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -834,6 +847,20 @@ func (x *QueryResponse) GetStoredCommit() *Position {
 		return x.StoredCommit
 	}
 	return nil
+}
+
+func (x *QueryResponse) GetSyncedTerm() uint64 {
+	if x != nil {
+		return x.SyncedTerm
+	}
+	return 0
+}
+
+func (x *QueryResponse) GetAwaitsPatches() bool {
+	if x != nil {
+		return x.AwaitsPatches
+	}
+	return false
 }
 
 // SnapshotPiece is one request of a snapshot transfer. The first has a base and no data.
@@ -1243,10 +1270,11 @@ const file_internal_ordering_consensus_consensuspb_consensus_proto_rawDesc = "" 
 	"\vis_deferred\x18\f \x01(\bR\n" +
 	"isDeferred\x12\x1b\n" +
 	"\tuptime_ms\x18\r \x01(\x04R\buptimeMs\"\a\n" +
-	"\x05Empty\"m\n" +
+	"\x05Empty\"\x82\x01\n" +
 	"\fQueryRequest\x12:\n" +
-	"\x19should_confirm_leadership\x18\x01 \x01(\bR\x17shouldConfirmLeadership\x12\x1b\n" +
-	"\ttarget_id\x18\x03 \x01(\x04R\btargetIdJ\x04\b\x02\x10\x03\"\xa4\x04\n" +
+	"\x19should_confirm_leadership\x18\x01 \x01(\bR\x17shouldConfirmLeadership\x12\x19\n" +
+	"\bmin_term\x18\x02 \x01(\x04R\aminTerm\x12\x1b\n" +
+	"\ttarget_id\x18\x03 \x01(\x04R\btargetId\"\xec\x04\n" +
 	"\rQueryResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -1262,7 +1290,10 @@ const file_internal_ordering_consensus_consensuspb_consensus_proto_rawDesc = "" 
 	" \x01(\x04R\buptimeMs\x12E\n" +
 	"\frepair_bound\x18\v \x01(\v2\".quire.internal.consensus.PositionR\vrepairBound\x12)\n" +
 	"\x10reachable_voters\x18\f \x03(\x04R\x0freachableVoters\x12G\n" +
-	"\rstored_commit\x18\r \x01(\v2\".quire.internal.consensus.PositionR\fstoredCommitJ\x04\b\b\x10\t\"\xd1\x01\n" +
+	"\rstored_commit\x18\r \x01(\v2\".quire.internal.consensus.PositionR\fstoredCommit\x12\x1f\n" +
+	"\vsynced_term\x18\x0e \x01(\x04R\n" +
+	"syncedTerm\x12%\n" +
+	"\x0eawaits_patches\x18\x0f \x01(\bR\rawaitsPatchesJ\x04\b\b\x10\t\"\xd1\x01\n" +
 	"\rSnapshotPiece\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x06R\n" +
 	"transferId\x12\x12\n" +

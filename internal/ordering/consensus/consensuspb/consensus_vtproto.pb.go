@@ -231,6 +231,7 @@ func (m *QueryRequest) CloneVT() *QueryRequest {
 	}
 	r := new(QueryRequest)
 	r.ShouldConfirmLeadership = m.ShouldConfirmLeadership
+	r.MinTerm = m.MinTerm
 	r.TargetId = m.TargetId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -258,6 +259,8 @@ func (m *QueryResponse) CloneVT() *QueryResponse {
 	r.UptimeMs = m.UptimeMs
 	r.RepairBound = m.RepairBound.CloneVT()
 	r.StoredCommit = m.StoredCommit.CloneVT()
+	r.SyncedTerm = m.SyncedTerm
+	r.AwaitsPatches = m.AwaitsPatches
 	if rhs := m.Configurations; rhs != nil {
 		tmpContainer := make([]*Configuration, len(rhs))
 		for k, v := range rhs {
@@ -1018,6 +1021,11 @@ func (m *QueryRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x18
 	}
+	if m.MinTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinTerm))
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.ShouldConfirmLeadership {
 		i--
 		if m.ShouldConfirmLeadership {
@@ -1060,6 +1068,21 @@ func (m *QueryResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AwaitsPatches {
+		i--
+		if m.AwaitsPatches {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
+	}
+	if m.SyncedTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SyncedTerm))
+		i--
+		dAtA[i] = 0x70
 	}
 	if m.StoredCommit != nil {
 		size, err := m.StoredCommit.MarshalToSizedBufferVT(dAtA[:i])
@@ -1715,6 +1738,9 @@ func (m *QueryRequest) SizeVT() (n int) {
 	if m.ShouldConfirmLeadership {
 		n += 2
 	}
+	if m.MinTerm != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinTerm))
+	}
 	if m.TargetId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TargetId))
 	}
@@ -1772,6 +1798,12 @@ func (m *QueryResponse) SizeVT() (n int) {
 	if m.StoredCommit != nil {
 		l = m.StoredCommit.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SyncedTerm != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SyncedTerm))
+	}
+	if m.AwaitsPatches {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3455,6 +3487,25 @@ func (m *QueryRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ShouldConfirmLeadership = bool(v != 0)
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinTerm", wireType)
+			}
+			m.MinTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 3:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field TargetId", wireType)
@@ -3853,6 +3904,45 @@ func (m *QueryResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SyncedTerm", wireType)
+			}
+			m.SyncedTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SyncedTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsPatches", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AwaitsPatches = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6099,6 +6189,25 @@ func (m *QueryRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ShouldConfirmLeadership = bool(v != 0)
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinTerm", wireType)
+			}
+			m.MinTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 3:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field TargetId", wireType)
@@ -6497,6 +6606,45 @@ func (m *QueryResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SyncedTerm", wireType)
+			}
+			m.SyncedTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SyncedTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsPatches", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AwaitsPatches = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

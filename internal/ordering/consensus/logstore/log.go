@@ -56,7 +56,9 @@ type Log struct {
 	lastIndex  uint64
 	// syncedIndex is below base.Index while a Reset is not yet durable.
 	syncedIndex uint64
-	pages       map[uint64]*[slotsPerPage]slot
+	// syncedTerm is the term of the durable hard state.
+	syncedTerm uint64
+	pages      map[uint64]*[slotsPerPage]slot
 	// cache holds the last len(cache) entries.
 	cache      []*raftpb.Entry
 	cacheBytes int
@@ -147,6 +149,7 @@ func (l *Log) evictOldest() {
 // replaced meanwhile.
 func (l *Log) MarkSynced(batch *Batch) {
 	for _, write := range batch.Writes {
+		l.syncedTerm = write.State.Term
 		if write.Base == l.base {
 			l.syncedIndex = l.base.Index
 		}
@@ -187,6 +190,9 @@ func (l *Log) GetLastIndex() uint64 { return l.lastIndex }
 
 // GetSyncedIndex returns the index through which the log is durable.
 func (l *Log) GetSyncedIndex() uint64 { return l.syncedIndex }
+
+// GetSyncedTerm returns the term of the durable hard state.
+func (l *Log) GetSyncedTerm() uint64 { return l.syncedTerm }
 
 // GetTerm returns the term at index, or 0 if index is below the base or above the last index.
 func (l *Log) GetTerm(index uint64) uint64 {

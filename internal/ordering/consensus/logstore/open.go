@@ -129,6 +129,7 @@ func Open(options Options) (*Store, error) {
 	if err != nil {
 		return nil, errors.Join(err, files.Close())
 	}
+	r.log.syncedTerm = r.log.State.Term
 	files.observeConfiguration(r.log.GetConfiguration(r.log.lastIndex))
 	return &Store{
 		Log: r.log, Files: files, Damage: r.damage, RepairedDamage: r.repairedDamage, Holes: r.holes, IsCheckpointMissing: r.isCheckpointMissing,

@@ -21,6 +21,8 @@ type Patches struct {
 	// Base is nil, or that of another log. It replaces the entries through its index, which the intact records
 	// must show as committed: both logs then had the same entries up to there.
 	Base *consensuspb.Base
+	// IsExhausted is set if a majority of the voters had nothing more to supply.
+	IsExhausted bool
 }
 
 // holeTracker is the part of a replayer that follows the records that the wal skips.

@@ -48,7 +48,7 @@ func (inv *invocation) newRunCommand() *cobra.Command {
 	values.registerFlags(flags)
 	flags.IntVar(&values.nodeCount, "nodes", 3, "`COUNT` of node processes")
 	flags.StringSliceVar(&values.faultNames, "faults", []string{"kill", "pause", "partition"},
-		"`KINDS` of faults: kill, pause, partition, index-drop, index-rebuild, index-file-loss, or none")
+		"`KINDS` of faults: kill, pause, partition, outage-with-disk-loss, index-drop, index-rebuild, index-file-loss, or none")
 	flags.StringVar(&values.binary, "binary", "", "quire executable `FILE` (default: the one beside this program or in $PATH, or else built from the current module)")
 	flags.BoolVar(&values.isKept, "keep", false, "keep the directory of a run that passes")
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -81,7 +81,8 @@ func parseFaultKinds(names []string) ([]chaos.FaultKind, error) {
 	}
 	var kinds []chaos.FaultKind
 	supported := []chaos.FaultKind{
-		chaos.FaultKill, chaos.FaultPause, chaos.FaultPartition, chaos.FaultIndexDrop, chaos.FaultIndexRebuild, chaos.FaultIndexFileLoss,
+		chaos.FaultKill, chaos.FaultPause, chaos.FaultPartition, chaos.FaultOutageWithDiskLoss,
+		chaos.FaultIndexDrop, chaos.FaultIndexRebuild, chaos.FaultIndexFileLoss,
 	}
 	for _, name := range names {
 		kind := chaos.FaultKind(name)

@@ -58,6 +58,11 @@ func (c *Cluster) Kill(indexes ...int) (err error) {
 // Restart starts a node again on its data directory.
 func (c *Cluster) Restart(index int) error { return c.processes.Restart(index) }
 
+// EmptyDisk removes the data directory of a node that is down.
+func (c *Cluster) EmptyDisk(index int) error {
+	return vfs.Default.RemoveAll(c.processes.GetNodes()[index].DataDirectory)
+}
+
 // SetPaused sends SIGSTOP or SIGCONT.
 func (c *Cluster) SetPaused(index int, isPaused bool) error {
 	if err := c.checkRunning(index); err != nil {

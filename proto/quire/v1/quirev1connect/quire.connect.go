@@ -94,6 +94,9 @@ const (
 	// ClusterServiceRecoverClusterProcedure is the fully-qualified name of the ClusterService's
 	// RecoverCluster RPC.
 	ClusterServiceRecoverClusterProcedure = "/quire.v1.ClusterService/RecoverCluster"
+	// ClusterServiceResumeClusterProcedure is the fully-qualified name of the ClusterService's
+	// ResumeCluster RPC.
+	ClusterServiceResumeClusterProcedure = "/quire.v1.ClusterService/ResumeCluster"
 	// ClusterServiceBeginHistoryProcedure is the fully-qualified name of the ClusterService's
 	// BeginHistory RPC.
 	ClusterServiceBeginHistoryProcedure = "/quire.v1.ClusterService/BeginHistory"
@@ -595,6 +598,8 @@ type ClusterServiceClient interface {
 	// RecoverCluster describes the voters and, if asked to, makes restarted voters stop waiting for
 	// absent ones. It needs no leader.
 	RecoverCluster(context.Context, *v1.RecoverClusterRequest) (*v1.RecoverClusterResponse, error)
+	// ResumeCluster lets the voters elect a leader without lost ones. It refuses to drop a commit that a reachable node has seen.
+	ResumeCluster(context.Context, *v1.ResumeClusterRequest) (*v1.ResumeClusterResponse, error)
 	// BeginHistory prepares an empty store for a copy of another cluster's objects. The version jumps to a
 	// range that the other cluster has not used, and all earlier versions are refused.
 	BeginHistory(context.Context, *v1.BeginHistoryRequest) (*v1.BeginHistoryResponse, error)
@@ -669,6 +674,12 @@ func NewClusterServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(clusterServiceMethods.ByName("RecoverCluster")),
 			connect.WithClientOptions(opts...),
 		),
+		resumeCluster: connect.NewClient[v1.ResumeClusterRequest, v1.ResumeClusterResponse](
+			httpClient,
+			baseURL+ClusterServiceResumeClusterProcedure,
+			connect.WithSchema(clusterServiceMethods.ByName("ResumeCluster")),
+			connect.WithClientOptions(opts...),
+		),
 		beginHistory: connect.NewClient[v1.BeginHistoryRequest, v1.BeginHistoryResponse](
 			httpClient,
 			baseURL+ClusterServiceBeginHistoryProcedure,
@@ -718,6 +729,7 @@ type clusterServiceClient struct {
 	drainNode         *connect.Client[v1.DrainNodeRequest, v1.DrainNodeResponse]
 	removeNode        *connect.Client[v1.RemoveNodeRequest, v1.RemoveNodeResponse]
 	recoverCluster    *connect.Client[v1.RecoverClusterRequest, v1.RecoverClusterResponse]
+	resumeCluster     *connect.Client[v1.ResumeClusterRequest, v1.ResumeClusterResponse]
 	beginHistory      *connect.Client[v1.BeginHistoryRequest, v1.BeginHistoryResponse]
 	exportOutcomes    *connect.Client[v1.ExportOutcomesRequest, v1.ExportOutcomesResponse]
 	importOutcomes    *connect.Client[v1.ImportOutcomesRequest, v1.ImportOutcomesResponse]
@@ -798,6 +810,15 @@ func (c *clusterServiceClient) RecoverCluster(ctx context.Context, req *v1.Recov
 	return nil, err
 }
 
+// ResumeCluster calls quire.v1.ClusterService.ResumeCluster.
+func (c *clusterServiceClient) ResumeCluster(ctx context.Context, req *v1.ResumeClusterRequest) (*v1.ResumeClusterResponse, error) {
+	response, err := c.resumeCluster.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // BeginHistory calls quire.v1.ClusterService.BeginHistory.
 func (c *clusterServiceClient) BeginHistory(ctx context.Context, req *v1.BeginHistoryRequest) (*v1.BeginHistoryResponse, error) {
 	response, err := c.beginHistory.CallUnary(ctx, connect.NewRequest(req))
@@ -871,6 +892,8 @@ type ClusterServiceHandler interface {
 	// RecoverCluster describes the voters and, if asked to, makes restarted voters stop waiting for
 	// absent ones. It needs no leader.
 	RecoverCluster(context.Context, *v1.RecoverClusterRequest) (*v1.RecoverClusterResponse, error)
+	// ResumeCluster lets the voters elect a leader without lost ones. It refuses to drop a commit that a reachable node has seen.
+	ResumeCluster(context.Context, *v1.ResumeClusterRequest) (*v1.ResumeClusterResponse, error)
 	// BeginHistory prepares an empty store for a copy of another cluster's objects. The version jumps to a
 	// range that the other cluster has not used, and all earlier versions are refused.
 	BeginHistory(context.Context, *v1.BeginHistoryRequest) (*v1.BeginHistoryResponse, error)
@@ -941,6 +964,12 @@ func NewClusterServiceHandler(svc ClusterServiceHandler, opts ...connect.Handler
 		connect.WithSchema(clusterServiceMethods.ByName("RecoverCluster")),
 		connect.WithHandlerOptions(opts...),
 	)
+	clusterServiceResumeClusterHandler := connect.NewUnaryHandlerSimple(
+		ClusterServiceResumeClusterProcedure,
+		svc.ResumeCluster,
+		connect.WithSchema(clusterServiceMethods.ByName("ResumeCluster")),
+		connect.WithHandlerOptions(opts...),
+	)
 	clusterServiceBeginHistoryHandler := connect.NewUnaryHandlerSimple(
 		ClusterServiceBeginHistoryProcedure,
 		svc.BeginHistory,
@@ -995,6 +1024,8 @@ func NewClusterServiceHandler(svc ClusterServiceHandler, opts ...connect.Handler
 			clusterServiceRemoveNodeHandler.ServeHTTP(w, r)
 		case ClusterServiceRecoverClusterProcedure:
 			clusterServiceRecoverClusterHandler.ServeHTTP(w, r)
+		case ClusterServiceResumeClusterProcedure:
+			clusterServiceResumeClusterHandler.ServeHTTP(w, r)
 		case ClusterServiceBeginHistoryProcedure:
 			clusterServiceBeginHistoryHandler.ServeHTTP(w, r)
 		case ClusterServiceExportOutcomesProcedure:
@@ -1046,6 +1077,10 @@ func (UnimplementedClusterServiceHandler) RemoveNode(context.Context, *v1.Remove
 
 func (UnimplementedClusterServiceHandler) RecoverCluster(context.Context, *v1.RecoverClusterRequest) (*v1.RecoverClusterResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quire.v1.ClusterService.RecoverCluster is not implemented"))
+}
+
+func (UnimplementedClusterServiceHandler) ResumeCluster(context.Context, *v1.ResumeClusterRequest) (*v1.ResumeClusterResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quire.v1.ClusterService.ResumeCluster is not implemented"))
 }
 
 func (UnimplementedClusterServiceHandler) BeginHistory(context.Context, *v1.BeginHistoryRequest) (*v1.BeginHistoryResponse, error) {

@@ -1,0 +1,132 @@
+package consensus
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/base/errcode"
+)
+
+// resumeAdvice names the operator's step for ConfirmLostVoters.
+const resumeAdvice = "run `quire cluster resume`, which keeps every commit that a reachable node has"
+
+// ReplicaState is what one node has reported about its log.
+type ReplicaState struct {
+	NodeID, Term uint64
+	LastPosition LogPosition
+	// IsReachable means that the node answered the latest query.
+	IsReachable bool
+}
+
+// RecoveryReport is what a node knows for an operator's decision to force its recovery.
+type RecoveryReport struct {
+	IsRecovering bool
+	// Replicas are this node and the peers that it has heard from since Open, by ascending node id.
+	Replicas []ReplicaState
+	// MissingVoters did not answer the latest query.
+	MissingVoters []uint64
+	// DamagedVoters have answered, but may have acknowledged entries after RetainedPosition.
+	DamagedVoters []uint64
+	// StoredCommit is what the files of this node show as committed, while its log is damaged. It is otherwise zero.
+	StoredCommit LogPosition
+	// DormantVoters do not count toward a quorum until a recovery is forced.
+	DormantVoters []uint64
+	// RetainedPosition is the most recent log among the reachable voters. A forced recovery loses the
+	// committed entries after it, which only MissingVoters can hold.
+	RetainedPosition LogPosition
+}
+
+// describeWait returns Status.WaitReason.
+func (n *Node) describeWait() string {
+	r := &n.recovery
+	if r.isComplete() || r.isAdmitted && !n.isVoter(n.config.NodeID) {
+		return ""
+	}
+	reason := "the disk may be an old image: waiting for a leader with a quorum, or for answers from all other voters"
+	if r.isAdmitted {
+		reason = fmt.Sprintf("waiting for a leader to replicate the log through index %d of term %d", r.floor.Index, r.floor.Term)
+	}
+	missingVoters := n.listMissingVoters(r.answers)
+	if mismatch := n.config.Peers.CheckReleases(missingVoters); mismatch != nil && n.leaderID == 0 {
+		return mismatch.Error()
+	}
+	if mapWait := n.describeMapWait(); mapWait != "" && len(missingVoters) == 0 {
+		return "the disk may be an old image: " + mapWait
+	}
+	// The voters of a newer map may have replaced the damaged ones.
+	requiredVoters := r.answers.listRequiredVoters()
+	isMapNewer := slices.ContainsFunc(missingVoters, func(id uint64) bool { return !slices.Contains(requiredVoters, id) })
+	if !r.isAdmitted && r.answers.hasDamagedQuorum() && !isMapNewer {
+		return "the files of a majority of the voters are damaged, so commits may be lost. Restore a backup into a new cluster"
+	}
+	if id := r.answers.findVoterWithLostCommit(); id != 0 && !r.isAdmitted && len(missingVoters) == 0 {
+		return fmt.Sprintf("the damaged log of voter %d had commits that no other voter has, so one of those may run on an old image. "+
+			"Start it on its current disk, or restore a backup into a new cluster", id)
+	}
+	if evidence := r.loss.evidence; len(evidence.lostIDs) > 0 && !r.isAdmitted {
+		return fmt.Sprintf("voters %v are lost: %s", evidence.lostIDs, cmp.Or(evidence.describeObstacle(time.Now()), "recovering without them"))
+	}
+	if ids := r.answers.listUncountedVoters(); len(ids) > 0 && !r.isAdmitted && len(missingVoters) == 0 {
+		return fmt.Sprintf("the damaged logs of voters %v may have had entries that no other voter has. If a voter runs on an old image, start it on its current disk. "+
+			"Otherwise those entries were not committed, so %s", ids, resumeAdvice)
+	}
+	if n.leaderID != 0 || len(missingVoters) == 0 {
+		return reason
+	}
+	return fmt.Sprintf("%s; voters %v have not answered. Start them. If they will not return, %s", reason, missingVoters, resumeAdvice)
+}
+
+// GetRecoveryReport returns what the node's recovery has learned.
+func (n *Node) GetRecoveryReport() RecoveryReport {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	r := &n.recovery
+	r.answers[n.config.NodeID] = n.describeState()
+	maps.Copy(r.heard, r.answers)
+	report := RecoveryReport{IsRecovering: n.describeWait() != "", DormantVoters: n.listDormantVoters()}
+	if report.IsRecovering {
+		report.MissingVoters = n.listMissingVoters(r.answers)
+		report.DamagedVoters = r.answers.listUncountedVoters()
+	}
+	if len(r.repairPeers) > 0 && !r.isAdmitted {
+		report.StoredCommit = LogPosition{n.storedCommit.Term, n.storedCommit.Index}
+	}
+	report.RetainedPosition = r.findRetainedPosition()
+	for _, id := range slices.Sorted(maps.Keys(r.heard)) {
+		answer := r.heard[id]
+		report.Replicas = append(report.Replicas, ReplicaState{id, answer.Term, getLastPosition(answer), r.answers[id] != nil})
+	}
+	return report
+}
+
+// ForceRecovery makes a node rely on the voters that it can reach, dormant ones included. It is the operator's
+// override: if the others hold the only copies of committed entries, those are lost. Call it on every
+// voter; a quorum of the configuration must still be running. It does nothing on a node
+// that has a leader. It fails if every reachable log is before retained, which the caller has promised to
+// keep, or behind the node's state machine, since later entries would contradict that state.
+func (n *Node) ForceRecovery(retained LogPosition) (err error) {
+	n.runLocked(func() {
+		r := &n.recovery
+		if n.leaderID != 0 {
+			return
+		}
+		if n.forcedIndex = retained.Index; r.isComplete() {
+			return
+		}
+		r.answers[n.config.NodeID] = n.describeState()
+		term, _ := r.answers.getBounds()
+		floor := r.findRetainedPosition()
+		if appliedIndex := n.appliedIndex.Load(); appliedIndex > floor.Index || floor.IsBefore(retained) {
+			err = errcode.New(errcode.Unavailable, "voter %d reaches no log beyond index %d of term %d, but has applied index %d and must retain index %d of term %d",
+				n.config.NodeID, floor.Index, floor.Term, appliedIndex, retained.Index, retained.Term)
+			return
+		}
+		n.config.Logger.Warn("forced the recovery", "missing_voters", n.listMissingVoters(r.answers), "last_index", floor.Index)
+		n.adoptBounds(term+forcedTermIncrement, floor)
+		n.publishStatus()
+	})
+	return err
+}
