@@ -138,6 +138,9 @@ func (n *Node) startComponents(env environment.Environment, fence *membership.Fe
 
 	leader := sequencer.NewClient(routingEnv)
 	n.deferClose(leader.Close)
+	if !n.member.IsFirstStart {
+		shards.AvoidLocalUntilCurrent(n.tasks, func(ctx context.Context) (uint64, error) { return leader.BeginReadVersion().WaitForVersion(ctx) })
+	}
 	extractor := subprocess.NewExtractor(n.config.ExtractorCommand, n.config.DataDirectory)
 	n.closers = append(n.closers, extractor.Close)
 	indexes, err := n.startIndexes(env, shards, blobs, leader, extractor)
@@ -153,9 +156,9 @@ func (n *Node) startComponents(env environment.Environment, fence *membership.Fe
 		n.fillRelease(report)
 		reportRewind(report)
 		n.discovery.FillReport(report)
-		report.IsStopping = n.isStopping.Load()
 	}, n.member.SaveMap)
 	n.deferClose(heartbeats.Close)
+	n.heartbeats = heartbeats
 	n.view.Store(env.View)
 	n.discovery.Start(n.isLeader, heartbeats.HasHeardLeader, heartbeats.FetchMapFrom)
 	n.deferClose(n.discovery.Close)

@@ -68,6 +68,7 @@ func (n *Node) serveHTTP(serverTLS *tls.Config) (stop func()) {
 			response.Finish()
 		}),
 	}
+	n.httpServer = server
 	server.ConnState = n.anonymous.RecordState
 	server.ConnContext = func(ctx context.Context, connection net.Conn) context.Context {
 		return listener.MarkConnection(latewrite.WithConnection(ctx, connection))
@@ -122,7 +123,7 @@ func (n *Node) serveRequest(writer *slowlink.Response, request *http.Request, cl
 	case path == "/readyz":
 		// No admission covers this wait.
 		releaseBudget := writer.ChargeBudget()
-		isReady := n.public.CheckReadiness(request.Context()) == nil
+		isReady := !n.isStopping.Load() && n.public.CheckReadiness(request.Context()) == nil
 		releaseBudget()
 		writeHealth(writer, isReady)
 	case path == transport.PeerPath && (key == nil || auth.IsPeer(request.TLS)):

@@ -18,6 +18,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/base/release"
 	"github.com/palisade-docs/quire/internal/cluster/controller"
+	"github.com/palisade-docs/quire/internal/cluster/heartbeat"
 	"github.com/palisade-docs/quire/internal/cluster/membership"
 	"github.com/palisade-docs/quire/internal/cluster/statistics"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
@@ -30,8 +31,6 @@ import (
 	"github.com/palisade-docs/quire/internal/storage/disk"
 	"github.com/palisade-docs/quire/internal/storage/durable"
 )
-
-const handoverTimeout = time.Second
 
 // CallerHeader carries the advertised address of the node that opens a peer connection. It lets a
 // fault-injecting proxy tell links apart, and no node reads it.
@@ -52,7 +51,8 @@ type Node struct {
 	witnesses controller.Witnesses
 	// holder is nil until the storage is open.
 	holder atomic.Pointer[blob.Holder]
-	// view is nil until the node sends heartbeats, and isStopping is NodeReport.IsStopping.
+	// view is stored once heartbeats is set.
+	heartbeats *heartbeat.Sender
 	view       atomic.Pointer[topology.View]
 	isStopping atomic.Bool
 	// aggregator is nil until the components have started.
@@ -73,7 +73,8 @@ type Node struct {
 	// disk is config.FS.
 	disk *disk.Guard
 	// tasks holds the goroutine that starts the components and then follows the map.
-	tasks *lifetime.Group
+	tasks      *lifetime.Group
+	httpServer *http.Server
 	// stopServing closes the port and waits for the calls in progress.
 	stopServing func()
 	// closers run in reverse order, after tasks has stopped.
@@ -202,19 +203,6 @@ func (n *Node) Done() <-chan struct{} { return n.failure.Done() }
 
 // Err returns the failure that closed Done, or nil.
 func (n *Node) Err() error { return context.Cause(n.failure) }
-
-// Close hands over the writes and the leadership if the node has them, and stops the node.
-func (n *Node) Close() error {
-	n.handOverWrites()
-	if voter := n.voter.Load(); voter != nil && n.Err() == nil && n.tasks.GetContext().Err() == nil && voter.log.IsLeader() {
-		ctx, cancel := context.WithTimeout(context.Background(), handoverTimeout)
-		defer cancel()
-		if err := voter.log.TransferLeadership(ctx); err != nil {
-			n.config.Logger.Info("stopping without a handover", "cause", err)
-		}
-	}
-	return n.Halt()
-}
 
 // Halt stops the node without a handover. Repeated calls return the first result.
 func (n *Node) Halt() error {

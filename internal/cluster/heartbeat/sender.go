@@ -45,6 +45,7 @@ type Sender struct {
 	// incarnation is NodeReport.Incarnation.
 	incarnation atomic.Uint64
 	isBusy      atomic.Bool
+	isStopping  atomic.Bool
 	// These belong to the goroutine of sendRound. stalledAt is zero unless the disk is stalled.
 	shardsReportedAt, stalledAt time.Time
 
@@ -65,7 +66,7 @@ func StartSender(env environment.Environment, fillReport func(*topologypb.NodeRe
 	}
 	serveMaps(env.Server, getMapMethod, func() *topologypb.ClusterMap { return env.View.GetState().Map.ClusterMap }, env.View.Observed.GetPosition)
 	getIncarnationMethod.Handle(env.Server, func(context.Context, *heartbeatpb.GetIncarnationRequest) (*heartbeatpb.GetIncarnationResponse, error) {
-		return &heartbeatpb.GetIncarnationResponse{Incarnation: s.incarnation.Load()}, nil
+		return &heartbeatpb.GetIncarnationResponse{Incarnation: s.incarnation.Load(), IsStopping: s.isStopping.Load()}, nil
 	})
 	s.tasks.Start(func(ctx context.Context) {
 		for {
@@ -106,7 +107,7 @@ func (s *Sender) Close() { s.tasks.Stop() }
 func (s *Sender) sendRound() (memberCount int) {
 	storedEpoch, state := s.env.View.GetState().Map.Epoch, s.routingEnv.View.GetState()
 	report := &topologypb.NodeReport{NodeId: s.env.NodeID, MapEpoch: storedEpoch, Incarnation: s.updateIncarnation(storedEpoch)}
-	report.MemoryLimitBytes = s.env.GetMemoryBytes()
+	report.MemoryLimitBytes, report.IsStopping = s.env.GetMemoryBytes(), s.isStopping.Load()
 	s.fillReport(report)
 	if s.env.Disk.IsStalled() {
 		s.stalledAt = cmp.Or(s.stalledAt, time.Now())

@@ -45,7 +45,7 @@ type partitionState struct {
 type indexPlanner struct {
 	*planner
 	partitions []*partitionState
-	// builders are the storage nodes that are up, and whose disks are not stalled.
+	// builders are the storage nodes that are up, are not stopping, and whose disks are not stalled.
 	builders []*member
 	// objectCounts and standbyCounts are by member index.
 	objectCounts  []uint64
@@ -58,7 +58,7 @@ type indexPlanner struct {
 
 func (p *planner) planIndexPartitions() {
 	ip := &indexPlanner{
-		planner: p, builders: filterItems(p.shardPool.candidates, (*member).isDependable),
+		planner: p, builders: filterItems(p.shardPool.candidates, func(m *member) bool { return m.isDependable() && !m.Report.GetIsStopping() }),
 		objectCounts: make([]uint64, len(p.members)+1), standbyCounts: make([]int, len(p.members)+1),
 	}
 	if len(ip.builders) == 0 {
@@ -160,12 +160,12 @@ func (p *indexPlanner) setBuilder(partition *partitionState, builder *member) {
 	partition.builder, partition.isCurrent, partition.splitKey = builder, false, nil
 }
 
-// replaceBuilders moves the partitions of nodes that are down or no longer store data.
+// replaceBuilders moves the partitions of nodes that are down, are stopping or no longer store data.
 func (p *indexPlanner) replaceBuilders() {
 	for _, partition := range p.partitions {
 		// A stalled builder would never release the predecessors.
 		isBlocked := partition.builder.Report.GetIsDiskStalled() && len(partition.Predecessors) > 0
-		if builder := partition.builder; p.shardPool.hasCandidate(builder) && builder.Silence < builderFailoverDelay && !isBlocked {
+		if builder := partition.builder; p.shardPool.hasCandidate(builder) && builder.Silence < builderFailoverDelay && !isBlocked && !builder.Report.GetIsStopping() {
 			continue
 		}
 		successor := p.getMember(partition.Standby)

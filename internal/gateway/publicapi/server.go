@@ -55,6 +55,9 @@ type IndexAdmin interface {
 
 // Server is the http.Handler of the public API.
 type Server struct {
+	// longPolls has no goroutines. Its context ends the watches over HTTP.
+	longPolls *lifetime.Group
+
 	framed  *transport.Server
 	mux     *http.ServeMux
 	objects objectServer
@@ -83,7 +86,7 @@ func (s *Server) SetSupport(getSupport func() release.Support) { s.framed.SetSup
 // NewServer returns a Server that serves only InitCluster until SetBackend is called.
 func NewServer(config Config) *Server {
 	s := &Server{
-		framed: transport.NewServer(config.Logger), mux: http.NewServeMux(), endpoints: map[string]*endpoint{}, tasks: lifetime.NewGroup(),
+		framed: transport.NewServer(config.Logger), mux: http.NewServeMux(), endpoints: map[string]*endpoint{}, tasks: lifetime.NewGroup(), longPolls: lifetime.NewGroup(),
 		memory: newMemoryQueue("request bytes", config.MemoryBytes/requestMemoryDivisor, maxRequestDelay),
 		codecs: &admission.Queue{Name: "codec slots", Capacity: admission.ComputeSlotCapacity(int64(max(1, runtime.GOMAXPROCS(0)/2)))},
 	}
@@ -130,7 +133,7 @@ func NewServer(config Config) *Server {
 	s.objects.pinSnapshot = routeMethod(s, api.PinSnapshot, (*Backend).PinSnapshot)
 	s.objects.unpinSnapshot = routeMethod(s, api.UnpinSnapshot, (*Backend).UnpinSnapshot)
 	routeMethod(s, api.Search, recordLoad((*Backend).searchAfterRestores))
-	routeMethod(s, api.Watch, (*Backend).Watch)
+	routeMethod(s, api.Watch, (*Backend).watchUntilStopped)
 	// This has no access rule, because the tombstones are outside the prefix of the caller's token.
 	s.objects.readJournal = admitEachCall(s, api.Watch.GetName(), func(ctx context.Context, request *quirev1.WatchRequest) (*quirev1.WatchResponse, error) {
 		return s.backend.Load().Watch(ctx, request)
@@ -156,6 +159,10 @@ func (s *Server) SetBackend(backend *Backend) {
 func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if strings.HasPrefix(request.URL.Path, PlainPathPrefix) {
 		s.objects.ServeHTTP(writer, request)
+		return
+	}
+	if getMethodName(request) == api.Watch.GetName() {
+		s.serveLongPoll(writer, request)
 		return
 	}
 	s.mux.ServeHTTP(writer, request)

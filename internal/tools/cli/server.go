@@ -104,10 +104,10 @@ func runNode(ctx context.Context, config node.Config) error {
 	select {
 	case <-ctx.Done():
 		config.Logger.Info("stopping", "cause", context.Cause(ctx))
+		return server.Shutdown()
 	case <-server.Done():
-		err = server.Err()
+		return errors.Join(server.Err(), server.Close())
 	}
-	return errors.Join(err, server.Close())
 }
 
 func (inv *invocation) buildNodeConfig(flags serverFlags) (node.Config, error) {

@@ -389,6 +389,7 @@ type GetIncarnationResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The NodeReport.incarnation of the node's next report.
 	Incarnation   uint64 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	IsStopping    bool   `protobuf:"varint,2,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -430,6 +431,13 @@ func (x *GetIncarnationResponse) GetIncarnation() uint64 {
 	return 0
 }
 
+func (x *GetIncarnationResponse) GetIsStopping() bool {
+	if x != nil {
+		return x.IsStopping
+	}
+	return false
+}
+
 var File_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_rawDesc = "" +
@@ -468,9 +476,11 @@ const file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_rawDesc = "" +
 	"\x03map\x18\x01 \x01(\v2#.quire.internal.topology.ClusterMapR\x03map\x127\n" +
 	"\x05edits\x18\x02 \x01(\v2!.quire.internal.topology.MapEditsR\x05edits\x12C\n" +
 	"\bposition\x18\x03 \x01(\v2'.quire.internal.topology.CommitPositionR\bposition\"\x17\n" +
-	"\x15GetIncarnationRequest\":\n" +
+	"\x15GetIncarnationRequest\"[\n" +
 	"\x16GetIncarnationResponse\x12 \n" +
-	"\vincarnation\x18\x01 \x01(\x06R\vincarnationBGZEgithub.com/palisade-docs/quire/internal/cluster/heartbeat/heartbeatpbb\x06proto3"
+	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1f\n" +
+	"\vis_stopping\x18\x02 \x01(\bR\n" +
+	"isStoppingBGZEgithub.com/palisade-docs/quire/internal/cluster/heartbeat/heartbeatpbb\x06proto3"
 
 var (
 	file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_rawDescOnce sync.Once
