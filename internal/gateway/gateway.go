@@ -28,8 +28,8 @@ type Config struct {
 	GetTokens func() (epoch uint64, tokens []*topologypb.AccessToken)
 	// IsBusy reports whether the node's processors may be saturated.
 	IsBusy func() bool
-	// TokenSecret authenticates upload tokens and sealed descriptors. It is the same on every node.
-	TokenSecret []byte
+	// GetSecrets returns the keys of upload tokens and sealed descriptors.
+	GetSecrets func() auth.Secrets
 }
 
 // Gateway implements the public StoreService.
@@ -44,7 +44,7 @@ type Gateway struct {
 	groups  writeGroups
 	retries retryGroups
 	queues
-	sealer descriptorSealer
+	sealer *descriptorSealer
 	probe  quorumProbe
 	locks  turn.LockTable
 
@@ -58,7 +58,7 @@ func New(config Config) *Gateway {
 	g := &Gateway{
 		config: config, shards: shards, metrics: metrics, batcher: newBatcher(config, metrics),
 		queues: newQueues(config.Metrics, config.GetMemoryBytes()),
-		sealer: newDescriptorSealer(config.TokenSecret),
+		sealer: &descriptorSealer{getSecrets: config.GetSecrets},
 	}
 	g.retries.openGroups = map[string]*retryGroup{}
 	readAtHomeMethod.WithResponseAdmission().Handle(config.Server, g.handleForwardedRead)

@@ -5,18 +5,20 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 
 	"github.com/palisade-docs/quire/internal/base/codec"
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/gateway/gatewaypb"
+	"github.com/palisade-docs/quire/internal/rpc/auth"
 )
 
 // A sealed token is its format version, the message, and an HMAC of those and of the principal.
 const tokenFormatVersion = 1
 
-func (g *Gateway) appendSignature(ctx context.Context, buffer, content []byte) []byte {
-	mac := hmac.New(sha256.New, g.config.TokenSecret)
+func (g *Gateway) appendSignature(ctx context.Context, secret auth.SigningKey, buffer, content []byte) []byte {
+	mac := hmac.New(sha256.New, secret)
 	mac.Write(codec.AppendBytes(nil, getPrincipalName(ctx)))
 	mac.Write(content)
 	// A forced recovery may set log time back, which would revive a lease whose chunks were collected.
@@ -29,7 +31,7 @@ func (g *Gateway) appendSignature(ctx context.Context, buffer, content []byte) [
 func (g *Gateway) sealToken(ctx context.Context, token *gatewaypb.UploadToken) ([]byte, error) {
 	message, err := token.MarshalVT()
 	content := append([]byte{tokenFormatVersion}, message...)
-	return g.appendSignature(ctx, content, content), err
+	return g.appendSignature(ctx, g.config.GetSecrets().Uploads[0], content, content), err
 }
 
 // openToken verifies a token that the request carried in the named parameter.
@@ -38,7 +40,9 @@ func (g *Gateway) openToken(ctx context.Context, parameter string, sealed []byte
 	contentLength := len(sealed) - sha256.Size
 	isWellFormed := contentLength >= 1 && sealed[0] == tokenFormatVersion
 	hasValidSignature := func() bool {
-		return isWellFormed && hmac.Equal(sealed[contentLength:], g.appendSignature(ctx, nil, sealed[:contentLength]))
+		return isWellFormed && slices.ContainsFunc(g.config.GetSecrets().Uploads, func(secret auth.SigningKey) bool {
+			return hmac.Equal(sealed[contentLength:], g.appendSignature(ctx, secret, nil, sealed[:contentLength]))
+		})
 	}
 	isSigned := hasValidSignature()
 	if isWellFormed && !isSigned {

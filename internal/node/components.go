@@ -72,6 +72,9 @@ func (n *Node) runMember(ctx context.Context) error {
 			return fmt.Errorf("node %d is no longer a member of cluster %s; empty %s to join as a new member",
 				env.NodeID, state.Map.ClusterId, n.config.DataDirectory)
 		}
+		if err := n.applyKeyPolicy(state.Map, pool); err != nil {
+			return err
+		}
 		// A node that has lost the role may still be in the Raft configuration.
 		if n.voter.Load() == nil && (self.IsVoter || !isStarted && n.hasPath(voterDirectory)) {
 			if err := n.startVoter(env, identity.InitialMap); err != nil {
@@ -154,6 +157,7 @@ func (n *Node) startComponents(env environment.Environment, fence *membership.Fe
 		indexes.FillReport(report)
 		n.fillResourceUsage(report)
 		n.fillRelease(report)
+		n.fillKeys(report)
 		reportRewind(report)
 		n.discovery.FillReport(report)
 	}, n.member.SaveMap)
@@ -175,9 +179,10 @@ func (n *Node) startComponents(env environment.Environment, fence *membership.Fe
 	if isBusy == nil {
 		isBusy = heartbeats.IsBusy
 	}
-	tokens := tokenregistry.Start(routingEnv.View, env.Clock, leader, n.deriveSecret(env, "access tokens"), n.config.Logger)
+	getSecrets := n.newSecretSource(env.View.GetState().Map.ClusterId)
+	tokens := tokenregistry.Start(routingEnv.View, env.Clock, leader, getSecrets, n.config.Logger)
 	n.deferClose(tokens.Close)
-	commitGateway := gateway.New(gateway.Config{IsBusy: isBusy, Environment: routingEnv, Sequencer: leader, Shards: shards, Turns: replica.Turns, Blobs: blobs, Garbage: garbage, GetTokens: tokens.GetKnownTokens, TokenSecret: n.deriveSecret(env, "upload tokens")})
+	commitGateway := gateway.New(gateway.Config{IsBusy: isBusy, Environment: routingEnv, Sequencer: leader, Shards: shards, Turns: replica.Turns, Blobs: blobs, Garbage: garbage, GetTokens: tokens.GetKnownTokens, GetSecrets: getSecrets})
 	aggregator := statistics.Start(env, &commitGateway.Statistics)
 	n.deferClose(aggregator.Close)
 	n.aggregator.Store(aggregator)
@@ -188,14 +193,4 @@ func (n *Node) startComponents(env environment.Environment, fence *membership.Fe
 		Searcher: query.NewCoordinator(routingEnv, shards, blobs, extractor, commitGateway.ChooseSnapshot), IndexAdmin: builder.NewAdmin(env),
 	})
 	return nil
-}
-
-// deriveSecret returns this cluster's key for signing one kind of token. Without a cluster key every
-// local caller is trusted, and the signature only catches damaged tokens and those of another cluster.
-func (n *Node) deriveSecret(env environment.Environment, tokenKind string) []byte {
-	purpose := tokenKind + " of " + env.View.GetState().Map.ClusterId
-	if n.config.ClusterKey == nil {
-		return []byte(purpose)
-	}
-	return n.config.ClusterKey.DeriveSecret(purpose)
 }

@@ -33,7 +33,9 @@ type Config struct {
 	Role string
 	// ClusterKey enables TLS and authentication. Without it the node listens on loopback only.
 	ClusterKey *auth.ClusterKey
-	Logger     *slog.Logger
+	// ReadClusterKeys, if set, returns all keys of the file that has ClusterKey. The node polls it.
+	ReadClusterKeys func() (auth.ClusterKeys, error)
+	Logger          *slog.Logger
 
 	// FS, Clock, Listener and Dial replace the operating system's, if set.
 	Clock    clock.Clock

@@ -107,7 +107,7 @@ func (n *Node) serveRequest(writer *slowlink.Response, request *http.Request, cl
 		request.Trailer = http.Header{}
 	}
 	setBrowserHeaders(writer.Header())
-	key, path := n.config.ClusterKey, request.URL.Path
+	key, path := n.keyring, request.URL.Path
 	err := checkBrowserRequest(request)
 	switch {
 	case console.IsFileRequest(request) && (key != nil || isLoopback(request.Host)):
@@ -126,12 +126,8 @@ func (n *Node) serveRequest(writer *slowlink.Response, request *http.Request, cl
 		isReady := !n.isStopping.Load() && n.public.CheckReadiness(request.Context()) == nil
 		releaseBudget()
 		writeHealth(writer, isReady)
-	case path == transport.PeerPath && (key == nil || auth.IsPeer(request.TLS)):
-		if err = n.member.CheckLineageHeader(request.Header); err == nil {
-			n.peerServer.ServeHTTP(writer, request)
-		}
 	case path == transport.PeerPath:
-		err = errcode.New(errcode.Unauthenticated, "peers must present a certificate issued from this node's cluster key")
+		err = n.servePeer(writer, request)
 	case strings.HasPrefix(path, transport.PeerPathPrefix):
 		err = n.refuseLegacyPeer(request)
 	case strings.HasPrefix(path, publicapi.PlainPathPrefix):
@@ -150,7 +146,7 @@ func (n *Node) serveClient(writer *slowlink.Response, request *http.Request, han
 		writer.Header().Set("Connection", "close")
 		return err
 	}
-	principal, err := n.public.Authenticate(request, n.config.ClusterKey)
+	principal, err := n.public.Authenticate(request, n.keyring)
 	if err != nil {
 		return err
 	}

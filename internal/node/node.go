@@ -3,7 +3,6 @@ package node
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"net/http"
@@ -26,6 +25,7 @@ import (
 	"github.com/palisade-docs/quire/internal/data/blob"
 	"github.com/palisade-docs/quire/internal/gateway/publicapi"
 	"github.com/palisade-docs/quire/internal/ordering/consensus/logstore"
+	"github.com/palisade-docs/quire/internal/rpc/auth"
 	"github.com/palisade-docs/quire/internal/rpc/connectionlimit"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
 	"github.com/palisade-docs/quire/internal/storage/disk"
@@ -38,12 +38,14 @@ const CallerHeader = "Quire-Caller-Address"
 
 // Node is a running server.
 type Node struct {
-	config     Config
-	registry   *prometheus.Registry
-	peerTLS    *tls.Config
-	peerServer *transport.Server
-	public     *publicapi.Server
-	member     *membership.Member
+	config   Config
+	registry *prometheus.Registry
+	// keyring is nil without a cluster key.
+	keyring        *auth.Keyring
+	keyPolicyEpoch atomic.Uint64
+	peerServer     *transport.Server
+	public         *publicapi.Server
+	member         *membership.Member
 	// discovery is nil until the node has an identity.
 	discovery *membership.Discovery
 	// voter is nil until the node has that role.
@@ -124,13 +126,6 @@ func (n *Node) openDirectoryAndServe() error {
 	n.closers = append(n.closers, lock.Close)
 	n.disk.StartMonitoring()
 
-	var serverTLS *tls.Config
-	if config.ClusterKey != nil {
-		hosts := []string{getHost(config.AdvertiseAddress), "localhost", "127.0.0.1", "::1"}
-		if serverTLS, n.peerTLS, err = config.ClusterKey.NewNodeTLS(hosts); err != nil {
-			return err
-		}
-	}
 	memoryBytes := cmp.Or(config.MemoryBytes, heapsize.GetMemoryLimit())
 	n.peerServer = transport.NewServer(config.Logger)
 	n.peerServer.SetPeerMemory(memoryBytes)
@@ -153,6 +148,10 @@ func (n *Node) openDirectoryAndServe() error {
 		return err
 	}
 	n.responses = newResponseBudgets(memoryBytes)
+	serverTLS, err := n.openKeyring()
+	if err != nil {
+		return err
+	}
 	n.public = publicapi.NewServer(publicapi.Config{
 		Logger: config.Logger, Metrics: n.registry, MemoryBytes: memoryBytes, InitCluster: n.member.InitCluster,
 	})
@@ -175,7 +174,7 @@ func (n *Node) checkDirectoryIsEmpty() error {
 
 func (n *Node) newPool() *transport.Pool {
 	pool := transport.NewPool(transport.PoolConfig{
-		Dial: n.config.Dial, TLS: n.peerTLS, Path: transport.PeerPath, Local: n.peerServer, LocalAddress: n.config.AdvertiseAddress,
+		Dial: n.config.Dial, GetTLS: n.getPeerTLS, Path: transport.PeerPath, Local: n.peerServer, LocalAddress: n.config.AdvertiseAddress,
 		Header: http.Header{CallerHeader: {n.config.AdvertiseAddress}}, UpdateHeader: func(header http.Header) { n.member.AddLineageHeader(header) },
 		GetSupport: func() release.Support { return n.member.GetSupport() }, OnMismatch: n.logReleaseMismatch,
 		MemoryBytes: cmp.Or(n.config.MemoryBytes, heapsize.GetMemoryLimit()),

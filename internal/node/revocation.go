@@ -35,7 +35,7 @@ type revocableExchange struct {
 }
 
 // serveUntilRevoked runs handler, and breaks its transfers, or the connection that it upgrades, when validity ends.
-// validity is nil for root.
+// validity is nil for root without a cluster key.
 func serveUntilRevoked(validity context.Context, writer http.ResponseWriter, request *http.Request, handler http.Handler) {
 	if validity == nil {
 		handler.ServeHTTP(writer, request)

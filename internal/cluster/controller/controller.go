@@ -73,6 +73,7 @@ func Start(config Config) *Controller {
 	getStatusMethod.Handle(config.Server, c.getStatus)
 	configureMethod.Handle(config.Server, c.configureCluster)
 	finalizeUpgradeMethod.Handle(config.Server, c.finalizeUpgrade)
+	rotateKeyMethod.Handle(config.Server, c.rotateKey)
 	drainMethod.Handle(config.Server, c.drainNode)
 	removeMethod.Handle(config.Server, c.removeNode)
 	skipVersionsMethod.Handle(config.Server, c.skipVersions)

@@ -34,7 +34,7 @@ func (c *Controller) getStatus(ctx context.Context, _ *quirev1.GetClusterStatusR
 		Healthy:              len(assessment.Problems) == 0,
 		ToleratedFailures:    int32(assessment.ToleratedFailures),
 		Problems:             assessment.Problems,
-		Notices:              append(assessment.Notices, assessUpgrade(input).listNotices()...),
+		Notices:              slices.Concat(assessment.Notices, assessUpgrade(input).listNotices(), listRotationNotices(input)),
 		ClusterVersion:       uint32(topology.GetClusterVersion(clusterMap)),
 		ShardCount:           uint64(len(clusterMap.Shards)),
 		BlobGroupCount:       uint64(len(clusterMap.BlobGroups)),
@@ -50,16 +50,12 @@ func (c *Controller) getStatus(ctx context.Context, _ *quirev1.GetClusterStatusR
 		},
 	}
 	reportRestoreFences(response, clusterMap)
-	var downIDs []topology.NodeID
 	for _, node := range clusterMap.Nodes {
-		if !input.Health[node.Id].IsUp {
-			downIDs = append(downIDs, node.Id)
-		}
 		status := describeNode(node, input.Health[node.Id], assessment.Assignments[node.Id], slices.Contains(input.RaftVoters, node.Id))
 		status.VoterLagCommits, status.ReplicaLagCommits = countLagCommits(input, node.Id)
 		response.Nodes = append(response.Nodes, status)
 	}
-	if err := c.config.Peers.CheckReleases(downIDs); err != nil {
+	if err := c.config.Peers.CheckReleases(listNodes(input, func(health placement.NodeHealth) bool { return !health.IsUp })); err != nil {
 		response.Healthy, response.Problems = false, slices.Insert(response.Problems, 0, err.Error())
 	}
 	return response, nil

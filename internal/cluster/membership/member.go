@@ -209,6 +209,9 @@ func (m *Member) SaveMap(clusterMap *topologypb.ClusterMap, position topology.Co
 	return m.updateIdentity(func(next *membershippb.Identity) { setMap(next, clusterMap, position.Encode()) })
 }
 
+// GetStoredMap returns the newest map that the node has stored, or nil.
+func (m *Member) GetStoredMap() *topologypb.ClusterMap { return m.getIdentity().GetMap() }
+
 // HasRaftLog returns Identity.HasRaftLog.
 func (m *Member) HasRaftLog() bool { return m.getIdentity().GetHasRaftLog() }
 

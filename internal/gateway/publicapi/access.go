@@ -22,9 +22,9 @@ func (s *Server) getBackend() (*Backend, error) {
 	return nil, errcode.New(errcode.Unavailable, `the node is starting, or is waiting for "quire cluster init"`)
 }
 
-// Authenticate returns the caller of request. key is nil on a cluster without a key, where a request
+// Authenticate returns the caller of request. keyring is nil on a cluster without a key, where a request
 // without a credential is from root.
-func (s *Server) Authenticate(request *http.Request, key *auth.ClusterKey) (auth.Principal, error) {
+func (s *Server) Authenticate(request *http.Request, keyring *auth.Keyring) (auth.Principal, error) {
 	// The refusal of another cluster's credential would end the call instead of moving it to another node.
 	if err := s.framed.CheckExpectedCluster(request); err != nil {
 		return auth.Principal{}, err
@@ -43,8 +43,8 @@ func (s *Server) Authenticate(request *http.Request, key *auth.ClusterKey) (auth
 			backend.recordTokenFailure(getMethodName(request), err)
 		}
 		return principal, err
-	case key != nil:
-		return key.Authenticate(request.Header)
+	case keyring != nil:
+		return keyring.Authenticate(request.Header)
 	case request.Header.Get("Authorization") != "":
 		return auth.Principal{}, errcode.New(errcode.Unauthenticated, `the credential is not a secret from "quire token create"; omit it to call this cluster, which has no key, as root`)
 	default:

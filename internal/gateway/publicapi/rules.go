@@ -84,6 +84,7 @@ var rules = map[string]rule{
 	api.ResumeCluster.GetName():  {rights: auth.RightRoot},
 	api.CreateToken.GetName():    {rights: auth.RightRoot},
 	api.ListTokens.GetName():     {rights: auth.RightRoot},
+	api.RotateKey.GetName():      {rights: auth.RightRoot},
 	api.LookupToken.GetName():    {rights: auth.RightRoot},
 	api.RevokeToken.GetName():    {rights: auth.RightRoot},
 }

@@ -106,6 +106,7 @@ func NewServer(config Config) *Server {
 	routeMethod(s, api.GetStatistics, (*Backend).GetStatistics)
 	routeMethod(s, api.ConfigureCluster, (*Backend).ConfigureCluster)
 	routeMethod(s, api.FinalizeUpgrade, (*Backend).FinalizeUpgrade)
+	routeMethod(s, api.RotateKey, (*Backend).RotateKey)
 	routeMethod(s, api.DrainNode, (*Backend).DrainNode)
 	routeMethod(s, api.RemoveNode, (*Backend).RemoveNode)
 	routeMethod(s, api.RecoverCluster, (*Backend).RecoverCluster)
@@ -133,7 +134,7 @@ func NewServer(config Config) *Server {
 	s.objects.pinSnapshot = routeMethod(s, api.PinSnapshot, (*Backend).PinSnapshot)
 	s.objects.unpinSnapshot = routeMethod(s, api.UnpinSnapshot, (*Backend).UnpinSnapshot)
 	routeMethod(s, api.Search, recordLoad((*Backend).searchAfterRestores))
-	routeMethod(s, api.Watch, (*Backend).watchUntilStopped)
+	routeMethod(s, api.Watch, (*Backend).Watch)
 	// This has no access rule, because the tombstones are outside the prefix of the caller's token.
 	s.objects.readJournal = admitEachCall(s, api.Watch.GetName(), func(ctx context.Context, request *quirev1.WatchRequest) (*quirev1.WatchResponse, error) {
 		return s.backend.Load().Watch(ctx, request)

@@ -8,6 +8,7 @@ import (
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/gateway/tokenregistry/tokenregistrypb"
 	"github.com/palisade-docs/quire/internal/ordering/sequencer"
+	"github.com/palisade-docs/quire/internal/rpc/auth"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
 )
 
@@ -20,10 +21,34 @@ var adoptKeyMethod = transport.NewMethod[topologypb.AccessToken, tokenregistrypb
 
 func lacksFingerprint(token *topologypb.AccessToken) bool { return token.KeyFingerprint == 0 }
 
-// splitByKey returns the tokens that the key with fingerprint may have derived, and the others.
-func splitByKey(tokens []*topologypb.AccessToken, fingerprint uint64) (own, foreign []*topologypb.AccessToken) {
+// listFingerprints identifies the accepted keys, the active one first.
+func (r *Registry) listFingerprints() (fingerprints []uint64) {
+	for _, key := range r.getSecrets().AccessTokens {
+		fingerprints = append(fingerprints, key.GetFingerprint())
+	}
+	return fingerprints
+}
+
+// findSigningKey returns the key that derived the secret of token, or else the active one.
+func (r *Registry) findSigningKey(token *topologypb.AccessToken) auth.SigningKey {
+	keys := r.getSecrets().AccessTokens
+	return keys[max(0, slices.IndexFunc(keys, func(key auth.SigningKey) bool { return key.GetFingerprint() == token.KeyFingerprint }))]
+}
+
+// verifySecret is VerifyTokenSecret for any accepted key, which it also returns.
+func (r *Registry) verifySecret(secret string) (accessKeyID string, key auth.SigningKey, err error) {
+	for _, key = range r.getSecrets().AccessTokens {
+		if accessKeyID, err = key.VerifyTokenSecret(secret); err == nil {
+			break
+		}
+	}
+	return accessKeyID, key, err
+}
+
+// splitByKey returns the tokens that the keys with fingerprints may have derived, and the others.
+func splitByKey(tokens []*topologypb.AccessToken, fingerprints ...uint64) (own, foreign []*topologypb.AccessToken) {
 	for _, token := range tokens {
-		if lacksFingerprint(token) || token.KeyFingerprint == fingerprint {
+		if lacksFingerprint(token) || slices.Contains(fingerprints, token.KeyFingerprint) {
 			own = append(own, token)
 		} else {
 			foreign = append(foreign, token)
@@ -33,7 +58,11 @@ func splitByKey(tokens []*topologypb.AccessToken, fingerprint uint64) (own, fore
 }
 
 func retireTokensOfOtherKeys(clusterMap *topologypb.ClusterMap, fingerprint uint64) {
-	own, foreign := splitByKey(clusterMap.AccessTokens, fingerprint)
+	fingerprints := []uint64{clusterMap.ActiveKey, clusterMap.PreviousKey}
+	if !slices.Contains(fingerprints, fingerprint) {
+		fingerprints = []uint64{fingerprint}
+	}
+	own, foreign := splitByKey(clusterMap.AccessTokens, fingerprints...)
 	clusterMap.AccessTokens = own
 	addFormerTokens(clusterMap, foreign...)
 }
@@ -61,7 +90,7 @@ func (l Leader) adoptKey(ctx context.Context, request *topologypb.AccessToken) (
 func (r *Registry) adoptOldTokens(ctx context.Context) {
 	if r.hasVerifiedOldToken.Load() && slices.ContainsFunc(r.table.Load().tokens, lacksFingerprint) {
 		_, _ = sequencer.CallLeader(ctx, r.leader, true, func(ctx context.Context, peer *transport.Peer) (*tokenregistrypb.TokenList, error) {
-			return adoptKeyMethod.Call(ctx, peer, &topologypb.AccessToken{KeyFingerprint: r.signingKey.GetFingerprint()})
+			return adoptKeyMethod.Call(ctx, peer, &topologypb.AccessToken{KeyFingerprint: r.listFingerprints()[0]})
 		})
 	}
 }

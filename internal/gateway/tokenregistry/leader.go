@@ -67,10 +67,16 @@ func (l Leader) addToken(ctx context.Context, addition *tokenregistrypb.AddReque
 				continue
 			}
 			token.AccessKeyId, token.HasNoChosenIds, token.CreationEpoch = existing.AccessKeyId, existing.HasNoChosenIds, existing.CreationEpoch
+			if existing.KeyFingerprint == current.PreviousKey {
+				token.KeyFingerprint = existing.KeyFingerprint
+			}
 			if !proto.Equal(token, existing) || !strings.HasPrefix(existing.AccessKeyId, replacedName) {
 				return nil, errcode.New(errcode.AlreadyExists, "request_id %q created token %s with other parameters", token.RequestId, existing.AccessKeyId)
 			}
 			return current, nil
+		}
+		if slices.Contains(current.RetiredKeys, token.KeyFingerprint) {
+			return nil, errcode.New(errcode.Unavailable, "the cluster key was retired during the request")
 		}
 		next := current.CloneVT()
 		next.Epoch++

@@ -58,7 +58,7 @@ type Registry struct {
 	clock      clock.Clock
 	logger     *slog.Logger
 	leader     *sequencer.Client
-	signingKey auth.SigningKey
+	getSecrets func() auth.Secrets
 	tasks      *lifetime.Group
 	// table is written only by the goroutine of followChanges.
 	table           atomic.Pointer[table]
@@ -72,8 +72,8 @@ type Registry struct {
 }
 
 // Start returns a Registry that follows view.
-func Start(view *topology.View, wallClock clock.Clock, leader *sequencer.Client, signingKey auth.SigningKey, logger *slog.Logger) *Registry {
-	r := &Registry{clock: wallClock, logger: logger, leader: leader, signingKey: signingKey, tasks: lifetime.NewGroup(), refreshRequests: make(chan struct{}, 1)}
+func Start(view *topology.View, wallClock clock.Clock, leader *sequencer.Client, getSecrets func() auth.Secrets, logger *slog.Logger) *Registry {
+	r := &Registry{clock: wallClock, logger: logger, leader: leader, getSecrets: getSecrets, tasks: lifetime.NewGroup(), refreshRequests: make(chan struct{}, 1)}
 	r.table.Store(&table{})
 	r.tasks.Start(func(ctx context.Context) { r.followChanges(ctx, view) })
 	r.tasks.StartPeriodic(adoptionInterval, r.adoptOldTokens)
@@ -91,7 +91,7 @@ func (r *Registry) GetKnownTokens() (epoch uint64, tokens []*topologypb.AccessTo
 
 // Authenticate returns the principal of a token's secret. Its errors are those of CheckToken.
 func (r *Registry) Authenticate(ctx context.Context, secret string) (auth.Principal, error) {
-	accessKeyID, err := r.signingKey.VerifyTokenSecret(secret)
+	accessKeyID, key, err := r.verifySecret(secret)
 	if err != nil {
 		return auth.Principal{}, err
 	}
@@ -101,6 +101,8 @@ func (r *Registry) Authenticate(ctx context.Context, secret string) (auth.Princi
 	}
 	if lacksFingerprint(found.token) {
 		r.hasVerifiedOldToken.Store(true)
+	} else if found.token.KeyFingerprint != key.GetFingerprint() {
+		return auth.Principal{}, auth.NewInvalidCredentialError()
 	}
 	return auth.Principal{
 		Name: auth.GetPrincipalName(accessKeyID), AccessKeyID: accessKeyID, Validity: found.validity,
@@ -111,7 +113,7 @@ func (r *Registry) Authenticate(ctx context.Context, secret string) (auth.Princi
 // AuthenticateScrape is Authenticate for /metrics, which must also report an outage. While the tokens cannot be
 // confirmed, one that has RightMetrics in the last known table keeps that right and no other.
 func (r *Registry) AuthenticateScrape(ctx context.Context, secret string) (auth.Principal, error) {
-	accessKeyID, err := r.signingKey.VerifyTokenSecret(secret)
+	accessKeyID, _, err := r.verifySecret(secret)
 	if err != nil {
 		return auth.Principal{}, err
 	}
@@ -229,7 +231,7 @@ func (r *Registry) runRefresh(ctx context.Context) {
 // publishTable replaces the table, and then ends the validity of the tokens that it lacks.
 func (r *Registry) publishTable(epoch uint64, tokens []*topologypb.AccessToken, confirmedAt clock.Instant) {
 	previous := r.table.Load()
-	tokens, foreignTokens := splitByKey(tokens, r.signingKey.GetFingerprint())
+	tokens, foreignTokens := splitByKey(tokens, r.listFingerprints()...)
 	if len(foreignTokens) > previous.foreignTokenCount {
 		r.logger.Warn("the tokens of another cluster key count as revoked; to keep them, restart with that key before creating a token", "token_count", len(foreignTokens))
 	}
@@ -239,6 +241,8 @@ func (r *Registry) publishTable(epoch uint64, tokens []*topologypb.AccessToken, 
 		if kept == nil {
 			kept = &entry{token: token}
 			kept.validity, kept.revoke = context.WithCancelCause(context.Background())
+		} else if kept.token.KeyFingerprint != token.KeyFingerprint {
+			kept = &entry{token: token, validity: kept.validity, revoke: kept.revoke}
 		}
 		next.entries[token.AccessKeyId] = kept
 	}

@@ -42,7 +42,7 @@ func (r *Registry) CreateToken(ctx context.Context, request *quirev1.CreateToken
 		return nil, errcode.New(errcode.InvalidArgument, "both replaces and separate are set")
 	}
 	token := &topologypb.AccessToken{
-		AccessKeyId: request.Replaces, KeyFingerprint: r.signingKey.GetFingerprint(),
+		AccessKeyId: request.Replaces, KeyFingerprint: r.listFingerprints()[0],
 		Prefix: request.Prefix, Rights: uint32(rights), Description: request.Description, RequestId: cmp.Or(request.RequestId, rand.Text()),
 	}
 	created, err := sequencer.CallLeader(ctx, r.leader, true, func(ctx context.Context, peer *transport.Peer) (*topologypb.AccessToken, error) {
@@ -130,6 +130,6 @@ func describeToken(token *topologypb.AccessToken) *quirev1.Token {
 
 func (r *Registry) describeWithSecret(token *topologypb.AccessToken) *quirev1.Token {
 	described := describeToken(token)
-	described.Secret = r.signingKey.DeriveTokenSecret(token.AccessKeyId)
+	described.Secret = r.findSigningKey(token).DeriveTokenSecret(token.AccessKeyId)
 	return described
 }

@@ -51,6 +51,7 @@ var (
 	SetRestoreFence  = transport.NewMethod[quirev1.SetRestoreFenceRequest, quirev1.SetRestoreFenceResponse](clusterService+"SetRestoreFence", transport.LaneRead)
 	GetRestoreFence  = transport.NewMethod[quirev1.GetRestoreFenceRequest, quirev1.GetRestoreFenceResponse](clusterService+"GetRestoreFence", transport.LaneRead)
 	FinalizeUpgrade  = transport.NewMethod[quirev1.FinalizeUpgradeRequest, quirev1.FinalizeUpgradeResponse](clusterService+"FinalizeUpgrade", transport.LaneRead)
+	RotateKey        = transport.NewMethod[quirev1.RotateKeyRequest, quirev1.RotateKeyResponse](clusterService+"RotateKey", transport.LaneRead)
 	DrainNode        = transport.NewMethod[quirev1.DrainNodeRequest, quirev1.DrainNodeResponse](clusterService+"DrainNode", transport.LaneRead)
 	RemoveNode       = transport.NewMethod[quirev1.RemoveNodeRequest, quirev1.RemoveNodeResponse](clusterService+"RemoveNode", transport.LaneRead)
 	RecoverCluster   = transport.NewMethod[quirev1.RecoverClusterRequest, quirev1.RecoverClusterResponse](clusterService+"RecoverCluster", transport.LaneRead)

@@ -26,12 +26,19 @@ func generateKey(t testing.TB) *ClusterKey {
 	return key
 }
 
+func newTestKeyring(t *testing.T, key *ClusterKey, hosts ...string) *Keyring {
+	keyring, err := NewKeyring(ClusterKeys{key}, hosts)
+	requireNoError(t, err)
+	return keyring
+}
+
 func TestSecretsDependOnKeyAndPurposeOnly(t *testing.T) {
 	key := generateKey(t)
-	parsed, err := ParseClusterKey(key.Marshal())
+	keys, err := ParseClusterKeys(slices.Concat(generateKey(t).Marshal(), key.Marshal(), key.Marshal()))
 	requireNoError(t, err)
+	parsed := keys[len(keys)-1]
 	secret := key.DeriveSecret("upload")
-	if parsed.GetRootToken() != key.GetRootToken() || !bytes.Equal(parsed.DeriveSecret("upload"), secret) {
+	if len(keys) != 2 || parsed.GetRootToken() != key.GetRootToken() || !bytes.Equal(parsed.DeriveSecret("upload"), secret) {
 		t.Error("secrets changed in a round trip through Marshal")
 	}
 	if bytes.Equal(key.DeriveSecret("other"), secret) || bytes.Equal(generateKey(t).DeriveSecret("upload"), secret) {
@@ -43,13 +50,13 @@ func TestParseClusterKeyRejectsInvalidFiles(t *testing.T) {
 	key := generateKey(t)
 	privateKeyPEM := bytes.TrimPrefix(key.Marshal(), key.GetCertificatePEM())
 	for name, content := range map[string][]byte{
-		"empty":            nil,
-		"certificate only": key.GetCertificatePEM(),
-		"private key only": privateKeyPEM,
-		"mismatched pair":  slices.Concat(generateKey(t).GetCertificatePEM(), privateKeyPEM),
-		"two keys":         slices.Concat(key.Marshal(), generateKey(t).Marshal()),
+		"empty":                nil,
+		"certificate only":     key.GetCertificatePEM(),
+		"private key only":     privateKeyPEM,
+		"mismatched pair":      slices.Concat(generateKey(t).GetCertificatePEM(), privateKeyPEM),
+		"half of a second key": slices.Concat(key.Marshal(), generateKey(t).GetCertificatePEM()),
 	} {
-		if _, err := ParseClusterKey(content); err == nil {
+		if _, err := ParseClusterKeys(content); err == nil {
 			t.Errorf("%s: parsed without an error", name)
 		}
 	}
@@ -59,18 +66,18 @@ func TestAuthenticateAcceptsOnlyTheRootToken(t *testing.T) {
 	key := generateKey(t)
 	token := key.GetRootToken()
 	for _, value := range []string{"Bearer " + token, "bearer " + token} {
-		if principal, err := key.Authenticate(http.Header{"Authorization": {value}}); err != nil || principal != Root {
+		if principal, err := newTestKeyring(t, key).Authenticate(http.Header{"Authorization": {value}}); err != nil || !principal.IsRoot() {
 			t.Errorf("got principal %v and error %v, expected root", principal, err)
 		}
 	}
 	for index, value := range []string{"", "Bearer ", token, "Basic " + token, "Bearer " + token[1:], "Bearer " + generateKey(t).GetRootToken()} {
-		if _, err := key.Authenticate(http.Header{"Authorization": {value}}); !errcode.Has(err, errcode.Unauthenticated) {
+		if _, err := newTestKeyring(t, key).Authenticate(http.Header{"Authorization": {value}}); !errcode.Has(err, errcode.Unauthenticated) {
 			t.Errorf("header %d: got error %v, expected unauthenticated", index, err)
 		}
 	}
 }
 
-func performHandshake(t *testing.T, serverConfig, clientConfig *tls.Config) (isPeer bool, err error) {
+func performHandshake(t *testing.T, keyring *Keyring, clientConfig *tls.Config) (isPeer bool, err error) {
 	network := simnet.New(1)
 	listener, err := network.Listen("server")
 	requireNoError(t, err)
@@ -80,21 +87,19 @@ func performHandshake(t *testing.T, serverConfig, clientConfig *tls.Config) (isP
 	requireNoError(t, err)
 	clientResult := make(chan error, 1)
 	go func() { clientResult <- tls.Client(dialed, clientConfig).Handshake() }()
-	server := tls.Server(accepted, serverConfig)
+	server := tls.Server(accepted, keyring.NewServerTLS())
 	err = errors.Join(server.Handshake(), <-clientResult)
 	state := server.ConnectionState()
-	return IsPeer(&state), err
+	return keyring.AuthenticatePeer(&state) != nil, err
 }
 
 // The certificates are issued at the real time and verified at the simulated time, in 2000.
 func TestTLSDistinguishesPeersClientsAndOtherClusters(t *testing.T) {
 	key := generateKey(t)
-	server, peer, err := key.NewNodeTLS([]string{"storage.example", "192.0.2.1"})
-	requireNoError(t, err)
+	server := newTestKeyring(t, key, "storage.example", "192.0.2.1")
 	client, err := NewClientTLS(key.GetCertificatePEM())
 	requireNoError(t, err)
-	_, otherClusterPeer, err := generateKey(t).NewNodeTLS(nil)
-	requireNoError(t, err)
+	peer, otherClusterPeer := server.GetPeerTLS(), newTestKeyring(t, generateKey(t)).GetPeerTLS()
 	cases := []struct {
 		name               string
 		config             *tls.Config
@@ -111,11 +116,11 @@ func TestTLSDistinguishesPeersClientsAndOtherClusters(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		for _, testCase := range cases {
 			if isPeer, err := performHandshake(t, server, testCase.config); (err == nil) != testCase.isAccepted || isPeer != testCase.isPeer {
-				t.Errorf("%s: got IsPeer = %t and error %v", testCase.name, isPeer, err)
+				t.Errorf("%s: got isPeer = %t and error %v", testCase.name, isPeer, err)
 			}
 		}
 	})
-	if IsPeer(nil) {
+	if server.AuthenticatePeer(nil) != nil {
 		t.Error("a plaintext connection is a peer")
 	}
 }
@@ -123,8 +128,8 @@ func TestTLSDistinguishesPeersClientsAndOtherClusters(t *testing.T) {
 func FuzzParseClusterKey(f *testing.F) {
 	f.Add(generateKey(f).Marshal())
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if key, err := ParseClusterKey(data); err == nil {
-			_, err = ParseClusterKey(key.Marshal())
+		if keys, err := ParseClusterKeys(data); err == nil {
+			_, err = ParseClusterKeys(keys[0].Marshal())
 			requireNoError(t, err)
 		}
 	})

@@ -63,23 +63,6 @@ func newCertificateTemplate(commonName string) *x509.Certificate {
 	}
 }
 
-// ParseClusterKey parses the output of Marshal.
-func ParseClusterKey(pemBytes []byte) (*ClusterKey, error) {
-	blocks := map[string][]byte{}
-	for block, remaining := pem.Decode(pemBytes); block != nil; block, remaining = pem.Decode(remaining) {
-		if _, isDuplicate := blocks[block.Type]; isDuplicate {
-			return nil, fmt.Errorf("cluster key has more than one PEM block of type %q", block.Type)
-		}
-		blocks[block.Type] = block.Bytes
-	}
-	for _, blockType := range []string{certificateBlockType, privateKeyBlockType} {
-		if blocks[blockType] == nil {
-			return nil, fmt.Errorf("cluster key has no PEM block of type %q", blockType)
-		}
-	}
-	return newClusterKey(blocks[certificateBlockType], blocks[privateKeyBlockType])
-}
-
 func newClusterKey(certificateDER, privateKeyDER []byte) (*ClusterKey, error) {
 	certificate, err := x509.ParseCertificate(certificateDER)
 	if err != nil {

@@ -20,7 +20,7 @@ type Principal struct {
 	Rights Rights
 	// IsSeparate reports that the token's creator declared it unrelated to all other tokens.
 	IsSeparate bool
-	// Validity ends, with the cause Unauthenticated, when the node learns that the token is revoked. It is nil for root.
+	// Validity ends when the node learns that the token is revoked, or that the key of root is retired. It is nil without a key.
 	Validity context.Context
 }
 
@@ -66,16 +66,23 @@ func GetBearerCredential(header http.Header) string {
 	return strings.TrimSpace(credential)
 }
 
-// Authenticate returns Root if header has the root token, and otherwise errcode.Unauthenticated.
-func (k *ClusterKey) Authenticate(header http.Header) (Principal, error) {
+// Authenticate returns Root if header has the root token of an accepted key, and otherwise errcode.Unauthenticated.
+func (r *Keyring) Authenticate(header http.Header) (Principal, error) {
 	credential := GetBearerCredential(header)
 	if credential == "" {
 		return Principal{}, errcode.New(errcode.Unauthenticated, "this cluster requires a token in the header \"Authorization: Bearer TOKEN\"")
 	}
-	if subtle.ConstantTimeCompare([]byte(credential), []byte(k.rootToken)) != 1 {
-		return Principal{}, NewInvalidCredentialError()
+	state := r.state.Load()
+	for index, key := range state.keys {
+		for _, token := range strings.SplitN(credential, rootTokenSeparator, maxFileKeyCount) {
+			if subtle.ConstantTimeCompare([]byte(token), []byte(key.rootToken)) == 1 {
+				principal := Root
+				principal.Validity = state.credentials[index].validity
+				return principal, nil
+			}
+		}
 	}
-	return Root, nil
+	return Principal{}, NewInvalidCredentialError()
 }
 
 // NewInvalidCredentialError returns the error for a credential that this cluster did not issue.

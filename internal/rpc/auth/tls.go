@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"context"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
@@ -9,32 +10,56 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 )
 
 // nodeServerName is in every node certificate. Peers and the Go client verify it instead of the
 // dialed host, so a node is reachable at any address. The authority identifies the cluster.
 const nodeServerName = "node.quire.internal"
 
-// NewNodeTLS issues a node certificate and returns the configurations for accepting connections
-// and for dialing peers. hosts lists the names and IP addresses, without ports, at which generic
-// clients such as curl reach the node. The server verifies a client certificate if there is one.
-func (k *ClusterKey) NewNodeTLS(hosts []string) (server, peerClient *tls.Config, err error) {
-	certificate, err := k.issueNodeCertificate(hosts)
-	if err != nil {
-		return nil, nil, fmt.Errorf("issue a node certificate for hosts %q: %w", hosts, err)
+// peerProtocol is offered in ALPN only by peers, and is never selected.
+const peerProtocol = "quire-peer"
+
+// tlsConfigs trust every accepted key. The servers verify a client certificate if there is one.
+type tlsConfigs struct{ publicServer, peerServer, peerClient *tls.Config }
+
+func (s *keyringState) buildTLSConfigs() tlsConfigs {
+	authorities, publicIndex, peerIndex := x509.NewCertPool(), 0, 0
+	for index, key := range s.keys {
+		// Clients may lack the active key's certificate until the previous one is retired.
+		if authorities.AddCert(key.certificate); s.policy.getFingerprint(key) == s.policy.Previous {
+			publicIndex = index
+		}
 	}
-	authorities := x509.NewCertPool()
-	authorities.AddCert(k.certificate)
-
-	server = newBaseConfig()
-	server.Certificates = []tls.Certificate{certificate}
-	server.ClientAuth, server.ClientCAs = tls.VerifyClientCertIfGiven, authorities
-	server.NextProtos = []string{"h2", "http/1.1"}
-
-	peerClient = newClientConfig(authorities)
-	peerClient.Certificates = []tls.Certificate{certificate}
-	return server, peerClient, nil
+	if s.policy.ClusterID == "" {
+		// The cluster that this node joins may have retired the earlier keys of the file.
+		peerIndex = len(s.keys) - 1
+	}
+	newServerConfig := func(index int) *tls.Config {
+		config := newBaseConfig()
+		config.Certificates, config.NextProtos = []tls.Certificate{s.credentials[index].certificate}, []string{"h2", "http/1.1"}
+		config.ClientAuth, config.ClientCAs = tls.VerifyClientCertIfGiven, authorities
+		return config
+	}
+	configs := tlsConfigs{newServerConfig(publicIndex), newServerConfig(peerIndex), newClientConfig(authorities)}
+	configs.peerClient.Certificates, configs.peerClient.NextProtos = configs.peerServer.Certificates, []string{"http/1.1", peerProtocol}
+	return configs
 }
+
+// NewServerTLS returns a configuration for accepting connections, which follows the changes of r.
+func (r *Keyring) NewServerTLS() *tls.Config {
+	config := newBaseConfig()
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		if slices.Contains(hello.SupportedProtos, peerProtocol) {
+			return r.state.Load().tls.peerServer, nil
+		}
+		return r.state.Load().tls.publicServer, nil
+	}
+	return config
+}
+
+// GetPeerTLS returns the current configuration for dialing peers.
+func (r *Keyring) GetPeerTLS() *tls.Config { return r.state.Load().tls.peerClient }
 
 func (k *ClusterKey) issueNodeCertificate(hosts []string) (tls.Certificate, error) {
 	privateKey, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
@@ -54,7 +79,7 @@ func (k *ClusterKey) issueNodeCertificate(hosts []string) (tls.Certificate, erro
 	}
 	certificateDER, err := x509.CreateCertificate(rand.Reader, template, k.certificate, &privateKey.PublicKey, k.privateKey)
 	if err != nil {
-		return tls.Certificate{}, err
+		return tls.Certificate{}, fmt.Errorf("issue a node certificate for hosts %q: %w", hosts, err)
 	}
 	leaf, err := x509.ParseCertificate(certificateDER)
 	return tls.Certificate{Certificate: [][]byte{certificateDER}, PrivateKey: privateKey, Leaf: leaf}, err
@@ -81,8 +106,17 @@ func newBaseConfig() *tls.Config {
 	return &tls.Config{MinVersion: tls.VersionTLS13, DynamicRecordSizingDisabled: true}
 }
 
-// IsPeer reports whether the client of a server configured by NewNodeTLS presented a verified node
-// certificate. state is nil for a plaintext connection.
-func IsPeer(state *tls.ConnectionState) bool {
-	return state != nil && len(state.VerifiedChains) > 0
+// AuthenticatePeer returns a context that ends with the key of the caller's node certificate, or nil if the caller
+// has presented none of an accepted key. connection is nil for plaintext.
+func (r *Keyring) AuthenticatePeer(connection *tls.ConnectionState) context.Context {
+	if connection == nil || len(connection.VerifiedChains) == 0 {
+		return nil
+	}
+	state, chain := r.state.Load(), connection.VerifiedChains[0]
+	for index, key := range state.keys {
+		if key.certificate.Equal(chain[len(chain)-1]) {
+			return state.credentials[index].validity
+		}
+	}
+	return nil
 }

@@ -129,9 +129,9 @@ func connectLoopback(t testing.TB, server *Server) *Peer {
 func connectOverTLS(t testing.TB, server *Server) *Peer {
 	key, err := auth.GenerateClusterKey()
 	requireNoError(t, err)
-	serverTLS, clientTLS, err := key.NewNodeTLS(nil)
+	keyring, err := auth.NewKeyring(auth.ClusterKeys{key}, nil)
 	requireNoError(t, err)
-	return connectLoopbackWithTLS(t, server, serverTLS, clientTLS)
+	return connectLoopbackWithTLS(t, server, keyring.NewServerTLS(), keyring.GetPeerTLS())
 }
 
 func connectLoopbackWithTLS(t testing.TB, server *Server, serverTLS, clientTLS *tls.Config) *Peer {

@@ -27,6 +27,8 @@ type PoolConfig struct {
 	Dial func(ctx context.Context, address string) (net.Conn, error)
 	// TLS is nil for plaintext. An empty ServerName defaults to the host of the target.
 	TLS *tls.Config
+	// GetTLS, unless it is nil, replaces TLS for each new connection.
+	GetTLS func() *tls.Config
 	// Path is PeerPath or ClientPath.
 	Path string
 	// Header is added to each upgrade request, for example for Authorization.

@@ -23,6 +23,15 @@ func (p *Peer) RetireConnections(minAge time.Duration) {
 	}
 }
 
+// RetireConnections is Peer.RetireConnections for all established connections.
+func (p *Pool) RetireConnections() {
+	for _, connection := range p.listConnections() {
+		if connection.isEstablished.Load() {
+			connection.retireConnection()
+		}
+	}
+}
+
 func (c *clientConnection) retireConnection() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

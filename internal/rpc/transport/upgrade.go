@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
@@ -149,8 +150,12 @@ func (p *Pool) dialAndUpgrade(ctx context.Context, peer *Peer, lane Lane) (socke
 	}
 	stopClosing := context.AfterFunc(ctx, func() { _ = rawSocket.Close() })
 	socket = rawSocket
-	if p.config.TLS != nil {
-		socket = tls.Client(newRecordSocket(rawSocket), newClientTLSConfig(p.config.TLS, target.Address))
+	baseTLS := p.config.TLS
+	if p.config.GetTLS != nil {
+		baseTLS = p.config.GetTLS()
+	}
+	if baseTLS != nil {
+		socket = tls.Client(newRecordSocket(rawSocket), newClientTLSConfig(baseTLS, target.Address))
 	}
 	if err = p.newUpgradeRequest(target, lane).Write(socket); err == nil {
 		header, refusal := readUpgradeResponse(socket)
@@ -172,7 +177,9 @@ func (p *Pool) dialAndUpgrade(ctx context.Context, peer *Peer, lane Lane) (socke
 
 func newClientTLSConfig(base *tls.Config, address string) *tls.Config {
 	config := base.Clone()
-	config.NextProtos = []string{"http/1.1"} // HTTP/2 has no upgrade
+	if len(config.NextProtos) == 0 || slices.Contains(config.NextProtos, "h2") {
+		config.NextProtos = []string{"http/1.1"} // HTTP/2 has no upgrade
+	}
 	if config.ServerName == "" {
 		config.ServerName, _, _ = net.SplitHostPort(address)
 	}

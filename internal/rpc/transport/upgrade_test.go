@@ -71,21 +71,21 @@ func TestUpgradeOverTLSCarriesThePrincipalOrARefusal(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		key, err := auth.GenerateClusterKey()
 		requireNoError(t, err)
-		serverTLS, _, err := key.NewNodeTLS(nil)
+		keyring, err := auth.NewKeyring(auth.ClusterKeys{key}, nil)
 		requireNoError(t, err)
 		clientTLS, err := auth.NewClientTLS(key.GetCertificatePEM())
 		requireNoError(t, err)
 		clientTLS.NextProtos = []string{"h2"}
 		serveHTTP(t, f.listen(t, "secure:1"), http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			principal, err := key.Authenticate(request.Header)
+			principal, err := keyring.Authenticate(request.Header)
 			if err != nil {
 				WriteRefusal(writer, err)
 				return
 			}
 			f.server.ServeHTTP(writer, request.WithContext(auth.WithPrincipal(request.Context(), principal)))
-		}), serverTLS)
+		}), keyring.NewServerTLS())
 		customMethod.Handle(f.server, func(ctx context.Context, _ *testMessage) (*testMessage, error) {
-			if principal, _ := auth.GetPrincipal(ctx); principal != auth.Root {
+			if principal, _ := auth.GetPrincipal(ctx); !principal.IsRoot() {
 				t.Errorf("got principal %v, expected root", principal)
 			}
 			return nil, ctx.Err()

@@ -43,6 +43,8 @@ type Options struct {
 	HasInitialGap bool
 	// ConfigureNode, if set, may change a node's configuration before each start.
 	ConfigureNode func(index int, config *node.Config)
+	// ConfigureClient, if set, may change each result of GetClientConfig.
+	ConfigureClient func(config *quire.Config)
 	// OnNodeFailure, if set, receives a node's fatal error, which otherwise fails the test.
 	// The node is stopped either way.
 	OnNodeFailure func(index int, err error)
@@ -132,7 +134,9 @@ func (c *Cluster) GetClientConfig(indexes ...int) quire.Config {
 	if len(indexes) == 0 {
 		indexes = c.getIndexes()
 	}
-	config.Endpoints = c.getAddresses(indexes)
+	if config.Endpoints = c.getAddresses(indexes); c.options.ConfigureClient != nil {
+		c.options.ConfigureClient(&config)
+	}
 	return config
 }
 
@@ -327,11 +331,16 @@ func (p *process) stopWatcher() {
 	p.watcher.Wait()
 }
 
-// Stop shuts a node down gracefully, if it is running.
-func (c *Cluster) Stop(index int) {
+// Stop closes a node after it has handed over its leadership, if it is running.
+func (c *Cluster) Stop(index int) { c.stopProcess(index, (*node.Node).Close) }
+
+// Terminate stops a node as SIGTERM does, if it is running.
+func (c *Cluster) Terminate(index int) { c.stopProcess(index, (*node.Node).Shutdown) }
+
+func (c *Cluster) stopProcess(index int, stopNode func(*node.Node) error) {
 	if running := c.takeProcess(index); running != nil {
 		running.stopWatcher()
-		if err := running.node.Close(); err != nil && running.node.Err() == nil {
+		if err := stopNode(running.node); err != nil && running.node.Err() == nil {
 			c.reportFailure(index, err)
 		}
 	}

@@ -16,6 +16,6 @@ func (inv *invocation) newClusterCommand() *cobra.Command {
 	command.Flags().AddFlagSet(inv.clientFlagSet)
 	command.AddCommand(inv.newKeygenCommand(), inv.newInitCommand(), inv.newStatusCommand(),
 		inv.newConfigureCommand(), inv.newDrainCommand(), inv.newRemoveNodeCommand(), inv.newResumeCommand(), inv.newRecoverCommand(),
-		inv.newFinalizeUpgradeCommand())
+		inv.newFinalizeUpgradeCommand(), inv.newRotateKeyCommand())
 	return command
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/palisade-docs/quire/internal/cluster/membership"
 	"github.com/palisade-docs/quire/internal/cluster/placement"
 	"github.com/palisade-docs/quire/internal/node"
+	"github.com/palisade-docs/quire/internal/rpc/auth"
 	"github.com/palisade-docs/quire/internal/tools/clientflags"
 )
 
@@ -142,9 +143,23 @@ func (inv *invocation) buildNodeConfig(flags serverFlags) (node.Config, error) {
 		return config, err
 	}
 	if keyFile := cmp.Or(flags.clusterKeyFile, os.Getenv("QUIRE_CLUSTER_KEY")); keyFile != "" {
-		config.ClusterKey, err = clientflags.ReadClusterKey(keyFile)
+		err = configureClusterKeys(&config, keyFile)
 	}
 	return config, err
+}
+
+func configureClusterKeys(config *node.Config, path string) error {
+	keys, err := clientflags.ReadClusterKeys(path)
+	if err != nil {
+		return err
+	}
+	config.ClusterKey = keys[0]
+	config.ReadClusterKeys = func() (auth.ClusterKeys, error) { return clientflags.ReadClusterKeys(path) }
+	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
+		// A pipe can be read only once.
+		config.ReadClusterKeys = func() (auth.ClusterKeys, error) { return keys, nil }
+	}
+	return nil
 }
 
 func (inv *invocation) newLogger(format string, level slog.Level) (*slog.Logger, error) {

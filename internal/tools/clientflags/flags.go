@@ -102,11 +102,11 @@ func (f *Flags) loadCredentials(config *quire.Config) error {
 		environmentToken = ""
 	}
 	if clusterKeyFile != "" {
-		key, err := ReadClusterKey(clusterKeyFile)
+		keys, err := ReadClusterKeys(clusterKeyFile)
 		if err != nil {
 			return err
 		}
-		config.CACertificate, config.Token = key.GetCertificatePEM(), key.GetRootToken()
+		config.CACertificate, config.Token = keys.GetRootCredentials()
 	}
 	if caFile != "" {
 		certificate, err := os.ReadFile(caFile)
@@ -133,15 +133,15 @@ func (f *Flags) loadCredentials(config *quire.Config) error {
 	return nil
 }
 
-// ReadClusterKey reads a file that `quire cluster keygen` wrote.
-func ReadClusterKey(path string) (*auth.ClusterKey, error) {
+// ReadClusterKeys reads a file that `quire cluster keygen` wrote, or a concatenation of such files.
+func ReadClusterKeys(path string) (auth.ClusterKeys, error) {
 	content, err := os.ReadFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("read cluster key: %w", err)
 	}
-	key, err := auth.ParseClusterKey(content)
+	keys, err := auth.ParseClusterKeys(content)
 	if err != nil {
 		return nil, fmt.Errorf("cluster key file %s: %w", path, err)
 	}
-	return key, nil
+	return keys, nil
 }

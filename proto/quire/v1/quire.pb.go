@@ -4580,6 +4580,105 @@ func (x *FinalizeUpgradeResponse) GetPendingNodes() []uint64 {
 	return nil
 }
 
+type RotateKeyRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Retires the previous key instead.
+	Retire        bool `protobuf:"varint,1,opt,name=retire,proto3" json:"retire,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RotateKeyRequest) Reset() {
+	*x = RotateKeyRequest{}
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[63]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RotateKeyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RotateKeyRequest) ProtoMessage() {}
+
+func (x *RotateKeyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[63]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RotateKeyRequest.ProtoReflect.Descriptor instead.
+func (*RotateKeyRequest) Descriptor() ([]byte, []int) {
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{63}
+}
+
+func (x *RotateKeyRequest) GetRetire() bool {
+	if x != nil {
+		return x.Retire
+	}
+	return false
+}
+
+type RotateKeyResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The nodes that have yet to adopt the change.
+	PendingNodes []uint64 `protobuf:"varint,1,rep,packed,name=pending_nodes,json=pendingNodes,proto3" json:"pending_nodes,omitempty"`
+	// The access key ids of the tokens that must be revoked before the retirement.
+	PreviousKeyTokens []string `protobuf:"bytes,2,rep,name=previous_key_tokens,json=previousKeyTokens,proto3" json:"previous_key_tokens,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *RotateKeyResponse) Reset() {
+	*x = RotateKeyResponse{}
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[64]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RotateKeyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RotateKeyResponse) ProtoMessage() {}
+
+func (x *RotateKeyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[64]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RotateKeyResponse.ProtoReflect.Descriptor instead.
+func (*RotateKeyResponse) Descriptor() ([]byte, []int) {
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{64}
+}
+
+func (x *RotateKeyResponse) GetPendingNodes() []uint64 {
+	if x != nil {
+		return x.PendingNodes
+	}
+	return nil
+}
+
+func (x *RotateKeyResponse) GetPreviousKeyTokens() []string {
+	if x != nil {
+		return x.PreviousKeyTokens
+	}
+	return nil
+}
+
 type DrainNodeRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	NodeId uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
@@ -4594,7 +4693,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[63]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4606,7 +4705,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[63]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4619,7 +4718,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{63}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *DrainNodeRequest) GetNodeId() uint64 {
@@ -4651,7 +4750,7 @@ type DrainNodeResponse struct {
 
 func (x *DrainNodeResponse) Reset() {
 	*x = DrainNodeResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[64]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4663,7 +4762,7 @@ func (x *DrainNodeResponse) String() string {
 func (*DrainNodeResponse) ProtoMessage() {}
 
 func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[64]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4676,7 +4775,7 @@ func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeResponse.ProtoReflect.Descriptor instead.
 func (*DrainNodeResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{64}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{66}
 }
 
 type RemoveNodeRequest struct {
@@ -4694,7 +4793,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[65]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4706,7 +4805,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[65]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4719,7 +4818,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{65}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *RemoveNodeRequest) GetNodeId() uint64 {
@@ -4758,7 +4857,7 @@ type RemoveNodeResponse struct {
 
 func (x *RemoveNodeResponse) Reset() {
 	*x = RemoveNodeResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[66]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4770,7 +4869,7 @@ func (x *RemoveNodeResponse) String() string {
 func (*RemoveNodeResponse) ProtoMessage() {}
 
 func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[66]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4783,7 +4882,7 @@ func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeResponse.ProtoReflect.Descriptor instead.
 func (*RemoveNodeResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{66}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{68}
 }
 
 type RecoverClusterRequest struct {
@@ -4799,7 +4898,7 @@ type RecoverClusterRequest struct {
 
 func (x *RecoverClusterRequest) Reset() {
 	*x = RecoverClusterRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[67]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4811,7 +4910,7 @@ func (x *RecoverClusterRequest) String() string {
 func (*RecoverClusterRequest) ProtoMessage() {}
 
 func (x *RecoverClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[67]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4824,7 +4923,7 @@ func (x *RecoverClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverClusterRequest.ProtoReflect.Descriptor instead.
 func (*RecoverClusterRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{67}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *RecoverClusterRequest) GetAbandonedVoters() []uint64 {
@@ -4864,7 +4963,7 @@ type RecoverClusterResponse struct {
 
 func (x *RecoverClusterResponse) Reset() {
 	*x = RecoverClusterResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[68]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4876,7 +4975,7 @@ func (x *RecoverClusterResponse) String() string {
 func (*RecoverClusterResponse) ProtoMessage() {}
 
 func (x *RecoverClusterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[68]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4889,7 +4988,7 @@ func (x *RecoverClusterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverClusterResponse.ProtoReflect.Descriptor instead.
 func (*RecoverClusterResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{68}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *RecoverClusterResponse) GetLeader() uint64 {
@@ -4960,7 +5059,7 @@ type ResumeClusterRequest struct {
 
 func (x *ResumeClusterRequest) Reset() {
 	*x = ResumeClusterRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[69]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4972,7 +5071,7 @@ func (x *ResumeClusterRequest) String() string {
 func (*ResumeClusterRequest) ProtoMessage() {}
 
 func (x *ResumeClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[69]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4985,7 +5084,7 @@ func (x *ResumeClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeClusterRequest.ProtoReflect.Descriptor instead.
 func (*ResumeClusterRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{69}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *ResumeClusterRequest) GetLostVoters() []uint64 {
@@ -5010,7 +5109,7 @@ type ResumeClusterResponse struct {
 
 func (x *ResumeClusterResponse) Reset() {
 	*x = ResumeClusterResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[70]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5022,7 +5121,7 @@ func (x *ResumeClusterResponse) String() string {
 func (*ResumeClusterResponse) ProtoMessage() {}
 
 func (x *ResumeClusterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[70]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5035,7 +5134,7 @@ func (x *ResumeClusterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeClusterResponse.ProtoReflect.Descriptor instead.
 func (*ResumeClusterResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{70}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{72}
 }
 
 type VoterStatus struct {
@@ -5052,7 +5151,7 @@ type VoterStatus struct {
 
 func (x *VoterStatus) Reset() {
 	*x = VoterStatus{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[71]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5064,7 +5163,7 @@ func (x *VoterStatus) String() string {
 func (*VoterStatus) ProtoMessage() {}
 
 func (x *VoterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[71]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5077,7 +5176,7 @@ func (x *VoterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoterStatus.ProtoReflect.Descriptor instead.
 func (*VoterStatus) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{71}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *VoterStatus) GetId() uint64 {
@@ -5132,7 +5231,7 @@ type BeginHistoryRequest struct {
 
 func (x *BeginHistoryRequest) Reset() {
 	*x = BeginHistoryRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[72]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5144,7 +5243,7 @@ func (x *BeginHistoryRequest) String() string {
 func (*BeginHistoryRequest) ProtoMessage() {}
 
 func (x *BeginHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[72]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5157,7 +5256,7 @@ func (x *BeginHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginHistoryRequest.ProtoReflect.Descriptor instead.
 func (*BeginHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{72}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *BeginHistoryRequest) GetId() uint64 {
@@ -5198,7 +5297,7 @@ type BeginHistoryResponse struct {
 
 func (x *BeginHistoryResponse) Reset() {
 	*x = BeginHistoryResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[73]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5210,7 +5309,7 @@ func (x *BeginHistoryResponse) String() string {
 func (*BeginHistoryResponse) ProtoMessage() {}
 
 func (x *BeginHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[73]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5223,7 +5322,7 @@ func (x *BeginHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginHistoryResponse.ProtoReflect.Descriptor instead.
 func (*BeginHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{73}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *BeginHistoryResponse) GetVersion() uint64 {
@@ -5245,7 +5344,7 @@ type ExportOutcomesRequest struct {
 
 func (x *ExportOutcomesRequest) Reset() {
 	*x = ExportOutcomesRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[74]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5257,7 +5356,7 @@ func (x *ExportOutcomesRequest) String() string {
 func (*ExportOutcomesRequest) ProtoMessage() {}
 
 func (x *ExportOutcomesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[74]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5270,7 +5369,7 @@ func (x *ExportOutcomesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportOutcomesRequest.ProtoReflect.Descriptor instead.
 func (*ExportOutcomesRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{74}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *ExportOutcomesRequest) GetVersion() uint64 {
@@ -5299,7 +5398,7 @@ type ExportOutcomesResponse struct {
 
 func (x *ExportOutcomesResponse) Reset() {
 	*x = ExportOutcomesResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[75]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5311,7 +5410,7 @@ func (x *ExportOutcomesResponse) String() string {
 func (*ExportOutcomesResponse) ProtoMessage() {}
 
 func (x *ExportOutcomesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[75]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5324,7 +5423,7 @@ func (x *ExportOutcomesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportOutcomesResponse.ProtoReflect.Descriptor instead.
 func (*ExportOutcomesResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{75}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *ExportOutcomesResponse) GetPage() []byte {
@@ -5352,7 +5451,7 @@ type ImportOutcomesRequest struct {
 
 func (x *ImportOutcomesRequest) Reset() {
 	*x = ImportOutcomesRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[76]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5364,7 +5463,7 @@ func (x *ImportOutcomesRequest) String() string {
 func (*ImportOutcomesRequest) ProtoMessage() {}
 
 func (x *ImportOutcomesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[76]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5377,7 +5476,7 @@ func (x *ImportOutcomesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportOutcomesRequest.ProtoReflect.Descriptor instead.
 func (*ImportOutcomesRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{76}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *ImportOutcomesRequest) GetPage() []byte {
@@ -5402,7 +5501,7 @@ type ImportOutcomesResponse struct {
 
 func (x *ImportOutcomesResponse) Reset() {
 	*x = ImportOutcomesResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[77]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5414,7 +5513,7 @@ func (x *ImportOutcomesResponse) String() string {
 func (*ImportOutcomesResponse) ProtoMessage() {}
 
 func (x *ImportOutcomesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[77]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5427,7 +5526,7 @@ func (x *ImportOutcomesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportOutcomesResponse.ProtoReflect.Descriptor instead.
 func (*ImportOutcomesResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{77}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{79}
 }
 
 type GetRestoreFenceRequest struct {
@@ -5439,7 +5538,7 @@ type GetRestoreFenceRequest struct {
 
 func (x *GetRestoreFenceRequest) Reset() {
 	*x = GetRestoreFenceRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[78]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5451,7 +5550,7 @@ func (x *GetRestoreFenceRequest) String() string {
 func (*GetRestoreFenceRequest) ProtoMessage() {}
 
 func (x *GetRestoreFenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[78]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5464,7 +5563,7 @@ func (x *GetRestoreFenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRestoreFenceRequest.ProtoReflect.Descriptor instead.
 func (*GetRestoreFenceRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{78}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *GetRestoreFenceRequest) GetPrefix() string {
@@ -5484,7 +5583,7 @@ type GetRestoreFenceResponse struct {
 
 func (x *GetRestoreFenceResponse) Reset() {
 	*x = GetRestoreFenceResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[79]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5496,7 +5595,7 @@ func (x *GetRestoreFenceResponse) String() string {
 func (*GetRestoreFenceResponse) ProtoMessage() {}
 
 func (x *GetRestoreFenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[79]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5509,7 +5608,7 @@ func (x *GetRestoreFenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRestoreFenceResponse.ProtoReflect.Descriptor instead.
 func (*GetRestoreFenceResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{79}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *GetRestoreFenceResponse) GetSource() string {
@@ -5533,7 +5632,7 @@ type SetRestoreFenceRequest struct {
 
 func (x *SetRestoreFenceRequest) Reset() {
 	*x = SetRestoreFenceRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[80]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5545,7 +5644,7 @@ func (x *SetRestoreFenceRequest) String() string {
 func (*SetRestoreFenceRequest) ProtoMessage() {}
 
 func (x *SetRestoreFenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[80]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5558,7 +5657,7 @@ func (x *SetRestoreFenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRestoreFenceRequest.ProtoReflect.Descriptor instead.
 func (*SetRestoreFenceRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{80}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *SetRestoreFenceRequest) GetPrefix() string {
@@ -5592,7 +5691,7 @@ type SetRestoreFenceResponse struct {
 
 func (x *SetRestoreFenceResponse) Reset() {
 	*x = SetRestoreFenceResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[81]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5604,7 +5703,7 @@ func (x *SetRestoreFenceResponse) String() string {
 func (*SetRestoreFenceResponse) ProtoMessage() {}
 
 func (x *SetRestoreFenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[81]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5617,7 +5716,7 @@ func (x *SetRestoreFenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRestoreFenceResponse.ProtoReflect.Descriptor instead.
 func (*SetRestoreFenceResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{81}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *SetRestoreFenceResponse) GetWasActive() bool {
@@ -5999,7 +6098,12 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\x16FinalizeUpgradeRequest\"g\n" +
 	"\x17FinalizeUpgradeResponse\x12'\n" +
 	"\x0fcluster_version\x18\x01 \x01(\rR\x0eclusterVersion\x12#\n" +
-	"\rpending_nodes\x18\x02 \x03(\x04R\fpendingNodes\"`\n" +
+	"\rpending_nodes\x18\x02 \x03(\x04R\fpendingNodes\"*\n" +
+	"\x10RotateKeyRequest\x12\x16\n" +
+	"\x06retire\x18\x01 \x01(\bR\x06retire\"h\n" +
+	"\x11RotateKeyResponse\x12#\n" +
+	"\rpending_nodes\x18\x01 \x03(\x04R\fpendingNodes\x12.\n" +
+	"\x13previous_key_tokens\x18\x02 \x03(\tR\x11previousKeyTokens\"`\n" +
 	"\x10DrainNodeRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x16\n" +
 	"\x06cancel\x18\x02 \x01(\bR\x06cancel\x12\x1b\n" +
@@ -6081,13 +6185,15 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"GetOutcome\x12\x1b.quire.v1.GetOutcomeRequest\x1a\x1c.quire.v1.GetOutcomeResponse\x12S\n" +
 	"\x0eResolveOutcome\x12\x1f.quire.v1.ResolveOutcomeRequest\x1a .quire.v1.ResolveOutcomeResponse\x12J\n" +
 	"\vPinSnapshot\x12\x1c.quire.v1.PinSnapshotRequest\x1a\x1d.quire.v1.PinSnapshotResponse\x12P\n" +
-	"\rUnpinSnapshot\x12\x1e.quire.v1.UnpinSnapshotRequest\x1a\x1f.quire.v1.UnpinSnapshotResponse2\xf6\t\n" +
+	"\rUnpinSnapshot\x12\x1e.quire.v1.UnpinSnapshotRequest\x1a\x1f.quire.v1.UnpinSnapshotResponse2\xbc\n" +
+	"\n" +
 	"\x0eClusterService\x12J\n" +
 	"\vInitCluster\x12\x1c.quire.v1.InitClusterRequest\x1a\x1d.quire.v1.InitClusterResponse\x12M\n" +
 	"\fGetEndpoints\x12\x1d.quire.v1.GetEndpointsRequest\x1a\x1e.quire.v1.GetEndpointsResponse\x12Y\n" +
 	"\x10GetClusterStatus\x12!.quire.v1.GetClusterStatusRequest\x1a\".quire.v1.GetClusterStatusResponse\x12Y\n" +
 	"\x10ConfigureCluster\x12!.quire.v1.ConfigureClusterRequest\x1a\".quire.v1.ConfigureClusterResponse\x12V\n" +
 	"\x0fFinalizeUpgrade\x12 .quire.v1.FinalizeUpgradeRequest\x1a!.quire.v1.FinalizeUpgradeResponse\x12D\n" +
+	"\tRotateKey\x12\x1a.quire.v1.RotateKeyRequest\x1a\x1b.quire.v1.RotateKeyResponse\x12D\n" +
 	"\tDrainNode\x12\x1a.quire.v1.DrainNodeRequest\x1a\x1b.quire.v1.DrainNodeResponse\x12G\n" +
 	"\n" +
 	"RemoveNode\x12\x1b.quire.v1.RemoveNodeRequest\x1a\x1c.quire.v1.RemoveNodeResponse\x12S\n" +
@@ -6112,7 +6218,7 @@ func file_proto_quire_v1_quire_proto_rawDescGZIP() []byte {
 	return file_proto_quire_v1_quire_proto_rawDescData
 }
 
-var file_proto_quire_v1_quire_proto_msgTypes = make([]protoimpl.MessageInfo, 85)
+var file_proto_quire_v1_quire_proto_msgTypes = make([]protoimpl.MessageInfo, 87)
 var file_proto_quire_v1_quire_proto_goTypes = []any{
 	(*ErrorDetail)(nil),               // 0: quire.v1.ErrorDetail
 	(*KeyRange)(nil),                  // 1: quire.v1.KeyRange
@@ -6177,31 +6283,33 @@ var file_proto_quire_v1_quire_proto_goTypes = []any{
 	(*ConfigureClusterResponse)(nil),  // 60: quire.v1.ConfigureClusterResponse
 	(*FinalizeUpgradeRequest)(nil),    // 61: quire.v1.FinalizeUpgradeRequest
 	(*FinalizeUpgradeResponse)(nil),   // 62: quire.v1.FinalizeUpgradeResponse
-	(*DrainNodeRequest)(nil),          // 63: quire.v1.DrainNodeRequest
-	(*DrainNodeResponse)(nil),         // 64: quire.v1.DrainNodeResponse
-	(*RemoveNodeRequest)(nil),         // 65: quire.v1.RemoveNodeRequest
-	(*RemoveNodeResponse)(nil),        // 66: quire.v1.RemoveNodeResponse
-	(*RecoverClusterRequest)(nil),     // 67: quire.v1.RecoverClusterRequest
-	(*RecoverClusterResponse)(nil),    // 68: quire.v1.RecoverClusterResponse
-	(*ResumeClusterRequest)(nil),      // 69: quire.v1.ResumeClusterRequest
-	(*ResumeClusterResponse)(nil),     // 70: quire.v1.ResumeClusterResponse
-	(*VoterStatus)(nil),               // 71: quire.v1.VoterStatus
-	(*BeginHistoryRequest)(nil),       // 72: quire.v1.BeginHistoryRequest
-	(*BeginHistoryResponse)(nil),      // 73: quire.v1.BeginHistoryResponse
-	(*ExportOutcomesRequest)(nil),     // 74: quire.v1.ExportOutcomesRequest
-	(*ExportOutcomesResponse)(nil),    // 75: quire.v1.ExportOutcomesResponse
-	(*ImportOutcomesRequest)(nil),     // 76: quire.v1.ImportOutcomesRequest
-	(*ImportOutcomesResponse)(nil),    // 77: quire.v1.ImportOutcomesResponse
-	(*GetRestoreFenceRequest)(nil),    // 78: quire.v1.GetRestoreFenceRequest
-	(*GetRestoreFenceResponse)(nil),   // 79: quire.v1.GetRestoreFenceResponse
-	(*SetRestoreFenceRequest)(nil),    // 80: quire.v1.SetRestoreFenceRequest
-	(*SetRestoreFenceResponse)(nil),   // 81: quire.v1.SetRestoreFenceResponse
-	nil,                               // 82: quire.v1.ObjectInfo.MetadataEntry
-	nil,                               // 83: quire.v1.Put.MetadataEntry
-	nil,                               // 84: quire.v1.Attributes.MetadataEntry
+	(*RotateKeyRequest)(nil),          // 63: quire.v1.RotateKeyRequest
+	(*RotateKeyResponse)(nil),         // 64: quire.v1.RotateKeyResponse
+	(*DrainNodeRequest)(nil),          // 65: quire.v1.DrainNodeRequest
+	(*DrainNodeResponse)(nil),         // 66: quire.v1.DrainNodeResponse
+	(*RemoveNodeRequest)(nil),         // 67: quire.v1.RemoveNodeRequest
+	(*RemoveNodeResponse)(nil),        // 68: quire.v1.RemoveNodeResponse
+	(*RecoverClusterRequest)(nil),     // 69: quire.v1.RecoverClusterRequest
+	(*RecoverClusterResponse)(nil),    // 70: quire.v1.RecoverClusterResponse
+	(*ResumeClusterRequest)(nil),      // 71: quire.v1.ResumeClusterRequest
+	(*ResumeClusterResponse)(nil),     // 72: quire.v1.ResumeClusterResponse
+	(*VoterStatus)(nil),               // 73: quire.v1.VoterStatus
+	(*BeginHistoryRequest)(nil),       // 74: quire.v1.BeginHistoryRequest
+	(*BeginHistoryResponse)(nil),      // 75: quire.v1.BeginHistoryResponse
+	(*ExportOutcomesRequest)(nil),     // 76: quire.v1.ExportOutcomesRequest
+	(*ExportOutcomesResponse)(nil),    // 77: quire.v1.ExportOutcomesResponse
+	(*ImportOutcomesRequest)(nil),     // 78: quire.v1.ImportOutcomesRequest
+	(*ImportOutcomesResponse)(nil),    // 79: quire.v1.ImportOutcomesResponse
+	(*GetRestoreFenceRequest)(nil),    // 80: quire.v1.GetRestoreFenceRequest
+	(*GetRestoreFenceResponse)(nil),   // 81: quire.v1.GetRestoreFenceResponse
+	(*SetRestoreFenceRequest)(nil),    // 82: quire.v1.SetRestoreFenceRequest
+	(*SetRestoreFenceResponse)(nil),   // 83: quire.v1.SetRestoreFenceResponse
+	nil,                               // 84: quire.v1.ObjectInfo.MetadataEntry
+	nil,                               // 85: quire.v1.Put.MetadataEntry
+	nil,                               // 86: quire.v1.Attributes.MetadataEntry
 }
 var file_proto_quire_v1_quire_proto_depIdxs = []int32{
-	82, // 0: quire.v1.ObjectInfo.metadata:type_name -> quire.v1.ObjectInfo.MetadataEntry
+	84, // 0: quire.v1.ObjectInfo.metadata:type_name -> quire.v1.ObjectInfo.MetadataEntry
 	4,  // 1: quire.v1.ReadRequest.gets:type_name -> quire.v1.Get
 	5,  // 2: quire.v1.ReadRequest.lists:type_name -> quire.v1.List
 	7,  // 3: quire.v1.ReadResponse.gets:type_name -> quire.v1.GetResult
@@ -6218,10 +6326,10 @@ var file_proto_quire_v1_quire_proto_depIdxs = []int32{
 	23, // 14: quire.v1.Write.delete:type_name -> quire.v1.Delete
 	24, // 15: quire.v1.Write.move:type_name -> quire.v1.Transfer
 	24, // 16: quire.v1.Write.copy:type_name -> quire.v1.Transfer
-	83, // 17: quire.v1.Put.metadata:type_name -> quire.v1.Put.MetadataEntry
+	85, // 17: quire.v1.Put.metadata:type_name -> quire.v1.Put.MetadataEntry
 	27, // 18: quire.v1.Transfer.attributes:type_name -> quire.v1.Attributes
 	25, // 19: quire.v1.Transfer.past:type_name -> quire.v1.PastSource
-	84, // 20: quire.v1.Attributes.metadata:type_name -> quire.v1.Attributes.MetadataEntry
+	86, // 20: quire.v1.Attributes.metadata:type_name -> quire.v1.Attributes.MetadataEntry
 	28, // 21: quire.v1.CommitResponse.outcome:type_name -> quire.v1.Outcome
 	1,  // 22: quire.v1.CommitResponse.conflict_range:type_name -> quire.v1.KeyRange
 	30, // 23: quire.v1.CommitResponse.contention:type_name -> quire.v1.Contention
@@ -6237,7 +6345,7 @@ var file_proto_quire_v1_quire_proto_depIdxs = []int32{
 	56, // 33: quire.v1.ListRepeatedTimesResponse.times:type_name -> quire.v1.RepeatedTime
 	46, // 34: quire.v1.ConfigureClusterRequest.settings:type_name -> quire.v1.ClusterSettings
 	46, // 35: quire.v1.ConfigureClusterResponse.settings:type_name -> quire.v1.ClusterSettings
-	71, // 36: quire.v1.RecoverClusterResponse.voters:type_name -> quire.v1.VoterStatus
+	73, // 36: quire.v1.RecoverClusterResponse.voters:type_name -> quire.v1.VoterStatus
 	3,  // 37: quire.v1.StoreService.Read:input_type -> quire.v1.ReadRequest
 	10, // 38: quire.v1.StoreService.ReadBody:input_type -> quire.v1.ReadBodyRequest
 	12, // 39: quire.v1.StoreService.UploadPart:input_type -> quire.v1.UploadPartRequest
@@ -6256,46 +6364,48 @@ var file_proto_quire_v1_quire_proto_depIdxs = []int32{
 	51, // 52: quire.v1.ClusterService.GetClusterStatus:input_type -> quire.v1.GetClusterStatusRequest
 	59, // 53: quire.v1.ClusterService.ConfigureCluster:input_type -> quire.v1.ConfigureClusterRequest
 	61, // 54: quire.v1.ClusterService.FinalizeUpgrade:input_type -> quire.v1.FinalizeUpgradeRequest
-	63, // 55: quire.v1.ClusterService.DrainNode:input_type -> quire.v1.DrainNodeRequest
-	65, // 56: quire.v1.ClusterService.RemoveNode:input_type -> quire.v1.RemoveNodeRequest
-	67, // 57: quire.v1.ClusterService.RecoverCluster:input_type -> quire.v1.RecoverClusterRequest
-	69, // 58: quire.v1.ClusterService.ResumeCluster:input_type -> quire.v1.ResumeClusterRequest
-	72, // 59: quire.v1.ClusterService.BeginHistory:input_type -> quire.v1.BeginHistoryRequest
-	74, // 60: quire.v1.ClusterService.ExportOutcomes:input_type -> quire.v1.ExportOutcomesRequest
-	76, // 61: quire.v1.ClusterService.ImportOutcomes:input_type -> quire.v1.ImportOutcomesRequest
-	54, // 62: quire.v1.ClusterService.ListRepeatedTimes:input_type -> quire.v1.ListRepeatedTimesRequest
-	80, // 63: quire.v1.ClusterService.SetRestoreFence:input_type -> quire.v1.SetRestoreFenceRequest
-	78, // 64: quire.v1.ClusterService.GetRestoreFence:input_type -> quire.v1.GetRestoreFenceRequest
-	6,  // 65: quire.v1.StoreService.Read:output_type -> quire.v1.ReadResponse
-	11, // 66: quire.v1.StoreService.ReadBody:output_type -> quire.v1.ReadBodyResponse
-	13, // 67: quire.v1.StoreService.UploadPart:output_type -> quire.v1.UploadPartResponse
-	15, // 68: quire.v1.StoreService.FinishUpload:output_type -> quire.v1.FinishUploadResponse
-	17, // 69: quire.v1.StoreService.RenewUpload:output_type -> quire.v1.RenewUploadResponse
-	29, // 70: quire.v1.StoreService.Commit:output_type -> quire.v1.CommitResponse
-	32, // 71: quire.v1.StoreService.TakeTurn:output_type -> quire.v1.TakeTurnResponse
-	36, // 72: quire.v1.StoreService.EndTurn:output_type -> quire.v1.EndTurnResponse
-	34, // 73: quire.v1.StoreService.ConfirmSnapshot:output_type -> quire.v1.ConfirmSnapshotResponse
-	38, // 74: quire.v1.StoreService.GetOutcome:output_type -> quire.v1.GetOutcomeResponse
-	40, // 75: quire.v1.StoreService.ResolveOutcome:output_type -> quire.v1.ResolveOutcomeResponse
-	42, // 76: quire.v1.StoreService.PinSnapshot:output_type -> quire.v1.PinSnapshotResponse
-	44, // 77: quire.v1.StoreService.UnpinSnapshot:output_type -> quire.v1.UnpinSnapshotResponse
-	47, // 78: quire.v1.ClusterService.InitCluster:output_type -> quire.v1.InitClusterResponse
-	49, // 79: quire.v1.ClusterService.GetEndpoints:output_type -> quire.v1.GetEndpointsResponse
-	52, // 80: quire.v1.ClusterService.GetClusterStatus:output_type -> quire.v1.GetClusterStatusResponse
-	60, // 81: quire.v1.ClusterService.ConfigureCluster:output_type -> quire.v1.ConfigureClusterResponse
-	62, // 82: quire.v1.ClusterService.FinalizeUpgrade:output_type -> quire.v1.FinalizeUpgradeResponse
-	64, // 83: quire.v1.ClusterService.DrainNode:output_type -> quire.v1.DrainNodeResponse
-	66, // 84: quire.v1.ClusterService.RemoveNode:output_type -> quire.v1.RemoveNodeResponse
-	68, // 85: quire.v1.ClusterService.RecoverCluster:output_type -> quire.v1.RecoverClusterResponse
-	70, // 86: quire.v1.ClusterService.ResumeCluster:output_type -> quire.v1.ResumeClusterResponse
-	73, // 87: quire.v1.ClusterService.BeginHistory:output_type -> quire.v1.BeginHistoryResponse
-	75, // 88: quire.v1.ClusterService.ExportOutcomes:output_type -> quire.v1.ExportOutcomesResponse
-	77, // 89: quire.v1.ClusterService.ImportOutcomes:output_type -> quire.v1.ImportOutcomesResponse
-	55, // 90: quire.v1.ClusterService.ListRepeatedTimes:output_type -> quire.v1.ListRepeatedTimesResponse
-	81, // 91: quire.v1.ClusterService.SetRestoreFence:output_type -> quire.v1.SetRestoreFenceResponse
-	79, // 92: quire.v1.ClusterService.GetRestoreFence:output_type -> quire.v1.GetRestoreFenceResponse
-	65, // [65:93] is the sub-list for method output_type
-	37, // [37:65] is the sub-list for method input_type
+	63, // 55: quire.v1.ClusterService.RotateKey:input_type -> quire.v1.RotateKeyRequest
+	65, // 56: quire.v1.ClusterService.DrainNode:input_type -> quire.v1.DrainNodeRequest
+	67, // 57: quire.v1.ClusterService.RemoveNode:input_type -> quire.v1.RemoveNodeRequest
+	69, // 58: quire.v1.ClusterService.RecoverCluster:input_type -> quire.v1.RecoverClusterRequest
+	71, // 59: quire.v1.ClusterService.ResumeCluster:input_type -> quire.v1.ResumeClusterRequest
+	74, // 60: quire.v1.ClusterService.BeginHistory:input_type -> quire.v1.BeginHistoryRequest
+	76, // 61: quire.v1.ClusterService.ExportOutcomes:input_type -> quire.v1.ExportOutcomesRequest
+	78, // 62: quire.v1.ClusterService.ImportOutcomes:input_type -> quire.v1.ImportOutcomesRequest
+	54, // 63: quire.v1.ClusterService.ListRepeatedTimes:input_type -> quire.v1.ListRepeatedTimesRequest
+	82, // 64: quire.v1.ClusterService.SetRestoreFence:input_type -> quire.v1.SetRestoreFenceRequest
+	80, // 65: quire.v1.ClusterService.GetRestoreFence:input_type -> quire.v1.GetRestoreFenceRequest
+	6,  // 66: quire.v1.StoreService.Read:output_type -> quire.v1.ReadResponse
+	11, // 67: quire.v1.StoreService.ReadBody:output_type -> quire.v1.ReadBodyResponse
+	13, // 68: quire.v1.StoreService.UploadPart:output_type -> quire.v1.UploadPartResponse
+	15, // 69: quire.v1.StoreService.FinishUpload:output_type -> quire.v1.FinishUploadResponse
+	17, // 70: quire.v1.StoreService.RenewUpload:output_type -> quire.v1.RenewUploadResponse
+	29, // 71: quire.v1.StoreService.Commit:output_type -> quire.v1.CommitResponse
+	32, // 72: quire.v1.StoreService.TakeTurn:output_type -> quire.v1.TakeTurnResponse
+	36, // 73: quire.v1.StoreService.EndTurn:output_type -> quire.v1.EndTurnResponse
+	34, // 74: quire.v1.StoreService.ConfirmSnapshot:output_type -> quire.v1.ConfirmSnapshotResponse
+	38, // 75: quire.v1.StoreService.GetOutcome:output_type -> quire.v1.GetOutcomeResponse
+	40, // 76: quire.v1.StoreService.ResolveOutcome:output_type -> quire.v1.ResolveOutcomeResponse
+	42, // 77: quire.v1.StoreService.PinSnapshot:output_type -> quire.v1.PinSnapshotResponse
+	44, // 78: quire.v1.StoreService.UnpinSnapshot:output_type -> quire.v1.UnpinSnapshotResponse
+	47, // 79: quire.v1.ClusterService.InitCluster:output_type -> quire.v1.InitClusterResponse
+	49, // 80: quire.v1.ClusterService.GetEndpoints:output_type -> quire.v1.GetEndpointsResponse
+	52, // 81: quire.v1.ClusterService.GetClusterStatus:output_type -> quire.v1.GetClusterStatusResponse
+	60, // 82: quire.v1.ClusterService.ConfigureCluster:output_type -> quire.v1.ConfigureClusterResponse
+	62, // 83: quire.v1.ClusterService.FinalizeUpgrade:output_type -> quire.v1.FinalizeUpgradeResponse
+	64, // 84: quire.v1.ClusterService.RotateKey:output_type -> quire.v1.RotateKeyResponse
+	66, // 85: quire.v1.ClusterService.DrainNode:output_type -> quire.v1.DrainNodeResponse
+	68, // 86: quire.v1.ClusterService.RemoveNode:output_type -> quire.v1.RemoveNodeResponse
+	70, // 87: quire.v1.ClusterService.RecoverCluster:output_type -> quire.v1.RecoverClusterResponse
+	72, // 88: quire.v1.ClusterService.ResumeCluster:output_type -> quire.v1.ResumeClusterResponse
+	75, // 89: quire.v1.ClusterService.BeginHistory:output_type -> quire.v1.BeginHistoryResponse
+	77, // 90: quire.v1.ClusterService.ExportOutcomes:output_type -> quire.v1.ExportOutcomesResponse
+	79, // 91: quire.v1.ClusterService.ImportOutcomes:output_type -> quire.v1.ImportOutcomesResponse
+	55, // 92: quire.v1.ClusterService.ListRepeatedTimes:output_type -> quire.v1.ListRepeatedTimesResponse
+	83, // 93: quire.v1.ClusterService.SetRestoreFence:output_type -> quire.v1.SetRestoreFenceResponse
+	81, // 94: quire.v1.ClusterService.GetRestoreFence:output_type -> quire.v1.GetRestoreFenceResponse
+	66, // [66:95] is the sub-list for method output_type
+	37, // [37:66] is the sub-list for method input_type
 	37, // [37:37] is the sub-list for extension type_name
 	37, // [37:37] is the sub-list for extension extendee
 	0,  // [0:37] is the sub-list for field type_name
@@ -6327,7 +6437,7 @@ func file_proto_quire_v1_quire_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_quire_v1_quire_proto_rawDesc), len(file_proto_quire_v1_quire_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   85,
+			NumMessages:   87,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -130,8 +130,13 @@ type ClusterMap struct {
 	ClusterVersion uint32 `protobuf:"varint,150,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// Each data directory that stores the map requires this version. It rises before cluster_version does.
 	RequiredClusterVersion uint32 `protobuf:"varint,151,opt,name=required_cluster_version,json=requiredClusterVersion,proto3" json:"required_cluster_version,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// The fields of auth.KeyPolicy, and the epoch of the last map that changed them.
+	ActiveKey      uint64   `protobuf:"fixed64,152,opt,name=active_key,json=activeKey,proto3" json:"active_key,omitempty"`
+	PreviousKey    uint64   `protobuf:"fixed64,153,opt,name=previous_key,json=previousKey,proto3" json:"previous_key,omitempty"`
+	RetiredKeys    []uint64 `protobuf:"fixed64,154,rep,packed,name=retired_keys,json=retiredKeys,proto3" json:"retired_keys,omitempty"`
+	KeyPolicyEpoch uint64   `protobuf:"varint,155,opt,name=key_policy_epoch,json=keyPolicyEpoch,proto3" json:"key_policy_epoch,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ClusterMap) Reset() {
@@ -363,6 +368,34 @@ func (x *ClusterMap) GetClusterVersion() uint32 {
 func (x *ClusterMap) GetRequiredClusterVersion() uint32 {
 	if x != nil {
 		return x.RequiredClusterVersion
+	}
+	return 0
+}
+
+func (x *ClusterMap) GetActiveKey() uint64 {
+	if x != nil {
+		return x.ActiveKey
+	}
+	return 0
+}
+
+func (x *ClusterMap) GetPreviousKey() uint64 {
+	if x != nil {
+		return x.PreviousKey
+	}
+	return 0
+}
+
+func (x *ClusterMap) GetRetiredKeys() []uint64 {
+	if x != nil {
+		return x.RetiredKeys
+	}
+	return nil
+}
+
+func (x *ClusterMap) GetKeyPolicyEpoch() uint64 {
+	if x != nil {
+		return x.KeyPolicyEpoch
 	}
 	return 0
 }
@@ -2147,6 +2180,10 @@ type NodeReport struct {
 	Release           string `protobuf:"bytes,150,opt,name=release,proto3" json:"release,omitempty"`
 	MinClusterVersion uint32 `protobuf:"varint,151,opt,name=min_cluster_version,json=minClusterVersion,proto3" json:"min_cluster_version,omitempty"`
 	MaxClusterVersion uint32 `protobuf:"varint,152,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
+	// The result of auth.Keyring.GetFingerprints, and the epoch of the map that the keyring has adopted.
+	ActiveKey      uint64   `protobuf:"fixed64,153,opt,name=active_key,json=activeKey,proto3" json:"active_key,omitempty"`
+	StoredKeys     []uint64 `protobuf:"fixed64,154,rep,packed,name=stored_keys,json=storedKeys,proto3" json:"stored_keys,omitempty"`
+	KeyPolicyEpoch uint64   `protobuf:"varint,155,opt,name=key_policy_epoch,json=keyPolicyEpoch,proto3" json:"key_policy_epoch,omitempty"`
 	// The shard replica is complete through this version in held_ranges.
 	AppliedVersion uint64 `protobuf:"varint,3,opt,name=applied_version,json=appliedVersion,proto3" json:"applied_version,omitempty"`
 	// The shard replica would recover held_ranges through this version after a power loss.
@@ -2282,6 +2319,27 @@ func (x *NodeReport) GetMinClusterVersion() uint32 {
 func (x *NodeReport) GetMaxClusterVersion() uint32 {
 	if x != nil {
 		return x.MaxClusterVersion
+	}
+	return 0
+}
+
+func (x *NodeReport) GetActiveKey() uint64 {
+	if x != nil {
+		return x.ActiveKey
+	}
+	return 0
+}
+
+func (x *NodeReport) GetStoredKeys() []uint64 {
+	if x != nil {
+		return x.StoredKeys
+	}
+	return nil
+}
+
+func (x *NodeReport) GetKeyPolicyEpoch() uint64 {
+	if x != nil {
+		return x.KeyPolicyEpoch
 	}
 	return 0
 }
@@ -2928,7 +2986,7 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"3internal/cluster/topology/topologypb/topology.proto\x12\x17quire.internal.topology\"2\n" +
 	"\bKeyRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\"\xdd\f\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"\xf0\r\n" +
 	"\n" +
 	"ClusterMap\x12\x1d\n" +
 	"\n" +
@@ -2963,7 +3021,12 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\x0erestore_fences\x18x \x03(\v2%.quire.internal.topology.RestoreFenceR\rrestoreFences\x12.\n" +
 	"\x13restore_fence_epoch\x18y \x01(\x04R\x11restoreFenceEpoch\x12(\n" +
 	"\x0fcluster_version\x18\x96\x01 \x01(\rR\x0eclusterVersion\x129\n" +
-	"\x18required_cluster_version\x18\x97\x01 \x01(\rR\x16requiredClusterVersionB\x19\n" +
+	"\x18required_cluster_version\x18\x97\x01 \x01(\rR\x16requiredClusterVersion\x12\x1e\n" +
+	"\n" +
+	"active_key\x18\x98\x01 \x01(\x06R\tactiveKey\x12\"\n" +
+	"\fprevious_key\x18\x99\x01 \x01(\x06R\vpreviousKey\x12\"\n" +
+	"\fretired_keys\x18\x9a\x01 \x03(\x06R\vretiredKeys\x12)\n" +
+	"\x10key_policy_epoch\x18\x9b\x01 \x01(\x04R\x0ekeyPolicyEpochB\x19\n" +
 	"\x17_stated_fault_tolerance\"\x99\x03\n" +
 	"\n" +
 	"VersionGap\x12\x0e\n" +
@@ -3136,7 +3199,7 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
 	"\tmap_epoch\x18\x02 \x01(\x04R\bmapEpoch\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1b\n" +
-	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\"\x90\x0f\n" +
+	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\"\xfd\x0f\n" +
 	"\n" +
 	"NodeReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1b\n" +
@@ -3144,7 +3207,12 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\vincarnation\x18< \x01(\x06R\vincarnation\x12\x19\n" +
 	"\arelease\x18\x96\x01 \x01(\tR\arelease\x12/\n" +
 	"\x13min_cluster_version\x18\x97\x01 \x01(\rR\x11minClusterVersion\x12/\n" +
-	"\x13max_cluster_version\x18\x98\x01 \x01(\rR\x11maxClusterVersion\x12'\n" +
+	"\x13max_cluster_version\x18\x98\x01 \x01(\rR\x11maxClusterVersion\x12\x1e\n" +
+	"\n" +
+	"active_key\x18\x99\x01 \x01(\x06R\tactiveKey\x12 \n" +
+	"\vstored_keys\x18\x9a\x01 \x03(\x06R\n" +
+	"storedKeys\x12)\n" +
+	"\x10key_policy_epoch\x18\x9b\x01 \x01(\x04R\x0ekeyPolicyEpoch\x12'\n" +
 	"\x0fapplied_version\x18\x03 \x01(\x04R\x0eappliedVersion\x12'\n" +
 	"\x0fdurable_version\x18\x04 \x01(\x04R\x0edurableVersion\x12B\n" +
 	"\vheld_ranges\x18\x05 \x03(\v2!.quire.internal.topology.KeyRangeR\n" +

@@ -70,6 +70,9 @@ func (m *ClusterMap) CloneVT() *ClusterMap {
 	r.RestoreFenceEpoch = m.RestoreFenceEpoch
 	r.ClusterVersion = m.ClusterVersion
 	r.RequiredClusterVersion = m.RequiredClusterVersion
+	r.ActiveKey = m.ActiveKey
+	r.PreviousKey = m.PreviousKey
+	r.KeyPolicyEpoch = m.KeyPolicyEpoch
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*Node, len(rhs))
 		for k, v := range rhs {
@@ -148,6 +151,11 @@ func (m *ClusterMap) CloneVT() *ClusterMap {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.RestoreFences = tmpContainer
+	}
+	if rhs := m.RetiredKeys; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.RetiredKeys = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -672,6 +680,8 @@ func (m *NodeReport) CloneVT() *NodeReport {
 	r.Release = m.Release
 	r.MinClusterVersion = m.MinClusterVersion
 	r.MaxClusterVersion = m.MaxClusterVersion
+	r.ActiveKey = m.ActiveKey
+	r.KeyPolicyEpoch = m.KeyPolicyEpoch
 	r.AppliedVersion = m.AppliedVersion
 	r.DurableVersion = m.DurableVersion
 	r.VoterVersion = m.VoterVersion
@@ -691,6 +701,11 @@ func (m *NodeReport) CloneVT() *NodeReport {
 	r.IsStopping = m.IsStopping
 	r.IsReplicaStuck = m.IsReplicaStuck
 	r.BootId = m.BootId
+	if rhs := m.StoredKeys; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.StoredKeys = tmpContainer
+	}
 	if rhs := m.HeldRanges; rhs != nil {
 		tmpContainer := make([]*KeyRange, len(rhs))
 		for k, v := range rhs {
@@ -1012,6 +1027,40 @@ func (m *ClusterMap) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.KeyPolicyEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeyPolicyEpoch))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xd8
+	}
+	if len(m.RetiredKeys) > 0 {
+		for iNdEx := len(m.RetiredKeys) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RetiredKeys[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RetiredKeys)*8))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xd2
+	}
+	if m.PreviousKey != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.PreviousKey))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xc9
+	}
+	if m.ActiveKey != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ActiveKey))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xc1
 	}
 	if m.RequiredClusterVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequiredClusterVersion))
@@ -2942,6 +2991,32 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd2
 	}
+	if m.KeyPolicyEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeyPolicyEpoch))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xd8
+	}
+	if len(m.StoredKeys) > 0 {
+		for iNdEx := len(m.StoredKeys) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.StoredKeys[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.StoredKeys)*8))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xd2
+	}
+	if m.ActiveKey != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ActiveKey))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xc9
+	}
 	if m.MaxClusterVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxClusterVersion))
 		i--
@@ -3817,6 +3892,18 @@ func (m *ClusterMap) SizeVT() (n int) {
 	if m.RequiredClusterVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RequiredClusterVersion))
 	}
+	if m.ActiveKey != 0 {
+		n += 10
+	}
+	if m.PreviousKey != 0 {
+		n += 10
+	}
+	if len(m.RetiredKeys) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.RetiredKeys)*8)) + len(m.RetiredKeys)*8
+	}
+	if m.KeyPolicyEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeyPolicyEpoch))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4648,6 +4735,15 @@ func (m *NodeReport) SizeVT() (n int) {
 	}
 	if m.MaxClusterVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxClusterVersion))
+	}
+	if m.ActiveKey != 0 {
+		n += 10
+	}
+	if len(m.StoredKeys) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.StoredKeys)*8)) + len(m.StoredKeys)*8
+	}
+	if m.KeyPolicyEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeyPolicyEpoch))
 	}
 	l = len(m.BootId)
 	if l > 0 {
@@ -5693,6 +5789,97 @@ func (m *ClusterMap) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RequiredClusterVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 152:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ActiveKey", wireType)
+			}
+			m.ActiveKey = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ActiveKey = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 153:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousKey", wireType)
+			}
+			m.PreviousKey = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PreviousKey = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 154:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.RetiredKeys = append(m.RetiredKeys, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.RetiredKeys) == 0 {
+					m.RetiredKeys = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.RetiredKeys = append(m.RetiredKeys, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetiredKeys", wireType)
+			}
+		case 155:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyPolicyEpoch", wireType)
+			}
+			m.KeyPolicyEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeyPolicyEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -11329,6 +11516,87 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 153:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ActiveKey", wireType)
+			}
+			m.ActiveKey = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ActiveKey = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 154:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.StoredKeys = append(m.StoredKeys, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.StoredKeys) == 0 {
+					m.StoredKeys = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.StoredKeys = append(m.StoredKeys, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoredKeys", wireType)
+			}
+		case 155:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyPolicyEpoch", wireType)
+			}
+			m.KeyPolicyEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeyPolicyEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 170:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field BootId", wireType)
@@ -13014,6 +13282,97 @@ func (m *ClusterMap) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RequiredClusterVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 152:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ActiveKey", wireType)
+			}
+			m.ActiveKey = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ActiveKey = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 153:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousKey", wireType)
+			}
+			m.PreviousKey = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PreviousKey = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 154:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.RetiredKeys = append(m.RetiredKeys, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.RetiredKeys) == 0 {
+					m.RetiredKeys = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.RetiredKeys = append(m.RetiredKeys, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetiredKeys", wireType)
+			}
+		case 155:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyPolicyEpoch", wireType)
+			}
+			m.KeyPolicyEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeyPolicyEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -18738,6 +19097,87 @@ func (m *NodeReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MaxClusterVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 153:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ActiveKey", wireType)
+			}
+			m.ActiveKey = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ActiveKey = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 154:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.StoredKeys = append(m.StoredKeys, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.StoredKeys) == 0 {
+					m.StoredKeys = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.StoredKeys = append(m.StoredKeys, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoredKeys", wireType)
+			}
+		case 155:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyPolicyEpoch", wireType)
+			}
+			m.KeyPolicyEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeyPolicyEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -85,6 +85,9 @@ const (
 	// ClusterServiceFinalizeUpgradeProcedure is the fully-qualified name of the ClusterService's
 	// FinalizeUpgrade RPC.
 	ClusterServiceFinalizeUpgradeProcedure = "/quire.v1.ClusterService/FinalizeUpgrade"
+	// ClusterServiceRotateKeyProcedure is the fully-qualified name of the ClusterService's RotateKey
+	// RPC.
+	ClusterServiceRotateKeyProcedure = "/quire.v1.ClusterService/RotateKey"
 	// ClusterServiceDrainNodeProcedure is the fully-qualified name of the ClusterService's DrainNode
 	// RPC.
 	ClusterServiceDrainNodeProcedure = "/quire.v1.ClusterService/DrainNode"
@@ -591,6 +594,9 @@ type ClusterServiceClient interface {
 	ConfigureCluster(context.Context, *v1.ConfigureClusterRequest) (*v1.ConfigureClusterResponse, error)
 	// FinalizeUpgrade activates the formats of the release that all nodes run. Repeat it until pending_nodes is empty.
 	FinalizeUpgrade(context.Context, *v1.FinalizeUpgradeRequest) (*v1.FinalizeUpgradeResponse, error)
+	// RotateKey activates the cluster key that was appended to every node's key file, or retires the previous one.
+	// Repeat it until pending_nodes is empty.
+	RotateKey(context.Context, *v1.RotateKeyRequest) (*v1.RotateKeyResponse, error)
 	// DrainNode starts moving every role and all data off a node. The node stays a member.
 	DrainNode(context.Context, *v1.DrainNodeRequest) (*v1.DrainNodeResponse, error)
 	// RemoveNode ends a node's membership for good. It needs only a quorum of voters.
@@ -654,6 +660,12 @@ func NewClusterServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			httpClient,
 			baseURL+ClusterServiceFinalizeUpgradeProcedure,
 			connect.WithSchema(clusterServiceMethods.ByName("FinalizeUpgrade")),
+			connect.WithClientOptions(opts...),
+		),
+		rotateKey: connect.NewClient[v1.RotateKeyRequest, v1.RotateKeyResponse](
+			httpClient,
+			baseURL+ClusterServiceRotateKeyProcedure,
+			connect.WithSchema(clusterServiceMethods.ByName("RotateKey")),
 			connect.WithClientOptions(opts...),
 		),
 		drainNode: connect.NewClient[v1.DrainNodeRequest, v1.DrainNodeResponse](
@@ -726,6 +738,7 @@ type clusterServiceClient struct {
 	getClusterStatus  *connect.Client[v1.GetClusterStatusRequest, v1.GetClusterStatusResponse]
 	configureCluster  *connect.Client[v1.ConfigureClusterRequest, v1.ConfigureClusterResponse]
 	finalizeUpgrade   *connect.Client[v1.FinalizeUpgradeRequest, v1.FinalizeUpgradeResponse]
+	rotateKey         *connect.Client[v1.RotateKeyRequest, v1.RotateKeyResponse]
 	drainNode         *connect.Client[v1.DrainNodeRequest, v1.DrainNodeResponse]
 	removeNode        *connect.Client[v1.RemoveNodeRequest, v1.RemoveNodeResponse]
 	recoverCluster    *connect.Client[v1.RecoverClusterRequest, v1.RecoverClusterResponse]
@@ -777,6 +790,15 @@ func (c *clusterServiceClient) ConfigureCluster(ctx context.Context, req *v1.Con
 // FinalizeUpgrade calls quire.v1.ClusterService.FinalizeUpgrade.
 func (c *clusterServiceClient) FinalizeUpgrade(ctx context.Context, req *v1.FinalizeUpgradeRequest) (*v1.FinalizeUpgradeResponse, error) {
 	response, err := c.finalizeUpgrade.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// RotateKey calls quire.v1.ClusterService.RotateKey.
+func (c *clusterServiceClient) RotateKey(ctx context.Context, req *v1.RotateKeyRequest) (*v1.RotateKeyResponse, error) {
+	response, err := c.rotateKey.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -885,6 +907,9 @@ type ClusterServiceHandler interface {
 	ConfigureCluster(context.Context, *v1.ConfigureClusterRequest) (*v1.ConfigureClusterResponse, error)
 	// FinalizeUpgrade activates the formats of the release that all nodes run. Repeat it until pending_nodes is empty.
 	FinalizeUpgrade(context.Context, *v1.FinalizeUpgradeRequest) (*v1.FinalizeUpgradeResponse, error)
+	// RotateKey activates the cluster key that was appended to every node's key file, or retires the previous one.
+	// Repeat it until pending_nodes is empty.
+	RotateKey(context.Context, *v1.RotateKeyRequest) (*v1.RotateKeyResponse, error)
 	// DrainNode starts moving every role and all data off a node. The node stays a member.
 	DrainNode(context.Context, *v1.DrainNodeRequest) (*v1.DrainNodeResponse, error)
 	// RemoveNode ends a node's membership for good. It needs only a quorum of voters.
@@ -944,6 +969,12 @@ func NewClusterServiceHandler(svc ClusterServiceHandler, opts ...connect.Handler
 		ClusterServiceFinalizeUpgradeProcedure,
 		svc.FinalizeUpgrade,
 		connect.WithSchema(clusterServiceMethods.ByName("FinalizeUpgrade")),
+		connect.WithHandlerOptions(opts...),
+	)
+	clusterServiceRotateKeyHandler := connect.NewUnaryHandlerSimple(
+		ClusterServiceRotateKeyProcedure,
+		svc.RotateKey,
+		connect.WithSchema(clusterServiceMethods.ByName("RotateKey")),
 		connect.WithHandlerOptions(opts...),
 	)
 	clusterServiceDrainNodeHandler := connect.NewUnaryHandlerSimple(
@@ -1018,6 +1049,8 @@ func NewClusterServiceHandler(svc ClusterServiceHandler, opts ...connect.Handler
 			clusterServiceConfigureClusterHandler.ServeHTTP(w, r)
 		case ClusterServiceFinalizeUpgradeProcedure:
 			clusterServiceFinalizeUpgradeHandler.ServeHTTP(w, r)
+		case ClusterServiceRotateKeyProcedure:
+			clusterServiceRotateKeyHandler.ServeHTTP(w, r)
 		case ClusterServiceDrainNodeProcedure:
 			clusterServiceDrainNodeHandler.ServeHTTP(w, r)
 		case ClusterServiceRemoveNodeProcedure:
@@ -1065,6 +1098,10 @@ func (UnimplementedClusterServiceHandler) ConfigureCluster(context.Context, *v1.
 
 func (UnimplementedClusterServiceHandler) FinalizeUpgrade(context.Context, *v1.FinalizeUpgradeRequest) (*v1.FinalizeUpgradeResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quire.v1.ClusterService.FinalizeUpgrade is not implemented"))
+}
+
+func (UnimplementedClusterServiceHandler) RotateKey(context.Context, *v1.RotateKeyRequest) (*v1.RotateKeyResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quire.v1.ClusterService.RotateKey is not implemented"))
 }
 
 func (UnimplementedClusterServiceHandler) DrainNode(context.Context, *v1.DrainNodeRequest) (*v1.DrainNodeResponse, error) {

@@ -1,0 +1,139 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/cluster/placement"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
+	"github.com/palisade-docs/quire/internal/rpc/transport"
+	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
+)
+
+const (
+	// keyReportDelay is the time in which a changed key file appears in a heartbeat.
+	keyReportDelay = time.Second
+	// maxNamedTokenCount bounds the ids in an error, and maxRetiredKeyCount the map.
+	maxNamedTokenCount = 10
+	maxRetiredKeyCount = 256
+)
+
+var rotateKeyMethod = transport.NewMethod[quirev1.RotateKeyRequest, quirev1.RotateKeyResponse]("controller.RotateKey", transport.LaneRead)
+
+// RotateKey activates the next cluster key, or retires the previous one.
+func (c *Client) RotateKey(ctx context.Context, request *quirev1.RotateKeyRequest) (*quirev1.RotateKeyResponse, error) {
+	return callLeader(ctx, c, true, rotateKeyMethod.Call, request)
+}
+
+// rotateKey takes one step. The caller repeats it while the response has pending nodes.
+func (c *Controller) rotateKey(ctx context.Context, request *quirev1.RotateKeyRequest) (*quirev1.RotateKeyResponse, error) {
+	response := &quirev1.RotateKeyResponse{}
+	takeStep := func(input placement.Input) (*topologypb.ClusterMap, error) {
+		next, err := planKeyRotation(input, request.Retire)
+		if err == nil {
+			response.PreviousKeyTokens = listPreviousKeyTokens(next)
+			response.PendingNodes = listNodes(input, func(health placement.NodeHealth) bool { return health.Report.GetKeyPolicyEpoch() < next.KeyPolicyEpoch })
+		}
+		return next, err
+	}
+	_, err := c.changeMap(ctx, takeStep)
+	if errcode.Has(err, errcode.InvalidArgument) && !request.Retire && lifetime.Sleep(ctx, keyReportDelay) {
+		_, err = c.changeMap(ctx, takeStep)
+	}
+	return response, err
+}
+
+func listNodes(input placement.Input, isListed func(placement.NodeHealth) bool) (ids []topology.NodeID) {
+	for _, node := range input.Map.Nodes {
+		if isListed(input.Health[node.Id]) {
+			ids = append(ids, node.Id)
+		}
+	}
+	return ids
+}
+
+func listPreviousKeyTokens(clusterMap *topologypb.ClusterMap) (accessKeyIDs []string) {
+	for _, token := range clusterMap.AccessTokens {
+		if clusterMap.PreviousKey != 0 && token.KeyFingerprint == clusterMap.PreviousKey {
+			accessKeyIDs = append(accessKeyIDs, token.AccessKeyId)
+		}
+	}
+	return accessKeyIDs
+}
+
+// isRotating is false once the nodes have been restarted with a key outside the rotation.
+func isRotating(input placement.Input) bool {
+	leaderKey := input.Health[input.LeaderID].Report.GetActiveKey()
+	return input.Map.PreviousKey != 0 && (leaderKey == input.Map.PreviousKey || leaderKey == input.Map.ActiveKey)
+}
+
+func listRotationNotices(input placement.Input) []string {
+	if !isRotating(input) {
+		return nil
+	}
+	return []string{"the previous cluster key is still accepted; once the clients have new credentials, run `quire cluster rotate-key --retire`"}
+}
+
+func planKeyRotation(input placement.Input, shouldRetire bool) (*topologypb.ClusterMap, error) {
+	if ids := listNodes(input, func(health placement.NodeHealth) bool { return !health.IsUp }); len(ids) > 0 {
+		return nil, errcode.New(errcode.InvalidArgument, "nodes %v are down, and could not connect after the rotation; start or remove them", ids)
+	}
+	if input.Health[input.LeaderID].Report.GetActiveKey() == 0 {
+		return nil, errcode.New(errcode.InvalidArgument, "the nodes run without --cluster-key, so there is no key to rotate")
+	}
+	if isRotating(input) != shouldRetire {
+		return input.Map, nil
+	}
+	next := input.Map.CloneVT()
+	next.Epoch++
+	if next.KeyPolicyEpoch = next.Epoch; shouldRetire {
+		return next, retirePreviousKey(input, next)
+	}
+	return next, activateNextKey(input, next)
+}
+
+// activateNextKey requires both keys in every file, so that any node can restart before or after it stores next.
+func activateNextKey(input placement.Input, next *topologypb.ClusterMap) error {
+	leader := input.Health[input.LeaderID].Report
+	next.PreviousKey, next.ActiveKey = leader.ActiveKey, 0
+	for _, node := range input.Map.Nodes {
+		if stored := input.Health[node.Id].Report.StoredKeys; len(stored) > 1 {
+			next.ActiveKey = cmp.Or(next.ActiveKey, stored[len(stored)-1])
+		}
+	}
+	if ids := listNodesWithoutKeys(input, next.PreviousKey, next.ActiveKey); len(ids) > 0 || next.PreviousKey == next.ActiveKey {
+		return errcode.New(errcode.InvalidArgument, "the --cluster-key files of nodes %v do not hold the current key followed by the next one; "+
+			"run `quire cluster keygen next.key`, and append that file to the key file of every node", ids)
+	}
+	for _, token := range next.AccessTokens {
+		token.KeyFingerprint = cmp.Or(token.KeyFingerprint, next.PreviousKey)
+	}
+	return nil
+}
+
+func retirePreviousKey(input placement.Input, next *topologypb.ClusterMap) error {
+	if ids := listPreviousKeyTokens(next); len(ids) > 0 {
+		return errcode.New(errcode.InvalidArgument, "%d tokens, such as %v, have secrets of the previous key; "+
+			"for each, run `quire token create --replaces ID` and then `quire token revoke ID`", len(ids), ids[:min(len(ids), maxNamedTokenCount)])
+	}
+	if ids := listNodesWithoutKeys(input, next.ActiveKey); len(ids) > 0 {
+		return errcode.New(errcode.InvalidArgument, "the --cluster-key files of nodes %v lack the active key; add it", ids)
+	}
+	if ids := listNodes(input, func(health placement.NodeHealth) bool { return health.Report.ActiveKey != next.ActiveKey }); len(ids) > 0 {
+		return errcode.New(errcode.Unavailable, "nodes %v have not activated the key yet", ids)
+	}
+	next.RetiredKeys = append(next.RetiredKeys[max(0, len(next.RetiredKeys)+1-maxRetiredKeyCount):], next.PreviousKey)
+	next.PreviousKey = 0
+	return nil
+}
+
+func listNodesWithoutKeys(input placement.Input, fingerprints ...uint64) []topology.NodeID {
+	return listNodes(input, func(health placement.NodeHealth) bool {
+		return slices.ContainsFunc(fingerprints, func(fingerprint uint64) bool { return !slices.Contains(health.Report.StoredKeys, fingerprint) })
+	})
+}

@@ -1,0 +1,143 @@
+package upgradetest
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/node"
+	"github.com/palisade-docs/quire/internal/rpc/auth"
+	"github.com/palisade-docs/quire/internal/testing/testcluster"
+)
+
+type rotationFixture struct {
+	*testcluster.Cluster
+	t                    *testing.T
+	previousKey, nextKey *auth.ClusterKey
+	keyFiles             [4]atomic.Pointer[auth.ClusterKeys]
+	failures             chan error
+}
+
+func startRotationFixture(t *testing.T) *rotationFixture {
+	previousKey, previousErr := auth.GenerateClusterKey()
+	nextKey, nextErr := auth.GenerateClusterKey()
+	requireNoError(t, errors.Join(previousErr, nextErr))
+	f := &rotationFixture{t: t, previousKey: previousKey, nextKey: nextKey, failures: make(chan error, 8)}
+	f.writeKeyFiles(auth.ClusterKeys{previousKey}, 0, 1, 2)
+	f.Cluster = testcluster.Start(t, testcluster.Options{
+		NodeCount: 3, OnNodeFailure: func(_ int, err error) { f.failures <- err },
+		ConfigureNode: func(index int, config *node.Config) {
+			config.ClusterKey = (*f.keyFiles[index].Load())[0]
+			config.ReadClusterKeys = func() (auth.ClusterKeys, error) { return *f.keyFiles[index].Load(), nil }
+		},
+		ConfigureClient: func(config *quire.Config) {
+			config.CACertificate, config.Token = auth.ClusterKeys{previousKey, nextKey}.GetRootCredentials()
+		},
+	})
+	return f
+}
+
+func (f *rotationFixture) writeKeyFiles(keys auth.ClusterKeys, indexes ...int) {
+	for _, index := range indexes {
+		f.keyFiles[index].Store(&keys)
+	}
+}
+
+func (f *rotationFixture) connectWithToken(token string, trustedKeys ...*auth.ClusterKey) (*quire.Client, error) {
+	config := f.GetClientConfig()
+	config.CACertificate, _ = auth.ClusterKeys(trustedKeys).GetRootCredentials()
+	config.Token, config.Timeout = token, 3*time.Second
+	client, err := quire.Connect(f.t.Context(), config)
+	if err == nil {
+		f.t.Cleanup(func() { _ = client.Close() })
+	}
+	return client, err
+}
+
+func TestKeyRotationFailsNoRequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, ctx := startRotationFixture(t), t.Context()
+		root := f.Connect()
+		rootLoad := startLoad(t, root, 100*time.Millisecond, "root/")
+		oldToken, err := root.CreateToken(ctx, quire.TokenOptions{})
+		requireNoError(t, err)
+		oldClient, err := f.connectWithToken(oldToken.Secret, f.previousKey)
+		requireNoError(t, err)
+		oldLoad := startLoad(t, oldClient, 100*time.Millisecond, "old/")
+		upload, err := root.Upload(ctx, bytes.NewReader(make([]byte, 100_000)))
+		requireNoError(t, err)
+
+		f.writeKeyFiles(auth.ClusterKeys{f.previousKey, f.nextKey}, 0, 1)
+		_, err = root.RotateKey(ctx)
+		requireMessage(t, err, "files of nodes [3] do not hold")
+		f.writeKeyFiles(auth.ClusterKeys{f.previousKey, f.nextKey}, 2, 3)
+		for range 2 {
+			if ids, err := root.RotateKey(ctx); err != nil || !slices.Equal(ids, []string{oldToken.AccessKeyID}) {
+				t.Fatalf("RotateKey returned tokens %v and error %v, expected %s", ids, err, oldToken.AccessKeyID)
+			}
+		}
+		_, err = root.Transact(ctx, func(tx *quire.Tx) error {
+			tx.PutUpload("upload", upload)
+			return nil
+		})
+		requireNoError(t, err)
+		newToken, err := root.CreateToken(ctx, quire.TokenOptions{Replaces: oldToken.AccessKeyID})
+		requireNoError(t, err)
+		f.Restart(0)
+		f.WaitUntilHealthy(time.Minute)
+		_, err = f.connectWithToken(oldToken.Secret, f.previousKey)
+		requireNoError(t, err)
+		if found, err := root.LookupToken(ctx, oldToken.AccessKeyID); err != nil || found.Secret != oldToken.Secret {
+			t.Fatalf("LookupToken returned another secret, or error %v", err)
+		}
+		newClient, err := f.connectWithToken(newToken.Secret, f.previousKey, f.nextKey)
+		requireNoError(t, err)
+		newLoad := startLoad(t, newClient, 100*time.Millisecond, "new/")
+		oldLoad.tasks.Stop()
+
+		requireMessage(t, root.RetirePreviousKey(ctx), oldToken.AccessKeyID)
+		requireNoError(t, errors.Join(root.RevokeToken(ctx, oldToken.AccessKeyID), root.RetirePreviousKey(ctx), root.RetirePreviousKey(ctx)))
+		f.AddNode()
+		f.WaitForStatus(time.Minute, func(status *quire.ClusterStatus) bool { return status.Healthy && len(status.Nodes) == 4 })
+		rootLoad.tasks.Stop()
+		newLoad.tasks.Stop()
+		if len(f.failures) > 0 {
+			t.Errorf("a node failed: %v", <-f.failures)
+		}
+	})
+}
+
+func TestRetiredKeyIsRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, ctx := startRotationFixture(t), t.Context()
+		root := f.Connect()
+		oldRoot, err := f.connectWithToken(f.previousKey.GetRootToken(), f.previousKey, f.nextKey)
+		requireNoError(t, err)
+		f.writeKeyFiles(auth.ClusterKeys{f.previousKey, f.nextKey}, 0, 1, 2)
+		_, err = root.RotateKey(ctx)
+		requireNoError(t, errors.Join(err, root.RetirePreviousKey(ctx)))
+		for range 2 {
+			if _, err := oldRoot.List(ctx, ""); !errors.Is(err, quire.ErrUnauthenticated) {
+				t.Errorf("the retired root token got error %v, expected unauthenticated", err)
+			}
+			f.CutPower(0, 1, 2)
+			for index := range 3 {
+				f.Restart(index)
+			}
+		}
+		_, err = f.connectWithToken(f.nextKey.GetRootToken(), f.nextKey)
+		requireNoError(t, err)
+
+		f.writeKeyFiles(auth.ClusterKeys{f.previousKey}, 2, 3)
+		f.AddNode()
+		time.Sleep(5 * time.Second)
+		f.WaitForStatus(time.Minute, func(status *quire.ClusterStatus) bool { return status.Healthy && len(status.Nodes) == 3 })
+		f.Restart(2)
+		requireMessage(t, <-f.failures, "has retired every key")
+	})
+}
