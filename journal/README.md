@@ -82,6 +82,8 @@ Figures here are history, taken at the commit that added them. The current ones 
 ## Nodes and cluster
 
 - [A cluster version, and rolling upgrades](cluster-version.md)
+- [What SIGTERM hands over](graceful-shutdown.md)
+- [Replacing the cluster key without downtime](key-rotation.md)
 - [Placement and repair](placement.md)
 - [Detecting a node that is slow but alive](slow-nodes.md)
 - [Full, stalled and damaged disks](disk-faults.md)

@@ -16,3 +16,6 @@ the versions below the one that the data directory requires, and two nodes conne
 The upgrade from 0.4.0 rewrites only the two copies of the identity, before any other write. All other files are read in their old formats.
 `TestMigrationSurvivesACrash` checks that order at every write, and restarts from kills and power losses; `-crash-interval 1` tries each of about 330 writes.
 A 0.4.0 binary that refuses a migrated directory changes the modification times of `LOCK` and `ballast`, and nothing else. From 0.5.0 the check precedes those too.
+
+`TestTwoBuildsServeTogetherUnderLoad` compiles a next release whose cluster version adds a required field to descriptors. Under 26 checked clients, three
+processes upgrade, go back, upgrade again and finalize. In one run, 17,700 rounds of put, move, get and search had no error across the 12 restarts; the longest took 315 ms.
