@@ -36,6 +36,7 @@ var allowedWallClockUses = map[string]string{
 	"internal/gateway/writedigest/digest.go":    "digests the stated times",
 	"options.go":                                "accepts a stated write time",
 	"overlay.go":                                "reports a stated write time",
+	"watch.go":                                  "reports the commit time",
 	"write.go":                                  "sends a stated write time",
 	"internal/rpc/auth/clusterkey.go":           "makes certificates valid from 1970 through 9999",
 	"internal/base/clock/clock.go":              "ends leases early after a suspend",
