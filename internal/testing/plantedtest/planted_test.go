@@ -145,8 +145,14 @@ var defects = []defect{
 	},
 	{
 		"collect_pinned_chunk",
-		"data/shard/export.go", "if entry.Exists() {", "if entry.Exists() && entry.Key != cursor.Key {",
+		"data/shard/export.go", "for _, entry := range entries {\n\t\t\tdescriptor,",
+		"for index, entry := range entries {\nif index > 0 && entry.Key == entries[index-1].Key {\ncontinue\n}\ndescriptor,",
 		"testing/disktest", "TestCollectionKeepsPinnedChunks", `the pinned body of .* is lost`,
+	},
+	{
+		"collect_retained_chunk",
+		"data/shard/export.go", "visitPage(rows))", "visitPage(rows[:0]))",
+		"testing/retentiontest", "TestTreeReturnsAfterEveryNodeWasReplaced", `read the body of key`,
 	},
 	{
 		"collect_leased_chunk",
