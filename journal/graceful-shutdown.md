@@ -14,5 +14,6 @@ A stop now takes 2 to 6 s instead of under 1 s. When all nodes stop together, ea
 
 The machine was shared, at load averages of 16 to 61 on 32 cores. The slowest commit of a run was 390 to 2,033 ms before and 407 to 1,806 ms after, which shows
 no difference. Three further runs at load averages of 69 to 89 saturated both builds, and had timeouts. All audits were clean.
+One run at 300 commits/s, with the client of 0.4.0, had no failure and a slowest request of 243 ms.
 
 **Tests.** `TestRollingRestartDelaysNoRequest`, `TestShutdownFinishesAnHTTPUploadAndEndsAWatch`.

@@ -14,4 +14,7 @@ stopped all nodes and invalidated all of those at once.
 The activation needs both keys in every node's file, so a node can restart at any point. A client with a key file sends the root tokens of all its keys, so
 it works before, during and after a rotation. A node never drops its active key because of a changed or unreadable file.
 
+A rotation of three processes under `peak` at 500 commits/s failed no request, but one took 741 ms at the retirement. A root client with both keys was refused on its old
+connection during the 500 ms that a revoked token's connection stays open. The simulated cluster repeated that (552 to 675 ms). Such a connection now closes at once.
+
 **Tests.** `TestKeyRotationFailsNoRequest`, `TestRetiredKeyIsRefused`.

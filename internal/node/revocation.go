@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/rpc/auth"
 	"github.com/palisade-docs/quire/internal/rpc/slowlink"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
 )
@@ -42,7 +43,12 @@ func serveUntilRevoked(validity context.Context, writer http.ResponseWriter, req
 		return
 	}
 	exchange := &revocableExchange{ResponseWriter: writer, body: request.Body, validity: validity}
-	request = request.WithContext(transport.WithConnectionLifetime(request.Context(), validity, revocationGracePeriod))
+	gracePeriod := revocationGracePeriod
+	if principal, _ := auth.GetPrincipal(request.Context()); principal.IsRoot() {
+		// The caller may hold the next key too, which only a new connection presents.
+		gracePeriod = 0
+	}
+	request = request.WithContext(transport.WithConnectionLifetime(request.Context(), validity, gracePeriod))
 	if request.Body != http.NoBody {
 		request.Body = exchange
 	}

@@ -119,8 +119,12 @@ func TestRetiredKeyIsRefused(t *testing.T) {
 		oldRoot, err := f.connectWithToken(f.previousKey.GetRootToken(), f.previousKey, f.nextKey)
 		requireNoError(t, err)
 		f.writeKeyFiles(auth.ClusterKeys{f.previousKey, f.nextKey}, 0, 1, 2)
+		running := startLoad(t, root, 20*time.Millisecond, "root/")
 		_, err = root.RotateKey(ctx)
 		requireNoError(t, errors.Join(err, root.RetirePreviousKey(ctx)))
+		if running.tasks.Stop(); running.maxRoundDurations[0] > 300*time.Millisecond {
+			t.Errorf("a round of a client with both keys took %v of simulated time, expected an immediate reconnect", running.maxRoundDurations[0])
+		}
 		for range 2 {
 			if _, err := oldRoot.List(ctx, ""); !errors.Is(err, quire.ErrUnauthenticated) {
 				t.Errorf("the retired root token got error %v, expected unauthenticated", err)
