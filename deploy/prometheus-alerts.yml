@@ -124,8 +124,8 @@ groups:
   - name: quire-backup
     rules:
       - alert: QuireBackupBehind
-        expr: quire_backup_lag_seconds > 60 or up{job=~"backup-quire.*"} == 0
+        expr: quire_backup_lag_seconds > 60 or quire_backup_failed_snapshots > 5 or up{job=~"backup-quire.*"} == 0
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: "The backup on {{ $labels.instance }} has stopped, or is over a minute behind."
+          summary: "The backup on {{ $labels.instance }} has stopped, is over a minute behind, or cannot take a snapshot."

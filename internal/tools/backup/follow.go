@@ -28,6 +28,9 @@ const (
 
 	lagSampleInterval = 250 * time.Millisecond
 	retryDelay        = 2 * time.Second
+	// The delay after a failed snapshot doubles up to a limit, which is shorter while the log has no base.
+	maxSnapshotRetryDelay      = time.Hour
+	maxFirstSnapshotRetryDelay = time.Minute
 	// drainTimeout bounds the wait for the last commits after the context of Follow has ended.
 	drainTimeout = 20 * time.Second
 )
@@ -41,6 +44,9 @@ type follower struct {
 	hasStarted bool
 	// hasGap is set from an errLogGap until the next complete snapshot.
 	hasGap bool
+
+	failures        prometheus.Counter
+	failedSnapshots prometheus.Gauge
 }
 
 // Follow keeps a backup up to date until ctx ends: it saves every commit to a log, and snapshots from time to time.
@@ -52,12 +58,13 @@ func Follow(ctx context.Context, client *quire.Client, options Options) (Summary
 	f := &follower{client: client, options: options, lag: lagTracker{saved: lagSample{time: time.Now()}}}
 	metrics := promauto.With(options.Metrics)
 	f.lag.registerMetrics(metrics)
-	failures := metrics.NewCounter(prometheus.CounterOpts{Name: "quire_backup_failures_total", Help: "Errors after which the backup has retried."})
+	f.failedSnapshots = metrics.NewGauge(prometheus.GaugeOpts{Name: "quire_backup_failed_snapshots", Help: "Failed snapshots since the last complete one."})
+	f.failures = metrics.NewCounter(prometheus.CounterOpts{Name: "quire_backup_failures_total", Help: "Errors that have interrupted the log."})
 
 	tasks, startErr := lifetime.NewGroup(), make(chan error, 1)
 	defer tasks.Stop()
 	tasks.StartPeriodic(lagSampleInterval, f.sampleVersion)
-	tasks.Start(func(ctx context.Context) { startErr <- f.runSessions(ctx, failures) })
+	tasks.Start(func(ctx context.Context) { startErr <- f.runSessions(ctx) })
 	select {
 	case err := <-startErr:
 		return Summary{}, err
@@ -85,14 +92,14 @@ func (f *follower) waitUntilSaved(stopTime time.Time) (Summary, error) {
 	return Summary{}, fmt.Errorf("%w: no snapshot is complete", ErrUnfinished)
 }
 
-func (f *follower) runSessions(ctx context.Context, failures prometheus.Counter) error {
+func (f *follower) runSessions(ctx context.Context) error {
 	warnings := rate.Sometimes{First: 3, Interval: time.Minute}
 	for {
 		err := f.runSession(ctx)
 		if !f.hasStarted || ctx.Err() != nil {
 			return err
 		}
-		if failures.Inc(); errors.Is(err, errLogGap) {
+		if f.failures.Inc(); errors.Is(err, errLogGap) {
 			f.hasGap = true
 			f.options.Warn(fmt.Sprintf("%v; continuing with a new snapshot, so the versions in between cannot be restored", err))
 		} else {
@@ -171,9 +178,7 @@ func (s *followSession) saveSnapshots(ctx context.Context) error {
 	}
 	for err == nil {
 		startTime := time.Now()
-		s.files.logBytes.Store(0)
-		base, err = s.files.saveSnapshot(ctx, func(version quire.Version) { s.startLog(ctx, segment{after: version, isFirst: true}) })
-		if err == nil {
+		if base, err = s.saveSnapshotWithRetries(ctx); err == nil {
 			s.hasGap = false
 			s.hasBase.Store(true)
 			s.lag.recordSaved(max(base.version, s.loggedVersion.Load()))
@@ -182,6 +187,27 @@ func (s *followSession) saveSnapshots(ctx context.Context) error {
 		}
 	}
 	return err
+}
+
+// saveSnapshotWithRetries does not interrupt the log, and fails only once ctx has ended.
+func (s *followSession) saveSnapshotWithRetries(ctx context.Context) (*manifest, error) {
+	maxDelay := maxFirstSnapshotRetryDelay
+	if s.hasBase.Load() {
+		maxDelay = maxSnapshotRetryDelay
+	}
+	for delay := retryDelay; ctx.Err() == nil; delay = min(2*delay, maxDelay) {
+		s.files.logBytes.Store(0)
+		m, err := s.files.saveSnapshot(ctx, func(version quire.Version) { s.startLog(ctx, segment{after: version, isFirst: true}) })
+		if err == nil {
+			s.failedSnapshots.Set(0)
+			return m, nil
+		} else if ctx.Err() == nil {
+			s.failedSnapshots.Inc()
+			s.options.Warn(fmt.Sprintf("the snapshot failed: %v; retrying in %s", err, delay))
+			lifetime.Sleep(ctx, delay)
+		}
+	}
+	return nil, ctx.Err()
 }
 
 func (s *followSession) waitUntilSnapshotIsDue(ctx context.Context, base *manifest, baseTime time.Time) error {

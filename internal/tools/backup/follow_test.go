@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"math/rand/v2"
 	"strings"
 	"sync"
@@ -22,6 +21,7 @@ import (
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/testing/testcluster"
 	"github.com/palisade-docs/quire/internal/tools/backup/storage"
 )
 
@@ -46,15 +46,20 @@ func startFollower(t *testing.T, client *quire.Client, options Options) runningF
 	return runningFollower{t, metrics, stopFollowing}
 }
 
-func (f runningFollower) getLag() time.Duration {
+// getMetric returns the value of a gauge, or 0 before Follow has registered it.
+func (f runningFollower) getMetric(name string) float64 {
 	families, err := f.metrics.Gather()
 	requireNoError(f.t, err)
 	for _, family := range families {
-		if family.GetName() == "quire_backup_lag_seconds" {
-			return time.Duration(family.Metric[0].GetGauge().GetValue() * float64(time.Second))
+		if family.GetName() == name {
+			return family.Metric[0].GetGauge().GetValue()
 		}
 	}
-	return math.MaxInt64
+	return 0
+}
+
+func (f runningFollower) getLag() time.Duration {
+	return time.Duration(f.getMetric("quire_backup_lag_seconds") * float64(time.Second))
 }
 
 // waitUntilCurrent waits until the metric states that every earlier commit is saved.
@@ -230,6 +235,69 @@ func TestLagGrowsDuringAnOutageAndASnapshotClosesTheGap(t *testing.T) {
 		options := newOptions(files.fs)
 		options.Version = expired.Version
 		requireError(t, discardResult(Verify(t.Context(), options)), ErrVersionNotRetained)
+	})
+}
+
+func TestLogContinuesWhileSnapshotsFail(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source, files, version := createSmallBackup(t)
+		options := newOptions(observeOperations(files.fs, func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpCreate && strings.Contains(op.Path, checkpointName) {
+				return errorfs.ErrInjected
+			}
+			return nil
+		}))
+		options.SnapshotInterval = time.Second
+		running := startFollower(t, source, options)
+		time.Sleep(10 * options.SnapshotInterval)
+		requireNoError(t, discardResult(source.Put(t.Context(), "later", generateBody(1, largeBodyBytes))))
+		requireNoError(t, running.stopFollowing())
+		if running.getMetric("quire_backup_failed_snapshots") == 0 {
+			t.Error("the metrics show no failed snapshot")
+		}
+		requireVersions(t, files.fs, version)
+		requireRestoredCopy(t, files.fs, source)
+	})
+}
+
+func TestFollowerSurvivesARestoreInPlaceAndNodeFailures(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster, options := testcluster.Start(t, testcluster.Options{NodeCount: 3, Seed: 1}), newOptions(vfs.NewMem())
+		options.KeepCount = 1
+		source, running, random := cluster.Connect(), startFollower(t, cluster.Connect(), options), rand.New(rand.NewPCG(5, 6))
+		running.waitUntilCurrent()
+		for index := range cluster.GetNodeCount() {
+			cluster.Kill(index)
+			for range 10 {
+				options.Version = commitRandomWrites(t, source, random)
+			}
+			cluster.Restart(index)
+			cluster.WaitUntilHealthy(time.Minute)
+		}
+		expected := describeTree(t, source, "")
+		requireNoError(t, discardResult(source.DeletePrefix(t.Context(), "", quire.AllowWholeStore())))
+		running.waitUntilCurrent()
+		requireNoError(t, discardResult(Restore(t.Context(), cluster.Connect(), options)))
+		requireTree(t, source, "", expected)
+		commitRandomWrites(t, source, random)
+		requireNoError(t, running.stopFollowing())
+		requireRestoredCopy(t, options.FS, source)
+		requireNoError(t, discardResult(Verify(t.Context(), options)))
+	})
+}
+
+func TestWatchNamesOnlyMoveSourcesUnderItsPrefix(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client, _, version := createSmallBackup(t)
+		requireNoError(t, discardResult(client.Move(t.Context(), "common", "tenant/moved")))
+		for prefix, expected := range map[string]string{"": "common", "tenant/": ""} {
+			for event, err := range client.Watch(t.Context(), prefix, quire.AfterVersion(version)) {
+				if requireNoError(t, err); event.Changes[len(event.Changes)-1].MovedFrom != expected {
+					t.Errorf("the watch of %q has %+v, expected the source %q", prefix, event.Changes, expected)
+				}
+				break
+			}
+		}
 	})
 }
 

@@ -26,7 +26,8 @@ type replay struct {
 	// parts has those of point.chain.
 	parts []logPart
 
-	mutex sync.Mutex
+	// bodyMutexes is indexed by the first byte of a digest.
+	bodyMutexes [256]sync.Mutex
 	// missingCount is the number of bodies that the scratch database lacks.
 	missingCount atomic.Int64
 }

@@ -84,14 +84,14 @@ func (r *replay) addBodies(bodies map[digest][]byte, readErr error) error {
 	if readErr != nil {
 		return readErr
 	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
 	for name, body := range bodies {
+		r.bodyMutexes[name[0]].Lock()
 		isMissing, err := r.isBodyMissing(name)
 		if isMissing {
 			err = r.scratch.setValue(scratchBody, name, body)
 			r.missingCount.Add(-1)
 		}
+		r.bodyMutexes[name[0]].Unlock()
 		if err != nil {
 			return err
 		}
