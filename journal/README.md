@@ -101,6 +101,7 @@ Figures here are history, taken at the commit that added them. The current ones 
 - [Import and export](cli-import-export.md)
 - [Backup format and resumption](backup.md)
 - [What a backup update may delete](backup-retention.md)
+- [Continuous backup to S3, and the restore of one prefix](offsite-backup.md)
 - [Versions of another history](version-gaps.md)
 - [Transaction ids across restores and token changes](ids-across-restores.md)
 - [A watch costs what its prefix writes](watch-cost.md)

@@ -1,10 +1,12 @@
-// Package localpath keeps a command from taking a URL for a relative path, and writing to "./s3:/bucket".
+// Package localpath keeps a command from taking a URL or HOST:PATH for a relative path, and writing to "./s3:/bucket".
 // A command declares a local path by naming its argument or flag value FILE, DIR or DIRECTORY in its usage text.
 package localpath
 
 import (
 	"cmp"
 	"fmt"
+	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
 
@@ -12,16 +14,27 @@ import (
 	"github.com/spf13/pflag"
 )
 
-// urlPattern also matches a URL whose slashes a script has merged. A scheme of one letter is a drive.
-var urlPattern = regexp.MustCompile(`^\s*[A-Za-z][A-Za-z0-9+.-]+:/`)
+var (
+	// remotePattern matches a URL, HOST:PATH of scp and rsync, REMOTE:PATH of rclone, and a UNC path.
+	remotePattern = regexp.MustCompile(`^([^/]*:|\\\\)`)
+	// timePattern matches the time of day in a name such as "backup-2027-01-09T07:30:00+01:00".
+	timePattern = regexp.MustCompile(`(^|[T _+-])\d\d(:\d\d){1,2}`)
+)
 
-// IsURL reports whether value starts with a URL scheme.
-func IsURL(value string) bool { return urlPattern.MatchString(value) }
+// IsRemote reports whether value has the syntax of a location on another machine, and is not an existing local file.
+// An existing directory is no exception, because an earlier release may have created it by mistake.
+func IsRemote(value string) bool {
+	if filepath.IsAbs(value) || !remotePattern.MatchString(timePattern.ReplaceAllString(value, "")) {
+		return false
+	}
+	info, err := os.Stat(value)
+	return err != nil || info.IsDir()
+}
 
-// CheckPath returns an error that names parameter if value is a URL. The error omits the rest of the URL, which may have a password.
+// CheckPath returns an error that names parameter if IsRemote(value). The error omits value, which may have a password.
 func CheckPath(parameter, value string) error {
-	if scheme := urlPattern.FindString(value); scheme != "" {
-		return fmt.Errorf("%s must be a local path, and %q starts a URL; prefix a local path of that name with ./", parameter, scheme)
+	if IsRemote(value) {
+		return fmt.Errorf("%s must be a local path, not a URL, HOST:PATH or UNC path; prefix a local path of that name with ./", parameter)
 	}
 	return nil
 }

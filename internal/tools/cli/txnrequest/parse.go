@@ -180,8 +180,8 @@ func (d *decoder) readWriteField(write *Write, name string, at location) (err er
 	case "file":
 		if write.File, err = d.readString(at); err == nil && write.File == "" {
 			err = d.newError(at, "expected a file path, found an empty string")
-		} else if localpath.IsURL(write.File) {
-			err = d.newError(at, "expected a local file path, found a URL")
+		} else if localpath.IsRemote(write.File) {
+			err = d.newError(at, "expected a local file path, found a URL or HOST:PATH")
 		}
 	case "content_type":
 		write.ContentType, err = d.readString(at)
