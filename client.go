@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/client/freshness"
 	"github.com/palisade-docs/quire/internal/client/routing"
 	"github.com/palisade-docs/quire/internal/rpc/admission"
 	"github.com/palisade-docs/quire/internal/rpc/api"
@@ -62,13 +63,13 @@ type Client struct {
 	// allowsHiddenWrites is true only for Quire's own tools.
 	allowsHiddenWrites bool
 	ignoresRestores    atomic.Bool
-	// direct is nil without Config.DirectReads.
-	direct       *directReader
-	versions     versionTracker
-	transactions admission.Queue
-	retries      admission.Queue
-	renewalSlots chan struct{}
-	unresolved   unresolvedCommits
+	readsDirectly      bool
+	snapshots          *freshness.Resolver
+	versions           versionTracker
+	transactions       admission.Queue
+	retries            admission.Queue
+	renewalSlots       chan struct{}
+	unresolved         unresolvedCommits
 	// recoveryGateway is the last gateway whose recovery plan had no obstacle, or nil.
 	recoveryGateway atomic.Pointer[routing.Gateway]
 }
@@ -89,7 +90,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 		return nil, failure
 	}
 	if config.DirectReads && !config.DisableDiscovery {
-		client.direct = &directReader{client: client}
+		client.readsDirectly = true
 		client.router.RequestLocations()
 	}
 	return client, nil
@@ -121,7 +122,7 @@ func newClient(config Config) (*Client, error) {
 		retries:      admission.Queue{Capacity: retrySlotCount, HasExpiry: true, MinExpiry: retrySlotExpiry},
 		renewalSlots: make(chan struct{}, renewalSlotCount),
 	}
-	client.source = client
+	client.source, client.snapshots = client, freshness.NewResolver(client.tasks, client.resolveVersions)
 	client.router = routing.NewRouter(client.pool, client.tasks, config.Endpoints, client.timeout)
 	client.router.SetLineage(config.Lineage)
 	return client, nil

@@ -46,8 +46,8 @@ func (s *session) sendRead(ctx context.Context, request *quirev1.ReadRequest) (*
 	}
 	options, requestTime := routing.Options{Gateway: s.gateway}, time.Now()
 	var response *quirev1.ReadResponse
-	if s.client.direct != nil && s.version == 0 && s.reads == nil {
-		response = s.client.direct.tryRead(ctx, request)
+	if s.client.readsDirectly && s.version == 0 && s.reads == nil {
+		response = s.client.tryDirectRead(ctx, request)
 	}
 	if response == nil {
 		var err error

@@ -3,10 +3,12 @@ package quire
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math"
 	"slices"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/client/routing"
 	"github.com/palisade-docs/quire/internal/data/turn"
@@ -36,8 +38,7 @@ type sessionTurn struct {
 	listing      *quirev1.ListResult
 }
 
-// sendReadInTurn sends request. If it takes a turn, it goes to the folder's home, and is repeated while
-// the turn is pending.
+// sendReadInTurn sends request. If it takes a turn, it goes to the folder's home.
 func (s *session) sendReadInTurn(ctx context.Context, options *routing.Options, request *quirev1.ReadRequest) (*quirev1.ReadResponse, error) {
 	if s.turn.holdMs == 0 || s.version != 0 || len(request.Lists) == 0 || !isWholeListing(request.Lists[0]) {
 		return sendRequest(ctx, s.client, options, api.Read.Call, request)
@@ -47,6 +48,42 @@ func (s *session) sendReadInTurn(ctx context.Context, options *routing.Options, 
 		request.TimeoutMs = uint32(min(max(time.Until(deadline).Milliseconds(), 1), math.MaxUint32))
 	}
 	options.Gateway, options.IsForHome = s.client.router.PickHome(request.Lists[0].Prefix), true
+	readAtHome := s.pollHome
+	if options.Gateway.IsOtherMember() {
+		readAtHome = s.readBesideSnapshot
+	}
+	response, err := readAtHome(ctx, options, request)
+	if len(response.GetLists()) > 0 {
+		s.turn.listing = response.Lists[0]
+	}
+	return response, err
+}
+
+// readBesideSnapshot lets the home answer at its applied version while a gateway takes the fresh snapshot. Only
+// if the home was behind does it read again, in the same turn, and take a snapshot itself.
+func (s *session) readBesideSnapshot(ctx context.Context, options *routing.Options, request *quirev1.ReadRequest) (*quirev1.ReadResponse, error) {
+	query := s.client.snapshots.BeginQuery(request)
+	request.MinSnapshot = keyspace.InitialVersion
+	response, err := s.pollHome(ctx, options, request)
+	if err != nil || !response.MayBeStale {
+		return response, err
+	}
+	switch answer, gateway, err := query.WaitForAnswer(ctx); {
+	case answer.ConfirmResponse(response):
+		// That gateway knows that the sealed sources are unchanged at the snapshot.
+		options.Gateway = gateway
+		return response, nil
+	case ctx.Err() != nil:
+		return nil, newContextError(ctx)
+	case errors.Is(err, ErrUnavailable) || errors.Is(err, ErrOverloaded):
+		return nil, convertError(err)
+	}
+	request.MinSnapshot, request.TurnTicket = 0, response.TurnTicket
+	return s.pollHome(ctx, options, request)
+}
+
+// pollHome repeats request while its turn is pending.
+func (s *session) pollHome(ctx context.Context, options *routing.Options, request *quirev1.ReadRequest) (*quirev1.ReadResponse, error) {
 	startTime := time.Now()
 	for method := api.Read; ; method = api.ReadPending {
 		response, err := sendRequest(ctx, s.client, options, method.Call, request)
@@ -61,9 +98,6 @@ func (s *session) sendReadInTurn(ctx context.Context, options *routing.Options, 
 			return nil, newError(CodeOverloaded, "%s", response.TurnRefusal)
 		case !response.TurnPending:
 			s.turn.listedFolder, s.turn.grantTime = &request.Lists[0].Prefix, time.Now()
-			if len(response.Lists) > 0 {
-				s.turn.listing = response.Lists[0]
-			}
 			return response, nil
 		}
 		// At a fixed interval, the polls of a long queue would take the time in which its home could serve it.

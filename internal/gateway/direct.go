@@ -32,6 +32,9 @@ func (g *Gateway) LocateShards(_ context.Context, request *quirev1.LocateShardsR
 
 // ResolveVersions takes a fresh snapshot for many reads, so that no replica needs a read round.
 func (g *Gateway) ResolveVersions(ctx context.Context, request *quirev1.ResolveVersionsRequest) (*quirev1.ResolveVersionsResponse, error) {
+	if len(request.Keys) > api.MaxResolvedKeyCount {
+		return nil, errcode.New(errcode.TooLarge, "the request has %d keys; the limit is %d", len(request.Keys), api.MaxResolvedKeyCount)
+	}
 	snapshot, err := g.ChooseSnapshot(ctx, 0)
 	if err != nil {
 		return nil, err

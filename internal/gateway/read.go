@@ -15,6 +15,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/data/shard"
 	"github.com/palisade-docs/quire/internal/rpc/admission"
+	"github.com/palisade-docs/quire/internal/rpc/api"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
@@ -64,16 +65,9 @@ func (g *Gateway) readWithoutTurn(ctx context.Context, request *quirev1.ReadRequ
 
 // serveRead performs request at snapshot, or at a fresh one for 0.
 func (g *Gateway) serveRead(ctx context.Context, request *quirev1.ReadRequest, snapshot keyspace.Version) (*quirev1.ReadResponse, error) {
-	keys := make([]string, 0, len(request.Lists)+len(request.Gets))
-	for _, list := range request.Lists {
-		keys = append(keys, list.GetPrefix())
-	}
-	for _, get := range request.Gets {
-		keys = append(keys, get.Key)
-	}
 	isLocal := g.isLocalRead(request)
 	if recent, isCurrent := g.shards.writes.GetThrough(); snapshot == 0 && isCurrent && !isLocal {
-		return g.readSpeculatively(ctx, request, recent, keys)
+		return g.readSpeculatively(ctx, request, recent, api.ListReadFolders(request))
 	}
 	snapshot, err := g.ChooseSnapshot(ctx, snapshot)
 	if err != nil {

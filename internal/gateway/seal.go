@@ -14,11 +14,15 @@ import (
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/data/shard"
+	"github.com/palisade-docs/quire/internal/ordering/recency"
 	"github.com/palisade-docs/quire/internal/rpc/auth"
 )
 
-// sealBytes is the size of a seal. A forger gets one guess for each request.
-const sealBytes = 8
+// A seal is the low bits of its version and a keyed hash. A forger gets one guess for each request.
+const (
+	sealVersionBytes = 4
+	sealBytes        = sealVersionBytes + 8
+)
 
 // descriptorSealer authenticates the statement that a key had a descriptor at a version, so that a
 // client can carry it from a replica to a gateway. See journal/home-replica.md.
@@ -69,26 +73,43 @@ func (s *descriptorSealer) sealTails(snapshot keyspace.Version, page shard.Page)
 			return
 		}
 		sealed = append(binary.AppendUvarint(sealed, uint64(len(tail)+sealBytes+1)), tail...)
+		sealed = binary.LittleEndian.AppendUint32(sealed, uint32(snapshot))
 		sealed = binary.LittleEndian.AppendUint64(sealed, computeSeal(activeKey, snapshot, key, header, tail))
 	})
 	return sealed, err
 }
 
-// openSources verifies the sealed sources of writes and removes their seals. It reports whether there is one.
-func (s *descriptorSealer) openSources(snapshot keyspace.Version, writes []write) (hasSource bool, err error) {
+// openSources verifies the sealed sources of writes, and sets the source of each that is known to be unchanged from
+// its seal through snapshot. It reports whether a seal has the version snapshot itself.
+func (s *descriptorSealer) openSources(snapshot keyspace.Version, writes []write, recentWrites *recency.Table) (isSnapshotSealed bool, err error) {
 	for index := range writes {
 		w := &writes[index]
 		if len(w.sealedSource) == 0 {
 			continue
 		}
-		length := len(w.sealedSource) - sealBytes
-		isSealedBy := func(key sealKey) bool {
-			return binary.LittleEndian.Uint64(w.sealedSource[length:]) == computeSeal(key, snapshot, w.key, w.sealedSource[:length], nil)
+		source, version := s.openSeal(snapshot, w.key, w.sealedSource)
+		if source == nil || w.isRecursive {
+			return false, errcode.New(errcode.InvalidArgument, "writes[%d]: sealed_source was not issued for key %q at or before snapshot %d", index, w.key, snapshot)
 		}
-		if length <= 0 || w.isRecursive || !slices.ContainsFunc(s.getKeys(), isSealedBy) {
-			return false, errcode.New(errcode.InvalidArgument, "writes[%d]: sealed_source was not issued for key %q at snapshot %d", index, w.key, snapshot)
+		if version == snapshot || version >= recentWrites.FindOldestEquivalentVersion(snapshot, w.key) {
+			w.source, isSnapshotSealed = source, isSnapshotSealed || version == snapshot
 		}
-		w.source, hasSource = w.sealedSource[:length:length], true
 	}
-	return hasSource, nil
+	return isSnapshotSealed, nil
+}
+
+// openSeal returns the descriptor that key had at a version up to snapshot, or nil if sealed is not authentic.
+func (s *descriptorSealer) openSeal(snapshot keyspace.Version, key string, sealed []byte) (descriptor []byte, version keyspace.Version) {
+	length := len(sealed) - sealBytes
+	if length <= 0 {
+		return nil, 0
+	}
+	version = snapshot - uint64(uint32(snapshot)-binary.LittleEndian.Uint32(sealed[length:]))
+	isSealedBy := func(candidate sealKey) bool {
+		return binary.LittleEndian.Uint64(sealed[length+sealVersionBytes:]) == computeSeal(candidate, version, key, sealed[:length], nil)
+	}
+	if version > snapshot || !slices.ContainsFunc(s.getKeys(), isSealedBy) {
+		return nil, 0
+	}
+	return sealed[:length:length], version
 }

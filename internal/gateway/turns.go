@@ -13,6 +13,7 @@ import (
 	"github.com/palisade-docs/quire/internal/data/turn"
 	"github.com/palisade-docs/quire/internal/gateway/gatewaypb"
 	"github.com/palisade-docs/quire/internal/rpc/admission"
+	"github.com/palisade-docs/quire/internal/rpc/api"
 	"github.com/palisade-docs/quire/internal/rpc/auth"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
@@ -75,10 +76,7 @@ func (g *Gateway) readInTurn(ctx context.Context, request *quirev1.ReadRequest) 
 		// A commit gateway also gets the commit, and then reads the sources from its replica.
 		return g.readAtHome(ctx, request, !state.Map.FindNode(home).GetIsCommitGateway())
 	}
-	peer, timeout := g.config.Peers.GetPeer(home), getPollWait(request)+forwardTimeout
-	callContext, cancel := peer.WithSilenceTimeout(ctx, timeout, timeout+maxTurnDelay)
-	defer cancel()
-	response, err := readAtHomeMethod.Call(callContext, peer, &gatewaypb.ForwardedReadRequest{Read: request, Principal: getPrincipalName(ctx)})
+	response, err := g.readBesideSnapshot(ctx, home, request)
 	if errcode.Has(err, errcode.Overloaded) {
 		return nil, err
 	} else if err != nil {
@@ -86,6 +84,36 @@ func (g *Gateway) readInTurn(ctx context.Context, request *quirev1.ReadRequest) 
 	}
 	response.IsForwarded = true
 	return response, nil
+}
+
+// readBesideSnapshot lets home answer at its applied version while this node takes the fresh snapshot.
+func (g *Gateway) readBesideSnapshot(ctx context.Context, home topology.NodeID, request *quirev1.ReadRequest) (*quirev1.ReadResponse, error) {
+	clusterMap := g.config.View.GetState().Map
+	if request.MinSnapshot != 0 || clusterMap.FindNode(home).GetIsCommitGateway() || !clusterMap.FindNode(g.config.NodeID).GetIsCommitGateway() {
+		return g.forwardRead(ctx, home, request)
+	}
+	round := g.config.Sequencer.BeginReadVersion()
+	request = request.CloneVT()
+	request.MinSnapshot = keyspace.InitialVersion
+	response, err := g.forwardRead(ctx, home, request)
+	if err != nil || !response.MayBeStale {
+		return response, err
+	}
+	if snapshot, err := round.WaitForVersion(ctx); err == nil {
+		answer := api.Freshness{Snapshot: snapshot, EquivalentVersion: g.shards.writes.FindEquivalentVersion(snapshot, api.ListReadFolders(request)...)}
+		if answer.ConfirmResponse(response) {
+			return response, nil
+		}
+	}
+	request.MinSnapshot, request.TurnTicket = 0, response.TurnTicket
+	return g.forwardRead(ctx, home, request)
+}
+
+func (g *Gateway) forwardRead(ctx context.Context, home topology.NodeID, request *quirev1.ReadRequest) (*quirev1.ReadResponse, error) {
+	peer, timeout := g.config.Peers.GetPeer(home), getPollWait(request)+forwardTimeout
+	callContext, cancel := peer.WithSilenceTimeout(ctx, timeout, timeout+maxTurnDelay)
+	defer cancel()
+	return readAtHomeMethod.Call(callContext, peer, &gatewaypb.ForwardedReadRequest{Read: request, Principal: getPrincipalName(ctx)})
 }
 
 func (g *Gateway) handleForwardedRead(ctx context.Context, request *gatewaypb.ForwardedReadRequest) (*quirev1.ReadResponse, error) {
@@ -152,7 +180,7 @@ func (g *Gateway) readAtHome(ctx context.Context, request *quirev1.ReadRequest, 
 		turns.EndTurn(ticket, 0, false)
 		return nil, err
 	}
-	response.TurnTicket, response.MayBeStale = uint64(ticket), request.MinSnapshot != 0
+	response.TurnTicket, response.MayBeStale = uint64(ticket), request.MinSnapshot != 0 && !response.TurnPending
 	return response, nil
 }
 

@@ -80,6 +80,9 @@ func (g *Gateway) GetPeer() *transport.Peer { return g.peer }
 // IsUsable reports whether g is not nil, healthy and not avoided.
 func (g *Gateway) IsUsable() bool { return g != nil && g.getRank() < rankAvoided }
 
+// IsOtherMember reports whether g is a usable node that is no commit gateway, and so shares no read rounds.
+func (g *Gateway) IsOtherMember() bool { return g != nil && g.getRank() == rankOther }
+
 func (g *Gateway) isCommitGateway() bool { return g.discoveredRank.Load() == rankCommitGateway }
 
 func (g *Gateway) getRank() gatewayRank {

@@ -145,9 +145,9 @@ func (b *Backend) resolveUnfencedVersions(ctx context.Context, request *quirev1.
 	}
 	fences, err := b.GetRestoreFences(ctx)
 	for _, fence := range fences {
-		for index := 0; fence.EndVersion == 0 && index < len(request.Keys); index++ {
+		for index := range request.Keys {
 			if fencedPrefix(fence.Prefix).overlapsPrefix(request.Keys[index]) {
-				response.EquivalentVersions[index] = latestVersion
+				response.EquivalentVersions[index] = max(response.EquivalentVersions[index], cmp.Or(fence.EndVersion, latestVersion))
 			}
 		}
 	}

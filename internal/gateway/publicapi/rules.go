@@ -37,8 +37,7 @@ var rules = map[string]rule{
 
 	api.ConfirmSnapshot.GetName(): {rights: auth.RightRead, confineRequest: adaptCheck(scope.confineConfirmation)},
 	api.LocateShards.GetName():    {rights: auth.RightRead, confineRequest: adaptCheck(scope.confineLocation)},
-	// Folder versions would reveal writes outside a prefix.
-	api.ResolveVersions.GetName(): {rights: auth.RightRead, confineRequest: scope.refuseRequest},
+	api.ResolveVersions.GetName(): {rights: auth.RightRead, confineRequest: adaptCheck(scope.confineResolution)},
 	api.ReadApplied.GetName():     {rights: auth.RightRead, confineRequest: scope.refuseRequest},
 
 	api.UploadPart.GetName():     {rights: auth.RightWrite},
@@ -184,6 +183,16 @@ func (s scope) confineLocation(request *quirev1.LocateShardsRequest) error {
 func (s scope) confineConfirmation(request *quirev1.ConfirmSnapshotRequest) error {
 	for _, key := range request.Keys {
 		if err := s.checkKey("key", key); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// confineResolution checks the folders of the keys, since their versions would reveal writes outside the scope.
+func (s scope) confineResolution(request *quirev1.ResolveVersionsRequest) error {
+	for _, key := range request.Keys {
+		if err := s.checkKey("folder", keyspace.GetFolder(key)); err != nil {
 			return err
 		}
 	}

@@ -66,6 +66,7 @@ func TestEveryTextFieldOfAnObjectRequestIsReviewed(t *testing.T) {
 	confined := strings.Fields(`Get.key List.prefix ReadBodyRequest.key PinSnapshotRequest.prefix WatchRequest.prefix TakeTurnRequest.name TakeTurnRequest.prefixes
 		ReadDependency.key ReadDependency.prefix ReadDependency.listing KeyRange.start KeyRange.end
 		Put.key Delete.key Transfer.from Transfer.to SearchRequest.scope SearchRequest.prefix LocateShardsRequest.prefix ConfirmSnapshotRequest.keys
+		ResolveVersionsRequest.keys
 		ResolveTimeRequest.prefix ResolveTimeRequest.key ListVersionsRequest.key VersionCursor.key ListRetentionsRequest.prefix ListChangesRequest.prefix`)
 	boundedByConfinedField := strings.Fields(`List.start WatchRequest.start_key SearchRequest.path SearchRequest.text SearchRequest.page_token Transfer.sealed_source
 		ListRetentionsRequest.start ListChangesRequest.start PastSource.start`)
@@ -74,7 +75,7 @@ func TestEveryTextFieldOfAnObjectRequestIsReviewed(t *testing.T) {
 		FinishUploadRequest.parts RenewUploadRequest.handle_or_part`)
 	content := strings.Fields(`Put.body Put.content_type Put.expected_sha256 UploadPartRequest.data UploadPartRequest.sha256_state
 		FinishUploadRequest.expected_sha256 Attributes.content_type GetEndpointsRequest.lineage`)
-	refusedForAPrefix := []string{"ResolveVersionsRequest.keys", "ExportOutcomesRequest.cursor", "ImportOutcomesRequest.page", "GetRestoreFenceRequest.prefix", "SetRestoreFenceRequest.prefix", "SetRestoreFenceRequest.source"}
+	refusedForAPrefix := []string{"ExportOutcomesRequest.cursor", "ImportOutcomesRequest.page", "GetRestoreFenceRequest.prefix", "SetRestoreFenceRequest.prefix", "SetRestoreFenceRequest.source"}
 	reviewed := slices.Concat(refusedForAPrefix, confined, boundedByConfinedField, scopedToPrincipal, content)
 	for name, method := range listMethods() {
 		if !(auth.RightRead | auth.RightWrite).Has(getRule(name).rights) {
@@ -89,11 +90,24 @@ func TestEveryTextFieldOfAnObjectRequestIsReviewed(t *testing.T) {
 }
 
 func TestClusterWideObjectCallsNeedATokenWithoutAPrefix(t *testing.T) {
-	for _, name := range []string{api.ResolveVersions.GetName(), api.ReadApplied.GetName(), api.ExportOutcomes.GetName(), api.ImportOutcomes.GetName(), api.SetRestoreFence.GetName(), api.GetRestoreFence.GetName()} {
+	for _, name := range []string{api.ReadApplied.GetName(), api.ExportOutcomes.GetName(), api.ImportOutcomes.GetName(), api.SetRestoreFence.GetName(), api.GetRestoreFence.GetName()} {
 		for prefix, isExpected := range map[string]bool{"": true, "acme/": false} {
 			if err := getRule(name).authorizeRequest(auth.Principal{Name: "service", Rights: auth.RightRead | auth.RightWrite, Prefix: prefix}, nil); (err == nil) != isExpected {
 				t.Errorf("%s with prefix %q returned error %v", name, prefix, err)
 			}
+		}
+	}
+}
+
+func TestResolveVersionsIsConfinedToFoldersUnderThePrefix(t *testing.T) {
+	for _, testCase := range []struct {
+		prefix, key string
+		isAllowed   bool
+	}{{"acme/", "acme/", true}, {"acme/", "acme/inbox/a", true}, {"acme/", "other/", false}, {"acme/", "", false}, {"acme/in", "acme/inbox", false}} {
+		principal := auth.Principal{Name: "reader", Rights: auth.RightRead, Prefix: testCase.prefix}
+		request := &quirev1.ResolveVersionsRequest{Keys: []string{"acme/inbox/", testCase.key}}
+		if err := getRule(api.ResolveVersions.GetName()).authorizeRequest(principal, request); (err == nil) != testCase.isAllowed {
+			t.Errorf("key %q with prefix %q returned error %v", testCase.key, testCase.prefix, err)
 		}
 	}
 }

@@ -14,7 +14,8 @@ import (
 // decidedBatch is one log entry with at least one commit.
 type decidedBatch struct {
 	certifier.Decision
-	entryBytes int
+	entryBytes  int
+	summarySeed recency.Seed
 	// memoryBytes is what the batch counts toward Server.cachedBytes, or 0 once it was evicted. Server.mutex guards it.
 	memoryBytes int
 	// reloadedBytes is the same for reloadCache.
@@ -52,7 +53,7 @@ func (b *decidedBatch) parseEntry(entry []byte, chargeBytes func(byteCount int))
 		for index := range keys {
 			keys[index] = spans.getSpan(index).Start
 		}
-		summary := recency.SummarizeEntry(b.getLastVersion(), keys)
+		summary := b.summarySeed.SummarizeEntry(b.getLastVersion(), keys)
 		chargeBytes(cap(summary))
 		return summary
 	})

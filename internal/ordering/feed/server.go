@@ -2,6 +2,7 @@ package feed
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"sort"
 	"sync"
@@ -13,6 +14,7 @@ import (
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/ordering/certifier"
 	"github.com/palisade-docs/quire/internal/ordering/feed/feedpb"
+	"github.com/palisade-docs/quire/internal/ordering/recency"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
 )
 
@@ -46,6 +48,9 @@ type Log interface {
 
 // Server is a voter's side of the feed. It implements certifier.Listener.
 type Server struct {
+	// SummarySeed is the constant seed of the results of SummarizeWrites.
+	SummarySeed recency.Seed
+
 	mutex sync.Mutex
 	// batches holds exactly the commits in (floor, version], in order. Elements are never
 	// overwritten, so a poll scans a copy of the slice without the mutex.
@@ -61,7 +66,7 @@ type Server struct {
 
 // NewServer returns a Server that has no commits yet.
 func NewServer() *Server {
-	return &Server{reloaded: reloadCache{slots: make(chan struct{}, maxParallelReloads)}}
+	return &Server{SummarySeed: recency.Seed(rand.Uint64()), reloaded: reloadCache{slots: make(chan struct{}, maxParallelReloads)}}
 }
 
 // Reset discards all commits. The next published one is version + 1.
@@ -78,7 +83,7 @@ func (s *Server) Reset(version keyspace.Version) {
 
 // Publish appends the commits of one log entry.
 func (s *Server) Publish(decision certifier.Decision, entry []byte) {
-	batch := &decidedBatch{Decision: decision, entryBytes: len(entry), memoryBytes: parsedEntryBytes + len(entry)}
+	batch := &decidedBatch{Decision: decision, entryBytes: len(entry), summarySeed: s.SummarySeed, memoryBytes: parsedEntryBytes + len(entry)}
 	batch.cached.Store(batch.parseEntry(entry, func(byteCount int) { s.chargeBytes(batch, byteCount) }))
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -13,10 +13,11 @@ package recency
 import (
 	"encoding/binary"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 	"unsafe"
+
+	"github.com/dchest/siphash"
 
 	"github.com/palisade-docs/quire/internal/base/codec"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
@@ -34,25 +35,35 @@ const (
 	currentDuration = 50 * time.Millisecond
 )
 
-// visitAncestors calls visit with the bucket of each folder above key whose path exceeds skippedLength, the outermost first.
-func visitAncestors(key string, skippedLength int, visit func(bucket uint32)) {
-	var checksum uint32
-	for length := strings.IndexByte(key, keyspace.Delimiter) + 1; length > 0; length = strings.IndexByte(key, keyspace.Delimiter) + 1 {
-		checksum = codec.UpdateChecksum(checksum, unsafe.Slice(unsafe.StringData(key), length))
-		if skippedLength -= length; skippedLength < 0 {
-			visit(checksum % bucketCount)
-		}
-		key = key[length:]
-	}
+// Seed keys the hash of folders. It is unknown to clients, who could otherwise choose a folder that shares the bucket
+// of another tenant's, and observe that tenant's writes.
+type Seed uint64
+
+func (s Seed) findBucket(folder string) uint32 {
+	return uint32(siphash.Hash(uint64(s), 0, unsafe.Slice(unsafe.StringData(folder), len(folder))) % bucketCount)
+}
+
+// Summary describes the commits in (After, Through]. After equals Through if the leader sent no entries.
+type Summary struct {
+	After, Through keyspace.Version
+	// LastGapEnd is Watermarks.LastGapEnd. A lower version may belong to another history, so it is equivalent to no later one.
+	LastGapEnd keyspace.Version
+	Seed       Seed
+	// Entries is a concatenation of results of Seed.SummarizeEntry.
+	Entries []byte
 }
 
 // SummarizeEntry encodes a log entry whose last commit is version. keys has at least one write key
-// of each folder that the entry writes. A summary is the concatenation of such encodings.
-func SummarizeEntry(version keyspace.Version, keys []string) []byte {
+// of each folder that the entry writes.
+func (s Seed) SummarizeEntry(version keyspace.Version, keys []string) []byte {
 	buckets := make([]uint32, 0, 4*len(keys))
 	previousKey := ""
 	for _, key := range keys {
-		visitAncestors(key, keyspace.GetCommonPrefixLength(previousKey, key), func(bucket uint32) { buckets = append(buckets, bucket) })
+		for index := keyspace.GetCommonPrefixLength(previousKey, key); index < len(key); index++ {
+			if key[index] == keyspace.Delimiter {
+				buckets = append(buckets, s.findBucket(key[:index+1]))
+			}
+		}
 		previousKey = key
 	}
 	slices.Sort(buckets)
@@ -71,6 +82,7 @@ type Table struct {
 	// No commit in (max(base, versions[bucket]), through] wrote under a folder of that bucket.
 	versions      []keyspace.Version
 	base, through keyspace.Version
+	seed          Seed
 	updatedAt     time.Time
 	// settling becomes settled once it is settleDuration old.
 	settling, settled keyspace.Version
@@ -85,22 +97,22 @@ func (t *Table) GetThrough() (through keyspace.Version, isCurrent bool) {
 	return t.through, time.Since(t.updatedAt) < currentDuration
 }
 
-// ApplySummary records the summary of the commits in (after, through]. Summaries may overlap and
-// arrive in any order. after equals through if the leader sent none.
-func (t *Table) ApplySummary(after, through keyspace.Version, summary []byte) {
-	now := time.Now()
+// ApplySummary records summary. Summaries may overlap and arrive in any order.
+func (t *Table) ApplySummary(summary Summary) {
+	now, through := time.Now(), summary.Through
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if through < t.through {
 		return
 	}
-	if after > t.through {
-		t.base = after
+	if summary.After > t.through || summary.Seed != t.seed {
+		t.base, t.seed = summary.After, summary.Seed
 	}
-	if t.versions == nil && len(summary) > 0 {
+	t.base = max(t.base, min(summary.LastGapEnd, through))
+	if t.versions == nil && len(summary.Entries) > 0 {
 		t.versions = make([]keyspace.Version, bucketCount)
 	}
-	reader := codec.NewReader(summary)
+	reader := codec.NewReader(summary.Entries)
 	for len(reader.GetRemaining()) > 0 {
 		version, bucket := reader.ReadUvarint(), uint64(0)
 		for range reader.ReadCount() {
@@ -145,7 +157,7 @@ func (t *Table) findVersionFrom(floor, snapshot keyspace.Version, keys []string)
 			return snapshot
 		}
 		if folder != previousFolder && t.versions != nil {
-			version = max(version, t.versions[codec.ComputeChecksum(unsafe.Slice(unsafe.StringData(folder), len(folder)))%bucketCount])
+			version = max(version, t.versions[t.seed.findBucket(folder)])
 		}
 		previousFolder = folder
 	}

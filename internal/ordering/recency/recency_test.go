@@ -20,11 +20,12 @@ func TestNoWriteLiesBetweenTheEquivalentVersionAndTheSnapshot(t *testing.T) {
 		for range 6 {
 			through := rapid.Uint64Range(1, 11).Draw(t, "through")
 			after := rapid.Uint64Range(1, through).Draw(t, "after")
+			seed := Seed(rapid.IntRange(0, 1).Draw(t, "seed"))
 			var summary []byte
 			for version := after + 1; version <= through; version++ {
-				summary = append(summary, SummarizeEntry(version, keys[version:version+1])...)
+				summary = append(summary, seed.SummarizeEntry(version, keys[version:version+1])...)
 			}
-			table.ApplySummary(after, through, summary)
+			table.ApplySummary(Summary{Seed: seed, After: after, Through: through, Entries: summary})
 
 			snapshot, prefix := rapid.Uint64Range(1, 11).Draw(t, "snapshot"), keyGenerator.Draw(t, "prefix")
 			equivalent := table.FindOldestEquivalentVersion(snapshot, prefix)
@@ -42,8 +43,8 @@ func TestNoWriteLiesBetweenTheEquivalentVersionAndTheSnapshot(t *testing.T) {
 
 func TestQuietFolderIsReadAtItsLastWrite(t *testing.T) {
 	var table Table
-	table.ApplySummary(1, 1, nil)
-	table.ApplySummary(1, 9, append(SummarizeEntry(4, []string{"a/quiet/x"}), SummarizeEntry(9, []string{"a/busy/x"})...))
+	table.ApplySummary(Summary{After: 1, Through: 1})
+	table.ApplySummary(Summary{After: 1, Through: 9, Entries: append(Seed(0).SummarizeEntry(4, []string{"a/quiet/x"}), Seed(0).SummarizeEntry(9, []string{"a/busy/x"})...)})
 	for key, expected := range map[string]keyspace.Version{"a/quiet/y": 4, "a/quiet/": 4, "a/": 9, "a/qui": 9, "b/x": 1, "top": 9} {
 		if version := table.FindEquivalentVersion(9, key); version != expected {
 			t.Errorf("the equivalent version of %q is %d, expected %d", key, version, expected)
@@ -54,10 +55,10 @@ func TestQuietFolderIsReadAtItsLastWrite(t *testing.T) {
 func TestOnlyTheOldestEquivalentVersionPrecedesTheSettledOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var table Table
-		table.ApplySummary(1, 4, SummarizeEntry(4, []string{"quiet/x"}))
+		table.ApplySummary(Summary{After: 1, Through: 4, Entries: Seed(0).SummarizeEntry(4, []string{"quiet/x"})})
 		for version := uint64(5); version <= 9; version++ {
 			time.Sleep(settleDuration)
-			table.ApplySummary(version-1, version, SummarizeEntry(version, []string{"busy/x"}))
+			table.ApplySummary(Summary{After: version - 1, Through: version, Entries: Seed(0).SummarizeEntry(version, []string{"busy/x"})})
 		}
 		if oldest, settled := table.FindOldestEquivalentVersion(9, "quiet/"), table.FindEquivalentVersion(9, "quiet/"); oldest != 4 || settled != 8 {
 			t.Errorf("the equivalent versions are %d and %d, expected 4 and 8", oldest, settled)
@@ -66,12 +67,21 @@ func TestOnlyTheOldestEquivalentVersionPrecedesTheSettledOne(t *testing.T) {
 }
 
 func FuzzApplySummary(f *testing.F) {
-	f.Add(SummarizeEntry(3, []string{"a/b/c"}))
+	f.Add(Seed(0).SummarizeEntry(3, []string{"a/b/c"}))
 	f.Fuzz(func(t *testing.T, summary []byte) {
 		var table Table
-		table.ApplySummary(0, 5, summary)
+		table.ApplySummary(Summary{After: 0, Through: 5, Entries: summary})
 		if version := table.FindEquivalentVersion(5, "a/"); version < 1 || version > 5 {
 			t.Fatalf("the equivalent of snapshot 5 is %d", version)
 		}
 	})
+}
+
+func TestNoVersionBeforeAGapIsEquivalent(t *testing.T) {
+	var table Table
+	table.ApplySummary(Summary{After: 1, Through: 1})
+	table.ApplySummary(Summary{After: 1, Through: 101, LastGapEnd: 100, Entries: Seed(0).SummarizeEntry(101, []string{"busy/x"})})
+	if version := table.FindOldestEquivalentVersion(101, "quiet/"); version != 100 {
+		t.Errorf("the equivalent version is %d, expected the end of the gap, 100", version)
+	}
 }

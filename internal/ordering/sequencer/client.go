@@ -35,7 +35,7 @@ const (
 
 // Client is any node's side of the sequencer.
 type Client struct {
-	// RecentWrites covers every version that a read round has returned.
+	// On a commit gateway, RecentWrites covers every version that a read round has returned.
 	RecentWrites recency.Table
 
 	nodeID      topology.NodeID
@@ -43,7 +43,7 @@ type Client struct {
 	leader      *leaderTracker
 	leaderClock leaderClock
 	tasks       *lifetime.Group
-	roundSlots  chan struct{}
+	rounds      pacing.Queue[struct{}, keyspace.Version]
 	// proposedBytes is charged each batch's size times the number of gateways.
 	proposedBytes     *semaphore.Weighted
 	isAwaitingSummary atomic.Bool
@@ -61,9 +61,6 @@ type Client struct {
 	lastGapEnd keyspace.Version
 	// confirmedAt is the start of the latest call that a majority of the voters has confirmed.
 	confirmedAt clock.Instant
-	// nextRound is the read round that new callers join, and latestRound the last that began.
-	nextRound   *ReadRound
-	latestRound pacing.Batch
 }
 
 // NewClient returns a Client for the node of env.
@@ -73,7 +70,7 @@ func NewClient(env environment.Environment) *Client {
 	tasks.StartPeriodic(time.Second, func(context.Context) { leader.isOutageLasting() })
 	return &Client{
 		nodeID: env.NodeID, clock: env.Clock, leader: leader, tasks: tasks,
-		roundSlots: make(chan struct{}, maxRunningRounds), proposedBytes: semaphore.NewWeighted(maxProposedBytes),
+		rounds: pacing.Queue[struct{}, keyspace.Version]{Slots: make(chan struct{}, maxRunningRounds)}, proposedBytes: semaphore.NewWeighted(maxProposedBytes),
 	}
 }
 
@@ -192,9 +189,17 @@ func (c *Client) GetLogTime(ctx context.Context) (time.Duration, error) {
 	return time.Duration(c.logTimeMs) * time.Millisecond, nil
 }
 
+// getSummaryAfter asks for no summary on other nodes than commit gateways, whose number would multiply the leader's bytes.
 func (c *Client) getSummaryAfter() keyspace.Version {
+	if !c.isCommitGateway() {
+		return 0
+	}
 	through, _ := c.RecentWrites.GetThrough()
 	return through
+}
+
+func (c *Client) isCommitGateway() bool {
+	return c.leader.view.GetState().Map.FindNode(c.nodeID).GetIsCommitGateway()
 }
 
 // ScaleInterval returns the spacing of one gateway's calls to the leader: interval, or more if all
@@ -206,13 +211,16 @@ func (c *Client) ScaleInterval(interval time.Duration, maxCallsPerSecond int) ti
 // hasFrequentRounds reports whether a read round is running, or began within the last two round intervals.
 func (c *Client) hasFrequentRounds() bool {
 	interval := c.ScaleInterval(roundInterval, maxRoundsPerSecond)
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return len(c.roundSlots) > 0 || time.Since(c.latestRound.StartedAt) < 2*interval
+	return len(c.rounds.Slots) > 0 || time.Since(c.rounds.GetLatestStartTime()) < 2*interval
 }
 
 func (c *Client) applySummary(position *sequencerpb.Position) {
-	c.RecentWrites.ApplySummary(position.GetSummaryAfter(), position.GetVersion(), position.GetSummary())
+	if c.isCommitGateway() {
+		c.RecentWrites.ApplySummary(recency.Summary{
+			After: position.GetSummaryAfter(), Through: position.GetVersion(), LastGapEnd: position.GetLastGapEnd(),
+			Seed: recency.Seed(position.GetSummarySeed()), Entries: position.GetSummary(),
+		})
+	}
 }
 
 func (c *Client) recordPosition(position *sequencerpb.Position, startedAt clock.Instant) {

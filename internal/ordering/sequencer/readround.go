@@ -25,73 +25,49 @@ const (
 
 // ReadRound is one request for a fresh version, shared by the callers that arrived before it began.
 type ReadRound struct {
-	callerCount int
-	done        chan struct{}
-	version     keyspace.Version
-	err         error
+	round *pacing.Round[struct{}, keyspace.Version]
 }
 
 // ReadVersion returns a version that includes every commit acknowledged before the call.
 // The first caller of a round runs it, so that a lone caller pays for no goroutine handoff. A caller
 // with a deadline does not, because a round cannot be canceled.
 func (c *Client) ReadVersion(ctx context.Context) (keyspace.Version, error) {
-	if _, hasDeadline := ctx.Deadline(); hasDeadline {
-		return c.BeginReadVersion().WaitForVersion(ctx)
-	}
-	round, isOwner := c.joinRound()
-	if isOwner {
-		c.runRound(round)
-	}
-	return round.WaitForVersion(ctx)
+	_, hasDeadline := ctx.Deadline()
+	return c.joinRound(hasDeadline).WaitForVersion(ctx)
 }
 
 // BeginReadVersion is ReadVersion for a caller that has other work to do meanwhile.
-func (c *Client) BeginReadVersion() *ReadRound {
-	round, isOwner := c.joinRound()
-	if isOwner && !c.tasks.Start(func(context.Context) { c.runRound(round) }) {
-		c.runRound(round)
-	}
-	return round
-}
+func (c *Client) BeginReadVersion() ReadRound { return c.joinRound(true) }
 
 // WaitForVersion returns the round's version.
-func (r *ReadRound) WaitForVersion(ctx context.Context) (keyspace.Version, error) {
-	select {
-	case <-r.done:
-		return r.version, r.err
-	case <-ctx.Done():
+func (r ReadRound) WaitForVersion(ctx context.Context) (keyspace.Version, error) {
+	if !r.round.WaitUntilDone(ctx) {
 		return 0, errcode.New(errcode.Unavailable, "waiting for a fresh snapshot: %v", ctx.Err())
 	}
+	return r.round.GetResult()
 }
 
-func (c *Client) joinRound() (round *ReadRound, isOwner bool) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if isOwner = c.nextRound == nil; isOwner {
-		c.nextRound = &ReadRound{done: make(chan struct{})}
+func (c *Client) joinRound(isAsynchronous bool) ReadRound {
+	round, index := c.rounds.AddItem(struct{}{}, 0)
+	if index == 0 {
+		runRound := func(ctx context.Context) {
+			c.rounds.RunRound(round, c.ScaleInterval(roundInterval, maxRoundsPerSecond), func([]struct{}) (keyspace.Version, error) { return c.fetchVersion(ctx) })
+		}
+		if !isAsynchronous || !c.tasks.Start(runRound) {
+			runRound(c.tasks.GetContext())
+		}
 	}
-	c.nextRound.callerCount++
-	return c.nextRound, isOwner
+	return ReadRound{round}
 }
 
-func (c *Client) runRound(round *ReadRound) {
-	defer close(round.done)
-	c.mutex.Lock()
-	previous := c.latestRound
-	c.mutex.Unlock()
-	previous.WaitForNext(c.ScaleInterval(roundInterval, maxRoundsPerSecond))
-	c.roundSlots <- struct{}{}
-	defer func() { <-c.roundSlots }()
+func (c *Client) fetchVersion(ctx context.Context) (keyspace.Version, error) {
 	startedAt := c.clock.ReadInstant()
-	c.mutex.Lock()
-	c.nextRound, c.latestRound = nil, pacing.Batch{StartedAt: time.Now(), Size: round.callerCount, Done: round.done}
-	c.mutex.Unlock()
-	position, err := CallLeader(c.tasks.GetContext(), c, false, c.readPosition)
-	round.version, round.err = position.GetVersion(), err
+	position, err := CallLeader(ctx, c, false, c.readPosition)
 	if err == nil {
 		c.applySummary(position)
 		c.recordPosition(position, startedAt)
 	}
+	return position.GetVersion(), err
 }
 
 // readPosition asks the leader for its position and, at the same time, enough followers for their

@@ -79,6 +79,11 @@ var defects = []defect{
 		"testing/faulttest", "TestRandomFaults/^nodes=[35],", `(current_reads|fresh_snapshot): line`,
 	},
 	{
+		"keep_stale_answer_of_home",
+		"rpc/api/freshness.go", " || response.Snapshot < f.EquivalentVersion", "",
+		"gateway", "TestNoAttemptOfTransactReadsAStaleSnapshot", `stale`,
+	},
+	{
 		"confirm_changed_snapshot",
 		"gateway/confirm.go", "if isChanged ||", "if isChanged && false ||",
 		"gateway", "TestConfirmSnapshotRefusesAChangedFolder", `the confirmation of snapshot`,

@@ -167,7 +167,7 @@ func (x *ShardLocation) GetAddresses() []string {
 
 type ResolveVersionsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Keys or listing prefixes.
+	// At most 16,384 keys or listing prefixes. Their folders must lie under the prefix of the token.
 	Keys          []string `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

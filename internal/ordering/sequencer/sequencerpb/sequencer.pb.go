@@ -146,6 +146,7 @@ type Position struct {
 	// The summary, in the format of package recency, of the commits in (summary_after, version].
 	SummaryAfter uint64 `protobuf:"varint,3,opt,name=summary_after,json=summaryAfter,proto3" json:"summary_after,omitempty"`
 	Summary      []byte `protobuf:"bytes,4,opt,name=summary,proto3" json:"summary,omitempty"`
+	SummarySeed  uint64 `protobuf:"fixed64,14,opt,name=summary_seed,json=summarySeed,proto3" json:"summary_seed,omitempty"`
 	// For an unconfirmed read: the leader's term and configuration.
 	Term   uint64   `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
 	Voters []uint64 `protobuf:"varint,6,rep,packed,name=voters,proto3" json:"voters,omitempty"`
@@ -217,6 +218,13 @@ func (x *Position) GetSummary() []byte {
 		return x.Summary
 	}
 	return nil
+}
+
+func (x *Position) GetSummarySeed() uint64 {
+	if x != nil {
+		return x.SummarySeed
+	}
+	return 0
 }
 
 func (x *Position) GetTerm() uint64 {
@@ -648,12 +656,13 @@ const file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDesc = "" 
 	"LeaderTime\x12\x19\n" +
 	"\bclock_id\x18\x01 \x01(\x06R\aclockId\x12\x1d\n" +
 	"\n" +
-	"elapsed_ms\x18\x02 \x01(\x03R\telapsedMs\"\x8c\x03\n" +
+	"elapsed_ms\x18\x02 \x01(\x03R\telapsedMs\"\xaf\x03\n" +
 	"\bPosition\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1e\n" +
 	"\vlog_time_ms\x18\x02 \x01(\x04R\tlogTimeMs\x12#\n" +
 	"\rsummary_after\x18\x03 \x01(\x04R\fsummaryAfter\x12\x18\n" +
-	"\asummary\x18\x04 \x01(\fR\asummary\x12\x12\n" +
+	"\asummary\x18\x04 \x01(\fR\asummary\x12!\n" +
+	"\fsummary_seed\x18\x0e \x01(\x06R\vsummarySeed\x12\x12\n" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06voters\x18\x06 \x03(\x04R\x06voters\x12\x1f\n" +
 	"\vcommit_term\x18\a \x01(\x04R\n" +

@@ -71,6 +71,7 @@ func (m *Position) CloneVT() *Position {
 	r.Version = m.Version
 	r.LogTimeMs = m.LogTimeMs
 	r.SummaryAfter = m.SummaryAfter
+	r.SummarySeed = m.SummarySeed
 	r.Term = m.Term
 	r.CommitTerm = m.CommitTerm
 	r.CommitIndex = m.CommitIndex
@@ -368,6 +369,12 @@ func (m *Position) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastGapEnd))
 		i--
 		dAtA[i] = 0x78
+	}
+	if m.SummarySeed != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SummarySeed))
+		i--
+		dAtA[i] = 0x71
 	}
 	if m.LeaderTime != nil {
 		size, err := m.LeaderTime.MarshalToSizedBufferVT(dAtA[:i])
@@ -853,6 +860,9 @@ func (m *Position) SizeVT() (n int) {
 	if m.LeaderTime != nil {
 		l = m.LeaderTime.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SummarySeed != 0 {
+		n += 9
 	}
 	if m.LastGapEnd != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastGapEnd))
@@ -1502,6 +1512,16 @@ func (m *Position) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 14:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SummarySeed", wireType)
+			}
+			m.SummarySeed = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SummarySeed = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LastGapEnd", wireType)
@@ -2821,6 +2841,16 @@ func (m *Position) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 14:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SummarySeed", wireType)
+			}
+			m.SummarySeed = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SummarySeed = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LastGapEnd", wireType)

@@ -1,0 +1,85 @@
+package pacing
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+// Queue collects the items of concurrent callers into paced rounds. A round starts after all of its items were
+// added. The zero value has no bound on the weight of a round or on the rounds that run at once.
+type Queue[Item, Result any] struct {
+	// MaxWeight, unless it is 0, bounds the weight of a round of several items.
+	MaxWeight int
+	// Slots, unless it is nil, bounds the running rounds by its capacity. A round grows while it waits for a slot.
+	Slots chan struct{}
+
+	mutex  sync.Mutex
+	open   *Round[Item, Result]
+	latest Batch
+}
+
+// Round is one run of the shared operation.
+type Round[Item, Result any] struct {
+	items    []Item
+	weight   int
+	previous Batch
+	// result and err are set when done is closed.
+	done   chan struct{}
+	result Result
+	err    error
+}
+
+// AddItem returns the round that item has joined, and its index there. The caller with index 0 must call RunRound.
+func (q *Queue[Item, Result]) AddItem(item Item, weight int) (round *Round[Item, Result], index int) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.open == nil || q.MaxWeight > 0 && q.open.weight+weight > q.MaxWeight {
+		q.open = &Round[Item, Result]{items: make([]Item, 0, q.latest.Size+1), previous: q.latest, done: make(chan struct{})}
+	}
+	round = q.open
+	round.items, round.weight = append(round.items, item), round.weight+weight
+	return round, len(round.items) - 1
+}
+
+// RunRound waits until round is due, and sets its result to that of operation.
+func (q *Queue[Item, Result]) RunRound(round *Round[Item, Result], interval time.Duration, operation func([]Item) (Result, error)) {
+	defer close(round.done)
+	round.previous.WaitForNext(interval)
+	if q.Slots != nil {
+		q.Slots <- struct{}{}
+		defer func() { <-q.Slots }()
+	}
+	q.mutex.Lock()
+	if q.open == round {
+		q.open = nil
+	}
+	q.latest = Batch{StartedAt: time.Now(), Size: len(round.items), Done: round.done}
+	q.mutex.Unlock()
+	round.result, round.err = operation(round.items)
+}
+
+// GetLatestStartTime returns when the latest round started, or the zero time.
+func (q *Queue[Item, Result]) GetLatestStartTime() time.Time {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.latest.StartedAt
+}
+
+// WaitUntilDone returns false if ctx ends before the round.
+func (r *Round[Item, Result]) WaitUntilDone(ctx context.Context) bool {
+	select {
+	case <-r.done:
+		return true
+	default:
+	}
+	select {
+	case <-r.done:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// GetResult requires a round that is done. All callers share the result and the error.
+func (r *Round[Item, Result]) GetResult() (Result, error) { return r.result, r.err }
