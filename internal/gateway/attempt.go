@@ -30,7 +30,7 @@ type commitAttempt struct {
 	// retryTicket is the turn and lock that the gateway has taken for a retry under guard, or 0.
 	// Its holder has called BeginRetryProposal, and waits for no other turn or lock.
 	retryTicket turn.Ticket
-	// followerOutcomes are those of batchItem.followers in the latest submission without a group.
+	// followerOutcomes are those of batchItem.followers in the latest submission.
 	followerOutcomes []certifier.Outcome
 	// group and guard are nil for most commits.
 	guard *WriteGuard

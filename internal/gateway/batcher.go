@@ -13,10 +13,8 @@ import (
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/data/blob"
-	"github.com/palisade-docs/quire/internal/data/turn"
 	"github.com/palisade-docs/quire/internal/ordering/certifier"
 	"github.com/palisade-docs/quire/internal/ordering/feed"
-	"github.com/palisade-docs/quire/internal/ordering/sequencer"
 	"github.com/palisade-docs/quire/internal/rpc/pacing"
 	"github.com/palisade-docs/quire/internal/storage/throttle"
 )
@@ -24,8 +22,6 @@ import (
 const (
 	// batchInterval is the spacing of batches under load; see journal/batching.md.
 	batchInterval = 2 * time.Millisecond
-	// maxBatchesPerSecond bounds the batches of all gateways together.
-	maxBatchesPerSecond = 2500
 	// maxPendingBatches is how many batches may be stored or proposed at once. While the leader is slow
 	// or absent the batches therefore grow, and a new leader gets a bounded number of them.
 	maxPendingBatches = 16
@@ -50,178 +46,135 @@ type batchItem struct {
 	deadline time.Time
 	// appendDeadline is that of sequencer.Client.Certify.
 	appendDeadline time.Time
-	// registrations are sent while the bundle is stored. If one is then pending, or hasOtherChecks is set,
-	// the record is late: it is proposed in a later entry, once finishChecks has returned nil.
-	registrations  []registration
-	hasOtherChecks bool
-	finishChecks   func() error
-	// beginProposal is nil for a record that cannot commit. A blocked proposal makes the record late too.
-	beginProposal func() *turn.Proposal
 	// followers are chained records. They directly follow the item in its batch and in its log entry.
 	followers []batchItem
-	// isLate receives one value: true when the batch leaves the record out, or false when the batch has ended.
-	// It is nil for a follower.
-	isLate chan bool
 }
 
-// commitBatch is the transactions that share one bundle batch and one log entry.
+// commitBatch is the transactions whose bundles are stored together.
 type commitBatch struct {
-	queue     *batchQueue
 	bundles   blob.Batch
 	byteCount int
-	items     []batchItem
 	homeCalls []*homeCall
-	// ref and storeErr are set before any item is told that it is late.
+	// stored is closed when ref or storeErr is set, and the homes have answered or are late.
+	stored   chan struct{}
 	ref      object.BatchRef
 	storeErr error
-	// openLateEntry still accepts records, or is nil. The batcher's mutex guards it.
-	openLateEntry *lateEntry
-	// deadline and appendDeadline are the earliest of its items, or zero.
-	deadline, appendDeadline time.Time
-
-	// result is set when done is closed.
-	done   chan struct{}
-	result entryResult
+	// undecided counts the members that have neither joined the next proposal nor left the batch.
+	undecided sync.WaitGroup
+	// done is closed when that proposal has ended.
+	done chan struct{}
 }
 
-// entryResult is the decision of one log entry.
-type entryResult struct {
-	outcomes []certifier.Outcome
-	version  keyspace.Version
-	err      error
-}
+// batcher stores the bundles of concurrent commits together, and then has their records proposed together.
+type batcher struct {
+	peers           *topology.Peers
+	blobs           *blob.Client
+	proposer        *proposer
+	background      *throttle.Limiter
+	metrics         *metrics
+	slots, bulkSlot chan struct{}
+	// meanDuration is a moving average of the time to store and certify a batch, in nanoseconds.
+	meanDuration atomic.Int64
+	// storingCount counts the batches whose proposal is yet to be sent.
+	storingCount atomic.Int64
 
-func (r entryResult) getOutcome(index int) (certifier.Outcome, keyspace.Version, error) {
-	if r.err != nil {
-		return certifier.Outcome{}, 0, r.err
-	}
-	return r.outcomes[index], r.version, nil
-}
-
-// newCommitBatch returns a batch with room for somewhat more commits than the latest one of queue.
-func newCommitBatch(queue *batchQueue) *commitBatch {
-	capacity := queue.latest.Size + queue.latest.Size/4
-	return &commitBatch{
-		queue: queue, bundles: blob.Batch{Bundles: make([][]byte, 0, capacity), Recipients: make([][]topology.NodeID, 0, capacity)},
-		items: make([]batchItem, 0, capacity), done: make(chan struct{}),
-	}
-}
-
-// batchQueue is one sequence of batches. The batcher's mutex guards open and latest.
-type batchQueue struct {
-	slots chan struct{}
+	mutex sync.Mutex
 	// open is the batch that still accepts commits, or nil.
 	open *commitBatch
 	// latest is the batch that was closed last.
 	latest pacing.Batch
 }
 
-// batcher groups commits. Each batch is stored and proposed by a goroutine of its own.
-type batcher struct {
-	peers      *topology.Peers
-	blobs      *blob.Client
-	sequencer  *sequencer.Client
-	background *throttle.Limiter
-	metrics    *metrics
-	bulkSlot   chan struct{}
-	lateSlots  chan struct{}
-	// meanDuration is a moving average of the time to store and certify a batch, in nanoseconds.
-	meanDuration atomic.Int64
-
-	mutex sync.Mutex
-	// Records without a bundle have their own batches, which need no blob holder.
-	withBundles, withoutBundles batchQueue
-}
-
 func newBatcher(config Config, metrics *metrics) *batcher {
 	return &batcher{
-		peers: config.Peers, blobs: config.Blobs, sequencer: config.Sequencer, background: config.Background, metrics: metrics,
-		bulkSlot:       make(chan struct{}, 1),
-		lateSlots:      make(chan struct{}, maxLateEntryCount),
-		withBundles:    batchQueue{slots: make(chan struct{}, maxPendingBatches)},
-		withoutBundles: batchQueue{slots: make(chan struct{}, maxPendingBatches)},
+		peers: config.Peers, blobs: config.Blobs, proposer: newProposer(config.Sequencer, metrics), background: config.Background, metrics: metrics,
+		slots: make(chan struct{}, maxPendingBatches), bulkSlot: make(chan struct{}, 1),
 	}
 }
 
 func (b *batcher) getMeanDuration() time.Duration { return time.Duration(b.meanDuration.Load()) }
 
-// submit returns the outcome of item and the version after its log entry. It takes no context: a batch
-// serves many callers, and every step of it has a timeout. It returns only after the batch has ended.
+// submit returns the outcome of an item that needs no checks, and the version after its log entry. It takes no
+// context: a batch serves many callers, and every step of it has a timeout.
 func (b *batcher) submit(item batchItem) (certifier.Outcome, keyspace.Version, error) {
-	result, index := b.submitChain(item)
-	return result.getOutcome(index)
-}
-
-// submitChain returns the result of the log entry with item and its followers, and the index of item there.
-func (b *batcher) submitChain(item batchItem) (entryResult, int) {
-	item.isLate = make(chan bool, 1)
-	batch, index := b.addItem(item)
-	if isLate := <-item.isLate; !isLate {
-		return batch.result, index
-	}
-	defer func() { <-batch.done }()
-	if err := item.finishChecks(); err != nil {
-		return entryResult{err: err}, index
-	}
-	if !item.appendDeadline.IsZero() && time.Now().After(item.appendDeadline) {
-		return entryResult{err: sequencer.ErrAppendRefused}, index
-	}
-	return b.proposeLateRecord(batch, index), index
-}
-
-// addItem returns the batch that item has joined, and its index there.
-func (b *batcher) addItem(item batchItem) (*commitBatch, int) {
-	queue, byteCount := &b.withBundles, len(item.record)+len(item.bundle)
-	for _, follower := range item.followers {
-		byteCount += len(follower.record) + len(follower.bundle)
-	}
 	if item.bundle == nil {
-		queue = &b.withoutBundles
+		return b.proposeLate(newStoredItem(item)).getOutcome(0)
 	}
-	if certifier.EncodedRecord(item.record).IsBulk() {
-		byteCount = max(byteCount, maxBatchBytes+1)
-	}
+	return b.proposeWithBatch(b.storeItem(item, nil)).getOutcome(0)
+}
+
+// storeItem stores the bundles of item and sends registrations meanwhile. Its batch then waits until the caller has
+// called either proposeWithBatch or leaveBatch, so the caller must not block before that.
+func (b *batcher) storeItem(item batchItem, registrations []registration) (storedItem, *commitBatch) {
+	stored := newStoredItem(item)
 	b.mutex.Lock()
-	batch := queue.open
-	isOwner := batch == nil || batch.byteCount+byteCount > maxBatchBytes
-	var previous pacing.Batch
-	if batch == nil {
-		previous = queue.latest
+	batch := b.open
+	if batch == nil || batch.byteCount+stored.byteCount > maxBatchBytes {
+		batch = b.openBatch(stored.byteCount)
 	}
-	if isOwner {
-		batch = newCommitBatch(queue)
-		if byteCount <= maxBatchBytes {
-			queue.open = batch
-		}
+	stored.run.FirstIndex = uint32(len(batch.bundles.Bundles))
+	batch.addBundles(&item)
+	for index := range registrations {
+		batch.homeCalls = registrations[index].joinCall(batch.homeCalls)
 	}
-	index := len(batch.items)
-	batch.items = append(batch.items, item)
-	for index := range item.registrations {
-		batch.homeCalls = item.registrations[index].joinCall(batch.homeCalls)
-	}
-	batch.bundles.Bundles = append(batch.bundles.Bundles, item.bundle)
-	batch.bundles.Recipients = append(batch.bundles.Recipients, item.recipients)
-	for _, follower := range item.followers {
-		batch.items = append(batch.items, follower)
-		batch.bundles.Bundles = append(batch.bundles.Bundles, follower.bundle)
-		batch.bundles.Recipients = append(batch.bundles.Recipients, follower.recipients)
-		batch.bundles.PutBytes += follower.putBytes
-	}
-	batch.bundles.NewestSnapshot = max(batch.bundles.NewestSnapshot, item.snapshot)
-	batch.bundles.PutBytes += item.putBytes
-	batch.byteCount += byteCount
-	batch.deadline = selectEarlierDeadline(batch.deadline, item.deadline)
-	batch.appendDeadline = selectEarlierDeadline(batch.appendDeadline, item.appendDeadline)
+	batch.byteCount += stored.byteCount
+	batch.undecided.Add(1)
 	b.mutex.Unlock()
 
-	if isOwner {
-		go func() {
-			defer close(batch.done)
-			previous.WaitForNext(b.sequencer.ScaleInterval(batchInterval, maxBatchesPerSecond))
-			b.runBatch(batch, byteCount)
-		}()
+	<-batch.stored
+	stored.run.Ref, stored.err = batch.ref, batch.storeErr
+	return stored, batch
+}
+
+// proposeWithBatch returns the decisions of stored, which is proposed with the other members of batch.
+func (b *batcher) proposeWithBatch(stored storedItem, batch *commitBatch) entryResult {
+	pending := b.proposer.addItem(stored)
+	batch.undecided.Done()
+	return pending.waitForResult()
+}
+
+// leaveBatch lets the other members be proposed without the caller, who may call proposeLate.
+func (c *commitBatch) leaveBatch() { c.undecided.Done() }
+
+// proposeLate returns the decisions of stored. It joins the proposal of the next batch, if that is due soon.
+func (b *batcher) proposeLate(stored storedItem) entryResult {
+	pending := b.proposer.addItem(stored)
+	if pending.isFirst() {
+		b.proposer.sendUnlessClosed(pending.proposal, batchInterval*time.Duration(min(b.storingCount.Load(), 1)))
 	}
-	return batch, index
+	return pending.waitForResult()
+}
+
+func (c *commitBatch) addBundles(item *batchItem) {
+	c.bundles.Bundles, c.bundles.Recipients = append(c.bundles.Bundles, item.bundle), append(c.bundles.Recipients, item.recipients)
+	c.bundles.NewestSnapshot = max(c.bundles.NewestSnapshot, item.snapshot)
+	c.bundles.PutBytes += item.putBytes
+	for index := range item.followers {
+		c.addBundles(&item.followers[index])
+	}
+}
+
+// openBatch starts a batch for an item of firstItemBytes. It requires the mutex, for which that batch waits.
+func (b *batcher) openBatch(firstItemBytes int) *commitBatch {
+	capacity := b.latest.Size + b.latest.Size/4
+	batch := &commitBatch{
+		bundles: blob.Batch{Bundles: make([][]byte, 0, capacity), Recipients: make([][]topology.NodeID, 0, capacity)},
+		stored:  make(chan struct{}), done: make(chan struct{}),
+	}
+	var previous pacing.Batch
+	if b.open == nil {
+		previous = b.latest
+	}
+	if firstItemBytes <= maxBatchBytes {
+		b.open = batch
+	}
+	b.storingCount.Add(1)
+	go func() {
+		defer close(batch.done)
+		previous.WaitForNext(batchInterval)
+		b.runBatch(batch, firstItemBytes)
+	}()
+	return batch
 }
 
 func getStoreTimeout(byteCount int) time.Duration {
@@ -230,33 +183,25 @@ func getStoreTimeout(byteCount int) time.Duration {
 
 func (b *batcher) runBatch(batch *commitBatch, firstItemBytes int) {
 	startTime := time.Now()
-	storeContext, cancelStore := context.WithTimeout(context.Background(), getStoreTimeout(firstItemBytes))
-	defer cancelStore()
-	slots := batch.queue.slots
+	ctx, cancel := context.WithTimeout(context.Background(), getStoreTimeout(firstItemBytes))
+	defer cancel()
+	slots := b.slots
 	if firstItemBytes > maxBatchBytes {
 		slots = b.bulkSlot
 	}
-	batch.storeErr = b.closeBatch(storeContext, batch, slots)
+	batch.storeErr = b.closeBatch(ctx, batch, slots)
 	for _, call := range batch.homeCalls {
 		go call.sendRequest(b.peers, homeTimeout)
-		defer func() { <-call.done }()
 	}
 	if batch.storeErr == nil {
 		defer func() { <-slots }()
-		batch.ref, batch.storeErr = b.storeBundles(storeContext, batch)
+		batch.ref, batch.storeErr = b.storeBundles(ctx, batch.bundles)
 	}
-	records, readyCount := b.collectRecords(batch)
-	if readyCount == 0 {
-		return
-	}
-	b.metrics.batchRecords.Observe(float64(readyCount))
-	batch.result = b.proposeRecords(batch, records, batch.deadline, batch.appendDeadline)
-	for index, item := range batch.items {
-		if records[index] != nil && item.isLate != nil {
-			item.isLate <- false
-		}
-	}
-	if batch.result.err == nil && slots == b.withBundles.slots {
+	waitForHomes(batch.homeCalls, b.getMeanDuration()/homeWaitDivisor)
+	close(batch.stored)
+	batch.undecided.Wait()
+	b.storingCount.Add(-1)
+	if b.proposer.sendOpenProposal() && slots == b.slots {
 		duration := time.Since(startTime)
 		b.background.ObserveLatency(throttle.SourceCommit, duration)
 		mean := cmp.Or(b.getMeanDuration(), duration)
@@ -264,67 +209,27 @@ func (b *batcher) runBatch(batch *commitBatch, firstItemBytes int) {
 	}
 }
 
-// collectRecords returns one record for each bundle, and wakes the late items. Theirs is empty, which
-// the certifier ignores.
-func (b *batcher) collectRecords(batch *commitBatch) (records [][]byte, readyCount int) {
-	ctx, cancel := context.WithTimeout(context.Background(), b.getMeanDuration()/homeWaitDivisor)
-	defer cancel()
-	for _, call := range batch.homeCalls {
-		select {
-		case <-call.done:
-		case <-ctx.Done():
-		}
-	}
-	records = make([][]byte, len(batch.items))
-	for index, item := range batch.items {
-		if item.isLate == nil && records[index-1] == nil {
-			continue
-		}
-		if item.hasOtherChecks || slices.ContainsFunc(item.registrations, registration.isPending) || item.beginProposal != nil && item.beginProposal().IsBlocked() {
-			item.isLate <- true
-		} else {
-			records[index], readyCount = item.record, readyCount+1
-		}
-	}
-	return records, readyCount
-}
-
-// proposeRecords appends one log entry, whose records have the indexes of their bundles in the stored batch.
-func (b *batcher) proposeRecords(batch *commitBatch, records [][]byte, deadline, appendDeadline time.Time) (result entryResult) {
-	if batch.storeErr != nil {
-		return entryResult{err: batch.storeErr}
-	}
-	defer startStage(b.metrics.certifySeconds).stop()
-	ctx := context.Background()
-	if !deadline.IsZero() {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithDeadline(ctx, deadline)
-		defer cancel()
-	}
-	result.outcomes, result.version, result.err = b.sequencer.Certify(ctx, certifier.EncodeBatch(batch.ref, records), appendDeadline)
-	return result
-}
-
 // closeBatch takes one of slots, unless it returns an error, and closes the batch in either case.
-func (b *batcher) closeBatch(ctx context.Context, batch *commitBatch, slots chan struct{}) error {
+func (b *batcher) closeBatch(ctx context.Context, batch *commitBatch, slots chan struct{}) (err error) {
 	timer := startStage(b.metrics.queueSeconds)
-	err := acquireSlot(ctx, slots)
+	select {
+	case slots <- struct{}{}:
+	case <-ctx.Done():
+		err = errSlotTimeout
+	}
 	timer.stop()
 	b.mutex.Lock()
-	if queue := batch.queue; queue.open == batch {
-		queue.open, queue.latest = nil, pacing.Batch{StartedAt: time.Now(), Size: len(batch.items), Done: batch.done}
+	defer b.mutex.Unlock()
+	if b.open == batch {
+		b.open, b.latest = nil, pacing.Batch{StartedAt: time.Now(), Size: len(batch.bundles.Bundles), Done: batch.done}
 	}
-	b.mutex.Unlock()
 	return err
 }
 
-// storeBundles syncs the batch's bundles on a write quorum.
-func (b *batcher) storeBundles(ctx context.Context, batch *commitBatch) (object.BatchRef, error) {
-	if batch.queue == &b.withoutBundles {
-		return object.BatchRef{}, nil
-	}
+// storeBundles syncs bundles on a write quorum.
+func (b *batcher) storeBundles(ctx context.Context, bundles blob.Batch) (object.BatchRef, error) {
 	defer startStage(b.metrics.bundleSeconds).stop()
-	ref, err := b.blobs.PutBatch(ctx, batch.bundles)
+	ref, err := b.blobs.PutBatch(ctx, bundles)
 	if err != nil && !errcode.Has(err, errcode.NoSpace) {
 		// No record was proposed, so whatever went wrong, the request had no effect.
 		err = errcode.New(errcode.Unavailable, "no blob group stored the transaction's writes: %s", errcode.From(err).Message)

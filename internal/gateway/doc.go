@@ -3,9 +3,8 @@
 //
 // A commit passes through these files in order: commit.go (identity and snapshot), writes.go
 // (validation), plan.go (moves and copies resolved at the snapshot), readset.go, submit.go (order
-// behind the turns of other transactions), and batcher.go (bundles to a blob group, then records to
-// the log). turns.go grants turns, homes.go locates a folder's gateway, and registration.go registers
-// a commit there.
+// behind the turns of other transactions), batcher.go (bundles to a blob group) and proposer.go (records to
+// the log). turns.go grants turns, and registration.go registers a commit at the homes of its folders.
 //
 // Invariants:
 //   - No record is proposed before its bundle, and every chunk that it references, is synced on a

@@ -80,6 +80,18 @@ func (c *homeCall) sendRequest(peers *topology.Peers, timeout time.Duration) {
 	}
 }
 
+// waitForHomes returns when calls have ended or timeout has passed.
+func waitForHomes(calls []*homeCall, timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	for _, call := range calls {
+		select {
+		case <-call.done:
+		case <-ctx.Done():
+		}
+	}
+}
+
 // getResult returns nil if the call is running or has failed.
 func (r *registration) getResult() *gatewaypb.BeginWriteResponse {
 	select {

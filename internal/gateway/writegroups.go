@@ -117,29 +117,16 @@ func (g *writeGroup) selectFollowers(leader *groupMember) []*groupMember {
 	return g.members[1:endIndex]
 }
 
-// submitWithFollowers is batcher.submit for a commit that has no group, or is the first of one.
-func (g *Gateway) submitWithFollowers(attempt *commitAttempt, item batchItem) (certifier.Outcome, keyspace.Version, error) {
+// collectFollowers returns the members that the first commit of a write group submits with its item, or none without a group.
+func (w *writeGroups) collectFollowers(attempt *commitAttempt, item batchItem) []*groupMember {
 	if attempt.group == nil {
-		result, index := g.batcher.submitChain(item)
-		if result.err == nil {
-			attempt.followerOutcomes = result.outcomes[index+1:][:len(item.followers)]
-		}
-		return result.getOutcome(index)
+		return nil
 	}
-	var followers []*groupMember
 	leader := &groupMember{attempt: attempt, item: item}
-	if group := g.groups.addMember(attempt.group, leader); group != nil {
-		followers = group.selectFollowers(leader)
+	if group := w.addMember(attempt.group, leader); group != nil {
+		return group.selectFollowers(leader)
 	}
-	for _, follower := range followers {
-		item.followers = append(item.followers, follower.item)
-	}
-	result, leaderIndex := g.batcher.submitChain(item)
-	for index, follower := range followers {
-		follower.result, follower.entryIndex = result, leaderIndex+1+index
-		follower.decided <- true
-	}
-	return result.getOutcome(leaderIndex)
+	return nil
 }
 
 // submitFollower waits for the first member of the group to submit item, and otherwise logs an abort.

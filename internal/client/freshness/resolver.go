@@ -54,15 +54,7 @@ type Query struct {
 // BeginQuery does not block.
 func (r *Resolver) BeginQuery(request *quirev1.ReadRequest) Query {
 	folders := api.ListReadFolders(request)
-	round, index := r.rounds.AddItem(folders, len(folders))
-	if index == 0 {
-		runRound := func(ctx context.Context) {
-			r.rounds.RunRound(round, roundInterval, func(queries [][]string) (roundResult, error) { return r.resolveQueries(ctx, queries) })
-		}
-		if !r.tasks.Start(runRound) {
-			runRound(r.tasks.GetContext())
-		}
-	}
+	round, index := r.rounds.SubmitItem(r.tasks, folders, len(folders), roundInterval, r.resolveQueries)
 	return Query{round, index}
 }
 

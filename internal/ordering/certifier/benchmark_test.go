@@ -57,7 +57,7 @@ func generateEntry(generator *certifiertest.RecordGenerator, marks *topologypb.W
 		}
 		records[index] = generator.AppendRecord(make([]byte, 0, 1024), marks.Version-min(age, marks.Version-1))
 	}
-	return certifier.StampEntry(certifier.EntryTime{ElapsedMs: 1}, certifier.EncodeBatch(object.BatchRef{GroupID: 1, BatchID: 2}, records))
+	return certifier.StampEntry(certifier.EntryTime{ElapsedMs: 1}, certifier.EncodeRuns(certifier.Run{Ref: object.BatchRef{GroupID: 1, BatchID: 2}, Records: records}))
 }
 
 func getHistoryBytes(b *testing.B, registry *prometheus.Registry) float64 {

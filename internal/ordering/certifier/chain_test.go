@@ -19,7 +19,7 @@ func TestChainedRecordCommitsOnlyAfterItsPredecessor(t *testing.T) {
 				EncodedRecord(encoded[index]).MarkChained()
 			}
 		}
-		for index, outcome := range voter.applyNext(StampEntry(EntryTime{}, EncodeBatch(object.BatchRef{GroupID: 1, BatchID: 2}, encoded))).Outcomes {
+		for index, outcome := range voter.applyNext(StampEntry(EntryTime{}, EncodeRuns(Run{Ref: object.BatchRef{GroupID: 1, BatchID: 2}, Records: encoded}))).Outcomes {
 			requireEqual(t, "reason", outcome.Reason, expected[index])
 			requireEqual(t, "commit", outcome.Status == StatusCommitted, expected[index] == ReasonNone)
 		}

@@ -10,7 +10,7 @@ import (
 )
 
 // A log entry is the format version, the two varints of an EntryTime, and a body. A body is
-// its kind followed by an encoded Command, or by the group id, the batch id and the records.
+// its kind followed by an encoded Command, or by records as in batch.go.
 const (
 	entryFormatVersion = 4
 	// Through untimedFormatVersion, an entry has no wall time.
@@ -23,33 +23,13 @@ const (
 	// principals share the limits of pins and lease holds.
 	legacyEntryFormatVersion = 1
 
-	bodyKindBatch   = 1
-	bodyKindCommand = 2
+	// bodyKindSingleBatch was written through release 0.4.0.
+	bodyKindSingleBatch = 1
+	bodyKindCommand     = 2
+	bodyKindRecords     = 3
 	// maxElapsedMs caps the increment of one entry, so that a paused leader expires nothing.
 	maxElapsedMs = 2000
 )
-
-// Batch is a decoded batch entry. Record i belongs to bundle i of Ref.
-type Batch struct {
-	Ref     object.BatchRef
-	Records []EncodedRecord
-}
-
-// EncodeBatch returns the entry body for records, each encoded by AppendRecord.
-func EncodeBatch(batch object.BatchRef, records [][]byte) []byte {
-	size := 1 + 3*binary.MaxVarintLen64
-	for _, record := range records {
-		size += binary.MaxVarintLen32 + len(record)
-	}
-	body := append(make([]byte, 0, size), bodyKindBatch)
-	body = binary.AppendUvarint(body, batch.GroupID)
-	body = binary.LittleEndian.AppendUint64(body, batch.BatchID)
-	body = binary.AppendUvarint(body, uint64(len(records)))
-	for _, record := range records {
-		body = codec.AppendBytes(body, record)
-	}
-	return body
-}
 
 // EncodeCommand returns the entry body for command.
 func EncodeCommand(command *certifierpb.Command) []byte {
@@ -97,26 +77,4 @@ func splitEntry(entry []byte) (entryTime EntryTime, kind uint8, payload []byte) 
 	}
 	kind = reader.ReadUint8()
 	return entryTime, kind, reader.GetRemaining()
-}
-
-// DecodeEntry splits a batch entry into records that alias entry. It fails for any other entry.
-func DecodeEntry(entry []byte) (Batch, error) {
-	_, kind, payload := splitEntry(entry)
-	if kind != bodyKindBatch {
-		return Batch{}, fmt.Errorf("entry has body kind %d, expected %d: %w", kind, bodyKindBatch, codec.ErrMalformed)
-	}
-	return decodeBatch(payload)
-}
-
-func decodeBatch(payload []byte) (Batch, error) {
-	reader := codec.NewReader(payload)
-	batch := Batch{Ref: object.BatchRef{GroupID: reader.ReadUvarint(), BatchID: reader.ReadUint64()}}
-	batch.Records = make([]EncodedRecord, reader.ReadCount())
-	for index := range batch.Records {
-		batch.Records[index] = reader.ReadBytes()
-	}
-	if err := reader.Finish(); err != nil {
-		return Batch{}, fmt.Errorf("batch of %d bytes: %w", len(payload), err)
-	}
-	return batch, nil
 }

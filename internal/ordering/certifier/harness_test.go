@@ -120,7 +120,7 @@ func encodeRecords(elapsedMs uint64, records ...Record) []byte {
 	for index := range records {
 		encoded[index] = AppendRecord(nil, &records[index])
 	}
-	return StampEntry(EntryTime{ElapsedMs: elapsedMs}, EncodeBatch(object.BatchRef{GroupID: 1, BatchID: 2}, encoded))
+	return StampEntry(EntryTime{ElapsedMs: elapsedMs}, EncodeRuns(Run{Ref: object.BatchRef{GroupID: 1, BatchID: 2}, Records: encoded}))
 }
 
 func encodeCommand(elapsedMs uint64, kind any) []byte {

@@ -5,7 +5,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 )
 
@@ -47,7 +46,7 @@ func TestLeaderUsesTheBudgetOfTheSmallestVoter(t *testing.T) {
 
 func requireHistoryWithinMinBudget(t *testing.T, leader, follower *testVoter) {
 	decideRecord := func(record Record) (outcome Outcome) {
-		body := EncodeBatch(object.BatchRef{}, [][]byte{AppendRecord(nil, &record)})
+		body := EncodeRuns(Run{Records: [][]byte{AppendRecord(nil, &record)}})
 		requireNoError(t, leader.PrecheckBatch(t.Context(), body, func(body []byte) error {
 			expected, actual := leader.applyNext(StampEntry(EntryTime{}, body)), follower.applyNext(StampEntry(EntryTime{}, body))
 			if len(expected.Outcomes) > 0 {

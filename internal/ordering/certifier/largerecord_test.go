@@ -16,7 +16,6 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
-	"github.com/palisade-docs/quire/internal/base/object"
 )
 
 // largeRecordShape is a record that commits although newerWrites, in commits of writesPerCommit keys,
@@ -126,7 +125,7 @@ func (v *testVoter) precheckBatch(body []byte) (checked []byte) {
 }
 
 func encodeBatchBody(record Record) []byte {
-	return EncodeBatch(object.BatchRef{}, [][]byte{AppendRecord(nil, &record)})
+	return EncodeRuns(Run{Records: [][]byte{AppendRecord(nil, &record)}})
 }
 
 // generateSparseKeys returns up to count keys, of which those with the same suffix can collide.
@@ -211,7 +210,7 @@ func TestSerialCheckOfALargeReadSetFollowsTheNewerWrites(t *testing.T) {
 		voter.applyNext(shape.encodeNewerWrites())
 		body = voter.precheckBatch(body)
 		voter.commitWrite("tenant/folder/123456.d")
-		batch, err := decodeBatch(body[1:])
+		batch, err := decodeBatch(body[0], body[1:])
 		requireNoError(t, err)
 		var record decodedRecord
 		record.decode(batch.Records[0])

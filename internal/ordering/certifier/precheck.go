@@ -37,20 +37,20 @@ func readPrecheck(reader *codec.Reader) precheck {
 	return precheck{cleanVersion: reader.ReadUint64(), conflictNumber: reader.ReadUint32()}
 }
 
-// PrecheckBatch checks the reads of the large records in body, from EncodeBatch, beside the serial stage.
+// PrecheckBatch checks the reads of the large records in body, from EncodeRuns, beside the serial stage.
 // It then calls propose with a body that includes the results. No other bulk record passes until propose
 // returns, so only smaller commits can come between the check and the decision. If it does not call
 // propose with that body, it returns an *errcode.Error. It may first call propose with a command.
 func (m *Machine) PrecheckBatch(ctx context.Context, body []byte, propose func(body []byte) error) error {
 	m.enforceHistoryBudget(propose)
-	var batch Batch
-	if len(body) > 0 && body[0] == bodyKindBatch {
-		batch, _ = decodeBatch(body[1:]) // Apply reports a malformed batch.
-	}
-	if !slices.ContainsFunc(batch.Records, EncodedRecord.isLarge) {
+	hasLarge, hasBulk := false, false
+	// Apply reports a malformed body.
+	if len(body) == 0 || body[0] != bodyKindRecords || visitRecords(body[1:], func(_ BundleLocation, record EncodedRecord) {
+		hasLarge, hasBulk = hasLarge || record.isLarge(), hasBulk || record.IsBulk()
+	}) != nil || !hasLarge {
 		return propose(body)
 	}
-	if slices.ContainsFunc(batch.Records, EncodedRecord.IsBulk) {
+	if hasBulk {
 		waitContext, cancel := context.WithTimeout(ctx, bulkWaitTimeout)
 		defer cancel()
 		if m.bulkSlot.Acquire(waitContext, 1) != nil {
@@ -59,28 +59,23 @@ func (m *Machine) PrecheckBatch(ctx context.Context, body []byte, propose func(b
 		defer m.bulkSlot.Release(1)
 		m.sharedHistory.Load().drainDeferred(ctx)
 	}
-	records := make([][]byte, len(batch.Records))
-	for index, encoded := range batch.Records {
-		records[index] = m.precheckRecord(ctx, encoded)
-	}
+	checked := slices.Clone(body)
+	_ = visitRecords(checked[1:], func(_ BundleLocation, record EncodedRecord) { m.precheckRecord(ctx, record) })
 	if ctx.Err() != nil {
 		return errcode.New(errcode.Unavailable, "the call ended during the check of a large transaction: %v", ctx.Err())
 	}
-	return propose(EncodeBatch(batch.Ref, records))
+	return propose(checked)
 }
 
-// precheckRecord returns a copy of a large record with its precheck set, and any other record unchanged.
-func (m *Machine) precheckRecord(ctx context.Context, encoded EncodedRecord) EncodedRecord {
+// precheckRecord sets the precheck of a large record in place.
+func (m *Machine) precheckRecord(ctx context.Context, encoded EncodedRecord) {
 	if !encoded.isLarge() {
-		return encoded
+		return
 	}
 	var record decodedRecord
-	if record.decode(encoded); record.isMalformed || record.large == nil {
-		return encoded
+	if record.decode(encoded); !record.isMalformed && record.large != nil {
+		copy(encoded[precheckOffset:], appendPrecheck(nil, m.sharedHistory.Load().precheckReads(ctx, record.large, record.snapshot)))
 	}
-	checked := slices.Clone(encoded)
-	copy(checked[precheckOffset:], appendPrecheck(nil, m.sharedHistory.Load().precheckReads(ctx, record.large, record.snapshot)))
-	return checked
 }
 
 // precheckReads returns a meaningless result if ctx ends. It can miss writes below the conflict floor,

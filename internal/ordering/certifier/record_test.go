@@ -52,7 +52,7 @@ func TestRecordRoundTrip(t *testing.T) {
 		record.IsResolve, record.BundleHash = false, object.HashBundle([]byte("bundle"))
 		batch, err := DecodeEntry(encodeRecords(7, record))
 		requireNoError(t, err)
-		requireEqual(t, "batch reference", batch.Ref, object.BatchRef{GroupID: 1, BatchID: 2})
+		requireEqual(t, "batch reference", batch.Locations[0].Batch, object.BatchRef{GroupID: 1, BatchID: 2})
 		requireEqual(t, "bundle hash", batch.Records[0].GetBundleHash(), record.BundleHash)
 
 		var decoded decodedRecord

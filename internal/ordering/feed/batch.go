@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
-	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/ordering/certifier"
 	"github.com/palisade-docs/quire/internal/ordering/recency"
 )
@@ -74,8 +73,7 @@ func (b *decidedBatch) appendMatches(buffer []byte, ranges keyspace.RangeSet, af
 	for position, recordIndex := range b.Committed {
 		version := b.FirstVersion + uint64(position)
 		if version > after && (matchesAll || parsed.getSpans().isOverlapping(position, ranges)) {
-			bundle := object.BundleRef{Batch: batch.Ref, Index: recordIndex, Hash: batch.Records[recordIndex].GetBundleHash()}
-			buffer = appendCommit(buffer, Commit{Version: version, TimeMs: b.TimeMs, Bundle: bundle})
+			buffer = appendCommit(buffer, Commit{Version: version, TimeMs: b.TimeMs, Bundle: batch.GetBundleRef(recordIndex)})
 		}
 	}
 	return buffer, nil

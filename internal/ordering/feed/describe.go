@@ -37,7 +37,7 @@ func (s *Server) DescribeCommits(ctx context.Context, after, through keyspace.Ve
 		for position, recordIndex := range batch.Committed {
 			if version := batch.FirstVersion + uint64(position); after < version && version <= through {
 				commits = append(commits, CommitDescription{
-					Version: version, Snapshot: decoded.Records[recordIndex].GetSnapshot(), Batch: decoded.Ref,
+					Version: version, Snapshot: decoded.Records[recordIndex].GetSnapshot(), Batch: decoded.Locations[recordIndex].Batch,
 					MayWriteInto: func(ranges keyspace.RangeSet) bool {
 						return len(ranges) > 0 && (ranges.Covers(keyspace.FullRange) || parsed.getSpans().isOverlapping(position, ranges))
 					},

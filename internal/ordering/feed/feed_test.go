@@ -29,7 +29,7 @@ func (testLog) GetCommitPosition() (term, index uint64) { return 7, 100 }
 func (l testLog) publishCommit(server *Server, version keyspace.Version, keys ...string) {
 	aborted := certifier.AppendRecord(nil, &certifier.Record{Snapshot: 1, WriteKeys: []string{"aborted"}})
 	committed := certifier.AppendRecord(nil, &certifier.Record{Snapshot: 1, WriteKeys: keys, BundleHash: object.BundleHash{byte(version)}})
-	l[version] = certifier.StampEntry(certifier.EntryTime{}, certifier.EncodeBatch(object.BatchRef{GroupID: 1, BatchID: version}, [][]byte{aborted, committed}))
+	l[version] = certifier.StampEntry(certifier.EntryTime{}, certifier.EncodeRuns(certifier.Run{Ref: object.BatchRef{GroupID: 1, BatchID: version}, Records: [][]byte{aborted, committed}}))
 	server.Publish(certifier.Decision{LogIndex: version, FirstVersion: version, Committed: []uint32{1}}, l[version])
 }
 

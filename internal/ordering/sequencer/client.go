@@ -210,8 +210,7 @@ func (c *Client) ScaleInterval(interval time.Duration, maxCallsPerSecond int) ti
 
 // hasFrequentRounds reports whether a read round is running, or began within the last two round intervals.
 func (c *Client) hasFrequentRounds() bool {
-	interval := c.ScaleInterval(roundInterval, maxRoundsPerSecond)
-	return len(c.rounds.Slots) > 0 || time.Since(c.rounds.GetLatestStartTime()) < 2*interval
+	return len(c.rounds.Slots) > 0 || time.Since(c.rounds.GetLatestStartTime()) < 2*c.getRoundInterval()
 }
 
 func (c *Client) applySummary(position *sequencerpb.Position) {

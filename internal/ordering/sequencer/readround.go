@@ -32,12 +32,21 @@ type ReadRound struct {
 // The first caller of a round runs it, so that a lone caller pays for no goroutine handoff. A caller
 // with a deadline does not, because a round cannot be canceled.
 func (c *Client) ReadVersion(ctx context.Context) (keyspace.Version, error) {
-	_, hasDeadline := ctx.Deadline()
-	return c.joinRound(hasDeadline).WaitForVersion(ctx)
+	if _, hasDeadline := ctx.Deadline(); hasDeadline {
+		return c.BeginReadVersion().WaitForVersion(ctx)
+	}
+	round, index := c.rounds.AddItem(struct{}{}, 0)
+	if index == 0 {
+		c.rounds.RunRound(c.tasks.GetContext(), round, c.getRoundInterval(), c.fetchVersion)
+	}
+	return ReadRound{round}.WaitForVersion(ctx)
 }
 
 // BeginReadVersion is ReadVersion for a caller that has other work to do meanwhile.
-func (c *Client) BeginReadVersion() ReadRound { return c.joinRound(true) }
+func (c *Client) BeginReadVersion() ReadRound {
+	round, _ := c.rounds.SubmitItem(c.tasks, struct{}{}, 0, c.getRoundInterval(), c.fetchVersion)
+	return ReadRound{round}
+}
 
 // WaitForVersion returns the round's version.
 func (r ReadRound) WaitForVersion(ctx context.Context) (keyspace.Version, error) {
@@ -47,20 +56,11 @@ func (r ReadRound) WaitForVersion(ctx context.Context) (keyspace.Version, error)
 	return r.round.GetResult()
 }
 
-func (c *Client) joinRound(isAsynchronous bool) ReadRound {
-	round, index := c.rounds.AddItem(struct{}{}, 0)
-	if index == 0 {
-		runRound := func(ctx context.Context) {
-			c.rounds.RunRound(round, c.ScaleInterval(roundInterval, maxRoundsPerSecond), func([]struct{}) (keyspace.Version, error) { return c.fetchVersion(ctx) })
-		}
-		if !isAsynchronous || !c.tasks.Start(runRound) {
-			runRound(c.tasks.GetContext())
-		}
-	}
-	return ReadRound{round}
+func (c *Client) getRoundInterval() time.Duration {
+	return c.ScaleInterval(roundInterval, maxRoundsPerSecond)
 }
 
-func (c *Client) fetchVersion(ctx context.Context) (keyspace.Version, error) {
+func (c *Client) fetchVersion(ctx context.Context, _ []struct{}) (keyspace.Version, error) {
 	startedAt := c.clock.ReadInstant()
 	position, err := CallLeader(ctx, c, false, c.readPosition)
 	if err == nil {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/clock"
 	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/cluster/environment"
 	"github.com/palisade-docs/quire/internal/ordering/certifier"
@@ -15,6 +16,7 @@ import (
 	"github.com/palisade-docs/quire/internal/ordering/consensus"
 	"github.com/palisade-docs/quire/internal/ordering/feed"
 	"github.com/palisade-docs/quire/internal/ordering/sequencer/sequencerpb"
+	"github.com/palisade-docs/quire/internal/rpc/pacing"
 )
 
 // tickInterval is the longest that a leader lets log time stand still.
@@ -29,6 +31,7 @@ type Server struct {
 	checkVersions   func() error
 	tasks           *lifetime.Group
 	wallClock       clock.Clock
+	entries         pacing.Queue[*entryPart, keyspace.Version]
 	// voters samples the wall clocks of the voters.
 	voters *leaderTracker
 	// clockID and startTime define the clock of append deadlines.
@@ -69,44 +72,21 @@ func (s *Server) ApplyCommand(ctx context.Context, command *certifierpb.Command)
 	return err
 }
 
-func (s *Server) certify(ctx context.Context, request *sequencerpb.ProposeRequest) (*sequencerpb.ProposeResponse, error) {
-	if err := s.checkMembership(); err != nil {
-		return nil, err
-	}
-	if err := s.checkVersions(); err != nil {
-		return nil, err
-	}
-	var response *sequencerpb.ProposeResponse
-	err := s.machine.PrecheckBatch(ctx, request.Body, func(body []byte) (err error) {
-		if deadline, now := request.AppendDeadline, s.readLeaderTime(); deadline != nil && (deadline.ClockId != now.ClockId || deadline.ElapsedMs < now.ElapsedMs) {
-			response = &sequencerpb.ProposeResponse{RefusalTime: now}
-			return nil
-		}
-		response, err = s.propose(ctx, &sequencerpb.ProposeRequest{Body: body, SummaryAfter: request.SummaryAfter})
-		return err
-	})
-	return response, err
+// propose appends the body of request as an entry of its own.
+func (s *Server) propose(ctx context.Context, request *sequencerpb.ProposeRequest) (*sequencerpb.ProposeResponse, error) {
+	_, err := s.appendEntry(ctx, request.Body)
+	return &sequencerpb.ProposeResponse{}, err
 }
 
-func (s *Server) propose(ctx context.Context, request *sequencerpb.ProposeRequest) (*sequencerpb.ProposeResponse, error) {
+// appendEntry stamps body, and returns its result once this voter has applied it.
+func (s *Server) appendEntry(ctx context.Context, body []byte) (*certifier.Result, error) {
 	entryTime := certifier.EntryTime{WallTimeMs: s.voters.readEntryTimeMs(ctx, s.log.IsLeader()), ElapsedMs: s.takeElapsedMs()}
-	applied, err := s.log.Propose(ctx, certifier.StampEntry(entryTime, request.Body))
+	applied, err := s.log.Propose(ctx, certifier.StampEntry(entryTime, body))
 	if err != nil {
 		return nil, err
 	}
 	result := applied.(*certifier.Result)
-	if result.Err != nil {
-		return nil, result.Err
-	}
-	response := &sequencerpb.ProposeResponse{
-		Position: s.buildPosition(result.Version, request.SummaryAfter),
-		Outcomes: make([]*sequencerpb.Outcome, len(result.Outcomes)),
-	}
-	messages := make([]sequencerpb.Outcome, len(result.Outcomes))
-	for index := range result.Outcomes {
-		response.Outcomes[index] = encodeOutcome(&result.Outcomes[index], &messages[index])
-	}
-	return response, nil
+	return result, result.Err
 }
 
 // takeElapsedMs returns the monotonic time that this leader has not yet added to the log. Time

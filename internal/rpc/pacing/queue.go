@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"github.com/palisade-docs/quire/internal/base/lifetime"
 )
 
 // Queue collects the items of concurrent callers into paced rounds. A round starts after all of its items were
@@ -43,7 +45,7 @@ func (q *Queue[Item, Result]) AddItem(item Item, weight int) (round *Round[Item,
 }
 
 // RunRound waits until round is due, and sets its result to that of operation.
-func (q *Queue[Item, Result]) RunRound(round *Round[Item, Result], interval time.Duration, operation func([]Item) (Result, error)) {
+func (q *Queue[Item, Result]) RunRound(ctx context.Context, round *Round[Item, Result], interval time.Duration, operation func(context.Context, []Item) (Result, error)) {
 	defer close(round.done)
 	round.previous.WaitForNext(interval)
 	if q.Slots != nil {
@@ -56,7 +58,20 @@ func (q *Queue[Item, Result]) RunRound(round *Round[Item, Result], interval time
 	}
 	q.latest = Batch{StartedAt: time.Now(), Size: len(round.items), Done: round.done}
 	q.mutex.Unlock()
-	round.result, round.err = operation(round.items)
+	round.result, round.err = operation(ctx, round.items)
+}
+
+// SubmitItem is AddItem, and runs a new round in tasks. After their end it runs the round itself, with their ended context.
+func (q *Queue[Item, Result]) SubmitItem(
+	tasks *lifetime.Group, item Item, weight int, interval time.Duration, operation func(context.Context, []Item) (Result, error),
+) (round *Round[Item, Result], index int) {
+	if round, index = q.AddItem(item, weight); index == 0 {
+		runRound := func(ctx context.Context) { q.RunRound(ctx, round, interval, operation) }
+		if !tasks.Start(runRound) {
+			runRound(tasks.GetContext())
+		}
+	}
+	return round, index
 }
 
 // GetLatestStartTime returns when the latest round started, or the zero time.

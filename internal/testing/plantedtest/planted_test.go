@@ -65,7 +65,7 @@ var defects = []defect{
 	},
 	{
 		"propose_before_destination_check",
-		"gateway/batcher.go", "if err := item.finishChecks(); err != nil {", "if err := item.finishChecks(); false {",
+		"gateway/submit.go", "registrations, otherKeys); err != nil {", "registrations, otherKeys); false {",
 		"gateway", "TestMovesAreResolvedFromTheListing", `expected already_exists`,
 	},
 	{

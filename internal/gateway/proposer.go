@@ -1,0 +1,196 @@
+package gateway
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/ordering/certifier"
+	"github.com/palisade-docs/quire/internal/ordering/sequencer"
+)
+
+// maxLateProposalCount bounds the proposals in flight that no batch has sent.
+const maxLateProposalCount = 16
+
+var errSlotTimeout = errcode.New(errcode.Unavailable, "earlier commits have been waiting for blob holders or the leader for %v", storeTimeout)
+
+// storedItem is the records of a batchItem and its followers.
+type storedItem struct {
+	run certifier.Run
+	// byteCount includes the bundles. It exceeds maxBatchBytes for an item that must share no batch or proposal.
+	byteCount                int
+	deadline, appendDeadline time.Time
+	// err is set if the bundles were not stored.
+	err error
+}
+
+func newStoredItem(item batchItem) storedItem {
+	stored := storedItem{
+		run: certifier.Run{Records: [][]byte{item.record}}, byteCount: len(item.record) + len(item.bundle), deadline: item.deadline, appendDeadline: item.appendDeadline,
+	}
+	for _, follower := range item.followers {
+		stored.run.Records = append(stored.run.Records, follower.record)
+		stored.byteCount += len(follower.record) + len(follower.bundle)
+	}
+	if certifier.EncodedRecord(item.record).IsBulk() {
+		stored.byteCount = max(stored.byteCount, maxBatchBytes+1)
+	}
+	return stored
+}
+
+// entryResult is the decisions of consecutive records, and the version after their log entry.
+type entryResult struct {
+	outcomes []certifier.Outcome
+	version  keyspace.Version
+	err      error
+}
+
+func (r entryResult) getOutcome(index int) (certifier.Outcome, keyspace.Version, error) {
+	if r.err != nil {
+		return certifier.Outcome{}, 0, r.err
+	}
+	return r.outcomes[index], r.version, nil
+}
+
+// proposal is the records that go to the leader in one call. They may belong to any batches.
+type proposal struct {
+	runs                   []certifier.Run
+	recordCount, byteCount int
+	// deadline and appendDeadline are the earliest of the items, or zero.
+	deadline, appendDeadline time.Time
+	// closed is closed when the proposal accepts no more items, and done when result is set.
+	closed, done chan struct{}
+	result       entryResult
+}
+
+// pendingItem is the position of an item in its proposal, or the reason that it is in none.
+type pendingItem struct {
+	proposal            *proposal
+	offset, recordCount int
+	err                 error
+}
+
+func (p pendingItem) isFirst() bool { return p.err == nil && p.offset == 0 }
+
+func (p pendingItem) waitForResult() entryResult {
+	if p.err != nil {
+		return entryResult{err: p.err}
+	}
+	<-p.proposal.done
+	result := p.proposal.result
+	if result.err == nil {
+		result.outcomes = result.outcomes[p.offset:][:p.recordCount]
+	}
+	return result
+}
+
+// proposer collects the records whose bundles are stored and whose checks have passed. Whoever closes a proposal sends it.
+type proposer struct {
+	sequencer *sequencer.Client
+	metrics   *metrics
+	lateSlots chan struct{}
+
+	mutex sync.Mutex
+	// open is nil or has an item. The caller that added the first one ensures that it is sent.
+	open *proposal
+}
+
+func newProposer(client *sequencer.Client, metrics *metrics) *proposer {
+	return &proposer{sequencer: client, metrics: metrics, lateSlots: make(chan struct{}, maxLateProposalCount)}
+}
+
+// addItem adds item to the open proposal. It does not block.
+func (p *proposer) addItem(item storedItem) pendingItem {
+	if item.err != nil {
+		return pendingItem{err: item.err}
+	}
+	if !item.appendDeadline.IsZero() && time.Now().After(item.appendDeadline) {
+		return pendingItem{err: sequencer.ErrAppendRefused}
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if full := p.open; full != nil && full.byteCount+item.byteCount > maxBatchBytes {
+		p.open = nil
+		close(full.closed)
+		go p.sendProposal(full)
+	}
+	if p.open == nil {
+		p.open = &proposal{closed: make(chan struct{}), done: make(chan struct{})}
+	}
+	open := p.open
+	pending := pendingItem{proposal: open, offset: open.recordCount, recordCount: len(item.run.Records)}
+	open.runs, open.recordCount, open.byteCount = append(open.runs, item.run), open.recordCount+pending.recordCount, open.byteCount+item.byteCount
+	open.deadline, open.appendDeadline = selectEarlierDeadline(open.deadline, item.deadline), selectEarlierDeadline(open.appendDeadline, item.appendDeadline)
+	return pending
+}
+
+// closeProposal closes and returns the open proposal, if there is one and expected is nil or that proposal.
+func (p *proposer) closeProposal(expected *proposal) *proposal {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	open := p.open
+	if open == nil || expected != nil && open != expected {
+		return nil
+	}
+	p.open = nil
+	close(open.closed)
+	return open
+}
+
+// sendOpenProposal reports whether there was an open proposal, and the leader has decided it.
+func (p *proposer) sendOpenProposal() (isDecided bool) {
+	open := p.closeProposal(nil)
+	if open == nil {
+		return false
+	}
+	p.sendProposal(open)
+	return open.result.err == nil
+}
+
+// sendUnlessClosed sends own after delay and the wait for a slot, unless another caller closes it meanwhile.
+func (p *proposer) sendUnlessClosed(own *proposal, delay time.Duration) {
+	if delay > 0 {
+		select {
+		case <-own.closed:
+			return
+		case <-time.After(delay):
+		}
+	}
+	select {
+	case <-own.closed:
+	case p.lateSlots <- struct{}{}:
+		if p.closeProposal(own) != nil {
+			p.sendProposal(own)
+		}
+		<-p.lateSlots
+	case <-time.After(storeTimeout):
+		if p.closeProposal(own) != nil {
+			own.result.err = errSlotTimeout
+			close(own.done)
+		}
+	}
+}
+
+func (p *proposer) sendProposal(closed *proposal) {
+	defer close(closed.done)
+	defer startStage(p.metrics.certifySeconds).stop()
+	p.metrics.batchRecords.Observe(float64(closed.recordCount))
+	ctx := context.Background()
+	if !closed.deadline.IsZero() {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadline(ctx, closed.deadline)
+		defer cancel()
+	}
+	result := &closed.result
+	result.outcomes, result.version, result.err = p.sequencer.Certify(ctx, certifier.EncodeRuns(closed.runs...), closed.appendDeadline)
+}
+
+// selectEarlierDeadline treats the zero time as no deadline.
+func selectEarlierDeadline(a, b time.Time) time.Time {
+	if a.IsZero() || !b.IsZero() && b.Before(a) {
+		return b
+	}
+	return a
+}

@@ -1,0 +1,96 @@
+package sequencer
+
+import (
+	"context"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/ordering/certifier"
+	"github.com/palisade-docs/quire/internal/ordering/sequencer/sequencerpb"
+)
+
+const (
+	// entryInterval is the spacing of entries under load. It bounds the messages and syncs of the log, whatever
+	// the number of gateways. See journal/merged-entries.md.
+	entryInterval = time.Millisecond
+	// A proposal above maxMergedEntryBytes is an entry of its own.
+	maxMergedEntryBytes = 256 << 10
+)
+
+// entryPart is the proposal of one gateway within a merged entry.
+type entryPart struct {
+	body           []byte
+	recordCount    int
+	appendDeadline *sequencerpb.LeaderTime
+	// When the entry is decided, either refusalTime or outcomes is set.
+	refusalTime *sequencerpb.LeaderTime
+	outcomes    []certifier.Outcome
+}
+
+func (s *Server) certify(ctx context.Context, request *sequencerpb.ProposeRequest) (response *sequencerpb.ProposeResponse, err error) {
+	if err := s.checkMembership(); err != nil {
+		return nil, err
+	}
+	if err := s.checkVersions(); err != nil {
+		return nil, err
+	}
+	err = s.machine.PrecheckBatch(ctx, request.Body, func(body []byte) (err error) {
+		recordCount, hasRecords := certifier.CountRecords(body)
+		if !hasRecords {
+			_, err = s.appendEntry(ctx, body)
+			return err
+		}
+		response, err = s.certifyPart(ctx, &entryPart{body: body, recordCount: recordCount, appendDeadline: request.AppendDeadline}, request.SummaryAfter)
+		return err
+	})
+	return response, err
+}
+
+// certifyPart adds part to the next entry, and returns its decisions.
+func (s *Server) certifyPart(ctx context.Context, part *entryPart, summaryAfter keyspace.Version) (*sequencerpb.ProposeResponse, error) {
+	entry, _ := s.entries.SubmitItem(s.tasks, part, len(part.body), entryInterval, s.appendParts)
+	if !entry.WaitUntilDone(ctx) {
+		return nil, errcode.New(errcode.OutcomeUnknown, "the proposal was accepted but not yet applied: %v", ctx.Err())
+	}
+	version, err := entry.GetResult()
+	if part.refusalTime != nil {
+		return &sequencerpb.ProposeResponse{RefusalTime: part.refusalTime}, nil
+	} else if err != nil {
+		return nil, err
+	}
+	response := &sequencerpb.ProposeResponse{Position: s.buildPosition(version, summaryAfter), Outcomes: make([]*sequencerpb.Outcome, part.recordCount)}
+	messages := make([]sequencerpb.Outcome, part.recordCount)
+	for index := range part.outcomes {
+		response.Outcomes[index] = encodeOutcome(&part.outcomes[index], &messages[index])
+	}
+	return response, nil
+}
+
+// appendParts appends the parts that meet their deadlines as one entry, and returns the version after it.
+func (s *Server) appendParts(ctx context.Context, parts []*entryPart) (keyspace.Version, error) {
+	now, bodies := s.readLeaderTime(), make([][]byte, 0, len(parts))
+	for _, part := range parts {
+		if deadline := part.appendDeadline; deadline != nil && (deadline.ClockId != now.ClockId || deadline.ElapsedMs < now.ElapsedMs) {
+			part.refusalTime = now
+		} else {
+			bodies = append(bodies, part.body)
+		}
+	}
+	if len(bodies) == 0 {
+		return 0, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	result, err := s.appendEntry(ctx, certifier.MergeBodies(bodies))
+	if err != nil {
+		return 0, err
+	}
+	outcomes := result.Outcomes
+	for _, part := range parts {
+		if part.refusalTime == nil {
+			part.outcomes, outcomes = outcomes[:part.recordCount], outcomes[part.recordCount:]
+		}
+	}
+	return result.Version, nil
+}
