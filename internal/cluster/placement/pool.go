@@ -47,7 +47,8 @@ type pool struct {
 func (p *planner) createPools() {
 	p.storageCount = countIf(p.members, func(m *member) bool { return m.IsStorage })
 	isStorage := func(m *member) bool { return m.IsStorage }
-	p.shardPool, p.chunkPool = p.newPool(isStorage, maxShardMovesPerNode), p.newPool(isStorage, maxGroupMovesPerNode)
+	copyCount := GetCopyCount(p.targetTolerance, p.storageCount)
+	p.shardPool, p.chunkPool = p.newPool(isStorage, copyCount, maxShardMovesPerNode), p.newPool(isStorage, copyCount, maxGroupMovesPerNode)
 	if p.storageCount <= MaxSmallClusterNodes && int(p.targetTolerance) >= (p.storageCount-1)/2 {
 		// Every combination has an open group, so the writes are even without a separate balance.
 		p.chunkPool.combinationCounts, p.sealedPool = map[uint64]int{}, p.chunkPool
@@ -57,17 +58,24 @@ func (p *planner) createPools() {
 		p.sealedPool = new(*p.chunkPool)
 		p.sealedPool.loads = slices.Clone(p.chunkPool.loads)
 	}
-	p.bundlePool = p.newPool(func(m *member) bool { return m.IsCommitGateway }, maxGroupMovesPerNode)
-	if len(p.bundlePool.candidates) < p.bundlePool.copyCount || p.bundlePool.minConflicts > p.chunkPool.minConflicts {
-		p.bundlePool = p.newPool(isStorage, maxGroupMovesPerNode)
+	isGateway := func(m *member) bool { return m.IsCommitGateway }
+	p.bundlePool = p.newPool(isGateway, copyCount, maxGroupMovesPerNode)
+	if len(p.bundlePool.candidates) < copyCount || p.bundlePool.minConflicts > p.chunkPool.minConflicts {
+		p.bundlePool = p.newPool(isStorage, copyCount, maxGroupMovesPerNode)
+	} else if p.bundlePool.baseQuorum == copyCount {
+		// With one member above the quorum, no batch waits for the slowest. See journal/spare-bundle-holder.md.
+		wide := p.newPool(isGateway, copyCount+1, maxGroupMovesPerNode)
+		if countHosts(wide.candidates) > copyCount && wide.baseQuorum == copyCount && wide.spreadHostCount >= p.bundlePool.spreadHostCount && wide.spreadZoneCount >= p.bundlePool.spreadZoneCount {
+			p.bundlePool = wide
+		}
 	}
 }
 
-func (p *planner) newPool(hasRole func(*member) bool, maxMoveCount int) *pool {
+func (p *planner) newPool(hasRole func(*member) bool, copyCount, maxMoveCount int) *pool {
 	size := len(p.members) + 1
 	pl := &pool{
 		candidates: filterItems(p.members, func(m *member) bool { return hasRole(m) && !m.isFailed }), isCandidate: make([]bool, size),
-		copyCount: GetCopyCount(p.targetTolerance, p.storageCount), maxMoveCount: maxMoveCount, minWriteQuorum: p.getMinWriteQuorum(),
+		copyCount: copyCount, maxMoveCount: maxMoveCount, minWriteQuorum: p.getMinWriteQuorum(),
 		loads: make([]float64, size), targetCounts: make([]int, size), sourceCounts: make([]int, size),
 	}
 	for _, m := range pl.candidates {

@@ -17,9 +17,10 @@ import (
 const deferralDelay = 5 * time.Millisecond
 
 // chooseDeferredMembers orders the members of group for a batch: the first immediateCount sync at once.
+// Groups on dedicated gateways defer none, since their disks do nothing else.
 func (c *Client) chooseDeferredMembers(group *topologypb.BlobGroup, now time.Time) (members []topology.NodeID, immediateCount int) {
 	lane := &c.bundleLane
-	if int(group.WriteQuorum) == len(group.Members) {
+	if int(group.WriteQuorum) == len(group.Members) || group.IsForBundles {
 		return group.Members, len(group.Members)
 	}
 	members = make([]topology.NodeID, 0, len(group.Members))
