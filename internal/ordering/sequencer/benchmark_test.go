@@ -48,8 +48,8 @@ type logCluster struct {
 	machines []*certifier.Machine
 }
 
-func startVoter(b *testing.B, env environment.Environment, clusterMap *topologypb.ClusterMap) *certifier.Machine {
-	env.FS, env.Logger = vfs.Default, slog.New(slog.DiscardHandler)
+func startVoter(b testing.TB, env environment.Environment, fs vfs.FS, clusterMap *topologypb.ClusterMap) *certifier.Machine {
+	env.FS, env.Logger = fs, slog.New(slog.DiscardHandler)
 	feedServer := feed.NewServer()
 	machine, err := certifier.Open(certifier.Config{FS: env.FS, Directory: b.TempDir(), InitialMap: clusterMap, Listener: feedServer})
 	if err != nil {
@@ -87,7 +87,7 @@ func startLogCluster(b *testing.B, objectCount int) *logCluster {
 	environments := environmenttest.NewLoopbackCluster(b, clusterMap).Environments
 	for _, node := range clusterMap.Nodes {
 		if node.IsVoter {
-			c.machines = append(c.machines, startVoter(b, environments[node.Id], clusterMap))
+			c.machines = append(c.machines, startVoter(b, environments[node.Id], vfs.Default, clusterMap))
 			continue
 		}
 		client := sequencer.NewClient(environments[node.Id])

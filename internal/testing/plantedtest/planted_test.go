@@ -81,7 +81,7 @@ var defects = []defect{
 	{
 		"keep_stale_answer_of_home",
 		"rpc/api/freshness.go", " || response.Snapshot < f.EquivalentVersion", "",
-		"gateway", "TestNoAttemptOfTransactReadsAStaleSnapshot", `stale`,
+		"gateway", "TestHomeThatIsBehindReadsAgain/^home$", `stale`,
 	},
 	{
 		"confirm_changed_snapshot",

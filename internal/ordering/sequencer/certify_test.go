@@ -1,0 +1,78 @@
+package sequencer_test
+
+import (
+	"errors"
+	"path"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/palisade-docs/quire/internal/cluster/environment/environmenttest"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
+	"github.com/palisade-docs/quire/internal/ordering/certifier"
+	"github.com/palisade-docs/quire/internal/ordering/sequencer"
+)
+
+func TestProposalsShareEntriesAndKeepTheirOwnResults(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const proposalCount, lateGatewayID, lateDelay = 300, 3, 20 * time.Millisecond
+		clusterMap := &topologypb.ClusterMap{ClusterId: "test", Epoch: 1, Nodes: []*topologypb.Node{
+			{Id: 1, IsVoter: true}, {Id: 2, IsCommitGateway: true}, {Id: lateGatewayID, IsCommitGateway: true},
+		}}
+		cluster := environmenttest.NewCluster(t, clusterMap)
+		delaySync := errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if extension := path.Ext(operation.Path); operation.Kind == errorfs.OpFileSyncData && (extension == ".wal" || extension == ".spare") {
+				time.Sleep(2 * time.Millisecond)
+			}
+			return nil
+		})
+		machine := startVoter(t, cluster.Environments[1], errorfs.Wrap(vfs.NewMem(), delaySync), clusterMap)
+		gateway, lateGateway := sequencer.NewClient(cluster.Environments[2]), sequencer.NewClient(cluster.Environments[lateGatewayID])
+		for _, client := range []*sequencer.Client{gateway, lateGateway} {
+			t.Cleanup(client.Close)
+			if _, err := client.ReadVersion(t.Context()); err != nil {
+				t.Fatal(err)
+			}
+		}
+		cluster.Network.SetSendDelay(environmenttest.GetAddress(lateGatewayID), lateDelay)
+		// certifyRecords proposes two records, whose digests identify them.
+		certifyRecords := func(client *sequencer.Client, number int, appendDeadline time.Time) error {
+			var run certifier.Run
+			for index := range byte(2) {
+				record := certifier.Record{Snapshot: 1, WriteKeys: []string{"key"}, WritesDigest: [8]byte{byte(number), byte(number >> 8), index}}
+				copy(record.ID.Hash[:], record.WritesDigest[:])
+				run.Records = append(run.Records, certifier.AppendRecord(nil, &record))
+			}
+			outcomes, version, err := client.Certify(t.Context(), certifier.EncodeRuns(run), appendDeadline)
+			for index, outcome := range outcomes {
+				if outcome.Status != certifier.StatusCommitted || outcome.Version > version || outcome.WritesDigest != [8]byte{byte(number), byte(number >> 8), byte(index)} {
+					t.Errorf("record %d of proposal %d got outcome %+v in an entry that ends at version %d", index, number, outcome, version)
+				}
+			}
+			return err
+		}
+		firstIndex := machine.GetWatermarks().LogIndex
+		var callers sync.WaitGroup
+		for number := range proposalCount {
+			time.Sleep(200 * time.Microsecond)
+			callers.Go(func() {
+				if err := certifyRecords(gateway, 2*number, time.Now().Add(time.Second)); err != nil {
+					t.Errorf("proposal %d failed: %v", 2*number, err)
+				}
+			})
+			callers.Go(func() {
+				if err := certifyRecords(lateGateway, 2*number+1, time.Now().Add(lateDelay/2)); !errors.Is(err, sequencer.ErrAppendRefused) {
+					t.Errorf("late proposal %d returned %v, expected a refusal", 2*number+1, err)
+				}
+			})
+		}
+		callers.Wait()
+		if marks := machine.GetWatermarks(); marks.Version != 1+2*proposalCount || marks.LogIndex-firstIndex > proposalCount/3 {
+			t.Errorf("%d entries reached version %d, expected at most %d entries and version %d", marks.LogIndex-firstIndex, marks.Version, proposalCount/3, 1+2*proposalCount)
+		}
+	})
+}
