@@ -29,12 +29,12 @@ No node deletes a commit that it has seen. A node changes histories only in `ado
 
 | The node | Result |
 |---|---|
-| Has seen no dropped entry | It adopts the recovery and deletes nothing |
+| Has seen no dropped entry committed | It adopts the recovery. A voter with dropped transactions in its log [first copies its directory](bug-unapplied-log-overwritten.md) |
 | Knows voters that may be a quorum without the forced ones, or was removed | It [stops with its files](bug-voters-later-commits-discarded-at-contact.md) |
 | Has a recovery of its own | It [stays apart](bug-members-2-wrong-history-prevails.md) |
 | Any other, or one with the operator's choice file | It rewinds after `preserveHistory` has become durable |
 
-Two gaps remain. A node of the first row may have stored a chunk or a log entry, and lost power before it learned of any dropped commit. The recovered history then reclaims that copy,
+Two gaps remain. A node of the first row may have stored a chunk or a bundle without its log entry, and lost power before it learned of any dropped commit. The recovered history then reclaims that copy,
 and the commit is gone if all of its copies were such. And reading the dropped history takes a majority of its voters, for which the images that the recovery began with can stand in.
 
 ## Evidence and cost

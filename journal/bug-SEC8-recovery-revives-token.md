@@ -4,7 +4,7 @@ Tokens are part of the cluster map, so `cluster recover` from an older image dro
 
 ## Fix
 
-Every exchange with the leader of another history first passes it the revocations that its map lacks. The node adopts that history, rewinds or stops only after they are committed there, so it need not store them.
+Every exchange with the leader of another history first passes it the revocations that its map lacks. The node adopts that history, rewinds or stops only after they are committed there. Without a leader, it [stores them](bug-unapplied-log-overwritten.md).
 A token counts as revoked if the node's map lacks it, although it was created before that map and before the first version gap that only one history has. Tokens and gaps now record their map epochs for that.
 A token of an earlier release has none, and counts if its principal is among the 1,000 former ones.
 

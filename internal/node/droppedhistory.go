@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// droppedHistoryPrefix begins the name of a subdirectory that is the node's data directory from before a rewind.
+	// droppedHistoryPrefix begins the name of a subdirectory that is the node's data directory from before it changed histories.
 	// Only the operator deletes it.
 	droppedHistoryPrefix = "dropped-history-"
 	// partialHistoryDirectory gets such a name once it is complete.
@@ -26,9 +26,9 @@ const (
 	droppedHistoryPollInterval = 5 * time.Second
 )
 
-// preserveHistory returns the path of a new data directory with the node's identity, its blobs and the subdirectories
-// removedNames, which the caller then removes without opening them. A repetition after a crash keeps the first result.
-func (n *Node) preserveHistory(removedNames ...string) (string, error) {
+// preserveHistory returns the path of a new data directory with the node's identity, its blobs and the subdirectories copiedNames and
+// removedNames. The caller then removes the latter without opening them. A repetition after a crash keeps the first result.
+func (n *Node) preserveHistory(copiedNames []string, removedNames ...string) (string, error) {
 	fileSystem, name := n.config.FS, droppedHistoryPrefix+n.member.GetHistoryName()
 	path, partialPath := n.getPath(name), n.getPath(partialHistoryDirectory)
 	if n.hasPath(name) {
@@ -40,7 +40,7 @@ func (n *Node) preserveHistory(removedNames ...string) (string, error) {
 	if err := durable.MakeDirectory(fileSystem, partialPath); err != nil {
 		return "", err
 	}
-	for _, entry := range slices.Compact(slices.Sorted(slices.Values(append([]string{keyMarkerFileName, blobDirectory}, removedNames...)))) {
+	for _, entry := range slices.Compact(slices.Sorted(slices.Values(slices.Concat([]string{keyMarkerFileName, blobDirectory}, copiedNames, removedNames)))) {
 		isImmutable := func(path string) bool {
 			return slices.Contains(removedNames, entry) || blob.IsPackFile(fileSystem, path)
 		}
@@ -56,6 +56,16 @@ func (n *Node) preserveHistory(removedNames ...string) (string, error) {
 		return "", err
 	}
 	return path, durable.SyncDirectory(fileSystem, n.config.DataDirectory)
+}
+
+// copyHistory carries out the identity's HistoryCopy before any component runs.
+func (n *Node) copyHistory() error {
+	path, err := n.preserveHistory([]string{voterDirectory, shardDirectory})
+	if err != nil {
+		return fmt.Errorf("preserve the log entries that a forced recovery dropped: %w; check the disk and start the node again", err)
+	}
+	n.config.Logger.Warn("copied the log entries that a forced recovery dropped to another directory", "directory", path)
+	return n.member.FinishHistoryCopy()
 }
 
 // listDroppedHistories returns the sorted results of preserveHistory that still exist.
@@ -90,7 +100,7 @@ func (n *Node) watchDroppedHistories() func() []string {
 // abandonHistory moves the node's state to the result of preserveHistory. It returns ErrRestartRequired once the data directory has no identity.
 func (n *Node) abandonHistory() error {
 	fileSystem := n.config.FS
-	path, err := n.preserveHistory(voterDirectory, blobDirectory, shardDirectory)
+	path, err := n.preserveHistory(nil, voterDirectory, blobDirectory, shardDirectory)
 	if err != nil {
 		return err
 	}

@@ -132,7 +132,7 @@ func (n *Node) openDirectoryAndServe() error {
 	n.member, err = membership.Open(membership.Config{
 		FS: config.FS, Directory: config.DataDirectory, Seeds: config.Seeds, Server: n.peerServer, Pool: n.newPool(), Logger: config.Logger,
 		Node:    &topologypb.Node{Address: config.AdvertiseAddress, Host: config.Host, Zone: config.Zone, DeclaredRole: config.Role, BootId: config.BootID},
-		Support: config.Support, GetAppliedMap: n.getAppliedMap, GetAppliedVersion: n.getAppliedVersion, ReadProposedMap: n.readProposedMap, OnFatal: n.recordError,
+		Support: config.Support, GetAppliedMap: n.getAppliedMap, GetAppliedVersion: n.getAppliedVersion, ReadUnappliedLog: n.readUnappliedLog, OnFatal: n.recordError,
 	})
 	if err != nil {
 		return err

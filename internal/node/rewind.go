@@ -27,7 +27,7 @@ func (n *Node) rewindStorage(ctx context.Context, identity *membershippb.Identit
 		NodeID: identity.NodeId, FS: n.config.FS, Disk: n.disk, View: topology.NewView(topology.NewMap(identity.Map)),
 		Logger: n.config.Logger, MemoryBytes: n.config.MemoryBytes, OnFatal: n.recordError,
 	}
-	preservedPath, err := n.preserveHistory(voterDirectory)
+	preservedPath, err := n.preserveHistory(nil, voterDirectory)
 	if err != nil {
 		return nil, fmt.Errorf("preserve the commits that `quire cluster recover` dropped: %w; check the disk and start the node again", err)
 	}

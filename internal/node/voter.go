@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/cluster/controller"
 	"github.com/palisade-docs/quire/internal/cluster/environment"
 	"github.com/palisade-docs/quire/internal/cluster/heartbeat"
+	"github.com/palisade-docs/quire/internal/cluster/membership"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/ordering/certifier"
@@ -67,14 +69,24 @@ func (n *Node) getAppliedMap() *topologypb.ClusterMap {
 	return nil
 }
 
-func (n *Node) readProposedMap() (proposed *topologypb.ClusterMap, err error) {
-	if running := n.voter.Load(); running != nil {
-		err = running.log.VisitUnappliedProposals(func(entry []byte) bool {
-			proposed = certifier.DecodeProposedMap(entry)
-			return proposed == nil
-		})
+func (n *Node) readUnappliedLog() (unapplied membership.UnappliedLog, err error) {
+	running := n.voter.Load()
+	if running == nil {
+		if n.member.HasRaftLog() && n.hasPath(voterDirectory) {
+			err = errcode.New(errcode.Unavailable, "the voter of node %s is restarting", n.config.AdvertiseAddress)
+		}
+		return unapplied, err
 	}
-	return proposed, err
+	unapplied.Maps = append(unapplied.Maps, running.machine.GetMap())
+	err = running.log.VisitUnappliedProposals(func(position consensus.LogPosition, entry []byte) {
+		unapplied.LastTerm = position.Term
+		if proposed := certifier.DecodeProposedMap(entry); proposed != nil {
+			unapplied.Maps = append(unapplied.Maps, proposed)
+		} else if _, err := certifier.DecodeEntry(entry); err == nil {
+			unapplied.LastBatch = topology.CommitPosition{Term: position.Term, LogIndex: position.Index}
+		}
+	})
+	return unapplied, err
 }
 
 func (n *Node) getAppliedVersion() keyspace.Version {

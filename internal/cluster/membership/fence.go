@@ -100,6 +100,7 @@ func (f *Fence) Start(observer Observer) {
 	revokeTokensMethod.Handle(f.env.Server, f.revokeTokens)
 	f.tasks.StartPeriodic(recoveryPollInterval, f.saveTermEnds)
 	f.tasks.StartPeriodic(recoveryPollInterval, f.pollFencedPeer)
+	f.tasks.StartPeriodic(recoveryPollInterval, f.commitPendingRevocations)
 	f.tasks.StartPeriodic(recoveryPollInterval, func(context.Context) { f.applyChoiceFiles() })
 	f.tasks.StartPeriodic(recoveryPollInterval, func(context.Context) {
 		if !observer.HasHeardLeader() {
@@ -236,7 +237,17 @@ func (f *Fence) adoptRecoveries(ctx context.Context, offer, request *membershipp
 	if err != nil {
 		return err
 	}
-	if err := f.member.updateIdentity(func(identity *membershippb.Identity) { setRecoveries(identity, next) }); err != nil {
+	unapplied, err := f.member.config.ReadUnappliedLog()
+	if err != nil {
+		return err
+	}
+	if err := f.requireHistoryCopy(unapplied, disputed); err != nil {
+		return err
+	}
+	if err := f.member.updateIdentity(func(identity *membershippb.Identity) {
+		setRecoveries(identity, next)
+		identity.PendingRevocations = slices.Concat(identity.PendingRevocations, unapplied.listRevocations())
+	}); err != nil {
 		f.env.OnFatal(err)
 		return err
 	}

@@ -51,8 +51,8 @@ type Config struct {
 	Logger *slog.Logger
 	// GetAppliedMap returns the map that the node's voter has applied, or nil.
 	GetAppliedMap func() *topologypb.ClusterMap
-	// ReadProposedMap returns the last map in that voter's log if it is unapplied, and otherwise nil. It may lack members and placements.
-	ReadProposedMap func() (*topologypb.ClusterMap, error)
+	// ReadUnappliedLog returns the zero value if the node has no voter.
+	ReadUnappliedLog func() (UnappliedLog, error)
 	// GetAppliedVersion returns the newest version of that voter, or 0.
 	GetAppliedVersion func() keyspace.Version
 	// OnFatal reports a failure after which the node must stop.
@@ -232,7 +232,7 @@ func (m *Member) updateIdentity(change func(*membershippb.Identity)) error {
 		NodeId: previous.NodeId, InitialMap: previous.InitialMap, Map: previous.Map, MapPosition: previous.MapPosition, Recoveries: previous.Recoveries, Rewind: previous.Rewind,
 		ForcedRecoveryIds: previous.ForcedRecoveryIds, RevokedRecoveryIds: previous.RevokedRecoveryIds, DiscardedRecoveryIds: previous.DiscardedRecoveryIds,
 		TermEnds: previous.TermEnds, DroppedHolderAddresses: previous.DroppedHolderAddresses, SeedAddresses: previous.SeedAddresses, UnusedSeeds: previous.UnusedSeeds,
-		HasRaftLog: previous.HasRaftLog, RejoinAddress: previous.RejoinAddress,
+		HasRaftLog: previous.HasRaftLog, RejoinAddress: previous.RejoinAddress, HistoryCopy: previous.HistoryCopy, PendingRevocations: previous.PendingRevocations,
 	}
 	change(next)
 	if err := m.persistIdentity(next); err != nil {

@@ -13,7 +13,7 @@ import (
 )
 
 // A forced recovery may drop the revocation of a token. So a node passes its revocations to the leader of any other
-// history that it meets, before it adopts that history, rewinds or stops.
+// history that it meets, before it adopts that history, rewinds or stops. If it adopts a history without a leader, it stores them.
 
 var revokeTokensMethod = transport.NewMethod[membershippb.RevokeTokensRequest, membershippb.Empty]("membership.RevokeTokens", transport.LaneRead)
 
@@ -23,17 +23,39 @@ func (f *Fence) shareTokenRevocations(ctx context.Context, target transport.Targ
 		return nil
 	}
 	// After a crash, only the voter's log may have an acknowledged revocation.
-	proposedMap, err := f.member.config.ReadProposedMap()
+	unapplied, err := f.member.config.ReadUnappliedLog()
 	if err != nil {
 		return err
 	}
-	ownMap := slices.MaxFunc(append(f.listOwnMaps(), proposedMap), func(a, b *topologypb.ClusterMap) int { return cmp.Compare(a.GetEpoch(), b.GetEpoch()) })
+	ownMap := slices.MaxFunc(f.listOwnMaps(), func(a, b *topologypb.ClusterMap) int { return cmp.Compare(a.GetEpoch(), b.GetEpoch()) })
 	request := &membershippb.RevokeTokensRequest{AccessKeyIds: listRevokedTokens(ownMap, otherMap)}
+	loggedIDs := slices.Concat(unapplied.listRevocations(), f.member.getIdentity().PendingRevocations)
+	for _, token := range otherMap.AccessTokens {
+		if ownMap.ClusterId == otherMap.ClusterId && slices.Contains(loggedIDs, token.AccessKeyId) {
+			request.AccessKeyIds = append(request.AccessKeyIds, token.AccessKeyId)
+		}
+	}
 	if len(request.AccessKeyIds) == 0 {
 		return nil
 	}
 	_, err = revokeTokensMethod.Call(ctx, f.member.config.Pool.GetPeer(target), request)
 	return err
+}
+
+// commitPendingRevocations passes Identity.PendingRevocations to the leader. After a failure, the next call retries.
+func (f *Fence) commitPendingRevocations(ctx context.Context) {
+	accessKeyIDs := f.member.getIdentity().PendingRevocations
+	if len(accessKeyIDs) == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
+	defer cancel()
+	if _, err := f.revokeTokens(ctx, &membershippb.RevokeTokensRequest{AccessKeyIds: accessKeyIDs}); err == nil {
+		// A concurrent adoption only appends.
+		_ = f.member.updateIdentity(func(next *membershippb.Identity) {
+			next.PendingRevocations = next.PendingRevocations[len(accessKeyIDs):]
+		})
+	}
 }
 
 // listRevokedTokens returns the access key ids of the tokens of otherMap that the history of ownMap has created and
@@ -42,10 +64,7 @@ func listRevokedTokens(ownMap, otherMap *topologypb.ClusterMap) (accessKeyIDs []
 	if ownMap.ClusterId != otherMap.ClusterId {
 		return nil
 	}
-	isValid, isFormerPrincipal := map[string]bool{}, map[string]bool{}
-	for _, token := range ownMap.AccessTokens {
-		isValid[token.AccessKeyId] = true
-	}
+	isValid, isFormerPrincipal := getAccessKeySet(ownMap), map[string]bool{}
 	for _, token := range ownMap.FormerTokens {
 		isFormerPrincipal[auth.GetPrincipalName(token.AccessKeyId)] = true
 	}
@@ -60,6 +79,14 @@ func listRevokedTokens(ownMap, otherMap *topologypb.ClusterMap) (accessKeyIDs []
 		}
 	}
 	return accessKeyIDs
+}
+
+func getAccessKeySet(clusterMap *topologypb.ClusterMap) map[string]bool {
+	isValid := map[string]bool{}
+	for _, token := range clusterMap.AccessTokens {
+		isValid[token.AccessKeyId] = true
+	}
+	return isValid
 }
 
 // findExclusiveGapEpoch returns the map epoch of the first version gap of clusterMap that otherMap lacks, or the

@@ -15,7 +15,7 @@ import (
 )
 
 // ErrRestartRequired is wrapped by the fatal error of a node that continues after a restart on the same data directory.
-var ErrRestartRequired = errors.New("the node restarts without that state")
+var ErrRestartRequired = errors.New("the node restarts to preserve that state in another directory")
 
 // requestRewind stores a Rewind and stops the node. answer is confirmed, and cause says what the disputed
 // recoveries do not retain. The node's data is kept, since it may be the last copy of retained commits.
@@ -97,16 +97,20 @@ func (f *Fence) saveTermEnds(context.Context) {
 	}
 }
 
-// GetHistoryName returns a file name component that identifies the state which a pending Rewind replaces.
+// GetHistoryName returns a file name component that identifies the state which a pending HistoryCopy or Rewind preserves.
 func (m *Member) GetHistoryName() string {
 	identity := m.getIdentity()
-	return fmt.Sprintf("%016x-%d", sumRecoveryIDs(&membershippb.Recoveries{Recoveries: identity.Recoveries}), identity.Map.Epoch)
+	name := fmt.Sprintf("%016x-%d", sumRecoveryIDs(&membershippb.Recoveries{Recoveries: identity.Recoveries}), identity.Map.Epoch)
+	if request := identity.HistoryCopy; request.GetIsPending() {
+		return fmt.Sprintf("%s-%d-%d", name, request.Term, request.LogIndex)
+	}
+	return name
 }
 
-// ExportIdentity durably writes the node's identity, without its pending Rewind, into directory.
+// ExportIdentity durably writes the node's identity, without its HistoryCopy and Rewind, into directory.
 func (m *Member) ExportIdentity(directory string) error {
 	identity := m.getIdentity().CloneVT()
-	identity.Rewind = nil
+	identity.HistoryCopy, identity.Rewind = nil, nil
 	return writeIdentity(m.config.FS, directory, identity, m.GetSupport().Min)
 }
 

@@ -2,22 +2,24 @@ package consensus
 
 import "go.etcd.io/raft/v3/raftpb"
 
-// VisitUnappliedProposals calls visit with the immutable data of each proposal above the applied index, newest
-// first, until it returns false. They need not be committed.
-func (n *Node) VisitUnappliedProposals(visit func(data []byte) bool) error {
+// VisitUnappliedProposals calls visit with the position and the immutable data of each proposal above the applied
+// index, in log order. They need not be committed.
+func (n *Node) VisitUnappliedProposals(visit func(position LogPosition, data []byte)) error {
 	var entries []*raftpb.Entry
 	appliedIndex := n.GetStatus().AppliedIndex
 	n.mutex.Lock()
-	for index := n.log.GetLastIndex(); index > max(appliedIndex, n.log.GetBaseIndex()); index-- {
+	for index := max(appliedIndex, n.log.GetBaseIndex()) + 1; index <= n.log.GetLastIndex(); index++ {
 		if entry := n.log.GetEntry(index); isProposal(entry) {
 			entries = append(entries, entry)
 		}
 	}
 	n.mutex.Unlock()
 	for _, entry := range entries {
-		if data, err := n.loadData(entry); err != nil || !visit(data) {
+		data, err := n.loadData(entry)
+		if err != nil {
 			return err
 		}
+		visit(LogPosition{Term: entry.GetTerm(), Index: entry.GetIndex()}, data)
 	}
 	return nil
 }

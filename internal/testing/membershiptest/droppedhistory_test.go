@@ -1,6 +1,7 @@
 package membershiptest
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"regexp"
@@ -176,12 +177,13 @@ func TestImageFromBeforeGrowthRejoinsIfItHasNotCommitted(t *testing.T) {
 func TestTokenRevocationSurvivesARecoveryThatDropsIt(t *testing.T) {
 	t.Parallel()
 	for _, crashDelay := range []time.Duration{0, 3 * time.Second} {
-		t.Run(fmt.Sprint(crashDelay), func(t *testing.T) { runRecoveryAfterRevocation(t, crashDelay) })
+		t.Run(fmt.Sprint(crashDelay), func(t *testing.T) { runRecoveryAfterRevocation(t, crashDelay, true) })
 	}
+	t.Run("without a leader", func(t *testing.T) { runRecoveryAfterRevocation(t, 0, false) })
 }
 
 // Without crashDelay, the follower has the revocation only in its log.
-func runRecoveryAfterRevocation(t *testing.T, crashDelay time.Duration) {
+func runRecoveryAfterRevocation(t *testing.T, crashDelay time.Duration, hasLeader bool) {
 	runCluster(t, testcluster.Options{NodeCount: 3}, func(t *testing.T, f *fixture) {
 		indexes := f.listLeaderFirst()
 		leader, follower, lagging := indexes[0], indexes[1], indexes[2]
@@ -204,8 +206,7 @@ func runRecoveryAfterRevocation(t *testing.T, crashDelay time.Duration) {
 		f.forceRecovery(lagging)
 		f.requireCommit(f.Connect(lagging))
 		later := createToken(revoked.AccessKeyID)
-		f.Restart(follower)
-		f.waitUntilSettled(3)
+		f.rejoinRecoveredVoters(follower, leader, hasLeader)
 		time.Sleep(time.Second)
 		for index := range f.GetNodeCount() {
 			for secret, expected := range map[string]error{revoked.Secret: quire.ErrUnauthenticated, successor.Secret: nil, later.Secret: nil} {
@@ -220,5 +221,61 @@ func runRecoveryAfterRevocation(t *testing.T, crashDelay time.Duration) {
 				}
 			}
 		}
+	})
+}
+
+// rejoinRecoveredVoters starts the third voter. Without hasLeader, it adopts the recovery and restarts while the voter at recoveredIndex is down.
+func (f *fixture) rejoinRecoveredVoters(index, recoveredIndex int, hasLeader bool) {
+	if !hasLeader {
+		f.CutPower(recoveredIndex)
+		time.Sleep(4 * time.Second)
+		f.Restart(index)
+		time.Sleep(15 * time.Second)
+		f.CutPower(index)
+		f.Restart(recoveredIndex)
+	}
+	f.Restart(index)
+	f.waitUntilSettled(3)
+}
+
+func TestVoterPreservesAnAcknowledgedCommitThatIsOnlyInItsLog(t *testing.T) {
+	t.Parallel()
+	for _, hasLeader := range []bool{true, false} {
+		t.Run(fmt.Sprint("hasLeader=", hasLeader), func(t *testing.T) { runRecoveryAfterUnappliedCommit(t, hasLeader) })
+	}
+}
+
+func runRecoveryAfterUnappliedCommit(t *testing.T, hasLeader bool) {
+	directories := map[int]string{}
+	options := testcluster.Options{NodeCount: 3, ConfigureNode: func(index int, config *node.Config) {
+		config.DataDirectory = cmp.Or(directories[index], config.DataDirectory)
+	}}
+	runCluster(t, options, func(t *testing.T, f *fixture) {
+		indexes := f.listLeaderFirst()
+		leader, follower, lagging := indexes[0], indexes[1], indexes[2]
+		time.Sleep(3 * time.Second)
+		f.CutPower(lagging)
+		time.Sleep(3 * time.Second)
+		image, secondImage, laggingImage := f.CopyDisk(leader), f.CopyDisk(leader), f.CopyDisk(lagging)
+		f.requireNoError(f.putObject(f.Connect(leader)))
+		f.CutPower(indexes...)
+		f.ReplaceDisk(leader, image)
+		f.restartNodes(leader, lagging)
+		f.forceRecovery(lagging)
+		time.Sleep(3 * time.Second)
+		f.rejoinRecoveredVoters(follower, leader, hasLeader)
+		time.Sleep(time.Second)
+		path := f.findDroppedHistory(follower)
+		if path == "" {
+			t.Fatalf("no notice names a dropped history of node %d", follower)
+		}
+
+		f.CutPower(indexes...)
+		directories[follower] = path
+		f.ReplaceDisk(leader, secondImage)
+		f.ReplaceDisk(lagging, laggingImage)
+		f.restartNodes(indexes...)
+		f.waitUntilSettled(3)
+		f.requireObjects()
 	})
 }

@@ -53,8 +53,12 @@ type Identity struct {
 	HasRaftLog bool `protobuf:"varint,21,opt,name=has_raft_log,json=hasRaftLog,proto3" json:"has_raft_log,omitempty"`
 	// If set, the next start moves the node's files aside, and it then joins through this address as a new member.
 	RejoinAddress string `protobuf:"bytes,30,opt,name=rejoin_address,json=rejoinAddress,proto3" json:"rejoin_address,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The latest request to copy the data directory.
+	HistoryCopy *HistoryCopy `protobuf:"bytes,31,opt,name=history_copy,json=historyCopy,proto3" json:"history_copy,omitempty"`
+	// The access key ids of the revocations that were unapplied in the voter's log when it adopted a recovery, until a leader has committed them.
+	PendingRevocations []string `protobuf:"bytes,32,rep,name=pending_revocations,json=pendingRevocations,proto3" json:"pending_revocations,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Identity) Reset() {
@@ -192,6 +196,83 @@ func (x *Identity) GetRejoinAddress() string {
 	return ""
 }
 
+func (x *Identity) GetHistoryCopy() *HistoryCopy {
+	if x != nil {
+		return x.HistoryCopy
+	}
+	return nil
+}
+
+func (x *Identity) GetPendingRevocations() []string {
+	if x != nil {
+		return x.PendingRevocations
+	}
+	return nil
+}
+
+// HistoryCopy preserves a Raft log with unapplied commits that a forced recovery does not retain.
+type HistoryCopy struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The position of the last entry with commits.
+	Term     uint64 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	LogIndex uint64 `protobuf:"varint,2,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	// Set until the next start has made the copy.
+	IsPending     bool `protobuf:"varint,3,opt,name=is_pending,json=isPending,proto3" json:"is_pending,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistoryCopy) Reset() {
+	*x = HistoryCopy{}
+	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryCopy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryCopy) ProtoMessage() {}
+
+func (x *HistoryCopy) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryCopy.ProtoReflect.Descriptor instead.
+func (*HistoryCopy) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_membership_membershippb_membership_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *HistoryCopy) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *HistoryCopy) GetLogIndex() uint64 {
+	if x != nil {
+		return x.LogIndex
+	}
+	return 0
+}
+
+func (x *HistoryCopy) GetIsPending() bool {
+	if x != nil {
+		return x.IsPending
+	}
+	return false
+}
+
 // Rewind lets a node that has seen dropped entries continue with the state that a forced recovery retained.
 type Rewind struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -207,7 +288,7 @@ type Rewind struct {
 
 func (x *Rewind) Reset() {
 	*x = Rewind{}
-	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[1]
+	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -219,7 +300,7 @@ func (x *Rewind) String() string {
 func (*Rewind) ProtoMessage() {}
 
 func (x *Rewind) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[1]
+	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -232,7 +313,7 @@ func (x *Rewind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rewind.ProtoReflect.Descriptor instead.
 func (*Rewind) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_membership_membershippb_membership_proto_rawDescGZIP(), []int{1}
+	return file_internal_cluster_membership_membershippb_membership_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Rewind) GetVersion() uint64 {
@@ -273,7 +354,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[2]
+	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -285,7 +366,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[2]
+	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -298,7 +379,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_membership_membershippb_membership_proto_rawDescGZIP(), []int{2}
+	return file_internal_cluster_membership_membershippb_membership_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Recovery) GetId() uint64 {
@@ -343,7 +424,7 @@ type Lineage struct {
 
 func (x *Lineage) Reset() {
 	*x = Lineage{}
-	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[3]
+	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -355,7 +436,7 @@ func (x *Lineage) String() string {
 func (*Lineage) ProtoMessage() {}
 
 func (x *Lineage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[3]
+	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -368,7 +449,7 @@ func (x *Lineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
 func (*Lineage) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_membership_membershippb_membership_proto_rawDescGZIP(), []int{3}
+	return file_internal_cluster_membership_membershippb_membership_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Lineage) GetAddress() string {
@@ -401,7 +482,7 @@ type DescribeRequest struct {
 
 func (x *DescribeRequest) Reset() {
 	*x = DescribeRequest{}
-	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[4]
+	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -413,7 +494,7 @@ func (x *DescribeRequest) String() string {
 func (*DescribeRequest) ProtoMessage() {}
 
 func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[4]
+	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -426,7 +507,7 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_membership_membershippb_membership_proto_rawDescGZIP(), []int{4}
+	return file_internal_cluster_membership_membershippb_membership_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *DescribeRequest) GetLineage() *Lineage {
@@ -451,7 +532,7 @@ type DescribeResponse struct {
 
 func (x *DescribeResponse) Reset() {
 	*x = DescribeResponse{}
-	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[5]
+	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -463,7 +544,7 @@ func (x *DescribeResponse) String() string {
 func (*DescribeResponse) ProtoMessage() {}
 
 func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[5]
+	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -476,7 +557,7 @@ func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeResponse.ProtoReflect.Descriptor instead.
 func (*DescribeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_membership_membershippb_membership_proto_rawDescGZIP(), []int{5}
+	return file_internal_cluster_membership_membershippb_membership_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *DescribeResponse) GetNode() *topologypb.Node {
@@ -523,7 +604,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[6]
+	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -535,7 +616,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[6]
+	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -548,7 +629,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_membership_membershippb_membership_proto_rawDescGZIP(), []int{6}
+	return file_internal_cluster_membership_membershippb_membership_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *JoinRequest) GetNode() *topologypb.Node {
@@ -575,7 +656,7 @@ type Recoveries struct {
 
 func (x *Recoveries) Reset() {
 	*x = Recoveries{}
-	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[7]
+	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -587,7 +668,7 @@ func (x *Recoveries) String() string {
 func (*Recoveries) ProtoMessage() {}
 
 func (x *Recoveries) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[7]
+	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -600,7 +681,7 @@ func (x *Recoveries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recoveries.ProtoReflect.Descriptor instead.
 func (*Recoveries) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_membership_membershippb_membership_proto_rawDescGZIP(), []int{7}
+	return file_internal_cluster_membership_membershippb_membership_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Recoveries) GetClusterId() string {
@@ -657,7 +738,7 @@ type DecideRequest struct {
 
 func (x *DecideRequest) Reset() {
 	*x = DecideRequest{}
-	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[8]
+	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -669,7 +750,7 @@ func (x *DecideRequest) String() string {
 func (*DecideRequest) ProtoMessage() {}
 
 func (x *DecideRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[8]
+	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -682,7 +763,7 @@ func (x *DecideRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecideRequest.ProtoReflect.Descriptor instead.
 func (*DecideRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_membership_membershippb_membership_proto_rawDescGZIP(), []int{8}
+	return file_internal_cluster_membership_membershippb_membership_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DecideRequest) GetClusterId() string {
@@ -715,7 +796,7 @@ type RevokeTokensRequest struct {
 
 func (x *RevokeTokensRequest) Reset() {
 	*x = RevokeTokensRequest{}
-	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[9]
+	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -727,7 +808,7 @@ func (x *RevokeTokensRequest) String() string {
 func (*RevokeTokensRequest) ProtoMessage() {}
 
 func (x *RevokeTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[9]
+	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -740,7 +821,7 @@ func (x *RevokeTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokensRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokensRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_membership_membershippb_membership_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_membership_membershippb_membership_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RevokeTokensRequest) GetAccessKeyIds() []string {
@@ -758,7 +839,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[10]
+	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -770,7 +851,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[10]
+	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -783,14 +864,14 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_membership_membershippb_membership_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_membership_membershippb_membership_proto_rawDescGZIP(), []int{11}
 }
 
 var File_internal_cluster_membership_membershippb_membership_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_membership_membershippb_membership_proto_rawDesc = "" +
 	"\n" +
-	"9internal/cluster/membership/membershippb/membership.proto\x12\x19quire.internal.membership\x1a3internal/cluster/topology/topologypb/topology.proto\"\x8a\a\n" +
+	"9internal/cluster/membership/membershippb/membership.proto\x12\x19quire.internal.membership\x1a3internal/cluster/topology/topologypb/topology.proto\"\x86\b\n" +
 	"\bIdentity\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12D\n" +
 	"\vinitial_map\x18\x02 \x01(\v2#.quire.internal.topology.ClusterMapR\n" +
@@ -811,10 +892,17 @@ const file_internal_cluster_membership_membershippb_membership_proto_rawDesc = "
 	"\funused_seeds\x18\x14 \x03(\tR\vunusedSeeds\x12 \n" +
 	"\fhas_raft_log\x18\x15 \x01(\bR\n" +
 	"hasRaftLog\x12%\n" +
-	"\x0erejoin_address\x18\x1e \x01(\tR\rrejoinAddress\x1a@\n" +
+	"\x0erejoin_address\x18\x1e \x01(\tR\rrejoinAddress\x12I\n" +
+	"\fhistory_copy\x18\x1f \x01(\v2&.quire.internal.membership.HistoryCopyR\vhistoryCopy\x12/\n" +
+	"\x13pending_revocations\x18  \x03(\tR\x12pendingRevocations\x1a@\n" +
 	"\x12SeedAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x86\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"]\n" +
+	"\vHistoryCopy\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1b\n" +
+	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\x12\x1d\n" +
+	"\n" +
+	"is_pending\x18\x03 \x01(\bR\tisPending\"\x86\x01\n" +
 	"\x06Rewind\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12=\n" +
 	"\x06answer\x18\x02 \x01(\v2%.quire.internal.membership.RecoveriesR\x06answer\x12#\n" +
@@ -872,49 +960,51 @@ func file_internal_cluster_membership_membershippb_membership_proto_rawDescGZIP(
 	return file_internal_cluster_membership_membershippb_membership_proto_rawDescData
 }
 
-var file_internal_cluster_membership_membershippb_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_cluster_membership_membershippb_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_cluster_membership_membershippb_membership_proto_goTypes = []any{
 	(*Identity)(nil),                  // 0: quire.internal.membership.Identity
-	(*Rewind)(nil),                    // 1: quire.internal.membership.Rewind
-	(*Recovery)(nil),                  // 2: quire.internal.membership.Recovery
-	(*Lineage)(nil),                   // 3: quire.internal.membership.Lineage
-	(*DescribeRequest)(nil),           // 4: quire.internal.membership.DescribeRequest
-	(*DescribeResponse)(nil),          // 5: quire.internal.membership.DescribeResponse
-	(*JoinRequest)(nil),               // 6: quire.internal.membership.JoinRequest
-	(*Recoveries)(nil),                // 7: quire.internal.membership.Recoveries
-	(*DecideRequest)(nil),             // 8: quire.internal.membership.DecideRequest
-	(*RevokeTokensRequest)(nil),       // 9: quire.internal.membership.RevokeTokensRequest
-	(*Empty)(nil),                     // 10: quire.internal.membership.Empty
-	nil,                               // 11: quire.internal.membership.Identity.SeedAddressesEntry
-	(*topologypb.ClusterMap)(nil),     // 12: quire.internal.topology.ClusterMap
-	(*topologypb.CommitPosition)(nil), // 13: quire.internal.topology.CommitPosition
-	(*topologypb.TermEnd)(nil),        // 14: quire.internal.topology.TermEnd
-	(*topologypb.Node)(nil),           // 15: quire.internal.topology.Node
+	(*HistoryCopy)(nil),               // 1: quire.internal.membership.HistoryCopy
+	(*Rewind)(nil),                    // 2: quire.internal.membership.Rewind
+	(*Recovery)(nil),                  // 3: quire.internal.membership.Recovery
+	(*Lineage)(nil),                   // 4: quire.internal.membership.Lineage
+	(*DescribeRequest)(nil),           // 5: quire.internal.membership.DescribeRequest
+	(*DescribeResponse)(nil),          // 6: quire.internal.membership.DescribeResponse
+	(*JoinRequest)(nil),               // 7: quire.internal.membership.JoinRequest
+	(*Recoveries)(nil),                // 8: quire.internal.membership.Recoveries
+	(*DecideRequest)(nil),             // 9: quire.internal.membership.DecideRequest
+	(*RevokeTokensRequest)(nil),       // 10: quire.internal.membership.RevokeTokensRequest
+	(*Empty)(nil),                     // 11: quire.internal.membership.Empty
+	nil,                               // 12: quire.internal.membership.Identity.SeedAddressesEntry
+	(*topologypb.ClusterMap)(nil),     // 13: quire.internal.topology.ClusterMap
+	(*topologypb.CommitPosition)(nil), // 14: quire.internal.topology.CommitPosition
+	(*topologypb.TermEnd)(nil),        // 15: quire.internal.topology.TermEnd
+	(*topologypb.Node)(nil),           // 16: quire.internal.topology.Node
 }
 var file_internal_cluster_membership_membershippb_membership_proto_depIdxs = []int32{
-	12, // 0: quire.internal.membership.Identity.initial_map:type_name -> quire.internal.topology.ClusterMap
-	12, // 1: quire.internal.membership.Identity.map:type_name -> quire.internal.topology.ClusterMap
-	2,  // 2: quire.internal.membership.Identity.recoveries:type_name -> quire.internal.membership.Recovery
-	13, // 3: quire.internal.membership.Identity.map_position:type_name -> quire.internal.topology.CommitPosition
-	1,  // 4: quire.internal.membership.Identity.rewind:type_name -> quire.internal.membership.Rewind
-	14, // 5: quire.internal.membership.Identity.term_ends:type_name -> quire.internal.topology.TermEnd
-	11, // 6: quire.internal.membership.Identity.seed_addresses:type_name -> quire.internal.membership.Identity.SeedAddressesEntry
-	7,  // 7: quire.internal.membership.Rewind.answer:type_name -> quire.internal.membership.Recoveries
-	13, // 8: quire.internal.membership.Recovery.retained:type_name -> quire.internal.topology.CommitPosition
-	12, // 9: quire.internal.membership.Lineage.map:type_name -> quire.internal.topology.ClusterMap
-	3,  // 10: quire.internal.membership.DescribeRequest.lineage:type_name -> quire.internal.membership.Lineage
-	15, // 11: quire.internal.membership.DescribeResponse.node:type_name -> quire.internal.topology.Node
-	3,  // 12: quire.internal.membership.DescribeResponse.lineage:type_name -> quire.internal.membership.Lineage
-	15, // 13: quire.internal.membership.JoinRequest.node:type_name -> quire.internal.topology.Node
-	2,  // 14: quire.internal.membership.Recoveries.recoveries:type_name -> quire.internal.membership.Recovery
-	12, // 15: quire.internal.membership.Recoveries.map:type_name -> quire.internal.topology.ClusterMap
-	13, // 16: quire.internal.membership.Recoveries.map_position:type_name -> quire.internal.topology.CommitPosition
-	2,  // 17: quire.internal.membership.DecideRequest.recovery:type_name -> quire.internal.membership.Recovery
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	13, // 0: quire.internal.membership.Identity.initial_map:type_name -> quire.internal.topology.ClusterMap
+	13, // 1: quire.internal.membership.Identity.map:type_name -> quire.internal.topology.ClusterMap
+	3,  // 2: quire.internal.membership.Identity.recoveries:type_name -> quire.internal.membership.Recovery
+	14, // 3: quire.internal.membership.Identity.map_position:type_name -> quire.internal.topology.CommitPosition
+	2,  // 4: quire.internal.membership.Identity.rewind:type_name -> quire.internal.membership.Rewind
+	15, // 5: quire.internal.membership.Identity.term_ends:type_name -> quire.internal.topology.TermEnd
+	12, // 6: quire.internal.membership.Identity.seed_addresses:type_name -> quire.internal.membership.Identity.SeedAddressesEntry
+	1,  // 7: quire.internal.membership.Identity.history_copy:type_name -> quire.internal.membership.HistoryCopy
+	8,  // 8: quire.internal.membership.Rewind.answer:type_name -> quire.internal.membership.Recoveries
+	14, // 9: quire.internal.membership.Recovery.retained:type_name -> quire.internal.topology.CommitPosition
+	13, // 10: quire.internal.membership.Lineage.map:type_name -> quire.internal.topology.ClusterMap
+	4,  // 11: quire.internal.membership.DescribeRequest.lineage:type_name -> quire.internal.membership.Lineage
+	16, // 12: quire.internal.membership.DescribeResponse.node:type_name -> quire.internal.topology.Node
+	4,  // 13: quire.internal.membership.DescribeResponse.lineage:type_name -> quire.internal.membership.Lineage
+	16, // 14: quire.internal.membership.JoinRequest.node:type_name -> quire.internal.topology.Node
+	3,  // 15: quire.internal.membership.Recoveries.recoveries:type_name -> quire.internal.membership.Recovery
+	13, // 16: quire.internal.membership.Recoveries.map:type_name -> quire.internal.topology.ClusterMap
+	14, // 17: quire.internal.membership.Recoveries.map_position:type_name -> quire.internal.topology.CommitPosition
+	3,  // 18: quire.internal.membership.DecideRequest.recovery:type_name -> quire.internal.membership.Recovery
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_membership_membershippb_membership_proto_init() }
@@ -928,7 +1018,7 @@ func file_internal_cluster_membership_membershippb_membership_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_membership_membershippb_membership_proto_rawDesc), len(file_internal_cluster_membership_membershippb_membership_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

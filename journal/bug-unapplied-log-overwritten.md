@@ -1,0 +1,22 @@
+# A rejoining voter lost acknowledged entries that it had not applied
+
+Found by a model-made test on real processes. A leader acknowledged a put, or a token's revocation, and was killed before it stored its commit index.
+`cluster recover` dropped that entry. The node then rejoined without a `dropped-history-*` directory, and the new leader overwrote the only copy.
+If the recovered voters had no leader at that time, the revoked token also stayed valid.
+
+**Cause.** The [preservation](bug-L22-recovery-beside-later-voters.md) ran only in a rewind, which only applied state triggers. [Revocations](bug-SEC8-recovery-revives-token.md) went only to a confirmed leader.
+
+| Option | Result |
+|---|---|
+| Count unapplied proposals as seen | Rejected on paper. An entry that never committed would block `cluster recover`, and the rewind would delete a usable log |
+| Such a voter adopts only a confirmed offer | Rejected on paper. If a recovered voter has died meanwhile, no leader can confirm one without this voter |
+| Copy only the log | Rejected. The bundles and chunks would be reclaimed, and no command reads a log alone |
+| Restart in place, copy the directory, then adopt; store the revocations with the adoption | Chosen. Both are in `adoptRecoveries`, for every kind of offer, and the conditions of an adoption are unchanged |
+
+The revocations are the differences between consecutive maps of the log. Comparing the last proposed map with the other history's, as before, could revoke
+a token that another proposal had created in the same epoch.
+
+**Cost.** One restart and one copy of the voter's and the shard's files. A voter cannot tell whether its entries were acknowledged, so the directory may hold no further commit.
+
+**Tests.** `TestVoterPreservesAnAcknowledgedCommitThatIsOnlyInItsLog` reads the object from the copy. `TestTokenRevocationSurvivesARecoveryThatDropsIt` has a case
+without a leader, with a restart after the adoption. The two scripts of the report pass.
