@@ -119,6 +119,11 @@ func TestEncodedTextIsFoundOrPartial(t *testing.T) {
 			{"<html>Z\xfcrich", quire.TextIndexed},
 			{"Zurich \xe4\xee\xe3\xee\xe2\xee\xf0", quire.TextPartial},              // Windows-1251
 			{streamedPrefix + "Zurich \x93\x8c\x8b\x9e\x81\x42", quire.TextPartial}, // Shift JIS
+			{"BEGIN:VCALENDAR\r\nSUMMARY:" + streamedPrefix + "Z\xc3\r\n \xbcrich", quire.TextIndexed},
+			{"BEGIN:VCARD\r\nFN;CHARSET=ISO-8859-1;QUOTED-PRINTABLE:Z=FCrich", quire.TextIndexed},
+			{"BEGIN:VCARD\r\nFN;CHARSET=ISO-8859-2;QUOTED-PRINTABLE:Z=FCrich", quire.TextPartial},
+			{"Zurich Kova\xe8", quire.TextPartial},         // Windows-1250
+			{"Zurich \x1b$BEl5~\x1b(B", quire.TextPartial}, // ISO-2022-JP
 			{"Zurich a\x00b\x00", quire.TextPartial},
 		} {
 			scope := fmt.Sprint(index, "/")

@@ -62,12 +62,12 @@ func NewDecodingReader(body io.Reader, charset string) io.Reader {
 }
 
 // HasUndecodedText reports whether Text has U+FFFD, which every decoder substitutes for input that it cannot read,
-// or a single byte between NULs, as UTF-16 without a byte order mark has.
+// the escape sequence that starts a multibyte character set of ISO 2022, or a single byte between NULs, as UTF-16 without a byte order mark has.
 func (b *Batch) HasUndecodedText() bool {
 	for rest, hasNUL := b.Text, true; hasNUL; {
 		if _, rest, hasNUL = bytes.Cut(rest, []byte{0}); len(rest) > 1 && rest[0] != 0 && rest[1] == 0 {
 			return true
 		}
 	}
-	return bytes.Contains(b.Text, []byte("\ufffd"))
+	return bytes.Contains(b.Text, []byte("\ufffd")) || bytes.Contains(b.Text, []byte("\x1b$"))
 }

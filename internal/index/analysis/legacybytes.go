@@ -9,17 +9,14 @@ import (
 	"golang.org/x/text/transform"
 )
 
-// maxLegacyRunLength is the largest number of consecutive non-ASCII letters in a Western European word.
-const maxLegacyRunLength = 3
-
 // closingPunctuation holds the Windows-1252 quotation marks, the ellipsis and the non-breaking space.
 var closingPunctuation = []byte("\x85\x91\x92\x93\x94\xa0\xab\xbb")
 
 // legacyByteDecoder copies valid UTF-8 and decodes every other byte as Windows-1252. It appends U+FFFD if
-// the input is neither of the two encodings throughout; see Batch.HasUndecodedText.
+// the input may be neither of the two encodings throughout; see Batch.HasUndecodedText.
 type legacyByteDecoder struct {
-	hasLegacyByte, hasMultibyteRune, hasLongRun bool
-	runLength                                   int
+	hasLegacyByte, hasMultibyteRune bool
+	spelling                        spellingCheck
 }
 
 func (d *legacyByteDecoder) Reset() { *d = legacyByteDecoder{} }
@@ -30,7 +27,8 @@ func (d *legacyByteDecoder) Transform(output, input []byte, isAtEOF bool) (outpu
 			return outputCount, inputCount, transform.ErrShortDst
 		}
 		if value := input[inputCount]; value < utf8.RuneSelf {
-			output[outputCount], d.runLength = value, 0
+			output[outputCount] = value
+			d.spelling.addASCII(value)
 			outputCount, inputCount = outputCount+1, inputCount+1
 			continue
 		}
@@ -40,7 +38,7 @@ func (d *legacyByteDecoder) Transform(output, input []byte, isAtEOF bool) (outpu
 		character, byteCount := d.decodeRune(input[inputCount:])
 		outputCount, inputCount = outputCount+utf8.EncodeRune(output[outputCount:], character), inputCount+byteCount
 	}
-	if isAtEOF && d.hasLegacyByte && (d.hasMultibyteRune || d.hasLongRun) {
+	if isAtEOF && d.hasLegacyByte && (d.hasMultibyteRune || !d.spelling.isWestern()) {
 		if len(output)-outputCount < utf8.UTFMax {
 			return outputCount, inputCount, transform.ErrShortDst
 		}
@@ -56,12 +54,9 @@ func (d *legacyByteDecoder) decodeRune(input []byte) (character rune, byteCount 
 		d.hasMultibyteRune = true
 		return character, byteCount
 	}
-	const firstLetter = 0xc0
-	if input[0] >= firstLetter {
-		d.runLength++
-	}
-	d.hasLegacyByte, d.hasLongRun = true, d.hasLongRun || d.runLength > maxLegacyRunLength
-	return charmap.Windows1252.DecodeByte(input[0]), 1
+	character, d.hasLegacyByte = charmap.Windows1252.DecodeByte(input[0]), true
+	d.spelling.addNonASCII(character)
+	return character, 1
 }
 
 // isLegacyWordEnd reports whether a valid UTF-8 sequence is also a Windows-1252 letter before punctuation, as in "ß“".

@@ -2,6 +2,7 @@ package extraction
 
 import (
 	"bytes"
+	"encoding/hex"
 	"html"
 	"strconv"
 	"unicode/utf16"
@@ -13,8 +14,8 @@ import (
 // maxEscapeBytes exceeds the length of the longest named character reference.
 const maxEscapeBytes = 40
 
-// escapeDecoder is a transform.Transformer from UTF-8 to UTF-8. It replaces character references, and backslash
-// escapes with any number of backslashes, since each level of quoting doubles them.
+// escapeDecoder is a transform.Transformer from UTF-8 to UTF-8. It replaces character references and backslash escapes
+// at any level of quoting, and escaped UTF-8 sequences.
 type escapeDecoder struct {
 	// isJSON restricts the decoder to one level of backslash escapes, within the double quotes of one line.
 	isJSON     bool
@@ -32,7 +33,7 @@ func (d *escapeDecoder) Transform(output, input []byte, isAtEOF bool) (outputCou
 			return outputCount, inputCount, transform.ErrShortDst
 		}
 		value := input[inputCount]
-		if value == '\\' && (d.isInString || !d.isJSON) || value == '&' && !d.isJSON {
+		if value == '\\' && (d.isInString || !d.isJSON) || (value == '&' || value == '%' || value == '=') && !d.isJSON {
 			if !isAtEOF && len(input)-inputCount < maxEscapeBytes {
 				return outputCount, inputCount, transform.ErrShortSrc
 			}
@@ -48,12 +49,16 @@ func (d *escapeDecoder) Transform(output, input []byte, isAtEOF bool) (outputCou
 	return outputCount, inputCount, nil
 }
 
-// decodeEscape returns a byteCount of 0 unless input, whose first byte is a backslash or an ampersand, starts with an escape.
+// decodeEscape returns a byteCount of 0 unless input starts with an escape.
 func (d *escapeDecoder) decodeEscape(input []byte) (text string, byteCount int) {
-	switch {
-	case len(input) < 2:
+	input = input[:min(len(input), maxEscapeBytes)]
+	switch text, byteCount = decodeUTF8Escapes(input); {
+	case byteCount > 0, len(input) < 2:
 	case input[0] == '&':
-		text, byteCount = decodeCharacterReference(input[:min(len(input), maxEscapeBytes)])
+		text, byteCount = decodeCharacterReference(input)
+	case bytes.HasPrefix(input, []byte("%20")):
+		text, byteCount = " ", len("%20")
+	case input[0] != '\\':
 	case input[1] == '\\' && !d.isJSON:
 		return "", 1
 	default:
@@ -97,7 +102,55 @@ func (d *escapeDecoder) decodeCodePoint(input []byte, escapeBytes int) (text str
 	return string(character), escapeBytes
 }
 
+// decodeUTF8Escapes returns a byteCount of 0 unless input starts with the escaped bytes of a non-ASCII character.
+func decodeUTF8Escapes(input []byte) (text string, byteCount int) {
+	sequence := make([]byte, 0, utf8.UTFMax)
+	for !utf8.FullRune(sequence) {
+		for byteCount > 0 && bytes.HasPrefix(input[byteCount:], []byte(`\\`)) {
+			byteCount++
+		}
+		value, escapeBytes := decodeByteEscape(input[byteCount:])
+		if escapeBytes == 0 {
+			return "", 0
+		}
+		sequence, byteCount = append(sequence, value), byteCount+escapeBytes
+	}
+	if character, _ := utf8.DecodeRune(sequence); character < utf8.RuneSelf || character == utf8.RuneError {
+		return "", 0
+	}
+	return string(sequence), byteCount
+}
+
+// decodeByteEscape returns a byteCount of 0 unless input starts like "%C3", "=C3", `\xC3` or `\303`.
+func decodeByteEscape(input []byte) (value byte, byteCount int) {
+	switch {
+	case len(input) >= len("%C3") && (input[0] == '%' || input[0] == '='):
+		byteCount = len("%C3")
+	case len(input) < len(`\xC3`) || input[0] != '\\':
+		return 0, 0
+	case input[1] == 'x':
+		byteCount = len(`\xC3`)
+	case input[1] == '2' || input[1] == '3':
+		if code, err := strconv.ParseUint(string(input[1:len(`\303`)]), 8, 8); err == nil {
+			return byte(code), len(`\303`)
+		}
+	}
+	var decoded [1]byte
+	if byteCount == 0 {
+		return 0, 0
+	}
+	if _, err := hex.Decode(decoded[:], input[byteCount-2:byteCount]); err != nil {
+		return 0, 0
+	}
+	return decoded[0], byteCount
+}
+
 func decodeCharacterReference(input []byte) (text string, byteCount int) {
+	if rest, isNested := bytes.CutPrefix(input, []byte("&amp;")); isNested {
+		if text, byteCount = decodeCharacterReference(append([]byte("&"), rest...)); byteCount > 0 {
+			return text, byteCount + len("amp;")
+		}
+	}
 	reference := input[:bytes.IndexByte(input, ';')+1]
 	// UnescapeString also decodes a known prefix of an unknown name, and leaves the rest.
 	if text = html.UnescapeString(string(reference)); utf8.RuneCountInString(text) != 1 || text == "\ufffd" {
@@ -109,7 +162,7 @@ func decodeCharacterReference(input []byte) (text string, byteCount int) {
 // containsEscape reports whether an escapeDecoder would set hasEscape for text.
 func containsEscape(text []byte) bool {
 	var decoder escapeDecoder
-	for _, firstByte := range []byte{'\\', '&'} {
+	for _, firstByte := range []byte(`\&%=`) {
 		for rest := text; !decoder.hasEscape; rest = rest[1:] {
 			index := bytes.IndexByte(rest, firstByte)
 			if index < 0 {

@@ -44,7 +44,8 @@ func (e *extractor) extractPlainText(body []byte, variant Variant) {
 
 // isLiteralText reports whether body has the same words as its only reading.
 func isLiteralText(body []byte, variant Variant) bool {
-	return cmp.Or(variant.Charset, findXMLEncoding(body), analysis.DefaultCharset) == analysis.DefaultCharset && utf8.Valid(body) && !containsEscape(body)
+	return cmp.Or(variant.Charset, findXMLEncoding(body), analysis.DefaultCharset) == analysis.DefaultCharset && utf8.Valid(body) &&
+		!containsEscape(body) && !startsWithContentLines(body)
 }
 
 func openBufferedReadings(body []byte, variant Variant) (first, alternatives io.Reader) {
@@ -69,14 +70,7 @@ func openPlainReadings(body io.Reader, head []byte, variant Variant, reopenBody 
 		}
 		return analysis.NewDecodingReader(reopenBody(), declaredCharset), nil
 	}}
-	isJSON := startsWithJSON(decodeText(head[:min(len(head), contenttype.HeadBytes)], charset))
-	decodeBody := func(source io.Reader) io.Reader {
-		text := analysis.NewDecodingReader(source, charset)
-		if isJSON {
-			return transform.NewReader(text, &escapeDecoder{isJSON: true})
-		}
-		return text
-	}
+	decodeBody := chooseDecoder(head, charset)
 	var detector escapeDecoder
 	detectorInput := transform.NewWriter(io.Discard, &detector)
 	unescaped := &lazyReading{openReading: func() (io.Reader, error) {
@@ -86,6 +80,23 @@ func openPlainReadings(body io.Reader, head []byte, variant Variant, reopenBody 
 		return transform.NewReader(decodeBody(reopenBody()), &escapeDecoder{}), nil
 	}}
 	return io.TeeReader(decodeBody(body), detectorInput), io.MultiReader(unescaped, asDeclared)
+}
+
+// chooseDecoder returns a function that converts a body which starts with head to its first reading.
+func chooseDecoder(head []byte, charset string) func(io.Reader) io.Reader {
+	decodedHead := decodeText(head[:min(len(head), contenttype.HeadBytes)], charset)
+	isJSON, hasContentLines, isASCIICompatible := startsWithJSON(decodedHead), startsWithContentLines(decodedHead), startsWithContentLines(head)
+	return func(body io.Reader) io.Reader {
+		switch {
+		case isJSON:
+			return transform.NewReader(analysis.NewDecodingReader(body, charset), &escapeDecoder{isJSON: true})
+		case hasContentLines && isASCIICompatible:
+			return analysis.NewDecodingReader(transform.NewReader(body, &contentLineDecoder{}), charset)
+		case hasContentLines:
+			return transform.NewReader(analysis.NewDecodingReader(body, charset), &contentLineDecoder{})
+		}
+		return analysis.NewDecodingReader(body, charset)
+	}
 }
 
 // lazyReading reads a line break and the result of openReading, which returns io.EOF if the reading does not apply.

@@ -25,6 +25,17 @@ var termsByPlainText = map[string]string{
 	"Z\xfcrich;\x8akoda":                                                  "zurich skoda",
 	"\x84sehr gro\xdf\x93 caf\xe9\xa0\xbb":                                "sehr gross cafe",
 	strings.Repeat(" ", 5000) + "M\xfcller мир":                           "muller мир",
+
+	`K&amp;uuml;r &amp;amp;#252;b`: "k amp uuml r amp amp 252 b kur ub",
+	`K\xC3\xBCr K\\xc3\\xbcr`:      "k xc3 xbcr k xc3 xbcr kur kur",
+	`K\303\274r \399`:              "k 303 274r 399 kur 399",
+	`K%C3%BCr%20a K=C3=BCr`:        "k c3 bcr 20a k c3 bcr kur a kur",
+	`a=FC b=41 5%C3`:               "a fc b 41 5 c3",
+
+	"BEGIN:VCALENDAR\r\nA:fore\r\n cast K\xc3\n\t\xbcr=41\r\nB:c": "begin vcalendar a forecast kur 41 b c",
+	encodeUTF16("BEGIN:VCARD\r\nA:fore\r\n cast"):                 "begin vcard a forecast",
+	"BEGIN:VCARD\nVERSION:2.1\nA:b\n c":                           "begin vcard version 2 1 a b c",
+	"begin:vcard\nA;quoted-printable:=4B=C3=\r\n=BCr\nB:=41":      "begin vcard a quoted printable kur b 41",
 }
 
 func TestPlainTextIsDecoded(t *testing.T) {
