@@ -58,3 +58,6 @@ and `TestOutagesWithDiskLoss` and `quire-chaos --faults outage-with-disk-loss` r
 
 - `TestLostDiskAndDamagedLogFormNoMajority` elected a leader once the lost disk counted. The simulated link had kept the dead leader's appends, and delivered them when it healed, so the election was right. That link now stays blocked.
 - From reading: a voter that restarts in a term above every log's last one reports its applied state with that term. If no other node covers that version, it counts as ahead, and the voters wait needlessly.
+- A dormant voter C still needs `cluster resume` to replace a failed voter B. If A let C count by itself, A and C would commit without B. A could then be reverted to an image in which C is dormant,
+  and A and B would recover without C. That is one faulty disk, and their files equal those of the case for which dormancy exists.
+- The first form of the new fault took the operator's step while a partition of the same step was still in force. The command rightly refused, since the emptied node was silent.

@@ -53,7 +53,7 @@ func (n *Node) describeWait() string {
 	if mismatch := n.config.Peers.CheckReleases(missingVoters); mismatch != nil && n.leaderID == 0 {
 		return mismatch.Error()
 	}
-	if mapWait := n.describeMapWait(); mapWait != "" && len(missingVoters) == 0 {
+	if mapWait := n.describeMapWait(); mapWait != "" && len(subtractIDs(missingVoters, r.loss.evidence.lostIDs)) == 0 {
 		return "the disk may be an old image: " + mapWait
 	}
 	// The voters of a newer map may have replaced the damaged ones.

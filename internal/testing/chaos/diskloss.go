@@ -21,14 +21,13 @@ type WipeCluster interface {
 // drawOutageWithDiskLoss stops all members, by a power loss if the cluster supports one, and restarts emptied on empty disks.
 func (s *scheduler) drawOutageWithDiskLoss(ctx context.Context, emptied []int) fault {
 	isPartial := s.random.IntN(2) == 0
-	var lostIDs []uint64
 	inject := func() error {
 		// An earlier fault may have left data on fewer nodes.
 		if err := s.waitForRedundancy(ctx); err != nil {
 			return err
 		}
 		err := s.retryWithStatus(ctx, func(_ *quire.Client, status *quire.ClusterStatus) error {
-			lostIDs = s.listVotersNeedingResume(status, emptied)
+			s.lostVoterIDs = s.listVotersNeedingResume(status, emptied)
 			return nil
 		})
 		if powerCluster, hasPower := s.cluster.(PowerCluster); hasPower {
@@ -42,12 +41,7 @@ func (s *scheduler) drawOutageWithDiskLoss(ctx context.Context, emptied []int) f
 		}
 		return err
 	}
-	heal := func() error {
-		if err := applyToNodes(s.memberIndexes, s.cluster.Restart)(); err != nil || len(lostIDs) == 0 {
-			return err
-		}
-		return s.resumeCluster(ctx, lostIDs)
-	}
+	heal := applyToNodes(s.memberIndexes, s.cluster.Restart)
 	return fault{fmt.Sprintf("stop all nodes and empty the disks of nodes %v", emptied), inject, heal, func() error { return s.waitForRedundancy(ctx) }}
 }
 
@@ -66,9 +60,10 @@ func (s *scheduler) listVotersNeedingResume(status *quire.ClusterStatus, emptied
 	return ids
 }
 
-// resumeCluster takes the operator's step whenever the voters wait for exactly lostIDs, until they have a leader.
-func (s *scheduler) resumeCluster(ctx context.Context, lostIDs []uint64) error {
-	admin := s.load.clients[0].store
+// resumeCluster takes the operator's step whenever the voters wait for exactly s.lostVoterIDs, until they have a leader.
+func (s *scheduler) resumeCluster(ctx context.Context) error {
+	admin, lostIDs := s.load.clients[0].store, s.lostVoterIDs
+	s.lostVoterIDs = nil
 	for deadline := time.Now().Add(RecoveryTimeout); ; {
 		plan, err := admin.PlanRecovery(ctx)
 		if err == nil && plan.Leader != 0 {

@@ -49,6 +49,8 @@ type scheduler struct {
 	random                        *rand.Rand
 	faultTolerance                int
 	memberIndexes, removedIndexes []int
+	// lostVoterIDs is the result of listVotersNeedingResume for the current step.
+	lostVoterIDs []uint64
 	// images is nil unless the schedule has FaultOldImage.
 	images map[int][]*diskImage
 }
@@ -148,6 +150,9 @@ func (s *scheduler) runStep(ctx context.Context, kinds []FaultKind) (FaultResult
 		err = errors.Join(err, fault.heal())
 	}
 	healTime := s.load.RecordEvent("heal")
+	if err == nil && len(s.lostVoterIDs) > 0 {
+		err = s.resumeCluster(ctx)
+	}
 	if err == nil {
 		err = s.load.WaitForCommit(ctx, RecoveryTimeout)
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/node"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
@@ -158,4 +159,14 @@ func TestResumeContinuesWithoutADamagedLog(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestWaitForASeedBesideAnEmptyDiskIsNamed(t *testing.T) {
+	addUnusedSeed := func(_ int, config *node.Config) { config.Seeds = append(config.Seeds, "127.0.0.1:7399") }
+	runCluster(t, testcluster.Options{NodeCount: 5, ConfigureNode: addUnusedSeed}, func(_ *testing.T, f *fixture) {
+		f.CutPower(f.listIndexesExcept()...)
+		f.WipeDisk(0)
+		f.restartNodes(f.listIndexesExcept()...)
+		f.requireNoLeader(1, "seeds [127.0.0.1:7399] have not answered")
+	})
 }
