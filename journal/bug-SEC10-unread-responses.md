@@ -25,6 +25,9 @@ Peak resident memory of one process with TLS and `--memory-mib 512`, under 60 co
 
 **Cost.** An HTTP/2 response ends with a separate empty frame, and has `Content-Length` only if its handler sets it.
 
+**A second case.** net/http answered `OPTIONS *` outside the node's handler, and read its body without a deadline. 40 connections of such requests held 1,235 MiB.
+That handler is now disabled. `quire-s3` keeps it, since it serves only HTTP/1, with a read timeout.
+
 **Not covered.** Connections themselves are limited by open files, and not by memory.
 
 **Tests.** Those in `publicapi/http2_test.go` failed before.

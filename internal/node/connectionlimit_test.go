@@ -93,3 +93,16 @@ func TestConnectionsAreLimitedByTheOpenFileLimit(t *testing.T) {
 		}
 	}
 }
+
+// The handler of net/http for this request reads the body without a deadline or a memory budget.
+func TestNodeHandlesOptionsRequestsForTheWholeServer(t *testing.T) {
+	socket := startLimitedNode(t)()
+	_, err := io.WriteString(socket, "OPTIONS * HTTP/1.1\r\nHost: localhost\r\n\r\n")
+	requireNoError(t, err)
+	response, err := http.ReadResponse(bufio.NewReader(socket), nil)
+	requireNoError(t, err)
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusBadRequest {
+		t.Errorf("got status %d, expected %d", response.StatusCode, http.StatusBadRequest)
+	}
+}

@@ -55,8 +55,10 @@ func (n *Node) serveHTTP(serverTLS *tls.Config) (stop func()) {
 			// The deadline of a stream only queues a reset, which a full socket never sends.
 			WriteByteTimeout: slowlink.ResponseTimeout,
 		},
-		WriteTimeout: slowlink.HandlerTimeout,
-		ErrorLog:     slog.NewLogLogger(n.config.Logger.Handler(), slog.LevelDebug),
+		// That handler reads the body of "OPTIONS *" without a deadline or a memory budget.
+		DisableGeneralOptionsHandler: true,
+		WriteTimeout:                 slowlink.HandlerTimeout,
+		ErrorLog:                     slog.NewLogLogger(n.config.Logger.Handler(), slog.LevelDebug),
 		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			if !requests.TryRLock() {
 				publicapi.WriteError(writer, request, errcode.New(errcode.Unavailable, "the node is stopping"))
