@@ -36,7 +36,7 @@ The remaining differences in `indexed` files, as far as they were traced, are wo
 that LibreOffice recomputed, image names that w3m shows, and words with a superscript such as `n<sup>th</sup>`, which match as two terms. All 8 Windows-1252 texts were complete,
 and the 8 in other undeclared encodings were `partial`. Short texts need a [check of their spelling](bug-W16-W18-escapes-and-legacy-bytes.md#further-cases).
 
-**Open.** Displayed attributes are still a list, as are RTF's optional destinations. Fractions and scientific formats match only as decimals.
+**Open.** Displayed attributes are still a list, as are RTF's optional destinations. Fractions and scientific formats match only as decimals, and make the file `partial`.
 A slide with a background photograph and little text looks like a stamped scan in a PDF file, and is `partial`. Unused list labels and layouts match.
 The cost of the further readings was not measured.
 

@@ -73,6 +73,17 @@ func TestDocumentWithOmittedTextIsPartial(t *testing.T) {
 	}
 }
 
+func TestFractionsAndExponentsAreNotFullyRendered(t *testing.T) {
+	for code, expected := range map[string]bool{
+		"# ?/8": true, "0.0e-0": true, getBuiltInFormatCode(11): true, getBuiltInFormatCode(12): true,
+		"dd/mm/yyyy": false, `0 "km/h"`: false, `0\/0`: false,
+	} {
+		if actual := parseNumberFormat(code).display.isIncomplete; actual != expected {
+			t.Errorf("format %q: isIncomplete is %t, expected %t", code, actual, expected)
+		}
+	}
+}
+
 func TestUTF8LabelOverridesOnlyAnOutdatedDeclaration(t *testing.T) {
 	for _, test := range []struct{ charset, word, expected string }{
 		{"windows-1252", "Kündigung", "kundigung"},

@@ -40,7 +40,17 @@ func parseDisplayFormat(section string) displayFormat {
 		return displayFormat{} // The last three are from getBuiltInFormatCode.
 	}
 	hasNames := strings.Contains(lowerCase, "mmm") || strings.Contains(lowerCase, "ddd")
-	return displayFormat{tokens: formatToken.FindAllString(strings.Clone(section), -1), isIncomplete: hasNames && foreignLocale.MatchString(section)}
+	tokens := formatToken.FindAllString(strings.Clone(section), -1)
+	return displayFormat{tokens: tokens, isIncomplete: hasNames && foreignLocale.MatchString(section) || hasFractionOrExponent(tokens)}
+}
+
+func hasFractionOrExponent(tokens []string) bool {
+	for index := 1; index < len(tokens); index++ {
+		if token := strings.ToLower(tokens[index]); token == "e+" || token == "e-" || token == "/" && isDigitPlaceholder(tokens[index-1]) {
+			return true
+		}
+	}
+	return false
 }
 
 // getLiteralText returns what token displays if it is no placeholder.

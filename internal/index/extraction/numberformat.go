@@ -105,6 +105,10 @@ func getBuiltInFormatCode(id int) string {
 		return "0%"
 	case id == 10:
 		return "0.00%"
+	case id == 11, id == 48:
+		return "0.00E+00"
+	case id == 12, id == 13:
+		return "# ?/?"
 	case id == 14, id >= 27 && id <= 31, id >= 50 && id <= 58:
 		return "y"
 	case id == 46:
