@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/testing/knownissue"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
@@ -64,6 +65,35 @@ func TestLateWriteUndoesNoWriteOfAnotherClient(t *testing.T) {
 			}
 			requireEqual(t, name+" had an unknown outcome", unknownCount > 0, true)
 		}
+	})
+}
+
+func TestKnownIssueLateTransactionWithoutReadsUndoesAWrite(t *testing.T) {
+	knownissue.ExpectFailure(t, "body after the late transaction")
+	synctest.Test(t, func(t *testing.T) {
+		const slowAddress = "slow-client"
+		cluster := testcluster.Start(t, testcluster.Options{NodeCount: 1})
+		config, other := cluster.GetClientConfig(), cluster.Connect()
+		config.Dial = cluster.Network.NewDialer(slowAddress)
+		client, err := quire.Connect(t.Context(), config)
+		requireNoError(t, err)
+		defer client.Close()
+		_, err = client.Put(t.Context(), "key", nil)
+		requireNoError(t, err)
+		cluster.Network.SetSendDelay(slowAddress, time.Second)
+		ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+		defer cancel()
+		_, err = client.Transact(ctx, func(tx *quire.Tx) error {
+			tx.Put("key", []byte("late"))
+			return nil
+		})
+		requireEqual(t, "the outcome is unknown", errors.Is(err, quire.ErrOutcomeUnknown), true)
+		_, err = other.Put(t.Context(), "key", []byte("newer"))
+		requireNoError(t, err)
+		time.Sleep(3 * time.Second)
+		object, err := other.Get(t.Context(), "key")
+		requireNoError(t, err)
+		requireEqual(t, "body after the late transaction", string(object.Body), "newer")
 	})
 }
 

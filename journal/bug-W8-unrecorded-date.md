@@ -25,6 +25,9 @@ made a restored object fail its own date; only an upgrade and a restore do that 
 
 **Cost.** A few comparisons for each entry. A date condition that passes asks the leader if the object is newer than the gateway's last answer.
 
-**Limits.** These cases still need the gateway's own records, so they are missed if the date was also stated without one: a step that no entry shows (during the stop for the upgrade
-to 0.5.0, between a backup and its restore, or within an outage that outlasts it), and a date from a node whose clock was over 2 s ahead of the voters'.
+**A step before a restore** is in no log. The restore records the objects' dates that its cluster's clock has not passed, and every version counts as modified since those
+(`TestClockStepBetweenABackupAndItsRestoreHidesNoWrite`).
+
+**Limits.** Two cases still need the gateway's own records, and are a known issue if the date was stated without one: a step during the stop for the upgrade
+to 0.5.0, and a date from a node whose clock was over 2 s ahead of the voters'.
 If change times were always those of the majority, the spans could replace the date periods.

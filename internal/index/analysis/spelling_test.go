@@ -8,6 +8,8 @@ import (
 	"golang.org/x/text/encoding"
 	"golang.org/x/text/encoding/charmap"
 	"golang.org/x/text/encoding/japanese"
+
+	"github.com/palisade-docs/quire/internal/testing/knownissue"
 )
 
 func TestOnlyWindows1252CountsAsDecodedWithoutACharset(t *testing.T) {
@@ -31,5 +33,13 @@ func TestOnlyWindows1252CountsAsDecodedWithoutACharset(t *testing.T) {
 				t.Errorf("%q in %v: HasUndecodedText is %t with error %v, expected %t", text, charset, actual, err, expected)
 			}
 		}
+	}
+}
+
+func TestKnownIssueShortMacRomanTextPassesForWindows1252(t *testing.T) {
+	knownissue.ExpectFailure(t, "counts as decoded")
+	decoded, err := io.ReadAll(NewDecodingReader(strings.NewReader("Mar\x92a"), ""))
+	if string(decoded) != "María" && !(&Batch{Text: decoded}).HasUndecodedText() {
+		t.Errorf("the text %q with error %v counts as decoded, expected María", decoded, err)
 	}
 }

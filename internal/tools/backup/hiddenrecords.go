@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"iter"
 	"slices"
 	"strings"
@@ -100,10 +101,15 @@ func (r *restorer) restoreHiddenRecords(ctx context.Context) error {
 	return nil
 }
 
-// recordDroppedDates records the dates that were still current at the backup's snapshot, if an object has one.
+// recordDroppedDates records the dates that were still current at the backup's snapshot, or that the cluster's clock
+// has yet to pass, if an object has one.
 func (r *restorer) recordDroppedDates(ctx context.Context) error {
+	marker, err := r.client.Stat(ctx, r.markerKey)
+	if err != nil {
+		return fmt.Errorf("read the marker key %q: %w", r.markerKey, err)
+	}
 	snapshotSecond := cmp.Or(int64(r.manifest.snapshotSecond), r.latestSecond)
-	firstSecond := snapshotSecond - keyspace.MaxCommitDelaySeconds
+	firstSecond := min(snapshotSecond, marker.ChangeTime.Unix()) - keyspace.MaxCommitDelaySeconds
 	if snapshotSecond == 0 || r.latestSecond < firstSecond {
 		return nil
 	}

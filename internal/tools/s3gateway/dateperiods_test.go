@@ -17,6 +17,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/node"
 	"github.com/palisade-docs/quire/internal/rpc/api"
+	"github.com/palisade-docs/quire/internal/testing/knownissue"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 	"github.com/palisade-docs/quire/internal/tools/backup"
 	"github.com/palisade-docs/quire/internal/tools/progress"
@@ -293,4 +294,42 @@ func TestClockStepDuringARestartHidesNoWrite(t *testing.T) {
 			f.expectModified(unchanged, false)
 		})
 	}
+}
+
+func TestClockStepBetweenABackupAndItsRestoreHidesNoWrite(t *testing.T) {
+	runWithClockFixture(t, func(f *clockFixture) {
+		unchanged := f.recreateObject("acme/unchanged", "first")
+		f.setClockOffset(2 * time.Hour)
+		first := f.recreateObject("acme/key", "first")
+		time.Sleep(time.Minute)
+		options := backup.Options{FS: vfs.NewMem(), Directory: "/backup", Warn: func(string) {}, Progress: &progress.Counters{}}
+		f.requireSuccess(backup.Create(f.Context(), f.client, options))
+		restored := startClockFixture(f.T)
+		f.requireSuccess(backup.Restore(f.Context(), restored.client, options))
+		restored.recreateObject(first.Key, "second")
+		restored.expectModified(first, true)
+		restored.expectModified(unchanged, false)
+	})
+}
+
+// No gateway records the date, as while commits fail.
+func TestKnownIssueUnrecordedDateOfAFastClockHidesAWrite(t *testing.T) {
+	knownissue.ExpectFailure(t, "false with error <nil>, expected true")
+	synctest.Test(t, func(t *testing.T) {
+		const fastIndex = 2
+		cluster := testcluster.Start(t, testcluster.Options{NodeCount: 3, ConfigureNode: func(index int, config *node.Config) {
+			if index == fastIndex {
+				config.Clock = func() time.Time { return time.Now().Add(time.Hour) }
+			}
+		}})
+		f := &clockFixture{T: t, cluster: cluster}
+		f.replaceGateway()
+		time.Sleep(15 * time.Second)
+		f.client = cluster.Connect(fastIndex)
+		first := f.recreateObject("acme/key", "first")
+		time.Sleep(time.Minute)
+		f.client = cluster.Connect(0)
+		f.recreateObject(first.Key, "second")
+		f.expectModified(first, true)
+	})
 }

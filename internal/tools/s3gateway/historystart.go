@@ -27,7 +27,8 @@ func (r *request) mayBeOfOtherHistory(info *quire.ObjectInfo, date time.Time) (b
 		return false, err
 	}
 	for _, record := range restores.Entries {
-		if info.Version <= record.Version && keyspace.ContainsDroppedDate(record.Key, date.Unix()) {
+		// A date after that of the record shows a backward clock step before the restore, so a later write may precede it.
+		if (info.Version <= record.Version || date.After(record.ChangeTime)) && keyspace.ContainsDroppedDate(record.Key, date.Unix()) {
 			return true, nil
 		}
 	}
