@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
+	"math/bits"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 )
@@ -84,6 +85,17 @@ func (r *Reader) ReadUvarint() uint64 {
 	}
 	r.data = r.data[length:]
 	return value
+}
+
+// SkipUvarint is ReadUvarint without a result. It finds the end of a value of up to 8 bytes without a loop.
+func (r *Reader) SkipUvarint() {
+	if len(r.data) >= 8 {
+		if endBits := ^binary.LittleEndian.Uint64(r.data) & 0x8080808080808080; endBits != 0 {
+			r.data = r.data[bits.TrailingZeros64(endBits)/8+1:]
+			return
+		}
+	}
+	r.ReadUvarint()
 }
 
 // ReadCount reads a varint that counts the following items, each of at least one byte.

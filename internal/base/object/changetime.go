@@ -1,7 +1,6 @@
 package object
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 
@@ -17,15 +16,7 @@ const flagsOffset = 1
 // the fields before that one, and does not allocate if buffer has room.
 func AppendWithChangeTime(buffer, encoded []byte, changeTimeMs uint64) ([]byte, error) {
 	reader := codec.NewReader(encoded)
-	if reader.ReadUint8() != descriptorFormatVersion {
-		reader.Fail()
-	}
-	flags := reader.ReadUint8()
-	reader.ReadUvarint()
-	reader.ReadFixed(sha256.Size)
-	if typeCode := reader.ReadUint8(); typeCode == 0 {
-		reader.ReadBytes()
-	}
+	flags := skipToTimes(&reader)
 	prefixBytes := len(encoded) - len(reader.GetRemaining())
 	writeTimeMs, _ := readTimes(&reader, flags)
 	if err := reader.Err(); err != nil {

@@ -166,9 +166,45 @@ func (d *Descriptor) Decode(encoded []byte) error {
 func GetHeader(encoded []byte) []byte {
 	reader := codec.NewReader(encoded)
 	if len(encoded) > 0 {
-		_, _ = new(Descriptor).readHeader(&reader) // DecodeHeader reports a malformed header.
+		_ = skipHeader(&reader) // DecodeHeader reports a malformed header.
 	}
 	return encoded[:len(encoded)-len(reader.GetRemaining())]
+}
+
+// skipHeader is readHeader without a result, and without allocations. It accepts the same input.
+func skipHeader(reader *codec.Reader) error {
+	flags := skipToTimes(reader)
+	if flags&flagWriteTime != 0 {
+		reader.SkipUvarint()
+	}
+	if flags&flagChangeTime != 0 {
+		reader.SkipUvarint()
+	}
+	if flags&flagMetadata != 0 {
+		for range 2 * reader.ReadCount() {
+			reader.ReadBytes()
+		}
+	}
+	if err := reader.Err(); err != nil {
+		return fmt.Errorf("descriptor has no header of format version %d: %w", descriptorFormatVersion, err)
+	}
+	return nil
+}
+
+// skipToTimes skips the fields that precede the times of a descriptor.
+func skipToTimes(reader *codec.Reader) (flags byte) {
+	if reader.ReadUint8() != descriptorFormatVersion {
+		reader.Fail()
+	}
+	flags = reader.ReadUint8()
+	reader.SkipUvarint()
+	reader.ReadFixed(sha256.Size)
+	if typeCode := int(reader.ReadUint8()); typeCode == 0 {
+		reader.ReadBytes()
+	} else if typeCode > len(commonContentTypes) {
+		reader.Fail()
+	}
+	return flags
 }
 
 // CountMetadataEntries returns the number of metadata entries of an encoded Descriptor, or 0 if it is malformed.

@@ -55,9 +55,8 @@ func NewListingPacker() *ListingPacker { return packerPool.Get().(*ListingPacker
 
 // AddEntry appends entry, and retains no part of it.
 func (p *ListingPacker) AddEntry(entry Entry) {
-	var descriptor Descriptor
 	reader := codec.NewReader(entry.Descriptor)
-	if _, err := descriptor.readHeader(&reader); err != nil {
+	if err := skipHeader(&reader); err != nil {
 		p.err = err
 	}
 	if len(p.entries)+len(entry.Key)+len(entry.Descriptor) > cap(p.entries) {

@@ -14,9 +14,8 @@ const maxListedTailBytes = 128
 
 // AppendTail appends the tail of an encoded descriptor to the tails of a listing.
 func AppendTail(tails, encoded []byte) []byte {
-	var header Descriptor
 	reader := codec.NewReader(encoded)
-	if _, err := header.readHeader(&reader); err != nil || len(reader.GetRemaining()) > maxListedTailBytes {
+	if skipHeader(&reader) != nil || len(reader.GetRemaining()) > maxListedTailBytes {
 		return append(tails, 0)
 	}
 	return append(binary.AppendUvarint(tails, uint64(len(reader.GetRemaining())+1)), reader.GetRemaining()...)
@@ -29,13 +28,12 @@ func VisitDescriptors(packed, tails []byte, visit func(key, header, tail []byte,
 	if len(packed) == 0 {
 		return tailReader.Finish()
 	}
-	var descriptor Descriptor
 	key := make([]byte, 0, keyspace.MaxKeyBytes/8)
 	for range readListingHeader(&reader).entryCount {
 		key = reader.ReadKey(key)
 		reader.ReadUvarint()
 		encoded := reader.GetRemaining()
-		if _, err := descriptor.readHeader(&reader); err != nil {
+		if err := skipHeader(&reader); err != nil {
 			return err
 		}
 		tailCode := min(tailReader.ReadUvarint(), uint64(len(tails))+1)
