@@ -5,6 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
+	"os"
+	"slices"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -40,12 +43,27 @@ func WriteFile(fs vfs.FS, path string, formatVersion uint32, payload []byte) err
 
 // ReplaceFile is WriteFile for content that has its own format and checksums.
 func ReplaceFile(fs vfs.FS, path string, content []byte) error {
+	return replaceFile(fs, path, content, math.MaxInt)
+}
+
+// ReplaceFileInPages is ReplaceFile for a file that then gets small, synced overwrites. Linux caches one large write in
+// large folios, and an overwrite dirties, scans and is charged for a whole folio.
+func ReplaceFileInPages(fs vfs.FS, path string, content []byte) error {
+	return replaceFile(fs, path, content, os.Getpagesize())
+}
+
+func replaceFile(fs vfs.FS, path string, content []byte, maxWriteBytes int) error {
 	temporaryPath := path + ".tmp"
 	file, err := fs.Create(temporaryPath, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return fmt.Errorf("create %s: %w", temporaryPath, err)
 	}
-	if _, err = file.Write(content); err == nil {
+	for part := range slices.Chunk(content, maxWriteBytes) {
+		if _, err = file.Write(part); err != nil {
+			break
+		}
+	}
+	if err == nil {
 		err = file.Sync()
 	}
 	if err = errors.Join(err, file.Close()); err != nil {

@@ -1,9 +1,11 @@
 package durable
 
 import (
+	"bytes"
 	"errors"
 	"io/fs"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"testing"
 
@@ -85,4 +87,19 @@ func FuzzReadFile(f *testing.F) {
 	requireNoError(f, err)
 	f.Add(content)
 	f.Fuzz(func(t *testing.T, content []byte) { _, _ = readContent(t, content) })
+}
+
+func TestReplaceFileInPagesWritesEachPageSeparately(t *testing.T) {
+	content, writeCount := EncodeFile(1, bytes.Repeat([]byte("abc"), os.Getpagesize())), 0
+	counted := errorfs.Wrap(createFile(t, "old"), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileWrite {
+			writeCount++
+		}
+		return nil
+	}))
+	requireNoError(t, ReplaceFileInPages(counted, testPath, content))
+	payload, err := ReadFile(counted, testPath, 1)
+	if requireNoError(t, err); !bytes.Equal(EncodeFile(1, payload), content) || writeCount != 4 {
+		t.Errorf("read %d bytes after %d writes, expected 3 pages after 4 writes", len(payload), writeCount)
+	}
 }

@@ -29,6 +29,7 @@ type tailFiles struct {
 	sequence uint64
 	// lastEntry is that of the last marker that was written since Open, or nil.
 	lastEntry *consensuspb.Position
+	encoder   markerEncoder
 }
 
 // storedTail is the content of both marker files.
@@ -73,7 +74,7 @@ func (t *tailFiles) readMarkers() (stored storedTail, _ error) {
 func (t *tailFiles) writeMarker(marker *consensuspb.TailMarker) error {
 	t.sequence++
 	marker.Sequence, t.lastEntry = t.sequence, marker.LastEntry
-	content, err := encodeMarker(marker)
+	content, err := t.encoder.encodeMarker(marker)
 	if err != nil {
 		return err
 	}
@@ -97,7 +98,7 @@ func (t *tailFiles) writeBothFiles(marker *consensuspb.TailMarker) error {
 }
 
 func (t *tailFiles) replaceFile(fileIndex uint64, content []byte) error {
-	if err := durable.ReplaceFile(t.fs, t.getPath(fileIndex), content); err != nil {
+	if err := durable.ReplaceFileInPages(t.fs, t.getPath(fileIndex), content); err != nil {
 		return err
 	}
 	file, err := t.fs.OpenReadWrite(t.getPath(fileIndex), vfs.WriteCategoryUnspecified)

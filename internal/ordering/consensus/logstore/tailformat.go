@@ -36,10 +36,14 @@ const (
 	markerUnreadable
 )
 
-// encodeMarker returns the sectors of marker.
-func encodeMarker(marker *consensuspb.TailMarker) ([]byte, error) {
-	payload, err := marker.MarshalVT()
-	if err != nil {
+// markerEncoder reuses its buffers between markers.
+type markerEncoder struct{ payload, content []byte }
+
+// encodeMarker returns the sectors of marker, which are valid until the next call.
+func (e *markerEncoder) encodeMarker(marker *consensuspb.TailMarker) ([]byte, error) {
+	e.payload = append(e.payload[:0], make([]byte, marker.SizeVT())...)
+	payload := e.payload
+	if _, err := marker.MarshalToSizedBufferVT(payload); err != nil {
 		return nil, err
 	}
 	header := make([]byte, 0, sectorHeaderBytes)
@@ -49,13 +53,14 @@ func encodeMarker(marker *consensuspb.TailMarker) ([]byte, error) {
 	for _, field := range []uint64{marker.Segment, marker.Sequence, marker.LastEntry.Term, marker.LastEntry.Index} {
 		header = binary.LittleEndian.AppendUint64(header, field)
 	}
-	content := make([]byte, max(minMarkerBytes, (len(payload)+sectorPayloadBytes-1)/sectorPayloadBytes*sectorBytes))
-	for sector := range slices.Chunk(content, sectorBytes) {
+	contentBytes := max(minMarkerBytes, (len(payload)+sectorPayloadBytes-1)/sectorPayloadBytes*sectorBytes)
+	e.content = append(e.content[:0], make([]byte, contentBytes)...)
+	for sector := range slices.Chunk(e.content, sectorBytes) {
 		copy(sector, header)
 		payload = payload[copy(sector[sectorHeaderBytes:sectorChecksumOffset], payload):]
 		binary.LittleEndian.PutUint32(sector[sectorChecksumOffset:], codec.ComputeChecksum(sector[:sectorChecksumOffset]))
 	}
-	return content, nil
+	return e.content, nil
 }
 
 func isSectorValid(sector []byte) bool {

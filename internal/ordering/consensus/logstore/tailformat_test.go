@@ -9,7 +9,7 @@ import (
 )
 
 func encodeTestMarker(t testing.TB, sequence uint64, recordBytes int) []byte {
-	content, err := encodeMarker(&consensuspb.TailMarker{
+	content, err := new(markerEncoder).encodeMarker(&consensuspb.TailMarker{
 		Sequence: sequence, LastEntry: &consensuspb.Position{Term: 2, Index: 3}, Segment: 4, Offset: 5, Records: [][]byte{make([]byte, recordBytes)},
 	})
 	if err != nil {
