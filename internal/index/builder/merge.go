@@ -89,20 +89,17 @@ func (l *lineage) mergeFiles(ctx context.Context) error {
 // planMerge returns the inputs of the next merge among the candidates. isCandidate runs under the mutex.
 func (l *lineage) planMerge(isCandidate func(entry *textSegment, isBulk bool) bool) []*textSegment {
 	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	isBulk := l.tracker.GetMissingCount() > maxBatchDocumentCount
 	candidates := l.selectSegmentsLocked(func(entry *textSegment) bool { return isCandidate(entry, isBulk) })
-	l.mutex.Unlock()
-	if len(candidates) == 0 {
-		return nil
-	}
-	planned := segment.PlanMerge(unwrapSegments(candidates), l.selectLiveDocuments(candidates))
+	planned := segment.PlanMerge(unwrapSegments(candidates), l.tracker.GetLiveDocuments())
 	return slices.DeleteFunc(candidates, func(entry *textSegment) bool { return !slices.Contains(planned, entry.Segment) })
 }
 
 func (l *lineage) selectLiveDocuments(segments []*textSegment) *roaring.Bitmap {
 	documents := roaring.New()
 	for _, entry := range segments {
-		documents.Or(entry.GetDocuments())
+		documents = roaring.Or(documents, entry.GetDocuments()) // The method Or would add each run value by value.
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

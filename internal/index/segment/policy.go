@@ -32,7 +32,8 @@ func PlanMerge(segments []*Segment, keep *roaring.Bitmap) []*Segment {
 	var tiers [16][]*Segment
 	maxGarbageBytes := int64(minReclaimBytes - 1)
 	for _, s := range segments {
-		if len(s.ids) == 0 || (keep != nil && !s.documents.Intersects(keep)) {
+		// Intersects would allocate the intersection of a run container.
+		if len(s.ids) == 0 || (keep != nil && s.documents.AndCardinality(keep) == 0) {
 			dead = append(dead, s)
 			continue
 		}

@@ -112,6 +112,9 @@ func (t *Tracker) SelectLiveDocuments(documents *roaring.Bitmap) *roaring.Bitmap
 	return roaring.And(t.live, documents)
 }
 
+// GetLiveDocuments returns the documents in the table. The result is read-only, and valid until the tracker changes.
+func (t *Tracker) GetLiveDocuments() *roaring.Bitmap { return t.live }
+
 // ListRemovedDocuments returns the documents that have left the table.
 func (t *Tracker) ListRemovedDocuments() *roaring.Bitmap {
 	return roaring.Flip(t.live, 1, uint64(t.nextDocument))
