@@ -24,6 +24,7 @@ type changeBinder struct {
 	err        error
 	// replacements maps the documents of lost bodies to those of changes with the same content.
 	replacements map[uint32]uint32
+	traitsByType map[bodyType]typeTraits
 
 	// The first pendingCount elements describe the text bodies that have no document yet.
 	pendingCount  int
@@ -31,6 +32,32 @@ type changeBinder struct {
 	descriptors   [bindGroupCount][]byte
 	changeIndexes [bindGroupCount]int
 	isDeferred    [bindGroupCount]bool
+}
+
+// bodyType is the part of a descriptor that determines its typeTraits.
+type bodyType struct {
+	contentType string
+	isBinary    bool
+}
+
+type typeTraits struct {
+	isCandidate bool
+	mask        contenttable.TypeMask
+}
+
+// getTypeTraits parses and hashes each content type once.
+func (b *changeBinder) getTypeTraits(descriptor *object.Descriptor) typeTraits {
+	key := bodyType{descriptor.ContentType, descriptor.IsBinary}
+	traits, isKnown := b.traitsByType[key]
+	if !isKnown {
+		if b.traitsByType == nil {
+			b.traitsByType = map[bodyType]typeTraits{}
+		}
+		reduced := &object.Descriptor{ContentType: key.contentType, IsBinary: key.isBinary}
+		traits = typeTraits{isCandidate: extraction.IsCandidate(reduced), mask: contenttable.ComputeTypeMask(reduced)}
+		b.traitsByType[key] = traits
+	}
+	return traits
 }
 
 // bindCommits appends the changes of commits, and queues the bodies that the lineage has not seen.
@@ -63,11 +90,15 @@ func (b *changeBinder) addChange(key string, version uint64, encodedDescriptor [
 		change.Size = descriptor.Size
 	}
 	b.changes = append(b.changes, change)
-	if change.IsDelete || !extraction.IsCandidate(&descriptor) || b.err != nil {
+	if change.IsDelete || b.err != nil {
 		return
 	}
-	index := b.pendingCount
-	b.contents[index], b.descriptors[index], b.changeIndexes[index] = b.lineage.computeContentID(&descriptor, encodedDescriptor), encodedDescriptor, len(b.changes)-1
+	traits := b.getTypeTraits(&descriptor)
+	if !traits.isCandidate {
+		return
+	}
+	index, content := b.pendingCount, b.lineage.qualifyContentID(traits.mask.DeriveContentID(&descriptor), encodedDescriptor)
+	b.contents[index], b.descriptors[index], b.changeIndexes[index] = content, encodedDescriptor, len(b.changes)-1
 	b.isDeferred[index] = isDeferred(&descriptor)
 	if b.pendingCount++; b.pendingCount == bindGroupCount {
 		b.bindPending()

@@ -23,10 +23,9 @@ const (
 	maxExaminationDelay = 5 * time.Second
 )
 
-// computeContentID returns the id of the body of encodedDescriptor, whose decoded header is given. A body that may be lost shares
+// qualifyContentID returns the id of the body of encodedDescriptor, given the id of its header. A body that may be lost shares
 // its id only with the bodies that are lost exactly if it is. Its hits then depend on no other key of the partition.
-func (l *lineage) computeContentID(header *object.Descriptor, encodedDescriptor []byte) contenttable.ContentID {
-	id := contenttable.ComputeContentID(header)
+func (l *lineage) qualifyContentID(id contenttable.ContentID, encodedDescriptor []byte) contenttable.ContentID {
 	var descriptor object.Descriptor
 	if !object.HasChunks(encodedDescriptor) || descriptor.Decode(encodedDescriptor) != nil {
 		return id

@@ -110,7 +110,7 @@ func (r *generationRestorer) bindEntry(ctx context.Context, entry object.Entry) 
 	if err != nil || r.indexed == nil || !extraction.IsCandidate(&descriptor) {
 		return binding, err
 	}
-	content := r.lineage.computeContentID(&descriptor, entry.Descriptor)
+	content := r.lineage.qualifyContentID(contenttable.ComputeContentID(&descriptor), entry.Descriptor)
 	if binding.Document = r.added[content]; binding.Document != 0 {
 		return binding, nil
 	}

@@ -29,17 +29,32 @@ type ContentID [16]byte
 // which is masked with a digest of its extraction.Variant unless that is the default. Hashing the two together
 // would give the same id to a body that consists of them.
 func ComputeContentID(descriptor *object.Descriptor) ContentID {
-	id := ContentID(descriptor.SHA256[:])
-	if variant := extraction.GetVariant(descriptor); variant != extraction.PlainVariant {
-		return id.applyMask(fmt.Appendf(nil, "%s %t %t %t %t", variant.Charset, variant.HasUTF8Label, variant.IsHTML, variant.IsMail, variant.IsText))
-	}
-	id[len(id)-1] &^= lostFlag
-	return id
+	return ComputeTypeMask(descriptor).DeriveContentID(descriptor)
 }
 
-// applyMask returns the XOR of id and the digest of input, without lostFlag.
-func (id ContentID) applyMask(input []byte) ContentID {
-	mask := sha256.Sum256(input)
+// TypeMask is the part of a ContentID that depends only on the content type.
+type TypeMask ContentID
+
+// ComputeTypeMask returns the mask of the content type of descriptor.
+func ComputeTypeMask(descriptor *object.Descriptor) TypeMask {
+	if variant := extraction.GetVariant(descriptor); variant != extraction.PlainVariant {
+		return TypeMask(computeMask(fmt.Appendf(nil, "%s %t %t %t %t", variant.Charset, variant.HasUTF8Label, variant.IsHTML, variant.IsMail, variant.IsText)))
+	}
+	return TypeMask{}
+}
+
+// DeriveContentID is ComputeContentID for a descriptor whose content type has mask m.
+func (m TypeMask) DeriveContentID(descriptor *object.Descriptor) ContentID {
+	return ContentID(descriptor.SHA256[:]).applyMask(ContentID(m))
+}
+
+func computeMask(input []byte) ContentID {
+	digest := sha256.Sum256(input)
+	return ContentID(digest[:])
+}
+
+// applyMask returns the XOR of id and mask, without lostFlag.
+func (id ContentID) applyMask(mask ContentID) ContentID {
 	for index := range id {
 		id[index] ^= mask[index]
 	}
@@ -50,7 +65,7 @@ func (id ContentID) applyMask(input []byte) ContentID {
 // DeriveChunkID returns the id for those bodies of this content that include the chunk of ref.
 func (id ContentID) DeriveChunkID(ref object.ChunkRef) ContentID {
 	// The mask depends on id, so that a chunk that occurs twice does not cancel itself.
-	return id.applyMask(ref.Append(id[:]))
+	return id.applyMask(computeMask(ref.Append(id[:])))
 }
 
 // DeriveLostID returns the id for the lost bodies of this content. Both ids have the same home slot, so a second lookup is cheap.
