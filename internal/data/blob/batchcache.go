@@ -22,6 +22,8 @@ const (
 // batchCache holds the most recent encoded batches by id. Readers verify bundle hashes, so an entry
 // may be partial or may belong to a write that failed.
 type batchCache struct {
+	readers readerCache
+
 	mutex   sync.Mutex
 	batches map[uint64][]byte
 	// insertionOrder has the ids of batches, oldest first.

@@ -56,7 +56,7 @@ func (h *Holder) FindCachedBundles(refs []object.BundleRef) [][]byte {
 			// The reader of an absent or malformed batch finds nothing.
 			reader = batchReader{}
 			if batch, _ := h.cache.findBatch(ref.Batch.BatchID); batch != nil {
-				reader, _ = newBatchReader(batch)
+				reader, _ = h.cache.readers.openBatch(batch)
 			}
 		}
 		bundles[index] = reader.findBundle(ref.Index)

@@ -52,9 +52,8 @@ type bundleRun struct {
 	remainingBytes *atomic.Int64
 }
 
-// fillFromBatch sets the missing bundles that the encoded batch has, and reports whether none is left.
-func (r bundleRun) fillFromBatch(batch []byte) (isComplete bool) {
-	reader, err := newBatchReader(batch)
+// fillFromBatch sets the missing bundles that reader has unless err is set, and reports whether none is left.
+func (r bundleRun) fillFromBatch(reader batchReader, err error) (isComplete bool) {
 	if err != nil {
 		return false
 	}
@@ -94,7 +93,7 @@ func (h *Holder) findBundles(refs []object.BundleRef, bundles [][]byte, remainin
 		if start > 0 && getDecompressedBytes(cached) > maxUnreservedBatchBytes {
 			break
 		}
-		if cached != nil && run.fillFromBatch(cached) {
+		if cached != nil && run.fillFromBatch(h.cache.readers.openBatch(cached)) {
 			continue
 		}
 		if start > 0 && h.batches.getBatchBytes(batchRef.GroupID, batchRef.BatchID) > maxUnreservedBatchBytes {
@@ -103,7 +102,7 @@ func (h *Holder) findBundles(refs []object.BundleRef, bundles [][]byte, remainin
 		// After a read error the other holders serve the batch.
 		if h.env.Disk.IsStalled() {
 			incompleteRuns = append(incompleteRuns, run)
-		} else if item, _ := h.batches.readItem(batchRef.GroupID, itemID{sequence: batchRef.BatchID}); item == nil || !run.fillFromBatch(item.Data) {
+		} else if item, _ := h.batches.readItem(batchRef.GroupID, itemID{sequence: batchRef.BatchID}); item == nil || !run.fillFromBatch(newBatchReader(item.Data)) {
 			incompleteRuns = append(incompleteRuns, run)
 		}
 	}
@@ -117,7 +116,7 @@ func (h *Holder) waitForBatches(runs []bundleRun) (isComplete bool) {
 	for len(runs) > 0 {
 		batch, inserted := h.cache.findBatch(runs[0].refs[0].Batch.BatchID)
 		if batch != nil {
-			if !runs[0].fillFromBatch(batch) {
+			if !runs[0].fillFromBatch(h.cache.readers.openBatch(batch)) {
 				return false
 			}
 			runs = runs[1:]
