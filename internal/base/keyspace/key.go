@@ -1,6 +1,8 @@
 package keyspace
 
 import (
+	"encoding/binary"
+	"math/bits"
 	"strings"
 	"unicode/utf8"
 
@@ -93,12 +95,20 @@ func GetSuccessor(key string) string { return key + "\x00" }
 // GetCommonPrefixLength returns the number of leading bytes that a and b share.
 func GetCommonPrefixLength[A, B ~string | ~[]byte](a A, b B) int {
 	limit := min(len(a), len(b))
-	length := 0
-	for length+8 <= limit && string(a[length:length+8]) == string(b[length:length+8]) {
-		length += 8
+	if limit < 8 {
+		length := 0
+		for length < limit && a[length] == b[length] {
+			length++
+		}
+		return length
 	}
-	for length < limit && a[length] == b[length] {
-		length++
+	// The last word overlaps its predecessor. A loop over single bytes would have an unpredictable length.
+	for offset := 0; ; offset = min(offset+8, limit-8) {
+		if difference := binary.LittleEndian.Uint64([]byte(a[offset:offset+8])) ^ binary.LittleEndian.Uint64([]byte(b[offset:offset+8])); difference != 0 {
+			return offset + bits.TrailingZeros64(difference)/8
+		}
+		if offset == limit-8 {
+			return limit
+		}
 	}
-	return length
 }

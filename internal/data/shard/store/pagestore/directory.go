@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"unsafe"
+
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 )
 
 // keyTable is an immutable sorted list of keys, packed so that a search touches few cache lines.
@@ -17,7 +19,7 @@ type keyTable struct {
 }
 
 func newKeyTable(count int, getKey func(index int) string) keyTable {
-	prefixLength := countSharedBytes(getKey(0), getKey(count-1))
+	prefixLength := keyspace.GetCommonPrefixLength(getKey(0), getKey(count-1))
 	offsets := make([]uint32, count+1)
 	offsets[0] = uint32(prefixLength)
 	for index := range count {

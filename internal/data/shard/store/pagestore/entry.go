@@ -2,7 +2,6 @@ package pagestore
 
 import (
 	"encoding/binary"
-	"math/bits"
 	"unsafe"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
@@ -75,24 +74,6 @@ func isValidPage(data []byte) bool {
 // viewAsString returns data without a copy. data must not change while the result is in use.
 func viewAsString(data []byte) string { return unsafe.String(unsafe.SliceData(data), len(data)) }
 
-// countSharedBytes is keyspace.GetCommonPrefixLength without a loop over single bytes, whose
-// unpredictable length would dominate a seek.
-func countSharedBytes(a, b string) int {
-	limit := min(len(a), len(b))
-	if limit < 8 {
-		return keyspace.GetCommonPrefixLength(a, b)
-	}
-	left, right := unsafe.Slice(unsafe.StringData(a), limit), unsafe.Slice(unsafe.StringData(b), limit)
-	for offset := 0; ; offset = min(offset+8, limit-8) {
-		if difference := binary.LittleEndian.Uint64(left[offset:]) ^ binary.LittleEndian.Uint64(right[offset:]); difference != 0 {
-			return offset + bits.TrailingZeros64(difference)/8
-		}
-		if offset == limit-8 {
-			return limit
-		}
-	}
-}
-
 // cursor seeks ascending keys in a page without reconstructing the keys that it passes.
 type cursor struct {
 	data []byte
@@ -106,7 +87,7 @@ type cursor struct {
 
 // seek moves to the first entry at or above key, and reports whether it has that key.
 func (c *cursor) seek(key string) bool {
-	return c.seekNext(key, countSharedBytes(c.key, key))
+	return c.seekNext(key, keyspace.GetCommonPrefixLength(c.key, key))
 }
 
 // seekNext is seek for a key that shares keyShared bytes with the last target.
@@ -123,7 +104,7 @@ func (c *cursor) seekNext(key string, keyShared int) (isFound bool) {
 			suffix, rest := viewAsString(data[offset+entryHeaderBytes:][:suffixLength]), key[matched:]
 			count := 0
 			if len(rest) == 0 || len(suffix) == 0 || suffix[0] == rest[0] {
-				count = countSharedBytes(suffix, rest)
+				count = keyspace.GetCommonPrefixLength(suffix, rest)
 			}
 			if count == len(rest) || count < len(suffix) && suffix[count] > rest[count] {
 				c.nextShared, isFound = matched+count, count == len(suffix)
@@ -150,7 +131,7 @@ type editor struct {
 // removeKey copies the entries below key and skips that of key, which it returns, or nil.
 func (e *editor) removeKey(key string) entry {
 	before := e.cursor
-	keyShared := countSharedBytes(before.key, key)
+	keyShared := keyspace.GetCommonPrefixLength(before.key, key)
 	isFound := e.seekNext(key, keyShared)
 	if e.offset > before.offset {
 		e.output = appendRebased(e.output, e.data[before.offset:e.offset], before.key, min(e.outputShared, before.nextShared))

@@ -104,7 +104,7 @@ func (s *Store) readManifest() (m manifest, err error) {
 func encodeGroup(pages []*page, images []pageImage) []byte {
 	buffer := codec.AppendBytes(make([]byte, 0, 64*len(pages)), pages[0].keyRange.Start)
 	for index, p := range pages {
-		sharedLength := countSharedBytes(p.keyRange.Start, p.keyRange.End)
+		sharedLength := keyspace.GetCommonPrefixLength(p.keyRange.Start, p.keyRange.End)
 		buffer = codec.AppendBytes(binary.AppendUvarint(buffer, uint64(sharedLength)), p.keyRange.End[sharedLength:])
 		image := &images[index]
 		buffer = appendLink(binary.AppendUvarint(buffer, p.generation), image.head)

@@ -38,7 +38,7 @@ type envelope struct {
 }
 
 func newEnvelope(keyRange keyspace.Range) envelope {
-	prefixLength := countSharedBytes(keyRange.Start, keyRange.End)
+	prefixLength := keyspace.GetCommonPrefixLength(keyRange.Start, keyRange.End)
 	result := envelope{prefixLength: uint16(prefixLength), high: keyRange.End[prefixLength]}
 	if prefixLength < len(keyRange.Start) {
 		result.low = keyRange.Start[prefixLength]
@@ -85,7 +85,7 @@ func (b *recordBuilder) beginRecord(p *page, version keyspace.Version) {
 }
 
 func (b *recordBuilder) addValue(value oldValue) {
-	sharedLength := countSharedBytes(b.previousKey, value.key)
+	sharedLength := keyspace.GetCommonPrefixLength(b.previousKey, value.key)
 	buffer := codec.AppendBytes(binary.AppendUvarint(b.buffer, uint64(sharedLength)), value.key[sharedLength:])
 	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, b.version-value.end), value.end-value.start)
 	b.buffer, b.previousKey = codec.AppendBytes(buffer, value.descriptor), value.key
