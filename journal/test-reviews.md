@@ -364,3 +364,40 @@ CI, the scripts and the planted defects are unchanged. Nothing needed restoring.
 The review also read the tests that 8a64b4f named in the guarantees. Two rows named a test of something else: a changing file in `put` instead of `import`, and JSON syntax instead of unknown fields.
 The `ETag` row lacked a test of a changed body, and the rows of exit codes and of a backup under load said more than their tests. All five are corrected.
 No named test sent a request without TLS to a node with a key. `TestClusterKeySecuresClientsAndPeers` now does.
+
+## The changes after 0.4.0
+
+A model that wrote none of them read the diff of every existing test, test package and CI script from f424fbf through 878d78ec. The changes that are not listed
+follow an API, or only add cases. No seed, timeout, bound or workload size of a fault test was loosened.
+
+| Change | Verdict |
+|---|---|
+| The voter model counts a lost disk toward the faulty minority, not in addition to it | **Weaker**, as the promise [now is](lost-voters.md#what-it-gives-up). It equals the fault model, and two new unsafe variants must fail. The witnesses are outside the model |
+| `TestNoMajorityForgetsACommit` resumes instead of forcing a recovery | Stricter: no version gap is excused, and a new case must return alone. With f emptied disks and only voters it still needs an operator, unlike in 0.3.0 |
+| `TestLostDiskAndDamagedLogFormNoMajority` keeps the dead leader's link blocked | As strict. It fails once a damaged log counts as an answer |
+| Fault tests have the initial version gap, confirm snapshots, and combine an outage with emptied disks | Stricter. This undoes the weakenings of 93acd450, cb28826d and c13185da |
+| S3 tests have the default stall threshold, and their SDK repeats a refused stalled write | Stricter than the hour of 23a8c54c. The repeats could hide an occasional needless 503, which only the test in fake time would show |
+| Tests name every silent node to `ForceRecovery`, and pass both removal overrides | As strict: each reaches its former state. New tests expect the refusals |
+| The expected failure of L22 became a test of the refusal | **Narrower**: nothing demands that later voters stop once the operator has named them. Justified below |
+| One test on sockets replaces two of a put beside DeleteBucket | As strict. It has both cases, and compares the keys |
+| `ResolveVersions` left the calls that a token with a prefix cannot make | A changed rule. A new test confines it to the prefix |
+| Backup summaries and a repaired manifest are compared without their time | As strict for all earlier fields |
+| The test of the alert rules omits the backup's group | As strict for the nodes. No test compares that group with the backup's metrics |
+| More files may use the wall clock | They report or parse times. The scan does not follow integer commit times, so it says nothing about retention |
+| Expected terms of invalid UTF-8, of a number format and of a slide master; the rights after `--allow`; a file with two cluster keys | They follow intended changes, and stay exact |
+
+### The cases that stay open
+
+| Argument | Verdict |
+|---|---|
+| [L22](bug-L22-recovery-beside-later-voters.md): no rule prevents a second history after the operator's override | Holds. Its claim that no node deletes a commit that it has seen was **false**: a leader that was killed right after its reply had the commit only in its log. The same cause lost a token revocation. 5bdb202d fixed both |
+| [L24](bug-L24-image-from-before-growth.md): only a message can expose the image | Holds, and a request with the newer lineage got 503. The claim that a node with commits stops was **false** for the same cause, and its preserved directory could not be read |
+| [L28](bug-L28-late-write-of-the-go-client.md): a blind write in `Transact` stays unguarded | A trade-off within the fault model, not an impossibility. On real processes the late write won, and lost with `WithKeyDependency`. No promise breaks, since an unknown outcome may commit later, within the conflict window. No single write undid a newer one in 320 cases |
+| [R2](lost-voters.md): three nodes need an operator | Holds only for a fault beyond f, a lost disk beside an old one. The wait thus buys safety outside the fault model. A cluster of four nodes needed the step too. A second outage before the voter's replacement needs it again. After a false statement, `cluster resume` lost a commit, and it leaves no version gap |
+
+### Two promises of 0.4.0
+
+| Change | Verdict |
+|---|---|
+| f21f1c8a: a majority with a dormant voter elects no leader | Safe, but **weaker** than the fault model's "commits continuing", so it belongs among the known issues. On three processes, `cluster resume` ended that outage with every commit and no gap |
+| 72b53977: limits follow the smallest node's memory | Acceptable: both effects are refusals. 19,586 folder transactions took 10.2 MB of conflict history. Extrapolated, 10 s at 25,000 a second take 130 MB, a tenth of the budget of a voter with 8 GiB. That rate was not run |
