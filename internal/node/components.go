@@ -140,7 +140,8 @@ func (n *Node) startComponents(env environment.Environment, fence *membership.Fe
 	blobs := blob.NewClient(routingEnv, holder)
 	n.deferClose(blobs.Close)
 
-	replica.Start(feed.NewClient(env), blobs)
+	feedClient := feed.NewClient(env)
+	replica.Start(feedClient, blobs)
 	n.closers = append(n.closers, replica.Close)
 	shards := shard.NewRouter(routingEnv, replica)
 

@@ -130,7 +130,9 @@ func (n *Node) startVoter(env environment.Environment, initialMap *topologypb.Cl
 		return err
 	}
 
-	feedServer.Serve(env.Server, log, func(refs []object.BundleRef) [][]byte { return n.holder.Load().FindCachedBundles(refs) })
+	findBundles := func(refs []object.BundleRef) [][]byte { return n.holder.Load().FindCachedBundles(refs) }
+	feedServer.Serve(env.Server, log, findBundles)
+	started.deferClose(feedServer.StartRelay(env.WithRoutingView(), log, findBundles))
 	heartbeats := heartbeat.NewTracker(env, machine, log)
 	restartGate := controller.NewRestartGate(log, machine)
 	gapGate := controller.NewGapGate(restartGate, env.View, n.member.GetSharedVersions)

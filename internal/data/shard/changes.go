@@ -37,7 +37,7 @@ func (r *Replica) readChanges(ctx context.Context, keyRange keyspace.Range, afte
 		timeout, hasStalled := time.Until(deadline), r.stallCount.Load() != stallCount
 		switch canWait := timeout > 0 && ctx.Err() == nil && !hasStalled; {
 		case canWait && isUrgent:
-			r.progress.waitForVersion(ctx, after+1, timeout, true)
+			r.progress.waitForVersion(ctx, after+1, timeout)
 		case canWait:
 			if subscription == nil {
 				subscription = r.journal.Subscribe(keyRange)

@@ -50,11 +50,12 @@ func (l *fakeLog) update(change func()) {
 	l.changed = make(chan struct{})
 }
 
-func (l *fakeLog) Fetch(ctx context.Context, ranges keyspace.RangeSet, after, awaitedVersion uint64, maxWait time.Duration) (feed.Page, error) {
+func (l *fakeLog) ReadPage(ctx context.Context, request feed.Request) (feed.Page, error) {
+	ranges, after, awaitedVersion := request.Ranges, request.After, min(request.AwaitedVersion, request.After+1)
 	l.mutex.Lock()
 	l.fetchCount++
 	l.mutex.Unlock()
-	timeout := time.After(maxWait)
+	timeout := time.After(time.Second)
 	for isExpired := false; ; {
 		l.mutex.Lock()
 		page, floor, changed := feed.Page{Through: l.getVersion()}, l.floor, l.changed

@@ -20,12 +20,8 @@ import (
 )
 
 const (
-	idlePollTimeout = time.Second
-	// minPollInterval spaces the polls of a replica that holds part of the key space while no read
-	// waits. Without it every commit costs each of its replicas a call to a voter.
-	minPollInterval = 20 * time.Millisecond
-	minRetryDelay   = 5 * time.Millisecond
-	maxRetryDelay   = 250 * time.Millisecond
+	minRetryDelay = 5 * time.Millisecond
+	maxRetryDelay = 250 * time.Millisecond
 	// stallWarningDelay is the duration of failures after which the replica logs one warning.
 	stallWarningDelay = 10 * time.Second
 	// The commits whose bundles are fetched and applied together are bounded by minApplyCommitCount
@@ -101,30 +97,17 @@ func (r *Replica) pollAndApply(ctx context.Context) error {
 func (r *Replica) pollFeed(ctx context.Context) (changejournal.Block, feed.Page, error) {
 	pollContext, cancel := context.WithCancel(ctx)
 	defer cancel()
-	isUrgent := r.progress.beginPoll(cancel)
+	awaitedVersion, isPrompt := r.progress.beginPoll(cancel)
 	block := changejournal.Block{Ranges: r.ranges.Load().tracked, After: r.progress.getApplied()}
 	if len(block.Ranges) == 0 {
 		<-pollContext.Done()
 		return block, feed.Page{}, errPollSuperseded
 	}
-	if !isUrgent && !r.progress.waitForNextPoll(pollContext) {
-		return block, feed.Page{}, errPollSuperseded
-	}
-	pollTime := time.Now()
-	// Asking for the very next version serves every waiter: the page ends at the feed's newest.
-	var awaitedVersion keyspace.Version
-	if isUrgent {
-		awaitedVersion = block.After + 1
-	}
-	page, err := r.feed.Fetch(pollContext, addRetentionRange(block.Ranges), block.After, awaitedVersion, idlePollTimeout)
+	page, err := r.feed.ReadPage(pollContext, feed.Request{Ranges: addRetentionRange(block.Ranges), After: block.After, AwaitedVersion: awaitedVersion, IsPrompt: isPrompt})
 	switch {
 	case err == nil:
 		if r.feedFloor.Load() != r.getLastRetainedVersion() {
 			r.feedFloor.Store(0)
-		}
-		// A long page means that the replica is catching up.
-		if len(page.Commits) <= minApplyCommitCount && !block.Ranges.Covers(keyspace.FullRange) {
-			r.progress.nextPollTime = pollTime.Add(minPollInterval)
 		}
 		return block, page, nil
 	case pollContext.Err() != nil:

@@ -9,30 +9,23 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
-	"github.com/palisade-docs/quire/internal/base/lifetime"
 )
 
 // progress publishes the applied version to waiting reads, and their demand to the feed poll.
 type progress struct {
 	applied atomic.Uint64
-	// nextPollTime is the earliest start of a poll that is not urgent. It belongs to the polling goroutine.
-	nextPollTime time.Time
-	// promptCount counts the calls of BeginPrompting without an EndPrompting. promptSignal ends a pause.
-	promptCount  atomic.Int64
-	promptSignal lifetime.Signal
 
 	mutex   sync.Mutex
 	waiters waiterHeap
-	// urgentCount is the number of urgent waiters.
-	urgentCount int
-	// cancelPoll ends the current poll. isPollUrgent tells whether it returns on any progress.
-	cancelPoll   context.CancelFunc
-	isPollUrgent bool
+	// promptCount counts the calls of BeginPrompting without an EndPrompting.
+	promptCount int
+	// cancelPoll ends the current read of the feed. isPollUrgent and isPollPrompt tell which demand that read has.
+	cancelPoll                 context.CancelFunc
+	isPollUrgent, isPollPrompt bool
 }
 
 type waiter struct {
 	version   keyspace.Version
-	isUrgent  bool
 	reached   chan struct{}
 	startTime time.Time
 	// index is the position in the heap.
@@ -75,27 +68,22 @@ func (p *progress) publish(applied keyspace.Version) {
 
 func (p *progress) removeWaiter(w *waiter) {
 	heap.Remove(&p.waiters, w.index)
-	if w.isUrgent {
-		p.urgentCount--
-	}
 	close(w.reached)
 }
 
 // waitForVersion reports whether the applied version reaches version before timeout passes or ctx
-// ends. The first urgent waiter replaces an idle poll with one that returns on any progress, and
+// ends. The first waiter replaces an idle poll with one that returns on any progress, and
 // all others share that poll.
-func (p *progress) waitForVersion(ctx context.Context, version keyspace.Version, timeout time.Duration, isUrgent bool) bool {
+func (p *progress) waitForVersion(ctx context.Context, version keyspace.Version, timeout time.Duration) bool {
 	p.mutex.Lock()
 	if isReached := p.getApplied() >= version; isReached || timeout <= 0 {
 		p.mutex.Unlock()
 		return isReached
 	}
-	own := &waiter{version: version, isUrgent: isUrgent, reached: make(chan struct{}), startTime: time.Now()}
+	own := &waiter{version: version, reached: make(chan struct{}), startTime: time.Now()}
 	heap.Push(&p.waiters, own)
-	if isUrgent {
-		if p.urgentCount++; !p.isPollUrgent {
-			p.cancelPollLocked()
-		}
+	if !p.isPollUrgent {
+		p.cancelPollLocked()
 	}
 	p.mutex.Unlock()
 
@@ -117,12 +105,16 @@ func (p *progress) waitForVersion(ctx context.Context, version keyspace.Version,
 	return p.getApplied() >= version
 }
 
-// beginPoll registers the cancellation of a new poll, and reports whether a waiter is urgent.
-func (p *progress) beginPoll(cancel context.CancelFunc) (isUrgent bool) {
+// beginPoll registers the cancellation of a new poll, and returns its demand. See feed.Request.
+func (p *progress) beginPoll(cancel context.CancelFunc) (awaitedVersion keyspace.Version, isPrompt bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.cancelPoll, p.isPollUrgent = cancel, p.urgentCount > 0
-	return p.isPollUrgent
+	// The maximum of a min-heap is a leaf.
+	for _, leaf := range p.waiters[len(p.waiters)/2:] {
+		awaitedVersion = max(awaitedVersion, leaf.version)
+	}
+	p.cancelPoll, p.isPollUrgent, p.isPollPrompt = cancel, awaitedVersion > 0, p.promptCount > 0
+	return awaitedVersion, p.isPollPrompt
 }
 
 // interruptPoll ends the current poll, so that the next one sees changed ranges.
@@ -139,18 +131,17 @@ func (p *progress) cancelPollLocked() {
 	}
 }
 
-// waitForNextPoll returns at nextPollTime, or earlier if the replica is prompted. It returns false if ctx has ended.
-func (p *progress) waitForNextPoll(ctx context.Context) bool {
-	p.promptSignal.Clear()
-	pause := time.Until(p.nextPollTime)
-	return pause <= 0 || p.promptCount.Load() > 0 || p.promptSignal.WaitWithTimeout(ctx, pause)
+// addPrompts changes promptCount, and replaces a poll that has no demand.
+func (p *progress) addPrompts(difference int) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.promptCount += difference; p.promptCount > 0 && !p.isPollPrompt && !p.isPollUrgent {
+		p.cancelPollLocked()
+	}
 }
 
 // BeginPrompting implements turn.Replica.
-func (r *Replica) BeginPrompting() {
-	r.progress.promptCount.Add(1)
-	r.progress.promptSignal.Send()
-}
+func (r *Replica) BeginPrompting() { r.progress.addPrompts(1) }
 
 // EndPrompting implements turn.Replica.
-func (r *Replica) EndPrompting() { r.progress.promptCount.Add(-1) }
+func (r *Replica) EndPrompting() { r.progress.addPrompts(-1) }

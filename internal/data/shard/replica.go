@@ -34,7 +34,7 @@ const (
 
 // Feed is the source of the commit order. See feed.Client.
 type Feed interface {
-	Fetch(ctx context.Context, ranges keyspace.RangeSet, after, awaitedVersion uint64, maxWait time.Duration) (feed.Page, error)
+	ReadPage(ctx context.Context, request feed.Request) (feed.Page, error)
 }
 
 // BundleSource returns verified bundles in the order of refs. See blob.Client.
@@ -176,7 +176,7 @@ func openReplica(env environment.Environment, directory string, options Options)
 	}
 	r.backfills.Store(&backfillState{})
 	r.retained.replica, r.sweeper.replica = r, r
-	r.Turns, r.progress.promptSignal = turn.NewTable(env.NodeID, r), lifetime.NewSignal()
+	r.Turns = turn.NewTable(env.NodeID, r)
 	if err := r.recoverState(r.tasks.GetContext()); err != nil {
 		r.tasks.Stop()
 		return nil, errors.Join(fmt.Errorf("open shard replica %s: %w", directory, err), r.closeFiles())

@@ -25,7 +25,7 @@ import (
 // blockedFeed never answers.
 type blockedFeed struct{}
 
-func (blockedFeed) Fetch(ctx context.Context, _ keyspace.RangeSet, _, _ uint64, _ time.Duration) (feed.Page, error) {
+func (blockedFeed) ReadPage(ctx context.Context, _ feed.Request) (feed.Page, error) {
 	<-ctx.Done()
 	return feed.Page{}, ctx.Err()
 }
@@ -222,28 +222,6 @@ func FuzzDecodeEntries(f *testing.F) {
 		if entries, err := decodeEntries(encoded); err == nil {
 			if decoded, err := decodeEntries(encodeEntries(entries)); err != nil || !storetest.AreEntriesEqual(decoded, entries) {
 				t.Errorf("round trip of %+v returned %+v; error: %v", entries, decoded, err)
-			}
-		}
-	})
-}
-
-func TestPartialReplicaSpacesItsPollsUntilAReadWaits(t *testing.T) {
-	runCluster(t, 1, []shardSpec{newShard("", 1), newShard("m")}, func(t *testing.T, c *testCluster) {
-		const intervalCount, commitsPerInterval = 5, 10
-		synctest.Wait()
-		fetchCount := c.log.fetchCount
-		for range intervalCount * commitsPerInterval {
-			c.put("a", "old")
-			time.Sleep(minPollInterval / commitsPerInterval)
-		}
-		synctest.Wait()
-		if added := c.log.fetchCount - fetchCount; added > intervalCount+1 {
-			t.Errorf("%d poll intervals had %d polls", intervalCount, added)
-		}
-		for range 3 {
-			startTime := time.Now()
-			if _, err := c.routers[1].Get(t.Context(), c.put("a", "new"), []string{"a"}); err != nil || time.Since(startTime) > 0 {
-				t.Errorf("the read returned %v after %v, expected no error and no wait", err, time.Since(startTime))
 			}
 		}
 	})

@@ -63,6 +63,28 @@ func (b *decidedBatch) getLastVersion() keyspace.Version {
 	return b.FirstVersion + uint64(len(b.Committed)) - 1
 }
 
+// getCommit returns the commit of b.Committed[position]. decoded is the entry of b.
+func (b *decidedBatch) getCommit(decoded *certifier.Batch, position int) Commit {
+	return Commit{Version: b.FirstVersion + uint64(position), TimeMs: b.TimeMs, Bundle: decoded.GetBundleRef(b.Committed[position])}
+}
+
+// getDecidedEntry returns false if the entry was evicted or is malformed. A fetch then reloads it or reports the error.
+func (b *decidedBatch) getDecidedEntry() (entry decidedEntry, isCached bool) {
+	parsed := b.cached.Load()
+	if parsed == nil {
+		return decidedEntry{}, false
+	}
+	decoded, err := parsed.getBatch()
+	if err != nil {
+		return decidedEntry{}, false
+	}
+	entry = decidedEntry{commits: make([]Commit, len(b.Committed)), getSpans: parsed.getSpans}
+	for position := range entry.commits {
+		entry.commits[position] = b.getCommit(&decoded, position)
+	}
+	return entry, true
+}
+
 // appendMatches appends the commits above after that may write into ranges.
 func (b *decidedBatch) appendMatches(buffer []byte, ranges keyspace.RangeSet, after keyspace.Version, parsed *parsedEntry) ([]byte, error) {
 	batch, err := parsed.getBatch()
@@ -70,10 +92,10 @@ func (b *decidedBatch) appendMatches(buffer []byte, ranges keyspace.RangeSet, af
 		return nil, fmt.Errorf("decode log entry %d for the feed: %w", b.LogIndex, err)
 	}
 	matchesAll := ranges.Covers(keyspace.FullRange)
-	for position, recordIndex := range b.Committed {
+	for position := range b.Committed {
 		version := b.FirstVersion + uint64(position)
 		if version > after && (matchesAll || parsed.getSpans().isOverlapping(position, ranges)) {
-			buffer = appendCommit(buffer, Commit{Version: version, TimeMs: b.TimeMs, Bundle: batch.GetBundleRef(recordIndex)})
+			buffer = appendCommit(buffer, b.getCommit(&batch, position))
 		}
 	}
 	return buffer, nil

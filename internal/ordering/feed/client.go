@@ -2,109 +2,211 @@ package feed
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/heapsize"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
-	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/cluster/environment"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/ordering/feed/feedpb"
-	"github.com/palisade-docs/quire/internal/rpc/transport"
 )
 
 const (
-	// hedgeDelay is how long an answer may be overdue before the next voter is asked too.
-	hedgeDelay = 50 * time.Millisecond
-	// substituteDuration is how long a node polls another voter after its own one failed.
-	substituteDuration = 3 * time.Second
+	// A relay is silent after awaitedTimeout without a frame if a version is awaited, after promptTimeout for a
+	// prompt read, and otherwise when its next frame is overdue by overdueTimeout.
+	awaitedTimeout = 50 * time.Millisecond
+	promptTimeout  = progressInterval + commitInterval
+	overdueTimeout = 200 * time.Millisecond
+	// A fetch also asks the next voter after urgentHedgeDelay, or after catchUpHedgeDelay if it only fills a gap for which nothing waits.
+	urgentHedgeDelay  = 50 * time.Millisecond
+	catchUpHedgeDelay = time.Second
+	// maxWindowBytes bounds the frames that a node retains for its slowest reader.
+	maxWindowBytes = 32 << 20
 )
 
-// Client polls the feed. It asks the node's relay first.
+// Request asks for the commits above After that write into Ranges.
+type Request struct {
+	Ranges keyspace.RangeSet
+	After  keyspace.Version
+	// AwaitedVersion is the highest version for which a read waits, or 0.
+	AwaitedVersion keyspace.Version
+	// IsPrompt is set while something waits for a commit in Ranges whose version is not known.
+	IsPrompt bool
+}
+
+func (r Request) isAwaiting() bool { return r.AwaitedVersion > r.After }
+
+// streamResult is the outcome of a read of the stream.
+type streamResult int
+
+const (
+	resultPage streamResult = iota
+	// resultGap means that the stream begins above Request.After.
+	resultGap
+	// resultFailure means that the relay is silent or behind, or that the context has ended.
+	resultFailure
+)
+
+// Client drives the subscription of a node. The shard replica reads it with ReadPage, and other readers through a Tail.
 type Client struct {
-	env environment.Environment
+	env     environment.Environment
+	fetcher fetcher
+	// isCatchingUp is set while the replica is too far behind to use the stream. It belongs to the caller of ReadPage.
+	isCatchingUp bool
 
-	mutex           sync.Mutex
-	substitute      topology.NodeID
-	substituteUntil time.Time
+	// mutex guards the fields below, and every cursor.
+	mutex         sync.Mutex
+	subscription  subscription
+	replicaCursor cursor
+	// frameArrived is closed by the next frame. It is nil while no reader waits.
+	frameArrived chan struct{}
+	// isSilent is set from a timeout until the next frame.
+	isSilent bool
 }
 
-// NewClient returns a Client for the node of env.
-func NewClient(env environment.Environment) *Client { return &Client{env: env} }
-
-// Fetch returns the commits above after that write into ranges.
-//
-// It returns as soon as there is such a commit, or awaitedVersion is above after and has been decided, or
-// maxWait has passed. If the voters have dropped commits above after, it returns JournalTruncated
-// with an OldestVersion after which a fetch works.
-func (c *Client) Fetch(ctx context.Context, ranges keyspace.RangeSet, after, awaitedVersion keyspace.Version, maxWait time.Duration) (Page, error) {
-	state := c.env.View.GetState()
-	voters := c.orderVoters(NewRelays(state))
-	request := &feedpb.FetchRequest{
-		Ranges: topology.EncodeRangeSet(ranges), After: after, AwaitedVersion: awaitedVersion, MaxWaitMs: uint64(maxWait.Milliseconds()),
-		NeedsBundles: voters[0] != c.env.NodeID,
+// NewClient returns the only Client of the node of env.
+func NewClient(env environment.Environment) *Client {
+	c := &Client{
+		env: env, fetcher: fetcher{env: env},
+		// The random id excludes the frames for an earlier process. Its increments cannot reach 0.
+		subscription: subscription{nodeID: env.NodeID, id: rand.Uint64() >> 1, maxWindowBytes: heapsize.LimitCacheBytes(maxWindowBytes)},
 	}
-	delay := hedgeDelay
-	if awaitedVersion <= after {
-		delay += maxWait
-	}
-	type answer struct {
-		*feedpb.FetchResponse
-		voterIndex int
-	}
-	result, err := transport.Hedge(ctx, len(voters), delay, func(ctx context.Context, index int) (answer, error) {
-		response, err := fetchMethod.Call(ctx, c.env.Peers.GetPeer(voters[index]), request)
-		if err == nil && response.Through <= after && after < state.Watermarks.Version {
-			err = errcode.New(errcode.Unavailable, "voter %d has not reached version %d", voters[index], state.Watermarks.Version)
-		}
-		return answer{response, index}, err
-	})
-	if err != nil {
-		return Page{}, errcode.New(errcode.Unavailable, "no voter serves the feed after version %d: %v", after, err)
-	}
-	if result.voterIndex > 0 {
-		c.mutex.Lock()
-		c.substitute, c.substituteUntil = voters[result.voterIndex], time.Now().Add(substituteDuration)
-		c.mutex.Unlock()
-	}
-	if result.Through > after {
-		c.env.View.Observed.Observe(topology.CommitPosition{Version: result.Through, Term: result.Term, LogIndex: result.LogIndex})
-	}
-	if result.IsTruncated {
-		truncated := errcode.New(errcode.JournalTruncated, "the feed no longer has the commits after version %d", after)
-		truncated.OldestVersion = result.Through
-		return Page{}, truncated
-	}
-	commits, err := decodeCommits(result.Commits)
-	for index, bundle := range result.Bundles[:min(len(result.Bundles), len(commits))] {
-		if len(bundle) > 0 && object.HashBundle(bundle) == commits[index].Bundle.Hash {
-			// The copy keeps a retained commit from retaining the whole page.
-			commits[index].Content = slices.Clone(bundle)
-		}
-	}
-	if after < topology.GetLastRetainedVersion(state.Map.ClusterMap) {
-		// A node with an older map cannot fetch the bundles of these commits, and polls again.
-		commits = slices.DeleteFunc(commits, func(commit Commit) bool { return topology.IsCommitDiscarded(state.Map.ClusterMap, commit.Version) })
-	}
-	return Page{Commits: commits, Through: result.Through}, err
+	frameMethod.HandleInOrder(env.Server, c.handleFrame)
+	return c
 }
 
-// orderVoters rotates voters so that the one to ask first is at index 0.
-func (c *Client) orderVoters(relays Relays) []topology.NodeID {
+func (c *Client) handleFrame(frame *feedpb.Frame) {
 	c.mutex.Lock()
-	voters, preferred := relays.voters, relays.FindRelay(c.env.NodeID)
-	if time.Now().Before(c.substituteUntil) && slices.Contains(voters, c.substitute) {
-		preferred = c.substitute
+	defer c.mutex.Unlock()
+	if !c.subscription.receiveFrame(frame, time.Now()) {
+		return
 	}
-	c.mutex.Unlock()
-	first := slices.Index(voters, preferred)
-	for range voters {
-		if voters[first] == c.env.NodeID || c.env.Peers.IsPreferred(voters[first]) {
-			break
+	if frame.Through > frame.After {
+		c.env.View.Observed.Observe(topology.CommitPosition{Version: frame.Through, Term: frame.Term, LogIndex: frame.LogIndex})
+	}
+	if c.isSilent = false; c.frameArrived != nil {
+		close(c.frameArrived)
+		c.frameArrived = nil
+	}
+}
+
+// ReadPage returns the next page from the stream, or else from a voter. It waits for a frame, so in an idle
+// cluster it returns an empty page about once a second. Calls must not overlap.
+//
+// If the voters have dropped commits above request.After, it returns JournalTruncated with an OldestVersion
+// after which a read works.
+func (c *Client) ReadPage(ctx context.Context, request Request) (page Page, err error) {
+	result := resultGap
+	if !c.isCatchingUp {
+		if page, result = c.readStream(ctx, &c.replicaCursor, request, maxAttachedBytes); result == resultPage {
+			return page, nil
 		}
-		first = (first + 1) % len(voters)
 	}
-	return slices.Concat(voters[first:], voters[:first])
+	if ctx.Err() != nil {
+		return Page{}, ctx.Err()
+	}
+	hedgeDelay, knownVersion := urgentHedgeDelay, c.env.View.GetState().Watermarks.Version
+	if result == resultGap && !request.isAwaiting() {
+		hedgeDelay = catchUpHedgeDelay
+	}
+	page, err = c.fetcher.fetchPage(ctx, request, hedgeDelay)
+	c.isCatchingUp = max(page.Through, request.After) < knownVersion
+	return c.finishPage(page, request.After), err
+}
+
+// finishPage verifies the contents of page, and removes the commits that a forced recovery has discarded.
+func (c *Client) finishPage(page Page, after keyspace.Version) Page {
+	verifyContents(page.Commits)
+	if clusterMap := c.env.View.GetState().Map.ClusterMap; after < topology.GetLastRetainedVersion(clusterMap) {
+		// A node with an older map cannot fetch the bundles of these commits, and reads again.
+		page.Commits = slices.DeleteFunc(page.Commits, func(commit Commit) bool { return topology.IsCommitDiscarded(clusterMap, commit.Version) })
+	}
+	return page
+}
+
+// readStream returns the buffered frames above request.After, or else waits for one frame.
+func (c *Client) readStream(ctx context.Context, own *cursor, request Request, maxBytes int) (Page, streamResult) {
+	state := c.env.View.GetState()
+	source := streamSource{relayID: c.fetcher.orderVoters(NewRelays(state))[0], historyID: state.Map.GetIndexDropID()}
+	c.mutex.Lock()
+	c.updateSubscription(own, request, source)
+	stream := &c.subscription
+	isReceiving := stream.through > request.After || c.waitForFrame(ctx, own, request)
+	selection, hasGap := stream.selectFrames(own, maxBytes), stream.hasGap(own)
+	isRelayBehind := stream.isConfirmed && stream.through <= request.After && request.After < state.Watermarks.Version
+	c.mutex.Unlock()
+
+	page, err := selection.decodePage()
+	switch {
+	case !isReceiving || isRelayBehind || err != nil:
+		return Page{}, resultFailure
+	case hasGap:
+		return Page{}, resultGap
+	default:
+		return c.finishPage(page, request.After), resultPage
+	}
+}
+
+// updateSubscription requires the mutex, which keeps the requests in order. A lost request ends in a timeout.
+func (c *Client) updateSubscription(own *cursor, read Request, source streamSource) {
+	if previousID := c.subscription.source.relayID; previousID != 0 && previousID != source.relayID {
+		_ = subscribeMethod.Send(c.env.Peers.GetPeer(previousID), &feedpb.SubscribeRequest{NodeId: c.env.NodeID})
+	}
+	if request := c.subscription.moveCursor(own, read, source, time.Now()); request != nil {
+		_ = subscribeMethod.Send(c.env.Peers.GetPeer(source.relayID), request)
+	}
+}
+
+// waitForFrame releases the mutex, and reports whether a frame arrives before the timeout and the end of ctx.
+func (c *Client) waitForFrame(ctx context.Context, own *cursor, request Request) (hasArrived bool) {
+	if c.frameArrived == nil {
+		c.frameArrived = make(chan struct{})
+	}
+	arrived, timer := c.frameArrived, time.NewTimer(c.getFrameTimeout(own, request))
+	defer timer.Stop()
+	c.mutex.Unlock()
+	select {
+	case <-arrived:
+	case <-timer.C:
+	case <-ctx.Done():
+	}
+	c.mutex.Lock()
+	hasArrived = c.frameArrived != arrived
+	c.isSilent = c.isSilent || !hasArrived && ctx.Err() == nil
+	return hasArrived
+}
+
+func (c *Client) getFrameTimeout(own *cursor, request Request) time.Duration {
+	switch {
+	case c.isSilent && (request.isAwaiting() || own.isDeferred):
+		// The other sources of these readers wait for a commit, so they need no pause.
+		return 0
+	case request.isAwaiting():
+		return awaitedTimeout
+	case request.IsPrompt:
+		return promptTimeout
+	case c.subscription.isIdle:
+		return keepaliveInterval + overdueTimeout
+	default:
+		return progressInterval + overdueTimeout
+	}
+}
+
+// Tail reads recent commits from the node's stream, and makes no frame due earlier. Its caller has another source
+// for the commits that the stream lacks. A Tail that is not read leaves the subscription by itself.
+type Tail struct {
+	client *Client
+	cursor cursor
+}
+
+// NewTail returns a Tail for one goroutine.
+func (c *Client) NewTail() *Tail { return &Tail{client: c, cursor: cursor{isDeferred: true}} }
+
+// ReadPage returns about maxBytes at most of the commits above after that write into ranges. It waits like Client.ReadPage.
+func (t *Tail) ReadPage(ctx context.Context, ranges keyspace.RangeSet, after keyspace.Version, maxBytes int) (page Page, isAvailable bool) {
+	page, result := t.client.readStream(ctx, &t.cursor, Request{Ranges: ranges, After: after}, maxBytes)
+	return page, result == resultPage
 }

@@ -1,11 +1,16 @@
-// Package feed distributes the commit order from the voters to the shard replicas.
+// Package feed distributes the commit order from the voters to the shard replicas and the index builders.
 //
-// A replica long-polls any voter with its key ranges and a version. It receives a reference to the
-// bundle of each later commit that may write into those ranges, and the version through which that
-// list is complete. Nothing is broadcast: an idle replica hears of progress when its poll times
-// out, or at once when it names a version that a read is waiting for.
+// Each node has one subscription at one relay, with a filter of key ranges for each of its readers. The relay
+// routes each decided log entry once, and pushes one-way frames. Nothing is retransmitted: a reader that
+// lacks commits before the node's window of frames takes them from another source.
+//
+//	server.go        retains a voter's decided entries, and answers fetches
+//	relay.go         routes commits and schedules frames; relaydriver.go drives it
+//	subscription.go  keeps a node's window and renews its subscription; client.go drives it
+//	fetcher.go       fills the replica's gaps, and replaces a relay that does not answer
 //
 // Invariants:
-//   - A page lists every commit in (after, Through] that writes into the ranges. It may list others.
-//   - Every voter serves the same commits, so a replica may switch voters between any two polls.
+//   - A page or a frame lists every commit in (after, through] that writes into its ranges. It may list others.
+//   - A subscription id has one list of filters, so a lost, repeated or late frame cannot hide a commit.
+//   - Every voter serves the same commits, so a node may switch voters at any time.
 package feed

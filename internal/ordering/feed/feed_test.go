@@ -55,7 +55,7 @@ func TestScanMissesNoCommitInRange(t *testing.T) {
 		if _, err := server.scan(t.Context(), response, ranges, log); err != nil || response.Through != 9 {
 			t.Fatalf("scanned through %d with error %v", response.Through, err)
 		}
-		commits, err := decodeCommits(response.Commits)
+		commits, err := decodeCommits(response.Commits, nil)
 		for _, commit := range expected {
 			if err != nil || !slices.ContainsFunc(commits, func(actual Commit) bool { return reflect.DeepEqual(actual, commit) }) {
 				t.Fatalf("commit %v is missing from %v; error %v", commit, commits, err)
@@ -97,7 +97,7 @@ func TestFetchFiltersWaitsAndFailsOver(t *testing.T) {
 func FuzzDecodeCommits(f *testing.F) {
 	f.Add(appendCommit(nil, Commit{Version: 7}))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		if commits, err := decodeCommits(encoded); err == nil && len(commits)*minCommitBytes > len(encoded) {
+		if commits, err := decodeCommits(encoded, nil); err == nil && len(commits)*minCommitBytes > len(encoded) {
 			t.Fatalf("%d bytes decoded to %d commits", len(encoded), len(commits))
 		}
 	})

@@ -34,7 +34,7 @@ func countCommitsOfKey(t *testing.T, server *Server, log testLog, key string, af
 	if err != nil {
 		t.Fatal(err)
 	}
-	commits, err := decodeCommits(response.Commits)
+	commits, err := decodeCommits(response.Commits, nil)
 	if err != nil {
 		t.Fatal(err)
 	}

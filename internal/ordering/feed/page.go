@@ -11,7 +11,11 @@ import (
 	"github.com/palisade-docs/quire/internal/rpc/transport"
 )
 
-var fetchMethod = transport.NewMethod[feedpb.FetchRequest, feedpb.FetchResponse]("feed.Fetch", transport.LaneBundle).WithOptionalPayload()
+var (
+	fetchMethod     = transport.NewMethod[feedpb.FetchRequest, feedpb.FetchResponse]("feed.Fetch", transport.LaneBundle).WithOptionalPayload()
+	subscribeMethod = transport.NewMethod[feedpb.SubscribeRequest, feedpb.Empty]("feed.Subscribe", transport.LaneBundle)
+	frameMethod     = transport.NewMethod[feedpb.Frame, feedpb.Empty]("feed.Frame", transport.LaneBundle)
+)
 
 // minCommitBytes is the size of an encoded commit whose varints have one byte each.
 const minCommitBytes = 4 + 8 + len(object.BundleHash{})
@@ -26,7 +30,7 @@ type Commit struct {
 	Content []byte
 }
 
-// Page is the answer to one poll.
+// Page lists every commit in (Request.After, Through] that writes into Request.Ranges. It may list others.
 type Page struct {
 	// Commits are in version order.
 	Commits []Commit
@@ -42,7 +46,8 @@ func appendCommit(buffer []byte, commit Commit) []byte {
 	return append(buffer, commit.Bundle.Hash[:]...)
 }
 
-func decodeCommits(encoded []byte) ([]Commit, error) {
+// decodeCommits sets the Content of the first commits to bundles, without verification.
+func decodeCommits(encoded []byte, bundles [][]byte) ([]Commit, error) {
 	commits := make([]Commit, 0, len(encoded)/minCommitBytes)
 	reader := codec.NewReader(encoded)
 	for len(reader.GetRemaining()) > 0 {
@@ -55,6 +60,9 @@ func decodeCommits(encoded []byte) ([]Commit, error) {
 			},
 		}
 		copy(commit.Bundle.Hash[:], reader.ReadFixed(len(commit.Bundle.Hash)))
+		if len(commits) < len(bundles) {
+			commit.Content = bundles[len(commits)]
+		}
 		commits = append(commits, commit)
 	}
 	if err := reader.Err(); err != nil {

@@ -10,7 +10,6 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/heapsize"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
-	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/ordering/certifier"
 	"github.com/palisade-docs/quire/internal/ordering/feed/feedpb"
@@ -29,10 +28,8 @@ const (
 	maxSummarizedBatches    = 256
 	maxSummarizedEntryBytes = 1 << 20
 	maxSummaryBytes         = 64 << 10
-	maxPollDuration         = 10 * time.Second
-	// idleScanInterval keeps a poll that matches nothing from waking for every log entry. A read
-	// never waits for it, because a poll with an awaited version does not pause.
-	idleScanInterval = 2 * time.Millisecond
+	// fetchTimeout bounds the wait for FetchRequest.AwaitedVersion.
+	fetchTimeout = time.Second
 )
 
 // EntryReader reads applied entries from the log.
@@ -170,7 +167,7 @@ func (s *Server) SummarizeWrites(after, through keyspace.Version) (summary []byt
 	return slices.Concat(parts...), summarizedAfter
 }
 
-// Serve answers polls on server, and reads entries that have left memory from log.
+// Serve answers fetches on server, and reads entries that have left memory from log.
 func (s *Server) Serve(server *transport.Server, log Log, findBundles BundleCache) {
 	fetchMethod.Handle(server, func(ctx context.Context, request *feedpb.FetchRequest) (*feedpb.FetchResponse, error) {
 		response, err := s.poll(ctx, request, log)
@@ -188,46 +185,39 @@ func (s *Server) Serve(server *transport.Server, log Log, findBundles BundleCach
 func (s *Server) poll(ctx context.Context, request *feedpb.FetchRequest, log EntryReader) (*feedpb.FetchResponse, error) {
 	ranges := topology.DecodeRangeSet(request.Ranges)
 	response := &feedpb.FetchResponse{Through: request.After}
-	isAwaiting := request.AwaitedVersion > request.After
-	var timeout *time.Timer
+	timeout := time.After(fetchTimeout)
 	for {
-		previous := response.Through
 		advanced, err := s.scan(ctx, response, ranges, log)
 		if err != nil {
 			return nil, err
 		}
-		if advanced == nil || response.IsTruncated || len(response.Commits) > 0 || isAwaiting && response.Through >= request.AwaitedVersion {
+		if advanced == nil || response.IsTruncated || len(response.Commits) > 0 || response.Through >= request.AwaitedVersion {
 			return response, nil
-		}
-		if timeout == nil {
-			timeout = time.NewTimer(min(time.Duration(request.MaxWaitMs)*time.Millisecond, maxPollDuration))
-			defer timeout.Stop()
-		}
-		if !isAwaiting && response.Through > previous {
-			lifetime.Sleep(ctx, idleScanInterval)
 		}
 		select {
 		case <-advanced:
-		case <-timeout.C:
-			_, err := s.scan(ctx, response, ranges, log)
-			return response, err
+		case <-timeout:
+			return response, nil
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
 	}
 }
 
-// scan extends response past response.Through. The channel is closed once there is more to scan,
-// and is nil if the page is full.
-func (s *Server) scan(ctx context.Context, response *feedpb.FetchResponse, ranges keyspace.RangeSet, log EntryReader) (<-chan struct{}, error) {
+// watchBatches returns the batches of the commits in (floor, version], and a channel that is closed when version changes.
+func (s *Server) watchBatches() (batches []*decidedBatch, floor, version keyspace.Version, advanced <-chan struct{}) {
 	s.mutex.Lock()
-	batches, floor, version := s.batches, s.floor, s.version
+	defer s.mutex.Unlock()
 	if s.advanced == nil {
 		s.advanced = make(chan struct{})
 	}
-	advanced := s.advanced
-	s.mutex.Unlock()
+	return s.batches, s.floor, s.version, s.advanced
+}
 
+// scan extends response past response.Through. The channel is closed once there is more to scan,
+// and is nil if the page is full.
+func (s *Server) scan(ctx context.Context, response *feedpb.FetchResponse, ranges keyspace.RangeSet, log EntryReader) (<-chan struct{}, error) {
+	batches, floor, version, advanced := s.watchBatches()
 	if response.Through < floor {
 		response.IsTruncated, response.Through = true, version
 		return advanced, nil

@@ -26,9 +26,8 @@ type FetchRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Ranges []*topologypb.KeyRange `protobuf:"bytes,1,rep,name=ranges,proto3" json:"ranges,omitempty"`
 	After  uint64                 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
-	// If above `after`, the voter answers as soon as it has decided this version.
+	// If above `after`, the voter delays an empty page until it has decided this version, or a timeout.
 	AwaitedVersion uint64 `protobuf:"varint,3,opt,name=awaited_version,json=awaitedVersion,proto3" json:"awaited_version,omitempty"`
-	MaxWaitMs      uint64 `protobuf:"varint,4,opt,name=max_wait_ms,json=maxWaitMs,proto3" json:"max_wait_ms,omitempty"`
 	NeedsBundles   bool   `protobuf:"varint,5,opt,name=needs_bundles,json=needsBundles,proto3" json:"needs_bundles,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -81,13 +80,6 @@ func (x *FetchRequest) GetAfter() uint64 {
 func (x *FetchRequest) GetAwaitedVersion() uint64 {
 	if x != nil {
 		return x.AwaitedVersion
-	}
-	return 0
-}
-
-func (x *FetchRequest) GetMaxWaitMs() uint64 {
-	if x != nil {
-		return x.MaxWaitMs
 	}
 	return 0
 }
@@ -187,16 +179,315 @@ func (x *FetchResponse) GetBundles() [][]byte {
 	return nil
 }
 
+// Filter selects the commits for one reader of a subscription.
+type Filter struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Ranges []*topologypb.KeyRange `protobuf:"bytes,1,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	// Its commits make no frame due earlier.
+	IsDeferred    bool `protobuf:"varint,2,opt,name=is_deferred,json=isDeferred,proto3" json:"is_deferred,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Filter) Reset() {
+	*x = Filter{}
+	mi := &file_internal_ordering_feed_feedpb_feed_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Filter) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Filter) ProtoMessage() {}
+
+func (x *Filter) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ordering_feed_feedpb_feed_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Filter.ProtoReflect.Descriptor instead.
+func (*Filter) Descriptor() ([]byte, []int) {
+	return file_internal_ordering_feed_feedpb_feed_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Filter) GetRanges() []*topologypb.KeyRange {
+	if x != nil {
+		return x.Ranges
+	}
+	return nil
+}
+
+func (x *Filter) GetIsDeferred() bool {
+	if x != nil {
+		return x.IsDeferred
+	}
+	return false
+}
+
+// SubscribeRequest is one-way. It creates or renews the only subscription of a node at a relay.
+type SubscribeRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	NodeId uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// One id always has the same filters. 0 cancels the subscription.
+	SubscriptionId uint64 `protobuf:"fixed64,2,opt,name=subscription_id,json=subscriptionId,proto3" json:"subscription_id,omitempty"`
+	// A renewal omits these two.
+	Filters      []*Filter `protobuf:"bytes,3,rep,name=filters,proto3" json:"filters,omitempty"`
+	NeedsBundles bool      `protobuf:"varint,4,opt,name=needs_bundles,json=needsBundles,proto3" json:"needs_bundles,omitempty"`
+	// The relay delays no progress until a frame has reached this version.
+	AwaitedVersion uint64 `protobuf:"varint,5,opt,name=awaited_version,json=awaitedVersion,proto3" json:"awaited_version,omitempty"`
+	// The relay delays no commit until a frame clears Frame.is_prompt.
+	IsPrompt      bool `protobuf:"varint,6,opt,name=is_prompt,json=isPrompt,proto3" json:"is_prompt,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SubscribeRequest) Reset() {
+	*x = SubscribeRequest{}
+	mi := &file_internal_ordering_feed_feedpb_feed_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SubscribeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SubscribeRequest) ProtoMessage() {}
+
+func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ordering_feed_feedpb_feed_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SubscribeRequest.ProtoReflect.Descriptor instead.
+func (*SubscribeRequest) Descriptor() ([]byte, []int) {
+	return file_internal_ordering_feed_feedpb_feed_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *SubscribeRequest) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *SubscribeRequest) GetSubscriptionId() uint64 {
+	if x != nil {
+		return x.SubscriptionId
+	}
+	return 0
+}
+
+func (x *SubscribeRequest) GetFilters() []*Filter {
+	if x != nil {
+		return x.Filters
+	}
+	return nil
+}
+
+func (x *SubscribeRequest) GetNeedsBundles() bool {
+	if x != nil {
+		return x.NeedsBundles
+	}
+	return false
+}
+
+func (x *SubscribeRequest) GetAwaitedVersion() uint64 {
+	if x != nil {
+		return x.AwaitedVersion
+	}
+	return 0
+}
+
+func (x *SubscribeRequest) GetIsPrompt() bool {
+	if x != nil {
+		return x.IsPrompt
+	}
+	return false
+}
+
+// Frame is one-way. It lists every commit in (after, through] that writes into a filter of the subscription.
+type Frame struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	SubscriptionId uint64                 `protobuf:"fixed64,1,opt,name=subscription_id,json=subscriptionId,proto3" json:"subscription_id,omitempty"`
+	After          uint64                 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
+	Through        uint64                 `protobuf:"varint,3,opt,name=through,proto3" json:"through,omitempty"`
+	// Packed; see appendCommit.
+	Commits []byte `protobuf:"bytes,4,opt,name=commits,proto3" json:"commits,omitempty"`
+	// For each commit, bit (i mod 64) is set if it may write into filter i.
+	FilterMasks []uint64 `protobuf:"varint,5,rep,packed,name=filter_masks,json=filterMasks,proto3" json:"filter_masks,omitempty"`
+	// These three are as in FetchResponse.
+	Bundles  [][]byte `protobuf:"bytes,6,rep,name=bundles,proto3" json:"bundles,omitempty"`
+	Term     uint64   `protobuf:"varint,7,opt,name=term,proto3" json:"term,omitempty"`
+	LogIndex uint64   `protobuf:"varint,8,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	IsPrompt bool     `protobuf:"varint,9,opt,name=is_prompt,json=isPrompt,proto3" json:"is_prompt,omitempty"`
+	// The relay received a renewal of a subscription that it does not have. Only subscription_id is set.
+	IsRejected    bool `protobuf:"varint,10,opt,name=is_rejected,json=isRejected,proto3" json:"is_rejected,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Frame) Reset() {
+	*x = Frame{}
+	mi := &file_internal_ordering_feed_feedpb_feed_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Frame) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Frame) ProtoMessage() {}
+
+func (x *Frame) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ordering_feed_feedpb_feed_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Frame.ProtoReflect.Descriptor instead.
+func (*Frame) Descriptor() ([]byte, []int) {
+	return file_internal_ordering_feed_feedpb_feed_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Frame) GetSubscriptionId() uint64 {
+	if x != nil {
+		return x.SubscriptionId
+	}
+	return 0
+}
+
+func (x *Frame) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *Frame) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *Frame) GetCommits() []byte {
+	if x != nil {
+		return x.Commits
+	}
+	return nil
+}
+
+func (x *Frame) GetFilterMasks() []uint64 {
+	if x != nil {
+		return x.FilterMasks
+	}
+	return nil
+}
+
+func (x *Frame) GetBundles() [][]byte {
+	if x != nil {
+		return x.Bundles
+	}
+	return nil
+}
+
+func (x *Frame) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Frame) GetLogIndex() uint64 {
+	if x != nil {
+		return x.LogIndex
+	}
+	return 0
+}
+
+func (x *Frame) GetIsPrompt() bool {
+	if x != nil {
+		return x.IsPrompt
+	}
+	return false
+}
+
+func (x *Frame) GetIsRejected() bool {
+	if x != nil {
+		return x.IsRejected
+	}
+	return false
+}
+
+type Empty struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Empty) Reset() {
+	*x = Empty{}
+	mi := &file_internal_ordering_feed_feedpb_feed_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Empty) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Empty) ProtoMessage() {}
+
+func (x *Empty) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ordering_feed_feedpb_feed_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Empty.ProtoReflect.Descriptor instead.
+func (*Empty) Descriptor() ([]byte, []int) {
+	return file_internal_ordering_feed_feedpb_feed_proto_rawDescGZIP(), []int{5}
+}
+
 var File_internal_ordering_feed_feedpb_feed_proto protoreflect.FileDescriptor
 
 const file_internal_ordering_feed_feedpb_feed_proto_rawDesc = "" +
 	"\n" +
-	"(internal/ordering/feed/feedpb/feed.proto\x12\x13quire.internal.feed\x1a3internal/cluster/topology/topologypb/topology.proto\"\xcd\x01\n" +
+	"(internal/ordering/feed/feedpb/feed.proto\x12\x13quire.internal.feed\x1a3internal/cluster/topology/topologypb/topology.proto\"\xad\x01\n" +
 	"\fFetchRequest\x129\n" +
 	"\x06ranges\x18\x01 \x03(\v2!.quire.internal.topology.KeyRangeR\x06ranges\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12'\n" +
-	"\x0fawaited_version\x18\x03 \x01(\x04R\x0eawaitedVersion\x12\x1e\n" +
-	"\vmax_wait_ms\x18\x04 \x01(\x04R\tmaxWaitMs\x12#\n" +
+	"\x0fawaited_version\x18\x03 \x01(\x04R\x0eawaitedVersion\x12#\n" +
 	"\rneeds_bundles\x18\x05 \x01(\bR\fneedsBundles\"\xb1\x01\n" +
 	"\rFetchResponse\x12\x18\n" +
 	"\acommits\x18\x01 \x01(\fR\acommits\x12\x18\n" +
@@ -204,7 +495,32 @@ const file_internal_ordering_feed_feedpb_feed_proto_rawDesc = "" +
 	"\fis_truncated\x18\x03 \x01(\bR\visTruncated\x12\x12\n" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x1b\n" +
 	"\tlog_index\x18\x05 \x01(\x04R\blogIndex\x12\x18\n" +
-	"\abundles\x18\x06 \x03(\fR\abundlesB>Z<github.com/palisade-docs/quire/internal/ordering/feed/feedpbb\x06proto3"
+	"\abundles\x18\x06 \x03(\fR\abundles\"d\n" +
+	"\x06Filter\x129\n" +
+	"\x06ranges\x18\x01 \x03(\v2!.quire.internal.topology.KeyRangeR\x06ranges\x12\x1f\n" +
+	"\vis_deferred\x18\x02 \x01(\bR\n" +
+	"isDeferred\"\xf6\x01\n" +
+	"\x10SubscribeRequest\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12'\n" +
+	"\x0fsubscription_id\x18\x02 \x01(\x06R\x0esubscriptionId\x125\n" +
+	"\afilters\x18\x03 \x03(\v2\x1b.quire.internal.feed.FilterR\afilters\x12#\n" +
+	"\rneeds_bundles\x18\x04 \x01(\bR\fneedsBundles\x12'\n" +
+	"\x0fawaited_version\x18\x05 \x01(\x04R\x0eawaitedVersion\x12\x1b\n" +
+	"\tis_prompt\x18\x06 \x01(\bR\bisPrompt\"\xa6\x02\n" +
+	"\x05Frame\x12'\n" +
+	"\x0fsubscription_id\x18\x01 \x01(\x06R\x0esubscriptionId\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x18\n" +
+	"\athrough\x18\x03 \x01(\x04R\athrough\x12\x18\n" +
+	"\acommits\x18\x04 \x01(\fR\acommits\x12!\n" +
+	"\ffilter_masks\x18\x05 \x03(\x04R\vfilterMasks\x12\x18\n" +
+	"\abundles\x18\x06 \x03(\fR\abundles\x12\x12\n" +
+	"\x04term\x18\a \x01(\x04R\x04term\x12\x1b\n" +
+	"\tlog_index\x18\b \x01(\x04R\blogIndex\x12\x1b\n" +
+	"\tis_prompt\x18\t \x01(\bR\bisPrompt\x12\x1f\n" +
+	"\vis_rejected\x18\n" +
+	" \x01(\bR\n" +
+	"isRejected\"\a\n" +
+	"\x05EmptyB>Z<github.com/palisade-docs/quire/internal/ordering/feed/feedpbb\x06proto3"
 
 var (
 	file_internal_ordering_feed_feedpb_feed_proto_rawDescOnce sync.Once
@@ -218,19 +534,25 @@ func file_internal_ordering_feed_feedpb_feed_proto_rawDescGZIP() []byte {
 	return file_internal_ordering_feed_feedpb_feed_proto_rawDescData
 }
 
-var file_internal_ordering_feed_feedpb_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_internal_ordering_feed_feedpb_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_ordering_feed_feedpb_feed_proto_goTypes = []any{
 	(*FetchRequest)(nil),        // 0: quire.internal.feed.FetchRequest
 	(*FetchResponse)(nil),       // 1: quire.internal.feed.FetchResponse
-	(*topologypb.KeyRange)(nil), // 2: quire.internal.topology.KeyRange
+	(*Filter)(nil),              // 2: quire.internal.feed.Filter
+	(*SubscribeRequest)(nil),    // 3: quire.internal.feed.SubscribeRequest
+	(*Frame)(nil),               // 4: quire.internal.feed.Frame
+	(*Empty)(nil),               // 5: quire.internal.feed.Empty
+	(*topologypb.KeyRange)(nil), // 6: quire.internal.topology.KeyRange
 }
 var file_internal_ordering_feed_feedpb_feed_proto_depIdxs = []int32{
-	2, // 0: quire.internal.feed.FetchRequest.ranges:type_name -> quire.internal.topology.KeyRange
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	6, // 0: quire.internal.feed.FetchRequest.ranges:type_name -> quire.internal.topology.KeyRange
+	6, // 1: quire.internal.feed.Filter.ranges:type_name -> quire.internal.topology.KeyRange
+	2, // 2: quire.internal.feed.SubscribeRequest.filters:type_name -> quire.internal.feed.Filter
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_ordering_feed_feedpb_feed_proto_init() }
@@ -244,7 +566,7 @@ func file_internal_ordering_feed_feedpb_feed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ordering_feed_feedpb_feed_proto_rawDesc), len(file_internal_ordering_feed_feedpb_feed_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

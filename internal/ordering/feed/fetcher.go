@@ -1,0 +1,84 @@
+package feed
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/cluster/environment"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/ordering/feed/feedpb"
+	"github.com/palisade-docs/quire/internal/rpc/transport"
+)
+
+// substituteDuration is how long a node follows another voter after its relay failed.
+const substituteDuration = 3 * time.Second
+
+// fetcher reads from any voter what the stream has not delivered, and so finds out which relay to follow.
+type fetcher struct {
+	env environment.Environment
+
+	mutex           sync.Mutex
+	substitute      topology.NodeID
+	substituteUntil time.Time
+}
+
+// fetchPage asks the node's relay, and a further voter after each failure or hedgeDelay. It does not verify Content.
+func (f *fetcher) fetchPage(ctx context.Context, read Request, hedgeDelay time.Duration) (Page, error) {
+	state, after := f.env.View.GetState(), read.After
+	voters := f.orderVoters(NewRelays(state))
+	request := &feedpb.FetchRequest{
+		// The next version serves every waiter, since the page ends at the voter's newest.
+		Ranges: topology.EncodeRangeSet(read.Ranges), After: after, AwaitedVersion: min(read.AwaitedVersion, after+1),
+		NeedsBundles: voters[0] != f.env.NodeID,
+	}
+	type answer struct {
+		*feedpb.FetchResponse
+		voterIndex int
+	}
+	result, err := transport.Hedge(ctx, len(voters), hedgeDelay, func(ctx context.Context, index int) (answer, error) {
+		response, err := fetchMethod.Call(ctx, f.env.Peers.GetPeer(voters[index]), request)
+		if err == nil && response.Through <= after && after < state.Watermarks.Version {
+			err = errcode.New(errcode.Unavailable, "voter %d has not reached version %d", voters[index], state.Watermarks.Version)
+		}
+		return answer{response, index}, err
+	})
+	if err != nil {
+		return Page{}, errcode.New(errcode.Unavailable, "no voter serves the feed after version %d: %v", after, err)
+	}
+	if result.voterIndex > 0 {
+		f.mutex.Lock()
+		f.substitute, f.substituteUntil = voters[result.voterIndex], time.Now().Add(substituteDuration)
+		f.mutex.Unlock()
+	}
+	if result.Through > after {
+		f.env.View.Observed.Observe(topology.CommitPosition{Version: result.Through, Term: result.Term, LogIndex: result.LogIndex})
+	}
+	if result.IsTruncated {
+		truncated := errcode.New(errcode.JournalTruncated, "the feed no longer has the commits after version %d", after)
+		truncated.OldestVersion = result.Through
+		return Page{}, truncated
+	}
+	commits, err := decodeCommits(result.Commits, result.Bundles)
+	return Page{Commits: commits, Through: result.Through}, err
+}
+
+// orderVoters rotates voters so that the one to ask first is at index 0.
+func (f *fetcher) orderVoters(relays Relays) []topology.NodeID {
+	f.mutex.Lock()
+	voters, preferred := relays.voters, relays.FindRelay(f.env.NodeID)
+	if time.Now().Before(f.substituteUntil) && slices.Contains(voters, f.substitute) {
+		preferred = f.substitute
+	}
+	f.mutex.Unlock()
+	first := slices.Index(voters, preferred)
+	for range voters {
+		if voters[first] == f.env.NodeID || f.env.Peers.IsPreferred(voters[first]) {
+			break
+		}
+		first = (first + 1) % len(voters)
+	}
+	return slices.Concat(voters[first:], voters[:first])
+}
