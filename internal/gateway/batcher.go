@@ -12,6 +12,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/data/blob"
 	"github.com/palisade-docs/quire/internal/ordering/certifier"
 	"github.com/palisade-docs/quire/internal/ordering/feed"
@@ -237,10 +238,16 @@ func (b *batcher) storeBundles(ctx context.Context, bundles blob.Batch) (object.
 	return ref, err
 }
 
-// appendRecipients adds the relays of the nodes that will apply mutations to the set recipients.
+// appendRecipients adds the relays of the nodes that will apply or index mutations to the set recipients.
 func appendRecipients(recipients []topology.NodeID, state *topology.State, mutations []object.Mutation) []topology.NodeID {
 	var coveredEnd string
+	var partition *topologypb.IndexPartition
 	for _, mutation := range mutations {
+		if partition == nil || mutation.Key >= string(partition.Range.End) {
+			if partition = state.Map.FindIndexPartition(mutation.Key); partition != nil {
+				recipients = append(recipients, partition.Builder)
+			}
+		}
 		if mutation.Key >= coveredEnd {
 			keyShard, shardRange := state.Map.FindShard(mutation.Key)
 			recipients = append(append(recipients, keyShard.Replicas...), keyShard.Joining...)

@@ -152,7 +152,7 @@ func (n *Node) startComponents(env environment.Environment, fence *membership.Fe
 	}
 	extractor := subprocess.NewExtractor(n.config.ExtractorCommand, n.config.DataDirectory)
 	n.closers = append(n.closers, extractor.Close)
-	indexes, err := n.startIndexes(env, shards, blobs, leader, extractor)
+	indexes, err := n.startIndexes(env, shards, feedClient, blobs, leader, extractor)
 	if err != nil {
 		return err
 	}

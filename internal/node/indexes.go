@@ -10,6 +10,7 @@ import (
 	"github.com/palisade-docs/quire/internal/index/extraction/subprocess"
 	"github.com/palisade-docs/quire/internal/index/generation"
 	"github.com/palisade-docs/quire/internal/index/query"
+	"github.com/palisade-docs/quire/internal/ordering/feed"
 	"github.com/palisade-docs/quire/internal/ordering/sequencer"
 	"github.com/palisade-docs/quire/internal/storage/disk"
 )
@@ -18,14 +19,14 @@ const indexDirectory = "index"
 
 // startIndexes builds the index partitions that the map assigns to this node, and serves queries on them.
 func (n *Node) startIndexes(
-	env environment.Environment, shards *shard.Router, blobs *blob.Client, leader *sequencer.Client, extractor *subprocess.Extractor,
+	env environment.Environment, shards *shard.Router, feedClient *feed.Client, blobs *blob.Client, leader *sequencer.Client, extractor *subprocess.Extractor,
 ) (*builder.Host, error) {
 	catalog := generation.NewCatalog()
 	n.deferClose(catalog.Close)
 	query.Serve(env, catalog)
 	env.FS = disk.DisposableFS{Guard: n.disk}
 	host, err := builder.Open(builder.Config{
-		Environment: env, Directory: n.getPath(indexDirectory), Catalog: catalog, Shards: shards, Blobs: blobs, Sequencer: leader, Extractor: extractor,
+		Environment: env, Directory: n.getPath(indexDirectory), Catalog: catalog, Shards: shards, Feed: feedClient, Blobs: blobs, Sequencer: leader, Extractor: extractor,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open the index builder: %w", err)

@@ -73,6 +73,16 @@ func (m *Map) FindShard(key string) (*topologypb.Shard, keyspace.Range) {
 	return m.Shards[index], m.shardRanges[index]
 }
 
+// FindIndexPartition returns the index partition that contains key, or nil.
+func (m *Map) FindIndexPartition(key string) *topologypb.IndexPartition {
+	partitions := m.IndexPartitions
+	index := sort.Search(len(partitions), func(index int) bool { return string(partitions[index].GetRange().GetEnd()) > key })
+	if index == len(partitions) {
+		return nil
+	}
+	return partitions[index]
+}
+
 // GetAssignedRanges returns the ranges of the shards in which the node is a replica or is joining.
 func (m *Map) GetAssignedRanges(id NodeID) keyspace.RangeSet {
 	var ranges []keyspace.Range

@@ -28,6 +28,9 @@ const (
 
 // followJournal keeps the bindings current until ctx ends.
 func (l *lineage) followJournal(ctx context.Context) {
+	if l.host.config.Feed != nil {
+		l.feedTail = l.host.config.Feed.NewTail()
+	}
 	var retries backoff
 	var changes []bindings.Change
 	// gapTime is the time of the first ErrJournalGap since the last success, or zero.
@@ -72,7 +75,7 @@ func (l *lineage) runRound(ctx context.Context, buffer []bindings.Change) ([]bin
 	if previous.SourceNodes == nil {
 		options.MaxWait = 0
 	}
-	page, err := l.host.config.Shards.ReadChanges(ctx, l.keyRange, previous.Through, options)
+	page, err := l.host.config.Shards.FollowChanges(ctx, l.feedTail, l.keyRange, previous.Through, options)
 	if err != nil {
 		return buffer, err
 	}

@@ -20,6 +20,7 @@ import (
 	"github.com/palisade-docs/quire/internal/index/builder/generationstore"
 	"github.com/palisade-docs/quire/internal/index/extraction/subprocess"
 	"github.com/palisade-docs/quire/internal/index/generation"
+	"github.com/palisade-docs/quire/internal/ordering/feed"
 	"github.com/palisade-docs/quire/internal/ordering/sequencer"
 )
 
@@ -43,6 +44,8 @@ type Config struct {
 	Blobs     *blob.Client
 	Sequencer *sequencer.Client
 	Extractor *subprocess.Extractor
+	// Feed may be nil. Builders then read all commits from the change journals.
+	Feed *feed.Client
 }
 
 // assignment is this node's part in one partition. Any change of it restarts the worker.

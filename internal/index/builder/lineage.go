@@ -9,6 +9,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/data/shard"
 	"github.com/palisade-docs/quire/internal/index/bindings"
 	"github.com/palisade-docs/quire/internal/index/builder/builderpb"
 	"github.com/palisade-docs/quire/internal/index/builder/coverage"
@@ -59,8 +60,9 @@ type lineage struct {
 	// memoryMergeSlot is held during a merge in memory, and while a flush selects its inputs.
 	memoryMergeSlot       semaphore
 	isCorruptionSuspected atomic.Bool
-	// roundStartTime belongs to the goroutine of followJournal.
+	// These belong to the goroutine of followJournal.
 	roundStartTime time.Time
+	feedTail       shard.FeedTail
 
 	mutex   sync.Mutex
 	tracker *coverage.Tracker
