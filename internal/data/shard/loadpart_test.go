@@ -4,11 +4,11 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/data/changejournal"
+	"github.com/palisade-docs/quire/internal/ordering/feed"
 )
 
 // commitLargeBundles alternates between large descriptors, and keys that are large only once they are decoded.
@@ -30,7 +30,7 @@ func TestPartsOfABlockAreBoundedAndContiguous(t *testing.T) {
 	runCluster(t, 1, []shardSpec{newShard("", 1)}, func(t *testing.T, c *testCluster) {
 		c.commitLargeBundles(commitCount)
 		block := changejournal.Block{Ranges: keyspace.NewRangeSet(keyspace.FullRange), After: keyspace.InitialVersion, Through: c.log.getVersion()}
-		page, err := c.log.Fetch(t.Context(), block.Ranges, block.After, 0, time.Second)
+		page, err := c.log.ReadPage(t.Context(), feed.Request{Ranges: block.Ranges, After: block.After})
 		if err != nil {
 			t.Fatal(err)
 		}

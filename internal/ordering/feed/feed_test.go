@@ -5,16 +5,11 @@ import (
 	"reflect"
 	"slices"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"pgregory.net/rapid"
 
-	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
-	"github.com/palisade-docs/quire/internal/cluster/environment/environmenttest"
-	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/ordering/certifier"
 	"github.com/palisade-docs/quire/internal/ordering/feed/feedpb"
 )
@@ -60,36 +55,6 @@ func TestScanMissesNoCommitInRange(t *testing.T) {
 			if err != nil || !slices.ContainsFunc(commits, func(actual Commit) bool { return reflect.DeepEqual(actual, commit) }) {
 				t.Fatalf("commit %v is missing from %v; error %v", commit, commits, err)
 			}
-		}
-	})
-}
-
-func TestFetchFiltersWaitsAndFailsOver(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		cluster := environmenttest.NewCluster(t, &topologypb.ClusterMap{
-			ClusterId: "test", Epoch: 1, Nodes: []*topologypb.Node{{Id: 1, IsVoter: true}, {Id: 2, IsVoter: true}},
-		})
-		lagging, current, log := NewServer(), NewServer(), testLog{}
-		for id, server := range map[uint64]*Server{1: lagging, 2: current} {
-			server.Reset(keyspace.InitialVersion)
-			server.Serve(cluster.Environments[id].Server, log, func([]object.BundleRef) [][]byte { return [][]byte{[]byte("another bundle")} })
-		}
-		log.publishCommit(current, 2, "a/x")
-		log.publishCommit(current, 3, "z/x")
-		client, ranges := NewClient(cluster.Environments[1]), keyspace.NewRangeSet(keyspace.NewPrefixRange("a/"))
-
-		startedAt := time.Now()
-		page, err := client.Fetch(t.Context(), ranges, 2, 3, time.Second)
-		if err != nil || len(page.Commits) != 0 || page.Through != 3 || time.Since(startedAt) > hedgeDelay {
-			t.Fatalf("an awaited version returned %v and %v after %v", page, err, time.Since(startedAt))
-		}
-		time.AfterFunc(100*time.Millisecond, func() { log.publishCommit(current, 4, "a/y") })
-		if page, err = client.Fetch(t.Context(), ranges, 3, 0, time.Second); err != nil || len(page.Commits) != 1 || page.Commits[0].Content != nil || page.Through != 4 {
-			t.Fatalf("a long poll returned %v and %v", page, err)
-		}
-		current.Trim(3)
-		if _, err = client.Fetch(t.Context(), ranges, 2, 4, time.Second); !errcode.Has(err, errcode.JournalTruncated) {
-			t.Fatalf("a poll below the floor returned %v", err)
 		}
 	})
 }

@@ -1,0 +1,183 @@
+package feed
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/cluster/environment/environmenttest"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
+	"github.com/palisade-docs/quire/internal/ordering/feed/feedpb"
+	"github.com/palisade-docs/quire/internal/rpc/transport"
+)
+
+// The relay of subscriberID is ownRelayID.
+const ownRelayID, otherRelayID, subscriberID = 1, 2, 4
+
+var subscribedRanges = keyspace.NewRangeSet(keyspace.NewPrefixRange("a/"))
+
+// streamFixture has two voters and one subscriber on a network without delay.
+type streamFixture struct {
+	t       *testing.T
+	cluster *environmenttest.Cluster
+	servers map[topology.NodeID]*Server
+	client  *Client
+	// version is that of the last commit, and after that of the last page.
+	version, after keyspace.Version
+}
+
+func runStreamTest(t *testing.T, test func(t *testing.T, f *streamFixture)) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &streamFixture{t: t, servers: map[topology.NodeID]*Server{ownRelayID: NewServer(), otherRelayID: NewServer()}, version: 1, after: 1}
+		f.cluster = environmenttest.NewCluster(t, &topologypb.ClusterMap{
+			ClusterId: "test", Epoch: 1, Nodes: []*topologypb.Node{{Id: ownRelayID, IsVoter: true}, {Id: otherRelayID, IsVoter: true}, {Id: subscriberID}},
+		})
+		findBundles := func([]object.BundleRef) [][]byte { return [][]byte{[]byte("a bundle with another hash")} }
+		for id, server := range f.servers {
+			server.Reset(f.version)
+			server.Serve(f.cluster.Environments[id].Server, testLog{}, findBundles)
+			t.Cleanup(server.StartRelay(f.cluster.Environments[id], testLog{}, findBundles))
+		}
+		f.client = NewClient(f.cluster.Environments[subscriberID])
+		f.readPage(Request{})
+		test(t, f)
+	})
+}
+
+func (f *streamFixture) publishCommit(key string) {
+	f.version++
+	for _, server := range f.servers {
+		testLog{}.publishCommit(server, f.version, key)
+	}
+	synctest.Wait()
+}
+
+// readPage continues from the last page.
+func (f *streamFixture) readPage(request Request) (page Page, elapsed time.Duration) {
+	startTime := time.Now()
+	request.Ranges, request.After = subscribedRanges, f.after
+	page, err := f.client.ReadPage(f.t.Context(), request)
+	if err != nil || len(page.Commits) > 0 && page.Commits[0].Content != nil {
+		f.t.Fatalf("ReadPage(%+v) returned %+v and %v, expected no unverified content and no error", request, page, err)
+	}
+	f.after = page.Through
+	return page, time.Since(startTime)
+}
+
+func (f *streamFixture) requireCurrentPage(request Request, expectedCommitCount int, expectedDelay time.Duration) {
+	f.t.Helper()
+	if page, elapsed := f.readPage(request); page.Through != f.version || len(page.Commits) != expectedCommitCount || elapsed != expectedDelay {
+		f.t.Fatalf("the page has %d commits through %d after %v, expected %d through %d after %v",
+			len(page.Commits), page.Through, elapsed, expectedCommitCount, f.version, expectedDelay)
+	}
+}
+
+func countRequests(method string) (count uint64) {
+	for _, traffic := range transport.GetTraffic().Messages {
+		if traffic.Method == method && traffic.Kind == transport.TrafficRequest {
+			count += traffic.MessageCount
+		}
+	}
+	return count
+}
+
+func TestFramesAreSpacedUnlessAReaderWaits(t *testing.T) {
+	runStreamTest(t, func(t *testing.T, f *streamFixture) {
+		fetchCount := countRequests(fetchMethod.GetName())
+		f.publishCommit("a/x")
+		f.publishCommit("a/y")
+		f.requireCurrentPage(Request{}, 2, commitInterval)
+		f.publishCommit("z/x")
+		f.requireCurrentPage(Request{}, 0, progressInterval)
+		f.publishCommit("z/x")
+		f.requireCurrentPage(Request{AwaitedVersion: f.version}, 0, 0)
+		for range fullFrameCommitCount {
+			f.publishCommit("a/x")
+		}
+		f.requireCurrentPage(Request{}, fullFrameCommitCount, 0)
+		f.publishCommit("a/x")
+		f.requireCurrentPage(Request{IsPrompt: true}, 1, 0)
+		f.requireCurrentPage(Request{}, 0, progressInterval)
+		for range 2 * subscriptionTimeout / keepaliveInterval {
+			f.requireCurrentPage(Request{}, 0, keepaliveInterval)
+		}
+		if added := countRequests(fetchMethod.GetName()) - fetchCount; added != 0 {
+			t.Errorf("the subscriber sent %d fetches, expected 0", added)
+		}
+	})
+}
+
+func TestSilentRelayIsReplaced(t *testing.T) {
+	for timeout, request := range map[time.Duration]Request{awaitedTimeout: {AwaitedVersion: 3}, promptTimeout: {IsPrompt: true}, progressInterval + overdueTimeout: {}} {
+		runStreamTest(t, func(_ *testing.T, f *streamFixture) {
+			f.publishCommit("a/x")
+			f.readPage(Request{})
+			f.cluster.Network.SetBlocked(environmenttest.GetAddress(ownRelayID), environmenttest.GetAddress(subscriberID), true)
+			f.publishCommit("a/x")
+			f.requireCurrentPage(request, 1, timeout+urgentHedgeDelay)
+			f.requireCurrentPage(Request{}, 0, 0)
+			f.publishCommit("a/x")
+			f.requireCurrentPage(Request{}, 1, commitInterval)
+		})
+	}
+}
+
+func TestLaggingRelayIsReplaced(t *testing.T) {
+	runStreamTest(t, func(_ *testing.T, f *streamFixture) {
+		delete(f.servers, ownRelayID)
+		f.publishCommit("a/x")
+		f.cluster.Environments[subscriberID].View.SetWatermarks(&topologypb.Watermarks{LogIndex: 9, Version: f.version})
+		f.requireCurrentPage(Request{}, 1, keepaliveInterval)
+	})
+}
+
+func TestReadBelowTheWindowFetchesOrReportsTruncation(t *testing.T) {
+	runStreamTest(t, func(t *testing.T, f *streamFixture) {
+		f.publishCommit("a/x")
+		f.readPage(Request{})
+		f.readPage(Request{})
+		f.after = 1
+		f.requireCurrentPage(Request{}, 1, 0)
+		f.servers[ownRelayID].Trim(f.version)
+		if _, err := f.client.ReadPage(t.Context(), Request{Ranges: subscribedRanges, After: 1}); !errcode.Has(err, errcode.JournalTruncated) {
+			t.Errorf("a read below the floor returned %v, expected JournalTruncated", err)
+		}
+	})
+}
+
+func TestTailSharesTheStreamWithinOneHistory(t *testing.T) {
+	runStreamTest(t, func(t *testing.T, f *streamFixture) {
+		tail, ranges := f.client.NewTail(), keyspace.NewRangeSet(keyspace.NewPrefixRange("z/"))
+		tail.ReadPage(t.Context(), ranges, 1, maxAttachedBytes)
+		f.publishCommit("z/x")
+		f.publishCommit("a/x")
+		f.requireCurrentPage(Request{}, 1, commitInterval)
+		if page, isAvailable := tail.ReadPage(t.Context(), ranges, 1, maxAttachedBytes); !isAvailable || page.Through != 3 || len(page.Commits) != 1 || page.Commits[0].Version != 2 {
+			t.Errorf("the tail returned %+v and %v, expected commit 2 through version 3", page, isAvailable)
+		}
+		f.cluster.Environments[subscriberID].View.SetRecoveryDigest(7)
+		if page, isAvailable := tail.ReadPage(t.Context(), ranges, 1, maxAttachedBytes); isAvailable {
+			t.Errorf("after a forced recovery the tail returned the buffered page %+v", page)
+		}
+	})
+}
+
+func TestSubscriberThatDoesNotReadCostsBoundedBytes(t *testing.T) {
+	r, now, bundle, sentBytes := newRelay(), time.Unix(1e9, 0), make([]byte, fullFrameBytes/4), 0
+	filter := &feedpb.Filter{Ranges: topology.EncodeRangeSet(keyspace.NewRangeSet(keyspace.FullRange)), IsDeferred: true}
+	r.handleRequest(&feedpb.SubscribeRequest{SubscriptionId: 1, Filters: []*feedpb.Filter{filter}, NeedsBundles: true}, now)
+	for version := range keyspace.Version(1000) {
+		r.routeEntry(decidedEntry{commits: []Commit{{Version: version + 1, Content: bundle}}})
+		frames, _ := r.takeFrames(now)
+		for _, outgoing := range frames {
+			sentBytes += outgoing.frame.SizeVT()
+		}
+	}
+	if sentBytes < maxUnrenewedBytes || sentBytes > maxUnrenewedBytes+2*fullFrameBytes || len(r.subscribers) != 0 {
+		t.Errorf("the relay sent %d bytes and has %d subscribers, expected about %d and 0", sentBytes, len(r.subscribers), maxUnrenewedBytes)
+	}
+}
