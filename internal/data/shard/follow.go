@@ -97,13 +97,13 @@ func (r *Replica) pollAndApply(ctx context.Context) error {
 func (r *Replica) pollFeed(ctx context.Context) (changejournal.Block, feed.Page, error) {
 	pollContext, cancel := context.WithCancel(ctx)
 	defer cancel()
-	awaitedVersion, isPrompt := r.progress.beginPoll(cancel)
+	awaitedVersion, promptRanges := r.progress.beginPoll(cancel)
 	block := changejournal.Block{Ranges: r.ranges.Load().tracked, After: r.progress.getApplied()}
 	if len(block.Ranges) == 0 {
 		<-pollContext.Done()
 		return block, feed.Page{}, errPollSuperseded
 	}
-	page, err := r.feed.ReadPage(pollContext, feed.Request{Ranges: addRetentionRange(block.Ranges), After: block.After, AwaitedVersion: awaitedVersion, IsPrompt: isPrompt})
+	page, err := r.feed.ReadPage(pollContext, feed.Request{Ranges: addRetentionRange(block.Ranges), After: block.After, AwaitedVersion: awaitedVersion, PromptRanges: promptRanges})
 	switch {
 	case err == nil:
 		if r.feedFloor.Load() != r.getLastRetainedVersion() {

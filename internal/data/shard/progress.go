@@ -11,21 +11,33 @@ import (
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 )
 
+// With more than maxPromptCount prompts, the replica requests every commit without delay.
+const maxPromptCount = 32
+
 // progress publishes the applied version to waiting reads, and their demand to the feed poll.
 type progress struct {
 	applied atomic.Uint64
 
 	mutex   sync.Mutex
 	waiters waiterHeap
-	// promptCount counts the calls of BeginPrompting without an EndPrompting.
-	promptCount int
-	// cancelPoll ends the current read of the feed. isPollUrgent and isPollPrompt tell which demand that read has.
-	cancelPoll                 context.CancelFunc
-	isPollUrgent, isPollPrompt bool
+	// urgentCount is the number of urgent waiters.
+	urgentCount int
+	prompts     map[*prompt]struct{}
+	// cancelPoll ends the current read of the feed. isPollUrgent and pollPromptRanges describe its demand.
+	cancelPoll       context.CancelFunc
+	isPollUrgent     bool
+	pollPromptRanges keyspace.RangeSet
+}
+
+// prompt is a wait for a commit into keyRange. It has no effect once ended is closed.
+type prompt struct {
+	keyRange keyspace.Range
+	ended    <-chan struct{}
 }
 
 type waiter struct {
 	version   keyspace.Version
+	isUrgent  bool
 	reached   chan struct{}
 	startTime time.Time
 	// index is the position in the heap.
@@ -68,22 +80,27 @@ func (p *progress) publish(applied keyspace.Version) {
 
 func (p *progress) removeWaiter(w *waiter) {
 	heap.Remove(&p.waiters, w.index)
+	if w.isUrgent {
+		p.urgentCount--
+	}
 	close(w.reached)
 }
 
 // waitForVersion reports whether the applied version reaches version before timeout passes or ctx
-// ends. The first waiter replaces an idle poll with one that returns on any progress, and
+// ends. The first urgent waiter replaces an idle poll with one that returns on any progress, and
 // all others share that poll.
-func (p *progress) waitForVersion(ctx context.Context, version keyspace.Version, timeout time.Duration) bool {
+func (p *progress) waitForVersion(ctx context.Context, version keyspace.Version, timeout time.Duration, isUrgent bool) bool {
 	p.mutex.Lock()
 	if isReached := p.getApplied() >= version; isReached || timeout <= 0 {
 		p.mutex.Unlock()
 		return isReached
 	}
-	own := &waiter{version: version, reached: make(chan struct{}), startTime: time.Now()}
+	own := &waiter{version: version, isUrgent: isUrgent, reached: make(chan struct{}), startTime: time.Now()}
 	heap.Push(&p.waiters, own)
-	if !p.isPollUrgent {
-		p.cancelPollLocked()
+	if isUrgent {
+		if p.urgentCount++; !p.isPollUrgent {
+			p.cancelPollLocked()
+		}
 	}
 	p.mutex.Unlock()
 
@@ -106,15 +123,31 @@ func (p *progress) waitForVersion(ctx context.Context, version keyspace.Version,
 }
 
 // beginPoll registers the cancellation of a new poll, and returns its demand. See feed.Request.
-func (p *progress) beginPoll(cancel context.CancelFunc) (awaitedVersion keyspace.Version, isPrompt bool) {
+func (p *progress) beginPoll(cancel context.CancelFunc) (awaitedVersion keyspace.Version, promptRanges keyspace.RangeSet) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	// The maximum of a min-heap is a leaf.
-	for _, leaf := range p.waiters[len(p.waiters)/2:] {
-		awaitedVersion = max(awaitedVersion, leaf.version)
+	for _, w := range p.waiters {
+		if w.isUrgent {
+			awaitedVersion = max(awaitedVersion, w.version)
+		}
 	}
-	p.cancelPoll, p.isPollUrgent, p.isPollPrompt = cancel, awaitedVersion > 0, p.promptCount > 0
-	return awaitedVersion, p.isPollPrompt
+	p.cancelPoll, p.isPollUrgent, p.pollPromptRanges = cancel, p.urgentCount > 0, p.getPromptRangesLocked()
+	return awaitedVersion, p.pollPromptRanges
+}
+
+func (p *progress) getPromptRangesLocked() keyspace.RangeSet {
+	if len(p.prompts) > maxPromptCount {
+		return keyspace.RangeSet{keyspace.FullRange}
+	}
+	var ranges []keyspace.Range
+	for waiting := range p.prompts {
+		select {
+		case <-waiting.ended:
+		default:
+			ranges = append(ranges, waiting.keyRange)
+		}
+	}
+	return keyspace.NewRangeSet(ranges...)
 }
 
 // interruptPoll ends the current poll, so that the next one sees changed ranges.
@@ -131,17 +164,21 @@ func (p *progress) cancelPollLocked() {
 	}
 }
 
-// addPrompts changes promptCount, and replaces a poll that has no demand.
-func (p *progress) addPrompts(difference int) {
+// BeginPrompting implements turn.Replica.
+func (r *Replica) BeginPrompting(prefix string, ended <-chan struct{}) (endPrompting func()) {
+	if r.ranges.Load().tracked.Covers(keyspace.FullRange) {
+		// The feed delays none of this replica's commits.
+		return func() {}
+	}
+	p, own := &r.progress, &prompt{keyRange: keyspace.NewPrefixRange(prefix), ended: ended}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.promptCount += difference; p.promptCount > 0 && !p.isPollPrompt && !p.isPollUrgent {
+	if p.prompts[own] = struct{}{}; !p.pollPromptRanges.Covers(own.keyRange) {
 		p.cancelPollLocked()
 	}
+	return func() {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		delete(p.prompts, own)
+	}
 }
-
-// BeginPrompting implements turn.Replica.
-func (r *Replica) BeginPrompting() { r.progress.addPrompts(1) }
-
-// EndPrompting implements turn.Replica.
-func (r *Replica) EndPrompting() { r.progress.addPrompts(-1) }

@@ -33,7 +33,7 @@ func (r *Replica) reachVersion(ctx context.Context, version keyspace.Version, ti
 		return true
 	}
 	startTime := time.Now()
-	isReached := r.progress.waitForVersion(ctx, version, timeout)
+	isReached := r.progress.waitForVersion(ctx, version, timeout, true)
 	r.metrics.waitSeconds.Observe(time.Since(startTime).Seconds())
 	return isReached
 }

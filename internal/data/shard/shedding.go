@@ -24,7 +24,7 @@ var errBacklogged = errcode.New(errcode.Overloaded, "the replicas of the key's s
 func (p *progress) isBacklogged() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return len(p.waiters) >= minBacklogCount && time.Since(p.waiters[0].startTime) > maxBacklogAge
+	return p.urgentCount >= minBacklogCount && time.Since(p.waiters[0].startTime) > maxBacklogAge
 }
 
 // admitRead is waitForVersion, unless the replica is backlogged.

@@ -51,10 +51,10 @@ func TestWaitersEndAtTheirVersionOrTimeout(t *testing.T) {
 		var waiters sync.WaitGroup
 		random, startTime := rand.New(rand.NewPCG(1, 2)), time.Now()
 		for range 500 {
-			version, timeout := 1+random.Uint64N(100), time.Duration(random.IntN(100))*time.Second+time.Millisecond
+			version, timeout, isUrgent := 1+random.Uint64N(100), time.Duration(random.IntN(100))*time.Second+time.Millisecond, random.IntN(2) == 0
 			waiters.Go(func() {
 				publishDelay := time.Duration(version) * time.Second
-				isReached := p.waitForVersion(context.Background(), version, timeout)
+				isReached := p.waitForVersion(context.Background(), version, timeout, isUrgent)
 				if elapsed := time.Since(startTime); isReached != (publishDelay < timeout) || elapsed != min(publishDelay, timeout) {
 					t.Errorf("the wait for version %d with timeout %v returned %v after %v", version, timeout, isReached, elapsed)
 				}
@@ -65,8 +65,8 @@ func TestWaitersEndAtTheirVersionOrTimeout(t *testing.T) {
 			p.publish(version + 1)
 		}
 		waiters.Wait()
-		if len(p.waiters) != 0 {
-			t.Errorf("%d waiters remain", len(p.waiters))
+		if len(p.waiters) != 0 || p.urgentCount != 0 {
+			t.Errorf("%d waiters remain, and urgentCount is %d", len(p.waiters), p.urgentCount)
 		}
 	})
 }

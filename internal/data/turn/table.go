@@ -26,9 +26,8 @@ const (
 // Replica is the node's shard replica.
 type Replica interface {
 	GetAppliedVersion() keyspace.Version
-	// BeginPrompting makes the replica apply commits without delay until the matching EndPrompting.
-	BeginPrompting()
-	EndPrompting()
+	// BeginPrompting makes the replica apply the commits under prefix without delay, until ended is closed or endPrompting is called.
+	BeginPrompting(prefix string, ended <-chan struct{}) (endPrompting func())
 }
 
 // Table holds the queues of the folders whose home is one node.
@@ -142,7 +141,7 @@ func (t *Table) WaitForTurn(ctx context.Context, ticket Ticket, minVersion keysp
 	}
 	if own.queue.holder != own {
 		own.waitCallCount++
-		t.waitUnlocked(ctx, p, own.waitEnded, timeout)
+		t.waitUnlocked(ctx, p, own.queue.name, own.waitEnded, timeout)
 		own.waitCallCount, own.leftAt = own.waitCallCount-1, time.Now()
 	}
 	switch {
@@ -158,11 +157,10 @@ func (t *Table) WaitForTurn(ctx context.Context, ticket Ticket, minVersion keysp
 }
 
 // waitUnlocked releases the mutex of p until ended is closed, timeout passes or ctx ends.
-func (t *Table) waitUnlocked(ctx context.Context, p *partition, ended <-chan struct{}, timeout time.Duration) {
+func (t *Table) waitUnlocked(ctx context.Context, p *partition, name string, ended <-chan struct{}, timeout time.Duration) {
 	p.mutex.Unlock()
 	defer p.mutex.Lock()
-	t.replica.BeginPrompting()
-	defer t.replica.EndPrompting()
+	defer t.replica.BeginPrompting(name, ended)()
 	select {
 	case <-ended:
 	case <-time.After(timeout):

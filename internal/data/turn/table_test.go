@@ -30,8 +30,11 @@ type fixture struct {
 }
 
 func (f *fixture) GetAppliedVersion() keyspace.Version { return f.applied.Load() }
-func (f *fixture) BeginPrompting()                     { f.promptCount.Add(1) }
-func (f *fixture) EndPrompting()                       { f.promptCount.Add(-1) }
+
+func (f *fixture) BeginPrompting(string, <-chan struct{}) func() {
+	f.promptCount.Add(1)
+	return func() { f.promptCount.Add(-1) }
+}
 
 func runWithTable(t *testing.T, test func(f *fixture)) {
 	synctest.Test(t, func(t *testing.T) {

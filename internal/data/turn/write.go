@@ -92,7 +92,7 @@ func (t *Table) registerWrite(ctx context.Context, name, key string, w Write, re
 			result.IsBlocked = true
 			return
 		}
-		t.waitUnlocked(ctx, p, own.released, timeout)
+		t.waitUnlocked(ctx, p, q.name, own.released, timeout)
 	}
 	switch {
 	case own.released == nil:

@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// A relay is silent after awaitedTimeout without a frame if a version is awaited, after promptTimeout for a
-	// prompt read, and otherwise when its next frame is overdue by overdueTimeout.
+	// A relay is silent after awaitedTimeout without a frame if a version is awaited, after promptTimeout with
+	// PromptRanges, and otherwise when its next frame is overdue by overdueTimeout.
 	awaitedTimeout = 50 * time.Millisecond
 	promptTimeout  = progressInterval + commitInterval
 	overdueTimeout = 200 * time.Millisecond
@@ -33,8 +33,8 @@ type Request struct {
 	After  keyspace.Version
 	// AwaitedVersion is the highest version for which a read waits, or 0.
 	AwaitedVersion keyspace.Version
-	// IsPrompt is set while something waits for a commit in Ranges whose version is not known.
-	IsPrompt bool
+	// PromptRanges are where something waits for a commit whose version is not known.
+	PromptRanges keyspace.RangeSet
 }
 
 func (r Request) isAwaiting() bool { return r.AwaitedVersion > r.After }
@@ -186,7 +186,7 @@ func (c *Client) getFrameTimeout(own *cursor, request Request) time.Duration {
 		return 0
 	case request.isAwaiting():
 		return awaitedTimeout
-	case request.IsPrompt:
+	case len(request.PromptRanges) > 0:
 		return promptTimeout
 	case c.subscription.isIdle:
 		return keepaliveInterval + overdueTimeout

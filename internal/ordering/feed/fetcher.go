@@ -65,20 +65,27 @@ func (f *fetcher) fetchPage(ctx context.Context, read Request, hedgeDelay time.D
 	return Page{Commits: commits, Through: result.Through}, err
 }
 
-// orderVoters rotates voters so that the one to ask first is at index 0.
+// orderVoters returns the voters in the order in which to ask them.
 func (f *fetcher) orderVoters(relays Relays) []topology.NodeID {
 	f.mutex.Lock()
-	voters, preferred := relays.voters, relays.FindRelay(f.env.NodeID)
-	if time.Now().Before(f.substituteUntil) && slices.Contains(voters, f.substitute) {
-		preferred = f.substitute
+	chosen := relays.FindRelay(f.env.NodeID)
+	if time.Now().Before(f.substituteUntil) && slices.Contains(relays.voters, f.substitute) {
+		chosen = f.substitute
 	}
 	f.mutex.Unlock()
-	first := slices.Index(voters, preferred)
-	for range voters {
-		if voters[first] == f.env.NodeID || f.env.Peers.IsPreferred(voters[first]) {
-			break
+	getRank := func(id topology.NodeID) int {
+		switch {
+		case id != f.env.NodeID && !f.env.Peers.IsPreferred(id):
+			return 2
+		case id != chosen && !slices.Contains(relays.followers, id):
+			// Gateways push no bundles to it.
+			return 1
+		default:
+			return 0
 		}
-		first = (first + 1) % len(voters)
 	}
-	return slices.Concat(voters[first:], voters[:first])
+	first := slices.Index(relays.voters, chosen)
+	voters := slices.Concat(relays.voters[first:], relays.voters[:first])
+	slices.SortStableFunc(voters, func(a, b topology.NodeID) int { return getRank(a) - getRank(b) })
+	return voters
 }

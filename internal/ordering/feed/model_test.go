@@ -115,7 +115,7 @@ func (m *streamModel) sendRequest(relayID topology.NodeID, request *feedpb.Subsc
 func (m *streamModel) readPage(reader *modelReader, stepCount int) {
 	read, source := Request{Ranges: reader.ranges, After: reader.after}, m.sources[reader.stream.nodeID]
 	if !reader.cursor.isDeferred {
-		read.AwaitedVersion, read.IsPrompt = m.server.version*m.random.Uint64N(2), m.random.IntN(2) == 0
+		read.AwaitedVersion, read.PromptRanges = m.server.version*m.random.Uint64N(2), m.drawRanges()[:m.random.IntN(2)]
 	}
 	if request := reader.stream.moveCursor(&reader.cursor, read, source, m.now); request != nil {
 		m.sendRequest(source.relayID, request)

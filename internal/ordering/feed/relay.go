@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"slices"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
@@ -60,11 +61,14 @@ type subscriber struct {
 	pendingBytes, pendingCommitCount int
 	// lastCommitVersion is that of the last commit in pending, or 0.
 	lastCommitVersion keyspace.Version
+	// pendingSpans cover the writes of pending into filters that are not deferred. isPrompted is set if one overlaps promptRanges.
+	pendingSpans []keyspace.Range
+	isPrompted   bool
 
-	frameTime, renewalTime, promptEndTime time.Time
+	frameTime, renewalTime time.Time
 	// wasAdvancing is set if the last frame advanced the version.
 	wasAdvancing   bool
-	isPrompt       bool
+	promptRanges   keyspace.RangeSet
 	awaitedVersion keyspace.Version
 	unrenewedBytes int
 }
@@ -87,9 +91,8 @@ func (r *relay) handleRequest(request *feedpb.SubscribeRequest, now time.Time) {
 		r.subscribers[request.NodeId], r.index = own, nil
 	}
 	own.renewalTime, own.unrenewedBytes, own.awaitedVersion = now, 0, request.AwaitedVersion
-	if request.IsPrompt {
-		own.isPrompt, own.promptEndTime = true, now.Add(commitInterval)
-	}
+	own.promptRanges = topology.DecodeRangeSet(request.PromptRanges)
+	own.isPrompted = slices.ContainsFunc(own.pendingSpans, own.promptRanges.Overlaps)
 }
 
 func newSubscriber(request *feedpb.SubscribeRequest, version keyspace.Version) *subscriber {
@@ -127,20 +130,22 @@ func (r *relay) routeEntry(entry decidedEntry) {
 	}
 	for position, commit := range entry.commits {
 		r.version = commit.Version
-		deliverCommit(commit, r.index.fullRoutes)
+		deliverCommit(commit, keyspace.FullRange, r.index.fullRoutes)
 		if len(r.index.segments) == 0 {
 			continue
 		}
 		spans := entry.getSpans()
 		for spanIndex := spans.firstSpans[position]; spanIndex < spans.firstSpans[position+1]; spanIndex++ {
-			for _, routes := range r.index.findSegments(spans.getSpan(int(spanIndex))) {
-				deliverCommit(commit, routes)
+			span := spans.getSpan(int(spanIndex))
+			for _, routes := range r.index.findSegments(span) {
+				deliverCommit(commit, span, routes)
 			}
 		}
 	}
 }
 
-func deliverCommit(commit Commit, routes []*route) {
+// deliverCommit adds commit, which may write into span, to the frames of routes.
+func deliverCommit(commit Commit, span keyspace.Range, routes []*route) {
 	for _, route := range routes {
 		s := route.subscriber
 		if s.lastCommitVersion != commit.Version {
@@ -150,7 +155,9 @@ func deliverCommit(commit Commit, routes []*route) {
 		if *mask&route.filterMask == 0 && !route.isDeferred {
 			s.pendingCommitCount++
 		}
-		*mask |= route.filterMask
+		if *mask |= route.filterMask; !route.isDeferred {
+			s.pendingSpans, s.isPrompted = append(s.pendingSpans, span), s.isPrompted || s.promptRanges.Overlaps(span)
+		}
 	}
 }
 
@@ -179,7 +186,7 @@ func (r *relay) skipTo(version keyspace.Version) {
 
 func (s *subscriber) beginFrame(after keyspace.Version) {
 	s.pending = &feedpb.Frame{SubscriptionId: s.pending.SubscriptionId, After: after}
-	s.pendingBytes, s.pendingCommitCount, s.lastCommitVersion = 0, 0, 0
+	s.pendingBytes, s.pendingCommitCount, s.lastCommitVersion, s.pendingSpans, s.isPrompted = 0, 0, 0, nil, false
 }
 
 // getFrameInterval returns the time from the last frame to the pending one, which ends at version.
@@ -187,7 +194,7 @@ func (s *subscriber) getFrameInterval(version keyspace.Version) time.Duration {
 	isAdvancing := version > s.pending.After
 	switch {
 	case isAdvancing && s.awaitedVersion > s.pending.After,
-		s.pendingCommitCount > 0 && (s.isPrompt || s.hasAllKeys),
+		s.isPrompted || s.pendingCommitCount > 0 && s.hasAllKeys,
 		s.pendingCommitCount >= fullFrameCommitCount || s.pendingBytes >= fullFrameBytes:
 		return 0
 	case s.pendingCommitCount > 0:
@@ -217,8 +224,7 @@ func (r *relay) takeFrames(now time.Time) (frames []outgoingFrame, nextDelay tim
 
 func (s *subscriber) finishFrame(through keyspace.Version, now time.Time) *feedpb.Frame {
 	frame := s.pending
-	s.isPrompt = s.isPrompt && now.Before(s.promptEndTime)
-	frame.Through, frame.IsPrompt = through, s.isPrompt || s.hasAllKeys
+	frame.Through = through
 	s.frameTime, s.wasAdvancing, s.unrenewedBytes = now, through > frame.After, s.unrenewedBytes+s.pendingBytes
 	s.beginFrame(through)
 	return frame

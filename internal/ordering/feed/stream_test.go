@@ -100,7 +100,12 @@ func TestFramesAreSpacedUnlessAReaderWaits(t *testing.T) {
 		}
 		f.requireCurrentPage(Request{}, fullFrameCommitCount, 0)
 		f.publishCommit("a/x")
-		f.requireCurrentPage(Request{IsPrompt: true}, 1, 0)
+		prompt := Request{PromptRanges: keyspace.NewRangeSet(keyspace.NewPrefixRange("a/x"))}
+		f.requireCurrentPage(prompt, 1, 0)
+		f.publishCommit("a/y")
+		f.requireCurrentPage(prompt, 1, commitInterval)
+		f.publishCommit("a/x")
+		f.requireCurrentPage(prompt, 1, 0)
 		f.requireCurrentPage(Request{}, 0, progressInterval)
 		for range 2 * subscriptionTimeout / keepaliveInterval {
 			f.requireCurrentPage(Request{}, 0, keepaliveInterval)
@@ -112,7 +117,7 @@ func TestFramesAreSpacedUnlessAReaderWaits(t *testing.T) {
 }
 
 func TestSilentRelayIsReplaced(t *testing.T) {
-	for timeout, request := range map[time.Duration]Request{awaitedTimeout: {AwaitedVersion: 3}, promptTimeout: {IsPrompt: true}, progressInterval + overdueTimeout: {}} {
+	for timeout, request := range map[time.Duration]Request{awaitedTimeout: {AwaitedVersion: 3}, promptTimeout: {PromptRanges: subscribedRanges}, progressInterval + overdueTimeout: {}} {
 		runStreamTest(t, func(_ *testing.T, f *streamFixture) {
 			f.publishCommit("a/x")
 			f.readPage(Request{})

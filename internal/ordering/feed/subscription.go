@@ -23,6 +23,9 @@ type cursor struct {
 	ranges     keyspace.RangeSet
 	after      keyspace.Version
 	readTime   time.Time
+	// These are the demand of the last read.
+	awaitedVersion keyspace.Version
+	promptRanges   keyspace.RangeSet
 }
 
 // streamSource identifies where frames come from. Frames of different sources never share a window.
@@ -56,7 +59,7 @@ type subscription struct {
 	// These describe what the relay was last told.
 	requestTime    time.Time
 	awaitedVersion keyspace.Version
-	isPrompt       bool
+	promptRanges   keyspace.RangeSet
 	unrenewedBytes int
 }
 
@@ -74,6 +77,7 @@ func (s *subscription) restartStream() {
 func (s *subscription) moveCursor(own *cursor, read Request, source streamSource, now time.Time) *feedpb.SubscribeRequest {
 	isChanged := source != s.source || !slices.Equal(own.ranges, read.Ranges)
 	s.source, own.ranges, own.after, own.readTime = source, read.Ranges, read.After, now
+	own.awaitedVersion, own.promptRanges = read.AwaitedVersion, read.PromptRanges
 	if !slices.Contains(s.cursors, own) {
 		s.cursors, isChanged = append(s.cursors, own), true
 	}
@@ -89,19 +93,19 @@ func (s *subscription) moveCursor(own *cursor, read Request, source streamSource
 		interval = progressInterval
 	}
 	isDue := now.Sub(s.requestTime) >= interval || s.unrenewedBytes >= renewalBytes ||
-		read.AwaitedVersion > max(s.through, read.After, s.awaitedVersion) || read.IsPrompt && !s.isPrompt
-	if !own.isDeferred {
-		s.awaitedVersion = read.AwaitedVersion
-	}
+		read.AwaitedVersion > max(s.through, read.After, s.awaitedVersion) || len(read.PromptRanges.Subtract(s.promptRanges)) > 0
 	if !isDue {
 		return nil
 	}
-	s.requestTime, s.unrenewedBytes, s.isPrompt = now, 0, s.isPrompt || read.IsPrompt
-	return s.buildRequest(read.IsPrompt)
+	s.requestTime, s.unrenewedBytes, s.awaitedVersion, s.promptRanges = now, 0, 0, nil
+	for _, reader := range s.cursors {
+		s.awaitedVersion, s.promptRanges = max(s.awaitedVersion, reader.awaitedVersion), s.promptRanges.Union(reader.promptRanges)
+	}
+	return s.buildRequest()
 }
 
-func (s *subscription) buildRequest(isPrompt bool) *feedpb.SubscribeRequest {
-	request := &feedpb.SubscribeRequest{NodeId: s.nodeID, SubscriptionId: s.id, AwaitedVersion: s.awaitedVersion, IsPrompt: isPrompt}
+func (s *subscription) buildRequest() *feedpb.SubscribeRequest {
+	request := &feedpb.SubscribeRequest{NodeId: s.nodeID, SubscriptionId: s.id, AwaitedVersion: s.awaitedVersion, PromptRanges: topology.EncodeRangeSet(s.promptRanges)}
 	if s.isConfirmed {
 		return request
 	}
@@ -125,7 +129,7 @@ func (s *subscription) receiveFrame(frame *feedpb.Frame, now time.Time) bool {
 	if !s.isConfirmed || frame.After > s.through {
 		s.frames, s.windowBytes, s.start, s.through = nil, 0, frame.After, frame.After
 	}
-	s.isConfirmed, s.frameTime, s.isIdle, s.isPrompt = true, now, frame.Through == frame.After, frame.IsPrompt
+	s.isConfirmed, s.frameTime, s.isIdle = true, now, frame.Through == frame.After
 	if frame.Through > s.through {
 		byteCount := frame.SizeVT()
 		s.frames, s.through = append(s.frames, bufferedFrame{frame, byteCount}), frame.Through

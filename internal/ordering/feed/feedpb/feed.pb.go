@@ -244,8 +244,8 @@ type SubscribeRequest struct {
 	NeedsBundles bool      `protobuf:"varint,4,opt,name=needs_bundles,json=needsBundles,proto3" json:"needs_bundles,omitempty"`
 	// The relay delays no progress until a frame has reached this version.
 	AwaitedVersion uint64 `protobuf:"varint,5,opt,name=awaited_version,json=awaitedVersion,proto3" json:"awaited_version,omitempty"`
-	// The relay delays no commit until a frame clears Frame.is_prompt.
-	IsPrompt      bool `protobuf:"varint,6,opt,name=is_prompt,json=isPrompt,proto3" json:"is_prompt,omitempty"`
+	// The relay delays no commit into these ranges, until the next request.
+	PromptRanges  []*topologypb.KeyRange `protobuf:"bytes,6,rep,name=prompt_ranges,json=promptRanges,proto3" json:"prompt_ranges,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -315,11 +315,11 @@ func (x *SubscribeRequest) GetAwaitedVersion() uint64 {
 	return 0
 }
 
-func (x *SubscribeRequest) GetIsPrompt() bool {
+func (x *SubscribeRequest) GetPromptRanges() []*topologypb.KeyRange {
 	if x != nil {
-		return x.IsPrompt
+		return x.PromptRanges
 	}
-	return false
+	return nil
 }
 
 // Frame is one-way. It lists every commit in (after, through] that writes into a filter of the subscription.
@@ -336,9 +336,8 @@ type Frame struct {
 	Bundles  [][]byte `protobuf:"bytes,6,rep,name=bundles,proto3" json:"bundles,omitempty"`
 	Term     uint64   `protobuf:"varint,7,opt,name=term,proto3" json:"term,omitempty"`
 	LogIndex uint64   `protobuf:"varint,8,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
-	IsPrompt bool     `protobuf:"varint,9,opt,name=is_prompt,json=isPrompt,proto3" json:"is_prompt,omitempty"`
 	// The relay received a renewal of a subscription that it does not have. Only subscription_id is set.
-	IsRejected    bool `protobuf:"varint,10,opt,name=is_rejected,json=isRejected,proto3" json:"is_rejected,omitempty"`
+	IsRejected    bool `protobuf:"varint,9,opt,name=is_rejected,json=isRejected,proto3" json:"is_rejected,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -429,13 +428,6 @@ func (x *Frame) GetLogIndex() uint64 {
 	return 0
 }
 
-func (x *Frame) GetIsPrompt() bool {
-	if x != nil {
-		return x.IsPrompt
-	}
-	return false
-}
-
 func (x *Frame) GetIsRejected() bool {
 	if x != nil {
 		return x.IsRejected
@@ -499,14 +491,14 @@ const file_internal_ordering_feed_feedpb_feed_proto_rawDesc = "" +
 	"\x06Filter\x129\n" +
 	"\x06ranges\x18\x01 \x03(\v2!.quire.internal.topology.KeyRangeR\x06ranges\x12\x1f\n" +
 	"\vis_deferred\x18\x02 \x01(\bR\n" +
-	"isDeferred\"\xf6\x01\n" +
+	"isDeferred\"\xa1\x02\n" +
 	"\x10SubscribeRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12'\n" +
 	"\x0fsubscription_id\x18\x02 \x01(\x06R\x0esubscriptionId\x125\n" +
 	"\afilters\x18\x03 \x03(\v2\x1b.quire.internal.feed.FilterR\afilters\x12#\n" +
 	"\rneeds_bundles\x18\x04 \x01(\bR\fneedsBundles\x12'\n" +
-	"\x0fawaited_version\x18\x05 \x01(\x04R\x0eawaitedVersion\x12\x1b\n" +
-	"\tis_prompt\x18\x06 \x01(\bR\bisPrompt\"\xa6\x02\n" +
+	"\x0fawaited_version\x18\x05 \x01(\x04R\x0eawaitedVersion\x12F\n" +
+	"\rprompt_ranges\x18\x06 \x03(\v2!.quire.internal.topology.KeyRangeR\fpromptRanges\"\x89\x02\n" +
 	"\x05Frame\x12'\n" +
 	"\x0fsubscription_id\x18\x01 \x01(\x06R\x0esubscriptionId\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x18\n" +
@@ -515,10 +507,8 @@ const file_internal_ordering_feed_feedpb_feed_proto_rawDesc = "" +
 	"\ffilter_masks\x18\x05 \x03(\x04R\vfilterMasks\x12\x18\n" +
 	"\abundles\x18\x06 \x03(\fR\abundles\x12\x12\n" +
 	"\x04term\x18\a \x01(\x04R\x04term\x12\x1b\n" +
-	"\tlog_index\x18\b \x01(\x04R\blogIndex\x12\x1b\n" +
-	"\tis_prompt\x18\t \x01(\bR\bisPrompt\x12\x1f\n" +
-	"\vis_rejected\x18\n" +
-	" \x01(\bR\n" +
+	"\tlog_index\x18\b \x01(\x04R\blogIndex\x12\x1f\n" +
+	"\vis_rejected\x18\t \x01(\bR\n" +
 	"isRejected\"\a\n" +
 	"\x05EmptyB>Z<github.com/palisade-docs/quire/internal/ordering/feed/feedpbb\x06proto3"
 
@@ -548,11 +538,12 @@ var file_internal_ordering_feed_feedpb_feed_proto_depIdxs = []int32{
 	6, // 0: quire.internal.feed.FetchRequest.ranges:type_name -> quire.internal.topology.KeyRange
 	6, // 1: quire.internal.feed.Filter.ranges:type_name -> quire.internal.topology.KeyRange
 	2, // 2: quire.internal.feed.SubscribeRequest.filters:type_name -> quire.internal.feed.Filter
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	6, // 3: quire.internal.feed.SubscribeRequest.prompt_ranges:type_name -> quire.internal.topology.KeyRange
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_ordering_feed_feedpb_feed_proto_init() }
