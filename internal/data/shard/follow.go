@@ -103,7 +103,9 @@ func (r *Replica) pollFeed(ctx context.Context) (changejournal.Block, feed.Page,
 		<-pollContext.Done()
 		return block, feed.Page{}, errPollSuperseded
 	}
-	page, err := r.feed.ReadPage(pollContext, feed.Request{Ranges: addRetentionRange(block.Ranges), After: block.After, AwaitedVersion: awaitedVersion, PromptRanges: promptRanges})
+	page, err := r.feed.ReadPage(pollContext, feed.Request{
+		Ranges: addRetentionRange(block.Ranges), After: block.After, AwaitedVersion: awaitedVersion, PromptRanges: promptRanges, PromptAdded: r.progress.promptSignal,
+	})
 	switch {
 	case err == nil:
 		if r.feedFloor.Load() != r.getLastRetainedVersion() {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/lifetime"
 )
 
 // With more than maxPromptCount prompts, the replica requests every commit without delay.
@@ -17,6 +18,8 @@ const maxPromptCount = 32
 // progress publishes the applied version to waiting reads, and their demand to the feed poll.
 type progress struct {
 	applied atomic.Uint64
+	// promptSignal reports a prompt outside pollPromptRanges.
+	promptSignal lifetime.Signal
 
 	mutex   sync.Mutex
 	waiters waiterHeap
@@ -131,6 +134,7 @@ func (p *progress) beginPoll(cancel context.CancelFunc) (awaitedVersion keyspace
 			awaitedVersion = max(awaitedVersion, w.version)
 		}
 	}
+	p.promptSignal.Clear()
 	p.cancelPoll, p.isPollUrgent, p.pollPromptRanges = cancel, p.urgentCount > 0, p.getPromptRangesLocked()
 	return awaitedVersion, p.pollPromptRanges
 }
@@ -174,7 +178,7 @@ func (r *Replica) BeginPrompting(prefix string, ended <-chan struct{}) (endPromp
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.prompts[own] = struct{}{}; !p.pollPromptRanges.Covers(own.keyRange) {
-		p.cancelPollLocked()
+		p.promptSignal.Send()
 	}
 	return func() {
 		p.mutex.Lock()

@@ -176,7 +176,7 @@ func openReplica(env environment.Environment, directory string, options Options)
 	}
 	r.backfills.Store(&backfillState{})
 	r.retained.replica, r.sweeper.replica = r, r
-	r.Turns, r.progress.prompts = turn.NewTable(env.NodeID, r), map[*prompt]struct{}{}
+	r.Turns, r.progress.promptSignal, r.progress.prompts = turn.NewTable(env.NodeID, r), lifetime.NewSignal(), map[*prompt]struct{}{}
 	if err := r.recoverState(r.tasks.GetContext()); err != nil {
 		r.tasks.Stop()
 		return nil, errors.Join(fmt.Errorf("open shard replica %s: %w", directory, err), r.closeFiles())

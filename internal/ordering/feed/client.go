@@ -35,6 +35,8 @@ type Request struct {
 	AwaitedVersion keyspace.Version
 	// PromptRanges are where something waits for a commit whose version is not known.
 	PromptRanges keyspace.RangeSet
+	// A value from PromptAdded ends the wait for a frame with an empty page. Unlike a cancellation, it abandons no fetch.
+	PromptAdded <-chan struct{}
 }
 
 func (r Request) isAwaiting() bool { return r.AwaitedVersion > r.After }
@@ -50,6 +52,14 @@ const (
 	resultFailure
 )
 
+// reader is a cursor with the state of its wait.
+type reader struct {
+	cursor
+	// frameDeadline is the deadline of the frame that closes awaitedFrame.
+	awaitedFrame  chan struct{}
+	frameDeadline time.Time
+}
+
 // Client drives the subscription of a node. The shard replica reads it with ReadPage, and other readers through a Tail.
 type Client struct {
 	env     environment.Environment
@@ -60,7 +70,7 @@ type Client struct {
 	// mutex guards the fields below, and every cursor.
 	mutex         sync.Mutex
 	subscription  subscription
-	replicaCursor cursor
+	replicaReader reader
 	// frameArrived is closed by the next frame. It is nil while no reader waits.
 	frameArrived chan struct{}
 	// isSilent is set from a timeout until the next frame.
@@ -81,7 +91,7 @@ func NewClient(env environment.Environment) *Client {
 func (c *Client) handleFrame(frame *feedpb.Frame) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if !c.subscription.receiveFrame(frame, time.Now()) {
+	if !c.subscription.receiveFrame(frame) {
 		return
 	}
 	if frame.Through > frame.After {
@@ -101,7 +111,7 @@ func (c *Client) handleFrame(frame *feedpb.Frame) {
 func (c *Client) ReadPage(ctx context.Context, request Request) (page Page, err error) {
 	result := resultGap
 	if !c.isCatchingUp {
-		if page, result = c.readStream(ctx, &c.replicaCursor, request, maxAttachedBytes); result == resultPage {
+		if page, result = c.readStream(ctx, &c.replicaReader, request, maxAttachedBytes); result == resultPage {
 			return page, nil
 		}
 	}
@@ -128,14 +138,14 @@ func (c *Client) finishPage(page Page, after keyspace.Version) Page {
 }
 
 // readStream returns the buffered frames above request.After, or else waits for one frame.
-func (c *Client) readStream(ctx context.Context, own *cursor, request Request, maxBytes int) (Page, streamResult) {
+func (c *Client) readStream(ctx context.Context, own *reader, request Request, maxBytes int) (Page, streamResult) {
 	state := c.env.View.GetState()
 	source := streamSource{relayID: c.fetcher.orderVoters(NewRelays(state))[0], historyID: state.Map.GetIndexDropID()}
 	c.mutex.Lock()
 	c.updateSubscription(own, request, source)
 	stream := &c.subscription
 	isReceiving := stream.through > request.After || c.waitForFrame(ctx, own, request)
-	selection, hasGap := stream.selectFrames(own, maxBytes), stream.hasGap(own)
+	selection, hasGap := stream.selectFrames(&own.cursor, maxBytes), stream.hasGap(&own.cursor)
 	isRelayBehind := stream.isConfirmed && stream.through <= request.After && request.After < state.Watermarks.Version
 	c.mutex.Unlock()
 
@@ -151,35 +161,42 @@ func (c *Client) readStream(ctx context.Context, own *cursor, request Request, m
 }
 
 // updateSubscription requires the mutex, which keeps the requests in order. A lost request ends in a timeout.
-func (c *Client) updateSubscription(own *cursor, read Request, source streamSource) {
+func (c *Client) updateSubscription(own *reader, read Request, source streamSource) {
 	if previousID := c.subscription.source.relayID; previousID != 0 && previousID != source.relayID {
 		_ = subscribeMethod.Send(c.env.Peers.GetPeer(previousID), &feedpb.SubscribeRequest{NodeId: c.env.NodeID})
 	}
-	if request := c.subscription.moveCursor(own, read, source, time.Now()); request != nil {
+	if request := c.subscription.moveCursor(&own.cursor, read, source, time.Now()); request != nil {
 		_ = subscribeMethod.Send(c.env.Peers.GetPeer(source.relayID), request)
 	}
 }
 
-// waitForFrame releases the mutex, and reports whether a frame arrives before the timeout and the end of ctx.
-func (c *Client) waitForFrame(ctx context.Context, own *cursor, request Request) (hasArrived bool) {
+// waitForFrame releases the mutex while it waits. It returns false if the relay is silent or ctx has ended.
+func (c *Client) waitForFrame(ctx context.Context, own *reader, request Request) bool {
 	if c.frameArrived == nil {
 		c.frameArrived = make(chan struct{})
 	}
-	arrived, timer := c.frameArrived, time.NewTimer(c.getFrameTimeout(own, request))
+	// A repeated wait for the same frame must not postpone its deadline.
+	if deadline := time.Now().Add(c.getFrameTimeout(own, request)); own.awaitedFrame != c.frameArrived || deadline.Before(own.frameDeadline) {
+		own.awaitedFrame, own.frameDeadline = c.frameArrived, deadline
+	}
+	timer := time.NewTimer(time.Until(own.frameDeadline))
 	defer timer.Stop()
 	c.mutex.Unlock()
 	select {
-	case <-arrived:
+	case <-own.awaitedFrame:
+	case <-request.PromptAdded:
 	case <-timer.C:
 	case <-ctx.Done():
 	}
 	c.mutex.Lock()
-	hasArrived = c.frameArrived != arrived
-	c.isSilent = c.isSilent || !hasArrived && ctx.Err() == nil
-	return hasArrived
+	if own.awaitedFrame == c.frameArrived && !time.Now().Before(own.frameDeadline) {
+		c.isSilent, own.awaitedFrame = true, nil
+		return false
+	}
+	return ctx.Err() == nil
 }
 
-func (c *Client) getFrameTimeout(own *cursor, request Request) time.Duration {
+func (c *Client) getFrameTimeout(own *reader, request Request) time.Duration {
 	switch {
 	case c.isSilent && (request.isAwaiting() || own.isDeferred):
 		// The other sources of these readers wait for a commit, so they need no pause.
@@ -199,14 +216,16 @@ func (c *Client) getFrameTimeout(own *cursor, request Request) time.Duration {
 // for the commits that the stream lacks. A Tail that is not read leaves the subscription by itself.
 type Tail struct {
 	client *Client
-	cursor cursor
+	reader reader
 }
 
 // NewTail returns a Tail for one goroutine.
-func (c *Client) NewTail() *Tail { return &Tail{client: c, cursor: cursor{isDeferred: true}} }
+func (c *Client) NewTail() *Tail {
+	return &Tail{client: c, reader: reader{cursor: cursor{isDeferred: true}}}
+}
 
 // ReadPage returns about maxBytes at most of the commits above after that write into ranges. It waits like Client.ReadPage.
 func (t *Tail) ReadPage(ctx context.Context, ranges keyspace.RangeSet, after keyspace.Version, maxBytes int) (page Page, isAvailable bool) {
-	page, result := t.client.readStream(ctx, &t.cursor, Request{Ranges: ranges, After: after}, maxBytes)
+	page, result := t.client.readStream(ctx, &t.reader, Request{Ranges: ranges, After: after}, maxBytes)
 	return page, result == resultPage
 }

@@ -1,12 +1,14 @@
 package feed
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/cluster/environment/environmenttest"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
@@ -129,6 +131,21 @@ func TestSilentRelayIsReplaced(t *testing.T) {
 			f.requireCurrentPage(Request{}, 1, commitInterval)
 		})
 	}
+}
+
+func TestNewPromptsDoNotPostponeTheReplacementOfARelay(t *testing.T) {
+	runStreamTest(t, func(t *testing.T, f *streamFixture) {
+		f.cluster.Network.SetBlocked(environmenttest.GetAddress(ownRelayID), environmenttest.GetAddress(subscriberID), true)
+		f.publishCommit("a/x")
+		promptAdded, tasks := lifetime.NewSignal(), lifetime.NewGroup()
+		defer tasks.Stop()
+		tasks.StartPeriodic(7*time.Millisecond, func(context.Context) { promptAdded.Send() })
+		for startTime := time.Now(); f.after < f.version; {
+			if f.readPage(Request{PromptRanges: subscribedRanges, PromptAdded: promptAdded}); time.Since(startTime) > promptTimeout+urgentHedgeDelay {
+				t.Fatalf("the reader is at version %d after %v, expected %d", f.after, time.Since(startTime), f.version)
+			}
+		}
+	})
 }
 
 func TestLaggingRelayIsReplaced(t *testing.T) {

@@ -52,9 +52,8 @@ type subscription struct {
 	start, through keyspace.Version
 	windowBytes    int
 
-	// frameTime is the arrival of the last frame. isIdle is set if the next one may take keepaliveInterval.
-	frameTime time.Time
-	isIdle    bool
+	// isIdle is set if the next frame may take keepaliveInterval.
+	isIdle bool
 
 	// These describe what the relay was last told.
 	requestTime    time.Time
@@ -118,7 +117,7 @@ func (s *subscription) buildRequest() *feedpb.SubscribeRequest {
 }
 
 // receiveFrame reports whether frame belongs to the subscription. After a gap, the window begins at frame.
-func (s *subscription) receiveFrame(frame *feedpb.Frame, now time.Time) bool {
+func (s *subscription) receiveFrame(frame *feedpb.Frame) bool {
 	if frame.SubscriptionId != s.id {
 		return false
 	}
@@ -129,7 +128,7 @@ func (s *subscription) receiveFrame(frame *feedpb.Frame, now time.Time) bool {
 	if !s.isConfirmed || frame.After > s.through {
 		s.frames, s.windowBytes, s.start, s.through = nil, 0, frame.After, frame.After
 	}
-	s.isConfirmed, s.frameTime, s.isIdle = true, now, frame.Through == frame.After
+	s.isConfirmed, s.isIdle = true, frame.Through == frame.After
 	if frame.Through > s.through {
 		byteCount := frame.SizeVT()
 		s.frames, s.through = append(s.frames, bufferedFrame{frame, byteCount}), frame.Through
