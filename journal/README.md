@@ -21,6 +21,7 @@ Figures here are history, taken at the commit that added them. The current ones 
 - [Sequential round trips on separate machines](round-trips.md)
 - [The folder transaction on separate machines: turns at a replica](home-replica.md)
 - [Bundles travel with the feed](feed-relay.md)
+- [One pushed stream for each node](feed-stream.md)
 - [When a hot tenant saturates its replicas](hot-replicas.md)
 - [One client's latency](commit-latency.md)
 - [The third sync](deferred-syncs.md)
