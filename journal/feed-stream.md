@@ -52,6 +52,9 @@ first seconds after an idle period, and not of steady load. Such a wait is no lo
 `TestStreamOmitsNoCommitAndConvergesAfterFaults` runs both state machines for 500 seeds with lost, repeated and reordered messages, restarted and changed
 relays, skipped entries, changed ranges and small windows. It compares every page with the log.
 
+The model has no bundles to reclaim, and `TestPartition` found what it missed: a replica that had been cut off reread one buffered frame forever, whose
+bundle was gone, and never learned that it must copy its ranges. Below the feed floor it now asks a voter.
+
 ## Not built
 
 - **Slices.** Frames carry whole bundles, 7.4 KB per commit for three replicas and a builder. To send parts, the record's hash would become the hash of a

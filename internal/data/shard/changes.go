@@ -19,8 +19,6 @@ func (r *Replica) readChanges(ctx context.Context, keyRange keyspace.Range, afte
 	}
 	deadline, knownVersion := time.Now().Add(options.MaxWait), r.env.View.GetState().Watermarks.Version
 	isUrgent, stallCount := options.AwaitedVersion > after, r.stallCount.Load()
-	// The next version may never exist, and a relay that does not send an awaited version counts as silent.
-	isAwaitedCommitted := options.AwaitedVersion > after+1 || options.AwaitedVersion <= knownVersion
 	var subscription *changejournal.Subscription
 	defer func() { subscription.Close() }()
 	// waitedVersion is the version without which the answer would hide that the replica is stalled.
@@ -39,7 +37,7 @@ func (r *Replica) readChanges(ctx context.Context, keyRange keyspace.Range, afte
 		timeout, hasStalled := time.Until(deadline), r.stallCount.Load() != stallCount
 		switch canWait := timeout > 0 && ctx.Err() == nil && !hasStalled; {
 		case canWait && isUrgent:
-			r.progress.waitForVersion(ctx, after+1, timeout, isAwaitedCommitted)
+			r.progress.waitForVersion(ctx, after+1, timeout, !options.IsSpeculative)
 		case canWait:
 			if subscription == nil {
 				subscription = r.journal.Subscribe(keyRange)

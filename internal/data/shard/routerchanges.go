@@ -28,6 +28,8 @@ type ChangeOptions struct {
 	// AwaitedVersion, if it is above the version after which changes are read, ends the wait as soon as
 	// Through reaches it.
 	AwaitedVersion uint64
+	// IsSpeculative is set if AwaitedVersion may never be committed, so that a replica must not demand it from the feed.
+	IsSpeculative bool
 	// MaxWait bounds the wait for a commit.
 	MaxWait time.Duration
 	// MaxBytes ends the page after the commit that reaches this size. The default is 4 MiB.
@@ -143,7 +145,7 @@ func (r *Router) readSources(ctx context.Context, sources []*changeSource, after
 			target = min(target, source.page.Through)
 		}
 	}
-	options.AwaitedVersion, options.MaxWait = target, versionTimeout
+	options.AwaitedVersion, options.IsSpeculative, options.MaxWait = target, false, versionTimeout
 	for _, source := range sources {
 		if target != math.MaxUint64 && source.page.Through < target {
 			polls.Go(func() { r.readSource(ctx, source, after, options) })
@@ -195,7 +197,7 @@ func callReadChanges(ctx context.Context, peer *transport.Peer, keyRange keyspac
 	ctx, cancel := context.WithTimeout(ctx, options.MaxWait+callTimeout)
 	defer cancel()
 	response, err := changesMethod.Call(ctx, peer, &shardpb.ChangesRequest{
-		Range: topology.EncodeRange(keyRange), After: after, AwaitedVersion: options.AwaitedVersion,
+		Range: topology.EncodeRange(keyRange), After: after, AwaitedVersion: options.AwaitedVersion, IsSpeculative: options.IsSpeculative,
 		MaxWaitUs: uint64(options.MaxWait.Microseconds()), MaxBytes: uint64(options.MaxBytes), SizeLimit: uint64(options.SizeLimit),
 	})
 	if err != nil {

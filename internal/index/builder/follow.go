@@ -71,7 +71,7 @@ func (l *lineage) runRound(ctx context.Context, buffer []bindings.Change) ([]bin
 	previous := l.getCheckpoint()
 	knownVersion := l.host.config.View.GetState().Watermarks.Version
 	// AwaitedVersion ends the poll at a commit in any range, since queries use the minimum over partitions.
-	options := shard.ChangeOptions{AwaitedVersion: previous.Through + 1, MaxWait: idlePollTimeout, MaxBytes: maxPageBytes}
+	options := shard.ChangeOptions{AwaitedVersion: previous.Through + 1, IsSpeculative: true, MaxWait: idlePollTimeout, MaxBytes: maxPageBytes}
 	if previous.SourceNodes == nil {
 		options.MaxWait = 0
 	}

@@ -109,8 +109,9 @@ func (c *Client) handleFrame(frame *feedpb.Frame) {
 // If the voters have dropped commits above request.After, it returns JournalTruncated with an OldestVersion
 // after which a read works.
 func (c *Client) ReadPage(ctx context.Context, request Request) (page Page, err error) {
-	result := resultGap
-	if !c.isCatchingUp {
+	result, watermarks := resultGap, c.env.View.GetState().Watermarks
+	// Below FeedFloor the window may name reclaimed bundles, and only a voter reports the truncation.
+	if !c.isCatchingUp && request.After >= watermarks.FeedFloor {
 		if page, result = c.readStream(ctx, &c.replicaReader, request, maxAttachedBytes); result == resultPage {
 			return page, nil
 		}
@@ -118,12 +119,12 @@ func (c *Client) ReadPage(ctx context.Context, request Request) (page Page, err 
 	if ctx.Err() != nil {
 		return Page{}, ctx.Err()
 	}
-	hedgeDelay, knownVersion := urgentHedgeDelay, c.env.View.GetState().Watermarks.Version
+	hedgeDelay := urgentHedgeDelay
 	if result == resultGap && !request.isAwaiting() {
 		hedgeDelay = catchUpHedgeDelay
 	}
 	page, err = c.fetcher.fetchPage(ctx, request, hedgeDelay)
-	c.isCatchingUp = max(page.Through, request.After) < knownVersion
+	c.isCatchingUp = max(page.Through, request.After) < watermarks.Version
 	return c.finishPage(page, request.After), err
 }
 

@@ -171,6 +171,18 @@ func TestReadBelowTheWindowFetchesOrReportsTruncation(t *testing.T) {
 	})
 }
 
+func TestBufferedCommitsDoNotHideATruncation(t *testing.T) {
+	runStreamTest(t, func(t *testing.T, f *streamFixture) {
+		f.publishCommit("a/x")
+		f.readPage(Request{})
+		f.servers[ownRelayID].Trim(f.version)
+		f.cluster.Environments[subscriberID].View.SetWatermarks(&topologypb.Watermarks{LogIndex: 9, Version: f.version, FeedFloor: f.version})
+		if _, err := f.client.ReadPage(t.Context(), Request{Ranges: subscribedRanges, After: 1}); !errcode.Has(err, errcode.JournalTruncated) {
+			t.Errorf("a repeated read below the floor returned %v, expected JournalTruncated", err)
+		}
+	})
+}
+
 func TestTailSharesTheStreamWithinOneHistory(t *testing.T) {
 	runStreamTest(t, func(t *testing.T, f *streamFixture) {
 		tail, ranges := f.client.NewTail(), keyspace.NewRangeSet(keyspace.NewPrefixRange("z/"))

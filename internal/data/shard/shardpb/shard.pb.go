@@ -386,6 +386,7 @@ type ChangesRequest struct {
 	MaxBytes       uint64                 `protobuf:"varint,5,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	// If not 0, a larger page is omitted.
 	SizeLimit     uint64 `protobuf:"varint,6,opt,name=size_limit,json=sizeLimit,proto3" json:"size_limit,omitempty"`
+	IsSpeculative bool   `protobuf:"varint,7,opt,name=is_speculative,json=isSpeculative,proto3" json:"is_speculative,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -460,6 +461,13 @@ func (x *ChangesRequest) GetSizeLimit() uint64 {
 		return x.SizeLimit
 	}
 	return 0
+}
+
+func (x *ChangesRequest) GetIsSpeculative() bool {
+	if x != nil {
+		return x.IsSpeculative
+	}
+	return false
 }
 
 type ChangesResponse struct {
@@ -902,7 +910,7 @@ const file_internal_data_shard_shardpb_shard_proto_rawDesc = "" +
 	"\twitnesses\x18\x02 \x03(\tR\twitnesses\x12\x1d\n" +
 	"\n" +
 	"next_start\x18\x03 \x01(\fR\tnextStart\x12\x14\n" +
-	"\x05tails\x18\x04 \x01(\fR\x05tails\"\xe4\x01\n" +
+	"\x05tails\x18\x04 \x01(\fR\x05tails\"\x8b\x02\n" +
 	"\x0eChangesRequest\x127\n" +
 	"\x05range\x18\x01 \x01(\v2!.quire.internal.topology.KeyRangeR\x05range\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12'\n" +
@@ -910,7 +918,8 @@ const file_internal_data_shard_shardpb_shard_proto_rawDesc = "" +
 	"\vmax_wait_us\x18\x04 \x01(\x04R\tmaxWaitUs\x12\x1b\n" +
 	"\tmax_bytes\x18\x05 \x01(\x04R\bmaxBytes\x12\x1d\n" +
 	"\n" +
-	"size_limit\x18\x06 \x01(\x04R\tsizeLimit\"j\n" +
+	"size_limit\x18\x06 \x01(\x04R\tsizeLimit\x12%\n" +
+	"\x0eis_speculative\x18\a \x01(\bR\risSpeculative\"j\n" +
 	"\x0fChangesResponse\x12\x18\n" +
 	"\acommits\x18\x01 \x01(\fR\acommits\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x12#\n" +
