@@ -16,7 +16,10 @@ If the recovered voters had no leader at that time, the revoked token also staye
 The revocations are the differences between consecutive maps of the log. Comparing the last proposed map with the other history's, as before, could revoke
 a token that another proposal had created in the same epoch.
 
+The test for an [idle second history](bug-L24-image-from-before-growth.md) had the same fault, so a node with an acknowledged put rejoined instead of stopping. It now reads the log too.
+That node's preserved identity also kept the request to rejoin, so a start on the preserved directory moved it aside again.
+
 **Cost.** One restart and one copy of the voter's and the shard's files. A voter cannot tell whether its entries were acknowledged, so the directory may hold no further commit.
 
 **Tests.** `TestVoterPreservesAnAcknowledgedCommitThatIsOnlyInItsLog` reads the object from the copy. `TestTokenRevocationSurvivesARecoveryThatDropsIt` has a case
-without a leader, with a restart after the adoption. The two scripts of the report pass.
+without a leader, with a restart after the adoption. See also `TestForkWithUnappliedChangesIsNotIdle`. The three scripts of the report pass.

@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
-	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/cluster/membership/membershippb"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
@@ -24,9 +23,13 @@ const (
 	rejoinSeedFormatVersion = 1
 )
 
-// isIdleFork reports whether own, which may be nil, has one node that has only restarted since it diverged from the lineage
-// original. version is that node's newest.
-func isIdleFork(own, original *topologypb.ClusterMap, version keyspace.Version) bool {
+// isIdleFork reports whether this is the only node of its history, and has only restarted since that diverged from the lineage original.
+func (m *Member) isIdleFork(original *topologypb.ClusterMap) bool {
+	// The log is read first, so that no concurrently applied entry is missed.
+	if unapplied, err := m.config.ReadUnappliedLog(); err != nil || !unapplied.hasOnlyRestartMarks() {
+		return false
+	}
+	own, version := m.config.GetAppliedMap(), m.config.GetAppliedVersion()
 	index := slices.IndexFunc(own.GetRestartMarks(), func(mark *topologypb.RestartMark) bool {
 		return !slices.ContainsFunc(original.RestartMarks, func(other *topologypb.RestartMark) bool { return other.Id == mark.Id })
 	})

@@ -116,7 +116,7 @@ func (m *Member) CheckLeaderMap(readCurrent func() (*topologypb.ClusterMap, erro
 
 // stopDivergedNode also prevents later starts, since the node's data may contradict the versions of the cluster.
 func (m *Member) stopDivergedNode(peer *membershippb.Lineage) error {
-	if m.getIdentity().RejoinAddress != "" || isIdleFork(m.config.GetAppliedMap(), peer.Map, m.config.GetAppliedVersion()) {
+	if m.getIdentity().RejoinAddress != "" || m.isIdleFork(peer.Map) {
 		return m.requestRejoin(peer)
 	}
 	path := m.config.FS.PathJoin(m.config.Directory, divergedFileName)

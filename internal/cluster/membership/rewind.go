@@ -107,10 +107,10 @@ func (m *Member) GetHistoryName() string {
 	return name
 }
 
-// ExportIdentity durably writes the node's identity, without its HistoryCopy and Rewind, into directory.
+// ExportIdentity durably writes the node's identity, without its requests for the next start, into directory.
 func (m *Member) ExportIdentity(directory string) error {
 	identity := m.getIdentity().CloneVT()
-	identity.HistoryCopy, identity.Rewind = nil, nil
+	identity.HistoryCopy, identity.Rewind, identity.RejoinAddress = nil, nil, ""
 	return writeIdentity(m.config.FS, directory, identity, m.GetSupport().Min)
 }
 

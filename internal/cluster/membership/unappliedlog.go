@@ -33,6 +33,13 @@ func (l UnappliedLog) mayHaveDroppedCommits(retained topology.CommitPosition) bo
 	return !hasCommonPrefix || l.LastBatch.LogIndex > retained.LogIndex
 }
 
+// hasOnlyRestartMarks reports whether l proposes no transaction, and no map other than for a restart mark.
+func (l UnappliedLog) hasOnlyRestartMarks() bool {
+	return l.LastBatch.LogIndex == 0 && !slices.ContainsFunc(l.Maps, func(proposed *topologypb.ClusterMap) bool {
+		return proposed != l.Maps[0] && !slices.ContainsFunc(proposed.RestartMarks, func(mark *topologypb.RestartMark) bool { return mark.Epoch == proposed.Epoch })
+	})
+}
+
 // listRevocations returns the access key ids of the tokens that the proposed maps remove.
 func (l UnappliedLog) listRevocations() (accessKeyIDs []string) {
 	var current *topologypb.ClusterMap

@@ -146,9 +146,17 @@ func runImageFromBeforeGrowth(t *testing.T, isRestarted bool) {
 	})
 }
 
-func TestImageFromBeforeGrowthRejoinsIfItHasNotCommitted(t *testing.T) {
-	isReverted := false
-	runCluster(t, newGrowthOptions(&isReverted), func(t *testing.T, f *fixture) {
+// runIsolatedImageFromBeforeGrowth runs test while node 0 leads a second history. It may set the data directory of the next start of that node.
+func runIsolatedImageFromBeforeGrowth(t *testing.T, test func(f *fixture, dataDirectory *string)) {
+	isReverted, dataDirectory := false, testcluster.DataDirectory
+	options := newGrowthOptions(&isReverted)
+	removeSeeds := options.ConfigureNode
+	options.ConfigureNode = func(index int, config *node.Config) {
+		if removeSeeds(index, config); index == 0 {
+			config.DataDirectory = dataDirectory
+		}
+	}
+	runCluster(t, options, func(t *testing.T, f *fixture) {
 		f.waitUntilSettled(1)
 		image := f.CopyDisk(0)
 		f.AddNode()
@@ -163,14 +171,26 @@ func TestImageFromBeforeGrowthRejoinsIfItHasNotCommitted(t *testing.T) {
 		if nodeCount := len(f.getStatusThrough(0).Nodes); nodeCount != 1 {
 			t.Fatalf("the image leads a cluster of %d nodes, expected 1", nodeCount)
 		}
+		test(f, &dataDirectory)
+	})
+}
+
+func TestImageFromBeforeGrowthRejoinsIfItHasNotCommitted(t *testing.T) {
+	runIsolatedImageFromBeforeGrowth(t, func(f *fixture, dataDirectory *string) {
 		f.Heal()
 		time.Sleep(10 * time.Second)
 		f.waitUntilSettled(3)
-		if f.findDroppedHistory(0) == "" {
-			t.Error("no notice names the directory with the files of the image")
+		if *dataDirectory = f.findDroppedHistory(0); *dataDirectory == "" {
+			f.t.Fatal("no notice names the directory with the files of the image")
 		}
 		f.Stop(1)
 		f.requireObjects()
+
+		f.CutPower(0, 2)
+		f.Restart(0)
+		time.Sleep(10 * time.Second)
+		_, err := f.Connect(0).Get(f.t.Context(), "a/0")
+		f.requireNoError(err)
 	})
 }
 

@@ -60,19 +60,9 @@ func TestKnownIssueLaterVotersThatWereNamedAsStoppedStillCommit(t *testing.T) {
 
 func TestKnownIssueImageFromBeforeGrowthServesANewClient(t *testing.T) {
 	knownissue.ExpectFailure(t, "committed in a second history")
-	isReverted := false
-	runCluster(t, newGrowthOptions(&isReverted), func(t *testing.T, f *fixture) {
-		image := f.CopyDisk(0)
-		f.AddNode()
-		f.AddNode()
-		f.waitUntilSettled(3)
-		f.Partition([]int{0}, []int{1, 2})
-		isReverted = true
-		f.ReplaceDisk(0, image)
-		f.Restart(0)
-		time.Sleep(returnTimeout)
+	runIsolatedImageFromBeforeGrowth(t, func(f *fixture, _ *string) {
 		if f.putObject(f.Connect(0)) == nil {
-			t.Error("the image of node 0 committed in a second history")
+			f.t.Error("the image of node 0 committed in a second history")
 		}
 	})
 }
