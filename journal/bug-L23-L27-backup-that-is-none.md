@@ -13,7 +13,8 @@ before the first slash now counts, except in a time of day or the name of an exi
 |---|---|
 | Refuse to save an empty cluster | One probe key defeats it, and a refused backup protects no later write |
 | Keep the largest version | Retains a version forever after any small delete |
-| Keep a version while the next retained one has at most half of its objects or bytes | Chosen. Each run warns, and names the file to delete |
+| Keep a version while the next retained one has at most half of its objects or bytes | Built. One backup during the delete defeated it: 101, 61 and 1 objects |
+| Keep it while the next is smaller, and any later one has at most half | Chosen. Each run warns, and names the file to delete |
 
-The rule needs no stored state. It does not see a decline that is spread over many versions, or overwrites of equal size.
+The rule needs no stored state. It does not see a decline that is spread over more versions than `--keep` retains, or overwrites of equal size.
 Test: `TestKeepCountSparesTheLastVersionBeforeASharpShrink`.

@@ -161,9 +161,12 @@ func (w *writer) isInUseByRestore(ctx context.Context, m *manifest) (bool, error
 	return true, nil
 }
 
-// isSharpShrink reports whether later has at most half of the objects or of the bytes of earlier.
-func isSharpShrink(earlier, later *manifest) bool {
-	return earlier.objectCount > 0 && later.objectCount <= earlier.objectCount/2 || earlier.byteCount > 0 && later.byteCount <= earlier.byteCount/2
+// isSharpShrink reports whether earlier has more objects or bytes than next, and at least twice those of one of later.
+// So a version that was saved during a mistaken delete does not displace the one before it.
+func isSharpShrink(earlier, next *manifest, later []*manifest) bool {
+	return slices.ContainsFunc(later, func(m *manifest) bool {
+		return earlier.objectCount > next.objectCount && m.objectCount <= earlier.objectCount/2 || earlier.byteCount > next.byteCount && m.byteCount <= earlier.byteCount/2
+	})
 }
 
 // removeOldVersions removes the versions beyond Options.KeepCount or Options.KeepDuration.
@@ -179,6 +182,7 @@ func (w *writer) removeOldVersions(ctx context.Context) error {
 	}
 	// oldestKept is the oldest version that stays so far.
 	ownCount, oldestKept := uint(1), &w.manifest
+	kept := []*manifest{oldestKept}
 	nextVersions := append(slices.Clone(versions), w.manifest.version)[1:]
 	for index, version := range slices.Backward(versions) {
 		m, err := w.readManifestFile(formatEarlierManifestName(version))
@@ -193,11 +197,11 @@ func (w *writer) removeOldVersions(ctx context.Context) error {
 		case !isOwn:
 			w.options.Warn(fmt.Sprintf("version %d is retained, because it may be of another cluster or history; `backup --remove %[1]d` removes it", version))
 		case ownCount < w.options.KeepCount || w.options.KeepDuration > 0 && (oldestKept.time.IsZero() || time.Since(oldestKept.time) < w.options.KeepDuration):
-			ownCount, oldestKept = ownCount+1, m
-		case isSharpShrink(m, oldestKept):
+			ownCount, oldestKept, kept = ownCount+1, m, append(kept, m)
+		case isSharpShrink(m, oldestKept, kept):
 			w.options.Warn(fmt.Sprintf("version %d is retained, because it has %d objects of %d bytes and version %d has only %d of %d; `backup --remove %[1]d` removes it",
 				version, m.objectCount, m.byteCount, oldestKept.version, oldestKept.objectCount, oldestKept.byteCount))
-			oldestKept = m
+			oldestKept, kept = m, append(kept, m)
 		case findHoldName(names, version) != "":
 			w.options.Warn(fmt.Sprintf("version %d is retained for an unfinished restore; if that was abandoned, delete %s", version, w.Locate(findHoldName(names, version))))
 		default:

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -264,5 +265,23 @@ func TestKeepCountSparesTheLastVersionBeforeASharpShrink(t *testing.T) {
 			requireNoError(t, err)
 			requireVersions(t, files.fs, fullVersion, summary.Version)
 		}
+	})
+}
+
+func TestKeepCountSparesTheVersionBeforeAShrinkThatSpansABackup(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source, files, largeVersion := createSmallBackup(t)
+		for index := range 30 {
+			requireNoError(t, discardResult(source.Put(t.Context(), fmt.Sprintf("added/%d/%d", index%3, index), nil)))
+		}
+		var versions []quire.Version
+		for _, deletedPrefix := range []string{"absent/", "added/0/", "added/", "absent/", "absent/", "absent/"} {
+			requireNoError(t, discardResult(source.Put(t.Context(), deletedPrefix+"key", nil)))
+			requireNoError(t, discardResult(source.DeletePrefix(t.Context(), deletedPrefix)))
+			summary, err := updateWithoutLargeBody(t, source, files, 2)
+			requireNoError(t, err)
+			versions = append(versions, summary.Version)
+		}
+		requireVersions(t, files.fs, largeVersion, versions[0], versions[1], versions[4], versions[5])
 	})
 }
