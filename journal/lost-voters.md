@@ -48,6 +48,10 @@ Without the fence, five voters lose a commit: A replicates to B, B is reverted a
 The fence raised the states of the five-voter bounds from 6.9 to 10.9 million. Dropping from a state's key the fields that only a later restart reads more than paid for that: all safe bounds took 249 s against 785 s, in one run each on a busy machine.
 The model of membership changes has no lost voters.
 
+**Five voters with a lost one and two restarts are not verified.** With two terms, the model found a violation after 58 million states: B hears C, A commits on C and is reverted, and B then takes
+A's answer without a fence. The model ignored every restart of a voter that may be lost. The code does not: an answer with a new incarnation fails the round. The model now keeps such a round only
+if it fences. The corrected bound was not run again. With three terms, one run exceeded 9 GB, and one from an elected leader was stopped after 250 s; neither had reported a violation.
+
 ## Evidence
 
 The model-made check killed 13 processes with separate roles 13 times, and emptied two disks each time, of two voters in three cases. The longest interval without a commit was 3.1 s,

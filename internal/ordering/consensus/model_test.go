@@ -385,9 +385,13 @@ func (m *model) restartNode(state *modelState, step modelStep, image modelNode) 
 				if other.role == roleCandidate && !m.hasQuorum(other.responders) && !m.keepsStaleVotes {
 					other.responders &^= 1 << step.node
 				}
-				// A recovery may not notice the restart of a lost voter.
-				if other.needsAllAnswers() && other.responders>>step.node&1 == 0 && node.isLost == 0 && !m.keepsStaleAnswers {
+				switch {
+				case !other.needsAllAnswers() || other.responders>>step.node&1 != 0 || m.keepsStaleAnswers:
+				case node.isLost == 0 || other == node || other.responders == 0:
 					other.discardAnswers()
+				case !m.skipsFence:
+					// A round survives the restart of a voter only if it takes that voter for lost.
+					other.role = max(other.role, roleAskingRest)
 				}
 			}
 		})
