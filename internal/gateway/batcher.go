@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -74,8 +73,8 @@ type batcher struct {
 	background      *throttle.Limiter
 	metrics         *metrics
 	slots, bulkSlot chan struct{}
-	// meanDuration is a moving average of the time to store and certify a batch, in nanoseconds.
-	meanDuration atomic.Int64
+	// duration is the time to store and certify a batch.
+	duration pacing.MeanDuration
 	// storingCount counts the batches whose proposal is yet to be sent.
 	storingCount atomic.Int64
 
@@ -92,8 +91,6 @@ func newBatcher(config Config, metrics *metrics) *batcher {
 		slots: make(chan struct{}, maxPendingBatches), bulkSlot: make(chan struct{}, 1),
 	}
 }
-
-func (b *batcher) getMeanDuration() time.Duration { return time.Duration(b.meanDuration.Load()) }
 
 // submit returns the outcome of an item that needs no checks, and the version after its log entry. It takes no
 // context: a batch serves many callers, and every step of it has a timeout.
@@ -141,7 +138,7 @@ func (c *commitBatch) leaveBatch() { c.undecided.Done() }
 func (b *batcher) proposeLate(stored storedItem) entryResult {
 	pending := b.proposer.addItem(stored)
 	if pending.isFirst() {
-		b.proposer.sendUnlessClosed(pending.proposal, batchInterval*time.Duration(min(b.storingCount.Load(), 1)))
+		b.proposer.sendUnlessClosed(pending.proposal, b.duration.StretchInterval(batchInterval)*time.Duration(min(b.storingCount.Load(), 1)))
 	}
 	return pending.waitForResult()
 }
@@ -172,7 +169,7 @@ func (b *batcher) openBatch(firstItemBytes int) *commitBatch {
 	b.storingCount.Add(1)
 	go func() {
 		defer close(batch.done)
-		previous.WaitForNext(batchInterval)
+		previous.WaitForNext(b.duration.StretchInterval(batchInterval))
 		b.runBatch(batch, firstItemBytes)
 	}()
 	return batch
@@ -198,15 +195,14 @@ func (b *batcher) runBatch(batch *commitBatch, firstItemBytes int) {
 		defer func() { <-slots }()
 		batch.ref, batch.storeErr = b.storeBundles(ctx, batch.bundles)
 	}
-	waitForHomes(batch.homeCalls, b.getMeanDuration()/homeWaitDivisor)
+	waitForHomes(batch.homeCalls, b.duration.GetMean()/homeWaitDivisor)
 	close(batch.stored)
 	batch.undecided.Wait()
 	b.storingCount.Add(-1)
 	if b.proposer.sendOpenProposal() && slots == b.slots {
 		duration := time.Since(startTime)
 		b.background.ObserveLatency(throttle.SourceCommit, duration)
-		mean := cmp.Or(b.getMeanDuration(), duration)
-		b.meanDuration.Store(int64(mean + (duration-mean)/8))
+		b.duration.AddSample(duration)
 	}
 }
 

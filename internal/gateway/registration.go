@@ -146,7 +146,7 @@ func (g *Gateway) planRegistrations(state *topology.State, attempt *commitAttemp
 }
 
 func (g *Gateway) buildRegistrationRequest(attempt *commitAttempt, r *registration) *gatewaypb.BeginWriteRequest {
-	maxWait := min(max(cmp.Or(holderWaitFactor*g.batcher.getMeanDuration(), maxHolderWait), time.Millisecond), maxHolderWait)
+	maxWait := min(max(cmp.Or(holderWaitFactor*g.batcher.duration.GetMean(), maxHolderWait), time.Millisecond), maxHolderWait)
 	request := &gatewaypb.BeginWriteRequest{
 		Folder: r.folder, Names: make([]string, len(r.keys)), Ticket: uint64(attempt.turnTicket), MaxWaitUs: uint32(maxWait.Microseconds()), CheckedMask: r.checkedMask,
 	}

@@ -16,6 +16,8 @@ type Queue[Item, Result any] struct {
 	// Slots, unless it is nil, bounds the running rounds by its capacity. A round grows while it waits for a slot.
 	Slots chan struct{}
 
+	duration MeanDuration
+
 	mutex  sync.Mutex
 	open   *Round[Item, Result]
 	latest Batch
@@ -47,18 +49,20 @@ func (q *Queue[Item, Result]) AddItem(item Item, weight int) (round *Round[Item,
 // RunRound waits until round is due, and sets its result to that of operation.
 func (q *Queue[Item, Result]) RunRound(ctx context.Context, round *Round[Item, Result], interval time.Duration, operation func(context.Context, []Item) (Result, error)) {
 	defer close(round.done)
-	round.previous.WaitForNext(interval)
+	round.previous.WaitForNext(q.duration.StretchInterval(interval))
 	if q.Slots != nil {
 		q.Slots <- struct{}{}
 		defer func() { <-q.Slots }()
 	}
+	startTime := time.Now()
 	q.mutex.Lock()
 	if q.open == round {
 		q.open = nil
 	}
-	q.latest = Batch{StartedAt: time.Now(), Size: len(round.items), Done: round.done}
+	q.latest = Batch{StartedAt: startTime, Size: len(round.items), Done: round.done}
 	q.mutex.Unlock()
 	round.result, round.err = operation(ctx, round.items)
+	q.duration.AddSample(time.Since(startTime))
 }
 
 // SubmitItem is AddItem, and runs a new round in tasks. After their end it runs the round itself, with their ended context.
