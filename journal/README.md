@@ -20,6 +20,9 @@ Figures here are history, taken at the commit that added them. The current ones 
 - [Batching, gateways and processors on one machine](batching.md)
 - [Sequential round trips on separate machines](round-trips.md)
 - [The folder transaction on separate machines: turns at a replica](home-replica.md)
+- [Snapshots beside the read](parallel-snapshots.md)
+- [Merged log entries](merged-entries.md)
+- [A spare bundle holder](spare-bundle-holder.md)
 - [Bundles travel with the feed](feed-relay.md)
 - [One pushed stream for each node](feed-stream.md)
 - [When a hot tenant saturates its replicas](hot-replicas.md)

@@ -28,3 +28,13 @@ func TestWaitForNext(t *testing.T) {
 		})
 	}
 }
+
+func TestIntervalFollowsSlowBatchesWithinItsBounds(t *testing.T) {
+	for sampleMs, expectedMs := range map[time.Duration]time.Duration{0: 2, 3: 2, 15: 5, 400: 8} {
+		var mean MeanDuration
+		mean.AddSample(sampleMs * time.Millisecond)
+		if interval := mean.StretchInterval(2 * time.Millisecond); interval != expectedMs*time.Millisecond {
+			t.Errorf("batches of %d ms have the interval %v, expected %d ms", sampleMs, interval, expectedMs)
+		}
+	}
+}
