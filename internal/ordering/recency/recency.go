@@ -113,11 +113,19 @@ func (t *Table) ApplySummary(summary Summary) {
 		t.versions = make([]keyspace.Version, bucketCount)
 	}
 	reader := codec.NewReader(summary.Entries)
+	var buffer [128]uint32
 	for len(reader.GetRemaining()) > 0 {
 		version, bucket := reader.ReadUvarint(), uint64(0)
-		for range reader.ReadCount() {
-			bucket = (bucket + reader.ReadUvarint()) % bucketCount
-			t.versions[bucket] = max(t.versions[bucket], version)
+		for remainingCount := reader.ReadCount(); remainingCount > 0; remainingCount -= len(buffer) {
+			buckets := buffer[:min(remainingCount, len(buffer))]
+			for index := range buckets {
+				bucket = (bucket + reader.ReadUvarint()) % bucketCount
+				buckets[index] = uint32(bucket)
+			}
+			// Without the branches of decoding between them, the cache misses overlap.
+			for _, decoded := range buckets {
+				t.versions[decoded] = max(t.versions[decoded], version)
+			}
 		}
 	}
 	if reader.Err() != nil {
