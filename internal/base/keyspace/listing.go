@@ -1,9 +1,24 @@
 package keyspace
 
-import "strings"
+import (
+	"encoding/binary"
+	"math/bits"
+	"strings"
+)
 
 // GetFolder returns key up to and including its last Delimiter, or "" if it has none.
-func GetFolder(key string) string { return key[:strings.LastIndexByte(key, Delimiter)+1] }
+// It examines 8 bytes at a time, which strings.LastIndexByte does not.
+func GetFolder(key string) string {
+	const lowBits, delimiters = 0x7f7f7f7f7f7f7f7f, 0x0101010101010101 * uint64(Delimiter)
+	for ; len(key) >= 8; key = key[:len(key)-8] {
+		word := binary.LittleEndian.Uint64([]byte(key[len(key)-8:])) ^ delimiters
+		// matches has the high bit of each zero byte of word.
+		if matches := ^(word&lowBits + lowBits | word | lowBits); matches != 0 {
+			return key[:len(key)-bits.LeadingZeros64(matches)/8]
+		}
+	}
+	return key[:strings.LastIndexByte(key, Delimiter)+1]
+}
 
 // GetChildPrefix returns the child prefix under which a delimited listing of prefix groups key:
 // key up to and including its first Delimiter after prefix. It returns false for a direct child.

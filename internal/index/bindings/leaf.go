@@ -134,7 +134,7 @@ func compareDirectory(directory []byte, key string) (order int, remainder string
 }
 
 func splitKey(key string) (directory, name string) {
-	length := strings.LastIndexByte(key, keyspace.Delimiter) + 1
+	length := len(keyspace.GetFolder(key))
 	return key[:length], key[length:]
 }
 

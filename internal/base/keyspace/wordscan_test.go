@@ -1,6 +1,7 @@
 package keyspace
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -29,5 +30,30 @@ func BenchmarkCommonPrefixLength(b *testing.B) {
 	}
 	for index := 0; b.Loop(); index++ {
 		GetCommonPrefixLength(keys[index%len(keys)], keys[(index+1)%len(keys)])
+	}
+}
+
+func TestGetFolderEndsAtTheLastDelimiter(t *testing.T) {
+	const alphabet = "/.0\xaf\x00\x01\xffabcdefgh"
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 10_000 {
+		key := make([]byte, random.IntN(40))
+		for index := range key {
+			key[index] = alphabet[random.IntN(len(alphabet))]
+		}
+		if folder, expected := GetFolder(string(key)), key[:bytes.LastIndexByte(key, Delimiter)+1]; folder != string(expected) {
+			t.Fatalf("GetFolder(%q) returned %q, expected %q", key, folder, expected)
+		}
+	}
+}
+
+func BenchmarkGetFolder(b *testing.B) {
+	random := rand.New(rand.NewPCG(1, 2))
+	var keys [1 << 13]string
+	for index := range keys {
+		keys[index] = "tenant/projects/" + strings.Repeat("n", 8+random.IntN(53))
+	}
+	for index := 0; b.Loop(); index++ {
+		GetFolder(keys[index%len(keys)])
 	}
 }
