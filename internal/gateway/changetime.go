@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/object"
@@ -18,6 +19,8 @@ const (
 	// bundleSampleDivisor is the ratio of such a bundle to a sample that measures the links.
 	bundleSampleDivisor = 16
 	maxSampleCount      = 2
+	// stampedBufferBytes holds six descriptors with one chunk each.
+	stampedBufferBytes = 512
 )
 
 // changeTime is the time that a commit gives its objects. The record reaches the log within commitTimeout
@@ -39,9 +42,15 @@ func (c changeTime) stampPut(descriptor *object.Descriptor) {
 
 // stampTransfers sets the change time of the destination of each move and copy.
 func (c changeTime) stampTransfers(written []keyState) (err error) {
+	// The descriptors of a typical commit share this allocation.
+	var buffer []byte
 	for index := 0; index < len(written) && err == nil; index++ {
 		if source := written[index].descriptor; len(source) > 0 {
-			written[index].descriptor, err = c.copyDescriptor(source)
+			if maxBytes := len(source) + object.MaxChangeTimeBytes; maxBytes > cap(buffer) {
+				buffer = make([]byte, 0, max(maxBytes, stampedBufferBytes))
+			}
+			buffer, err = object.AppendWithChangeTime(buffer, source, c.unixMs)
+			written[index].descriptor, buffer = slices.Clip(buffer), buffer[len(buffer):]
 		}
 	}
 	return err

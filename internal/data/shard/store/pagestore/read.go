@@ -54,6 +54,8 @@ type reader struct {
 	key []byte
 	// indexes orders the entries of a Get.
 	indexes []int
+	// prefetchedKeys is the argument of prefetchPages, which would escape from the stack.
+	prefetchedKeys [maxPrefetchCount]object.Mutation
 	// pending holds, in export order, the entries from history that a range read has not returned.
 	pending []object.Entry
 	// visited holds the addresses of records whose chain has been added to pending for all later
@@ -69,6 +71,7 @@ func acquireReader() *reader { return readerPool.Get().(*reader) }
 func (r *reader) release() {
 	r.copy.page, r.chain.blocks.source = nil, storedSegment{}
 	r.forgetHistory()
+	clear(r.prefetchedKeys[:])
 	if max(cap(r.copy.data), cap(r.chain.blocks.block), 8*cap(r.indexes)) <= maxPooledBytes {
 		readerPool.Put(r)
 	}
@@ -126,12 +129,11 @@ func (s *Store) Get(version keyspace.Version, entries []object.Entry) error {
 	}
 	slices.SortFunc(r.indexes, func(a, b int) int { return strings.Compare(entries[a].Key, entries[b].Key) })
 	if len(entries) > 1 {
-		var keys [maxPrefetchCount]object.Mutation
-		count := min(len(r.indexes), len(keys))
-		for position, index := range r.indexes[:count] {
+		keys := r.prefetchedKeys[:min(len(r.indexes), maxPrefetchCount)]
+		for position, index := range r.indexes[:len(keys)] {
 			keys[position].Key = entries[index].Key
 		}
-		s.directory.prefetchPages(keys[:count])
+		s.directory.prefetchPages(keys)
 	}
 	for indexes := r.indexes; len(indexes) > 0; {
 		if err := s.copyPage(&r.copy, entries[indexes[0]].Key, true); err != nil {
@@ -181,7 +183,8 @@ func (s *Store) ScanUntil(version keyspace.Version, keyRange keyspace.Range, dea
 	defer r.release()
 	if keyRange = keyRange.Intersect(keyspace.FullRange); !keyRange.IsEmpty() {
 		// Most folders lie in one or two pages.
-		s.directory.prefetchPages([]object.Mutation{{Key: keyRange.Start}, {Key: keyRange.End}})
+		r.prefetchedKeys[0].Key, r.prefetchedKeys[1].Key = keyRange.Start, keyRange.End
+		s.directory.prefetchPages(r.prefetchedKeys[:2])
 	}
 	for !keyRange.IsEmpty() {
 		if err := s.copyPage(&r.copy, keyRange.Start, true); err != nil {
