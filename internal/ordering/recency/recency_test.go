@@ -1,6 +1,7 @@
 package recency
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -83,5 +84,21 @@ func TestNoVersionBeforeAGapIsEquivalent(t *testing.T) {
 	table.ApplySummary(Summary{After: 1, Through: 101, LastGapEnd: 100, Entries: Seed(0).SummarizeEntry(101, []string{"busy/x"})})
 	if version := table.FindOldestEquivalentVersion(101, "quiet/"); version != 100 {
 		t.Errorf("the equivalent version is %d, expected the end of the gap, 100", version)
+	}
+}
+
+func TestLargeEntryMarksEachOfItsFolders(t *testing.T) {
+	var keys []string
+	for index := range 300 {
+		keys = append(keys, fmt.Sprint(index, "/name"))
+	}
+	for _, keyCount := range []int{127, 128, 129, 256, 300} {
+		var table Table
+		table.ApplySummary(Summary{After: 1, Through: 9, Entries: append(Seed(0).SummarizeEntry(4, keys[:keyCount]), Seed(0).SummarizeEntry(7, keys[:1])...)})
+		for index, key := range keys[:keyCount] {
+			if version := table.FindOldestEquivalentVersion(9, key); index == 0 && version != 7 || index > 0 && version != 4 {
+				t.Fatalf("with %d keys, the equivalent version of %q is %d, expected 7 for the first key and otherwise 4", keyCount, key, version)
+			}
+		}
 	}
 }

@@ -97,7 +97,7 @@ func TestReplaceFileInPagesWritesEachPageSeparately(t *testing.T) {
 		}
 		return nil
 	}))
-	requireNoError(t, ReplaceFileInPages(counted, testPath, content))
+	requireNoError(t, ReplaceFileInPages(counted, testPath, bytes.Clone(content))) // vfs.File.Write may modify its argument.
 	payload, err := ReadFile(counted, testPath, 1)
 	if requireNoError(t, err); !bytes.Equal(EncodeFile(1, payload), content) || writeCount != 4 {
 		t.Errorf("read %d bytes after %d writes, expected 3 pages after 4 writes", len(payload), writeCount)
