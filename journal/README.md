@@ -9,7 +9,7 @@ Figures here are history, taken at the commit that added them. The current ones 
 - [Research: consensus-ordered optimistic certification](research.md)
 - [Limits that no fix removes](inherent-limits.md)
 - [Baseline](baseline.md)
-- [Roofline of the folder transaction](roofline.md)
+- [Roofline of the folder transaction](roofline.md), and [that of the first releases](roofline-first-releases.md)
 - [300 nodes and 60 million objects](fleet.md)
 - [PostgreSQL and etcd as peers](peers.md)
 - [The benchmark's generator](workload.md)

@@ -25,7 +25,7 @@ over the three voters.
 **The expected 5,000 commits/s held for 8 s and not for 3 minutes.** That run had heavy steal, but the profile shows a
 design fault too. Over 40% of server CPU is in the Pebble store: its apply is serial, every read waits for it, and
 reclaiming old versions costs about 100 µs per commit on one goroutine. The fix is the page store
-([page-store.md](page-store.md)). Most of the rest is wakeups and syncs of small batches ([roofline.md](roofline.md)).
+([page-store.md](page-store.md)). Most of the rest is wakeups and syncs of small batches ([roofline-first-releases.md](roofline-first-releases.md)).
 
 The disk figure is the kernel's `write_bytes`, which charges a whole large folio for each sync of a cached file: a probe
 that synced 1 KiB appends into a recycled file was charged 2 MiB each. It overstates what reaches the device.

@@ -18,7 +18,7 @@ The expectation that allocation dominated was wrong: the time gained is small. T
 allocations, since a whole folder transaction now makes 86 (17 KB), transport included. A property test holds it to the
 generated encoder. In a profile of one sequential client, system calls are the largest cost, a third of the samples.
 
-That decoder was later replaced by packed listings ([roofline.md](roofline.md)), which also save the server's messages.
+That decoder was later replaced by packed listings ([roofline-first-releases.md](roofline-first-releases.md)), which also save the server's messages.
 
 ## Streams
 
