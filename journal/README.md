@@ -115,6 +115,7 @@ Figures here are history, taken at the commit that added them. The current ones 
 - [Input that was accepted and ignored](ignored-input.md)
 - [The console and its statistics](console.md)
 - [Load and waiting time by tenant and folder](load-statistics.md)
+- [What the manual leaves out](manual-scope.md)
 
 ## Checking
 
