@@ -2,7 +2,7 @@
 
 ## Problem
 
-Each fix had added a sentence to the manual. Twelve pages had 28,300 words, with hedge delays, queue sizes and polling intervals between
+Each fix had added a sentence to the manual. Twelve pages had 28,400 words, with hedge delays, queue sizes and polling intervals between
 the instructions. The cluster settings, the index commands and several limits stood on two or three pages each.
 
 ## Options
