@@ -49,7 +49,7 @@ a later restore of retained history.
 
 ## Measurements
 
-All ran on a shared machine of 32 cores with a load average of 55 to 95.
+All ran on a shared machine of 32 cores with a load average of 55 to 100.
 
 `--verify` of 300,000 objects and a synthetic log of 2.4 million changes, alternating, with four cores:
 
@@ -62,7 +62,7 @@ All ran on a shared machine of 32 cores with a load average of 55 to 95.
 I expected sorted inserts to help, since inserts had a quarter of the profile. They did not, and were removed. At 5,000 commits/s a replay thus takes
 about half as long as its log did, which is why a snapshot follows once the log outgrows the last one.
 
-Three dev nodes and MinIO, encrypted, with two cores for each process; single runs:
+Three dev nodes and MinIO, encrypted, with two cores for each process unless stated; single runs of the folder transaction:
 
 | Run | Result |
 |---|---|
@@ -70,3 +70,7 @@ Three dev nodes and MinIO, encrypted, with two cores for each process; single ru
 | Following 778 commits/s, all that the cluster got on that machine | Lag p50 0.9 s, maximum 2.1 s; 117 µs of CPU for each commit; 101 MiB |
 | Restore of both into one node; of one tenant of 4,458 objects | 15.3 s, 758 MiB, with equal keys and digests; 2.1 s |
 | SIGKILL at 390 commits/s, with a snapshot every 8 s and `--keep 2` | The lag rose to 16.2 s, for the lock. No gap, and an equal restore |
+| Three cores, 204,085 objects, 5,000/s offered and 4,000/s committed for 40 s, with a snapshot meanwhile | Lag p50 1.1 s, maximum 3.0 s; an equal restore in 28.7 s |
+| Four cores, 5,000/s offered and 4,894/s committed for 30 s, without a failure | Lag p50 1.0 s, maximum 1.8 s; 80 µs for each commit; 170 MiB |
+
+Not measured: a distant S3 server, and what following costs the cluster's capacity.
