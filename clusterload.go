@@ -11,8 +11,8 @@ import (
 // ClusterLoad estimates the requests of the last WindowMs from a sample.
 type ClusterLoad struct {
 	WindowMs uint32 `json:"window_ms"`
-	// Tenants and Folders hold the ten top-level prefixes and the ten folders whose requests took the most
-	// time in total, in descending order. A request counts under its first key.
+	// Tenants and Folders hold the ten busiest top-level prefixes and folders: first those whose requests took
+	// at least WindowMs in total, by that time, and then the others by request count. A request counts under its first key.
 	Tenants []PrefixLoad `json:"tenants"`
 	Folders []PrefixLoad `json:"folders"`
 	// Nodes is indexed by the id of the node that received the requests.

@@ -64,7 +64,7 @@ type SourceStamp struct {
 	Through Version `json:"through"`
 }
 
-// RebuildProgress counts objects. TotalCount and RemainingMs are estimates.
+// RebuildProgress counts objects. TotalCount and RemainingMs are estimates. RemainingMs is 0 while it is unknown.
 type RebuildProgress struct {
 	DoneCount   uint64 `json:"done_count"`
 	TotalCount  uint64 `json:"total_count"`

@@ -38,17 +38,23 @@ func (t *loadTable[Key]) addLoad(key Key, load *statisticspb.Load) {
 	sumLoads((*t)[key], load)
 }
 
-// listTopKeys returns at most limit keys, in descending order of the time of their requests. A node that
-// serves forwarded requests has only their wait for a turn.
-func (t loadTable[Key]) listTopKeys(limit int) []Key {
+// listTopKeys returns at most limit keys. Those whose requests took at least window in total are first, by that time.
+// The others follow by request count, so one delayed request does not rank an idle key. A node that
+// serves forwarded requests has only their turns.
+func (t loadTable[Key]) listTopKeys(limit int, window time.Duration) []Key {
 	type entry struct {
-		key     Key
-		seconds float32
+		key            Key
+		seconds, count float32
 	}
 	top := make([]entry, 0, limit+1)
 	for key, load := range t {
-		added := entry{key, max(load.RequestSeconds, load.TurnWaitSeconds)}
-		index, _ := slices.BinarySearchFunc(top, added, func(a, b entry) int { return cmp.Or(cmp.Compare(b.seconds, a.seconds), cmp.Compare(a.key, b.key)) })
+		added := entry{key, max(load.RequestSeconds, load.TurnWaitSeconds), max(load.CommitCount+load.ReadCount, load.TurnCount)}
+		if added.seconds < float32(window.Seconds()) {
+			added.seconds = 0
+		}
+		index, _ := slices.BinarySearchFunc(top, added, func(a, b entry) int {
+			return cmp.Or(cmp.Compare(b.seconds, a.seconds), cmp.Compare(b.count, a.count), cmp.Compare(a.key, b.key))
+		})
 		top = slices.Insert(top, index, added)[:min(len(top)+1, limit)]
 	}
 	keys := make([]Key, len(top))
@@ -60,7 +66,7 @@ func (t loadTable[Key]) listTopKeys(limit int) []Key {
 
 func (t loadTable[Key]) selectTop(limit int) loadTable[Key] {
 	top := loadTable[Key]{}
-	for _, key := range t.listTopKeys(limit) {
+	for _, key := range t.listTopKeys(limit, reportInterval) {
 		top[key] = t[key]
 	}
 	return top
@@ -104,7 +110,7 @@ func (h *history) fillLoads(response *quirev1.GetStatisticsResponse, now time.Du
 	}
 	window := time.Duration(endNumber-startNumber) * sampleInterval
 	listNames := func(table loadTable[string]) (listed []*quirev1.PrefixLoad) {
-		for _, name := range table.listTopKeys(maxListedLoadCount) {
+		for _, name := range table.listTopKeys(maxListedLoadCount, window) {
 			listed = append(listed, &quirev1.PrefixLoad{Prefix: &name, Load: computeRates(table[name], window)})
 		}
 		return listed

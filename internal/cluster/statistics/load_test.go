@@ -38,6 +38,26 @@ func TestSampledLoadFindsHotFolderAndWideTenant(t *testing.T) {
 	}
 }
 
+func TestDelayedRequestsDoNotRankIdleFolders(t *testing.T) {
+	var recorder Recorder
+	var summed history
+	var now time.Duration
+	for second := range 20 {
+		for range 5000 {
+			recorder.RecordRequest(KindRead, "hot/a", 100*time.Microsecond, false)
+		}
+		for index := range 5 {
+			recorder.RecordTurnWait("queued/", 2*time.Second, true)
+			recorder.RecordRequest(KindCommit, fmt.Sprintf("idle/%d-%d/a", second, index), 6*time.Second, false)
+		}
+		now += time.Second
+		summed.addReport(recorder.takeReport(time.Second), now)
+	}
+	if folders := summed.buildResponse(time.Now(), now).Folders; folders[0].GetPrefix() != "queued/" || folders[1].GetPrefix() != "hot/" {
+		t.Errorf("the folders are %v, expected queued/ and hot/ first", folders)
+	}
+}
+
 func TestPartsOfATurnWaitAreSummed(t *testing.T) {
 	var recorder Recorder
 	for index := range 20 {

@@ -15,6 +15,8 @@ const (
 	// exactEventCount is the number of events of a report after which sampling begins.
 	exactEventCount      = 256
 	maxReportedLoadCount = 16
+	// Events of at least slowEventDuration are sampled separately, or the weight of the fast ones would multiply their time.
+	slowEventDuration = 100 * time.Millisecond
 )
 
 // RequestKind says which rate a request adds to.
@@ -30,20 +32,24 @@ const (
 // loadSampler estimates the load of each folder without bias. After n events it takes one in about
 // n/exactEventCount and multiplies it by that number, so the samples grow with the logarithm of n.
 type loadSampler struct {
-	// eventCount is an estimate: the sum of the samples' weights.
-	eventCount atomic.Uint64
+	// The counts are estimates: the sums of the samples' weights.
+	fastEventCount, slowEventCount atomic.Uint64
 
 	mutex   sync.Mutex
 	folders loadTable[string]
 }
 
 // drawWeight returns 0 for an event that is not sampled.
-func (s *loadSampler) drawWeight() float32 {
-	period := 1 + s.eventCount.Load()/exactEventCount
+func (s *loadSampler) drawWeight(duration time.Duration) float32 {
+	eventCount := &s.fastEventCount
+	if duration >= slowEventDuration {
+		eventCount = &s.slowEventCount
+	}
+	period := 1 + eventCount.Load()/exactEventCount
 	if rand.Uint64N(period) != 0 {
 		return 0
 	}
-	s.eventCount.Add(period)
+	eventCount.Add(period)
 	return float32(period)
 }
 
@@ -61,7 +67,8 @@ func (s *loadSampler) fillReport(report *statisticspb.Report) {
 	s.mutex.Lock()
 	folders := s.folders
 	s.folders = nil
-	s.eventCount.Store(0)
+	s.fastEventCount.Store(0)
+	s.slowEventCount.Store(0)
 	s.mutex.Unlock()
 	if len(folders) == 0 {
 		return
@@ -80,7 +87,7 @@ func (r *Recorder) RecordRequest(kind RequestKind, key string, latency time.Dura
 	if hasFailed && kind == KindRead {
 		r.failedReadTotal.Add(1)
 	}
-	weight := r.sampler.drawWeight()
+	weight := r.sampler.drawWeight(latency)
 	if weight == 0 {
 		return
 	}
@@ -100,7 +107,7 @@ func (r *Recorder) RecordRequest(kind RequestKind, key string, latency time.Dura
 
 // RecordTurnWait adds one part of the wait for a turn on name. isFinal marks the last part of that wait.
 func (r *Recorder) RecordTurnWait(name string, duration time.Duration, isFinal bool) {
-	weight := r.sampler.drawWeight()
+	weight := r.sampler.drawWeight(duration)
 	if weight == 0 {
 		return
 	}

@@ -1,6 +1,7 @@
 package builder
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -28,6 +29,9 @@ const (
 	maxCurrentLag = 2 * time.Second
 	// assumedDocumentTime estimates a backfill that has not finished a batch yet.
 	assumedDocumentTime = 100 * time.Microsecond
+	// The first batches include startup delays, so a recovery has no remaining time until it reaches one of these.
+	minEstimatedFraction = 0.2
+	minEstimatedDuration = 30 * time.Second
 )
 
 // recoveryProgress tracks a lineage until its text is complete again.
@@ -56,9 +60,13 @@ func (p recoveryProgress) estimateProgress(objectCount, unindexedCount uint64, n
 			remaining = time.Duration(float64(remaining)*scale + float64(now.Sub(p.scanStartTime))*(scale-1))
 		}
 	}
-	return &quirev1.RebuildProgress{
-		DoneCount: objectCount - min(objectCount, unindexedCount), TotalCount: totalCount, RemainingMs: uint64(remaining.Milliseconds()),
+	doneCount, startTime := objectCount-min(objectCount, unindexedCount), cmp.Or(p.backfillStartTime, p.scanStartTime, now)
+	measuredCount := cmp.Or(p.backfilledCount, doneCount)
+	isEarly := float64(measuredCount) < minEstimatedFraction*float64(measuredCount+totalCount-doneCount) && now.Sub(startTime) < minEstimatedDuration
+	if isTotalUnknown := p.isScanning && p.expectedCount == 0; isEarly || isTotalUnknown {
+		remaining = 0
 	}
+	return &quirev1.RebuildProgress{DoneCount: doneCount, TotalCount: totalCount, RemainingMs: uint64(remaining.Milliseconds())}
 }
 
 func (h *Host) handleGetStatus(context.Context, *quirev1.GetIndexStatusRequest) (*quirev1.GetIndexStatusResponse, error) {

@@ -54,6 +54,21 @@ func TestTimelineIsBoundedAndNeverUnderstatesLag(t *testing.T) {
 	}
 }
 
+func TestProgressHasNoRemainingTimeAfterFirstBatch(t *testing.T) {
+	now := time.Unix(100, 0)
+	for _, progress := range []recoveryProgress{
+		{backfillStartTime: now.Add(-time.Second), backfilledCount: 250},
+		{isScanning: true, scanStartTime: now.Add(-time.Second), scannedCount: 250, expectedCount: 100_000},
+	} {
+		if actual := progress.estimateProgress(100_000, 50_000, now); actual.RemainingMs != 0 {
+			t.Errorf("%+v gives %v after 1 s, expected no remaining time", progress, actual)
+		}
+		if actual := progress.estimateProgress(100_000, 50_000, now.Add(time.Minute)); actual.RemainingMs == 0 {
+			t.Errorf("%+v gives %v after 61 s, expected a remaining time", progress, actual)
+		}
+	}
+}
+
 func TestProgressEstimatesRemainingTime(t *testing.T) {
 	now := time.Unix(100, 0)
 	backfill := recoveryProgress{backfillStartTime: now.Add(-10 * time.Second), backfilledCount: 250}

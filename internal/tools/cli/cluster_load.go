@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/palisade-docs/quire"
 )
@@ -21,9 +22,14 @@ func formatLoadPrefix(load quire.PrefixLoad) string {
 	return cmp.Or(escapeText(load.Prefix), "(root)")
 }
 
-func printTurnWaitNotices(table io.Writer, folders []quire.PrefixLoad) {
+// printTurnWaitNotices prints nothing while a node is slow, since that delays the turns of any folder.
+func printTurnWaitNotices(table io.Writer, nodes []quire.NodeStatus, folders []quire.PrefixLoad) {
+	if slices.ContainsFunc(nodes, func(node quire.NodeStatus) bool { return node.SlowReason != "" }) {
+		return
+	}
 	for _, folder := range folders {
-		if folder.MeanTurnWaitMs >= longTurnWaitMs {
+		meanQueueLength := max(folder.CommitsPerSecond, folder.ReadsPerSecond) * folder.MeanTurnWaitMs / 1000
+		if folder.MeanTurnWaitMs >= longTurnWaitMs && meanQueueLength >= 1 {
 			fmt.Fprintf(table, "Notice:\ttransactions on %s run one at a time and wait %.0f ms; shorten them, or spread the keys over more folders\n",
 				formatLoadPrefix(folder), folder.MeanTurnWaitMs)
 		}

@@ -73,7 +73,7 @@ func printStatus(writer io.Writer, status *quire.ClusterStatus, load *quire.Clus
 	for _, notice := range status.Notices {
 		fmt.Fprintf(table, "Notice:\t%s\n", escapeText(notice))
 	}
-	printTurnWaitNotices(table, load.Folders)
+	printTurnWaitNotices(table, status.Nodes, load.Folders)
 	fmt.Fprintln(table, "\nID\tENDPOINT\tSTATE\tHOST\tZONE\tAPPLIED\tVOTER-LAG\tREPLICA-LAG\tLATENCY-MS\tRTT-MS\tSYNC-MS\tCPU\tDISK-USED\tSHARDS\tGROUPS\tROLES\tRELEASE")
 	for _, node := range status.Nodes {
 		if node.SlowReason != "" {

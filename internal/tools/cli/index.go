@@ -54,8 +54,10 @@ func printIndexStatus(writer io.Writer, status *quire.IndexStatus) error {
 	for _, partition := range status.Partitions {
 		state := partition.State
 		if progress := partition.Progress; progress != nil {
-			remaining := time.Duration(progress.RemainingMs) * time.Millisecond
-			state += fmt.Sprintf(": %d of %d, about %v left", progress.DoneCount, progress.TotalCount, remaining.Round(time.Second))
+			state += fmt.Sprintf(": %d of %d", progress.DoneCount, progress.TotalCount)
+			if remaining := time.Duration(progress.RemainingMs) * time.Millisecond; remaining > 0 {
+				state += fmt.Sprintf(", about %v left", remaining.Round(time.Second))
+			}
 		}
 		firstKey := fmt.Sprintf("%q", partition.Start)
 		if partition.IsRangeHidden {

@@ -69,8 +69,8 @@ type GetStatisticsResponse struct {
 	// The folders and keys with the most conflicts in the last contention_window_ms, in descending order.
 	ContendedNames     []*ContendedName `protobuf:"bytes,4,rep,name=contended_names,json=contendedNames,proto3" json:"contended_names,omitempty"`
 	ContentionWindowMs uint32           `protobuf:"varint,5,opt,name=contention_window_ms,json=contentionWindowMs,proto3" json:"contention_window_ms,omitempty"`
-	// The top-level prefixes and the folders whose requests took the most time in total in the last
-	// load_window_ms, in descending order. A request counts under its first key.
+	// The busiest top-level prefixes and folders of the last load_window_ms: first those whose requests took at least
+	// that long in total, by time, and then the others by request count. A request counts under its first key.
 	Tenants []*PrefixLoad `protobuf:"bytes,6,rep,name=tenants,proto3" json:"tenants,omitempty"`
 	Folders []*PrefixLoad `protobuf:"bytes,7,rep,name=folders,proto3" json:"folders,omitempty"`
 	// The nodes that received requests in that window.
