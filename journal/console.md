@@ -40,3 +40,31 @@ CPU. No end-to-end comparison was run.
 
 The tests use playwright-core instead of chromedp, which keeps a browser driver out of the `go.mod` that client users
 inherit. The static files are served before the cross-origin check, which would refuse a link from another site.
+
+## Versions and deleted objects
+
+| Source of a folder's deleted objects | Against |
+|---|---|
+| `ListChanges` from the start of the retention | It omits a key that is absent at both versions, which is every file created within the retention. One purge below the folder refuses the whole call, and the horizon moves between pages |
+| `ListVersions` for each key | The page does not know the deleted keys |
+| **`deleted_only`: a scan of the rows, with each key's own horizon** | It reads the prefix's whole history, and cannot tell a delete from a move away |
+
+A version is read at the snapshot before its successor, because its own version may precede the retention. A restore compares the
+key with the version that the list showed, and commits with a read dependency. The list's own snapshot would not do: it leaves the
+conflict window after 30 s.
+
+## A paused node made idle folders the busiest
+
+Three nodes at 700 transactions a second, one paused for 1 s in every 3, nine readings of one run each:
+
+| | Commits/s of the first folder, last four readings | Folders with advice |
+|---|---|---|
+| Ranked by request time | 0 to 1.2 | Up to 7 |
+| By time only if it fills the window, otherwise by count | 4.5 to 8.4 | 0 |
+
+One request of 1 s outweighed 200 of 5 ms, and its sampling weight multiplied it, so slow events now have their own sampling counter.
+Ranking by count alone would hide a folder with five commits a second and a queue of ten. The advice needs a mean queue
+length of 1, and no slow node.
+
+The time left of an index rebuild was extrapolated from its first batch or from an assumed rate: 5.9 s for a rebuild of 1.1 s. It is now
+withheld until a fifth is done or 30 s have passed, and while the total is unknown. The first estimate was then 0.95 s for 0.67 s.

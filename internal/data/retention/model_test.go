@@ -36,6 +36,8 @@ type model struct {
 	states  map[keyspace.Version]map[string]keyspace.Version
 	rules   map[string]modelRule
 	purges  map[string]keyspace.Version
+	// deleteVersions has the version at which each absent key lost its object.
+	deleteVersions map[string]keyspace.Version
 	// hasFixedRules keeps the commits from changing rules and purges.
 	hasFixedRules bool
 }
@@ -43,7 +45,7 @@ type model struct {
 func newModel(t *testing.T, seed uint64) *model {
 	return &model{
 		T: t, random: rand.New(rand.NewPCG(seed, 0)), version: 1, rules: map[string]modelRule{}, purges: map[string]keyspace.Version{},
-		states: map[keyspace.Version]map[string]keyspace.Version{1: {}},
+		states: map[keyspace.Version]map[string]keyspace.Version{1: {}}, deleteVersions: map[string]keyspace.Version{},
 	}
 }
 
@@ -95,6 +97,9 @@ func (m *model) applyRandomCommit() {
 		mutation := object.Mutation{Key: key}
 		if delete(state, key); m.random.IntN(4) > 0 {
 			state[key], mutation.Descriptor = m.version, encodeVersionDescriptor(m.version)
+			delete(m.deleteVersions, key)
+		} else if m.states[m.version-1][key] != 0 {
+			m.deleteVersions[key] = m.version
 		}
 		commit.Mutations = append(commit.Mutations, mutation)
 	}
@@ -194,6 +199,27 @@ func (m *model) checkKey(reader Reader, key string, version keyspace.Version) {
 	}
 }
 
+// checkDeletes expects every promised delete under prefix, and a readable object before each listed one.
+func (m *model) checkDeletes(reader Reader, prefix string) {
+	result, err := reader.listDeletes(keyspace.NewPrefixRange(prefix), m.version)
+	m.requireNoError(err)
+	unlisted := maps.Clone(m.deleteVersions)
+	for _, event := range result.Events {
+		entry, err := reader.GetEntry(event.Version-1, event.Key)
+		// The suffix excludes the purges of prefixes that are longer than the key.
+		isPurged := m.isPurged(event.Key+"\x00", event.Version-1)
+		if err != nil || !entry.Exists() || event.Version != unlisted[event.Key] || !strings.HasPrefix(event.Key, prefix) || isPurged {
+			m.Fatalf("%q lists %v (read error %v), expected a readable delete at version %d", prefix, event, err, unlisted[event.Key])
+		}
+		delete(unlisted, event.Key)
+	}
+	for key, version := range unlisted {
+		if strings.HasPrefix(key, prefix) && m.isPromised(key, version-1) {
+			m.Fatalf("%q omits the delete of %q at version %d", prefix, key, version)
+		}
+	}
+}
+
 func TestReadsMatchTheModel(t *testing.T) {
 	answerCount := 0
 	for seed := range uint64(20) {
@@ -210,7 +236,7 @@ func TestReadsMatchTheModel(t *testing.T) {
 			if m.checkListing(reader, prefix, version, m.random.IntN(2) == 0) {
 				answerCount++
 			}
-			if m.isPromised(key, version) {
+			if m.checkDeletes(reader, prefix); m.isPromised(key, version) {
 				m.checkKey(reader, key, version)
 			}
 		}

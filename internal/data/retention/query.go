@@ -28,6 +28,8 @@ func (r Reader) RunQuery(keyRange keyspace.Range, query *retentionpb.Query) (res
 		if err == nil {
 			err = r.addHeaders(result)
 		}
+	case *retentionpb.Query_ListsDeletes:
+		result, err = r.listDeletes(keyRange, query.Through)
 	default:
 		result, err = r.resolveTime(keyRange, query.GetResolveTimeMs(), query.Through)
 	}
@@ -94,6 +96,34 @@ func (r Reader) listChanges(keyRange keyspace.Range, after, through keyspace.Ver
 		})
 		return endTimeMs, err
 	})
+}
+
+// listDeletes returns the delete of each key that is absent at through, if the object that it deleted is retained.
+func (r Reader) listDeletes(keyRange keyspace.Range, through keyspace.Version) (*retentionpb.Result, error) {
+	var run keyRun
+	// finalCount is the number of events of the keys before the current one.
+	result, rowCount, finalCount := &retentionpb.Result{}, 0, 0
+	err := r.visitRows(GetRowRange(keyRange), func(rowKey string, next *row) string {
+		if rowCount++; run.addRow(rowKey) {
+			if finalCount = len(result.Events); rowCount > maxQueryRowCount || finalCount == maxChangeCount {
+				result.NextStart = []byte(DecodeRowKey(rowKey))
+				return keyspace.MaxBound
+			}
+		}
+		switch {
+		case next.version > through:
+		case next.flags&flagDelete == 0:
+			result.Events = result.Events[:finalCount]
+		case next.previous.Exists():
+			result.Events = append(result.Events[:finalCount], next.buildEvent(DecodeRowKey(rowKey)))
+		}
+		return ""
+	})
+	result.Events = slices.DeleteFunc(result.Events, func(event *retentionpb.Event) bool {
+		covered, err := r.Table.findCoverage(GetKeyRange(event.Key), r.NowMs)
+		return err != nil || !covered.retainsRow(&row{version: event.Version, timeMs: event.TimeMs})
+	})
+	return result, err
 }
 
 // addHeaders sets the headers of changes, and truncates them at maxChangeBytes.

@@ -29,6 +29,9 @@ func (s *Service) ListChanges(ctx context.Context, request *quirev1.ListChangesR
 	if keyRange.Start = max(keyRange.Start, string(request.Start)); keyRange.IsEmpty() {
 		return response, nil
 	}
+	if request.DeletedOnly {
+		return s.listDeletes(ctx, keyRange, snapshot)
+	}
 	result, err := s.queryChanges(ctx, keyRange, request.After, snapshot)
 	if err != nil {
 		return nil, err
@@ -52,14 +55,32 @@ func (s *Service) ListChanges(ctx context.Context, request *quirev1.ListChangesR
 	return response, queries.Wait()
 }
 
+func (s *Service) listDeletes(ctx context.Context, keyRange keyspace.Range, snapshot keyspace.Version) (*quirev1.ListChangesResponse, error) {
+	result, err := s.shards.QueryHistory(ctx, &retentionpb.Query{Range: topology.EncodeRange(keyRange), Through: snapshot, Kind: &retentionpb.Query_ListsDeletes{ListsDeletes: true}})
+	if err != nil {
+		return nil, err
+	}
+	response := &quirev1.ListChangesResponse{Snapshot: snapshot, NextStart: result.NextStart}
+	for _, event := range result.Events {
+		change, err := describeEvent(ctx, event)
+		if err != nil {
+			return nil, err
+		}
+		response.Changes = append(response.Changes, change)
+	}
+	return response, nil
+}
+
 // chooseChangesSnapshot validates request.
 func (s *Service) chooseChangesSnapshot(ctx context.Context, request *quirev1.ListChangesRequest) (keyspace.Version, error) {
 	switch err := validatePrefix(request.Prefix); {
 	case err != nil:
 		return 0, err
-	case request.After == 0:
+	case request.After != 0 && request.DeletedOnly:
+		return 0, errcode.New(errcode.InvalidArgument, "after is %d; expected 0 with deleted_only", request.After)
+	case request.After == 0 && !request.DeletedOnly:
 		return 0, errcode.New(errcode.InvalidArgument, "after is 0; expected the version of an earlier listing or ListChanges")
-	case len(request.Start) > keyspace.MaxKeyBytes+1 || len(request.Start) > 0 && request.Snapshot == 0:
+	case len(request.Start) > keyspace.MaxKeyBytes+1 || len(request.Start) > 0 && request.Snapshot == 0 && !request.DeletedOnly:
 		return 0, errcode.New(errcode.InvalidArgument, "start and snapshot must be the next_start and snapshot of the previous page")
 	case request.Snapshot != 0 && request.Snapshot < request.After:
 		return 0, errcode.New(errcode.InvalidArgument, "snapshot %d is below after, which is %d", request.Snapshot, request.After)

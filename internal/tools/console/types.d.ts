@@ -107,11 +107,19 @@ export interface ObjectInfo {
   write_time_ms?: Uint64;
 }
 
-/** Names the object that the commit `version` wrote, and a `snapshot` that had it. Without both, it names the latest one. */
+/** Names the object that the commit `version` wrote, and a `snapshot` that had it. Without `version`, it names that of `snapshot`, or else the latest one. */
 export interface ObjectReference {
   key: string;
   version?: Uint64;
   snapshot?: Uint64;
+}
+
+export interface ObjectVersion {
+  object: ObjectInfo;
+  time_ms?: Uint64;
+  principal?: string;
+  deleted?: boolean;
+  moved_from?: string;
 }
 
 export interface Listing {
@@ -128,12 +136,16 @@ export interface SearchHit {
   highlights?: { start?: number; end?: number }[];
 }
 
-/** The response of each method that the console calls. None of them changes anything. */
+/** The response of each method that the console calls. Only Commit changes anything. */
 export interface Responses {
   "ClusterService/GetClusterStatus": ClusterStatus;
   "StatisticsService/GetStatistics": Statistics;
   "SearchService/GetIndexStatus": { version?: Uint64; partitions?: IndexPartition[] };
   "SearchService/Search": { version: Uint64; total?: Uint64; total_bytes?: Uint64; unindexed?: Uint64; unindexed_by_reason?: Record<string, Uint64>; hits?: SearchHit[]; next_page_token?: string };
-  "StoreService/Read": { snapshot: Uint64; lists: [Listing] };
+  "HistoryService/ListChanges": { changes?: ObjectVersion[]; next_start?: string };
+  "HistoryService/ListRetentions": { retentions?: { prefix?: string }[] };
+  "HistoryService/ListVersions": { versions?: ObjectVersion[]; next_cursors?: object[] };
+  "StoreService/Commit": { outcome: { committed?: boolean; reason?: string } };
+  "StoreService/Read": { snapshot: Uint64; lists: [Listing]; gets: [{ object?: ObjectInfo }] };
   "StoreService/ReadBody": { snapshot: Uint64; object: ObjectInfo; data?: string };
 }

@@ -676,8 +676,11 @@ type ListChangesRequest struct {
 	// The version that the caller has.
 	After uint64 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
 	// For later pages: the first page's snapshot, and the previous page's next_start.
-	Snapshot      uint64 `protobuf:"varint,3,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	Start         []byte `protobuf:"bytes,4,opt,name=start,proto3" json:"start,omitempty"`
+	Snapshot uint64 `protobuf:"varint,3,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Start    []byte `protobuf:"bytes,4,opt,name=start,proto3" json:"start,omitempty"`
+	// Lists instead each key whose last write is a retained delete or move. Its object is readable at the version
+	// before that write. `after` must be 0, and later pages may omit `snapshot`.
+	DeletedOnly   bool `protobuf:"varint,5,opt,name=deleted_only,json=deletedOnly,proto3" json:"deleted_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -738,6 +741,13 @@ func (x *ListChangesRequest) GetStart() []byte {
 		return x.Start
 	}
 	return nil
+}
+
+func (x *ListChangesRequest) GetDeletedOnly() bool {
+	if x != nil {
+		return x.DeletedOnly
+	}
+	return false
 }
 
 type ListChangesResponse struct {
@@ -953,12 +963,13 @@ const file_proto_quire_v1_history_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"\x87\x01\n" +
 	"\x14ListVersionsResponse\x123\n" +
 	"\bversions\x18\x01 \x03(\v2\x17.quire.v1.ObjectVersionR\bversions\x12:\n" +
-	"\fnext_cursors\x18\x02 \x03(\v2\x17.quire.v1.VersionCursorR\vnextCursors\"t\n" +
+	"\fnext_cursors\x18\x02 \x03(\v2\x17.quire.v1.VersionCursorR\vnextCursors\"\x97\x01\n" +
 	"\x12ListChangesRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x1a\n" +
 	"\bsnapshot\x18\x03 \x01(\x04R\bsnapshot\x12\x14\n" +
-	"\x05start\x18\x04 \x01(\fR\x05start\"\x83\x01\n" +
+	"\x05start\x18\x04 \x01(\fR\x05start\x12!\n" +
+	"\fdeleted_only\x18\x05 \x01(\bR\vdeletedOnly\"\x83\x01\n" +
 	"\x13ListChangesResponse\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x121\n" +
 	"\achanges\x18\x02 \x03(\v2\x17.quire.v1.ObjectVersionR\achanges\x12\x1d\n" +

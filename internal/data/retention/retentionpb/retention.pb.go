@@ -347,6 +347,7 @@ type Query struct {
 	//	*Query_EventLimit
 	//	*Query_ChangesAfter
 	//	*Query_ResolveTimeMs
+	//	*Query_ListsDeletes
 	Kind          isQuery_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -430,6 +431,15 @@ func (x *Query) GetResolveTimeMs() uint64 {
 	return 0
 }
 
+func (x *Query) GetListsDeletes() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*Query_ListsDeletes); ok {
+			return x.ListsDeletes
+		}
+	}
+	return false
+}
+
 type isQuery_Kind interface {
 	isQuery_Kind()
 }
@@ -449,11 +459,18 @@ type Query_ResolveTimeMs struct {
 	ResolveTimeMs uint64 `protobuf:"varint,5,opt,name=resolve_time_ms,json=resolveTimeMs,proto3,oneof"`
 }
 
+type Query_ListsDeletes struct {
+	// The retained delete of each key that is absent.
+	ListsDeletes bool `protobuf:"varint,6,opt,name=lists_deletes,json=listsDeletes,proto3,oneof"`
+}
+
 func (*Query_EventLimit) isQuery_Kind() {}
 
 func (*Query_ChangesAfter) isQuery_Kind() {}
 
 func (*Query_ResolveTimeMs) isQuery_Kind() {}
+
+func (*Query_ListsDeletes) isQuery_Kind() {}
 
 type Result struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -629,14 +646,15 @@ const file_internal_data_retention_retentionpb_retention_proto_rawDesc = "" +
 	"\x06header\x18\a \x01(\fR\x06header\x12!\n" +
 	"\fmove_version\x18\b \x01(\x04R\vmoveVersion\x12\x1f\n" +
 	"\vwas_present\x18\t \x01(\bR\n" +
-	"wasPresent\"\xd6\x01\n" +
+	"wasPresent\"\xfd\x01\n" +
 	"\x05Query\x127\n" +
 	"\x05range\x18\x01 \x01(\v2!.quire.internal.topology.KeyRangeR\x05range\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x12!\n" +
 	"\vevent_limit\x18\x03 \x01(\rH\x00R\n" +
 	"eventLimit\x12%\n" +
 	"\rchanges_after\x18\x04 \x01(\x04H\x00R\fchangesAfter\x12(\n" +
-	"\x0fresolve_time_ms\x18\x05 \x01(\x04H\x00R\rresolveTimeMsB\x06\n" +
+	"\x0fresolve_time_ms\x18\x05 \x01(\x04H\x00R\rresolveTimeMs\x12%\n" +
+	"\rlists_deletes\x18\x06 \x01(\bH\x00R\flistsDeletesB\x06\n" +
 	"\x04kind\"z\n" +
 	"\x06Result\x127\n" +
 	"\x06events\x18\x01 \x03(\v2\x1f.quire.internal.retention.EventR\x06events\x12\x18\n" +
@@ -695,6 +713,7 @@ func file_internal_data_retention_retentionpb_retention_proto_init() {
 		(*Query_EventLimit)(nil),
 		(*Query_ChangesAfter)(nil),
 		(*Query_ResolveTimeMs)(nil),
+		(*Query_ListsDeletes)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -58,6 +58,59 @@ test("the console of a dev cluster", testOptions, async (suite) => {
     await page.getByRole("link", { name: "note-100.txt" }).waitFor();
   });
 
+  await suite.test("Back and a reload keep the page and the previous object", async (t) => {
+    const page = await openPage(t, `${consoleUrl}#objects?prefix=acme/inbox/`);
+    await page.getByRole("button", { name: "Next" }).click();
+    await page.getByRole("link", { name: "note-228.txt" }).click();
+    await page.getByRole("link", { name: "note-229.txt" }).click();
+    await page.reload();
+    await page.getByText("Page 2").waitFor();
+    await page.goBack();
+    await page.getByText("budget number 128").waitFor();
+    await page.getByText("Page 2").waitFor();
+
+    await page.goto(`${consoleUrl}#search?kind=text&query=budget&scope=`);
+    await page.locator(".hits").waitFor();
+    await page.getByRole("button", { name: "Next" }).click();
+    await page.getByText("Page 2").waitFor();
+    const expectedKeys = await page.locator(".hits a").allTextContents();
+    await page.locator(".hits a").first().click();
+    await page.getByText("Page 1").waitFor();
+    await page.goBack();
+    await page.getByText("Page 2").waitFor();
+    assert.deepEqual(await page.locator(".hits a").allTextContents(), expectedKeys);
+    await page.getByRole("button", { name: "Search" }).click();
+    await page.getByText("Page 1").waitFor();
+  });
+
+  await suite.test("a path pattern without matches suggests one for every folder", async (t) => {
+    const page = await openPage(t, `${consoleUrl}#search?kind=path&query=*.txt&scope=acme/`);
+    await page.getByRole("link", { name: "**/*.txt" }).click();
+    await page.getByText(/^130 objects/).waitFor();
+  });
+
+  await suite.test("a listing fits a width of 360 pixels", async (t) => {
+    const page = await openPage(t, `${consoleUrl}#objects?prefix=acme/inbox/`);
+    await page.setViewportSize({ width: 360, height: 700 });
+    assert.equal(await page.locator(".table-container").evaluate((element) => element.scrollWidth - element.clientWidth), 0);
+  });
+
+  await suite.test("formats commands, and advises only on a folder with a queue while no node is slow", async (t) => {
+    const page = await openPage(t, `${consoleUrl}#search`);
+    const node = { id: "1", endpoint: "host:7400", state: "up", slow_reason: "" };
+    const notices = ['key "`a`" is damaged; run `quire scrub`'];
+    const folders = Object.entries({ "idle/": 0.1, "queued/": 5 }).map(([prefix, rate]) => ({ prefix, load: { commits_per_second: rate, mean_turn_wait_ms: 900 } }));
+    await page.route("**/GetClusterStatus", (route) => route.fulfill({ json: { cluster_id: "mock", leader: "1", nodes: [node], notices } }));
+    await page.route("**/GetStatistics", async (route) => route.fulfill({ json: { ...(await (await route.fetch()).json()), folders } }));
+    await page.getByRole("link", { name: "Overview" }).click();
+    assert.equal(await page.locator(".notice li").textContent(), 'key "`a`" is damaged; run quire scrub');
+    const advice = page.getByText("shorten them");
+    assert.match((await advice.textContent()) ?? "", /queued\//);
+    node.slow_reason = "paused";
+    await advice.waitFor({ state: "detached" });
+    await page.unrouteAll({ behavior: "ignoreErrors" });
+  });
+
   await suite.test("previews unusual bodies and keys", async (t) => {
     const page = await openPage(t, consoleUrl);
     const expectedTexts = { "acme/binary": "not UTF-8 text", "acme/empty": "The body is empty", "acme/long": "The first 64 KiB", absent: "not found", "acme/../script.js": "hasRunObject" };

@@ -89,7 +89,8 @@ export async function pollMethod(method, signal, onResponse, onError) {
  * @param {ObjectReference} reference @param {number} length @param {AbortSignal} signal
  */
 export async function readObject({ key, version, snapshot }, length, signal) {
-  for (const readSnapshot of snapshot ? [undefined, snapshot] : [undefined]) {
+  const readSnapshots = version && snapshot ? [undefined, snapshot] : [snapshot || undefined];
+  for (const readSnapshot of readSnapshots) {
     try {
       const response = await callMethod("StoreService/ReadBody", { key, length, snapshot: readSnapshot }, signal);
       if (!version || response.object.version === version) return { ...response, isLatest: !readSnapshot };
@@ -117,4 +118,18 @@ export async function downloadObject(reference, signal) {
     setTimeout(() => URL.revokeObjectURL(link.href), 60_000);
   }
   link.click();
+}
+
+/**
+ * Commits the object of source under key, unless the version of key differs from expectedVersion, which is undefined for an absent key.
+ * @param {Required<ObjectReference>} source @param {string} key @param {string | undefined} expectedVersion @param {AbortSignal} signal
+ */
+export async function restoreObject(source, key, expectedVersion, signal) {
+  const { snapshot, gets: [{ object }] } = await callMethod("StoreService/Read", { gets: [{ key }] }, signal);
+  if (object?.version !== expectedVersion) throw new ApiError("conflict", `“${key}” has changed since this list was loaded. Reload the page.`);
+  const copy = { from: source.key, to: key, overwrite: true, past: { version: source.snapshot } };
+  const { outcome } = await callMethod("StoreService/Commit", { snapshot, reads: [{ key }], writes: [{ copy }] }, signal).catch((error) => {
+    throw error.code === "unreachable" ? new ApiError("outcome_unknown", `${error.message} The restore may have committed. Reload the page.`) : error;
+  });
+  if (!outcome.committed) throw new ApiError(outcome.reason ?? "conflict", `The restore of “${key}” was aborted. Reload the page.`);
 }

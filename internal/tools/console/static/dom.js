@@ -38,11 +38,17 @@ export function createPlaceholder(text) {
   return createBlock("placeholder", text);
 }
 
+/** Formats the commands that message has in backticks. Quoted text, such as a key, is unchanged. @param {string} message */
+function formatCommands(message) {
+  const parts = message.split(/("(?:[^"\\]|\\.)*"|“.*”|`[^`]+`)/);
+  return parts.map((part, index) => (index % 2 && part.startsWith("`") ? createElement("code", {}, part.slice(1, -1)) : part));
+}
+
 /** @param {unknown} error @param {Child[]} details */
 export function createErrorMessage(error, ...details) {
   const title = error instanceof ApiError ? error.code.replaceAll("_", " ") : "error";
   const message = error instanceof Error ? error.message : String(error);
-  return createElement("div", { className: "error", role: "alert" }, createElement("strong", {}, title), createBlock("", message), ...details);
+  return createElement("div", { className: "error", role: "alert" }, createElement("strong", {}, title), createBlock("", ...formatCommands(message)), ...details);
 }
 
 /** @param {[label: string, className?: string][]} columns @param {Child[][]} rows */
@@ -61,11 +67,12 @@ export function refreshChildren(container, ...children) {
   container.querySelector(".table-container")?.scrollTo({ left });
 }
 
-/** @param {string} className @param {string[]} messages */
+/** @param {string} className @param {Child[]} messages */
 export function createMessageList(className, messages = []) {
   const hiddenCount = messages.length - maxShownMessageCount;
-  const shown = hiddenCount > 1 ? [...messages.slice(0, maxShownMessageCount), `${hiddenCount} more; see “quire cluster status”`] : messages;
-  return createElement("ul", { className: `messages ${className}`, hidden: !shown.length }, ...shown.map((text) => createElement("li", {}, text)));
+  const shown = hiddenCount > 1 ? [...messages.slice(0, maxShownMessageCount), `${hiddenCount} more; see \`quire cluster status\``] : messages;
+  const items = shown.map((message) => createElement("li", {}, ...(typeof message === "string" ? formatCommands(message) : [message])));
+  return createElement("ul", { className: `messages ${className}`, hidden: !shown.length }, ...items);
 }
 
 /** @param {[term: string, description: Child][]} entries */
@@ -101,18 +108,20 @@ export function createForm(onSubmit, ...children) {
 
 /** Navigates to route, or loads it again if it is the current one. @param {string} route */
 export function openRoute(route) {
-  if (location.hash === route) dispatchEvent(new Event("hashchange"));
-  else location.hash = route;
+  history[location.hash === route ? "replaceState" : "pushState"](null, "", route);
+  dispatchEvent(new Event("hashchange"));
 }
 
 /**
  * Shows one page of results at a time. The first page's cursor is "". isRestart is false after Previous and Next.
+ * The cursors are stored in history.state, so Back and a reload show the same page.
  * @param {(cursor: string, isRestart: boolean) => Promise<{ content: Node, summary: string, nextCursor?: string }>} loadPage
  */
 export function createPager(loadPage) {
   const container = createBlock("pager");
   /** @param {string[]} cursors those of the page to show and of all pages before it */
   async function showPage(cursors, isRestart = false) {
+    history.replaceState({ cursors }, "");
     container.replaceChildren(createPlaceholder("Loading…"));
     try {
       const { content, summary, nextCursor } = await loadPage(cursors[cursors.length - 1], isRestart);
@@ -129,6 +138,6 @@ export function createPager(loadPage) {
       container.replaceChildren(createErrorMessage(error, createElement("button", { onclick: () => showPage([""], true) }, "Reload")));
     }
   }
-  void showPage([""], true);
+  void showPage(history.state?.cursors ?? [""], true);
   return container;
 }

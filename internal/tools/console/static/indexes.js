@@ -29,7 +29,7 @@ function createStateCell({ state, progress }) {
   if (progress) {
     cell.append(
       createElement("progress", { max: Number(progress.total_count ?? 1), value: Number(progress.done_count ?? 0) }),
-      createBlock("muted", `${formatCount(progress.done_count)} of ${formatCount(progress.total_count)}, ${formatDuration(progress.remaining_ms)} left`),
+      createBlock("muted", `${formatCount(progress.done_count)} of ${formatCount(progress.total_count)}`, progress.remaining_ms ? `, ${formatDuration(progress.remaining_ms)} left` : ""),
     );
   }
   return cell;

@@ -3,7 +3,7 @@
 import { createCard, createMessageList, createNameLink, createPlaceholder, createSpan, createTable } from "./dom.js";
 import { formatDecimal, formatDuration } from "./format.js";
 
-/** @import { PrefixLoad, Statistics } from "../types.js" */
+/** @import { ClusterStatus, PrefixLoad, Statistics } from "../types.js" */
 
 const longTurnWaitMs = 100;
 
@@ -29,11 +29,16 @@ export function createTenantCard({ tenants = [], load_window_ms: windowMs }) {
   return createCard("Busiest tenants", `means over ${formatDuration(windowMs)}`, createLoadTable(tenants));
 }
 
-/** @param {Statistics} statistics */
-export function createFolderCard({ folders = [], load_window_ms: windowMs }) {
-  const warnings = folders
-    .filter(({ load }) => (load.mean_turn_wait_ms ?? 0) >= longTurnWaitMs)
+/** Reports whether waits are long, and the mean queue length, which is the rate times the wait, is at least 1. @param {PrefixLoad} folder */
+function hasTurnQueue({ load: { mean_turn_wait_ms: waitMs = 0, commits_per_second: commitRate = 0, reads_per_second: readRate = 0 } }) {
+  return waitMs >= longTurnWaitMs && Math.max(commitRate, readRate) * waitMs >= 1000;
+}
+
+/** Gives no advice while a node is slow, since that delays the turns of any folder. @param {Statistics} statistics @param {ClusterStatus | undefined} status */
+export function createFolderCard({ folders = [], load_window_ms: windowMs }, status) {
+  const warnings = (status?.nodes?.every((node) => !node.slow_reason) ? folders : [])
+    .filter(hasTurnQueue)
     .map(({ prefix = "a hidden folder", load }) =>
-      `Transactions on ${prefix || "(root)"} run one at a time and wait ${formatLatency(load.mean_turn_wait_ms)}; shorten them, or spread the keys over more folders`);
+      createSpan("", `Transactions on ${prefix || "(root)"} run one at a time and wait ${formatLatency(load.mean_turn_wait_ms)}; shorten them, or spread the keys over more folders`));
   return createCard("Busiest folders", `means over ${formatDuration(windowMs)}`, createMessageList("warning", warnings), createLoadTable(folders));
 }

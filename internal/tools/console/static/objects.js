@@ -6,6 +6,7 @@ import {
   createPlaceholder, createSpan, createTable, formatRoute, openRoute,
 } from "./dom.js";
 import { decodeBase64, formatBytes, formatCount, formatTime } from "./format.js";
+import { createVersionsCard, loadDeletedPage } from "./history.js";
 
 /** @import { ObjectReference } from "../types.js" */
 
@@ -87,51 +88,79 @@ function createBreadcrumbs(prefix) {
 /** @param {AbortSignal} signal @param {URLSearchParams} parameters */
 export function createObjectsView(signal, parameters) {
   const prefix = parameters.get("prefix") ?? "";
+  const showsDeleted = parameters.get("show") === "deleted";
+  /** @type {Record<string, string>} */
+  const listingParameters = showsDeleted ? { prefix, show: "deleted" } : { prefix };
   const folderLength = prefix.lastIndexOf("/") + 1;
-  const details = createBlock("details", createCard("Object", "", createPlaceholder("Select an object to see its details")));
-  let selectedKey = parameters.get("key");
-  if (selectedKey) showObject({ key: selectedKey, version: parameters.get("version") ?? "", snapshot: parameters.get("snapshot") ?? "" });
+  const objectSlot = createBlock("slot", createCard("Object", "", createPlaceholder("Select an object to see its details")));
+  const versionsSlot = createBlock("slot");
+  const details = createBlock("details stack", objectSlot, versionsSlot);
+  let selectedKey = "";
+  const initialKey = parameters.get("key");
+  if (initialKey) showObject(initialKey, { key: parameters.get("source") ?? initialKey, version: parameters.get("version") ?? "", snapshot: parameters.get("snapshot") ?? "" });
 
-  /** @param {ObjectReference} reference */
-  function showObject(reference) {
-    const showLatest = () => {
-      history.replaceState(null, "", formatRoute("objects", { prefix, key: reference.key }));
-      showObject({ key: reference.key });
-    };
-    details.replaceChildren(createDetailsSlot(reference, showLatest, signal));
+  /** Shows one version of key. reference.key differs for a version from before a move. @param {string} key @param {ObjectReference} reference */
+  function showObject(key, reference, reloadsVersions = true) {
+    selectedKey = key;
+    objectSlot.replaceChildren(createDetailsSlot(reference, () => showLatest(key), signal));
+    if (!reloadsVersions) return;
+    /** @param {Required<ObjectReference>} target @param {string} label */
+    const createVersionLink = (target, label) => createSelectionLink(key, target, label, target.key === reference.key && target.version === reference.version);
+    versionsSlot.replaceChildren(createVersionsCard(key, createVersionLink, () => showLatest(key), signal));
   }
 
-  /** Returns a link that shows an object without leaving the listing's page. @param {Required<ObjectReference>} reference */
-  function createObjectLink(reference) {
-    const { key } = reference;
-    const link = createElement("a", { className: "key", href: formatRoute("objects", { prefix, ...reference }) }, key.slice(folderLength) || key);
-    link.ariaCurrent = key === selectedKey ? "true" : null;
+  /** Has no effect unless key is still selected. @param {string} key */
+  function showLatest(key) {
+    if (key !== selectedKey || signal.aborted) return;
+    history.replaceState(history.state, "", formatRoute("objects", { ...listingParameters, key }));
+    showObject(key, { key });
+  }
+
+  /**
+   * Returns a link that calls showObject without leaving the listing's page.
+   * @param {string} key @param {Required<ObjectReference>} reference @param {string} label @param {boolean} isSelected
+   */
+  function createSelectionLink(key, reference, label, isSelected) {
+    const href = formatRoute("objects", { ...listingParameters, ...reference, key, ...(key !== reference.key && { source: reference.key }) });
+    const link = createElement("a", { className: "key", href, ariaCurrent: isSelected ? "true" : null }, label);
     link.addEventListener("click", (event) => {
       if (event.ctrlKey || event.metaKey || event.shiftKey) return;
       event.preventDefault();
-      selectedKey = key;
-      for (const other of pager.querySelectorAll("a")) other.ariaCurrent = other === link ? "true" : null;
-      history.replaceState(null, "", link.href);
-      showObject(reference);
-      details.scrollIntoView({ block: "nearest" });
+      const container = pager.contains(link) ? pager : versionsSlot;
+      for (const other of container.querySelectorAll("a")) other.ariaCurrent = other === link ? "true" : null;
+      if (link.href !== location.href) history.pushState(history.state, "", link.href);
+      showObject(key, reference, container === pager);
+      objectSlot.scrollIntoView({ block: "nearest" });
     });
     return link;
   }
 
+  /** @param {Required<ObjectReference>} reference */
+  function createObjectLink(reference) {
+    const { key } = reference;
+    return createSelectionLink(key, reference, key.slice(folderLength) || key, key === selectedKey);
+  }
+
   // Each page takes a fresh snapshot, so that an open listing never expires.
   const pager = createPager(async (start) => {
+    if (showsDeleted) return loadDeletedPage(prefix, start, createObjectLink, showLatest, signal);
     const { snapshot, lists: [listing] } = await callMethod("StoreService/Read", { lists: [{ prefix, start, limit: pageSize }] }, signal);
     const rows = [
       ...(listing.prefixes ?? []).map((child) => [createSpan("folder", createNameLink(child.prefix, child.prefix.slice(folderLength))), "", "", ""]),
       ...(listing.entries ?? []).map(({ key, version, size, write_time_ms }) => [createObjectLink({ key, version, snapshot }), formatBytes(size), formatCount(version), formatTime(write_time_ms)]),
     ];
     const content = rows.length
-      ? createTable([["Name", "wide"], ["Size", "number"], ["Version", "number"], ["Written", "number"]], rows)
+      ? createTable([["Name", "wide"], ["Size", "number"], ["Version", "number optional"], ["Written", "number optional"]], rows)
       : createPlaceholder(start || listing.next_start ? describeEmptyPage(listing.next_start) : prefix ? "No objects under this prefix" : "The store is empty");
     return { content, summary: `At version ${formatCount(snapshot)}`, nextCursor: listing.next_start };
   });
 
   const input = createElement("input", { value: prefix, ariaLabel: "Prefix", placeholder: "Prefix", spellcheck: false });
-  const form = createForm(() => openRoute(formatRoute("objects", { prefix: input.value })), input, createElement("button", {}, "List"));
-  return createBlock("columns browser", createCard("Objects", form, createBreadcrumbs(prefix), pager), details);
+  const form = createForm(() => openRoute(formatRoute("objects", { ...listingParameters, prefix: input.value })), input, createElement("button", {}, "List"));
+  const tabs = createBlock(
+    "links tabs",
+    createElement("a", { href: formatRoute("objects", { prefix }), ariaCurrent: showsDeleted ? null : "true" }, "Current"),
+    createElement("a", { href: formatRoute("objects", { prefix, show: "deleted" }), ariaCurrent: showsDeleted ? "true" : null }, "Deleted"),
+  );
+  return createBlock("columns browser", createCard("Objects", form, createBreadcrumbs(prefix), tabs, pager), details);
 }

@@ -38,8 +38,8 @@ function describeHealth({ healthy, nodes = [], tolerated_failures: toleratedCoun
 function createUnknownHealthCard(error) {
   const hasNoLeader = error instanceof ApiError && error.code === "unavailable";
   const [health, nextStep] = hasNoLeader
-    ? ["No leader", "This node reaches no leader, so its commits and fresh reads fail. Start a majority of the voters, and check the network between them; “quire cluster status” says what each voter waits for"]
-    : ["Unknown", "This node gives no status. Check its process and its network, or run “quire cluster status” against another node"];
+    ? ["No leader", "This node reaches no leader, so its commits and fresh reads fail. Start a majority of the voters, and check the network between them; `quire cluster status` says what each voter waits for"]
+    : ["Unknown", "This node gives no status. Check its process and its network, or run `quire cluster status` against another node"];
   return createCard("Cluster", "", createFigure("Health", createSpan("health bad", health)), createMessageList("bad", [nextStep]));
 }
 
@@ -145,7 +145,7 @@ export function createOverview(signal) {
     for (const plot of plots) plot.setStatistics(statistics);
     nodeList.setStatistics(statistics);
     refreshChildren(tenantSlot, createTenantCard(statistics));
-    refreshChildren(folderSlot, createFolderCard(statistics));
+    refreshChildren(folderSlot, createFolderCard(statistics, lastStatus));
     contentionSlot.replaceChildren(createContentionCard(statistics));
   }
 

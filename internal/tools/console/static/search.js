@@ -36,15 +36,26 @@ function createHit(hit, snapshot) {
   return createElement("li", {}, createBlock("hit-heading", createElement("a", { className: "key", href }, hit.key), attributes), createSnippet(hit));
 }
 
-/** @param {object} query @param {AbortSignal} signal */
-function createResults(query, signal) {
+/** @param {string} kind @param {string} query @param {string} scope */
+function createEmptyResult(kind, query, scope) {
+  const placeholder = createPlaceholder("No objects match");
+  if (kind === "path" && !query.startsWith("**")) {
+    const suggestion = `**/${query.replace(/^\//, "")}`;
+    const link = createElement("a", { className: "key", href: formatRoute("search", { kind, query: suggestion, scope }) }, suggestion);
+    placeholder.append(createElement("p", {}, "A pattern matches the whole key, also under a prefix, and * does not match a slash. To search every folder, use ", link));
+  }
+  return placeholder;
+}
+
+/** @param {object} query @param {Node} emptyResult @param {AbortSignal} signal */
+function createResults(query, emptyResult, signal) {
   /** The first page has no token, so another call would choose another version. @type {Responses["SearchService/Search"] | undefined} */
   let firstAnswer;
   return createPager(async (pageToken, isRestart) => {
     const answer = firstAnswer && !pageToken && !isRestart ? firstAnswer : await callMethod("SearchService/Search", { ...query, limit: pageSize, page_token: pageToken }, signal);
     if (!pageToken) firstAnswer = answer;
     return {
-      content: answer.hits ? createElement("ol", { className: "hits" }, ...answer.hits.map((hit) => createHit(hit, answer.version))) : createPlaceholder("No objects match"),
+      content: answer.hits ? createElement("ol", { className: "hits" }, ...answer.hits.map((hit) => createHit(hit, answer.version))) : emptyResult,
       summary: `${formatQuantity(answer.total, "object")}, ${formatBytes(answer.total_bytes)}, at version ${formatCount(answer.version)}` +
         (answer.unindexed ? `; ${formatQuantity(answer.unindexed, "object")} in scope searched ${answer.unindexed_by_reason?.partial ? "in part or " : ""}by name only` : ""),
       nextCursor: answer.next_page_token,
@@ -71,7 +82,9 @@ export function createSearchView(signal, parameters) {
 
   const submitQuery = () => openRoute(formatRoute("search", { kind: kindSelect.value, query: queryInput.value, scope: scopeInput.hidden ? "" : scopeInput.value }));
   const form = createForm(submitQuery, kindSelect, queryInput, scopeInput, createElement("button", { className: "primary" }, "Search"));
-  const results = query ? createResults({ [kind]: query, scope, with_snippets: kind === "text" }, signal) : createPlaceholder("Search the text of the objects, or their keys by glob or prefix");
+  const results = query
+    ? createResults({ [kind]: query, scope, with_snippets: kind === "text" }, createEmptyResult(kind, query, scope), signal)
+    : createPlaceholder("Search the text of the objects, or their keys by glob or prefix");
   queueMicrotask(() => queryInput.focus());
   return createCard("Search", "", form, results);
 }

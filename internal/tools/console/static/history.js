@@ -1,0 +1,130 @@
+// The versions of an object, the deleted objects under a prefix, and their restore.
+
+import { callMethod, restoreObject } from "./api.js";
+import { createBlock, createCard, createElement, createErrorMessage, createMessageList, createPlaceholder, createSpan } from "./dom.js";
+import { formatBytes, formatCount, formatTime } from "./format.js";
+
+/** @import { ObjectReference, ObjectVersion } from "../types.js" */
+
+const versionPageSize = 20;
+const deletedPageSize = 100;
+
+/** Returns a button that calls runRestore after a confirmation. @param {string} question @param {() => Promise<void>} runRestore */
+function createRestoreControl(question, runRestore) {
+  const restoreButton = createElement("button", { onclick: showConfirmation }, "Restore");
+  const control = createBlock("restore", restoreButton);
+  function showConfirmation() {
+    const cancelButton = createElement("button", { onclick: () => showButton("") }, "Cancel");
+    control.replaceChildren(createSpan("question", question), createElement("button", { className: "primary", onclick: confirmRestore }, "Confirm"), cancelButton);
+    cancelButton.focus();
+  }
+  /** @param {Node | string} message */
+  function showButton(message) {
+    control.replaceChildren(message, restoreButton);
+    restoreButton.focus();
+  }
+  function confirmRestore() {
+    control.replaceChildren(createSpan("muted", "Restoring…"));
+    runRestore().then(
+      () => control.replaceChildren(createElement("span", { className: "badge good", role: "status" }, "Restored")),
+      (error) => showButton(createErrorMessage(error)),
+    );
+  }
+  return control;
+}
+
+/** Returns a notice unless one retention covers all keys that start with prefix. @param {string} prefix @param {AbortSignal} signal */
+async function loadRetentionNotice(prefix, signal) {
+  const { retentions = [] } = await callMethod("HistoryService/ListRetentions", { prefix }, signal);
+  if (retentions.some((retention) => prefix.startsWith(retention.prefix ?? ""))) return "";
+  const coverage = retentions.length ? "Only parts of this prefix have a retention" : "No retention applies here";
+  return createMessageList("notice", [`${coverage}. To keep replaced and deleted objects, run \`quire retention set PREFIX 30d\``]);
+}
+
+/**
+ * Refers to entry by the last snapshot that had it, because its own version may precede the retention.
+ * @param {ObjectVersion} entry @param {ObjectVersion[]} entries newest first
+ */
+function getVersionReference({ object: { key, version } }, entries) {
+  const successor = entries.findLast((other) => BigInt(other.object.version) > BigInt(version) && [other.object.key, other.moved_from].includes(key));
+  return { key, version, snapshot: successor ? getPrecedingVersion(successor) : version };
+}
+
+/** @param {ObjectVersion} entry */
+function getPrecedingVersion(entry) {
+  return String(BigInt(entry.object.version) - 1n);
+}
+
+/** @param {Node | string} title @param {(string | false | undefined)[]} attributes @param {Node} action */
+function createHistoryItem(title, attributes, action) {
+  const lines = attributes.map((attribute) => (attribute ? createBlock("muted", attribute) : ""));
+  return createElement("li", {}, createBlock("description", title, ...lines), action);
+}
+
+/**
+ * @param {string} key @param {(reference: Required<ObjectReference>, label: string) => Node} createLink
+ * @param {() => void} onRestore @param {AbortSignal} signal
+ */
+export function createVersionsCard(key, createLink, onRestore, signal) {
+  /** @type {ObjectVersion[]} */
+  const entries = [];
+  const list = createElement("ol", { className: "history" });
+  const footer = createBlock("slot");
+
+  /** @param {ObjectVersion} entry */
+  function createVersionItem(entry) {
+    const { object, principal, moved_from: movedFrom } = entry;
+    const label = `Version ${formatCount(object.version)}`;
+    const summary = [formatTime(entry.time_ms), !entry.deleted && formatBytes(object.size), principal && `by ${principal}`].filter(Boolean).join(", ");
+    const attributes = [summary, object.key !== key && `As ${object.key}`, movedFrom && `Moved from ${movedFrom}`];
+    if (entry.deleted) return createHistoryItem(label, attributes, createSpan("badge warning", "deleted or moved"));
+    const reference = getVersionReference(entry, entries);
+    const [newest] = entries;
+    if (entry === newest) return createHistoryItem(createLink(reference, label), attributes, createSpan("badge good", "current"));
+    const control = createRestoreControl(newest.deleted ? "Restore this version?" : "Replace the current version?", async () => {
+      await restoreObject(reference, key, newest.deleted ? undefined : newest.object.version, signal);
+      onRestore();
+    });
+    return createHistoryItem(createLink(reference, label), attributes, control);
+  }
+
+  /** @param {object[]} cursors */
+  async function appendPage(cursors) {
+    footer.replaceChildren(createPlaceholder("Loading…"));
+    try {
+      const { versions = [], next_cursors: nextCursors } = await callMethod("HistoryService/ListVersions", { key, cursors, limit: versionPageSize }, signal);
+      entries.push(...versions);
+      list.append(...versions.map(createVersionItem));
+      footer.replaceChildren(nextCursors ? createElement("button", { onclick: () => appendPage(nextCursors) }, "Show older versions") : await loadRetentionNotice(key, signal));
+    } catch (error) {
+      footer.replaceChildren(createErrorMessage(error, createElement("button", { onclick: () => appendPage(cursors) }, "Retry")));
+    }
+  }
+  void appendPage([]);
+  return createCard("Versions", "", list, footer);
+}
+
+/**
+ * Loads a page for createPager. start is in base64.
+ * @param {string} prefix @param {string} start @param {(reference: Required<ObjectReference>) => Node} createLink
+ * @param {(key: string) => void} onRestore @param {AbortSignal} signal
+ */
+export async function loadDeletedPage(prefix, start, createLink, onRestore, signal) {
+  /** @type {ObjectVersion[]} */
+  const deletes = [];
+  let nextCursor = start;
+  do {
+    const response = await callMethod("HistoryService/ListChanges", { prefix, start: nextCursor, deleted_only: true }, signal);
+    deletes.push(...(response.changes ?? []));
+    nextCursor = response.next_start ?? "";
+  } while (nextCursor && deletes.length <= deletedPageSize);
+  if (deletes.length > deletedPageSize) nextCursor = btoa(String.fromCharCode(...new TextEncoder().encode(deletes[deletedPageSize].object.key)));
+
+  const items = deletes.slice(0, deletedPageSize).map((entry) => {
+    const reference = { key: entry.object.key, version: "", snapshot: getPrecedingVersion(entry) };
+    const control = createRestoreControl("Restore this object?", () => restoreObject(reference, reference.key, undefined, signal).then(() => onRestore(reference.key)));
+    return createHistoryItem(createLink(reference), [formatTime(entry.time_ms) + (entry.principal ? `, by ${entry.principal}` : "")], control);
+  });
+  const list = items.length ? createElement("ol", { className: "history" }, ...items) : createPlaceholder("No deleted objects are retained");
+  return { content: createBlock("", list, await loadRetentionNotice(prefix, signal)), summary: "Deleted or moved away, including subfolders", nextCursor };
+}
