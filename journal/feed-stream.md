@@ -47,6 +47,34 @@ is two messages too. Variants of the third row:
 voter, and the next commit made the fastest one, the leader, its relay for 3 s. Gateways push no bundles to the leader. So that column is a cost of the
 first seconds after an idle period, and not of steady load. Such a wait is no longer a demand, and the leader is asked last.
 
+### After snapshots moved to the gateways
+
+Homes then await fewer versions. Frames every **20**, 10 and 5 ms cost **0.84**, 1.25 and 2.03 messages with their demands. Each had 1.00 reads per commit and a
+p99 of 34 to 35 ms, so a shorter interval saves no repeated reads. A full frame of 8 commits instead of 32 changed nothing (0.86).
+
+**Moves across index partitions.** The new partition fetches the body, mostly with a call of its own. A split for balance within a top-level folder now
+needs 100,000 objects instead of 10,000. By itself that lowered `blob.Fetch` from 0.74 to 0.18 messages, and all messages from 12.9 to 12.3. A tenant of
+up to that size is rebuilt by one node, and larger tenants gain nothing. The same floor for all splits gained as much, but left nodes at 0.57 of the mean load.
+
+Real processes with 5 voters, 3 gateways and 36 storage nodes at 3,000/s, three alternating runs each at a load average of 67 to 113 on 32 cores:
+
+| Per commit | Before | All changes of this entry |
+|---|---|---|
+| Feed messages | 1.90, 1.91, 1.57 | 0.99, 0.95, 0.95 |
+| `ReadChanges` | 0.46, 0.56, 0.55 | At most 0.03 |
+| `blob.Fetch` | 1.2 | 0.4 |
+| Pongs, which one-way messages cause | 0.03 | 0.13 |
+| All server messages | 14.1, 16.3, 14.0 | 11.8, 11.9, 11.2 |
+| KB | 26.8, 25.6, 28.4 | 26.9, 27.6, 27.3 |
+| Server CPU µs, which varies with the load | 3,089, 3,352, 2,339 | 2,331, 2,441, 2,197 |
+
+Three nodes are unchanged in simulated time: p50 4.98 and 4.99 ms, p99 8.15 and 8.13 ms. Their real runs were too noisy to compare (1,012 to 1,858 µs
+before, 1,217 to 1,739 after).
+
+**What still grows.** Simulated at 8,000/s, from 12 to 96 storage nodes, server messages rise from 6.7 to 8.8: the feed from 0.43 to 1.10, registrations from
+1.53 to 2.15, heartbeats from 0.06 to 0.38 and `blob.Fetch` from 0.09 to 0.31. Bytes stay at 23.7 KB with the clients' requests. A few `ReadChanges` calls
+still carry 0.3 to 0.7 KB per commit, for a reason that was not found.
+
 ## Checks
 
 `TestStreamOmitsNoCommitAndConvergesAfterFaults` runs both state machines for 500 seeds with lost, repeated and reordered messages, restarted and changed

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 )
 
@@ -17,6 +18,9 @@ const (
 	// indexPartitionsPerNode, but not below the maximum size divided by indexSplitRatio.
 	indexPartitionsPerNode = 2
 	indexSplitRatio        = 100
+	// A split within a top-level folder needs the maximum size divided by nestedIndexSplitRatio, since each
+	// move across it fetches and tokenizes the body again. See journal/feed-stream.md.
+	nestedIndexSplitRatio = 10
 	// Splits for balance happen only while some node is outside these multiples of the mean object count.
 	minIndexLoadRatio, maxIndexLoadRatio = 0.6, 1.3
 	// While reports show growth above the total divided by indexGrowthDivisor, the final distribution is
@@ -134,6 +138,10 @@ func (p *indexPlanner) shouldSplit(partition *partitionState) bool {
 	}
 	if partition.objectCount > p.maxCount {
 		return true
+	}
+	isNested := bytes.IndexByte(partition.splitKey[:len(partition.splitKey)-1], keyspace.Delimiter) >= 0
+	if isNested && partition.objectCount <= p.maxCount/nestedIndexSplitRatio {
+		return false
 	}
 	getLoadRatio := func(builder *member) float64 { return float64(p.objectCounts[builder.index]) / p.getMeanCount() }
 	ratio := getLoadRatio(partition.builder)

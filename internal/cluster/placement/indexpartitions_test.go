@@ -45,6 +45,20 @@ func TestIndexPartitionSplitsOnlyIfNeeded(t *testing.T) {
 	}
 }
 
+func TestSmallTopLevelFolderIsNotSplitForBalance(t *testing.T) {
+	for _, test := range []struct {
+		splitKey      string
+		objectCount   uint64
+		expectedCount int
+	}{{"a/", 50_000, 4}, {"a/b/", 50_000, 3}, {"a/b", 50_000, 3}, {"a/b/", 200_000, 4}} {
+		input := newIndexInput(t, test.objectCount, 10_000, 10_000)
+		getFirstIndexReport(input).SplitKey = []byte(test.splitKey)
+		if actual := len(PlanNextMap(input).IndexPartitions); actual != test.expectedCount {
+			t.Errorf("%+v: the map has %d partitions", test, actual)
+		}
+	}
+}
+
 func TestPredecessorStaysUntilSuccessorIsCurrent(t *testing.T) {
 	input := newIndexInput(t, 200_000, 10_000, 10_000)
 	parent := input.Map.IndexPartitions[0]

@@ -23,7 +23,7 @@ import (
 func TestRebalancingKeepsAnswering(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		options := testcluster.Options{NodeCount: 3, LogLevel: slog.LevelWarn, Init: quire.InitOptions{MaxIndexPartitionObjects: 10_000}}
+		options := testcluster.Options{NodeCount: 3, LogLevel: slog.LevelWarn, Init: quire.InitOptions{MaxIndexPartitionObjects: 1000}}
 		f := &fixture{Cluster: testcluster.Start(t, options), t: t, random: rand.New(rand.NewPCG(1, 1))}
 		f.client = f.Connect()
 		f.Network.SetDelay(5*time.Millisecond, 5*time.Millisecond)
