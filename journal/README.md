@@ -20,6 +20,7 @@ Figures here are history, taken at the commit that added them. The current ones 
 - [Batching, gateways and processors on one machine](batching.md)
 - [Sequential round trips on separate machines](round-trips.md)
 - [The folder transaction on separate machines: turns at a replica](home-replica.md)
+- [From 12 to 96 storage nodes on one machine](scaling-on-one-machine.md)
 - [Snapshots beside the read](parallel-snapshots.md)
 - [Merged log entries](merged-entries.md)
 - [A spare bundle holder](spare-bundle-holder.md)

@@ -44,7 +44,9 @@ holders acknowledge before they sync gives that bound: p50 17.3 against 18.2 ms 
 leader, and records in its memory that may never become ready. The same bound applies to a bundle's sync beside the log's on three nodes. Both
 become worthwhile only when registration leaves the path between store and propose.
 
-## A wrong turn
+## Wrong turns
 
 The first version ended the registrations in a `defer` that ran before the outcome was set. Every commit then sent `EndCommit`, which released
 the next turn before its predecessor was applied: 3% aborts instead of 0.2%. Only the counts by method showed it. `TestCommitCostsStayBounded` now does.
+
+The size limit of a merged entry was declared and never applied, so concurrent large proposals could have exceeded the limit of an entry. The linter found the unused constant.

@@ -11,26 +11,32 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/palisade-docs/quire/internal/base/codec"
 	"github.com/palisade-docs/quire/internal/cluster/environment/environmenttest"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/ordering/certifier"
 	"github.com/palisade-docs/quire/internal/ordering/sequencer"
 )
 
+// startSoleVoter starts node 1 with slow syncs. Nodes 2 and 3 are for gateways.
+func startSoleVoter(t *testing.T) (*environmenttest.Cluster, *certifier.Machine) {
+	clusterMap := &topologypb.ClusterMap{ClusterId: "test", Epoch: 1, Nodes: []*topologypb.Node{
+		{Id: 1, IsVoter: true}, {Id: 2, IsCommitGateway: true}, {Id: 3, IsCommitGateway: true},
+	}}
+	cluster := environmenttest.NewCluster(t, clusterMap)
+	delaySync := errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if extension := path.Ext(operation.Path); operation.Kind == errorfs.OpFileSyncData && (extension == ".wal" || extension == ".spare") {
+			time.Sleep(2 * time.Millisecond)
+		}
+		return nil
+	})
+	return cluster, startVoter(t, cluster.Environments[1], errorfs.Wrap(vfs.NewMem(), delaySync), clusterMap)
+}
+
 func TestProposalsShareEntriesAndKeepTheirOwnResults(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const proposalCount, lateGatewayID, lateDelay = 300, 3, 20 * time.Millisecond
-		clusterMap := &topologypb.ClusterMap{ClusterId: "test", Epoch: 1, Nodes: []*topologypb.Node{
-			{Id: 1, IsVoter: true}, {Id: 2, IsCommitGateway: true}, {Id: lateGatewayID, IsCommitGateway: true},
-		}}
-		cluster := environmenttest.NewCluster(t, clusterMap)
-		delaySync := errorfs.InjectorFunc(func(operation errorfs.Op) error {
-			if extension := path.Ext(operation.Path); operation.Kind == errorfs.OpFileSyncData && (extension == ".wal" || extension == ".spare") {
-				time.Sleep(2 * time.Millisecond)
-			}
-			return nil
-		})
-		machine := startVoter(t, cluster.Environments[1], errorfs.Wrap(vfs.NewMem(), delaySync), clusterMap)
+		cluster, machine := startSoleVoter(t)
 		gateway, lateGateway := sequencer.NewClient(cluster.Environments[2]), sequencer.NewClient(cluster.Environments[lateGatewayID])
 		for _, client := range []*sequencer.Client{gateway, lateGateway} {
 			t.Cleanup(client.Close)
@@ -74,5 +80,25 @@ func TestProposalsShareEntriesAndKeepTheirOwnResults(t *testing.T) {
 		if marks := machine.GetWatermarks(); marks.Version != 1+2*proposalCount || marks.LogIndex-firstIndex > proposalCount/3 {
 			t.Errorf("%d entries reached version %d, expected at most %d entries and version %d", marks.LogIndex-firstIndex, marks.Version, proposalCount/3, 1+2*proposalCount)
 		}
+	})
+}
+
+func TestLargeProposalsShareNoEntry(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster, _ := startSoleVoter(t)
+		gateway := sequencer.NewClient(cluster.Environments[2])
+		t.Cleanup(gateway.Close)
+		var callers sync.WaitGroup
+		for number := range byte(6) {
+			callers.Go(func() {
+				record := certifier.Record{Snapshot: 1, WriteKeys: []string{"key"}, Fields: codec.AppendField(nil, 2, make([]byte, 200<<10))}
+				record.ID.Hash[0] = number
+				outcomes, version, err := gateway.Certify(t.Context(), certifier.EncodeRuns(certifier.Run{Records: [][]byte{certifier.AppendRecord(nil, &record)}}), time.Time{})
+				if err != nil || outcomes[0].Version != version {
+					t.Errorf("proposal %d got outcomes %+v and error %v, expected the last version of its entry, %d", number, outcomes, err, version)
+				}
+			})
+		}
+		callers.Wait()
 	})
 }

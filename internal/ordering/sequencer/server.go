@@ -51,6 +51,7 @@ func NewServer(env environment.Environment, log *consensus.Node, machine *certif
 	s := &Server{log: log, machine: machine, feed: feedServer, checkMembership: checkMembership, checkVersions: checkVersions, tasks: lifetime.NewGroup()}
 	s.wallClock, s.clockID, s.startTime = env.Clock, rand.Uint64(), time.Now()
 	s.voters = startLeaderTracker(env, s.tasks)
+	s.entries.MaxWeight = maxMergedEntryBytes
 	certifyMethod.Handle(env.Server, s.certify)
 	commandMethod.Handle(env.Server, s.propose)
 	readPositionMethod.Handle(env.Server, s.readPosition)

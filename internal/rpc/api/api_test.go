@@ -13,7 +13,8 @@ func TestEveryRPCHasAMethod(t *testing.T) {
 		Commit.GetName(), TakeTurn.GetName(), EndTurn.GetName(), ConfirmSnapshot.GetName(),
 		GetOutcome.GetName(), ResolveOutcome.GetName(), PinSnapshot.GetName(), UnpinSnapshot.GetName(),
 		InitCluster.GetName(), GetEndpoints.GetName(), GetClusterStatus.GetName(),
-		ConfigureCluster.GetName(), FinalizeUpgrade.GetName(), DrainNode.GetName(), RemoveNode.GetName(), RecoverCluster.GetName(), ResumeCluster.GetName(), BeginHistory.GetName(),
+		ConfigureCluster.GetName(), FinalizeUpgrade.GetName(), RotateKey.GetName(),
+		DrainNode.GetName(), RemoveNode.GetName(), RecoverCluster.GetName(), ResumeCluster.GetName(), BeginHistory.GetName(),
 		ExportOutcomes.GetName(), ImportOutcomes.GetName(), ListRepeatedTimes.GetName(), SetRestoreFence.GetName(), GetRestoreFence.GetName(),
 	}
 	var expected []string
