@@ -176,6 +176,7 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - L29: [One `--force` accepted both a lower fault tolerance and lost data](bug-L29-force-accepted-data-loss.md)
 - L22: [A recovery ran beside later voters, and a stale node discarded their commits](bug-L22-recovery-beside-later-voters.md)
 - [A rejoining voter lost acknowledged entries that it had not applied](bug-unapplied-log-overwritten.md)
+- [A revert at the end of the read window committed a collected body](bug-revert-races-collection.md)
 - L24: [An image of a one-node cluster served the clients of the grown cluster](bug-L24-image-from-before-growth.md)
 - W1: [A restore in place kept the outcomes of commits that it removed](bug-W1-restore-keeps-outcomes.md)
 - W2: [Any token without a prefix could import outcomes into a live store](bug-W2-import-forges-outcomes.md)

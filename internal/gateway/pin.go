@@ -3,10 +3,13 @@ package gateway
 import (
 	"context"
 	"encoding/hex"
+	"fmt"
+	"strings"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/ordering/certifier"
 	"github.com/palisade-docs/quire/internal/ordering/certifier/certifierpb"
 	"github.com/palisade-docs/quire/internal/rpc/admission"
@@ -15,6 +18,8 @@ import (
 
 const (
 	pinLeaseMs = 60_000
+	// revertPinLeaseMs exceeds the time from a revert's first read to its log entry, and from there to the pin of a concurrent collection.
+	revertPinLeaseMs = 150_000
 	// maxPinPrefixBytes bounds the memory of a pin. A longer prefix is truncated, which pins more keys.
 	maxPinPrefixBytes = 128
 )
@@ -66,9 +71,8 @@ func (g *Gateway) PinSnapshot(ctx context.Context, request *quirev1.PinSnapshotR
 	if _, err := g.ChooseSnapshot(ctx, request.Snapshot); err != nil {
 		return nil, err
 	}
-	keyRange := keyspace.NewPrefixRange(request.Prefix[:min(len(request.Prefix), maxPinPrefixBytes)])
 	pin := &certifierpb.SetPin{
-		Id: id, Owner: getPrincipalName(ctx), Version: request.Snapshot, Range: topology.EncodeRange(keyRange), TtlMs: pinLeaseMs,
+		Id: id, Owner: getPrincipalName(ctx), Version: request.Snapshot, Range: encodePinRange(request.Prefix), TtlMs: pinLeaseMs,
 	}
 	class := "pins"
 	if ctx.Value(downloadKey{}) != nil {
@@ -76,6 +80,26 @@ func (g *Gateway) PinSnapshot(ctx context.Context, request *quirev1.PinSnapshotR
 	}
 	err = g.applyLeaseCommand(ctx, class, &certifierpb.Command{Kind: &certifierpb.Command_SetPin{SetPin: pin}})
 	return &quirev1.PinSnapshotResponse{LeaseMs: pinLeaseMs}, g.shards.ignoreIfRetained(ctx, err, request.Prefix, request.Snapshot)
+}
+
+func encodePinRange(prefix string) *topologypb.KeyRange {
+	return topology.EncodeRange(keyspace.NewPrefixRange(prefix[:min(len(prefix), maxPinPrefixBytes)]))
+}
+
+// pinRevertSource validates version, and keeps the chunks under prefix at that version until a revert has committed their descriptors.
+func (g *Gateway) pinRevertSource(ctx context.Context, prefix string, version keyspace.Version) error {
+	if _, err := g.ChooseSnapshot(ctx, version); err != nil {
+		return err
+	}
+	pin := &certifierpb.SetPin{Owner: getPrincipalName(ctx), Version: version, Range: encodePinRange(prefix), TtlMs: revertPinLeaseMs}
+	pin.Id = fmt.Sprintf("%s%x", certifier.RevertPinPrefix, certifier.NewTransactionID(pin.Owner, fmt.Sprint(version, " ", prefix)).Hash)
+	err := g.applyLeaseCommand(ctx, "pins", &certifierpb.Command{Kind: &certifierpb.Command_SetPin{SetPin: pin}})
+	if errcode.Has(err, errcode.SnapshotTooOld) {
+		if rule, listErr := g.shards.findRetention(ctx, prefix, version); listErr != nil || rule != nil && strings.HasPrefix(prefix, rule.Prefix) {
+			return listErr
+		}
+	}
+	return err
 }
 
 // UnpinSnapshot removes a pin if it exists.

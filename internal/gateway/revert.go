@@ -79,12 +79,16 @@ func validateRevert(w write, writeCount int) error {
 }
 
 // planWrites merges the old source with the current destination, so that only the differences take memory.
-func (r revertPlan) planWrites(ctx context.Context, validateVersion func(context.Context, keyspace.Version) (keyspace.Version, error)) error {
+func (r revertPlan) planWrites(ctx context.Context, pinSource func(context.Context, string, keyspace.Version) error) error {
 	w := r.write
-	if _, err := validateVersion(ctx, w.past.Version); err != nil {
+	sources := newEntryStream(r.shards, w.past.Version, w.key, string(w.past.Start), w.isRecursive)
+	if err := pinSource(ctx, w.key, w.past.Version); errcode.Has(err, errcode.SnapshotTooOld) {
+		// A replica's refusal also names the retention or the purge.
+		_, readErr := sources.peekSuffix(ctx)
+		return cmp.Or(readErr, err)
+	} else if err != nil {
 		return err
 	}
-	sources := newEntryStream(r.shards, w.past.Version, w.key, string(w.past.Start), w.isRecursive)
 	destinations := newEntryStream(r.shards, r.snapshot, w.destination, string(w.past.Start), w.isRecursive)
 	readRange, keyCount := destinations.options.Range, 0
 	for ; ; keyCount++ {

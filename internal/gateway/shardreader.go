@@ -83,9 +83,17 @@ func (r shardReader) ignoreIfRetained(ctx context.Context, err error, prefix str
 	if !errcode.Has(err, errcode.SnapshotTooOld) {
 		return err
 	}
-	table, listErr := r.router.ListRetentions(ctx, &retentionpb.RulesRequest{Prefix: prefix, Through: version, Limit: 1, IsCoveringOnly: true})
-	if listErr != nil || len(table.Rules) > 0 {
+	if rule, listErr := r.findRetention(ctx, prefix, version); listErr != nil || rule != nil {
 		return listErr
 	}
 	return err
+}
+
+// findRetention returns nil, or the first retention in key order that keeps version for some keys under prefix.
+func (r shardReader) findRetention(ctx context.Context, prefix string, version keyspace.Version) (*retentionpb.Rule, error) {
+	table, err := r.router.ListRetentions(ctx, &retentionpb.RulesRequest{Prefix: prefix, Through: version, Limit: 1, IsCoveringOnly: true})
+	if err != nil || len(table.Rules) == 0 {
+		return nil, err
+	}
+	return table.Rules[0], nil
 }

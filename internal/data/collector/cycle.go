@@ -15,12 +15,11 @@ import (
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/data/collector/collectorpb"
+	"github.com/palisade-docs/quire/internal/ordering/certifier"
 	"github.com/palisade-docs/quire/internal/ordering/certifier/certifierpb"
 )
 
 const (
-	// pinID is shared by all cycles, so that a cycle replaces the pin of a leader that has died.
-	pinID            = "collector"
 	pinTTL           = time.Minute
 	pinRenewInterval = pinTTL / 4
 	cycleTimeout     = time.Hour
@@ -70,23 +69,26 @@ func (c *Collector) runCycle(ctx context.Context, state *topology.State) cycleRe
 // runPinned runs scan while the cycle's version is pinned, and cancels it if the node stops leading.
 func (c *cycle) runPinned(ctx context.Context, scan func(context.Context) error) error {
 	pin := &certifierpb.Command{Kind: &certifierpb.Command_SetPin{SetPin: &certifierpb.SetPin{
-		Id: pinID, Version: c.marks.Version, TtlMs: uint64(pinTTL.Milliseconds()),
+		Id: certifier.CollectorPinID, Version: c.marks.Version, TtlMs: uint64(pinTTL.Milliseconds()),
 	}}}
-	// Without the pin, a scan within the read window still succeeds.
-	_ = c.config.Sequencer.ApplyCommand(ctx, pin)
+	if err := c.config.Sequencer.ApplyCommand(ctx, pin); err != nil {
+		return fmt.Errorf("pin version %d: %w", c.marks.Version, err)
+	}
 	scanContext, cancel := context.WithCancel(ctx)
 	var renewal sync.WaitGroup
 	renewal.Go(func() {
 		defer cancel()
 		for lifetime.Sleep(scanContext, pinRenewInterval) && c.config.IsLeader() {
-			_ = c.config.Sequencer.ApplyCommand(scanContext, pin)
+			if c.config.Sequencer.ApplyCommand(scanContext, pin) != nil {
+				return
+			}
 		}
 	})
 	err := scan(scanContext)
 	cancel()
 	renewal.Wait()
 	if c.config.IsLeader() {
-		removal := &certifierpb.Command_RemovePin{RemovePin: &certifierpb.RemovePin{Id: pinID}}
+		removal := &certifierpb.Command_RemovePin{RemovePin: &certifierpb.RemovePin{Id: certifier.CollectorPinID}}
 		_ = c.config.Sequencer.ApplyCommand(ctx, &certifierpb.Command{Kind: removal}) // The pin also expires.
 	}
 	return err

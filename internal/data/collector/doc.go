@@ -8,10 +8,10 @@
 //
 // Invariants:
 //   - A cycle takes its version S and the expired lease epochs from one log position. After that position, a
-//     chunk of such an epoch can enter a commit only as a copy of a descriptor that exists at S, or that a retention keeps.
+//     chunk of such an epoch can enter a commit only as a copy of a descriptor that exists at S, or that a retention or a revert's pin keeps.
 //   - Every range is scanned through S, whenever it is scanned, in all versions that its replica
 //     retains. A replica's floors never pass those of the log, so that includes every pinned version.
-//   - A scan fails if a floor passes S. The cycle pins S only so that it can finish.
+//   - A scan fails if a floor passes S. The cycle pins S so that it can finish, and so that no revert's pin expires meanwhile.
 //   - A group is swept only with the complete marks of ranges that cover the key space.
 //   - Hints decide when a cycle runs, never what it deletes.
 package collector

@@ -2,6 +2,7 @@ package certifier
 
 import (
 	"iter"
+	"strings"
 	"unicode/utf8"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
@@ -27,6 +28,24 @@ const (
 	// maxExpiredPinCount bounds the pins that one entry removes. A late expiry only delays reclamation.
 	maxExpiredPinCount = 2048
 )
+
+const (
+	// CollectorPinID names the pin that exists while a collection marks chunks. A cycle replaces that of a leader that has died.
+	CollectorPinID = "collector"
+	// RevertPinPrefix starts the id of a pin that does not expire meanwhile, since that collection may precede the revert's commit.
+	RevertPinPrefix      = "revert/"
+	revertPinExtensionMs = 1000
+)
+
+func (s *state) removeExpiredPins() {
+	for _, pin := range s.pins.RemoveExpiredPins(s.Watermarks.LogTimeMs, maxExpiredPinCount) {
+		if strings.HasPrefix(pin.ID, RevertPinPrefix) && s.pins.HasPin(CollectorPinID) {
+			extended := *pin
+			extended.ExpiresAtMs = s.getExpiry(revertPinExtensionMs)
+			s.pins.SetPin(&extended)
+		}
+	}
+}
 
 func (s *state) setPin(command *certifierpb.SetPin) error {
 	marks := s.Watermarks

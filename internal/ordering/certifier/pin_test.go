@@ -107,3 +107,16 @@ func BenchmarkPins(b *testing.B) {
 		}
 	})
 }
+
+func TestRevertPinExpiresOnlyAfterARunningCollection(t *testing.T) {
+	voter := newTestVoter(t, newShortSettings())
+	for id, ttlMs := range map[string]uint64{RevertPinPrefix + "a": 1000, "other": 1000, CollectorPinID: 60_000} {
+		requireNoError(t, voter.applyCommand(&certifierpb.SetPin{Id: id, Version: keyspace.InitialVersion, TtlMs: ttlMs}))
+	}
+	voter.advanceSeconds(20)
+	requireEqual(t, "the revert's pin exists", voter.state.pins.HasPin(RevertPinPrefix+"a"), true)
+	requireEqual(t, "the other pin exists", voter.state.pins.HasPin("other"), false)
+	requireNoError(t, voter.applyCommand(&certifierpb.RemovePin{Id: CollectorPinID}))
+	voter.advanceSeconds(5)
+	requireEqual(t, "pin count", voter.state.pins.GetCount(), 0)
+}

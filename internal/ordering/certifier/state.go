@@ -71,7 +71,7 @@ func (s *state) beginEntry(index, elapsedMs uint64, isLegacyEntry bool) {
 		return
 	}
 	marks.LogTimeMs += elapsedMs
-	s.pins.RemoveExpiredPins(marks.LogTimeMs, maxExpiredPinCount)
+	s.removeExpiredPins()
 	if marks.LogTimeMs%pinSweepIntervalMs < elapsedMs {
 		s.advancePinSweep()
 	}

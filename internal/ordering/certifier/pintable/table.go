@@ -88,15 +88,17 @@ func (t *Table) RemovePin(id string) {
 	}
 }
 
-// RemoveExpiredPins removes up to maxCount pins that expire at or before nowMs, earliest first.
-func (t *Table) RemoveExpiredPins(nowMs uint64, maxCount int) {
+// RemoveExpiredPins removes and returns up to maxCount pins that expire at or before nowMs, earliest first.
+func (t *Table) RemoveExpiredPins(nowMs uint64, maxCount int) (removed []*Pin) {
 	for range maxCount {
 		pin, _, isFound := t.byExpiry.Min()
 		if !isFound || pin.ExpiresAtMs > nowMs {
-			return
+			break
 		}
 		t.RemovePin(pin.ID)
+		removed = append(removed, pin)
 	}
+	return removed
 }
 
 func (t *Table) adjustCounts(pin *Pin, delta int) {
