@@ -367,12 +367,15 @@ No named test sent a request without TLS to a node with a key. `TestClusterKeySe
 
 ## The changes after 0.4.0
 
-A model that wrote none of them read the diff of every existing test, test package and CI script from f424fbf through 878d78ec. The changes that are not listed
+A model that wrote none of them read the diff of every existing test, test package and CI script from f424fbf through a2888cd0. The changes that are not listed
 follow an API, or only add cases. No seed, timeout, bound or workload size of a fault test was loosened.
 
 | Change | Verdict |
 |---|---|
 | The voter model counts a lost disk toward the faulty minority, not in addition to it | **Weaker**, as the promise [now is](lost-voters.md#what-it-gives-up). It equals the fault model, and two new unsafe variants must fail. The witnesses are outside the model |
+| After a violation, b6dd3cb4 made the model fence a round that survives a lost voter's restart | Justified: the code compares incarnations. But that bound, five voters with one lost and two restarts, is **unverified**. The review's run was stopped at 8 GB |
+| Tests of the stream replace those of the feed's polls | Their names cover filtering, spacing, failover and truncation; their assertions were not compared. The case of an attached bundle with a wrong hash was not found among them |
+| `TestRebalancingKeepsAnswering` has a tenth of its partition limit | As strict. Its 600 notes still split only for balance, with the same assertions |
 | `TestNoMajorityForgetsACommit` resumes instead of forcing a recovery | Stricter: no version gap is excused, and a new case must return alone. With f emptied disks and only voters it still needs an operator, unlike in 0.3.0 |
 | `TestLostDiskAndDamagedLogFormNoMajority` keeps the dead leader's link blocked | As strict. It fails once a damaged log counts as an answer |
 | Fault tests have the initial version gap, confirm snapshots, and combine an outage with emptied disks | Stricter. This undoes the weakenings of 93acd450, cb28826d and c13185da |
@@ -391,7 +394,7 @@ follow an API, or only add cases. No seed, timeout, bound or workload size of a 
 | Argument | Verdict |
 |---|---|
 | [L22](bug-L22-recovery-beside-later-voters.md): no rule prevents a second history after the operator's override | Holds. Its claim that no node deletes a commit that it has seen was **false**: a leader that was killed right after its reply had the commit only in its log. The same cause lost a token revocation. 5bdb202d fixed both |
-| [L24](bug-L24-image-from-before-growth.md): only a message can expose the image | Holds, and a request with the newer lineage got 503. The claim that a node with commits stops was **false** for the same cause, and its preserved directory could not be read |
+| [L24](bug-L24-image-from-before-growth.md): only a message can expose the image | Holds, and a request with the newer lineage got 503. The claim that a node with commits stops was **false** for the same cause, and its preserved directory could not be read. Since 4fa7463f it stops |
 | [L28](bug-L28-late-write-of-the-go-client.md): a blind write in `Transact` stays unguarded | A trade-off within the fault model, not an impossibility. On real processes the late write won, and lost with `WithKeyDependency`. No promise breaks, since an unknown outcome may commit later, within the conflict window. No single write undid a newer one in 320 cases |
 | [R2](lost-voters.md): three nodes need an operator | Holds only for a fault beyond f, a lost disk beside an old one. The wait thus buys safety outside the fault model. A cluster of four nodes needed the step too. A second outage before the voter's replacement needs it again. After a false statement, `cluster resume` lost a commit, and it leaves no version gap |
 
