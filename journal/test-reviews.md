@@ -374,7 +374,7 @@ follow an API, or only add cases. No seed, timeout, bound or workload size of a 
 |---|---|
 | The voter model counts a lost disk toward the faulty minority, not in addition to it | **Weaker**, as the promise [now is](lost-voters.md#what-it-gives-up). It equals the fault model, and two new unsafe variants must fail. The witnesses are outside the model |
 | After a violation, b6dd3cb4 made the model fence a round that survives a lost voter's restart | Justified: the code compares incarnations. But that bound, five voters with one lost and two restarts, is **unverified**. The review's run was stopped at 8 GB |
-| Tests of the stream replace those of the feed's polls | Their names cover filtering, spacing, failover and truncation; their assertions were not compared. The case of an attached bundle with a wrong hash was not found among them |
+| Tests of the stream replace those of the feed's polls | They keep the cases of spacing, failover, truncation and a bundle with a wrong hash. Their time bounds were not compared |
 | `TestRebalancingKeepsAnswering` has a tenth of its partition limit | As strict. Its 600 notes still split only for balance, with the same assertions |
 | `TestNoMajorityForgetsACommit` resumes instead of forcing a recovery | Stricter: no version gap is excused, and a new case must return alone. With f emptied disks and only voters it still needs an operator, unlike in 0.3.0 |
 | `TestLostDiskAndDamagedLogFormNoMajority` keeps the dead leader's link blocked | As strict. It fails once a damaged log counts as an answer |
