@@ -30,3 +30,6 @@ Bytes hardly fell: of 26 KB, whole bundles take 4.8 KB to the relays and 8.6 KB 
 
 **Saturation still collapses.** In the first run at 96 nodes, reads per commit rose to 3.3 and aborts to 13%, and only 4,236/s committed. Turns that expire under
 load are the likely cause; that was not isolated.
+
+**One client got slower.** On three nodes its p50 rose from 2.8–3.3 to 3.5–3.7 ms at commit a2888cd0, in three alternating runs. A commit now passes
+three more goroutines, and the feed and the tail marker changed too. The causes were not separated.

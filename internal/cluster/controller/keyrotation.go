@@ -42,7 +42,9 @@ func (c *Controller) rotateKey(ctx context.Context, request *quirev1.RotateKeyRe
 		return next, err
 	}
 	_, err := c.changeMap(ctx, takeStep)
-	if errcode.Has(err, errcode.InvalidArgument) && !request.Retire && lifetime.Sleep(ctx, keyReportDelay) {
+	// Both results may rest on key files that have just changed.
+	mayBeOutdated := errcode.Has(err, errcode.InvalidArgument) && !request.Retire || err == nil && request.Retire && len(response.PendingNodes) == 0
+	if mayBeOutdated && lifetime.Sleep(ctx, keyReportDelay) {
 		_, err = c.changeMap(ctx, takeStep)
 	}
 	return response, err
@@ -86,7 +88,10 @@ func planKeyRotation(input placement.Input, shouldRetire bool) (*topologypb.Clus
 	if input.Health[input.LeaderID].Report.GetActiveKey() == 0 {
 		return nil, errcode.New(errcode.InvalidArgument, "the nodes run without --cluster-key, so there is no key to rotate")
 	}
-	if isRotating(input) != shouldRetire {
+	if shouldRetire && !isRotating(input) {
+		return input.Map, checkNoKeyIsPending(input)
+	}
+	if !shouldRetire && isRotating(input) {
 		return input.Map, nil
 	}
 	next := input.Map.CloneVT()
@@ -95,6 +100,18 @@ func planKeyRotation(input placement.Input, shouldRetire bool) (*topologypb.Clus
 		return next, retirePreviousKey(input, next)
 	}
 	return next, activateNextKey(input, next)
+}
+
+// checkNoKeyIsPending tells a repeated retirement from one before its rotation, after which the operator would delete the active key.
+func checkNoKeyIsPending(input placement.Input) error {
+	ids := listNodes(input, func(health placement.NodeHealth) bool {
+		stored := health.Report.GetStoredKeys()
+		return len(stored) > 0 && stored[len(stored)-1] != health.Report.ActiveKey && !slices.Contains(input.Map.RetiredKeys, stored[len(stored)-1])
+	})
+	if len(ids) > 0 || len(input.Map.RetiredKeys) == 0 {
+		return errcode.New(errcode.InvalidArgument, "no rotation has begun, so the current key is still active; run `quire cluster rotate-key` first")
+	}
+	return nil
 }
 
 // activateNextKey requires both keys in every file, so that any node can restart before or after it stores next.

@@ -73,6 +73,7 @@ func TestKeyRotationFailsNoRequest(t *testing.T) {
 		requireNoError(t, err)
 
 		f.writeKeyFiles(auth.ClusterKeys{f.previousKey, f.nextKey}, 0, 1)
+		requireMessage(t, root.RetirePreviousKey(ctx), "no rotation has begun")
 		_, err = root.RotateKey(ctx)
 		requireMessage(t, err, "files of nodes [3] do not hold")
 		f.writeKeyFiles(auth.ClusterKeys{f.previousKey, f.nextKey}, 2, 3)
@@ -120,6 +121,7 @@ func TestRetiredKeyIsRefused(t *testing.T) {
 		requireNoError(t, err)
 		f.writeKeyFiles(auth.ClusterKeys{f.previousKey, f.nextKey}, 0, 1, 2)
 		running := startLoad(t, root, 20*time.Millisecond, "root/")
+		requireMessage(t, root.RetirePreviousKey(ctx), "no rotation has begun")
 		_, err = root.RotateKey(ctx)
 		requireNoError(t, errors.Join(err, root.RetirePreviousKey(ctx)))
 		if running.tasks.Stop(); running.maxRoundDurations[0] > 300*time.Millisecond {
