@@ -42,15 +42,16 @@ A lost voter takes every step, so it also stands for a process that outlives its
 | 3 | 1 | 3 | 3 | 2 | 927,856 | none |
 | 5 | 1 | 3 | 2 | 1 | 2,349,570 | none |
 | 5 | 2 | 3 | 2 | 1 | 3,847,872 | none |
+| 5 | 1 | 2 | 2 | 2 | 165,664,580 | none |
 
 Without the fence, five voters lose a commit: A replicates to B, B is reverted and hears C, A replicates to C and commits, and B, D and E elect B.
 
 The fence raised the states of the five-voter bounds from 6.9 to 10.9 million. Dropping from a state's key the fields that only a later restart reads more than paid for that: all safe bounds took 249 s against 785 s, in one run each on a busy machine.
 The model of membership changes has no lost voters.
 
-**Five voters with a lost one and two restarts are not verified.** With two terms, the model found a violation after 58 million states: B hears C, A commits on C and is reverted, and B then takes
+**Five voters with a lost one and two restarts.** With two terms, the first model found a violation after 58 million states: B hears C, A commits on C and is reverted, and B then takes
 A's answer without a fence. The model ignored every restart of a voter that may be lost. The code does not: an answer with a new incarnation fails the round. The model now keeps such a round only
-if it fences. The corrected bound was not run again. With three terms, one run exceeded 9 GB, and one from an elected leader was stopped after 250 s; neither had reported a violation.
+if it fences. The corrected model has no violation; that run took 21 minutes and over 20 GB, so it is not part of the checks. With three terms, one run exceeded 9 GB, and one from an elected leader was stopped after 250 s; neither had reported a violation.
 
 ## Evidence
 

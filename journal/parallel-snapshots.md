@@ -54,3 +54,6 @@ instead of 1 ms saved 1.8 messages and cost 0.9 ms at p50 (one seed), so it stay
 
 **Checks.** `TestConfirmedAnswerEqualsAReadAtTheFreshSnapshot` is a seeded model with lost and reordered summaries, leader changes and a forced recovery.
 It is not exhaustive. A planted defect keeps the stale answer.
+
+With the pushed feed, `TestNoAttemptOfTransactReadsAStaleSnapshot` stopped catching its planted defect: the healed partition delivered a frame ahead of
+the forwarded read. The homes now stay cut off from the voters while the read reaches them. Both planted defects then failed it in 15 of 15 runs.

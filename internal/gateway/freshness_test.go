@@ -17,6 +17,7 @@ import (
 )
 
 // commitWithoutReplicas partitions the storage nodes from the others, and commits the writes of addWrites.
+// They then remain cut off from the voters.
 func (f *separatedFixture) commitWithoutReplicas(addWrites func(*quire.Tx)) quire.Result {
 	for range 3 {
 		f.requireOneAttempt(f.transactInFolder("a/", 0, func(tx *quire.Tx) { tx.Put("a/old", []byte("1")) }))
@@ -31,6 +32,15 @@ func (f *separatedFixture) commitWithoutReplicas(addWrites func(*quire.Tx)) quir
 	if err != nil {
 		f.Fatal(err)
 	}
+	// A feed frame that waits behind the same partition as a forwarded read would reach the home first.
+	for gatewayIndex := 3; gatewayIndex < storageIndexes[0]; gatewayIndex++ {
+		for _, storageIndex := range storageIndexes {
+			f.cluster.Network.SetBlocked(f.cluster.GetAddress(gatewayIndex), f.cluster.GetAddress(storageIndex), false)
+			f.cluster.Network.SetBlocked(f.cluster.GetAddress(storageIndex), f.cluster.GetAddress(gatewayIndex), false)
+		}
+	}
+	// The commit's delayed registration, for which a turn would wait, expires meanwhile.
+	time.Sleep(300 * time.Millisecond)
 	return acknowledged
 }
 
