@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -11,10 +10,8 @@ import (
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
-	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/data/blob"
 	"github.com/palisade-docs/quire/internal/ordering/certifier"
-	"github.com/palisade-docs/quire/internal/ordering/feed"
 	"github.com/palisade-docs/quire/internal/rpc/pacing"
 	"github.com/palisade-docs/quire/internal/storage/throttle"
 )
@@ -232,28 +229,4 @@ func (b *batcher) storeBundles(ctx context.Context, bundles blob.Batch) (object.
 		err = errcode.New(errcode.Unavailable, "no blob group stored the transaction's writes: %s", errcode.From(err).Message)
 	}
 	return ref, err
-}
-
-// appendRecipients adds the relays of the nodes that will apply or index mutations to the set recipients.
-func appendRecipients(recipients []topology.NodeID, state *topology.State, mutations []object.Mutation) []topology.NodeID {
-	var coveredEnd string
-	var partition *topologypb.IndexPartition
-	for _, mutation := range mutations {
-		if partition == nil || mutation.Key >= string(partition.Range.End) {
-			if partition = state.Map.FindIndexPartition(mutation.Key); partition != nil {
-				recipients = append(recipients, partition.Builder)
-			}
-		}
-		if mutation.Key >= coveredEnd {
-			keyShard, shardRange := state.Map.FindShard(mutation.Key)
-			recipients = append(append(recipients, keyShard.Replicas...), keyShard.Joining...)
-			coveredEnd = shardRange.End
-		}
-	}
-	relays := feed.NewRelays(state)
-	for index, id := range recipients {
-		recipients[index] = relays.FindRelay(id)
-	}
-	slices.Sort(recipients)
-	return slices.Compact(recipients)
 }
