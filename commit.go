@@ -17,6 +17,7 @@ const maxRequestBytes = keyspace.MaxBundleBytes + maxEmbeddedTotalBytes
 // Commit asks the cluster to decide the transaction. It returns ErrAborted for a logged abort,
 // ErrOutcomeUnknown if the transaction may have committed, and any other error if this call had no
 // effect. Calling it again returns the decision, or resends the same request if none is known.
+// A request that arrives after the call has returned replaces no write that began since then.
 //
 // A transaction without writes is logged only if it used WithID, DependOnKey or DependOnPrefix.
 func (t *Tx) Commit(ctx context.Context) (Result, error) {
@@ -56,12 +57,11 @@ func (t *Tx) prepareRequest(ctx context.Context) error {
 			return err
 		}
 	}
-	request := &quirev1.CommitRequest{Reads: t.reads.buildDependencies(), Writes: make([]*quirev1.Write, len(t.writes))}
+	request := &quirev1.CommitRequest{Reads: t.reads.buildDependencies(), Writes: t.buildWriteMessages()}
 	request.IgnoresRestore = t.session.client.ignoresRestores.Load()
 	request.DependsOnWrites = api.HasWriteDependency(ctx) || t.dependsOnWrites
 	isBlind := len(request.Reads) == 0 && !api.HasWriteDependency(ctx)
 	for index := range t.writes {
-		request.Writes[index] = t.writes[index].buildMessage()
 		isBlind = isBlind && t.writes[index].isBlind()
 	}
 	if t.session.version == 0 && isBlind && t.canRetry {
@@ -78,14 +78,24 @@ func (t *Tx) prepareRequest(ctx context.Context) error {
 	t.session.gateway = t.session.client.router.PickCommitGateway(t.session.gateway)
 	if request.WriteGroup = api.GetWriteGroup(ctx, request.Snapshot); request.WriteGroup != nil {
 		t.session.gateway = t.session.client.router.PickGroupGateway(t.session.gateway, request.WriteGroup.Id)
+	} else if !request.DependsOnWrites {
+		request.GuardVersion = max(request.Snapshot, t.session.client.versions.getRecentVersion())
 	}
 	request.Id, request.TurnTicket, t.request = t.ID(), t.session.turn.ticket, request
 	return nil
 }
 
+func (t *Tx) buildWriteMessages() []*quirev1.Write {
+	messages := make([]*quirev1.Write, len(t.writes))
+	for index := range t.writes {
+		messages[index] = t.writes[index].buildMessage()
+	}
+	return messages
+}
+
 // obtainDecision sets t.decision or returns an error.
 func (t *Tx) obtainDecision(ctx context.Context) error {
-	err := t.sendRequest(ctx)
+	err := t.sendUntilDecided(ctx)
 	if err == nil || !t.hasUnknownEffect {
 		return err
 	}
@@ -100,7 +110,7 @@ func (t *Tx) obtainDecision(ctx context.Context) error {
 		return err
 	case outcome.Committed && keyspace.GetEmbeddedSnapshot(t.id) == 0:
 		// Only a resend tells whether a caller's id was committed with these writes.
-		return t.sendRequest(ctx)
+		return t.sendUntilDecided(ctx)
 	case outcome.Reason == ReasonResolved:
 		t.hasUnknownEffect, refusal.Outcome = false, &outcome
 		return refusal
@@ -147,7 +157,7 @@ func (t *Tx) recordDecision(decision *quirev1.CommitResponse) {
 			}
 		}
 	}
-	if !t.canRetry {
+	if !t.canRetry && !decision.HasNewerWrite {
 		t.bodies.releaseUploads()
 	}
 }

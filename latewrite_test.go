@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/palisade-docs/quire"
-	"github.com/palisade-docs/quire/internal/testing/knownissue"
+	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
@@ -24,6 +24,7 @@ func TestLateWriteUndoesNoWriteOfAnotherClient(t *testing.T) {
 		config, other := cluster.GetClientConfig(), cluster.Connect()
 		config.Dial = cluster.Network.NewDialer(slowAddress)
 		var client *quire.Client
+		putKey := func(tx *quire.Tx) error { tx.Put(key, []byte("late")); return nil }
 		for name, write := range map[string]func(context.Context) (quire.Result, error){
 			"Put": func(ctx context.Context) (quire.Result, error) { return client.Put(ctx, key, []byte("late")) },
 			"PutStream": func(ctx context.Context) (quire.Result, error) {
@@ -38,6 +39,26 @@ func TestLateWriteUndoesNoWriteOfAnotherClient(t *testing.T) {
 			},
 			"CopyPrefix": func(ctx context.Context) (quire.Result, error) {
 				return client.CopyPrefix(ctx, "from/", "to/", quire.Overwrite())
+			},
+			"Transact": func(ctx context.Context) (quire.Result, error) { return client.Transact(ctx, putKey) },
+			"Transact with a read": func(ctx context.Context) (quire.Result, error) {
+				return client.Transact(ctx, func(tx *quire.Tx) error { tx.DependOnKey("other"); return putKey(tx) })
+			},
+			"Transact with a recursive copy": func(ctx context.Context) (quire.Result, error) {
+				return client.Transact(ctx, func(tx *quire.Tx) error { tx.CopyPrefix("from/", "to/", quire.Overwrite()); return nil })
+			},
+			"bulk Transact": func(ctx context.Context) (quire.Result, error) {
+				return client.Transact(ctx, func(tx *quire.Tx) error {
+					for index := range 3000 {
+						tx.Delete(fmt.Sprint("to/", index))
+					}
+					return putKey(tx)
+				})
+			},
+			"Commit with an id": func(ctx context.Context) (quire.Result, error) {
+				tx := client.Begin(quire.WithID(time.Now().String()))
+				tx.Delete(key)
+				return tx.Commit(ctx)
 			},
 		} {
 			// The commit request is in flight at the first timeout if it needs no snapshot read, and otherwise at the second.
@@ -68,32 +89,73 @@ func TestLateWriteUndoesNoWriteOfAnotherClient(t *testing.T) {
 	})
 }
 
-func TestKnownIssueLateTransactionWithoutReadsUndoesAWrite(t *testing.T) {
-	knownissue.ExpectFailure(t, "body after the late transaction")
+func TestBlindWritersOfAHotKeyCommitInOneAttempt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const slowAddress = "slow-client"
+		cluster := testcluster.Start(t, testcluster.Options{NodeCount: 3})
+		cluster.Network.SetDelay(time.Millisecond, time.Millisecond)
+		clients := []*quire.Client{cluster.Connect(0), cluster.Connect(1), cluster.Connect(2)}
+		var commits errgroup.Group
+		for index := range 150 {
+			commits.Go(func() error {
+				tx := clients[index%len(clients)].Begin(quire.WithID(fmt.Sprint("id-", index)))
+				tx.Put(fmt.Sprint("acme/documents/", index), nil)
+				tx.Put("acme/status", nil)
+				tx.Put(fmt.Sprint("acme/totals/", index%2), nil)
+				_, err := tx.Commit(t.Context())
+				return err
+			})
+		}
+		requireNoError(t, commits.Wait())
+	})
+}
+
+func TestSlowTransactionRunsOnceBesideAWriterOfAnUnreadKey(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
 		cluster := testcluster.Start(t, testcluster.Options{NodeCount: 1})
-		config, other := cluster.GetClientConfig(), cluster.Connect()
-		config.Dial = cluster.Network.NewDialer(slowAddress)
+		config, writer := cluster.GetClientConfig(), cluster.Connect()
+		config.Dial = cluster.Network.NewDialer("slow-client")
 		client, err := quire.Connect(t.Context(), config)
 		requireNoError(t, err)
 		defer client.Close()
-		_, err = client.Put(t.Context(), "key", nil)
-		requireNoError(t, err)
-		cluster.Network.SetSendDelay(slowAddress, time.Second)
-		ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
-		defer cancel()
-		_, err = client.Transact(ctx, func(tx *quire.Tx) error {
-			tx.Put("key", []byte("late"))
-			return nil
+		cluster.Network.SetSendDelay("slow-client", 300*time.Millisecond)
+		tasks := lifetime.NewGroup()
+		defer tasks.Stop()
+		tasks.StartPeriodic(50*time.Millisecond, func(ctx context.Context) { _, _ = writer.Put(ctx, "acme/status", nil) })
+		result, err := client.Transact(t.Context(), func(tx *quire.Tx) error {
+			_, err := tx.List(t.Context(), "acme/inbox/")
+			time.Sleep(10 * time.Second)
+			tx.Put("acme/status", nil)
+			return err
 		})
-		requireEqual(t, "the outcome is unknown", errors.Is(err, quire.ErrOutcomeUnknown), true)
-		_, err = other.Put(t.Context(), "key", []byte("newer"))
 		requireNoError(t, err)
-		time.Sleep(3 * time.Second)
-		object, err := other.Get(t.Context(), "key")
-		requireNoError(t, err)
-		requireEqual(t, "body after the late transaction", string(object.Body), "newer")
+		requireEqual(t, "attempts", result.Attempts, 1)
+	})
+}
+
+func TestContendedTransactionsWithASharedBlindKeyAllCommit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := testcluster.Start(t, testcluster.Options{NodeCount: 3})
+		cluster.Network.SetDelay(time.Millisecond, time.Millisecond)
+		clients := []*quire.Client{cluster.Connect(0), cluster.Connect(1), cluster.Connect(2)}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		tasks := lifetime.NewGroup()
+		defer tasks.Stop()
+		tasks.StartPeriodic(time.Millisecond, func(ctx context.Context) { _, _ = clients[0].Put(ctx, "acme/status", nil) })
+		var commits errgroup.Group
+		for index := range 24 {
+			commits.Go(func() error {
+				_, err := clients[index%len(clients)].Transact(ctx, func(tx *quire.Tx) error {
+					folder := fmt.Sprintf("acme/folder-%d/", index%4)
+					_, err := tx.List(ctx, folder)
+					tx.Put(fmt.Sprint(folder, index), nil)
+					tx.Put("acme/status", nil)
+					return err
+				})
+				return err
+			})
+		}
+		requireNoError(t, commits.Wait())
 	})
 }
 

@@ -46,7 +46,7 @@ func (t *transaction) planPrefixLock(tx *Tx, functionDuration time.Duration) {
 			prefixes = append(prefixes, scan.prefix)
 		}
 	}
-	if tx.request.GetDependsOnWrites() && !tx.hasSourceConflict() {
+	if (tx.request.GetDependsOnWrites() || tx.hasGuardConflict) && !tx.hasSourceConflict() {
 		prefixes = t.appendWriteTargets(prefixes, tx, isEscalated)
 	}
 	if key := getConflictKey(tx.decision); key != "" && (isEscalated || len(prefixes) > 0) {

@@ -134,10 +134,10 @@ func (t *transaction) runAttempts(ctx context.Context) (Result, error) {
 			failure.Message = fmt.Sprintf("%s (none of %d attempts committed within the timeout of %v)", failure.Message, t.attemptCount, t.retryTimeout)
 			return Result{}, failure
 		}
-		if needsLock := len(t.lock.prefixes) > 0; t.hasLostReadTurn && !needsLock {
+		if t.hasLostReadTurn && len(t.lock.prefixes) == 0 {
 			// Only a read that chooses its snapshot takes a turn.
 			t.nextSnapshot = 0
-		} else if (needsLock || t.attemptCount > immediateRetryCount || t.contention.GetHasQueue()) && !t.takeTurn(ctx) {
+		} else if t.needsTurn() && !t.takeTurn(ctx) {
 			lifetime.Sleep(ctx, rand.N(backoff))
 			t.nextSnapshot, backoff = 0, min(2*backoff, maxConflictBackoff)
 		}

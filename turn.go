@@ -133,6 +133,11 @@ func (t *transaction) computeHoldMs() uint32 {
 	return uint32(min(max(2*t.attemptDuration+turnHoldMargin, defaultTurnHold), turn.MaxHold).Milliseconds())
 }
 
+// needsTurn reports whether an immediate retry is likely to conflict again.
+func (t *transaction) needsTurn() bool {
+	return len(t.lock.prefixes) > 0 || t.attemptCount > immediateRetryCount || t.contention.GetHasQueue()
+}
+
 // takeTurn queues the next attempt behind the others that contend for the same folder or key, and
 // reports whether it got a turn. Turns are advisory, so a failure is no error and is not retried.
 func (t *transaction) takeTurn(ctx context.Context) bool {

@@ -173,6 +173,7 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - L21: [Three gaps in the voter recovery rule](bug-L21-three-gaps-in-voter-recovery.md)
 - L25: [Pebble continued after a fatal error](bug-L25-pebble-fatal-returned.md)
 - L28: [A Go client's late `Put` undid another client's write](bug-L28-late-write-of-the-go-client.md)
+- [A late transaction replaced another client's write](bug-late-transaction.md)
 - L29: [One `--force` accepted both a lower fault tolerance and lost data](bug-L29-force-accepted-data-loss.md)
 - L22: [A recovery ran beside later voters, and a stale node discarded their commits](bug-L22-recovery-beside-later-voters.md)
 - [A rejoining voter lost acknowledged entries that it had not applied](bug-unapplied-log-overwritten.md)

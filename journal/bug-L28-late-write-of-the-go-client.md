@@ -31,10 +31,10 @@ Separate clients of one key still take turns.
 The first queue failed its writes one after another in an outage: four puts returned after 3, 6, 9 and 12 s, as the reproduction script
 `token-commit-without-leader` showed. A write now takes a missing snapshot before it queues, and the waiting writes run concurrently once one has failed.
 
-## `Transact` is unchanged
+## `Transact` needed [another guard](bug-late-transaction.md)
 
 A version that also guarded the blind writes of `Transact` failed the history checker's `true_conflict` rule in the fault tests:
 a transaction is promised to abort only for what it read. Arbitrary transactions cannot form write groups either, so those that share
-one blindly written key would fall to the rate of the guard alone. A `Tx` states its dependencies, with `WithKeyDependency` or `DependOnKey`.
+one blindly written key would fall to the rate of the guard alone.
 
 **Tests.** `latewrite_test.go`. On three processes the late put won in three runs of three before, and in none after.

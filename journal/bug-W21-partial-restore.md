@@ -21,8 +21,15 @@ Three cases were missing from the first design:
 - The indexes lag after the end. A search whose answer precedes the end is repeated with that minimum version.
 - A node whose map lacks the end refuses a read that follows `restore`. A refusal therefore takes a read round first.
 
-Not exact, for the moment between the start of a fence and the arrival of its map: a search without a minimum version may answer at an
-early version of the restore, which it states, and a commit may pass. The restore detects such a write, as before.
+Until a node had the map, three kinds of request still passed a new fence:
 
-Tests: `TestUnfinishedRestoreIsUnavailableToOtherClients`, `TestFenceAppliesAtOnceOnEveryNodeAndOnlyToItsPrefix`,
+| Request | Rejected | Fix |
+|---|---|---|
+| A commit in flight, which `restore --overwrite` could then replace | Raising the conflict floor aborts every tenant's transactions. A map epoch in every record enlarges all | The certifier aborts a write under an active fence with `snapshot_too_old`. Only the restore's records carry a field. A refusal without a decision would let a delayed copy commit after the fence |
+| A copy or revert out of the restore | Certifying reads too: the listing of a parent folder reads a witness key under the fence, and would abort for ever | The gateway checks the sources once it has the snapshot |
+| A search of an index that is ahead of the node | | A read round, if the answer's version is above the node's |
+
+A waiting watch can still deliver the first commits of a restore. They are a true prefix of the changes, and say nothing about absent keys.
+
+Tests: `TestCommitInFlightDoesNotPassANewFence`, `TestNodeWithoutTheFenceReturnsNoSearchHitOfTheRestore`, `TestUnfinishedRestoreIsUnavailableToOtherClients`, `TestFenceAppliesAtOnceOnEveryNodeAndOnlyToItsPrefix`,
 `TestUnfinishedRestoreIsUnavailableOverHTTP`, `TestUnfinishedRestoreIsServiceUnavailable`.

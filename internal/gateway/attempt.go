@@ -38,6 +38,7 @@ type commitAttempt struct {
 	// With dependsOnWrites, destinations holds the sorted visible keys to which the plan gives a value.
 	dependsOnWrites bool
 	destinations    []string
+	guardVersion    keyspace.Version
 	// isContended reports that transactions queue for a folder or key that the commit writes.
 	isContended bool
 

@@ -18,7 +18,7 @@ func (g *Gateway) Commit(ctx context.Context, request *quirev1.CommitRequest) (*
 	attempt := &commitAttempt{
 		id: request.Id, principalName: getPrincipalName(ctx), group: request.WriteGroup, guard: GetWriteGuard(ctx), turnTicket: turn.Ticket(request.TurnTicket),
 	}
-	attempt.dependsOnWrites = request.DependsOnWrites
+	attempt.dependsOnWrites, attempt.guardVersion, attempt.record.IgnoresRestore = request.DependsOnWrites, request.GuardVersion, request.IgnoresRestore
 	response, err := g.decideRequest(ctx, request, attempt)
 	g.endOwnTurn(attempt)
 	// After these refusals the caller resends its ticket, and a hedge may be in progress elsewhere.
@@ -34,7 +34,7 @@ func (g *Gateway) Commit(ctx context.Context, request *quirev1.CommitRequest) (*
 	case err != nil:
 		g.metrics.undecidedCount.Inc()
 		g.Statistics.RecordError()
-	case response.Outcome.Committed:
+	case response.Outcome.GetCommitted():
 		g.metrics.committedCount.Inc()
 		g.Statistics.RecordCommit(latency)
 	default:
@@ -115,6 +115,9 @@ func (g *Gateway) certifyRequest(ctx context.Context, request *quirev1.CommitReq
 	if record.Snapshot, err = g.chooseCommitSnapshot(ctx, snapshot, writes); err != nil {
 		return err
 	}
+	if err := g.checkCopySources(ctx, record, writes); err != nil {
+		return err
+	}
 	if attempt.guard != nil {
 		if err := attempt.guard.CheckSnapshot(ctx, record.Snapshot); err != nil {
 			return err
@@ -163,6 +166,9 @@ func (g *Gateway) chooseCommitSnapshot(ctx context.Context, requested keyspace.V
 }
 
 func (a *commitAttempt) buildResponse(request *quirev1.CommitRequest) (*quirev1.CommitResponse, error) {
+	if a.outcome.Status == certifier.StatusNewerWrite {
+		return a.buildNewerWriteResponse(), nil
+	}
 	outcome, err := encodeOutcome(a.id, a.outcome)
 	if err != nil {
 		return nil, err

@@ -119,6 +119,8 @@ func (g *Gateway) planCommit(ctx context.Context, attempt *commitAttempt, writes
 	}
 	if attempt.dependsOnWrites {
 		attempt.dependOnWrites(written, scopes)
+	} else if attempt.guardVersion != 0 && hasUnreadWrite(record) {
+		record.GuardVersion = attempt.guardVersion
 	}
 	mutations := make([]object.Mutation, len(written))
 	for index, state := range written {

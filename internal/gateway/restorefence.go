@@ -2,10 +2,14 @@ package gateway
 
 import (
 	"context"
+	"strings"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
+	"github.com/palisade-docs/quire/internal/ordering/certifier"
 )
 
 const restoreFenceMapTimeout = 2 * time.Second
@@ -26,4 +30,35 @@ func (g *Gateway) GetRestoreFences(ctx context.Context) ([]*topologypb.RestoreFe
 		}
 		return nil, errcode.New(errcode.Unavailable, "node %d has not yet received the cluster map of epoch %d, in which a restore began or ended", g.config.NodeID, epoch)
 	}
+}
+
+// LearnRestoreFences makes GetRestoreFences cover version, which a replica or an index may have reached before this node.
+func (g *Gateway) LearnRestoreFences(ctx context.Context, version keyspace.Version) (err error) {
+	if version > g.config.Sequencer.GetKnownVersion() {
+		_, err = g.ChooseSnapshot(ctx, 0)
+	}
+	return err
+}
+
+// checkCopySources refuses a copy out of an unfinished restore. The certifier checks only the written keys.
+func (g *Gateway) checkCopySources(ctx context.Context, record *certifier.Record, writes []write) error {
+	for index := range writes {
+		w := &writes[index]
+		if w.kind != writeCopy || record.IgnoresRestore {
+			continue
+		}
+		if err := g.LearnRestoreFences(ctx, record.Snapshot); err != nil {
+			return err
+		}
+		fences, err := g.GetRestoreFences(ctx)
+		if err != nil {
+			return err
+		}
+		for _, fence := range fences {
+			if fence.EndVersion == 0 && (strings.HasPrefix(w.key, fence.Prefix) || w.isRecursive && strings.HasPrefix(fence.Prefix, w.key)) {
+				return topology.NewRestoreFenceError(fence)
+			}
+		}
+	}
+	return nil
 }

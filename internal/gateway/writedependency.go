@@ -15,7 +15,7 @@ func (a *commitAttempt) dependOnWrites(written []keyState, scopes *tokenScopes) 
 	record := &a.record
 	reads := readSet{keys: slices.Clone(record.ReadKeys), ranges: record.ReadRanges}
 	for _, state := range written {
-		if !strings.HasPrefix(state.key, keyspace.FolderTombstonePrefix) && !strings.HasPrefix(state.key, keyspace.PrefixTombstonePrefix) {
+		if !isTombstoneKey(state.key) {
 			reads.keys = append(reads.keys, state.key)
 		}
 		if state.exists() && !keyspace.IsHidden(state.key) {
@@ -47,4 +47,25 @@ func (a *commitAttempt) replaceTombstoneConflict(response *quirev1.CommitRespons
 	}
 	response.ConflictKey, response.Contention = "", nil
 	response.ConflictRange = &quirev1.KeyRange{Start: []byte(key), End: []byte(keyspace.GetSuccessor(key))}
+}
+
+func isTombstoneKey(key string) bool {
+	return strings.HasPrefix(key, keyspace.FolderTombstonePrefix) || strings.HasPrefix(key, keyspace.PrefixTombstonePrefix)
+}
+
+// hasUnreadWrite reports whether record needs a guard version, because its reads do not cover its writes.
+func hasUnreadWrite(record *certifier.Record) bool {
+	return slices.ContainsFunc(record.WriteKeys, func(key string) bool {
+		_, isRead := slices.BinarySearch(record.ReadKeys, key)
+		return !isRead && !keyspace.RangeSet(record.ReadRanges).Contains(key) && !isTombstoneKey(key)
+	})
+}
+
+// buildNewerWriteResponse converts certifier.StatusNewerWrite.
+func (a *commitAttempt) buildNewerWriteResponse() *quirev1.CommitResponse {
+	response := &quirev1.CommitResponse{HasNewerWrite: true, Snapshot: a.record.Snapshot, NextSnapshot: a.nextSnapshot}
+	if !isTombstoneKey(a.outcome.ConflictKey) {
+		response.ConflictKey, response.Contention = a.outcome.ConflictKey, a.describeContention()
+	}
+	return response
 }

@@ -31,6 +31,13 @@ func DescribeRestoreFence(fence *topologypb.RestoreFence) string {
 	return fmt.Sprintf("%s are unavailable until their restore ends; if it has stopped, run the same `quire restore` again, or `quire restore --abandon%s`", keys, flags)
 }
 
+// NewRestoreFenceError returns the refusal of a request under an active fence.
+func NewRestoreFenceError(fence *topologypb.RestoreFence) error {
+	refusal := errcode.New(errcode.Unavailable, "%s", DescribeRestoreFence(fence))
+	refusal.IsLasting = true
+	return refusal
+}
+
 // BeginRestoreFence returns a map in which the fence is active. That is current if it already was.
 func BeginRestoreFence(current *topologypb.ClusterMap, prefix, source string, version keyspace.Version) (*topologypb.ClusterMap, error) {
 	active := ListActiveRestoreFences(current)

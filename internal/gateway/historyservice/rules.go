@@ -114,6 +114,7 @@ func newDelete(key string) *quirev1.Write {
 func (s *Service) commitWrite(ctx context.Context, key string, write *quirev1.Write, snapshot keyspace.Version) (*quirev1.Outcome, error) {
 	response, err := s.gateway.Commit(ctx, &quirev1.CommitRequest{
 		Snapshot: snapshot, Reads: []*quirev1.ReadDependency{{Target: &quirev1.ReadDependency_Key{Key: key}}}, Writes: []*quirev1.Write{write},
+		IgnoresRestore: true,
 	})
 	return response.GetOutcome(), err
 }

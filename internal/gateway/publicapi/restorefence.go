@@ -29,13 +29,15 @@ func fenceHandler[Request, Response any](s *Server, handler handlerFunc[Request,
 			err = backend.checkRestoreFences(ctx, request, getSnapshot(request))
 		}
 		if source := getRevertSource(request); source != nil && err == nil {
-			err = backend.checkRestoreFences(ctx, source, source.Snapshot)
+			if err = backend.LearnRestoreFences(ctx, source.Snapshot); err == nil {
+				err = backend.checkRestoreFences(ctx, source, source.Snapshot)
+			}
 		}
 		if err != nil {
 			return nil, err
 		}
 		response, err := handler(ctx, request)
-		if _, isCommit := any(request).(*quirev1.CommitRequest); isCommit && !errcode.Has(err, errcode.NotFound) {
+		if _, isCommit := any(request).(*quirev1.CommitRequest); isCommit && !errcode.Has(err, errcode.NotFound) && !errcode.Has(err, errcode.AlreadyExists) {
 			return response, err // A refusal would state that the commit had no effect.
 		}
 		if err := backend.checkRestoreFences(ctx, request, cmp.Or(getSnapshot(response), getSnapshot(request))); err != nil {
@@ -76,9 +78,7 @@ func (b *Backend) checkRestoreFences(ctx context.Context, request any, snapshot 
 	case fence == nil || err != nil:
 		return err
 	case fence.EndVersion == 0:
-		refusal := errcode.New(errcode.Unavailable, "%s", topology.DescribeRestoreFence(fence))
-		refusal.IsLasting = true
-		return refusal
+		return topology.NewRestoreFenceError(fence)
 	}
 	switch request.(type) {
 	case *quirev1.CommitRequest, *quirev1.ConfirmSnapshotRequest:
@@ -126,6 +126,9 @@ func (b *Backend) getRestoreFence(ctx context.Context, request *quirev1.GetResto
 func (b *Backend) searchAfterRestores(ctx context.Context, request *quirev1.SearchRequest) (*quirev1.SearchResponse, error) {
 	for {
 		response, err := b.Search(ctx, request)
+		if err == nil {
+			err = b.LearnRestoreFences(ctx, response.Version)
+		}
 		if err != nil {
 			return nil, err
 		}

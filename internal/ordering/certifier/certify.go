@@ -133,17 +133,21 @@ func (m *Machine) decideRecord(record *decodedRecord, entryFormat byte) (verdict
 	case record.isImported && record.snapshot < marks.ConflictFloor:
 		// An abort would contradict the imported commit for good.
 		return verdict{status: StatusExpired}, nil
-	case isForeign || record.snapshot < marks.ConflictFloor:
+	case isForeign || record.snapshot < marks.ConflictFloor || m.isFenced(record):
 		return verdict{status: StatusAborted, reason: ReasonSnapshotTooOld}, nil
 	case record.hasUploads && m.state.isLeaseExpired(record.oldestLeaseEpoch) || slices.ContainsFunc(record.laterLeaseEpochs, m.state.isLeaseExpired):
 		return verdict{status: StatusAborted, reason: ReasonUploadExpired}, nil
 	case record.hasUploads && max(record.oldestLeaseEpoch, record.checkedLeaseEpoch) < marks.CheckedLeaseEpoch:
 		return verdict{status: StatusUncheckedUpload}, nil
 	}
-	if index := m.findConflict(record); index >= 0 {
+	switch index := m.findConflict(record); {
+	case index < 0:
+		return commitVerdict, nil
+	case record.isReadItem(index):
 		return verdict{status: StatusAborted, reason: ReasonConflict, conflictIndex: uint64(index)}, nil
+	default:
+		return verdict{status: StatusNewerWrite, conflictIndex: uint64(index)}, nil
 	}
-	return commitVerdict, nil
 }
 
 // mayPrecedeCopy reports whether snapshot lies before the start of a history that began empty. Such a history may
@@ -164,8 +168,7 @@ func (m *Machine) findConflict(record *decodedRecord) int {
 		return int(record.precheck.conflictNumber) - 1
 	}
 	if record.large != nil {
-		cleanVersion := max(record.snapshot, record.precheck.cleanVersion)
-		return record.large.findConflict(func(start, end []byte) bool { return m.history.isIndexedRangeWritten(start, end, cleanVersion) })
+		return record.large.findConflict(max(record.snapshot, record.precheck.cleanVersion), record.guardVersion, m.history.isIndexedRangeWritten)
 	}
 	rangeCount := len(record.rangeBounds) / 2
 	for index := range rangeCount {
@@ -173,8 +176,13 @@ func (m *Machine) findConflict(record *decodedRecord) int {
 			return index
 		}
 	}
-	if index := m.history.findWrittenKey(record); index >= 0 {
+	if index := m.history.findWrittenKey(record.readList, record.readKeys, record.snapshot); index >= 0 {
 		return rangeCount + index
+	}
+	if record.guardVersion != 0 {
+		if index := m.history.findWrittenKey(&record.writeList, record.writeKeys, max(record.snapshot, record.guardVersion)); index >= 0 {
+			return int(record.getReadCount()) + index
+		}
 	}
 	return -1
 }
@@ -201,7 +209,7 @@ func (m *Machine) fillOutcome(outcome *Outcome, record *decodedRecord, v verdict
 	case v.status == StatusAborted:
 		outcome.WritesDigest = record.writesDigest
 	}
-	if !v.isDuplicate && v.reason == ReasonConflict && !record.describeConflict(outcome, v.conflictIndex) {
+	if !v.isDuplicate && (v.reason == ReasonConflict || v.status == StatusNewerWrite) && !record.describeConflict(outcome, v.conflictIndex) {
 		return fmt.Errorf("stored verdict names read item %d, which the record lacks: %w", v.conflictIndex, ErrCorrupt)
 	}
 	return nil

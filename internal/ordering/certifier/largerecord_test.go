@@ -217,7 +217,7 @@ func TestSerialCheckOfALargeReadSetFollowsTheNewerWrites(t *testing.T) {
 		requireEqual(t, "expanded key bytes of "+shape.name, len(record.keyBytes), 0)
 		requireEqual(t, "precheck of "+shape.name, record.precheck, precheck{cleanVersion: voter.GetVersion() - 1})
 		queryCount := 0
-		record.large.findConflict(func(start, end []byte) bool {
+		record.large.findConflict(0, 0, func(start, end []byte, _ uint64) bool {
 			queryCount++
 			return voter.history.isIndexedRangeWritten(start, end, record.precheck.cleanVersion)
 		})

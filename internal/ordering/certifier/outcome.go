@@ -52,12 +52,14 @@ const (
 	StatusForeignResend
 	// StatusUncheckedUpload reports uploads whose gateway did not know of an enforced UploadCheck. No decision is made.
 	StatusUncheckedUpload
+	// StatusNewerWrite reports a write key that was written after Record.GuardVersion. No decision is made.
+	StatusNewerWrite
 	// StatusWithheld stands for a commit that a forced recovery has retained, and that may still be discarded. No verdict has it.
 	StatusWithheld
 )
 
 func (s Status) String() string {
-	return [...]string{"unknown", "committed", "aborted", "expired", "invalid", "suspended", "foreign_resend", "unchecked_upload", "withheld"}[min(s, StatusWithheld)]
+	return [...]string{"unknown", "committed", "aborted", "expired", "invalid", "suspended", "foreign_resend", "unchecked_upload", "newer_write", "withheld"}[min(s, StatusWithheld)]
 }
 
 // Reason is the cause of an abort. The numbers are stored on disk.
@@ -94,7 +96,7 @@ type Outcome struct {
 	// IsDuplicate reports that the id had a decision before this record, and this is that decision.
 	IsDuplicate bool
 	// ConflictKey or else ConflictRange is what was overwritten. They are set only for a conflict
-	// that this record decided.
+	// that this record decided, and for StatusNewerWrite.
 	ConflictKey   string
 	ConflictRange keyspace.Range
 }

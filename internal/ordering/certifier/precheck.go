@@ -23,7 +23,8 @@ const (
 // precheck is what the leader found out about the reads of a large record. It is part of the log entry,
 // so every voter decides from the same value. The zero value states nothing.
 type precheck struct {
-	// No commit above the snapshot and at or below cleanVersion wrote what the record read.
+	// No commit above the snapshot and at or below cleanVersion wrote what the record read, nor one above its
+	// guard version what it writes.
 	cleanVersion keyspace.Version
 	// conflictNumber is the conflictIndex of an overwritten item plus one, or 0.
 	conflictNumber uint32
@@ -74,22 +75,22 @@ func (m *Machine) precheckRecord(ctx context.Context, encoded EncodedRecord) {
 	}
 	var record decodedRecord
 	if record.decode(encoded); !record.isMalformed && record.large != nil {
-		copy(encoded[precheckOffset:], appendPrecheck(nil, m.sharedHistory.Load().precheckReads(ctx, record.large, record.snapshot)))
+		copy(encoded[precheckOffset:], appendPrecheck(nil, m.sharedHistory.Load().precheckReads(ctx, record.large, record.snapshot, record.guardVersion)))
 	}
 }
 
 // precheckReads returns a meaningless result if ctx ends. It can miss writes below the conflict floor,
 // but a snapshot below that floor aborts regardless.
-func (h *writeHistory) precheckReads(ctx context.Context, record *largeRecord, snapshot keyspace.Version) precheck {
+func (h *writeHistory) precheckReads(ctx context.Context, record *largeRecord, snapshot, guardVersion keyspace.Version) precheck {
 	lock := h.lockInBackground()
 	defer lock.release()
 	cleanVersion := snapshot
 	for range maxPrecheckPassCount {
 		passVersion, queryCount := h.version, 0
-		index := record.findConflict(func(start, end []byte) bool {
+		index := record.findConflict(cleanVersion, guardVersion, func(start, end []byte, version keyspace.Version) bool {
 			lock.yieldIfDue()
 			queryCount++
-			return ctx.Err() == nil && h.isIndexedRangeWritten(start, end, cleanVersion)
+			return ctx.Err() == nil && h.isIndexedRangeWritten(start, end, version)
 		})
 		if index >= 0 {
 			return precheck{conflictNumber: uint32(index) + 1}

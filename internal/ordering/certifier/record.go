@@ -76,7 +76,11 @@ type Record struct {
 	// RequestHash identifies a chosen id and its writes without their principal. At most one record commits with each
 	// value but zero.
 	RequestHash [16]byte
-	// Fields has no tags yet. A voter stops at a required field that it does not implement, since any
+	// GuardVersion, unless it is 0, gives the record StatusNewerWrite if one of WriteKeys was written after it and after Snapshot.
+	GuardVersion uint64
+	// IgnoresRestore permits WriteKeys under the fence of an unfinished restore, which otherwise abort the record.
+	IgnoresRestore bool
+	// Fields has the tags above those of recordfields.go. A voter stops at a required field that it does not implement, since any
 	// verdict could differ from that of the other voters.
 	Fields codec.Fields
 }
@@ -120,7 +124,7 @@ func AppendRecord(buffer []byte, record *Record) []byte {
 		buffer = codec.AppendKey(buffer, readRange.Start, readRange.End)
 		previous = readRange.End
 	}
-	return append(buffer, record.Fields...)
+	return appendRecordFields(buffer, record)
 }
 
 func appendRecordHeader(buffer []byte, record *Record) []byte {

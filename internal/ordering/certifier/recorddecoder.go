@@ -23,6 +23,8 @@ type decodedRecord struct {
 	// unknownFieldErr is set if the record is well-formed, and has a required field of a later release.
 	unknownFieldErr error
 	recordHeader
+	guardVersion   uint64
+	ignoresRestore bool
 	// large has the keys of a record with flagIsLarge. The following lists are then empty.
 	large     *largeRecord
 	writeKeys [][]byte
@@ -59,7 +61,7 @@ func (d *decodedRecord) decode(encoded EncodedRecord) {
 		d.separateReadList.Assign(d.readKeys)
 		d.readList = &d.separateReadList
 	}
-	_, err := reader.FinishWithFields()
+	err := d.decodeFields(&reader)
 	if d.isMalformed, d.unknownFieldErr = err != nil, nil; errors.Is(err, codec.ErrUnknownField) {
 		d.unknownFieldErr = err
 	}
@@ -131,10 +133,28 @@ func (d *decodedRecord) describeConflict(outcome *Outcome, index uint64) bool {
 		outcome.ConflictRange = keyspace.Range{Start: string(d.rangeBounds[2*index]), End: string(d.rangeBounds[2*index+1])}
 	case index-rangeCount < uint64(len(d.readKeys)):
 		outcome.ConflictKey = string(d.readKeys[index-rangeCount])
+	case index-d.getReadCount() < uint64(len(d.writeKeys)):
+		outcome.ConflictKey = string(d.writeKeys[index-d.getReadCount()])
 	default:
 		return false
 	}
 	return true
+}
+
+// getReadCount returns the number of ranges and read keys of a record that is not large.
+func (d *decodedRecord) getReadCount() uint64 { return uint64(len(d.rangeBounds)/2 + len(d.readKeys)) }
+
+// isReadItem reports whether a verdict's conflictIndex names a read, and not a key that is only written.
+func (d *decodedRecord) isReadItem(index int) bool {
+	if d.large == nil {
+		return uint64(index) < d.getReadCount()
+	}
+	if index >= d.large.getWriteCount() {
+		return true
+	}
+	cursor := d.large.newCursor(sectionWriteKeys)
+	cursor.seekKey(index)
+	return cursor.isRead
 }
 
 // releaseLargeBuffers frees the buffers that an unusually large record left behind.

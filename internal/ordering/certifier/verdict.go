@@ -16,7 +16,7 @@ type verdict struct {
 	version      uint64
 	writesDigest [8]byte
 	// conflictIndex is the overwritten item of a new conflict. It counts the record's ranges and
-	// then its read keys, or the items of all sections of a large record.
+	// then its read keys and write keys, or the items of all sections of a large record.
 	conflictIndex uint64
 }
 
@@ -27,6 +27,8 @@ const (
 	verdictFieldBits    = 3
 	verdictFieldMask    = 1<<verdictFieldBits - 1
 	verdictDuplicateBit = 1 << (2 * verdictFieldBits)
+	// verdictStatusShift is the position of the status bit above verdictFieldMask.
+	verdictStatusShift = 2*verdictFieldBits + 1
 )
 
 // verdictLog holds the verdicts other than commitVerdict of the entries above the checkpoint index.
@@ -51,7 +53,7 @@ func (l *verdictLog) discardBefore(offset int) {
 
 func (l *verdictLog) add(logIndex uint64, recordIndex int, v verdict) {
 	l.data = binary.AppendUvarint(binary.AppendUvarint(l.data, logIndex), uint64(recordIndex))
-	flags := byte(v.status) | byte(v.reason)<<verdictFieldBits
+	flags := byte(v.status)&verdictFieldMask | byte(v.reason)<<verdictFieldBits | byte(v.status)>>verdictFieldBits<<verdictStatusShift
 	if v.isDuplicate {
 		l.data = append(binary.AppendUvarint(append(l.data, flags|verdictDuplicateBit), v.version), v.writesDigest[:]...)
 	} else {
@@ -67,7 +69,7 @@ func (l *verdictLog) takeReplayed(logIndex uint64, recordIndex int) verdict {
 	}
 	flags := reader.ReadUint8()
 	v := verdict{
-		status:      Status(flags & verdictFieldMask),
+		status:      Status(flags&verdictFieldMask | flags>>verdictStatusShift<<verdictFieldBits),
 		reason:      Reason(flags >> verdictFieldBits & verdictFieldMask),
 		isDuplicate: flags&verdictDuplicateBit != 0,
 	}

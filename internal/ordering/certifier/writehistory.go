@@ -127,15 +127,15 @@ func (h *writeHistory) isRangeDeferred(start, end []byte, snapshot keyspace.Vers
 	return false
 }
 
-// findWrittenKey returns the index of the first read key of record that was written after its snapshot, or -1.
-func (h *writeHistory) findWrittenKey(record *decodedRecord) int {
+// findWrittenKey returns the index of the first of keys that was written after version, or -1. list holds keys.
+func (h *writeHistory) findWrittenKey(list *conflict.KeyList, keys [][]byte, version keyspace.Version) int {
 	// As unsigned, -1 is above every index.
-	first := min(uint(h.inline.FindWrittenKey(record.readList, record.snapshot)), uint(h.bulk.FindWrittenKey(record.readList, record.snapshot)))
+	first := min(uint(h.inline.FindWrittenKey(list, version)), uint(h.bulk.FindWrittenKey(list, version)))
 	if len(h.deferred) == 0 {
 		return int(first)
 	}
-	for index, key := range record.readKeys[:min(first, uint(len(record.readKeys)))] {
-		if h.successor = append(append(h.successor[:0], key...), 0); h.isRangeDeferred(key, h.successor, record.snapshot) {
+	for index, key := range keys[:min(first, uint(len(keys)))] {
+		if h.successor = append(append(h.successor[:0], key...), 0); h.isRangeDeferred(key, h.successor, version) {
 			return index
 		}
 	}

@@ -1,12 +1,16 @@
 package backup
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/node"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
@@ -83,6 +87,54 @@ func TestFenceAppliesAtOnceOnEveryNodeAndOnlyToItsPrefix(t *testing.T) {
 				t.Fatalf("AbandonRestore returned %t and %v, expected true", wasUnfinished, err)
 			}
 			requireFenced(t, other, "acme/inbox/", false)
+		}
+	})
+}
+
+func TestCommitInFlightDoesNotPassANewFence(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := testcluster.Start(t, testcluster.Options{NodeCount: 3, Seed: 1})
+		leaderIndex := cluster.FindLeader()
+		slowIndex := (leaderIndex + 1) % 3
+		restoring, other := cluster.Connect(leaderIndex), cluster.Connect(slowIndex)
+		restoring.IgnoreRestoreFences()
+		for _, readCount := range []int{1, 100} {
+			prefix, tx := fmt.Sprintf("tenant-%d/", readCount), other.Begin()
+			requireNoError(t, discardResult(other.Put(t.Context(), "opens-the-connection", nil)))
+			requireNoError(t, discardResult(tx.GetSnapshot(t.Context())))
+			for index := range readCount {
+				tx.DependOnKey(fmt.Sprint(prefix, index))
+			}
+			tx.Put(prefix+"key", nil)
+			cluster.Network.SetSendDelay(cluster.GetAddress(slowIndex), 100*time.Millisecond)
+			result := make(chan error)
+			go func() { result <- discardResult(tx.Commit(t.Context())) }()
+			time.Sleep(20 * time.Millisecond)
+			requireNoError(t, discardResult(restoring.BeginRestoreFence(t.Context(), prefix, "backup")))
+			requireError(t, <-result, quire.ErrSnapshotTooOld)
+		}
+	})
+}
+
+func TestNodeWithoutTheFenceReturnsNoSearchHitOfTheRestore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const leaderIndex, gatewayIndex = 0, 2
+		cluster := testcluster.Start(t, testcluster.Options{NodeCount: 3, Init: quire.InitOptions{FaultTolerance: new(0)}, ConfigureNode: func(index int, config *node.Config) {
+			config.Role = []string{"voter", "storage", "gateway"}[index]
+		}})
+		restoring, other := cluster.Connect(leaderIndex), cluster.Connect(gatewayIndex)
+		restoring.IgnoreRestoreFences()
+		requireFenced(t, other, "acme/", false)
+		cluster.Network.SetBlocked(cluster.GetAddress(leaderIndex), cluster.GetAddress(gatewayIndex), true)
+		requireNoError(t, discardResult(restoring.BeginRestoreFence(t.Context(), "acme/", "backup")))
+		requireNoError(t, discardResult(restoring.Put(t.Context(), "acme/first", nil)))
+		for range 40 {
+			ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+			if result, err := other.Search(ctx, quire.MatchPrefix("acme/")); err == nil && result.Total > 0 {
+				t.Fatalf("the search returned %d hits of an unfinished restore", result.Total)
+			}
+			<-ctx.Done()
+			cancel()
 		}
 	})
 }

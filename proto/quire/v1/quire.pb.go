@@ -1332,6 +1332,9 @@ type CommitRequest struct {
 	// For Quire's own tools. The transaction also depends on every key that it writes, and on the recursive deletes
 	// and moves above those that get a value. These dependencies do not count as reads.
 	DependsOnWrites bool `protobuf:"varint,7,opt,name=depends_on_writes,json=dependsOnWrites,proto3" json:"depends_on_writes,omitempty"`
+	// A version that the caller has seen, or 0. If a key that the transaction writes was written after it and
+	// after the snapshot, the response has has_newer_write. A delayed request thus replaces no later write.
+	GuardVersion uint64 `protobuf:"varint,15,opt,name=guard_version,json=guardVersion,proto3" json:"guard_version,omitempty"`
 	// Serves the request also in the range of an unfinished restore.
 	IgnoresRestore bool `protobuf:"varint,70,opt,name=ignores_restore,json=ignoresRestore,proto3" json:"ignores_restore,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -1415,6 +1418,13 @@ func (x *CommitRequest) GetDependsOnWrites() bool {
 		return x.DependsOnWrites
 	}
 	return false
+}
+
+func (x *CommitRequest) GetGuardVersion() uint64 {
+	if x != nil {
+		return x.GuardVersion
+	}
+	return 0
 }
 
 func (x *CommitRequest) GetIgnoresRestore() bool {
@@ -2316,6 +2326,9 @@ type CommitResponse struct {
 	Contention *Contention `protobuf:"bytes,7,opt,name=contention,proto3" json:"contention,omitempty"`
 	// The answering node is marked as slow, so the caller should call GetEndpoints again.
 	IsNodeSlow bool `protobuf:"varint,8,opt,name=is_node_slow,json=isNodeSlow,proto3" json:"is_node_slow,omitempty"`
+	// conflict_key was written after guard_version. There is no outcome, and the id is undecided: send the
+	// request again with next_snapshot as guard_version.
+	HasNewerWrite bool `protobuf:"varint,15,opt,name=has_newer_write,json=hasNewerWrite,proto3" json:"has_newer_write,omitempty"`
 	// Set for a copy with `past`, unless this is the earlier decision of a resend that could not be planned again.
 	Revert        *RevertResult `protobuf:"bytes,20,opt,name=revert,proto3" json:"revert,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2404,6 +2417,13 @@ func (x *CommitResponse) GetContention() *Contention {
 func (x *CommitResponse) GetIsNodeSlow() bool {
 	if x != nil {
 		return x.IsNodeSlow
+	}
+	return false
+}
+
+func (x *CommitResponse) GetHasNewerWrite() bool {
+	if x != nil {
+		return x.HasNewerWrite
 	}
 	return false
 }
@@ -5836,7 +5856,7 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\x12RenewUploadRequest\x12$\n" +
 	"\x0ehandle_or_part\x18\x01 \x01(\fR\fhandleOrPart\"0\n" +
 	"\x13RenewUploadResponse\x12\x19\n" +
-	"\blease_ms\x18\x01 \x01(\x04R\aleaseMs\"\xc1\x02\n" +
+	"\blease_ms\x18\x01 \x01(\x04R\aleaseMs\"\xe6\x02\n" +
 	"\rCommitRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\x12.\n" +
@@ -5846,7 +5866,8 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"turnTicket\x125\n" +
 	"\vwrite_group\x18\x06 \x01(\v2\x14.quire.v1.WriteGroupR\n" +
 	"writeGroup\x12*\n" +
-	"\x11depends_on_writes\x18\a \x01(\bR\x0fdependsOnWrites\x12'\n" +
+	"\x11depends_on_writes\x18\a \x01(\bR\x0fdependsOnWrites\x12#\n" +
+	"\rguard_version\x18\x0f \x01(\x04R\fguardVersion\x12'\n" +
 	"\x0fignores_restore\x18F \x01(\bR\x0eignoresRestore\"F\n" +
 	"\n" +
 	"WriteGroup\x12\x0e\n" +
@@ -5920,7 +5941,7 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1c\n" +
 	"\tcommitted\x18\x02 \x01(\bR\tcommitted\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reason\"\x81\x03\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\"\xa9\x03\n" +
 	"\x0eCommitResponse\x12+\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x11.quire.v1.OutcomeR\aoutcome\x12\x1b\n" +
 	"\tid_reused\x18\x02 \x01(\bR\bidReused\x12\x1a\n" +
@@ -5932,7 +5953,8 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"contention\x18\a \x01(\v2\x14.quire.v1.ContentionR\n" +
 	"contention\x12 \n" +
 	"\fis_node_slow\x18\b \x01(\bR\n" +
-	"isNodeSlow\x12.\n" +
+	"isNodeSlow\x12&\n" +
+	"\x0fhas_newer_write\x18\x0f \x01(\bR\rhasNewerWrite\x12.\n" +
 	"\x06revert\x18\x14 \x01(\v2\x16.quire.v1.RevertResultR\x06revert\"=\n" +
 	"\n" +
 	"Contention\x12\x12\n" +

@@ -518,6 +518,7 @@ func (m *CommitRequest) CloneVT() *CommitRequest {
 	r.TurnTicket = m.TurnTicket
 	r.WriteGroup = m.WriteGroup.CloneVT()
 	r.DependsOnWrites = m.DependsOnWrites
+	r.GuardVersion = m.GuardVersion
 	r.IgnoresRestore = m.IgnoresRestore
 	if rhs := m.Reads; rhs != nil {
 		tmpContainer := make([]*ReadDependency, len(rhs))
@@ -873,6 +874,7 @@ func (m *CommitResponse) CloneVT() *CommitResponse {
 	r.NextSnapshot = m.NextSnapshot
 	r.Contention = m.Contention.CloneVT()
 	r.IsNodeSlow = m.IsNodeSlow
+	r.HasNewerWrite = m.HasNewerWrite
 	r.Revert = m.Revert.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -3210,6 +3212,11 @@ func (m *CommitRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
+	if m.GuardVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GuardVersion))
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.DependsOnWrites {
 		i--
 		if m.DependsOnWrites {
@@ -4120,6 +4127,16 @@ func (m *CommitResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa2
+	}
+	if m.HasNewerWrite {
+		i--
+		if m.HasNewerWrite {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.IsNodeSlow {
 		i--
@@ -7643,6 +7660,9 @@ func (m *CommitRequest) SizeVT() (n int) {
 	if m.DependsOnWrites {
 		n += 2
 	}
+	if m.GuardVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.GuardVersion))
+	}
 	if m.IgnoresRestore {
 		n += 3
 	}
@@ -8024,6 +8044,9 @@ func (m *CommitResponse) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.IsNodeSlow {
+		n += 2
+	}
+	if m.HasNewerWrite {
 		n += 2
 	}
 	if m.Revert != nil {
@@ -12300,6 +12323,25 @@ func (m *CommitRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DependsOnWrites = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GuardVersion", wireType)
+			}
+			m.GuardVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GuardVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 70:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IgnoresRestore", wireType)
@@ -14605,6 +14647,26 @@ func (m *CommitResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsNodeSlow = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasNewerWrite", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasNewerWrite = bool(v != 0)
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Revert", wireType)
@@ -24541,6 +24603,25 @@ func (m *CommitRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.DependsOnWrites = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GuardVersion", wireType)
+			}
+			m.GuardVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GuardVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 70:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IgnoresRestore", wireType)
@@ -26892,6 +26973,26 @@ func (m *CommitResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsNodeSlow = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasNewerWrite", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasNewerWrite = bool(v != 0)
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Revert", wireType)
