@@ -228,6 +228,7 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - SEC7: [A presigned listing of one prefix listed the bucket](bug-SEC7-version-2-listing.md)
 - SEC10: [Unread HTTP/2 responses exhausted a node](bug-SEC10-unread-responses.md)
 - SEC8: [A forced recovery made a revoked token valid again](bug-SEC8-recovery-revives-token.md)
+- [A forced recovery made a retired cluster key valid again](bug-recovery-revives-key.md)
 - H1: [With one voter dead, a restart or a pause of another stopped the cluster](bug-H1-dead-voter-and-restart.md)
 - H2: [A cluster whose data was intact got no leader](bug-H2-intact-data-without-a-leader.md)
 - H3: [Partial connectivity stopped commits or searches](bug-H3-partial-connectivity.md)

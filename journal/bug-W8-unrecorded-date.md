@@ -28,6 +28,9 @@ made a restored object fail its own date; only an upgrade and a restore do that 
 **A step before a restore** is in no log. The restore records the objects' dates that its cluster's clock has not passed, and every version counts as modified since those
 (`TestClockStepBetweenABackupAndItsRestoreHidesNoWrite`).
 
-**Limits.** Two cases still need the gateway's own records, and are a known issue if the date was stated without one: a step during the stop for the upgrade
-to 0.5.0, and a date from a node whose clock was over 2 s ahead of the voters'.
-If change times were always those of the majority, the spans could replace the date periods.
+**A fast clock** gave dates that no span covers. A node that is over 1 s ahead of the majority now uses the majority's time. Capping it at once was rejected: after a suspend, or a
+forward step of all clocks, the samples are the ones that are wrong. So a local step discards them, and the next commit waits one round trip for new ones
+(`TestUnrecordedDateOfAFastClockHidesNoWrite`).
+
+**Limit.** A step during the stop for the upgrade to 0.5.0 needs the gateway's own record. The log of 0.4.0 has no wall time, and without it that cluster equals one whose clock
+never stepped. Only a scan of every object's change time before the first commit could bound the earlier dates, and it would miss the deleted objects.

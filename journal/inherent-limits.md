@@ -12,3 +12,15 @@ quorum of voters commits safely, since no other side can.
 **A generated id's outcome expires.** At 25,000 commits a second, permanent outcomes would be two billion a day. The id embeds its snapshot, so it is refused after its expiry and cannot run twice.
 
 **An S3 ETag covers only the body,** because S3 clients compare it with the MD5 of their file.
+
+## Known issues that no rule prevents
+
+Each has two runs with the same disks and messages, of which one must be served.
+
+| Case | The run that it equals |
+|---|---|
+| [f+1 empty disks and old images](lost-voters.md) after a power loss | f empty disks, and a commit that was never sent. Waiting in both leaves a cluster down inside the fault model |
+| [Later voters that were named as stopped](bug-L22-recovery-beside-later-voters.md) | Those voters are destroyed; for them, the others are |
+| [An image from before a one-node cluster grew](bug-L24-image-from-before-growth.md) | A restart of a cluster that never grew |
+| [A dropped revocation](bug-SEC8-recovery-revives-token.md), until a node that saw it starts | A token that was never revoked |
+| [Short text in an undeclared code page](bug-W16-W18-escapes-and-legacy-bytes.md) | Windows-1252 text with the same bytes |

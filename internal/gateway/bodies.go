@@ -71,7 +71,7 @@ func (g *Gateway) placeBodies(ctx context.Context, attempt *commitAttempt, writt
 	if err := g.checkNewChunks(ctx, attempt, written); err != nil {
 		return err
 	}
-	attempt.changeTime = g.newChangeTime(0)
+	attempt.changeTime = g.newChangeTime(ctx, 0)
 	return encodeBodies(attempt, written)
 }
 

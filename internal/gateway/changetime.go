@@ -31,8 +31,9 @@ type changeTime struct {
 }
 
 // newChangeTime returns the time at delay from now.
-func (g *Gateway) newChangeTime(delay time.Duration) changeTime {
-	return changeTime{appendDeadline: time.Now().Add(delay + commitTimeout), unixMs: g.config.Sequencer.GetWallTimeMs() + uint64(delay.Milliseconds())}
+func (g *Gateway) newChangeTime(ctx context.Context, delay time.Duration) changeTime {
+	unixMs := g.config.Sequencer.GetWallTimeMs(ctx)
+	return changeTime{appendDeadline: time.Now().Add(delay + commitTimeout), unixMs: unixMs + uint64(delay.Milliseconds())}
 }
 
 // stampPut sets the times of descriptor that its request has not stated.
@@ -99,7 +100,7 @@ func (g *Gateway) submitMutations(ctx context.Context, attempt *commitAttempt, m
 			}
 		}
 		previous := attempt.changeTime
-		attempt.changeTime = g.newChangeTime(max(expectedDuration-commitTimeout/2, 0))
+		attempt.changeTime = g.newChangeTime(ctx, max(expectedDuration-commitTimeout/2, 0))
 		if err := attempt.changeTime.replaceTimes(mutations, previous); err != nil {
 			return err
 		}

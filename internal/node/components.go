@@ -177,7 +177,7 @@ func (n *Node) startComponents(env environment.Environment, fence *membership.Fe
 	n.deferClose(garbage.Close)
 
 	controllerClient := controller.NewClient(env, leader)
-	controllerClient.ServeRecoveries(fence, replica.GetAppliedVersion, heartbeats.HasHeardLeader, n.discovery.ListSilentSeeds)
+	controllerClient.ServeRecoveries(fence, replica.GetAppliedVersion, heartbeats.HasHeardLeader, n.discovery.ListSilentSeeds, n.hasSeveralKeys)
 	n.witnesses.SetClient(controllerClient)
 	n.deferClose(fence.Close)
 	n.member.ServeJoins(controllerClient.AdmitNode)

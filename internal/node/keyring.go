@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
@@ -29,7 +30,7 @@ func (n *Node) openKeyring() (serverTLS *tls.Config, err error) {
 	if n.keyring, err = auth.NewKeyring(keys, []string{getHost(n.config.AdvertiseAddress), "localhost", "127.0.0.1", "::1"}); err != nil {
 		return nil, err
 	}
-	if _, err := n.keyring.SetPolicy(getKeyPolicy(n.member.GetStoredMap())); err != nil {
+	if _, err := n.keyring.SetPolicy(n.getKeyPolicy(n.member.GetStoredMap())); err != nil {
 		return nil, err
 	}
 	if n.config.ReadClusterKeys != nil {
@@ -52,9 +53,14 @@ func (n *Node) startKeyFilePolls() {
 	})
 }
 
-func getKeyPolicy(clusterMap *topologypb.ClusterMap) auth.KeyPolicy {
+func (n *Node) hasSeveralKeys() bool {
+	return n.keyring != nil && len(n.keyring.GetSecrets().AccessTokens) > 1
+}
+
+func (n *Node) getKeyPolicy(clusterMap *topologypb.ClusterMap) auth.KeyPolicy {
 	return auth.KeyPolicy{
-		ClusterID: clusterMap.GetClusterId(), Active: clusterMap.GetActiveKey(), Previous: clusterMap.GetPreviousKey(), Retired: clusterMap.GetRetiredKeys(),
+		ClusterID: clusterMap.GetClusterId(), Active: clusterMap.GetActiveKey(), Previous: clusterMap.GetPreviousKey(),
+		Retired: slices.Concat(clusterMap.GetRetiredKeys(), n.member.GetPendingRetiredKeys(), n.member.GetStoredMap().GetRetiredKeys()),
 	}
 }
 
@@ -63,7 +69,7 @@ func (n *Node) applyKeyPolicy(clusterMap *topology.Map, pool *transport.Pool) er
 	if n.keyring == nil || n.keyPolicyEpoch.Load() == clusterMap.Epoch {
 		return nil
 	}
-	hasNewActiveKey, err := n.keyring.SetPolicy(getKeyPolicy(clusterMap.ClusterMap))
+	hasNewActiveKey, err := n.keyring.SetPolicy(n.getKeyPolicy(clusterMap.ClusterMap))
 	if err != nil {
 		return err
 	}

@@ -78,6 +78,7 @@ func Start(config Config) *Controller {
 	removeMethod.Handle(config.Server, c.removeNode)
 	skipVersionsMethod.Handle(config.Server, c.skipVersions)
 	outcomeImportMethod.Handle(config.Server, c.serveOutcomeImport)
+	retireKeysMethod.Handle(config.Server, c.retireKeys)
 	setRestoreFenceMethod.Handle(config.Server, c.setRestoreFence)
 	describeVoterMethod.Handle(config.Server, c.describeVoter)
 	tokenregistry.Leader{ReadIndex: config.Log.ReadIndex, GetMap: config.Machine.GetMap, ChangeMap: c.editMap}.Serve(config.Server)

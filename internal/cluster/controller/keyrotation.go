@@ -8,6 +8,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/cluster/controller/controllerpb"
 	"github.com/palisade-docs/quire/internal/cluster/placement"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
@@ -24,6 +25,31 @@ const (
 )
 
 var rotateKeyMethod = transport.NewMethod[quirev1.RotateKeyRequest, quirev1.RotateKeyResponse]("controller.RotateKey", transport.LaneRead)
+
+var retireKeysMethod = transport.NewMethod[controllerpb.RetireKeysRequest, quirev1.RotateKeyResponse]("controller.RetireKeys", transport.LaneRead)
+
+// retireKeys repeats retirements that a forced recovery has dropped.
+func (c *Client) retireKeys(ctx context.Context, fingerprints []uint64) error {
+	_, err := callLeader(ctx, c, true, retireKeysMethod.Call, &controllerpb.RetireKeysRequest{Fingerprints: fingerprints})
+	return err
+}
+
+func (c *Controller) retireKeys(ctx context.Context, request *controllerpb.RetireKeysRequest) (*quirev1.RotateKeyResponse, error) {
+	_, err := c.changeMap(ctx, func(input placement.Input) (*topologypb.ClusterMap, error) {
+		added := slices.DeleteFunc(slices.Clone(request.Fingerprints), func(fingerprint uint64) bool { return slices.Contains(input.Map.RetiredKeys, fingerprint) })
+		if len(added) == 0 {
+			return input.Map, nil
+		}
+		next := input.Map.CloneVT()
+		next.Epoch++
+		next.KeyPolicyEpoch, next.RetiredKeys = next.Epoch, append(next.RetiredKeys, added...)
+		if slices.Contains(added, next.PreviousKey) {
+			next.PreviousKey = 0
+		}
+		return next, nil
+	})
+	return &quirev1.RotateKeyResponse{}, err
+}
 
 // RotateKey activates the next cluster key, or retires the previous one.
 func (c *Client) RotateKey(ctx context.Context, request *quirev1.RotateKeyRequest) (*quirev1.RotateKeyResponse, error) {

@@ -56,7 +56,7 @@ func (c *Controller) describeVoter(ctx context.Context, request *controllerpb.De
 
 // ServeRecoveries makes the node report the newest committed state that it has seen, which a forced
 // recovery must retain, and starts fence. getAppliedVersion returns the version of the node's shard replica.
-func (c *Client) ServeRecoveries(fence *membership.Fence, getAppliedVersion func() keyspace.Version, hasHeardLeader func() bool, listSilentSeeds func() []string) {
+func (c *Client) ServeRecoveries(fence *membership.Fence, getAppliedVersion func() keyspace.Version, hasHeardLeader func() bool, listSilentSeeds func() []string, hasSeveralKeys func() bool) {
 	c.fence = fence
 	getSeenState := func(ctx context.Context) (membership.SeenState, error) {
 		view := c.env.View
@@ -75,6 +75,7 @@ func (c *Client) ServeRecoveries(fence *membership.Fence, getAppliedVersion func
 		seen, err := getSeenState(ctx)
 		response := &controllerpb.DescribeMemberResponse{
 			Version: seen.Version, MapEpoch: seen.MapEpoch, LogIndex: seen.WatermarkIndex, Position: seen.Position.Encode(), OtherAddresses: listSilentSeeds(),
+			HasSeveralKeys: hasSeveralKeys(),
 		}
 		if clusterMap := c.env.View.GetState().Map; clusterMap.Epoch > request.KnownMapEpoch {
 			response.OtherAddresses = append(response.OtherAddresses, listAddresses(clusterMap)...)
@@ -84,7 +85,7 @@ func (c *Client) ServeRecoveries(fence *membership.Fence, getAppliedVersion func
 	revokeTokens := func(ctx context.Context, accessKeyIDs []string) error {
 		return tokenregistry.RevokeTokens(ctx, c.leader, accessKeyIDs)
 	}
-	fence.Start(membership.Observer{GetSeenState: getSeenState, RevokeTokens: revokeTokens, HasHeardLeader: hasHeardLeader, ConfirmLeader: func(ctx context.Context) error {
+	fence.Start(membership.Observer{GetSeenState: getSeenState, RevokeTokens: revokeTokens, RetireKeys: c.retireKeys, HasHeardLeader: hasHeardLeader, ConfirmLeader: func(ctx context.Context) error {
 		_, err := c.leader.BeginReadVersion().WaitForVersion(ctx)
 		return err
 	}})

@@ -94,6 +94,11 @@ func (c *Client) planRecovery(ctx context.Context) *recoveryPlan {
 	if plan.ResumeObstacle = plan.Obstacle; plan.Obstacle == "" && 2*len(missingIDs) >= len(newest.GetVoters()) {
 		plan.ResumeObstacle = fmt.Sprintf("the lost or damaged voters %v are no minority, so only `quire cluster recover` continues, which may drop commits", missingIDs)
 	}
+	if plan.Obstacle == "" && len(survey.rotatingAddresses) > 0 {
+		slices.Sort(survey.rotatingAddresses)
+		plan.Obstacle = fmt.Sprintf("the nodes at %v accept several cluster keys, and the recovery may drop the retirement of one; "+
+			"restart every node with only the newest key in its --cluster-key file", survey.rotatingAddresses)
+	}
 	return plan
 }
 

@@ -21,6 +21,8 @@ type memberSurvey struct {
 	// silentAddresses are the sorted members and unknown seeds of the answering nodes that neither answered nor
 	// have lost their disks. If the answering nodes run on old images, these may be a quorum of later voters.
 	silentAddresses []string
+	// rotatingAddresses are the members that accept several cluster keys.
+	rotatingAddresses []string
 }
 
 // surveyMembers asks each member of clusterMap for its state.
@@ -44,7 +46,9 @@ func (c *Client) surveyMembers(ctx context.Context, clusterMap *topology.Map) me
 			defer mutex.Unlock()
 			if hasAnswered[member.Address] = isAnswered; err == nil {
 				knownAddresses = append(knownAddresses, state.OtherAddresses...)
-				survey.voters[member.Id] = voter
+				if survey.voters[member.Id] = voter; state.HasSeveralKeys {
+					survey.rotatingAddresses = append(survey.rotatingAddresses, member.Address)
+				}
 				survey.members[member.Id] = membership.SeenState{
 					Version: state.Version, MapEpoch: state.MapEpoch, WatermarkIndex: state.LogIndex, Position: topology.DecodeCommitPosition(state.Position),
 				}

@@ -56,6 +56,8 @@ type Observer struct {
 	ConfirmLeader func(context.Context) error
 	// RevokeTokens returns nil once the leader has revoked the valid ones of accessKeyIDs.
 	RevokeTokens func(ctx context.Context, accessKeyIDs []string) error
+	// RetireKeys does the same for cluster keys.
+	RetireKeys func(ctx context.Context, fingerprints []uint64) error
 }
 
 // Fence separates the nodes that have adopted different sets of forced recoveries. It makes the set part
@@ -100,7 +102,10 @@ func (f *Fence) Start(observer Observer) {
 	revokeTokensMethod.Handle(f.env.Server, f.revokeTokens)
 	f.tasks.StartPeriodic(recoveryPollInterval, f.saveTermEnds)
 	f.tasks.StartPeriodic(recoveryPollInterval, f.pollFencedPeer)
-	f.tasks.StartPeriodic(recoveryPollInterval, f.commitPendingRevocations)
+	f.tasks.StartPeriodic(recoveryPollInterval, func(ctx context.Context) {
+		f.commitPendingRevocations(ctx)
+		f.commitPendingRetirements(ctx)
+	})
 	f.tasks.StartPeriodic(recoveryPollInterval, func(context.Context) { f.applyChoiceFiles() })
 	f.tasks.StartPeriodic(recoveryPollInterval, func(context.Context) {
 		if !observer.HasHeardLeader() {
@@ -247,6 +252,8 @@ func (f *Fence) adoptRecoveries(ctx context.Context, offer, request *membershipp
 	if err := f.member.updateIdentity(func(identity *membershippb.Identity) {
 		setRecoveries(identity, next)
 		identity.PendingRevocations = slices.Concat(identity.PendingRevocations, unapplied.listRevocations())
+		addPendingRetiredKeys(identity, unapplied.Maps...)
+		identity.PendingRetiredKeys = subtractRetiredKeys(identity.PendingRetiredKeys, identity.Map)
 	}); err != nil {
 		f.env.OnFatal(err)
 		return err

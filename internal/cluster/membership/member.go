@@ -233,6 +233,7 @@ func (m *Member) updateIdentity(change func(*membershippb.Identity)) error {
 		ForcedRecoveryIds: previous.ForcedRecoveryIds, RevokedRecoveryIds: previous.RevokedRecoveryIds, DiscardedRecoveryIds: previous.DiscardedRecoveryIds,
 		TermEnds: previous.TermEnds, DroppedHolderAddresses: previous.DroppedHolderAddresses, SeedAddresses: previous.SeedAddresses, UnusedSeeds: previous.UnusedSeeds,
 		HasRaftLog: previous.HasRaftLog, RejoinAddress: previous.RejoinAddress, HistoryCopy: previous.HistoryCopy, PendingRevocations: previous.PendingRevocations,
+		PendingRetiredKeys: previous.PendingRetiredKeys,
 	}
 	change(next)
 	if err := m.persistIdentity(next); err != nil {

@@ -81,6 +81,9 @@ func listDroppedHolders(dropped, current *topologypb.ClusterMap) (addresses []st
 // setMap gives identity clusterMap, whose members no longer count as dropped holders.
 func setMap(identity *membershippb.Identity, clusterMap *topologypb.ClusterMap, position *topologypb.CommitPosition) {
 	identity.Map, identity.MapPosition = clusterMap, position
+	if identity.Rewind == nil {
+		identity.PendingRetiredKeys = subtractRetiredKeys(identity.PendingRetiredKeys, clusterMap)
+	}
 	identity.DroppedHolderAddresses = slices.DeleteFunc(slices.Clone(identity.DroppedHolderAddresses), func(address string) bool {
 		return findMemberAt(clusterMap, address) != nil
 	})

@@ -50,7 +50,15 @@ func (f *Fence) requestRewind(ctx context.Context, answer *membershippb.Recoveri
 		f.member.stopUntilChoice(answer, rewind.Version)
 		return
 	}
-	err = f.member.updateIdentity(func(next *membershippb.Identity) { next.Rewind = rewind })
+	unapplied, err := f.member.config.ReadUnappliedLog()
+	if err != nil {
+		return // The next poll retries.
+	}
+	ownMaps := append(f.listOwnMaps(), unapplied.Maps...)
+	err = f.member.updateIdentity(func(next *membershippb.Identity) {
+		next.Rewind = rewind
+		addPendingRetiredKeys(next, ownMaps...)
+	})
 	f.env.OnFatal(fmt.Errorf("%w; %w", cause, cmp.Or(err, ErrRestartRequired)))
 }
 

@@ -12,7 +12,7 @@ const maxLeaderSkewMs = 1000
 // future would persist. The local clock, which is more precise than a sample, counts only if the median confirms it.
 func (t *leaderTracker) readEntryTimeMs(ctx context.Context, isLeader bool) uint64 {
 	isSoleVoter := len(t.view.GetState().Map.GetVoterIDs()) <= 1
-	if isLeader && !isSoleVoter {
+	if _, isKnown := t.clocks.getMedianMs(); isLeader && !isSoleVoter && !isKnown {
 		t.waitForClockMedian(ctx)
 	}
 	timeMs := t.clock.ReadInstant().GetUnixMilli()
@@ -22,15 +22,18 @@ func (t *leaderTracker) readEntryTimeMs(ctx context.Context, isLeader bool) uint
 	return uint64(max(timeMs, 0))
 }
 
-// waitForClockMedian waits, for at most probeTimeout, only in a process that has never sampled a majority.
-func (t *leaderTracker) waitForClockMedian(ctx context.Context) {
-	if _, isKnown := t.clocks.getMedianMs(); isKnown {
-		return
+// waitForClockMedian reports whether a majority was sampled since the last step of the local clock. It waits at most probeTimeout for that.
+func (t *leaderTracker) waitForClockMedian(ctx context.Context) bool {
+	updated := t.clocks.getPendingUpdate(t.clock.ReadInstant().GetUnixMilli())
+	if updated == nil {
+		return true
 	}
 	t.pollClocks(ctx)
 	select {
-	case <-t.clocks.medianKnown:
+	case <-updated:
+		return true
 	case <-time.After(probeTimeout):
 	case <-ctx.Done():
 	}
+	return false
 }

@@ -60,7 +60,7 @@ type leaderTracker struct {
 
 func startLeaderTracker(env environment.Environment, tasks *lifetime.Group) *leaderTracker {
 	t := &leaderTracker{nodeID: env.NodeID, peers: env.Peers, view: env.View, tasks: tasks, clock: env.Clock}
-	t.clocks.startTime, t.clocks.startTimesMs, t.clocks.medianKnown = time.Now(), map[topology.NodeID]int64{}, make(chan struct{})
+	t.clocks.startTime, t.clocks.startTimesMs, t.clocks.updated = time.Now(), map[topology.NodeID]int64{}, make(chan struct{})
 	tasks.StartPeriodic(time.Second, t.pollClocks)
 	return t
 }
@@ -131,7 +131,7 @@ func (t *leaderTracker) callVoter(ctx context.Context, voter topology.NodeID) *s
 	if err != nil {
 		return nil
 	}
-	t.clocks.addSample(t.view.GetState().Map.GetVoterIDs(), voter, response.WallTimeMs)
+	t.clocks.addSample(t.view.GetState().Map.GetVoterIDs(), voter, response.WallTimeMs, t.clock.ReadInstant().GetUnixMilli())
 	return response
 }
 

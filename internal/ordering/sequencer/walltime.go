@@ -20,8 +20,6 @@ const clockToleranceMs = 100
 type voterClocks struct {
 	// startTime is constant.
 	startTime time.Time
-	// medianKnown is closed once medianMs is set.
-	medianKnown chan struct{}
 
 	mutex    sync.Mutex
 	pollTime time.Time
@@ -29,20 +27,46 @@ type voterClocks struct {
 	startTimesMs map[topology.NodeID]int64
 	// medianMs is the latest of them that a majority has reached, or 0.
 	medianMs int64
+	// localStartMs is the local Unix time at startTime, as of the samples. A step or a suspend changes it.
+	localStartMs int64
+	// isCurrent reports that medianMs is from samples under localStartMs. updated is closed and replaced when it is set.
+	isCurrent bool
+	updated   chan struct{}
 }
 
-func (v *voterClocks) addSample(voters []topology.NodeID, voter topology.NodeID, wallTimeMs int64) {
+func (v *voterClocks) addSample(voters []topology.NodeID, voter topology.NodeID, wallTimeMs, localTimeMs int64) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
+	if v.hasLocalStep(localTimeMs) {
+		clear(v.startTimesMs)
+		v.localStartMs, v.isCurrent = localTimeMs-time.Since(v.startTime).Milliseconds(), false
+	}
 	// One millisecond less covers the rounding.
 	v.startTimesMs[voter] = wallTimeMs - time.Since(v.startTime).Milliseconds() - 1
 	maps.DeleteFunc(v.startTimesMs, func(id topology.NodeID, _ int64) bool { return !slices.Contains(voters, id) })
 	if index := len(v.startTimesMs) - (len(voters)/2 + 1); index >= 0 {
-		if v.medianMs == 0 {
-			close(v.medianKnown)
+		if !v.isCurrent {
+			close(v.updated)
+			v.isCurrent, v.updated = true, make(chan struct{})
 		}
 		v.medianMs = max(slices.Sorted(maps.Values(v.startTimesMs))[index], 1)
 	}
+}
+
+// hasLocalStep requires the mutex.
+func (v *voterClocks) hasLocalStep(localTimeMs int64) bool {
+	stepMs := localTimeMs - time.Since(v.startTime).Milliseconds() - v.localStartMs
+	return max(stepMs, -stepMs) > maxLeaderSkewMs/2
+}
+
+// getPendingUpdate returns nil if the median is from after the last step of the local clock, and otherwise a channel that is closed once it is.
+func (v *voterClocks) getPendingUpdate(localTimeMs int64) <-chan struct{} {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if v.isCurrent && !v.hasLocalStep(localTimeMs) {
+		return nil
+	}
+	return v.updated
 }
 
 // getMedianMs returns the latest Unix time that a majority of the voters has reached.
@@ -75,9 +99,17 @@ func (t *leaderTracker) pollClocks(context.Context) {
 	}
 }
 
-// GetWallTimeMs returns the Unix time of this node, or that of a majority of the voters if it is later.
-// A stale or delayed sample is too early, so it cannot move the time of a node whose clock is right.
-func (c *Client) GetWallTimeMs() uint64 {
+// GetWallTimeMs returns the Unix time of a majority of the voters, or that of this node if it is at most maxLeaderSkewMs later.
+// After a start, a suspend or a forward step it waits for new samples, and without them returns the later of the two.
+func (c *Client) GetWallTimeMs(ctx context.Context) uint64 {
 	medianMs, _ := c.leader.clocks.getMedianMs()
-	return uint64(max(c.clock.ReadInstant().GetUnixMilli(), medianMs, 0))
+	if localMs := c.clock.ReadInstant().GetUnixMilli(); localMs <= medianMs+maxLeaderSkewMs {
+		return uint64(max(localMs, medianMs, 0))
+	}
+	isCurrent := c.leader.waitForClockMedian(ctx)
+	medianMs, _ = c.leader.clocks.getMedianMs()
+	if localMs := c.clock.ReadInstant().GetUnixMilli(); !isCurrent || localMs <= medianMs+maxLeaderSkewMs {
+		return uint64(max(localMs, medianMs, 0))
+	}
+	return uint64(medianMs)
 }

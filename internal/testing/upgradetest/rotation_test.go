@@ -147,3 +147,41 @@ func TestRetiredKeyIsRefused(t *testing.T) {
 		requireMessage(t, <-f.failures, "has retired every key")
 	})
 }
+
+func TestRecoveryFromAnEarlierImageRevivesNoRetiredKey(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, ctx := startRotationFixture(t), t.Context()
+		root, bothKeys := f.Connect(), auth.ClusterKeys{f.previousKey, f.nextKey}
+		f.writeKeyFiles(bothKeys, 0, 1, 2)
+		_, err := root.RotateKey(ctx)
+		requireNoError(t, err)
+		firstImage, secondImage := f.CopyDisk(0), f.CopyDisk(1)
+		requireNoError(t, root.RetirePreviousKey(ctx))
+		f.CutPower(0, 1, 2)
+		f.ReplaceDisk(0, firstImage)
+		f.ReplaceDisk(1, secondImage)
+		forceRecovery := func() error {
+			f.Restart(0)
+			f.Restart(1)
+			time.Sleep(10 * time.Second)
+			admin := f.Connect(0)
+			plan, err := admin.PlanRecovery(ctx)
+			requireNoError(t, err)
+			return admin.ForceRecovery(ctx, plan, plan.SilentEndpoints...)
+		}
+		requireMessage(t, forceRecovery(), "accept several cluster keys")
+		f.writeKeyFiles(auth.ClusterKeys{f.nextKey}, 0, 1)
+		requireNoError(t, forceRecovery())
+
+		// Only the third node knows of the retirement, and its file still has both keys.
+		f.Restart(2)
+		time.Sleep(10 * time.Second)
+		f.writeKeyFiles(bothKeys, 0, 1)
+		f.Restart(2)
+		f.WaitUntilHealthy(time.Minute)
+		time.Sleep(time.Second)
+		if _, err := f.connectWithToken(f.previousKey.GetRootToken(), bothKeys...); !errors.Is(err, quire.ErrUnauthenticated) {
+			t.Errorf("the retired root token got error %v, expected unauthenticated", err)
+		}
+	})
+}

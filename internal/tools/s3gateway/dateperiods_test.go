@@ -17,7 +17,6 @@ import (
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/node"
 	"github.com/palisade-docs/quire/internal/rpc/api"
-	"github.com/palisade-docs/quire/internal/testing/knownissue"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 	"github.com/palisade-docs/quire/internal/tools/backup"
 	"github.com/palisade-docs/quire/internal/tools/progress"
@@ -313,8 +312,7 @@ func TestClockStepBetweenABackupAndItsRestoreHidesNoWrite(t *testing.T) {
 }
 
 // No gateway records the date, as while commits fail.
-func TestKnownIssueUnrecordedDateOfAFastClockHidesAWrite(t *testing.T) {
-	knownissue.ExpectFailure(t, "false with error <nil>, expected true")
+func TestUnrecordedDateOfAFastClockHidesNoWrite(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const fastIndex = 2
 		cluster := testcluster.Start(t, testcluster.Options{NodeCount: 3, ConfigureNode: func(index int, config *node.Config) {

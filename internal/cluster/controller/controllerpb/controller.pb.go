@@ -370,6 +370,8 @@ type DescribeMemberResponse struct {
 	Position *topologypb.CommitPosition `protobuf:"bytes,4,opt,name=position,proto3" json:"position,omitempty"`
 	// The member's silent seeds that its map does not know, and the members of that map if it is above known_map_epoch.
 	OtherAddresses []string `protobuf:"bytes,10,rep,name=other_addresses,json=otherAddresses,proto3" json:"other_addresses,omitempty"`
+	// The member accepts more than one cluster key.
+	HasSeveralKeys bool `protobuf:"varint,11,opt,name=has_several_keys,json=hasSeveralKeys,proto3" json:"has_several_keys,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -439,6 +441,57 @@ func (x *DescribeMemberResponse) GetOtherAddresses() []string {
 	return nil
 }
 
+func (x *DescribeMemberResponse) GetHasSeveralKeys() bool {
+	if x != nil {
+		return x.HasSeveralKeys
+	}
+	return false
+}
+
+type RetireKeysRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Fingerprints  []uint64               `protobuf:"fixed64,1,rep,packed,name=fingerprints,proto3" json:"fingerprints,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetireKeysRequest) Reset() {
+	*x = RetireKeysRequest{}
+	mi := &file_internal_cluster_controller_controllerpb_controller_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetireKeysRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetireKeysRequest) ProtoMessage() {}
+
+func (x *RetireKeysRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_controller_controllerpb_controller_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetireKeysRequest.ProtoReflect.Descriptor instead.
+func (*RetireKeysRequest) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_controller_controllerpb_controller_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *RetireKeysRequest) GetFingerprints() []uint64 {
+	if x != nil {
+		return x.Fingerprints
+	}
+	return nil
+}
+
 // SkipVersionsRequest is a BeginHistoryRequest with its caller.
 type SkipVersionsRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -455,7 +508,7 @@ type SkipVersionsRequest struct {
 
 func (x *SkipVersionsRequest) Reset() {
 	*x = SkipVersionsRequest{}
-	mi := &file_internal_cluster_controller_controllerpb_controller_proto_msgTypes[6]
+	mi := &file_internal_cluster_controller_controllerpb_controller_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -467,7 +520,7 @@ func (x *SkipVersionsRequest) String() string {
 func (*SkipVersionsRequest) ProtoMessage() {}
 
 func (x *SkipVersionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_controller_controllerpb_controller_proto_msgTypes[6]
+	mi := &file_internal_cluster_controller_controllerpb_controller_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -480,7 +533,7 @@ func (x *SkipVersionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SkipVersionsRequest.ProtoReflect.Descriptor instead.
 func (*SkipVersionsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_controller_controllerpb_controller_proto_rawDescGZIP(), []int{6}
+	return file_internal_cluster_controller_controllerpb_controller_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SkipVersionsRequest) GetId() uint64 {
@@ -537,7 +590,7 @@ type OutcomeImportRequest struct {
 
 func (x *OutcomeImportRequest) Reset() {
 	*x = OutcomeImportRequest{}
-	mi := &file_internal_cluster_controller_controllerpb_controller_proto_msgTypes[7]
+	mi := &file_internal_cluster_controller_controllerpb_controller_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -549,7 +602,7 @@ func (x *OutcomeImportRequest) String() string {
 func (*OutcomeImportRequest) ProtoMessage() {}
 
 func (x *OutcomeImportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_controller_controllerpb_controller_proto_msgTypes[7]
+	mi := &file_internal_cluster_controller_controllerpb_controller_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -562,7 +615,7 @@ func (x *OutcomeImportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeImportRequest.ProtoReflect.Descriptor instead.
 func (*OutcomeImportRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_controller_controllerpb_controller_proto_rawDescGZIP(), []int{7}
+	return file_internal_cluster_controller_controllerpb_controller_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *OutcomeImportRequest) GetShouldFinish() bool {
@@ -592,7 +645,7 @@ type OutcomeImportResponse struct {
 
 func (x *OutcomeImportResponse) Reset() {
 	*x = OutcomeImportResponse{}
-	mi := &file_internal_cluster_controller_controllerpb_controller_proto_msgTypes[8]
+	mi := &file_internal_cluster_controller_controllerpb_controller_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -604,7 +657,7 @@ func (x *OutcomeImportResponse) String() string {
 func (*OutcomeImportResponse) ProtoMessage() {}
 
 func (x *OutcomeImportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_controller_controllerpb_controller_proto_msgTypes[8]
+	mi := &file_internal_cluster_controller_controllerpb_controller_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -617,7 +670,7 @@ func (x *OutcomeImportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeImportResponse.ProtoReflect.Descriptor instead.
 func (*OutcomeImportResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_controller_controllerpb_controller_proto_rawDescGZIP(), []int{8}
+	return file_internal_cluster_controller_controllerpb_controller_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *OutcomeImportResponse) GetPrincipalName() string {
@@ -652,7 +705,7 @@ type FindMajorityRequest struct {
 
 func (x *FindMajorityRequest) Reset() {
 	*x = FindMajorityRequest{}
-	mi := &file_internal_cluster_controller_controllerpb_controller_proto_msgTypes[9]
+	mi := &file_internal_cluster_controller_controllerpb_controller_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -664,7 +717,7 @@ func (x *FindMajorityRequest) String() string {
 func (*FindMajorityRequest) ProtoMessage() {}
 
 func (x *FindMajorityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_controller_controllerpb_controller_proto_msgTypes[9]
+	mi := &file_internal_cluster_controller_controllerpb_controller_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -677,7 +730,7 @@ func (x *FindMajorityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindMajorityRequest.ProtoReflect.Descriptor instead.
 func (*FindMajorityRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_controller_controllerpb_controller_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_controller_controllerpb_controller_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FindMajorityRequest) GetShouldAskPeers() bool {
@@ -697,7 +750,7 @@ type FindMajorityResponse struct {
 
 func (x *FindMajorityResponse) Reset() {
 	*x = FindMajorityResponse{}
-	mi := &file_internal_cluster_controller_controllerpb_controller_proto_msgTypes[10]
+	mi := &file_internal_cluster_controller_controllerpb_controller_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -709,7 +762,7 @@ func (x *FindMajorityResponse) String() string {
 func (*FindMajorityResponse) ProtoMessage() {}
 
 func (x *FindMajorityResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_controller_controllerpb_controller_proto_msgTypes[10]
+	mi := &file_internal_cluster_controller_controllerpb_controller_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -722,7 +775,7 @@ func (x *FindMajorityResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindMajorityResponse.ProtoReflect.Descriptor instead.
 func (*FindMajorityResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_controller_controllerpb_controller_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_controller_controllerpb_controller_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FindMajorityResponse) GetHasMajority() bool {
@@ -769,14 +822,17 @@ const file_internal_cluster_controller_controllerpb_controller_proto_rawDesc = "
 	" \x03(\x04R\rdamagedVoters\x12L\n" +
 	"\rstored_commit\x18\v \x01(\v2'.quire.internal.topology.CommitPositionR\fstoredCommitJ\x04\b\f\x10\r\"?\n" +
 	"\x15DescribeMemberRequest\x12&\n" +
-	"\x0fknown_map_epoch\x18\x01 \x01(\x04R\rknownMapEpoch\"\xda\x01\n" +
+	"\x0fknown_map_epoch\x18\x01 \x01(\x04R\rknownMapEpoch\"\x84\x02\n" +
 	"\x16DescribeMemberResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
 	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\x12\x1b\n" +
 	"\tmap_epoch\x18\x03 \x01(\x04R\bmapEpoch\x12C\n" +
 	"\bposition\x18\x04 \x01(\v2'.quire.internal.topology.CommitPositionR\bposition\x12'\n" +
 	"\x0fother_addresses\x18\n" +
-	" \x03(\tR\x0eotherAddresses\"\xea\x01\n" +
+	" \x03(\tR\x0eotherAddresses\x12(\n" +
+	"\x10has_several_keys\x18\v \x01(\bR\x0ehasSeveralKeys\"7\n" +
+	"\x11RetireKeysRequest\x12\"\n" +
+	"\ffingerprints\x18\x01 \x03(\x06R\ffingerprints\"\xea\x01\n" +
 	"\x13SkipVersionsRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12'\n" +
 	"\x0fforeign_version\x18\x02 \x01(\x04R\x0eforeignVersion\x12%\n" +
@@ -809,7 +865,7 @@ func file_internal_cluster_controller_controllerpb_controller_proto_rawDescGZIP(
 	return file_internal_cluster_controller_controllerpb_controller_proto_rawDescData
 }
 
-var file_internal_cluster_controller_controllerpb_controller_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_cluster_controller_controllerpb_controller_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_cluster_controller_controllerpb_controller_proto_goTypes = []any{
 	(*AdmitRequest)(nil),              // 0: quire.internal.controller.AdmitRequest
 	(*AdmitResponse)(nil),             // 1: quire.internal.controller.AdmitResponse
@@ -817,23 +873,24 @@ var file_internal_cluster_controller_controllerpb_controller_proto_goTypes = []a
 	(*DescribeVoterResponse)(nil),     // 3: quire.internal.controller.DescribeVoterResponse
 	(*DescribeMemberRequest)(nil),     // 4: quire.internal.controller.DescribeMemberRequest
 	(*DescribeMemberResponse)(nil),    // 5: quire.internal.controller.DescribeMemberResponse
-	(*SkipVersionsRequest)(nil),       // 6: quire.internal.controller.SkipVersionsRequest
-	(*OutcomeImportRequest)(nil),      // 7: quire.internal.controller.OutcomeImportRequest
-	(*OutcomeImportResponse)(nil),     // 8: quire.internal.controller.OutcomeImportResponse
-	(*FindMajorityRequest)(nil),       // 9: quire.internal.controller.FindMajorityRequest
-	(*FindMajorityResponse)(nil),      // 10: quire.internal.controller.FindMajorityResponse
-	(*topologypb.Node)(nil),           // 11: quire.internal.topology.Node
-	(*topologypb.ClusterMap)(nil),     // 12: quire.internal.topology.ClusterMap
-	(*topologypb.CommitPosition)(nil), // 13: quire.internal.topology.CommitPosition
+	(*RetireKeysRequest)(nil),         // 6: quire.internal.controller.RetireKeysRequest
+	(*SkipVersionsRequest)(nil),       // 7: quire.internal.controller.SkipVersionsRequest
+	(*OutcomeImportRequest)(nil),      // 8: quire.internal.controller.OutcomeImportRequest
+	(*OutcomeImportResponse)(nil),     // 9: quire.internal.controller.OutcomeImportResponse
+	(*FindMajorityRequest)(nil),       // 10: quire.internal.controller.FindMajorityRequest
+	(*FindMajorityResponse)(nil),      // 11: quire.internal.controller.FindMajorityResponse
+	(*topologypb.Node)(nil),           // 12: quire.internal.topology.Node
+	(*topologypb.ClusterMap)(nil),     // 13: quire.internal.topology.ClusterMap
+	(*topologypb.CommitPosition)(nil), // 14: quire.internal.topology.CommitPosition
 }
 var file_internal_cluster_controller_controllerpb_controller_proto_depIdxs = []int32{
-	11, // 0: quire.internal.controller.AdmitRequest.node:type_name -> quire.internal.topology.Node
-	12, // 1: quire.internal.controller.AdmitResponse.map:type_name -> quire.internal.topology.ClusterMap
-	13, // 2: quire.internal.controller.AdmitResponse.position:type_name -> quire.internal.topology.CommitPosition
-	13, // 3: quire.internal.controller.DescribeVoterRequest.retained:type_name -> quire.internal.topology.CommitPosition
-	13, // 4: quire.internal.controller.DescribeVoterResponse.applied:type_name -> quire.internal.topology.CommitPosition
-	13, // 5: quire.internal.controller.DescribeVoterResponse.stored_commit:type_name -> quire.internal.topology.CommitPosition
-	13, // 6: quire.internal.controller.DescribeMemberResponse.position:type_name -> quire.internal.topology.CommitPosition
+	12, // 0: quire.internal.controller.AdmitRequest.node:type_name -> quire.internal.topology.Node
+	13, // 1: quire.internal.controller.AdmitResponse.map:type_name -> quire.internal.topology.ClusterMap
+	14, // 2: quire.internal.controller.AdmitResponse.position:type_name -> quire.internal.topology.CommitPosition
+	14, // 3: quire.internal.controller.DescribeVoterRequest.retained:type_name -> quire.internal.topology.CommitPosition
+	14, // 4: quire.internal.controller.DescribeVoterResponse.applied:type_name -> quire.internal.topology.CommitPosition
+	14, // 5: quire.internal.controller.DescribeVoterResponse.stored_commit:type_name -> quire.internal.topology.CommitPosition
+	14, // 6: quire.internal.controller.DescribeMemberResponse.position:type_name -> quire.internal.topology.CommitPosition
 	7,  // [7:7] is the sub-list for method output_type
 	7,  // [7:7] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name
@@ -852,7 +909,7 @@ func file_internal_cluster_controller_controllerpb_controller_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_controller_controllerpb_controller_proto_rawDesc), len(file_internal_cluster_controller_controllerpb_controller_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

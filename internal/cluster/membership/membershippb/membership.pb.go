@@ -57,6 +57,8 @@ type Identity struct {
 	HistoryCopy *HistoryCopy `protobuf:"bytes,31,opt,name=history_copy,json=historyCopy,proto3" json:"history_copy,omitempty"`
 	// The access key ids of the revocations that were unapplied in the voter's log when it adopted a recovery, until a leader has committed them.
 	PendingRevocations []string `protobuf:"bytes,32,rep,name=pending_revocations,json=pendingRevocations,proto3" json:"pending_revocations,omitempty"`
+	// The fingerprints of the cluster keys that a previous history of the node retired, until map has them.
+	PendingRetiredKeys []uint64 `protobuf:"fixed64,33,rep,packed,name=pending_retired_keys,json=pendingRetiredKeys,proto3" json:"pending_retired_keys,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -206,6 +208,13 @@ func (x *Identity) GetHistoryCopy() *HistoryCopy {
 func (x *Identity) GetPendingRevocations() []string {
 	if x != nil {
 		return x.PendingRevocations
+	}
+	return nil
+}
+
+func (x *Identity) GetPendingRetiredKeys() []uint64 {
+	if x != nil {
+		return x.PendingRetiredKeys
 	}
 	return nil
 }
@@ -871,7 +880,7 @@ var File_internal_cluster_membership_membershippb_membership_proto protoreflect.
 
 const file_internal_cluster_membership_membershippb_membership_proto_rawDesc = "" +
 	"\n" +
-	"9internal/cluster/membership/membershippb/membership.proto\x12\x19quire.internal.membership\x1a3internal/cluster/topology/topologypb/topology.proto\"\x86\b\n" +
+	"9internal/cluster/membership/membershippb/membership.proto\x12\x19quire.internal.membership\x1a3internal/cluster/topology/topologypb/topology.proto\"\xb8\b\n" +
 	"\bIdentity\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12D\n" +
 	"\vinitial_map\x18\x02 \x01(\v2#.quire.internal.topology.ClusterMapR\n" +
@@ -894,7 +903,8 @@ const file_internal_cluster_membership_membershippb_membership_proto_rawDesc = "
 	"hasRaftLog\x12%\n" +
 	"\x0erejoin_address\x18\x1e \x01(\tR\rrejoinAddress\x12I\n" +
 	"\fhistory_copy\x18\x1f \x01(\v2&.quire.internal.membership.HistoryCopyR\vhistoryCopy\x12/\n" +
-	"\x13pending_revocations\x18  \x03(\tR\x12pendingRevocations\x1a@\n" +
+	"\x13pending_revocations\x18  \x03(\tR\x12pendingRevocations\x120\n" +
+	"\x14pending_retired_keys\x18! \x03(\x06R\x12pendingRetiredKeys\x1a@\n" +
 	"\x12SeedAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"]\n" +
