@@ -36,7 +36,7 @@ type batchItem struct {
 	snapshot keyspace.Version
 	// bundle is nil for a record that cannot commit.
 	record, bundle []byte
-	recipients     []topology.NodeID
+	recipients     []object.Recipient
 	// putBytes is this commit's part of blob.Batch.PutBytes.
 	putBytes int
 	// deadline is zero for a commit that is not small.
@@ -153,7 +153,7 @@ func (c *commitBatch) addBundles(item *batchItem) {
 func (b *batcher) openBatch(firstItemBytes int) *commitBatch {
 	capacity := b.latest.Size + b.latest.Size/4
 	batch := &commitBatch{
-		bundles: blob.Batch{Bundles: make([][]byte, 0, capacity), Recipients: make([][]topology.NodeID, 0, capacity)},
+		bundles: blob.Batch{Bundles: make([][]byte, 0, capacity), Recipients: make([][]object.Recipient, 0, capacity)},
 		stored:  make(chan struct{}), done: make(chan struct{}),
 	}
 	var previous pacing.Batch

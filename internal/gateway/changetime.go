@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/object"
-	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/data/blob"
 	"github.com/palisade-docs/quire/internal/ordering/sequencer"
 )
@@ -116,7 +115,7 @@ func (g *Gateway) estimateStoreDuration(ctx context.Context, item batchItem) tim
 	for index := 0; index < maxSampleCount && estimate > commitTimeout/2; index++ {
 		startTime := time.Now()
 		if _, err := g.config.Blobs.PutBatch(ctx, blob.Batch{
-			Bundles: [][]byte{item.bundle[index*sampleBytes:][:sampleBytes]}, Recipients: [][]topology.NodeID{item.recipients},
+			Bundles: [][]byte{item.bundle[index*sampleBytes:][:sampleBytes]}, Recipients: [][]object.Recipient{item.recipients},
 			NewestSnapshot: item.snapshot, PutBytes: item.putBytes / bundleSampleDivisor,
 		}); err != nil {
 			return 0

@@ -68,6 +68,11 @@ func NewRangeSet(ranges ...Range) RangeSet {
 	return set
 }
 
+// IsEqual reports whether s and other have the same ranges, in constant time if they share their memory.
+func (s RangeSet) IsEqual(other RangeSet) bool {
+	return len(s) == len(other) && (len(s) == 0 || &s[0] == &other[0] || slices.Equal(s, other))
+}
+
 // findFirstEndingAfter returns the index of the first range whose End is above key.
 func (s RangeSet) findFirstEndingAfter(key string) int {
 	return sort.Search(len(s), func(index int) bool { return s[index].End > key })

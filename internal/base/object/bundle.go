@@ -46,7 +46,7 @@ type Entry struct {
 // Exists reports whether the key is present.
 func (e Entry) Exists() bool { return len(e.Descriptor) > 0 }
 
-// BundleHash is the SHA-256 of an encoded bundle.
+// BundleHash is the result of HashBundle.
 type BundleHash = [sha256.Size]byte
 
 // BatchRef locates a batch of bundles.
@@ -63,23 +63,23 @@ type BundleRef struct {
 	Hash  BundleHash
 }
 
-// HashBundle returns the hash that a commit record carries for bundle.
-func HashBundle(bundle []byte) BundleHash { return sha256.Sum256(bundle) }
-
 // AppendBundle appends the encoding of mutations, which are sorted by key and have distinct keys.
 func AppendBundle(buffer []byte, mutations []Mutation, fields codec.Fields) []byte {
+	return append(appendMutations(append(buffer, bundleFormatVersion), "", mutations), fields...)
+}
+
+// appendMutations encodes the first key relative to previous.
+func appendMutations(buffer []byte, previous string, mutations []Mutation) []byte {
 	keyBytes := 0
 	for _, mutation := range mutations {
 		keyBytes += len(mutation.Key)
 	}
-	buffer = binary.AppendUvarint(append(buffer, bundleFormatVersion), uint64(len(mutations)))
-	buffer = binary.AppendUvarint(buffer, uint64(keyBytes))
-	previous := ""
+	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(len(mutations))), uint64(keyBytes))
 	for _, mutation := range mutations {
 		buffer = codec.AppendBytes(codec.AppendKey(buffer, previous, mutation.Key), mutation.Descriptor)
 		previous = mutation.Key
 	}
-	return append(buffer, fields...)
+	return buffer
 }
 
 // GetDecodedBundleBytes returns the memory of bundle and of its decoded mutations, whose keys are not compressed.

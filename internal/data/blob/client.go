@@ -129,10 +129,10 @@ type Batch struct {
 	// PutBytes is the size of the keys and descriptors that the bundles put.
 	PutBytes int
 	// Recipients has, for each bundle, the nodes that will apply or relay it. It may be nil.
-	Recipients [][]topology.NodeID
+	Recipients [][]object.Recipient
 }
 
-// PutBatch returns when the batch has write_quorum synced copies. It also pushes each bundle, unsynced,
+// PutBatch returns when the batch has write_quorum synced copies. It also pushes the slices of each bundle, unsynced,
 // to its recipients outside the group. It does not retain the slices of batch.
 func (c *Client) PutBatch(ctx context.Context, batch Batch) (object.BatchRef, error) {
 	startTime := time.Now()
@@ -150,7 +150,7 @@ func (c *Client) PutBatch(ctx context.Context, batch Batch) (object.BatchRef, er
 		lane = &c.bulkLane
 	}
 	groupID, err := c.writeItems(ctx, lane, blobpb.Kind_KIND_BATCH, items, batch.PutBytes, func(group *topologypb.BlobGroup) {
-		c.pushBundles(batchID, batch, group.Members)
+		c.pushBundles(batchID, batch, len(encoded), group.Members)
 	})
 	if err != nil {
 		return object.BatchRef{}, err

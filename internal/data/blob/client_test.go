@@ -86,7 +86,7 @@ func TestInvalidRequestsAreRefused(t *testing.T) {
 		}
 		batch := f.putSmallBatch(1, 1)
 		batch.refs[1].Hash[0]++
-		_, err = f.clients[1].GetBundles(t.Context(), batch.refs, math.MaxInt)
+		_, err = f.clients[1].GetBundles(t.Context(), batch.refs, allRanges, math.MaxInt)
 		requireCode(t, err, errcode.Unavailable)
 	})
 }
@@ -94,7 +94,7 @@ func TestInvalidRequestsAreRefused(t *testing.T) {
 func TestRecipientsAndLateHoldersFetchNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, 5, newGroup(1, 2, 1, 2, 3))
-		batch := f.putBatch(1, Batch{Bundles: [][]byte{[]byte("first"), []byte("second")}, Recipients: [][]uint64{{2, 4}, {1, 5}}})
+		batch := f.putBatch(1, Batch{Bundles: [][]byte{[]byte("first"), []byte("second")}, Recipients: [][]object.Recipient{{{NodeID: 2}, {NodeID: 4}}, {{NodeID: 1}, {NodeID: 5}}}})
 		f.requireBatches(4, storedBatch{batch.refs[:1], batch.bundles[:1]})
 		f.requireBatches(5, storedBatch{batch.refs[1:], batch.bundles[1:]})
 

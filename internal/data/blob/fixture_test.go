@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/cluster/environment"
 	"github.com/palisade-docs/quire/internal/cluster/environment/environmenttest"
@@ -242,7 +243,7 @@ func (f *fixture) requireBatches(id uint64, batches ...storedBatch) {
 	}
 	var bundles [][]byte
 	for len(bundles) < len(expected.refs) {
-		fetched, err := f.clients[id].GetBundles(f.t.Context(), expected.refs[len(bundles):], math.MaxInt)
+		fetched, err := f.clients[id].GetBundles(f.t.Context(), expected.refs[len(bundles):], allRanges, math.MaxInt)
 		requireNoError(f.t, err)
 		if fetched[0] == nil {
 			f.t.Fatalf("node %d omitted the first bundle", id)
@@ -299,3 +300,5 @@ func flipFileBit(t *testing.T, fs vfs.FS, path string, offset int64) {
 	_, err = file.WriteAt(value, offset)
 	requireNoError(t, err)
 }
+
+var allRanges = keyspace.RangeSet{keyspace.FullRange}

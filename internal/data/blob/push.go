@@ -11,24 +11,32 @@ import (
 // maxRelayedBatchBytes bounds the decompressed batches of one page of the feed.
 const maxRelayedBatchBytes = 16 << 20
 
-// pushBundles sends each recipient its bundles. A recipient fetches those that do not reach it.
-func (c *Client) pushBundles(batchID uint64, batch Batch, holders []topology.NodeID) {
+// pushBundles sends each recipient its slices. A reader fetches the bundles whose slices do not reach it.
+func (c *Client) pushBundles(batchID uint64, batch Batch, batchBytes int, holders []topology.NodeID) {
 	pushes := map[topology.NodeID][]byte{}
+	var slicer object.Slicer
 	for index, recipients := range batch.Recipients[:min(len(batch.Recipients), len(batch.Bundles))] {
-		bundle := batch.Bundles[index]
+		isParsed := false
 		for _, recipient := range recipients {
-			push := pushes[recipient]
-			if recipient == c.env.NodeID || slices.Contains(holders, recipient) || len(push)+len(bundle) > maxBundleLaneBytes {
+			if recipient.NodeID == c.env.NodeID || slices.Contains(holders, recipient.NodeID) {
+				continue
+			}
+			if !isParsed {
+				slicer.SetBundle(batch.Bundles[index])
+				isParsed = true
+			}
+			push, content := pushes[recipient.NodeID], slicer.SelectSlices(recipient.Slices)
+			if len(push)+len(content) > maxBundleLaneBytes {
 				continue
 			}
 			if push == nil {
-				push = newBatchBuffer(len(bundle) + 8)
+				push = newBatchBuffer(min(batchBytes, maxBundleLaneBytes))
 			}
-			pushes[recipient] = appendBundle(push, index, bundle)
+			pushes[recipient.NodeID] = appendBundle(push, index, content)
 		}
 	}
 	for recipient, push := range pushes {
-		_ = pushMethod.Send(c.env.Peers.GetPeer(recipient), &blobpb.PushRequest{BatchId: batchID, Batch: push})
+		_ = pushMethod.Send(c.env.Peers.GetPeer(recipient), &blobpb.PushRequest{BatchId: batchID, Batch: compressBatch(push)})
 	}
 }
 

@@ -11,13 +11,15 @@ import (
 func TestPushesReachEveryRecipient(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, 9, newGroup(1, 2, 1, 2, 3))
-		recipients := [][]uint64{{2, 4, 5}, {5, 6, 7}, {1, 8, 9}}
+		recipients := [][]object.Recipient{
+			{{NodeID: 2}, {NodeID: 4}, {NodeID: 5}}, {{NodeID: 5}, {NodeID: 6}, {NodeID: 7}}, {{NodeID: 1}, {NodeID: 8}, {NodeID: 9}},
+		}
 		for range 20 {
 			batch := f.putBatch(1, Batch{Bundles: [][]byte{[]byte("first"), []byte("second"), []byte("third")}, Recipients: recipients})
 			synctest.Wait()
-			for index, ids := range recipients {
-				for _, id := range ids {
-					f.requireBatches(id, storedBatch{batch.refs[index:][:1], batch.bundles[index:][:1]})
+			for index := range recipients {
+				for _, recipient := range recipients[index] {
+					f.requireBatches(recipient.NodeID, storedBatch{batch.refs[index:][:1], batch.bundles[index:][:1]})
 				}
 			}
 		}

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/data/blob/blobpb"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
@@ -25,18 +26,18 @@ const (
 	maxParallelGroups    = 16
 )
 
-// GetBundles returns the bundles in the order of refs, with their hashes verified. It tries the local
+// GetBundles returns the bundles in the order of refs, as object.OpenBundle does for ranges. It tries the local
 // cache, the local log, and then the holders. The results are shared, and must not be modified.
 //
 // It starts no read once it has maxBytes, and reads large bundles from one group at most. It reads a large
 // batch only for the first bundle. The bundles that it omits are nil. It never omits the first.
-func (c *Client) GetBundles(ctx context.Context, refs []object.BundleRef, maxBytes int) ([][]byte, error) {
+func (c *Client) GetBundles(ctx context.Context, refs []object.BundleRef, ranges keyspace.RangeSet, maxBytes int) ([][]byte, error) {
 	startTime := time.Now()
 	bundles := make([][]byte, len(refs))
 	var remainingBytes atomic.Int64
 	remainingBytes.Store(int64(maxBytes))
-	if c.local == nil || !c.local.findBundles(refs, bundles, &remainingBytes) {
-		if err := c.fetchBundles(ctx, refs, bundles, &remainingBytes); err != nil {
+	if c.local == nil || !c.local.findBundles(refs, ranges, bundles, &remainingBytes) {
+		if err := c.fetchBundles(ctx, refs, ranges, bundles, &remainingBytes); err != nil {
 			return nil, err
 		}
 	}
@@ -47,6 +48,7 @@ func (c *Client) GetBundles(ctx context.Context, refs []object.BundleRef, maxByt
 // bundleRun is consecutive references to one batch, and the slots for their bundles.
 type bundleRun struct {
 	refs    []object.BundleRef
+	ranges  keyspace.RangeSet
 	bundles [][]byte
 	// remainingBytes is shared by the runs of one GetBundles.
 	remainingBytes *atomic.Int64
@@ -63,7 +65,7 @@ func (r bundleRun) fillFromBatch(reader batchReader, err error) (isComplete bool
 		if r.bundles[index] != nil {
 			continue
 		}
-		if bundle := reader.findBundle(r.refs[index].Index); bundle != nil && object.HashBundle(bundle) == r.refs[index].Hash {
+		if bundle, isValid := object.OpenBundle(reader.findBundle(r.refs[index].Index), r.refs[index].Hash, r.ranges); bundle != nil && isValid {
 			r.bundles[index], foundBytes = bundle, foundBytes+len(bundle)
 		} else {
 			isComplete = false
@@ -81,14 +83,14 @@ func (r bundleRun) fillFromBatch(reader batchReader, err error) (isComplete bool
 
 // findBundles sets the bundles that this node has, until remainingBytes are spent. It reports whether it
 // found all that it looked for.
-func (h *Holder) findBundles(refs []object.BundleRef, bundles [][]byte, remainingBytes *atomic.Int64) (isComplete bool) {
+func (h *Holder) findBundles(refs []object.BundleRef, ranges keyspace.RangeSet, bundles [][]byte, remainingBytes *atomic.Int64) (isComplete bool) {
 	var incompleteRuns []bundleRun
 	for start, end := 0, 0; start < len(refs) && (start == 0 || remainingBytes.Load() > 0); start = end {
 		batchRef := refs[start].Batch
 		for end < len(refs) && refs[end].Batch == batchRef {
 			end++
 		}
-		run := bundleRun{refs[start:end], bundles[start:end], remainingBytes}
+		run := bundleRun{refs[start:end], ranges, bundles[start:end], remainingBytes}
 		cached, _ := h.cache.findBatch(batchRef.BatchID)
 		if start > 0 && getDecompressedBytes(cached) > maxUnreservedBatchBytes {
 			break
@@ -132,7 +134,7 @@ func (h *Holder) waitForBatches(runs []bundleRun) (isComplete bool) {
 }
 
 // fetchBundles sets nil bundles from remote holders, the earliest first.
-func (c *Client) fetchBundles(ctx context.Context, refs []object.BundleRef, bundles [][]byte, remainingBytes *atomic.Int64) error {
+func (c *Client) fetchBundles(ctx context.Context, refs []object.BundleRef, ranges keyspace.RangeSet, bundles [][]byte, remainingBytes *atomic.Int64) error {
 	var groupIDs []uint64
 	indexesByGroup := map[uint64][]int{}
 	for index, ref := range refs {
@@ -148,7 +150,7 @@ func (c *Client) fetchBundles(ctx context.Context, refs []object.BundleRef, bund
 	for position, groupID := range groupIDs {
 		c.metrics.fetchedBundles.Add(float64(len(indexesByGroup[groupID])))
 		for indexes := range slices.Chunk(indexesByGroup[groupID], maxLocationsPerFetch) {
-			fetch := &bundleFetch{groupID: groupID, refs: refs, indexes: indexes, bundles: bundles, remainingBytes: remainingBytes, allowsBulk: position == 0, budget: c.fetchedBatches}
+			fetch := &bundleFetch{groupID: groupID, refs: refs, ranges: ranges, indexes: indexes, bundles: bundles, remainingBytes: remainingBytes, allowsBulk: position == 0, budget: c.fetchedBatches}
 			fetchers.Go(func() error { return c.readFromHolders(ctx, groupID, readHedgeDelay, fetch.readFromHolder) })
 		}
 	}
@@ -160,6 +162,7 @@ func (c *Client) fetchBundles(ctx context.Context, refs []object.BundleRef, bund
 type bundleFetch struct {
 	groupID uint64
 	refs    []object.BundleRef
+	ranges  keyspace.RangeSet
 	// indexes selects the refs and bundles of this fetch.
 	indexes []int
 	// remainingBytes is shared by the fetches of one GetBundles.
@@ -234,9 +237,10 @@ func (f *bundleFetch) requestBundles(ctx context.Context, call getBundlesFunc, p
 	if len(response.Bundles) > len(indexes) || len(response.Bundles) == len(indexes) && response.OmittedBatchBytes > 0 {
 		return 0, 0, fmt.Errorf("response has %d bundles for %d locations", len(response.Bundles), len(indexes))
 	}
-	for position, bundle := range response.Bundles {
+	for position, content := range response.Bundles {
 		index := indexes[position]
-		if object.HashBundle(bundle) != f.refs[index].Hash {
+		bundle, isValid := object.OpenBundle(content, f.refs[index].Hash, f.ranges)
+		if !isValid {
 			*isLacking = true
 			continue
 		}

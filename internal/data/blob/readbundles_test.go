@@ -19,7 +19,7 @@ func TestBundleReadsStopAtTheirLimit(t *testing.T) {
 		}
 		for id, client := range f.clients {
 			for _, limit := range []int{0, maxBytes} {
-				bundles, err := client.GetBundles(t.Context(), refs, limit)
+				bundles, err := client.GetBundles(t.Context(), refs, allRanges, limit)
 				requireNoError(t, err)
 				if actual := len(bytes.Join(bundles, nil)); bundles[0] == nil || actual > limit+2*bundleBytes {
 					t.Errorf("node %d omitted the first bundle, or read %d bytes with a limit of %d", id, actual, limit)
@@ -42,7 +42,7 @@ func TestLargeBatchIsReadOnlyForTheFirstBundle(t *testing.T) {
 		}
 		for id, client := range f.clients {
 			for start := range refs {
-				bundles, err := client.GetBundles(t.Context(), refs[start:], 1<<30)
+				bundles, err := client.GetBundles(t.Context(), refs[start:], allRanges, 1<<30)
 				requireNoError(t, err)
 				if actual := bytes.Join(bundles, nil); !bytes.Equal(actual, expected[start]) {
 					t.Errorf("node %d read %d bytes from bundle %d on, expected %d", id, len(actual), start, len(expected[start]))

@@ -166,7 +166,7 @@ func (j *Journal) SetRanges(ranges keyspace.RangeSet) {
 }
 
 func (j *Journal) setRanges(ranges keyspace.RangeSet) {
-	if slices.Equal(ranges, j.ranges) {
+	if ranges.IsEqual(j.ranges) {
 		return
 	}
 	added, removed := ranges.Subtract(j.ranges), j.ranges.Subtract(ranges)
@@ -255,7 +255,7 @@ func (j *Journal) Append(block Block) error {
 	if block.After != j.through {
 		return fmt.Errorf("journal block starts after version %d, expected %d", block.After, j.through)
 	}
-	if len(j.pending) == 0 || !slices.Equal(block.Ranges, j.pending[len(j.pending)-1].Ranges) {
+	if len(j.pending) == 0 || !block.Ranges.IsEqual(j.pending[len(j.pending)-1].Ranges) {
 		j.openBlock(block.After, block.Ranges)
 	}
 	for index, commit := range block.Commits {

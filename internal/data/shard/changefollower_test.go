@@ -21,7 +21,7 @@ type fakeTail struct {
 func (f fakeTail) ReadPage(ctx context.Context, ranges keyspace.RangeSet, after keyspace.Version, maxBytes int) (feed.Page, bool) {
 	page, err := f.log.ReadPage(ctx, feed.Request{Ranges: ranges, After: after})
 	for index, commit := range page.Commits {
-		if bundles, _ := f.log.GetBundles(ctx, []object.BundleRef{commit.Bundle}, maxBytes); commit.Version != f.missingVersion {
+		if bundles, _ := f.log.GetBundles(ctx, []object.BundleRef{commit.Bundle}, ranges, maxBytes); commit.Version != f.missingVersion {
 			page.Commits[index].Content = bundles[0]
 		}
 	}

@@ -81,7 +81,7 @@ func (l *fakeLog) ReadPage(ctx context.Context, request feed.Request) (feed.Page
 	}
 }
 
-func (l *fakeLog) GetBundles(ctx context.Context, refs []object.BundleRef, maxBytes int) ([][]byte, error) {
+func (l *fakeLog) GetBundles(ctx context.Context, refs []object.BundleRef, _ keyspace.RangeSet, maxBytes int) ([][]byte, error) {
 	if delay := time.Duration(l.bundleDelay.Load()); delay > 0 {
 		lifetime.Sleep(ctx, delay)
 	}

@@ -104,7 +104,7 @@ func (r *Replica) pollFeed(ctx context.Context) (changejournal.Block, feed.Page,
 		return block, feed.Page{}, errPollSuperseded
 	}
 	page, err := r.feed.ReadPage(pollContext, feed.Request{
-		Ranges: addRetentionRange(block.Ranges), After: block.After, AwaitedVersion: awaitedVersion, PromptRanges: promptRanges, PromptAdded: r.progress.promptSignal,
+		Ranges: r.getFeedRanges(block.Ranges), After: block.After, AwaitedVersion: awaitedVersion, PromptRanges: promptRanges, PromptAdded: r.progress.promptSignal,
 	})
 	switch {
 	case err == nil:
@@ -167,6 +167,19 @@ func addRetentionRange(tracked keyspace.RangeSet) keyspace.RangeSet {
 	return tracked.Union(keyspace.RangeSet{keyspace.RetentionRange})
 }
 
+// feedRanges is an argument of addRetentionRange with its result.
+type feedRanges struct{ tracked, received keyspace.RangeSet }
+
+// getFeedRanges is addRetentionRange in constant time while tracked is unchanged.
+func (r *Replica) getFeedRanges(tracked keyspace.RangeSet) keyspace.RangeSet {
+	cached := r.feedRanges.Load()
+	if cached == nil || !cached.tracked.IsEqual(tracked) {
+		cached = &feedRanges{tracked, addRetentionRange(tracked)}
+		r.feedRanges.Store(cached)
+	}
+	return cached.received
+}
+
 // applyCommits applies commits, which are restricted to addRetentionRange(tracked), to the retentions and the store.
 func (r *Replica) applyCommits(commits []object.Commit, tracked keyspace.RangeSet) error {
 	if r.retentions.ApplyCommits(commits) {
@@ -189,7 +202,7 @@ func (r *Replica) isJournalBacklogged() bool {
 }
 
 func (r *Replica) hasOutdatedRanges(block changejournal.Block) bool {
-	return !slices.Equal(r.ranges.Load().tracked, block.Ranges)
+	return !r.ranges.Load().tracked.IsEqual(block.Ranges)
 }
 
 func (r *Replica) isSuperseded(block changejournal.Block) bool {

@@ -61,7 +61,7 @@ func (r *Replica) loadPart(ctx context.Context, block changejournal.Block, refer
 		}
 		bundles = append(bundles, reference.Content)
 	}
-	part.block.Commits, part.block.Bundles, part.err = decodeCommits(references[:len(bundles)], bundles, addRetentionRange(block.Ranges))
+	part.block.Commits, part.block.Bundles, part.err = decodeCommits(references[:len(bundles)], bundles, r.getFeedRanges(block.Ranges))
 	// The page must not retain the bundles that have been applied.
 	clear(references[:len(bundles)])
 	part.pending = references[len(bundles):]
@@ -87,7 +87,7 @@ func (r *Replica) fetchBundles(ctx context.Context, block changejournal.Block, r
 	if remainingBytes <= 0 {
 		missingRefs = missingRefs[:1]
 	}
-	fetched, err := r.bundles.GetBundles(ctx, missingRefs, remainingBytes)
+	fetched, err := r.bundles.GetBundles(ctx, missingRefs, r.getFeedRanges(block.Ranges), remainingBytes)
 	for index := 0; len(fetched) > 0; index++ {
 		if references[index].Content == nil {
 			references[index].Content, fetched = fetched[0], fetched[1:]

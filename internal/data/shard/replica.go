@@ -40,7 +40,7 @@ type Feed interface {
 // BundleSource returns verified bundles in the order of refs. See blob.Client.
 type BundleSource interface {
 	// GetBundles returns about maxBytes at most. The bundles that it omits are nil, and the first is never.
-	GetBundles(ctx context.Context, refs []object.BundleRef, maxBytes int) ([][]byte, error)
+	GetBundles(ctx context.Context, refs []object.BundleRef, ranges keyspace.RangeSet, maxBytes int) ([][]byte, error)
 }
 
 // Options are the settings of a Replica. The zero value selects the defaults.
@@ -89,9 +89,10 @@ type Replica struct {
 	// changes of ranges and of the applied version.
 	checkpointLock, journalLock, trimLock, writeLock lock
 
-	ranges   atomic.Pointer[rangeState]
-	progress progress
-	history  historyPacer
+	ranges     atomic.Pointer[rangeState]
+	feedRanges atomic.Pointer[feedRanges]
+	progress   progress
+	history    historyPacer
 	// changeCache answers repeated reads of the stored journal without a wait for history.
 	changeCache changeCache
 	leases      map[topology.NodeID]lease

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/ordering/feed/feedpb"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
@@ -12,7 +13,7 @@ import (
 // maxAttachedBytes bounds the bundles of one page or frame, which shares a connection with bundle writes.
 const maxAttachedBytes = 4 << 20
 
-// BundleCache returns, for each of refs, the bundle if it is in memory, and otherwise nil.
+// BundleCache returns, for each of refs, the slices of the bundle that are in memory, or nil.
 type BundleCache func(refs []object.BundleRef) [][]byte
 
 func listBundleRefs(commits []Commit) []object.BundleRef {
@@ -24,16 +25,20 @@ func listBundleRefs(commits []Commit) []object.BundleRef {
 }
 
 // attachBundles attaches none if the voter's budget of responses has no capacity. The replica then fetches them from their holders.
-func attachBundles(ctx context.Context, response *feedpb.FetchResponse, findBundles BundleCache) error {
+func attachBundles(ctx context.Context, response *feedpb.FetchResponse, ranges keyspace.RangeSet, findBundles BundleCache) error {
 	commits, err := decodeCommits(response.Commits, nil)
 	response.Bundles = findBundles(listBundleRefs(commits))
 	byteCount := 0
+	var slicer object.Slicer
 	for index, bundle := range response.Bundles {
+		if slicer.SetBundle(bundle); object.IsSliced(bundle) {
+			bundle = slices.Clone(slicer.SelectSlices(slicer.FindSlices(ranges)))
+		}
 		if byteCount+len(bundle) > maxAttachedBytes {
 			response.Bundles = response.Bundles[:index]
 			break
 		}
-		byteCount += len(bundle)
+		response.Bundles[index], byteCount = bundle, byteCount+len(bundle)
 	}
 	if transport.ReserveResponse(ctx, byteCount) != nil {
 		response.Bundles = nil
@@ -41,13 +46,19 @@ func attachBundles(ctx context.Context, response *feedpb.FetchResponse, findBund
 	return err
 }
 
-// verifyContents clears each Content that does not match its hash.
-func verifyContents(commits []Commit) {
+// openContents replaces each Content with the result of object.OpenBundle, or with nil if it is not valid.
+func openContents(commits []Commit, ranges keyspace.RangeSet) {
 	for index, commit := range commits {
-		commits[index].Content = nil
-		if len(commit.Content) > 0 && object.HashBundle(commit.Content) == commit.Bundle.Hash {
+		if commits[index].Content = nil; len(commit.Content) == 0 {
+			continue
+		}
+		switch bundle, isValid := object.OpenBundle(commit.Content, commit.Bundle.Hash, ranges); {
+		case !isValid:
+		case object.IsSliced(commit.Content):
+			commits[index].Content = bundle
+		default:
 			// The copy keeps a retained commit from retaining the whole message.
-			commits[index].Content = slices.Clone(commit.Content)
+			commits[index].Content = slices.Clone(bundle)
 		}
 	}
 }

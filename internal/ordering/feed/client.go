@@ -125,13 +125,13 @@ func (c *Client) ReadPage(ctx context.Context, request Request) (page Page, err 
 	}
 	page, err = c.fetcher.fetchPage(ctx, request, hedgeDelay)
 	c.isCatchingUp = max(page.Through, request.After) < watermarks.Version
-	return c.finishPage(page, request.After), err
+	return c.finishPage(page, request), err
 }
 
 // finishPage verifies the contents of page, and removes the commits that a forced recovery has discarded.
-func (c *Client) finishPage(page Page, after keyspace.Version) Page {
-	verifyContents(page.Commits)
-	if clusterMap := c.env.View.GetState().Map.ClusterMap; after < topology.GetLastRetainedVersion(clusterMap) {
+func (c *Client) finishPage(page Page, request Request) Page {
+	openContents(page.Commits, request.Ranges)
+	if clusterMap := c.env.View.GetState().Map.ClusterMap; request.After < topology.GetLastRetainedVersion(clusterMap) {
 		// A node with an older map cannot fetch the bundles of these commits, and reads again.
 		page.Commits = slices.DeleteFunc(page.Commits, func(commit Commit) bool { return topology.IsCommitDiscarded(clusterMap, commit.Version) })
 	}
@@ -157,7 +157,7 @@ func (c *Client) readStream(ctx context.Context, own *reader, request Request, m
 	case hasGap:
 		return Page{}, resultGap
 	default:
-		return c.finishPage(page, request.After), resultPage
+		return c.finishPage(page, request), resultPage
 	}
 }
 

@@ -4,6 +4,7 @@
 // routes each decided log entry once, and pushes one-way frames. Nothing is retransmitted: a reader that
 // lacks commits before the node's window of frames takes them from another source.
 //
+//	slicing.go       cuts a bundle into slices at the gateway, and names their relays
 //	server.go        retains a voter's decided entries, and answers fetches
 //	relay.go         routes commits and schedules frames; relaydriver.go drives it
 //	subscription.go  keeps a node's window and renews its subscription; client.go drives it
@@ -11,6 +12,7 @@
 //
 // Invariants:
 //   - A page or a frame lists every commit in (after, through] that writes into its ranges. It may list others.
-//   - A subscription id has one list of filters, so a lost, repeated or late frame cannot hide a commit.
+//   - Each frame names the generation of its filters, so a lost, repeated or late one cannot hide a commit.
+//   - A reader uses a bundle only if the record's hash proves that it omits no slice in the reader's ranges.
 //   - Every voter serves the same commits, so a node may switch voters at any time.
 package feed

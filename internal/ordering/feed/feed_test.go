@@ -22,8 +22,12 @@ func (l testLog) ReadEntry(index uint64) ([]byte, error) { return l[index], nil 
 func (testLog) GetCommitPosition() (term, index uint64) { return 7, 100 }
 
 func (l testLog) publishCommit(server *Server, version keyspace.Version, keys ...string) {
+	l.publishBundle(server, version, object.BundleHash{byte(version)}, keys)
+}
+
+func (l testLog) publishBundle(server *Server, version keyspace.Version, hash object.BundleHash, keys []string) {
 	aborted := certifier.AppendRecord(nil, &certifier.Record{Snapshot: 1, WriteKeys: []string{"aborted"}})
-	committed := certifier.AppendRecord(nil, &certifier.Record{Snapshot: 1, WriteKeys: keys, BundleHash: object.BundleHash{byte(version)}})
+	committed := certifier.AppendRecord(nil, &certifier.Record{Snapshot: 1, WriteKeys: keys, BundleHash: hash})
 	l[version] = certifier.StampEntry(certifier.EntryTime{}, certifier.EncodeRuns(certifier.Run{Ref: object.BatchRef{GroupID: 1, BatchID: version}, Records: [][]byte{aborted, committed}}))
 	server.Publish(certifier.Decision{LogIndex: version, FirstVersion: version, Committed: []uint32{1}}, l[version])
 }

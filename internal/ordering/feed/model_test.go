@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/ordering/feed/feedpb"
 )
@@ -30,20 +31,21 @@ type streamModel struct {
 	server    *Server
 	log       testLog
 	writeKeys map[keyspace.Version][]string
+	bundles   map[keyspace.Version][]byte
 	relays    [modelRelayCount]*relay
 	streams   [modelNodeCount]*subscription
 	sources   [modelNodeCount]streamSource
 	readers   []*modelReader
 	// deliveries are the messages in transit.
 	deliveries []func()
-	// streamedCommitCount counts the commits that readers took from frames.
-	streamedCommitCount int
+	// streamedCommitCount counts the commits that readers took from frames, and partialCount the usable ones without some slice.
+	streamedCommitCount, partialCount int
 }
 
 func newStreamModel(t *testing.T, seed uint64) *streamModel {
 	m := &streamModel{
 		t: t, seed: seed, random: rand.New(rand.NewPCG(seed, 0)), now: time.Unix(1e9, 0),
-		server: NewServer(), log: testLog{}, writeKeys: map[keyspace.Version][]string{},
+		server: NewServer(), log: testLog{}, writeKeys: map[keyspace.Version][]string{}, bundles: map[keyspace.Version][]byte{},
 	}
 	for index := range m.relays {
 		m.relays[index] = newRelay()
@@ -79,7 +81,38 @@ func (m *streamModel) publishCommit() {
 	}
 	slices.Sort(keys)
 	m.writeKeys[version] = slices.Compact(keys)
-	m.log.publishCommit(m.server, version, m.writeKeys[version]...)
+	// The two slices meet anywhere between their keys, as with the map of any gateway.
+	var bundleSlices []object.Slice
+	boundary := min(max(m.drawKey(), keys[0]+"\x00"), slices.Max(keys))
+	for index, key := range m.writeKeys[version] {
+		bundleSlices = append(bundleSlices, object.Slice{Limits: keyspace.Range{Start: key, End: key + "\x00"}, Mutations: []object.Mutation{{Key: key, Descriptor: []byte{byte(version)}}}})
+		if index == 1 && m.random.IntN(4) == 0 {
+			bundleSlices[0].Limits.End, bundleSlices[1].Limits.Start = boundary, boundary
+		}
+	}
+	m.bundles[version] = object.AppendSlicedBundle(nil, bundleSlices, nil)
+	m.log.publishBundle(m.server, version, object.HashBundle(m.bundles[version]), m.writeKeys[version])
+}
+
+// checkContent requires that a commit with Content has each of its writes in ranges.
+func (m *streamModel) checkContent(commit Commit, ranges keyspace.RangeSet) {
+	if commit.Bundle.Batch.BatchID != commit.Version {
+		m.t.Fatalf("seed %d: commit %+v names the bundle of another version", m.seed, commit)
+	}
+	if commit.Content == nil {
+		return
+	}
+	mutations, _, err := object.DecodeBundle(nil, commit.Content)
+	for _, key := range m.writeKeys[commit.Version] {
+		if slices.ContainsFunc(mutations, func(mutation object.Mutation) bool {
+			return mutation.Key == key && mutation.Descriptor[0] == byte(commit.Version)
+		}) {
+			continue
+		}
+		if m.partialCount++; err != nil || ranges.Contains(key) {
+			m.t.Fatalf("seed %d: commit %d for %v has %v and error %v, expected key %q", m.seed, commit.Version, ranges, mutations, err, key)
+		}
+	}
 }
 
 // advanceRelay routes or skips one entry, and reports whether there was one.
@@ -91,7 +124,10 @@ func (m *streamModel) advanceRelay(r *relay, isSkipped bool) bool {
 	if entry, _ := batches[0].getDecidedEntry(); isSkipped {
 		r.skipTo(batches[0].getLastVersion())
 	} else {
-		entry.commits[0].Content = []byte{byte(entry.commits[0].Version)}
+		// The push may have lacked any slice.
+		var slicer object.Slicer
+		slicer.SetBundle(m.bundles[entry.commits[0].Version])
+		entry.commits[0].Content = slicer.SelectSlices(object.SliceMask(min(m.random.IntN(12), 3)))
 		r.routeEntry(entry)
 	}
 	return true
@@ -128,11 +164,10 @@ func (m *streamModel) readPage(reader *modelReader, stepCount int) {
 		m.t.Fatalf("seed %d: the page after %d ends at %d with error %v", m.seed, read.After, page.Through, err)
 	}
 	commits := page.Commits
+	openContents(commits, read.Ranges)
 	for version := read.After + 1; version <= page.Through; version++ {
 		if len(commits) > 0 && commits[0].Version == version {
-			if commit := commits[0]; commit.Bundle.Batch.BatchID != version || commit.Content != nil && commit.Content[0] != byte(version) {
-				m.t.Fatalf("seed %d: commit %+v has the bundle of another version", m.seed, commit)
-			}
+			m.checkContent(commits[0], read.Ranges)
 			commits = commits[1:]
 		} else if slices.ContainsFunc(m.writeKeys[version], read.Ranges.Contains) {
 			m.t.Fatalf("seed %d: page (%d, %d] of %v lacks commit %d", m.seed, read.After, page.Through, read.Ranges, version)
@@ -164,7 +199,7 @@ func (m *streamModel) runStep(waitingReader *modelReader) {
 		m.readPage(reader, 0)
 	case action < 98:
 		// Another source fills a gap.
-		reader.after = max(reader.after, reader.stream.start)
+		reader.after = max(reader.after, reader.stream.start, reader.cursor.start)
 	default:
 		m.injectFault(relayIndex, reader)
 	}
@@ -227,14 +262,17 @@ func (m *streamModel) checkConvergence() {
 
 func TestStreamOmitsNoCommitAndConvergesAfterFaults(t *testing.T) {
 	const seedCount, stepCount = 500, 1000
-	streamedCommitCount := 0
+	streamedCommitCount, partialCount := 0, 0
 	for seed := range uint64(seedCount) {
 		m := newStreamModel(t, seed)
 		for range stepCount {
 			m.runStep(nil)
 		}
-		streamedCommitCount += m.streamedCommitCount
+		streamedCommitCount, partialCount = streamedCommitCount+m.streamedCommitCount, partialCount+m.partialCount
 		m.checkConvergence()
+	}
+	if expected := streamedCommitCount / 4; partialCount < expected {
+		t.Errorf("%d commits were usable without some slice, expected at least %d", partialCount, expected)
 	}
 	if expected := 20 * seedCount; streamedCommitCount < expected {
 		t.Errorf("frames delivered %d commits during faults, expected at least %d", streamedCommitCount, expected)

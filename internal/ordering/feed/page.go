@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"github.com/klauspost/compress/s2"
+
 	"github.com/palisade-docs/quire/internal/base/codec"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
@@ -26,7 +28,7 @@ type Commit struct {
 	// TimeMs is object.Commit.TimeMs.
 	TimeMs uint64
 	Bundle object.BundleRef
-	// Content is the verified bundle, or nil if the voter did not send it.
+	// Content is a verified bundle with every mutation in the requested ranges, or nil if the voter did not send one.
 	Content []byte
 }
 
@@ -46,20 +48,25 @@ func appendCommit(buffer []byte, commit Commit) []byte {
 	return append(buffer, commit.Bundle.Hash[:]...)
 }
 
+func readCommit(reader *codec.Reader) Commit {
+	commit := Commit{
+		Version: reader.ReadUvarint(),
+		TimeMs:  reader.ReadUvarint(),
+		Bundle: object.BundleRef{
+			Batch: object.BatchRef{GroupID: reader.ReadUvarint(), BatchID: reader.ReadUint64()},
+			Index: uint32(reader.ReadUvarint()),
+		},
+	}
+	copy(commit.Bundle.Hash[:], reader.ReadFixed(len(commit.Bundle.Hash)))
+	return commit
+}
+
 // decodeCommits sets the Content of the first commits to bundles, without verification.
 func decodeCommits(encoded []byte, bundles [][]byte) ([]Commit, error) {
 	commits := make([]Commit, 0, len(encoded)/minCommitBytes)
 	reader := codec.NewReader(encoded)
 	for len(reader.GetRemaining()) > 0 {
-		commit := Commit{
-			Version: reader.ReadUvarint(),
-			TimeMs:  reader.ReadUvarint(),
-			Bundle: object.BundleRef{
-				Batch: object.BatchRef{GroupID: reader.ReadUvarint(), BatchID: reader.ReadUint64()},
-				Index: uint32(reader.ReadUvarint()),
-			},
-		}
-		copy(commit.Bundle.Hash[:], reader.ReadFixed(len(commit.Bundle.Hash)))
+		commit := readCommit(&reader)
 		if len(commits) < len(bundles) {
 			commit.Content = bundles[len(commits)]
 		}
@@ -69,4 +76,22 @@ func decodeCommits(encoded []byte, bundles [][]byte) ([]Commit, error) {
 		return nil, fmt.Errorf("feed page of %d bytes: %w", len(encoded), err)
 	}
 	return commits, nil
+}
+
+// appendFrameEntry appends commit with its Content. Bit (i mod 64) of filterMask is set if it may write into filter i.
+func appendFrameEntry(buffer []byte, commit Commit, filterMask uint64) []byte {
+	return codec.AppendBytes(binary.AppendUvarint(appendCommit(buffer, commit), filterMask), commit.Content)
+}
+
+func readFrameEntry(reader *codec.Reader) (commit Commit, filterMask uint64) {
+	commit, filterMask = readCommit(reader), reader.ReadUvarint()
+	commit.Content = reader.ReadBytes()
+	return commit, filterMask
+}
+
+func decompressEntries(block []byte) ([]byte, error) {
+	if length, _ := s2.DecodedLen(block); length > maxWindowBytes {
+		return nil, fmt.Errorf("feed frame has %d bytes of entries, expected at most %d", length, maxWindowBytes)
+	}
+	return s2.Decode(nil, block)
 }

@@ -16,40 +16,84 @@ type route struct {
 
 func getFilterMask(filterIndex int) uint64 { return 1 << (filterIndex % 64) }
 
-// rangeIndex finds the routes that overlap a key range, in logarithmic time.
+// rangeIndex finds the routes that overlap a key range, in logarithmic time. A change of one route sorts nothing.
 type rangeIndex struct {
 	// fullRoutes cover all keys, and are in no segment. Routing to them needs no spans.
 	fullRoutes []*route
 	// segments[i] has the routes that cover the keys from bounds[i] to bounds[i+1].
 	bounds   []string
 	segments [][]*route
+	// rangeCount counts the ranges of the routes in segments.
+	rangeCount int
 }
 
-func newRangeIndex(routes []*route) *rangeIndex {
-	index := &rangeIndex{}
-	var partialRoutes []*route
-	for _, route := range routes {
-		if route.ranges.Covers(keyspace.FullRange) {
-			index.fullRoutes = append(index.fullRoutes, route)
-			continue
-		}
-		partialRoutes = append(partialRoutes, route)
-		for _, keyRange := range route.ranges {
-			index.bounds = append(index.bounds, keyRange.Start, keyRange.End)
-		}
+func (r *rangeIndex) addRoute(added *route) {
+	if added.ranges.Covers(keyspace.FullRange) {
+		r.fullRoutes = append(r.fullRoutes, added)
+		return
 	}
-	slices.Sort(index.bounds)
-	index.bounds = slices.Compact(index.bounds)
-	index.segments = make([][]*route, len(index.bounds))
-	for _, route := range partialRoutes {
-		for _, keyRange := range route.ranges {
-			segments := index.findSegments(keyRange)
-			for position := range segments {
-				segments[position] = append(segments[position], route)
+	var missingBounds []string
+	for _, keyRange := range added.ranges {
+		for _, bound := range [...]string{keyRange.Start, keyRange.End} {
+			if _, isFound := slices.BinarySearch(r.bounds, bound); !isFound {
+				missingBounds = append(missingBounds, bound)
 			}
 		}
 	}
-	return index
+	r.insertBounds(missingBounds)
+	r.rangeCount += len(added.ranges)
+	r.updateSegments(added.ranges, func(routes []*route) []*route { return append(routes, added) })
+}
+
+// insertBounds splits the segments at newBounds, which ascend.
+func (r *rangeIndex) insertBounds(newBounds []string) {
+	unmovedCount := len(r.bounds)
+	r.bounds, r.segments = append(r.bounds, newBounds...), append(r.segments, make([][]*route, len(newBounds))...)
+	for lowerCount, bound := range slices.Backward(newBounds) {
+		index, _ := slices.BinarySearch(r.bounds[:unmovedCount], bound)
+		copy(r.bounds[index+lowerCount+1:], r.bounds[index:unmovedCount])
+		copy(r.segments[index+lowerCount+1:], r.segments[index:unmovedCount])
+		r.bounds[index+lowerCount], r.segments[index+lowerCount], unmovedCount = bound, nil, index
+		if index > 0 {
+			r.segments[index+lowerCount] = slices.Clone(r.segments[index-1])
+		}
+	}
+}
+
+func (r *rangeIndex) removeRoute(removed *route) {
+	deleteRoute := func(routes []*route) []*route {
+		return slices.DeleteFunc(routes, func(other *route) bool { return other == removed })
+	}
+	if removed.ranges.Covers(keyspace.FullRange) {
+		r.fullRoutes = deleteRoute(r.fullRoutes)
+		return
+	}
+	r.updateSegments(removed.ranges, deleteRoute)
+	// The remaining ranges need two bounds each at most.
+	if r.rangeCount -= len(removed.ranges); len(r.bounds) > 4*r.rangeCount {
+		r.mergeEqualSegments()
+	}
+}
+
+func (r *rangeIndex) mergeEqualSegments() {
+	var bounds []string
+	var segments [][]*route
+	var previous []*route
+	for index, routes := range r.segments {
+		if !slices.Equal(routes, previous) {
+			bounds, segments, previous = append(bounds, r.bounds[index]), append(segments, routes), routes
+		}
+	}
+	r.bounds, r.segments = bounds, segments
+}
+
+func (r *rangeIndex) updateSegments(ranges keyspace.RangeSet, updateRoutes func([]*route) []*route) {
+	for _, keyRange := range ranges {
+		segments := r.findSegments(keyRange)
+		for index := range segments {
+			segments[index] = updateRoutes(segments[index])
+		}
+	}
 }
 
 // findSegments returns the segments that overlap keyRange, which is not empty.

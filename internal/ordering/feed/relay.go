@@ -4,7 +4,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/klauspost/compress/s2"
+
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/ordering/feed/feedpb"
 )
@@ -44,24 +47,30 @@ type outgoingFrame struct {
 type relay struct {
 	version     keyspace.Version
 	subscribers map[topology.NodeID]*subscriber
-	// index is nil after a change of subscribers.
-	index      *rangeIndex
-	rejections []outgoingFrame
+	index       rangeIndex
+	// finished has the frames that requests have caused.
+	finished []outgoingFrame
+	// slicer has the bundle of the commit that is being routed, and recipients has its subscribers.
+	slicer     object.Slicer
+	recipients []*subscriber
 }
 
 // subscriber is a relay's state of one subscription.
 type subscriber struct {
-	routes       []*route
-	needsBundles bool
+	id, generation uint64
+	routes         []*route
+	needsBundles   bool
 	// hasAllKeys is set if a filter that is not deferred covers all keys. Every read of such a node needs every commit.
 	hasAllKeys bool
 
-	// pending is the next frame. It is complete through relay.version.
-	pending                          *feedpb.Frame
-	pendingBytes, pendingCommitCount int
-	// lastCommitVersion is that of the last commit in pending, or 0.
-	lastCommitVersion keyspace.Version
-	// pendingSpans cover the writes of pending into filters that are not deferred. isPrompted is set if one overlaps promptRanges.
+	// The pending frame has the uncompressed pendingEntries, and is complete from after through relay.version.
+	after              keyspace.Version
+	pendingEntries     []byte
+	pendingCommitCount int
+	// filterMask and sliceMask are 0 except while a commit is routed to this subscriber.
+	filterMask uint64
+	sliceMask  object.SliceMask
+	// pendingSpans cover the writes of the pending frame into filters that are not deferred. isPrompted is set if one overlaps promptRanges.
 	pendingSpans []keyspace.Range
 	isPrompted   bool
 
@@ -82,32 +91,47 @@ func (r *relay) handleRequest(request *feedpb.SubscribeRequest, now time.Time) {
 	case request.SubscriptionId == 0:
 		r.removeSubscriber(request.NodeId)
 		return
-	case own != nil && own.pending.SubscriptionId == request.SubscriptionId:
-	case len(request.Filters) == 0:
-		r.rejections = append(r.rejections, outgoingFrame{request.NodeId, &feedpb.Frame{SubscriptionId: request.SubscriptionId, IsRejected: true}})
+	case own != nil && own.id == request.SubscriptionId:
+	case request.Generation == 0:
+		r.finished = append(r.finished, outgoingFrame{request.NodeId, &feedpb.Frame{SubscriptionId: request.SubscriptionId, IsRejected: true}})
 		return
 	default:
-		own = newSubscriber(request, r.version)
-		r.subscribers[request.NodeId], r.index = own, nil
+		r.removeSubscriber(request.NodeId)
+		own = &subscriber{id: request.SubscriptionId, after: r.version}
+		r.subscribers[request.NodeId] = own
+	}
+	if request.Generation > own.generation {
+		if own.after < r.version {
+			r.finished = append(r.finished, outgoingFrame{request.NodeId, own.finishFrame(r.version, now)})
+		}
+		r.replaceFilters(own, request)
 	}
 	own.renewalTime, own.unrenewedBytes, own.awaitedVersion = now, 0, request.AwaitedVersion
 	own.promptRanges = topology.DecodeRangeSet(request.PromptRanges)
 	own.isPrompted = slices.ContainsFunc(own.pendingSpans, own.promptRanges.Overlaps)
 }
 
-func newSubscriber(request *feedpb.SubscribeRequest, version keyspace.Version) *subscriber {
-	s := &subscriber{needsBundles: request.NeedsBundles, pending: &feedpb.Frame{SubscriptionId: request.SubscriptionId, After: version}}
+// replaceFilters requires that the pending frame of s is empty. It makes that frame due, as a confirmation.
+func (r *relay) replaceFilters(s *subscriber, request *feedpb.SubscribeRequest) {
+	previousRoutes := s.routes
+	*s = subscriber{id: s.id, generation: request.Generation, needsBundles: request.NeedsBundles, after: s.after}
 	for index, filter := range request.Filters {
-		ranges := topology.DecodeRangeSet(filter.Ranges)
-		s.routes = append(s.routes, &route{subscriber: s, ranges: ranges, filterMask: getFilterMask(index), isDeferred: filter.IsDeferred})
-		s.hasAllKeys = s.hasAllKeys || !filter.IsDeferred && ranges.Covers(keyspace.FullRange)
+		added := &route{subscriber: s, ranges: topology.DecodeRangeSet(filter.Ranges), filterMask: getFilterMask(index), isDeferred: filter.IsDeferred}
+		r.index.addRoute(added)
+		s.routes, s.hasAllKeys = append(s.routes, added), s.hasAllKeys || !added.isDeferred && added.ranges.Covers(keyspace.FullRange)
 	}
-	return s
+	for _, route := range previousRoutes {
+		r.index.removeRoute(route)
+	}
 }
 
 func (r *relay) removeSubscriber(id topology.NodeID) {
-	delete(r.subscribers, id)
-	r.index = nil
+	if s := r.subscribers[id]; s != nil {
+		for _, route := range s.routes {
+			r.index.removeRoute(route)
+		}
+		delete(r.subscribers, id)
+	}
 }
 
 func (r *relay) needsBundles() bool {
@@ -121,56 +145,52 @@ func (r *relay) needsBundles() bool {
 
 // routeEntry adds the commits of entry to the pending frames. No commit lies between r.version and them.
 func (r *relay) routeEntry(entry decidedEntry) {
-	if r.index == nil {
-		var routes []*route
-		for _, s := range r.subscribers {
-			routes = append(routes, s.routes...)
-		}
-		r.index = newRangeIndex(routes)
-	}
 	for position, commit := range entry.commits {
 		r.version = commit.Version
-		deliverCommit(commit, keyspace.FullRange, r.index.fullRoutes)
-		if len(r.index.segments) == 0 {
-			continue
-		}
-		spans := entry.getSpans()
-		for spanIndex := spans.firstSpans[position]; spanIndex < spans.firstSpans[position+1]; spanIndex++ {
-			span := spans.getSpan(int(spanIndex))
-			for _, routes := range r.index.findSegments(span) {
-				deliverCommit(commit, span, routes)
+		r.slicer.SetBundle(commit.Content)
+		r.addRecipients(r.index.fullRoutes, keyspace.FullRange, object.AllSlices)
+		if r.index.rangeCount > 0 {
+			spans := entry.getSpans()
+			for spanIndex := spans.firstSpans[position]; spanIndex < spans.firstSpans[position+1]; spanIndex++ {
+				span := spans.getSpan(int(spanIndex))
+				for _, routes := range r.index.findSegments(span) {
+					r.addRecipients(routes, span, r.slicer.FindSlices(keyspace.RangeSet{span}))
+				}
 			}
 		}
+		for _, s := range r.recipients {
+			s.appendCommit(commit, &r.slicer)
+		}
+		r.recipients = slices.Delete(r.recipients, 0, len(r.recipients))
 	}
+	r.slicer.SetBundle(nil)
 }
 
-// deliverCommit adds commit, which may write into span, to the frames of routes.
-func deliverCommit(commit Commit, span keyspace.Range, routes []*route) {
+// addRecipients routes the current commit, whose slices in sliceMask may write into span, to routes.
+func (r *relay) addRecipients(routes []*route, span keyspace.Range, sliceMask object.SliceMask) {
 	for _, route := range routes {
 		s := route.subscriber
-		if s.lastCommitVersion != commit.Version {
-			s.appendCommit(commit)
+		if s.filterMask == 0 {
+			r.recipients = append(r.recipients, s)
 		}
-		mask := &s.pending.FilterMasks[len(s.pending.FilterMasks)-1]
-		if *mask&route.filterMask == 0 && !route.isDeferred {
-			s.pendingCommitCount++
-		}
-		if *mask |= route.filterMask; !route.isDeferred {
+		if !route.isDeferred {
+			if s.filterMask&route.filterMask == 0 {
+				s.pendingCommitCount++
+			}
 			s.pendingSpans, s.isPrompted = append(s.pendingSpans, span), s.isPrompted || s.promptRanges.Overlaps(span)
 		}
+		s.filterMask, s.sliceMask = s.filterMask|route.filterMask, s.sliceMask|sliceMask
 	}
 }
 
-func (s *subscriber) appendCommit(commit Commit) {
-	frame := s.pending
-	frame.Commits, frame.FilterMasks = appendCommit(frame.Commits, commit), append(frame.FilterMasks, 0)
-	s.lastCommitVersion, s.pendingBytes = commit.Version, s.pendingBytes+minCommitBytes
-	if s.needsBundles {
-		if s.pendingBytes+len(commit.Content) > maxAttachedBytes {
-			commit.Content = nil
+// appendCommit adds commit, whose bundle slicer has, to the pending frame.
+func (s *subscriber) appendCommit(commit Commit, slicer *object.Slicer) {
+	if commit.Content = nil; s.needsBundles {
+		if content := slicer.SelectSlices(s.sliceMask); len(s.pendingEntries)+len(content) <= maxAttachedBytes {
+			commit.Content = content
 		}
-		frame.Bundles, s.pendingBytes = append(frame.Bundles, commit.Content), s.pendingBytes+len(commit.Content)
 	}
+	s.pendingEntries, s.filterMask, s.sliceMask = appendFrameEntry(s.pendingEntries, commit, s.filterMask), 0, 0
 }
 
 // advanceTo records that no commit lies in (r.version, version].
@@ -185,17 +205,20 @@ func (r *relay) skipTo(version keyspace.Version) {
 }
 
 func (s *subscriber) beginFrame(after keyspace.Version) {
-	s.pending = &feedpb.Frame{SubscriptionId: s.pending.SubscriptionId, After: after}
-	s.pendingBytes, s.pendingCommitCount, s.lastCommitVersion, s.pendingSpans, s.isPrompted = 0, 0, 0, nil, false
+	if cap(s.pendingEntries) > fullFrameBytes {
+		s.pendingEntries, s.pendingSpans = nil, nil
+	}
+	clear(s.pendingSpans)
+	s.after, s.pendingEntries, s.pendingCommitCount, s.pendingSpans, s.isPrompted = after, s.pendingEntries[:0], 0, s.pendingSpans[:0], false
 }
 
 // getFrameInterval returns the time from the last frame to the pending one, which ends at version.
 func (s *subscriber) getFrameInterval(version keyspace.Version) time.Duration {
-	isAdvancing := version > s.pending.After
+	isAdvancing := version > s.after
 	switch {
-	case isAdvancing && s.awaitedVersion > s.pending.After,
+	case isAdvancing && s.awaitedVersion > s.after,
 		s.isPrompted || s.pendingCommitCount > 0 && s.hasAllKeys,
-		s.pendingCommitCount >= fullFrameCommitCount || s.pendingBytes >= fullFrameBytes:
+		s.pendingCommitCount >= fullFrameCommitCount || len(s.pendingEntries) >= fullFrameBytes:
 		return 0
 	case s.pendingCommitCount > 0:
 		return commitInterval
@@ -208,7 +231,7 @@ func (s *subscriber) getFrameInterval(version keyspace.Version) time.Duration {
 
 // takeFrames returns the frames that are due, and the delay until the next one. It removes expired subscribers.
 func (r *relay) takeFrames(now time.Time) (frames []outgoingFrame, nextDelay time.Duration) {
-	frames, r.rejections, nextDelay = r.rejections, nil, keepaliveInterval
+	frames, r.finished, nextDelay = r.finished, nil, keepaliveInterval
 	for id, s := range r.subscribers {
 		if now.Sub(s.renewalTime) > subscriptionTimeout || s.unrenewedBytes > maxUnrenewedBytes {
 			r.removeSubscriber(id)
@@ -223,9 +246,8 @@ func (r *relay) takeFrames(now time.Time) (frames []outgoingFrame, nextDelay tim
 }
 
 func (s *subscriber) finishFrame(through keyspace.Version, now time.Time) *feedpb.Frame {
-	frame := s.pending
-	frame.Through = through
-	s.frameTime, s.wasAdvancing, s.unrenewedBytes = now, through > frame.After, s.unrenewedBytes+s.pendingBytes
+	frame := &feedpb.Frame{SubscriptionId: s.id, Generation: s.generation, After: s.after, Through: through, Entries: s2.Encode(nil, s.pendingEntries)}
+	s.frameTime, s.wasAdvancing, s.unrenewedBytes = now, through > frame.After, s.unrenewedBytes+len(s.pendingEntries)
 	s.beginFrame(through)
 	return frame
 }

@@ -176,7 +176,7 @@ func (s *Server) Serve(server *transport.Server, log Log, findBundles BundleCach
 			response.Term, response.LogIndex = log.GetCommitPosition()
 		}
 		if err == nil && request.NeedsBundles {
-			err = attachBundles(ctx, response, findBundles)
+			err = attachBundles(ctx, response, topology.DecodeRangeSet(request.Ranges), findBundles)
 		}
 		return response, err
 	})

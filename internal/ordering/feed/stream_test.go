@@ -203,15 +203,42 @@ func TestTailSharesTheStreamWithinOneHistory(t *testing.T) {
 func TestSubscriberThatDoesNotReadCostsBoundedBytes(t *testing.T) {
 	r, now, bundle, sentBytes := newRelay(), time.Unix(1e9, 0), make([]byte, fullFrameBytes/4), 0
 	filter := &feedpb.Filter{Ranges: topology.EncodeRangeSet(keyspace.NewRangeSet(keyspace.FullRange)), IsDeferred: true}
-	r.handleRequest(&feedpb.SubscribeRequest{SubscriptionId: 1, Filters: []*feedpb.Filter{filter}, NeedsBundles: true}, now)
+	r.handleRequest(&feedpb.SubscribeRequest{SubscriptionId: 1, Generation: 1, Filters: []*feedpb.Filter{filter}, NeedsBundles: true}, now)
 	for version := range keyspace.Version(1000) {
 		r.routeEntry(decidedEntry{commits: []Commit{{Version: version + 1, Content: bundle}}})
 		frames, _ := r.takeFrames(now)
 		for _, outgoing := range frames {
-			sentBytes += outgoing.frame.SizeVT()
+			entries, _ := decompressEntries(outgoing.frame.Entries)
+			sentBytes += len(entries)
 		}
 	}
 	if sentBytes < maxUnrenewedBytes || sentBytes > maxUnrenewedBytes+2*fullFrameBytes || len(r.subscribers) != 0 {
 		t.Errorf("the relay sent %d bytes and has %d subscribers, expected about %d and 0", sentBytes, len(r.subscribers), maxUnrenewedBytes)
+	}
+}
+
+func TestAddedRangeCausesAGapOnlyForItsReader(t *testing.T) {
+	runStreamTest(t, func(t *testing.T, f *streamFixture) {
+		tail, ranges := f.client.NewTail(), keyspace.NewRangeSet(keyspace.NewPrefixRange("z/"))
+		tail.ReadPage(t.Context(), ranges, 1, maxAttachedBytes)
+		f.publishCommit("z/x")
+		f.publishCommit("b/x")
+		request := Request{Ranges: subscribedRanges.Union(keyspace.RangeSet{keyspace.NewPrefixRange("b/")}), After: 1}
+		if page, err := f.client.ReadPage(t.Context(), request); err != nil || len(page.Commits) != 1 || page.Commits[0].Version != 3 {
+			t.Errorf("the replica read %+v with error %v, expected commit 3", page, err)
+		}
+		if page, isAvailable := tail.ReadPage(t.Context(), ranges, 1, maxAttachedBytes); !isAvailable || len(page.Commits) != 1 || page.Commits[0].Version != 2 {
+			t.Errorf("the tail returned %+v and %v, expected commit 2", page, isAvailable)
+		}
+	})
+}
+
+func TestOnlyTheFirstRequestOfAGenerationHasFilters(t *testing.T) {
+	stream, own, now := &subscription{}, &cursor{}, time.Unix(1e9, 0)
+	for version := range keyspace.Version(5) {
+		request := stream.moveCursor(own, Request{Ranges: subscribedRanges, AwaitedVersion: version + 1}, streamSource{relayID: 1}, now)
+		if request == nil || (len(request.Filters) > 0) != (version == 0) {
+			t.Errorf("request %d is %v", version, request)
+		}
 	}
 }

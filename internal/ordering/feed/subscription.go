@@ -1,10 +1,12 @@
 package feed
 
 import (
+	"fmt"
 	"slices"
 	"sort"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/base/codec"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/ordering/feed/feedpb"
@@ -15,6 +17,8 @@ const (
 	// stops reading stops receiving.
 	renewalInterval = 900 * time.Millisecond
 	renewalBytes    = maxUnrenewedBytes / 8
+	// frameOverheadBytes is charged for each buffered frame besides its entries.
+	frameOverheadBytes = 40
 )
 
 // cursor is the position of one reader of a subscription.
@@ -23,6 +27,9 @@ type cursor struct {
 	ranges     keyspace.RangeSet
 	after      keyspace.Version
 	readTime   time.Time
+	// Its filter covers ranges from generation on, and so in the frames above start.
+	generation uint64
+	start      keyspace.Version
 	// These are the demand of the last read.
 	awaitedVersion keyspace.Version
 	promptRanges   keyspace.RangeSet
@@ -41,10 +48,13 @@ type subscription struct {
 	nodeID         topology.NodeID
 	maxWindowBytes int
 
-	// id changes with source, with cursors and with their ranges. The filter of cursors[i] has index i.
-	id      uint64
-	source  streamSource
+	// id changes with source, and generation with cursors and their ranges.
+	id, generation uint64
+	source         streamSource
+	// cursors[i] is nil, or has the filter with index i.
 	cursors []*cursor
+	// confirmedGeneration is that of the last frame.
+	confirmedGeneration uint64
 
 	// While isConfirmed, frames cover (start, through] without a gap, and each ends above the previous one.
 	isConfirmed    bool
@@ -56,67 +66,100 @@ type subscription struct {
 	isIdle bool
 
 	// These describe what the relay was last told.
-	requestTime    time.Time
-	awaitedVersion keyspace.Version
-	promptRanges   keyspace.RangeSet
-	unrenewedBytes int
+	requestTime, filterTime time.Time
+	awaitedVersion          keyspace.Version
+	promptRanges            keyspace.RangeSet
+	unrenewedBytes          int
 }
 
 type bufferedFrame struct {
-	*feedpb.Frame
-	byteCount int
+	through keyspace.Version
+	// entries are uncompressed.
+	entries []byte
 }
+
+func (f bufferedFrame) getByteCount() int { return frameOverheadBytes + len(f.entries) }
 
 // restartStream discards the window, and takes an id that excludes the frames in transit.
 func (s *subscription) restartStream() {
-	*s = subscription{nodeID: s.nodeID, maxWindowBytes: s.maxWindowBytes, id: s.id + 1, source: s.source, cursors: s.cursors}
+	*s = subscription{nodeID: s.nodeID, maxWindowBytes: s.maxWindowBytes, id: s.id + 1, generation: s.generation, source: s.source, cursors: s.cursors}
+	for reader := range s.iterateCursors {
+		reader.start = 0
+	}
+}
+
+func (s *subscription) iterateCursors(yield func(*cursor) bool) {
+	for _, reader := range s.cursors {
+		if reader != nil && !yield(reader) {
+			return
+		}
+	}
+}
+
+// updateFilters gives own the filter ranges, and removes the expired cursors. The window stays valid for all but the added keys.
+func (s *subscription) updateFilters(own *cursor, ranges keyspace.RangeSet, now time.Time) {
+	isChanged := false
+	for index, other := range s.cursors {
+		if other != nil && now.Sub(other.readTime) > subscriptionTimeout {
+			s.cursors[index], isChanged = nil, true
+		}
+	}
+	isNew := !slices.Contains(s.cursors, own)
+	if freeIndex := slices.Index(s.cursors, nil); isNew && freeIndex >= 0 {
+		s.cursors[freeIndex] = own
+	} else if isNew {
+		s.cursors = append(s.cursors, own)
+	}
+	if isChanged || isNew || !own.ranges.IsEqual(ranges) {
+		s.generation, s.filterTime = s.generation+1, time.Time{}
+		if isNew || len(ranges.Subtract(own.ranges)) > 0 {
+			own.generation, own.start = s.generation, s.through
+		}
+	}
+	own.ranges = ranges
 }
 
 // moveCursor records a read, and returns the request to send to the relay of source, or nil.
 func (s *subscription) moveCursor(own *cursor, read Request, source streamSource, now time.Time) *feedpb.SubscribeRequest {
-	isChanged := source != s.source || !slices.Equal(own.ranges, read.Ranges)
-	s.source, own.ranges, own.after, own.readTime = source, read.Ranges, read.After, now
-	own.awaitedVersion, own.promptRanges = read.AwaitedVersion, read.PromptRanges
-	if !slices.Contains(s.cursors, own) {
-		s.cursors, isChanged = append(s.cursors, own), true
-	}
-	cursorCount := len(s.cursors)
-	s.cursors = slices.DeleteFunc(s.cursors, func(other *cursor) bool { return now.Sub(other.readTime) > subscriptionTimeout })
-	if isChanged || len(s.cursors) < cursorCount {
+	if source != s.source {
+		s.source = source
 		s.restartStream()
 	}
+	own.after, own.readTime, own.awaitedVersion, own.promptRanges = read.After, now, read.AwaitedVersion, read.PromptRanges
+	s.updateFilters(own, read.Ranges, now)
 	s.trimWindow()
 
-	interval := renewalInterval
-	if !s.isConfirmed {
-		interval = progressInterval
-	}
-	isDue := now.Sub(s.requestTime) >= interval || s.unrenewedBytes >= renewalBytes ||
+	needsFilters := s.confirmedGeneration != s.generation && now.Sub(s.filterTime) >= progressInterval
+	isDue := needsFilters || now.Sub(s.requestTime) >= renewalInterval || s.unrenewedBytes >= renewalBytes ||
 		read.AwaitedVersion > max(s.through, read.After, s.awaitedVersion) || len(read.PromptRanges.Subtract(s.promptRanges)) > 0
 	if !isDue {
 		return nil
 	}
 	s.requestTime, s.unrenewedBytes, s.awaitedVersion, s.promptRanges = now, 0, 0, nil
-	for _, reader := range s.cursors {
+	for reader := range s.iterateCursors {
 		s.awaitedVersion, s.promptRanges = max(s.awaitedVersion, reader.awaitedVersion), s.promptRanges.Union(reader.promptRanges)
 	}
-	return s.buildRequest()
-}
-
-func (s *subscription) buildRequest() *feedpb.SubscribeRequest {
 	request := &feedpb.SubscribeRequest{NodeId: s.nodeID, SubscriptionId: s.id, AwaitedVersion: s.awaitedVersion, PromptRanges: topology.EncodeRangeSet(s.promptRanges)}
-	if s.isConfirmed {
-		return request
-	}
-	for _, reader := range s.cursors {
-		request.Filters = append(request.Filters, &feedpb.Filter{Ranges: topology.EncodeRangeSet(reader.ranges), IsDeferred: reader.isDeferred})
-		// A replica reads the bundle cache of its own node directly.
-		request.NeedsBundles = request.NeedsBundles || reader.isDeferred || s.source.relayID != s.nodeID
+	if needsFilters {
+		s.filterTime = now
+		s.setFilters(request)
 	}
 	return request
 }
 
-// receiveFrame reports whether frame belongs to the subscription. After a gap, the window begins at frame.
+func (s *subscription) setFilters(request *feedpb.SubscribeRequest) {
+	request.Generation = s.generation
+	for _, reader := range s.cursors {
+		filter := &feedpb.Filter{}
+		if request.Filters = append(request.Filters, filter); reader != nil {
+			filter.Ranges, filter.IsDeferred = topology.EncodeRangeSet(reader.ranges), reader.isDeferred
+			// A replica reads the bundle cache of its own node directly.
+			request.NeedsBundles = request.NeedsBundles || reader.isDeferred || s.source.relayID != s.nodeID
+		}
+	}
+}
+
+// receiveFrame reports whether frame is intact and belongs to the subscription. After a gap, the window begins at frame.
 func (s *subscription) receiveFrame(frame *feedpb.Frame) bool {
 	if frame.SubscriptionId != s.id {
 		return false
@@ -125,14 +168,23 @@ func (s *subscription) receiveFrame(frame *feedpb.Frame) bool {
 		s.restartStream()
 		return true
 	}
+	entries, err := decompressEntries(frame.Entries)
+	if err != nil {
+		return false
+	}
 	if !s.isConfirmed || frame.After > s.through {
 		s.frames, s.windowBytes, s.start, s.through = nil, 0, frame.After, frame.After
 	}
-	s.isConfirmed, s.isIdle = true, frame.Through == frame.After
+	s.isConfirmed, s.confirmedGeneration, s.isIdle = true, frame.Generation, frame.Through == frame.After
 	if frame.Through > s.through {
-		byteCount := frame.SizeVT()
-		s.frames, s.through = append(s.frames, bufferedFrame{frame, byteCount}), frame.Through
-		s.windowBytes, s.unrenewedBytes = s.windowBytes+byteCount, s.unrenewedBytes+byteCount
+		added := bufferedFrame{frame.Through, entries}
+		s.frames, s.through = append(s.frames, added), frame.Through
+		s.windowBytes, s.unrenewedBytes = s.windowBytes+added.getByteCount(), s.unrenewedBytes+added.getByteCount()
+		for reader := range s.iterateCursors {
+			if frame.Generation < reader.generation {
+				reader.start = frame.Through
+			}
+		}
 		s.trimWindow()
 	}
 	return true
@@ -141,18 +193,18 @@ func (s *subscription) receiveFrame(frame *feedpb.Frame) bool {
 // trimWindow drops the frames that every reader has passed, and the oldest ones above maxWindowBytes.
 func (s *subscription) trimWindow() {
 	passedVersion := s.through
-	for _, reader := range s.cursors {
+	for reader := range s.iterateCursors {
 		passedVersion = min(passedVersion, reader.after)
 	}
-	for len(s.frames) > 0 && (s.frames[0].Through <= passedVersion || s.windowBytes > s.maxWindowBytes) {
-		s.start, s.windowBytes = s.frames[0].Through, s.windowBytes-s.frames[0].byteCount
+	for len(s.frames) > 0 && (s.frames[0].through <= passedVersion || s.windowBytes > s.maxWindowBytes) {
+		s.start, s.windowBytes = s.frames[0].through, s.windowBytes-s.frames[0].getByteCount()
 		s.frames[0], s.frames = bufferedFrame{}, s.frames[1:]
 	}
 }
 
 // hasGap reports whether the stream will never deliver some commits that own needs.
 func (s *subscription) hasGap(own *cursor) bool {
-	return own.after < s.start || !slices.Contains(s.cursors, own)
+	return own.after < max(s.start, own.start) || !slices.Contains(s.cursors, own)
 }
 
 // selectFrames returns the frames that continue from own, through the one that reaches maxBytes.
@@ -161,10 +213,10 @@ func (s *subscription) selectFrames(own *cursor, maxBytes int) frameSelection {
 		return frameSelection{after: own.after}
 	}
 	selection := frameSelection{after: own.after, filterMask: getFilterMask(slices.Index(s.cursors, own))}
-	first := sort.Search(len(s.frames), func(index int) bool { return s.frames[index].Through > own.after })
+	first := sort.Search(len(s.frames), func(index int) bool { return s.frames[index].through > own.after })
 	for _, frame := range s.frames[first:] {
-		selection.frames = append(selection.frames, frame.Frame)
-		if maxBytes -= frame.byteCount; maxBytes <= 0 {
+		selection.frames = append(selection.frames, frame)
+		if maxBytes -= frame.getByteCount(); maxBytes <= 0 {
 			break
 		}
 	}
@@ -173,30 +225,26 @@ func (s *subscription) selectFrames(own *cursor, maxBytes int) frameSelection {
 
 // frameSelection is an encoded page. It is immutable, so a reader decodes it without a lock.
 type frameSelection struct {
-	frames     []*feedpb.Frame
+	frames     []bufferedFrame
 	after      keyspace.Version
 	filterMask uint64
 }
 
 // decodePage does not verify Content.
 func (f frameSelection) decodePage() (Page, error) {
-	page := Page{Through: f.after}
+	var buffer [fullFrameCommitCount]Commit
+	commits, through := buffer[:0], f.after
 	for _, frame := range f.frames {
-		commits, err := decodeCommits(frame.Commits, frame.Bundles)
-		if err != nil {
-			return Page{}, err
-		}
-		matches := commits[:0]
-		for index, commit := range commits {
-			if commit.Version > page.Through && (index >= len(frame.FilterMasks) || frame.FilterMasks[index]&f.filterMask != 0) {
-				matches = append(matches, commit)
+		reader := codec.NewReader(frame.entries)
+		for len(reader.GetRemaining()) > 0 {
+			if commit, filterMask := readFrameEntry(&reader); commit.Version > through && filterMask&f.filterMask != 0 {
+				commits = append(commits, commit)
 			}
 		}
-		if page.Through = frame.Through; len(page.Commits) == 0 {
-			page.Commits = matches
-		} else {
-			page.Commits = append(page.Commits, matches...)
+		if err := reader.Err(); err != nil {
+			return Page{}, fmt.Errorf("feed frame through version %d: %w", frame.through, err)
 		}
+		through = frame.through
 	}
-	return page, nil
+	return Page{Commits: append([]Commit(nil), commits...), Through: through}, nil
 }

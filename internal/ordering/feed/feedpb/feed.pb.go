@@ -237,9 +237,10 @@ func (x *Filter) GetIsDeferred() bool {
 type SubscribeRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	NodeId uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	// One id always has the same filters. 0 cancels the subscription.
+	// 0 cancels the subscription.
 	SubscriptionId uint64 `protobuf:"fixed64,2,opt,name=subscription_id,json=subscriptionId,proto3" json:"subscription_id,omitempty"`
-	// A renewal omits these two.
+	// A renewal omits these three. One generation of a subscription always has the same filters.
+	Generation   uint64    `protobuf:"varint,7,opt,name=generation,proto3" json:"generation,omitempty"`
 	Filters      []*Filter `protobuf:"bytes,3,rep,name=filters,proto3" json:"filters,omitempty"`
 	NeedsBundles bool      `protobuf:"varint,4,opt,name=needs_bundles,json=needsBundles,proto3" json:"needs_bundles,omitempty"`
 	// The relay delays no progress until a frame has reached this version.
@@ -294,6 +295,13 @@ func (x *SubscribeRequest) GetSubscriptionId() uint64 {
 	return 0
 }
 
+func (x *SubscribeRequest) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 func (x *SubscribeRequest) GetFilters() []*Filter {
 	if x != nil {
 		return x.Filters
@@ -322,20 +330,18 @@ func (x *SubscribeRequest) GetPromptRanges() []*topologypb.KeyRange {
 	return nil
 }
 
-// Frame is one-way. It lists every commit in (after, through] that writes into a filter of the subscription.
+// Frame is one-way. It lists every commit in (after, through] that writes into a filter of its generation.
 type Frame struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	SubscriptionId uint64                 `protobuf:"fixed64,1,opt,name=subscription_id,json=subscriptionId,proto3" json:"subscription_id,omitempty"`
 	After          uint64                 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
 	Through        uint64                 `protobuf:"varint,3,opt,name=through,proto3" json:"through,omitempty"`
-	// Packed; see appendCommit.
-	Commits []byte `protobuf:"bytes,4,opt,name=commits,proto3" json:"commits,omitempty"`
-	// For each commit, bit (i mod 64) is set if it may write into filter i.
-	FilterMasks []uint64 `protobuf:"varint,5,rep,packed,name=filter_masks,json=filterMasks,proto3" json:"filter_masks,omitempty"`
-	// These three are as in FetchResponse.
-	Bundles  [][]byte `protobuf:"bytes,6,rep,name=bundles,proto3" json:"bundles,omitempty"`
-	Term     uint64   `protobuf:"varint,7,opt,name=term,proto3" json:"term,omitempty"`
-	LogIndex uint64   `protobuf:"varint,8,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	// An S2 block; see appendFrameEntry.
+	Entries    []byte `protobuf:"bytes,4,opt,name=entries,proto3" json:"entries,omitempty"`
+	Generation uint64 `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
+	// These two are as in FetchResponse.
+	Term     uint64 `protobuf:"varint,7,opt,name=term,proto3" json:"term,omitempty"`
+	LogIndex uint64 `protobuf:"varint,8,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
 	// The relay received a renewal of a subscription that it does not have. Only subscription_id is set.
 	IsRejected    bool `protobuf:"varint,9,opt,name=is_rejected,json=isRejected,proto3" json:"is_rejected,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -393,25 +399,18 @@ func (x *Frame) GetThrough() uint64 {
 	return 0
 }
 
-func (x *Frame) GetCommits() []byte {
+func (x *Frame) GetEntries() []byte {
 	if x != nil {
-		return x.Commits
+		return x.Entries
 	}
 	return nil
 }
 
-func (x *Frame) GetFilterMasks() []uint64 {
+func (x *Frame) GetGeneration() uint64 {
 	if x != nil {
-		return x.FilterMasks
+		return x.Generation
 	}
-	return nil
-}
-
-func (x *Frame) GetBundles() [][]byte {
-	if x != nil {
-		return x.Bundles
-	}
-	return nil
+	return 0
 }
 
 func (x *Frame) GetTerm() uint64 {
@@ -491,21 +490,25 @@ const file_internal_ordering_feed_feedpb_feed_proto_rawDesc = "" +
 	"\x06Filter\x129\n" +
 	"\x06ranges\x18\x01 \x03(\v2!.quire.internal.topology.KeyRangeR\x06ranges\x12\x1f\n" +
 	"\vis_deferred\x18\x02 \x01(\bR\n" +
-	"isDeferred\"\xa1\x02\n" +
+	"isDeferred\"\xc1\x02\n" +
 	"\x10SubscribeRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12'\n" +
-	"\x0fsubscription_id\x18\x02 \x01(\x06R\x0esubscriptionId\x125\n" +
+	"\x0fsubscription_id\x18\x02 \x01(\x06R\x0esubscriptionId\x12\x1e\n" +
+	"\n" +
+	"generation\x18\a \x01(\x04R\n" +
+	"generation\x125\n" +
 	"\afilters\x18\x03 \x03(\v2\x1b.quire.internal.feed.FilterR\afilters\x12#\n" +
 	"\rneeds_bundles\x18\x04 \x01(\bR\fneedsBundles\x12'\n" +
 	"\x0fawaited_version\x18\x05 \x01(\x04R\x0eawaitedVersion\x12F\n" +
-	"\rprompt_ranges\x18\x06 \x03(\v2!.quire.internal.topology.KeyRangeR\fpromptRanges\"\x89\x02\n" +
+	"\rprompt_ranges\x18\x06 \x03(\v2!.quire.internal.topology.KeyRangeR\fpromptRanges\"\xec\x01\n" +
 	"\x05Frame\x12'\n" +
 	"\x0fsubscription_id\x18\x01 \x01(\x06R\x0esubscriptionId\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x18\n" +
 	"\athrough\x18\x03 \x01(\x04R\athrough\x12\x18\n" +
-	"\acommits\x18\x04 \x01(\fR\acommits\x12!\n" +
-	"\ffilter_masks\x18\x05 \x03(\x04R\vfilterMasks\x12\x18\n" +
-	"\abundles\x18\x06 \x03(\fR\abundles\x12\x12\n" +
+	"\aentries\x18\x04 \x01(\fR\aentries\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x05 \x01(\x04R\n" +
+	"generation\x12\x12\n" +
 	"\x04term\x18\a \x01(\x04R\x04term\x12\x1b\n" +
 	"\tlog_index\x18\b \x01(\x04R\blogIndex\x12\x1f\n" +
 	"\vis_rejected\x18\t \x01(\bR\n" +
