@@ -13,9 +13,9 @@ import (
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 )
 
-// Blocks of format version 1 have no Position and no Huffman coding. Version 3 added the filter, and 4 the
-// times and fields of commits.
-const blockFormatVersion = 4
+// Blocks of format version 1 have no Position and no Huffman coding. Version 3 added the filter, 4 the
+// times and fields of commits, and 5 the omission of ranges.
+const blockFormatVersion = 5
 
 // Block holds every commit in (After, Through] that writes into Ranges, restricted to Ranges.
 type Block struct {
@@ -29,6 +29,8 @@ type Block struct {
 
 	// filter aliases the record from which the block was decoded.
 	filter prefixFilter
+	// omitsRanges is set if the record lacks Ranges, which are those of the previous block in its segment.
+	omitsRanges bool
 }
 
 // blockEncoder reuses its buffers between blocks.
@@ -46,6 +48,11 @@ func (e *blockEncoder) encode(block Block) (header, body []byte) {
 	header = binary.AppendUvarint(header, block.Through-block.After)
 	for _, field := range []uint64{block.Position.Version, block.Position.MapEpoch, block.Position.Term, block.Position.LogIndex} {
 		header = binary.AppendUvarint(header, field)
+	}
+	if block.omitsRanges {
+		header, block.Ranges = append(header, 1), nil
+	} else {
+		header = append(header, 0)
 	}
 	header = binary.AppendUvarint(header, uint64(len(block.Ranges)))
 	previous := ""
@@ -81,6 +88,7 @@ func decodeHeader(record []byte) (block Block, body []byte, err error) {
 	if version >= 2 {
 		block.Position = topology.CommitPosition{Version: reader.ReadUvarint(), MapEpoch: reader.ReadUvarint(), Term: reader.ReadUvarint(), LogIndex: reader.ReadUvarint()}
 	}
+	block.omitsRanges = version >= 5 && reader.ReadUint8() != 0
 	var bound []byte
 	for range reader.ReadCount() {
 		bound = reader.ReadKey(bound)

@@ -68,6 +68,9 @@ type Journal struct {
 	log      *wal.Log
 	encoder  blockEncoder
 	notifier notifier
+	// These describe the last block that Flush wrote.
+	lastWrittenRanges  keyspace.RangeSet
+	lastWrittenSegment uint64
 	// decodeSlots bounds the processors and the memory of concurrent reads of stored blocks.
 	decodeSlots chan struct{}
 	// largeBlockSlot admits one of those reads whose block is a large allocation.
@@ -299,7 +302,7 @@ func (j *Journal) Flush() error {
 		}
 		block.Bundles, bundles = bundles, bundles[:0]
 		block.Position = j.config.Observed.GetPosition()
-		position, err := j.log.Append(j.encoder.encode(block))
+		position, err := j.writeBlock(block)
 		if err != nil {
 			return err
 		}
@@ -310,6 +313,21 @@ func (j *Journal) Flush() error {
 		j.encoder = blockEncoder{}
 	}
 	return nil
+}
+
+// writeBlock states the ranges of block only if they have changed, or it is the first of its segment.
+func (j *Journal) writeBlock(block Block) (wal.Position, error) {
+	block.omitsRanges = block.Ranges.IsEqual(j.lastWrittenRanges)
+	header, body := j.encoder.encode(block)
+	if block.omitsRanges && !j.log.WouldAppendTo(j.lastWrittenSegment, len(header)+len(body)) {
+		block.omitsRanges = false
+		header, body = j.encoder.encode(block)
+	}
+	position, err := j.log.Append(header, body)
+	if j.lastWrittenSegment = 0; err == nil {
+		j.lastWrittenRanges, j.lastWrittenSegment = block.Ranges, position.Segment
+	}
+	return position, err
 }
 
 func (j *Journal) markWritten(block Block, position wal.Position, byteCount int) {

@@ -55,11 +55,16 @@ func (j *Journal) readSegmentStart(segment uint64) (start keyspace.Version, isKn
 // indexSegments adds the intact blocks of segments to a journal that is not in use, and visits each.
 func (j *Journal) indexSegments(segments []wal.SegmentInfo, visit func(block Block, body []byte) error) error {
 	for _, segment := range segments {
+		var ranges keyspace.RangeSet
 		err := j.log.ScanSegment(segment.Number, func(position wal.Position, record []byte) error {
 			block, body, err := decodeHeader(record)
 			if err != nil {
 				return err
 			}
+			if !block.omitsRanges {
+				ranges = block.Ranges
+			}
+			block.Ranges = ranges
 			j.config.Observed.Observe(block.Position)
 			if !j.truncateIndex(block.After) {
 				j.resetIndex(block.After)

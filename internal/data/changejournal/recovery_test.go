@@ -2,6 +2,7 @@ package changejournal
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"slices"
 	"testing"
@@ -56,5 +57,22 @@ func TestTrimKeepsSegmentsThatAreNotIndexed(t *testing.T) {
 	f.requireNoError(f.journal.IndexOlderSegments(context.Background()))
 	if oldest := f.checkRead(keyspace.FullRange, keyspace.InitialVersion, math.MaxInt); oldest != 0 {
 		t.Errorf("the journal starts after version %d, expected all commits", oldest)
+	}
+}
+
+func TestUnchangedRangesAreWrittenOnceInASegment(t *testing.T) {
+	const rangeCount, blockCount = 400, 100
+	f := newFixture(t, 1, Config{})
+	defer f.journal.Close()
+	var ranges keyspace.RangeSet
+	for index := range rangeCount {
+		ranges = append(ranges, keyspace.NewPrefixRange(fmt.Sprintf("tenant-%03d/", index)))
+	}
+	for index := range keyspace.Version(blockCount) {
+		f.requireNoError(f.journal.Append(Block{After: f.through + index, Through: f.through + index + 1, Ranges: ranges}))
+		f.requireNoError(f.journal.Flush())
+	}
+	if actual, limit := f.journal.GetDiskBytes(), int64(20*rangeCount+100*blockCount); actual > limit {
+		t.Errorf("%d empty blocks take %d bytes, expected at most %d", blockCount, actual, limit)
 	}
 }

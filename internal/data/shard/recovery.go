@@ -179,7 +179,7 @@ func (r *Replica) replayJournal(held keyspace.RangeSet, applied keyspace.Version
 		isFiltered := !slices.Equal(block.Ranges, held)
 		for _, commit := range commits {
 			if isFiltered {
-				commit.Mutations = filterMutations(commit.Mutations, addRetentionRange(held))
+				commit.Mutations = filterMutations(commit.Mutations, r.getFeedRanges(held))
 			}
 			batch, batchBytes = append(batch, commit), batchBytes+changejournal.GetCommitBytes(commit)
 		}

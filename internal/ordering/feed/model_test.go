@@ -51,7 +51,7 @@ func newStreamModel(t *testing.T, seed uint64) *streamModel {
 		m.relays[index] = newRelay()
 	}
 	for id := range m.streams {
-		m.streams[id] = &subscription{nodeID: topology.NodeID(id), maxWindowBytes: 100 << m.random.IntN(8)}
+		m.streams[id] = &subscription{nodeID: topology.NodeID(id), id: 1, maxWindowBytes: 200 << m.random.IntN(8)}
 		for index := range modelReaderCount {
 			m.readers = append(m.readers, &modelReader{stream: m.streams[id], cursor: cursor{isDeferred: index > 0}, ranges: m.drawRanges()})
 		}
@@ -159,7 +159,7 @@ func (m *streamModel) readPage(reader *modelReader, stepCount int) {
 	for range stepCount {
 		m.runStep(reader)
 	}
-	page, err := reader.stream.selectFrames(&reader.cursor, m.random.IntN(300)).decodePage()
+	page, err := reader.stream.selectFrames(&reader.cursor, m.random.IntN(600)).decodePage()
 	if err != nil || page.Through < read.After || page.Through > m.server.version {
 		m.t.Fatalf("seed %d: the page after %d ends at %d with error %v", m.seed, read.After, page.Through, err)
 	}

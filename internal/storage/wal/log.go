@@ -170,6 +170,13 @@ func (l *Log) appendRecords(records [][][]byte, headers []recordHeader, position
 	return nil
 }
 
+// WouldAppendTo reports whether the next record would join segment if it had payloadBytes.
+func (l *Log) WouldAppendTo(segment uint64, payloadBytes int) bool {
+	l.appendLock <- struct{}{}
+	defer func() { <-l.appendLock }()
+	return l.active.header.number == segment && l.countFittingRecords([]recordHeader{{length: uint32(payloadBytes)}}) == 1
+}
+
 // countFittingRecords returns how many leading records fit the active segment.
 func (l *Log) countFittingRecords(headers []recordHeader) int {
 	if l.isActiveSealed {
