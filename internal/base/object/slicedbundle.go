@@ -147,7 +147,8 @@ func (s *Slicer) SelectSlices(mask SliceMask) []byte {
 	if mask &= s.presentMask; mask == s.presentMask {
 		return s.bundle
 	}
-	buffer := append(s.scratch[:0], s.header...)
+	s.scratch = append(s.scratch[:0], s.header...)
+	buffer := s.scratch
 	for index := range s.slices {
 		slice := &s.slices[index]
 		if buffer = append(buffer, slice.encodedRange...); mask&(1<<index) != 0 {
