@@ -143,5 +143,9 @@ func convertError(err error) *Error {
 		return &converted
 	}
 	coded := errcode.From(err)
-	return &Error{Code: coded.Code, Message: coded.Message, OldestVersion: coded.OldestVersion}
+	converted := &Error{Code: coded.Code, Message: coded.Message, OldestVersion: coded.OldestVersion}
+	if coded.IsLasting {
+		converted.cause = coded
+	}
+	return converted
 }

@@ -51,10 +51,10 @@ func (c *Client) runQueuedWrite(ctx context.Context, run *transaction, only writ
 	}
 	if !isFinished && c.writeQueues.outageCount.Load() != outageCount {
 		// Each write would otherwise wait for the failures of all earlier ones.
-		unlock(0)
+		unlock(0, nil)
 		return c.runTransaction(ctx, run, nil)
 	}
-	defer unlock(0)
+	defer unlock(0, nil)
 	if isFinished {
 		return result, err
 	}

@@ -265,6 +265,7 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - O1: [A removal right after a drain dropped the change journal](bug-O1-drain-drops-journal.md)
 - O1: [One failed write erased the change journal](bug-O1-failed-journal-write.md)
 - O2: [Concurrent readiness probes failed late](bug-O2-late-errors-without-a-leader.md)
+- [A node without a leader took up to 14 s to refuse](bug-late-refusals.md)
 - O2: [A token's calls failed late without a leader](bug-O2-token-calls-without-a-leader.md)
 - O3: [S3 refused valid requests, and uploads did not expire on full disks](bug-O3-refused-s3-requests.md)
 - O4: [The documents contradicted each other](bug-O4-contradictory-documents.md)

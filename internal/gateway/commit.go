@@ -56,7 +56,9 @@ func (g *Gateway) decideRequest(ctx context.Context, request *quirev1.CommitRequ
 	}
 	switch {
 	case errcode.Has(err, errcode.OutcomeUnknown):
-		return nil, errcode.New(errcode.OutcomeUnknown, "transaction %q at snapshot %d: %s", attempt.id, attempt.record.Snapshot, errcode.From(err).Message)
+		unknown := errcode.New(errcode.OutcomeUnknown, "transaction %q at snapshot %d: %s", attempt.id, attempt.record.Snapshot, errcode.From(err).Message)
+		unknown.IsLasting = errcode.From(err).IsLasting
+		return nil, unknown
 	case err != nil:
 		return nil, err
 	}

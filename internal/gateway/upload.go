@@ -81,6 +81,8 @@ func (g *Gateway) UploadPart(ctx context.Context, request *quirev1.UploadPartReq
 	if err := digest.UnmarshalBinary(part.StartState); err != nil {
 		return nil, errcode.New(errcode.InvalidArgument, "sha256_state: %v", err)
 	}
+	ctx, release := g.probe.deriveContext(ctx, g.config.Sequencer)
+	defer release()
 	err = runTasks(ctx, 2, len(request.Data) > maxInlineBodyBytes, func(ctx context.Context, index int) (err error) {
 		if index == 0 {
 			digest.Write(request.Data)

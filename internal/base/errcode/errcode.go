@@ -59,7 +59,7 @@ type Error struct {
 	// OldestVersion is the oldest usable version for JournalTruncated and SnapshotTooOld, and for
 	// the Unavailable error of a shard replica that has not copied its journal. Otherwise it is 0.
 	OldestVersion uint64
-	// IsLasting marks an Unavailable whose cause has outlasted any election, so a retry is unlikely to help.
+	// IsLasting marks an Unavailable or OutcomeUnknown whose cause has outlasted any election, so a retry is unlikely to help.
 	IsLasting bool
 }
 

@@ -443,7 +443,7 @@ func (c *call[Request, Response]) buildError(ctx context.Context) error {
 	if ctx.Err() != nil {
 		failure.Message = ctx.Err().Error()
 	} else if c.isOutageLasting() {
-		failure.Message = "every reachable node refuses the request, and a prompt retry is unlikely to help"
+		failure.Message, failure.IsLasting = "every reachable node refuses the request, and a prompt retry is unlikely to help", true
 	}
 	if mismatch := c.router.describeReleaseMismatch(c.records); mismatch != "" {
 		return errors.Join(errcode.New(errcode.Unavailable, "%s", mismatch), ctx.Err())

@@ -10,10 +10,11 @@ import (
 )
 
 // After a lasting refusal a call starts no attempt in the last giveUpMargin of its timeout, or in the
-// last three quarters of a shorter one. Those in flight get lastAttemptTimeout to end, so that none is
-// abandoned with an unknown effect. With the default timeout that is a definite refusal within 5 s.
+// last five sixths of a shorter one. Those in flight get lastAttemptTimeout to end, so that none is
+// abandoned with an unknown effect. With the default timeout that is a definite refusal within 5 s,
+// also after a slow read of the same transaction.
 const (
-	giveUpMargin       = 7500 * time.Millisecond
+	giveUpMargin       = 8200 * time.Millisecond
 	lastAttemptTimeout = 2200 * time.Millisecond
 )
 
@@ -52,7 +53,7 @@ func (c *call[Request, Response]) getGiveUpTime() time.Time {
 	if c.isOutageLasting() {
 		margin = giveUpMargin
 	}
-	return c.deadline.Add(-min(margin, c.router.timeout*3/4))
+	return c.deadline.Add(-min(margin, c.router.timeout*5/6))
 }
 
 func (c *call[Request, Response]) isGivingUp(now time.Time) bool {

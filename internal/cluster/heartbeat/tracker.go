@@ -24,7 +24,7 @@ const (
 	// silenceLimit is how long a node may be silent before it counts as down.
 	silenceLimit = 2 * time.Second
 	// lastingSilence is the silence of half of the members after which CheckMajority sets IsLasting.
-	lastingSilence = 8 * time.Second
+	lastingSilence = 4 * time.Second
 	// livenessCacheDuration bounds how often the reports of all nodes are walked.
 	livenessCacheDuration = 25 * time.Millisecond
 )

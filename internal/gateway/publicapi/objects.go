@@ -143,11 +143,16 @@ func isTransient(err error) bool {
 	return errcode.Has(err, errcode.Unavailable) || errcode.Has(err, errcode.Overloaded)
 }
 
-// callWithRetry repeats an idempotent call, so that a failover does not end a long transfer.
+// callWithRetry repeats an idempotent call during a failover, but not during a lasting outage.
 func callWithRetry[Request, Response any](ctx context.Context, handler handlerFunc[Request, Response], request *Request) (*Response, error) {
+	return callInTransfer(ctx, handler, request, false)
+}
+
+// callInTransfer is callWithRetry. With hasBegun it also retries in a lasting outage, since a refusal would waste the transferred bytes.
+func callInTransfer[Request, Response any](ctx context.Context, handler handlerFunc[Request, Response], request *Request, hasBegun bool) (*Response, error) {
 	for deadline := time.Now().Add(retryTimeout); ; {
 		response, err := handler(ctx, request)
-		if !isTransient(err) || time.Now().After(deadline) || !lifetime.Sleep(ctx, retryDelay) {
+		if !isTransient(err) || !hasBegun && errcode.From(err).IsLasting || time.Now().After(deadline) || !lifetime.Sleep(ctx, retryDelay) {
 			return response, err
 		}
 	}

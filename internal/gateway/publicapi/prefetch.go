@@ -75,7 +75,7 @@ func (p *chunkPrefetcher) startFetch(ctx context.Context, ticket admission.Ticke
 	p.pending, p.unfetched.start = append(p.pending, chunk), request.Offset+request.Length
 	go func() {
 		defer close(chunk.done)
-		response, err := callWithRetry(ctx, p.server.readBody, request)
+		response, err := callInTransfer(ctx, p.server.readBody, request, true)
 		if chunk.data, chunk.err = response.GetData(), err; request.Length < min(p.object.Size, chunkBytes) {
 			// The data may alias a whole chunk.
 			chunk.data = bytes.Clone(chunk.data)

@@ -100,7 +100,7 @@ func startHashing(digest hash.Hash, data []byte, isLastPart bool) <-chan struct{
 // storePart sends request with the data of part, which it releases once isHashed is closed too.
 func (o *objectServer) storePart(ctx context.Context, request *quirev1.UploadPartRequest, part bufferedPart, isHashed <-chan struct{}) (*quirev1.UploadPartResponse, error) {
 	request.Data = part.data
-	response, err := callWithRetry(ctx, o.uploadPart, request)
+	response, err := callInTransfer(ctx, o.uploadPart, request, request.PreviousPart != nil)
 	<-isHashed
 	o.buffers.Release(part.ticket)
 	return response, err

@@ -212,7 +212,7 @@ func (o *objectServer) commitWrite(ctx context.Context, header http.Header, writ
 	if err != nil {
 		return nil, err
 	}
-	defer func() { unlock(decision.GetOutcome().GetVersion()) }()
+	defer func() { unlock(decision.GetOutcome().GetVersion(), err) }()
 	if decision != nil || groupErr != nil {
 		return decision, groupErr
 	}
@@ -286,7 +286,7 @@ func (o *objectServer) obtainOutcome(ctx context.Context, request *quirev1.Commi
 		}
 		isUnknown := errcode.Has(err, errcode.OutcomeUnknown) || errcode.From(err).Code == errcode.Internal
 		hasUnknownEffect = hasUnknownEffect || isUnknown
-		if (isUnknown || isTransient(err)) && time.Now().Before(deadline) && lifetime.Sleep(ctx, retryDelay) {
+		if (isUnknown || isTransient(err)) && !errcode.From(err).IsLasting && time.Now().Before(deadline) && lifetime.Sleep(ctx, retryDelay) {
 			continue
 		}
 		if hasUnknownEffect {

@@ -67,7 +67,7 @@ type Client struct {
 func NewClient(env environment.Environment) *Client {
 	tasks := lifetime.NewGroup()
 	leader := startLeaderTracker(env, tasks)
-	tasks.StartPeriodic(time.Second, func(context.Context) { leader.isOutageLasting() })
+	tasks.StartPeriodic(time.Second, func(context.Context) { leader.getStallDuration() })
 	return &Client{
 		nodeID: env.NodeID, clock: env.Clock, leader: leader, tasks: tasks,
 		rounds: pacing.Queue[struct{}, keyspace.Version]{Slots: make(chan struct{}, maxRunningRounds)}, proposedBytes: semaphore.NewWeighted(maxProposedBytes),

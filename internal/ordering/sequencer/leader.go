@@ -3,6 +3,7 @@ package sequencer
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -18,10 +19,6 @@ import (
 const (
 	// callTimeout bounds a call to the leader with all its retries. It spans several elections.
 	callTimeout = 2 * time.Second
-	// An outage is lasting once the node has seen no progress of log time for lastingOutage. Calls then
-	// fail after lastingCallTimeout.
-	lastingOutage      = 8 * time.Second
-	lastingCallTimeout = 500 * time.Millisecond
 	// probeInterval is how long a call waits before the voters are asked who leads, and the period
 	// at which they are asked again.
 	probeInterval = 50 * time.Millisecond
@@ -48,14 +45,12 @@ type leaderTracker struct {
 	tasks  *lifetime.Group
 	clock  clock.Clock
 	clocks voterClocks
+	outage outageDetector
 
 	mutex      sync.Mutex
 	current    leadership
 	probedAt   time.Time
 	waitReason string
-	// logTimeMs is that of the node's view, as first seen at progressTime.
-	logTimeMs    uint64
-	progressTime time.Time
 }
 
 func startLeaderTracker(env environment.Environment, tasks *lifetime.Group) *leaderTracker {
@@ -65,14 +60,13 @@ func startLeaderTracker(env environment.Environment, tasks *lifetime.Group) *lea
 	return t
 }
 
-// isOutageLasting must be called about once a second, to notice when log time stops.
+// getStallDuration must be called about once a second, to notice when log time stops.
+func (t *leaderTracker) getStallDuration() time.Duration {
+	return t.outage.getStallDuration(t.view.GetState().Watermarks.GetLogTimeMs(), time.Now())
+}
+
 func (t *leaderTracker) isOutageLasting() bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if logTimeMs := t.view.GetState().Watermarks.GetLogTimeMs(); logTimeMs != t.logTimeMs || t.progressTime.IsZero() {
-		t.logTimeMs, t.progressTime = logTimeMs, time.Now()
-	}
-	return time.Since(t.progressTime) >= lastingOutage
+	return t.getStallDuration() >= lastingOutage || t.outage.hasLastingTimeouts(time.Now())
 }
 
 func (t *leaderTracker) getLeadership() leadership {
@@ -165,10 +159,8 @@ func (t *leaderTracker) forgetLeader(failed leadership) (waitReason string) {
 // OutcomeUnknown when hasEffect is set and an attempt may have had an effect, and else a refusal.
 func CallLeader[Response any](ctx context.Context, client *Client, hasEffect bool, call func(context.Context, *transport.Peer) (Response, error)) (Response, error) {
 	tracker := client.leader
-	deadline := time.Now().Add(callTimeout)
-	if tracker.isOutageLasting() {
-		deadline = time.Now().Add(lastingCallTimeout)
-	}
+	startTime := time.Now()
+	deadline := startTime.Add(min(max(lastingOutage-tracker.getStallDuration(), lastingCallTimeout), callTimeout))
 	isUnknown := false
 	for {
 		leader := tracker.getLeadership()
@@ -178,6 +170,7 @@ func CallLeader[Response any](ctx context.Context, client *Client, hasEffect boo
 			response, err = attemptCall(ctx, tracker, leader, deadline, call)
 		}
 		if err == nil {
+			tracker.outage.recordSuccess()
 			return response, nil
 		}
 		code := errcode.From(err).Code
@@ -192,15 +185,19 @@ func CallLeader[Response any](ctx context.Context, client *Client, hasEffect boo
 		if ctx.Err() == nil && tracker.tasks.GetContext().Err() == nil && time.Now().Before(deadline) {
 			continue
 		}
+		if now := time.Now(); !now.Before(deadline) {
+			tracker.outage.recordTimeout(startTime, now)
+		}
 		cause := errcode.From(err).Message
 		if waitReason := tracker.forgetLeader(leader); waitReason != "" {
 			cause += "; " + waitReason
 		}
-		if isUnknown {
-			return response, errcode.New(errcode.OutcomeUnknown, "the leader did not confirm the proposal: %s", cause)
-		}
 		refusal := errcode.New(errcode.Unavailable, "this node cannot reach a leader with a majority: %s", cause)
-		if mismatch := tracker.peers.CheckReleases(tracker.view.GetState().Map.GetVoterIDs()); mismatch != nil {
+		if isUnknown {
+			refusal = errcode.New(errcode.OutcomeUnknown, "the leader did not confirm the proposal: %s", cause)
+		} else if ctx.Err() != nil && isAmbiguous && tracker.peers.GetPeer(leader.id).IsHealthy() {
+			refusal.Message = fmt.Sprintf("the request ended (%v) after a wait of %v for the leader, node %d", ctx.Err(), time.Since(startTime).Round(time.Millisecond), leader.id)
+		} else if mismatch := tracker.peers.CheckReleases(tracker.view.GetState().Map.GetVoterIDs()); mismatch != nil {
 			refusal.Message = mismatch.Error()
 		}
 		refusal.IsLasting = tracker.isOutageLasting()

@@ -25,7 +25,8 @@ const (
 
 // ReadRound is one request for a fresh version, shared by the callers that arrived before it began.
 type ReadRound struct {
-	round *pacing.Round[struct{}, keyspace.Version]
+	round  *pacing.Round[struct{}, keyspace.Version]
+	leader *leaderTracker
 }
 
 // ReadVersion returns a version that includes every commit acknowledged before the call.
@@ -39,19 +40,21 @@ func (c *Client) ReadVersion(ctx context.Context) (keyspace.Version, error) {
 	if index == 0 {
 		c.rounds.RunRound(c.tasks.GetContext(), round, c.getRoundInterval(), c.fetchVersion)
 	}
-	return ReadRound{round}.WaitForVersion(ctx)
+	return ReadRound{round, c.leader}.WaitForVersion(ctx)
 }
 
 // BeginReadVersion is ReadVersion for a caller that has other work to do meanwhile.
 func (c *Client) BeginReadVersion() ReadRound {
 	round, _ := c.rounds.SubmitItem(c.tasks, struct{}{}, 0, c.getRoundInterval(), c.fetchVersion)
-	return ReadRound{round}
+	return ReadRound{round, c.leader}
 }
 
 // WaitForVersion returns the round's version.
 func (r ReadRound) WaitForVersion(ctx context.Context) (keyspace.Version, error) {
 	if !r.round.WaitUntilDone(ctx) {
-		return 0, errcode.New(errcode.Unavailable, "waiting for a fresh snapshot: %v", ctx.Err())
+		refusal := errcode.New(errcode.Unavailable, "waiting for a fresh snapshot: %v", ctx.Err())
+		refusal.IsLasting = r.leader.isOutageLasting()
+		return 0, refusal
 	}
 	return r.round.GetResult()
 }

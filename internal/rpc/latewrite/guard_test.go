@@ -52,7 +52,7 @@ func TestQueuedWriteReplacesOnlyEarlierArrivals(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			var locks latewrite.KeyLocks
 			unlock, _ := locks.LockKey(t.Context(), "key", latewrite.NewGuard(nil, time.Second, time.Now(), 1), time.Hour)
-			time.AfterFunc(3*time.Second, func() { unlock(5) })
+			time.AfterFunc(3*time.Second, func() { unlock(5, nil) })
 			guard := latewrite.NewGuard(nil, time.Second, time.Now().Add(-age), 1)
 			if _, err := locks.LockKey(t.Context(), "key", guard, time.Hour); err != nil {
 				t.Fatal(err)

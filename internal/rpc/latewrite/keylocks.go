@@ -1,8 +1,10 @@
 package latewrite
 
 import (
+	"cmp"
 	"container/list"
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -38,6 +40,8 @@ type queuedWrite struct {
 	// invitations is nil if the write joins no group. It holds at most the latest.
 	invitations chan Invitation
 	groupClass  string
+	// outageErr is the lasting refusal of an earlier holder. It is set before granted is closed.
+	outageErr error
 }
 
 // Invitation asks a waiting write for one attempt at Snapshot, as a member of Group.
@@ -47,8 +51,9 @@ type Invitation struct {
 }
 
 // LockKey waits up to timeout for the earlier writes of key. The request of guard may replace those however
-// long it waits. It also returns once guard.JoinGroup has returned true. unlock takes the version of the request's commit, or 0.
-func (k *KeyLocks) LockKey(ctx context.Context, key string, guard *Guard, timeout time.Duration) (unlock func(committedVersion uint64), err error) {
+// long it waits. It also returns once guard.JoinGroup has returned true. unlock takes the version of the request's commit, or 0,
+// and its error. A lasting refusal applies to all queued writes, which would otherwise wait for theirs in turn.
+func (k *KeyLocks) LockKey(ctx context.Context, key string, guard *Guard, timeout time.Duration) (unlock func(committedVersion uint64, err error), err error) {
 	// A request that is already late may be behind a newer one.
 	guard.endStep()
 	isInArrivalOrder := !guard.hasStalled
@@ -57,31 +62,35 @@ func (k *KeyLocks) LockKey(ctx context.Context, key string, guard *Guard, timeou
 		write.invitations = make(chan Invitation, 1)
 	}
 	lock := k.addWrite(key, write)
-	unlock = func(committedVersion uint64) { k.removeWrite(key, write, committedVersion) }
+	unlock = func(committedVersion uint64, err error) { k.removeWrite(key, write, committedVersion, err) }
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	for {
 		select {
 		case <-write.granted:
+			if write.outageErr != nil {
+				unlock(0, write.outageErr)
+				return nil, write.outageErr
+			}
 			if k.mutex.Lock(); isInArrivalOrder {
 				guard.ConfirmVersion(lock.committedVersion)
 			}
 			writtenVersion := lock.writtenVersion
 			if k.mutex.Unlock(); guard.HasStalled() && guard.knownVersion < writtenVersion {
-				unlock(0)
+				unlock(0, nil)
 				return nil, NewOvertakenError(key, writtenVersion)
 			}
 			return unlock, nil
 		case invitation := <-write.invitations:
 			if err := guard.CheckAttempt(ctx, invitation.Snapshot); err != nil {
-				unlock(0)
+				unlock(0, nil)
 				return nil, err
 			}
 			if guard.JoinGroup(invitation) {
 				return unlock, nil
 			}
 		case <-ctx.Done():
-			unlock(0)
+			unlock(0, nil)
 			return nil, errcode.New(errcode.Unavailable, "the earlier writes of key %q did not end within %v", key, timeout)
 		}
 	}
@@ -103,7 +112,7 @@ func (k *KeyLocks) addWrite(key string, write *queuedWrite) *keyLock {
 	return lock
 }
 
-func (k *KeyLocks) removeWrite(key string, write *queuedWrite, committedVersion uint64) {
+func (k *KeyLocks) removeWrite(key string, write *queuedWrite, committedVersion uint64, err error) {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	lock := k.locks[key]
@@ -113,6 +122,11 @@ func (k *KeyLocks) removeWrite(key string, write *queuedWrite, committedVersion 
 		delete(k.locks, key)
 	} else if isHolder {
 		next := lock.queue.Front().Value.(*queuedWrite)
+		if err != nil && errcode.From(err).IsLasting {
+			next.outageErr = cmp.Or[error](write.outageErr, &errcode.Error{
+				Code: errcode.Unavailable, IsLasting: true, Message: fmt.Sprintf("the write of key %q was not attempted, because the previous one failed: %s", key, errcode.From(err).Message),
+			})
+		}
 		next.dropInvitation()
 		close(next.granted)
 	}

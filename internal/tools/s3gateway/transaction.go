@@ -38,8 +38,7 @@ func (r *request) commitTransaction(function transactionFunc) (quire.Version, er
 
 // commitWithFallback continues with fallback, unless that is nil, once function returns errWitnessDeleted.
 // It keeps the lock of the key and the stall timer, so that fallback undoes no later write.
-func (r *request) commitWithFallback(function, fallback transactionFunc) (quire.Version, error) {
-	var committedVersion quire.Version
+func (r *request) commitWithFallback(function, fallback transactionFunc) (committedVersion quire.Version, commitErr error) {
 	parent := r.ctx
 	if r.isQueued {
 		var groupErr error
@@ -55,7 +54,7 @@ func (r *request) commitWithFallback(function, fallback transactionFunc) (quire.
 		if err != nil {
 			return 0, newUnavailableError(err)
 		}
-		defer func() { unlock(committedVersion) }()
+		defer func() { unlock(committedVersion, commitErr) }()
 		if committedVersion != 0 || groupErr != nil {
 			return committedVersion, groupErr
 		}

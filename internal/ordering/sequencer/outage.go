@@ -1,0 +1,55 @@
+package sequencer
+
+import (
+	"sync"
+	"time"
+)
+
+const (
+	// lastingOutage is the age from which callers do not retry, which keeps a refusal within 5 s.
+	lastingOutage = 4 * time.Second
+	// lastingCallTimeout replaces callTimeout once log time has stood still for lastingOutage.
+	lastingCallTimeout = 500 * time.Millisecond
+)
+
+// outageDetector dates the loss of the leader. Log time shows it without any call. The timeouts of calls
+// also show it on a node that learns log time from other voters.
+type outageDetector struct {
+	mutex sync.Mutex
+	// logTimeMs was first seen at progressTime.
+	logTimeMs    uint64
+	progressTime time.Time
+	// Calls have timed out, and none has succeeded, from failureStartTime to failureEndTime.
+	failureStartTime, failureEndTime time.Time
+}
+
+// getStallDuration returns how long log time has been logTimeMs.
+func (d *outageDetector) getStallDuration(logTimeMs uint64, now time.Time) time.Duration {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if logTimeMs != d.logTimeMs || d.progressTime.IsZero() {
+		d.logTimeMs, d.progressTime = logTimeMs, now
+	}
+	return now.Sub(d.progressTime)
+}
+
+func (d *outageDetector) recordSuccess() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.failureEndTime = time.Time{}
+}
+
+func (d *outageDetector) recordTimeout(startTime, now time.Time) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if startTime.Sub(d.failureEndTime) >= lastingOutage {
+		d.failureStartTime = startTime
+	}
+	d.failureEndTime = now
+}
+
+func (d *outageDetector) hasLastingTimeouts(now time.Time) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return now.Sub(d.failureEndTime) < lastingOutage && now.Sub(d.failureStartTime) >= lastingOutage
+}
