@@ -19,6 +19,11 @@ type ObjectVersion struct {
 	Time      time.Time
 	Principal string
 	IsDeleted bool
+	// IsErased is set by Tx.EraseVersion. ObjectInfo then has only Key and Version.
+	IsErased bool
+	// LastVersion is set by ScanVersions: the last version, up to its snapshot, with this state of the key.
+	// Read the object there, because Version may precede the history.
+	LastVersion Version
 	// MovedFrom is empty unless a move wrote the key, from a source within the prefix of the caller's token.
 	MovedFrom string
 }
@@ -92,7 +97,7 @@ func yieldObjectVersions(yield func(ObjectVersion, error) bool, messages []*quir
 	for _, message := range messages {
 		if !yield(ObjectVersion{
 			ObjectInfo: convertObjectInfo(message.Object), Time: time.UnixMilli(int64(message.TimeMs)).UTC(),
-			Principal: message.Principal, IsDeleted: message.Deleted, MovedFrom: message.MovedFrom,
+			Principal: message.Principal, IsDeleted: message.Deleted, IsErased: message.Erased, LastVersion: message.LastVersion, MovedFrom: message.MovedFrom,
 		}, nil) {
 			return false
 		}

@@ -131,6 +131,9 @@ func (s *session) applyWrites(ctx context.Context, writes []write) (appliedCount
 	}
 	for index := range writes {
 		switch next := &writes[index]; {
+		case next.version != 0 && next.kind == writeDelete:
+		case next.version != 0:
+			return index, newError(CodeInvalidArgument, "the transaction cannot read after its CopyVersion of key %q", next.key)
 		case next.kind == writePut:
 			s.overlay.putValue(next.key, next.put.buildValue())
 		case next.kind == writeDelete && next.isRecursive:

@@ -12,8 +12,10 @@ import (
 // Retention keeps every state of the keys under Prefix readable for Duration after it was replaced.
 // A key under several retentions is kept as long as any of them says.
 type Retention struct {
-	Prefix   string
-	Duration time.Duration
+	Prefix string
+	// Duration is that of SetRetention, and VersioningDuration that of an S3 bucket's versioning, which the
+	// bucket's tokens can shorten. One of them may be 0, and the longer applies.
+	Duration, VersioningDuration time.Duration
 	// OldestTime is that of the oldest readable state. A purge of a part of Prefix is not reflected.
 	OldestTime time.Time
 }
@@ -71,6 +73,7 @@ func (c *Client) ListRetentions(ctx context.Context, prefix string) (retentions 
 		for _, message := range response.Retentions {
 			retentions = append(retentions, Retention{
 				Prefix: message.Prefix, Duration: convertMilliseconds(message.DurationMs), OldestTime: time.UnixMilli(int64(message.OldestTimeMs)).UTC(),
+				VersioningDuration: convertMilliseconds(message.VersioningDurationMs),
 			})
 		}
 		if start = response.NextStart; start == "" {

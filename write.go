@@ -29,6 +29,8 @@ type write struct {
 	put              *putWrite
 	// past, if set, makes a copy a revert.
 	past *quirev1.PastSource
+	// version, if set, makes a delete an erasure, and is that of the source of a copy.
+	version Version
 	transferOptions
 }
 
@@ -66,7 +68,7 @@ func (w *write) validateWrite() error {
 			return newError(CodeInvalidArgument, "ReplaceAttributes applies to one key, not to the prefix %q", w.key)
 		case w.attributes != nil:
 			return w.attributes.validateAttributes(w.destination)
-		case w.key == w.destination && w.past == nil:
+		case w.key == w.destination && w.past == nil && w.version == 0:
 			return newError(CodeInvalidArgument, "source and destination are both %q", w.key)
 		}
 	}
@@ -135,7 +137,7 @@ func validateWriteCount(writes []write) error {
 
 // isBlind reports whether the effect of w is independent of the snapshot.
 func (w *write) isBlind() bool {
-	return w.kind == writePut || w.kind == writeDelete && !w.isRecursive
+	return w.kind == writePut || w.kind == writeDelete && !w.isRecursive && w.version == 0
 }
 
 func (w *write) buildMessage() *quirev1.Write {
@@ -156,11 +158,11 @@ func (w *write) buildMessage() *quirev1.Write {
 		return &quirev1.Write{Operation: &quirev1.Write_Put{Put: put}}
 	case writeDelete:
 		return &quirev1.Write{Operation: &quirev1.Write_Delete{Delete: &quirev1.Delete{
-			Key: w.key, Recursive: w.isRecursive, AllowPartialName: w.scope.AllowsPartialName, AllowWholeStore: w.scope.AllowsWholeStore,
+			Key: w.key, Version: w.version, Recursive: w.isRecursive, AllowPartialName: w.scope.AllowsPartialName, AllowWholeStore: w.scope.AllowsWholeStore,
 		}}}
 	}
 	transfer := &quirev1.Transfer{
-		From: w.key, To: w.destination, Overwrite: w.overwrite, Recursive: w.isRecursive, ChangeTimeMs: w.changeTimeMs, Past: w.past,
+		From: w.key, To: w.destination, Overwrite: w.overwrite, Recursive: w.isRecursive, ChangeTimeMs: w.changeTimeMs, Past: w.past, SourceVersion: w.version,
 		AllowPartialName: w.scope.AllowsPartialName, AllowWholeStore: w.scope.AllowsWholeStore,
 	}
 	if w.attributes != nil {

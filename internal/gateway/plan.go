@@ -71,6 +71,8 @@ func (g *Gateway) planCommit(ctx context.Context, attempt *commitAttempt, writes
 		if err := (revertPlan{planner: p, write: writes[0], result: attempt.revert}).planWrites(ctx, g.pinRevertSource); err != nil {
 			return nil, err
 		}
+	} else if err := (versionPlan{p}).loadSources(ctx, writes, g.pinRevertSource); err != nil {
+		return nil, err
 	} else if err := p.applyWrites(ctx, writes); err != nil {
 		// An earlier write may have failed.
 		return nil, cmp.Or(checkAbsence(ctx, g.shards, p.snapshot, p.uncheckedKeys), err)
@@ -147,6 +149,9 @@ func (p *planner) applyWrites(ctx context.Context, writes []write) error {
 		switch {
 		case w.isRecursive:
 			err = p.applyRecursiveWrite(ctx, w)
+		case w.version != 0 && w.kind == writeDelete:
+		case w.version != 0:
+			err = p.transferKeys(w, []keyState{{key: w.key, value: value{descriptor: w.source}}}, []string{w.destination})
 		case w.kind >= writeMove:
 			source := keyState{key: w.key, value: p.readKey(w.key)}
 			err = p.transferKeys(w, []keyState{source}, []string{w.destination})
@@ -160,7 +165,7 @@ func (p *planner) applyWrites(ctx context.Context, writes []write) error {
 			return newWriteLimitError()
 		}
 	}
-	return nil
+	return versionPlan{p}.planErasures(ctx, writes)
 }
 
 // loadOperands loads the sources and destinations of the transfers that are not recursive. Unless a
@@ -177,7 +182,7 @@ func (p *planner) loadOperands(ctx context.Context, writes []write) error {
 		}
 		if w.source == nil {
 			operands = append(operands, w.key)
-		} else {
+		} else if w.version == 0 {
 			state := p.findState(w.key)
 			state.descriptor, state.isLoaded = w.source, true
 		}

@@ -33,7 +33,9 @@ type write struct {
 	attributes *quirev1.Attributes
 	// past, if set, makes a copy a revert.
 	past *quirev1.PastSource
-	// source is the descriptor of key at the snapshot, once sealedSource has been verified.
+	// version, if set, makes a delete an erasure, and is that of the source of a copy.
+	version keyspace.Version
+	// source is the descriptor of key at version, or else at the snapshot once sealedSource has been verified.
 	sealedSource, source []byte
 	// messageBytes is the size of the write in the request, without its body.
 	messageBytes int
@@ -65,6 +67,9 @@ func (g *Gateway) parseWrites(ctx context.Context, messages []*quirev1.Write) ([
 		if writes[index], err = g.parseWrite(ctx, message); err == nil && writes[index].past != nil {
 			err = validateRevert(writes[index], len(messages))
 		}
+		if err == nil && writes[index].version != 0 {
+			err = validateVersionWrite(writes[index])
+		}
 		if err != nil {
 			cause := errcode.From(err)
 			return nil, errcode.New(cause.Code, "writes[%d]: %s", index, cause.Message)
@@ -93,7 +98,7 @@ func (g *Gateway) parseWrite(ctx context.Context, message *quirev1.Write) (write
 		body, err := g.parseBody(ctx, operation.Put)
 		return write{kind: writePut, key: operation.Put.Key, body: body}, err
 	case *quirev1.Write_Delete:
-		parsed := write{kind: writeDelete, key: operation.Delete.GetKey(), isRecursive: operation.Delete.GetRecursive()}
+		parsed := write{kind: writeDelete, key: operation.Delete.GetKey(), isRecursive: operation.Delete.GetRecursive(), version: operation.Delete.GetVersion()}
 		scope := keyspace.RecursiveScope{AllowsPartialName: operation.Delete.GetAllowPartialName(), AllowsWholeStore: operation.Delete.GetAllowWholeStore()}
 		return parsed, scope.ValidateOperands(parsed.key, "", parsed.isRecursive, false)
 	case *quirev1.Write_Move:
@@ -107,7 +112,7 @@ func (g *Gateway) parseWrite(ctx context.Context, message *quirev1.Write) (write
 
 func parseTransfer(kind writeKind, message *quirev1.Transfer) (write, error) {
 	parsed := write{
-		kind: kind, key: message.GetFrom(), destination: message.GetTo(), sealedSource: message.GetSealedSource(),
+		kind: kind, key: message.GetFrom(), destination: message.GetTo(), sealedSource: message.GetSealedSource(), version: message.GetSourceVersion(),
 		isRecursive: message.GetRecursive(), isOverwrite: message.GetOverwrite(), attributes: message.GetAttributes(), past: message.GetPast(),
 	}
 	scope := keyspace.RecursiveScope{AllowsPartialName: message.GetAllowPartialName(), AllowsWholeStore: message.GetAllowWholeStore()}
@@ -120,7 +125,7 @@ func parseTransfer(kind writeKind, message *quirev1.Transfer) (write, error) {
 		}
 		return parsed, validateAttributes(attributes.ContentType, attributes.Metadata)
 	}
-	if parsed.key == parsed.destination && parsed.past == nil {
+	if parsed.key == parsed.destination && parsed.past == nil && parsed.version == 0 {
 		return write{}, errcode.New(errcode.InvalidArgument, "source and destination are both %q", parsed.key)
 	}
 	return parsed, nil

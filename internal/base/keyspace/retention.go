@@ -1,9 +1,15 @@
 package keyspace
 
+import "strings"
+
 const (
 	retentionPrefix = HiddenPrefix + "/retention/"
 	// RetentionRulePrefix followed by a prefix is an empty object whose metadata has that prefix's retention.
 	RetentionRulePrefix = retentionPrefix + "rules/"
+	// RetentionChangeKey never exists. Each commit of SetRetention deletes it, and each erasure depends on it.
+	RetentionChangeKey = retentionPrefix + "changed"
+	// VersioningRulePrefix followed by "BUCKET/" is like RetentionRulePrefix, but a token for that bucket may write it.
+	VersioningRulePrefix = retentionPrefix + "versioning/"
 	// PurgePrefix followed by a prefix is a key that never exists. Its delete purges the history under that prefix.
 	PurgePrefix = retentionPrefix + "purge/"
 	// MaxRetentionPrefixBytes is the longest prefix of a retention or a purge.
@@ -12,3 +18,9 @@ const (
 
 // RetentionRange has the keys whose commits every shard replica receives.
 var RetentionRange = NewPrefixRange(retentionPrefix)
+
+// ParseVersioningRuleKey returns the "BUCKET/" of a key under VersioningRulePrefix.
+func ParseVersioningRuleKey(key string) (bucketPrefix string, isValid bool) {
+	bucketPrefix, hasPrefix := strings.CutPrefix(key, VersioningRulePrefix)
+	return bucketPrefix, hasPrefix && len(bucketPrefix) > 1 && strings.Index(bucketPrefix, "/") == len(bucketPrefix)-1
+}

@@ -30,6 +30,8 @@ func (r Reader) RunQuery(keyRange keyspace.Range, query *retentionpb.Query) (res
 		}
 	case *retentionpb.Query_ListsDeletes:
 		result, err = r.listDeletes(keyRange, query.Through)
+	case *retentionpb.Query_VersionScan:
+		result, err = r.scanVersions(keyRange, query.Through, kind.VersionScan)
 	default:
 		result, err = r.resolveTime(keyRange, query.GetResolveTimeMs(), query.Through)
 	}
@@ -181,13 +183,13 @@ func (r Reader) listEvents(key string, through keyspace.Version, limit int) (*re
 			break
 		}
 		event := current.buildEvent(key)
-		event.Header, value = object.GetHeader(value.Descriptor), current.previous
+		event.Header, value, next = object.GetHeader(value.Descriptor), current.previous, current
 		result.Events = append(result.Events, event)
 	}
 	if hasOlderRows {
 		result.Version = rows[0].version - 1
 	} else if value.Exists() {
-		result.Events = append(result.Events, &retentionpb.Event{Key: key, Version: value.Version, Header: object.GetHeader(value.Descriptor)})
+		result.Events = append(result.Events, &retentionpb.Event{Key: key, Version: value.Version, Header: object.GetHeader(value.Descriptor), IsErased: next.flags&flagPreviousErased != 0})
 	}
 	return result, nil
 }

@@ -37,6 +37,7 @@ func (r Reader) visitRows(rowRange keyspace.Range, visit func(rowKey string, dec
 		if decoded, decodeErr = decodeRow(entry); decodeErr != nil {
 			return keyspace.MaxBound
 		}
+		r.Table.markErasures(entry.Key, &decoded)
 		return visit(entry.Key, &decoded)
 	})
 	return cmp.Or(err, decodeErr)
@@ -67,7 +68,7 @@ func (r Reader) GetEntry(version keyspace.Version, key string) (entry object.Ent
 	err = r.readRetained(GetKeyRange(key), version, func() (uint64, error) {
 		var next row
 		entry, next, err = r.findEntry(version, key)
-		return next.timeMs, err
+		return next.timeMs, cmp.Or(err, next.checkNotErased(key))
 	})
 	return entry, err
 }
@@ -82,7 +83,7 @@ func (r Reader) findEntry(version keyspace.Version, key string) (entry object.En
 	entry.Key = key
 	err = r.visitRows(getVersionRange(key, version, r.AppliedVersion), func(_ string, first *row) string {
 		if next.version, next.timeMs = first.version, first.timeMs; first.hasValueAt(version) {
-			entry.Version, entry.Descriptor = first.previous.Version, bytes.Clone(first.previous.Descriptor)
+			entry.Version, entry.Descriptor, next.flags = first.previous.Version, bytes.Clone(first.previous.Descriptor), first.flags
 		}
 		return keyspace.MaxBound
 	})
@@ -131,7 +132,13 @@ type stateScan struct {
 	version keyspace.Version
 	// endTimeMs is the result for readRetained.
 	endTimeMs uint64
-	oldValues []object.Entry
+	oldValues []oldValue
+}
+
+// oldValue has an error if its object is erased.
+type oldValue struct {
+	object.Entry
+	err error
 }
 
 // collectOldValues sets oldValues to those of the keys of keyRange below windowEnd.
@@ -148,7 +155,8 @@ func (s *stateScan) collectOldValues(keyRange keyspace.Range) (windowEnd string,
 			s.endTimeMs = min(s.endTimeMs, next.timeMs)
 		}
 		if next.hasValueAt(s.version) {
-			s.oldValues = append(s.oldValues, object.Entry{Key: DecodeRowKey(rowKey), Version: next.previous.Version, Descriptor: bytes.Clone(next.previous.Descriptor)})
+			entry := object.Entry{Key: DecodeRowKey(rowKey), Version: next.previous.Version, Descriptor: bytes.Clone(next.previous.Descriptor)}
+			s.oldValues = append(s.oldValues, oldValue{entry, next.checkNotErased(entry.Key)})
 			byteCount += len(next.previous.Descriptor)
 		}
 		switch {
@@ -164,6 +172,7 @@ func (s *stateScan) collectOldValues(keyRange keyspace.Range) (windowEnd string,
 
 // mergeLiveKeys visits the entries of window, and returns the bound at which the scan continues.
 func (s *stateScan) mergeLiveKeys(window keyspace.Range, visit store.Visitor) (nextStart string, err error) {
+	var erasureErr error
 	resumeAt, pending := "", s.oldValues
 	visitEntry := func(entry object.Entry) {
 		if entry.Key >= resumeAt {
@@ -172,7 +181,10 @@ func (s *stateScan) mergeLiveKeys(window keyspace.Range, visit store.Visitor) (n
 	}
 	visitOldValuesBelow := func(bound string) {
 		for ; len(pending) > 0 && pending[0].Key < bound; pending = pending[1:] {
-			visitEntry(pending[0])
+			if pending[0].err != nil && pending[0].Key >= resumeAt {
+				erasureErr, resumeAt = pending[0].err, keyspace.MaxBound
+			}
+			visitEntry(pending[0].Entry)
 		}
 	}
 	err = s.Store.Scan(s.AppliedVersion, window, func(live object.Entry) string {
@@ -185,5 +197,5 @@ func (s *stateScan) mergeLiveKeys(window keyspace.Range, visit store.Visitor) (n
 		return ""
 	})
 	visitOldValuesBelow(window.End)
-	return max(resumeAt, window.End), err
+	return max(resumeAt, window.End), cmp.Or(err, erasureErr)
 }

@@ -28,6 +28,9 @@ const (
 	flagDelete = 1 << iota
 	flagMove
 	flagPrevious
+	// flagErased marks the write of the row as erased, and flagPreviousErased that of the replaced value.
+	flagErased
+	flagPreviousErased
 	knownFlags = 1<<iota - 1
 )
 
@@ -153,7 +156,7 @@ func (r *row) getMoveSource(key string) string {
 func (r *row) buildEvent(key string) *retentionpb.Event {
 	return &retentionpb.Event{
 		Key: key, Version: r.version, TimeMs: r.timeMs, Principal: string(r.principal),
-		IsDelete: r.flags&flagDelete != 0, MovedFrom: r.getMoveSource(key), WasPresent: r.previous.Exists(),
+		IsDelete: r.flags&flagDelete != 0, MovedFrom: r.getMoveSource(key), WasPresent: r.previous.Exists(), IsErased: r.flags&flagErased != 0,
 	}
 }
 
@@ -171,7 +174,7 @@ func (t *Table) NewRowEncoder() store.RowEncoder { return &rowEncoder{table: t} 
 func (e *rowEncoder) IsEnabled() bool { return e.table.HasRules() }
 
 func (e *rowEncoder) AppendRow(buffer []byte, commit *object.Commit, mutation object.Mutation, previous object.Entry) (extended []byte, keyBytes int) {
-	if mutation.IsDelete() && !previous.Exists() || !e.table.isRecorded(mutation.Key) {
+	if !e.table.isRecorded(mutation.Key, commit.Version, mutation.IsDelete() && !previous.Exists()) {
 		return buffer, 0
 	}
 	if e.movesVersion != commit.Version {

@@ -30,6 +30,9 @@ type rule struct {
 	durationMs   uint64
 	oldest       Horizon
 	updateTimeMs uint64
+	// durationMs is the longer of these two.
+	requiredDurationMs, versioningDurationMs uint64
+	versioningStartVersion                   keyspace.Version
 	// formerDurations are merged into oldest once the jumps before their ends are known. The elements are immutable.
 	formerDurations []*retentionpb.FormerDuration
 	// sweepTimeMs is the time of this process's last sweep of the prefix, or 0.
@@ -51,6 +54,7 @@ func (r *rule) encodeRule() *retentionpb.Rule {
 	return &retentionpb.Rule{
 		Prefix: r.prefix, DurationMs: r.durationMs, OldestVersion: r.oldest.Version, OldestTimeMs: r.oldest.TimeMs,
 		UpdateTimeMs: r.updateTimeMs, FormerDurations: slices.Clip(r.formerDurations),
+		RequiredDurationMs: r.requiredDurationMs, VersioningDurationMs: r.versioningDurationMs, VersioningStartVersion: r.versioningStartVersion,
 	}
 }
 
@@ -62,7 +66,11 @@ func decodeRules(messages []*retentionpb.Rule) (rules ruleList) {
 		rules = append(rules, &rule{
 			prefix: strings.Clone(message.Prefix), durationMs: message.DurationMs, updateTimeMs: message.UpdateTimeMs,
 			oldest: Horizon{Version: message.OldestVersion, TimeMs: message.OldestTimeMs}, formerDurations: message.FormerDurations,
+			requiredDurationMs: message.RequiredDurationMs, versioningDurationMs: message.VersioningDurationMs, versioningStartVersion: message.VersioningStartVersion,
 		})
+		if message.VersioningDurationMs == 0 {
+			rules[len(rules)-1].requiredDurationMs = message.DurationMs
+		}
 	}
 	return rules
 }

@@ -17,7 +17,7 @@ const (
 func (t *Table) BeginSweep(timeMs uint64) keyspace.RangeSet {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	var ranges []keyspace.Range
+	ranges := t.erasures.beginSweep(timeMs)
 	for _, list := range [...]ruleList{t.rules, t.purges} {
 		for _, next := range list {
 			if len(next.formerDurations) > 0 && next.updateTimeMs < next.sweepTimeMs {
@@ -72,6 +72,7 @@ func (t *Table) FinishSweep(timeMs uint64, unswept keyspace.RangeSet) {
 	isErased := func(r *rule) bool {
 		return r.durationMs == 0 && r.sweepTimeMs > r.updateTimeMs && !unswept.Overlaps(r.getRange())
 	}
+	t.erasures.finishSweep(timeMs, unswept)
 	t.rules = slices.DeleteFunc(t.rules, isErased)
 	t.purges = slices.DeleteFunc(t.purges, func(purge *rule) bool { return isErased(purge) && t.mergePurge(purge, timeMs) })
 	t.hasRules.Store(len(t.rules) > 0)

@@ -23,6 +23,7 @@ var ErrNoRetention = errors.New("no retention covers the range")
 type Table struct {
 	mutex         sync.RWMutex
 	rules, purges ruleList
+	erasures      erasureSet
 	// jumps are those before the commit time jumpsTimeMs.
 	jumps           topology.TimeJumps
 	jumpsTimeMs     uint64
@@ -61,10 +62,10 @@ func (t *Table) ObserveWatermarks(marks *topologypb.Watermarks) {
 func (t *Table) Encode() *retentionpb.Table {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	if len(t.rules)+len(t.purges) == 0 && t.GetLastPurgeTimeMs() == 0 {
+	if len(t.rules)+len(t.purges) == 0 && t.GetLastPurgeTimeMs() == 0 && t.GetErasureBytes() == 0 {
 		return nil
 	}
-	return &retentionpb.Table{Rules: t.rules.encodeRules(), Purges: t.purges.encodeRules(), LastPurgeTimeMs: t.GetLastPurgeTimeMs()}
+	return &retentionpb.Table{Rules: t.rules.encodeRules(), Purges: t.purges.encodeRules(), LastPurgeTimeMs: t.GetLastPurgeTimeMs(), Erasures: t.erasures.encodeErasures()}
 }
 
 // ReplaceRules makes t equal to encoded, which may be nil.
@@ -72,6 +73,7 @@ func (t *Table) ReplaceRules(encoded *retentionpb.Table) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.rules, t.purges = decodeRules(encoded.GetRules()), decodeRules(encoded.GetPurges())
+	t.erasures.replaceErasures(encoded.GetErasures())
 	t.lastPurgeTimeMs.Store(encoded.GetLastPurgeTimeMs())
 	t.hasRules.Store(len(t.rules) > 0)
 }
@@ -99,14 +101,29 @@ func (t *Table) applyMutation(mutation object.Mutation, commit Horizon) {
 		purge.oldest, purge.updateTimeMs = commit, commit.TimeMs
 		t.lastPurgeTimeMs.Store(commit.TimeMs)
 	}
-	prefix, isRule := strings.CutPrefix(mutation.Key, keyspace.RetentionRulePrefix)
+	if erasure, isErasure := keyspace.ParseErasureKey(mutation.Key, commit.Version); isErasure {
+		t.erasures.addErasure(erasure, commit.TimeMs)
+	}
+	prefix, isRequired := strings.CutPrefix(mutation.Key, keyspace.RetentionRulePrefix)
+	isRule := isRequired
+	if !isRequired {
+		prefix, isRule = keyspace.ParseVersioningRuleKey(mutation.Key)
+	}
 	durationMs, err := parseRuleDuration(mutation)
 	if !isRule || err != nil {
 		return
 	}
 	changed := t.rules.findOrAddRule(prefix)
 	t.hasRules.Store(true)
-	switch changed.durationMs {
+	switch {
+	case isRequired:
+		changed.requiredDurationMs = durationMs
+	case changed.versioningDurationMs == 0:
+		changed.versioningDurationMs, changed.versioningStartVersion = durationMs, commit.Version
+	default:
+		changed.versioningDurationMs = durationMs
+	}
+	switch durationMs = max(changed.requiredDurationMs, changed.versioningDurationMs); changed.durationMs {
 	case durationMs:
 		return
 	case 0:
@@ -128,11 +145,12 @@ func parseRuleDuration(mutation object.Mutation) (durationMs uint64, err error) 
 	return ParseRuleMetadata(descriptor.Metadata)
 }
 
-func (t *Table) isRecorded(key string) bool {
+// isRecorded reports whether the write of key at version gets a row. In S3, the delete of an absent key is a version too.
+func (t *Table) isRecorded(key string, version keyspace.Version, isDeleteOfAbsentKey bool) bool {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 	for matching := range t.rules.matchKey(key) {
-		if matching.durationMs > 0 {
+		if matching.durationMs > 0 && (!isDeleteOfAbsentKey || matching.versioningDurationMs > 0 && version > matching.versioningStartVersion) {
 			return key < ordinaryKeys.End
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
+	"github.com/palisade-docs/quire/internal/data/retention"
 	"github.com/palisade-docs/quire/internal/data/shard/store"
 )
 
@@ -50,10 +51,12 @@ func (s *rowSweeper) removeExpiredRows(rows []object.Entry, version keyspace.Ver
 		return rows, nil
 	}
 	expiredKeys, err := s.replica.retentions.ExpireRows(rows, cutoff.timeMs)
-	return slices.DeleteFunc(slices.Clone(rows), func(row object.Entry) bool {
+	rows = slices.DeleteFunc(slices.Clone(rows), func(row object.Entry) bool {
 		_, isExpired := slices.BinarySearch(expiredKeys, row.Key)
 		return isExpired
-	}), err
+	})
+	_, erasureErr := s.replica.retentions.ApplyErasures(rows, cutoff.timeMs)
+	return rows, cmp.Or(err, erasureErr)
 }
 
 func (s *rowSweeper) runSweeps(ctx context.Context) error {
@@ -123,6 +126,9 @@ func (s *rowSweeper) eraseExpiredRows(ctx context.Context, rows []object.Entry, 
 	r := s.replica
 	for part := range slices.Chunk(rows, maxDeletedRowCount) {
 		err := r.writeLock.run(ctx, func() error {
+			if err := s.storeErasures(part, timeMs); err != nil {
+				return err
+			}
 			rowKeys, err := r.retentions.ExpireRows(part, timeMs)
 			if len(rowKeys) == 0 {
 				return err
@@ -137,6 +143,20 @@ func (s *rowSweeper) eraseExpiredRows(ctx context.Context, rows []object.Entry, 
 		}
 	}
 	return nil
+}
+
+// storeErasures rewrites those of rows that an erasure affects. It needs writeLock.
+func (s *rowSweeper) storeErasures(rows []object.Entry, timeMs uint64) error {
+	r := s.replica
+	changedRows, err := r.retentions.ApplyErasures(rows, timeMs)
+	// The replica may have dropped the range since it read rows.
+	held := r.ranges.Load().held
+	changedRows = slices.DeleteFunc(changedRows, func(row object.Entry) bool { return !held.Contains(retention.DecodeRowKey(row.Key)) })
+	if len(changedRows) == 0 {
+		return err
+	}
+	s.hasErasedRows.Store(true)
+	return r.store.(store.RowStore).ReplaceRows(changedRows)
 }
 
 // TakeErasureHint reports whether the replica has erased history since the last call.

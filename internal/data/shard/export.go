@@ -64,6 +64,10 @@ func (r *Replica) handleExport(ctx context.Context, request *shardpb.ExportReque
 	keyRange := topology.DecodeRange(request.Range)
 	cursor := store.Cursor{Key: request.CursorKey, Version: request.CursorVersion}
 	entries, isDone, err := r.exportPage(ctx, exportScope{keyRange: keyRange, through: request.Through, isRows: request.IsRows}, cursor)
+	if err == nil && request.IsRows {
+		// The receiver may have swept, and so forgotten, the erasures that are pending here.
+		_, err = r.retentions.ApplyErasures(entries, 0)
+	}
 	if err != nil {
 		return nil, err
 	}

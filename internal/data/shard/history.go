@@ -157,5 +157,5 @@ func (h *historyServer) handleListRules(ctx context.Context, request *retentionp
 		return nil, err
 	}
 	nowMs, _ := h.readClockMs()
-	return &retentionpb.Table{Rules: r.retentions.ListRules(request, nowMs), LastPurgeTimeMs: r.retentions.GetLastPurgeTimeMs()}, nil
+	return &retentionpb.Table{Rules: r.retentions.ListRules(request, nowMs), LastPurgeTimeMs: r.retentions.GetLastPurgeTimeMs(), ErasureBytes: r.retentions.GetErasureBytes()}, nil
 }

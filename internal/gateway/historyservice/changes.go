@@ -60,15 +60,8 @@ func (s *Service) listDeletes(ctx context.Context, keyRange keyspace.Range, snap
 	if err != nil {
 		return nil, err
 	}
-	response := &quirev1.ListChangesResponse{Snapshot: snapshot, NextStart: result.NextStart}
-	for _, event := range result.Events {
-		change, err := describeEvent(ctx, event)
-		if err != nil {
-			return nil, err
-		}
-		response.Changes = append(response.Changes, change)
-	}
-	return response, nil
+	changes, err := describeEvents(ctx, result.Events)
+	return &quirev1.ListChangesResponse{Snapshot: snapshot, Changes: changes, NextStart: result.NextStart}, err
 }
 
 // chooseChangesSnapshot validates request.

@@ -40,7 +40,9 @@ func (s *Service) ListRetentions(ctx context.Context, request *quirev1.ListReten
 		rules, response.NextStart = rules[:maxPageItemCount], rules[maxPageItemCount].Prefix
 	}
 	for _, rule := range rules {
-		response.Retentions = append(response.Retentions, &quirev1.Retention{Prefix: rule.Prefix, DurationMs: rule.DurationMs, OldestTimeMs: rule.OldestTimeMs})
+		response.Retentions = append(response.Retentions, &quirev1.Retention{
+			Prefix: rule.Prefix, DurationMs: rule.RequiredDurationMs, VersioningDurationMs: rule.VersioningDurationMs, OldestTimeMs: rule.OldestTimeMs,
+		})
 	}
 	return response, err
 }
@@ -113,7 +115,8 @@ func newDelete(key string) *quirev1.Write {
 // commitWrite commits write unless key was written after snapshot.
 func (s *Service) commitWrite(ctx context.Context, key string, write *quirev1.Write, snapshot keyspace.Version) (*quirev1.Outcome, error) {
 	response, err := s.gateway.Commit(ctx, &quirev1.CommitRequest{
-		Snapshot: snapshot, Reads: []*quirev1.ReadDependency{{Target: &quirev1.ReadDependency_Key{Key: key}}}, Writes: []*quirev1.Write{write},
+		Snapshot: snapshot, Reads: []*quirev1.ReadDependency{{Target: &quirev1.ReadDependency_Key{Key: key}}},
+		Writes:         []*quirev1.Write{write, newDelete(keyspace.RetentionChangeKey)},
 		IgnoresRestore: true,
 	})
 	return response.GetOutcome(), err

@@ -5,9 +5,11 @@ import (
 	"context"
 	"strings"
 
+	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/data/retention"
 	"github.com/palisade-docs/quire/internal/data/retention/retentionpb"
 	"github.com/palisade-docs/quire/internal/data/shard"
 	"github.com/palisade-docs/quire/internal/gateway"
@@ -41,6 +43,16 @@ func validatePrefix(prefix string) error {
 	return cmp.Or(keyspace.ValidatePrefix(prefix), keyspace.ValidateVisibility(prefix))
 }
 
+// selectRange returns the range of key, or that of prefix if key is empty.
+func selectRange(key, prefix string) (keyspace.Range, error) {
+	if key == "" {
+		return keyspace.NewPrefixRange(prefix), validatePrefix(prefix)
+	} else if prefix != "" {
+		return keyspace.Range{}, errcode.New(errcode.InvalidArgument, "both key and prefix are set")
+	}
+	return retention.GetKeyRange(key), validateKey(key)
+}
+
 // getVisibleSource returns the source of event if the caller may read it, and otherwise "".
 func getVisibleSource(ctx context.Context, event *retentionpb.Event) string {
 	if principal, _ := auth.GetPrincipal(ctx); !strings.HasPrefix(event.MovedFrom, principal.Prefix) {
@@ -52,10 +64,21 @@ func getVisibleSource(ctx context.Context, event *retentionpb.Event) string {
 func describeEvent(ctx context.Context, event *retentionpb.Event) (described *quirev1.ObjectVersion, err error) {
 	described = &quirev1.ObjectVersion{
 		Object: &quirev1.ObjectInfo{Key: event.Key, Version: event.Version}, Principal: event.Principal, Deleted: event.IsDelete, MovedFrom: getVisibleSource(ctx, event),
+		Erased: event.IsErased, LastVersion: event.LastVersion,
 	}
-	if !event.IsDelete {
+	if !event.IsDelete && !event.IsErased {
 		described.Object, err = gateway.DescribeEntry(object.Entry{Key: event.Key, Version: event.Version, Descriptor: event.Header})
 	}
 	described.TimeMs = cmp.Or(event.TimeMs, described.Object.GetChangeTimeMs())
 	return described, err
+}
+
+func describeEvents(ctx context.Context, events []*retentionpb.Event) (described []*quirev1.ObjectVersion, err error) {
+	described = make([]*quirev1.ObjectVersion, len(events))
+	for index, event := range events {
+		if described[index], err = describeEvent(ctx, event); err != nil {
+			return nil, err
+		}
+	}
+	return described, nil
 }

@@ -20,12 +20,7 @@ const (
 
 // ResolveTime returns the version before the first write after the time.
 func (s *Service) ResolveTime(ctx context.Context, request *quirev1.ResolveTimeRequest) (*quirev1.ResolveTimeResponse, error) {
-	keyRange, err := retention.GetKeyRange(request.Key), validateKey(request.Key)
-	if request.Key == "" {
-		keyRange, err = keyspace.NewPrefixRange(request.Prefix), validatePrefix(request.Prefix)
-	} else if request.Prefix != "" {
-		err = errcode.New(errcode.InvalidArgument, "both key and prefix are set")
-	}
+	keyRange, err := selectRange(request.Key, request.Prefix)
 	if err != nil {
 		return nil, err
 	}

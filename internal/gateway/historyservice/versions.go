@@ -53,6 +53,8 @@ func (s *Service) ListVersions(ctx context.Context, request *quirev1.ListVersion
 		event, err := merger.takeEvent(ctx)
 		if event == nil || err != nil {
 			return response, err
+		} else if event.IsErased && !event.IsDelete {
+			continue
 		}
 		described, err := describeEvent(ctx, event)
 		if err != nil {

@@ -62,7 +62,7 @@ func (s *Server) serveCommit(ctx context.Context, request *quirev1.CommitRequest
 		defer guard.versionTimer.Stop()
 	}
 	key := cmp.Or(request.Writes[0].GetPut().GetKey(), request.Writes[0].GetDelete().GetKey())
-	if len(request.Writes) > 1 || key == "" || request.Writes[0].GetDelete().GetRecursive() || request.Snapshot != 0 || len(request.Reads) > 0 || request.TurnTicket != 0 {
+	if len(request.Writes) > 1 || key == "" || hasOperands(request.Writes[0]) || request.Snapshot != 0 || len(request.Reads) > 0 || request.TurnTicket != 0 {
 		return s.runGuardedAttempts(ctx, request, guard)
 	}
 	guard.ConfirmVersion(guard.freshVersion.Load())
@@ -94,5 +94,5 @@ func (s *Server) runGuardedAttempts(ctx context.Context, request *quirev1.Commit
 }
 
 func hasOperands(write *quirev1.Write) bool {
-	return write.GetMove() != nil || write.GetCopy() != nil || write.GetDelete().GetRecursive()
+	return write.GetMove() != nil || write.GetCopy() != nil || write.GetDelete().GetRecursive() || write.GetDelete().GetVersion() != 0
 }

@@ -174,6 +174,8 @@ func (p fencedPrefix) overlapsRequest(request any) (overlaps, hasKeys bool) {
 		return p.overlapsPrefix(request.Prefix), true
 	case *quirev1.ListChangesRequest:
 		return p.overlapsPrefix(request.Prefix), true
+	case *quirev1.ScanVersionsRequest:
+		return p.overlapsOperand(cmp.Or(request.Key, request.Prefix), request.Key == ""), true
 	case *quirev1.ListVersionsRequest:
 		return p.containsKey(request.Key), true
 	case *quirev1.SearchRequest:

@@ -20,6 +20,7 @@ func (s *Server) routeHistoryMethods() {
 	routeMethod(s, api.ListRetentions, (*Backend).listRetentions)
 	s.objects.resolveTime = routeMethod(s, api.ResolveTime, (*Backend).ResolveTime)
 	routeMethod(s, api.ListVersions, (*Backend).ListVersions)
+	routeMethod(s, api.ScanVersions, (*Backend).ScanVersions)
 	routeMethod(s, api.ListChanges, (*Backend).ListChanges)
 	routeMethod(s, api.PurgeHistory, (*Backend).PurgeHistory)
 }
@@ -38,6 +39,10 @@ func (s scope) confineRetentions(request *quirev1.ListRetentionsRequest) error {
 }
 
 func (s scope) confineTime(request *quirev1.ResolveTimeRequest) error {
+	return s.checkKey("key or prefix", cmp.Or(request.Key, request.Prefix))
+}
+
+func (s scope) confineVersionScan(request *quirev1.ScanVersionsRequest) error {
 	return s.checkKey("key or prefix", cmp.Or(request.Key, request.Prefix))
 }
 
@@ -71,7 +76,11 @@ func (b *Backend) checkRetentionWrites(ctx context.Context, writes []*quirev1.Wr
 	return refusal
 }
 
+// mayWriteRetention is false for the versioning rule of a bucket, which cannot shorten an administrator's retention.
 func mayWriteRetention(write *quirev1.Write) bool {
+	if _, isVersioning := keyspace.ParseVersioningRuleKey(cmp.Or(write.GetPut().GetKey(), write.GetDelete().GetKey())); isVersioning {
+		return false
+	}
 	for _, name := range [...]string{write.GetPut().GetKey(), write.GetDelete().GetKey(), write.GetMove().GetFrom(), write.GetMove().GetTo(), write.GetCopy().GetTo()} {
 		if keyspace.IsHidden(name) && keyspace.NewPrefixRange(name).Overlaps(keyspace.RetentionRange) {
 			return true

@@ -61,6 +61,7 @@ var rules = map[string]rule{
 
 	api.ResolveTime.GetName():  {rights: auth.RightRead, confineRequest: adaptCheck(scope.confineTime)},
 	api.ListVersions.GetName(): {rights: auth.RightRead, confineRequest: adaptCheck(scope.confineVersions)},
+	api.ScanVersions.GetName(): {rights: auth.RightRead, confineRequest: adaptCheck(scope.confineVersionScan)},
 	api.ListChanges.GetName():  {rights: auth.RightRead, confineRequest: adaptCheck(scope.confineChanges)},
 	api.SetRetention.GetName(): {rights: auth.RightAdmin},
 	api.PurgeHistory.GetName(): {rights: auth.RightAdmin},
@@ -122,6 +123,9 @@ func (s scope) getHiddenPrefix() string {
 // checkKey accepts a key in the scope, and a prefix all of whose keys are.
 func (s scope) checkKey(parameter, key string) error {
 	if strings.HasPrefix(key, string(s)) || strings.HasPrefix(key, s.getHiddenPrefix()) {
+		return nil
+	}
+	if bucketPrefix, isVersioning := keyspace.ParseVersioningRuleKey(key); isVersioning && strings.HasPrefix(bucketPrefix, string(s)) {
 		return nil
 	}
 	return errcode.New(errcode.PermissionDenied, "%s %.200q is outside the token's prefix %q", parameter, key, s)

@@ -67,9 +67,10 @@ func TestEveryTextFieldOfAnObjectRequestIsReviewed(t *testing.T) {
 		ReadDependency.key ReadDependency.prefix ReadDependency.listing KeyRange.start KeyRange.end
 		Put.key Delete.key Transfer.from Transfer.to SearchRequest.scope SearchRequest.prefix LocateShardsRequest.prefix ConfirmSnapshotRequest.keys
 		ResolveVersionsRequest.keys
-		ResolveTimeRequest.prefix ResolveTimeRequest.key ListVersionsRequest.key VersionCursor.key ListRetentionsRequest.prefix ListChangesRequest.prefix`)
+		ResolveTimeRequest.prefix ResolveTimeRequest.key ListVersionsRequest.key VersionCursor.key ListRetentionsRequest.prefix ListChangesRequest.prefix
+		ScanVersionsRequest.prefix ScanVersionsRequest.key`)
 	boundedByConfinedField := strings.Fields(`List.start WatchRequest.start_key SearchRequest.path SearchRequest.text SearchRequest.page_token Transfer.sealed_source
-		ListRetentionsRequest.start ListChangesRequest.start PastSource.start`)
+		ListRetentionsRequest.start ListChangesRequest.start PastSource.start ScanVersionsRequest.start ScanVersionsRequest.delimiter`)
 	scopedToPrincipal := strings.Fields(`CommitRequest.id GetOutcomeRequest.id ResolveOutcomeRequest.id PinSnapshotRequest.pin_id
 		UnpinSnapshotRequest.pin_id Put.upload_handle ReadBodyRequest.upload_handle UploadPartRequest.previous_part
 		FinishUploadRequest.parts RenewUploadRequest.handle_or_part`)

@@ -74,7 +74,7 @@ func computeDigest(writes []*quirev1.Write, getBody func(index int) Body, descri
 			logical.IsTypeDeclared = put.GetContentTypeDetected()
 			buffer = logical.Append(appendOperands(buffer, kindPut, false, put.GetKey(), ""))
 		case *quirev1.Write_Delete:
-			buffer = appendOperands(buffer, kindDelete, operation.Delete.GetRecursive(), operation.Delete.GetKey(), "")
+			buffer = appendOperands(appendVersion(buffer, operation.Delete.GetVersion()), kindDelete, operation.Delete.GetRecursive(), operation.Delete.GetKey(), "")
 		case *quirev1.Write_Move:
 			buffer = appendTransfer(buffer, kindMove, operation.Move)
 		case *quirev1.Write_Copy:
@@ -94,6 +94,14 @@ func appendOperands(buffer []byte, header byte, isRecursive bool, key, destinati
 	return codec.AppendBytes(codec.AppendBytes(append(buffer, header), key), destination)
 }
 
+// appendVersion appends nothing for version 0. Its destination distinguishes the result from that of a PastSource.
+func appendVersion(buffer []byte, version uint64) []byte {
+	if version == 0 {
+		return buffer
+	}
+	return binary.AppendUvarint(appendOperands(buffer, kindPast, false, "", "version"), version)
+}
+
 func appendTransfer(buffer []byte, header byte, transfer *quirev1.Transfer) []byte {
 	if transfer.GetOverwrite() {
 		header |= flagOverwrite
@@ -104,6 +112,7 @@ func appendTransfer(buffer []byte, header byte, transfer *quirev1.Transfer) []by
 	if past := transfer.GetPast(); past != nil {
 		buffer = binary.AppendUvarint(appendOperands(buffer, kindPast, past.Batched, string(past.Start), ""), past.Version)
 	}
+	buffer = appendVersion(buffer, transfer.GetSourceVersion())
 	attributes := transfer.GetAttributes()
 	if attributes == nil {
 		return appendOperands(buffer, header, transfer.GetRecursive(), transfer.GetFrom(), transfer.GetTo())

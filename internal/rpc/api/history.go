@@ -13,6 +13,7 @@ var (
 	ListRetentions = transport.NewMethod[quirev1.ListRetentionsRequest, quirev1.ListRetentionsResponse](historyService+"ListRetentions", transport.LaneBulk)
 	ResolveTime    = transport.NewMethod[quirev1.ResolveTimeRequest, quirev1.ResolveTimeResponse](historyService+"ResolveTime", transport.LaneBulk)
 	ListVersions   = transport.NewMethod[quirev1.ListVersionsRequest, quirev1.ListVersionsResponse](historyService+"ListVersions", transport.LaneBulk)
+	ScanVersions   = transport.NewMethod[quirev1.ScanVersionsRequest, quirev1.ScanVersionsResponse](historyService+"ScanVersions", transport.LaneBulk)
 	ListChanges    = transport.NewMethod[quirev1.ListChangesRequest, quirev1.ListChangesResponse](historyService+"ListChanges", transport.LaneBulk)
 	PurgeHistory   = transport.NewMethod[quirev1.PurgeHistoryRequest, quirev1.PurgeHistoryResponse](historyService+"PurgeHistory", transport.LaneCommit)
 )

@@ -116,6 +116,8 @@ func (inv *invocation) newRetentionListCommand() *cobra.Command {
 		Duration   string `json:"duration"`
 		DurationMs int64  `json:"duration_ms"`
 		OldestTime string `json:"oldest_time"`
+		// VersioningDuration is empty unless the prefix is a versioned S3 bucket.
+		VersioningDuration string `json:"versioning_duration,omitempty"`
 	}
 	inv.setClientAction(command, func(ctx context.Context, client *quire.Client, args []string) error {
 		retentions, err := client.ListRetentions(ctx, cmp.Or(args...))
@@ -124,7 +126,10 @@ func (inv *invocation) newRetentionListCommand() *cobra.Command {
 		}
 		rows := make([]retentionJSON, len(retentions))
 		for index, next := range retentions {
-			rows[index] = retentionJSON{next.Prefix, formatRetentionDuration(next.Duration), next.Duration.Milliseconds(), next.OldestTime.Format(timeLayout)}
+			rows[index] = retentionJSON{next.Prefix, formatRetentionDuration(next.Duration), next.Duration.Milliseconds(), next.OldestTime.Format(timeLayout), ""}
+			if next.VersioningDuration > 0 {
+				rows[index].VersioningDuration = formatRetentionDuration(next.VersioningDuration)
+			}
 		}
 		if inv.isJSON {
 			return inv.printJSON(map[string]any{"retentions": rows})
@@ -132,6 +137,9 @@ func (inv *invocation) newRetentionListCommand() *cobra.Command {
 		table := tabwriter.NewWriter(inv.stdout, 0, 0, 2, ' ', 0)
 		fmt.Fprintln(table, "DURATION\tREADABLE SINCE\tPREFIX")
 		for _, row := range rows {
+			if row.VersioningDuration != "" {
+				row.Duration += " (S3 versioning: " + row.VersioningDuration + ")"
+			}
 			fmt.Fprintf(table, "%s\t%s\t%s\n", row.Duration, row.OldestTime, cmp.Or(escapeText(row.Prefix), `""`))
 		}
 		return table.Flush()

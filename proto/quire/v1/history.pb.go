@@ -22,13 +22,16 @@ const (
 )
 
 type Retention struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	Prefix     string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
-	DurationMs uint64                 `protobuf:"varint,2,opt,name=duration_ms,json=durationMs,proto3" json:"duration_ms,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Prefix string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// That of SetRetention, or 0.
+	DurationMs uint64 `protobuf:"varint,2,opt,name=duration_ms,json=durationMs,proto3" json:"duration_ms,omitempty"`
 	// The Unix time of the oldest readable state.
-	OldestTimeMs  uint64 `protobuf:"varint,3,opt,name=oldest_time_ms,json=oldestTimeMs,proto3" json:"oldest_time_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OldestTimeMs uint64 `protobuf:"varint,3,opt,name=oldest_time_ms,json=oldestTimeMs,proto3" json:"oldest_time_ms,omitempty"`
+	// That of the versioning of an S3 bucket, or 0. The longer duration applies, but the bucket's tokens can shorten this one.
+	VersioningDurationMs uint64 `protobuf:"varint,4,opt,name=versioning_duration_ms,json=versioningDurationMs,proto3" json:"versioning_duration_ms,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Retention) Reset() {
@@ -78,6 +81,13 @@ func (x *Retention) GetDurationMs() uint64 {
 func (x *Retention) GetOldestTimeMs() uint64 {
 	if x != nil {
 		return x.OldestTimeMs
+	}
+	return 0
+}
+
+func (x *Retention) GetVersioningDurationMs() uint64 {
+	if x != nil {
+		return x.VersioningDurationMs
 	}
 	return 0
 }
@@ -432,7 +442,12 @@ type ObjectVersion struct {
 	Principal string `protobuf:"bytes,3,opt,name=principal,proto3" json:"principal,omitempty"`
 	Deleted   bool   `protobuf:"varint,4,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	// Empty if the source is outside the prefix of the caller's token.
-	MovedFrom     string `protobuf:"bytes,5,opt,name=moved_from,json=movedFrom,proto3" json:"moved_from,omitempty"`
+	MovedFrom string `protobuf:"bytes,5,opt,name=moved_from,json=movedFrom,proto3" json:"moved_from,omitempty"`
+	// Set by Delete.version. `object` then has only the key and the version.
+	Erased bool `protobuf:"varint,6,opt,name=erased,proto3" json:"erased,omitempty"`
+	// Only from ScanVersions: the last version, up to the snapshot, with this state of the key. Read it there,
+	// because the version of the write itself may precede the history.
+	LastVersion   uint64 `protobuf:"varint,7,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -500,6 +515,20 @@ func (x *ObjectVersion) GetMovedFrom() string {
 		return x.MovedFrom
 	}
 	return ""
+}
+
+func (x *ObjectVersion) GetErased() bool {
+	if x != nil {
+		return x.Erased
+	}
+	return false
+}
+
+func (x *ObjectVersion) GetLastVersion() uint64 {
+	if x != nil {
+		return x.LastVersion
+	}
+	return 0
 }
 
 type ListVersionsRequest struct {
@@ -670,6 +699,173 @@ func (x *ListVersionsResponse) GetNextCursors() []*VersionCursor {
 	return nil
 }
 
+type ScanVersionsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One retention must cover `key` if that is set, and otherwise `prefix`.
+	Prefix string `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Key    string `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	// Groups the keys by their text through its first occurrence after `prefix`. A page has one write of each group.
+	Delimiter string `protobuf:"bytes,3,opt,name=delimiter,proto3" json:"delimiter,omitempty"`
+	// 0 means 1,000, which is also the maximum. A page may have one write more.
+	Limit uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	// For later pages: the first page's snapshot, and the previous page's next_start and next_start_version.
+	Snapshot      uint64 `protobuf:"varint,5,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Start         []byte `protobuf:"bytes,6,opt,name=start,proto3" json:"start,omitempty"`
+	StartVersion  uint64 `protobuf:"varint,7,opt,name=start_version,json=startVersion,proto3" json:"start_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ScanVersionsRequest) Reset() {
+	*x = ScanVersionsRequest{}
+	mi := &file_proto_quire_v1_history_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScanVersionsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScanVersionsRequest) ProtoMessage() {}
+
+func (x *ScanVersionsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_quire_v1_history_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScanVersionsRequest.ProtoReflect.Descriptor instead.
+func (*ScanVersionsRequest) Descriptor() ([]byte, []int) {
+	return file_proto_quire_v1_history_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ScanVersionsRequest) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *ScanVersionsRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *ScanVersionsRequest) GetDelimiter() string {
+	if x != nil {
+		return x.Delimiter
+	}
+	return ""
+}
+
+func (x *ScanVersionsRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *ScanVersionsRequest) GetSnapshot() uint64 {
+	if x != nil {
+		return x.Snapshot
+	}
+	return 0
+}
+
+func (x *ScanVersionsRequest) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *ScanVersionsRequest) GetStartVersion() uint64 {
+	if x != nil {
+		return x.StartVersion
+	}
+	return 0
+}
+
+type ScanVersionsResponse struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Snapshot uint64                 `protobuf:"varint,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// Includes the erased writes of each key that has others.
+	Versions []*ObjectVersion `protobuf:"bytes,2,rep,name=versions,proto3" json:"versions,omitempty"`
+	// The lowest remaining key. Empty on the last page. Any page may have no write.
+	NextStart []byte `protobuf:"bytes,3,opt,name=next_start,json=nextStart,proto3" json:"next_start,omitempty"`
+	// The highest remaining version of that key, or 0 for all.
+	NextStartVersion uint64 `protobuf:"varint,4,opt,name=next_start_version,json=nextStartVersion,proto3" json:"next_start_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *ScanVersionsResponse) Reset() {
+	*x = ScanVersionsResponse{}
+	mi := &file_proto_quire_v1_history_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScanVersionsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScanVersionsResponse) ProtoMessage() {}
+
+func (x *ScanVersionsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_quire_v1_history_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScanVersionsResponse.ProtoReflect.Descriptor instead.
+func (*ScanVersionsResponse) Descriptor() ([]byte, []int) {
+	return file_proto_quire_v1_history_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ScanVersionsResponse) GetSnapshot() uint64 {
+	if x != nil {
+		return x.Snapshot
+	}
+	return 0
+}
+
+func (x *ScanVersionsResponse) GetVersions() []*ObjectVersion {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
+}
+
+func (x *ScanVersionsResponse) GetNextStart() []byte {
+	if x != nil {
+		return x.NextStart
+	}
+	return nil
+}
+
+func (x *ScanVersionsResponse) GetNextStartVersion() uint64 {
+	if x != nil {
+		return x.NextStartVersion
+	}
+	return 0
+}
+
 type ListChangesRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Prefix string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
@@ -687,7 +883,7 @@ type ListChangesRequest struct {
 
 func (x *ListChangesRequest) Reset() {
 	*x = ListChangesRequest{}
-	mi := &file_proto_quire_v1_history_proto_msgTypes[11]
+	mi := &file_proto_quire_v1_history_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -699,7 +895,7 @@ func (x *ListChangesRequest) String() string {
 func (*ListChangesRequest) ProtoMessage() {}
 
 func (x *ListChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_history_proto_msgTypes[11]
+	mi := &file_proto_quire_v1_history_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -712,7 +908,7 @@ func (x *ListChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListChangesRequest.ProtoReflect.Descriptor instead.
 func (*ListChangesRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_history_proto_rawDescGZIP(), []int{11}
+	return file_proto_quire_v1_history_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListChangesRequest) GetPrefix() string {
@@ -764,7 +960,7 @@ type ListChangesResponse struct {
 
 func (x *ListChangesResponse) Reset() {
 	*x = ListChangesResponse{}
-	mi := &file_proto_quire_v1_history_proto_msgTypes[12]
+	mi := &file_proto_quire_v1_history_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -776,7 +972,7 @@ func (x *ListChangesResponse) String() string {
 func (*ListChangesResponse) ProtoMessage() {}
 
 func (x *ListChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_history_proto_msgTypes[12]
+	mi := &file_proto_quire_v1_history_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -789,7 +985,7 @@ func (x *ListChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListChangesResponse.ProtoReflect.Descriptor instead.
 func (*ListChangesResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_history_proto_rawDescGZIP(), []int{12}
+	return file_proto_quire_v1_history_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListChangesResponse) GetSnapshot() uint64 {
@@ -825,7 +1021,7 @@ type PurgeHistoryRequest struct {
 
 func (x *PurgeHistoryRequest) Reset() {
 	*x = PurgeHistoryRequest{}
-	mi := &file_proto_quire_v1_history_proto_msgTypes[13]
+	mi := &file_proto_quire_v1_history_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -837,7 +1033,7 @@ func (x *PurgeHistoryRequest) String() string {
 func (*PurgeHistoryRequest) ProtoMessage() {}
 
 func (x *PurgeHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_history_proto_msgTypes[13]
+	mi := &file_proto_quire_v1_history_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -850,7 +1046,7 @@ func (x *PurgeHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeHistoryRequest.ProtoReflect.Descriptor instead.
 func (*PurgeHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_history_proto_rawDescGZIP(), []int{13}
+	return file_proto_quire_v1_history_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PurgeHistoryRequest) GetPrefix() string {
@@ -877,7 +1073,7 @@ type PurgeHistoryResponse struct {
 
 func (x *PurgeHistoryResponse) Reset() {
 	*x = PurgeHistoryResponse{}
-	mi := &file_proto_quire_v1_history_proto_msgTypes[14]
+	mi := &file_proto_quire_v1_history_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -889,7 +1085,7 @@ func (x *PurgeHistoryResponse) String() string {
 func (*PurgeHistoryResponse) ProtoMessage() {}
 
 func (x *PurgeHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_history_proto_msgTypes[14]
+	mi := &file_proto_quire_v1_history_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -902,7 +1098,7 @@ func (x *PurgeHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeHistoryResponse.ProtoReflect.Descriptor instead.
 func (*PurgeHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_history_proto_rawDescGZIP(), []int{14}
+	return file_proto_quire_v1_history_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PurgeHistoryResponse) GetVersion() uint64 {
@@ -916,12 +1112,13 @@ var File_proto_quire_v1_history_proto protoreflect.FileDescriptor
 
 const file_proto_quire_v1_history_proto_rawDesc = "" +
 	"\n" +
-	"\x1cproto/quire/v1/history.proto\x12\bquire.v1\x1a\x1aproto/quire/v1/quire.proto\"j\n" +
+	"\x1cproto/quire/v1/history.proto\x12\bquire.v1\x1a\x1aproto/quire/v1/quire.proto\"\xa0\x01\n" +
 	"\tRetention\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x1f\n" +
 	"\vduration_ms\x18\x02 \x01(\x04R\n" +
 	"durationMs\x12$\n" +
-	"\x0eoldest_time_ms\x18\x03 \x01(\x04R\foldestTimeMs\"\x9f\x01\n" +
+	"\x0eoldest_time_ms\x18\x03 \x01(\x04R\foldestTimeMs\x124\n" +
+	"\x16versioning_duration_ms\x18\x04 \x01(\x04R\x14versioningDurationMs\"\x9f\x01\n" +
 	"\x13SetRetentionRequest\x12\x1b\n" +
 	"\x06prefix\x18\x01 \x01(\tH\x00R\x06prefix\x88\x01\x01\x12\x1f\n" +
 	"\vduration_ms\x18\x02 \x01(\x04R\n" +
@@ -946,14 +1143,16 @@ const file_proto_quire_v1_history_proto_rawDesc = "" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\tR\x03key\"/\n" +
 	"\x13ResolveTimeResponse\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion\"\xad\x01\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\"\xe8\x01\n" +
 	"\rObjectVersion\x12,\n" +
 	"\x06object\x18\x01 \x01(\v2\x14.quire.v1.ObjectInfoR\x06object\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x04R\x06timeMs\x12\x1c\n" +
 	"\tprincipal\x18\x03 \x01(\tR\tprincipal\x12\x18\n" +
 	"\adeleted\x18\x04 \x01(\bR\adeleted\x12\x1d\n" +
 	"\n" +
-	"moved_from\x18\x05 \x01(\tR\tmovedFrom\"p\n" +
+	"moved_from\x18\x05 \x01(\tR\tmovedFrom\x12\x16\n" +
+	"\x06erased\x18\x06 \x01(\bR\x06erased\x12!\n" +
+	"\flast_version\x18\a \x01(\x04R\vlastVersion\"p\n" +
 	"\x13ListVersionsRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x121\n" +
@@ -963,7 +1162,21 @@ const file_proto_quire_v1_history_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"\x87\x01\n" +
 	"\x14ListVersionsResponse\x123\n" +
 	"\bversions\x18\x01 \x03(\v2\x17.quire.v1.ObjectVersionR\bversions\x12:\n" +
-	"\fnext_cursors\x18\x02 \x03(\v2\x17.quire.v1.VersionCursorR\vnextCursors\"\x97\x01\n" +
+	"\fnext_cursors\x18\x02 \x03(\v2\x17.quire.v1.VersionCursorR\vnextCursors\"\xca\x01\n" +
+	"\x13ScanVersionsRequest\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1c\n" +
+	"\tdelimiter\x18\x03 \x01(\tR\tdelimiter\x12\x14\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x1a\n" +
+	"\bsnapshot\x18\x05 \x01(\x04R\bsnapshot\x12\x14\n" +
+	"\x05start\x18\x06 \x01(\fR\x05start\x12#\n" +
+	"\rstart_version\x18\a \x01(\x04R\fstartVersion\"\xb4\x01\n" +
+	"\x14ScanVersionsResponse\x12\x1a\n" +
+	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x123\n" +
+	"\bversions\x18\x02 \x03(\v2\x17.quire.v1.ObjectVersionR\bversions\x12\x1d\n" +
+	"\n" +
+	"next_start\x18\x03 \x01(\fR\tnextStart\x12,\n" +
+	"\x12next_start_version\x18\x04 \x01(\x04R\x10nextStartVersion\"\x97\x01\n" +
 	"\x12ListChangesRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x1a\n" +
@@ -980,12 +1193,13 @@ const file_proto_quire_v1_history_proto_rawDesc = "" +
 	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshotB\t\n" +
 	"\a_prefix\"0\n" +
 	"\x14PurgeHistoryResponse\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion2\xea\x03\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion2\xb9\x04\n" +
 	"\x0eHistoryService\x12M\n" +
 	"\fSetRetention\x12\x1d.quire.v1.SetRetentionRequest\x1a\x1e.quire.v1.SetRetentionResponse\x12S\n" +
 	"\x0eListRetentions\x12\x1f.quire.v1.ListRetentionsRequest\x1a .quire.v1.ListRetentionsResponse\x12J\n" +
 	"\vResolveTime\x12\x1c.quire.v1.ResolveTimeRequest\x1a\x1d.quire.v1.ResolveTimeResponse\x12M\n" +
-	"\fListVersions\x12\x1d.quire.v1.ListVersionsRequest\x1a\x1e.quire.v1.ListVersionsResponse\x12J\n" +
+	"\fListVersions\x12\x1d.quire.v1.ListVersionsRequest\x1a\x1e.quire.v1.ListVersionsResponse\x12M\n" +
+	"\fScanVersions\x12\x1d.quire.v1.ScanVersionsRequest\x1a\x1e.quire.v1.ScanVersionsResponse\x12J\n" +
 	"\vListChanges\x12\x1c.quire.v1.ListChangesRequest\x1a\x1d.quire.v1.ListChangesResponse\x12M\n" +
 	"\fPurgeHistory\x12\x1d.quire.v1.PurgeHistoryRequest\x1a\x1e.quire.v1.PurgeHistoryResponseB7Z5github.com/palisade-docs/quire/proto/quire/v1;quirev1b\x06proto3"
 
@@ -1001,7 +1215,7 @@ func file_proto_quire_v1_history_proto_rawDescGZIP() []byte {
 	return file_proto_quire_v1_history_proto_rawDescData
 }
 
-var file_proto_quire_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_proto_quire_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_proto_quire_v1_history_proto_goTypes = []any{
 	(*Retention)(nil),              // 0: quire.v1.Retention
 	(*SetRetentionRequest)(nil),    // 1: quire.v1.SetRetentionRequest
@@ -1014,36 +1228,41 @@ var file_proto_quire_v1_history_proto_goTypes = []any{
 	(*ListVersionsRequest)(nil),    // 8: quire.v1.ListVersionsRequest
 	(*VersionCursor)(nil),          // 9: quire.v1.VersionCursor
 	(*ListVersionsResponse)(nil),   // 10: quire.v1.ListVersionsResponse
-	(*ListChangesRequest)(nil),     // 11: quire.v1.ListChangesRequest
-	(*ListChangesResponse)(nil),    // 12: quire.v1.ListChangesResponse
-	(*PurgeHistoryRequest)(nil),    // 13: quire.v1.PurgeHistoryRequest
-	(*PurgeHistoryResponse)(nil),   // 14: quire.v1.PurgeHistoryResponse
-	(*ObjectInfo)(nil),             // 15: quire.v1.ObjectInfo
+	(*ScanVersionsRequest)(nil),    // 11: quire.v1.ScanVersionsRequest
+	(*ScanVersionsResponse)(nil),   // 12: quire.v1.ScanVersionsResponse
+	(*ListChangesRequest)(nil),     // 13: quire.v1.ListChangesRequest
+	(*ListChangesResponse)(nil),    // 14: quire.v1.ListChangesResponse
+	(*PurgeHistoryRequest)(nil),    // 15: quire.v1.PurgeHistoryRequest
+	(*PurgeHistoryResponse)(nil),   // 16: quire.v1.PurgeHistoryResponse
+	(*ObjectInfo)(nil),             // 17: quire.v1.ObjectInfo
 }
 var file_proto_quire_v1_history_proto_depIdxs = []int32{
 	0,  // 0: quire.v1.ListRetentionsResponse.retentions:type_name -> quire.v1.Retention
-	15, // 1: quire.v1.ObjectVersion.object:type_name -> quire.v1.ObjectInfo
+	17, // 1: quire.v1.ObjectVersion.object:type_name -> quire.v1.ObjectInfo
 	9,  // 2: quire.v1.ListVersionsRequest.cursors:type_name -> quire.v1.VersionCursor
 	7,  // 3: quire.v1.ListVersionsResponse.versions:type_name -> quire.v1.ObjectVersion
 	9,  // 4: quire.v1.ListVersionsResponse.next_cursors:type_name -> quire.v1.VersionCursor
-	7,  // 5: quire.v1.ListChangesResponse.changes:type_name -> quire.v1.ObjectVersion
-	1,  // 6: quire.v1.HistoryService.SetRetention:input_type -> quire.v1.SetRetentionRequest
-	3,  // 7: quire.v1.HistoryService.ListRetentions:input_type -> quire.v1.ListRetentionsRequest
-	5,  // 8: quire.v1.HistoryService.ResolveTime:input_type -> quire.v1.ResolveTimeRequest
-	8,  // 9: quire.v1.HistoryService.ListVersions:input_type -> quire.v1.ListVersionsRequest
-	11, // 10: quire.v1.HistoryService.ListChanges:input_type -> quire.v1.ListChangesRequest
-	13, // 11: quire.v1.HistoryService.PurgeHistory:input_type -> quire.v1.PurgeHistoryRequest
-	2,  // 12: quire.v1.HistoryService.SetRetention:output_type -> quire.v1.SetRetentionResponse
-	4,  // 13: quire.v1.HistoryService.ListRetentions:output_type -> quire.v1.ListRetentionsResponse
-	6,  // 14: quire.v1.HistoryService.ResolveTime:output_type -> quire.v1.ResolveTimeResponse
-	10, // 15: quire.v1.HistoryService.ListVersions:output_type -> quire.v1.ListVersionsResponse
-	12, // 16: quire.v1.HistoryService.ListChanges:output_type -> quire.v1.ListChangesResponse
-	14, // 17: quire.v1.HistoryService.PurgeHistory:output_type -> quire.v1.PurgeHistoryResponse
-	12, // [12:18] is the sub-list for method output_type
-	6,  // [6:12] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	7,  // 5: quire.v1.ScanVersionsResponse.versions:type_name -> quire.v1.ObjectVersion
+	7,  // 6: quire.v1.ListChangesResponse.changes:type_name -> quire.v1.ObjectVersion
+	1,  // 7: quire.v1.HistoryService.SetRetention:input_type -> quire.v1.SetRetentionRequest
+	3,  // 8: quire.v1.HistoryService.ListRetentions:input_type -> quire.v1.ListRetentionsRequest
+	5,  // 9: quire.v1.HistoryService.ResolveTime:input_type -> quire.v1.ResolveTimeRequest
+	8,  // 10: quire.v1.HistoryService.ListVersions:input_type -> quire.v1.ListVersionsRequest
+	11, // 11: quire.v1.HistoryService.ScanVersions:input_type -> quire.v1.ScanVersionsRequest
+	13, // 12: quire.v1.HistoryService.ListChanges:input_type -> quire.v1.ListChangesRequest
+	15, // 13: quire.v1.HistoryService.PurgeHistory:input_type -> quire.v1.PurgeHistoryRequest
+	2,  // 14: quire.v1.HistoryService.SetRetention:output_type -> quire.v1.SetRetentionResponse
+	4,  // 15: quire.v1.HistoryService.ListRetentions:output_type -> quire.v1.ListRetentionsResponse
+	6,  // 16: quire.v1.HistoryService.ResolveTime:output_type -> quire.v1.ResolveTimeResponse
+	10, // 17: quire.v1.HistoryService.ListVersions:output_type -> quire.v1.ListVersionsResponse
+	12, // 18: quire.v1.HistoryService.ScanVersions:output_type -> quire.v1.ScanVersionsResponse
+	14, // 19: quire.v1.HistoryService.ListChanges:output_type -> quire.v1.ListChangesResponse
+	16, // 20: quire.v1.HistoryService.PurgeHistory:output_type -> quire.v1.PurgeHistoryResponse
+	14, // [14:21] is the sub-list for method output_type
+	7,  // [7:14] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_proto_quire_v1_history_proto_init() }
@@ -1053,14 +1272,14 @@ func file_proto_quire_v1_history_proto_init() {
 	}
 	file_proto_quire_v1_quire_proto_init()
 	file_proto_quire_v1_history_proto_msgTypes[1].OneofWrappers = []any{}
-	file_proto_quire_v1_history_proto_msgTypes[13].OneofWrappers = []any{}
+	file_proto_quire_v1_history_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_quire_v1_history_proto_rawDesc), len(file_proto_quire_v1_history_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

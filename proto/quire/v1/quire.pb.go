@@ -1864,8 +1864,12 @@ type Delete struct {
 	AllowPartialName bool `protobuf:"varint,3,opt,name=allow_partial_name,json=allowPartialName,proto3" json:"allow_partial_name,omitempty"`
 	// Accept an empty recursive `key`, which matches every object.
 	AllowWholeStore bool `protobuf:"varint,4,opt,name=allow_whole_store,json=allowWholeStore,proto3" json:"allow_whole_store,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// If set, the key is not written. Instead its write at this version is erased from the history. That is
+	// permission_denied for an object under an administrator's retention, and precondition_failed for one that stays current.
+	// The maximum value stands for the transaction's own delete of the key.
+	Version       uint64 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Delete) Reset() {
@@ -1926,6 +1930,13 @@ func (x *Delete) GetAllowWholeStore() bool {
 	return false
 }
 
+func (x *Delete) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 // Transfer is a move or a copy. An absent source is refused with not_found.
 type Transfer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1947,7 +1958,9 @@ type Transfer struct {
 	// As in Put, for the destination. It excludes recursive, and outlasts later writes of the transaction.
 	ChangeTimeMs uint64 `protobuf:"varint,9,opt,name=change_time_ms,json=changeTimeMs,proto3" json:"change_time_ms,omitempty"`
 	// Makes a copy a revert. It must be the only write of its transaction.
-	Past          *PastSource `protobuf:"bytes,20,opt,name=past,proto3" json:"past,omitempty"`
+	Past *PastSource `protobuf:"bytes,20,opt,name=past,proto3" json:"past,omitempty"`
+	// If set, a copy of one key takes the object that `from` had at this version, and `to` may equal `from`.
+	SourceVersion uint64 `protobuf:"varint,21,opt,name=source_version,json=sourceVersion,proto3" json:"source_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2050,6 +2063,13 @@ func (x *Transfer) GetPast() *PastSource {
 		return x.Past
 	}
 	return nil
+}
+
+func (x *Transfer) GetSourceVersion() uint64 {
+	if x != nil {
+		return x.SourceVersion
+	}
+	return 0
 }
 
 // PastSource reads the source of a copy at an earlier version, and skips the destinations that already have their object.
@@ -5900,12 +5920,13 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	" \x01(\bR\x13contentTypeDetected\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x92\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xac\x01\n" +
 	"\x06Delete\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1c\n" +
 	"\trecursive\x18\x02 \x01(\bR\trecursive\x12,\n" +
 	"\x12allow_partial_name\x18\x03 \x01(\bR\x10allowPartialName\x12*\n" +
-	"\x11allow_whole_store\x18\x04 \x01(\bR\x0fallowWholeStore\"\xef\x02\n" +
+	"\x11allow_whole_store\x18\x04 \x01(\bR\x0fallowWholeStore\x12\x18\n" +
+	"\aversion\x18\x05 \x01(\x04R\aversion\"\x96\x03\n" +
 	"\bTransfer\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x1c\n" +
@@ -5918,7 +5939,8 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\x11allow_whole_store\x18\a \x01(\bR\x0fallowWholeStore\x12#\n" +
 	"\rsealed_source\x18\b \x01(\fR\fsealedSource\x12$\n" +
 	"\x0echange_time_ms\x18\t \x01(\x04R\fchangeTimeMs\x12(\n" +
-	"\x04past\x18\x14 \x01(\v2\x14.quire.v1.PastSourceR\x04past\"V\n" +
+	"\x04past\x18\x14 \x01(\v2\x14.quire.v1.PastSourceR\x04past\x12%\n" +
+	"\x0esource_version\x18\x15 \x01(\x04R\rsourceVersion\"V\n" +
 	"\n" +
 	"PastSource\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x18\n" +

@@ -22,14 +22,17 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Table has both lists in prefix order.
+// Table has its rules and purges in prefix order.
 type Table struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Rules           []*Rule                `protobuf:"bytes,1,rep,name=rules,proto3" json:"rules,omitempty"`
 	Purges          []*Rule                `protobuf:"bytes,2,rep,name=purges,proto3" json:"purges,omitempty"`
 	LastPurgeTimeMs uint64                 `protobuf:"varint,3,opt,name=last_purge_time_ms,json=lastPurgeTimeMs,proto3" json:"last_purge_time_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	Erasures        []*Erasure             `protobuf:"bytes,4,rep,name=erasures,proto3" json:"erasures,omitempty"`
+	// The memory of the erasures. Only the answer to a RulesRequest has it.
+	ErasureBytes  uint64 `protobuf:"varint,5,opt,name=erasure_bytes,json=erasureBytes,proto3" json:"erasure_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Table) Reset() {
@@ -83,6 +86,81 @@ func (x *Table) GetLastPurgeTimeMs() uint64 {
 	return 0
 }
 
+func (x *Table) GetErasures() []*Erasure {
+	if x != nil {
+		return x.Erasures
+	}
+	return nil
+}
+
+func (x *Table) GetErasureBytes() uint64 {
+	if x != nil {
+		return x.ErasureBytes
+	}
+	return 0
+}
+
+// Erasure is a keyspace.Erasure that the rows may not yet show.
+type Erasure struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	CommitTimeMs  uint64                 `protobuf:"varint,3,opt,name=commit_time_ms,json=commitTimeMs,proto3" json:"commit_time_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Erasure) Reset() {
+	*x = Erasure{}
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Erasure) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Erasure) ProtoMessage() {}
+
+func (x *Erasure) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Erasure.ProtoReflect.Descriptor instead.
+func (*Erasure) Descriptor() ([]byte, []int) {
+	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Erasure) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Erasure) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Erasure) GetCommitTimeMs() uint64 {
+	if x != nil {
+		return x.CommitTimeMs
+	}
+	return 0
+}
+
 // Rule is a retention or a purge of a prefix.
 type Rule struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -95,13 +173,18 @@ type Rule struct {
 	// The time of the last commit that changed the rule.
 	UpdateTimeMs    uint64            `protobuf:"varint,5,opt,name=update_time_ms,json=updateTimeMs,proto3" json:"update_time_ms,omitempty"`
 	FormerDurations []*FormerDuration `protobuf:"bytes,6,rep,name=former_durations,json=formerDurations,proto3" json:"former_durations,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// duration_ms is the longer of an administrator's duration and that of an S3 bucket's versioning.
+	RequiredDurationMs   uint64 `protobuf:"varint,7,opt,name=required_duration_ms,json=requiredDurationMs,proto3" json:"required_duration_ms,omitempty"`
+	VersioningDurationMs uint64 `protobuf:"varint,8,opt,name=versioning_duration_ms,json=versioningDurationMs,proto3" json:"versioning_duration_ms,omitempty"`
+	// The commit that began the versioning.
+	VersioningStartVersion uint64 `protobuf:"varint,9,opt,name=versioning_start_version,json=versioningStartVersion,proto3" json:"versioning_start_version,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Rule) Reset() {
 	*x = Rule{}
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[1]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -113,7 +196,7 @@ func (x *Rule) String() string {
 func (*Rule) ProtoMessage() {}
 
 func (x *Rule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[1]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -126,7 +209,7 @@ func (x *Rule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rule.ProtoReflect.Descriptor instead.
 func (*Rule) Descriptor() ([]byte, []int) {
-	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{1}
+	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Rule) GetPrefix() string {
@@ -171,6 +254,27 @@ func (x *Rule) GetFormerDurations() []*FormerDuration {
 	return nil
 }
 
+func (x *Rule) GetRequiredDurationMs() uint64 {
+	if x != nil {
+		return x.RequiredDurationMs
+	}
+	return 0
+}
+
+func (x *Rule) GetVersioningDurationMs() uint64 {
+	if x != nil {
+		return x.VersioningDurationMs
+	}
+	return 0
+}
+
+func (x *Rule) GetVersioningStartVersion() uint64 {
+	if x != nil {
+		return x.VersioningStartVersion
+	}
+	return 0
+}
+
 // FormerDuration applied until end_time_ms. What it had expired by then stays unreadable.
 type FormerDuration struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -182,7 +286,7 @@ type FormerDuration struct {
 
 func (x *FormerDuration) Reset() {
 	*x = FormerDuration{}
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[2]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -194,7 +298,7 @@ func (x *FormerDuration) String() string {
 func (*FormerDuration) ProtoMessage() {}
 
 func (x *FormerDuration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[2]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -207,7 +311,7 @@ func (x *FormerDuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerDuration.ProtoReflect.Descriptor instead.
 func (*FormerDuration) Descriptor() ([]byte, []int) {
-	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{2}
+	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *FormerDuration) GetDurationMs() uint64 {
@@ -239,14 +343,18 @@ type Event struct {
 	// For changes_after: the last move onto the key or delete of it, which moved_from then describes, or 0.
 	MoveVersion uint64 `protobuf:"varint,8,opt,name=move_version,json=moveVersion,proto3" json:"move_version,omitempty"`
 	// The key existed before the write, or at changes_after.
-	WasPresent    bool `protobuf:"varint,9,opt,name=was_present,json=wasPresent,proto3" json:"was_present,omitempty"`
+	WasPresent bool `protobuf:"varint,9,opt,name=was_present,json=wasPresent,proto3" json:"was_present,omitempty"`
+	// The header of an erased write must be ignored.
+	IsErased bool `protobuf:"varint,15,opt,name=is_erased,json=isErased,proto3" json:"is_erased,omitempty"`
+	// For version_scan: the version before the next write of the key, at most `through`.
+	LastVersion   uint64 `protobuf:"varint,14,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[3]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -258,7 +366,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[3]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -271,7 +379,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{3}
+	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Event) GetKey() string {
@@ -337,6 +445,20 @@ func (x *Event) GetWasPresent() bool {
 	return false
 }
 
+func (x *Event) GetIsErased() bool {
+	if x != nil {
+		return x.IsErased
+	}
+	return false
+}
+
+func (x *Event) GetLastVersion() uint64 {
+	if x != nil {
+		return x.LastVersion
+	}
+	return 0
+}
+
 // Query reads the history of a range at a replica that is complete through `through`.
 type Query struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -348,6 +470,7 @@ type Query struct {
 	//	*Query_ChangesAfter
 	//	*Query_ResolveTimeMs
 	//	*Query_ListsDeletes
+	//	*Query_VersionScan
 	Kind          isQuery_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -355,7 +478,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[4]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -367,7 +490,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[4]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -380,7 +503,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{4}
+	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Query) GetRange() *topologypb.KeyRange {
@@ -440,6 +563,15 @@ func (x *Query) GetListsDeletes() bool {
 	return false
 }
 
+func (x *Query) GetVersionScan() *VersionScan {
+	if x != nil {
+		if x, ok := x.Kind.(*Query_VersionScan); ok {
+			return x.VersionScan
+		}
+	}
+	return nil
+}
+
 type isQuery_Kind interface {
 	isQuery_Kind()
 }
@@ -464,6 +596,10 @@ type Query_ListsDeletes struct {
 	ListsDeletes bool `protobuf:"varint,6,opt,name=lists_deletes,json=listsDeletes,proto3,oneof"`
 }
 
+type Query_VersionScan struct {
+	VersionScan *VersionScan `protobuf:"bytes,15,opt,name=version_scan,json=versionScan,proto3,oneof"`
+}
+
 func (*Query_EventLimit) isQuery_Kind() {}
 
 func (*Query_ChangesAfter) isQuery_Kind() {}
@@ -472,10 +608,82 @@ func (*Query_ResolveTimeMs) isQuery_Kind() {}
 
 func (*Query_ListsDeletes) isQuery_Kind() {}
 
+func (*Query_VersionScan) isQuery_Kind() {}
+
+// VersionScan has the fields of a quire.v1.ScanVersionsRequest.
+type VersionScan struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Prefix        string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Delimiter     string                 `protobuf:"bytes,2,opt,name=delimiter,proto3" json:"delimiter,omitempty"`
+	StartVersion  uint64                 `protobuf:"varint,3,opt,name=start_version,json=startVersion,proto3" json:"start_version,omitempty"`
+	Limit         uint32                 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VersionScan) Reset() {
+	*x = VersionScan{}
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VersionScan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VersionScan) ProtoMessage() {}
+
+func (x *VersionScan) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VersionScan.ProtoReflect.Descriptor instead.
+func (*VersionScan) Descriptor() ([]byte, []int) {
+	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *VersionScan) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *VersionScan) GetDelimiter() string {
+	if x != nil {
+		return x.Delimiter
+	}
+	return ""
+}
+
+func (x *VersionScan) GetStartVersion() uint64 {
+	if x != nil {
+		return x.StartVersion
+	}
+	return 0
+}
+
+func (x *VersionScan) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
 type Result struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Events []*Event               `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
 	// For event_limit: the `through` of the next page, or 0. For resolve_time_ms: the version.
+	// For version_scan: the start_version of the next page.
 	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	// If not empty, the result covers only the keys below it.
 	NextStart     []byte `protobuf:"bytes,3,opt,name=next_start,json=nextStart,proto3" json:"next_start,omitempty"`
@@ -485,7 +693,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[5]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -497,7 +705,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[5]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -510,7 +718,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{5}
+	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Result) GetEvents() []*Event {
@@ -551,7 +759,7 @@ type RulesRequest struct {
 
 func (x *RulesRequest) Reset() {
 	*x = RulesRequest{}
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[6]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -563,7 +771,7 @@ func (x *RulesRequest) String() string {
 func (*RulesRequest) ProtoMessage() {}
 
 func (x *RulesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[6]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -576,7 +784,7 @@ func (x *RulesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RulesRequest.ProtoReflect.Descriptor instead.
 func (*RulesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{6}
+	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RulesRequest) GetPrefix() string {
@@ -618,11 +826,17 @@ var File_internal_data_retention_retentionpb_retention_proto protoreflect.FileDe
 
 const file_internal_data_retention_retentionpb_retention_proto_rawDesc = "" +
 	"\n" +
-	"3internal/data/retention/retentionpb/retention.proto\x12\x18quire.internal.retention\x1a3internal/cluster/topology/topologypb/topology.proto\"\xa2\x01\n" +
+	"3internal/data/retention/retentionpb/retention.proto\x12\x18quire.internal.retention\x1a3internal/cluster/topology/topologypb/topology.proto\"\x86\x02\n" +
 	"\x05Table\x124\n" +
 	"\x05rules\x18\x01 \x03(\v2\x1e.quire.internal.retention.RuleR\x05rules\x126\n" +
 	"\x06purges\x18\x02 \x03(\v2\x1e.quire.internal.retention.RuleR\x06purges\x12+\n" +
-	"\x12last_purge_time_ms\x18\x03 \x01(\x04R\x0flastPurgeTimeMs\"\x87\x02\n" +
+	"\x12last_purge_time_ms\x18\x03 \x01(\x04R\x0flastPurgeTimeMs\x12=\n" +
+	"\berasures\x18\x04 \x03(\v2!.quire.internal.retention.ErasureR\berasures\x12#\n" +
+	"\rerasure_bytes\x18\x05 \x01(\x04R\ferasureBytes\"]\n" +
+	"\aErasure\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12$\n" +
+	"\x0ecommit_time_ms\x18\x03 \x01(\x04R\fcommitTimeMs\"\xa9\x03\n" +
 	"\x04Rule\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x1f\n" +
 	"\vduration_ms\x18\x02 \x01(\x04R\n" +
@@ -630,11 +844,14 @@ const file_internal_data_retention_retentionpb_retention_proto_rawDesc = "" +
 	"\x0eoldest_version\x18\x03 \x01(\x04R\roldestVersion\x12$\n" +
 	"\x0eoldest_time_ms\x18\x04 \x01(\x04R\foldestTimeMs\x12$\n" +
 	"\x0eupdate_time_ms\x18\x05 \x01(\x04R\fupdateTimeMs\x12S\n" +
-	"\x10former_durations\x18\x06 \x03(\v2(.quire.internal.retention.FormerDurationR\x0fformerDurations\"Q\n" +
+	"\x10former_durations\x18\x06 \x03(\v2(.quire.internal.retention.FormerDurationR\x0fformerDurations\x120\n" +
+	"\x14required_duration_ms\x18\a \x01(\x04R\x12requiredDurationMs\x124\n" +
+	"\x16versioning_duration_ms\x18\b \x01(\x04R\x14versioningDurationMs\x128\n" +
+	"\x18versioning_start_version\x18\t \x01(\x04R\x16versioningStartVersion\"Q\n" +
 	"\x0eFormerDuration\x12\x1f\n" +
 	"\vduration_ms\x18\x01 \x01(\x04R\n" +
 	"durationMs\x12\x1e\n" +
-	"\vend_time_ms\x18\x02 \x01(\x04R\tendTimeMs\"\x82\x02\n" +
+	"\vend_time_ms\x18\x02 \x01(\x04R\tendTimeMs\"\xc2\x02\n" +
 	"\x05Event\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x17\n" +
@@ -646,7 +863,9 @@ const file_internal_data_retention_retentionpb_retention_proto_rawDesc = "" +
 	"\x06header\x18\a \x01(\fR\x06header\x12!\n" +
 	"\fmove_version\x18\b \x01(\x04R\vmoveVersion\x12\x1f\n" +
 	"\vwas_present\x18\t \x01(\bR\n" +
-	"wasPresent\"\xfd\x01\n" +
+	"wasPresent\x12\x1b\n" +
+	"\tis_erased\x18\x0f \x01(\bR\bisErased\x12!\n" +
+	"\flast_version\x18\x0e \x01(\x04R\vlastVersion\"\xc9\x02\n" +
 	"\x05Query\x127\n" +
 	"\x05range\x18\x01 \x01(\v2!.quire.internal.topology.KeyRangeR\x05range\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x12!\n" +
@@ -654,8 +873,14 @@ const file_internal_data_retention_retentionpb_retention_proto_rawDesc = "" +
 	"eventLimit\x12%\n" +
 	"\rchanges_after\x18\x04 \x01(\x04H\x00R\fchangesAfter\x12(\n" +
 	"\x0fresolve_time_ms\x18\x05 \x01(\x04H\x00R\rresolveTimeMs\x12%\n" +
-	"\rlists_deletes\x18\x06 \x01(\bH\x00R\flistsDeletesB\x06\n" +
-	"\x04kind\"z\n" +
+	"\rlists_deletes\x18\x06 \x01(\bH\x00R\flistsDeletes\x12J\n" +
+	"\fversion_scan\x18\x0f \x01(\v2%.quire.internal.retention.VersionScanH\x00R\vversionScanB\x06\n" +
+	"\x04kind\"~\n" +
+	"\vVersionScan\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x1c\n" +
+	"\tdelimiter\x18\x02 \x01(\tR\tdelimiter\x12#\n" +
+	"\rstart_version\x18\x03 \x01(\x04R\fstartVersion\x12\x14\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limit\"z\n" +
 	"\x06Result\x127\n" +
 	"\x06events\x18\x01 \x03(\v2\x1f.quire.internal.retention.EventR\x06events\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1d\n" +
@@ -680,28 +905,32 @@ func file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP() []by
 	return file_internal_data_retention_retentionpb_retention_proto_rawDescData
 }
 
-var file_internal_data_retention_retentionpb_retention_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_data_retention_retentionpb_retention_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_data_retention_retentionpb_retention_proto_goTypes = []any{
 	(*Table)(nil),               // 0: quire.internal.retention.Table
-	(*Rule)(nil),                // 1: quire.internal.retention.Rule
-	(*FormerDuration)(nil),      // 2: quire.internal.retention.FormerDuration
-	(*Event)(nil),               // 3: quire.internal.retention.Event
-	(*Query)(nil),               // 4: quire.internal.retention.Query
-	(*Result)(nil),              // 5: quire.internal.retention.Result
-	(*RulesRequest)(nil),        // 6: quire.internal.retention.RulesRequest
-	(*topologypb.KeyRange)(nil), // 7: quire.internal.topology.KeyRange
+	(*Erasure)(nil),             // 1: quire.internal.retention.Erasure
+	(*Rule)(nil),                // 2: quire.internal.retention.Rule
+	(*FormerDuration)(nil),      // 3: quire.internal.retention.FormerDuration
+	(*Event)(nil),               // 4: quire.internal.retention.Event
+	(*Query)(nil),               // 5: quire.internal.retention.Query
+	(*VersionScan)(nil),         // 6: quire.internal.retention.VersionScan
+	(*Result)(nil),              // 7: quire.internal.retention.Result
+	(*RulesRequest)(nil),        // 8: quire.internal.retention.RulesRequest
+	(*topologypb.KeyRange)(nil), // 9: quire.internal.topology.KeyRange
 }
 var file_internal_data_retention_retentionpb_retention_proto_depIdxs = []int32{
-	1, // 0: quire.internal.retention.Table.rules:type_name -> quire.internal.retention.Rule
-	1, // 1: quire.internal.retention.Table.purges:type_name -> quire.internal.retention.Rule
-	2, // 2: quire.internal.retention.Rule.former_durations:type_name -> quire.internal.retention.FormerDuration
-	7, // 3: quire.internal.retention.Query.range:type_name -> quire.internal.topology.KeyRange
-	3, // 4: quire.internal.retention.Result.events:type_name -> quire.internal.retention.Event
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	2, // 0: quire.internal.retention.Table.rules:type_name -> quire.internal.retention.Rule
+	2, // 1: quire.internal.retention.Table.purges:type_name -> quire.internal.retention.Rule
+	1, // 2: quire.internal.retention.Table.erasures:type_name -> quire.internal.retention.Erasure
+	3, // 3: quire.internal.retention.Rule.former_durations:type_name -> quire.internal.retention.FormerDuration
+	9, // 4: quire.internal.retention.Query.range:type_name -> quire.internal.topology.KeyRange
+	6, // 5: quire.internal.retention.Query.version_scan:type_name -> quire.internal.retention.VersionScan
+	4, // 6: quire.internal.retention.Result.events:type_name -> quire.internal.retention.Event
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_data_retention_retentionpb_retention_proto_init() }
@@ -709,11 +938,12 @@ func file_internal_data_retention_retentionpb_retention_proto_init() {
 	if File_internal_data_retention_retentionpb_retention_proto != nil {
 		return
 	}
-	file_internal_data_retention_retentionpb_retention_proto_msgTypes[4].OneofWrappers = []any{
+	file_internal_data_retention_retentionpb_retention_proto_msgTypes[5].OneofWrappers = []any{
 		(*Query_EventLimit)(nil),
 		(*Query_ChangesAfter)(nil),
 		(*Query_ResolveTimeMs)(nil),
 		(*Query_ListsDeletes)(nil),
+		(*Query_VersionScan)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -721,7 +951,7 @@ func file_internal_data_retention_retentionpb_retention_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_data_retention_retentionpb_retention_proto_rawDesc), len(file_internal_data_retention_retentionpb_retention_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -23,6 +23,8 @@ type RowStore interface {
 	Store
 	// DeleteRows is a Writer method that removes the rows with the ascending keys.
 	DeleteRows(keys []string) error
+	// ReplaceRows is a Writer method that gives exported rows new values.
+	ReplaceRows(rows []object.Entry) error
 	// RetireFiles makes the following checkpoints move the live data out of all existing files, and delete those. It
 	// returns about the size of that data, and does not run concurrently with a checkpoint or Reset.
 	RetireFiles() (liveBytes int64, err error)

@@ -45,6 +45,9 @@ const (
 	// HistoryServiceListVersionsProcedure is the fully-qualified name of the HistoryService's
 	// ListVersions RPC.
 	HistoryServiceListVersionsProcedure = "/quire.v1.HistoryService/ListVersions"
+	// HistoryServiceScanVersionsProcedure is the fully-qualified name of the HistoryService's
+	// ScanVersions RPC.
+	HistoryServiceScanVersionsProcedure = "/quire.v1.HistoryService/ScanVersions"
 	// HistoryServiceListChangesProcedure is the fully-qualified name of the HistoryService's
 	// ListChanges RPC.
 	HistoryServiceListChangesProcedure = "/quire.v1.HistoryService/ListChanges"
@@ -62,6 +65,8 @@ type HistoryServiceClient interface {
 	ResolveTime(context.Context, *v1.ResolveTimeRequest) (*v1.ResolveTimeResponse, error)
 	// ListVersions returns the writes of a key, and of the keys from which it was moved, newest first.
 	ListVersions(context.Context, *v1.ListVersionsRequest) (*v1.ListVersionsResponse, error)
+	// ScanVersions returns the writes under a prefix, in key order and then newest first.
+	ScanVersions(context.Context, *v1.ScanVersionsRequest) (*v1.ScanVersionsResponse, error)
 	// ListChanges returns the keys under a prefix that were written after a version, in key order.
 	ListChanges(context.Context, *v1.ListChangesRequest) (*v1.ListChangesResponse, error)
 	// PurgeHistory erases the deleted and replaced objects under a prefix.
@@ -103,6 +108,12 @@ func NewHistoryServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(historyServiceMethods.ByName("ListVersions")),
 			connect.WithClientOptions(opts...),
 		),
+		scanVersions: connect.NewClient[v1.ScanVersionsRequest, v1.ScanVersionsResponse](
+			httpClient,
+			baseURL+HistoryServiceScanVersionsProcedure,
+			connect.WithSchema(historyServiceMethods.ByName("ScanVersions")),
+			connect.WithClientOptions(opts...),
+		),
 		listChanges: connect.NewClient[v1.ListChangesRequest, v1.ListChangesResponse](
 			httpClient,
 			baseURL+HistoryServiceListChangesProcedure,
@@ -124,6 +135,7 @@ type historyServiceClient struct {
 	listRetentions *connect.Client[v1.ListRetentionsRequest, v1.ListRetentionsResponse]
 	resolveTime    *connect.Client[v1.ResolveTimeRequest, v1.ResolveTimeResponse]
 	listVersions   *connect.Client[v1.ListVersionsRequest, v1.ListVersionsResponse]
+	scanVersions   *connect.Client[v1.ScanVersionsRequest, v1.ScanVersionsResponse]
 	listChanges    *connect.Client[v1.ListChangesRequest, v1.ListChangesResponse]
 	purgeHistory   *connect.Client[v1.PurgeHistoryRequest, v1.PurgeHistoryResponse]
 }
@@ -164,6 +176,15 @@ func (c *historyServiceClient) ListVersions(ctx context.Context, req *v1.ListVer
 	return nil, err
 }
 
+// ScanVersions calls quire.v1.HistoryService.ScanVersions.
+func (c *historyServiceClient) ScanVersions(ctx context.Context, req *v1.ScanVersionsRequest) (*v1.ScanVersionsResponse, error) {
+	response, err := c.scanVersions.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ListChanges calls quire.v1.HistoryService.ListChanges.
 func (c *historyServiceClient) ListChanges(ctx context.Context, req *v1.ListChangesRequest) (*v1.ListChangesResponse, error) {
 	response, err := c.listChanges.CallUnary(ctx, connect.NewRequest(req))
@@ -191,6 +212,8 @@ type HistoryServiceHandler interface {
 	ResolveTime(context.Context, *v1.ResolveTimeRequest) (*v1.ResolveTimeResponse, error)
 	// ListVersions returns the writes of a key, and of the keys from which it was moved, newest first.
 	ListVersions(context.Context, *v1.ListVersionsRequest) (*v1.ListVersionsResponse, error)
+	// ScanVersions returns the writes under a prefix, in key order and then newest first.
+	ScanVersions(context.Context, *v1.ScanVersionsRequest) (*v1.ScanVersionsResponse, error)
 	// ListChanges returns the keys under a prefix that were written after a version, in key order.
 	ListChanges(context.Context, *v1.ListChangesRequest) (*v1.ListChangesResponse, error)
 	// PurgeHistory erases the deleted and replaced objects under a prefix.
@@ -228,6 +251,12 @@ func NewHistoryServiceHandler(svc HistoryServiceHandler, opts ...connect.Handler
 		connect.WithSchema(historyServiceMethods.ByName("ListVersions")),
 		connect.WithHandlerOptions(opts...),
 	)
+	historyServiceScanVersionsHandler := connect.NewUnaryHandlerSimple(
+		HistoryServiceScanVersionsProcedure,
+		svc.ScanVersions,
+		connect.WithSchema(historyServiceMethods.ByName("ScanVersions")),
+		connect.WithHandlerOptions(opts...),
+	)
 	historyServiceListChangesHandler := connect.NewUnaryHandlerSimple(
 		HistoryServiceListChangesProcedure,
 		svc.ListChanges,
@@ -250,6 +279,8 @@ func NewHistoryServiceHandler(svc HistoryServiceHandler, opts ...connect.Handler
 			historyServiceResolveTimeHandler.ServeHTTP(w, r)
 		case HistoryServiceListVersionsProcedure:
 			historyServiceListVersionsHandler.ServeHTTP(w, r)
+		case HistoryServiceScanVersionsProcedure:
+			historyServiceScanVersionsHandler.ServeHTTP(w, r)
 		case HistoryServiceListChangesProcedure:
 			historyServiceListChangesHandler.ServeHTTP(w, r)
 		case HistoryServicePurgeHistoryProcedure:
@@ -277,6 +308,10 @@ func (UnimplementedHistoryServiceHandler) ResolveTime(context.Context, *v1.Resol
 
 func (UnimplementedHistoryServiceHandler) ListVersions(context.Context, *v1.ListVersionsRequest) (*v1.ListVersionsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quire.v1.HistoryService.ListVersions is not implemented"))
+}
+
+func (UnimplementedHistoryServiceHandler) ScanVersions(context.Context, *v1.ScanVersionsRequest) (*v1.ScanVersionsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quire.v1.HistoryService.ScanVersions is not implemented"))
 }
 
 func (UnimplementedHistoryServiceHandler) ListChanges(context.Context, *v1.ListChangesRequest) (*v1.ListChangesResponse, error) {

@@ -70,8 +70,24 @@ func (s *Store) DeleteRows(keys []string) error {
 	}
 	s.writeLock.acquire()
 	defer s.writeLock.release()
+	return s.editRows([]object.Commit{{Version: s.appliedVersion, Mutations: mutations}})
+}
+
+// ReplaceRows implements store.RowStore.
+func (s *Store) ReplaceRows(rows []object.Entry) error {
+	edits := make([]object.Commit, len(rows))
+	for index, row := range rows {
+		edits[index] = object.Commit{Version: row.Version, Mutations: []object.Mutation{{Key: row.Key, Descriptor: row.Descriptor}}}
+	}
+	s.writeLock.acquire()
+	defer s.writeLock.release()
+	return s.editRows(edits)
+}
+
+// editRows needs writeLock.
+func (s *Store) editRows(edits []object.Commit) error {
 	s.hasGarbage.Store(true)
-	if err := s.applyCommits([]object.Commit{{Version: s.appliedVersion, Mutations: mutations}}, s.workers[:1]); err != nil {
+	if err := s.applyCommits(edits, s.workers[:1]); err != nil {
 		return s.files.fail(err)
 	}
 	return nil

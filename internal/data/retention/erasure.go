@@ -1,0 +1,165 @@
+package retention
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/data/retention/retentionpb"
+)
+
+// erasureOverheadBytes is the memory of a pending erasure without its name.
+const erasureOverheadBytes = 100
+
+// erasedDescriptor replaces the descriptor of an erased object in its row.
+var erasedDescriptor = new(object.Descriptor).Append(nil)
+
+// erasureState has the time of the erasure's commit, and that of the sweep that applies it, or 0.
+type erasureState struct{ commitTimeMs, sweepTimeMs uint64 }
+
+// erasureSet has the erasures of single writes that a sweep has yet to store in the rows. It is safe for concurrent use.
+type erasureSet struct {
+	mutex  sync.RWMutex
+	states map[keyspace.Erasure]erasureState
+	// countByVersion spares most rows the decoding of their key.
+	countByVersion map[keyspace.Version]int
+	memoryBytes    atomic.Int64
+}
+
+func (s *erasureSet) addErasure(erasure keyspace.Erasure, commitTimeMs uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if _, isPending := s.states[erasure]; isPending {
+		return
+	}
+	if len(s.states) == 0 {
+		s.states, s.countByVersion = map[keyspace.Erasure]erasureState{}, map[keyspace.Version]int{}
+	}
+	erasure.Name = strings.Clone(erasure.Name)
+	s.states[erasure] = erasureState{commitTimeMs: commitTimeMs}
+	s.countByVersion[erasure.Version]++
+	s.memoryBytes.Add(int64(len(erasure.Name) + erasureOverheadBytes))
+}
+
+func (s *erasureSet) removeErasures(shouldRemove func(keyspace.Erasure, erasureState) bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for erasure, state := range s.states {
+		if !shouldRemove(erasure, state) {
+			continue
+		}
+		delete(s.states, erasure)
+		if s.countByVersion[erasure.Version]--; s.countByVersion[erasure.Version] == 0 {
+			delete(s.countByVersion, erasure.Version)
+		}
+		s.memoryBytes.Add(-int64(len(erasure.Name) + erasureOverheadBytes))
+	}
+}
+
+func (s *erasureSet) encodeErasures() (messages []*retentionpb.Erasure) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	for erasure, state := range s.states {
+		messages = append(messages, &retentionpb.Erasure{Name: erasure.Name, Version: erasure.Version, CommitTimeMs: state.commitTimeMs})
+	}
+	slices.SortFunc(messages, func(a, b *retentionpb.Erasure) int {
+		return cmp.Or(cmp.Compare(a.Version, b.Version), strings.Compare(a.Name, b.Name))
+	})
+	return messages
+}
+
+func (s *erasureSet) replaceErasures(messages []*retentionpb.Erasure) {
+	s.removeErasures(func(keyspace.Erasure, erasureState) bool { return true })
+	for _, message := range messages {
+		s.addErasure(keyspace.Erasure{Name: message.Name, Version: message.Version}, message.CommitTimeMs)
+	}
+}
+
+// beginSweep returns the ranges of the unswept erasures from before timeMs.
+func (s *erasureSet) beginSweep(timeMs uint64) (ranges []keyspace.Range) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for erasure, state := range s.states {
+		if state.sweepTimeMs == 0 && state.commitTimeMs < timeMs {
+			s.states[erasure] = erasureState{commitTimeMs: state.commitTimeMs, sweepTimeMs: timeMs}
+			ranges = append(ranges, erasure.GetRange())
+		}
+	}
+	return ranges
+}
+
+// finishSweep removes the erasures that the previous sweep has stored. Those of the sweep at timeMs stay,
+// because a read or an export may still hold the rows from before it.
+func (s *erasureSet) finishSweep(timeMs uint64, unswept keyspace.RangeSet) {
+	s.removeErasures(func(erasure keyspace.Erasure, state erasureState) bool {
+		if unswept.Overlaps(erasure.GetRange()) {
+			s.states[erasure] = erasureState{commitTimeMs: state.commitTimeMs}
+			return false
+		}
+		return state.sweepTimeMs != 0 && state.sweepTimeMs < timeMs
+	})
+}
+
+// findErasure looks up the write at version of the key of the row at rowKey.
+func (s *erasureSet) findErasure(rowKey string, version keyspace.Version) (state erasureState, isPending bool) {
+	if s.memoryBytes.Load() == 0 {
+		return state, false
+	}
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if s.countByVersion[version] > 0 {
+		state, isPending = s.states[keyspace.NewErasure(DecodeRowKey(rowKey), version)]
+	}
+	return state, isPending
+}
+
+// GetErasureBytes returns the memory of the pending erasures.
+func (t *Table) GetErasureBytes() uint64 { return uint64(t.erasures.memoryBytes.Load()) }
+
+// markErasures adds the flags of the pending erasures to decoded, the row at rowKey.
+func (t *Table) markErasures(rowKey string, decoded *row) {
+	if _, isPending := t.erasures.findErasure(rowKey, decoded.version); isPending {
+		decoded.flags |= flagErased
+	}
+	if _, isPending := t.erasures.findErasure(rowKey, decoded.previous.Version); isPending && decoded.previous.Exists() {
+		decoded.flags |= flagPreviousErased
+	}
+}
+
+// ApplyErasures adds the flags of all erasures to the elements of rows, and removes the descriptors that were
+// erased before timeMs. It returns the rows that it has changed.
+func (t *Table) ApplyErasures(rows []object.Entry, timeMs uint64) (changedRows []object.Entry, err error) {
+	for index, entry := range rows {
+		decoded, err := decodeRow(entry)
+		if err != nil {
+			return nil, err
+		}
+		storedFlags, descriptor := decoded.flags, decoded.previous.Descriptor
+		if t.markErasures(entry.Key, &decoded); decoded.flags&flagPreviousErased != 0 {
+			if state, _ := t.erasures.findErasure(entry.Key, decoded.previous.Version); state.commitTimeMs < timeMs {
+				descriptor = erasedDescriptor
+			}
+		}
+		if decoded.flags != storedFlags || !slices.Equal(descriptor, decoded.previous.Descriptor) {
+			fields := entry.Descriptor[1 : len(entry.Descriptor)-len(decoded.previous.Descriptor)]
+			rows[index].Descriptor = slices.Concat([]byte{decoded.flags}, fields, descriptor)
+			changedRows = append(changedRows, rows[index])
+		}
+	}
+	return changedRows, nil
+}
+
+// checkNotErased returns SnapshotTooOld if r.previous, a value of key, is erased.
+func (r *row) checkNotErased(key string) error {
+	if r.flags&flagPreviousErased == 0 {
+		return nil
+	}
+	err := errcode.New(errcode.SnapshotTooOld, "the object that key %q had before version %d was erased", key, r.version)
+	err.OldestVersion = r.version
+	return err
+}

@@ -1,0 +1,194 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/data/retention"
+	"github.com/palisade-docs/quire/internal/data/retention/retentionpb"
+)
+
+const (
+	maxVersionWriteCount = 10_000
+	// maxParallelVersionReads also bounds the descriptors that are read before they are charged.
+	maxParallelVersionReads = 16
+	// maxPendingErasureBytes bounds the memory, on each node, of the erasures that no sweep has stored.
+	maxPendingErasureBytes = 64 << 20
+	rulePageLimit          = 1000
+)
+
+// validateVersionWrite checks a write with a version: an erasure, or a copy of an earlier object.
+func validateVersionWrite(w write) error {
+	if w.isRecursive || w.kind == writeMove || w.past != nil {
+		return errcode.New(errcode.InvalidArgument, "version and source_version apply only to the delete or copy of one key, without past")
+	}
+	return keyspace.ValidateVisibility(w.key)
+}
+
+// versionPlan resolves the writes of a planner that name an earlier version. See journal/s3-versioning.md.
+type versionPlan struct{ *planner }
+
+// selectWrites returns the writes of kind that have a version.
+func (v versionPlan) selectWrites(writes []write, kind writeKind) (selected []*write, err error) {
+	for index := range writes {
+		if w := &writes[index]; w.version > v.snapshot && (w.version != keyspace.OwnVersion || w.kind != writeDelete) {
+			return nil, errcode.New(errcode.InvalidArgument, "writes[%d]: version %d is above the snapshot %d", index, w.version, v.snapshot)
+		} else if w.version != 0 && w.kind == kind {
+			selected = append(selected, w)
+		}
+	}
+	if len(selected) > maxVersionWriteCount {
+		return nil, errcode.New(errcode.TooLarge, "the transaction erases or copies %d earlier versions; the limit is %d", len(selected), maxVersionWriteCount)
+	}
+	return selected, nil
+}
+
+// loadSources sets the source of each copy of an earlier object. Unless that is retained, pinSource keeps its chunks.
+func (v versionPlan) loadSources(ctx context.Context, writes []write, pinSource func(context.Context, string, keyspace.Version) error) error {
+	copies, err := v.selectWrites(writes, writeCopy)
+	if len(copies) == 0 {
+		return err
+	}
+	for group := range slices.Chunk(copies, maxParallelVersionReads) {
+		var reads errgroup.Group
+		for _, w := range group {
+			reads.Go(func() error { return v.loadSource(ctx, w, pinSource) })
+		}
+		err := reads.Wait()
+		for _, w := range group {
+			v.reads.keys, err = append(v.reads.keys, keyspace.FormatErasureConflictKey(w.key)), cmp.Or(err, v.chargeOperand(len(w.source)))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (v versionPlan) loadSource(ctx context.Context, w *write, pinSource func(context.Context, string, keyspace.Version) error) error {
+	event, err := v.findRetainedWrite(ctx, w)
+	if event == nil || event.IsErased {
+		err = pinSource(ctx, w.key, w.version)
+	}
+	var entries []object.Entry
+	if err == nil {
+		entries, err = v.shards.getEntries(ctx, w.version, []string{w.key}, func(int) error { return nil })
+	}
+	// After SnapshotTooOld, a client would repeat the transaction.
+	if errcode.Has(err, errcode.SnapshotTooOld) || err == nil && !entries[0].Exists() {
+		return errcode.New(errcode.NotFound, "source key %q does not exist, or is not retained, at version %d", w.key, w.version)
+	} else if err == nil {
+		w.source = entries[0].Descriptor
+	}
+	return err
+}
+
+// findRetainedWrite returns the last write of w.key through w.version, or nil if no retention keeps it.
+func (v versionPlan) findRetainedWrite(ctx context.Context, w *write) (*retentionpb.Event, error) {
+	result, err := v.shards.router.QueryHistory(ctx, &retentionpb.Query{
+		Range: topology.EncodeRange(retention.GetKeyRange(w.key)), Through: v.snapshot,
+		Kind: &retentionpb.Query_VersionScan{VersionScan: &retentionpb.VersionScan{StartVersion: w.version, Limit: 1}},
+	})
+	if len(result.GetEvents()) == 0 {
+		return nil, err
+	}
+	return result.Events[0], nil
+}
+
+// planErasures adds the hidden key of each erasure. It follows all other writes.
+func (v versionPlan) planErasures(ctx context.Context, writes []write) error {
+	erasures, err := v.selectWrites(writes, writeDelete)
+	if len(erasures) == 0 {
+		return err
+	}
+	slices.SortFunc(erasures, func(a, b *write) int { return strings.Compare(a.key, b.key) })
+	if err := cmp.Or(v.checkRetentions(ctx, erasures), v.checkNoncurrent(ctx, erasures)); err != nil {
+		return err
+	}
+	v.reads.keys = append(v.reads.keys, keyspace.RetentionChangeKey)
+	for _, w := range erasures {
+		for _, hiddenKey := range [...]string{keyspace.NewErasure(w.key, w.version).FormatKey(), keyspace.FormatErasureConflictKey(w.key)} {
+			hiddenKey, err := v.internKey(hiddenKey)
+			if err != nil {
+				return err
+			}
+			v.writeKey(hiddenKey, value{})
+		}
+		if v.reads.keys = append(v.reads.keys, keyspace.FormatErasureConflictKey(w.key)); v.writeCount > keyspace.MaxWriteCount {
+			return newWriteLimitError()
+		}
+	}
+	return nil
+}
+
+// checkNoncurrent refuses the erasure of an object that stays current. A replaced one never becomes current again,
+// so the check adds no dependency.
+func (v versionPlan) checkNoncurrent(ctx context.Context, erasures []*write) error {
+	for group := range slices.Chunk(erasures, maxReadOperations) {
+		keys := make([]string, len(group))
+		for index, w := range group {
+			keys[index] = w.key
+		}
+		keys = slices.Compact(keys)
+		entries, err := v.shards.getEntries(ctx, v.snapshot, keys, v.chargeOperand)
+		if err != nil {
+			return err
+		}
+		for _, w := range group {
+			if state := v.findState(w.key); w.version == keyspace.OwnVersion && (!state.isWritten || state.exists()) {
+				return errcode.New(errcode.InvalidArgument, "the transaction erases its own delete of key %q, and has none", w.key)
+			}
+			entryIndex, _ := slices.BinarySearch(keys, w.key)
+			if current := entries[entryIndex]; current.Exists() && current.Version == w.version && !v.findState(w.key).isWritten {
+				return errcode.New(errcode.PreconditionFailed, "version %d of key %q is current; delete or replace the key to erase it", w.version, w.key)
+			}
+		}
+	}
+	return nil
+}
+
+// checkRetentions refuses the erasure of an object under an administrator's retention. erasures are in key order.
+func (v versionPlan) checkRetentions(ctx context.Context, erasures []*write) error {
+	first, last := erasures[0].key, erasures[len(erasures)-1].key
+	prefix := strings.ToValidUTF8(first[:keyspace.GetCommonPrefixLength(first, last)], "")
+	var protected []*write
+	for start, hasMore := "", true; hasMore; {
+		table, err := v.shards.router.ListRetentions(ctx, &retentionpb.RulesRequest{Prefix: prefix, Through: v.snapshot, Start: start, Limit: rulePageLimit})
+		if err != nil {
+			return err
+		} else if table.ErasureBytes >= maxPendingErasureBytes {
+			return errcode.New(errcode.Overloaded, "the pending erasures of versions take %d bytes, and the limit is %d; retry in a few minutes", table.ErasureBytes, maxPendingErasureBytes)
+		}
+		for _, rule := range table.Rules {
+			if start = keyspace.GetSuccessor(rule.Prefix); rule.RequiredDurationMs == 0 {
+				continue
+			}
+			for end := keyspace.NewPrefixRange(rule.Prefix).End; len(erasures) > 0 && erasures[0].key < end; erasures = erasures[1:] {
+				if erasures[0].key >= rule.Prefix && erasures[0].version != keyspace.OwnVersion {
+					protected = append(protected, erasures[0])
+				}
+			}
+		}
+		hasMore = len(table.Rules) == rulePageLimit
+	}
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(maxParallelVersionReads)
+	for _, w := range protected {
+		reads.Go(func() error {
+			event, err := v.findRetainedWrite(ctx, w)
+			if event != nil && !event.IsDelete && !event.IsErased {
+				return errcode.New(errcode.PermissionDenied, "version %d of key %q cannot be erased, because an administrator has set a retention for it", w.version, w.key)
+			}
+			return err
+		})
+	}
+	return reads.Wait()
+}
