@@ -33,6 +33,7 @@ type ClusterStatus struct {
 	// Notices holds one sentence for each condition that needs an operator and does not reduce redundancy.
 	Notices             []string        `json:"notices"`
 	ShardCount          uint64          `json:"shard_count"`
+	StripeCount         uint64          `json:"stripe_count"`
 	BlobGroupCount      uint64          `json:"blob_group_count"`
 	IndexPartitionCount uint64          `json:"index_partition_count"`
 	Repair              RepairStatus    `json:"repair"`
@@ -118,6 +119,7 @@ func (c *Client) GetClusterStatus(ctx context.Context) (*ClusterStatus, error) {
 		Nodes:                make([]NodeStatus, len(response.Nodes)),
 		Problems:             append([]string{}, response.Problems...),
 		ShardCount:           response.ShardCount,
+		StripeCount:          response.StripeCount,
 		BlobGroupCount:       response.BlobGroupCount,
 		IndexPartitionCount:  response.IndexPartitionCount,
 		TargetFaultTolerance: int(response.TargetFaultTolerance),

@@ -9,27 +9,6 @@ import (
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
-// LocateShards returns the replicas of the shards under a prefix.
-func (g *Gateway) LocateShards(_ context.Context, request *quirev1.LocateShardsRequest) (*quirev1.LocateShardsResponse, error) {
-	if err := keyspace.ValidatePrefix(request.Prefix); err != nil {
-		return nil, err
-	}
-	state, remaining := g.config.View.GetState(), keyspace.NewPrefixRange(request.Prefix)
-	response := &quirev1.LocateShardsResponse{}
-	for !remaining.IsEmpty() {
-		shard, shardRange := state.Map.FindShard(remaining.Start)
-		remaining.Start = min(shardRange.End, remaining.End)
-		location := &quirev1.ShardLocation{End: []byte(remaining.Start)}
-		for _, id := range shard.Replicas {
-			if member := state.Map.FindNode(id); member != nil && !state.IsDown(id) && !state.IsSlow(id) {
-				location.Addresses = append(location.Addresses, member.Address)
-			}
-		}
-		response.Shards = append(response.Shards, location)
-	}
-	return response, nil
-}
-
 // ResolveVersions takes a fresh snapshot for many reads, so that no replica needs a read round.
 func (g *Gateway) ResolveVersions(ctx context.Context, request *quirev1.ResolveVersionsRequest) (*quirev1.ResolveVersionsResponse, error) {
 	if len(request.Keys) > api.MaxResolvedKeyCount {

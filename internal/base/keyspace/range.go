@@ -55,6 +55,11 @@ type RangeSet []Range
 func NewRangeSet(ranges ...Range) RangeSet {
 	sorted := slices.Clone(ranges)
 	slices.SortFunc(sorted, func(a, b Range) int { return strings.Compare(a.Start, b.Start) })
+	return coalesceRanges(sorted)
+}
+
+// coalesceRanges returns the union of ranges that are sorted by Start, in their array.
+func coalesceRanges(sorted []Range) RangeSet {
 	set := sorted[:0]
 	for _, next := range sorted {
 		switch last := len(set) - 1; {
@@ -98,7 +103,27 @@ func (s RangeSet) Overlaps(r Range) bool {
 
 // Union returns the byte strings that are in s or in other.
 func (s RangeSet) Union(other RangeSet) RangeSet {
-	return NewRangeSet(slices.Concat(s, other)...)
+	sorted := slices.Grow([]Range(nil), len(s)+len(other))
+	for len(s) > 0 && len(other) > 0 {
+		if other[0].Start < s[0].Start {
+			s, other = other, s
+		}
+		sorted, s = append(sorted, s[0]), s[1:]
+	}
+	return coalesceRanges(append(append(sorted, s...), other...))
+}
+
+// CoversSet reports whether other lies wholly in s.
+func (s RangeSet) CoversSet(other RangeSet) bool {
+	return !slices.ContainsFunc(other, func(r Range) bool { return !s.Covers(r) })
+}
+
+// GetEnvelope returns the smallest range that covers s.
+func (s RangeSet) GetEnvelope() Range {
+	if len(s) == 0 {
+		return Range{}
+	}
+	return Range{Start: s[0].Start, End: s[len(s)-1].End}
 }
 
 // Intersect returns the byte strings that are in both s and other.

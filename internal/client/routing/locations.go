@@ -2,10 +2,13 @@ package routing
 
 import (
 	"context"
-	"sort"
+	"maps"
+	"slices"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/base/codec"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/base/stripe"
 	"github.com/palisade-docs/quire/internal/data/turn"
 	"github.com/palisade-docs/quire/internal/rpc/api"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
@@ -13,17 +16,47 @@ import (
 
 // shardLocations is immutable.
 type shardLocations struct {
-	shards    []*quirev1.ShardLocation
+	stripes stripe.Table
+	// segments and addresses are by the id of the segment and of the shard.
+	segments  map[uint64][]byte
+	addresses map[uint64][]string
 	fetchTime time.Time
+}
+
+// unpackLocations decodes packed, which omits the content of knownSegments.
+func unpackLocations(packed *quirev1.PackedLocations, knownSegments map[uint64][]byte) (locations *shardLocations, err error) {
+	locations = &shardLocations{segments: map[uint64][]byte{}, addresses: map[uint64][]string{}, fetchTime: time.Now()}
+	segments := make([][]byte, len(packed.GetSegments()))
+	for index, segment := range packed.GetSegments() {
+		if segments[index] = segment.Stripes; len(segment.Stripes) == 0 {
+			segments[index] = knownSegments[segment.Id]
+		}
+		locations.segments[segment.Id] = segments[index]
+	}
+	for _, shard := range packed.GetShards() {
+		for _, index := range shard.AddressIndexes {
+			if uint64(index) >= uint64(len(packed.Addresses)) {
+				return nil, codec.ErrMalformed
+			}
+			locations.addresses[shard.Id] = append(locations.addresses[shard.Id], packed.Addresses[index])
+		}
+	}
+	locations.stripes, err = stripe.DecodeSegments(segments)
+	return locations, err
 }
 
 // RequestLocations makes the router fetch the locations of the shards, at most once in minDiscoveryInterval.
 func (r *Router) RequestLocations() { r.locationRequests.Send() }
 
 func (r *Router) runLocation(ctx context.Context) {
+	var knownSegments map[uint64][]byte
 	for r.locationRequests.Wait(ctx) {
-		if response, err := Call(ctx, r, &Options{}, api.LocateShards.Call, &quirev1.LocateShardsRequest{}); err == nil {
-			r.locations.Store(&shardLocations{response.Shards, time.Now()})
+		request := &quirev1.LocateShardsRequest{IsPacked: true, KnownSegmentIds: slices.Collect(maps.Keys(knownSegments))}
+		if response, err := Call(ctx, r, &Options{}, api.LocateShards.Call, request); err == nil {
+			if locations, err := unpackLocations(response.Packed, knownSegments); err == nil {
+				knownSegments = locations.segments
+				r.locations.Store(locations)
+			}
 		}
 		r.locationRequests.Clear()
 		lifetime.Sleep(ctx, minDiscoveryInterval)
@@ -40,12 +73,7 @@ func (r *Router) FindReplicas(key string) []string {
 	if locations == nil {
 		return nil
 	}
-	shards := locations.shards
-	index := sort.Search(len(shards), func(index int) bool { return string(shards[index].End) > key })
-	if index == len(shards) {
-		return nil
-	}
-	return shards[index].Addresses
+	return locations.addresses[locations.stripes[locations.stripes.FindIndex(key)].ShardID]
 }
 
 // PickHome returns the replica that holds the turns of folder, or else a commit gateway, which forwards.

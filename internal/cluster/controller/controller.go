@@ -27,7 +27,7 @@ const (
 	// about to report too, and their silence was no fault of theirs.
 	settleDelay = 3 * time.Second
 	// maxMapBytesPerSecond spaces the planner's changes, since every node stores and indexes each whole map.
-	maxMapBytesPerSecond = 100 << 20
+	maxMapBytesPerSecond = 2 << 20
 )
 
 // Config holds the parts of the voter on which a Controller runs.
@@ -147,7 +147,7 @@ func (c *Controller) runPass(ctx context.Context) error {
 		next := input.Map
 		if !time.Now().Before(c.nextPlanTime) {
 			if next = c.config.PlanNextMap(input); next != input.Map {
-				c.nextPlanTime = time.Now().Add(time.Duration(next.SizeVT()*len(next.Nodes)) * time.Second / maxMapBytesPerSecond)
+				c.nextPlanTime = time.Now().Add(time.Duration(next.SizeVT()) * time.Second / maxMapBytesPerSecond)
 			}
 		}
 		// The floor must suit the replicas of the map that is in force when it applies.
@@ -176,7 +176,7 @@ func (c *Controller) readInput(ctx context.Context) (placement.Input, error) {
 	for id, observation := range c.config.Heartbeats.ObserveMembers(input.Map) {
 		input.Health[id] = placement.NodeHealth{
 			IsUp: observation.IsUp(), Silence: observation.Silence, Report: observation.Report, ArrivalVersion: observation.ArrivalVersion,
-			HeldRanges: topology.DecodeRangeSet(observation.Report.GetHeldRanges()), SlowEvidence: observation.SlowEvidence, IsUndialable: observation.IsUndialable,
+			HeldRanges: observation.HeldRanges, SlowEvidence: observation.SlowEvidence, IsUndialable: observation.IsUndialable,
 		}
 	}
 	return input, nil

@@ -37,6 +37,7 @@ func (c *Controller) getStatus(ctx context.Context, _ *quirev1.GetClusterStatusR
 		Notices:              slices.Concat(assessment.Notices, assessUpgrade(input).listNotices(), listRotationNotices(input)),
 		ClusterVersion:       uint32(topology.GetClusterVersion(clusterMap)),
 		ShardCount:           uint64(len(clusterMap.Shards)),
+		StripeCount:          uint64(assessment.StripeCount),
 		BlobGroupCount:       uint64(len(clusterMap.BlobGroups)),
 		IndexPartitionCount:  uint64(len(clusterMap.IndexPartitions)),
 		Settings:             placement.DescribeSettings(clusterMap),

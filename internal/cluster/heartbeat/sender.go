@@ -48,11 +48,14 @@ type Sender struct {
 	isStopping  atomic.Bool
 	// These belong to the goroutine of sendRound. stalledAt is zero unless the disk is stalled.
 	shardsReportedAt, stalledAt time.Time
+	ranges                      reportedRanges
 
 	mutex sync.Mutex
 	// busyVoters have a heartbeat in flight, and get no second one.
 	busyVoters    map[topology.NodeID]bool
 	leaderHeardAt time.Time
+	// confirmedRangesIDs has the BeatRequest.RangesId of the last heartbeat to each voter, if that accepted it.
+	confirmedRangesIDs map[topology.NodeID]uint64
 	// firstLeaderEpoch is the map epoch of the first leader that answered, or 0.
 	firstLeaderEpoch uint64
 }
@@ -61,8 +64,8 @@ type Sender struct {
 func StartSender(env environment.Environment, fillReport func(*topologypb.NodeReport), saveMap func(*topologypb.ClusterMap, topology.CommitPosition) error) *Sender {
 	s := &Sender{
 		env: env, routingEnv: env.WithRoutingView(), fillReport: fillReport, saveMap: saveMap, tasks: lifetime.NewGroup(), meter: newSignalMeter(),
-		routingFetchSlot: make(chan struct{}, 1),
-		mapFetchSlot:     make(chan struct{}, 1), mapSaveSlot: make(chan struct{}, 1), busyVoters: map[topology.NodeID]bool{}, leaderHeardAt: time.Now(),
+		routingFetchSlot: make(chan struct{}, 1), confirmedRangesIDs: map[topology.NodeID]uint64{},
+		mapFetchSlot: make(chan struct{}, 1), mapSaveSlot: make(chan struct{}, 1), busyVoters: map[topology.NodeID]bool{}, leaderHeardAt: time.Now(),
 	}
 	serveMaps(env.Server, getMapMethod, func() *topologypb.ClusterMap { return env.View.GetState().Map.ClusterMap }, env.View.Observed.GetPosition)
 	getIncarnationMethod.Handle(env.Server, func(context.Context, *heartbeatpb.GetIncarnationRequest) (*heartbeatpb.GetIncarnationResponse, error) {
@@ -122,13 +125,17 @@ func (s *Sender) sendRound() (memberCount int) {
 	} else {
 		s.shardsReportedAt = time.Now()
 	}
-	request := &heartbeatpb.BeatRequest{Report: report, LogIndex: state.Watermarks.LogIndex}
+	full, short := s.ranges.buildRequests(report, state.Watermarks.LogIndex)
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, voter := range state.Map.GetVoterIDs() {
 		if !s.busyVoters[voter] {
 			s.busyVoters[voter] = true
+			request := full
+			if s.confirmedRangesIDs[voter] == short.RangesId {
+				request = short
+			}
 			s.tasks.Start(func(ctx context.Context) { s.sendBeat(ctx, voter, request) })
 		}
 	}
@@ -163,8 +170,10 @@ func (s *Sender) sendBeat(ctx context.Context, voter topology.NodeID, request *h
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	delete(s.busyVoters, voter)
-	if err != nil {
+	if delete(s.confirmedRangesIDs, voter); err != nil {
 		return
+	} else if !response.NeedsRanges {
+		s.confirmedRangesIDs[voter] = request.RangesId
 	}
 	s.env.View.Observed.Observe(topology.DecodeCommitPosition(response.Position))
 	if response.MapEpoch > s.env.View.GetState().Map.Epoch {
@@ -241,7 +250,7 @@ func (s *Sender) fetchMap(ctx context.Context, method mapMethod, source *transpo
 		s.env.OnFatal(err)
 		return
 	}
-	view.SetMap(topology.NewMap(next))
+	view.SetMap(known.IndexSuccessor(next))
 }
 
 // minBusyUtilization is low, because the kernel's network stack may take half of a saturated machine.

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/cluster/environment"
 	"github.com/palisade-docs/quire/internal/cluster/heartbeat/heartbeatpb"
 	"github.com/palisade-docs/quire/internal/cluster/outlier"
@@ -58,6 +59,8 @@ func GetAppliedPosition(state ReplicatedState, log Log) topology.CommitPosition 
 type Observation struct {
 	// Report is the latest one, or nil.
 	Report *topologypb.NodeReport
+	// HeldRanges is Report.HeldRanges, decoded.
+	HeldRanges keyspace.RangeSet
 	// Silence is the time since that report, or else since the voter learned of the member.
 	Silence time.Duration
 	// ArrivalVersion is the version that the voter had applied when Report arrived.
@@ -75,6 +78,7 @@ type lastBeat struct {
 	report         *topologypb.NodeReport
 	at             time.Time
 	arrivalVersion uint64
+	ranges         reportedRanges
 }
 
 // Tracker is a voter's side of the heartbeats.
@@ -127,7 +131,10 @@ func (t *Tracker) receiveBeat(_ context.Context, request *heartbeatpb.BeatReques
 	}
 	t.mutex.Lock()
 	report.Shards = cmp.Or(report.Shards, t.beats[report.NodeId].report.GetShards())
-	t.beats[report.NodeId] = lastBeat{report: report, at: time.Now(), arrivalVersion: response.Position.GetVersion()}
+	ranges := t.beats[report.NodeId].ranges
+	if response.NeedsRanges = !ranges.completeReport(request, report); !response.NeedsRanges {
+		t.beats[report.NodeId] = lastBeat{report: report, at: time.Now(), arrivalVersion: response.Position.GetVersion(), ranges: ranges}
+	}
 	if response.IsLeader {
 		t.countLiveness()
 		response.DownNodes, response.FullNodes = t.downNodes, t.fullNodes
@@ -147,7 +154,7 @@ func (t *Tracker) observeMember(id topology.NodeID, now time.Time) Observation {
 		beat.at = now
 		t.beats[id] = beat
 	}
-	observation := Observation{Report: beat.report, Silence: now.Sub(beat.at), ArrivalVersion: beat.arrivalVersion, SlowEvidence: t.verdict.Load().FindEvidence(id)}
+	observation := Observation{Report: beat.report, HeldRanges: beat.ranges.decodedHeld, Silence: now.Sub(beat.at), ArrivalVersion: beat.arrivalVersion, SlowEvidence: t.verdict.Load().FindEvidence(id)}
 	if span := t.probeFailures[id]; span.count >= maxProbeFailureCount {
 		observation.IsUndialable = observation.IsUp()
 		observation.Silence = max(observation.Silence, now.Sub(span.startTime))

@@ -20,6 +20,7 @@ type Assessment struct {
 	// Problems is empty at full redundancy. Notices need an operator, and do not reduce redundancy.
 	Problems, Notices []string
 	Shards, Groups    SetCounts
+	StripeCount       int
 	// Assignments has an entry for each member.
 	Assignments map[topology.NodeID]*Assignment
 }
@@ -41,14 +42,14 @@ type Assignment struct {
 func newObserver(input Input) *planner {
 	p := newPlanner(input, input.Map)
 	p.createPools()
-	p.collectSets(shardLimits{})
+	p.collectSets(shardSizes{})
 	return p
 }
 
 // AssessRedundancy compares the map with the members' reports.
 func AssessRedundancy(input Input) Assessment {
 	p := newObserver(input)
-	a, upCount := Assessment{Assignments: p.countAssignments()}, countIf(p.members, (*member).isUp)
+	a, upCount := Assessment{Assignments: p.countAssignments(), StripeCount: len(p.stripes.GetStripes())}, countIf(p.members, (*member).isUp)
 	if !p.Health.HasMajority() {
 		a.addProblem("only %d of %d nodes are up, so commits are refused and nothing is repaired; start nodes, or replace or remove dead ones", upCount, len(p.members))
 	}

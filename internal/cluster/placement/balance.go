@@ -39,7 +39,7 @@ func (p *planner) balanceSets(pl *pool, sets []*replicaSet) {
 		}
 	}
 	for _, source := range slices.Backward(nodes) {
-		for isStarted := true; isStarted && pl.sourceCounts[source.index] < sourceMoveFactor*pl.maxMoveCount/2; {
+		for isStarted := true; isStarted && pl.sourceCounts[source.index] < pl.maxSourceCount/2; {
 			isStarted = p.offloadNode(pl, source, setsByMember[source.index], targets, minImbalance*totalLoad/float64(len(nodes)))
 		}
 	}

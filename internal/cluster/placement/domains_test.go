@@ -91,9 +91,10 @@ func (m *model) checkZones() {
 }
 
 func (m *model) checkSurvivingData(claim string, isSurvivor func(topology.NodeID) bool) {
+	clusterMap := topology.NewMap(m.input.Map)
 	for _, shard := range m.input.Map.Shards {
 		if !slices.ContainsFunc(shard.Replicas, func(id topology.NodeID) bool {
-			return isSurvivor(id) && m.nodes[id].held.Covers(topology.DecodeRange(shard.Range))
+			return isSurvivor(id) && m.nodes[id].held.CoversSet(clusterMap.GetShardRanges(shard.Id))
 		}) {
 			m.t.Fatalf("%s: shard %v is lost: %v", claim, shard, m.input.Map.Nodes)
 		}

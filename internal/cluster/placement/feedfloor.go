@@ -27,9 +27,9 @@ func ComputeFeedFloor(clusterMap *topologypb.ClusterMap, watermarks *topologypb.
 	p := newPlanner(Input{Map: clusterMap, Health: health}, clusterMap)
 	durableVersions := make([]keyspace.Version, len(p.members)+1)
 	for _, shard := range clusterMap.Shards {
-		shardRange, replicas := topology.DecodeRange(shard.Range), p.getMembers(shard.Replicas)
+		ranges, replicas := p.stripes.GetShardRanges(shard.Id), p.getMembers(shard.Replicas)
 		for _, m := range replicas {
-			if durableVersions[m.index] = 0; m.HeldRanges.Covers(shardRange) {
+			if durableVersions[m.index] = 0; m.HeldRanges.CoversSet(ranges) {
 				durableVersions[m.index] = m.Report.DurableVersion
 			}
 		}

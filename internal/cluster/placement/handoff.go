@@ -116,11 +116,18 @@ func (set *replicaSet) mayHaveOnlyCopy(m *member) bool {
 
 // hasOnlyJournal reports whether m has not failed, and may have journal entries of the shard of set that every other replica is still copying.
 func (set *replicaSet) hasOnlyJournal(m *member) bool {
-	hasJournal := func(holder *member) bool {
-		shardRanges := keyspace.RangeSet{set.keyRange}
-		return !holder.isFailed && len(holder.HeldRanges.Intersect(shardRanges)) > 0 && len(topology.DecodeRangeSet(holder.Report.JournalGapRanges).Intersect(shardRanges)) == 0
+	getJournalRanges := func(holder *member) keyspace.RangeSet {
+		return set.ranges.Intersect(holder.HeldRanges).Subtract(topology.DecodeRangeSet(holder.Report.GetJournalGapRanges()))
 	}
+	unique := getJournalRanges(m)
 	// A new leader has no report of a node that is down.
-	mayHaveJournal := hasJournal(m) || m.Report == nil && m.IsDraining && !m.isFailed
-	return mayHaveJournal && !slices.ContainsFunc(set.members, func(other *member) bool { return other != m && other.IsUp && hasJournal(other) })
+	if m.Report == nil && m.IsDraining {
+		unique = set.ranges
+	}
+	for _, other := range set.members {
+		if other != m && other.IsUp && len(unique) > 0 {
+			unique = unique.Subtract(getJournalRanges(other))
+		}
+	}
+	return !m.isFailed && len(unique) > 0
 }

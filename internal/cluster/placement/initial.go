@@ -1,9 +1,11 @@
 package placement
 
 import (
+	"slices"
+
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
-	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/base/stripe"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 )
 
@@ -47,23 +49,32 @@ func appendNode(clusterMap *topologypb.ClusterMap, node *topologypb.Node) *topol
 	return member
 }
 
-// placeInitialShards divides the key space evenly over the two-letter prefixes "aa" to "zz",
+// placeInitialShards gives each shard one stripe, with an equal share of the prefixes of lowercase letters,
 // since nothing is known about the keys yet.
 func (p *planner) placeInitialShards() {
 	const letterCount = 26
-	shardCount := min(p.getShardCount(minShardsPerNode), letterCount*letterCount)
-	shardRange := keyspace.Range{}
+	shardCount := p.getShardCount(minShardsPerNode)
+	if p.storageCount > MaxSmallClusterNodes {
+		shardCount = p.getShardCount(targetShardsPerNode)
+	}
+	prefixLength, prefixCount := 2, letterCount*letterCount
+	for ; prefixCount < shardCount; prefixLength++ {
+		prefixCount *= letterCount
+	}
+	var table stripe.Table
 	for number := 1; number <= shardCount; number++ {
-		shardRange = keyspace.Range{Start: shardRange.End, End: keyspace.MaxBound}
-		if number < shardCount {
-			position := number * letterCount * letterCount / shardCount
-			shardRange.End = string([]byte{'a' + byte(position/letterCount), 'a' + byte(position%letterCount)})
+		end, position := make([]byte, prefixLength), number*prefixCount/shardCount
+		for index := range slices.Backward(end) {
+			end[index], position = 'a'+byte(position%letterCount), position/letterCount
 		}
-		set := p.newShardSet(&topologypb.Shard{Id: p.next.NextShardId, Range: topology.EncodeRange(shardRange)})
+		set := p.newShardSet(&topologypb.Shard{Id: p.next.NextShardId})
 		set.members = set.chooseMembers()
 		set.shard.Replicas = getSortedIDs(set.members)
 		p.accountSet(set, 1)
-		p.next.Shards = append(p.next.Shards, set.shard)
+		p.next.Shards, table = append(p.next.Shards, set.shard), append(table, stripe.Stripe{End: string(end), ShardID: set.id})
 		p.next.NextShardId++
 	}
+	table[shardCount-1].End = keyspace.MaxBound
+	p.setStripes(table)
+	p.next.MaxStripeBytes = p.chooseStripeLimit(0)
 }

@@ -12,7 +12,7 @@ import (
 // Each partition goes to the free node that holds the most of its shards, whose journal is local.
 func (p *planner) placeInitialIndexPartitions() {
 	const letterCount = 26
-	clusterMap, freeNodes := p.next, p.shardPool.candidates
+	clusterMap, freeNodes := topology.NewMap(p.next), p.shardPool.candidates
 	partitionCount := min(len(freeNodes), letterCount*letterCount)
 	partitionRange := keyspace.Range{}
 	for number := 1; number <= partitionCount; number++ {
@@ -32,13 +32,11 @@ func (p *planner) placeInitialIndexPartitions() {
 }
 
 // countHeldShards returns, for each node, how many of the shards that overlap keyRange it replicates.
-func countHeldShards(clusterMap *topologypb.ClusterMap, keyRange keyspace.Range) map[topology.NodeID]int {
+func countHeldShards(clusterMap *topology.Map, keyRange keyspace.Range) map[topology.NodeID]int {
 	counts := map[topology.NodeID]int{}
-	for _, shard := range clusterMap.Shards {
-		if topology.DecodeRange(shard.Range).Overlaps(keyRange) {
-			for _, id := range shard.Replicas {
-				counts[id]++
-			}
+	for shard := range clusterMap.SplitRange(keyRange) {
+		for _, id := range shard.Replicas {
+			counts[id]++
 		}
 	}
 	return counts

@@ -62,21 +62,28 @@ func (m *model) checkMembers(members, joining, leaving []topology.NodeID, moveCo
 }
 
 func (m *model) checkShards() {
-	checkTiling(m, m.input.Map.Shards, (*topologypb.Shard).GetRange)
-	moveCounts := map[topology.NodeID]int{}
+	clusterMap, moveCounts, stripeMoveCounts := topology.NewMap(m.input.Map), map[topology.NodeID]int{}, map[topology.NodeID]int{}
 	for _, shard := range m.input.Map.Shards {
-		m.checkMembers(shard.Replicas, shard.Joining, shard.Leaving, moveCounts, maxShardMovesPerNode)
+		if isPermanent(shard) {
+			m.checkMembers(shard.Replicas, shard.Joining, shard.Leaving, moveCounts, maxShardMovesPerNode)
+		} else {
+			m.checkMembers(shard.Replicas, shard.Joining, shard.Leaving, stripeMoveCounts, maxStripeMovesPerNode)
+		}
+		ranges := clusterMap.GetShardRanges(shard.Id)
+		if len(ranges) == 0 {
+			m.t.Fatalf("shard %v has no stripe", shard)
+		}
 		survivors := filterItems(shard.Replicas, func(id topology.NodeID) bool { return !m.nodes[id].isDestroyed })
-		if len(survivors) == 0 || !isEvery(survivors, func(id topology.NodeID) bool { return m.nodes[id].held.Covers(topology.DecodeRange(shard.Range)) }) {
+		if len(survivors) == 0 || !isEvery(survivors, func(id topology.NodeID) bool { return m.nodes[id].held.CoversSet(ranges) }) {
 			m.t.Fatalf("shard %v is lost, or has a replica without its data", shard)
 		}
 	}
 }
 
 func (m *model) checkGroups(before *topology.Map) {
-	next, moveCounts := m.input.Map, map[bool]map[topology.NodeID]int{false: {}, true: {}}
+	next, nextMap, moveCounts := m.input.Map, topology.NewMap(m.input.Map), map[bool]map[topology.NodeID]int{false: {}, true: {}}
 	for _, group := range before.BlobGroups {
-		if len(m.items[group.Id]) > 0 && topology.NewMap(next).FindBlobGroup(group.Id) == nil {
+		if len(m.items[group.Id]) > 0 && nextMap.FindBlobGroup(group.Id) == nil {
 			m.t.Fatalf("group %v was removed with items %v", group, m.items[group.Id])
 		}
 	}

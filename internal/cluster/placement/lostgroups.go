@@ -94,7 +94,9 @@ func (p *planner) adoptSurplusHolders() {
 func (set *replicaSet) describeUnavailability() string {
 	name, nextStep := fmt.Sprintf("group %d", set.id), "start those nodes on their current disks"
 	if set.shard != nil {
-		name = "range " + set.keyRange.String()
+		if name = "range " + set.ranges[0].String(); len(set.ranges) > 1 {
+			name += fmt.Sprintf(" and the other %d of shard %d", len(set.ranges)-1, set.id)
+		}
 	}
 	if lost := set.listLostMembers(); lost != nil && set.shard != nil {
 		nextStep = "they have left the cluster, so restore a backup into a new one"

@@ -26,14 +26,15 @@ type modelNode struct {
 	// items has the written items by group id, and comparedEpochs the epoch of the last comparison.
 	items          map[uint64]map[int]bool
 	comparedEpochs map[uint64]uint64
+	meter          topology.StripeMeter
 	// isVerified is keyed by group id.
 	isVerified map[uint64]bool
 }
 
-// modelFolder is a unit of data and of load that cannot be split.
+// modelFolder is a unit of data that cannot be split.
 type modelFolder struct {
-	key                          string
-	byteCount, load, objectCount uint64
+	key                    string
+	byteCount, objectCount uint64
 }
 
 // model is a cluster that advances in steps of one second.
@@ -44,6 +45,9 @@ type model struct {
 	nodes  map[topology.NodeID]*modelNode
 	// folders is sorted by key.
 	folders []modelFolder
+	// folderOffsets has the bytes before each of folders, and their total.
+	folderOffsets []uint64
+	copiedBytes   uint64
 	// items has the acknowledged items by group id.
 	items                map[uint64][]int
 	itemCount, diskCount int
@@ -132,6 +136,10 @@ func (m *model) runSteps(count int) (changeCount int) {
 		m.input.Watermarks.LogTimeMs += 1000
 		m.input.Watermarks.Version++
 		m.writeItem()
+		m.folderOffsets = append(m.folderOffsets[:0], 0)
+		for index, folder := range m.folders {
+			m.folderOffsets = append(m.folderOffsets, m.folderOffsets[index]+folder.byteCount)
+		}
 		clusterMap := topology.NewMap(m.input.Map)
 		for _, member := range clusterMap.Nodes {
 			m.advanceNode(clusterMap, member.Id)
@@ -195,24 +203,17 @@ func (m *model) advanceNode(clusterMap *topology.Map, id topology.NodeID) {
 		node.health.IsUp = node.health.Report != nil && node.health.Silence < 2*time.Second
 		return
 	}
-	report := &topologypb.NodeReport{NodeId: id, MapEpoch: clusterMap.Epoch, BootId: node.bootID, DurableVersion: m.input.Watermarks.Version, Shards: &topologypb.ShardReports{}}
+	report := &topologypb.NodeReport{NodeId: id, MapEpoch: clusterMap.Epoch, BootId: node.bootID, DurableVersion: m.input.Watermarks.Version}
 	for _, group := range clusterMap.BlobGroups {
 		m.advanceGroup(id, group, report)
 	}
 	node.held = node.held.Intersect(clusterMap.GetAssignedRanges(id))
 	for _, shard := range clusterMap.Shards {
-		keyRange := topology.DecodeRange(shard.Range)
 		if slices.Contains(shard.Joining, id) && m.drawProgress() && len(m.filterRunning(shard.Replicas)) > 0 {
-			node.held = node.held.Union(keyspace.RangeSet{keyRange})
-		}
-		if slices.Contains(shard.Replicas, id) {
-			entry := &topologypb.ShardReport{Id: shard.Id}
-			entry.ByteCount, entry.SizeSplitKey = m.sumFolders(keyRange, func(folder modelFolder) uint64 { return folder.byteCount })
-			entry.Load, entry.LoadSplitKey = m.sumFolders(keyRange, func(folder modelFolder) uint64 { return folder.load })
-			entry.Load = entry.Load * uint64(95+m.random.IntN(11)) / 100
-			report.Shards.Reports = append(report.Shards.Reports, entry)
+			m.copyStripes(node, clusterMap.GetShardRanges(shard.Id))
 		}
 	}
+	report.Shards = node.meter.MeasureShards(clusterMap, id, node.held, m.estimateRange, time.UnixMilli(int64(m.input.Watermarks.LogTimeMs)))
 	for _, partition := range clusterMap.IndexPartitions {
 		if partition.Builder == id {
 			entry := &topologypb.IndexPartitionReport{Id: partition.Id, IsCurrent: true}
@@ -221,6 +222,37 @@ func (m *model) advanceNode(clusterMap *topology.Map, id topology.NodeID) {
 		}
 	}
 	node.health = NodeHealth{IsUp: true, Report: report, HeldRanges: node.held}
+}
+
+// copyStripes gives node the stripes that it lacks. Sometimes the last of several remains for a later step.
+func (m *model) copyStripes(node *modelNode, ranges keyspace.RangeSet) {
+	missing := ranges.Subtract(node.held)
+	if len(missing) > 1 && !m.drawProgress() {
+		missing = missing[:len(missing)-1]
+	}
+	for _, keyRange := range missing {
+		byteCount, _ := m.estimateRange(keyRange)
+		m.copiedBytes += byteCount
+	}
+	node.held = node.held.Union(missing)
+}
+
+func (m *model) findFolderIndex(key string) int {
+	return sort.Search(len(m.folders), func(index int) bool { return m.folders[index].key >= key })
+}
+
+func (m *model) estimateRange(keyRange keyspace.Range) (byteCount uint64, middleKey string) {
+	first, end := m.findFolderIndex(keyRange.Start), m.findFolderIndex(keyRange.End)
+	if byteCount = m.folderOffsets[end] - m.folderOffsets[first]; byteCount == 0 {
+		return 0, ""
+	}
+	middle, _ := slices.BinarySearch(m.folderOffsets, m.folderOffsets[first]+byteCount/2+1)
+	if m.folderOffsets[middle-1] > m.folderOffsets[first] {
+		return byteCount, m.folders[middle-1].key
+	} else if m.folderOffsets[middle] < m.folderOffsets[end] {
+		return byteCount, m.folders[middle].key
+	}
+	return byteCount, ""
 }
 
 func (m *model) advanceGroup(id topology.NodeID, group *topologypb.BlobGroup, report *topologypb.NodeReport) {
@@ -273,10 +305,7 @@ func (m *model) handOffGroup(node *modelNode, group *topologypb.BlobGroup) (isCo
 
 // sumFolders returns the total weight of the folders in keyRange, and the key that divides it best.
 func (m *model) sumFolders(keyRange keyspace.Range, getWeight func(modelFolder) uint64) (total uint64, splitKey []byte) {
-	findIndex := func(key string) int {
-		return sort.Search(len(m.folders), func(index int) bool { return m.folders[index].key >= key })
-	}
-	folders := m.folders[findIndex(keyRange.Start):findIndex(keyRange.End)]
+	folders := m.folders[m.findFolderIndex(keyRange.Start):m.findFolderIndex(keyRange.End)]
 	for _, folder := range folders {
 		total += getWeight(folder)
 	}

@@ -31,15 +31,14 @@ func (p *planner) limitQuorum(set *replicaSet, final []*member, copyCount int) i
 	return min(copyCount, max(int(set.group.WriteQuorum), p.getTargetQuorum(final)), len(final))
 }
 
-func (set *replicaSet) hasBusySource() bool {
-	pl := set.pool
-	return slices.ContainsFunc(set.members, func(m *member) bool { return m.IsUp && pl.sourceCounts[m.index] >= sourceMoveFactor*pl.maxMoveCount })
+func (pl *pool) hasBusySource(members []*member) bool {
+	return slices.ContainsFunc(members, func(m *member) bool { return m.IsUp && pl.sourceCounts[m.index] >= pl.maxSourceCount })
 }
 
 // startMove starts a move of a set that has none, unless it has to wait.
 func (p *planner) startMove(set *replicaSet, joining, leaving []*member) (isStarted bool) {
 	if set.getMargin(set.members) < 0 || !p.canFinishMove(set, joining, leaving, (*member).isUp) ||
-		len(joining) > 0 && set.hasBusySource() || set.acceptsChunks() && !p.reserveWritableGroup() {
+		len(joining) > 0 && set.pool.hasBusySource(set.members) || set.acceptsChunks() && !p.reserveWritableGroup() {
 		return false
 	}
 	p.accountSet(set, -1)

@@ -74,9 +74,8 @@ func TestLargeClusterSpreadsOverZonesAndSeparatesVoters(t *testing.T) {
 		}
 	}
 	end := ""
-	for _, shard := range clusterMap.Shards {
+	for shard, shardRange := range clusterMap.SplitRange(keyspace.FullRange) {
 		checkMembers(shard.Replicas)
-		shardRange := topology.DecodeRange(shard.Range)
 		if shardRange.Start != end || shardRange.IsEmpty() {
 			t.Fatalf("shard %v does not follow bound %q", shardRange, end)
 		}

@@ -79,8 +79,12 @@ type planner struct {
 	// storageCount counts the storage nodes, and includes the failed ones.
 	storageCount int
 
-	shardPool, chunkPool, sealedPool, bundlePool *pool
-	shards, groups                               []*replicaSet
+	// stripes answers for the stripes of next, and for nothing else.
+	stripes *topology.Map
+
+	// stripePool has the transient shards. It shares the loads of shardPool, and has its own limits on moves.
+	shardPool, stripePool, chunkPool, sealedPool, bundlePool *pool
+	shards, groups                                           []*replicaSet
 	// writableCount counts the groups that accept chunks now, and movingGroupCount those in a move.
 	writableCount, movingGroupCount int
 }
@@ -95,17 +99,24 @@ func PlanNextMap(input Input) *topologypb.ClusterMap {
 	p := newPlanner(input, next)
 	p.next.Epoch++
 	p.next.FaultTolerance = min(p.next.FaultTolerance, p.targetTolerance)
+	if len(next.StripeSegments) == 0 {
+		p.setStripes(topology.DecodeStripes(next))
+	}
 	p.recordUnreadableData()
 	p.assignRoles()
 	p.createPools()
 	p.finishMoves()
 	p.finishHandoffs()
 	p.adoptSurplusHolders()
-	limits := p.resizeShards()
-	p.collectSets(limits)
+	sizes := p.estimateShards()
+	p.updateStripeLimit(sizes.totalBytes)
+	p.mergeArrivedShards(sizes)
+	p.splitShards(sizes)
+	p.collectSets(sizes)
 	p.addWritableGroups()
 	p.repairSets()
-	p.alignMergingShards(limits)
+	p.dissolveSurplusShards(sizes)
+	p.planStripes(sizes)
 	p.balanceSets(p.shardPool, p.shards)
 	p.balanceSets(p.chunkPool, p.groups)
 	if p.sealedPool != p.chunkPool {
@@ -134,6 +145,7 @@ func PlanNextMap(input Input) *topologypb.ClusterMap {
 
 func newPlanner(input Input, next *topologypb.ClusterMap) *planner {
 	p := &planner{Input: input, next: next, membersByID: make(map[topology.NodeID]*member, len(next.Nodes)), zoneIndexes: map[string]int{}, zoneSizes: map[int]int{}}
+	p.stripes = topology.NewMap(next)
 	hostIndexes := map[string]int{}
 	internName := func(indexes map[string]int, name string) int {
 		indexes[name] = cmp.Or(indexes[name], len(indexes)+1)

@@ -8,6 +8,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
@@ -40,7 +41,6 @@ func (m *model) applyRandomEvent(t *rapid.T) {
 		m.destroyNode(member.Id)
 	case event == "data":
 		m.setFolders(rapid.SampledFrom([]string{"a", "m", "tenant"}).Draw(t, "prefix"), rapid.IntRange(0, 200).Draw(t, "folder_count"), 1<<19)
-		m.input.Watermarks.LogTimeMs += uint64(minMergeAge.Milliseconds())
 	case event == "collect":
 		m.collectItems()
 	case !hasLeader:
@@ -247,19 +247,19 @@ func (m *model) checkBalance(name string, weights map[topology.NodeID]uint64) {
 	}
 }
 
-func (m *model) sumShards(getWeight func(modelFolder) uint64) map[topology.NodeID]uint64 {
-	weights := map[topology.NodeID]uint64{}
-	for _, shard := range m.input.Map.Shards {
-		weight, _ := m.sumFolders(topology.DecodeRange(shard.Range), getWeight)
+func (m *model) sumShardBytes() map[topology.NodeID]uint64 {
+	byteCounts := map[topology.NodeID]uint64{}
+	for shard, keyRange := range topology.NewMap(m.input.Map).SplitRange(keyspace.FullRange) {
+		byteCount, _ := m.estimateRange(keyRange)
 		for _, id := range shard.Replicas {
-			weights[id] += weight
+			byteCounts[id] += byteCount
 		}
 	}
-	return weights
+	return byteCounts
 }
 
 func (m *model) checkDataBalance() {
-	m.checkBalance("shard bytes", m.sumShards(func(folder modelFolder) uint64 { return folder.byteCount }))
+	m.checkBalance("shard bytes", m.sumShardBytes())
 	objectCounts := map[topology.NodeID]uint64{}
 	for _, partition := range m.input.Map.IndexPartitions {
 		count, _ := m.sumFolders(topology.DecodeRange(partition.Range), func(folder modelFolder) uint64 { return folder.objectCount })
@@ -285,10 +285,10 @@ func TestDataSpreadsOverNewNodesAndEmptyRangesMerge(t *testing.T) {
 		oldGroupCount = len(m.input.Map.BlobGroups)
 	}
 	m.folders = nil
-	m.input.Watermarks.LogTimeMs += uint64(minMergeAge.Milliseconds())
 	m.settle()
-	if shardCount, partitionCount := len(m.input.Map.Shards), len(m.input.Map.IndexPartitions); shardCount != 16 || partitionCount != 12 {
-		t.Errorf("the empty cluster has %d shards and %d index partitions, expected 16 and 12", shardCount, partitionCount)
+	stripeCount := len(topology.DecodeStripes(m.input.Map))
+	if shardCount, partitionCount := len(m.input.Map.Shards), len(m.input.Map.IndexPartitions); shardCount > 48 || stripeCount > 96 || partitionCount != 12 {
+		t.Errorf("the empty cluster has %d shards, %d stripes and %d index partitions, expected at most 48, at most 96, and 12", shardCount, stripeCount, partitionCount)
 	}
 }
 
@@ -300,23 +300,6 @@ func TestAppendOnlyRangeSpreads(t *testing.T) {
 	}
 	m.settle()
 	m.checkDataBalance()
-}
-
-func TestHotTenantSplitsOnlyIfThatSpreadsLoad(t *testing.T) {
-	for _, nodeCount := range []int{3, 12} {
-		m := newModel(t, 7, nodeCount, 3, new(uint32(1)))
-		m.setFolders("tenant", 200, 100)
-		for index := range m.folders {
-			m.folders[index].load = 100
-		}
-		if m.settle(); nodeCount == 3 && m.input.Map.Epoch != 1 {
-			t.Errorf("load changed the map of 3 nodes to %v", m.input.Map)
-		}
-		m.checkBalance("load", m.sumShards(func(folder modelFolder) uint64 { return folder.load }))
-		if changeCount := m.runSteps(600); changeCount > 0 && m.settle() > 0 {
-			t.Errorf("a steady load on %d nodes keeps changing the map", nodeCount)
-		}
-	}
 }
 
 func TestEmptyReplicaIsNotPromoted(t *testing.T) {

@@ -18,6 +18,9 @@ const (
 	maxShardMovesPerNode = 4
 	maxGroupMovesPerNode = 8
 	sourceMoveFactor     = 4
+	// Stripes are small, and all those of a new tenant start on the same nodes.
+	maxStripeMovesPerNode  = 96
+	stripeSourceMoveFactor = 16
 )
 
 // pool is the set of nodes for one kind of data, and what is assigned to each of them.
@@ -34,8 +37,8 @@ type pool struct {
 	// A well spread set is on memberHostCount hosts and in memberZoneCount zones, and any baseQuorum of its members
 	// are on spreadHostCount hosts and in spreadZoneCount zones.
 	memberHostCount, memberZoneCount, baseQuorum, spreadHostCount, spreadZoneCount int
-	// maxMoveCount applies to each node, and totalTargetCount is the sum of targetCounts.
-	maxMoveCount, totalTargetCount int
+	// maxMoveCount and maxSourceCount apply to each node, and totalTargetCount is the sum of targetCounts.
+	maxMoveCount, maxSourceCount, totalTargetCount int
 	// These are by member index. loads is the weight that a node has once all moves have finished.
 	loads                      []float64
 	targetCounts, sourceCounts []int
@@ -49,6 +52,8 @@ func (p *planner) createPools() {
 	isStorage := func(m *member) bool { return m.IsStorage }
 	copyCount := GetCopyCount(p.targetTolerance, p.storageCount)
 	p.shardPool, p.chunkPool = p.newPool(isStorage, copyCount, maxShardMovesPerNode), p.newPool(isStorage, copyCount, maxGroupMovesPerNode)
+	p.stripePool = p.newPool(isStorage, copyCount, maxStripeMovesPerNode)
+	p.stripePool.loads, p.stripePool.maxSourceCount = p.shardPool.loads, stripeSourceMoveFactor*maxStripeMovesPerNode
 	if p.storageCount <= MaxSmallClusterNodes && int(p.targetTolerance) >= (p.storageCount-1)/2 {
 		// Every combination has an open group, so the writes are even without a separate balance.
 		p.chunkPool.combinationCounts, p.sealedPool = map[uint64]int{}, p.chunkPool
@@ -75,7 +80,7 @@ func (p *planner) newPool(hasRole func(*member) bool, copyCount, maxMoveCount in
 	size := len(p.members) + 1
 	pl := &pool{
 		candidates: filterItems(p.members, func(m *member) bool { return hasRole(m) && !m.isFailed }), isCandidate: make([]bool, size),
-		copyCount: copyCount, maxMoveCount: maxMoveCount, minWriteQuorum: p.getMinWriteQuorum(),
+		copyCount: copyCount, maxMoveCount: maxMoveCount, maxSourceCount: sourceMoveFactor * maxMoveCount, minWriteQuorum: p.getMinWriteQuorum(),
 		loads: make([]float64, size), targetCounts: make([]int, size), sourceCounts: make([]int, size),
 	}
 	for _, m := range pl.candidates {

@@ -61,7 +61,7 @@ func (p *planner) repairSet(set *replicaSet) {
 	for len(kept) > pl.copyCount {
 		kept = subtractItems(kept, set.findWorstMember(kept))
 	}
-	if len(kept) < pl.copyCount && (set.hasBusySource() || pl.isSaturated()) {
+	if len(kept) < pl.copyCount && (pl.hasBusySource(set.members) || pl.isSaturated()) {
 		return
 	}
 	var joining []*member

@@ -10,8 +10,10 @@ import (
 
 // replicaSet is a shard or a blob group of the next map. Exactly one of shard and group is set.
 type replicaSet struct {
-	shard    *topologypb.Shard
-	keyRange keyspace.Range
+	shard  *topologypb.Shard
+	ranges keyspace.RangeSet
+	// holders are the nodes that are known to hold all of ranges.
+	holders []*member
 	// feedFloor is the version below which a replica cannot catch up by itself.
 	feedFloor keyspace.Version
 	group     *topologypb.BlobGroup
@@ -30,8 +32,12 @@ type replicaSet struct {
 
 func (p *planner) newShardSet(shard *topologypb.Shard) *replicaSet {
 	feedFloor := max(p.Watermarks.GetFeedFloor(), topology.GetLastRetainedVersion(p.Map))
+	pl := p.shardPool
+	if !isPermanent(shard) {
+		pl = p.stripePool
+	}
 	return &replicaSet{
-		shard: shard, keyRange: topology.DecodeRange(shard.Range), feedFloor: feedFloor, id: shard.Id, pool: p.shardPool, weight: 1,
+		shard: shard, ranges: p.stripes.GetShardRanges(shard.Id), feedFloor: feedFloor, id: shard.Id, pool: pl, weight: 1,
 		members: p.getMembers(shard.Replicas), joining: p.getMembers(shard.Joining), leaving: p.getMembers(shard.Leaving),
 	}
 }
@@ -62,10 +68,10 @@ func (p *planner) getGroupPool(group *topologypb.BlobGroup) *pool {
 }
 
 // collectSets creates the sets of all shards and groups, and accounts for them in their pools.
-func (p *planner) collectSets(limits shardLimits) {
+func (p *planner) collectSets(sizes shardSizes) {
 	for _, shard := range p.next.Shards {
 		set := p.newShardSet(shard)
-		set.weight = limits.getWeight(shard)
+		set.weight = sizes.getWeight(shard)
 		p.shards = append(p.shards, set)
 		p.accountSet(set, 1)
 	}
@@ -124,7 +130,17 @@ func (set *replicaSet) countConflicts(m *member, members []*member) int {
 // isServedBy reports whether m is up and, for a shard, has its data. The held ranges alone do not prove
 // that, because an empty replica at the initial version reports every assigned range as held.
 func (set *replicaSet) isServedBy(m *member) bool {
-	return m.IsUp && (set.shard == nil || m.Report.DurableVersion >= set.feedFloor && m.HeldRanges.Covers(set.keyRange))
+	return m.IsUp && (set.shard == nil || m.Report.DurableVersion >= set.feedFloor && set.isHeldBy(m))
+}
+
+func (set *replicaSet) isHeldBy(m *member) bool {
+	if !slices.Contains(set.holders, m) {
+		if !m.HeldRanges.CoversSet(set.ranges) {
+			return false
+		}
+		set.holders = append(slices.Clip(set.holders), m)
+	}
+	return true
 }
 
 // getMargin returns how many of members can fail before some data of set is unavailable. It is

@@ -20,10 +20,11 @@ func NewReplicaProgress(input Input) ReplicaProgress {
 	for _, node := range input.Map.Nodes {
 		progress.ranges[node.Id] = input.Health[node.Id].HeldRanges
 	}
+	clusterMap := topology.NewMap(input.Map)
 	for _, shard := range input.Map.Shards {
 		for _, id := range shard.Replicas {
 			if ranges, isMember := progress.ranges[id]; isMember {
-				progress.ranges[id] = ranges.Union(keyspace.RangeSet{topology.DecodeRange(shard.Range)})
+				progress.ranges[id] = ranges.Union(clusterMap.GetShardRanges(shard.Id))
 			}
 		}
 	}

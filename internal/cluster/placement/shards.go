@@ -1,178 +1,154 @@
 package placement
 
 import (
-	"bytes"
+	"cmp"
 	"slices"
-	"time"
 
+	"github.com/palisade-docs/quire/internal/base/stripe"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 )
 
+// This file keeps the number of shards proportional to the storage nodes, whatever the number of stripes.
+
 const (
-	// Each storage node has at least minShardsPerNode shards. Splits by size aim at
-	// targetShardsPerNode, and splits by load end at maxShardsPerNode.
+	// A small cluster starts with minShardsPerNode shards on each storage node. Splits end at targetShardsPerNode,
+	// and merges begin above maxShardsPerNode.
 	minShardsPerNode    = 4
-	targetShardsPerNode = 8
-	maxShardsPerNode    = 64
-	// No shard splits by size below the maximum size divided by splitSizeRatio.
+	targetShardsPerNode = 12
+	maxShardsPerNode    = 18
+	// No shard splits below the setting MaxShardBytes divided by splitSizeRatio.
 	splitSizeRatio = 64
-	// minSplitLoad is in operations per second on each replica.
-	minSplitLoad = 500
-	// Two shards merge below the limits for a split divided by mergeRatio.
-	mergeRatio = 4
-	// minMergeAge keeps the shards of a range whose load comes and goes.
-	minMergeAge = 5 * time.Minute
-	// A shard at a split limit weighs 1 more than an empty one. emptyShardWeight is high enough that a
-	// little data or load moves nothing.
+	// A shard of shardSizes.splitBytes weighs 1 more than an empty one. emptyShardWeight is high enough
+	// that a little data moves nothing.
 	emptyShardWeight = 0.25
 )
 
-// shardEstimate combines the reports of a shard's replicas.
-type shardEstimate struct {
-	// load is the mean of the replicas, and highestLoad that of the one that chose loadSplitKey.
-	byteCount, load, highestLoad uint64
-	sizeSplitKey, loadSplitKey   []byte
-	// reportCount is 0 if the numbers are those that the shard inherited.
-	reportCount uint64
+// shardSizes holds the estimated size of each shard by id, their sum, and the size above which a shard splits.
+type shardSizes struct {
+	byteCounts             map[uint64]uint64
+	totalBytes, splitBytes uint64
 }
 
-// shardLimits holds the size and the load above which a shard splits, and the estimates by shard id.
-type shardLimits struct {
-	byteCount, load uint64
-	minShardCount   int
-	estimates       map[uint64]*shardEstimate
+func (s shardSizes) getWeight(shard *topologypb.Shard) float64 {
+	return emptyShardWeight*float64(convertBool(isPermanent(shard))) + float64(s.byteCounts[shard.Id])/float64(max(1, s.splitBytes))
 }
 
-func (l shardLimits) getWeight(shard *topologypb.Shard) float64 {
-	estimate := l.estimates[shard.Id]
-	if estimate == nil {
-		return emptyShardWeight
-	}
-	return emptyShardWeight + float64(estimate.byteCount)/float64(l.byteCount) + float64(estimate.load)/float64(l.load)
-}
+func isPermanent(shard *topologypb.Shard) bool { return shard.DestinationId == 0 }
 
 func (p *planner) getShardCount(shardsPerNode int) int {
 	return max(1, shardsPerNode*p.storageCount/p.shardPool.copyCount)
 }
 
-func (e *shardEstimate) addReport(report *topologypb.ShardReport) {
-	e.reportCount, e.load = e.reportCount+1, e.load+report.Load
-	if report.ByteCount >= e.byteCount {
-		e.byteCount, e.sizeSplitKey = report.ByteCount, report.SizeSplitKey
-	}
-	if report.Load >= e.highestLoad {
-		e.highestLoad, e.loadSplitKey = report.Load, report.LoadSplitKey
-	}
-}
-
-func (p *planner) estimateShards() shardLimits {
-	limits := shardLimits{estimates: make(map[uint64]*shardEstimate, len(p.next.Shards)), minShardCount: p.getShardCount(minShardsPerNode)}
-	estimates := make([]shardEstimate, len(p.next.Shards))
-	for index, shard := range p.next.Shards {
-		limits.estimates[shard.Id] = &estimates[index]
-	}
+func (p *planner) estimateShards() shardSizes {
+	sizes := shardSizes{byteCounts: make(map[uint64]uint64, len(p.next.Shards))}
 	for _, m := range filterItems(p.members, (*member).isUp) {
 		for _, report := range m.Report.GetShards().GetReports() {
-			if estimate := limits.estimates[report.Id]; estimate != nil {
-				estimate.addReport(report)
-			}
+			sizes.byteCounts[report.Id] = max(sizes.byteCounts[report.Id], report.ByteCount)
 		}
 	}
-	var totalBytes, totalLoad uint64
-	for index, shard := range p.next.Shards {
-		estimate := &estimates[index]
-		if estimate.load /= max(1, estimate.reportCount); estimate.reportCount == 0 {
-			estimate.byteCount, estimate.load = shard.InheritedBytes, shard.InheritedLoad
-		}
-		if p.storageCount <= p.shardPool.copyCount {
-			estimate.load = 0 // Every node has every shard, so no placement changes a node's load.
-		}
-		totalBytes, totalLoad = totalBytes+estimate.byteCount, totalLoad+estimate.load
-	}
-	// Shards are between half of a limit and all of it.
-	maxBytes, targetCount := getSettings(p.next).MaxShardBytes, uint64(p.getShardCount(targetShardsPerNode))
-	limits.byteCount = min(maxBytes, max(maxBytes/splitSizeRatio, 2*totalBytes/targetCount))
-	limits.load = max(minSplitLoad, 2*totalLoad/targetCount)
-	return limits
-}
-
-// resizeShards splits and merges shards. Neither copies any data.
-func (p *planner) resizeShards() shardLimits {
-	limits := p.estimateShards()
-	shards, shardCount := make([]*topologypb.Shard, 0, len(p.next.Shards)), len(p.next.Shards)
 	for _, shard := range p.next.Shards {
-		estimate, last := limits.estimates[shard.Id], len(shards)-1
-		isInside := func(key []byte) bool {
-			return bytes.Compare(shard.Range.Start, key) < 0 && bytes.Compare(key, shard.Range.End) < 0
+		if _, isReported := sizes.byteCounts[shard.Id]; !isReported {
+			sizes.byteCounts[shard.Id] = shard.InheritedBytes
 		}
-		var splitKey []byte
-		switch {
-		case shard.MoveEpoch != 0:
-		case estimate.byteCount > limits.byteCount && isInside(estimate.sizeSplitKey):
-			splitKey = estimate.sizeSplitKey
-		case estimate.load > limits.load && isInside(estimate.loadSplitKey) && shardCount < p.getShardCount(maxShardsPerNode):
-			splitKey = estimate.loadSplitKey
-		case last >= 0 && shardCount > limits.minShardCount && shards[last].MoveEpoch == 0 &&
-			slices.Equal(shards[last].Replicas, shard.Replicas) && p.shouldMerge(limits, shards[last], shard):
-			previous := limits.estimates[shards[last].Id]
-			shards[last] = p.deriveShard(limits, shard, shards[last].Range.Start, shard.Range.End, previous.byteCount+estimate.byteCount, previous.load+estimate.load)
-			// The age of a merged shard is that of its parts, so that a run of empty shards merges promptly.
-			shards[last].CreatedAtMs = shard.CreatedAtMs
-			shardCount--
-			continue
-		}
-		if splitKey == nil {
-			shards = append(shards, shard)
-			continue
-		}
-		shards = append(shards,
-			p.deriveShard(limits, shard, shard.Range.Start, splitKey, estimate.byteCount/2, estimate.load/2),
-			p.deriveShard(limits, shard, splitKey, shard.Range.End, estimate.byteCount/2, estimate.load/2))
-		shardCount++
+		sizes.totalBytes += sizes.byteCounts[shard.Id]
 	}
-	p.next.Shards = shards
-	return limits
+	sizes.splitBytes = max(getSettings(p.next).MaxShardBytes/splitSizeRatio, 3*sizes.totalBytes/uint64(2*p.getShardCount(targetShardsPerNode)))
+	return sizes
 }
 
-// deriveShard returns a shard on the replicas of parent. Its new id keeps old reports from applying to it.
-func (p *planner) deriveShard(limits shardLimits, parent *topologypb.Shard, start, end []byte, byteCount, load uint64) *topologypb.Shard {
-	shard := &topologypb.Shard{
-		Id: p.next.NextShardId, Range: &topologypb.KeyRange{Start: start, End: end}, Replicas: slices.Clone(parent.Replicas),
-		CreatedAtMs: p.Watermarks.LogTimeMs, InheritedBytes: byteCount, InheritedLoad: load,
-	}
+// deriveShard returns a shard without stripes on the replicas of parent. Its new id keeps old reports from applying to it.
+func (p *planner) deriveShard(sizes shardSizes, parent *topologypb.Shard, byteCount uint64) *topologypb.Shard {
+	shard := &topologypb.Shard{Id: p.next.NextShardId, Replicas: slices.Clone(parent.Replicas), InheritedBytes: byteCount}
 	p.next.NextShardId++
-	limits.estimates[shard.Id] = &shardEstimate{byteCount: byteCount, load: load}
+	sizes.byteCounts[shard.Id] = byteCount
 	return shard
 }
 
-// shouldMerge reports whether two adjacent shards are both small, or one is empty, and neither is busy.
-func (p *planner) shouldMerge(limits shardLimits, lower, upper *topologypb.Shard) bool {
-	a, b := limits.estimates[lower.Id], limits.estimates[upper.Id]
-	maxBytes := limits.byteCount / mergeRatio
-	if a.byteCount == 0 || b.byteCount == 0 {
-		maxBytes = limits.byteCount - maxBytes
-	}
-	return a.reportCount > 0 && b.reportCount > 0 && a.byteCount+b.byteCount < maxBytes && a.load+b.load < limits.load/mergeRatio &&
-		max(lower.CreatedAtMs, upper.CreatedAtMs)+uint64(minMergeAge.Milliseconds()) <= p.Watermarks.LogTimeMs
-}
-
-// alignMergingShards moves the smaller of two shards that should merge to the replicas of the other.
-func (p *planner) alignMergingShards(limits shardLimits) {
-	surplusCount := len(p.shards) - limits.minShardCount
-	for index := 1; index < len(p.shards) && surplusCount > 0; index++ {
-		moved, fixed := p.shards[index-1], p.shards[index]
-		if moved.isReserved || fixed.isReserved || !p.shouldMerge(limits, moved.shard, fixed.shard) || moved.isMisplaced() || fixed.isMisplaced() {
+// mergeArrivedShards gives the stripes of each transient shard whose move has ended to a permanent shard with the same
+// replicas. That is its destination, unless that has changed or the move was undone. Without one, the shard becomes permanent.
+func (p *planner) mergeArrivedShards(sizes shardSizes) {
+	permanent := filterItems(p.next.Shards, func(shard *topologypb.Shard) bool { return isPermanent(shard) && shard.MoveEpoch == 0 })
+	successorIDs := map[uint64]uint64{}
+	for _, shard := range p.next.Shards {
+		if isPermanent(shard) || shard.MoveEpoch != 0 {
 			continue
 		}
-		moved.isReserved, fixed.isReserved = true, true
-		surplusCount--
-		if limits.estimates[moved.id].byteCount > limits.estimates[fixed.id].byteCount {
-			moved, fixed = fixed, moved
+		for _, other := range permanent {
+			if slices.Equal(other.Replicas, shard.Replicas) && (successorIDs[shard.Id] == 0 || other.Id == shard.DestinationId) {
+				successorIDs[shard.Id] = other.Id
+			}
 		}
-		joining := subtractItems(fixed.members, moved.members...)
-		if !moved.isMoving() && !fixed.isMoving() && len(joining) > 0 && isEvery(joining, p.shardPool.canTakeOptionalMove) &&
-			isEvery(moved.members, moved.isServedBy) && isEvery(fixed.members, fixed.isServedBy) {
-			p.startMove(moved, joining, subtractItems(moved.members, fixed.members...))
+		shard.DestinationId = 0
+		sizes.byteCounts[successorIDs[shard.Id]] += sizes.byteCounts[shard.Id]
+	}
+	if len(successorIDs) > 0 {
+		p.reassignStripes(func(shardID uint64) uint64 { return cmp.Or(successorIDs[shardID], shardID) })
+		p.next.Shards = slices.DeleteFunc(p.next.Shards, func(shard *topologypb.Shard) bool { return successorIDs[shard.Id] != 0 })
+	}
+}
+
+// splitShards replaces large shards by two that take their stripes alternately, so that balancing has enough
+// shards to move. It copies no data.
+func (p *planner) splitShards(sizes shardSizes) {
+	missingCount, successorIDs := p.getShardCount(targetShardsPerNode)-countIf(p.next.Shards, isPermanent), map[uint64][]uint64{}
+	var shards []*topologypb.Shard
+	for _, shard := range p.next.Shards {
+		byteCount := sizes.byteCounts[shard.Id]
+		if len(successorIDs) >= missingCount || shard.MoveEpoch != 0 || byteCount <= sizes.splitBytes || len(p.stripes.GetShardRanges(shard.Id)) < 2 {
+			shards = append(shards, shard)
+			continue
+		}
+		first, second := p.deriveShard(sizes, shard, byteCount/2), p.deriveShard(sizes, shard, byteCount/2)
+		shards, successorIDs[shard.Id] = append(shards, first, second), []uint64{first.Id, second.Id}
+	}
+	if len(successorIDs) == 0 {
+		return
+	}
+	p.reassignStripes(func(shardID uint64) uint64 {
+		if ids := successorIDs[shardID]; ids != nil {
+			slices.Reverse(ids)
+			return ids[0]
+		}
+		return shardID
+	})
+	p.next.Shards = shards
+}
+
+// reassignStripes calls getSuccessorID for each stripe, in key order.
+func (p *planner) reassignStripes(getSuccessorID func(shardID uint64) uint64) {
+	var table stripe.Table
+	for _, current := range p.stripes.GetStripes() {
+		table = table.AppendStripe(stripe.Stripe{End: current.End, ShardID: getSuccessorID(current.ShardID)})
+	}
+	p.setStripes(table)
+}
+
+// dissolveSurplusShards sends the smallest shards to those with the most replicas in common. A cluster has too
+// many after it has shrunk, or from a release before 0.5.0.
+func (p *planner) dissolveSurplusShards(sizes shardSizes) {
+	surplusCount := countIf(p.next.Shards, isPermanent) - p.getShardCount(maxShardsPerNode)
+	if surplusCount <= 0 {
+		return
+	}
+	settled := filterItems(p.shards, (*replicaSet).isSettled)
+	slices.SortStableFunc(settled, func(a, b *replicaSet) int { return cmp.Compare(sizes.byteCounts[a.id], sizes.byteCounts[b.id]) })
+	surplusCount = min(surplusCount, len(settled)/2)
+	for _, set := range settled[:surplusCount] {
+		countJoining := func(other *replicaSet) int {
+			return countIf(other.members, func(m *member) bool { return !slices.Contains(set.members, m) })
+		}
+		destination := slices.MinFunc(settled[surplusCount:], func(a, b *replicaSet) int {
+			return cmp.Or(convertBool(a.isReserved)-convertBool(b.isReserved), countJoining(a)-countJoining(b))
+		})
+		joining := subtractItems(destination.members, set.members...)
+		if len(joining) == 0 || isEvery(joining, p.shardPool.canTakeOptionalMove) && p.startMove(set, joining, subtractItems(set.members, destination.members...)) {
+			set.shard.DestinationId, set.shard.InheritedBytes = destination.id, sizes.byteCounts[set.id]
+			set.isReserved, destination.isReserved = true, true
 		}
 	}
+}
+
+// isSettled reports whether the shard of set may give or take stripes. It is valid after repairSets.
+func (set *replicaSet) isSettled() bool {
+	return !set.isReserved && !set.isMoving() && isEvery(set.members, set.isServedBy) && !set.isMisplaced()
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 )
@@ -173,9 +174,17 @@ func validateCopies(current, next *topology.Map, lostIDs []topology.NodeID) erro
 	countRetired := func(clusterMap *topology.Map, ids []topology.NodeID) int {
 		return countIf(ids, func(id topology.NodeID) bool { return clusterMap.FindNode(id) == nil || slices.Contains(lostIDs, id) })
 	}
-	for _, shard := range next.Shards {
-		previous, _ := current.FindShard(string(shard.Range.Start))
-		if countRetired(next, shard.Replicas) == len(shard.Replicas) && countRetired(current, previous.Replicas) < len(previous.Replicas) {
+	if len(next.GetStripes()) == 0 && len(next.Shards) > 0 {
+		return errcode.New(errcode.InvalidArgument, "the stripes do not cover the key space")
+	}
+	for shard, keyRange := range next.SplitRange(keyspace.FullRange) {
+		if shard == nil {
+			return errcode.New(errcode.InvalidArgument, "stripe %v has no shard", keyRange)
+		}
+		if countRetired(next, shard.Replicas) < len(shard.Replicas) {
+			continue
+		}
+		if previous, _ := current.FindShard(keyRange.Start); countRetired(current, previous.Replicas) < len(previous.Replicas) {
 			return errcode.New(errcode.InvalidArgument, "data would be lost, because the replicas %v of shard %d are retired", shard.Replicas, shard.Id)
 		}
 	}

@@ -1,7 +1,6 @@
 package topology
 
 import (
-	"slices"
 	"sort"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
@@ -14,7 +13,8 @@ type NodeID = uint64
 // Map is a cluster map with lookup tables. Neither it nor the embedded message may be modified.
 type Map struct {
 	*topologypb.ClusterMap
-	shardRanges  []keyspace.Range
+	stripes      stripeIndex
+	shardsByID   map[uint64]*topologypb.Shard
 	nodesByID    map[NodeID]*topologypb.Node
 	groupsByID   map[uint64]*topologypb.BlobGroup
 	gatewayCount int
@@ -26,6 +26,8 @@ type Map struct {
 func NewMap(message *topologypb.ClusterMap) *Map {
 	m := &Map{
 		ClusterMap: message,
+		stripes:    newStripeIndex(message),
+		shardsByID: make(map[uint64]*topologypb.Shard, len(message.Shards)),
 		nodesByID:  make(map[NodeID]*topologypb.Node, len(message.Nodes)),
 		groupsByID: make(map[uint64]*topologypb.BlobGroup, len(message.BlobGroups)),
 	}
@@ -39,7 +41,7 @@ func NewMap(message *topologypb.ClusterMap) *Map {
 		m.groupsByID[group.Id] = group
 	}
 	for _, shard := range message.Shards {
-		m.shardRanges = append(m.shardRanges, DecodeRange(shard.Range))
+		m.shardsByID[shard.Id] = shard
 	}
 	return m
 }
@@ -67,12 +69,6 @@ func (m *Map) GetCommitGatewayCount() int { return m.gatewayCount }
 // FindBlobGroup returns the group with the given id, or nil.
 func (m *Map) FindBlobGroup(id uint64) *topologypb.BlobGroup { return m.groupsByID[id] }
 
-// FindShard returns the shard that contains key, which is below keyspace.MaxBound, and its range.
-func (m *Map) FindShard(key string) (*topologypb.Shard, keyspace.Range) {
-	index := sort.Search(len(m.shardRanges)-1, func(index int) bool { return m.shardRanges[index].End > key })
-	return m.Shards[index], m.shardRanges[index]
-}
-
 // FindIndexPartition returns the index partition that contains key, or nil.
 func (m *Map) FindIndexPartition(key string) *topologypb.IndexPartition {
 	partitions := m.IndexPartitions
@@ -81,17 +77,6 @@ func (m *Map) FindIndexPartition(key string) *topologypb.IndexPartition {
 		return nil
 	}
 	return partitions[index]
-}
-
-// GetAssignedRanges returns the ranges of the shards in which the node is a replica or is joining.
-func (m *Map) GetAssignedRanges(id NodeID) keyspace.RangeSet {
-	var ranges []keyspace.Range
-	for index, shard := range m.Shards {
-		if slices.Contains(shard.Replicas, id) || slices.Contains(shard.Joining, id) {
-			ranges = append(ranges, m.shardRanges[index])
-		}
-	}
-	return keyspace.NewRangeSet(ranges...)
 }
 
 // GetVoterIDs returns the nodes that should be Raft voters, in ascending order.

@@ -8,7 +8,7 @@ import (
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 )
 
-// listElement is a node, a shard, a blob group or an index partition.
+// listElement is a node, a shard, a stripe segment, a blob group or an index partition.
 type listElement interface {
 	comparable
 	GetId() uint64
@@ -22,6 +22,7 @@ func DiffMaps(base, next *topologypb.ClusterMap) (*topologypb.ClusterMap, *topol
 	difference.Shards, edits.Shards = diffLists(base.Shards, next.Shards)
 	difference.BlobGroups, edits.BlobGroups = diffLists(base.BlobGroups, next.BlobGroups)
 	difference.IndexPartitions, edits.IndexPartitions = diffLists(base.IndexPartitions, next.IndexPartitions)
+	difference.StripeSegments, edits.StripeSegments = diffLists(base.StripeSegments, next.StripeSegments)
 	return difference, edits
 }
 
@@ -31,11 +32,12 @@ func ApplyMapEdits(base, difference *topologypb.ClusterMap, edits *topologypb.Ma
 		return difference, nil
 	}
 	next := difference.CloneVT()
-	var failures [4]error
+	var failures [5]error
 	next.Nodes, failures[0] = applyListEdits(base.Nodes, next.Nodes, edits.Nodes)
 	next.Shards, failures[1] = applyListEdits(base.Shards, next.Shards, edits.Shards)
 	next.BlobGroups, failures[2] = applyListEdits(base.BlobGroups, next.BlobGroups, edits.BlobGroups)
 	next.IndexPartitions, failures[3] = applyListEdits(base.IndexPartitions, next.IndexPartitions, edits.IndexPartitions)
+	next.StripeSegments, failures[4] = applyListEdits(base.StripeSegments, next.StripeSegments, edits.StripeSegments)
 	if err := errors.Join(failures[:]...); err != nil {
 		return nil, fmt.Errorf("edit the map of epoch %d: %w", base.Epoch, err)
 	}

@@ -36,7 +36,7 @@ type damagedBlock struct {
 }
 
 // handleReadError hides the commits through a damaged block, and returns the error for the reader.
-func (j *Journal) handleReadError(err error, block storedBlock, keyRange keyspace.Range, after keyspace.Version) error {
+func (j *Journal) handleReadError(err error, block storedBlock, ranges keyspace.RangeSet, after keyspace.Version) error {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
 	if errors.Is(err, wal.ErrCorrupt) && block.through > j.oldest {
@@ -48,7 +48,7 @@ func (j *Journal) handleReadError(err error, block storedBlock, keyRange keyspac
 		j.damaged, j.oldest, j.retainedThrough = damaged, block.through, max(j.retainedThrough, block.through)
 		j.damageCount++
 	}
-	if coverageErr := j.checkCoverage(keyRange, after); coverageErr != nil {
+	if coverageErr := j.checkCoverage(ranges, after); coverageErr != nil {
 		return coverageErr
 	}
 	return errcode.New(errcode.Unavailable, "read change journal: %v", err)

@@ -1,6 +1,7 @@
 package changejournal
 
 import (
+	"bytes"
 	"slices"
 	"strings"
 
@@ -54,6 +55,20 @@ func getRangePrefix(keyRange keyspace.Range) string {
 // listRangePrefixes returns the argument of containsAll for the keys of keyRange.
 func listRangePrefixes(keyRange keyspace.Range) [][]byte {
 	return appendIndexedPrefixes(nil, []byte(getRangePrefix(keyRange)), 0)
+}
+
+// listSetPrefixes returns the results of listRangePrefixes for ranges, or nil if one of those matches every block.
+func listSetPrefixes(ranges keyspace.RangeSet) (lists [][][]byte) {
+	for _, keyRange := range ranges {
+		prefixes := listRangePrefixes(keyRange)
+		if len(prefixes) == 0 {
+			return nil
+		}
+		if len(lists) == 0 || !slices.EqualFunc(lists[len(lists)-1], prefixes, bytes.Equal) {
+			lists = append(lists, prefixes)
+		}
+	}
+	return lists
 }
 
 // containsAll returns false only if no key of the block has all of prefixes.

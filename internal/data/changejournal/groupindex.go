@@ -23,18 +23,18 @@ func (x *groupIndex) findLength(byteCount int) (index int, isFound bool) {
 	return slices.BinarySearchFunc(x.lengths, byteCount, func(length prefixLength, target int) int { return cmp.Compare(length.byteCount, target) })
 }
 
-func (x *groupIndex) getOrAddGroup(keyRange keyspace.Range) *waiterGroup {
-	prefix := getRangePrefix(keyRange)
+func (x *groupIndex) getOrAddGroup(ranges keyspace.RangeSet) *waiterGroup {
+	prefix := getRangePrefix(ranges.GetEnvelope())
 	groups := x.byPrefix[prefix]
 	for _, group := range groups {
-		if group.keyRange == keyRange {
+		if slices.Equal(group.ranges, ranges) {
 			return group
 		}
 	}
 	if x.byPrefix == nil {
 		x.byPrefix = map[string][]*waiterGroup{}
 	}
-	group := &waiterGroup{keyRange: keyRange, woken: make(chan struct{})}
+	group := &waiterGroup{ranges: ranges, woken: make(chan struct{})}
 	x.byPrefix[prefix] = append(groups, group)
 	index, isFound := x.findLength(len(prefix))
 	if !isFound {
@@ -46,7 +46,7 @@ func (x *groupIndex) getOrAddGroup(keyRange keyspace.Range) *waiterGroup {
 
 // removeGroup moves only the later groups of the same prefix, so a backward iteration may call it.
 func (x *groupIndex) removeGroup(group *waiterGroup) {
-	prefix := getRangePrefix(group.keyRange)
+	prefix := getRangePrefix(group.ranges.GetEnvelope())
 	if groups := x.byPrefix[prefix]; len(groups) == 1 {
 		delete(x.byPrefix, prefix)
 	} else {
@@ -69,7 +69,7 @@ func (x *groupIndex) visitMatches(mutations []object.Mutation, visit func(*waite
 		end, _ := x.findLength(len(key) + 1)
 		for index := end - 1; index >= 0 && x.lengths[index].byteCount > sharedLength; index-- {
 			for _, group := range slices.Backward(x.byPrefix[key[:x.lengths[index].byteCount]]) {
-				if len(ClipMutations(mutations[keyIndex:], group.keyRange)) > 0 {
+				if len(restrictMutations(mutations[keyIndex:], group.ranges)) > 0 {
 					visit(group)
 				}
 			}

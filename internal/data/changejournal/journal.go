@@ -208,6 +208,16 @@ func (j *Journal) GetStarts() versionmap.Map {
 	return j.coverage.Raise(versionmap.New(j.oldest))
 }
 
+// GetStart returns the highest version of GetStarts in ranges.
+func (j *Journal) GetStart(ranges keyspace.RangeSet) keyspace.Version {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	return max(j.oldest, j.coverage.GetMaxOfSet(ranges))
+}
+
+// ReleaseBuffers frees the memory that Flush reuses. It belongs to the group of Flush.
+func (j *Journal) ReleaseBuffers() { j.encoder = blockEncoder{} }
+
 // GetEvictedThrough returns the highest version that Trim has dropped for MaxBytes since Open.
 func (j *Journal) GetEvictedThrough() keyspace.Version {
 	j.mutex.Lock()

@@ -94,7 +94,7 @@ func (f *fixture) getCoverage(keyRange keyspace.Range) keyspace.Version {
 // checkRead reads from after to the end, and returns the version that a truncation names, or 0.
 func (f *fixture) checkRead(keyRange keyspace.Range, after keyspace.Version, maxBytes int) (oldest keyspace.Version) {
 	for after < f.through {
-		page, err := f.journal.Read(keyRange, after, maxBytes)
+		page, err := f.journal.Read(keyspace.RangeSet{keyRange}, after, maxBytes)
 		if errcode.Has(err, errcode.JournalTruncated) {
 			return errcode.From(err).OldestVersion
 		}
@@ -142,7 +142,7 @@ func TestJournalMatchesModel(t *testing.T) {
 			f.appendVersions(1 + g.IntN(20))
 			keyRange, after := g.DrawRange(), 1+g.Uint64N(f.through-1)
 			if !f.ranges.Covers(keyRange) {
-				if _, err := f.journal.Read(keyRange, after, 1); !errcode.Has(err, errcode.Unavailable) {
+				if _, err := f.journal.Read(keyspace.RangeSet{keyRange}, after, 1); !errcode.Has(err, errcode.Unavailable) {
 					t.Fatalf("Read of the unfollowed range %v returned error %v", keyRange, err)
 				}
 			} else if oldest := f.checkRead(keyRange, after, 1<<g.IntN(22)); oldest != 0 {
@@ -224,7 +224,8 @@ func TestRecentCommitsAreNotCopied(t *testing.T) {
 	f := newFixture(t, 1, Config{})
 	defer f.journal.Close()
 	f.writeBlocks(5)
-	if allocationCount := testing.AllocsPerRun(10, func() { _, _ = f.journal.Read(keyspace.FullRange, 1, math.MaxInt) }); allocationCount > 0 {
+	ranges := keyspace.RangeSet{keyspace.FullRange}
+	if allocationCount := testing.AllocsPerRun(10, func() { _, _ = f.journal.Read(ranges, 1, math.MaxInt) }); allocationCount > 0 {
 		t.Errorf("Read made %v allocations, expected none", allocationCount)
 	}
 }

@@ -1,6 +1,9 @@
 package changejournal
 
 import (
+	"slices"
+	"sort"
+
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/heapsize"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
@@ -17,31 +20,31 @@ type Page struct {
 	Through keyspace.Version
 }
 
-// Read returns the commits above after that write into keyRange. The page ends after the commit
+// Read returns the commits above after that write into ranges. The page ends after the commit
 // that reaches maxBytes, and may end earlier; Through is above after unless the journal ends there.
 //
-// It returns JournalTruncated if the journal has keyRange only from a later version, and
-// Unavailable if it does not follow all of keyRange.
-func (j *Journal) Read(keyRange keyspace.Range, after keyspace.Version, maxBytes int) (Page, error) {
+// It returns JournalTruncated if the journal has ranges only from a later version, and
+// Unavailable if it does not follow all of ranges.
+func (j *Journal) Read(ranges keyspace.RangeSet, after keyspace.Version, maxBytes int) (Page, error) {
 	j.mutex.Lock()
-	err := j.checkCoverage(keyRange, after)
+	err := j.checkCoverage(ranges, after)
 	stored, through := j.stored[j.findStoredAfter(after):], j.through
 	recent, recentAfter := j.recent, j.recentAfter
 	j.mutex.Unlock()
 	if err != nil {
 		return Page{}, err
 	}
-	builder := pageBuilder{page: Page{Through: after}, keyRange: keyRange, remainingBytes: maxBytes}
-	var prefixes [][]byte
+	builder := pageBuilder{page: Page{Through: after}, ranges: ranges, remainingBytes: maxBytes}
+	var prefixLists [][][]byte
 	if len(stored) > 0 {
-		prefixes = listRangePrefixes(keyRange)
+		prefixLists = listSetPrefixes(ranges)
 	}
 	readCount := 0
 	for _, block := range stored {
 		var commits []object.Commit
 		switch {
-		case !block.filter.containsAll(prefixes):
-		case builder.page.Through >= recentAfter && len(prefixes) == 0:
+		case len(prefixLists) > 0 && !slices.ContainsFunc(prefixLists, block.filter.containsAll):
+		case builder.page.Through >= recentAfter && len(prefixLists) == 0:
 			// No further block can be skipped, and one call may share the commits instead of copying them.
 			builder.addCommits(recent, through)
 			return builder.page, nil
@@ -51,8 +54,8 @@ func (j *Journal) Read(keyRange keyspace.Range, after keyspace.Version, maxBytes
 			return builder.page, nil
 		default:
 			readCount++
-			if commits, err = j.readBlock(block, keyRange); err != nil {
-				return Page{}, j.handleReadError(err, block, keyRange, after)
+			if commits, err = j.readBlock(block, ranges); err != nil {
+				return Page{}, j.handleReadError(err, block, ranges, after)
 			}
 		}
 		if !builder.addCommits(commits, block.through) {
@@ -70,26 +73,26 @@ func (j *Journal) IsInMemory(after keyspace.Version) bool {
 	return after >= j.recentAfter
 }
 
-func (j *Journal) checkCoverage(keyRange keyspace.Range, after keyspace.Version) error {
-	oldest := max(j.oldest, j.coverage.GetMax(keyRange))
+func (j *Journal) checkCoverage(ranges keyspace.RangeSet, after keyspace.Version) error {
+	oldest := max(j.oldest, j.coverage.GetMaxOfSet(ranges))
 	if oldest == notCovered {
-		return errcode.New(errcode.Unavailable, "the change journal does not follow range %v", keyRange)
+		return errcode.New(errcode.Unavailable, "the change journal does not follow range %v", ranges.GetEnvelope())
 	}
 	if after < oldest {
-		return NewTruncatedError(keyRange, after, oldest)
+		return NewTruncatedError(ranges, after, oldest)
 	}
 	return nil
 }
 
 // NewTruncatedError returns the JournalTruncated error of a read that starts below oldest.
-func NewTruncatedError(keyRange keyspace.Range, after, oldest keyspace.Version) error {
-	err := errcode.New(errcode.JournalTruncated, "changes after version %d were requested; the journal of range %v starts after %d", after, keyRange, oldest)
+func NewTruncatedError(ranges keyspace.RangeSet, after, oldest keyspace.Version) error {
+	err := errcode.New(errcode.JournalTruncated, "changes after version %d were requested; the journal of range %v starts after %d", after, ranges.GetEnvelope(), oldest)
 	err.OldestVersion = oldest
 	return err
 }
 
-// readBlock returns the commits of block, restricted to keyRange.
-func (j *Journal) readBlock(block storedBlock, keyRange keyspace.Range) ([]object.Commit, error) {
+// readBlock returns the commits of block, restricted to ranges.
+func (j *Journal) readBlock(block storedBlock, ranges keyspace.RangeSet) ([]object.Commit, error) {
 	j.decodeSlots <- struct{}{}
 	defer func() { <-j.decodeSlots }()
 	if length := int(block.position.Length); heapsize.IsLargeAllocation(length) {
@@ -110,16 +113,16 @@ func (j *Journal) readBlock(block storedBlock, keyRange keyspace.Range) ([]objec
 		return nil, err
 	}
 	commits, _ = SplitCommits(commits, block.through)
-	return restrictCommits(commits, keyRange)
+	return restrictCommits(commits, ranges)
 }
 
-// restrictCommits removes, in place, the mutations outside keyRange. If those are most of the bytes, it
+// restrictCommits removes, in place, the mutations outside ranges. If those are most of the bytes, it
 // returns a copy, so that a page does not retain whole blocks.
-func restrictCommits(commits []object.Commit, keyRange keyspace.Range) ([]object.Commit, error) {
+func restrictCommits(commits []object.Commit, ranges keyspace.RangeSet) ([]object.Commit, error) {
 	kept, keptBytes, totalBytes := commits[:0], 0, 0
 	for _, commit := range commits {
 		totalBytes += GetCommitBytes(commit)
-		if commit.Mutations = ClipMutations(commit.Mutations, keyRange); len(commit.Mutations) > 0 {
+		if commit.Mutations = restrictMutations(commit.Mutations, ranges); len(commit.Mutations) > 0 {
 			kept, keptBytes = append(kept, commit), keptBytes+GetCommitBytes(commit)
 		}
 	}
@@ -129,9 +132,29 @@ func restrictCommits(commits []object.Commit, keyRange keyspace.Range) ([]object
 	return DecodeCommits(AppendCommits(nil, kept))
 }
 
+// restrictMutations returns the sorted mutations that lie in ranges. It copies them only if several ranges have some.
+func restrictMutations(mutations []object.Mutation, ranges keyspace.RangeSet) (kept []object.Mutation) {
+	for len(mutations) > 0 {
+		firstKey := mutations[0].Key
+		if ranges = ranges[sort.Search(len(ranges), func(index int) bool { return ranges[index].End > firstKey }):]; len(ranges) == 0 {
+			break
+		}
+		if part := ClipMutations(mutations, ranges[0]); len(kept) == 0 {
+			kept = part
+		} else {
+			kept = append(kept, part...)
+		}
+		if ranges = ranges[1:]; len(ranges) == 0 {
+			break
+		}
+		mutations = ClipMutations(mutations, ranges.GetEnvelope())
+	}
+	return kept
+}
+
 type pageBuilder struct {
 	page           Page
-	keyRange       keyspace.Range
+	ranges         keyspace.RangeSet
 	remainingBytes int
 }
 
@@ -142,7 +165,7 @@ func (b *pageBuilder) addCommits(commits []object.Commit, through keyspace.Versi
 	isShared := len(b.page.Commits) == 0
 	for index, commit := range commits {
 		mutationCount := len(commit.Mutations)
-		commit.Mutations = ClipMutations(commit.Mutations, b.keyRange)
+		commit.Mutations = restrictMutations(commit.Mutations, b.ranges)
 		isShared = isShared && len(commit.Mutations) == mutationCount
 		if isShared {
 			b.page.Commits = commits[: index+1 : index+1]

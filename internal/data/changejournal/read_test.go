@@ -26,7 +26,7 @@ func (f *fixture) measureRead(prefix string, expectedCount int) (allocatedBytes,
 	runtime.ReadMemStats(&before)
 	var commits []object.Commit
 	for through := keyspace.InitialVersion; through < f.through; {
-		page, err := f.journal.Read(keyspace.NewPrefixRange(prefix), through, math.MaxInt)
+		page, err := f.journal.Read(keyspace.RangeSet{keyspace.NewPrefixRange(prefix)}, through, math.MaxInt)
 		f.requireNoError(err)
 		commits, through = append(commits, page.Commits...), page.Through
 	}

@@ -25,9 +25,9 @@ type notifier struct {
 	ranges  keyspace.RangeSet
 }
 
-// waiterGroup holds the subscriptions of one range. It leaves the index when it is woken.
+// waiterGroup holds the subscriptions of one range set. It leaves the index when it is woken.
 type waiterGroup struct {
-	keyRange keyspace.Range
+	ranges keyspace.RangeSet
 	// start is that of the first subscription.
 	start           keyspace.Version
 	subscriberCount int
@@ -45,9 +45,9 @@ type Subscription struct {
 	start keyspace.Version
 }
 
-// Subscribe returns a subscription to the commits in keyRange that are appended from now on. The
+// Subscribe returns a subscription to the commits in subscribed that are appended from now on. The
 // caller must close it.
-func (j *Journal) Subscribe(keyRange keyspace.Range) *Subscription {
+func (j *Journal) Subscribe(subscribed keyspace.RangeSet) *Subscription {
 	n := &j.notifier
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
@@ -57,11 +57,11 @@ func (j *Journal) Subscribe(keyRange keyspace.Range) *Subscription {
 		n.through, n.ranges = start, ranges
 	}
 	j.mutex.Unlock()
-	group := n.groups.getOrAddGroup(keyRange)
+	group := n.groups.getOrAddGroup(subscribed)
 	if group.subscriberCount++; group.start == 0 {
 		group.start = start
 	}
-	if !ranges.Covers(keyRange) {
+	if !ranges.CoversSet(subscribed) {
 		n.wakeGroup(group, 0)
 	}
 	return &Subscription{journal: j, group: group, start: start}
@@ -97,7 +97,7 @@ func (s *Subscription) WaitForCommit(ctx context.Context, after keyspace.Version
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
 	// The absence of a match proves nothing for blocks that omitted a part of the range.
-	if after < s.start || after < j.coverage.GetMax(s.group.keyRange) {
+	if after < s.start || after < j.coverage.GetMaxOfSet(s.group.ranges) {
 		return after, s.group.isWoken
 	}
 	return max(after, min(idleThrough, j.through)), s.group.isWoken
@@ -151,7 +151,7 @@ func (n *notifier) announceChange() {
 func (n *notifier) wakeGroupsOutside(ranges keyspace.RangeSet) {
 	for _, groups := range n.groups.byPrefix {
 		for _, group := range slices.Backward(groups) {
-			if !ranges.Covers(group.keyRange) {
+			if !ranges.CoversSet(group.ranges) {
 				n.wakeGroup(group, n.through)
 			}
 		}

@@ -25,7 +25,7 @@ func TestSubscriptionsMatchModel(t *testing.T) {
 			g, isMatched := f.generator, false
 			switch {
 			case action <= 1:
-				subscriptions = append(subscriptions, f.journal.Subscribe(g.DrawRange()), f.journal.Subscribe(keyspace.NewPrefixRange(g.DrawKey())))
+				subscriptions = append(subscriptions, f.journal.Subscribe(keyspace.RangeSet{g.DrawRange()}), f.journal.Subscribe(keyspace.RangeSet{keyspace.NewPrefixRange(g.DrawKey())}))
 			case action == 2:
 				f.journal.matchAppendedCommits()
 				isMatched = true
@@ -42,7 +42,7 @@ func TestSubscriptionsMatchModel(t *testing.T) {
 				f.appendVersions(1 + g.IntN(3))
 			}
 			subscriptions = slices.DeleteFunc(subscriptions, func(s *Subscription) bool {
-				keyRange := s.group.keyRange
+				keyRange := s.group.ranges[0]
 				idleThrough, isWoken := s.WaitForCommit(t.Context(), s.start, 0)
 				if len(f.model.GetChanges(keyRange, s.start, idleThrough)) > 0 || idleThrough > s.start && f.getCoverage(keyRange) > s.start {
 					t.Fatalf("range %v is reported as idle in (%d, %d], where it has a commit or was not followed", keyRange, s.start, idleThrough)
@@ -73,7 +73,7 @@ func BenchmarkMatchCommits(b *testing.B) {
 		b.Run(fmt.Sprint("watches=", watchCount), func(b *testing.B) {
 			var index groupIndex
 			for number := range watchCount {
-				index.getOrAddGroup(keyspace.NewPrefixRange(fmt.Sprintf("tenant-17/projects/folder-%d-idle/", number)))
+				index.getOrAddGroup(keyspace.RangeSet{keyspace.NewPrefixRange(fmt.Sprintf("tenant-17/projects/folder-%d-idle/", number))})
 			}
 			commits := newFolderBlock().Commits
 			for b.Loop() {

@@ -60,7 +60,7 @@ func (c *Collector) runCycle(ctx context.Context, state *topology.State) cycleRe
 		}
 	}()
 	result := &current.result
-	if result.err = current.runPinned(ctx, func(ctx context.Context) error { return current.markShards(ctx, state.Map.Shards) }); result.err == nil {
+	if result.err = current.runPinned(ctx, func(ctx context.Context) error { return current.markShards(ctx, state.Map) }); result.err == nil {
 		result.missedHolders, result.err = current.sweepGroups(ctx)
 	}
 	return *result
@@ -109,7 +109,8 @@ func assignShards(shards []*topologypb.Shard, isUsable func(topology.NodeID) boo
 }
 
 // markShards has each shard scanned once. The shards of a node that fails go to other replicas.
-func (c *cycle) markShards(ctx context.Context, shards []*topologypb.Shard) error {
+func (c *cycle) markShards(ctx context.Context, clusterMap *topology.Map) error {
+	shards := clusterMap.Shards
 	var mutex sync.Mutex
 	var lastErr error
 	hasFailed := map[topology.NodeID]bool{}
@@ -126,7 +127,7 @@ func (c *cycle) markShards(ctx context.Context, shards []*topologypb.Shard) erro
 			}
 			taskCount++
 			for _, shard := range nodeShards {
-				request.Ranges = append(request.Ranges, shard.Range)
+				request.Ranges = append(request.Ranges, topology.EncodeRangeSet(clusterMap.GetShardRanges(shard.Id))...)
 			}
 			calls.Go(func() {
 				response, err := markMethod.Call(ctx, c.config.Peers.GetPeer(id), request)

@@ -1,9 +1,9 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -16,141 +16,106 @@ import (
 )
 
 const (
-	probeTimeout      = 2 * time.Second
 	exportPageTimeout = 20 * time.Second
 	// savedPageCount is the number of imported pages after which the finished keys become held, so
 	// that a restart resumes from there.
 	savedPageCount = 64
+	// The stripes of a batch share one change of the tracked ranges and one checkpoint. A batch takes no further
+	// shard at maxBatchStripeCount, and starts no transfer after maxBatchDuration, since its leases may have expired.
+	maxBatchStripeCount = 64
+	maxBatchDuration    = leaseDuration / 2
 	// maxImportEntryCount bounds the entries of one write to the store.
 	maxImportEntryCount = 512
 )
 
-// shardPart is the part of a range that lies in one shard.
-type shardPart struct {
-	keyRange keyspace.Range
-	// peers are the nodes to which the shard is assigned.
-	peers []topology.NodeID
-}
-
-// splitByShard divides ranges at the shard boundaries.
-func (c *reconciler) splitByShard(ranges keyspace.RangeSet) []shardPart {
-	var parts []shardPart
-	for _, keyRange := range ranges {
-		for !keyRange.IsEmpty() {
-			shard, shardRange := c.clusterMap.FindShard(keyRange.Start)
-			peers := append(rotateNodes(shard.Replicas, c.env.NodeID+shard.Id), shard.Joining...)
-			parts = append(parts, shardPart{keyRange: keyRange.Intersect(shardRange), peers: peers})
-			keyRange.Start = shardRange.End
-		}
-	}
-	return parts
-}
-
-// listCandidates returns the reachable nodes to ask for part: its peers, and then, if isExhaustive,
-// all other members, which may still have it from an earlier map.
-func (c *reconciler) listCandidates(part shardPart, isExhaustive bool) []topology.NodeID {
-	candidates := slices.Clone(part.peers)
-	for _, node := range c.clusterMap.Nodes {
-		if isExhaustive && !slices.Contains(part.peers, node.Id) {
-			candidates = append(candidates, node.Id)
-		}
-	}
-	return slices.DeleteFunc(candidates, func(id topology.NodeID) bool { return id == c.env.NodeID || !c.env.Peers.IsHealthy(id) })
-}
-
-func (c *reconciler) probePeer(ctx context.Context, id topology.NodeID, keyRange keyspace.Range, leaseOwner topology.NodeID) (*shardpb.ProbeResponse, error) {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	return probeMethod.Call(ctx, c.env.Peers.GetPeer(id), &shardpb.ProbeRequest{
-		Range: topology.EncodeRange(keyRange), LeaseOwner: leaseOwner, NeedsRetentions: leaseOwner != 0 && len(c.ranges.Load().tracked) == 0,
-	})
-}
-
-// findCopies returns the parts of ranges that selectRanges accepts in the response of an undamaged peer.
-func (c *reconciler) findCopies(ctx context.Context, ranges keyspace.RangeSet, isExhaustive bool, selectRanges func(*shardpb.ProbeResponse) keyspace.RangeSet) keyspace.RangeSet {
-	return c.probeRanges(ctx, ranges, isExhaustive, func(response *shardpb.ProbeResponse) keyspace.RangeSet {
-		// Such a peer may reset its store, also where that is intact.
-		if response.IsDamaged {
-			return nil
-		}
-		return selectRanges(response)
-	})
-}
-
-// probeRanges is findCopies for the responses of all peers.
-func (c *reconciler) probeRanges(ctx context.Context, ranges keyspace.RangeSet, isExhaustive bool, selectRanges func(*shardpb.ProbeResponse) keyspace.RangeSet) keyspace.RangeSet {
-	var copies keyspace.RangeSet
-	for _, part := range c.splitByShard(ranges) {
-		for _, id := range c.listCandidates(part, isExhaustive) {
-			if response, err := c.probePeer(ctx, id, part.keyRange, 0); err == nil {
-				copies = copies.Union(selectRanges(response))
-			}
-			if copies.Covers(part.keyRange) {
-				break
-			}
-		}
-	}
-	return copies
-}
-
-// acquireMissingRanges imports the assigned ranges that are not held. Where a source fails, the
-// next one continues after the last finished key.
+// acquireMissingRanges imports the assigned ranges that are not held, those of transient shards last.
 func (c *reconciler) acquireMissingRanges(ctx context.Context) error {
-	for _, part := range c.splitByShard(c.getMissingRanges()) {
-		for _, id := range c.listCandidates(part, true) {
-			missing := c.getMissingRanges().Intersect(keyspace.RangeSet{part.keyRange})
+	parts := splitByShard(c.clusterMap, c.getMissingRanges())
+	slices.SortStableFunc(parts, func(a, b shardPart) int {
+		return cmp.Compare(min(a.shard.DestinationId, 1), min(b.shard.DestinationId, 1))
+	})
+	for len(parts) > 0 {
+		partCount := 0
+		for stripeCount := 0; partCount < len(parts) && stripeCount < maxBatchStripeCount; partCount++ {
+			stripeCount += len(parts[partCount].ranges)
+		}
+		// Where a source fails, the next one continues after the last finished key.
+		for probes := range c.planProbes(parts[:partCount], true, c.getMissingRanges) {
 			// The retries of a replica that cannot advance would renew its leases without end.
-			isStalled := c.isStalled.Load() && len(c.ranges.Load().tracked) > 0
-			if len(missing) == 0 || isStalled || !c.canImport() {
-				break
+			if c.isStalled.Load() && len(c.ranges.Load().tracked) > 0 || !c.canImport() {
+				return nil
 			}
-			err := c.importFromPeer(ctx, id, missing[0])
-			if failure, isSourceError := errors.AsType[sourceError](err); isSourceError {
-				c.env.Logger.Debug("range transfer failed", "source", id, "range", missing[0], "error", failure.error)
-			} else if err != nil {
+			if err := c.importBatch(ctx, c.sendProbes(ctx, probes, c.env.NodeID)); err != nil {
 				return err
 			}
 			if err := ignoreBlockedCheckpoint(c.dropUnheldRanges(ctx)); err != nil {
 				return err
 			}
 		}
+		parts = parts[partCount:]
 	}
 	return nil
 }
 
-// importFromPeer copies the first part of keyRange that the source holds.
-func (c *reconciler) importFromPeer(ctx context.Context, source topology.NodeID, keyRange keyspace.Range) error {
-	offer, err := c.probePeer(ctx, source, keyRange, c.env.NodeID)
-	if err != nil {
-		return sourceError{err}
-	}
-	if len(offer.HeldRanges) == 0 || offer.AppliedVersion < c.env.View.GetState().Watermarks.FeedFloor {
-		return nil
-	}
-	keyRange = topology.DecodeRange(offer.HeldRanges[0])
-	if len(c.ranges.Load().tracked) == 0 {
-		if err := c.skipToVersion(ctx, offer.AppliedVersion, offer); err != nil {
-			return err
+// acceptOffers returns those of offers from which a transfer through the applied version is possible.
+func (c *reconciler) acceptOffers(ctx context.Context, offers []*probe) (accepted []*probe, err error) {
+	for _, offer := range offers {
+		if len(offer.held) == 0 || offer.AppliedVersion < c.env.View.GetState().Watermarks.FeedFloor {
+			continue
 		}
-		if c.lacksRetentions {
-			return sourceError{fmt.Errorf("the source has the retentions of version %d, expected %d", offer.AppliedVersion, c.progress.getApplied())}
+		if len(c.ranges.Load().tracked) == 0 && len(accepted) == 0 {
+			if err := c.skipToVersion(ctx, offer.AppliedVersion, offer.ProbeResponse); err != nil {
+				return nil, err
+			}
+			if c.lacksRetentions {
+				continue // The source has the retentions of an earlier version.
+			}
+		}
+		// The source no longer has the history that a transfer through a version below its floor needs.
+		if c.waitForVersion(ctx, offer.Floor) == nil {
+			accepted = append(accepted, offer)
 		}
 	}
-	// The source no longer has the history that a transfer through a version below its floor needs.
-	if err := c.waitForVersion(ctx, offer.Floor); err != nil {
-		return sourceError{err}
+	return accepted, nil
+}
+
+// importBatch copies the ranges that offers hold, and makes them durable unless damage blocks checkpoints.
+func (c *reconciler) importBatch(ctx context.Context, offers []*probe) error {
+	offers, err := c.acceptOffers(ctx, offers)
+	if len(offers) == 0 {
+		return err
+	}
+	var batch keyspace.RangeSet
+	for _, offer := range offers {
+		batch = batch.Union(offer.held)
 	}
 	var through keyspace.Version
 	err = c.writeLock.run(ctx, func() error {
 		through = c.progress.getApplied()
-		c.updateRanges(func(next *rangeState) { next.tracked = next.tracked.Union(keyspace.RangeSet{keyRange}) })
+		c.updateRanges(func(next *rangeState) { next.tracked = next.tracked.Union(batch) })
 		c.progress.interruptPoll()
-		return c.dropData(keyspace.RangeSet{keyRange})
+		return c.dropData(batch)
 	})
 	if err != nil {
 		return err
 	}
-	return c.importPages(ctx, &transfer{source: source, remaining: keyRange, through: through})
+	deadline := time.Now().Add(maxBatchDuration)
+	for _, offer := range offers {
+		for index := 0; index < len(offer.held) && time.Now().Before(deadline) && c.canImport(); index++ {
+			err := c.importPages(ctx, &transfer{source: offer.peerID, remaining: offer.held[index], through: through})
+			if failure, isSourceError := errors.AsType[sourceError](err); isSourceError {
+				c.env.Logger.Debug("range transfer failed", "source", offer.peerID, "range", offer.held[index], "error", failure.error)
+				break
+			} else if err != nil {
+				return err
+			}
+		}
+	}
+	c.backfillSignal.Send()
+	if durable, _, _ := c.getDurableState(); durable.CoversSet(batch.Intersect(c.ranges.Load().held)) {
+		return nil
+	}
+	return ignoreBlockedCheckpoint(c.writeCheckpoint(ctx))
 }
 
 // transfer is the state of one import from one source.
@@ -182,14 +147,25 @@ func (c *reconciler) importPages(ctx context.Context, t *transfer) error {
 		}
 		isAbandoned := err != nil || !c.assigned.Covers(t.remaining) || !c.canImport()
 		if isAbandoned || pageCount%savedPageCount == 0 {
-			if holdErr := c.holdImportedKeys(ctx, t, t.cursorKey); holdErr != nil {
-				return holdErr
+			if saveErr := c.saveProgress(ctx, t); saveErr != nil {
+				return saveErr
 			}
 		}
 		if isAbandoned {
 			return err
 		}
 	}
+}
+
+// saveProgress makes the finished keys of t held, and durable unless damage blocks checkpoints.
+func (c *reconciler) saveProgress(ctx context.Context, t *transfer) error {
+	if t.cursorKey <= t.remaining.Start {
+		return nil
+	}
+	if err := c.holdImportedKeys(ctx, t, t.cursorKey); err != nil {
+		return err
+	}
+	return ignoreBlockedCheckpoint(c.writeCheckpoint(ctx))
 }
 
 func (c *reconciler) importPage(ctx context.Context, t *transfer) (isDone bool, err error) {
@@ -245,7 +221,7 @@ func (c *reconciler) importRows(ctx context.Context, source topology.NodeID, key
 	return err
 }
 
-// holdImportedKeys makes the remaining keys below end held, and durable unless damage blocks checkpoints.
+// holdImportedKeys makes the remaining keys below end held.
 func (c *reconciler) holdImportedKeys(ctx context.Context, t *transfer, end string) error {
 	imported := keyspace.NewRangeSet(keyspace.Range{Start: t.remaining.Start, End: strings.Clone(end)})
 	if len(imported) == 0 {
@@ -255,7 +231,7 @@ func (c *reconciler) holdImportedKeys(ctx context.Context, t *transfer, end stri
 		return err
 	}
 	t.remaining.Start = imported[0].End
-	err := c.writeLock.run(ctx, func() error {
+	return c.writeLock.run(ctx, func() error {
 		if err := c.raiseFloors(t.floors.Restrict(imported)); err != nil {
 			return err
 		}
@@ -265,9 +241,4 @@ func (c *reconciler) holdImportedKeys(ctx context.Context, t *transfer, end stri
 		}
 		return nil
 	})
-	if err != nil {
-		return err
-	}
-	c.backfillSignal.Send()
-	return ignoreBlockedCheckpoint(c.writeCheckpoint(ctx))
 }

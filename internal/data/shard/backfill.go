@@ -20,7 +20,7 @@ import (
 )
 
 // The replica's own journal has a range only from its transfer, or from the last damage. A backfill
-// is a further journal with the earlier retained commits of one range, copied from a peer. The store
+// is a further journal with the earlier retained commits of some ranges, copied from a peer. The store
 // never depends on a backfill, so a range is held before its backfill exists.
 
 const (
@@ -31,16 +31,18 @@ const (
 
 type backfill struct {
 	*changejournal.Journal
-	path     string
-	keyRange keyspace.Range
+	path   string
+	ranges keyspace.RangeSet
 }
 
-func (b backfill) getStart() keyspace.Version { return b.GetStarts().GetMax(b.keyRange) }
+func (b backfill) getStart() keyspace.Version { return b.GetStart(b.ranges) }
 
 // backfillState is immutable. After recovery, only runBackfills replaces it.
 type backfillState struct {
 	// backfills are in descending order of their last versions.
 	backfills []backfill
+	// layers divide backfills into groups with disjoint ranges, and keep the order of those that overlap.
+	layers []backfillLayer
 	// evictedThrough is the highest version that was dropped for getMaxBackfillBytes.
 	evictedThrough keyspace.Version
 	// lostGaps is the part of getJournalGaps that every other member lacked at the last attempt.
@@ -49,11 +51,41 @@ type backfillState struct {
 	hasSkippedBackfill bool
 }
 
+// backfillLayer lets one pass over the keys account for hundreds of backfills.
+type backfillLayer struct {
+	backfills []backfill
+	// numbers maps each key to the index of its backfill plus 1, or to 0.
+	numbers versionmap.Map
+}
+
+func buildBackfillLayers(backfills []backfill) (layers []backfillLayer) {
+	var layerRanges []keyspace.RangeSet
+	for _, b := range backfills {
+		index := len(layers)
+		for index > 0 && !slices.ContainsFunc(b.ranges, layerRanges[index-1].Overlaps) {
+			index--
+		}
+		if index == len(layers) {
+			layers, layerRanges = append(layers, backfillLayer{}), append(layerRanges, nil)
+		}
+		layers[index].backfills, layerRanges[index] = append(layers[index].backfills, b), layerRanges[index].Union(b.ranges)
+	}
+	for index, layer := range layers {
+		sets := make([]keyspace.RangeSet, len(layer.backfills))
+		for position, b := range layer.backfills {
+			sets[position] = b.ranges
+		}
+		layers[index].numbers = versionmap.NumberSets(sets)
+	}
+	return layers
+}
+
 func (r *Replica) updateBackfills(change func(next *backfillState)) {
 	next := *r.backfills.Load()
 	next.backfills = slices.Clone(next.backfills)
 	change(&next)
 	slices.SortFunc(next.backfills, func(a, b backfill) int { return cmp.Compare(b.GetThrough(), a.GetThrough()) })
+	next.layers = buildBackfillLayers(next.backfills)
 	r.backfills.Store(&next)
 }
 
@@ -69,13 +101,16 @@ func (r *Replica) getJournalFloor() keyspace.Version {
 // getJournalStarts maps each key to the version after which the journal and the backfills have all its commits.
 func (r *Replica) getJournalStarts() versionmap.Map {
 	starts := r.journal.GetStarts()
-	for _, b := range r.backfills.Load().backfills {
-		oldest, through := b.getStart(), b.GetThrough()
-		starts = starts.Update(keyspace.RangeSet{b.keyRange}, func(start keyspace.Version) keyspace.Version {
-			if start > through {
+	for _, layer := range r.backfills.Load().layers {
+		oldest, through := make([]keyspace.Version, len(layer.backfills)), make([]keyspace.Version, len(layer.backfills))
+		for index, b := range layer.backfills {
+			oldest[index], through[index] = b.getStart(), b.GetThrough()
+		}
+		starts = starts.Combine(layer.numbers, func(start, number keyspace.Version) keyspace.Version {
+			if number == 0 || start > through[number-1] {
 				return start
 			}
-			return min(start, oldest)
+			return min(start, oldest[number-1])
 		})
 	}
 	return starts
@@ -83,10 +118,14 @@ func (r *Replica) getJournalStarts() versionmap.Map {
 
 // getJournalGaps is getJournalStarts for the held keys that lack commits above the floor, and 0 for the others.
 func (r *Replica) getJournalGaps() versionmap.Map {
-	starts := r.getJournalStarts()
-	// The set is computed from starts, so that it excludes a range that was released meanwhile.
-	followed := starts.GetRangesBelow(math.MaxUint64).Intersect(r.ranges.Load().held)
-	return starts.Restrict(followed.Subtract(starts.GetRangesBelow(r.getJournalFloor() + 1)))
+	floor := r.getJournalFloor()
+	return r.getJournalStarts().Restrict(r.ranges.Load().held).Update(keyspace.RangeSet{keyspace.FullRange}, func(start keyspace.Version) keyspace.Version {
+		// The journal does not follow a range that was released meanwhile.
+		if start <= floor || start == math.MaxUint64 {
+			return 0
+		}
+		return start
+	})
 }
 
 func (r *Replica) openBackfill(name string) (backfill, error) {
@@ -114,8 +153,8 @@ func (r *Replica) recoverBackfills(ctx context.Context) error {
 		if err := b.IndexOlderSegments(ctx); err != nil {
 			return errors.Join(err, b.Close())
 		}
-		if ranges := b.GetStarts().GetRangesBelow(math.MaxUint64); len(ranges) == 1 {
-			b.keyRange = ranges[0]
+		if ranges := b.GetStarts().GetRangesBelow(math.MaxUint64); len(ranges) > 0 {
+			b.ranges = ranges
 			r.updateBackfills(func(next *backfillState) { next.backfills = append(next.backfills, b) })
 		} else if errors.Is(b.GetSegmentDamage(), syscall.EIO) {
 			// The next start may be able to read it.
@@ -173,7 +212,7 @@ func (r *Replica) trimBackfills() error {
 			continue
 		}
 		r.updateBackfills(func(next *backfillState) {
-			next.backfills = slices.DeleteFunc(next.backfills, func(other backfill) bool { return other == b })
+			next.backfills = slices.DeleteFunc(next.backfills, func(other backfill) bool { return other.Journal == b.Journal })
 			next.evictedThrough = max(next.evictedThrough, b.GetThrough())
 		})
 		if err := r.removeBackfill(b); err != nil {
@@ -183,51 +222,78 @@ func (r *Replica) trimBackfills() error {
 	return nil
 }
 
-// fillGaps asks each candidate in turn for the commits that are still missing. It returns the ranges
+// fillGaps asks the other members for the commits that are missing, first those that have all of them. It returns the ranges
 // for which every other member has supplied all that it has, and only errors of local storage.
 func (r *Replica) fillGaps(ctx context.Context, gaps versionmap.Map) (exhausted keyspace.RangeSet, err error) {
 	c := &reconciler{Replica: r, clusterMap: r.env.View.GetState().Map}
-	for _, part := range c.splitByShard(gaps.GetNonzeroRanges()) {
-		answered := []topology.NodeID{r.env.NodeID}
-		for _, id := range c.listCandidates(part, true) {
-			through := r.getJournalGaps().GetMax(part.keyRange)
-			if through == 0 || ctx.Err() != nil {
-				break
-			}
-			err := c.backfillFromPeer(ctx, id, part.keyRange, through)
-			if failure, isSourceError := errors.AsType[sourceError](err); isSourceError {
-				r.env.Logger.Debug("journal backfill failed", "source", id, "range", part.keyRange, "error", failure.error)
-			} else if err = cmp.Or(err, r.trimBackfills()); err != nil {
+	remaining := gaps.GetNonzeroRanges()
+	if exhausted = remaining; len(remaining) == 0 {
+		return nil, nil
+	}
+	copyRanges := func(source topology.NodeID, ranges keyspace.RangeSet) error {
+		if ranges = ranges.Intersect(remaining); len(ranges) == 0 {
+			return nil
+		}
+		err := r.copyBackfill(ctx, source, ranges, gaps.GetMaxOfSet(ranges))
+		if failure, isSourceError := errors.AsType[sourceError](err); isSourceError {
+			r.env.Logger.Debug("journal backfill failed", "source", source, "ranges", ranges, "error", failure.error)
+			exhausted = exhausted.Subtract(ranges)
+			return nil
+		}
+		err = cmp.Or(err, r.trimBackfills())
+		gaps = r.getJournalGaps()
+		remaining = remaining.Intersect(gaps.GetNonzeroRanges())
+		return err
+	}
+	var answers []*probe
+	for _, id := range c.listBackfillSources(remaining) {
+		if len(remaining) == 0 {
+			break
+		}
+		for _, answer := range c.sendProbes(ctx, []*probe{{peerID: id, asked: remaining}}, 0) {
+			answers = append(answers, answer)
+			if err := copyRanges(id, answer.held.Subtract(answer.journalGaps.GetNonzeroRanges())); err != nil {
 				return nil, err
-			} else {
-				answered = append(answered, id)
 			}
 		}
-		if !slices.ContainsFunc(c.clusterMap.Nodes, func(node *topologypb.Node) bool { return !slices.Contains(answered, node.Id) }) {
-			exhausted = exhausted.Union(keyspace.RangeSet{part.keyRange})
+	}
+	for _, answer := range answers {
+		// A copy starts at the highest gap of its ranges at the source.
+		for partial := answer.journalGaps.GetNonzeroRanges().Intersect(remaining); len(partial) > 0; {
+			lower := partial.Intersect(answer.journalGaps.GetRangesBelow(answer.journalGaps.GetMaxOfSet(partial)))
+			if err := copyRanges(answer.peerID, partial.Subtract(lower)); err != nil {
+				return nil, err
+			}
+			partial = lower
 		}
+	}
+	if slices.ContainsFunc(c.clusterMap.Nodes, func(node *topologypb.Node) bool {
+		return node.Id != r.env.NodeID && !slices.ContainsFunc(answers, func(answer *probe) bool { return answer.peerID == node.Id })
+	}) {
+		return nil, nil
 	}
 	return exhausted, nil
 }
 
-// backfillFromPeer is copyBackfill, except that a source that holds no key of keyRange is no error.
-func (c *reconciler) backfillFromPeer(ctx context.Context, source topology.NodeID, keyRange keyspace.Range, through keyspace.Version) error {
-	response, err := c.probePeer(ctx, source, keyRange, 0)
-	if err != nil {
-		return sourceError{err}
-	} else if len(response.HeldRanges) == 0 {
-		return nil
+// listBackfillSources returns the other reachable members, those of the shards of ranges first.
+func (c *reconciler) listBackfillSources(ranges keyspace.RangeSet) (ids []topology.NodeID) {
+	for _, part := range splitByShard(c.clusterMap, ranges) {
+		ids = append(ids, c.listCandidates(part.shard, false)...)
 	}
-	return c.copyBackfill(ctx, source, keyRange, through)
+	isListed := map[topology.NodeID]bool{}
+	return slices.DeleteFunc(append(ids, c.listCandidates(&topologypb.Shard{}, true)...), func(id topology.NodeID) (isRepeated bool) {
+		isRepeated, isListed[id] = isListed[id], true
+		return isRepeated
+	})
 }
 
-// copyBackfill stores the commits of keyRange through the given version, from the oldest that source retains.
-func (r *Replica) copyBackfill(ctx context.Context, source topology.NodeID, keyRange keyspace.Range, through keyspace.Version) error {
+// copyBackfill stores the commits of ranges through the given version, from the oldest that source retains.
+func (r *Replica) copyBackfill(ctx context.Context, source topology.NodeID, ranges keyspace.RangeSet, through keyspace.Version) error {
 	var b backfill
 	var err error
 	for after := r.getJournalFloor(); after < through && err == nil; {
 		options := ChangeOptions{AwaitedVersion: through, MaxWait: versionTimeout, MaxBytes: r.options.TransferPageBytes}
-		page, callErr := callReadChanges(ctx, r.env.Peers.GetPeer(source), keyRange, after, options)
+		page, callErr := callReadChanges(ctx, r.env.Peers.GetPeer(source), ranges, after, options)
 		if start := getJournalStart(callErr); start > after {
 			after = start
 			continue
@@ -241,7 +307,7 @@ func (r *Replica) copyBackfill(ctx context.Context, source topology.NodeID, keyR
 				return err
 			}
 		}
-		block := changejournal.Block{After: after, Through: min(page.Through, through), Ranges: keyspace.RangeSet{keyRange}}
+		block := changejournal.Block{After: after, Through: min(page.Through, through), Ranges: ranges}
 		block.Commits, _ = changejournal.SplitCommits(page.Commits, through)
 		after, err = block.Through, r.appendToBackfill(ctx, b, block)
 	}
@@ -254,7 +320,8 @@ func (r *Replica) copyBackfill(ctx context.Context, source topology.NodeID, keyR
 	if err != nil || b.GetThrough() != through {
 		return cmp.Or(r.removeBackfill(b), err)
 	}
-	b.keyRange = keyRange
+	b.ranges = ranges
+	b.ReleaseBuffers()
 	r.updateBackfills(func(next *backfillState) {
 		next.backfills, next.evictedThrough = append(next.backfills, b), max(next.evictedThrough, b.GetEvictedThrough())
 	})
@@ -280,13 +347,13 @@ func (r *Replica) appendToBackfill(ctx context.Context, b backfill, block change
 // readJournals is changejournal.Journal.Read on the journal and the backfills together. It returns
 // JournalTruncated for commits that are below the floor or that no member has. For others that it has
 // not copied or cannot read it returns Unavailable, from which getJournalStart reads the end of the gap.
-func (r *Replica) readJournals(ctx context.Context, keyRange keyspace.Range, after keyspace.Version, maxBytes int) (changejournal.Page, error) {
-	page, err := r.journal.Read(keyRange, after, maxBytes)
+func (r *Replica) readJournals(ctx context.Context, ranges keyspace.RangeSet, after keyspace.Version, maxBytes int) (changejournal.Page, error) {
+	page, err := r.journal.Read(ranges, after, maxBytes)
 	if errcode.Has(err, errcode.JournalTruncated) {
 		if !r.waitForOlderChanges(ctx) {
 			return page, errcode.New(errcode.Unavailable, "node %d has started, and has not yet indexed the changes after version %d", r.env.NodeID, after)
 		}
-		page, err = r.journal.Read(keyRange, after, maxBytes)
+		page, err = r.journal.Read(ranges, after, maxBytes)
 	}
 	if !errcode.Has(err, errcode.JournalTruncated) {
 		return page, err
@@ -294,26 +361,26 @@ func (r *Replica) readJournals(ctx context.Context, keyRange keyspace.Range, aft
 	state, floor := r.backfills.Load(), r.getJournalFloor()
 	// This precedes the computation of start, which a successful reread lowers.
 	isUnreadable := r.hasUnreadableCommits(state, after)
-	start := min(r.getJournalStarts().GetMax(keyRange), errcode.From(err).OldestVersion)
-	if after < floor || !isUnreadable && after < min(start, state.lostGaps.GetMax(keyRange)) {
-		return page, changejournal.NewTruncatedError(keyRange, after, max(start, floor))
+	start := min(r.getJournalStarts().GetMaxOfSet(ranges), errcode.From(err).OldestVersion)
+	if after < floor || !isUnreadable && after < min(start, state.lostGaps.GetMaxOfSet(ranges)) {
+		return page, changejournal.NewTruncatedError(ranges, after, max(start, floor))
 	}
 	page = changejournal.Page{Through: math.MaxUint64}
-	for remaining := keyRange; !remaining.IsEmpty() && after >= start; {
-		journal, end := r.selectJournal(remaining, after)
-		part, err := journal.Read(keyspace.Range{Start: remaining.Start, End: end}, after, maxBytes)
+	for remaining := ranges; after >= start; {
+		journal, selected := r.selectJournal(remaining, after)
+		part, err := journal.Read(selected, after, maxBytes)
 		if err != nil {
 			break
 		}
 		page.Through = min(page.Through, part.Through)
 		page.Commits, _ = changejournal.SplitCommits(mergeCommits(page.Commits, part.Commits), page.Through)
-		if remaining.Start = end; remaining.IsEmpty() {
+		if page, remaining = slicePage(page, after, maxBytes), remaining.Subtract(selected); len(remaining) == 0 {
 			return page, nil
 		}
 	}
-	gapErr := errcode.New(errcode.Unavailable, "node %d has not yet copied the changes of range %v after version %d", r.env.NodeID, keyRange, after)
+	gapErr := errcode.New(errcode.Unavailable, "node %d has not yet copied the changes of range %v after version %d", r.env.NodeID, ranges.GetEnvelope(), after)
 	if isUnreadable {
-		gapErr = errcode.New(errcode.Unavailable, "the disk of node %d returns EIO for the changes of range %v after version %d", r.env.NodeID, keyRange, after)
+		gapErr = errcode.New(errcode.Unavailable, "the disk of node %d returns EIO for the changes of range %v after version %d", r.env.NodeID, ranges.GetEnvelope(), after)
 	}
 	gapErr.OldestVersion = start
 	return changejournal.Page{}, gapErr
@@ -334,18 +401,12 @@ func getJournalStart(err error) keyspace.Version {
 	return errcode.From(err).OldestVersion
 }
 
-// selectJournal returns the journal that has the commits that follow after in [keyRange.Start, end).
-func (r *Replica) selectJournal(keyRange keyspace.Range, after keyspace.Version) (journal *changejournal.Journal, end string) {
-	end = keyRange.End
+// selectJournal returns a journal, and the part of ranges in which it has the commits that follow after.
+func (r *Replica) selectJournal(ranges keyspace.RangeSet, after keyspace.Version) (*changejournal.Journal, keyspace.RangeSet) {
 	for _, b := range r.backfills.Load().backfills {
-		if after < b.getStart() || after >= b.GetThrough() {
-			continue
-		}
-		if b.keyRange.Contains(keyRange.Start) {
-			return b.Journal, min(keyRange.End, b.keyRange.End)
-		} else if b.keyRange.Start > keyRange.Start {
-			end = min(end, b.keyRange.Start)
+		if slices.ContainsFunc(b.ranges, ranges.Overlaps) && after < b.GetThrough() && after >= b.getStart() {
+			return b.Journal, b.ranges.Intersect(ranges)
 		}
 	}
-	return r.journal, end
+	return r.journal, ranges
 }

@@ -31,10 +31,10 @@ type changeCache struct {
 	reservedBytes int
 }
 
-// cachedPage has every commit in (after, Through] that writes into keyRange.
+// cachedPage has every commit in (after, Through] that writes into ranges.
 type cachedPage struct {
 	changejournal.Page
-	keyRange  keyspace.Range
+	ranges    keyspace.RangeSet
 	after     keyspace.Version
 	byteCount int
 	readTime  time.Time
@@ -47,10 +47,10 @@ func getChangeCacheCapacity() int {
 }
 
 // findPage returns cached commits above after, through the one that reaches maxBytes.
-func (c *changeCache) findPage(keyRange keyspace.Range, after keyspace.Version, maxBytes int) (page changejournal.Page, isFound bool) {
+func (c *changeCache) findPage(ranges keyspace.RangeSet, after keyspace.Version, maxBytes int) (page changejournal.Page, isFound bool) {
 	c.mutex.Lock()
 	for _, cached := range c.pages {
-		if cached.after <= after && cached.Through > max(after, page.Through) && cached.keyRange == keyRange {
+		if cached.after <= after && cached.Through > max(after, page.Through) && slices.Equal(cached.ranges, ranges) {
 			page, isFound = cached.Page, true
 		}
 	}
@@ -60,12 +60,12 @@ func (c *changeCache) findPage(keyRange keyspace.Range, after keyspace.Version, 
 
 // reserveReadAhead returns a page size that shrinks as the cache fills, so that many readers do not evict
 // each other's unread commits. The caller passes it to releaseReadAhead.
-func (c *changeCache) reserveReadAhead(keyRange keyspace.Range, after keyspace.Version) (byteCount int) {
+func (c *changeCache) reserveReadAhead(ranges keyspace.RangeSet, after keyspace.Version) (byteCount int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	freeBytes := getChangeCacheCapacity() - c.reservedBytes
 	for _, cached := range c.pages {
-		if cached.isConsumed = cached.isConsumed || cached.Through == after && cached.keyRange == keyRange; !cached.isConsumed {
+		if cached.isConsumed = cached.isConsumed || cached.Through == after && slices.Equal(cached.ranges, ranges); !cached.isConsumed {
 			freeBytes -= cached.byteCount
 		}
 	}
@@ -81,7 +81,7 @@ func (c *changeCache) releaseReadAhead(byteCount int) {
 }
 
 // addPage caches the result of a read, unless it is too large.
-func (c *changeCache) addPage(keyRange keyspace.Range, after keyspace.Version, page changejournal.Page) {
+func (c *changeCache) addPage(ranges keyspace.RangeSet, after keyspace.Version, page changejournal.Page) {
 	capacity := getChangeCacheCapacity()
 	byteCount := max(changejournal.SumCommitBytes(page.Commits), capacity/maxCachedPageCount)
 	if byteCount > capacity/cachedPageDivisor {
@@ -98,7 +98,7 @@ func (c *changeCache) addPage(keyRange keyspace.Range, after keyspace.Version, p
 		totalBytes -= c.pages[index].byteCount
 		c.pages = slices.Delete(c.pages, index, index+1)
 	}
-	c.pages = append(c.pages, &cachedPage{Page: page, keyRange: keyRange, after: after, byteCount: byteCount, readTime: time.Now()})
+	c.pages = append(c.pages, &cachedPage{Page: page, ranges: ranges, after: after, byteCount: byteCount, readTime: time.Now()})
 }
 
 func (c *changeCache) removeExpiredPages() {

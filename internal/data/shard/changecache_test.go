@@ -66,12 +66,12 @@ func TestChangeCacheIsBoundedAndExpires(t *testing.T) {
 		var cache changeCache
 		mutations := []object.Mutation{{Key: "a", Descriptor: make([]byte, getChangeCacheCapacity()/16)}}
 		for after := range keyspace.Version(100) {
-			cache.addPage(keyspace.FullRange, after, changejournal.Page{Commits: []object.Commit{{Version: after + 1, Mutations: mutations}}, Through: after + 1})
+			cache.addPage(keyspace.RangeSet{keyspace.FullRange}, after, changejournal.Page{Commits: []object.Commit{{Version: after + 1, Mutations: mutations}}, Through: after + 1})
 		}
-		if byteCount := cache.reserveReadAhead(keyspace.FullRange, 0); len(cache.pages) != 15 || byteCount > maxReadAheadBytes/8 {
+		if byteCount := cache.reserveReadAhead(keyspace.RangeSet{keyspace.FullRange}, 0); len(cache.pages) != 15 || byteCount > maxReadAheadBytes/8 {
 			t.Errorf("the cache has %d pages and reads %d bytes ahead, expected 15 and at most %d", len(cache.pages), byteCount, maxReadAheadBytes/8)
 		}
-		if _, isFound := cache.findPage(keyspace.NewPrefixRange("b"), 99, 1); isFound {
+		if _, isFound := cache.findPage(keyspace.RangeSet{keyspace.NewPrefixRange("b")}, 99, 1); isFound {
 			t.Error("findPage returned a page of another range")
 		}
 		time.Sleep(cachedPageTTL)

@@ -13,9 +13,9 @@ import (
 )
 
 // readChanges long-polls the journal. options.MaxBytes is positive.
-func (r *Replica) readChanges(ctx context.Context, keyRange keyspace.Range, after keyspace.Version, options ChangeOptions) (changejournal.Page, error) {
-	if !r.ranges.Load().tracked.Covers(keyRange) {
-		return changejournal.Page{}, r.newNotHeldError(keyRange)
+func (r *Replica) readChanges(ctx context.Context, ranges keyspace.RangeSet, after keyspace.Version, options ChangeOptions) (changejournal.Page, error) {
+	if !r.ranges.Load().tracked.CoversSet(ranges) {
+		return changejournal.Page{}, r.newNotHeldError(ranges.GetEnvelope())
 	}
 	deadline, knownVersion := time.Now().Add(options.MaxWait), r.env.View.GetState().Watermarks.Version
 	isUrgent, stallCount := options.AwaitedVersion > after, r.stallCount.Load()
@@ -26,7 +26,7 @@ func (r *Replica) readChanges(ctx context.Context, keyRange keyspace.Range, afte
 		if err := r.waitForVersion(ctx, waitedVersion); err != nil {
 			return changejournal.Page{}, err
 		}
-		page, err := r.readJournalsPaced(ctx, keyRange, after, options.MaxBytes)
+		page, err := r.readJournalsPaced(ctx, ranges, after, options.MaxBytes)
 		if err := checkPageSize(page, options.SizeLimit); err != nil {
 			return changejournal.Page{}, err
 		}
@@ -40,7 +40,7 @@ func (r *Replica) readChanges(ctx context.Context, keyRange keyspace.Range, afte
 			r.progress.waitForVersion(ctx, after+1, timeout, !options.IsSpeculative)
 		case canWait:
 			if subscription == nil {
-				subscription = r.journal.Subscribe(keyRange)
+				subscription = r.journal.Subscribe(ranges)
 			}
 			var isWoken bool
 			if after, isWoken = subscription.WaitForCommit(ctx, after, timeout); isWoken {
@@ -67,35 +67,35 @@ func checkPageSize(page changejournal.Page, sizeLimit int) error {
 	return nil
 }
 
-func (r *Replica) readJournalsPaced(ctx context.Context, keyRange keyspace.Range, after keyspace.Version, maxBytes int) (changejournal.Page, error) {
+func (r *Replica) readJournalsPaced(ctx context.Context, ranges keyspace.RangeSet, after keyspace.Version, maxBytes int) (changejournal.Page, error) {
 	if r.journal.IsInMemory(after) {
-		return r.readJournals(ctx, keyRange, after, maxBytes)
+		return r.readJournals(ctx, ranges, after, maxBytes)
 	}
-	if page, isFound := r.readCachedChanges(keyRange, after, maxBytes); isFound {
+	if page, isFound := r.readCachedChanges(ranges, after, maxBytes); isFound {
 		return page, nil
 	}
 	r.history.waitForBudget(ctx)
 	defer r.history.chargeRead(time.Now(), runtime.GOMAXPROCS(0))
 	// Another reader may have added the page during the wait.
-	if page, isFound := r.readCachedChanges(keyRange, after, maxBytes); isFound {
+	if page, isFound := r.readCachedChanges(ranges, after, maxBytes); isFound {
 		return page, nil
 	}
-	readAheadBytes := r.changeCache.reserveReadAhead(keyRange, after)
+	readAheadBytes := r.changeCache.reserveReadAhead(ranges, after)
 	defer r.changeCache.releaseReadAhead(readAheadBytes)
-	page, err := r.readJournals(ctx, keyRange, after, max(maxBytes, readAheadBytes))
+	page, err := r.readJournals(ctx, ranges, after, max(maxBytes, readAheadBytes))
 	if err == nil {
-		r.changeCache.addPage(keyRange, after, page)
+		r.changeCache.addPage(ranges, after, page)
 	}
 	return slicePage(page, after, maxBytes), err
 }
 
 // readCachedChanges returns a cached page. If that has room and reaches the commits in memory, it continues with those.
-func (r *Replica) readCachedChanges(keyRange keyspace.Range, after keyspace.Version, maxBytes int) (page changejournal.Page, isFound bool) {
-	if page, isFound = r.changeCache.findPage(keyRange, after, maxBytes); !isFound || after < r.getJournalFloor() {
+func (r *Replica) readCachedChanges(ranges keyspace.RangeSet, after keyspace.Version, maxBytes int) (page changejournal.Page, isFound bool) {
+	if page, isFound = r.changeCache.findPage(ranges, after, maxBytes); !isFound || after < r.getJournalFloor() {
 		return changejournal.Page{}, false
 	}
 	if maxBytes -= changejournal.SumCommitBytes(page.Commits); maxBytes > 0 && r.journal.IsInMemory(page.Through) {
-		recent, err := r.journal.Read(keyRange, page.Through, maxBytes)
+		recent, err := r.journal.Read(ranges, page.Through, maxBytes)
 		return changejournal.Page{Commits: slices.Concat(page.Commits, recent.Commits), Through: recent.Through}, err == nil
 	}
 	return page, true

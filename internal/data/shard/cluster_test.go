@@ -15,6 +15,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/base/stripe"
 	"github.com/palisade-docs/quire/internal/cluster/environment/environmenttest"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
@@ -152,15 +153,20 @@ func (c *testCluster) newMap(shards []shardSpec) *topologypb.ClusterMap {
 	for id := range uint64(c.nodeCount) {
 		clusterMap.Nodes = append(clusterMap.Nodes, &topologypb.Node{Id: id + 1, IsStorage: true})
 	}
+	var table stripe.Table
 	for index, shard := range shards {
-		keyRange := keyspace.Range{Start: shard.start, End: keyspace.MaxBound}
-		if index+1 < len(shards) {
-			keyRange.End = shards[index+1].start
-		}
-		clusterMap.Shards = append(clusterMap.Shards, &topologypb.Shard{
-			Id: uint64(index + 1), Range: topology.EncodeRange(keyRange), Replicas: shard.replicas, Joining: shard.joining,
+		// A stripe joins the first shard with the same nodes, unless it follows that.
+		firstIndex := slices.IndexFunc(shards, func(other shardSpec) bool {
+			return slices.Equal(other.replicas, shard.replicas) && slices.Equal(other.joining, shard.joining)
 		})
+		if firstIndex+1 >= index {
+			firstIndex, clusterMap.Shards = index, append(clusterMap.Shards, &topologypb.Shard{Id: uint64(index + 1), Replicas: shard.replicas, Joining: shard.joining})
+		}
+		if table = append(table, stripe.Stripe{End: keyspace.MaxBound, ShardID: uint64(firstIndex + 1)}); index > 0 {
+			table[index-1].End = shard.start
+		}
 	}
+	topology.SetStripes(clusterMap, table)
 	return clusterMap
 }
 

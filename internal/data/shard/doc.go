@@ -1,8 +1,8 @@
 // Package shard keeps the versioned map from keys to descriptors, and reads it anywhere in the cluster.
 //
 // A node has one Replica for all ranges that the cluster map assigns to it, with one applied
-// version, one store and one change journal. Splitting or merging shards therefore changes nothing
-// on a node. The replica follows the feed, appends each commit to the journal and applies it to the
+// version, one store and one change journal. It knows shards only as the peers of its
+// ranges. The replica follows the feed, appends each commit to the journal and applies it to the
 // store. A Router sends each read to a replica that holds its keys.
 //
 // A range is tracked while the replica applies its commits, and held once its earlier history is

@@ -17,10 +17,10 @@ import (
 // lease only lets the transfer finish: each page checks the floors itself.
 const leaseDuration = 30 * time.Second
 
-// lease stops the floors of a range from rising. A node has at most one lease at each source.
+// lease stops the floors of some ranges from rising. A node has at most one lease at each source.
 type lease struct {
-	keyRange keyspace.Range
-	expiry   time.Time
+	ranges keyspace.RangeSet
+	expiry time.Time
 }
 
 // getLeasedRanges returns the ranges of the unexpired leases. The caller holds writeLock.
@@ -30,34 +30,10 @@ func (r *Replica) getLeasedRanges() keyspace.RangeSet {
 		if time.Now().After(granted.expiry) {
 			delete(r.leases, owner)
 		} else {
-			ranges = append(ranges, granted.keyRange)
+			ranges = append(ranges, granted.ranges...)
 		}
 	}
 	return keyspace.NewRangeSet(ranges...)
-}
-
-func (r *Replica) handleProbe(ctx context.Context, request *shardpb.ProbeRequest) (*shardpb.ProbeResponse, error) {
-	keyRange := topology.DecodeRange(request.Range)
-	response := &shardpb.ProbeResponse{IsDamaged: r.isDamaged.Load(), IsRangeDamaged: len(r.getDamagedRanges().Intersect(keyspace.NewRangeSet(keyRange))) > 0}
-	err := r.writeLock.run(ctx, func() error {
-		var held keyspace.RangeSet
-		held, response.AppliedVersion, response.DurableVersion = r.getDurableState()
-		if held = held.Intersect(keyspace.NewRangeSet(keyRange)); len(held) == 0 {
-			return nil
-		}
-		response.HeldRanges = topology.EncodeRangeSet(held)
-		response.AssignedRanges = topology.EncodeRangeSet(held.Intersect(r.env.View.GetState().Map.GetAssignedRanges(r.env.NodeID)))
-		response.Floor = r.ranges.Load().floors.GetMax(keyRange)
-		response.JournalGapEnd = r.getJournalGaps().GetMax(keyRange)
-		if request.NeedsRetentions {
-			response.Retentions = r.retentions.Encode()
-		}
-		if request.LeaseOwner != 0 {
-			r.leases[request.LeaseOwner] = lease{keyRange: held[0], expiry: time.Now().Add(leaseDuration)}
-		}
-		return nil
-	})
-	return response, err
 }
 
 func (r *Replica) handleExport(ctx context.Context, request *shardpb.ExportRequest) (*shardpb.ExportResponse, error) {
@@ -85,13 +61,15 @@ func (r *Replica) handleExport(ctx context.Context, request *shardpb.ExportReque
 			}
 			// The live keys above keyRange may follow.
 			if granted, isLeased := r.leases[request.LeaseOwner]; isLeased {
-				r.leases[request.LeaseOwner] = lease{keyRange: granted.keyRange, expiry: time.Now().Add(leaseDuration)}
+				r.leases[request.LeaseOwner] = lease{ranges: granted.ranges, expiry: time.Now().Add(leaseDuration)}
 			}
 			return nil
 		}
-		if r.leases[request.LeaseOwner] = (lease{keyRange: keyRange, expiry: time.Now().Add(leaseDuration)}); isDone {
-			delete(r.leases, request.LeaseOwner)
+		leased := r.leases[request.LeaseOwner].ranges.Subtract(keyspace.RangeSet{{End: keyRange.End}})
+		if !isDone {
+			leased = leased.Union(keyspace.RangeSet{keyRange})
 		}
+		r.leases[request.LeaseOwner] = lease{ranges: leased, expiry: time.Now().Add(leaseDuration)}
 		return nil
 	})
 	if err != nil {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -262,9 +261,6 @@ func (r *Replica) applyBlock(ctx context.Context, block changejournal.Block) err
 	byteCount := 0
 	for _, commit := range block.Commits {
 		byteCount += changejournal.GetCommitBytes(commit)
-		if isSampled() {
-			r.sampler.addKey(commit.Mutations[rand.IntN(len(commit.Mutations))].Key)
-		}
 	}
 	if hasPuts(block.Commits) {
 		r.countAppliedPuts(byteCount)

@@ -23,6 +23,11 @@ func newMetrics(registerer prometheus.Registerer, replica *Replica) metrics {
 	factory.NewGaugeFunc(
 		prometheus.GaugeOpts{Name: "quire_shard_applied_version", Help: "Version through which the replica is complete."},
 		func() float64 { return float64(replica.progress.getApplied()) })
+	factory.NewGaugeFunc(
+		prometheus.GaugeOpts{Name: "quire_shard_surplus_ranges", Help: "Ranges that the replica follows only until a successor has copied their journal."},
+		func() float64 {
+			return float64(len(replica.ranges.Load().held.Subtract(replica.env.View.GetState().Map.GetAssignedRanges(replica.env.NodeID))))
+		})
 	return metrics{
 		bundleSeconds:  newHistogram("bundle_fetch_seconds", "Time to get and decode the bundles of one batch of commits."),
 		applySeconds:   newHistogram("apply_seconds", "Time to journal and apply one batch of commits."),

@@ -111,11 +111,11 @@ func (h *faultHistory) togglePower() {
 // excluded, are durable for every key that is assigned to them.
 func (h *faultHistory) getRedundantVersion(excluded topology.NodeID) keyspace.Version {
 	redundant := h.log.getVersion()
-	for _, shard := range h.Environments[1].View.GetState().Map.Shards {
+	for shard, keyRange := range h.Environments[1].View.GetState().Map.SplitRange(keyspace.FullRange) {
 		versions := []keyspace.Version{0, 0}
 		for _, id := range shard.Replicas {
 			if h.replicas[id] != nil && id != excluded {
-				if held, report := h.getReport(id); held.Covers(topology.DecodeRange(shard.Range)) {
+				if held, report := h.getReport(id); held.Covers(keyRange) {
 					versions = append(versions, report.DurableVersion)
 				}
 			}

@@ -7,8 +7,8 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/data/retention"
-	"github.com/palisade-docs/quire/internal/data/shard/shardpb"
 	"github.com/palisade-docs/quire/internal/data/shard/store"
 )
 
@@ -65,16 +65,18 @@ func (r *Replica) runDamageScans(ctx context.Context) {
 
 func (r *Replica) scanForDamage(ctx context.Context) error {
 	previous, scan := r.damageScan.Load(), &damageScan{repairCount: r.repairCount.Load()}
-	c := &reconciler{Replica: r, clusterMap: r.env.View.GetState().Map}
-	if !r.isDamaged.Load() || len(c.clusterMap.Shards) == 1 {
+	clusterMap := r.env.View.GetState().Map
+	if !r.isDamaged.Load() || len(clusterMap.Shards) == 1 {
 		return nil
 	}
-	for _, part := range c.splitByShard(r.ranges.Load().held) {
-		stored := retention.ListStoredRanges(part.keyRange)
-		if err := errors.Join(r.readWholeRange(ctx, stored[0]), r.readWholeRange(ctx, stored[1])); errors.Is(err, store.ErrCorrupt) {
-			scan.damaged = scan.damaged.Union(keyspace.RangeSet{part.keyRange})
-		} else if err != nil {
-			return err
+	for _, held := range r.ranges.Load().held {
+		for _, keyRange := range clusterMap.SplitRange(held) {
+			stored := retention.ListStoredRanges(keyRange)
+			if err := errors.Join(r.readWholeRange(ctx, stored[0]), r.readWholeRange(ctx, stored[1])); errors.Is(err, store.ErrCorrupt) {
+				scan.damaged = scan.damaged.Union(keyspace.RangeSet{keyRange})
+			} else if err != nil {
+				return err
+			}
 		}
 	}
 	if len(scan.damaged) == 0 {
@@ -121,11 +123,8 @@ func (c *reconciler) dropReplaceableRanges(ctx context.Context) error {
 	if scan == nil || c.isStalled.Load() || c.isBlockedByDamage() {
 		return nil
 	}
-	replaceable := scan.damaged.Intersect(c.probeRanges(ctx, scan.damaged, true, func(response *shardpb.ProbeResponse) keyspace.RangeSet {
-		if response.IsRangeDamaged {
-			return nil
-		}
-		return c.selectReplacingRanges(response)
+	replaceable := scan.damaged.Intersect(c.probeRanges(ctx, scan.damaged, true, func(answer *probe) keyspace.RangeSet {
+		return c.selectReplacingRanges(answer).Subtract(topology.DecodeRangeSet(answer.DamagedRanges))
 	})).Intersect(c.ranges.Load().held)
 	if len(replaceable) == 0 {
 		return nil

@@ -3,7 +3,6 @@ package shard
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"sort"
 	"time"
 
@@ -115,9 +114,6 @@ func (r *Replica) convertStoreError(err error) error {
 
 // getEntries sets entries to the state of their keys. The replica must be complete through version.
 func (r *Replica) getEntries(version keyspace.Version, entries []object.Entry) error {
-	if isSampled() && len(entries) > 0 {
-		r.sampler.addKey(entries[rand.IntN(len(entries))].Key)
-	}
 	err := r.getLiveEntries(version, entries)
 	if r.retained.mayRetain(err) {
 		return r.retained.getEntries(version, entries)
@@ -148,9 +144,6 @@ func (r *Replica) listEntries(version keyspace.Version, options ListOptions) (Pa
 	scanned := keyspace.Range{Start: options.Range.Start, End: min(options.Range.End, r.findHeldEnd(options.Range.Start))}
 	if scanned.IsEmpty() {
 		return Page{}, r.newNotHeldError(options.Range)
-	}
-	if isSampled() {
-		r.sampler.addKey(scanned.Start)
 	}
 	var builder listingBuilder
 	scanSource := func(source store.DeadlineScanner) error {

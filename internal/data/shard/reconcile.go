@@ -3,13 +3,16 @@ package shard
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/data/shard/shardpb"
+	"github.com/palisade-docs/quire/internal/data/shard/versionmap"
 )
 
 const (
@@ -25,9 +28,9 @@ type reconciler struct {
 	*Replica
 	clusterMap *topology.Map
 	assigned   keyspace.RangeSet
-	// handoverVersion is the applied version when clusterMap arrived. A range that the map no longer
-	// assigns is kept until another replica is durable through this version.
-	handoverVersion keyspace.Version
+	// handoverVersions has, for each key that is not assigned, the applied version when the reconciler found that.
+	// A held key is kept until another replica is durable through this version.
+	handoverVersions versionmap.Map
 	// reseedVersion is the applied version when the replica came to need reseeding, or 0 if it needs none.
 	reseedVersion keyspace.Version
 	// damageTime is when the reconciler found isDamaged set, or zero.
@@ -66,7 +69,10 @@ func (r *Replica) runReconciliation(ctx context.Context) error {
 // refreshAssignment reads the latest map.
 func (c *reconciler) refreshAssignment() {
 	if latest := c.env.View.GetState().Map; latest != c.clusterMap {
-		c.clusterMap, c.assigned, c.handoverVersion = latest, latest.GetAssignedRanges(c.env.NodeID), c.progress.getApplied()
+		c.clusterMap, c.assigned = latest, latest.GetAssignedRanges(c.env.NodeID)
+		// A successor would never reach a version that rose with each map of a bulk load.
+		unassigned, applied := keyspace.RangeSet{keyspace.FullRange}.Subtract(c.assigned), c.progress.getApplied()
+		c.handoverVersions = c.handoverVersions.Update(unassigned, func(version keyspace.Version) keyspace.Version { return cmp.Or(version, applied) }).Restrict(unassigned)
 	}
 }
 
@@ -134,13 +140,14 @@ func (c *reconciler) holdEmptyRanges(ctx context.Context) error {
 // they are assigned has them, and their journal entries.
 func (c *reconciler) releaseSurplusRanges(ctx context.Context) error {
 	surplus := c.ranges.Load().held.Subtract(c.assigned)
-	confirmed := c.findCopies(ctx, surplus, false, func(response *shardpb.ProbeResponse) keyspace.RangeSet {
-		if response.DurableVersion < max(c.handoverVersion, c.env.View.GetState().Watermarks.FeedFloor) {
+	getStarts := sync.OnceValue(c.getRetainedStarts)
+	confirmed := c.findCopies(ctx, surplus, false, func(answer *probe) keyspace.RangeSet {
+		if len(answer.AssignedRanges) == 0 || answer.DurableVersion < c.env.View.GetState().Watermarks.FeedFloor {
 			return nil
 		}
-		return slices.DeleteFunc(topology.DecodeRangeSet(response.AssignedRanges), func(keyRange keyspace.Range) bool {
-			return c.hasEntriesInGap(response, keyRange)
-		})
+		return slices.DeleteFunc(topology.DecodeRangeSet(answer.AssignedRanges), func(keyRange keyspace.Range) bool {
+			return answer.DurableVersion < c.handoverVersions.GetMax(keyRange)
+		}).Subtract(findFillableGaps(answer.journalGaps, getStarts(), math.MaxUint64))
 	})
 	if len(confirmed) == 0 {
 		return nil
@@ -158,9 +165,19 @@ func (c *reconciler) releaseSurplusRanges(ctx context.Context) error {
 	return c.dropUnheldRanges(ctx)
 }
 
-// hasEntriesInGap reports whether the replica has retained journal entries of keyRange that the peer lacks.
-func (c *reconciler) hasEntriesInGap(peer *shardpb.ProbeResponse, keyRange keyspace.Range) bool {
-	return peer.JournalGapEnd > max(c.getJournalStarts().GetMax(keyRange), c.getJournalFloor())
+// getRetainedStarts maps each key to the version after which the replica can supply its journal entries.
+func (c *reconciler) getRetainedStarts() versionmap.Map {
+	return c.getJournalStarts().Raise(versionmap.New(c.getJournalFloor()))
+}
+
+// findFillableGaps returns the keys whose gap at a peer ends above their start here, and at or below maxEnd.
+func findFillableGaps(peerGaps, starts versionmap.Map, maxEnd keyspace.Version) keyspace.RangeSet {
+	return peerGaps.Combine(starts, func(gapEnd, start keyspace.Version) keyspace.Version {
+		if gapEnd <= start || gapEnd > maxEnd {
+			return 0
+		}
+		return gapEnd
+	}).GetNonzeroRanges()
 }
 
 // stopHolding ends the reads of ranges. The caller holds writeLock.
@@ -232,16 +249,14 @@ func (c *reconciler) getKnownFeedFloor() keyspace.Version {
 }
 
 // selectReplacingRanges returns the ranges in which a peer has everything that this replica could supply.
-func (c *reconciler) selectReplacingRanges(response *shardpb.ProbeResponse) keyspace.RangeSet {
+func (c *reconciler) selectReplacingRanges(response *probe) keyspace.RangeSet {
 	minVersion := c.getKnownFeedFloor()
 	// minVersion alone would accept an older disk image while the local watermarks are stale.
 	if response.DurableVersion < max(minVersion, c.reseedVersion) {
 		return nil
 	}
-	return slices.DeleteFunc(topology.DecodeRangeSet(response.HeldRanges), func(keyRange keyspace.Range) bool {
-		// A backfill must reach the end of the gap.
-		return c.hasEntriesInGap(response, keyRange) && response.JournalGapEnd <= c.progress.getApplied()
-	})
+	// A backfill must reach the end of the gap.
+	return response.held.Subtract(findFillableGaps(response.journalGaps, c.getRetainedStarts(), c.progress.getApplied()))
 }
 
 // skipToVersion raises the applied version of a replica that tracks no range. It takes the retentions of source,

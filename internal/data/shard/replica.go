@@ -142,7 +142,6 @@ type Replica struct {
 	// hasStartReadError is set if EIO kept recoverState from opening the store or replaying the journal.
 	hasStartReadError bool
 
-	sampler      keySampler
 	shardReports atomic.Pointer[topologypb.ShardReports]
 
 	commitSignal, progressSignal, flushSignal, reconcileSignal, backfillSignal, damageScanSignal lifetime.Signal

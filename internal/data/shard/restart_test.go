@@ -43,11 +43,11 @@ func TestReplicaServesBeforeItReadsOlderJournalSegments(t *testing.T) {
 
 		c.checkReplica(1, version, keyspace.FullRange)
 		options := ChangeOptions{MaxBytes: 1 << 30}
-		if _, err := c.replicas[1].readChanges(t.Context(), keyspace.FullRange, keyspace.InitialVersion, options); !errcode.Has(err, errcode.Unavailable) {
+		if _, err := c.replicas[1].readChanges(t.Context(), keyspace.RangeSet{keyspace.FullRange}, keyspace.InitialVersion, options); !errcode.Has(err, errcode.Unavailable) {
 			t.Errorf("a read of changes that are not indexed returned error %v, expected unavailable", err)
 		}
 		close(unblocked)
-		page, err := c.replicas[1].readChanges(t.Context(), keyspace.FullRange, keyspace.InitialVersion, options)
+		page, err := c.replicas[1].readChanges(t.Context(), keyspace.RangeSet{keyspace.FullRange}, keyspace.InitialVersion, options)
 		if expected := c.log.model.GetChanges(keyspace.FullRange, keyspace.InitialVersion, version); err != nil || !storetest.AreCommitsEqual(page.Commits, expected) {
 			t.Errorf("got %d commits and error %v, expected %d commits", len(page.Commits), err, len(expected))
 		}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -59,9 +60,9 @@ type Changes struct {
 	SourceNodes map[uint64]topology.NodeID
 }
 
-// changeSource is a run of consecutive shards that one call reads, and its result.
+// changeSource is the stripes that one call reads, and its result.
 type changeSource struct {
-	keyRange   keyspace.Range
+	ranges     keyspace.RangeSet
 	shardIDs   []uint64
 	candidates []topology.NodeID
 
@@ -96,22 +97,28 @@ func (r *Router) ReadChanges(ctx context.Context, keyRange keyspace.Range, after
 	return changes, err
 }
 
-// planSources divides keyRange by shard. If canMerge, consecutive shards with common replicas are one source.
-func (r *Router) planSources(keyRange keyspace.Range, canMerge bool) []*changeSource {
-	clusterMap := r.env.View.GetState().Map
-	var sources []*changeSource
-	for !keyRange.IsEmpty() {
-		shard, shardRange := clusterMap.FindShard(keyRange.Start)
-		next := &changeSource{keyRange: keyRange.Intersect(shardRange), shardIDs: []uint64{shard.Id}, candidates: r.orderReplicas(shard)}
-		keyRange.Start = shardRange.End
-		if canMerge && len(sources) > 0 {
-			last := sources[len(sources)-1]
-			if common, isMergeable := intersectNodes(last.candidates, next.candidates); isMergeable {
-				last.keyRange.End, last.shardIDs, last.candidates = next.keyRange.End, append(last.shardIDs, shard.Id), common
-				continue
-			}
+// planSources divides keyRange by shard. If canMerge, shards with a common replica are one source, so that
+// a node gets at most about one call.
+func (r *Router) planSources(keyRange keyspace.Range, canMerge bool) (sources []*changeSource) {
+	state := r.env.View.GetState()
+	// sourcesByNode is keyed by the first candidate.
+	sourcesByNode := map[topology.NodeID]*changeSource{}
+	for _, part := range splitByShard(state.Map, keyspace.RangeSet{keyRange}) {
+		candidates := r.orderReplicas(part.shard)
+		if !canMerge {
+			sources = append(sources, &changeSource{ranges: part.ranges, shardIDs: []uint64{part.shard.Id}, candidates: candidates})
+			continue
 		}
-		sources = append(sources, next)
+		index := slices.IndexFunc(candidates, func(id topology.NodeID) bool {
+			return sourcesByNode[id] != nil && slices.Contains(part.shard.Replicas, id)
+		})
+		if index < 0 {
+			index, sourcesByNode[candidates[0]] = 0, &changeSource{candidates: slices.Clone(candidates)}
+			sources = append(sources, sourcesByNode[candidates[0]])
+		}
+		source := sourcesByNode[candidates[index]]
+		source.ranges, source.shardIDs = source.ranges.Union(part.ranges), append(source.shardIDs, part.shard.Id)
+		source.candidates = slices.DeleteFunc(source.candidates, func(id topology.NodeID) bool { return !slices.Contains(candidates, id) })
 	}
 	return sources
 }
@@ -161,7 +168,7 @@ func (r *Router) readSource(ctx context.Context, source *changeSource, after key
 	deadline := time.Now().Add(options.MaxWait)
 	var failures []error
 	for _, source.node = range source.candidates {
-		if source.page, source.err = r.readReplicaChanges(ctx, source.node, source.keyRange, after, options); source.err == nil || isPageSizeError(source.err) {
+		if source.page, source.err = r.readReplicaChanges(ctx, source.node, source.ranges, after, options); source.err == nil || isPageSizeError(source.err) {
 			return
 		}
 		if failures = append(failures, source.err); ctx.Err() != nil {
@@ -186,18 +193,18 @@ func (r *Router) combineFailures(ctx context.Context, candidates []topology.Node
 	return err
 }
 
-func (r *Router) readReplicaChanges(ctx context.Context, id topology.NodeID, keyRange keyspace.Range, after keyspace.Version, options ChangeOptions) (changejournal.Page, error) {
+func (r *Router) readReplicaChanges(ctx context.Context, id topology.NodeID, ranges keyspace.RangeSet, after keyspace.Version, options ChangeOptions) (changejournal.Page, error) {
 	if id == r.env.NodeID && r.local != nil {
-		return r.local.readChanges(ctx, keyRange, after, options)
+		return r.local.readChanges(ctx, ranges, after, options)
 	}
-	return callReadChanges(ctx, r.env.Peers.GetPeer(id), keyRange, after, options)
+	return callReadChanges(ctx, r.env.Peers.GetPeer(id), ranges, after, options)
 }
 
-func callReadChanges(ctx context.Context, peer *transport.Peer, keyRange keyspace.Range, after keyspace.Version, options ChangeOptions) (changejournal.Page, error) {
+func callReadChanges(ctx context.Context, peer *transport.Peer, ranges keyspace.RangeSet, after keyspace.Version, options ChangeOptions) (changejournal.Page, error) {
 	ctx, cancel := context.WithTimeout(ctx, options.MaxWait+callTimeout)
 	defer cancel()
 	response, err := changesMethod.Call(ctx, peer, &shardpb.ChangesRequest{
-		Range: topology.EncodeRange(keyRange), After: after, AwaitedVersion: options.AwaitedVersion, IsSpeculative: options.IsSpeculative,
+		Ranges: topology.EncodeRangeSet(ranges), After: after, AwaitedVersion: options.AwaitedVersion, IsSpeculative: options.IsSpeculative,
 		MaxWaitUs: uint64(options.MaxWait.Microseconds()), MaxBytes: uint64(options.MaxBytes), SizeLimit: uint64(options.SizeLimit),
 	})
 	if err != nil {
@@ -210,7 +217,7 @@ func callReadChanges(ctx context.Context, peer *transport.Peer, keyRange keyspac
 	return changejournal.Page{Commits: commits, Through: response.Through}, err
 }
 
-// mergeSources combines the pages of sources, which are in key order, through the version that all
+// mergeSources combines the pages of sources through the version that all
 // of them have reached.
 func mergeSources(sources []*changeSource) (Changes, error) {
 	changes := Changes{Through: math.MaxUint64, SourceNodes: map[uint64]topology.NodeID{}}
@@ -227,14 +234,18 @@ func mergeSources(sources []*changeSource) (Changes, error) {
 	if failure != nil {
 		return Changes{}, failure
 	}
-	for _, source := range sources {
-		commits, _ := changejournal.SplitCommits(source.page.Commits, changes.Through)
-		changes.Commits = mergeCommits(changes.Commits, commits)
+	lists := make([][]object.Commit, len(sources))
+	for index, source := range sources {
+		lists[index], _ = changejournal.SplitCommits(source.page.Commits, changes.Through)
 	}
+	for len(lists) > 1 {
+		lists = append(lists[2:], mergeCommits(lists[0], lists[1]))
+	}
+	changes.Commits = lists[0]
 	return changes, nil
 }
 
-// mergeCommits merges two ascending lists of commits. All keys of low are below those of high.
+// mergeCommits merges two ascending lists of commits that have no key in common.
 func mergeCommits(low, high []object.Commit) []object.Commit {
 	if len(low) == 0 {
 		return high
@@ -251,6 +262,7 @@ func mergeCommits(low, high []object.Commit) []object.Commit {
 		default:
 			commit := low[0]
 			commit.Mutations = slices.Concat(commit.Mutations, high[0].Mutations)
+			slices.SortFunc(commit.Mutations, func(a, b object.Mutation) int { return strings.Compare(a.Key, b.Key) })
 			merged, low, high = append(merged, commit), low[1:], high[1:]
 		}
 	}

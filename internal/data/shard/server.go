@@ -96,7 +96,7 @@ func (r *Replica) handleList(ctx context.Context, request *shardpb.ListRequest) 
 }
 
 func (r *Replica) handleReadChanges(ctx context.Context, request *shardpb.ChangesRequest) (*shardpb.ChangesResponse, error) {
-	page, err := r.readChanges(ctx, topology.DecodeRange(request.Range), request.After, ChangeOptions{
+	page, err := r.readChanges(ctx, topology.DecodeRangeSet(request.Ranges), request.After, ChangeOptions{
 		AwaitedVersion: request.AwaitedVersion, MaxWait: time.Duration(request.MaxWaitUs) * time.Microsecond, MaxBytes: int(min(request.MaxBytes, maxResponseBytes)),
 		SizeLimit: int(request.SizeLimit), IsSpeculative: request.IsSpeculative,
 	})

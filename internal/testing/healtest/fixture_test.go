@@ -79,7 +79,7 @@ func runScenario(t *testing.T, options scenarioOptions, scenario func(*testing.T
 	synctest.Test(t, func(t *testing.T) {
 		f := &fixture{t: t, random: rand.NewChaCha8([32]byte{})}
 		init := options.init
-		init.ConflictWindow, init.ReadWindow, init.JournalRetention = conflictWindow, readWindow, journalRetention
+		init.ConflictWindow, init.ReadWindow, init.JournalRetention = conflictWindow, readWindow, cmp.Or(init.JournalRetention, journalRetention)
 		if init.RepairDelay = cmp.Or(init.RepairDelay, repairDelay); options.nodeCount > 9 {
 			init.FaultTolerance = new(2)
 		}
@@ -121,7 +121,7 @@ func (f *fixture) startLoad(options scenarioOptions) {
 	var err error
 	f.load, err = chaos.StartLoad(f.t.Context(), &f.output, chaos.Options{
 		Config: config, RunningNodeCount: options.nodeCount, WorkerCount: workerCount, Seed: 1, ThinkTime: thinkTime, SnapshotWindow: conflictWindow,
-		Prefix: options.prefix, IsExclusive: options.prefix == "", JournalRetention: journalRetention,
+		Prefix: options.prefix, IsExclusive: options.prefix == "", JournalRetention: cmp.Or(options.init.JournalRetention, journalRetention),
 	})
 	f.requireNoError(err)
 	f.t.Cleanup(f.load.Close)

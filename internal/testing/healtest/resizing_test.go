@@ -160,8 +160,8 @@ func TestShardsSplitAndMoveWhileLeadersDie(t *testing.T) {
 			}
 		}
 		status := f.waitUntilSettled()
-		t.Logf("%d nodes were killed during moves; there are %d shards and %d index partitions", killCount, status.ShardCount, status.IndexPartitionCount)
-		if killCount == 0 || status.ShardCount <= before.ShardCount || status.IndexPartitionCount <= before.IndexPartitionCount {
+		t.Logf("%d nodes were killed during moves; there are %d stripes and %d index partitions", killCount, status.StripeCount, status.IndexPartitionCount)
+		if killCount == 0 || status.StripeCount <= before.StripeCount || status.IndexPartitionCount <= before.IndexPartitionCount {
 			t.Errorf("nothing split, or no move was interrupted")
 		}
 		if slices.ContainsFunc(status.Nodes, func(member quire.NodeStatus) bool { return member.ShardCount == 0 || member.IndexPartitionCount == 0 }) {
@@ -174,24 +174,37 @@ func TestShardsSplitAndMoveWhileLeadersDie(t *testing.T) {
 	})
 }
 
-func TestHotTenantSplitsByLoad(t *testing.T) {
-	runScenario(t, scenarioOptions{nodeCount: 6, prefix: "recorded/", init: quire.InitOptions{FaultTolerance: new(1)}}, func(t *testing.T, f *fixture) {
-		before, readers := f.getStatus(), lifetime.NewGroup()
-		defer readers.Stop()
-		for index := range 20 {
-			readers.Start(func(ctx context.Context) {
-				for round := 0; lifetime.Sleep(ctx, 5*time.Millisecond); round++ {
-					// A gateway would answer a repeated read from its cache.
-					if _, err := f.admin.Stat(ctx, fmt.Sprintf("tenant/%d/%d-%d", round%10, index, round)); ctx.Err() == nil && !errors.Is(err, quire.ErrNotFound) {
-						t.Errorf("the stat of an absent key returned %v", err)
-					}
+// A tenant that starts in one stripe reaches every node without any load, and keeps its keys and its change journal.
+func TestTenantSpreadsBySize(t *testing.T) {
+	runScenario(t, scenarioOptions{nodeCount: 6, prefix: "recorded/", init: quire.InitOptions{FaultTolerance: new(1), JournalRetention: time.Hour}}, func(t *testing.T, f *fixture) {
+		const folderCount, fileCount = 40, 50
+		before := f.getStatus()
+		for folder := range folderCount {
+			_, err := f.admin.Transact(t.Context(), func(tx *quire.Tx) error {
+				for file := range fileCount {
+					tx.Put(fmt.Sprintf("tenant/%02d/%02d-%s", folder*7%folderCount, file, strings.Repeat("x", 800)), nil)
 				}
+				return nil
 			})
+			f.requireNoError(err)
+			time.Sleep(100 * time.Millisecond)
 		}
-		hasMoved := false
-		f.WaitForStatus(30*time.Second, func(status *quire.ClusterStatus) bool {
-			hasMoved = hasMoved || status.Repair.MoveCount > 0
-			return hasMoved && status.ShardCount > before.ShardCount
+		f.WaitForStatus(time.Minute, func(status *quire.ClusterStatus) bool {
+			return status.StripeCount >= before.StripeCount+6 && status.Repair.MoveCount == 0
 		})
+		listing, err := f.admin.List(t.Context(), "tenant/", quire.Recursive())
+		if f.requireNoError(err); len(listing.Entries) != folderCount*fileCount {
+			t.Errorf("the listing has %d objects, expected %d", len(listing.Entries), folderCount*fileCount)
+		}
+		time.Sleep(10 * time.Second) // The first replicas release their stripes.
+		eventCount := 0
+		for event, err := range f.admin.Watch(t.Context(), "tenant/", quire.AfterVersion(before.Version)) {
+			if f.requireNoError(err); len(event.Changes) != fileCount || !strings.HasPrefix(event.Changes[0].Key, fmt.Sprintf("tenant/%02d/", eventCount*7%folderCount)) {
+				t.Fatalf("event %d has %d changes from key %.20q, expected %d in folder %d", eventCount, len(event.Changes), event.Changes[0].Key, fileCount, eventCount*7%folderCount)
+			}
+			if eventCount++; eventCount == folderCount {
+				break
+			}
+		}
 	})
 }

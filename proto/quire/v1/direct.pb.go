@@ -23,10 +23,14 @@ const (
 
 type LocateShardsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Only the shards under this prefix are returned, and the last ends where it does. A token narrows it.
-	Prefix        string `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Only the stripes under this prefix are returned, and the last ends where it does. A token narrows it.
+	Prefix string `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// Return packed instead of shards.
+	IsPacked bool `protobuf:"varint,2,opt,name=is_packed,json=isPacked,proto3" json:"is_packed,omitempty"`
+	// With is_packed: the segments that the caller has from an earlier response.
+	KnownSegmentIds []uint64 `protobuf:"fixed64,3,rep,packed,name=known_segment_ids,json=knownSegmentIds,proto3" json:"known_segment_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *LocateShardsRequest) Reset() {
@@ -66,10 +70,25 @@ func (x *LocateShardsRequest) GetPrefix() string {
 	return ""
 }
 
+func (x *LocateShardsRequest) GetIsPacked() bool {
+	if x != nil {
+		return x.IsPacked
+	}
+	return false
+}
+
+func (x *LocateShardsRequest) GetKnownSegmentIds() []uint64 {
+	if x != nil {
+		return x.KnownSegmentIds
+	}
+	return nil
+}
+
 type LocateShardsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// In key order, without gaps.
+	// One for each stripe, in key order, without gaps.
 	Shards        []*ShardLocation `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
+	Packed        *PackedLocations `protobuf:"bytes,2,opt,name=packed,proto3" json:"packed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -111,9 +130,77 @@ func (x *LocateShardsResponse) GetShards() []*ShardLocation {
 	return nil
 }
 
+func (x *LocateShardsResponse) GetPacked() *PackedLocations {
+	if x != nil {
+		return x.Packed
+	}
+	return nil
+}
+
+// PackedLocations is the Go client's compact form. Other programs must not rely on its encoding.
+type PackedLocations struct {
+	state         protoimpl.MessageState     `protogen:"open.v1"`
+	Segments      []*PackedLocations_Segment `protobuf:"bytes,1,rep,name=segments,proto3" json:"segments,omitempty"`
+	Shards        []*PackedLocations_Shard   `protobuf:"bytes,2,rep,name=shards,proto3" json:"shards,omitempty"`
+	Addresses     []string                   `protobuf:"bytes,3,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PackedLocations) Reset() {
+	*x = PackedLocations{}
+	mi := &file_proto_quire_v1_direct_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PackedLocations) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PackedLocations) ProtoMessage() {}
+
+func (x *PackedLocations) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_quire_v1_direct_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PackedLocations.ProtoReflect.Descriptor instead.
+func (*PackedLocations) Descriptor() ([]byte, []int) {
+	return file_proto_quire_v1_direct_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *PackedLocations) GetSegments() []*PackedLocations_Segment {
+	if x != nil {
+		return x.Segments
+	}
+	return nil
+}
+
+func (x *PackedLocations) GetShards() []*PackedLocations_Shard {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+func (x *PackedLocations) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
 type ShardLocation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The exclusive upper bound of the shard's keys.
+	// The exclusive upper bound of the stripe's keys.
 	End []byte `protobuf:"bytes,1,opt,name=end,proto3" json:"end,omitempty"`
 	// HOST:PORT of each replica that is up and not slow.
 	Addresses     []string `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty"`
@@ -123,7 +210,7 @@ type ShardLocation struct {
 
 func (x *ShardLocation) Reset() {
 	*x = ShardLocation{}
-	mi := &file_proto_quire_v1_direct_proto_msgTypes[2]
+	mi := &file_proto_quire_v1_direct_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -135,7 +222,7 @@ func (x *ShardLocation) String() string {
 func (*ShardLocation) ProtoMessage() {}
 
 func (x *ShardLocation) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_direct_proto_msgTypes[2]
+	mi := &file_proto_quire_v1_direct_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -148,7 +235,7 @@ func (x *ShardLocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardLocation.ProtoReflect.Descriptor instead.
 func (*ShardLocation) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_direct_proto_rawDescGZIP(), []int{2}
+	return file_proto_quire_v1_direct_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ShardLocation) GetEnd() []byte {
@@ -175,7 +262,7 @@ type ResolveVersionsRequest struct {
 
 func (x *ResolveVersionsRequest) Reset() {
 	*x = ResolveVersionsRequest{}
-	mi := &file_proto_quire_v1_direct_proto_msgTypes[3]
+	mi := &file_proto_quire_v1_direct_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -187,7 +274,7 @@ func (x *ResolveVersionsRequest) String() string {
 func (*ResolveVersionsRequest) ProtoMessage() {}
 
 func (x *ResolveVersionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_direct_proto_msgTypes[3]
+	mi := &file_proto_quire_v1_direct_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -200,7 +287,7 @@ func (x *ResolveVersionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveVersionsRequest.ProtoReflect.Descriptor instead.
 func (*ResolveVersionsRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_direct_proto_rawDescGZIP(), []int{3}
+	return file_proto_quire_v1_direct_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ResolveVersionsRequest) GetKeys() []string {
@@ -221,7 +308,7 @@ type ResolveVersionsResponse struct {
 
 func (x *ResolveVersionsResponse) Reset() {
 	*x = ResolveVersionsResponse{}
-	mi := &file_proto_quire_v1_direct_proto_msgTypes[4]
+	mi := &file_proto_quire_v1_direct_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -233,7 +320,7 @@ func (x *ResolveVersionsResponse) String() string {
 func (*ResolveVersionsResponse) ProtoMessage() {}
 
 func (x *ResolveVersionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_direct_proto_msgTypes[4]
+	mi := &file_proto_quire_v1_direct_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -246,7 +333,7 @@ func (x *ResolveVersionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveVersionsResponse.ProtoReflect.Descriptor instead.
 func (*ResolveVersionsResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_direct_proto_rawDescGZIP(), []int{4}
+	return file_proto_quire_v1_direct_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ResolveVersionsResponse) GetSnapshot() uint64 {
@@ -263,15 +350,133 @@ func (x *ResolveVersionsResponse) GetEquivalentVersions() []uint64 {
 	return nil
 }
 
+type PackedLocations_Segment struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Empty for a known segment.
+	Stripes       []byte `protobuf:"bytes,2,opt,name=stripes,proto3" json:"stripes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PackedLocations_Segment) Reset() {
+	*x = PackedLocations_Segment{}
+	mi := &file_proto_quire_v1_direct_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PackedLocations_Segment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PackedLocations_Segment) ProtoMessage() {}
+
+func (x *PackedLocations_Segment) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_quire_v1_direct_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PackedLocations_Segment.ProtoReflect.Descriptor instead.
+func (*PackedLocations_Segment) Descriptor() ([]byte, []int) {
+	return file_proto_quire_v1_direct_proto_rawDescGZIP(), []int{2, 0}
+}
+
+func (x *PackedLocations_Segment) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *PackedLocations_Segment) GetStripes() []byte {
+	if x != nil {
+		return x.Stripes
+	}
+	return nil
+}
+
+type PackedLocations_Shard struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Id             uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	AddressIndexes []uint32               `protobuf:"varint,2,rep,packed,name=address_indexes,json=addressIndexes,proto3" json:"address_indexes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *PackedLocations_Shard) Reset() {
+	*x = PackedLocations_Shard{}
+	mi := &file_proto_quire_v1_direct_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PackedLocations_Shard) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PackedLocations_Shard) ProtoMessage() {}
+
+func (x *PackedLocations_Shard) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_quire_v1_direct_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PackedLocations_Shard.ProtoReflect.Descriptor instead.
+func (*PackedLocations_Shard) Descriptor() ([]byte, []int) {
+	return file_proto_quire_v1_direct_proto_rawDescGZIP(), []int{2, 1}
+}
+
+func (x *PackedLocations_Shard) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *PackedLocations_Shard) GetAddressIndexes() []uint32 {
+	if x != nil {
+		return x.AddressIndexes
+	}
+	return nil
+}
+
 var File_proto_quire_v1_direct_proto protoreflect.FileDescriptor
 
 const file_proto_quire_v1_direct_proto_rawDesc = "" +
 	"\n" +
-	"\x1bproto/quire/v1/direct.proto\x12\bquire.v1\x1a\x1aproto/quire/v1/quire.proto\"-\n" +
+	"\x1bproto/quire/v1/direct.proto\x12\bquire.v1\x1a\x1aproto/quire/v1/quire.proto\"v\n" +
 	"\x13LocateShardsRequest\x12\x16\n" +
-	"\x06prefix\x18\x01 \x01(\tR\x06prefix\"G\n" +
+	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x1b\n" +
+	"\tis_packed\x18\x02 \x01(\bR\bisPacked\x12*\n" +
+	"\x11known_segment_ids\x18\x03 \x03(\x06R\x0fknownSegmentIds\"z\n" +
 	"\x14LocateShardsResponse\x12/\n" +
-	"\x06shards\x18\x01 \x03(\v2\x17.quire.v1.ShardLocationR\x06shards\"?\n" +
+	"\x06shards\x18\x01 \x03(\v2\x17.quire.v1.ShardLocationR\x06shards\x121\n" +
+	"\x06packed\x18\x02 \x01(\v2\x19.quire.v1.PackedLocationsR\x06packed\"\x9e\x02\n" +
+	"\x0fPackedLocations\x12=\n" +
+	"\bsegments\x18\x01 \x03(\v2!.quire.v1.PackedLocations.SegmentR\bsegments\x127\n" +
+	"\x06shards\x18\x02 \x03(\v2\x1f.quire.v1.PackedLocations.ShardR\x06shards\x12\x1c\n" +
+	"\taddresses\x18\x03 \x03(\tR\taddresses\x1a3\n" +
+	"\aSegment\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
+	"\astripes\x18\x02 \x01(\fR\astripes\x1a@\n" +
+	"\x05Shard\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
+	"\x0faddress_indexes\x18\x02 \x03(\rR\x0eaddressIndexes\"?\n" +
 	"\rShardLocation\x12\x10\n" +
 	"\x03end\x18\x01 \x01(\fR\x03end\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\",\n" +
@@ -297,29 +502,35 @@ func file_proto_quire_v1_direct_proto_rawDescGZIP() []byte {
 	return file_proto_quire_v1_direct_proto_rawDescData
 }
 
-var file_proto_quire_v1_direct_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_proto_quire_v1_direct_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_proto_quire_v1_direct_proto_goTypes = []any{
 	(*LocateShardsRequest)(nil),     // 0: quire.v1.LocateShardsRequest
 	(*LocateShardsResponse)(nil),    // 1: quire.v1.LocateShardsResponse
-	(*ShardLocation)(nil),           // 2: quire.v1.ShardLocation
-	(*ResolveVersionsRequest)(nil),  // 3: quire.v1.ResolveVersionsRequest
-	(*ResolveVersionsResponse)(nil), // 4: quire.v1.ResolveVersionsResponse
-	(*ReadRequest)(nil),             // 5: quire.v1.ReadRequest
-	(*ReadResponse)(nil),            // 6: quire.v1.ReadResponse
+	(*PackedLocations)(nil),         // 2: quire.v1.PackedLocations
+	(*ShardLocation)(nil),           // 3: quire.v1.ShardLocation
+	(*ResolveVersionsRequest)(nil),  // 4: quire.v1.ResolveVersionsRequest
+	(*ResolveVersionsResponse)(nil), // 5: quire.v1.ResolveVersionsResponse
+	(*PackedLocations_Segment)(nil), // 6: quire.v1.PackedLocations.Segment
+	(*PackedLocations_Shard)(nil),   // 7: quire.v1.PackedLocations.Shard
+	(*ReadRequest)(nil),             // 8: quire.v1.ReadRequest
+	(*ReadResponse)(nil),            // 9: quire.v1.ReadResponse
 }
 var file_proto_quire_v1_direct_proto_depIdxs = []int32{
-	2, // 0: quire.v1.LocateShardsResponse.shards:type_name -> quire.v1.ShardLocation
-	0, // 1: quire.v1.DirectReadService.LocateShards:input_type -> quire.v1.LocateShardsRequest
-	3, // 2: quire.v1.DirectReadService.ResolveVersions:input_type -> quire.v1.ResolveVersionsRequest
-	5, // 3: quire.v1.DirectReadService.ReadApplied:input_type -> quire.v1.ReadRequest
-	1, // 4: quire.v1.DirectReadService.LocateShards:output_type -> quire.v1.LocateShardsResponse
-	4, // 5: quire.v1.DirectReadService.ResolveVersions:output_type -> quire.v1.ResolveVersionsResponse
-	6, // 6: quire.v1.DirectReadService.ReadApplied:output_type -> quire.v1.ReadResponse
-	4, // [4:7] is the sub-list for method output_type
-	1, // [1:4] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	3, // 0: quire.v1.LocateShardsResponse.shards:type_name -> quire.v1.ShardLocation
+	2, // 1: quire.v1.LocateShardsResponse.packed:type_name -> quire.v1.PackedLocations
+	6, // 2: quire.v1.PackedLocations.segments:type_name -> quire.v1.PackedLocations.Segment
+	7, // 3: quire.v1.PackedLocations.shards:type_name -> quire.v1.PackedLocations.Shard
+	0, // 4: quire.v1.DirectReadService.LocateShards:input_type -> quire.v1.LocateShardsRequest
+	4, // 5: quire.v1.DirectReadService.ResolveVersions:input_type -> quire.v1.ResolveVersionsRequest
+	8, // 6: quire.v1.DirectReadService.ReadApplied:input_type -> quire.v1.ReadRequest
+	1, // 7: quire.v1.DirectReadService.LocateShards:output_type -> quire.v1.LocateShardsResponse
+	5, // 8: quire.v1.DirectReadService.ResolveVersions:output_type -> quire.v1.ResolveVersionsResponse
+	9, // 9: quire.v1.DirectReadService.ReadApplied:output_type -> quire.v1.ReadResponse
+	7, // [7:10] is the sub-list for method output_type
+	4, // [4:7] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_proto_quire_v1_direct_proto_init() }
@@ -334,7 +545,7 @@ func file_proto_quire_v1_direct_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_quire_v1_direct_proto_rawDesc), len(file_proto_quire_v1_direct_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -3672,10 +3672,12 @@ type GetClusterStatusResponse struct {
 	ToleratedFailures int32         `protobuf:"varint,6,opt,name=tolerated_failures,json=toleratedFailures,proto3" json:"tolerated_failures,omitempty"`
 	Nodes             []*NodeStatus `protobuf:"bytes,7,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// One sentence for each reason that healthy is false.
-	Problems            []string `protobuf:"bytes,8,rep,name=problems,proto3" json:"problems,omitempty"`
-	ShardCount          uint64   `protobuf:"varint,9,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
-	BlobGroupCount      uint64   `protobuf:"varint,10,opt,name=blob_group_count,json=blobGroupCount,proto3" json:"blob_group_count,omitempty"`
-	IndexPartitionCount uint64   `protobuf:"varint,11,opt,name=index_partition_count,json=indexPartitionCount,proto3" json:"index_partition_count,omitempty"`
+	Problems   []string `protobuf:"bytes,8,rep,name=problems,proto3" json:"problems,omitempty"`
+	ShardCount uint64   `protobuf:"varint,9,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	// The key ranges of which the shards consist.
+	StripeCount         uint64 `protobuf:"varint,180,opt,name=stripe_count,json=stripeCount,proto3" json:"stripe_count,omitempty"`
+	BlobGroupCount      uint64 `protobuf:"varint,10,opt,name=blob_group_count,json=blobGroupCount,proto3" json:"blob_group_count,omitempty"`
+	IndexPartitionCount uint64 `protobuf:"varint,11,opt,name=index_partition_count,json=indexPartitionCount,proto3" json:"index_partition_count,omitempty"`
 	// Above fault_tolerance while the additional copies are made.
 	TargetFaultTolerance uint32 `protobuf:"varint,12,opt,name=target_fault_tolerance,json=targetFaultTolerance,proto3" json:"target_fault_tolerance,omitempty"`
 	// One sentence for each condition that needs an operator and does not reduce redundancy.
@@ -3784,6 +3786,13 @@ func (x *GetClusterStatusResponse) GetProblems() []string {
 func (x *GetClusterStatusResponse) GetShardCount() uint64 {
 	if x != nil {
 		return x.ShardCount
+	}
+	return 0
+}
+
+func (x *GetClusterStatusResponse) GetStripeCount() uint64 {
+	if x != nil {
+		return x.StripeCount
 	}
 	return 0
 }
@@ -6053,7 +6062,7 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\ais_down\x18\x04 \x01(\bR\x06isDown\x12\x17\n" +
 	"\ais_slow\x18\n" +
 	" \x01(\bR\x06isSlowJ\x04\b\x05\x10\x06\"\x19\n" +
-	"\x17GetClusterStatusRequest\"\xfa\x05\n" +
+	"\x17GetClusterStatusRequest\"\x9e\x06\n" +
 	"\x18GetClusterStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x18\n" +
@@ -6065,7 +6074,8 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\x05nodes\x18\a \x03(\v2\x14.quire.v1.NodeStatusR\x05nodes\x12\x1a\n" +
 	"\bproblems\x18\b \x03(\tR\bproblems\x12\x1f\n" +
 	"\vshard_count\x18\t \x01(\x04R\n" +
-	"shardCount\x12(\n" +
+	"shardCount\x12\"\n" +
+	"\fstripe_count\x18\xb4\x01 \x01(\x04R\vstripeCount\x12(\n" +
 	"\x10blob_group_count\x18\n" +
 	" \x01(\x04R\x0eblobGroupCount\x122\n" +
 	"\x15index_partition_count\x18\v \x01(\x04R\x13indexPartitionCount\x124\n" +

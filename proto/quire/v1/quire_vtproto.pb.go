@@ -1322,6 +1322,7 @@ func (m *GetClusterStatusResponse) CloneVT() *GetClusterStatusResponse {
 	r.Healthy = m.Healthy
 	r.ToleratedFailures = m.ToleratedFailures
 	r.ShardCount = m.ShardCount
+	r.StripeCount = m.StripeCount
 	r.BlobGroupCount = m.BlobGroupCount
 	r.IndexPartitionCount = m.IndexPartitionCount
 	r.TargetFaultTolerance = m.TargetFaultTolerance
@@ -5320,6 +5321,13 @@ func (m *GetClusterStatusResponse) MarshalToSizedBufferVT(dAtA []byte) (int, err
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StripeCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StripeCount))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.ClusterVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterVersion))
 		i--
@@ -8545,6 +8553,9 @@ func (m *GetClusterStatusResponse) SizeVT() (n int) {
 	}
 	if m.ClusterVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClusterVersion))
+	}
+	if m.StripeCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StripeCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -17559,6 +17570,25 @@ func (m *GetClusterStatusResponse) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ClusterVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 180:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StripeCount", wireType)
+			}
+			m.StripeCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StripeCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -29995,6 +30025,25 @@ func (m *GetClusterStatusResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ClusterVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 180:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StripeCount", wireType)
+			}
+			m.StripeCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StripeCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

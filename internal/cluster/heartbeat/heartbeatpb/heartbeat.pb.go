@@ -26,7 +26,11 @@ type BeatRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Report *topologypb.NodeReport `protobuf:"bytes,1,opt,name=report,proto3" json:"report,omitempty"`
 	// The index of the sender's watermarks.
-	LogIndex      uint64 `protobuf:"varint,2,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	LogIndex uint64 `protobuf:"varint,2,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	// Random, and replaced whenever held_ranges or journal_gap_ranges of the report change.
+	RangesId uint64 `protobuf:"fixed64,30,opt,name=ranges_id,json=rangesId,proto3" json:"ranges_id,omitempty"`
+	// The report lacks those two fields, because the voter has confirmed ranges_id.
+	OmitsRanges   bool `protobuf:"varint,31,opt,name=omits_ranges,json=omitsRanges,proto3" json:"omits_ranges,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -75,8 +79,24 @@ func (x *BeatRequest) GetLogIndex() uint64 {
 	return 0
 }
 
+func (x *BeatRequest) GetRangesId() uint64 {
+	if x != nil {
+		return x.RangesId
+	}
+	return 0
+}
+
+func (x *BeatRequest) GetOmitsRanges() bool {
+	if x != nil {
+		return x.OmitsRanges
+	}
+	return false
+}
+
 type BeatResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
+	// The voter does not know the omitted ranges, and has ignored the report.
+	NeedsRanges bool `protobuf:"varint,30,opt,name=needs_ranges,json=needsRanges,proto3" json:"needs_ranges,omitempty"`
 	// The sender fetches a newer map with GetMap.
 	MapEpoch uint64 `protobuf:"varint,1,opt,name=map_epoch,json=mapEpoch,proto3" json:"map_epoch,omitempty"`
 	// Set if newer than the sender's.
@@ -125,6 +145,13 @@ func (x *BeatResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use BeatResponse.ProtoReflect.Descriptor instead.
 func (*BeatResponse) Descriptor() ([]byte, []int) {
 	return file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *BeatResponse) GetNeedsRanges() bool {
+	if x != nil {
+		return x.NeedsRanges
+	}
+	return false
 }
 
 func (x *BeatResponse) GetMapEpoch() uint64 {
@@ -442,11 +469,14 @@ var File_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto protoreflect.Fil
 
 const file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_rawDesc = "" +
 	"\n" +
-	"6internal/cluster/heartbeat/heartbeatpb/heartbeat.proto\x12\x18quire.internal.heartbeat\x1a3internal/cluster/topology/topologypb/topology.proto\"g\n" +
+	"6internal/cluster/heartbeat/heartbeatpb/heartbeat.proto\x12\x18quire.internal.heartbeat\x1a3internal/cluster/topology/topologypb/topology.proto\"\xa7\x01\n" +
 	"\vBeatRequest\x12;\n" +
 	"\x06report\x18\x01 \x01(\v2#.quire.internal.topology.NodeReportR\x06report\x12\x1b\n" +
-	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\"\xcd\x04\n" +
-	"\fBeatResponse\x12\x1b\n" +
+	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\x12\x1b\n" +
+	"\tranges_id\x18\x1e \x01(\x06R\brangesId\x12!\n" +
+	"\fomits_ranges\x18\x1f \x01(\bR\vomitsRanges\"\xf0\x04\n" +
+	"\fBeatResponse\x12!\n" +
+	"\fneeds_ranges\x18\x1e \x01(\bR\vneedsRanges\x12\x1b\n" +
 	"\tmap_epoch\x18\x01 \x01(\x04R\bmapEpoch\x12C\n" +
 	"\n" +
 	"watermarks\x18\x02 \x01(\v2#.quire.internal.topology.WatermarksR\n" +

@@ -85,8 +85,12 @@ type ClusterMap struct {
 	Settings       *Settings `protobuf:"bytes,4,opt,name=settings,proto3" json:"settings,omitempty"`
 	// Sorted by id.
 	Nodes []*Node `protobuf:"bytes,5,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	// Sorted by range; together they cover the key space.
+	// Each has at least one stripe.
 	Shards []*Shard `protobuf:"bytes,6,rep,name=shards,proto3" json:"shards,omitempty"`
+	// The encoded stripe.Table. A map of a release before 0.5.0 has none, and its shards are sorted by range.
+	StripeSegments []*StripeSegment `protobuf:"bytes,180,rep,name=stripe_segments,json=stripeSegments,proto3" json:"stripe_segments,omitempty"`
+	// The size above which replicas report where to cut a stripe, or 0 in a map of a release before 0.5.0.
+	MaxStripeBytes uint64 `protobuf:"varint,181,opt,name=max_stripe_bytes,json=maxStripeBytes,proto3" json:"max_stripe_bytes,omitempty"`
 	// Sorted by id.
 	BlobGroups []*BlobGroup `protobuf:"bytes,7,rep,name=blob_groups,json=blobGroups,proto3" json:"blob_groups,omitempty"`
 	// Sorted by range; together they cover the key space.
@@ -209,6 +213,20 @@ func (x *ClusterMap) GetShards() []*Shard {
 		return x.Shards
 	}
 	return nil
+}
+
+func (x *ClusterMap) GetStripeSegments() []*StripeSegment {
+	if x != nil {
+		return x.StripeSegments
+	}
+	return nil
+}
+
+func (x *ClusterMap) GetMaxStripeBytes() uint64 {
+	if x != nil {
+		return x.MaxStripeBytes
+	}
+	return 0
 }
 
 func (x *ClusterMap) GetBlobGroups() []*BlobGroup {
@@ -861,6 +879,7 @@ type MapEdits struct {
 	Shards          []uint32               `protobuf:"varint,2,rep,packed,name=shards,proto3" json:"shards,omitempty"`
 	BlobGroups      []uint32               `protobuf:"varint,3,rep,packed,name=blob_groups,json=blobGroups,proto3" json:"blob_groups,omitempty"`
 	IndexPartitions []uint32               `protobuf:"varint,4,rep,packed,name=index_partitions,json=indexPartitions,proto3" json:"index_partitions,omitempty"`
+	StripeSegments  []uint32               `protobuf:"varint,5,rep,packed,name=stripe_segments,json=stripeSegments,proto3" json:"stripe_segments,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -919,6 +938,13 @@ func (x *MapEdits) GetBlobGroups() []uint32 {
 func (x *MapEdits) GetIndexPartitions() []uint32 {
 	if x != nil {
 		return x.IndexPartitions
+	}
+	return nil
+}
+
+func (x *MapEdits) GetStripeSegments() []uint32 {
+	if x != nil {
+		return x.StripeSegments
 	}
 	return nil
 }
@@ -1049,7 +1075,7 @@ type Settings struct {
 	UploadLeaseMs      uint64                 `protobuf:"varint,6,opt,name=upload_lease_ms,json=uploadLeaseMs,proto3" json:"upload_lease_ms,omitempty"`
 	// How long a member may be silent before its roles and data move to other nodes.
 	RepairDelayMs uint64 `protobuf:"varint,7,opt,name=repair_delay_ms,json=repairDelayMs,proto3" json:"repair_delay_ms,omitempty"`
-	// The sizes above which a shard and an index partition always split.
+	// The sizes above which a stripe and an index partition always split.
 	MaxShardBytes            uint64 `protobuf:"varint,8,opt,name=max_shard_bytes,json=maxShardBytes,proto3" json:"max_shard_bytes,omitempty"`
 	MaxIndexPartitionObjects uint64 `protobuf:"varint,9,opt,name=max_index_partition_objects,json=maxIndexPartitionObjects,proto3" json:"max_index_partition_objects,omitempty"`
 	unknownFields            protoimpl.UnknownFields
@@ -1325,10 +1351,65 @@ func (x *Node) GetIsHostInferred() bool {
 	return false
 }
 
+type StripeSegment struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The result of stripe.GetSegmentID.
+	Id            uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Stripes       []byte `protobuf:"bytes,2,opt,name=stripes,proto3" json:"stripes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StripeSegment) Reset() {
+	*x = StripeSegment{}
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StripeSegment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StripeSegment) ProtoMessage() {}
+
+func (x *StripeSegment) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StripeSegment.ProtoReflect.Descriptor instead.
+func (*StripeSegment) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *StripeSegment) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *StripeSegment) GetStripes() []byte {
+	if x != nil {
+		return x.Stripes
+	}
+	return nil
+}
+
+// Shard is a set of stripes that are placed, moved and repaired together.
 type Shard struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Range *KeyRange              `protobuf:"bytes,2,opt,name=range,proto3" json:"range,omitempty"`
+	// Set only in a map without stripe_segments.
+	Range *KeyRange `protobuf:"bytes,2,opt,name=range,proto3" json:"range,omitempty"`
 	// Nodes that serve reads.
 	Replicas []uint64 `protobuf:"varint,3,rep,packed,name=replicas,proto3" json:"replicas,omitempty"`
 	// Nodes that are copying the range.
@@ -1338,18 +1419,17 @@ type Shard struct {
 	// The map epoch and the newest version at the start of the move in progress.
 	MoveEpoch   uint64 `protobuf:"varint,6,opt,name=move_epoch,json=moveEpoch,proto3" json:"move_epoch,omitempty"`
 	MoveVersion uint64 `protobuf:"varint,7,opt,name=move_version,json=moveVersion,proto3" json:"move_version,omitempty"`
-	// The log time of the split or merge that made the shard, and the estimates that apply until a
-	// replica reports on it.
-	CreatedAtMs    uint64 `protobuf:"varint,8,opt,name=created_at_ms,json=createdAtMs,proto3" json:"created_at_ms,omitempty"`
+	// The size that applies until a replica reports on the shard.
 	InheritedBytes uint64 `protobuf:"varint,9,opt,name=inherited_bytes,json=inheritedBytes,proto3" json:"inherited_bytes,omitempty"`
-	InheritedLoad  uint64 `protobuf:"varint,10,opt,name=inherited_load,json=inheritedLoad,proto3" json:"inherited_load,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// If not 0, the shard is transient: it merges into that one when its move has ended.
+	DestinationId uint64 `protobuf:"varint,11,opt,name=destination_id,json=destinationId,proto3" json:"destination_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[12]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1361,7 +1441,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[12]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1374,7 +1454,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Shard) GetId() uint64 {
@@ -1426,13 +1506,6 @@ func (x *Shard) GetMoveVersion() uint64 {
 	return 0
 }
 
-func (x *Shard) GetCreatedAtMs() uint64 {
-	if x != nil {
-		return x.CreatedAtMs
-	}
-	return 0
-}
-
 func (x *Shard) GetInheritedBytes() uint64 {
 	if x != nil {
 		return x.InheritedBytes
@@ -1440,9 +1513,9 @@ func (x *Shard) GetInheritedBytes() uint64 {
 	return 0
 }
 
-func (x *Shard) GetInheritedLoad() uint64 {
+func (x *Shard) GetDestinationId() uint64 {
 	if x != nil {
-		return x.InheritedLoad
+		return x.DestinationId
 	}
 	return 0
 }
@@ -1485,7 +1558,7 @@ type BlobGroup struct {
 
 func (x *BlobGroup) Reset() {
 	*x = BlobGroup{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[13]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1497,7 +1570,7 @@ func (x *BlobGroup) String() string {
 func (*BlobGroup) ProtoMessage() {}
 
 func (x *BlobGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[13]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1510,7 +1583,7 @@ func (x *BlobGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlobGroup.ProtoReflect.Descriptor instead.
 func (*BlobGroup) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{13}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *BlobGroup) GetId() uint64 {
@@ -1630,7 +1703,7 @@ type UploadCheck struct {
 
 func (x *UploadCheck) Reset() {
 	*x = UploadCheck{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[14]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1642,7 +1715,7 @@ func (x *UploadCheck) String() string {
 func (*UploadCheck) ProtoMessage() {}
 
 func (x *UploadCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[14]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1655,7 +1728,7 @@ func (x *UploadCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadCheck.ProtoReflect.Descriptor instead.
 func (*UploadCheck) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{14}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *UploadCheck) GetLeaseEpoch() uint64 {
@@ -1691,7 +1764,7 @@ type IndexPartition struct {
 
 func (x *IndexPartition) Reset() {
 	*x = IndexPartition{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[15]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1703,7 +1776,7 @@ func (x *IndexPartition) String() string {
 func (*IndexPartition) ProtoMessage() {}
 
 func (x *IndexPartition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[15]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1716,7 +1789,7 @@ func (x *IndexPartition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexPartition.ProtoReflect.Descriptor instead.
 func (*IndexPartition) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *IndexPartition) GetId() uint64 {
@@ -1776,7 +1849,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[16]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1788,7 +1861,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[16]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1801,7 +1874,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{16}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Pin) GetId() string {
@@ -1884,7 +1957,7 @@ type Watermarks struct {
 
 func (x *Watermarks) Reset() {
 	*x = Watermarks{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[17]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1896,7 +1969,7 @@ func (x *Watermarks) String() string {
 func (*Watermarks) ProtoMessage() {}
 
 func (x *Watermarks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[17]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1909,7 +1982,7 @@ func (x *Watermarks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watermarks.ProtoReflect.Descriptor instead.
 func (*Watermarks) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{17}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Watermarks) GetLogIndex() uint64 {
@@ -2056,7 +2129,7 @@ type TimeJump struct {
 
 func (x *TimeJump) Reset() {
 	*x = TimeJump{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[18]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2068,7 +2141,7 @@ func (x *TimeJump) String() string {
 func (*TimeJump) ProtoMessage() {}
 
 func (x *TimeJump) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[18]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2081,7 +2154,7 @@ func (x *TimeJump) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeJump.ProtoReflect.Descriptor instead.
 func (*TimeJump) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{18}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TimeJump) GetEndMs() uint64 {
@@ -2112,7 +2185,7 @@ type CommitPosition struct {
 
 func (x *CommitPosition) Reset() {
 	*x = CommitPosition{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[19]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2124,7 +2197,7 @@ func (x *CommitPosition) String() string {
 func (*CommitPosition) ProtoMessage() {}
 
 func (x *CommitPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[19]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2137,7 +2210,7 @@ func (x *CommitPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitPosition.ProtoReflect.Descriptor instead.
 func (*CommitPosition) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{19}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CommitPosition) GetVersion() uint64 {
@@ -2253,7 +2326,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[20]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2265,7 +2338,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[20]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2278,7 +2351,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{20}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *NodeReport) GetNodeId() uint64 {
@@ -2608,7 +2681,7 @@ type NodeSignals struct {
 
 func (x *NodeSignals) Reset() {
 	*x = NodeSignals{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[21]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2620,7 +2693,7 @@ func (x *NodeSignals) String() string {
 func (*NodeSignals) ProtoMessage() {}
 
 func (x *NodeSignals) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[21]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2633,7 +2706,7 @@ func (x *NodeSignals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSignals.ProtoReflect.Descriptor instead.
 func (*NodeSignals) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{21}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *NodeSignals) GetRoundTrips() []*RoundTrip {
@@ -2681,7 +2754,7 @@ type RoundTrip struct {
 
 func (x *RoundTrip) Reset() {
 	*x = RoundTrip{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[22]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2693,7 +2766,7 @@ func (x *RoundTrip) String() string {
 func (*RoundTrip) ProtoMessage() {}
 
 func (x *RoundTrip) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[22]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2706,7 +2779,7 @@ func (x *RoundTrip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoundTrip.ProtoReflect.Descriptor instead.
 func (*RoundTrip) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{22}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RoundTrip) GetVoterId() uint64 {
@@ -2740,7 +2813,7 @@ type IndexPartitionReport struct {
 
 func (x *IndexPartitionReport) Reset() {
 	*x = IndexPartitionReport{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[23]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2752,7 +2825,7 @@ func (x *IndexPartitionReport) String() string {
 func (*IndexPartitionReport) ProtoMessage() {}
 
 func (x *IndexPartitionReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[23]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2765,7 +2838,7 @@ func (x *IndexPartitionReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexPartitionReport.ProtoReflect.Descriptor instead.
 func (*IndexPartitionReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{23}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *IndexPartitionReport) GetId() uint64 {
@@ -2813,7 +2886,7 @@ type GroupEpoch struct {
 
 func (x *GroupEpoch) Reset() {
 	*x = GroupEpoch{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[24]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2825,7 +2898,7 @@ func (x *GroupEpoch) String() string {
 func (*GroupEpoch) ProtoMessage() {}
 
 func (x *GroupEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[24]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2838,7 +2911,7 @@ func (x *GroupEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupEpoch.ProtoReflect.Descriptor instead.
 func (*GroupEpoch) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{24}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GroupEpoch) GetGroupId() uint64 {
@@ -2856,15 +2929,18 @@ func (x *GroupEpoch) GetEpoch() uint64 {
 }
 
 type ShardReports struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Reports       []*ShardReport         `protobuf:"bytes,1,rep,name=reports,proto3" json:"reports,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Reports []*ShardReport         `protobuf:"bytes,1,rep,name=reports,proto3" json:"reports,omitempty"`
+	// A bounded number of the stripes that are too large or too small for max_stripe_bytes.
+	Stripes        []*StripeReport `protobuf:"bytes,2,rep,name=stripes,proto3" json:"stripes,omitempty"`
+	MaxStripeBytes uint64          `protobuf:"varint,3,opt,name=max_stripe_bytes,json=maxStripeBytes,proto3" json:"max_stripe_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ShardReports) Reset() {
 	*x = ShardReports{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[25]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2876,7 +2952,7 @@ func (x *ShardReports) String() string {
 func (*ShardReports) ProtoMessage() {}
 
 func (x *ShardReports) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[25]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2889,7 +2965,7 @@ func (x *ShardReports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReports.ProtoReflect.Descriptor instead.
 func (*ShardReports) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{25}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ShardReports) GetReports() []*ShardReport {
@@ -2899,24 +2975,33 @@ func (x *ShardReports) GetReports() []*ShardReport {
 	return nil
 }
 
-// ShardReport describes one shard that the node holds.
+func (x *ShardReports) GetStripes() []*StripeReport {
+	if x != nil {
+		return x.Stripes
+	}
+	return nil
+}
+
+func (x *ShardReports) GetMaxStripeBytes() uint64 {
+	if x != nil {
+		return x.MaxStripeBytes
+	}
+	return 0
+}
+
+// ShardReport describes one permanent shard that the node holds.
 type ShardReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	// Stored bytes, with retained versions.
-	ByteCount uint64 `protobuf:"varint,2,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
-	// Reads and applied commits per second on this node.
-	Load uint64 `protobuf:"varint,3,opt,name=load,proto3" json:"load,omitempty"`
-	// Keys that divide the bytes and the load about evenly. Each is empty if there is none.
-	SizeSplitKey  []byte `protobuf:"bytes,4,opt,name=size_split_key,json=sizeSplitKey,proto3" json:"size_split_key,omitempty"`
-	LoadSplitKey  []byte `protobuf:"bytes,5,opt,name=load_split_key,json=loadSplitKey,proto3" json:"load_split_key,omitempty"`
+	// Stored bytes, without those that the reported cuts will take away.
+	ByteCount     uint64 `protobuf:"varint,2,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardReport) Reset() {
 	*x = ShardReport{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[26]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2928,7 +3013,7 @@ func (x *ShardReport) String() string {
 func (*ShardReport) ProtoMessage() {}
 
 func (x *ShardReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[26]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2941,7 +3026,7 @@ func (x *ShardReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
 func (*ShardReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{26}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ShardReport) GetId() uint64 {
@@ -2958,25 +3043,109 @@ func (x *ShardReport) GetByteCount() uint64 {
 	return 0
 }
 
-func (x *ShardReport) GetLoad() uint64 {
+// StripeReport has the pieces of an oversized stripe, or an undersized stripe as one piece.
+type StripeReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Start         []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	Pieces        []*StripePiece         `protobuf:"bytes,2,rep,name=pieces,proto3" json:"pieces,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StripeReport) Reset() {
+	*x = StripeReport{}
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StripeReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StripeReport) ProtoMessage() {}
+
+func (x *StripeReport) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[28]
 	if x != nil {
-		return x.Load
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StripeReport.ProtoReflect.Descriptor instead.
+func (*StripeReport) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *StripeReport) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *StripeReport) GetPieces() []*StripePiece {
+	if x != nil {
+		return x.Pieces
+	}
+	return nil
+}
+
+type StripePiece struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	End           []byte                 `protobuf:"bytes,1,opt,name=end,proto3" json:"end,omitempty"`
+	ByteCount     uint64                 `protobuf:"varint,2,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StripePiece) Reset() {
+	*x = StripePiece{}
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StripePiece) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StripePiece) ProtoMessage() {}
+
+func (x *StripePiece) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StripePiece.ProtoReflect.Descriptor instead.
+func (*StripePiece) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *StripePiece) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *StripePiece) GetByteCount() uint64 {
+	if x != nil {
+		return x.ByteCount
 	}
 	return 0
-}
-
-func (x *ShardReport) GetSizeSplitKey() []byte {
-	if x != nil {
-		return x.SizeSplitKey
-	}
-	return nil
-}
-
-func (x *ShardReport) GetLoadSplitKey() []byte {
-	if x != nil {
-		return x.LoadSplitKey
-	}
-	return nil
 }
 
 var File_internal_cluster_topology_topologypb_topology_proto protoreflect.FileDescriptor
@@ -2986,7 +3155,7 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"3internal/cluster/topology/topologypb/topology.proto\x12\x17quire.internal.topology\"2\n" +
 	"\bKeyRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\"\xf0\r\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"\xed\x0e\n" +
 	"\n" +
 	"ClusterMap\x12\x1d\n" +
 	"\n" +
@@ -2995,7 +3164,9 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\x0ffault_tolerance\x18\x03 \x01(\rR\x0efaultTolerance\x12=\n" +
 	"\bsettings\x18\x04 \x01(\v2!.quire.internal.topology.SettingsR\bsettings\x123\n" +
 	"\x05nodes\x18\x05 \x03(\v2\x1d.quire.internal.topology.NodeR\x05nodes\x126\n" +
-	"\x06shards\x18\x06 \x03(\v2\x1e.quire.internal.topology.ShardR\x06shards\x12C\n" +
+	"\x06shards\x18\x06 \x03(\v2\x1e.quire.internal.topology.ShardR\x06shards\x12P\n" +
+	"\x0fstripe_segments\x18\xb4\x01 \x03(\v2&.quire.internal.topology.StripeSegmentR\x0estripeSegments\x12)\n" +
+	"\x10max_stripe_bytes\x18\xb5\x01 \x01(\x04R\x0emaxStripeBytes\x12C\n" +
 	"\vblob_groups\x18\a \x03(\v2\".quire.internal.topology.BlobGroupR\n" +
 	"blobGroups\x12R\n" +
 	"\x10index_partitions\x18\b \x03(\v2'.quire.internal.topology.IndexPartitionR\x0findexPartitions\x12 \n" +
@@ -3064,13 +3235,14 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\rClientLineage\x125\n" +
 	"\x03map\x18\x01 \x01(\v2#.quire.internal.topology.ClusterMapR\x03map\x12!\n" +
 	"\fvoter_digest\x18\x02 \x01(\x06R\vvoterDigest\x12\x17\n" +
-	"\agap_ids\x18\x03 \x03(\x06R\x06gapIds\"\x84\x01\n" +
+	"\agap_ids\x18\x03 \x03(\x06R\x06gapIds\"\xad\x01\n" +
 	"\bMapEdits\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\rR\x05nodes\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\rR\x06shards\x12\x1f\n" +
 	"\vblob_groups\x18\x03 \x03(\rR\n" +
 	"blobGroups\x12)\n" +
-	"\x10index_partitions\x18\x04 \x03(\rR\x0findexPartitions\"\xbe\x02\n" +
+	"\x10index_partitions\x18\x04 \x03(\rR\x0findexPartitions\x12'\n" +
+	"\x0fstripe_segments\x18\x05 \x03(\rR\x0estripeSegments\"\xbe\x02\n" +
 	"\vAccessToken\x12\"\n" +
 	"\raccess_key_id\x18\x01 \x01(\tR\vaccessKeyId\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x16\n" +
@@ -3114,7 +3286,10 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\n" +
 	"needs_seed\x18\x16 \x01(\bR\tneedsSeed\x12\x17\n" +
 	"\aboot_id\x18\x1e \x01(\tR\x06bootId\x12(\n" +
-	"\x10is_host_inferred\x18\x1f \x01(\bR\x0eisHostInferred\"\xd6\x02\n" +
+	"\x10is_host_inferred\x18\x1f \x01(\bR\x0eisHostInferred\"9\n" +
+	"\rStripeSegment\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
+	"\astripes\x18\x02 \x01(\fR\astripes\"\xbe\x02\n" +
 	"\x05Shard\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x127\n" +
 	"\x05range\x18\x02 \x01(\v2!.quire.internal.topology.KeyRangeR\x05range\x12\x1a\n" +
@@ -3123,11 +3298,10 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\aleaving\x18\x05 \x03(\x04R\aleaving\x12\x1d\n" +
 	"\n" +
 	"move_epoch\x18\x06 \x01(\x04R\tmoveEpoch\x12!\n" +
-	"\fmove_version\x18\a \x01(\x04R\vmoveVersion\x12\"\n" +
-	"\rcreated_at_ms\x18\b \x01(\x04R\vcreatedAtMs\x12'\n" +
+	"\fmove_version\x18\a \x01(\x04R\vmoveVersion\x12'\n" +
 	"\x0finherited_bytes\x18\t \x01(\x04R\x0einheritedBytes\x12%\n" +
-	"\x0einherited_load\x18\n" +
-	" \x01(\x04R\rinheritedLoad\"\x90\x04\n" +
+	"\x0edestination_id\x18\v \x01(\x04R\rdestinationIdJ\x04\b\b\x10\tJ\x04\b\n" +
+	"\x10\v\"\x90\x04\n" +
 	"\tBlobGroup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -3273,16 +3447,22 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\n" +
 	"GroupEpoch\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"N\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xb9\x01\n" +
 	"\fShardReports\x12>\n" +
-	"\areports\x18\x01 \x03(\v2$.quire.internal.topology.ShardReportR\areports\"\x9c\x01\n" +
+	"\areports\x18\x01 \x03(\v2$.quire.internal.topology.ShardReportR\areports\x12?\n" +
+	"\astripes\x18\x02 \x03(\v2%.quire.internal.topology.StripeReportR\astripes\x12(\n" +
+	"\x10max_stripe_bytes\x18\x03 \x01(\x04R\x0emaxStripeBytes\"<\n" +
 	"\vShardReport\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
-	"byte_count\x18\x02 \x01(\x04R\tbyteCount\x12\x12\n" +
-	"\x04load\x18\x03 \x01(\x04R\x04load\x12$\n" +
-	"\x0esize_split_key\x18\x04 \x01(\fR\fsizeSplitKey\x12$\n" +
-	"\x0eload_split_key\x18\x05 \x01(\fR\floadSplitKeyBEZCgithub.com/palisade-docs/quire/internal/cluster/topology/topologypbb\x06proto3"
+	"byte_count\x18\x02 \x01(\x04R\tbyteCount\"b\n" +
+	"\fStripeReport\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\fR\x05start\x12<\n" +
+	"\x06pieces\x18\x02 \x03(\v2$.quire.internal.topology.StripePieceR\x06pieces\">\n" +
+	"\vStripePiece\x12\x10\n" +
+	"\x03end\x18\x01 \x01(\fR\x03end\x12\x1d\n" +
+	"\n" +
+	"byte_count\x18\x02 \x01(\x04R\tbyteCountBEZCgithub.com/palisade-docs/quire/internal/cluster/topology/topologypbb\x06proto3"
 
 var (
 	file_internal_cluster_topology_topologypb_topology_proto_rawDescOnce sync.Once
@@ -3296,7 +3476,7 @@ func file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP() []by
 	return file_internal_cluster_topology_topologypb_topology_proto_rawDescData
 }
 
-var file_internal_cluster_topology_topologypb_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_internal_cluster_topology_topologypb_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_internal_cluster_topology_topologypb_topology_proto_goTypes = []any{
 	(*KeyRange)(nil),             // 0: quire.internal.topology.KeyRange
 	(*ClusterMap)(nil),           // 1: quire.internal.topology.ClusterMap
@@ -3310,60 +3490,66 @@ var file_internal_cluster_topology_topologypb_topology_proto_goTypes = []any{
 	(*AccessToken)(nil),          // 9: quire.internal.topology.AccessToken
 	(*Settings)(nil),             // 10: quire.internal.topology.Settings
 	(*Node)(nil),                 // 11: quire.internal.topology.Node
-	(*Shard)(nil),                // 12: quire.internal.topology.Shard
-	(*BlobGroup)(nil),            // 13: quire.internal.topology.BlobGroup
-	(*UploadCheck)(nil),          // 14: quire.internal.topology.UploadCheck
-	(*IndexPartition)(nil),       // 15: quire.internal.topology.IndexPartition
-	(*Pin)(nil),                  // 16: quire.internal.topology.Pin
-	(*Watermarks)(nil),           // 17: quire.internal.topology.Watermarks
-	(*TimeJump)(nil),             // 18: quire.internal.topology.TimeJump
-	(*CommitPosition)(nil),       // 19: quire.internal.topology.CommitPosition
-	(*NodeReport)(nil),           // 20: quire.internal.topology.NodeReport
-	(*NodeSignals)(nil),          // 21: quire.internal.topology.NodeSignals
-	(*RoundTrip)(nil),            // 22: quire.internal.topology.RoundTrip
-	(*IndexPartitionReport)(nil), // 23: quire.internal.topology.IndexPartitionReport
-	(*GroupEpoch)(nil),           // 24: quire.internal.topology.GroupEpoch
-	(*ShardReports)(nil),         // 25: quire.internal.topology.ShardReports
-	(*ShardReport)(nil),          // 26: quire.internal.topology.ShardReport
+	(*StripeSegment)(nil),        // 12: quire.internal.topology.StripeSegment
+	(*Shard)(nil),                // 13: quire.internal.topology.Shard
+	(*BlobGroup)(nil),            // 14: quire.internal.topology.BlobGroup
+	(*UploadCheck)(nil),          // 15: quire.internal.topology.UploadCheck
+	(*IndexPartition)(nil),       // 16: quire.internal.topology.IndexPartition
+	(*Pin)(nil),                  // 17: quire.internal.topology.Pin
+	(*Watermarks)(nil),           // 18: quire.internal.topology.Watermarks
+	(*TimeJump)(nil),             // 19: quire.internal.topology.TimeJump
+	(*CommitPosition)(nil),       // 20: quire.internal.topology.CommitPosition
+	(*NodeReport)(nil),           // 21: quire.internal.topology.NodeReport
+	(*NodeSignals)(nil),          // 22: quire.internal.topology.NodeSignals
+	(*RoundTrip)(nil),            // 23: quire.internal.topology.RoundTrip
+	(*IndexPartitionReport)(nil), // 24: quire.internal.topology.IndexPartitionReport
+	(*GroupEpoch)(nil),           // 25: quire.internal.topology.GroupEpoch
+	(*ShardReports)(nil),         // 26: quire.internal.topology.ShardReports
+	(*ShardReport)(nil),          // 27: quire.internal.topology.ShardReport
+	(*StripeReport)(nil),         // 28: quire.internal.topology.StripeReport
+	(*StripePiece)(nil),          // 29: quire.internal.topology.StripePiece
 }
 var file_internal_cluster_topology_topologypb_topology_proto_depIdxs = []int32{
 	10, // 0: quire.internal.topology.ClusterMap.settings:type_name -> quire.internal.topology.Settings
 	11, // 1: quire.internal.topology.ClusterMap.nodes:type_name -> quire.internal.topology.Node
-	12, // 2: quire.internal.topology.ClusterMap.shards:type_name -> quire.internal.topology.Shard
-	13, // 3: quire.internal.topology.ClusterMap.blob_groups:type_name -> quire.internal.topology.BlobGroup
-	15, // 4: quire.internal.topology.ClusterMap.index_partitions:type_name -> quire.internal.topology.IndexPartition
-	9,  // 5: quire.internal.topology.ClusterMap.access_tokens:type_name -> quire.internal.topology.AccessToken
-	9,  // 6: quire.internal.topology.ClusterMap.former_tokens:type_name -> quire.internal.topology.AccessToken
-	6,  // 7: quire.internal.topology.ClusterMap.restart_marks:type_name -> quire.internal.topology.RestartMark
-	14, // 8: quire.internal.topology.ClusterMap.upload_checks:type_name -> quire.internal.topology.UploadCheck
-	2,  // 9: quire.internal.topology.ClusterMap.version_gaps:type_name -> quire.internal.topology.VersionGap
-	4,  // 10: quire.internal.topology.ClusterMap.outcome_import:type_name -> quire.internal.topology.OutcomeImport
-	5,  // 11: quire.internal.topology.ClusterMap.restore_fences:type_name -> quire.internal.topology.RestoreFence
-	3,  // 12: quire.internal.topology.VersionGap.term_ends:type_name -> quire.internal.topology.TermEnd
-	1,  // 13: quire.internal.topology.ClientLineage.map:type_name -> quire.internal.topology.ClusterMap
-	0,  // 14: quire.internal.topology.Shard.range:type_name -> quire.internal.topology.KeyRange
-	0,  // 15: quire.internal.topology.IndexPartition.range:type_name -> quire.internal.topology.KeyRange
-	15, // 16: quire.internal.topology.IndexPartition.predecessors:type_name -> quire.internal.topology.IndexPartition
-	0,  // 17: quire.internal.topology.Pin.range:type_name -> quire.internal.topology.KeyRange
-	18, // 18: quire.internal.topology.Watermarks.time_jumps:type_name -> quire.internal.topology.TimeJump
-	16, // 19: quire.internal.topology.Watermarks.pins:type_name -> quire.internal.topology.Pin
-	3,  // 20: quire.internal.topology.Watermarks.term_ends:type_name -> quire.internal.topology.TermEnd
-	0,  // 21: quire.internal.topology.NodeReport.held_ranges:type_name -> quire.internal.topology.KeyRange
-	24, // 22: quire.internal.topology.NodeReport.copied_groups:type_name -> quire.internal.topology.GroupEpoch
-	24, // 23: quire.internal.topology.NodeReport.empty_groups:type_name -> quire.internal.topology.GroupEpoch
-	24, // 24: quire.internal.topology.NodeReport.handed_off_groups:type_name -> quire.internal.topology.GroupEpoch
-	24, // 25: quire.internal.topology.NodeReport.audited_groups:type_name -> quire.internal.topology.GroupEpoch
-	25, // 26: quire.internal.topology.NodeReport.shards:type_name -> quire.internal.topology.ShardReports
-	23, // 27: quire.internal.topology.NodeReport.index_partitions:type_name -> quire.internal.topology.IndexPartitionReport
-	21, // 28: quire.internal.topology.NodeReport.signals:type_name -> quire.internal.topology.NodeSignals
-	0,  // 29: quire.internal.topology.NodeReport.journal_gap_ranges:type_name -> quire.internal.topology.KeyRange
-	22, // 30: quire.internal.topology.NodeSignals.round_trips:type_name -> quire.internal.topology.RoundTrip
-	26, // 31: quire.internal.topology.ShardReports.reports:type_name -> quire.internal.topology.ShardReport
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	13, // 2: quire.internal.topology.ClusterMap.shards:type_name -> quire.internal.topology.Shard
+	12, // 3: quire.internal.topology.ClusterMap.stripe_segments:type_name -> quire.internal.topology.StripeSegment
+	14, // 4: quire.internal.topology.ClusterMap.blob_groups:type_name -> quire.internal.topology.BlobGroup
+	16, // 5: quire.internal.topology.ClusterMap.index_partitions:type_name -> quire.internal.topology.IndexPartition
+	9,  // 6: quire.internal.topology.ClusterMap.access_tokens:type_name -> quire.internal.topology.AccessToken
+	9,  // 7: quire.internal.topology.ClusterMap.former_tokens:type_name -> quire.internal.topology.AccessToken
+	6,  // 8: quire.internal.topology.ClusterMap.restart_marks:type_name -> quire.internal.topology.RestartMark
+	15, // 9: quire.internal.topology.ClusterMap.upload_checks:type_name -> quire.internal.topology.UploadCheck
+	2,  // 10: quire.internal.topology.ClusterMap.version_gaps:type_name -> quire.internal.topology.VersionGap
+	4,  // 11: quire.internal.topology.ClusterMap.outcome_import:type_name -> quire.internal.topology.OutcomeImport
+	5,  // 12: quire.internal.topology.ClusterMap.restore_fences:type_name -> quire.internal.topology.RestoreFence
+	3,  // 13: quire.internal.topology.VersionGap.term_ends:type_name -> quire.internal.topology.TermEnd
+	1,  // 14: quire.internal.topology.ClientLineage.map:type_name -> quire.internal.topology.ClusterMap
+	0,  // 15: quire.internal.topology.Shard.range:type_name -> quire.internal.topology.KeyRange
+	0,  // 16: quire.internal.topology.IndexPartition.range:type_name -> quire.internal.topology.KeyRange
+	16, // 17: quire.internal.topology.IndexPartition.predecessors:type_name -> quire.internal.topology.IndexPartition
+	0,  // 18: quire.internal.topology.Pin.range:type_name -> quire.internal.topology.KeyRange
+	19, // 19: quire.internal.topology.Watermarks.time_jumps:type_name -> quire.internal.topology.TimeJump
+	17, // 20: quire.internal.topology.Watermarks.pins:type_name -> quire.internal.topology.Pin
+	3,  // 21: quire.internal.topology.Watermarks.term_ends:type_name -> quire.internal.topology.TermEnd
+	0,  // 22: quire.internal.topology.NodeReport.held_ranges:type_name -> quire.internal.topology.KeyRange
+	25, // 23: quire.internal.topology.NodeReport.copied_groups:type_name -> quire.internal.topology.GroupEpoch
+	25, // 24: quire.internal.topology.NodeReport.empty_groups:type_name -> quire.internal.topology.GroupEpoch
+	25, // 25: quire.internal.topology.NodeReport.handed_off_groups:type_name -> quire.internal.topology.GroupEpoch
+	25, // 26: quire.internal.topology.NodeReport.audited_groups:type_name -> quire.internal.topology.GroupEpoch
+	26, // 27: quire.internal.topology.NodeReport.shards:type_name -> quire.internal.topology.ShardReports
+	24, // 28: quire.internal.topology.NodeReport.index_partitions:type_name -> quire.internal.topology.IndexPartitionReport
+	22, // 29: quire.internal.topology.NodeReport.signals:type_name -> quire.internal.topology.NodeSignals
+	0,  // 30: quire.internal.topology.NodeReport.journal_gap_ranges:type_name -> quire.internal.topology.KeyRange
+	23, // 31: quire.internal.topology.NodeSignals.round_trips:type_name -> quire.internal.topology.RoundTrip
+	27, // 32: quire.internal.topology.ShardReports.reports:type_name -> quire.internal.topology.ShardReport
+	28, // 33: quire.internal.topology.ShardReports.stripes:type_name -> quire.internal.topology.StripeReport
+	29, // 34: quire.internal.topology.StripeReport.pieces:type_name -> quire.internal.topology.StripePiece
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_topology_topologypb_topology_proto_init() }
@@ -3378,7 +3564,7 @@ func file_internal_cluster_topology_topologypb_topology_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_topology_topologypb_topology_proto_rawDesc), len(file_internal_cluster_topology_topologypb_topology_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   27,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

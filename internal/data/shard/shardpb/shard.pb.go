@@ -379,7 +379,7 @@ func (x *ListResponse) GetTails() []byte {
 
 type ChangesRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
-	Range          *topologypb.KeyRange   `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
+	Ranges         []*topologypb.KeyRange `protobuf:"bytes,1,rep,name=ranges,proto3" json:"ranges,omitempty"`
 	After          uint64                 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
 	AwaitedVersion uint64                 `protobuf:"varint,3,opt,name=awaited_version,json=awaitedVersion,proto3" json:"awaited_version,omitempty"`
 	MaxWaitUs      uint64                 `protobuf:"varint,4,opt,name=max_wait_us,json=maxWaitUs,proto3" json:"max_wait_us,omitempty"`
@@ -421,9 +421,9 @@ func (*ChangesRequest) Descriptor() ([]byte, []int) {
 	return file_internal_data_shard_shardpb_shard_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *ChangesRequest) GetRange() *topologypb.KeyRange {
+func (x *ChangesRequest) GetRanges() []*topologypb.KeyRange {
 	if x != nil {
-		return x.Range
+		return x.Ranges
 	}
 	return nil
 }
@@ -532,11 +532,11 @@ func (x *ChangesResponse) GetOmittedBytes() uint64 {
 	return 0
 }
 
-// ProbeRequest asks which part of a range the replica holds.
+// ProbeRequest asks which parts of some ranges the replica holds.
 type ProbeRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Range *topologypb.KeyRange   `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
-	// If not 0, the floors of the range stop rising under a lease for this node.
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Ranges []*topologypb.KeyRange `protobuf:"bytes,1,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	// If not 0, the floors of the ranges stop rising under a lease for this node.
 	LeaseOwner      uint64 `protobuf:"varint,2,opt,name=lease_owner,json=leaseOwner,proto3" json:"lease_owner,omitempty"`
 	NeedsRetentions bool   `protobuf:"varint,3,opt,name=needs_retentions,json=needsRetentions,proto3" json:"needs_retentions,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -573,9 +573,9 @@ func (*ProbeRequest) Descriptor() ([]byte, []int) {
 	return file_internal_data_shard_shardpb_shard_proto_rawDescGZIP(), []int{7}
 }
 
-func (x *ProbeRequest) GetRange() *topologypb.KeyRange {
+func (x *ProbeRequest) GetRanges() []*topologypb.KeyRange {
 	if x != nil {
-		return x.Range
+		return x.Ranges
 	}
 	return nil
 }
@@ -596,20 +596,20 @@ func (x *ProbeRequest) GetNeedsRetentions() bool {
 
 type ProbeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The parts of the range that are held and durable.
+	// The parts of the ranges that are held and durable.
 	HeldRanges []*topologypb.KeyRange `protobuf:"bytes,1,rep,name=held_ranges,json=heldRanges,proto3" json:"held_ranges,omitempty"`
 	// The parts of held_ranges that the replica's map assigns to it.
 	AssignedRanges []*topologypb.KeyRange `protobuf:"bytes,2,rep,name=assigned_ranges,json=assignedRanges,proto3" json:"assigned_ranges,omitempty"`
 	AppliedVersion uint64                 `protobuf:"varint,3,opt,name=applied_version,json=appliedVersion,proto3" json:"applied_version,omitempty"`
 	DurableVersion uint64                 `protobuf:"varint,4,opt,name=durable_version,json=durableVersion,proto3" json:"durable_version,omitempty"`
-	// The highest floor in the range.
+	// The highest floor in held_ranges.
 	Floor uint64 `protobuf:"varint,5,opt,name=floor,proto3" json:"floor,omitempty"`
 	// The store has reported corruption.
 	IsDamaged bool `protobuf:"varint,6,opt,name=is_damaged,json=isDamaged,proto3" json:"is_damaged,omitempty"`
-	// If not 0, the replica lacks retained journal entries of the range through this version.
-	JournalGapEnd uint64 `protobuf:"varint,7,opt,name=journal_gap_end,json=journalGapEnd,proto3" json:"journal_gap_end,omitempty"`
-	// is_damaged, unless a scan has found the damage only outside the range.
-	IsRangeDamaged bool `protobuf:"varint,8,opt,name=is_range_damaged,json=isRangeDamaged,proto3" json:"is_range_damaged,omitempty"`
+	// An encoded version map. Where it is not 0, the replica lacks retained journal entries through that version.
+	JournalGaps []byte `protobuf:"bytes,7,opt,name=journal_gaps,json=journalGaps,proto3" json:"journal_gaps,omitempty"`
+	// With is_damaged: the parts of the ranges that no scan has found intact.
+	DamagedRanges []*topologypb.KeyRange `protobuf:"bytes,8,rep,name=damaged_ranges,json=damagedRanges,proto3" json:"damaged_ranges,omitempty"`
 	// With needs_retentions and a held range: the retentions at applied_version.
 	Retentions    *retentionpb.Table `protobuf:"bytes,9,opt,name=retentions,proto3" json:"retentions,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -688,18 +688,18 @@ func (x *ProbeResponse) GetIsDamaged() bool {
 	return false
 }
 
-func (x *ProbeResponse) GetJournalGapEnd() uint64 {
+func (x *ProbeResponse) GetJournalGaps() []byte {
 	if x != nil {
-		return x.JournalGapEnd
+		return x.JournalGaps
 	}
-	return 0
+	return nil
 }
 
-func (x *ProbeResponse) GetIsRangeDamaged() bool {
+func (x *ProbeResponse) GetDamagedRanges() []*topologypb.KeyRange {
 	if x != nil {
-		return x.IsRangeDamaged
+		return x.DamagedRanges
 	}
-	return false
+	return nil
 }
 
 func (x *ProbeResponse) GetRetentions() *retentionpb.Table {
@@ -709,7 +709,7 @@ func (x *ProbeResponse) GetRetentions() *retentionpb.Table {
 	return nil
 }
 
-// ExportRequest reads one page of a range's history. It renews the lease, and the last page ends it.
+// ExportRequest reads one page of a range's history. It renews the lease on the keys that remain, which ascend.
 type ExportRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Range         *topologypb.KeyRange   `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
@@ -910,9 +910,9 @@ const file_internal_data_shard_shardpb_shard_proto_rawDesc = "" +
 	"\twitnesses\x18\x02 \x03(\tR\twitnesses\x12\x1d\n" +
 	"\n" +
 	"next_start\x18\x03 \x01(\fR\tnextStart\x12\x14\n" +
-	"\x05tails\x18\x04 \x01(\fR\x05tails\"\x8b\x02\n" +
-	"\x0eChangesRequest\x127\n" +
-	"\x05range\x18\x01 \x01(\v2!.quire.internal.topology.KeyRangeR\x05range\x12\x14\n" +
+	"\x05tails\x18\x04 \x01(\fR\x05tails\"\x8d\x02\n" +
+	"\x0eChangesRequest\x129\n" +
+	"\x06ranges\x18\x01 \x03(\v2!.quire.internal.topology.KeyRangeR\x06ranges\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12'\n" +
 	"\x0fawaited_version\x18\x03 \x01(\x04R\x0eawaitedVersion\x12\x1e\n" +
 	"\vmax_wait_us\x18\x04 \x01(\x04R\tmaxWaitUs\x12\x1b\n" +
@@ -923,12 +923,12 @@ const file_internal_data_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x0fChangesResponse\x12\x18\n" +
 	"\acommits\x18\x01 \x01(\fR\acommits\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x12#\n" +
-	"\romitted_bytes\x18\x03 \x01(\x04R\fomittedBytes\"\x93\x01\n" +
-	"\fProbeRequest\x127\n" +
-	"\x05range\x18\x01 \x01(\v2!.quire.internal.topology.KeyRangeR\x05range\x12\x1f\n" +
+	"\romitted_bytes\x18\x03 \x01(\x04R\fomittedBytes\"\x95\x01\n" +
+	"\fProbeRequest\x129\n" +
+	"\x06ranges\x18\x01 \x03(\v2!.quire.internal.topology.KeyRangeR\x06ranges\x12\x1f\n" +
 	"\vlease_owner\x18\x02 \x01(\x04R\n" +
 	"leaseOwner\x12)\n" +
-	"\x10needs_retentions\x18\x03 \x01(\bR\x0fneedsRetentions\"\xb9\x03\n" +
+	"\x10needs_retentions\x18\x03 \x01(\bR\x0fneedsRetentions\"\xd4\x03\n" +
 	"\rProbeResponse\x12B\n" +
 	"\vheld_ranges\x18\x01 \x03(\v2!.quire.internal.topology.KeyRangeR\n" +
 	"heldRanges\x12J\n" +
@@ -937,9 +937,9 @@ const file_internal_data_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x0fdurable_version\x18\x04 \x01(\x04R\x0edurableVersion\x12\x14\n" +
 	"\x05floor\x18\x05 \x01(\x04R\x05floor\x12\x1d\n" +
 	"\n" +
-	"is_damaged\x18\x06 \x01(\bR\tisDamaged\x12&\n" +
-	"\x0fjournal_gap_end\x18\a \x01(\x04R\rjournalGapEnd\x12(\n" +
-	"\x10is_range_damaged\x18\b \x01(\bR\x0eisRangeDamaged\x12?\n" +
+	"is_damaged\x18\x06 \x01(\bR\tisDamaged\x12!\n" +
+	"\fjournal_gaps\x18\a \x01(\fR\vjournalGaps\x12H\n" +
+	"\x0edamaged_ranges\x18\b \x03(\v2!.quire.internal.topology.KeyRangeR\rdamagedRanges\x12?\n" +
 	"\n" +
 	"retentions\x18\t \x01(\v2\x1f.quire.internal.retention.TableR\n" +
 	"retentions\"\xe2\x01\n" +
@@ -991,18 +991,19 @@ var file_internal_data_shard_shardpb_shard_proto_goTypes = []any{
 var file_internal_data_shard_shardpb_shard_proto_depIdxs = []int32{
 	11, // 0: quire.internal.shard.Checkpoint.held_ranges:type_name -> quire.internal.topology.KeyRange
 	12, // 1: quire.internal.shard.Checkpoint.retentions:type_name -> quire.internal.retention.Table
-	11, // 2: quire.internal.shard.ChangesRequest.range:type_name -> quire.internal.topology.KeyRange
-	11, // 3: quire.internal.shard.ProbeRequest.range:type_name -> quire.internal.topology.KeyRange
+	11, // 2: quire.internal.shard.ChangesRequest.ranges:type_name -> quire.internal.topology.KeyRange
+	11, // 3: quire.internal.shard.ProbeRequest.ranges:type_name -> quire.internal.topology.KeyRange
 	11, // 4: quire.internal.shard.ProbeResponse.held_ranges:type_name -> quire.internal.topology.KeyRange
 	11, // 5: quire.internal.shard.ProbeResponse.assigned_ranges:type_name -> quire.internal.topology.KeyRange
-	12, // 6: quire.internal.shard.ProbeResponse.retentions:type_name -> quire.internal.retention.Table
-	11, // 7: quire.internal.shard.ExportRequest.range:type_name -> quire.internal.topology.KeyRange
-	13, // 8: quire.internal.shard.ExportResponse.horizons:type_name -> quire.internal.retention.Rule
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	11, // 6: quire.internal.shard.ProbeResponse.damaged_ranges:type_name -> quire.internal.topology.KeyRange
+	12, // 7: quire.internal.shard.ProbeResponse.retentions:type_name -> quire.internal.retention.Table
+	11, // 8: quire.internal.shard.ExportRequest.range:type_name -> quire.internal.topology.KeyRange
+	13, // 9: quire.internal.shard.ExportResponse.horizons:type_name -> quire.internal.retention.Rule
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_data_shard_shardpb_shard_proto_init() }

@@ -20,11 +20,26 @@ type step struct {
 // Map is an immutable function from keys to versions. The zero value maps every key to 0.
 type Map struct {
 	// steps are sorted by start, and each has a different version than the keys before it.
-	steps []step
+	steps   []step
+	highest keyspace.Version
 }
 
 // New returns the Map that assigns version to every key.
 func New(version keyspace.Version) Map { return Map{}.Set(keyspace.FullRange, version) }
+
+// NumberSets returns the Map that assigns to each key the index of its set plus 1. The sets are disjoint.
+func NumberSets(sets []keyspace.RangeSet) Map { return numberSetsFrom(sets, 1) }
+
+func numberSetsFrom(sets []keyspace.RangeSet, firstNumber keyspace.Version) Map {
+	switch middle := len(sets) / 2; len(sets) {
+	case 0:
+		return Map{}
+	case 1:
+		return Map{}.Update(sets[0], func(keyspace.Version) keyspace.Version { return firstNumber })
+	default:
+		return numberSetsFrom(sets[:middle], firstNumber).Raise(numberSetsFrom(sets[middle:], firstNumber+keyspace.Version(middle)))
+	}
+}
 
 // countStepsThrough returns the number of steps that start at or below key.
 func (m Map) countStepsThrough(key string) int {
@@ -41,12 +56,23 @@ func (m Map) Get(key string) keyspace.Version {
 
 // GetMax returns the highest version in keyRange, which is not empty.
 func (m Map) GetMax(keyRange keyspace.Range) keyspace.Version {
+	if keyRange == keyspace.FullRange {
+		return m.highest
+	}
 	var highest keyspace.Version
 	for _, next := range m.steps[max(m.countStepsThrough(keyRange.Start)-1, 0):] {
 		if next.start >= keyRange.End {
 			break
 		}
 		highest = max(highest, next.version)
+	}
+	return highest
+}
+
+// GetMaxOfSet returns the highest version in ranges, or 0 if that is empty.
+func (m Map) GetMaxOfSet(ranges keyspace.RangeSet) (highest keyspace.Version) {
+	for _, keyRange := range ranges {
+		highest = max(highest, m.GetMax(keyRange))
 	}
 	return highest
 }
@@ -78,11 +104,7 @@ func (m Map) Set(keyRange keyspace.Range, version keyspace.Version) Map {
 
 // Update returns m with change applied to the version of each key in ranges.
 func (m Map) Update(ranges keyspace.RangeSet, change func(keyspace.Version) keyspace.Version) Map {
-	var mask Map
-	for _, keyRange := range ranges {
-		mask.steps = append(mask.steps, step{keyRange.Start, 1}, step{keyRange.End, 0})
-	}
-	return m.Combine(mask, func(version, isSelected keyspace.Version) keyspace.Version {
+	return m.Combine(newMask(ranges), func(version, isSelected keyspace.Version) keyspace.Version {
 		if isSelected != 0 {
 			return change(version)
 		}
@@ -92,8 +114,16 @@ func (m Map) Update(ranges keyspace.RangeSet, change func(keyspace.Version) keys
 
 // Restrict returns m with 0 assigned to every key outside ranges.
 func (m Map) Restrict(ranges keyspace.RangeSet) Map {
-	outside := keyspace.RangeSet{keyspace.FullRange}.Subtract(ranges)
-	return m.Update(outside, func(keyspace.Version) keyspace.Version { return 0 })
+	return m.Combine(newMask(ranges), func(version, isSelected keyspace.Version) keyspace.Version { return version * isSelected })
+}
+
+// newMask returns an argument of Combine that is 1 in ranges.
+func newMask(ranges keyspace.RangeSet) Map {
+	mask := Map{steps: make([]step, 0, 2*len(ranges))}
+	for _, keyRange := range ranges {
+		mask.steps = append(mask.steps, step{keyRange.Start, 1}, step{keyRange.End, 0})
+	}
+	return mask
 }
 
 // Raise returns the Map that assigns to each key the higher of its versions in m and other.
@@ -103,20 +133,27 @@ func (m Map) Raise(other Map) Map {
 
 // Combine returns the Map that assigns to each key the result of merge for its versions in m and other.
 func (m Map) Combine(other Map, merge func(a, b keyspace.Version) keyspace.Version) Map {
-	starts := []string{""}
-	for _, next := range slices.Concat(m.steps, other.steps) {
-		starts = append(starts, next.start)
-	}
-	slices.Sort(starts)
-	var combined Map
-	var previous keyspace.Version
-	for _, start := range starts {
-		if version := merge(m.Get(start), other.Get(start)); version != previous && start < keyspace.MaxBound {
-			combined.steps = append(combined.steps, step{start, version})
-			previous = version
+	combined := Map{steps: slices.Grow([]step(nil), max(len(m.steps), len(other.steps)))}
+	var a, b, previous keyspace.Version
+	for start, first, second := "", m.steps, other.steps; start < keyspace.MaxBound; start = min(getFirstStart(first), getFirstStart(second)) {
+		if getFirstStart(first) == start {
+			a, first = first[0].version, first[1:]
+		}
+		if getFirstStart(second) == start {
+			b, second = second[0].version, second[1:]
+		}
+		if version := merge(a, b); version != previous {
+			combined.steps, combined.highest, previous = append(combined.steps, step{start, version}), max(combined.highest, version), version
 		}
 	}
 	return combined
+}
+
+func getFirstStart(steps []step) string {
+	if len(steps) == 0 {
+		return keyspace.MaxBound
+	}
+	return steps[0].start
 }
 
 // GetNonzeroRanges returns the keys whose version is not 0.
@@ -153,7 +190,7 @@ func Decode(encoded []byte) (Map, error) {
 		if index > 0 && next.start <= previous.start || next.start >= keyspace.MaxBound || next.version == previous.version {
 			return Map{}, codec.ErrMalformed
 		}
-		decoded.steps = append(decoded.steps, next)
+		decoded.steps, decoded.highest = append(decoded.steps, next), max(decoded.highest, next.version)
 		previous = next
 	}
 	return decoded, reader.Finish()

@@ -62,7 +62,7 @@ func (b *Backend) WaitForIndexes(ctx context.Context) error {
 }
 
 // WaitForRebalancing implements workload.Rebalancer. It returns when every reachable index partition
-// has been following on the same builder for partitionQuietDuration.
+// has been following on the same builder, and no shard has moved, for partitionQuietDuration.
 func (b *Backend) WaitForRebalancing(ctx context.Context) error {
 	isUnchanged := func(previous, current quire.IndexPartitionStatus) bool {
 		return previous.ID == current.ID && previous.Builder == current.Builder && (current.State == "following" || current.State == "unreachable")
@@ -73,7 +73,11 @@ func (b *Backend) WaitForRebalancing(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if !slices.EqualFunc(previous, status.Partitions, isUnchanged) {
+		cluster, err := b.client.GetClusterStatus(ctx)
+		if err != nil {
+			return err
+		}
+		if cluster.Repair.MoveCount > 0 || !slices.EqualFunc(previous, status.Partitions, isUnchanged) {
 			changedAt = time.Now()
 		}
 		previous = status.Partitions

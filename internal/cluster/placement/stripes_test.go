@@ -1,0 +1,107 @@
+package placement
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
+	"github.com/palisade-docs/quire/internal/tools/workload/namespace"
+)
+
+// entryBytes is the stored size of one object of the standard workload.
+const entryBytes = 110
+
+// loadResult describes a cluster after loadNamespace.
+type loadResult struct {
+	settleStepCount int
+	// copyRatio is the mean number of copies that each replica of a folder has needed.
+	copyRatio float64
+	// hotRatios has, in ascending order, the load of the busiest node over the mean, for each of the smallest tenants that can be hot.
+	hotRatios []float64
+}
+
+// loadNamespace writes the standard workload's folders in its order. Then it gives tenants of at least hotFolderCount
+// folders a tenth of the load, one at a time.
+func (m *model) loadNamespace(objectCount, objectsPerStep, hotFolderCount int) (result loadResult) {
+	generated, err := namespace.New(namespace.Parameters{FormatVersion: namespace.FormatVersion, ObjectCount: objectCount, Seed: 1, ObjectBytes: 256, ManifestBytes: 512})
+	if err != nil {
+		m.t.Fatal(err)
+	}
+	for folder := range generated.GetFolderCount() {
+		m.folders = append(m.folders, modelFolder{key: generated.GetFolderPrefix(folder)})
+	}
+	slices.SortFunc(m.folders, func(a, b modelFolder) int { return strings.Compare(a.key, b.key) })
+	for folder := range generated.GetFolderCount() {
+		first, end := generated.GetLoadedFiles(folder)
+		m.folders[m.findFolderIndex(generated.GetFolderPrefix(folder))].byteCount = uint64(end-first) * entryBytes
+		m.runSteps(end/objectsPerStep - first/objectsPerStep)
+	}
+	result.settleStepCount = m.settle()
+	result.copyRatio = float64(m.copiedBytes) / float64(3*objectCount*entryBytes)
+	clusterMap := topology.NewMap(m.input.Map)
+	for tenant := generated.GetTenantCount() - 1; tenant >= 0 && len(result.hotRatios) < 20; tenant-- {
+		first, end := generated.GetTenantFolders(tenant)
+		if end-first < hotFolderCount {
+			continue
+		}
+		homeCounts := make([]int, clusterMap.NextNodeId)
+		for folder := first; folder < end; folder++ {
+			shard, _ := clusterMap.FindShard(generated.GetFolderPrefix(folder))
+			homeCounts[shard.Replicas[m.random.IntN(len(shard.Replicas))]]++
+		}
+		storageCount := countIf(clusterMap.Nodes, (*topologypb.Node).GetIsStorage)
+		result.hotRatios = append(result.hotRatios, 0.9+0.1*float64(storageCount*slices.Max(homeCounts))/float64(end-first))
+	}
+	slices.Sort(result.hotRatios)
+	return result
+}
+
+func TestBulkLoadEndsSpread(t *testing.T) {
+	m := newModel(t, 7, 29, 3, new(uint32(2)))
+	result := m.loadNamespace(1_000_000, 50_000, 140)
+	if result.settleStepCount > 30 || result.copyRatio > 1.3 || slices.Max(result.hotRatios) > 1.4 {
+		t.Errorf("got %+v, expected at most 30 steps, 1.3 copies and 1.4 times the mean load", result)
+	}
+	if shardCount := len(m.input.Map.Shards); shardCount != 24*targetShardsPerNode/3 {
+		t.Errorf("the load has changed the number of shards to %d", shardCount)
+	}
+	m.checkBalance("shard bytes", m.sumShardBytes())
+	m.checkSettled()
+}
+
+func TestSteadyTrafficCutsNoStripe(t *testing.T) {
+	m := newModel(t, 7, 12, 3, new(uint32(1)))
+	m.loadNamespace(300_000, 50_000, 1)
+	m.runSteps(30)
+	for index := range m.folders {
+		m.folders[index].byteCount += m.folders[index].byteCount / 10
+	}
+	if changeCount := m.runSteps(30); changeCount > 0 {
+		t.Errorf("a tenth more data has changed the map %d times", changeCount)
+	}
+}
+
+func TestFullyReplicatedClusterKeepsItsMap(t *testing.T) {
+	m := newModel(t, 7, 3, 3, nil)
+	if m.loadNamespace(300_000, 50_000, 1); m.input.Map.Epoch != 1 {
+		t.Errorf("the load has changed the map of 3 nodes to %v", m.input.Map)
+	}
+}
+
+// BenchmarkBulkLoad has the figures of journal/stripes.md.
+func BenchmarkBulkLoad(b *testing.B) {
+	for name, size := range map[string]struct{ storageCount, objectCount, hotFolderCount int }{"medium": {48, 12e6, 280}, "full": {261, 60e6, 700}} {
+		b.Run(name, func(b *testing.B) {
+			m := newModel(b, 1, size.storageCount+5, 3, new(uint32(2)))
+			m.progressPercent = 50
+			result, clusterMap := m.loadNamespace(size.objectCount, size.objectCount/120, size.hotFolderCount), m.input.Map
+			b.Logf("%.3v with %d stripes, %d shards and a map of %d bytes", result, len(topology.DecodeStripes(clusterMap)), len(clusterMap.Shards), clusterMap.SizeVT())
+			m.checkBalance("shard bytes", m.sumShardBytes())
+			for b.Loop() {
+				PlanNextMap(m.input)
+			}
+		})
+	}
+}

@@ -1,0 +1,131 @@
+package topology
+
+import (
+	"bytes"
+	"iter"
+	"slices"
+	"sync"
+
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/stripe"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
+)
+
+// stripeIndex is computed on first use, and shared by successive maps with the same stripes.
+type stripeIndex struct {
+	getTable  func() stripe.Table
+	getRanges func() map[uint64]keyspace.RangeSet
+	// getPacked is for the empty prefix.
+	getPacked func() PackedStripes
+}
+
+func newStripeIndex(message *topologypb.ClusterMap) stripeIndex {
+	getTable := sync.OnceValue(func() stripe.Table { return DecodeStripes(message) })
+	return stripeIndex{
+		getTable:  getTable,
+		getRanges: sync.OnceValue(func() map[uint64]keyspace.RangeSet { return getTable().GroupRanges() }),
+		getPacked: sync.OnceValue(func() PackedStripes { return packStripes(getTable(), "") }),
+	}
+}
+
+// PackedStripes is a table for a client. It has no bound outside the client's prefix, and is immutable.
+type PackedStripes struct {
+	Segments []*topologypb.StripeSegment
+	HasShard map[uint64]bool
+}
+
+// PackStripes returns the stripes under prefix.
+func (m *Map) PackStripes(prefix string) PackedStripes {
+	if prefix == "" {
+		return m.stripes.getPacked()
+	}
+	return packStripes(m.GetStripes(), prefix)
+}
+
+func packStripes(table stripe.Table, prefix string) PackedStripes {
+	table = table.Clip(keyspace.NewPrefixRange(prefix))
+	packed := PackedStripes{Segments: encodeSegments(table), HasShard: map[uint64]bool{}}
+	for _, current := range table {
+		packed.HasShard[current.ShardID] = true
+	}
+	return packed
+}
+
+func encodeSegments(table stripe.Table) (segments []*topologypb.StripeSegment) {
+	for _, segment := range table.EncodeSegments() {
+		segments = append(segments, &topologypb.StripeSegment{Id: stripe.GetSegmentID(segment), Stripes: segment})
+	}
+	return segments
+}
+
+// DecodeStripes returns the stripes of message, or nil if they are malformed. In a map of a release before 0.5.0,
+// each shard is one stripe.
+func DecodeStripes(message *topologypb.ClusterMap) (table stripe.Table) {
+	if len(message.StripeSegments) == 0 {
+		for _, shard := range message.Shards {
+			table = append(table, stripe.Stripe{End: string(shard.Range.GetEnd()), ShardID: shard.Id})
+		}
+		return table
+	}
+	segments := make([][]byte, len(message.StripeSegments))
+	for index, segment := range message.StripeSegments {
+		segments[index] = segment.Stripes
+	}
+	table, _ = stripe.DecodeSegments(segments) // No map is proposed without a table.
+	return table
+}
+
+// SetStripes stores table in message.
+func SetStripes(message *topologypb.ClusterMap, table stripe.Table) {
+	message.StripeSegments = encodeSegments(table)
+	for _, shard := range message.Shards {
+		shard.Range = nil
+	}
+}
+
+// IndexSuccessor is NewMap for a later map. It decodes the stripes at once, unless they are those of m.
+func (m *Map) IndexSuccessor(message *topologypb.ClusterMap) *Map {
+	next := NewMap(message)
+	isEqual := func(a, b *topologypb.StripeSegment) bool { return bytes.Equal(a.Stripes, b.Stripes) }
+	if len(message.StripeSegments) > 0 && slices.EqualFunc(m.StripeSegments, message.StripeSegments, isEqual) {
+		next.stripes = m.stripes
+	}
+	next.GetStripes()
+	return next
+}
+
+// GetStripes returns the stripes, which the caller must not modify.
+func (m *Map) GetStripes() stripe.Table { return m.stripes.getTable() }
+
+// FindShard returns the shard that contains key, which is below keyspace.MaxBound, and the range of key's stripe.
+func (m *Map) FindShard(key string) (*topologypb.Shard, keyspace.Range) {
+	table := m.stripes.getTable()
+	index := table.FindIndex(key)
+	return m.shardsByID[table[index].ShardID], table.GetRange(index)
+}
+
+// SplitRange yields the part of keyRange in each stripe, in key order, with its shard.
+func (m *Map) SplitRange(keyRange keyspace.Range) iter.Seq2[*topologypb.Shard, keyspace.Range] {
+	return func(yield func(*topologypb.Shard, keyspace.Range) bool) {
+		table := m.stripes.getTable()
+		for index := table.FindIndex(keyRange.Start); index < len(table); index++ {
+			if part := keyRange.Intersect(table.GetRange(index)); part.IsEmpty() || !yield(m.shardsByID[table[index].ShardID], part) {
+				return
+			}
+		}
+	}
+}
+
+// GetShardRanges returns the stripes of the shard with the given id.
+func (m *Map) GetShardRanges(id uint64) keyspace.RangeSet { return m.stripes.getRanges()[id] }
+
+// GetAssignedRanges returns the stripes of the shards in which the node is a replica or is joining.
+func (m *Map) GetAssignedRanges(id NodeID) keyspace.RangeSet {
+	var ranges []keyspace.Range
+	for _, shard := range m.Shards {
+		if slices.Contains(shard.Replicas, id) || slices.Contains(shard.Joining, id) {
+			ranges = append(ranges, m.GetShardRanges(shard.Id)...)
+		}
+	}
+	return keyspace.NewRangeSet(ranges...)
+}
