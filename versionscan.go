@@ -22,8 +22,8 @@ type VersionScan struct {
 	StartVersion Version
 	// Snapshot is the highest version of all keys. The default is a fresh one.
 	Snapshot Version
-	// FirstPageLimit is the expected number of writes that the caller consumes. The default is 1,000.
-	FirstPageLimit int
+	// ExpectedCount is the expected number of writes that the caller consumes, and sizes the pages. 0 means all.
+	ExpectedCount int
 }
 
 // ScanVersions yields the retained writes and the current objects of a key or prefix, in key order and then newest first.
@@ -33,7 +33,12 @@ func (c *Client) ScanVersions(ctx context.Context, scan VersionScan) iter.Seq2[O
 	const maxPageLimit, pageGrowthFactor = 1000, 8
 	return func(yield func(ObjectVersion, error) bool) {
 		page := &quirev1.ScanVersionsResponse{Snapshot: scan.Snapshot, NextStart: []byte(scan.Start), NextStartVersion: scan.StartVersion}
-		for limit := min(max(scan.FirstPageLimit, 0), maxPageLimit); ; limit = min(limit*pageGrowthFactor, maxPageLimit) {
+		for expectedCount, requestedCount := max(scan.ExpectedCount, 0), 0; ; {
+			if requestedCount >= expectedCount {
+				expectedCount *= pageGrowthFactor
+			}
+			limit := min(expectedCount-requestedCount, maxPageLimit)
+			requestedCount += limit
 			var err error
 			page, err = sendRequest(ctx, c, &routing.Options{HedgeDelay: routing.BulkHedgeDelay}, api.ScanVersions.Call, &quirev1.ScanVersionsRequest{
 				Prefix: scan.Prefix, Key: scan.Key, Delimiter: scan.Delimiter, Limit: uint32(limit),

@@ -37,7 +37,7 @@ func (f *fixture) copyVersion(from string, version quire.Version, to string) (qu
 // requireScan compares writes in the form "KEY=SIZE", with at most 8 bytes of the key.
 func (f *fixture) requireScan(scan quire.VersionScan, expected ...string) {
 	f.Helper()
-	for _, scan.FirstPageLimit = range []int{0, 1} {
+	for _, scan.ExpectedCount = range []int{0, 1} {
 		var actual []string
 		for written, err := range f.client.ScanVersions(f.Context(), scan) {
 			if !requireValue(written, err).IsErased {

@@ -15,7 +15,7 @@ func FuzzStoredDigests(f *testing.F) {
 	f.Fuzz(func(t *testing.T, fields string) {
 		info := &quire.ObjectInfo{Key: "key", Metadata: map[string]string{digestsName: "0000000000000000 " + fields}}
 		var writer listWriter
-		writer.writeObject("Contents", info, "")
+		writer.writeObject(info, "")
 		copied, err := xml.Marshal(newWriteResult("CopyObjectResult", getDigestsWithChecksum(info)))
 		if err != nil {
 			t.Fatal(err)

@@ -62,6 +62,13 @@ func (r *request) isMarker(info *quire.ObjectInfo) bool {
 	return info.Key == r.getBucketPrefix() && info.Size == 0
 }
 
+// deleteBucketMarker takes the object at the marker's key, or nil.
+func deleteBucketMarker(tx *quire.Tx, marker *quire.ObjectInfo) {
+	if marker != nil && marker.Size == 0 && marker.ContentType == markerContentType {
+		tx.Delete(marker.Key)
+	}
+}
+
 func (r *request) newNoSuchBucketError() error {
 	return s3err.GetBucketErr(s3err.ErrNoSuchBucket, r.bucket)
 }
@@ -83,27 +90,11 @@ func isNoSuchBucket(err error) bool {
 	return isConverted && failure.BaseError().Code == "NoSuchBucket"
 }
 
-// readBucket returns the id of the bucket, which may be empty, or NoSuchBucket. The token must cover the bucket.
-func (r *request) readBucket(ctx context.Context, tx *quire.Tx) (bucketID string, err error) {
-	witness, err := r.readBucketWitness(ctx, tx)
-	return witness.bucketID, err
-}
-
 func (r *request) requireBucket() error {
 	if r.isInsideBucket() {
 		return nil
 	}
 	_, err := r.findBucketWitness()
-	return err
-}
-
-// explainAbsence turns the absence of an object into NoSuchBucket if that is the cause.
-func (r *request) explainAbsence(err error) error {
-	if errors.Is(err, quire.ErrNotFound) {
-		if bucketErr := r.requireBucket(); bucketErr != nil {
-			return bucketErr
-		}
-	}
 	return err
 }
 
@@ -123,31 +114,31 @@ func (r *request) findWitnessKey() (string, error) {
 	return strings.Clone(entries[len(entries)-1].Key), nil
 }
 
-// commitDeletes commits deleteKeys, with a marker if no key of the bucket remains.
+// commitDeletes commits deleteKeys, with a marker if no key of the bucket remains. deleteKeys may return errObjectPromoted.
 func (r *request) commitDeletes(deleteKeys func(ctx context.Context, tx *quire.Tx) error) error {
 	if r.isInsideBucket() {
-		return r.runTransaction(deleteKeys)
+		return r.runTransaction(func(ctx context.Context, tx *quire.Tx) error { return ignorePromotion(deleteKeys(ctx, tx)) })
 	}
 	witnessKey, err := r.findWitnessKey()
 	if isNoSuchBucket(err) {
 		// Only its record can hold the bucket.
 		r.restrictGroupClass("in an empty bucket")
 		return r.runTransaction(func(ctx context.Context, tx *quire.Tx) error {
-			if _, err := r.readBucket(ctx, tx); err != nil {
+			if _, err := r.readBucketWitness(ctx, tx); err != nil {
 				return err
 			}
-			return deleteKeys(ctx, tx)
+			return ignorePromotion(deleteKeys(ctx, tx))
 		})
 	}
 	if err != nil {
 		return err
 	}
 	deleteWithMarker := func(ctx context.Context, tx *quire.Tx) error {
-		if _, err := r.readBucket(ctx, tx); err != nil {
+		if _, err := r.readBucketWitness(ctx, tx); err != nil {
 			return err
 		}
 		if err := deleteKeys(ctx, tx); err != nil {
-			return err
+			return ignorePromotion(err)
 		}
 		return r.putMarkerIfEmpty(ctx, tx)
 	}
@@ -157,7 +148,7 @@ func (r *request) commitDeletes(deleteKeys func(ctx context.Context, tx *quire.T
 		var witnessVersion quire.Version
 		_, err = r.commitWithFallback(func(ctx context.Context, tx *quire.Tx) error {
 			if err := deleteKeys(ctx, tx); err != nil {
-				return err
+				return ignorePromotion(err)
 			}
 			witness, err := tx.Stat(ctx, witnessKey)
 			// A witness that others keep writing would win every conflict, whereas the listing of deleteWithMarker waits for a turn.
@@ -210,7 +201,7 @@ func (r *request) createBucket() error {
 	}
 	r.setHeader("Location", "/"+escapeURLText(r.bucket))
 	return r.runTransaction(func(ctx context.Context, tx *quire.Tx) error {
-		switch _, err := r.readBucket(ctx, tx); {
+		switch _, err := r.readBucketWitness(ctx, tx); {
 		case err == nil:
 			return errExists
 		case !isNoSuchBucket(err):
@@ -256,7 +247,7 @@ func (r *request) deleteBucket() error {
 
 func (r *request) commitBucketDeletion(deleteHiddenKeys func(ctx context.Context, tx *quire.Tx, bucketID string) error) (quire.Version, error) {
 	return r.commitTransaction(func(ctx context.Context, tx *quire.Tx) error {
-		bucketID, err := r.readBucket(ctx, tx)
+		witness, err := r.readBucketWitness(ctx, tx)
 		if err != nil {
 			return err
 		}
@@ -268,10 +259,13 @@ func (r *request) commitBucketDeletion(deleteHiddenKeys func(ctx context.Context
 				return s3err.GetBucketErr(s3err.ErrBucketNotEmpty, r.bucket)
 			}
 		}
+		if err := endVersioning(ctx, r, tx, witness); err != nil {
+			return err
+		}
 		// Writes in flight depend on the marker's key, also if it is absent.
 		tx.Delete(r.getBucketPrefix())
 		tx.DeletePrefix(r.getBucketPrefix())
-		err = deleteHiddenKeys(ctx, tx, bucketID)
+		err = deleteHiddenKeys(ctx, tx, witness.bucketID)
 		r.recordBucketDeletion(tx)
 		return err
 	})
@@ -291,12 +285,4 @@ func (r *request) getBucketLocation() error {
 		location.Value = &r.region
 	}
 	return r.sendXML(location)
-}
-
-// getBucketVersioning states that versioning was never enabled.
-func (r *request) getBucketVersioning() error {
-	if err := r.requireBucket(); err != nil {
-		return err
-	}
-	return r.sendXML(s3response.GetBucketVersioningOutput{})
 }

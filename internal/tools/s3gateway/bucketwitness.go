@@ -15,6 +15,7 @@ import (
 type bucketWitness struct {
 	key, bucketID     string
 	version, snapshot quire.Version
+	config            bucketConfig
 }
 
 // readBucketWitness returns NoSuchBucket if there is none. The token of tx must cover the bucket.
@@ -23,7 +24,7 @@ func (r *request) readBucketWitness(ctx context.Context, tx *quire.Tx) (bucketWi
 	if r.canHaveBucketRecord() {
 		info, err = tx.Stat(ctx, r.getBucketRecordKey())
 	}
-	bucketID := getBucketID(&info)
+	bucketID, config := getBucketID(&info), parseBucketConfig(&info)
 	if errors.Is(err, quire.ErrNotFound) {
 		var entries []quire.ObjectInfo
 		if entries, err = r.listFirstKeys(ctx, tx, 1); err == nil {
@@ -34,7 +35,7 @@ func (r *request) readBucketWitness(ctx context.Context, tx *quire.Tx) (bucketWi
 		return bucketWitness{}, err
 	}
 	snapshot, err := tx.GetSnapshot(ctx)
-	return bucketWitness{key: info.Key, bucketID: bucketID, version: info.Version, snapshot: snapshot}, err
+	return bucketWitness{key: info.Key, bucketID: bucketID, version: info.Version, snapshot: snapshot, config: config}, err
 }
 
 // findBucketWitness reads at a fresh snapshot. For a token inside the bucket, its absence is no error.

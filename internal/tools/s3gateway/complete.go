@@ -67,7 +67,7 @@ func (r *request) completeUpload() error {
 		return err
 	}
 	location := r.getBaseURL() + "/" + escapeURLText(c.target.key)
-	return r.sendSlowResult(func() (any, error) {
+	err = r.sendSlowResult(func() (any, error) {
 		written, err := c.assembleObject()
 		if err != nil {
 			written, err = c.findEarlierResult(err)
@@ -76,6 +76,10 @@ func (r *request) completeUpload() error {
 		result.Location, result.Bucket, result.Key, result.ChecksumType = location, omitUnlessXMLText(r.bucket), omitUnlessXMLText(r.key), written.getChecksumType()
 		return result, err
 	})
+	if r.response.stream == nil {
+		c.target.setVersionHeader(r.committedVersion)
+	}
+	return err
 }
 
 // computeIdentity returns the upload's id with a hash of what the request states about the object.

@@ -13,28 +13,28 @@ import (
 	"github.com/palisade-docs/quire"
 )
 
-// parseCopySource returns the Quire key that an X-Amz-Copy-Source header names. It removes the
-// version before it decodes the rest, so that an escaped "?" stays part of the key.
-func parseCopySource(header string) (string, error) {
+// parseCopySource returns the Quire key and the version id that an X-Amz-Copy-Source header names.
+// It removes the version before it decodes the rest, so that an escaped "?" stays part of the key.
+func parseCopySource(header string) (sourceKey, versionID string, err error) {
 	encodedPath, query, hasQuery := strings.Cut(header, "?")
 	path, err := url.QueryUnescape(encodedPath)
 	if err != nil {
-		return "", s3err.GetInvalidArgumentErr(s3err.InvalidArgCopySourceEncoding, header)
+		return "", "", s3err.GetInvalidArgumentErr(s3err.InvalidArgCopySourceEncoding, header)
 	}
 	bucket, key, _ := strings.Cut(strings.TrimPrefix(path, "/"), "/")
 	if err := validateObjectName(bucket, key); err != nil {
-		return "", err
+		return "", "", err
 	}
 	versionID, hasVersion := strings.CutPrefix(query, "versionId=")
 	if hasQuery && (!hasVersion || versionID == "") {
-		return "", newInvalidArgumentError(`The copy source has the query %q; expected versionId=ID. Write a "?" in a key as %%3F.`, query)
+		return "", "", newInvalidArgumentError(`The copy source has the query %q; expected versionId=ID. Write a "?" in a key as %%3F.`, query)
 	}
-	return bucket + "/" + key, validateVersionID(key, versionID)
+	return bucket + "/" + key, versionID, validateVersionID(key, versionID)
 }
 
 // copyObject copies by reference, so it takes the same time for any size.
 func (r *request) copyObject() error {
-	sourceKey, err := parseCopySource(r.getHeader(copySourceHeader))
+	sourceKey, versionID, err := parseCopySource(r.getHeader(copySourceHeader))
 	if err != nil {
 		return err
 	}
@@ -44,7 +44,7 @@ func (r *request) copyObject() error {
 		replacement, err = r.parseAttributes()
 	case directive != "" && directive != "COPY":
 		err = s3err.GetInvalidArgumentErr(s3err.InvalidArgMetadataDirective, directive)
-	case sourceKey == r.getObjectKey():
+	case sourceKey == r.getObjectKey() && versionID == "":
 		err = s3err.GetAPIError(s3err.ErrInvalidCopyDest)
 	}
 	if err != nil {
@@ -54,13 +54,19 @@ func (r *request) copyObject() error {
 	if err != nil {
 		return err
 	}
-	if r.queueWrite(); target.conditions == (conditions{}) && sourceKey != target.key {
+	sourceVersion, err := objectSource{request: r, key: sourceKey, versionID: versionID}.findCopiedVersion()
+	if err != nil {
+		return err
+	}
+	if r.queueWrite(); target.conditions == (conditions{}) && sourceKey != target.key && sourceVersion == nil {
 		// These parameters decide whether the copy fails without a commit, for which its group would wait.
-		r.groupClass = fmt.Sprintf("copy %q %v %q %q", sourceKey, r.parseConditions(copySourceHeader+"-"), replacement.contentType, r.getHeader("X-Amz-Checksum-Algorithm"))
+		target.setGroupClass(fmt.Sprintf("copy %q %v %q %q", sourceKey, r.parseConditions(copySourceHeader+"-"), replacement.contentType, r.getHeader("X-Amz-Checksum-Algorithm")))
 	}
 	var source quire.ObjectInfo
 	version, err := r.commitTransaction(func(ctx context.Context, tx *quire.Tx) (err error) {
-		if source, err = tx.Stat(ctx, sourceKey); err != nil {
+		if sourceVersion != nil {
+			source = sourceVersion.ObjectInfo
+		} else if source, err = tx.Stat(ctx, sourceKey); err != nil {
 			return err
 		}
 		if err := cmp.Or(r.validateObjectType(cmp.Or(replacement.contentType, source.ContentType)), r.validateCopy(&source)); err != nil {
@@ -70,19 +76,28 @@ func (r *request) copyObject() error {
 		if err := target.prepareWrite(ctx, tx, metadata); err != nil {
 			return err
 		}
-		tx.Copy(sourceKey, target.key, quire.Overwrite(), quire.ReplaceAttributes(replacement.contentType, metadata))
+		if replace := quire.ReplaceAttributes(replacement.contentType, metadata); sourceVersion != nil {
+			tx.CopyVersion(sourceKey, sourceVersion.LastVersion, target.key, quire.Overwrite(), replace)
+		} else {
+			tx.Copy(sourceKey, target.key, quire.Overwrite(), replace)
+		}
 		return nil
 	})
 	if err != nil {
 		return err
 	}
-	copied := getDigestsWithChecksum(&source)
+	target.setVersionHeader(version)
+	return target.sendCopyResult(getDigestsWithChecksum(&source), version)
+}
+
+func (t *writeTarget) sendCopyResult(copied digests, version quire.Version) error {
+	r := t.request
 	result := newWriteResult("CopyObjectResult", copied)
 	result.ChecksumType = copied.getChecksumType()
 	tx := r.client.Begin(quire.AtSnapshot(version))
 	defer tx.Rollback()
 	// The copy is committed, so a failure of this read only omits the optional element.
-	if info, err := tx.Stat(r.ctx, target.key); err == nil {
+	if info, err := tx.Stat(r.ctx, t.key); err == nil {
 		r.recordOpenDates("", &info)
 		result.LastModified = formatXMLTime(getLastModified(&info))
 	}
@@ -95,6 +110,7 @@ func buildCopyMetadata(source *quire.ObjectInfo, replacement attributes) map[str
 	if replacement.metadata == nil {
 		maps.Copy(metadata, source.Metadata)
 		delete(metadata, recordKeyName)
+		delete(metadata, promotionName)
 	} else if value, hasDigests := source.Metadata[digestsName]; hasDigests {
 		metadata[digestsName] = value
 	}

@@ -9,7 +9,7 @@ func FuzzParseCopySource(f *testing.F) {
 	f.Fuzz(func(t *testing.T, key string) {
 		isValid := validateObjectName("acme", key) == nil
 		for _, suffix := range []string{"", "?versionId=null"} {
-			if parsed, err := parseCopySource("acme/" + escapeURLText(key) + suffix); (err == nil) != isValid || isValid && parsed != "acme/"+key {
+			if parsed, _, err := parseCopySource("acme/" + escapeURLText(key) + suffix); (err == nil) != isValid || isValid && parsed != "acme/"+key {
 				t.Fatalf("key %q with suffix %q was parsed as %q with error %v", key, suffix, parsed, err)
 			}
 		}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -17,23 +16,34 @@ import (
 const maxDeleteCount = 1000
 
 // errNothingToDelete ends a transaction without writes, which needs no check for a stall.
-var errNothingToDelete = errors.New("every object of the delete has a failure")
+var errNothingToDelete = errors.New("every object of the delete has a failure or names an absent version")
 
 func (r *request) deleteObject() error {
-	object := deletedObject{Key: r.key, Size: r.getHeader("X-Amz-If-Match-Size"), LastModifiedTime: r.getHeader("X-Amz-If-Match-Last-Modified-Time")}
+	object := deletedObject{
+		Key: r.key, VersionID: r.getQuery("versionId"), Size: r.getHeader("X-Amz-If-Match-Size"), LastModifiedTime: r.getHeader("X-Amz-If-Match-Last-Modified-Time"),
+	}
 	object.conditions = r.parseConditions("")
 	if r.canWriteObject() {
 		r.queueWrite()
 	}
 	if object == (deletedObject{Key: r.key}) {
-		r.groupClass = "delete"
+		// See writeTarget.setGroupClass. With an outdated config, a replaced null version stays under its number.
+		if config, err := r.server.bucketConfigs.getConfig(r.ctx, r.server.callers.root, r.bucket, 0); err != nil {
+			return err
+		} else if !config.Versioning.isSuspended() {
+			r.groupClass = "delete"
+		}
 	}
-	failures, err := r.deleteBatch([]deletedObject{object})
-	if err != nil {
+	objects := []deletedObject{object}
+	failures, err := r.deleteBatch(objects)
+	if err = cmp.Or(err, failures[0]); err != nil {
 		return err
 	}
-	r.response.status = http.StatusNoContent
-	return failures[0]
+	if r.response.status = http.StatusNoContent; objects[0].DeleteMarker {
+		r.setHeader(deleteMarkerHeader, "true")
+	}
+	r.setHeader(versionIDHeader, cmp.Or(object.VersionID, objects[0].MarkerVersionID))
+	return nil
 }
 
 func (r *request) deleteObjects() error {
@@ -79,6 +89,7 @@ func (r *request) deleteObjects() error {
 			entry.Code, entry.Message = failure.Code, failure.Description
 			result.Error = append(result.Error, entry)
 		} else if !document.Quiet {
+			entry.DeleteMarker, entry.MarkerVersionID = object.DeleteMarker, object.MarkerVersionID
 			result.Deleted = append(result.Deleted, entry)
 		}
 	}
@@ -105,41 +116,72 @@ func parseDeletedObject(elements []element) (object deletedObject, err error) {
 	return object, nil
 }
 
-// deleteBatch deletes, in one transaction, each of objects whose element of failures is nil.
+// deleteBatch deletes, in one transaction, each of objects whose element of failures is nil, and sets its result.
 func (r *request) deleteBatch(objects []deletedObject) (failures []error, err error) {
-	failures, r.writtenKeys = make([]error, len(objects)), make([]string, len(objects))
-	for index, object := range objects {
-		r.writtenKeys[index] = r.getBucketPrefix() + object.Key
-	}
-	err = r.commitDeletes(func(ctx context.Context, tx *quire.Tx) error {
-		var keys []string
-		for index, object := range objects {
-			if failures[index] = r.validateDeletedObject(object); failures[index] == nil {
-				keys = append(keys, r.getBucketPrefix()+object.Key)
-			}
+	var validObjects []*deletedObject
+	r.writtenKeys = make([]string, len(objects))
+	for index := range objects {
+		object := &objects[index]
+		if r.writtenKeys[index], object.failure = r.getBucketPrefix()+object.Key, r.validateDeletedObject(*object); object.failure == nil {
+			validObjects = append(validObjects, object)
 		}
-		results, err := tx.Read(ctx, quire.Reads{Stats: keys})
-		if err != nil {
+	}
+	var versions versionIndex
+	err = r.commitDeletes(func(ctx context.Context, tx *quire.Tx) (err error) {
+		if versions, err = readDeletedObjects(ctx, r, tx, validObjects); err != nil {
 			return err
 		}
-		infos := results.Stats
-		for index, object := range objects {
-			if failures[index] == nil {
-				failures[index], infos = r.requireDeleteConditions(object, infos[0]), infos[1:]
-			}
-			if failures[index] == nil {
-				tx.Delete(r.getBucketPrefix() + object.Key)
-			}
+		if versions.changes.isConfigured() {
+			return (&versionedDelete{request: r, index: versions, deletions: map[string]*keyDeletion{}}).addDeletes(ctx, tx, validObjects)
 		}
-		if !slices.Contains(failures, nil) {
-			return errNothingToDelete
-		}
-		return nil
+		return addUnversionedDeletes(r, tx, validObjects)
 	})
+	for index, object := range objects {
+		if failures = append(failures, object.failure); object.DeleteMarker {
+			objects[index].MarkerVersionID = cmp.Or(object.VersionID, versions.changes.formatLatestID(r.committedVersion))
+		}
+	}
 	if errors.Is(err, errNothingToDelete) {
 		return failures, nil
 	}
 	return failures, err
+}
+
+// readDeletedObjects sets the field current of objects, and returns the index of the bucket at the snapshot of tx.
+func readDeletedObjects(ctx context.Context, r *request, tx *quire.Tx, objects []*deletedObject) (versionIndex, error) {
+	keys := make([]string, len(objects), len(objects)+1)
+	for index, object := range objects {
+		keys[index] = r.getBucketPrefix() + object.Key
+	}
+	if !r.isInsideBucket() && r.canHaveBucketRecord() {
+		keys = append(keys, r.getBucketRecordKey())
+	}
+	results, err := tx.Read(ctx, quire.Reads{Stats: keys})
+	if err != nil {
+		return versionIndex{}, err
+	}
+	for index, object := range objects {
+		object.current = results.Stats[index]
+	}
+	var config bucketConfig
+	if len(keys) == len(objects) {
+		config, err = r.server.bucketConfigs.getConfig(ctx, r.server.callers.root, r.bucket, results.Version)
+	} else if record := results.Stats[len(objects)]; record != nil {
+		config = parseBucketConfig(record)
+	}
+	return versionIndex{client: r.client, changes: config.Versioning, snapshot: results.Version}, err
+}
+
+// addUnversionedDeletes deletes the objects whose conditions hold, and sets the failure of the others.
+func addUnversionedDeletes(r *request, tx *quire.Tx, objects []*deletedObject) error {
+	err := errNothingToDelete
+	for _, object := range objects {
+		if object.failure = r.requireDeleteConditions(*object, object.current); object.failure == nil {
+			tx.Delete(r.getBucketPrefix() + object.Key)
+			err = nil
+		}
+	}
+	return err
 }
 
 // validateDeletedObject finds the errors for which the cluster would refuse the whole batch.

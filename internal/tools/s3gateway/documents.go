@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+
+	"github.com/palisade-docs/quire"
 )
 
 // These XML documents differ from versitygw's, which have a field for each checksum algorithm.
@@ -77,6 +79,12 @@ type completedPart struct {
 type deletedObject struct {
 	Key       string
 	VersionID string `xml:"VersionId,omitempty"`
+	// DeleteMarker is set if the delete has created or deleted the delete marker with MarkerVersionID.
+	DeleteMarker    bool   `xml:",omitempty"`
+	MarkerVersionID string `xml:"DeleteMarkerVersionId,omitempty"`
+	// current, which is nil for an absent key, and failure belong to one attempt.
+	current *quire.ObjectInfo
+	failure error
 	// Size and LastModifiedTime are conditions of a request.
 	Size, LastModifiedTime string `xml:"-"`
 	// conditions holds the element ETag, or the headers of a single delete.

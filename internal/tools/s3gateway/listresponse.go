@@ -24,7 +24,7 @@ func (r *request) listObjectsV1() error {
 	if err != nil {
 		return err
 	}
-	return r.sendListing(query, "ListBucketResult", "Contents", "", func(writer *listWriter, result *listResult) {
+	return r.sendListing(query, "", func(writer *listWriter, result *listResult) {
 		writer.writeKey("Marker", query.marker)
 		if result.isTruncated {
 			writer.writeKey("NextMarker", result.lastKey)
@@ -54,7 +54,7 @@ func (r *request) listObjectsV2() error {
 		}
 		query.marker = string(marker)
 	}
-	return r.sendListing(query, "ListBucketResult", "Contents", objectSuffix, func(writer *listWriter, result *listResult) {
+	return r.sendListing(query, objectSuffix, func(writer *listWriter, result *listResult) {
 		writer.writeText("KeyCount", strconv.Itoa(result.countItems()))
 		if startAfter != "" {
 			writer.writeKey("StartAfter", startAfter)
@@ -68,28 +68,10 @@ func (r *request) listObjectsV2() error {
 	})
 }
 
-func (r *request) listObjectVersions() error {
-	query, err := r.parseListQuery(utils.LimiterTypeMaxKeys, "key-marker")
-	if err != nil {
-		return err
-	}
-	if marker := r.getQuery("version-id-marker"); marker != "" && marker != nullVersionID {
-		return newInvalidArgumentError("The version-id-marker is %q; the only version is %s.", marker, nullVersionID)
-	}
-	const versionElements = "<VersionId>" + nullVersionID + "</VersionId><IsLatest>true</IsLatest>"
-	return r.sendListing(query, "ListVersionsResult", "Version", versionElements, func(writer *listWriter, result *listResult) {
-		writer.writeKey("KeyMarker", query.marker)
-		writer.writeText("VersionIdMarker", r.getQuery("version-id-marker"))
-		if result.isTruncated {
-			writer.writeKey("NextKeyMarker", result.lastKey)
-			writer.writeText("NextVersionIdMarker", nullVersionID)
-		}
-	})
-}
-
-// sendListing answers with a rootName element. Each object is an objectName element that ends with
-// objectSuffix, and writePaging adds the elements that differ between the listing versions.
-func (r *request) sendListing(query listQuery, rootName, objectName, objectSuffix string, writePaging func(*listWriter, *listResult)) error {
+// sendListing answers with a listing of objects. The element of each ends with objectSuffix, and writePaging
+// adds the elements that differ between the listing versions.
+func (r *request) sendListing(query listQuery, objectSuffix string, writePaging func(*listWriter, *listResult)) error {
+	const rootName = "ListBucketResult"
 	result, err := r.listKeys(query)
 	if err != nil {
 		return err
@@ -102,7 +84,7 @@ func (r *request) sendListing(query listQuery, rootName, objectName, objectSuffi
 	writer.writeText("MaxKeys", strconv.Itoa(query.limit))
 	writePaging(writer, result)
 	for _, info := range result.objects {
-		writer.writeObject(objectName, info, objectSuffix)
+		writer.writeObject(info, objectSuffix)
 	}
 	for _, prefix := range result.commonPrefixes {
 		writer.writeCommonPrefix(prefix)
@@ -168,14 +150,14 @@ func (w *listWriter) writeCommonPrefix(prefix string) {
 	w.writeMarkup("</CommonPrefixes>")
 }
 
-func (w *listWriter) writeObject(name string, info *quire.ObjectInfo, suffix string) {
-	w.writeMarkup("<", name, ">")
+func (w *listWriter) writeObject(info *quire.ObjectInfo, suffix string) {
+	w.writeMarkup("<Contents>")
 	w.writeKey("Key", info.Key)
 	w.writeMarkup("<LastModified>")
 	w.buffer = appendListedTime(w.buffer, info)
 	w.writeMarkup(`</LastModified><ETag>"`, getDigests(info).etag, `"</ETag><Size>`)
 	w.buffer = strconv.AppendInt(w.buffer, info.Size, 10)
-	w.writeMarkup("</Size><StorageClass>"+storageClass+"</StorageClass>", suffix, "</", name, ">")
+	w.writeMarkup("</Size><StorageClass>"+storageClass+"</StorageClass>", suffix, "</Contents>")
 }
 
 var urlTextReplacer = strings.NewReplacer("%2F", "/", "+", "%20")

@@ -257,7 +257,12 @@ func (r *request) copyPart() error {
 	if err != nil {
 		return err
 	}
-	sourceKey, err := parseCopySource(r.getHeader(copySourceHeader))
+	sourceKey, versionID, err := parseCopySource(r.getHeader(copySourceHeader))
+	if err != nil {
+		return err
+	}
+	copied := objectSource{request: r, key: sourceKey, versionID: versionID}
+	sourceVersion, err := copied.findCopiedVersion()
 	if err != nil {
 		return err
 	}
@@ -266,7 +271,7 @@ func (r *request) copyPart() error {
 	}
 	sourceConditions, rangeHeader := r.parseConditions(copySourceHeader+"-"), r.getHeader(copySourceHeader+"-Range")
 	return r.sendSlowResult(func() (any, error) {
-		tx := r.client.Begin()
+		tx := copied.beginRead(sourceVersion)
 		defer tx.Rollback()
 		info, err := tx.Stat(r.ctx, sourceKey)
 		if err != nil {

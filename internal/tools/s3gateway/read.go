@@ -73,9 +73,9 @@ func (r *request) headObject() error {
 		// rclone asks whether its root directory is an object, and stops if that is forbidden.
 		return s3err.GetAPIError(s3err.ErrNoSuchKey)
 	}
-	info, err := r.client.Stat(r.ctx, r.getObjectKey())
+	info, err := newReadSource(r).statObject()
 	if err != nil {
-		return r.explainAbsence(err)
+		return err
 	}
 	selected, err := r.selectRange(&info)
 	if err != nil {
@@ -95,7 +95,7 @@ func (r *request) getObject() error {
 		}
 	}
 	if err != nil {
-		return r.explainAbsence(err)
+		return newReadSource(r).explainAbsence(err)
 	}
 	r.setObjectHeaders(&body.Info, selected)
 	r.sendStream(body, selected.length)
@@ -107,13 +107,21 @@ var errBuffersUnavailable = errors.New("the buffers for the body are not availab
 // openObject reads the description and the body at one snapshot. Without a range, a small object
 // takes one round trip.
 func (r *request) openObject() (body *quire.BodyReader, selected byteRange, err error) {
+	source := newReadSource(r)
+	version, err := source.findReadVersion()
+	if err != nil {
+		return nil, selected, err
+	}
 	selectAndReserve := func(info *quire.ObjectInfo) (err error) {
+		if err := source.setVersionHeader(info); err != nil {
+			return err
+		}
 		if selected, err = r.selectRange(info); err == nil && !r.resources.tryReserveBuffers(getBufferBytes(selected.length)) {
 			return errBuffersUnavailable
 		}
 		return err
 	}
-	if r.getHeader("Range") == "" {
+	if r.getHeader("Range") == "" && version == nil {
 		if body, err = r.client.Open(r.ctx, r.getObjectKey()); err == nil {
 			if err = selectAndReserve(&body.Info); err != nil {
 				_ = body.Close()
@@ -121,7 +129,7 @@ func (r *request) openObject() (body *quire.BodyReader, selected byteRange, err 
 		}
 		return body, selected, err
 	}
-	tx := r.client.Begin()
+	tx := source.beginRead(version)
 	defer tx.Rollback()
 	info, err := tx.Stat(r.ctx, r.getObjectKey())
 	if err == nil {
@@ -135,8 +143,8 @@ func (r *request) openObject() (body *quire.BodyReader, selected byteRange, err 
 
 // getObjectTagging states that an object has no tags. The AWS CLI asks before a multipart copy.
 func (r *request) getObjectTagging() error {
-	if _, err := r.client.Stat(r.ctx, r.getObjectKey()); err != nil {
-		return r.explainAbsence(err)
+	if _, err := newReadSource(r).statObject(); err != nil {
+		return err
 	}
 	return r.sendXML(s3response.Tagging{})
 }

@@ -23,7 +23,7 @@ func (c *completion) addReceipt(tx *quire.Tx, written digests) {
 }
 
 // findEarlierResult is called after the completion has failed with cause. It returns the result of an
-// earlier or concurrent send, whose effect may be that cause.
+// earlier or concurrent send, whose effect may be that cause, and sets c.committedVersion if that is known.
 func (c *completion) findEarlierResult(cause error) (digests, error) {
 	if len(c.upload.id) > maxUploadIDBytes || errors.Is(cause, quire.ErrUnavailable) || errors.Is(cause, quire.ErrOutcomeUnknown) {
 		return digests{}, cause
@@ -34,6 +34,9 @@ func (c *completion) findEarlierResult(cause error) (digests, error) {
 	}
 	switch receipt, object := results.Stats[0], results.Stats[1]; {
 	case receipt != nil && receipt.Metadata[recordKeyName] == c.upload.objectKey && receipt.Metadata[uploadIDName] == c.computeIdentity():
+		if receipt.Metadata[stampTimeName] == "" {
+			c.committedVersion = receipt.Version
+		}
 		return getDigests(receipt), nil
 	case receipt != nil:
 		return digests{}, s3err.GetNoSuchUploadErr(c.upload.id)

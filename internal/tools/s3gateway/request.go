@@ -45,6 +45,8 @@ type request struct {
 	isQueued bool
 	// groupClass is the latewrite.Guard.GroupClass of a queued write, or empty if it joins no group.
 	groupClass string
+	// committedVersion is that of the request's last transaction.
+	committedVersion quire.Version
 }
 
 func newRequest(ctx context.Context, server *Server, writer http.ResponseWriter, source *http.Request) *request {
@@ -61,6 +63,7 @@ func newRequest(ctx context.Context, server *Server, writer http.ResponseWriter,
 	// The entry keeps net/http from guessing a type.
 	writer.Header()["Content-Type"] = nil
 	r.setHeader("Server", "Quire")
+	r.setHeader("Vary", "Origin")
 	r.setHeader("x-amz-request-id", r.id)
 	// A browser shows a stored page in an opaque origin, without scripts, and guesses no type.
 	r.setHeader("Content-Security-Policy", "sandbox")

@@ -15,9 +15,6 @@ import (
 	"github.com/palisade-docs/quire"
 )
 
-// nullVersionID is the one version of an object in an unversioned bucket.
-const nullVersionID = "null"
-
 // route is one operation.
 type route struct {
 	method string
@@ -42,10 +39,17 @@ var (
 	bucketRoutes = []route{
 		{http.MethodGet, "list-type", []string{"prefix", "delimiter", "max-keys", "encoding-type", "continuation-token", "start-after", "fetch-owner"}, listHeaders, (*request).listObjectsV2},
 		{http.MethodGet, "", []string{"prefix", "delimiter", "max-keys", "encoding-type", "marker"}, listHeaders, (*request).listObjectsV1},
-		{http.MethodGet, "versions", []string{"prefix", "delimiter", "max-keys", "encoding-type", "key-marker", "version-id-marker"}, listHeaders, (*request).listObjectVersions},
+		{http.MethodGet, "versions", []string{"prefix", "delimiter", "max-keys", "encoding-type", "key-marker", "version-id-marker"}, listHeaders, listObjectVersions},
 		{http.MethodGet, "uploads", []string{"prefix", "delimiter", "max-uploads", "encoding-type", "key-marker", "upload-id-marker"}, nil, (*request).listUploads},
 		{http.MethodGet, "location", nil, nil, (*request).getBucketLocation},
-		{http.MethodGet, "versioning", nil, nil, (*request).getBucketVersioning},
+		{http.MethodGet, "versioning", nil, nil, getBucketVersioning},
+		{http.MethodPut, "versioning", nil, payloadHeaders, putBucketVersioning},
+		{http.MethodGet, "lifecycle", nil, nil, getBucketLifecycle},
+		{http.MethodPut, "lifecycle", nil, payloadHeaders, putBucketLifecycle},
+		{http.MethodDelete, "lifecycle", nil, nil, deleteBucketLifecycle},
+		{http.MethodGet, "cors", nil, nil, getBucketCORS},
+		{http.MethodPut, "cors", nil, payloadHeaders, putBucketCORS},
+		{http.MethodDelete, "cors", nil, nil, deleteBucketCORS},
 		{http.MethodHead, "", nil, nil, (*request).headBucket},
 		{http.MethodPut, "", nil, createBucketHeaders, (*request).createBucket},
 		{http.MethodDelete, "", nil, nil, (*request).deleteBucket},
@@ -80,6 +84,11 @@ func (r *request) runOperation() error {
 	// versitygw encodes this path again for the canonical request.
 	uri.SetPath(path)
 	r.bucket, r.key, _ = strings.Cut(strings.TrimPrefix(path, "/"), "/")
+	if r.head.Method() == http.MethodOptions {
+		return answerPreflight(r)
+	} else if _, err := applyCORSRules(r); err != nil {
+		return err
+	}
 	if err := r.authenticateCaller(encodedPath); err != nil {
 		// A revoked token could otherwise keep its share of the connections.
 		if r.server.anonymous.Listener.IsAssigned(r.wire.connection) {
@@ -182,7 +191,7 @@ func validateObjectName(bucket, key string) error {
 }
 
 func validateVersionID(key, versionID string) error {
-	if versionID != "" && versionID != nullVersionID {
+	if versionID != "" && versionID != nullVersionID && parseVersionNumber(versionID) == 0 {
 		return s3err.GetNoSuchVersionErr(key, versionID)
 	}
 	return nil

@@ -68,6 +68,7 @@ type Server struct {
 	stallThreshold    time.Duration
 	callers           *callerCache
 	recordedDates     dateCache
+	bucketConfigs     configCache
 	periods           periodCache
 	repeatedTimes     atomic.Pointer[repeatedTimes]
 	tlsConfig         *tls.Config

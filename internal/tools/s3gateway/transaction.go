@@ -39,6 +39,7 @@ func (r *request) commitTransaction(function transactionFunc) (quire.Version, er
 // commitWithFallback continues with fallback, unless that is nil, once function returns errWitnessDeleted.
 // It keeps the lock of the key and the stall timer, so that fallback undoes no later write.
 func (r *request) commitWithFallback(function, fallback transactionFunc) (committedVersion quire.Version, commitErr error) {
+	defer func() { r.committedVersion = committedVersion }()
 	parent := r.ctx
 	if r.isQueued {
 		var groupErr error

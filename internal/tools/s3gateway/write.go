@@ -77,8 +77,11 @@ func (t *writeTarget) prepareWrite(ctx context.Context, tx *quire.Tx, metadata m
 	if err != nil {
 		return err
 	}
-	if marker != nil && t.request.isMarker(marker) && marker.ContentType == markerContentType {
-		tx.Delete(marker.Key)
+	deleteBucketMarker(tx, marker)
+	if changes := t.witness.config.Versioning; changes.isSuspended() {
+		if err := replaceNullVersion(ctx, tx, versionIndex{client: t.request.client, changes: changes}, t.key); err != nil {
+			return err
+		}
 	}
 	if current != nil {
 		t.request.guard.RecordKeyVersion(current.Version)
@@ -86,6 +89,20 @@ func (t *writeTarget) prepareWrite(ctx context.Context, tx *quire.Tx, metadata m
 	tx.DependOnDestination(t.key)
 	recordReplacedTime(metadata, current)
 	return t.request.requireConditions(t.conditions, current)
+}
+
+// setGroupClass has no effect while versioning is suspended: each write then erases its predecessor, which a member of a group does not see.
+func (t *writeTarget) setGroupClass(groupClass string) {
+	if !t.witness.config.Versioning.isSuspended() {
+		t.request.groupClass = groupClass
+	}
+}
+
+// setVersionHeader states the id of the object that was written at version. As in S3, a null version gets no header.
+func (t *writeTarget) setVersionHeader(version quire.Version) {
+	if changes := t.witness.config.Versioning; changes.isEnabledAt(version) {
+		t.request.setHeader(versionIDHeader, changes.formatLatestID(version))
+	}
 }
 
 // precheckConditions spares an upload if a condition already fails.
@@ -123,11 +140,13 @@ func (r *request) putObject() error {
 	}
 	r.queueWrite()
 	if target.conditions == (conditions{}) || target.conditions == (conditions{ifMatch: "*"}) {
-		r.groupClass = "put " + target.conditions.ifMatch
+		target.setGroupClass("put " + target.conditions.ifMatch)
 	}
-	return r.commitPayload(source, target.key, stored, func(ctx context.Context, tx *quire.Tx) error {
+	err = r.commitPayload(source, target.key, stored, func(ctx context.Context, tx *quire.Tx) error {
 		return target.prepareWrite(ctx, tx, stored.metadata)
 	})
+	target.setVersionHeader(r.committedVersion)
+	return err
 }
 
 // commitPayload puts the request's body at key, in a transaction that starts with prepare.

@@ -1,0 +1,158 @@
+package s3gateway
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"iter"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/palisade-docs/quire"
+)
+
+const (
+	// promotionName is the metadata of a promotion: the copy that makes a version current again after the
+	// delete of its successor. It has a digest of the key, the snapshot of the copy, and the version's number and time.
+	promotionName = internalNamePrefix + "promotion"
+	// keyPageLimit is the size of the first page of a search among the writes of one key.
+	keyPageLimit = 8
+)
+
+// objectVersion is an S3 version or delete marker: one retained write, with its promotions. See journal/s3-versioning.md.
+type objectVersion struct {
+	// ObjectVersion is the newest of writeVersions.
+	quire.ObjectVersion
+	writeVersions []quire.Version
+	// number and lastModified are the version and the time of the original write.
+	number           quire.Version
+	lastModified     time.Time
+	isLatest, isNull bool
+}
+
+func (v *objectVersion) formatID() string {
+	if v.isNull {
+		return nullVersionID
+	}
+	return strconv.FormatUint(v.number, 10)
+}
+
+// parseVersionNumber returns 0 unless id is a canonical decimal number.
+func parseVersionNumber(id string) quire.Version {
+	if number, err := strconv.ParseUint(id, 10, 64); err == nil && id[0] != '0' {
+		return number
+	}
+	return 0
+}
+
+func formatKeyDigest(key string) string { return fmt.Sprintf("%.8x ", sha256.Sum256([]byte(key))) }
+
+// formatPromotion returns the value of promotionName for a copy of v in a transaction at snapshot.
+func (v *objectVersion) formatPromotion(snapshot quire.Version) string {
+	return formatKeyDigest(v.Key) + fmt.Sprint(snapshot, v.number, v.lastModified.UnixMilli())
+}
+
+// newObjectVersion takes the version of the key's write before written, or 0. A native copy, move or revert of a promotion has
+// its metadata, but another key or a predecessor above its snapshot, and so is a new version.
+func newObjectVersion(written quire.ObjectVersion, previousVersion quire.Version) *objectVersion {
+	version := &objectVersion{ObjectVersion: written, writeVersions: []quire.Version{written.Version}, number: written.Version, lastModified: written.ChangeTime}
+	if written.IsDeleted {
+		version.lastModified = written.Time
+	} else if promotion := written.Metadata[promotionName]; promotion != "" {
+		var snapshot, number, timeMs uint64
+		fields, isSameKey := strings.CutPrefix(promotion, formatKeyDigest(written.Key))
+		if _, err := fmt.Sscan(fields, &snapshot, &number, &timeMs); err == nil && isSameKey && max(previousVersion, number) <= snapshot && snapshot < written.Version {
+			version.number, version.lastModified = number, time.UnixMilli(int64(timeMs)).UTC()
+		}
+	}
+	return version
+}
+
+// versionIndex reads the versions of a bucket from its retained history.
+type versionIndex struct {
+	client  *quire.Client
+	changes versioningChanges
+	// snapshot may be 0 for a fresh one in each scan.
+	snapshot quire.Version
+}
+
+// scanWrites yields an objectVersion for each write that is not erased.
+func (i versionIndex) scanWrites(ctx context.Context, scan quire.VersionScan) iter.Seq2[*objectVersion, error] {
+	return func(yield func(*objectVersion, error) bool) {
+		scan.Snapshot = i.snapshot
+		pending := quire.ObjectVersion{IsErased: true}
+		for written, err := range i.client.ScanVersions(ctx, scan) {
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			previousVersion := written.Version
+			if written.Key != pending.Key {
+				previousVersion = 0
+			}
+			if !pending.IsErased && !yield(newObjectVersion(pending, previousVersion), nil) {
+				return
+			}
+			pending = written
+		}
+		if !pending.IsErased {
+			yield(newObjectVersion(pending, 0), nil)
+		}
+	}
+}
+
+// scanVersions yields versions in key order and then newest first. With a scan.StartVersion, isLatest and isNull
+// disregard the later versions of that key.
+func (i versionIndex) scanVersions(ctx context.Context, scan quire.VersionScan) iter.Seq2[*objectVersion, error] {
+	return func(yield func(*objectVersion, error) bool) {
+		var pending *objectVersion
+		hasNullVersion := false
+		for next, err := range i.scanWrites(ctx, scan) {
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			if next.isLatest = pending == nil || pending.Key != next.Key; !next.isLatest && next.number == pending.number {
+				pending.writeVersions = append(pending.writeVersions, next.Version)
+				continue
+			}
+			if pending != nil && !yield(pending, nil) {
+				return
+			}
+			hasNullVersion = hasNullVersion && !next.isLatest
+			next.isNull = !hasNullVersion && !i.changes.isEnabledAt(next.number)
+			pending, hasNullVersion = next, hasNullVersion || next.isNull
+		}
+		if pending != nil {
+			yield(pending, nil)
+		}
+	}
+}
+
+func (i versionIndex) scanKey(ctx context.Context, key string) iter.Seq2[*objectVersion, error] {
+	return i.scanVersions(ctx, quire.VersionScan{Key: key, ExpectedCount: keyPageLimit})
+}
+
+// findVersion returns the version of key with id, the latest if id is empty, or nil. A null version is also found
+// by its number. For a number, the result may lack isLatest, isNull and its promotions.
+func (i versionIndex) findVersion(ctx context.Context, key, id string) (*objectVersion, error) {
+	number := parseVersionNumber(id)
+	if number != 0 {
+		for version, err := range i.scanWrites(ctx, quire.VersionScan{Key: key, Start: key, StartVersion: number, ExpectedCount: keyPageLimit}) {
+			if err != nil || version.number == number {
+				return version, err
+			}
+			// The original write is erased, or has expired before its promotion.
+			break
+		}
+	}
+	for version, err := range i.scanKey(ctx, key) {
+		if err != nil || id == "" || id == version.formatID() {
+			return version, err
+		} else if version.number < number {
+			break
+		}
+	}
+	return nil, nil
+}

@@ -1,0 +1,74 @@
+package s3gateway
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+
+	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/data/retention"
+)
+
+// connectCaller returns a function that sends "METHOD PATH", requires expected in "STATUS BODY", and returns the version id.
+func (f *clockFixture) connectCaller() func(line, body, expected string) string {
+	const payloadHash = "UNSIGNED-PAYLOAD"
+	token, err := f.client.CreateToken(f.Context(), quire.TokenOptions{Prefix: "acme/"})
+	f.requireSuccess(nil, err)
+	connection, credentials := f.serveConnection(), aws.Credentials{AccessKeyID: token.AccessKeyID, SecretAccessKey: token.Secret}
+	return func(line, body, expected string) string {
+		f.Helper()
+		method, path, _ := strings.Cut(line, " ")
+		sent, err := http.NewRequest(method, "http://gateway"+path, strings.NewReader(body))
+		f.requireSuccess(nil, err)
+		sent.Header.Set(payloadHashHeader, payloadHash)
+		f.requireSuccess(nil, v4.NewSigner().SignHTTP(f.Context(), credentials, sent, payloadHash, "s3", defaultRegion, time.Now()))
+		f.requireSuccess(nil, sent.Write(connection))
+		received, err := http.ReadResponse(bufio.NewReader(connection), sent)
+		f.requireSuccess(nil, err)
+		defer received.Body.Close()
+		content, err := io.ReadAll(received.Body)
+		if actual := fmt.Sprintf("%d %s", received.StatusCode, content); err != nil || !strings.Contains(actual, expected) {
+			f.Fatalf("%s returned %q with error %v, expected %q", line, actual, err, expected)
+		}
+		return received.Header.Get(versionIDHeader)
+	}
+}
+
+func TestVersionsOutlastTheReadWindowAndThenExpire(t *testing.T) {
+	runWithClockFixture(t, func(f *clockFixture) {
+		sendRequest := f.connectCaller()
+		passReadWindow := func() {
+			for range 5 {
+				time.Sleep(idleTimeout / 2)
+				sendRequest("PUT /acme/clock", "", "200")
+			}
+		}
+		sendRequest("PUT /acme", "", "200")
+		sendRequest("PUT /acme/old", "unversioned", "200")
+		sendRequest("PUT /acme?versioning", "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>", "200")
+		markerID, expiredID := sendRequest("DELETE /acme/old", "", "204"), sendRequest("PUT /acme/key", "first", "200")
+		promotedID, deletedID := sendRequest("PUT /acme/key", "second", "200"), sendRequest("PUT /acme/key", "third", "200")
+		passReadWindow()
+		sendRequest("GET /acme/old?versionId=null", "", "200 unversioned")
+		sendRequest("GET /acme/key?versionId="+expiredID, "", "200 first")
+		sendRequest("DELETE /acme/old?versionId="+markerID, "", "204")
+		sendRequest("DELETE /acme/key?versionId="+deletedID, "", "204")
+
+		// A lifecycle rule writes the same key, with at least a day.
+		f.requireSuccess(f.server.callers.root.Put(f.Context(), keyspace.VersioningRulePrefix+"acme/", nil, quire.WithMetadata(retention.FormatRuleMetadata(60_000))))
+		passReadWindow()
+		sendRequest("GET /acme/key?versionId="+expiredID, "", "NoSuchVersion")
+		sendRequest("GET /acme/key?versionId="+promotedID, "", "200 second")
+		if keyID, oldID := sendRequest("GET /acme/key", "", "200 second"), sendRequest("GET /acme/old", "", "200 unversioned"); keyID != promotedID || oldID != nullVersionID {
+			f.Errorf("the current ids are %q and %q, expected %q and null", keyID, oldID, promotedID)
+		}
+	})
+}

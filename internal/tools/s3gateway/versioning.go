@@ -1,0 +1,107 @@
+package s3gateway
+
+import (
+	"encoding/xml"
+	"slices"
+	"strconv"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/versity/versitygw/s3response"
+
+	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/data/retention"
+)
+
+const (
+	versionIDHeader    = "x-amz-version-id"
+	deleteMarkerHeader = "x-amz-delete-marker"
+	// nullVersionID names the newest version of a key from a time when versioning was not enabled.
+	nullVersionID = "null"
+	// recordVersion in stored versioningChanges stands for the version of the bucket's record.
+	recordVersion            = 0
+	maxVersioningChangeCount = 64
+)
+
+// versioningChanges has the ascending versions at which versioning was enabled and suspended, in turn.
+type versioningChanges []quire.Version
+
+func (c versioningChanges) isConfigured() bool { return len(c) > 0 }
+
+func (c versioningChanges) isEnabled() bool { return len(c)%2 == 1 }
+
+func (c versioningChanges) isSuspended() bool { return c.isConfigured() && !c.isEnabled() }
+
+func (c versioningChanges) isEnabledAt(version quire.Version) bool {
+	changeCount, _ := slices.BinarySearch(c, version)
+	return c[:changeCount].isEnabled()
+}
+
+func (c versioningChanges) isEnabledSince(version quire.Version) bool {
+	return c.isEnabled() && c[len(c)-1] < version
+}
+
+// applyStatus returns c after a change at recordVersion. Beyond maxVersioningChangeCount, the oldest suspension counts as enabled.
+func (c versioningChanges) applyStatus(isEnabled bool) versioningChanges {
+	for !c.isConfigured() || c.isEnabled() != isEnabled {
+		c = append(c, recordVersion)
+	}
+	if len(c) > maxVersioningChangeCount {
+		return slices.Delete(c, 1, 3)
+	}
+	return c
+}
+
+// formatLatestID returns the id of a key's newest write, which has version, or "" if versioning was never configured.
+func (c versioningChanges) formatLatestID(version quire.Version) string {
+	switch {
+	case !c.isConfigured():
+		return ""
+	case !c.isEnabledAt(version):
+		return nullVersionID
+	}
+	return strconv.FormatUint(version, 10)
+}
+
+// putVersioningRule writes the retention that keeps the noncurrent versions of a bucket with config.
+func putVersioningRule(tx *quire.Tx, bucketPrefix string, config bucketConfig) {
+	if config.Versioning.isConfigured() {
+		metadata := retention.FormatRuleMetadata(uint64(getNoncurrentDuration(config.Lifecycle).Milliseconds()))
+		tx.Put(keyspace.VersioningRulePrefix+bucketPrefix, nil, quire.WithMetadata(metadata))
+	}
+}
+
+func putBucketVersioning(r *request) error {
+	var document struct {
+		XMLName         xml.Name `xml:"VersioningConfiguration"`
+		Status          types.BucketVersioningStatus
+		MfaDelete       types.MFADelete
+		UnknownElements unknownElements `xml:",any"`
+	}
+	switch err := readConfigDocument(r, &document); {
+	case err != nil:
+		return err
+	case len(document.UnknownElements) > 0:
+		return document.UnknownElements.refuseElements("a versioning configuration")
+	case document.MfaDelete != "" && document.MfaDelete != types.MFADeleteDisabled:
+		return newNotImplementedError("MfaDelete; an administrator's retention protects versions instead")
+	case !slices.Contains(document.Status.Values(), document.Status):
+		return newMalformedXMLError("The Status is %.32q; expected Enabled or Suspended.", document.Status)
+	}
+	return updateBucketConfig(r, func(config *bucketConfig) {
+		config.Versioning = config.Versioning.applyStatus(document.Status == types.BucketVersioningStatusEnabled)
+	})
+}
+
+func getBucketVersioning(r *request) error {
+	var document s3response.GetBucketVersioningOutput
+	switch config, err := readBucketConfig(r); {
+	case err != nil:
+		return err
+	case config.Versioning.isEnabled():
+		document.Status = new(types.BucketVersioningStatusEnabled)
+	case config.Versioning.isSuspended():
+		document.Status = new(types.BucketVersioningStatusSuspended)
+	}
+	return r.sendXML(document)
+}

@@ -1,0 +1,140 @@
+package s3gateway
+
+import (
+	"cmp"
+	"errors"
+	"net/http"
+	"strings"
+
+	"github.com/versity/versitygw/s3err"
+
+	"github.com/palisade-docs/quire"
+)
+
+// objectSource is the object that a read or a copy names.
+type objectSource struct {
+	request *request
+	// key is the Quire key. versionID is empty for the current object.
+	key, versionID string
+}
+
+func newReadSource(r *request) objectSource {
+	return objectSource{request: r, key: r.getObjectKey(), versionID: r.getQuery("versionId")}
+}
+
+// openIndex returns the index of the source's bucket, whose versioningChanges are complete through snapshot unless that is 0.
+func (s objectSource) openIndex(snapshot quire.Version) (versionIndex, error) {
+	r := s.request
+	bucket, _, _ := strings.Cut(s.key, "/")
+	config, err := r.server.bucketConfigs.getConfig(r.ctx, r.server.callers.root, bucket, snapshot)
+	return versionIndex{client: r.client, changes: config.Versioning, snapshot: snapshot}, err
+}
+
+// findVersion returns the version with s.versionID, or nil if the source is the current object.
+func (s objectSource) findVersion() (*objectVersion, error) {
+	if s.versionID == "" {
+		return nil, nil
+	}
+	r := s.request
+	index, err := s.openIndex(0)
+	if err == nil && (s.versionID == nullVersionID || !index.changes.isConfigured()) {
+		// These two answers depend on the latest change of the versioning.
+		var latest *quire.ReadResults
+		if latest, err = r.client.Read(r.ctx, quire.Reads{Stats: []string{s.key}}); err == nil {
+			index, err = s.openIndex(latest.Version)
+		}
+	}
+	if err != nil || !index.changes.isConfigured() && s.versionID == nullVersionID {
+		return nil, err
+	}
+	if index.changes.isConfigured() {
+		if version, err := index.findVersion(r.ctx, s.key, s.versionID); version != nil || err != nil {
+			return version, err
+		}
+	}
+	_, key, _ := strings.Cut(s.key, "/")
+	return nil, s3err.GetNoSuchVersionErr(key, s.versionID)
+}
+
+// findCopiedVersion is findVersion with an error for a delete marker.
+func (s objectSource) findCopiedVersion() (*objectVersion, error) {
+	version, err := s.findVersion()
+	if version != nil && version.IsDeleted {
+		return nil, newError(http.StatusBadRequest, "InvalidRequest", "Version %s of the copy source is a delete marker.", s.versionID)
+	}
+	s.request.setHeader("x-amz-copy-source-version-id", s.versionID)
+	return version, err
+}
+
+// findReadVersion is findVersion with the response to a get or head of a delete marker.
+func (s objectSource) findReadVersion() (*objectVersion, error) {
+	version, err := s.findVersion()
+	if version != nil && version.IsDeleted {
+		s.setMarkerHeaders(s.versionID)
+		s.request.setHeader("Allow", http.MethodDelete)
+		s.request.setHeader("Last-Modified", version.lastModified.Format(http.TimeFormat))
+		return nil, newError(http.StatusMethodNotAllowed, "MethodNotAllowed", "Version %s is a delete marker.", s.versionID)
+	}
+	return version, err
+}
+
+func (s objectSource) setMarkerHeaders(versionID string) {
+	s.request.setHeader(deleteMarkerHeader, "true")
+	s.request.setHeader(versionIDHeader, versionID)
+}
+
+// beginRead returns a transaction in which s.key has version, or its current object if version is nil.
+func (s objectSource) beginRead(version *objectVersion) *quire.Tx {
+	if version == nil {
+		return s.request.client.Begin()
+	}
+	return s.request.client.Begin(quire.AtSnapshot(version.LastVersion))
+}
+
+// statObject describes the source of a get or head.
+func (s objectSource) statObject() (quire.ObjectInfo, error) {
+	version, err := s.findReadVersion()
+	if err != nil {
+		return quire.ObjectInfo{}, err
+	} else if version != nil {
+		return version.ObjectInfo, s.setVersionHeader(&version.ObjectInfo)
+	}
+	info, err := s.request.client.Stat(s.request.ctx, s.key)
+	if err != nil {
+		return info, s.explainAbsence(err)
+	}
+	return info, s.setVersionHeader(&info)
+}
+
+// setVersionHeader states the version id of info, the object that was read.
+func (s objectSource) setVersionHeader(info *quire.ObjectInfo) error {
+	index, err := s.openIndex(info.Version)
+	if !index.changes.isConfigured() {
+		return err
+	}
+	id := cmp.Or(s.versionID, index.changes.formatLatestID(info.Version))
+	if s.versionID == "" && info.Metadata[promotionName] != "" {
+		var latest *objectVersion
+		if latest, err = index.findVersion(s.request.ctx, s.key, ""); latest != nil && latest.Version == info.Version {
+			id = latest.formatID()
+		}
+	}
+	s.request.setHeader(versionIDHeader, id)
+	return err
+}
+
+// explainAbsence turns the absence of an object into NoSuchBucket if that is the cause, and names a delete marker.
+func (s objectSource) explainAbsence(cause error) error {
+	if !errors.Is(cause, quire.ErrNotFound) {
+		return cause
+	}
+	r := s.request
+	config, err := readBucketConfig(r)
+	if config.Versioning.isConfigured() {
+		var latest *objectVersion
+		if latest, err = (versionIndex{client: r.client, changes: config.Versioning}).findVersion(r.ctx, s.key, ""); latest != nil && latest.IsDeleted {
+			s.setMarkerHeaders(latest.formatID())
+		}
+	}
+	return cmp.Or(err, cause)
+}
