@@ -19,8 +19,9 @@ const (
 	indexPartitionsPerNode = 2
 	indexSplitRatio        = 100
 	// A split within a top-level folder needs the maximum size divided by nestedIndexSplitRatio, since each
-	// move across it fetches and tokenizes the body again. See journal/feed-stream.md.
-	nestedIndexSplitRatio = 10
+	// move across it fetches and tokenizes the body again. A larger folder must
+	// split, since a search scans its whole scope. See journal/index-cost-in-a-fleet.md.
+	nestedIndexSplitRatio = 4
 	// Splits for balance happen only while some node is outside these multiples of the mean object count.
 	minIndexLoadRatio, maxIndexLoadRatio = 0.6, 1.3
 	// While reports show growth above the total divided by indexGrowthDivisor, the final distribution is
@@ -39,6 +40,8 @@ type partitionState struct {
 	builder     *member
 	objectCount uint64
 	splitKey    []byte
+	// splitFraction of the objects lie below splitKey. It is 0 if that is unknown.
+	splitFraction float64
 	// isCurrent means that the builder is up and has caught up.
 	isCurrent bool
 }
@@ -84,7 +87,7 @@ func (p *indexPlanner) collectPartitions() {
 		state := &partitionState{IndexPartition: partition, builder: p.getMember(partition.Builder), objectCount: partition.InheritedObjectCount}
 		report := p.findReport(partition)
 		if state.isCurrent = report.GetIsCurrent() && state.builder.IsUp; report.GetIsCurrent() || report.GetObjectCount() >= state.objectCount {
-			state.objectCount, state.splitKey = report.GetObjectCount(), report.GetSplitKey()
+			state.objectCount, state.splitKey, state.splitFraction = report.GetObjectCount(), report.GetSplitKey(), float64(report.GetSplitFraction())
 		}
 		if state.builder.IsUp {
 			p.addedCount += report.GetAddedObjectCount()
@@ -204,9 +207,14 @@ func (p *indexPlanner) resizePartitions() {
 		switch {
 		case p.shouldSplit(partition):
 			p.objectCounts[partition.builder.index] -= partition.objectCount + 1
-			lower := p.derivePartition(partition, keyRange.Start, partition.splitKey, partition.objectCount/2)
-			upper := p.derivePartition(partition, partition.splitKey, keyRange.End, partition.objectCount/2)
-			p.offloadPartition(upper, slices.MinFunc(p.builders, p.compareLoads))
+			lowerCount := uint64(float64(partition.objectCount) * cmp.Or(partition.splitFraction, 0.5))
+			lower := p.derivePartition(partition, keyRange.Start, partition.splitKey, lowerCount)
+			upper := p.derivePartition(partition, partition.splitKey, keyRange.End, partition.objectCount-lowerCount)
+			smaller := upper
+			if lower.objectCount+1 < upper.objectCount {
+				smaller = lower
+			}
+			p.offloadPartition(smaller, slices.MinFunc(p.builders, p.compareLoads))
 			resized = append(resized, lower, upper)
 		case last >= 0 && surplusCount > 0 && p.shouldMerge(resized[last], partition):
 			lower, larger := resized[last], partition

@@ -50,12 +50,21 @@ func TestSmallTopLevelFolderIsNotSplitForBalance(t *testing.T) {
 		splitKey      string
 		objectCount   uint64
 		expectedCount int
-	}{{"a/", 50_000, 4}, {"a/b/", 50_000, 3}, {"a/b", 50_000, 3}, {"a/b/", 200_000, 4}} {
+	}{{"a/", 50_000, 4}, {"a/b/", 50_000, 3}, {"a/b", 50_000, 3}, {"a/b/", 200_000, 3}, {"a/b/", 300_000, 4}} {
 		input := newIndexInput(t, test.objectCount, 10_000, 10_000)
 		getFirstIndexReport(input).SplitKey = []byte(test.splitKey)
 		if actual := len(PlanNextMap(input).IndexPartitions); actual != test.expectedCount {
 			t.Errorf("%+v: the map has %d partitions", test, actual)
 		}
+	}
+}
+
+func TestUnevenSplitMovesTheSmallerPart(t *testing.T) {
+	input := newIndexInput(t, 200_000, 10_000, 10_000)
+	getFirstIndexReport(input).SplitFraction = 0.25
+	builder, partitions := input.Map.IndexPartitions[0].Builder, PlanNextMap(input).IndexPartitions
+	if lower, upper := partitions[0], partitions[1]; lower.InheritedObjectCount != 50_000 || lower.Builder == builder || upper.InheritedObjectCount != 150_000 || upper.Builder != builder {
+		t.Errorf("the parts are %v and %v, expected 50,000 objects to leave node %d and 150,000 to stay", lower, upper, builder)
 	}
 }
 

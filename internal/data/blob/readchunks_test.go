@@ -2,10 +2,13 @@ package blob
 
 import (
 	"bytes"
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"testing/synctest"
 
 	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
 )
 
 func TestTryGetChunksReturnsOnlyIntactChunks(t *testing.T) {
@@ -31,4 +34,23 @@ func TestTryGetChunksReturnsOnlyIntactChunks(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestAssignHoldersCoversAllGroupsWithFewNodes(t *testing.T) {
+	const nodeCount = 48
+	random, candidates := rand.New(rand.NewPCG(1, 2)), map[uint64][]topology.NodeID{nodeCount: nil}
+	for range 3 {
+		for groupID, id := range random.Perm(nodeCount) {
+			candidates[uint64(groupID)] = append(candidates[uint64(groupID)], topology.NodeID(id+1))
+		}
+	}
+	assigned, nodes := assignHolders(candidates), map[topology.NodeID]bool{}
+	for groupID, holder := range assigned {
+		if nodes[holder] = true; !slices.Contains(candidates[groupID], holder) {
+			t.Errorf("group %d has holder %d, expected one of %v", groupID, holder, candidates[groupID])
+		}
+	}
+	if len(assigned) != nodeCount || len(nodes) > nodeCount/2 {
+		t.Errorf("%d groups are on %d nodes, expected %d on at most half as many", len(assigned), len(nodes), nodeCount)
+	}
 }

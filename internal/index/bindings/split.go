@@ -28,6 +28,14 @@ func (v *View) Split(partCount int) []*View {
 	return v.parts
 }
 
+// FindKeyByRank returns the key that has rank lower keys at the last version. rank is below GetCount.
+func (s *Set) FindKeyByRank(rank uint64) string { return s.root.findKeyByRank(rank) }
+
+// CountKeysBelow returns the number of keys below bound at the last version.
+func (s *Set) CountKeysBelow(bound string) uint64 {
+	return sumTotals(s.root, keyspace.FullRange, keyspace.Range{End: bound}).Count
+}
+
 // findKeyByRank returns the key that has rank lower keys in the subtree. rank is below its count.
 func (n *node) findKeyByRank(rank uint64) string {
 	if n.branch == nil {

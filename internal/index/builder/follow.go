@@ -24,6 +24,9 @@ const (
 	// maxGapDuration is how long a builder waits for the replicas to copy changes that they lack. The
 	// node that has them may never return.
 	maxGapDuration = 10 * time.Second
+	// A builder scans instead of replaying if it lacks more commits than this, and than its keys divided by keysPerReplayedCommit.
+	maxAlwaysReplayedCount = 20_000
+	keysPerReplayedCommit  = 2
 )
 
 // followJournal keeps the bindings current until ctx ends.
@@ -37,7 +40,7 @@ func (l *lineage) followJournal(ctx context.Context) {
 	var gapTime time.Time
 	for needsScan := l.getCheckpoint().Bindings == nil; ctx.Err() == nil; {
 		var err error
-		if needsScan {
+		if needsScan || l.isScanCheaper() {
 			err = l.scanSnapshot(ctx)
 			needsScan = err != nil
 		} else {
@@ -57,6 +60,16 @@ func (l *lineage) followJournal(ctx context.Context) {
 			l.partition.logger.Warn("the index cannot advance", "through", l.getThrough(), "error", err)
 		}
 	}
+}
+
+// isScanCheaper reports whether a scan fits in memory beside the bindings, and reads less than a replay would.
+// The range lies on most nodes, so a replay decodes the journals of about all commits in the cluster.
+func (l *lineage) isScanCheaper() bool {
+	newest := l.getCheckpoint()
+	maxReplayedCount := max(maxAlwaysReplayedCount, newest.Bindings.GetCount()/keysPerReplayedCommit)
+	// Only loaded bindings qualify. A lineage that falls behind later is slow, and would scan repeatedly.
+	return newest.Round == 1 && newest.Through == l.getManifest().GetThrough() && l.host.config.View.GetState().Watermarks.Version > newest.Through+maxReplayedCount &&
+		l.host.enforceStateLimit() > 2*newest.Bindings.GetTreeBytes()
 }
 
 // runRound applies one page of the journal, and then waits for the next round unless it is behind.
@@ -91,7 +104,8 @@ func (l *lineage) runRound(ctx context.Context, buffer []bindings.Change) ([]bin
 	l.host.timeline.recordVersion(page.Through, startTime)
 	interval := computeRoundInterval(page.Through-previous.Through, startTime.Sub(l.roundStartTime))
 	l.roundStartTime = startTime
-	if buffer, err = l.applyPage(buffer, previous.Bindings, page); err == nil && page.Through >= knownVersion {
+	l.host.config.Processors.RunTask(func() { buffer, err = l.applyPage(buffer, previous.Bindings, page) })
+	if err == nil && page.Through >= knownVersion {
 		lifetime.Sleep(ctx, interval-time.Since(startTime))
 	}
 	return buffer, err

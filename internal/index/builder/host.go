@@ -20,6 +20,7 @@ import (
 	"github.com/palisade-docs/quire/internal/index/builder/generationstore"
 	"github.com/palisade-docs/quire/internal/index/extraction/subprocess"
 	"github.com/palisade-docs/quire/internal/index/generation"
+	"github.com/palisade-docs/quire/internal/index/processor"
 	"github.com/palisade-docs/quire/internal/ordering/feed"
 	"github.com/palisade-docs/quire/internal/ordering/sequencer"
 )
@@ -44,6 +45,8 @@ type Config struct {
 	Blobs     *blob.Client
 	Sequencer *sequencer.Client
 	Extractor *subprocess.Extractor
+	// Processors may be nil.
+	Processors *processor.Pool
 	// Feed may be nil. Builders then read all commits from the change journals.
 	Feed *feed.Client
 }

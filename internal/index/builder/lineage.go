@@ -76,7 +76,7 @@ type lineage struct {
 	documentCount uint64
 	// lastSweep is the base of the last finished sweep. It keeps its checkpoint only while that is recent.
 	lastSweep sweepBase
-	splitKey  string
+	split     splitPoint
 
 	// isServing is false while the lineage is a replacement.
 	isServing bool
@@ -93,6 +93,8 @@ type lineage struct {
 	// manifest is the last one on disk, or nil. It includes the changes up to persistedChangeCount.
 	manifest             *builderpb.Manifest
 	persistedChangeCount uint64
+	// These bound the documents of the checkpoints in manifest and in lastSweep.
+	persistedNextDocument, sweptNextDocument uint32
 	// persistedStateBytes is getStateBytesLocked for the state in manifest.
 	persistedStateBytes int64
 	isPersistUrgent     bool

@@ -128,18 +128,23 @@ func (l *lineage) mergeSegments(ctx context.Context, inputs []*textSegment, file
 }
 
 func (l *lineage) writeMergedSegment(ctx context.Context, inputs []*segment.Segment, live *roaring.Bitmap, fileName string, limiter *throttle.Limiter) (*textSegment, error) {
+	lease := l.host.config.Processors.NewLease()
+	defer lease.Release()
 	if fileName == "" {
-		merged, err := segment.Merge(ctx, inputs, live, segment.MergeOutput{})
+		merged, err := segment.Merge(ctx, inputs, live, segment.MergeOutput{Yield: lease.Acquire})
 		return &textSegment{Segment: merged}, err
 	}
 	if err := l.directory.EnsureExists(); err != nil {
 		return nil, err
 	}
 	merged, err := segment.Merge(ctx, inputs, live, segment.MergeOutput{
-		FS: l.host.config.FS, Path: l.directory.GetPath(fileName),
-		Throttle: func(byteCount int) error { return limiter.WaitForBytes(ctx, byteCount) },
+		FS: l.host.config.FS, Path: l.directory.GetPath(fileName), Yield: lease.Acquire,
+		Throttle: func(byteCount int) error {
+			lease.Release()
+			return limiter.WaitForBytes(ctx, byteCount)
+		},
 	})
-	if err != nil {
+	if lease.Release(); err != nil {
 		return nil, err
 	}
 	file, err := l.directory.DescribeFile(ctx, fileName)

@@ -65,7 +65,7 @@ func startPartition(host *Host, assigned assignment, predecessors []*topologypb.
 			p.wasEvicted.Store(true)
 			p.closeLineages(true)
 			if summary := p.summary.Load(); summary != nil {
-				p.summary.Store(&partitionSummary{objectCount: summary.objectCount, splitKey: summary.splitKey})
+				p.summary.Store(&partitionSummary{objectCount: summary.objectCount, split: summary.split})
 			}
 			if !lifetime.Sleep(ctx, evictionDuration) {
 				return

@@ -15,11 +15,11 @@ import (
 
 const (
 	diskCheckInterval = 5 * time.Second
-	// Persisting rewrites all bindings. It waits for quietPersistInterval if there has been less than
-	// one change for every persistChangeDivisor keys, which a restart replays quickly.
-	persistInterval      = 45 * time.Second
-	quietPersistInterval = 150 * time.Second
-	persistChangeDivisor = 16
+	// Persisting rewrites all bindings, which a recovery can also scan. So it waits for quietPersistInterval unless
+	// a recovery would tokenize one body for every persistDocumentDivisor keys. See journal/index-cost-in-a-fleet.md.
+	persistInterval        = 45 * time.Second
+	quietPersistInterval   = 150 * time.Second
+	persistDocumentDivisor = 8
 	// persistsPerRetention keeps a persisted generation, and the standby's copy, within a short journal.
 	persistsPerRetention = 4
 	// A periodic persist may write a past checkpoint whose age is this fraction of the longest interval.
@@ -81,8 +81,9 @@ func (l *lineage) isPersistDue(age time.Duration) bool {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	interval, changeCount := persistInterval, l.changeCount-l.persistedChangeCount
-	if changeCount > 0 && changeCount < l.manifest.GetObjectCount()/persistChangeDivisor && !l.progress.isActive {
+	// Most documents since the last sweep are dead without being known to be.
+	interval, documentCount := persistInterval, l.tracker.CountLiveDocuments(l.persistedNextDocument, l.sweptNextDocument)
+	if l.changeCount > l.persistedChangeCount && documentCount < l.manifest.GetObjectCount()/persistDocumentDivisor && !l.progress.isActive {
 		interval = quietPersistInterval
 	}
 	return l.isPersistUrgent || age >= min(interval, l.getMaxPersistInterval())
@@ -166,7 +167,12 @@ func (l *lineage) persistGeneration(ctx context.Context, limiter *throttle.Limit
 		return err
 	}
 	if encodeBindings != nil {
-		if manifest.Bindings, err = l.directory.WriteFile(ctx, limiter, generationstore.NewFileName("bindings"), encodeBindings); err != nil {
+		manifest.Bindings, err = l.directory.WriteFile(ctx, limiter, generationstore.NewFileName("bindings"), func(output io.Writer) error {
+			lease := l.host.config.Processors.NewLease()
+			defer lease.Release()
+			return encodeBindings(lease.WrapWriter(output))
+		})
+		if err != nil {
 			return err
 		}
 		manifest.ContentTable, err = l.directory.WriteFile(ctx, limiter, generationstore.NewFileName("content"), func(output io.Writer) error {
@@ -183,7 +189,7 @@ func (l *lineage) persistGeneration(ctx context.Context, limiter *throttle.Limit
 		return err
 	}
 	l.mutex.Lock()
-	l.manifest, l.persistedChangeCount, l.persistedStateBytes = manifest, changeCount, stateBytes
+	l.manifest, l.persistedChangeCount, l.persistedStateBytes, l.persistedNextDocument = manifest, changeCount, stateBytes, checkpoint.GetNextDocument()
 	// A replacement that took over meanwhile must be persisted again as the serving lineage.
 	l.isPersistUrgent = manifest.IsReplacement && l.isServing
 	l.mutex.Unlock()

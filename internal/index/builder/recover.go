@@ -188,6 +188,7 @@ func (l *lineage) loadGeneration(ctx context.Context, manifest *builderpb.Manife
 		return err
 	}
 	l.tracker, l.manifest, l.rebuildCount, l.recovery = tracker, manifest, manifest.RebuildCount, recoveryJournal
+	l.persistedNextDocument = tracker.GetNextDocument()
 	if set != nil {
 		l.tracker.FinishRound(set, nil)
 		l.progress.nextDocument = tracker.GetNextDocument()

@@ -126,6 +126,9 @@ func (s *snapshotScan) waitForThrottle(ctx context.Context, byteCount int) error
 }
 
 func (s *snapshotScan) loadEntries(entries []object.Entry) (byteCount int, err error) {
+	lease := s.lineage.host.config.Processors.NewLease()
+	lease.Acquire()
+	defer lease.Release()
 	binder := changeBinder{lineage: s.lineage, changes: make([]bindings.Change, 0, len(entries))}
 	for _, entry := range entries {
 		binder.addChange(entry.Key, entry.Version, entry.Descriptor)
@@ -149,7 +152,7 @@ func (s *snapshotScan) spoolJournal(ctx context.Context) error {
 	config := &s.lineage.host.config
 	for target := config.Sequencer.GetKnownVersion(); s.spoolThrough < target; {
 		options := shard.ChangeOptions{AwaitedVersion: target, MaxWait: idlePollTimeout, MaxBytes: maxPageBytes}
-		page, err := config.Shards.ReadChanges(ctx, s.lineage.keyRange, s.spoolThrough, options)
+		page, err := config.Shards.FollowChanges(ctx, s.lineage.feedTail, s.lineage.keyRange, s.spoolThrough, options)
 		if err != nil {
 			return err
 		}

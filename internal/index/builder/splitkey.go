@@ -1,7 +1,6 @@
 package builder
 
 import (
-	"strings"
 	"sync"
 	"time"
 
@@ -15,9 +14,18 @@ const (
 	splitKeyInterval      = 10 * time.Second
 	growthWindow          = 2 * time.Second
 	splitKeyChangeDivisor = 16
-	// minSplitPercent of the keys lie on each side of a split.
-	minSplitPercent = 35
+	// minSplitPercent of the keys lie on each side of a split. Between two tenants minTenantSplitPercent
+	// suffice, since few moves cross such a split.
+	minSplitPercent       = 35
+	minTenantSplitPercent = 5
 )
+
+// splitPoint is where a partition would split. Its zero value means nowhere.
+type splitPoint struct {
+	key string
+	// lowerFraction of the keys lie below key.
+	lowerFraction float32
+}
 
 type splitKeySchedule struct {
 	lastTime              time.Time
@@ -59,38 +67,37 @@ func (l *lineage) updateSplitKeyIfDue(schedule *splitKeySchedule) {
 		return
 	}
 	*schedule = splitKeySchedule{lastTime: time.Now(), changeCount: changeCount, keyCount: set.GetCount()}
-	splitKey := findSplitKey(set)
+	split := findSplitPoint(set)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.splitKey = splitKey
+	l.split = split
 	l.publishSummaryLocked()
 }
 
-// findSplitKey returns the start of the shallowest directory or key that divides set about evenly,
-// and among those the most even one. It returns "" for fewer than two keys.
-func findSplitKey(set *bindings.Set) (splitKey string) {
-	_, through := set.GetInterval()
-	count := int(set.GetCount())
-	minLowerCount := max(1, count*minSplitPercent/100)
-	bestDepth, bestImbalance := keyspace.MaxKeyBytes+1, 0
-	var previous []byte
-	lowerCount := 0
-	set.Scan(through, keyspace.FullRange, func(binding bindings.Binding) bool {
-		if lowerCount >= minLowerCount {
-			sharedLength := keyspace.GetCommonPrefixLength(previous, binding.Key)
-			depth, imbalance := strings.Count(binding.Key[:sharedLength], string(keyspace.Delimiter)), max(count-2*lowerCount, 2*lowerCount-count)
-			if depth < bestDepth || depth == bestDepth && imbalance < bestImbalance {
-				boundary, isDirectory := keyspace.GetChildPrefix(binding.Key[:sharedLength], binding.Key)
-				if !isDirectory {
-					boundary = binding.Key
-				}
-				splitKey, bestDepth, bestImbalance = strings.Clone(boundary), depth, imbalance
+// findSplitPoint returns the start of the shallowest directory or key that divides set about evenly,
+// and among those the most even one. It examines only the ancestors of the median key.
+func findSplitPoint(set *bindings.Set) splitPoint {
+	count := set.GetCount()
+	if count < 2 {
+		return splitPoint{}
+	}
+	rank, median := count/2, set.FindKeyByRank(count/2)
+	minPercent := uint64(minTenantSplitPercent)
+	for directory, isFound := keyspace.GetChildPrefix("", median); isFound; directory, isFound = keyspace.GetChildPrefix(directory, median) {
+		bounds := keyspace.NewPrefixRange(directory)
+		lowerCount, upperCount := set.CountKeysBelow(bounds.Start), count-set.CountKeysBelow(bounds.End)
+		if max(lowerCount, upperCount) >= max(1, count*minPercent/100) {
+			if rank = lowerCount; upperCount > lowerCount {
+				rank = count - upperCount
 			}
+			break
 		}
-		if lowerCount++; lowerCount >= minLowerCount {
-			previous = append(previous[:0], binding.Key...)
-		}
-		return lowerCount <= count-minLowerCount
-	})
-	return splitKey
+		minPercent = minSplitPercent
+	}
+	key := set.FindKeyByRank(rank)
+	sharedLength := keyspace.GetCommonPrefixLength(set.FindKeyByRank(rank-1), key)
+	if directory, isDirectory := keyspace.GetChildPrefix(key[:sharedLength], key); isDirectory {
+		key = directory
+	}
+	return splitPoint{key: key, lowerFraction: float32(rank) / float32(count)}
 }

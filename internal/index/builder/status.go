@@ -157,7 +157,7 @@ func (h *Host) FillReport(report *topologypb.NodeReport) {
 	for _, running := range h.listPartitions() {
 		entry := &topologypb.IndexPartitionReport{Id: running.id}
 		if summary := running.summary.Load(); summary != nil {
-			entry.ObjectCount, entry.SplitKey = summary.objectCount, []byte(summary.splitKey)
+			entry.ObjectCount, entry.SplitKey, entry.SplitFraction = summary.objectCount, []byte(summary.split.key), summary.split.lowerFraction
 			entry.AddedObjectCount = running.growth.measureGrowth(summary.objectCount, time.Now())
 			entry.IsCurrent = !running.isWarmingUp() && summary.settledThrough > 0 && h.timeline.getLag(summary.settledThrough, time.Now()) <= maxCurrentLag
 		}
@@ -168,7 +168,7 @@ func (h *Host) FillReport(report *topologypb.NodeReport) {
 // partitionSummary is what heartbeats and metrics read, without a lock.
 type partitionSummary struct {
 	objectCount uint64
-	splitKey    string
+	split       splitPoint
 	// textThrough is 0 without a text generation, and never above the path generation's version.
 	textThrough uint64
 	// settledThrough is at least textThrough. The text at it lacks only deferred documents.
@@ -179,7 +179,7 @@ func (l *lineage) publishSummaryLocked() {
 	if set := l.tracker.GetNewestCheckpoint().Bindings; set != nil && l.isServing {
 		textThrough := l.published[generation.KindText].through
 		l.partition.summary.Store(&partitionSummary{
-			objectCount: set.GetCount(), splitKey: l.splitKey, textThrough: textThrough, settledThrough: max(textThrough, l.settledThrough),
+			objectCount: set.GetCount(), split: l.split, textThrough: textThrough, settledThrough: max(textThrough, l.settledThrough),
 		})
 	}
 }

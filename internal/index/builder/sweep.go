@@ -64,6 +64,9 @@ func (l *lineage) releaseSweepBindings(base *sweepBase) {
 // sweepIfDue removes the documents that no key has bound since the previous call chose base.
 func (l *lineage) sweepIfDue(base *sweepBase) {
 	if base.isCaptured() && l.isSweepDue(base) {
+		lease := l.host.config.Processors.NewLease()
+		lease.Acquire()
+		defer lease.Release()
 		bound := base.getBoundDocuments()
 		base.bound = nil
 		l.mutex.Lock()
@@ -74,11 +77,13 @@ func (l *lineage) sweepIfDue(base *sweepBase) {
 		sweep := l.tracker.BeginSweep(base.Checkpoint, bound)
 		l.mutex.Unlock()
 		for hasMore := sweep != nil; hasMore; {
+			lease.Acquire()
 			l.mutex.Lock()
 			hasMore = l.tracker.ContinueSweep(sweep, sweepStepSlotCount)
 			l.mutex.Unlock()
 		}
 		l.mutex.Lock()
+		l.sweptNextDocument = base.GetNextDocument()
 		l.lastSweep, base.Checkpoint = *base, coverage.Checkpoint{}
 		l.mutex.Unlock()
 	}

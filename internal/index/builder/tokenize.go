@@ -188,8 +188,14 @@ func (l *lineage) buildSegment(
 	writer := l.host.writers.acquireWriter()
 	defer l.host.writers.releaseWriter(writer)
 	writer.SetSpill(l.host.config.FS, l.directory.GetSpillPath())
-	addedCount := 0
+	addedCount, lease := 0, l.host.config.Processors.NewLease()
+	defer lease.Release()
 	for startTime := time.Now(); attemptedCount < len(jobs) && (attemptedCount == 0 || time.Since(startTime) < maxDuration); attemptedCount++ {
+		if jobs[attemptedCount].allowsContainer || isStreamed(&bodies[attemptedCount].descriptor) {
+			lease.Release() // The document mostly waits for the extractor or for chunks.
+		} else {
+			lease.Acquire()
+		}
 		if err := l.addBody(ctx, writer, jobs[attemptedCount], &bodies[attemptedCount], limiter); err == nil {
 			addedCount++
 		} else if errors.Is(err, errUnexpectedContainer) {
@@ -202,6 +208,7 @@ func (l *lineage) buildSegment(
 		writer.Reset()
 		return nil, attemptedCount, failure
 	}
+	lease.Acquire()
 	if built, err = writer.Finish(); err != nil {
 		return nil, attemptedCount, errors.Join(failure, err)
 	}

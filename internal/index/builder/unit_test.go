@@ -8,7 +8,7 @@ import (
 	"github.com/palisade-docs/quire/internal/index/bindings"
 )
 
-func TestFindSplitKey(t *testing.T) {
+func TestFindSplitPoint(t *testing.T) {
 	type directory struct {
 		prefix   string
 		keyCount int
@@ -21,7 +21,10 @@ func TestFindSplitKey(t *testing.T) {
 		{[]directory{{"a/", 1}}, ""},
 		{[]directory{{"a/", 2}}, "a/001"},
 		{[]directory{{"acme/x/", 40}, {"acorn/x/", 10}, {"acorn/y/", 50}}, "acorn/"},
-		{[]directory{{"acme/x/", 10}, {"bolt/x/", 45}, {"bolt/y/", 45}}, "bolt/y/"},
+		{[]directory{{"acme/x/", 10}, {"bolt/x/", 45}, {"bolt/y/", 45}}, "bolt/"},
+		{[]directory{{"acme/x/", 4}, {"bolt/x/", 48}, {"bolt/y/", 48}}, "bolt/y/"},
+		{[]directory{{"acme/", 6}, {"bolt/x/", 42}, {"bolt/y/", 42}, {"core/x/", 10}}, "core/"},
+		{[]directory{{"bolt/x/", 20}, {"bolt/y/", 80}}, "bolt/y/030"},
 		{[]directory{{"a/", 40}, {"b/", 12}, {"c/", 48}}, "c/"},
 	} {
 		loader := bindings.NewLoader(1)
@@ -30,7 +33,7 @@ func TestFindSplitKey(t *testing.T) {
 				loader.Add(bindings.Binding{Key: fmt.Sprintf("%s%03d", entry.prefix, number), Version: 1})
 			}
 		}
-		if actual := findSplitKey(loader.Finish()); actual != testCase.expected {
+		if actual := findSplitPoint(loader.Finish()).key; actual != testCase.expected {
 			t.Errorf("%v splits at %q, expected %q", testCase.directories, actual, testCase.expected)
 		}
 	}

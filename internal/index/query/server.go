@@ -14,6 +14,7 @@ import (
 	"github.com/palisade-docs/quire/internal/cluster/environment"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/index/generation"
+	"github.com/palisade-docs/quire/internal/index/processor"
 	"github.com/palisade-docs/quire/internal/index/query/querypb"
 	"github.com/palisade-docs/quire/internal/index/segment"
 	"github.com/palisade-docs/quire/internal/rpc/admission"
@@ -39,6 +40,7 @@ var partitionMethod = transport.NewMethod[querypb.PartitionRequest, querypb.Part
 type server struct {
 	catalog          *generation.Catalog
 	pending, workers *admission.Queue
+	processors       *processor.Pool
 	// matchBytes bounds the memory of the running text queries.
 	matchBytes        admission.OrderedQueue
 	evaluationSeconds *prometheus.HistogramVec
@@ -48,9 +50,11 @@ type server struct {
 	maxWorkersPerEvaluation int64
 }
 
-// Serve registers the handler that answers coordinators from catalog.
-func Serve(env environment.Environment, catalog *generation.Catalog) {
-	partitionMethod.Handle(env.Server, newServer(env.Metrics, catalog).handleRequest)
+// Serve registers the handler that answers coordinators from catalog. processors may be nil.
+func Serve(env environment.Environment, catalog *generation.Catalog, processors *processor.Pool) {
+	s := newServer(env.Metrics, catalog)
+	s.processors = processors
+	partitionMethod.Handle(env.Server, s.handleRequest)
 }
 
 func newServer(registerer prometheus.Registerer, catalog *generation.Catalog) *server {
@@ -109,7 +113,8 @@ func (s *server) handleRequest(ctx context.Context, request *querypb.PartitionRe
 			return nil, newLagError(selector, g.Through, request)
 		}
 	}
-	if err := s.evaluateRequest(ctx, selector, g, request, response); err != nil {
+	s.processors.RunTask(func() { err = s.evaluateRequest(ctx, selector, g, request, response) })
+	if err != nil {
 		return nil, err
 	}
 	if request.IsLaterPage {

@@ -19,6 +19,8 @@ type MergeOutput struct {
 	Path string
 	// Throttle, if set, is called with the size of each part of the output. An error ends the merge.
 	Throttle func(bytes int) error
+	// Yield, if set, is called between short steps of the merge.
+	Yield func()
 
 	isTemporary bool
 }
@@ -105,7 +107,9 @@ func mergeInputs(ctx context.Context, inputs []mergeInput, output MergeOutput) (
 	for termCount := 1; len(m.queue) > 0 && m.err == nil; termCount++ {
 		m.mergeTerm()
 		if termCount%cancellationInterval == 0 {
-			m.recordError(ctx.Err())
+			if m.recordError(ctx.Err()); output.Yield != nil {
+				output.Yield()
+			}
 		}
 	}
 	return e.finish(ids, tokenCounts)

@@ -2807,8 +2807,10 @@ type IndexPartitionReport struct {
 	IsCurrent bool `protobuf:"varint,4,opt,name=is_current,json=isCurrent,proto3" json:"is_current,omitempty"`
 	// How much object_count has risen in the last 2 to 4 s.
 	AddedObjectCount uint64 `protobuf:"varint,5,opt,name=added_object_count,json=addedObjectCount,proto3" json:"added_object_count,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The fraction of the objects that lie below split_key. 0 means half.
+	SplitFraction float32 `protobuf:"fixed32,6,opt,name=split_fraction,json=splitFraction,proto3" json:"split_fraction,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *IndexPartitionReport) Reset() {
@@ -2872,6 +2874,13 @@ func (x *IndexPartitionReport) GetIsCurrent() bool {
 func (x *IndexPartitionReport) GetAddedObjectCount() uint64 {
 	if x != nil {
 		return x.AddedObjectCount
+	}
+	return 0
+}
+
+func (x *IndexPartitionReport) GetSplitFraction() float32 {
+	if x != nil {
+		return x.SplitFraction
 	}
 	return 0
 }
@@ -3436,14 +3445,15 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\tRoundTrip\x12\x19\n" +
 	"\bvoter_id\x18\x01 \x01(\x04R\avoterId\x12\x1d\n" +
 	"\n" +
-	"minimum_ms\x18\x02 \x01(\x02R\tminimumMs\"\xb3\x01\n" +
+	"minimum_ms\x18\x02 \x01(\x02R\tminimumMs\"\xda\x01\n" +
 	"\x14IndexPartitionReport\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
 	"\fobject_count\x18\x02 \x01(\x04R\vobjectCount\x12\x1b\n" +
 	"\tsplit_key\x18\x03 \x01(\fR\bsplitKey\x12\x1d\n" +
 	"\n" +
 	"is_current\x18\x04 \x01(\bR\tisCurrent\x12,\n" +
-	"\x12added_object_count\x18\x05 \x01(\x04R\x10addedObjectCount\"=\n" +
+	"\x12added_object_count\x18\x05 \x01(\x04R\x10addedObjectCount\x12%\n" +
+	"\x0esplit_fraction\x18\x06 \x01(\x02R\rsplitFraction\"=\n" +
 	"\n" +
 	"GroupEpoch\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12\x14\n" +

@@ -899,6 +899,7 @@ func (m *IndexPartitionReport) CloneVT() *IndexPartitionReport {
 	r.ObjectCount = m.ObjectCount
 	r.IsCurrent = m.IsCurrent
 	r.AddedObjectCount = m.AddedObjectCount
+	r.SplitFraction = m.SplitFraction
 	if rhs := m.SplitKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -3723,6 +3724,12 @@ func (m *IndexPartitionReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SplitFraction != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.SplitFraction))))
+		i--
+		dAtA[i] = 0x35
+	}
 	if m.AddedObjectCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AddedObjectCount))
 		i--
@@ -5106,6 +5113,9 @@ func (m *IndexPartitionReport) SizeVT() (n int) {
 	}
 	if m.AddedObjectCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AddedObjectCount))
+	}
+	if m.SplitFraction != 0 {
+		n += 5
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12529,6 +12539,17 @@ func (m *IndexPartitionReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SplitFraction", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.SplitFraction = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -20506,6 +20527,17 @@ func (m *IndexPartitionReport) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SplitFraction", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.SplitFraction = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -455,6 +455,106 @@ func (x *FetchResponse) GetOmittedBatchBytes() uint64 {
 	return 0
 }
 
+// FetchChunksRequest asks one holder for chunks of any of its groups.
+type FetchChunksRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The group of each item in ids.
+	GroupIds []uint64 `protobuf:"varint,1,rep,packed,name=group_ids,json=groupIds,proto3" json:"group_ids,omitempty"`
+	// Encoded item ids.
+	Ids           []byte `protobuf:"bytes,2,opt,name=ids,proto3" json:"ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FetchChunksRequest) Reset() {
+	*x = FetchChunksRequest{}
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FetchChunksRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FetchChunksRequest) ProtoMessage() {}
+
+func (x *FetchChunksRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FetchChunksRequest.ProtoReflect.Descriptor instead.
+func (*FetchChunksRequest) Descriptor() ([]byte, []int) {
+	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *FetchChunksRequest) GetGroupIds() []uint64 {
+	if x != nil {
+		return x.GroupIds
+	}
+	return nil
+}
+
+func (x *FetchChunksRequest) GetIds() []byte {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
+type FetchChunksResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The data of a prefix of the requested chunks. An element is empty if the holder lacks the chunk.
+	Chunks        [][]byte `protobuf:"bytes,1,rep,name=chunks,proto3" json:"chunks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FetchChunksResponse) Reset() {
+	*x = FetchChunksResponse{}
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FetchChunksResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FetchChunksResponse) ProtoMessage() {}
+
+func (x *FetchChunksResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FetchChunksResponse.ProtoReflect.Descriptor instead.
+func (*FetchChunksResponse) Descriptor() ([]byte, []int) {
+	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *FetchChunksResponse) GetChunks() [][]byte {
+	if x != nil {
+		return x.Chunks
+	}
+	return nil
+}
+
 type BundleLocation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	BatchId       uint64                 `protobuf:"fixed64,1,opt,name=batch_id,json=batchId,proto3" json:"batch_id,omitempty"`
@@ -465,7 +565,7 @@ type BundleLocation struct {
 
 func (x *BundleLocation) Reset() {
 	*x = BundleLocation{}
-	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[6]
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -477,7 +577,7 @@ func (x *BundleLocation) String() string {
 func (*BundleLocation) ProtoMessage() {}
 
 func (x *BundleLocation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[6]
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -490,7 +590,7 @@ func (x *BundleLocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BundleLocation.ProtoReflect.Descriptor instead.
 func (*BundleLocation) Descriptor() ([]byte, []int) {
-	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{6}
+	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *BundleLocation) GetBatchId() uint64 {
@@ -519,7 +619,7 @@ type GetBundlesRequest struct {
 
 func (x *GetBundlesRequest) Reset() {
 	*x = GetBundlesRequest{}
-	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[7]
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -531,7 +631,7 @@ func (x *GetBundlesRequest) String() string {
 func (*GetBundlesRequest) ProtoMessage() {}
 
 func (x *GetBundlesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[7]
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -544,7 +644,7 @@ func (x *GetBundlesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBundlesRequest.ProtoReflect.Descriptor instead.
 func (*GetBundlesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{7}
+	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetBundlesRequest) GetGroupId() uint64 {
@@ -580,7 +680,7 @@ type GetBundlesResponse struct {
 
 func (x *GetBundlesResponse) Reset() {
 	*x = GetBundlesResponse{}
-	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[8]
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -592,7 +692,7 @@ func (x *GetBundlesResponse) String() string {
 func (*GetBundlesResponse) ProtoMessage() {}
 
 func (x *GetBundlesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[8]
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -605,7 +705,7 @@ func (x *GetBundlesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBundlesResponse.ProtoReflect.Descriptor instead.
 func (*GetBundlesResponse) Descriptor() ([]byte, []int) {
-	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{8}
+	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetBundlesResponse) GetBundles() [][]byte {
@@ -634,7 +734,7 @@ type Digest struct {
 
 func (x *Digest) Reset() {
 	*x = Digest{}
-	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[9]
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -646,7 +746,7 @@ func (x *Digest) String() string {
 func (*Digest) ProtoMessage() {}
 
 func (x *Digest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[9]
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -659,7 +759,7 @@ func (x *Digest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest.ProtoReflect.Descriptor instead.
 func (*Digest) Descriptor() ([]byte, []int) {
-	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{9}
+	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Digest) GetBucket() uint64 {
@@ -694,7 +794,7 @@ type GetDigestsRequest struct {
 
 func (x *GetDigestsRequest) Reset() {
 	*x = GetDigestsRequest{}
-	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[10]
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -706,7 +806,7 @@ func (x *GetDigestsRequest) String() string {
 func (*GetDigestsRequest) ProtoMessage() {}
 
 func (x *GetDigestsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[10]
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -719,7 +819,7 @@ func (x *GetDigestsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDigestsRequest.ProtoReflect.Descriptor instead.
 func (*GetDigestsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{10}
+	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetDigestsRequest) GetGroupId() uint64 {
@@ -753,7 +853,7 @@ type GetDigestsResponse struct {
 
 func (x *GetDigestsResponse) Reset() {
 	*x = GetDigestsResponse{}
-	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[11]
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -765,7 +865,7 @@ func (x *GetDigestsResponse) String() string {
 func (*GetDigestsResponse) ProtoMessage() {}
 
 func (x *GetDigestsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[11]
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -778,7 +878,7 @@ func (x *GetDigestsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDigestsResponse.ProtoReflect.Descriptor instead.
 func (*GetDigestsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{11}
+	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetDigestsResponse) GetDigests() []*Digest {
@@ -802,7 +902,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[12]
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -814,7 +914,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[12]
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -827,7 +927,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{12}
+	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListRequest) GetGroupId() uint64 {
@@ -875,7 +975,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[13]
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -887,7 +987,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[13]
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -900,7 +1000,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{13}
+	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListResponse) GetIds() []byte {
@@ -919,7 +1019,7 @@ type GetVerificationRequest struct {
 
 func (x *GetVerificationRequest) Reset() {
 	*x = GetVerificationRequest{}
-	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[14]
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -931,7 +1031,7 @@ func (x *GetVerificationRequest) String() string {
 func (*GetVerificationRequest) ProtoMessage() {}
 
 func (x *GetVerificationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[14]
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -944,7 +1044,7 @@ func (x *GetVerificationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVerificationRequest.ProtoReflect.Descriptor instead.
 func (*GetVerificationRequest) Descriptor() ([]byte, []int) {
-	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{14}
+	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetVerificationRequest) GetGroupId() uint64 {
@@ -970,7 +1070,7 @@ type GetVerificationResponse struct {
 
 func (x *GetVerificationResponse) Reset() {
 	*x = GetVerificationResponse{}
-	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[15]
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -982,7 +1082,7 @@ func (x *GetVerificationResponse) String() string {
 func (*GetVerificationResponse) ProtoMessage() {}
 
 func (x *GetVerificationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[15]
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -995,7 +1095,7 @@ func (x *GetVerificationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVerificationResponse.ProtoReflect.Descriptor instead.
 func (*GetVerificationResponse) Descriptor() ([]byte, []int) {
-	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{15}
+	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetVerificationResponse) GetVerificationId() uint64 {
@@ -1041,7 +1141,7 @@ type HandOffRequest struct {
 
 func (x *HandOffRequest) Reset() {
 	*x = HandOffRequest{}
-	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[16]
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1053,7 +1153,7 @@ func (x *HandOffRequest) String() string {
 func (*HandOffRequest) ProtoMessage() {}
 
 func (x *HandOffRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[16]
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1066,7 +1166,7 @@ func (x *HandOffRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOffRequest.ProtoReflect.Descriptor instead.
 func (*HandOffRequest) Descriptor() ([]byte, []int) {
-	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{16}
+	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *HandOffRequest) GetGroupId() uint64 {
@@ -1114,7 +1214,7 @@ type HandOffResponse struct {
 
 func (x *HandOffResponse) Reset() {
 	*x = HandOffResponse{}
-	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[17]
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1126,7 +1226,7 @@ func (x *HandOffResponse) String() string {
 func (*HandOffResponse) ProtoMessage() {}
 
 func (x *HandOffResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[17]
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1139,7 +1239,7 @@ func (x *HandOffResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOffResponse.ProtoReflect.Descriptor instead.
 func (*HandOffResponse) Descriptor() ([]byte, []int) {
-	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{17}
+	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *HandOffResponse) GetMissingIds() []byte {
@@ -1158,7 +1258,7 @@ type CompareRequest struct {
 
 func (x *CompareRequest) Reset() {
 	*x = CompareRequest{}
-	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[18]
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1170,7 +1270,7 @@ func (x *CompareRequest) String() string {
 func (*CompareRequest) ProtoMessage() {}
 
 func (x *CompareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[18]
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1183,7 +1283,7 @@ func (x *CompareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareRequest.ProtoReflect.Descriptor instead.
 func (*CompareRequest) Descriptor() ([]byte, []int) {
-	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{18}
+	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CompareRequest) GetGroupId() uint64 {
@@ -1212,7 +1312,7 @@ type SweepRequest struct {
 
 func (x *SweepRequest) Reset() {
 	*x = SweepRequest{}
-	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[19]
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1224,7 +1324,7 @@ func (x *SweepRequest) String() string {
 func (*SweepRequest) ProtoMessage() {}
 
 func (x *SweepRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[19]
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1237,7 +1337,7 @@ func (x *SweepRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SweepRequest.ProtoReflect.Descriptor instead.
 func (*SweepRequest) Descriptor() ([]byte, []int) {
-	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{19}
+	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SweepRequest) GetGroupId() uint64 {
@@ -1290,7 +1390,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[20]
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1302,7 +1402,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[20]
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1315,7 +1415,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{20}
+	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{22}
 }
 
 // FindMissingResponse answers a FetchRequest with ascending ids, without reading the items.
@@ -1331,7 +1431,7 @@ type FindMissingResponse struct {
 
 func (x *FindMissingResponse) Reset() {
 	*x = FindMissingResponse{}
-	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[21]
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1343,7 +1443,7 @@ func (x *FindMissingResponse) String() string {
 func (*FindMissingResponse) ProtoMessage() {}
 
 func (x *FindMissingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[21]
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1356,7 +1456,7 @@ func (x *FindMissingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindMissingResponse.ProtoReflect.Descriptor instead.
 func (*FindMissingResponse) Descriptor() ([]byte, []int) {
-	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{21}
+	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *FindMissingResponse) GetIds() []byte {
@@ -1406,7 +1506,12 @@ const file_internal_data_blob_blobpb_blob_proto_rawDesc = "" +
 	"\rFetchResponse\x12/\n" +
 	"\x05items\x18\x01 \x03(\v2\x19.quire.internal.blob.ItemR\x05items\x12%\n" +
 	"\x0eexamined_count\x18\x02 \x01(\rR\rexaminedCount\x12.\n" +
-	"\x13omitted_batch_bytes\x18\x03 \x01(\x04R\x11omittedBatchBytes\"A\n" +
+	"\x13omitted_batch_bytes\x18\x03 \x01(\x04R\x11omittedBatchBytes\"C\n" +
+	"\x12FetchChunksRequest\x12\x1b\n" +
+	"\tgroup_ids\x18\x01 \x03(\x04R\bgroupIds\x12\x10\n" +
+	"\x03ids\x18\x02 \x01(\fR\x03ids\"-\n" +
+	"\x13FetchChunksResponse\x12\x16\n" +
+	"\x06chunks\x18\x01 \x03(\fR\x06chunks\"A\n" +
 	"\x0eBundleLocation\x12\x19\n" +
 	"\bbatch_id\x18\x01 \x01(\x06R\abatchId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\"\x99\x01\n" +
@@ -1492,7 +1597,7 @@ func file_internal_data_blob_blobpb_blob_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_data_blob_blobpb_blob_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_data_blob_blobpb_blob_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_internal_data_blob_blobpb_blob_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_internal_data_blob_blobpb_blob_proto_goTypes = []any{
 	(Kind)(0),                       // 0: quire.internal.blob.Kind
 	(*Item)(nil),                    // 1: quire.internal.blob.Item
@@ -1501,31 +1606,33 @@ var file_internal_data_blob_blobpb_blob_proto_goTypes = []any{
 	(*PushRequest)(nil),             // 4: quire.internal.blob.PushRequest
 	(*FetchRequest)(nil),            // 5: quire.internal.blob.FetchRequest
 	(*FetchResponse)(nil),           // 6: quire.internal.blob.FetchResponse
-	(*BundleLocation)(nil),          // 7: quire.internal.blob.BundleLocation
-	(*GetBundlesRequest)(nil),       // 8: quire.internal.blob.GetBundlesRequest
-	(*GetBundlesResponse)(nil),      // 9: quire.internal.blob.GetBundlesResponse
-	(*Digest)(nil),                  // 10: quire.internal.blob.Digest
-	(*GetDigestsRequest)(nil),       // 11: quire.internal.blob.GetDigestsRequest
-	(*GetDigestsResponse)(nil),      // 12: quire.internal.blob.GetDigestsResponse
-	(*ListRequest)(nil),             // 13: quire.internal.blob.ListRequest
-	(*ListResponse)(nil),            // 14: quire.internal.blob.ListResponse
-	(*GetVerificationRequest)(nil),  // 15: quire.internal.blob.GetVerificationRequest
-	(*GetVerificationResponse)(nil), // 16: quire.internal.blob.GetVerificationResponse
-	(*HandOffRequest)(nil),          // 17: quire.internal.blob.HandOffRequest
-	(*HandOffResponse)(nil),         // 18: quire.internal.blob.HandOffResponse
-	(*CompareRequest)(nil),          // 19: quire.internal.blob.CompareRequest
-	(*SweepRequest)(nil),            // 20: quire.internal.blob.SweepRequest
-	(*Empty)(nil),                   // 21: quire.internal.blob.Empty
-	(*FindMissingResponse)(nil),     // 22: quire.internal.blob.FindMissingResponse
+	(*FetchChunksRequest)(nil),      // 7: quire.internal.blob.FetchChunksRequest
+	(*FetchChunksResponse)(nil),     // 8: quire.internal.blob.FetchChunksResponse
+	(*BundleLocation)(nil),          // 9: quire.internal.blob.BundleLocation
+	(*GetBundlesRequest)(nil),       // 10: quire.internal.blob.GetBundlesRequest
+	(*GetBundlesResponse)(nil),      // 11: quire.internal.blob.GetBundlesResponse
+	(*Digest)(nil),                  // 12: quire.internal.blob.Digest
+	(*GetDigestsRequest)(nil),       // 13: quire.internal.blob.GetDigestsRequest
+	(*GetDigestsResponse)(nil),      // 14: quire.internal.blob.GetDigestsResponse
+	(*ListRequest)(nil),             // 15: quire.internal.blob.ListRequest
+	(*ListResponse)(nil),            // 16: quire.internal.blob.ListResponse
+	(*GetVerificationRequest)(nil),  // 17: quire.internal.blob.GetVerificationRequest
+	(*GetVerificationResponse)(nil), // 18: quire.internal.blob.GetVerificationResponse
+	(*HandOffRequest)(nil),          // 19: quire.internal.blob.HandOffRequest
+	(*HandOffResponse)(nil),         // 20: quire.internal.blob.HandOffResponse
+	(*CompareRequest)(nil),          // 21: quire.internal.blob.CompareRequest
+	(*SweepRequest)(nil),            // 22: quire.internal.blob.SweepRequest
+	(*Empty)(nil),                   // 23: quire.internal.blob.Empty
+	(*FindMissingResponse)(nil),     // 24: quire.internal.blob.FindMissingResponse
 }
 var file_internal_data_blob_blobpb_blob_proto_depIdxs = []int32{
 	0,  // 0: quire.internal.blob.PutRequest.kind:type_name -> quire.internal.blob.Kind
 	1,  // 1: quire.internal.blob.PutRequest.items:type_name -> quire.internal.blob.Item
 	0,  // 2: quire.internal.blob.FetchRequest.kind:type_name -> quire.internal.blob.Kind
 	1,  // 3: quire.internal.blob.FetchResponse.items:type_name -> quire.internal.blob.Item
-	7,  // 4: quire.internal.blob.GetBundlesRequest.locations:type_name -> quire.internal.blob.BundleLocation
+	9,  // 4: quire.internal.blob.GetBundlesRequest.locations:type_name -> quire.internal.blob.BundleLocation
 	0,  // 5: quire.internal.blob.GetDigestsRequest.kind:type_name -> quire.internal.blob.Kind
-	10, // 6: quire.internal.blob.GetDigestsResponse.digests:type_name -> quire.internal.blob.Digest
+	12, // 6: quire.internal.blob.GetDigestsResponse.digests:type_name -> quire.internal.blob.Digest
 	0,  // 7: quire.internal.blob.ListRequest.kind:type_name -> quire.internal.blob.Kind
 	0,  // 8: quire.internal.blob.HandOffRequest.kind:type_name -> quire.internal.blob.Kind
 	1,  // 9: quire.internal.blob.HandOffRequest.items:type_name -> quire.internal.blob.Item
@@ -1547,7 +1654,7 @@ func file_internal_data_blob_blobpb_blob_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_data_blob_blobpb_blob_proto_rawDesc), len(file_internal_data_blob_blobpb_blob_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

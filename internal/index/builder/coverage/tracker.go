@@ -101,6 +101,14 @@ func (t *Tracker) GetMemoryBytes() int64 { return t.table.GetMemoryBytes() }
 // GetLiveCount returns the number of documents that have not been removed.
 func (t *Tracker) GetLiveCount() uint64 { return uint64(t.table.GetCount()) }
 
+// CountLiveDocuments is GetLiveCount for the documents from start to before end.
+func (t *Tracker) CountLiveDocuments(start, end uint32) uint64 {
+	if end <= start {
+		return 0
+	}
+	return t.live.Rank(end-1) - t.live.Rank(max(start, 1)-1)
+}
+
 // GetUnindexedCount returns the number of queued and missing documents.
 func (t *Tracker) GetUnindexedCount() uint64 { return t.unindexed.GetCardinality() }
 

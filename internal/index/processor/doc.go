@@ -1,0 +1,8 @@
+// Package processor keeps the index work of a node on half of its processors.
+//
+// The Go scheduler has no priorities. While every processor runs a long task, a request waits for a
+// preemption, and nothing polls the network. So builders and searches compute only under a Lease.
+//
+// A lease expires by itself. A holder that blocks on a disk therefore delays the others only briefly, and
+// the limit affects no result.
+package processor
