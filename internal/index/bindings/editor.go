@@ -115,11 +115,16 @@ func (e *editor) addTotals(count, bytes uint64) {
 	}
 }
 
+// canAppend reports whether lineageID may add entryCount entries of byteCount bytes to the leaf without a repack.
+func (n *node) canAppend(lineageID uint64, entryCount, byteCount int) bool {
+	return n.lineageID == lineageID && int(n.totals.Count)+entryCount <= maxSlotCount &&
+		len(n.records)+entryCount <= cap(n.records) && len(n.data)+byteCount <= cap(n.data)
+}
+
 func (e *editor) putBinding(binding *Binding) {
 	leaf := e.seekLeaf(binding.Key)
 	entryBytes := len(binding.Key) + maxEntryOverheadBytes
-	if leaf.lineageID != e.lineageID || leaf.totals.Count == maxSlotCount ||
-		len(leaf.records) == cap(leaf.records) || len(leaf.data)+entryBytes > cap(leaf.data) {
+	if !leaf.canAppend(e.lineageID, 1, entryBytes) {
 		e.repackLeaf(entryBytes)
 		leaf = e.seekLeaf(binding.Key)
 	}

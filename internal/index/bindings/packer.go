@@ -86,6 +86,7 @@ func (p *packer) finishLeaf() {
 	for index := range records {
 		leaf.slots[index] = uint8(index)
 	}
+	trackAllocation(leaf.filter, leaf.getMemoryBytes()) // All copies of the leaf share the filter.
 	p.leaves, p.leafBytes = append(p.leaves, leaf), p.leafBytes+leaf.getMemoryBytes()
 	p.scratch.data, p.scratch.records, p.objectBytes = data[:0], records[:0], 0
 }

@@ -97,7 +97,9 @@ func (s *Set) Apply(changes []Change, through uint64) *Set {
 		next.from = s.from
 	}
 	treeEditor := newEditor(s.root, next.lineageID)
-	next.log = treeEditor.applyAndLog(changes)
+	if next.log = treeEditor.applyAndLog(changes); len(next.log) >= nodeBytes {
+		trackAllocation(&next.log[0], int64(cap(next.log)))
+	}
 	next.root = treeEditor.root
 	next.treeBytes = s.treeBytes + treeEditor.grownBytes
 	next.intervalBytes = int64(cap(next.log)) + max(treeEditor.allocatedBytes-treeEditor.grownBytes, 0)

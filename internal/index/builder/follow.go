@@ -104,8 +104,7 @@ func (l *lineage) runRound(ctx context.Context, buffer []bindings.Change) ([]bin
 	l.host.timeline.recordVersion(page.Through, startTime)
 	interval := computeRoundInterval(page.Through-previous.Through, startTime.Sub(l.roundStartTime))
 	l.roundStartTime = startTime
-	l.host.config.Processors.RunTask(func() { buffer, err = l.applyPage(buffer, previous.Bindings, page) })
-	if err == nil && page.Through >= knownVersion {
+	if buffer, err = l.applyPageInParts(ctx, buffer, page); err == nil && page.Through >= knownVersion {
 		lifetime.Sleep(ctx, interval-time.Since(startTime))
 	}
 	return buffer, err
@@ -115,6 +114,20 @@ func (l *lineage) runRound(ctx context.Context, buffer []bindings.Change) ([]bin
 func computeRoundInterval(commitCount uint64, elapsed time.Duration) time.Duration {
 	commitRate := float64(commitCount) / max(elapsed, roundInterval).Seconds()
 	return max(roundInterval, time.Duration(min(1, commitRate/fullLoadCommitRate)*float64(maxRoundInterval)))
+}
+
+// applyPageInParts publishes one generation, or several if the heap has no room for all pages that page replaces.
+func (l *lineage) applyPageInParts(ctx context.Context, buffer []bindings.Change, page shard.Changes) ([]bindings.Change, error) {
+	for {
+		set := l.getCheckpoint().Bindings
+		part, err := l.fitPageToHeap(ctx, set, page)
+		if err == nil {
+			l.host.config.Processors.RunTask(func() { buffer, err = l.applyPage(buffer, set, part) })
+		}
+		if page.Commits = page.Commits[len(part.Commits):]; err != nil || len(page.Commits) == 0 {
+			return buffer, err
+		}
+	}
 }
 
 // applyPage publishes the successor of set.

@@ -83,6 +83,8 @@ type Host struct {
 	deferredSlots *tenantSlots
 	writers       writerCache
 	discardSignal lifetime.Signal
+	// heapReliefSlot is held by the one partition that frees memory for all that wait for it.
+	heapReliefSlot semaphore
 	// growthMutex keeps two rounds from relying on the same free memory.
 	growthMutex sync.Mutex
 	// evictionMutex precedes all mutexes but growthMutex.
@@ -107,7 +109,7 @@ func Open(config Config) (*Host, error) {
 		config: config, store: generationstore.NewStore(config.Environment, config.Directory), tasks: lifetime.NewGroup(),
 		backfillSlots: make(semaphore, min(max(2, runtime.GOMAXPROCS(0)/coresPerTokenizer), maxTokenizerCount)),
 		workers:       map[assignment]worker{}, unassignedSince: map[uint64]time.Time{}, retireTimes: map[assignment]time.Time{},
-		partitions: map[uint64]*partition{}, mapReconciled: make(chan struct{}), discardSignal: lifetime.NewSignal(),
+		partitions: map[uint64]*partition{}, mapReconciled: make(chan struct{}), discardSignal: lifetime.NewSignal(), heapReliefSlot: make(semaphore, 1),
 	}
 	h.deferredSlots = newTenantSlots(1 + max(1, runtime.GOMAXPROCS(0)/coresPerExtractor))
 	h.metrics = newMetrics(config.Metrics, h)

@@ -217,7 +217,7 @@ func (l *lineage) loadBindings(ctx context.Context, manifest *builderpb.Manifest
 	defer file.Close()
 	charge := loadingCharge{partition: l.partition}
 	defer charge.release()
-	set, err := bindings.Decode(file, l.keyRange, func(byteCount int64) error { return cmp.Or(charge.setBytes(byteCount), ctx.Err()) })
+	set, err := bindings.Decode(file, l.keyRange, func(byteCount int64) error { return cmp.Or(charge.setBytes(ctx, byteCount), ctx.Err()) })
 	if err != nil {
 		return nil, err
 	}
@@ -226,15 +226,4 @@ func (l *lineage) loadBindings(ctx context.Context, manifest *builderpb.Manifest
 		set = set.Apply(nil, manifest.Through)
 	}
 	return set, nil
-}
-
-// clipBindings returns a Loader with the newest state of set in keyRange.
-func clipBindings(set *bindings.Set, keyRange keyspace.Range) *bindings.Loader {
-	_, through := set.GetInterval()
-	loader := bindings.NewLoader(through)
-	set.Scan(through, keyRange, func(binding bindings.Binding) bool {
-		loader.Add(binding)
-		return true
-	})
-	return loader
 }

@@ -24,6 +24,7 @@ const (
 	maxSnapshotAge = time.Minute
 	// changeOverheadBytes is the memory of a spooled change besides its key.
 	changeOverheadBytes = 64
+	spoolStepCount      = 512
 )
 
 // snapshotScan reads the bindings of a range from a pinned snapshot, and the journal meanwhile.
@@ -88,7 +89,7 @@ func (l *lineage) beginScan() {
 }
 
 func (s *snapshotScan) readPage(ctx context.Context) error {
-	if err := s.charge.setBytes(s.loader.GetMemoryBytes() + s.spoolBytes); err != nil {
+	if err := s.charge.setBytes(ctx, s.loader.GetMemoryBytes()+s.spoolBytes); err != nil {
 		return err
 	}
 	page, err := s.lineage.host.config.Shards.List(ctx, s.pin.version, shard.ListOptions{Range: s.remaining, MaxBytes: scanPageBytes})
@@ -182,7 +183,7 @@ func (s *snapshotScan) spoolJournal(ctx context.Context) error {
 // advanceSnapshot folds the spool into the keys that have been read, and continues at its version.
 func (s *snapshotScan) advanceSnapshot(ctx context.Context) error {
 	changes := slices.DeleteFunc(s.spool, func(change bindings.Change) bool { return change.Key >= s.remaining.Start })
-	s.loader, s.spool, s.spoolBytes = clipBindings(s.applySpool(changes), s.lineage.keyRange), nil, 0
+	s.loader, s.spool, s.spoolBytes = s.applySpool(changes).NewClippedLoader(s.lineage.keyRange), nil, 0
 	return s.pin.moveTo(ctx, s.spoolThrough)
 }
 
@@ -190,6 +191,12 @@ func (s *snapshotScan) applySpool(changes []bindings.Change) *bindings.Set {
 	set := s.loader.Finish()
 	if s.spoolThrough == s.pin.version {
 		return set
+	}
+	// Each step frees the pages that the previous one has replaced.
+	for count := spoolStepCount; count < len(changes); count++ {
+		if version := changes[count-1].Version; version < changes[count].Version {
+			set, changes, count = set.Apply(changes[:count], version), changes[count:], spoolStepCount
+		}
 	}
 	return set.Apply(changes, s.spoolThrough)
 }

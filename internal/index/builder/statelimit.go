@@ -31,19 +31,26 @@ func (h *Host) getStateLimitBytes() int64 {
 
 // getStateBytes returns the bytes that count toward the limit. It returns 0 if l is nil.
 func (l *lineage) getStateBytes() int64 {
+	tableBytes, treeBytes := l.measureState()
+	return tableBytes + treeBytes
+}
+
+func (l *lineage) measureState() (tableBytes, treeBytes int64) {
 	if l == nil {
-		return 0
+		return 0, 0
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	// The earlier versions of a round have only a loose upper bound, and the next round releases them.
-	return l.tracker.GetMemoryBytes() + l.tracker.GetNewestCheckpoint().Bindings.GetTreeBytes()
+	return l.tracker.GetMemoryBytes(), l.tracker.GetNewestCheckpoint().Bindings.GetTreeBytes()
 }
 
-// enforceStateLimit suspends the largest rebuild, or else evicts a predecessor whose successor has loaded, or else the
+func (h *Host) enforceStateLimit() (freeBytes int64) { return h.enforceLimit(h.getStateLimitBytes()) }
+
+// enforceLimit suspends the largest rebuild, or else evicts a predecessor whose successor has loaded, or else the
 // largest partition, if the limit is exceeded.
 // It returns the limit minus the bytes in use.
-func (h *Host) enforceStateLimit() (freeBytes int64) {
+func (h *Host) enforceLimit(limitBytes int64) (freeBytes int64) {
 	h.evictionMutex.Lock()
 	defer h.evictionMutex.Unlock()
 	var largest, largestRebuilding, superseded *partition
@@ -67,7 +74,6 @@ func (h *Host) enforceStateLimit() (freeBytes int64) {
 			largest, largestBytes = running, byteCount
 		}
 	}
-	limitBytes := h.getStateLimitBytes()
 	if totalBytes > limitBytes && largestRebuilding != nil {
 		largestRebuilding.logger.Warn("the rebuild waits, since the node has no memory for a second index; add memory or nodes, or use `quire index drop`",
 			"total_bytes", totalBytes, "limit_bytes", limitBytes)
@@ -75,7 +81,7 @@ func (h *Host) enforceStateLimit() (freeBytes int64) {
 		largestRebuilding.cancelRebuild()
 	} else if totalBytes > limitBytes {
 		evicted := cmp.Or(superseded, largest)
-		evicted.logger.Warn("the node's indexes exceed half of its memory, so this partition stops answering; add memory or nodes, or delete objects",
+		evicted.logger.Warn("the node's indexes do not fit in its memory, so this partition stops answering; add memory or nodes, or delete objects",
 			"largest_partition_bytes", largestBytes, "total_bytes", totalBytes, "limit_bytes", limitBytes)
 		evicted.isEvicted.Store(true)
 		evicted.cancelLineages(errEvicted)
@@ -88,7 +94,8 @@ func (h *Host) enforceStateLimit() (freeBytes int64) {
 func (l *lineage) compactNearLimit(next *bindings.Set) *bindings.Set {
 	grownBytes := next.GetTreeBytes() - l.getCheckpoint().Bindings.GetTreeBytes()
 	if excessBytes := grownBytes + l.host.getStateLimitBytes()/compactionMarginDivisor - l.host.enforceStateLimit(); excessBytes > 0 {
-		return next.Compact(excessBytes)
+		// Compaction copies several times the bytes that it frees.
+		return next.Compact(min(excessBytes, l.host.measureHeap().getAvailableBytes()/compactionMarginDivisor))
 	}
 	return next
 }
@@ -137,10 +144,13 @@ type loadingCharge struct {
 }
 
 // setBytes returns errEvicted if the partition must free its memory.
-func (c *loadingCharge) setBytes(byteCount int64) error {
+func (c *loadingCharge) setBytes(ctx context.Context, byteCount int64) error {
 	c.partition.loadingBytes.Add(byteCount - c.byteCount)
 	c.byteCount = byteCount
-	return c.partition.checkStateLimit()
+	if err := c.partition.checkStateLimit(); err != nil {
+		return err
+	}
+	return c.partition.waitForHeap(ctx, 0)
 }
 
 func (c *loadingCharge) release() {

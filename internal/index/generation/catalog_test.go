@@ -11,7 +11,6 @@ import (
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/index/bindings"
 	"github.com/palisade-docs/quire/internal/index/segment"
-	"github.com/palisade-docs/quire/internal/testing/knownissue"
 )
 
 var testSelector = Selector{PartitionID: 1, Kind: KindText, Range: keyspace.FullRange}
@@ -75,20 +74,19 @@ func TestMemoryBoundEvictsByPriority(t *testing.T) {
 	})
 }
 
-func TestKnownIssueReplacedKeysExceedHalfOfTheMemory(t *testing.T) {
-	knownissue.ExpectFailure(t, "expected at most half")
+func TestEvictionOfSupersededGenerationsSparesLeasesLongest(t *testing.T) {
 	runWithCatalog(t, func(t *testing.T, catalog *Catalog) {
-		treeBytes := publishVersion(catalog, 1).Bindings.GetMemoryBytes()
-		memoryBytes := 2 * treeBytes
-		catalog.retainedByteLimit = memoryBytes / retainedMemoryDivisor
-		publishVersion(catalog, 2)
-		var heldBytes int64
-		for _, held := range catalog.histories[testSelector.getHistoryKey()] {
-			heldBytes += held.generation.Bindings.GetMemoryBytes()
+		catalog.Lease(testSelector, publishVersion(catalog, 1), PriorityLaterPage)
+		for version := range uint64(3) {
+			publishVersion(catalog, version+2)
 		}
-		if heldBytes > memoryBytes/2+catalog.retainedByteLimit {
-			t.Errorf("the keys take %d of %d bytes, expected at most half plus retainedByteLimit", heldBytes, memoryBytes)
+		time.Sleep(recentDuration)
+		catalog.EvictSupersededHalf()
+		checkCoverage(t, catalog, Interval{1, 1}, Interval{4, 4})
+		if first, second := catalog.EvictSupersededHalf(), catalog.EvictSupersededHalf(); !first || second {
+			t.Errorf("further calls returned %t and %t, expected true and false", first, second)
 		}
+		checkCoverage(t, catalog, Interval{4, 4})
 	})
 }
 

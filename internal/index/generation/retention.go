@@ -167,6 +167,25 @@ func (c *Catalog) exceedsMemoryBound() bool {
 	return availableBytes < 0
 }
 
+// EvictSupersededHalf releases the half of the superseded generations with the lowest priority, and reports whether there were any.
+func (c *Catalog) EvictSupersededHalf() (hasEvicted bool) {
+	c.updateEntries(func() (removed []*entry) {
+		supersededCount := 0
+		for _, history := range c.histories {
+			for _, candidate := range history {
+				if !candidate.isCurrent() {
+					supersededCount++
+				}
+			}
+		}
+		for now := time.Now(); 2*len(removed) < supersededCount; hasEvicted = true {
+			removed = append(removed, c.evictEntry(now))
+		}
+		return removed
+	})
+	return hasEvicted
+}
+
 // evictEntry removes the oldest of the superseded entries with the lowest priority. There is at least one.
 func (c *Catalog) evictEntry(now time.Time) *entry {
 	var victim *entry
