@@ -54,6 +54,6 @@ func (e *CopyEstimator) AddChange(key string, isDelete bool) {
 		edits.isCopied = !leaf.canAppend(e.set.lineageID, edits.putCount, edits.putBytes)
 	}
 	if e.edits[leaf] = edits; edits.isCopied {
-		e.copiedBytes += leaf.getMemoryBytes() + leaf.getMemoryBytes()/spareDivisor
+		e.copiedBytes += 2 * leaf.getMemoryBytes() // A repack may include a sibling.
 	}
 }

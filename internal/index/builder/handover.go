@@ -53,11 +53,14 @@ func (l *lineage) advanceHandover(state handoverState) {
 // prepareHandover makes one attempt at the final persist. If it fails, the previous manifest is final.
 func (l *lineage) prepareHandover(ctx context.Context) error {
 	defer l.advanceHandover(handoverReady)
+	fallbackRanges := l.appendFallbackRanges(nil)
 	if set := l.getCheckpoint().Bindings; !l.hasUnpersistedState() {
 		l.retainHandoverBindings(set)
-		return nil
+	} else if err := l.persistGeneration(ctx, l.host.config.Background, false); err != nil {
+		return err
 	}
-	return l.persistGeneration(ctx, l.host.config.Background, false)
+	// A queue may begin or end during the persist.
+	return l.writeFallbacks(ctx, l.appendFallbackRanges(fallbackRanges))
 }
 
 // handleHandover returns the final generation of a predecessor, or none if it is not running.
@@ -65,7 +68,9 @@ func (h *Host) handleHandover(ctx context.Context, request *builderpb.PollGenera
 	for {
 		current := h.findPartition(request.PartitionId).getCurrent()
 		if current == nil || current.getHandoverState() == handoverReady {
-			return &builderpb.PollGenerationResponse{Generation: current.describeStoredGeneration(), IsExtracting: current.isExtracting()}, nil
+			return &builderpb.PollGenerationResponse{
+				Generation: current.describeStoredGeneration(), IsExtracting: current.isExtracting(), Fallbacks: current.getStoredFallbacks(),
+			}, nil
 		}
 		current.advanceHandover(handoverRequested)
 		if current.diskSignal.Send(); !lifetime.Sleep(ctx, handoverPollInterval) {

@@ -9,7 +9,6 @@ import (
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/node"
-	"github.com/palisade-docs/quire/internal/testing/knownissue"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
@@ -67,8 +66,7 @@ func TestAnswerVersionDoesNotDecreaseAfterASweepDuringAnImport(t *testing.T) {
 	})
 }
 
-func TestKnownIssueSplitDuringOverwritesRefusesTextSearches(t *testing.T) {
-	knownissue.ExpectFailure(t, "no generation of the text index covers")
+func TestSplitDuringOverwritesKeepsAnsweringTextSearches(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(8))
 	synctest.Test(t, func(t *testing.T) {
 		const maxObjectCount, keyCount, revisionCount, splitRevision = 200, 6, 40, 18

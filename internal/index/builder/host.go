@@ -153,7 +153,7 @@ func (h *Host) followView(ctx context.Context) {
 			close(h.mapReconciled)
 			h.reconciledMap, h.mapReconciled = reconciled, make(chan struct{})
 			h.mutex.Unlock()
-		} else if len(h.unassignedSince) > 0 {
+		} else if h.hasExpiredUnassignedFiles() {
 			h.removeUnassignedFiles()
 		}
 		select {
@@ -237,6 +237,15 @@ func (h *Host) discardDroppedFiles(clusterMap *topology.Map) {
 		return location.DropID != clusterMap.GetIndexDropID()
 	})
 	h.discardSignal.Send()
+}
+
+func (h *Host) hasExpiredUnassignedFiles() bool {
+	for _, since := range h.unassignedSince {
+		if time.Since(since) >= unassignedRetention {
+			return true
+		}
+	}
+	return false
 }
 
 // removeUnassignedFiles deletes the generations of other nodes' partitions after unassignedRetention.

@@ -102,6 +102,9 @@ type lineage struct {
 	// handoverBindings is the state in the final manifest, or nil without a successor on this node.
 	handoverBindings *bindings.Set
 	shared           sharedBindings
+	// fallbackRanges are those of the fallbacks that the lineage serves. storedFallbacks are for its successors.
+	fallbackRanges  []keyspace.Range
+	storedFallbacks []*builderpb.Manifest
 }
 
 func newLineage(owner *partition, directory *generationstore.Directory) *lineage {

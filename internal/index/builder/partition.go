@@ -88,7 +88,7 @@ func (p *partition) runLineages(ctx context.Context, handedOver []generationstor
 		current = newLineage(p, p.getDirectory(current.directory.Location.Lineage+1))
 	}
 	p.setLineages(current, nil)
-	if ctx.Err() != nil {
+	if current.loadFallbacks(ctx, handedOver); ctx.Err() != nil {
 		return
 	}
 	current.startServing()

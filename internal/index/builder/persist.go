@@ -224,7 +224,11 @@ func (l *lineage) getManifest() *builderpb.Manifest {
 
 // removeUnusedFiles may unlink segments that older generations still read through open handles.
 func (l *lineage) removeUnusedFiles() {
-	l.directory.RemoveOtherFiles(append(generationstore.ListFiles(l.getManifest()), l.listSegmentFiles()...))
+	kept := append(generationstore.ListFiles(l.getManifest()), l.listSegmentFiles()...)
+	for _, fallback := range l.getStoredFallbacks() {
+		kept = append(kept, generationstore.ListFiles(fallback)...)
+	}
+	l.directory.RemoveOtherFiles(kept)
 }
 
 // removeOtherLineages deletes the partition's directories except this one and its replacement's.

@@ -98,5 +98,7 @@ func (l *lineage) describeStoredGeneration() *builderpb.StoredGeneration {
 // decodeSource returns a Source without a manifest if response is nil or has no generation.
 func decodeSource(node topology.NodeID, response *builderpb.PollGenerationResponse) generationstore.Source {
 	stored := response.GetGeneration()
-	return generationstore.Source{Node: node, Location: generationstore.DecodeLocation(stored.GetLocation()), Manifest: stored.GetManifest()}
+	return generationstore.Source{
+		Node: node, Location: generationstore.DecodeLocation(stored.GetLocation()), Manifest: stored.GetManifest(), Fallbacks: response.GetFallbacks(),
+	}
 }

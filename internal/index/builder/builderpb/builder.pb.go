@@ -476,7 +476,10 @@ type PollGenerationResponse struct {
 	// Unset while the builder has persisted nothing.
 	Generation *StoredGeneration `protobuf:"bytes,1,opt,name=generation,proto3" json:"generation,omitempty"`
 	// Set in a handover if documents are arriving.
-	IsExtracting  bool `protobuf:"varint,2,opt,name=is_extracting,json=isExtracting,proto3" json:"is_extracting,omitempty"`
+	IsExtracting bool `protobuf:"varint,2,opt,name=is_extracting,json=isExtracting,proto3" json:"is_extracting,omitempty"`
+	// In a handover, the older generations that answer for tenants with queued documents. Each has only
+	// range, through, bindings and segments, whose files are at the location of generation.
+	Fallbacks     []*Manifest `protobuf:"bytes,3,rep,name=fallbacks,proto3" json:"fallbacks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -523,6 +526,13 @@ func (x *PollGenerationResponse) GetIsExtracting() bool {
 		return x.IsExtracting
 	}
 	return false
+}
+
+func (x *PollGenerationResponse) GetFallbacks() []*Manifest {
+	if x != nil {
+		return x.Fallbacks
+	}
+	return nil
 }
 
 type ReadFileRequest struct {
@@ -744,12 +754,13 @@ const file_internal_index_builder_builderpb_builder_proto_rawDesc = "" +
 	"\x15PollGenerationRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12%\n" +
 	"\x0ecopied_version\x18\x02 \x01(\x04R\rcopiedVersion\x12(\n" +
-	"\x10has_found_damage\x18\x03 \x01(\bR\x0ehasFoundDamage\"\x8d\x01\n" +
+	"\x10has_found_damage\x18\x03 \x01(\bR\x0ehasFoundDamage\"\xd3\x01\n" +
 	"\x16PollGenerationResponse\x12N\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\v2..quire.internal.index.builder.StoredGenerationR\n" +
 	"generation\x12#\n" +
-	"\ris_extracting\x18\x02 \x01(\bR\fisExtracting\"\x81\x01\n" +
+	"\ris_extracting\x18\x02 \x01(\bR\fisExtracting\x12D\n" +
+	"\tfallbacks\x18\x03 \x03(\v2&.quire.internal.index.builder.ManifestR\tfallbacks\"\x81\x01\n" +
 	"\x0fReadFileRequest\x12B\n" +
 	"\blocation\x18\x01 \x01(\v2&.quire.internal.index.builder.LocationR\blocation\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -798,12 +809,13 @@ var file_internal_index_builder_builderpb_builder_proto_depIdxs = []int32{
 	12, // 6: quire.internal.index.builder.ListGenerationsRequest.range:type_name -> quire.internal.topology.KeyRange
 	3,  // 7: quire.internal.index.builder.ListGenerationsResponse.generations:type_name -> quire.internal.index.builder.StoredGeneration
 	3,  // 8: quire.internal.index.builder.PollGenerationResponse.generation:type_name -> quire.internal.index.builder.StoredGeneration
-	2,  // 9: quire.internal.index.builder.ReadFileRequest.location:type_name -> quire.internal.index.builder.Location
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	0,  // 9: quire.internal.index.builder.PollGenerationResponse.fallbacks:type_name -> quire.internal.index.builder.Manifest
+	2,  // 10: quire.internal.index.builder.ReadFileRequest.location:type_name -> quire.internal.index.builder.Location
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_index_builder_builderpb_builder_proto_init() }

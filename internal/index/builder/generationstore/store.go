@@ -43,6 +43,8 @@ type Source struct {
 	Node     topology.NodeID
 	Location Location
 	Manifest *builderpb.Manifest
+	// Fallbacks are those of a handover.
+	Fallbacks []*builderpb.Manifest
 }
 
 // GetRange returns the keys of the generation.

@@ -95,6 +95,23 @@ func (d *Directory) CopyGeneration(ctx context.Context, source Source, trusted [
 	return nil
 }
 
+// CopyFiles copies those of files that the directory lacks from source, and adds them to no manifest.
+func (d *Directory) CopyFiles(ctx context.Context, source Source, files []*builderpb.File) error {
+	if err := d.EnsureExists(); err != nil {
+		return err
+	}
+	for _, file := range files {
+		err := validateFileName(file.GetName())
+		if err == nil && !d.HasFile(file) {
+			err = d.copyFile(ctx, source, file)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // verifyAndSyncFile accepts a file of an earlier process. Unless the manifest names it, its sync may have
 // failed or never run.
 func (d *Directory) verifyAndSyncFile(ctx context.Context, limiter *throttle.Limiter, file *builderpb.File) error {
