@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/base/processor"
 	"github.com/palisade-docs/quire/internal/cluster/controller"
 	"github.com/palisade-docs/quire/internal/cluster/environment"
 	"github.com/palisade-docs/quire/internal/cluster/heartbeat"
@@ -64,6 +66,7 @@ func (n *Node) runMember(ctx context.Context) error {
 		NodeID: identity.NodeId, FS: n.config.FS, Disk: n.disk, View: view, Peers: topology.NewPeers(view, pool), Server: n.peerServer,
 		Logger: n.config.Logger.With("node", identity.NodeId), Metrics: n.registry, MemoryBytes: n.config.MemoryBytes,
 		Background: throttle.NewAdaptiveLimiter(minBackgroundRate, maxBackgroundRate), OnFatal: n.recordError, Clock: n.config.Clock,
+		Processors: processor.NewPool(runtime.GOMAXPROCS(0)),
 	}
 	fence := n.member.NewFence(env, pool)
 	n.discovery = n.member.NewDiscovery(env)

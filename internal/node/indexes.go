@@ -2,7 +2,6 @@ package node
 
 import (
 	"fmt"
-	"runtime"
 
 	"github.com/palisade-docs/quire/internal/cluster/environment"
 	"github.com/palisade-docs/quire/internal/data/blob"
@@ -10,7 +9,6 @@ import (
 	"github.com/palisade-docs/quire/internal/index/builder"
 	"github.com/palisade-docs/quire/internal/index/extraction/subprocess"
 	"github.com/palisade-docs/quire/internal/index/generation"
-	"github.com/palisade-docs/quire/internal/index/processor"
 	"github.com/palisade-docs/quire/internal/index/query"
 	"github.com/palisade-docs/quire/internal/ordering/feed"
 	"github.com/palisade-docs/quire/internal/ordering/sequencer"
@@ -25,12 +23,10 @@ func (n *Node) startIndexes(
 ) (*builder.Host, error) {
 	catalog := generation.NewCatalog()
 	n.deferClose(catalog.Close)
-	processors := processor.NewPool(runtime.GOMAXPROCS(0))
-	query.Serve(env, catalog, processors)
+	query.Serve(env, catalog)
 	env.FS = disk.DisposableFS{Guard: n.disk}
 	host, err := builder.Open(builder.Config{
 		Environment: env, Directory: n.getPath(indexDirectory), Catalog: catalog, Shards: shards, Feed: feedClient, Blobs: blobs, Sequencer: leader, Extractor: extractor,
-		Processors: processors,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open the index builder: %w", err)

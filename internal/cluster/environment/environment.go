@@ -11,6 +11,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/clock"
 	"github.com/palisade-docs/quire/internal/base/heapsize"
+	"github.com/palisade-docs/quire/internal/base/processor"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
 	"github.com/palisade-docs/quire/internal/storage/disk"
@@ -31,6 +32,8 @@ type Environment struct {
 	// Metrics may be nil.
 	Metrics    prometheus.Registerer
 	Background *throttle.Limiter
+	// Processors bounds the processors of index work. It may be nil.
+	Processors *processor.Pool
 	// OnFatal reports a failure after which the node must stop. It does not block.
 	OnFatal func(error)
 	// Clock may be nil.

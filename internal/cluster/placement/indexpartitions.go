@@ -13,7 +13,7 @@ import (
 const (
 	// builderFailoverDelay is the silence after which a partition gets another builder. It is short,
 	// because a partition answers no query without one.
-	builderFailoverDelay = 4 * time.Second
+	builderFailoverDelay = 2 * time.Second
 	// A partition may split for balance above a node's share of the objects divided by
 	// indexPartitionsPerNode, but not below the maximum size divided by indexSplitRatio.
 	indexPartitionsPerNode = 2

@@ -189,6 +189,9 @@ func (h *Holder) handleFetchChunks(ctx context.Context, request *blobpb.FetchChu
 	} else if len(ids) != len(request.GroupIds) {
 		return nil, errcode.New(errcode.InvalidArgument, "the request has %d ids and %d group_ids", len(ids), len(request.GroupIds))
 	}
+	lease := h.env.Processors.NewLease()
+	lease.Acquire()
+	defer lease.Release()
 	ticket, err := h.chunkAdmission.admitRead(ctx)
 	if err != nil {
 		return nil, err

@@ -101,11 +101,16 @@ func (l *lineage) runBackfillPass(ctx context.Context, start coverage.Checkpoint
 			return false, cmp.Or(workers.Wait(), err)
 		}
 		var batch backfillBatch
-		batch, remaining = selectBackfillBatch(l.getCheckpoint(), remaining, unseen, postponeDocument)
+		maxCount := maxBatchDocumentCount
+		if l.isPaced() {
+			maxCount = maxPacedDocumentCount
+		}
+		batch, remaining = selectBackfillBatch(l.getCheckpoint(), remaining, unseen, maxCount, postponeDocument)
 		workers.Go(func() error {
 			defer l.host.backfillSlots.release()
 			return l.backfillDocuments(ctx, batch)
 		})
+		l.paceRebuild(ctx, batch.estimateCost())
 	}
 	unseen.AndNot(postponed)
 	l.mutex.Lock()
@@ -132,7 +137,7 @@ func (l *lineage) waitForSegmentMemory(ctx context.Context) error {
 // selectBackfillBatch moves the first documents of keyRange from unseen into a batch, except where postponeDocument
 // returns true. It returns the part of keyRange that it has not examined.
 func selectBackfillBatch(
-	checkpoint coverage.Checkpoint, keyRange keyspace.Range, unseen *roaring.Bitmap, postponeDocument func(bindings.Binding) bool,
+	checkpoint coverage.Checkpoint, keyRange keyspace.Range, unseen *roaring.Bitmap, maxCount int, postponeDocument func(bindings.Binding) bool,
 ) (batch backfillBatch, remaining keyspace.Range) {
 	batch.version = checkpoint.Through
 	var byteCount uint64
@@ -146,7 +151,7 @@ func selectBackfillBatch(
 		if binding.Size > maxBufferedBodyBytes {
 			binding.Size /= streamedSizeDivisor
 		}
-		if byteCount += binding.Size; len(batch.keys) < maxBatchDocumentCount && byteCount < maxBatchBytes {
+		if byteCount += binding.Size; len(batch.keys) < maxCount && byteCount < maxBatchBytes {
 			return !unseen.IsEmpty()
 		}
 		remaining = keyspace.Range{Start: keyspace.GetSuccessor(key), End: keyRange.End}

@@ -31,9 +31,9 @@ func TestTruncatedPageBoundsTheReplacedBytes(t *testing.T) {
 			changes = append(changes, bindings.Change{Binding: bindings.Binding{Key: mutation.Key, Version: commit.Version}, IsDelete: len(mutation.Descriptor) == 0})
 		}
 		next := set.Apply(changes, part.Through)
-		// The rest is the redo log and the copied nodes.
-		if replacedBytes := next.GetReplacedBytes() - set.GetReplacedBytes(); replacedBytes > maxBytes+1500*int64(len(changes)) {
-			t.Fatalf("%d changes replaced %d bytes, expected pages of at most %d", len(changes), replacedBytes, maxBytes)
+		// The estimate omits the redo log, the copied nodes and siblings that are larger than the leaf.
+		if replacedBytes := next.GetReplacedBytes() - set.GetReplacedBytes(); replacedBytes > 2*maxBytes {
+			t.Fatalf("%d changes replaced %d bytes, expected at most %d", len(changes), replacedBytes, 2*maxBytes)
 		}
 		set, page.Commits = next, page.Commits[len(part.Commits):]
 	}

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
@@ -20,7 +22,6 @@ import (
 	"github.com/palisade-docs/quire/internal/index/builder/generationstore"
 	"github.com/palisade-docs/quire/internal/index/extraction/subprocess"
 	"github.com/palisade-docs/quire/internal/index/generation"
-	"github.com/palisade-docs/quire/internal/index/processor"
 	"github.com/palisade-docs/quire/internal/ordering/feed"
 	"github.com/palisade-docs/quire/internal/ordering/sequencer"
 )
@@ -45,8 +46,6 @@ type Config struct {
 	Blobs     *blob.Client
 	Sequencer *sequencer.Client
 	Extractor *subprocess.Extractor
-	// Processors may be nil.
-	Processors *processor.Pool
 	// Feed may be nil. Builders then read all commits from the change journals.
 	Feed *feed.Client
 }
@@ -80,9 +79,10 @@ type Host struct {
 	// backfillSlots bounds the batches that all partitions tokenize in bulk at a time.
 	backfillSlots semaphore
 	// deferredSlots does the same for the batches of deferred documents.
-	deferredSlots *tenantSlots
-	writers       writerCache
-	discardSignal lifetime.Signal
+	deferredSlots  *tenantSlots
+	rebuildLimiter *rate.Limiter
+	writers        writerCache
+	discardSignal  lifetime.Signal
 	// heapReliefSlot is held by the one partition that frees memory for all that wait for it.
 	heapReliefSlot semaphore
 	// growthMutex keeps two rounds from relying on the same free memory.
@@ -112,6 +112,7 @@ func Open(config Config) (*Host, error) {
 		partitions: map[uint64]*partition{}, mapReconciled: make(chan struct{}), discardSignal: lifetime.NewSignal(), heapReliefSlot: make(semaphore, 1),
 	}
 	h.deferredSlots = newTenantSlots(1 + max(1, runtime.GOMAXPROCS(0)/coresPerExtractor))
+	h.rebuildLimiter = newRebuildLimiter(runtime.GOMAXPROCS(0))
 	h.metrics = newMetrics(config.Metrics, h)
 	config.Catalog.SetOnCorruption(func(partitionID uint64, err error) {
 		if current := h.findPartition(partitionID).getCurrent(); current != nil {

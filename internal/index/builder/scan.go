@@ -15,6 +15,8 @@ import (
 const (
 	scanPageBytes     = 1 << 20
 	throttleStepBytes = 128 << 10
+	// Searches wait for a comparison, so it runs at comparisonSpeedFactor times the background rate.
+	comparisonSpeedFactor = 8
 	// spoolInterval is the time between two reads of the journal during a scan.
 	spoolInterval = 200 * time.Millisecond
 	// A scan moves to a newer snapshot when it has spooled more than maxSpoolBytes
@@ -103,6 +105,9 @@ func (s *snapshotScan) readPage(ctx context.Context) error {
 	if s.remaining.Start = page.NextStart; page.NextStart == "" {
 		s.remaining.Start = s.remaining.End
 		return nil
+	}
+	if s.lineage.paceRebuild(ctx, time.Duration(len(page.Entries))*keyScanCost); !s.lineage.isRebuilding() {
+		byteCount /= comparisonSpeedFactor
 	}
 	return s.waitForThrottle(ctx, byteCount)
 }

@@ -84,7 +84,7 @@ func newFixture(t *testing.T, bounds ...string) *fixture {
 			parallel.workers, parallel.minKeysPerWorker, parallel.maxWorkersPerEvaluation = newSlotQueue(nil, "search workers", 8, queueTimeout), 1, maxWorkersPerEvaluation
 			partitionMethod.Handle(env.Server, parallel.handleRequest)
 		} else {
-			Serve(env, catalog, nil)
+			Serve(env, catalog)
 		}
 		f.coordinators = append(f.coordinators, NewCoordinator(env, f, f, nil, f.checkVersion))
 	}

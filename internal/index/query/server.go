@@ -11,10 +11,10 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/heapsize"
+	"github.com/palisade-docs/quire/internal/base/processor"
 	"github.com/palisade-docs/quire/internal/cluster/environment"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/index/generation"
-	"github.com/palisade-docs/quire/internal/index/processor"
 	"github.com/palisade-docs/quire/internal/index/query/querypb"
 	"github.com/palisade-docs/quire/internal/index/segment"
 	"github.com/palisade-docs/quire/internal/rpc/admission"
@@ -50,10 +50,10 @@ type server struct {
 	maxWorkersPerEvaluation int64
 }
 
-// Serve registers the handler that answers coordinators from catalog. processors may be nil.
-func Serve(env environment.Environment, catalog *generation.Catalog, processors *processor.Pool) {
+// Serve registers the handler that answers coordinators from catalog.
+func Serve(env environment.Environment, catalog *generation.Catalog) {
 	s := newServer(env.Metrics, catalog)
-	s.processors = processors
+	s.processors = env.Processors
 	partitionMethod.Handle(env.Server, s.handleRequest)
 }
 
