@@ -74,6 +74,8 @@ Figures here are history, taken at the commit that added them. The current ones 
 
 - [Index builder](index-builder.md)
 - [Index tuning: CPU per commit and partition churn](index-tuning.md)
+- [What indexes cost a commit in a fleet](index-cost-in-a-fleet.md)
+- [Replaced index pages and the memory limit](index-memory-pressure.md)
 - [The path index: a copy-on-write tree of slotted pages](path-index.md)
 - [Text segments and query evaluation](text-segments.md)
 - [Tokenizer](tokenizer.md)

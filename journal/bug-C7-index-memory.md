@@ -51,7 +51,7 @@ Folder moves also evicted a partition at half of the limit, which counted the pa
 
 **Tests.** `TestPartitionAboveTheStateLimitIsEvictedUntilKeysAreDeleted`, `TestRebuildWithoutMemoryForTwoLineagesKeepsAnswering` and `TestRebuildSplitsABatchOfLargeDescriptors`.
 
-### Replaced pages (open)
+### Replaced pages
 
 A model-made test stored 400,000 random keys of 960 bytes. The node's anonymous memory peaked at 885 MiB before the eviction, and at 1,268 MiB with 1 GiB and twice the keys.
 Near the limit, compaction copies nearly every page within seconds. The old pages stay reachable from superseded generations, a running persist and the base of the next sweep.
@@ -68,7 +68,7 @@ A sweep base now keeps only its set of documents once many of its pages are repl
 
 They were reverted. None holds the smallest node within its limit, they end leases early and delay the index, and the last also postponed the eviction that
 `TestPartitionAboveTheStateLimitIsEvictedUntilKeysAreDeleted` requires. A much lower limit would evict indexes that answer today.
-`TestKnownIssueReplacedKeysExceedHalfOfTheMemory` shows the part that generations hold.
+The pages are now [measured](index-memory-pressure.md).
 
 ## Splits
 

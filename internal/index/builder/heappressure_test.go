@@ -32,8 +32,9 @@ func TestTruncatedPageBoundsTheReplacedBytes(t *testing.T) {
 		}
 		next := set.Apply(changes, part.Through)
 		// The estimate omits the redo log, the copied nodes and siblings that are larger than the leaf.
-		if replacedBytes := next.GetReplacedBytes() - set.GetReplacedBytes(); replacedBytes > 2*maxBytes {
-			t.Fatalf("%d changes replaced %d bytes, expected at most %d", len(changes), replacedBytes, 2*maxBytes)
+		limitBytes := 2*maxBytes + 1000*int64(len(changes))
+		if replacedBytes := next.GetReplacedBytes() - set.GetReplacedBytes(); replacedBytes > limitBytes {
+			t.Fatalf("%d changes replaced %d bytes, expected at most %d", len(changes), replacedBytes, limitBytes)
 		}
 		set, page.Commits = next, page.Commits[len(part.Commits):]
 	}

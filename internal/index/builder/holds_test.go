@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/node"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
@@ -90,6 +91,42 @@ func TestSplitDuringOverwritesKeepsAnsweringTextSearches(t *testing.T) {
 		if partitions := f.getStatus(); len(partitions) < 2 {
 			t.Errorf("the partitions are %+v, expected a split", partitions)
 		}
+	})
+}
+
+// Each successor gets the older generation from a node that has not extracted the backlog either.
+func TestMovesDuringAnImportKeepTheOlderAnswer(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(8))
+	runSerialClusterTest(t, slowSpillOptions, func(f *fixture) {
+		const documentCount = 12
+		noteVersion := f.commit(func(tx *quire.Tx) { tx.Put("acme/note", []byte("budget")) })
+		f.expectBudgetCount("acme/", noteVersion, 1)
+		importVersion := f.commit(func(tx *quire.Tx) {
+			tx.Delete("acme/note")
+			for id := range documentCount {
+				tx.Put(fmt.Sprint("acme/", id), buildSlowDocument(id))
+			}
+		})
+		time.Sleep(time.Second)
+		end := f.getStatus()[1].Start
+		predecessor, other := newPartition(1, "", end, 1, 0), newPartition(100, end, keyspace.MaxBound, 1, 0)
+		for builder := uint64(2); builder <= 3; builder++ {
+			successor := newPartition(100+builder, "", end, builder, 0)
+			successor.Predecessors = append(successor.Predecessors, predecessor)
+			f.setPartitions(successor, other)
+			time.Sleep(longTextDuration)
+			predecessor, successor.Predecessors = successor, nil
+			f.setPartitions(successor, other)
+			time.Sleep(15 * time.Second)
+			if lines, version, err := f.searchAll(quire.MatchText("budget"), quire.InScope("acme/")); err != nil || len(lines) != 1 || version != noteVersion {
+				f.t.Fatalf("node %d answered %q at version %d with error %v, expected the note at version %d", builder, lines, version, err, noteVersion)
+			}
+		}
+		f.waitUntil("the import is indexed", func() bool {
+			lines, version, err := f.searchAll(quire.MatchText("budget"), quire.InScope("acme/"))
+			f.requireNoError(err)
+			return version == importVersion && len(lines) == documentCount
+		})
 	})
 }
 

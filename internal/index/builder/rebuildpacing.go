@@ -12,8 +12,9 @@ import (
 // The background limiter counts bytes, and a storage node without commits of its own never lowers it. But small objects
 // mostly cost processor time, much of it on other nodes. See journal/index-cost-in-a-fleet.md.
 const (
-	// While the cluster commits at busyCommitRate, the rebuilds of a node may cause rebuildProcessorShare of its processors' time.
-	busyCommitRate        = 200
+	// While the cluster makes busyCommitCount commits in busyWindow, the rebuilds of a node may cause rebuildProcessorShare of its processors' time.
+	busyCommitCount       = 600
+	busyWindow            = 3 * time.Second
 	rebuildProcessorShare = 1.0 / 16
 	// These costs include those of the replica and of the holder.
 	keyScanCost  = 3 * time.Microsecond
@@ -36,10 +37,7 @@ func (l *lineage) isRebuilding() bool {
 
 // isPaced is false for other recoveries than a rebuild, since those are small and searches wait for them.
 func (l *lineage) isPaced() bool {
-	// The node learns of versions about once a second.
-	const windowSeconds = 3
-	version := l.host.config.View.GetState().Watermarks.Version
-	return l.isRebuilding() && l.host.timeline.getLag(version-min(version, windowSeconds*busyCommitRate), time.Now()) < windowSeconds*time.Second
+	return l.isRebuilding() && l.host.timeline.countVersionsSince(time.Now().Add(-busyWindow)) >= busyCommitCount
 }
 
 // paceRebuild waits until the lineage may cause cost, or ctx ends.

@@ -45,3 +45,14 @@ func (t *versionTimeline) getLag(through uint64, now time.Time) time.Duration {
 	}
 	return max(0, now.Sub(t.samples[index].knownAt))
 }
+
+// countVersionsSince returns how many versions have become known after startTime, apart from those of the first sample.
+func (t *versionTimeline) countVersionsSince(startTime time.Time) uint64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	index := sort.Search(len(t.samples), func(index int) bool { return t.samples[index].knownAt.After(startTime) })
+	if index == len(t.samples) {
+		return 0
+	}
+	return t.samples[len(t.samples)-1].version - t.samples[max(index-1, 0)].version
+}
