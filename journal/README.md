@@ -392,7 +392,7 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - [An import that waited for space flooded the log, and its stall was rarely reported](bug-waiting-import-hides-its-stall.md)
 - [Waiting parts of HTTP uploads delayed each other](bug-waiting-parts-hold-memory.md)
 - [Intact objects counted as damaged after the segment of a lost body was deleted](bug-watch-1-stored-body-stays-damaged.md)
-- [A split refuses the text searches of a tenant with a backlog (open)](bug-watch-2-split-refuses-a-tenant-with-a-backlog.md)
+- [A split refuses the text searches of a tenant with a backlog](bug-watch-2-split-refuses-a-tenant-with-a-backlog.md)
 - [Two unsafe writes after a forced removal](bug-writes-after-a-forced-removal.md)
 - [A committed id was refused or reported as aborted after a restore](bug-wrong-outcomes-after-restore.md)
 - [`export` made a private file readable by all](bug-export-widens-permissions.md)
