@@ -38,9 +38,9 @@ func (l *lineage) followJournal(ctx context.Context) {
 	var changes []bindings.Change
 	// gapTime is the time of the first ErrJournalGap since the last success, or zero.
 	var gapTime time.Time
-	for needsScan := l.getCheckpoint().Bindings == nil; ctx.Err() == nil; {
+	for needsScan := l.getCheckpoint().Bindings == nil || l.isScanCheaper(ctx); ctx.Err() == nil; {
 		var err error
-		if needsScan || l.isScanCheaper() {
+		if needsScan {
 			err = l.scanSnapshot(ctx)
 			needsScan = err != nil
 		} else {
@@ -64,12 +64,13 @@ func (l *lineage) followJournal(ctx context.Context) {
 
 // isScanCheaper reports whether a scan fits in memory beside the bindings, and reads less than a replay would.
 // The range lies on most nodes, so a replay decodes the journals of about all commits in the cluster.
-func (l *lineage) isScanCheaper() bool {
-	newest := l.getCheckpoint()
-	maxReplayedCount := max(maxAlwaysReplayedCount, newest.Bindings.GetCount()/keysPerReplayedCommit)
-	// Only loaded bindings qualify. A lineage that falls behind later is slow, and would scan repeatedly.
-	return newest.Round == 1 && newest.Through == l.getManifest().GetThrough() && l.host.config.View.GetState().Watermarks.Version > newest.Through+maxReplayedCount &&
-		l.host.enforceStateLimit() > 2*newest.Bindings.GetTreeBytes()
+func (l *lineage) isScanCheaper(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, idlePollTimeout)
+	defer cancel()
+	version, err := l.host.config.Sequencer.ReadVersion(ctx)
+	loaded := l.getCheckpoint()
+	maxReplayedCount := max(maxAlwaysReplayedCount, loaded.Bindings.GetCount()/keysPerReplayedCommit)
+	return err == nil && version > loaded.Through+maxReplayedCount && l.host.enforceStateLimit() > 2*loaded.Bindings.GetTreeBytes()
 }
 
 // runRound applies one page of the journal, and then waits for the next round unless it is behind.
