@@ -404,4 +404,4 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - [A voter that another history had removed was told to empty its directory](bug-removed-voter-told-to-empty.md)
 - [The forced removal of a node with unreadable data recorded no loss](bug-forced-removal-of-unreadable-data.md)
 - [A retirement before its rotation reported success](bug-retire-before-rotation.md)
-- [Open: a change of the voters stays pending after a staggered host outage](bug-vote-moves-to-stopping-node.md)
+- [A change of the voters stayed pending after a staggered host outage](bug-vote-moves-to-stopping-node.md)

@@ -37,6 +37,9 @@ No node deletes a commit that it has seen. A node changes histories only in `ado
 Two gaps remain. A node of the first row may have stored a chunk or a bundle without its log entry, and lost power before it learned of any dropped commit. The recovered history then reclaims that copy,
 and the commit is gone if all of its copies were such. And reading the dropped history takes a majority of its voters, for which the images that the recovery began with can stand in.
 
+Closing the first gap was rejected on paper. A holder cannot tell a bundle of a dropped commit from any other, so every node would copy its directory at every recovery. Only a stopped node can be copied, and a restart
+erases the commits that it has seen only in memory, which are the evidence that refuses a harmful recovery. A node without room for its shard's copy could not rejoin at all.
+
 ## Evidence and cost
 
 `TestRecoveryIsRefusedUntilEverySilentMemberIsNamedAsStopped` replaces the expected failure. `TestRewoundNodesKeepTheDroppedHistoryRunnable` overwrites every object in the recovered history,

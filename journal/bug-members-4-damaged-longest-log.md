@@ -25,6 +25,14 @@ Deriving a segment's salt from its first record was rejected on paper, since sta
 The reproduction script `one-damaged-file-leaves-no-leader` passes for the metadata and for a header. A copy that damages the checkpoint after a compaction passed 6 times, twice after 11 s. Compacted records ran in simulation only.
 Each new segment and each compaction syncs one more small file. That cost was not measured.
 
+A missing segment above the peers' bases is now a hole like a damaged record, which the next intact entry anchors. The second of those tests has that case.
+
 ## Open
 
-The loss of both metadata files, or of a whole segment above the peers' bases, still needs `cluster recover` (`TestKnownIssueDamagedVoterWithTheLongestLogLeavesNoLeader`).
+| Case | Why the voters still wait for `cluster resume` |
+|---|---|
+| Lost records that no peer has | The disks equal those after a commit whose other copy an old image has replaced |
+| A lost tail marker | It may have named such a record. A flag for a cleanly closed log would cover only a stop by signal |
+| Both metadata files (`TestKnownIssueDamagedVoterWithTheLongestLogLeavesNoLeader`) | They alone say where the log starts, and whether earlier damage is unrepaired. A third copy only moves the limit |
+
+Counting such a voter as a [lost one](lost-voters.md) would end all three waits where storage nodes are witnesses. It is safe with f faulty disks. It was rejected again, because with f+1 it turns a wait into a silent loss.

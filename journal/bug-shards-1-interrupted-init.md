@@ -6,11 +6,17 @@ Found by a model-made test with power losses. Two of three nodes lost power befo
 
 An empty node gets a new disk id at each start, so it can only join as a new member, which needs a leader.
 
-## Partly fixed
+## Fix
 
-The error now gives only the step that works, which is to empty all directories. So does the refusal of a second `cluster init`, while the node has only the initial map (`TestRepeatedInitNamesTheStepAfterAnInterruption`).
+| Option | Result |
+|---|---|
+| Give an empty node the id of its address | Rejected on paper. Two lost disks beside an early image look the same, and the cluster would restart empty without an operator |
+| Store the disk ids in a first phase | Rejected on paper. A copy of a directory without an identity could regain its node id, and vote as a new voter |
+| Name the manual step, which is to empty all directories | The first fix. It asks for a command that destroys a cluster if it is run on the wrong one |
+| A second `cluster init` empties them | Chosen. It was first rejected with the first option. But an operator asks for it, and a directory without a trace of a leader holds as much as an empty one |
 
-The cluster still does not form by itself, so the reproduction script fails (`TestKnownIssueInterruptedInitLeavesNoLeader`). Giving an empty node the id of its address was rejected on paper: two lost
-disks beside an early image look the same, and the cluster would restart empty. Letting a second `cluster init` replace a cluster that has only its initial map has the same flaw.
-Storing the disk ids in a first phase was rejected on paper too. A copy of a directory without an identity could then regain its node id and vote as a new voter, which the disk id in memory rules out.
-An interrupted initialization has acknowledged no commit, so emptying the directories loses nothing.
+A cluster accepts no commit before its first leader has recorded the initial version gap in the map. A node discards its identity only if neither its stored map, its applied map nor its log has a later map, the command lists all
+members of that map, and one of them is empty. An identity that the process received in the last 5 s may belong to a running command, and stays. The node records the decision, restarts in place and removes
+the identity last, so a further crash repeats the step. The client's retry then initializes the nodes. With `CountFromOne` there is no gap, and the manual step remains.
+
+**Tests.** `TestRepeatedInitCompletesAnInterruptedOne`, `TestRepeatedInitDiscardsNoClusterThatHadALeader`.

@@ -46,6 +46,9 @@ const (
 // runMember starts the components, and then follows the node's entry in the map until ctx ends.
 func (n *Node) runMember(ctx context.Context) error {
 	identity, err := n.member.WaitForIdentity(ctx)
+	if identity.GetIsDiscarded() {
+		return n.emptyDataDirectory()
+	}
 	if identity.GetHistoryCopy().GetIsPending() {
 		if err := n.copyHistory(); err != nil {
 			return err

@@ -99,16 +99,20 @@ func (n *Node) watchDroppedHistories() func() []string {
 
 // abandonHistory moves the node's state to the result of preserveHistory. It returns ErrRestartRequired once the data directory has no identity.
 func (n *Node) abandonHistory() error {
-	fileSystem := n.config.FS
 	path, err := n.preserveHistory(nil, voterDirectory, blobDirectory, shardDirectory)
 	if err != nil {
 		return err
 	}
+	return fmt.Errorf("the files of an old disk image are now in %s; %w", path, n.emptyDataDirectory())
+}
+
+// emptyDataDirectory removes the identity last, and then returns ErrRestartRequired.
+func (n *Node) emptyDataDirectory() (err error) {
 	for _, name := range []string{voterDirectory, blobDirectory, shardDirectory, indexDirectory} {
-		err = errors.Join(err, fileSystem.RemoveAll(n.getPath(name)))
+		err = errors.Join(err, n.config.FS.RemoveAll(n.getPath(name)))
 	}
-	if err := errors.Join(err, durable.SyncDirectory(fileSystem, n.config.DataDirectory)); err != nil {
+	if err := errors.Join(err, durable.SyncDirectory(n.config.FS, n.config.DataDirectory)); err != nil {
 		return err
 	}
-	return fmt.Errorf("the files of an old disk image are now in %s; %w", path, cmp.Or(n.member.RemoveIdentity(), membership.ErrRestartRequired))
+	return cmp.Or(n.member.RemoveIdentity(), membership.ErrRestartRequired)
 }

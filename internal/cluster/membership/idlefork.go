@@ -50,12 +50,13 @@ func (m *Member) requestRejoin(peer *membershippb.Lineage) error {
 	return cause
 }
 
-// RemoveIdentity makes the next start join through Identity.RejoinAddress. The caller has durably removed all stored data.
-func (m *Member) RemoveIdentity() error {
+// RemoveIdentity makes the next start join through Identity.RejoinAddress, if set. The caller has durably removed all stored data.
+func (m *Member) RemoveIdentity() (err error) {
 	fileSystem, directory := m.config.FS, m.config.Directory
-	err := durable.WriteFile(fileSystem, fileSystem.PathJoin(directory, rejoinSeedFileName), rejoinSeedFormatVersion, []byte(m.getIdentity().RejoinAddress))
-	if err != nil {
-		return err
+	if address := m.getIdentity().RejoinAddress; address != "" {
+		if err := durable.WriteFile(fileSystem, fileSystem.PathJoin(directory, rejoinSeedFileName), rejoinSeedFormatVersion, []byte(address)); err != nil {
+			return err
+		}
 	}
 	for _, name := range identityFileNames {
 		err = errors.Join(err, fileSystem.Remove(fileSystem.PathJoin(directory, name)))

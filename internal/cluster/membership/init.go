@@ -19,12 +19,12 @@ import (
 const maxInitialNodeCount = 1000
 
 // InitCluster makes a new cluster from the nodes at request.Endpoints. It changes nothing unless
-// all of them answer and none has an identity.
+// all of them answer and none has an identity, other than that of an interrupted initialization.
 func (m *Member) InitCluster(ctx context.Context, request *quirev1.InitClusterRequest) (*quirev1.InitClusterResponse, error) {
 	if len(request.Endpoints) > maxInitialNodeCount {
 		return nil, errcode.New(errcode.TooLarge, "there are %d endpoints; the limit is %d", len(request.Endpoints), maxInitialNodeCount)
 	}
-	if identity := m.getIdentity(); identity != nil {
+	if identity := m.getIdentity(); identity.GetMap().GetEpoch() > 1 {
 		return nil, newAlreadyMemberError(m.config.Node.Address, identity.Map)
 	}
 	settings := topology.NewDefaultSettings()
@@ -47,7 +47,7 @@ func (m *Member) InitCluster(ctx context.Context, request *quirev1.InitClusterRe
 		return err
 	})
 	if err != nil {
-		return nil, errcode.New(errcode.Internal, "the cluster was created on only some nodes (%v); stop all nodes, empty their data directories, and repeat", err)
+		return nil, errcode.New(errcode.Internal, "the cluster was created on only some nodes (%v); start the others, and repeat `quire cluster init` unless they join it", err)
 	}
 	faultTolerance, _ := placement.DescribeTolerance(initialMap)
 	return &quirev1.InitClusterResponse{ClusterId: initialMap.ClusterId, FaultTolerance: faultTolerance}, nil
@@ -62,18 +62,18 @@ func newAlreadyMemberError(address string, clusterMap *topologypb.ClusterMap) er
 }
 
 func (m *Member) describeNodes(ctx context.Context, endpoints []string) ([]*topologypb.Node, error) {
-	nodes := make([]*topologypb.Node, len(endpoints))
+	nodes, responses := make([]*topologypb.Node, len(endpoints)), make([]*membershippb.DescribeResponse, len(endpoints))
 	err := m.callEach(ctx, endpoints, func(ctx context.Context, index int, peer *transport.Peer) error {
-		response, err := describeMethod.Call(ctx, peer, &membershippb.DescribeRequest{})
+		response, err := describeMethod.Call(ctx, peer, &membershippb.DescribeRequest{IsForInit: true})
 		if err != nil {
 			return errcode.New(errcode.Unavailable, "node %s does not answer: %s", endpoints[index], errcode.From(err).Message)
 		}
-		if response.ClusterId != "" {
-			return newAlreadyMemberError(endpoints[index], response.Lineage.GetMap())
-		}
-		nodes[index] = response.Node
+		nodes[index], responses[index] = response.Node, response
 		return nil
 	})
+	if err == nil {
+		err = m.requireEmptyNodes(ctx, endpoints, responses)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -77,6 +77,8 @@ type Member struct {
 
 	mutex    sync.Mutex
 	identity *membershippb.Identity
+	// adoptionTime is zero unless this process has received the identity.
+	adoptionTime time.Time
 	// newestPeer is the last peer that has shown the highest map epoch, or nil.
 	newestPeer *membershippb.Lineage
 }
@@ -113,8 +115,14 @@ func Open(config Config) (*Member, error) {
 		response := &membershippb.DescribeResponse{
 			Node: m.config.Node, ClusterId: identity.GetMap().GetClusterId(), NodeId: identity.GetNodeId(), Lineage: m.describeLineage(), IsRejoining: isRejoining(identity),
 		}
+		if request.IsForInit && identity != nil {
+			var err error
+			response.UnstartedMembers, err = m.listUnstartedMembers()
+			return response, err
+		}
 		return response, m.observeLineage(request.Lineage.CloneVT())
 	})
+	discardInitMethod.Handle(config.Server, m.discardInit)
 	adoptMethod.Handle(config.Server, func(_ context.Context, identity *membershippb.Identity) (*membershippb.Empty, error) {
 		return &membershippb.Empty{}, m.adoptIdentity(identity)
 	})
@@ -177,6 +185,7 @@ func (m *Member) adoptIdentity(offer *membershippb.Identity) error {
 	if err := m.storeIdentity(&membershippb.Identity{NodeId: node.Id, InitialMap: offer.InitialMap, Map: offer.Map, MapPosition: offer.MapPosition, Recoveries: offer.Recoveries}); err != nil {
 		return err
 	}
+	m.adoptionTime = time.Now()
 	close(m.adopted)
 	return nil
 }
@@ -233,7 +242,7 @@ func (m *Member) updateIdentity(change func(*membershippb.Identity)) error {
 		ForcedRecoveryIds: previous.ForcedRecoveryIds, RevokedRecoveryIds: previous.RevokedRecoveryIds, DiscardedRecoveryIds: previous.DiscardedRecoveryIds,
 		TermEnds: previous.TermEnds, DroppedHolderAddresses: previous.DroppedHolderAddresses, SeedAddresses: previous.SeedAddresses, UnusedSeeds: previous.UnusedSeeds,
 		HasRaftLog: previous.HasRaftLog, RejoinAddress: previous.RejoinAddress, HistoryCopy: previous.HistoryCopy, PendingRevocations: previous.PendingRevocations,
-		PendingRetiredKeys: previous.PendingRetiredKeys,
+		PendingRetiredKeys: previous.PendingRetiredKeys, IsDiscarded: previous.IsDiscarded,
 	}
 	change(next)
 	if err := m.persistIdentity(next); err != nil {

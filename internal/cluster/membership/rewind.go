@@ -15,7 +15,7 @@ import (
 )
 
 // ErrRestartRequired is wrapped by the fatal error of a node that continues after a restart on the same data directory.
-var ErrRestartRequired = errors.New("the node restarts to preserve that state in another directory")
+var ErrRestartRequired = errors.New("the node restarts to reorganize its data directory")
 
 // requestRewind stores a Rewind and stops the node. answer is confirmed, and cause says what the disputed
 // recoveries do not retain. The node's data is kept, since it may be the last copy of retained commits.

@@ -137,12 +137,29 @@ func (p *planner) chooseVoters(voters []*member, f uint32) []*member {
 			break
 		}
 	}
+	p.cancelVoteMoves(kept, f)
 	for _, m := range listExcessFullMembers(kept, len(kept)) {
 		if successor := p.findBestVoter(subtractItems(kept, m), f); successor != nil && !successor.isFull {
 			kept[slices.Index(kept, m)] = successor
 		}
 	}
 	return kept
+}
+
+// cancelVoteMoves replaces each of voters that failed before its promotion by a voter that is leaving. The move would otherwise never end.
+func (p *planner) cancelVoteMoves(voters []*member, f uint32) {
+	for index, successor := range voters {
+		if !successor.isFailed || slices.Contains(p.RaftVoters, successor.Id) {
+			continue
+		}
+		others := subtractItems(voters, successor)
+		leaving := filterItems(p.members, func(m *member) bool {
+			return m.IsLeavingVoter && slices.Contains(p.RaftVoters, m.Id) && !slices.Contains(voters, m) && p.isSafeVoter(m, others, f)
+		})
+		if len(leaving) > 0 {
+			voters[index] = slices.MinFunc(leaving, func(a, b *member) int { return p.compareVoters(a, b, others) })
+		}
+	}
 }
 
 func setDesiredVoters(input Input, next *topologypb.ClusterMap, ids []topology.NodeID) {

@@ -139,8 +139,8 @@ func TestRunningVoterAdmitsADamagedLeaderBesideADormantVoter(t *testing.T) {
 // The damaged log has the only copy of the last commits. Patches of single records cannot repair it.
 func TestPeerCheckpointRepairsTheLongestLogWithoutALeader(t *testing.T) {
 	for _, name := range []string{"segment bit", "missing segment", "missing checkpoint"} {
-		for _, ownCheckpoint := range []string{"older", "equal", "newer"} {
-			if ownCheckpoint == "newer" && name != "missing checkpoint" {
+		for _, ownCheckpoint := range []string{"older", "equal", "newer", "below the damage"} {
+			if ownCheckpoint == "newer" && name != "missing checkpoint" || ownCheckpoint == "below the damage" && name != "missing segment" {
 				continue
 			}
 			t.Run(fmt.Sprint(name, "/own_checkpoint=", ownCheckpoint), func(t *testing.T) {
@@ -153,7 +153,7 @@ func TestPeerCheckpointRepairsTheLongestLogWithoutALeader(t *testing.T) {
 						c.checkpointNodes(leaderID)
 						c.commitValues(1, 0)
 						c.waitForCatchUp(ids...)
-					} else {
+					} else if ownCheckpoint != "below the damage" {
 						c.checkpointNodes(ids...)
 					}
 					image := c.copyDisk(ids[0])

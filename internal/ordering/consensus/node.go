@@ -21,6 +21,7 @@ import (
 	"github.com/palisade-docs/quire/internal/cluster/environment"
 	"github.com/palisade-docs/quire/internal/ordering/consensus/consensuspb"
 	"github.com/palisade-docs/quire/internal/ordering/consensus/logstore"
+	"github.com/palisade-docs/quire/internal/storage/disk"
 )
 
 const (
@@ -175,10 +176,14 @@ func Open(config Config) (*Node, error) {
 		return nil, fmt.Errorf("InitialVoters is %v; it needs at least one node id and no 0", config.InitialVoters)
 	}
 	checkpointIndex := config.Machine.GetCheckpointIndex()
-	store, err := logstore.Open(logstore.Options{
+	options := logstore.Options{
 		FS: config.FS, Directory: config.Directory, SegmentBytes: config.SegmentBytes, NodeID: config.NodeID, IsLogExpected: config.IsLogExpected,
 		InitialVoters: config.InitialVoters, KnownVoters: config.View.GetState().Map.GetVoterIDs(), CheckpointIndex: checkpointIndex, Patches: config.Patches,
-	})
+	}
+	if config.IsLogExpected && disk.GetSpaceLevel(config.Disk.GetUsage()) != disk.SpaceAvailable {
+		serveStoredState(config.Server, options)
+	}
+	store, err := logstore.Open(options)
 	if err != nil {
 		return nil, err
 	}

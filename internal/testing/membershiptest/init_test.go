@@ -2,43 +2,69 @@ package membershiptest
 
 import (
 	"errors"
-	"strings"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/palisade-docs/quire"
-	"github.com/palisade-docs/quire/internal/testing/knownissue"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
-// runAfterInterruptedInit leaves node 0 with the initial map, and the other two restarted without an identity.
-func runAfterInterruptedInit(t *testing.T, test func(*testing.T, *fixture)) {
+// runAfterInterruptedInit restarts the nodes at emptyIndexes without an identity, and the others with only the initial map.
+func runAfterInterruptedInit(t *testing.T, emptyIndexes []int, test func(*testing.T, *fixture)) {
 	runCluster(t, testcluster.Options{NodeCount: 3}, func(t *testing.T, f *fixture) {
 		for index := range 3 {
 			f.WipeDisk(index)
 		}
+		clear(f.bodies)
 		f.restartNodes(0, 1, 2)
-		_, err := quire.InitCluster(t.Context(), f.GetClientConfig(), quire.InitOptions{})
-		f.requireNoError(err)
+		// The reply then precedes the first election.
+		f.Network.SetDelay(10*time.Millisecond, 0)
+		f.requireNoError(f.initCluster())
 		f.CutPower(0, 1, 2)
-		f.WipeDisk(1)
-		f.WipeDisk(2)
+		for _, index := range emptyIndexes {
+			f.WipeDisk(index)
+		}
 		f.restartNodes(0, 1, 2)
-		time.Sleep(time.Second)
 		test(t, f)
 	})
 }
 
-func TestRepeatedInitNamesTheStepAfterAnInterruption(t *testing.T) {
-	runAfterInterruptedInit(t, func(t *testing.T, f *fixture) {
-		_, err := quire.InitCluster(t.Context(), f.GetClientConfig(), quire.InitOptions{})
-		if !errors.Is(err, quire.ErrAlreadyExists) || !strings.Contains(err.Error(), "empty their data directories") {
-			t.Errorf("InitCluster returned %v, expected already_exists with the next step", err)
-		}
-	})
+func (f *fixture) initCluster(indexes ...int) error {
+	_, err := quire.InitCluster(f.t.Context(), f.GetClientConfig(indexes...), quire.InitOptions{})
+	return err
 }
 
-func TestKnownIssueInterruptedInitLeavesNoLeader(t *testing.T) {
-	knownissue.ExpectFailure(t, "cannot reach a leader")
-	runAfterInterruptedInit(t, func(_ *testing.T, f *fixture) { f.requireCommit(f.Connect(0)) })
+func (f *fixture) requireInitRefusal(indexes ...int) {
+	f.t.Helper()
+	if err := f.initCluster(indexes...); !errors.Is(err, quire.ErrAlreadyExists) {
+		f.t.Fatalf("InitCluster returned %v, expected already_exists", err)
+	}
+}
+
+func TestRepeatedInitCompletesAnInterruptedOne(t *testing.T) {
+	t.Parallel()
+	for _, emptyIndexes := range [][]int{{1, 2}, {0, 1}, {2}} {
+		t.Run(fmt.Sprint(emptyIndexes), func(t *testing.T) {
+			runAfterInterruptedInit(t, emptyIndexes, func(_ *testing.T, f *fixture) {
+				// The omitted node might have commits.
+				f.requireInitRefusal(0, 2)
+				f.requireNoError(f.initCluster())
+				f.waitUntilSettled(3)
+				f.requireCommit(f.Connect())
+			})
+		})
+	}
+}
+
+func TestRepeatedInitDiscardsNoClusterThatHadALeader(t *testing.T) {
+	runAfterInterruptedInit(t, nil, func(_ *testing.T, f *fixture) {
+		f.requireInitRefusal()
+		f.requireCommit(f.Connect())
+		f.CutPower(0, 1, 2)
+		f.WipeDisk(1)
+		f.WipeDisk(2)
+		f.restartNodes(0, 1, 2)
+		f.requireInitRefusal()
+	})
 }

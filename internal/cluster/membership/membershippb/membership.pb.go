@@ -59,8 +59,10 @@ type Identity struct {
 	PendingRevocations []string `protobuf:"bytes,32,rep,name=pending_revocations,json=pendingRevocations,proto3" json:"pending_revocations,omitempty"`
 	// The fingerprints of the cluster keys that a previous history of the node retired, until map has them.
 	PendingRetiredKeys []uint64 `protobuf:"fixed64,33,rep,packed,name=pending_retired_keys,json=pendingRetiredKeys,proto3" json:"pending_retired_keys,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The next start empties the data directory, which holds only an interrupted initialization.
+	IsDiscarded   bool `protobuf:"varint,34,opt,name=is_discarded,json=isDiscarded,proto3" json:"is_discarded,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Identity) Reset() {
@@ -217,6 +219,13 @@ func (x *Identity) GetPendingRetiredKeys() []uint64 {
 		return x.PendingRetiredKeys
 	}
 	return nil
+}
+
+func (x *Identity) GetIsDiscarded() bool {
+	if x != nil {
+		return x.IsDiscarded
+	}
+	return false
 }
 
 // HistoryCopy preserves a Raft log with unapplied commits that a forced recovery does not retain.
@@ -485,6 +494,7 @@ func (x *Lineage) GetRecoveryDigest() uint64 {
 type DescribeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Lineage       *Lineage               `protobuf:"bytes,1,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	IsForInit     bool                   `protobuf:"varint,2,opt,name=is_for_init,json=isForInit,proto3" json:"is_for_init,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -526,6 +536,57 @@ func (x *DescribeRequest) GetLineage() *Lineage {
 	return nil
 }
 
+func (x *DescribeRequest) GetIsForInit() bool {
+	if x != nil {
+		return x.IsForInit
+	}
+	return false
+}
+
+type DiscardInitRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId     string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DiscardInitRequest) Reset() {
+	*x = DiscardInitRequest{}
+	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiscardInitRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiscardInitRequest) ProtoMessage() {}
+
+func (x *DiscardInitRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiscardInitRequest.ProtoReflect.Descriptor instead.
+func (*DiscardInitRequest) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_membership_membershippb_membership_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *DiscardInitRequest) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
 type DescribeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  *topologypb.Node       `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -534,14 +595,16 @@ type DescribeResponse struct {
 	NodeId    uint64   `protobuf:"varint,3,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	Lineage   *Lineage `protobuf:"bytes,4,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	// A forced recovery dropped the node's join, and it asks for a new id.
-	IsRejoining   bool `protobuf:"varint,5,opt,name=is_rejoining,json=isRejoining,proto3" json:"is_rejoining,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsRejoining bool `protobuf:"varint,5,opt,name=is_rejoining,json=isRejoining,proto3" json:"is_rejoining,omitempty"`
+	// With is_for_init: the addresses of the initial map, if the node has no trace of a leader.
+	UnstartedMembers []string `protobuf:"bytes,6,rep,name=unstarted_members,json=unstartedMembers,proto3" json:"unstarted_members,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *DescribeResponse) Reset() {
 	*x = DescribeResponse{}
-	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[6]
+	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -553,7 +616,7 @@ func (x *DescribeResponse) String() string {
 func (*DescribeResponse) ProtoMessage() {}
 
 func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[6]
+	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -566,7 +629,7 @@ func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeResponse.ProtoReflect.Descriptor instead.
 func (*DescribeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_membership_membershippb_membership_proto_rawDescGZIP(), []int{6}
+	return file_internal_cluster_membership_membershippb_membership_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DescribeResponse) GetNode() *topologypb.Node {
@@ -604,6 +667,13 @@ func (x *DescribeResponse) GetIsRejoining() bool {
 	return false
 }
 
+func (x *DescribeResponse) GetUnstartedMembers() []string {
+	if x != nil {
+		return x.UnstartedMembers
+	}
+	return nil
+}
+
 type JoinRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Node          *topologypb.Node       `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -613,7 +683,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[7]
+	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -625,7 +695,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[7]
+	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -638,7 +708,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_membership_membershippb_membership_proto_rawDescGZIP(), []int{7}
+	return file_internal_cluster_membership_membershippb_membership_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *JoinRequest) GetNode() *topologypb.Node {
@@ -665,7 +735,7 @@ type Recoveries struct {
 
 func (x *Recoveries) Reset() {
 	*x = Recoveries{}
-	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[8]
+	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -677,7 +747,7 @@ func (x *Recoveries) String() string {
 func (*Recoveries) ProtoMessage() {}
 
 func (x *Recoveries) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[8]
+	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -690,7 +760,7 @@ func (x *Recoveries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recoveries.ProtoReflect.Descriptor instead.
 func (*Recoveries) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_membership_membershippb_membership_proto_rawDescGZIP(), []int{8}
+	return file_internal_cluster_membership_membershippb_membership_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Recoveries) GetClusterId() string {
@@ -747,7 +817,7 @@ type DecideRequest struct {
 
 func (x *DecideRequest) Reset() {
 	*x = DecideRequest{}
-	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[9]
+	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -759,7 +829,7 @@ func (x *DecideRequest) String() string {
 func (*DecideRequest) ProtoMessage() {}
 
 func (x *DecideRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[9]
+	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -772,7 +842,7 @@ func (x *DecideRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecideRequest.ProtoReflect.Descriptor instead.
 func (*DecideRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_membership_membershippb_membership_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_membership_membershippb_membership_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DecideRequest) GetClusterId() string {
@@ -805,7 +875,7 @@ type RevokeTokensRequest struct {
 
 func (x *RevokeTokensRequest) Reset() {
 	*x = RevokeTokensRequest{}
-	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[10]
+	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -817,7 +887,7 @@ func (x *RevokeTokensRequest) String() string {
 func (*RevokeTokensRequest) ProtoMessage() {}
 
 func (x *RevokeTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[10]
+	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -830,7 +900,7 @@ func (x *RevokeTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokensRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokensRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_membership_membershippb_membership_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_membership_membershippb_membership_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RevokeTokensRequest) GetAccessKeyIds() []string {
@@ -848,7 +918,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[11]
+	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -860,7 +930,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[11]
+	mi := &file_internal_cluster_membership_membershippb_membership_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -873,14 +943,14 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_membership_membershippb_membership_proto_rawDescGZIP(), []int{11}
+	return file_internal_cluster_membership_membershippb_membership_proto_rawDescGZIP(), []int{12}
 }
 
 var File_internal_cluster_membership_membershippb_membership_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_membership_membershippb_membership_proto_rawDesc = "" +
 	"\n" +
-	"9internal/cluster/membership/membershippb/membership.proto\x12\x19quire.internal.membership\x1a3internal/cluster/topology/topologypb/topology.proto\"\xb8\b\n" +
+	"9internal/cluster/membership/membershippb/membership.proto\x12\x19quire.internal.membership\x1a3internal/cluster/topology/topologypb/topology.proto\"\xdb\b\n" +
 	"\bIdentity\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12D\n" +
 	"\vinitial_map\x18\x02 \x01(\v2#.quire.internal.topology.ClusterMapR\n" +
@@ -904,7 +974,8 @@ const file_internal_cluster_membership_membershippb_membership_proto_rawDesc = "
 	"\x0erejoin_address\x18\x1e \x01(\tR\rrejoinAddress\x12I\n" +
 	"\fhistory_copy\x18\x1f \x01(\v2&.quire.internal.membership.HistoryCopyR\vhistoryCopy\x12/\n" +
 	"\x13pending_revocations\x18  \x03(\tR\x12pendingRevocations\x120\n" +
-	"\x14pending_retired_keys\x18! \x03(\x06R\x12pendingRetiredKeys\x1a@\n" +
+	"\x14pending_retired_keys\x18! \x03(\x06R\x12pendingRetiredKeys\x12!\n" +
+	"\fis_discarded\x18\" \x01(\bR\visDiscarded\x1a@\n" +
 	"\x12SeedAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"]\n" +
@@ -925,16 +996,21 @@ const file_internal_cluster_membership_membershippb_membership_proto_rawDesc = "
 	"\aLineage\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x125\n" +
 	"\x03map\x18\x02 \x01(\v2#.quire.internal.topology.ClusterMapR\x03map\x12'\n" +
-	"\x0frecovery_digest\x18\x03 \x01(\x06R\x0erecoveryDigest\"O\n" +
+	"\x0frecovery_digest\x18\x03 \x01(\x06R\x0erecoveryDigest\"o\n" +
 	"\x0fDescribeRequest\x12<\n" +
-	"\alineage\x18\x01 \x01(\v2\".quire.internal.membership.LineageR\alineage\"\xde\x01\n" +
+	"\alineage\x18\x01 \x01(\v2\".quire.internal.membership.LineageR\alineage\x12\x1e\n" +
+	"\vis_for_init\x18\x02 \x01(\bR\tisForInit\"3\n" +
+	"\x12DiscardInitRequest\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\tR\tclusterId\"\x8b\x02\n" +
 	"\x10DescribeResponse\x121\n" +
 	"\x04node\x18\x01 \x01(\v2\x1d.quire.internal.topology.NodeR\x04node\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\tR\tclusterId\x12\x17\n" +
 	"\anode_id\x18\x03 \x01(\x04R\x06nodeId\x12<\n" +
 	"\alineage\x18\x04 \x01(\v2\".quire.internal.membership.LineageR\alineage\x12!\n" +
-	"\fis_rejoining\x18\x05 \x01(\bR\visRejoining\"@\n" +
+	"\fis_rejoining\x18\x05 \x01(\bR\visRejoining\x12+\n" +
+	"\x11unstarted_members\x18\x06 \x03(\tR\x10unstartedMembers\"@\n" +
 	"\vJoinRequest\x121\n" +
 	"\x04node\x18\x01 \x01(\v2\x1d.quire.internal.topology.NodeR\x04node\"\xbb\x02\n" +
 	"\n" +
@@ -970,7 +1046,7 @@ func file_internal_cluster_membership_membershippb_membership_proto_rawDescGZIP(
 	return file_internal_cluster_membership_membershippb_membership_proto_rawDescData
 }
 
-var file_internal_cluster_membership_membershippb_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_cluster_membership_membershippb_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_cluster_membership_membershippb_membership_proto_goTypes = []any{
 	(*Identity)(nil),                  // 0: quire.internal.membership.Identity
 	(*HistoryCopy)(nil),               // 1: quire.internal.membership.HistoryCopy
@@ -978,37 +1054,38 @@ var file_internal_cluster_membership_membershippb_membership_proto_goTypes = []a
 	(*Recovery)(nil),                  // 3: quire.internal.membership.Recovery
 	(*Lineage)(nil),                   // 4: quire.internal.membership.Lineage
 	(*DescribeRequest)(nil),           // 5: quire.internal.membership.DescribeRequest
-	(*DescribeResponse)(nil),          // 6: quire.internal.membership.DescribeResponse
-	(*JoinRequest)(nil),               // 7: quire.internal.membership.JoinRequest
-	(*Recoveries)(nil),                // 8: quire.internal.membership.Recoveries
-	(*DecideRequest)(nil),             // 9: quire.internal.membership.DecideRequest
-	(*RevokeTokensRequest)(nil),       // 10: quire.internal.membership.RevokeTokensRequest
-	(*Empty)(nil),                     // 11: quire.internal.membership.Empty
-	nil,                               // 12: quire.internal.membership.Identity.SeedAddressesEntry
-	(*topologypb.ClusterMap)(nil),     // 13: quire.internal.topology.ClusterMap
-	(*topologypb.CommitPosition)(nil), // 14: quire.internal.topology.CommitPosition
-	(*topologypb.TermEnd)(nil),        // 15: quire.internal.topology.TermEnd
-	(*topologypb.Node)(nil),           // 16: quire.internal.topology.Node
+	(*DiscardInitRequest)(nil),        // 6: quire.internal.membership.DiscardInitRequest
+	(*DescribeResponse)(nil),          // 7: quire.internal.membership.DescribeResponse
+	(*JoinRequest)(nil),               // 8: quire.internal.membership.JoinRequest
+	(*Recoveries)(nil),                // 9: quire.internal.membership.Recoveries
+	(*DecideRequest)(nil),             // 10: quire.internal.membership.DecideRequest
+	(*RevokeTokensRequest)(nil),       // 11: quire.internal.membership.RevokeTokensRequest
+	(*Empty)(nil),                     // 12: quire.internal.membership.Empty
+	nil,                               // 13: quire.internal.membership.Identity.SeedAddressesEntry
+	(*topologypb.ClusterMap)(nil),     // 14: quire.internal.topology.ClusterMap
+	(*topologypb.CommitPosition)(nil), // 15: quire.internal.topology.CommitPosition
+	(*topologypb.TermEnd)(nil),        // 16: quire.internal.topology.TermEnd
+	(*topologypb.Node)(nil),           // 17: quire.internal.topology.Node
 }
 var file_internal_cluster_membership_membershippb_membership_proto_depIdxs = []int32{
-	13, // 0: quire.internal.membership.Identity.initial_map:type_name -> quire.internal.topology.ClusterMap
-	13, // 1: quire.internal.membership.Identity.map:type_name -> quire.internal.topology.ClusterMap
+	14, // 0: quire.internal.membership.Identity.initial_map:type_name -> quire.internal.topology.ClusterMap
+	14, // 1: quire.internal.membership.Identity.map:type_name -> quire.internal.topology.ClusterMap
 	3,  // 2: quire.internal.membership.Identity.recoveries:type_name -> quire.internal.membership.Recovery
-	14, // 3: quire.internal.membership.Identity.map_position:type_name -> quire.internal.topology.CommitPosition
+	15, // 3: quire.internal.membership.Identity.map_position:type_name -> quire.internal.topology.CommitPosition
 	2,  // 4: quire.internal.membership.Identity.rewind:type_name -> quire.internal.membership.Rewind
-	15, // 5: quire.internal.membership.Identity.term_ends:type_name -> quire.internal.topology.TermEnd
-	12, // 6: quire.internal.membership.Identity.seed_addresses:type_name -> quire.internal.membership.Identity.SeedAddressesEntry
+	16, // 5: quire.internal.membership.Identity.term_ends:type_name -> quire.internal.topology.TermEnd
+	13, // 6: quire.internal.membership.Identity.seed_addresses:type_name -> quire.internal.membership.Identity.SeedAddressesEntry
 	1,  // 7: quire.internal.membership.Identity.history_copy:type_name -> quire.internal.membership.HistoryCopy
-	8,  // 8: quire.internal.membership.Rewind.answer:type_name -> quire.internal.membership.Recoveries
-	14, // 9: quire.internal.membership.Recovery.retained:type_name -> quire.internal.topology.CommitPosition
-	13, // 10: quire.internal.membership.Lineage.map:type_name -> quire.internal.topology.ClusterMap
+	9,  // 8: quire.internal.membership.Rewind.answer:type_name -> quire.internal.membership.Recoveries
+	15, // 9: quire.internal.membership.Recovery.retained:type_name -> quire.internal.topology.CommitPosition
+	14, // 10: quire.internal.membership.Lineage.map:type_name -> quire.internal.topology.ClusterMap
 	4,  // 11: quire.internal.membership.DescribeRequest.lineage:type_name -> quire.internal.membership.Lineage
-	16, // 12: quire.internal.membership.DescribeResponse.node:type_name -> quire.internal.topology.Node
+	17, // 12: quire.internal.membership.DescribeResponse.node:type_name -> quire.internal.topology.Node
 	4,  // 13: quire.internal.membership.DescribeResponse.lineage:type_name -> quire.internal.membership.Lineage
-	16, // 14: quire.internal.membership.JoinRequest.node:type_name -> quire.internal.topology.Node
+	17, // 14: quire.internal.membership.JoinRequest.node:type_name -> quire.internal.topology.Node
 	3,  // 15: quire.internal.membership.Recoveries.recoveries:type_name -> quire.internal.membership.Recovery
-	13, // 16: quire.internal.membership.Recoveries.map:type_name -> quire.internal.topology.ClusterMap
-	14, // 17: quire.internal.membership.Recoveries.map_position:type_name -> quire.internal.topology.CommitPosition
+	14, // 16: quire.internal.membership.Recoveries.map:type_name -> quire.internal.topology.ClusterMap
+	15, // 17: quire.internal.membership.Recoveries.map_position:type_name -> quire.internal.topology.CommitPosition
 	3,  // 18: quire.internal.membership.DecideRequest.recovery:type_name -> quire.internal.membership.Recovery
 	19, // [19:19] is the sub-list for method output_type
 	19, // [19:19] is the sub-list for method input_type
@@ -1028,7 +1105,7 @@ func file_internal_cluster_membership_membershippb_membership_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_membership_membershippb_membership_proto_rawDesc), len(file_internal_cluster_membership_membershippb_membership_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -216,7 +216,7 @@ func (r *replayer) replayRecord(position wal.Position, payload []byte) error {
 		}
 		r.newestVoters = configuration.Voters
 	}
-	if decoded.hasEntry() {
+	if r.noteMissingRecords(decoded); decoded.hasEntry() {
 		r.lastPosition, r.lastRecord = &consensuspb.Position{Term: decoded.term, Index: decoded.index}, position
 		if count := len(r.termStarts); count == 0 || r.termStarts[count-1].Term != decoded.term {
 			r.termStarts = append(r.termStarts, r.lastPosition)
@@ -237,9 +237,6 @@ func (r *replayer) replayRecord(position wal.Position, payload []byte) error {
 	}
 	if decoded.kind != kindState && (decoded.index <= log.State.Commit || decoded.index > log.lastIndex+1) {
 		r.noteDamage(fmt.Errorf("entry %d follows last index %d and commit index %d", decoded.index, log.lastIndex, log.State.Commit))
-	}
-	if decoded.kind == kindState && decoded.state.Commit > log.lastIndex {
-		r.noteDamage(fmt.Errorf("commit index %d follows last index %d", decoded.state.Commit, log.lastIndex))
 	}
 	if r.damage != nil {
 		return nil

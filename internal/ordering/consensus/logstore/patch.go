@@ -70,7 +70,24 @@ func (r *replayer) noteSkippedRecord(skipped wal.SkippedRecord) {
 	position := skipped.Position
 	isCompacted := position.Segment == r.metadata.StartSegment && position.Offset+wal.RecordOverheadBytes+position.Length <= r.metadata.StartOffset
 	if r.skippedSegment = position.Segment; !isCompacted && r.unusedCopySegment == 0 {
-		r.firstIndex, r.lastPosition = cmp.Or(r.firstIndex, max(r.commitIndex, r.log.base.Index)+1), nil
+		r.openHole()
+	}
+}
+
+// openHole starts a hole above the commit index, since the lost records may have replaced any later entry.
+func (r *replayer) openHole() {
+	r.firstIndex, r.lastPosition = cmp.Or(r.firstIndex, max(r.commitIndex, r.log.base.Index)+1), nil
+}
+
+// noteMissingRecords opens a hole if next does not continue the log, as after the loss of a segment file.
+func (r *replayer) noteMissingRecords(next record) {
+	requiredIndex := next.state.Commit
+	if next.hasEntry() {
+		requiredIndex = next.index - 1
+	}
+	if r.damage == nil && !r.isInterrupted() && requiredIndex > r.log.lastIndex {
+		r.recordDamage = cmp.Or(r.recordDamage, fmt.Errorf("the records of the entries %d to %d are missing", r.log.lastIndex+1, requiredIndex))
+		r.openHole()
 	}
 }
 

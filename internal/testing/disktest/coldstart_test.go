@@ -5,12 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/palisade-docs/quire/internal/testing/knownissue"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
-func TestKnownIssueVoterWithoutAnySpaceBlocksAColdStart(t *testing.T) {
-	knownissue.ExpectFailure(t, "two intact voters of three serve no read")
+func TestVoterWithoutAnySpaceBlocksNoColdStart(t *testing.T) {
 	runIdleCluster(t, diskBytes/2, newCollectionOptions(3), func(t *testing.T, c *idleCluster) {
 		c.putObjects(1, objectBytes)
 		fullIndex := (c.FindLeader() + 1) % 3
