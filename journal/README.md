@@ -362,14 +362,14 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - [A tenant with pending documents did not advance behind an older backlog](bug-search-6-tenant-behind-older-backlog.md)
 - [Fixes of the extraction missed other text](bug-search-extraction-regressions.md)
 - [A refused run of `restore` let `backup --keep` remove the version of another run](bug-second-restore-releases-hold.md)
-- [An interrupted initialization leaves no leader](bug-shards-1-interrupted-init.md)
+- [An interrupted initialization left no leader](bug-shards-1-interrupted-init.md)
 - [A token with the prefix `/` reached other tenants' date records](bug-slash-token-reads-hidden-records.md)
 - [A holder's slow link failed nearly all downloads](bug-slow-holder-link-fails-downloads.md)
 - [Requests that were queued for slow peers exceeded the memory](bug-queued-requests-exceed-memory.md)
 - [Paused peers stopped all downloads for a minute](bug-storage-1-paused-peers-hold-the-response-budget.md)
 - [A replica that emptied its store on a full disk was never replaced](bug-storage-2-full-replica-is-never-replaced.md)
 - [A legal search page got `too_large`](bug-storage-3-search-charged-for-every-partition.md)
-- [A voter without any free space blocks a start of all voters](bug-storage-4-full-voter-blocks-cold-start.md)
+- [A voter without any free space blocked a start of all voters](bug-storage-4-full-voter-blocks-cold-start.md)
 - [A sweep skipped a chunk that a compaction had just relocated](bug-sweep-skips-relocated-chunk.md)
 - [An unreadable journal counted as truncated](bug-unreadable-journal-counts-as-truncated.md)
 - [No storage node rejoined after a recovery from the image of a replaced voter](bug-third-1-recovery-strands-storage-nodes.md)

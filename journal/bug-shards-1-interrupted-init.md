@@ -1,4 +1,4 @@
-# An interrupted initialization leaves no leader
+# An interrupted initialization left no leader
 
 Found by a model-made test with power losses. Two of three nodes lost power before they had stored their identities. They restarted with `--join`, as the error advised, and no leader was elected.
 
