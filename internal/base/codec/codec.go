@@ -147,13 +147,10 @@ func (r *Reader) ReadUint64() uint64 {
 func (r *Reader) ReadBytes() []byte { return r.ReadFixed(r.ReadCount()) }
 
 // ReadKey reads a key written by AppendKey. It overwrites previous and returns it as the new key.
-func (r *Reader) ReadKey(previous []byte) []byte { return r.ReadLongKey(previous, maxBoundBytes) }
-
-// ReadLongKey is ReadKey for keys of up to maxBytes.
-func (r *Reader) ReadLongKey(previous []byte, maxBytes int) []byte {
+func (r *Reader) ReadKey(previous []byte) []byte {
 	sharedLength := r.ReadUvarint()
 	suffix := r.ReadBytes()
-	if sharedLength > uint64(len(previous)) || int(sharedLength)+len(suffix) > maxBytes {
+	if sharedLength > uint64(len(previous)) || int(sharedLength)+len(suffix) > maxBoundBytes {
 		r.Fail()
 		return previous[:0]
 	}

@@ -5,7 +5,7 @@
 // keys into earlier states, and lists writes. The package has no clock and no goroutine. See journal/retained-history.md.
 //
 // Invariants:
-//   - The rows of a key range are one range of the store, so they are transferred and dropped with their keys.
+//   - Rows are transferred and dropped with their keys.
 //   - A replica has a row for every write after the Horizon of a key that it holds, except for deletes of absent keys
 //     outside versioned S3 buckets.
 //   - An erasure of one write stays in the Table until the rows have its flags, and exported rows have them at once.

@@ -26,7 +26,7 @@ type erasureState struct{ commitTimeMs, sweepTimeMs uint64 }
 type erasureSet struct {
 	mutex  sync.RWMutex
 	states map[keyspace.Erasure]erasureState
-	// countByVersion spares most rows the decoding of their key.
+	// countByVersion spares most rows the hashing of their key.
 	countByVersion map[keyspace.Version]int
 	memoryBytes    atomic.Int64
 }
@@ -105,15 +105,15 @@ func (s *erasureSet) finishSweep(timeMs uint64, unswept keyspace.RangeSet) {
 	})
 }
 
-// findErasure looks up the write at version of the key of the row at rowKey.
-func (s *erasureSet) findErasure(rowKey string, version keyspace.Version) (state erasureState, isPending bool) {
+// findErasure looks up the write of key at version.
+func (s *erasureSet) findErasure(key string, version keyspace.Version) (state erasureState, isPending bool) {
 	if s.memoryBytes.Load() == 0 {
 		return state, false
 	}
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	if s.countByVersion[version] > 0 {
-		state, isPending = s.states[keyspace.NewErasure(DecodeRowKey(rowKey), version)]
+		state, isPending = s.states[keyspace.NewErasure(key, version)]
 	}
 	return state, isPending
 }
@@ -121,12 +121,12 @@ func (s *erasureSet) findErasure(rowKey string, version keyspace.Version) (state
 // GetErasureBytes returns the memory of the pending erasures.
 func (t *Table) GetErasureBytes() uint64 { return uint64(t.erasures.memoryBytes.Load()) }
 
-// markErasures adds the flags of the pending erasures to decoded, the row at rowKey.
-func (t *Table) markErasures(rowKey string, decoded *row) {
-	if _, isPending := t.erasures.findErasure(rowKey, decoded.version); isPending {
+// markErasures adds the flags of the pending erasures to decoded, a row of key.
+func (t *Table) markErasures(key string, decoded *row) {
+	if _, isPending := t.erasures.findErasure(key, decoded.version); isPending {
 		decoded.flags |= flagErased
 	}
-	if _, isPending := t.erasures.findErasure(rowKey, decoded.previous.Version); isPending && decoded.previous.Exists() {
+	if _, isPending := t.erasures.findErasure(key, decoded.previous.Version); isPending && decoded.previous.Exists() {
 		decoded.flags |= flagPreviousErased
 	}
 }
@@ -146,8 +146,8 @@ func (t *Table) ApplyErasures(rows []object.Entry, timeMs uint64) (changedRows [
 			}
 		}
 		if decoded.flags != storedFlags || !slices.Equal(descriptor, decoded.previous.Descriptor) {
-			fields := entry.Descriptor[1 : len(entry.Descriptor)-len(decoded.previous.Descriptor)]
-			rows[index].Descriptor = slices.Concat([]byte{decoded.flags}, fields, descriptor)
+			decoded.previous.Descriptor = descriptor
+			rows[index].Descriptor = decoded.appendValue(nil)
 			changedRows = append(changedRows, rows[index])
 		}
 	}

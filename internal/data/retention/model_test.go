@@ -116,11 +116,13 @@ func encodeVersionDescriptor(version keyspace.Version) []byte {
 
 func (m *model) sweepRows() {
 	for _, keyRange := range m.table.BeginSweep(m.version) {
-		rows, _, err := m.store.Export(GetRowRange(keyRange), m.version, store.Cursor{}, 1<<30)
+		rows, _, err := store.ExportRows(m.store.GetRows(), keyRange, m.version, store.Cursor{}, 1<<30)
 		m.requireNoError(err)
-		rowKeys, err := m.table.ExpireRows(rows, m.version)
+		expiry := Expiry{Table: &m.table, TimeMs: m.version}
+		_, err = expiry.FilterRows(rows)
 		m.requireNoError(err)
-		m.requireNoError(m.store.DeleteRows(rowKeys))
+		through, _ := expiry.BuildErasure()
+		m.store.GetRows().EraseRows(through)
 	}
 	m.table.FinishSweep(m.version, nil)
 }
@@ -231,7 +233,7 @@ func TestReadsMatchTheModel(t *testing.T) {
 			} else if m.random.IntN(50) == 0 {
 				m.table.ReplaceRules(m.table.Encode())
 			}
-			reader := Reader{Store: m.store, Table: &m.table, AppliedVersion: m.version, NowMs: m.version}
+			reader := Reader{Store: m.store, Rows: m.store.GetRows(), Table: &m.table, AppliedVersion: m.version, NowMs: m.version}
 			prefix, key, version := m.choosePrefix(), m.chooseKey(), 1+m.random.Uint64N(m.version)
 			if m.checkListing(reader, prefix, version, m.random.IntN(2) == 0) {
 				answerCount++
@@ -271,7 +273,7 @@ func TestRepairDerivesTheRowsOfSkippedWrites(t *testing.T) {
 	}
 	device.FailReads(nil)
 	m.requireNoError(m.store.(store.RepairingStore).RepairDamage(damage))
-	reader := Reader{Store: m.store, Table: &m.table, AppliedVersion: m.version, NowMs: m.version}
+	reader := Reader{Store: m.store, Rows: m.store.GetRows(), Table: &m.table, AppliedVersion: m.version, NowMs: m.version}
 	for version := range m.states {
 		m.checkListing(reader, "", version, false)
 		m.checkKey(reader, m.chooseKey(), version)

@@ -4,11 +4,13 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/data/retention/retentionpb"
+	"github.com/palisade-docs/quire/internal/data/shard/store"
 )
 
 // A query of a range ends at the first key after one of these limits.
@@ -44,20 +46,7 @@ func (r Reader) RunQuery(keyRange keyspace.Range, query *retentionpb.Query) (res
 // resolveTime returns the version before the first write in keyRange after timeMs, and at most through. Of all
 // versions with the state at timeMs, the horizon passes that one last.
 func (r Reader) resolveTime(keyRange keyspace.Range, timeMs uint64, through keyspace.Version) (*retentionpb.Result, error) {
-	var run keyRun
-	result, rowCount := &retentionpb.Result{Version: through}, 0
-	err := r.visitRows(GetRowRange(keyRange), func(rowKey string, next *row) string {
-		switch rowCount++; {
-		case run.addRow(rowKey) && rowCount > maxQueryRowCount:
-			result.NextStart = []byte(DecodeRowKey(rowKey))
-			return keyspace.MaxBound
-		case next.timeMs > timeMs:
-			if result.Version = min(result.Version, next.version-1); run.rowCount >= maxSteppedRowCount {
-				return replaceRowVersion(rowKey, math.MaxUint64)
-			}
-		}
-		return ""
-	})
+	firstVersion, err := r.Rows.FindFirstVersion(keyRange, timeMs)
 	if err != nil {
 		return nil, err
 	}
@@ -65,8 +54,7 @@ func (r Reader) resolveTime(keyRange keyspace.Range, timeMs uint64, through keys
 	if err == nil && timeMs < covered.TimeMs {
 		err = covered.newTooOldError("time " + FormatTime(timeMs))
 	}
-	result.Version = max(result.Version, covered.Version)
-	return result, err
+	return &retentionpb.Result{Version: max(min(firstVersion-1, through), covered.Version)}, err
 }
 
 // listChanges returns the last write in (after, through] of each key. Its MovedFrom is that of the last move
@@ -74,26 +62,19 @@ func (r Reader) resolveTime(keyRange keyspace.Range, timeMs uint64, through keys
 func (r Reader) listChanges(keyRange keyspace.Range, after, through keyspace.Version) (*retentionpb.Result, error) {
 	result := &retentionpb.Result{}
 	return result, r.readRetained(keyRange, after, func() (uint64, error) {
-		var run keyRun
 		var change *retentionpb.Event
 		endTimeMs, rowCount := uint64(math.MaxUint64), 0
-		err := r.visitRows(GetRowRange(keyRange), func(rowKey string, next *row) string {
-			if rowCount++; run.addRow(rowKey) {
-				if change = nil; rowCount > maxQueryRowCount || len(result.Events) == maxChangeCount {
-					result.NextStart = []byte(DecodeRowKey(rowKey))
+		err := r.visitRows(store.RowSelection{Range: keyRange, After: after, Through: through}, func(key string, next *row) string {
+			if rowCount++; key != change.GetKey() {
+				if rowCount > maxQueryRowCount || len(result.Events) == maxChangeCount {
+					result.NextStart = []byte(key)
 					return keyspace.MaxBound
 				}
+				change = &retentionpb.Event{Key: strings.Clone(key), WasPresent: next.previous.Exists()}
+				result.Events = append(result.Events, change)
 			}
-			if next.version <= after && run.rowCount >= maxSteppedRowCount {
-				return replaceRowVersion(rowKey, after+1)
-			}
-			if next.version > after && next.version <= through {
-				if endTimeMs = min(endTimeMs, next.timeMs); change == nil {
-					change = &retentionpb.Event{Key: DecodeRowKey(rowKey), WasPresent: next.previous.Exists()}
-					result.Events = append(result.Events, change)
-				}
-				updateChange(change, next)
-			}
+			endTimeMs = min(endTimeMs, next.timeMs)
+			updateChange(change, next)
 			return ""
 		})
 		return endTimeMs, err
@@ -102,22 +83,21 @@ func (r Reader) listChanges(keyRange keyspace.Range, after, through keyspace.Ver
 
 // listDeletes returns the delete of each key that is absent at through, if the object that it deleted is retained.
 func (r Reader) listDeletes(keyRange keyspace.Range, through keyspace.Version) (*retentionpb.Result, error) {
-	var run keyRun
+	var currentKey string
 	// finalCount is the number of events of the keys before the current one.
 	result, rowCount, finalCount := &retentionpb.Result{}, 0, 0
-	err := r.visitRows(GetRowRange(keyRange), func(rowKey string, next *row) string {
-		if rowCount++; run.addRow(rowKey) {
-			if finalCount = len(result.Events); rowCount > maxQueryRowCount || finalCount == maxChangeCount {
-				result.NextStart = []byte(DecodeRowKey(rowKey))
+	err := r.visitRows(store.RowSelection{Range: keyRange, Through: through}, func(key string, next *row) string {
+		if rowCount++; key != currentKey {
+			if currentKey, finalCount = strings.Clone(key), len(result.Events); rowCount > maxQueryRowCount || finalCount == maxChangeCount {
+				result.NextStart = []byte(key)
 				return keyspace.MaxBound
 			}
 		}
 		switch {
-		case next.version > through:
 		case next.flags&flagDelete == 0:
 			result.Events = result.Events[:finalCount]
 		case next.previous.Exists():
-			result.Events = append(result.Events[:finalCount], next.buildEvent(DecodeRowKey(rowKey)))
+			result.Events = append(result.Events[:finalCount], next.buildEvent(currentKey))
 		}
 		return ""
 	})
@@ -201,7 +181,7 @@ func (r Reader) findLastRows(key string, through keyspace.Version, limit int) (r
 	for low, after, high := keyspace.Version(0), keyspace.Version(0), through; ; after = low + (high-low)/2 {
 		hasMore := false
 		rows = rows[:0]
-		err := r.visitRows(getVersionRange(key, after, high), func(_ string, next *row) string {
+		err := r.visitRows(store.RowSelection{Range: GetKeyRange(key), After: after, Through: high}, func(_ string, next *row) string {
 			if hasMore = len(rows) == limit; hasMore {
 				return keyspace.MaxBound
 			}

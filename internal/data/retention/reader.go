@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"math"
+	"strings"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
@@ -13,27 +14,25 @@ import (
 
 const (
 	// A scan alternates between rows and live keys. It collects old values up to these limits at a time.
-	maxWindowValueCount = 64
-	maxWindowBytes      = 1 << 20
-	maxWindowRowCount   = 2048
-	// maxSteppedRowCount is the number of rows of one key after which a seek is cheaper than further steps.
-	maxSteppedRowCount = 32
+	maxWindowKeyCount = 64
+	maxWindowBytes    = 1 << 20
 )
 
 // Reader reads the history of the ranges that a replica holds.
 type Reader struct {
 	Store store.Reader
+	Rows  store.Rows
 	Table *Table
 	// AppliedVersion is the version at which Store is read. The caller checks the store's floors afterward.
 	AppliedVersion keyspace.Version
 	NowMs          uint64
 }
 
-// visitRows calls visit, which is like a store.Visitor, for the rows of rowRange.
-func (r Reader) visitRows(rowRange keyspace.Range, visit func(rowKey string, decoded *row) (resumeAt string)) error {
+// visitRows calls visit, which is like a store.Visitor, for the selected rows.
+func (r Reader) visitRows(selection store.RowSelection, visit func(key string, decoded *row) (resumeAt string)) error {
 	var decoded row
 	var decodeErr error
-	err := r.Store.Scan(r.AppliedVersion, rowRange, func(entry object.Entry) string {
+	err := r.Rows.ScanRows(selection, func(entry object.Entry) string {
 		if decoded, decodeErr = decodeRow(entry); decodeErr != nil {
 			return keyspace.MaxBound
 		}
@@ -81,7 +80,7 @@ func (r Reader) findEntry(version keyspace.Version, key string) (entry object.En
 		return live[0], next, err
 	}
 	entry.Key = key
-	err = r.visitRows(getVersionRange(key, version, r.AppliedVersion), func(_ string, first *row) string {
+	err = r.visitRows(store.RowSelection{Range: GetKeyRange(key), After: version, Through: r.AppliedVersion}, func(_ string, first *row) string {
 		if next.version, next.timeMs = first.version, first.timeMs; first.hasValueAt(version) {
 			entry.Version, entry.Descriptor, next.flags = first.previous.Version, bytes.Clone(first.previous.Descriptor), first.flags
 		}
@@ -93,46 +92,26 @@ func (r Reader) findEntry(version keyspace.Version, key string) (entry object.En
 // ScanUntil implements store.DeadlineScanner. After an error the caller discards the visited entries.
 func (r Reader) ScanUntil(version keyspace.Version, keyRange keyspace.Range, deadline time.Time, visit store.Visitor) (nextStart string, err error) {
 	err = r.readRetained(keyRange, version, func() (uint64, error) {
-		scan := stateScan{Reader: r, version: version, endTimeMs: math.MaxUint64}
-		for rest := keyRange; !rest.IsEmpty() && nextStart == ""; {
-			windowEnd, err := scan.collectOldValues(rest)
-			if err != nil {
-				return 0, err
-			}
-			if rest.Start, err = scan.mergeLiveKeys(keyspace.Range{Start: rest.Start, End: windowEnd}, visit); err != nil {
-				return 0, err
-			}
-			if !rest.IsEmpty() && !deadline.IsZero() && time.Now().After(deadline) {
-				nextStart = rest.Start
-			}
+		scan := stateScan{Reader: r, version: version, visit: visit, rest: keyRange, endTimeMs: math.MaxUint64}
+		err := scan.scanWindows(deadline)
+		if !scan.rest.IsEmpty() {
+			nextStart = scan.rest.Start
 		}
-		return scan.endTimeMs, nil
+		return scan.endTimeMs, err
 	})
 	return nextStart, err
-}
-
-// keyRun counts the consecutive rows of one key.
-type keyRun struct {
-	encodedKey []byte
-	rowCount   int
-}
-
-func (k *keyRun) addRow(rowKey string) (isNewKey bool) {
-	encodedKey := rowKey[:len(rowKey)-rowSuffixBytes]
-	if isNewKey = encodedKey != string(k.encodedKey); isNewKey {
-		k.encodedKey, k.rowCount = append(k.encodedKey[:0], encodedKey...), 0
-	}
-	k.rowCount++
-	return isNewKey
 }
 
 // stateScan lists the state at version: the live values from before it, and the old values that span it.
 type stateScan struct {
 	Reader
 	version keyspace.Version
+	visit   store.Visitor
+	// rest has the keys that visit has yet to receive. oldValues are those of its first keys.
+	rest      keyspace.Range
+	oldValues []oldValue
 	// endTimeMs is the result for readRetained.
 	endTimeMs uint64
-	oldValues []oldValue
 }
 
 // oldValue has an error if its object is erased.
@@ -141,42 +120,37 @@ type oldValue struct {
 	err error
 }
 
-// collectOldValues sets oldValues to those of the keys of keyRange below windowEnd.
-func (s *stateScan) collectOldValues(keyRange keyspace.Range) (windowEnd string, err error) {
-	var run keyRun
-	rowCount, byteCount := 0, 0
-	s.oldValues, windowEnd = s.oldValues[:0], keyRange.End
-	err = s.visitRows(GetRowRange(keyRange), func(rowKey string, next *row) string {
-		if rowCount++; run.addRow(rowKey) && (len(s.oldValues) >= maxWindowValueCount || byteCount >= maxWindowBytes || rowCount > maxWindowRowCount) {
-			windowEnd = DecodeRowKey(rowKey)
+// scanWindows empties rest, unless deadline passes.
+func (s *stateScan) scanWindows(deadline time.Time) (mergeErr error) {
+	keyCount, byteCount, isExpired := 0, 0, false
+	err := s.visitRows(store.RowSelection{Range: s.rest, After: s.version, Through: s.AppliedVersion}, func(key string, first *row) string {
+		if s.endTimeMs = min(s.endTimeMs, first.timeMs); first.hasValueAt(s.version) {
+			entry := object.Entry{Key: strings.Clone(key), Version: first.previous.Version, Descriptor: bytes.Clone(first.previous.Descriptor)}
+			s.oldValues = append(s.oldValues, oldValue{entry, first.checkNotErased(entry.Key)})
+			byteCount += len(first.previous.Descriptor)
+		}
+		if keyCount++; keyCount < maxWindowKeyCount && byteCount < maxWindowBytes {
+			return keyspace.GetSuccessor(key)
+		}
+		keyCount, byteCount, mergeErr = 0, 0, s.mergeLiveKeys(keyspace.GetSuccessor(key))
+		if isExpired = !deadline.IsZero() && time.Now().After(deadline); isExpired || mergeErr != nil {
 			return keyspace.MaxBound
 		}
-		if next.version > s.version {
-			s.endTimeMs = min(s.endTimeMs, next.timeMs)
-		}
-		if next.hasValueAt(s.version) {
-			entry := object.Entry{Key: DecodeRowKey(rowKey), Version: next.previous.Version, Descriptor: bytes.Clone(next.previous.Descriptor)}
-			s.oldValues = append(s.oldValues, oldValue{entry, next.checkNotErased(entry.Key)})
-			byteCount += len(next.previous.Descriptor)
-		}
-		switch {
-		case run.rowCount < maxSteppedRowCount:
-			return ""
-		case next.version <= s.version:
-			return replaceRowVersion(rowKey, s.version+1)
-		}
-		return replaceRowVersion(rowKey, math.MaxUint64)
+		return s.rest.Start
 	})
-	return windowEnd, err
+	if err != nil || mergeErr != nil || isExpired || s.rest.IsEmpty() {
+		return cmp.Or(err, mergeErr)
+	}
+	return s.mergeLiveKeys(s.rest.End)
 }
 
-// mergeLiveKeys visits the entries of window, and returns the bound at which the scan continues.
-func (s *stateScan) mergeLiveKeys(window keyspace.Range, visit store.Visitor) (nextStart string, err error) {
+// mergeLiveKeys visits the entries of rest below windowEnd, and advances rest.
+func (s *stateScan) mergeLiveKeys(windowEnd string) error {
 	var erasureErr error
 	resumeAt, pending := "", s.oldValues
 	visitEntry := func(entry object.Entry) {
 		if entry.Key >= resumeAt {
-			resumeAt = visit(entry)
+			resumeAt = s.visit(entry)
 		}
 	}
 	visitOldValuesBelow := func(bound string) {
@@ -187,7 +161,7 @@ func (s *stateScan) mergeLiveKeys(window keyspace.Range, visit store.Visitor) (n
 			visitEntry(pending[0].Entry)
 		}
 	}
-	err = s.Store.Scan(s.AppliedVersion, window, func(live object.Entry) string {
+	err := s.Store.Scan(s.AppliedVersion, keyspace.Range{Start: s.rest.Start, End: windowEnd}, func(live object.Entry) string {
 		if visitOldValuesBelow(live.Key); live.Version <= s.version {
 			visitEntry(live)
 		}
@@ -196,6 +170,7 @@ func (s *stateScan) mergeLiveKeys(window keyspace.Range, visit store.Visitor) (n
 		}
 		return ""
 	})
-	visitOldValuesBelow(window.End)
-	return max(resumeAt, window.End), cmp.Or(err, erasureErr)
+	visitOldValuesBelow(windowEnd)
+	s.rest.Start, s.oldValues = max(resumeAt, windowEnd), s.oldValues[:0]
+	return cmp.Or(err, erasureErr)
 }

@@ -137,3 +137,14 @@ func (l ruleList) matchRange(keyRange keyspace.Range) iter.Seq[*rule] {
 		}
 	}
 }
+
+// matchesAlike reports whether the same rules apply to all keys from first through last.
+func (l ruleList) matchesAlike(first, last string) bool {
+	if index := sort.Search(len(l), func(index int) bool { return l[index].prefix > first }); index < len(l) && l[index].prefix <= last {
+		return false
+	}
+	for longest := range l.matchKey(first) {
+		return strings.HasPrefix(last, longest.prefix)
+	}
+	return true
+}

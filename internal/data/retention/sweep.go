@@ -5,6 +5,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/data/shard/versionmap"
 )
 
 // A prefix is swept sweepsPerDuration times in its duration, and at least once in maxSweepIntervalMs.
@@ -31,23 +32,55 @@ func (t *Table) BeginSweep(timeMs uint64) keyspace.RangeSet {
 	return keyspace.NewRangeSet(ranges...)
 }
 
-// ExpireRows returns the keys of the rows that were unreadable before timeMs, and raises the horizons past them.
-func (t *Table) ExpireRows(rows []object.Entry, timeMs uint64) (rowKeys []string, err error) {
+// Expiry collects the rows that were unreadable before TimeMs, and raises the horizons of Table past them.
+type Expiry struct {
+	Table  *Table
+	TimeMs uint64
+	// The keys of one span are under the same rules, so their rows expire in the order of their versions.
+	spans []versionmap.Span
+}
+
+// FilterRows returns the rows that have not expired. The rows of all calls ascend.
+func (e *Expiry) FilterRows(rows []object.Entry) (retained []object.Entry, err error) {
 	for _, entry := range rows {
 		decoded, err := decodeRow(entry)
 		if err != nil {
 			return nil, err
 		}
-		if t.expireRow(DecodeRowKey(entry.Key), &decoded, timeMs) {
-			rowKeys = append(rowKeys, entry.Key)
+		if !e.addRow(entry.Key, &decoded) {
+			retained = append(retained, entry)
 		}
 	}
-	return rowKeys, nil
+	return retained, nil
 }
 
-func (t *Table) expireRow(key string, candidate *row, timeMs uint64) (isExpired bool) {
+// BuildErasure returns the argument of store.Rows.EraseRows that removes the expired rows, if there is one.
+func (e *Expiry) BuildErasure() (through versionmap.Map, hasRows bool) {
+	return versionmap.BuildFromSpans(e.spans), len(e.spans) > 0
+}
+
+func (e *Expiry) addRow(key string, candidate *row) (isExpired bool) {
+	t := e.Table
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	if !t.expireRow(key, candidate, e.TimeMs) {
+		return false
+	}
+	span := versionmap.Span{Range: GetKeyRange(key), Version: candidate.version}
+	if count := len(e.spans); count > 0 {
+		if last := e.spans[count-1]; t.rules.matchesAlike(last.Range.Start, key) && t.purges.matchesAlike(last.Range.Start, key) {
+			e.spans, span.Range.Start, span.Version = e.spans[:count-1], last.Range.Start, max(span.Version, last.Version)
+		} else {
+			// The rules may have changed between two rows of key.
+			e.spans[count-1].Range.End = min(last.Range.End, key)
+		}
+	}
+	e.spans = append(e.spans, span)
+	return true
+}
+
+// expireRow needs mutex.
+func (t *Table) expireRow(key string, candidate *row, timeMs uint64) (isExpired bool) {
 	for purge := range t.purges.matchKey(key) {
 		if purge.updateTimeMs < timeMs && candidate.version <= purge.oldest.Version {
 			return true

@@ -145,16 +145,17 @@ func parseRuleDuration(mutation object.Mutation) (durationMs uint64, err error) 
 	return ParseRuleMetadata(descriptor.Metadata)
 }
 
-// isRecorded reports whether the write of key at version gets a row. In S3, the delete of an absent key is a version too.
-func (t *Table) isRecorded(key string, version keyspace.Version, isDeleteOfAbsentKey bool) bool {
+// findRecordedPrefix returns a retention under which the write of key at version gets a row. In S3, the delete of an
+// absent key is a version too.
+func (t *Table) findRecordedPrefix(key string, version keyspace.Version, isDeleteOfAbsentKey bool) (prefix string, isRecorded bool) {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 	for matching := range t.rules.matchKey(key) {
 		if matching.durationMs > 0 && (!isDeleteOfAbsentKey || matching.versioningDurationMs > 0 && version > matching.versioningStartVersion) {
-			return key < ordinaryKeys.End
+			return matching.prefix, key < ordinaryKeys.End
 		}
 	}
-	return false
+	return "", false
 }
 
 // ListRules returns the retentions that request selects, with their horizons at nowMs.

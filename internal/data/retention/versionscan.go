@@ -8,6 +8,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/data/retention/retentionpb"
+	"github.com/palisade-docs/quire/internal/data/shard/store"
 )
 
 const (
@@ -90,8 +91,8 @@ func (r Reader) findFirstKey(keyRange keyspace.Range) (string, error) {
 	if err != nil || keyRange.IsEmpty() {
 		return keyRange.End, err
 	}
-	err = r.visitRows(GetRowRange(keyRange), func(rowKey string, _ *row) string {
-		keyRange.End = DecodeRowKey(rowKey)
+	err = r.visitRows(store.RowSelection{Range: keyRange, Through: r.AppliedVersion}, func(key string, _ *row) string {
+		keyRange.End = strings.Clone(key)
 		return keyspace.MaxBound
 	})
 	return keyRange.End, err

@@ -189,7 +189,7 @@ func (c *reconciler) importPage(ctx context.Context, t *transfer) (isDone bool, 
 	t.floors = t.floors.Raise(floors)
 	// Small writes keep the wait of the next commit for writeLock short.
 	for part := range slices.Chunk(entries, maxImportEntryCount) {
-		if err := c.writeLock.run(ctx, func() error { return c.store.Import(t.through, part) }); errors.Is(err, store.ErrCorrupt) {
+		if err := c.writeLock.run(ctx, func() error { return exportScope{through: t.through, isRows: t.isRows}.writePage(c.store, part) }); errors.Is(err, store.ErrCorrupt) {
 			return false, sourceError{c.convertStoreError(err)}
 		} else if err != nil {
 			return false, err
@@ -213,7 +213,8 @@ func (c *reconciler) importRows(ctx context.Context, source topology.NodeID, key
 	t, isDone := &transfer{source: source, remaining: keyRange, isRows: true}, false
 	err := c.writeLock.run(ctx, func() error {
 		t.through, isDone = c.progress.getApplied(), len(c.retentions.ExportHorizons(keyRange)) == 0
-		return dropRows(c.store, keyRange)
+		c.dropRows(keyspace.RangeSet{keyRange})
+		return nil
 	})
 	for err == nil && !isDone {
 		isDone, err = c.importPage(ctx, t)

@@ -21,8 +21,6 @@ const (
 	// erasureDelay, in log time, exceeds the time from a commit's read of a row to its log entry.
 	erasureDelay       = 2 * time.Minute
 	expiryPollInterval = time.Second
-	// maxDeletedRowCount bounds the wait of a commit for writeLock.
-	maxDeletedRowCount = 256
 )
 
 // rowSweeper erases the rows that no retention needs.
@@ -43,20 +41,18 @@ type erasureCutoff struct {
 	version keyspace.Version
 }
 
-// removeExpiredRows returns the rows whose chunks a collection at version must keep. Replicas erase at different
+// listRetainedValues returns the values in rows whose chunks a collection at version must keep. Replicas erase at different
 // times, and one of them must not keep reporting chunks that the scan of another has released.
-func (s *rowSweeper) removeExpiredRows(rows []object.Entry, version keyspace.Version) ([]object.Entry, error) {
-	cutoff := s.cutoff.Load()
-	if cutoff == nil || version < cutoff.version {
-		return rows, nil
+func (s *rowSweeper) listRetainedValues(rows []object.Entry, version keyspace.Version) (values []object.Entry, err error) {
+	if cutoff := s.cutoff.Load(); cutoff != nil && version >= cutoff.version {
+		if rows, err = (&retention.Expiry{Table: &s.replica.retentions, TimeMs: cutoff.timeMs}).FilterRows(rows); err != nil {
+			return nil, err
+		}
+		if _, err := s.replica.retentions.ApplyErasures(rows, cutoff.timeMs); err != nil {
+			return nil, err
+		}
 	}
-	expiredKeys, err := s.replica.retentions.ExpireRows(rows, cutoff.timeMs)
-	rows = slices.DeleteFunc(slices.Clone(rows), func(row object.Entry) bool {
-		_, isExpired := slices.BinarySearch(expiredKeys, row.Key)
-		return isExpired
-	})
-	_, erasureErr := s.replica.retentions.ApplyErasures(rows, cutoff.timeMs)
-	return rows, cmp.Or(err, erasureErr)
+	return retention.ListReplacedValues(rows)
 }
 
 func (s *rowSweeper) runSweeps(ctx context.Context) error {
@@ -108,10 +104,7 @@ func (s *rowSweeper) runSweep(ctx context.Context) error {
 	s.unswept = s.unswept.Intersect(state.held)
 	var swept keyspace.RangeSet
 	for _, keyRange := range s.unswept.Subtract(state.floors.GetRangesBelow(decided.Version)) {
-		err := r.scanExport(ctx, exportScope{keyRange: keyRange, through: start.Version, isRows: true}, func(rows []object.Entry) error {
-			return s.eraseExpiredRows(ctx, rows, start.CommitTimeMs)
-		})
-		if err == nil {
+		if err := s.eraseExpiredRows(ctx, keyRange, start); err == nil {
 			swept = append(swept, keyRange)
 		} else if !errcode.Has(err, errcode.Unavailable) {
 			return err
@@ -122,41 +115,42 @@ func (s *rowSweeper) runSweep(ctx context.Context) error {
 	return nil
 }
 
-func (s *rowSweeper) eraseExpiredRows(ctx context.Context, rows []object.Entry, timeMs uint64) error {
+func (s *rowSweeper) eraseExpiredRows(ctx context.Context, keyRange keyspace.Range, start *topologypb.Watermarks) error {
 	r := s.replica
-	for part := range slices.Chunk(rows, maxDeletedRowCount) {
-		err := r.writeLock.run(ctx, func() error {
-			if err := s.storeErasures(part, timeMs); err != nil {
-				return err
-			}
-			rowKeys, err := r.retentions.ExpireRows(part, timeMs)
-			if len(rowKeys) == 0 {
-				return err
-			}
-			s.hasErasedRows.Store(true)
-			return r.store.(store.RowStore).DeleteRows(rowKeys)
-		})
-		if errors.Is(err, store.ErrCorrupt) {
-			return r.convertStoreError(err)
-		} else if err != nil {
-			return err
-		}
+	expiry := retention.Expiry{Table: &r.retentions, TimeMs: start.CommitTimeMs}
+	err := r.scanExport(ctx, exportScope{keyRange: keyRange, through: start.Version, isRows: true}, func(rows []object.Entry) error {
+		retained, err := expiry.FilterRows(rows)
+		return cmp.Or(err, s.storeErasures(ctx, retained, start))
+	})
+	through, hasRows := expiry.BuildErasure()
+	if err != nil || !hasRows {
+		return err
 	}
-	return nil
+	return s.changeRows(ctx, start, func(target store.Rows) error {
+		target.EraseRows(through)
+		return nil
+	})
 }
 
-// storeErasures rewrites those of rows that an erasure affects. It needs writeLock.
-func (s *rowSweeper) storeErasures(rows []object.Entry, timeMs uint64) error {
-	r := s.replica
-	changedRows, err := r.retentions.ApplyErasures(rows, timeMs)
-	// The replica may have dropped the range since it read rows.
-	held := r.ranges.Load().held
-	changedRows = slices.DeleteFunc(changedRows, func(row object.Entry) bool { return !held.Contains(retention.DecodeRowKey(row.Key)) })
+// storeErasures rewrites those of rows that an erasure affects.
+func (s *rowSweeper) storeErasures(ctx context.Context, rows []object.Entry, start *topologypb.Watermarks) error {
+	changedRows, err := s.replica.retentions.ApplyErasures(rows, start.CommitTimeMs)
 	if len(changedRows) == 0 {
 		return err
 	}
-	s.hasErasedRows.Store(true)
-	return r.store.(store.RowStore).ReplaceRows(changedRows)
+	return s.changeRows(ctx, start, func(target store.Rows) error {
+		// The replica may have dropped the range since it read rows.
+		held := s.replica.ranges.Load().held
+		return target.AddRows(slices.DeleteFunc(changedRows, func(row object.Entry) bool { return !held.Contains(row.Key) }))
+	})
+}
+
+// changeRows calls change under writeLock, for the sweep that began at start.
+func (s *rowSweeper) changeRows(ctx context.Context, start *topologypb.Watermarks, change func(store.Rows) error) error {
+	return s.replica.writeLock.run(ctx, func() error {
+		s.hasErasedRows.Store(true)
+		return change(s.replica.store.GetRows())
+	})
 }
 
 // TakeErasureHint reports whether the replica has erased history since the last call.

@@ -8,7 +8,6 @@ import (
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
-	"github.com/palisade-docs/quire/internal/data/retention"
 	"github.com/palisade-docs/quire/internal/data/shard/shardpb"
 	"github.com/palisade-docs/quire/internal/data/shard/store"
 )
@@ -85,16 +84,35 @@ type exportScope struct {
 	isRows   bool
 }
 
+// listScopes returns the scopes of the live keys and of the rows.
+func listScopes(keyRange keyspace.Range, through keyspace.Version) [2]exportScope {
+	return [...]exportScope{{keyRange: keyRange, through: through}, {keyRange: keyRange, through: through, isRows: true}}
+}
+
+func (s exportScope) readPage(source store.Store, cursor store.Cursor, maxBytes int) (entries []object.Entry, isDone bool, err error) {
+	if s.isRows {
+		return store.ExportRows(source.GetRows(), s.keyRange, s.through, cursor, maxBytes)
+	}
+	return source.Export(s.keyRange, s.through, cursor, maxBytes)
+}
+
+func (s exportScope) writePage(target store.Store, entries []object.Entry) error {
+	if s.isRows {
+		return target.GetRows().AddRows(entries)
+	}
+	return target.Import(s.through, entries)
+}
+
 func (r *Replica) exportPage(ctx context.Context, scope exportScope, cursor store.Cursor) (entries []object.Entry, isDone bool, err error) {
 	if err := r.waitForVersion(ctx, scope.through); err != nil {
 		return nil, false, err
 	}
-	stored, check := retention.GetLiveRange(scope.keyRange), func(state *rangeState) error { return r.checkRange(state, scope.keyRange, scope.through) }
+	check := func(state *rangeState) error { return r.checkRange(state, scope.keyRange, scope.through) }
 	if scope.isRows {
-		stored, check = retention.GetRowRange(scope.keyRange), func(state *rangeState) error { return r.retained.checkRows(state, scope.keyRange) }
+		check = func(state *rangeState) error { return r.retained.checkRows(state, scope.keyRange) }
 	}
 	err = r.readStore(check, func() (err error) {
-		entries, isDone, err = r.store.Export(stored, scope.through, cursor, r.options.TransferPageBytes)
+		entries, isDone, err = scope.readPage(r.store, cursor, r.options.TransferPageBytes)
 		return err
 	})
 	return entries, isDone, err
@@ -139,19 +157,18 @@ func (r *Replica) ScanDescriptors(ctx context.Context, keyRange keyspace.Range, 
 	}
 	visitPage := func(entries []object.Entry) error {
 		for _, entry := range entries {
-			descriptor, err := retention.GetStoredDescriptor(entry)
-			if len(descriptor) > 0 {
-				err = visit(descriptor)
+			if !entry.Exists() {
+				continue
 			}
-			if err != nil {
+			if err := visit(entry.Descriptor); err != nil {
 				return err
 			}
 		}
 		return nil
 	}
 	err := r.scanExport(ctx, exportScope{keyRange: keyRange, through: version, isRows: true}, func(rows []object.Entry) error {
-		rows, err := r.sweeper.removeExpiredRows(rows, version)
-		return errors.Join(err, visitPage(rows))
+		values, err := r.sweeper.listRetainedValues(rows, version)
+		return errors.Join(err, visitPage(values))
 	})
 	if err != nil {
 		return err
@@ -166,9 +183,13 @@ func (r *Replica) EstimateRange(keyRange keyspace.Range) (byteCount uint64, spli
 	if keyRange.IsEmpty() || !r.ranges.Load().held.Covers(keyRange) {
 		return 0, ""
 	}
-	byteCount, splitKey, err := retention.EstimateRange(r.store, keyRange)
+	byteCount, splitKey, err := r.store.EstimateRange(keyRange)
 	if r.convertStoreError(err) != nil {
 		return 0, ""
 	}
-	return byteCount, splitKey
+	rowBytes, rowSplitKey := r.store.GetRows().EstimateRows(keyRange)
+	if rowBytes > byteCount && rowSplitKey != "" {
+		splitKey = rowSplitKey
+	}
+	return byteCount + rowBytes, splitKey
 }

@@ -74,7 +74,7 @@ func (h *historyServer) checkRows(state *rangeState, keyRange keyspace.Range) er
 func (h *historyServer) readRange(keyRange keyspace.Range, read func(retention.Reader) error) (refusal error) {
 	r := h.replica
 	nowMs, isCurrent := h.readClockMs()
-	reader := retention.Reader{Store: r.store, Table: &r.retentions, AppliedVersion: r.progress.getApplied(), NowMs: nowMs}
+	reader := retention.Reader{Store: r.store, Rows: r.store.GetRows(), Table: &r.retentions, AppliedVersion: r.progress.getApplied(), NowMs: nowMs}
 	err := r.readStore(
 		func(state *rangeState) error {
 			if !isCurrent || state.floors.GetMax(keyRange) > reader.AppliedVersion {

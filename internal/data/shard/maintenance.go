@@ -138,8 +138,8 @@ func (r *Replica) followReadFloors() error {
 		floors = floors.Update(pinned, func(floor keyspace.Version) keyspace.Version { return min(floor, pin.Version) })
 	}
 	state := r.ranges.Load()
-	// A floor of 0 outside the tracked ranges, or among the rows, would retain the history of the keys next to them.
-	untracked := keyspace.RangeSet{keyspace.FullRange}.Subtract(state.tracked).Union(keyspace.RangeSet{{Start: store.RowPrefix, End: keyspace.MaxBound}})
+	// A floor of 0 outside the tracked ranges would retain the history of the keys next to them.
+	untracked := keyspace.RangeSet{keyspace.FullRange}.Subtract(state.tracked)
 	if err := r.store.RaiseFloors(floors.Restrict(untracked)); err != nil {
 		return err
 	}

@@ -8,7 +8,6 @@ import (
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
-	"github.com/palisade-docs/quire/internal/data/retention"
 	"github.com/palisade-docs/quire/internal/data/shard/store"
 )
 
@@ -71,7 +70,7 @@ func (r *Replica) scanForDamage(ctx context.Context) error {
 	}
 	for _, held := range r.ranges.Load().held {
 		for _, keyRange := range clusterMap.SplitRange(held) {
-			stored := retention.ListStoredRanges(keyRange)
+			stored := listScopes(keyRange, 0)
 			if err := errors.Join(r.readWholeRange(ctx, stored[0]), r.readWholeRange(ctx, stored[1])); errors.Is(err, store.ErrCorrupt) {
 				scan.damaged = scan.damaged.Union(keyspace.RangeSet{keyRange})
 			} else if err != nil {
@@ -86,9 +85,10 @@ func (r *Replica) scanForDamage(ctx context.Context) error {
 	return nil
 }
 
-func (r *Replica) readWholeRange(ctx context.Context, keyRange keyspace.Range) error {
+func (r *Replica) readWholeRange(ctx context.Context, scope exportScope) error {
 	for cursor := (store.Cursor{}); ; {
-		entries, isDone, err := r.store.Export(keyRange, r.progress.getApplied(), cursor, r.options.TransferPageBytes)
+		scope.through = r.progress.getApplied()
+		entries, isDone, err := scope.readPage(r.store, cursor, r.options.TransferPageBytes)
 		if err != nil || isDone {
 			return err
 		}

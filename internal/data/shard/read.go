@@ -151,7 +151,7 @@ func (r *Replica) listEntries(version keyspace.Version, options ListOptions) (Pa
 		if version < r.env.View.GetState().Watermarks.ReadFloor {
 			builder.deadline = time.Now().Add(maxPinnedScanDuration)
 		}
-		return errors.Join(builder.scanRange(source, version, retention.GetLiveRange(scanned)), builder.finishPage())
+		return errors.Join(builder.scanRange(source, version, scanned), builder.finishPage())
 	}
 	err := r.checkReadFloor(scanned, version)
 	if err == nil {

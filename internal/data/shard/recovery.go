@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"syscall"
 	"time"
@@ -16,9 +17,9 @@ import (
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/data/changejournal"
-	"github.com/palisade-docs/quire/internal/data/retention"
 	"github.com/palisade-docs/quire/internal/data/shard/shardpb"
 	"github.com/palisade-docs/quire/internal/data/shard/store"
+	"github.com/palisade-docs/quire/internal/data/shard/versionmap"
 	"github.com/palisade-docs/quire/internal/storage/durable"
 )
 
@@ -196,19 +197,15 @@ func (r *Replica) replayJournal(held keyspace.RangeSet, applied keyspace.Version
 
 // dropData removes ranges and their rows from the store. No checkpoint may list them as held.
 func (r *Replica) dropData(ranges keyspace.RangeSet) error {
+	r.dropRows(ranges)
 	for _, keyRange := range ranges {
-		if err := errors.Join(r.store.DropRange(retention.GetLiveRange(keyRange)), dropRows(r.store, keyRange)); err != nil {
+		if err := r.store.DropRange(keyRange); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// dropRows splits no page of a store without rows.
-func dropRows(target store.Store, keyRange keyspace.Range) error {
-	rowRange := retention.GetRowRange(keyRange)
-	if byteCount, _, err := target.EstimateRange(rowRange); err == nil && byteCount == 0 {
-		return nil
-	}
-	return target.DropRange(rowRange)
+func (r *Replica) dropRows(ranges keyspace.RangeSet) {
+	r.store.GetRows().EraseRows(versionmap.New(math.MaxUint64).Restrict(ranges))
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/cluster/environment"
-	"github.com/palisade-docs/quire/internal/data/retention"
 	"github.com/palisade-docs/quire/internal/data/shard/store"
 	"github.com/palisade-docs/quire/internal/storage/durable"
 )
@@ -76,8 +75,8 @@ func (r *Replica) copyStore(ctx context.Context, directory string, ranges keyspa
 	}
 	defer func() { err = errors.Join(err, target.Close()) }()
 	for _, keyRange := range ranges {
-		for _, stored := range retention.ListStoredRanges(keyRange) {
-			if err := r.copyRange(ctx, target, stored, version); err != nil {
+		for _, scope := range listScopes(keyRange, version) {
+			if err := r.copyRange(ctx, target, scope); err != nil {
 				return err
 			}
 		}
@@ -96,11 +95,11 @@ func (r *Replica) copyStore(ctx context.Context, directory string, ranges keyspa
 	return waitUntilDurable(ctx)
 }
 
-func (r *Replica) copyRange(ctx context.Context, target store.Store, keyRange keyspace.Range, version keyspace.Version) error {
+func (r *Replica) copyRange(ctx context.Context, target store.Store, scope exportScope) error {
 	for cursor := (store.Cursor{}); ctx.Err() == nil; {
-		entries, isDone, err := r.store.Export(keyRange, version, cursor, r.options.TransferPageBytes)
+		entries, isDone, err := scope.readPage(r.store, cursor, r.options.TransferPageBytes)
 		if err == nil {
-			err = target.Import(version, entries)
+			err = scope.writePage(target, entries)
 		}
 		if err != nil || isDone {
 			return err

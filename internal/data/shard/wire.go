@@ -7,7 +7,6 @@ import (
 	"github.com/palisade-docs/quire/internal/base/codec"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
-	"github.com/palisade-docs/quire/internal/data/retention"
 )
 
 // entriesFormatVersion is the first byte of packed entries.
@@ -44,7 +43,7 @@ func decodeEntries(encoded []byte) ([]object.Entry, error) {
 	var keyBuffer [keyspace.MaxKeyBytes + 1]byte
 	key := keyBuffer[:0]
 	for index := range entries {
-		key = reader.ReadLongKey(key, retention.MaxRowKeyBytes)
+		key = reader.ReadKey(key)
 		offset := keys.Len()
 		keys.Write(key)
 		entries[index] = object.Entry{Key: keys.String()[offset:], Version: reader.ReadUvarint()}

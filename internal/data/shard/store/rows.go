@@ -1,33 +1,72 @@
 package store
 
 import (
+	"slices"
+	"strings"
+
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/data/shard/versionmap"
 )
 
-// RowPrefix is above every ordinary and hidden key, and starts the keys of rows. A row is an entry that the store
-// derives from a write, and has the version of that write. It is never replaced, and its delete leaves no old version.
-const RowPrefix = "\xfe\xff"
+// A row is an object.Entry that describes the write of its key at its version. Its value, in Descriptor,
+// starts with the time of that write as a uvarint.
+
+// RowSelection selects the rows of Range with versions in (After, Through].
+type RowSelection struct {
+	Range          keyspace.Range
+	After, Through keyspace.Version
+	// StartAfter also omits the rows of the key Range.Start at or below it.
+	StartAfter keyspace.Version
+	// VerifiesIndexes also checks the stored bytes that only FindFirstVersion reads.
+	VerifiesIndexes bool
+}
+
+// Rows is the set of a store's rows. Its checkpoints include them. AddRows and EraseRows are Writer methods.
+type Rows interface {
+	// ScanRows visits rows in the order of their keys and versions. visit may block, and may call the store.
+	ScanRows(selection RowSelection, visit Visitor) error
+	// FindFirstVersion returns the lowest version of the rows of keyRange whose time is above timeMs, or math.MaxUint64.
+	FindFirstVersion(keyRange keyspace.Range, timeMs uint64) (keyspace.Version, error)
+	// EstimateRows is Reader.EstimateRange for rows. It reads no file.
+	EstimateRows(keyRange keyspace.Range) (byteCount uint64, splitKey string)
+	// AddRows copies rows, which may be in any order. Each replaces a row of its key and version, whose time it must keep.
+	AddRows(rows []object.Entry) error
+	// EraseRows removes the present rows of each key that are at or below its version in through.
+	EraseRows(through versionmap.Map)
+}
 
 // RowEncoder derives rows. One goroutine uses it at a time.
 type RowEncoder interface {
 	// IsEnabled reports whether any write may have a row.
 	IsEnabled() bool
-	// AppendRow appends the key and then the value of the row for a mutation of commit, which replaces previous.
-	// It appends nothing if the write has no row. The rows of one commit have the order of their mutations.
-	AppendRow(buffer []byte, commit *object.Commit, mutation object.Mutation, previous object.Entry) (extended []byte, keyBytes int)
+	// AppendRow appends the value of the row for a mutation of commit, which replaces previous, or nothing if there is none.
+	AppendRow(buffer []byte, commit *object.Commit, mutation object.Mutation, previous object.Entry) []byte
 }
 
-// RowStore is a Store whose Apply also writes the rows of Config.NewRowEncoder.
+// RowStore is a Store whose Apply also adds the rows of Config.NewRowEncoder.
 type RowStore interface {
 	Store
-	// DeleteRows is a Writer method that removes the rows with the ascending keys.
-	DeleteRows(keys []string) error
-	// ReplaceRows is a Writer method that gives exported rows new values.
-	ReplaceRows(rows []object.Entry) error
 	// RetireFiles makes the following checkpoints move the live data out of all existing files, and delete those. It
 	// returns about the size of that data, and does not run concurrently with a checkpoint or Reset.
 	RetireFiles() (liveBytes int64, err error)
 	// HasSkippedWrites reports whether damage has delayed a write in keyRange, whose row is then missing.
 	HasSkippedWrites(keyRange keyspace.Range) bool
+}
+
+// ExportRows is Reader.Export for rows, whose versions ascend.
+func ExportRows(source Rows, keyRange keyspace.Range, through keyspace.Version, after Cursor, maxBytes int) (rows []object.Entry, isDone bool, err error) {
+	selection := RowSelection{Range: keyRange, Through: through, VerifiesIndexes: true}
+	if after.Key >= keyRange.Start {
+		selection.Range.Start, selection.StartAfter = after.Key, after.Version
+	}
+	maxBytes = max(maxBytes, 1)
+	err = source.ScanRows(selection, func(row object.Entry) string {
+		rows = append(rows, object.Entry{Key: strings.Clone(row.Key), Version: row.Version, Descriptor: slices.Clone(row.Descriptor)})
+		if maxBytes -= GetEntryBytes(row); maxBytes <= 0 {
+			return keyspace.MaxBound
+		}
+		return ""
+	})
+	return rows, maxBytes > 0 && err == nil, err
 }

@@ -123,6 +123,8 @@ type Store interface {
 	Reclaim(appliedVersion keyspace.Version) (hasMore bool, err error)
 	// GetCheckpointNeed may be called concurrently with all other methods except Close.
 	GetCheckpointNeed() CheckpointNeed
+	// GetRows returns nil unless the store is a RowStore or wraps one, which a replica requires.
+	GetRows() Rows
 	// Close releases the store without a checkpoint.
 	Close() error
 }

@@ -41,6 +41,26 @@ func numberSetsFrom(sets []keyspace.RangeSet, firstNumber keyspace.Version) Map 
 	}
 }
 
+// Span assigns Version to Range.
+type Span struct {
+	Range   keyspace.Range
+	Version keyspace.Version
+}
+
+// BuildFromSpans returns the Map of ascending, disjoint spans.
+func BuildFromSpans(spans []Span) Map {
+	var built Map
+	for _, span := range spans {
+		for _, next := range [...]step{{span.Range.Start, span.Version}, {span.Range.End, 0}} {
+			if count := len(built.steps); count > 0 && built.steps[count-1].start == next.start {
+				built.steps = built.steps[:count-1]
+			}
+			built.steps = append(built.steps, next)
+		}
+	}
+	return built.Raise(Map{})
+}
+
 // countStepsThrough returns the number of steps that start at or below key.
 func (m Map) countStepsThrough(key string) int {
 	return sort.Search(len(m.steps), func(index int) bool { return m.steps[index].start > key })

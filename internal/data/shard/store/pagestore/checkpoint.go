@@ -10,6 +10,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/data/shard/store"
+	"github.com/palisade-docs/quire/internal/data/shard/store/rowstore"
 	"github.com/palisade-docs/quire/internal/data/shard/versionmap"
 )
 
@@ -27,6 +28,7 @@ type checkpointWriter struct {
 	*Store
 	manifest manifest
 	summary  checkpointSummary
+	rows     *rowstore.Checkpoint
 	// groups, fullFiles, epoch and historyVersion are those at its start. groups omits the written
 	// ones, and historyVersion is history.maxVersion.
 	groups         []*group
@@ -50,7 +52,7 @@ func (s *Store) GetCheckpointNeed() store.CheckpointNeed {
 	switch {
 	case s.evictedBytes.Load() > max(4*int64(s.options.FileBytes), s.storedPageBytes.Load()) || s.isCompactionUrgent():
 		return store.CheckpointUrgent
-	case s.hasGarbage.Load():
+	case s.hasGarbage.Load() || s.rowStore.NeedsCheckpoint():
 		return store.CheckpointUseful
 	}
 	return store.CheckpointUnneeded
@@ -88,7 +90,7 @@ func (s *Store) OpenCheckpoint(metadata []byte) store.Checkpoint {
 	s.history.sealSegment()
 	s.epoch++
 	w := &checkpointWriter{
-		Store: s, summary: newCheckpointSummary(), seenApplyCount: s.applyCount.Load(),
+		Store: s, summary: newCheckpointSummary(), seenApplyCount: s.applyCount.Load(), rows: s.rowStore.OpenCheckpoint(),
 		manifest: manifest{metadata: slices.Clone(metadata), floors: s.GetFloors(), appliedVersion: s.appliedVersion, lastSegment: s.history.sealedNumber.Load()},
 		groups:   s.directory.listGroups(), fullFiles: s.files.listFullFiles(), epoch: s.epoch, historyVersion: s.history.maxVersion,
 	}
@@ -112,6 +114,7 @@ func (w *checkpointWriter) recordFloors() {
 
 // WriteState implements store.Checkpoint. It returns after a lack of space, so that an earlier checkpoint can free some.
 func (w *checkpointWriter) WriteState(ctx context.Context, minFraction float64) (isDone bool, err error) {
+	w.manifest.rowRuns, err = w.rows.WriteRuns(ctx)
 	minGroupCount := minFraction * float64(len(w.manifest.groups)+len(w.groups))
 	for w.writtenBytes = 0; len(w.groups) > 0 && err == nil; {
 		if w.writtenBytes >= minStepBytes && float64(len(w.manifest.groups)) >= minGroupCount {
@@ -180,6 +183,7 @@ func (w *checkpointWriter) Finish(ctx context.Context) error {
 	}
 	for {
 		if err = w.writeManifest(w.files.fs, w.manifest); err == nil {
+			w.rows.MarkDurable()
 			return w.releaseSpace(openCheckpoints[1:])
 		}
 		if err := sleepAfterNoSpace(ctx, err); err != nil {
@@ -211,6 +215,7 @@ func (w *checkpointWriter) Cancel() {
 		w.releasePages(next.pages)
 	}
 	w.groups = nil
+	w.rows.Release()
 	w.writeLock.acquire()
 	defer w.writeLock.release()
 	w.openCheckpoints = slices.DeleteFunc(w.openCheckpoints, func(open *checkpointWriter) bool { return open == w })

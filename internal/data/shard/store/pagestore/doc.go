@@ -14,6 +14,8 @@
 // is written only when it exceeds its memory budget or HistoryDelay, or when a checkpoint that needs
 // it finishes. A checkpoint that stays open until the floors pass it therefore writes none.
 //
+// The rows of retained history are in a rowstore.Store, whose files share the directory and the manifest.
+//
 // On a full disk, edits copy nothing: a page becomes a patch of its stored form, and old values refer to
 // that form. Checkpoints then compact a few files at a time.
 //

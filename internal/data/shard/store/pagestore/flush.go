@@ -61,12 +61,14 @@ func (s *Store) limitMemory() (err error) {
 }
 
 // GetMemoryBytes implements store.DeferringStore.
-func (s *Store) GetMemoryBytes() int64 { return s.cachedBytes.Load() + s.history.memoryBytes.Load() }
+func (s *Store) GetMemoryBytes() int64 {
+	return s.cachedBytes.Load() + s.history.memoryBytes.Load() + s.rowStore.GetMemoryBytes()
+}
 
 // IsMemoryExhausted implements store.DeferringStore.
 func (s *Store) IsMemoryExhausted() (forPuts, forDeletes bool) {
 	forDeletes = s.history.memoryBytes.Load() > 2*s.options.HistoryBytes+2*int64(s.options.SegmentBytes)
-	if !forDeletes && s.cachedBytes.Load() <= 3*s.options.CacheBytes {
+	if !forDeletes && s.cachedBytes.Load()+s.rowStore.GetMemoryBytes() <= 3*s.options.CacheBytes {
 		return false, false
 	}
 	s.flushSignal.Send()

@@ -1,6 +1,7 @@
 package pagestore
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -12,6 +13,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/codec"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/data/shard/store"
+	"github.com/palisade-docs/quire/internal/data/shard/store/rowstore"
 	"github.com/palisade-docs/quire/internal/data/shard/versionmap"
 	"github.com/palisade-docs/quire/internal/storage/durable"
 )
@@ -20,6 +22,8 @@ const (
 	manifestName = "manifest"
 	// formatVersion versions the manifest and everything that it refers to.
 	formatVersion = 1
+	// rowRunsMarker would otherwise refer to file 0, which does not exist.
+	rowRunsMarker = "\x00\x00"
 )
 
 // manifest is the root of a checkpoint.
@@ -31,6 +35,8 @@ type manifest struct {
 	// groups locates the directory groups in key order. It is empty after a reset.
 	groups   []location
 	segments []segmentSummary
+	// rowRuns is the state of the row store. Unless it is empty, it ends the encoding, after rowRunsMarker.
+	rowRuns []byte
 }
 
 type segmentSummary struct {
@@ -55,6 +61,9 @@ func (m manifest) encode() []byte {
 		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, next.number), next.maxVersion)
 		buffer = binary.AppendUvarint(appendLocation(buffer, next.stored.table), uint64(next.stored.blocksBytes))
 	}
+	if len(m.rowRuns) > 0 {
+		buffer = append(append(buffer, rowRunsMarker...), m.rowRuns...)
+	}
 	return buffer
 }
 
@@ -67,6 +76,10 @@ func decodeManifest(encoded []byte) (m manifest, err error) {
 		m.groups = append(m.groups, readLocation(&reader))
 	}
 	for len(reader.GetRemaining()) > 0 {
+		if rowRuns, isLast := bytes.CutPrefix(reader.GetRemaining(), []byte(rowRunsMarker)); isLast {
+			m.rowRuns = rowRuns
+			return m, err
+		}
 		next := segmentSummary{number: reader.ReadUvarint()}
 		for ; next.number == 0 && reader.Err() == nil; next.number = reader.ReadUvarint() {
 			next.referencedFiles.addNumber(uint32(reader.ReadUvarint()))
@@ -148,6 +161,9 @@ func decodeGroup(encoded []byte, start string) ([]*page, error) {
 func (s *Store) loadCheckpoint() error {
 	m, err := s.readManifest()
 	if err != nil {
+		return err
+	}
+	if s.rowStore, err = rowstore.Open(s.config, s.options.Rows, m.rowRuns); err != nil {
 		return err
 	}
 	summary := newCheckpointSummary()

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/heapsize"
+	"github.com/palisade-docs/quire/internal/data/shard/store/rowstore"
 )
 
 // Options are the settings of a Store. A zero field selects its default. Memory is allocated on use.
@@ -27,6 +28,7 @@ type Options struct {
 	SegmentBytes int
 	// FileBytes is the size at which a file is closed.
 	FileBytes int
+	Rows      rowstore.Options
 }
 
 func (o Options) applyDefaults() Options {

@@ -132,6 +132,8 @@ func (s *Store) RepairDamage(damage error) error {
 	}
 	failed, isReadError := errors.AsType[readError](damage)
 	switch {
+	case s.GetSkippedBytes() == 0 && s.rowStore.IsRepaired(damage):
+		return nil
 	case !isReadError || s.GetSkippedBytes() > 0:
 		return damage
 	case failed.source == damagedLocation:

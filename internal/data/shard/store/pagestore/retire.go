@@ -13,7 +13,7 @@ func (s *Store) RetireFiles() (liveBytes int64, err error) {
 	s.files.mutex.Unlock()
 	s.ioLock.release()
 	s.hasGarbage.Store(true)
-	return s.storedPageBytes.Load(), s.files.removeFiles(spares)
+	return s.storedPageBytes.Load() + s.rowStore.RetireFiles(), s.files.removeFiles(spares)
 }
 
 func (f *fileSet) isRetired(number uint32) bool { return number <= f.lastRetiredNumber.Load() }

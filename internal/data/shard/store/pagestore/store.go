@@ -14,6 +14,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/data/shard/store"
+	"github.com/palisade-docs/quire/internal/data/shard/store/rowstore"
 	"github.com/palisade-docs/quire/internal/data/shard/versionmap"
 	"github.com/palisade-docs/quire/internal/storage/disk"
 	"github.com/palisade-docs/quire/internal/storage/durable"
@@ -34,6 +35,7 @@ type Store struct {
 	files     fileSet
 	directory directory
 	history   history
+	rowStore  *rowstore.Store
 	buffers   bufferPool
 	skipped   skippedWrites
 	floors    atomic.Pointer[versionmap.Map]
@@ -149,7 +151,7 @@ func (s *Store) Reset() error {
 	err := s.writeManifest(s.files.fs, empty)
 	if errors.Is(err, syscall.ENOSPC) {
 		// Only the removal frees the space. A crash in between leaves a damaged store, which is replaced from peers as well.
-		if err = s.files.removeFiles(s.files.detachFiles(nil)); err == nil {
+		if err = s.removeAllFiles(); err == nil {
 			err = s.writeManifest(s.config.FS, empty)
 		}
 	}
@@ -161,12 +163,18 @@ func (s *Store) Reset() error {
 	s.floors.Store(&versionmap.Map{})
 	s.fileUsages.Store(new([]fileUsage))
 	s.appliedVersion, s.lastImported, s.checkpoint, s.reclaimer = 0, store.Cursor{}, checkpointState{}, reclaimer{}
-	return s.files.removeFiles(s.files.detachFiles(nil))
+	return s.removeAllFiles()
+}
+
+func (s *Store) removeAllFiles() error {
+	return errors.Join(s.files.removeFiles(s.files.detachFiles(nil)), s.rowStore.RemoveAllRuns())
 }
 
 // Close implements store.Store. Later reads fail.
 func (s *Store) Close() error {
-	s.tasks.Stop()
+	if s.tasks.Stop(); s.rowStore != nil {
+		s.rowStore.Close()
+	}
 	for _, file := range s.files.detachFiles(errClosed) {
 		s.files.dropReference(file)
 	}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"slices"
-	"strings"
 
 	"github.com/palisade-docs/quire/internal/base/heapsize"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
@@ -140,11 +139,11 @@ func (w *worker) applyToPage(p *page, commit *object.Commit, mutations []object.
 	result, err := w.editPage(p, func(changes editor) editor {
 		changes.output = growForMutations(changes.output, p.size, mutations)
 		for _, mutation := range mutations {
-			removed, isRow := changes.removeKey(mutation.Key), strings.HasPrefix(mutation.Key, store.RowPrefix)
-			if derivesRows && !isRow {
+			removed := changes.removeKey(mutation.Key)
+			if derivesRows {
 				w.rows.addRow(commit, mutation, removed)
 			}
-			if !isRow && (removed != nil || mutation.IsDelete()) {
+			if removed != nil || mutation.IsDelete() {
 				if !hasHistory {
 					hasHistory = true
 					w.records.beginRecord(p, version)
@@ -167,7 +166,6 @@ func (w *worker) applyToPage(p *page, commit *object.Commit, mutations []object.
 	if err != nil {
 		return w.skipCommit(p, object.Commit{Version: version, TimeMs: commit.TimeMs, Fields: commit.Fields, Mutations: mutations}, err)
 	}
-	w.rows.finishEdit(version)
 	result.base, result.mutations = base, mutations
 	return w.publishEdit(p, result, hasHistory)
 }

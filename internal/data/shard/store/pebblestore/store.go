@@ -280,3 +280,6 @@ func (s *Store) Close() error {
 	defer s.databaseMutex.Unlock()
 	return s.closeDatabase()
 }
+
+// GetRows implements store.Store.
+func (s *Store) GetRows() store.Rows { return nil }

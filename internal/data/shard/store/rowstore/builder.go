@@ -1,0 +1,157 @@
+package rowstore
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/palisade-docs/quire/internal/base/codec"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/object"
+)
+
+// A run is a sequence of sections and then its root, which has their summaries. A section is its blocks, their
+// summaries and its timeline. In a block, each row is a prefix-compressed key, the difference to the previous
+// version in zigzag encoding, and a length-prefixed value.
+
+// builder encodes the ascending rows of one run.
+type builder struct {
+	options *Options
+	// output has the bytes from offset writtenBytes on.
+	output       []byte
+	writtenBytes uint64
+	sections     []section
+
+	// block and section are unfinished, and start at the two offsets.
+	block, section             summary
+	blockOffset, sectionOffset uint64
+	blockCount                 int
+	blockSummaries             []byte
+	// timesMs has the time of each version in the section. It is nil for a run without timelines.
+	timesMs         map[keyspace.Version]uint64
+	previousKey     []byte
+	previousVersion keyspace.Version
+}
+
+func (b *builder) getOffset() uint64 { return b.writtenBytes + uint64(len(b.output)) }
+
+// addRow reports whether it has finished a block. Only then may the caller write and empty output.
+func (b *builder) addRow(row object.Entry) (isBlockFinished bool) {
+	if b.previousVersion == 0 {
+		b.block, b.blockOffset, b.previousKey = summary{firstKey: strings.Clone(row.Key)}, b.getOffset(), b.previousKey[:0]
+	}
+	b.output = binary.AppendVarint(codec.AppendKey(b.output, viewAsString(b.previousKey), row.Key), int64(row.Version-b.previousVersion))
+	b.output = codec.AppendBytes(b.output, row.Descriptor)
+	if row.Version != b.previousVersion {
+		timeMs := getRowTime(row.Descriptor)
+		b.block.addBounds(&summary{minVersion: row.Version, maxVersion: row.Version, minTimeMs: timeMs, maxTimeMs: timeMs})
+		if b.timesMs != nil {
+			b.timesMs[row.Version] = timeMs
+		}
+	}
+	b.previousKey, b.previousVersion = append(b.previousKey[:0], row.Key...), row.Version
+	if b.getOffset()-b.blockOffset < uint64(b.options.BlockBytes) {
+		return false
+	}
+	if b.finishBlock(); b.blockCount == b.options.SectionBlockCount {
+		b.finishSection()
+	}
+	return true
+}
+
+func (b *builder) finishBlock() {
+	if b.previousVersion == 0 {
+		return
+	}
+	content := b.output[b.blockOffset-b.writtenBytes:]
+	b.block.lastKey, b.block.content = viewAsString(b.previousKey), extent{b.blockOffset, uint64(len(content)), codec.ComputeChecksum(content)}
+	if b.blockCount == 0 {
+		b.section, b.sectionOffset = summary{firstKey: b.block.firstKey}, b.blockOffset
+	}
+	b.section.addBounds(&b.block)
+	b.blockSummaries, b.blockCount, b.previousVersion = appendSummary(b.blockSummaries, &b.block), b.blockCount+1, 0
+}
+
+func (b *builder) finishSection() {
+	if b.finishBlock(); b.blockCount == 0 {
+		return
+	}
+	b.section.lastKey, b.section.content = string(b.previousKey), b.appendBytes(b.blockSummaries)
+	timeline := b.appendBytes(appendTimeline(b.blockSummaries[:0], b.timesMs))
+	b.sections = append(b.sections, section{summary: b.section, timeline: timeline, byteCount: b.getOffset() - b.sectionOffset})
+	b.blockSummaries, b.blockCount = b.blockSummaries[:0], 0
+	clear(b.timesMs)
+}
+
+func (b *builder) appendBytes(data []byte) extent {
+	appended := extent{b.getOffset(), uint64(len(data)), codec.ComputeChecksum(data)}
+	b.output = append(b.output, data...)
+	return appended
+}
+
+// appendTimeline encodes the differences between consecutive versions and between their times.
+func appendTimeline(buffer []byte, timesMs map[keyspace.Version]uint64) []byte {
+	versions := make([]keyspace.Version, 0, len(timesMs))
+	for version := range timesMs {
+		versions = append(versions, version)
+	}
+	slices.Sort(versions)
+	var previousVersion, previousTimeMs uint64
+	for _, version := range versions {
+		timeMs := timesMs[version]
+		buffer = binary.AppendVarint(binary.AppendUvarint(buffer, version-previousVersion), int64(timeMs-previousTimeMs))
+		previousVersion, previousTimeMs = version, timeMs
+	}
+	return buffer
+}
+
+// readDifference reads a value of binary.AppendVarint, in two's complement.
+func readDifference(reader *codec.Reader) uint64 {
+	zigzag := reader.ReadUvarint()
+	return zigzag>>1 ^ -(zigzag & 1)
+}
+
+// rowBuffer has rows in the order of their arrival.
+type rowBuffer struct {
+	options *Options
+	data    []byte
+	rows    []bufferedRow
+}
+
+// bufferedRow has offsets in rowBuffer.data.
+type bufferedRow struct {
+	keyOffset, valueOffset, endOffset uint32
+	version                           keyspace.Version
+}
+
+var rowBuffers = sync.Pool{New: func() any { return new(rowBuffer) }}
+
+func (b *rowBuffer) addRow(row object.Entry) {
+	keyOffset := len(b.data)
+	b.data = append(append(b.data, row.Key...), row.Descriptor...)
+	b.rows = append(b.rows, bufferedRow{uint32(keyOffset), uint32(keyOffset + len(row.Key)), uint32(len(b.data)), row.Version})
+}
+
+func (b *rowBuffer) getKey(row bufferedRow) string {
+	return viewAsString(b.data[row.keyOffset:row.valueOffset])
+}
+
+// buildRun returns b to rowBuffers.
+func (b *rowBuffer) buildRun() (data []byte, sections []section) {
+	slices.SortFunc(b.rows, func(first, second bufferedRow) int {
+		if order := strings.Compare(b.getKey(first), b.getKey(second)); order != 0 {
+			return order
+		}
+		return cmp.Or(cmp.Compare(first.version, second.version), cmp.Compare(second.keyOffset, first.keyOffset))
+	})
+	encoder := builder{options: b.options, output: make([]byte, 0, len(b.data))}
+	for _, row := range b.rows {
+		encoder.addRow(object.Entry{Key: b.getKey(row), Version: row.version, Descriptor: b.data[row.valueOffset:row.endOffset]})
+	}
+	encoder.finishSection()
+	*b = rowBuffer{data: b.data[:0], rows: b.rows[:0]}
+	rowBuffers.Put(b)
+	return encoder.output, encoder.sections
+}

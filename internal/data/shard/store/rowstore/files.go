@@ -1,0 +1,116 @@
+package rowstore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"strconv"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/data/shard/store"
+)
+
+const (
+	fileSuffix = ".rows"
+	// Each writebackBytes of a file start a writeback and wait for the previous one, so that no sync of a log queues behind a burst.
+	writebackBytes = 256 << 10
+)
+
+var allRows = store.RowSelection{Range: keyspace.FullRange, Through: math.MaxUint64}
+
+func formatFileName(number uint64) string { return fmt.Sprintf("%08d%s", number, fileSuffix) }
+
+func (s *Store) getPath(number uint64) string {
+	return s.config.FS.PathJoin(s.config.Directory, formatFileName(number))
+}
+
+func (s *Store) listFileNumbers() (numbers []uint64, err error) {
+	names, err := s.config.FS.List(s.config.Directory)
+	for _, name := range names {
+		digits, hasSuffix := strings.CutSuffix(name, fileSuffix)
+		if number, parseErr := strconv.ParseUint(digits, 10, 64); hasSuffix && parseErr == nil {
+			numbers = append(numbers, number)
+		}
+	}
+	return numbers, err
+}
+
+// writeMemoryRun returns nil if inputs have no row.
+func (s *Store) writeMemoryRun(_ context.Context, inputs []maskedRun) (*run, error) {
+	encoder := builder{options: &s.options, output: make([]byte, 0, sumBytes(inputs))}
+	err := scanRuns(inputs, allRows, nil, func(row object.Entry) string {
+		encoder.addRow(row)
+		return ""
+	})
+	if encoder.finishSection(); err != nil || len(encoder.sections) == 0 {
+		return nil, err
+	}
+	return &run{data: encoder.output, sections: encoder.sections, byteCount: int64(len(encoder.output))}, nil
+}
+
+// writeFileRun returns a synced file, or nil if inputs have no row.
+func (s *Store) writeFileRun(ctx context.Context, inputs []maskedRun) (output *run, err error) {
+	output = &run{number: s.lastNumber.Add(1)}
+	if output.file, err = s.config.FS.Create(s.getPath(output.number), vfs.WriteCategoryUnspecified); err != nil {
+		return nil, err
+	}
+	if err = s.fillFile(ctx, output, inputs); err != nil || len(output.sections) == 0 {
+		return nil, errors.Join(err, s.removeFile(output))
+	}
+	return output, nil
+}
+
+func (s *Store) fillFile(ctx context.Context, output *run, inputs []maskedRun) error {
+	encoder := builder{options: &s.options, timesMs: map[keyspace.Version]uint64{}}
+	writeOutput := func() error {
+		_, err := output.file.WriteAt(encoder.output, int64(encoder.writtenBytes))
+		if encoder.writtenBytes, encoder.output = encoder.getOffset(), encoder.output[:0]; err == nil {
+			_, err = output.file.SyncTo(int64(encoder.writtenBytes))
+		}
+		return cmp.Or(err, ctx.Err())
+	}
+	var writeErr error
+	err := scanRuns(inputs, allRows, nil, func(row object.Entry) string {
+		if encoder.addRow(row) && len(encoder.output) >= writebackBytes {
+			if writeErr = writeOutput(); writeErr != nil {
+				return keyspace.MaxBound
+			}
+		}
+		return ""
+	})
+	if encoder.finishSection(); err != nil || writeErr != nil || len(encoder.sections) == 0 {
+		return cmp.Or(err, writeErr)
+	}
+	output.sections, output.root = encoder.sections, encoder.appendBytes(encodeRoot(encoder.sections))
+	output.byteCount = int64(encoder.getOffset())
+	if err := writeOutput(); err != nil {
+		return err
+	}
+	return output.file.SyncData()
+}
+
+func (s *Store) removeFile(removed *run) error {
+	return errors.Join(removed.file.Close(), s.config.FS.Remove(s.getPath(removed.number)))
+}
+
+func (s *Store) removeUnusedFiles() (err error) {
+	var unused []*run
+	s.mutex.Lock()
+	for opened := range s.files {
+		if opened.referenceCount == 0 {
+			unused = append(unused, opened)
+			delete(s.files, opened)
+		}
+	}
+	s.mutex.Unlock()
+	for _, removed := range unused {
+		err = errors.Join(err, s.removeFile(removed))
+	}
+	return err
+}

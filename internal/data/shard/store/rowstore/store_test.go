@@ -1,0 +1,302 @@
+package rowstore
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/data/shard/store"
+	"github.com/palisade-docs/quire/internal/data/shard/versionmap"
+	"github.com/palisade-docs/quire/internal/testing/faultfs"
+)
+
+// countingFS counts the bytes that are written to and read from the files that it creates.
+type countingFS struct {
+	vfs.FS
+	writtenBytes, readBytes atomic.Int64
+}
+
+type countingFile struct {
+	vfs.File
+	fs *countingFS
+}
+
+func (fs *countingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := fs.FS.Create(name, category)
+	return countingFile{file, fs}, err
+}
+
+func (f countingFile) WriteAt(data []byte, offset int64) (int, error) {
+	f.fs.writtenBytes.Add(int64(len(data)))
+	return f.File.WriteAt(data, offset)
+}
+
+func (f countingFile) ReadAt(data []byte, offset int64) (int, error) {
+	f.fs.readBytes.Add(int64(len(data)))
+	return f.File.ReadAt(data, offset)
+}
+
+type fixture struct {
+	testing.TB
+	*Store
+	fs          *countingFS
+	random      *rand.Rand
+	encodedRuns []byte
+	damage      atomic.Pointer[error]
+}
+
+func newFixture(t testing.TB, fs vfs.FS, options Options) *fixture {
+	f := &fixture{TB: t, fs: &countingFS{FS: fs}, random: rand.New(rand.NewPCG(1, 0))}
+	config := store.Config{FS: f.fs, Directory: t.TempDir(), OnFatal: func(err error) { t.Error(err) }, OnCorruption: func(err error) { f.damage.Store(&err) }}
+	f.requireNoError(fs.MkdirAll(config.Directory, 0o700))
+	f.openStore(config, options)
+	t.Cleanup(func() { f.Close() })
+	return f
+}
+
+func (f *fixture) openStore(config store.Config, options Options) {
+	var err error
+	f.Store, err = Open(config, options, f.encodedRuns)
+	f.requireNoError(err)
+}
+
+func (f *fixture) requireNoError(err error) {
+	if f.Helper(); err != nil {
+		f.Fatal(err)
+	}
+}
+
+func (f *fixture) finishCheckpoint(checkpoint *Checkpoint) {
+	var err error
+	f.encodedRuns, err = checkpoint.WriteRuns(f.Context())
+	f.requireNoError(err)
+	checkpoint.MarkDurable()
+	checkpoint.Release()
+}
+
+func (f *fixture) sumFileBytes() (byteCount int64) {
+	numbers, err := f.listFileNumbers()
+	f.requireNoError(err)
+	for _, number := range numbers {
+		info, err := f.fs.Stat(f.getPath(number))
+		f.requireNoError(err)
+		byteCount += info.Size()
+	}
+	return byteCount
+}
+
+func (f *fixture) countRows(selection store.RowSelection) (rowCount int, err error) {
+	err = f.ScanRows(selection, func(object.Entry) string {
+		rowCount++
+		return ""
+	})
+	return rowCount, err
+}
+
+// addCommits adds 13 rows in two folders for each version, whose time is that version. It returns their size.
+func (f *fixture) addCommits(commitCount, folderCount int, afterCommit func()) (byteCount int64) {
+	keys, rows := make([]string, 50*folderCount), make([]object.Entry, 13)
+	for index := range keys {
+		keys[index] = fmt.Sprintf("tenant%d/folder%05d/note%02d.txt", index/50%4, index/50, index%50)
+	}
+	for version := range uint64(commitCount) {
+		value, firstIndexes := append(binary.AppendUvarint(nil, version+1), make([]byte, 100)...), [...]int{f.random.IntN(len(keys) - 7), f.random.IntN(len(keys) - 7)}
+		for index := range rows {
+			rows[index] = object.Entry{Key: keys[firstIndexes[index/7]+index%7], Version: version + 1, Descriptor: value}
+			byteCount += int64(store.GetEntryBytes(rows[index]))
+		}
+		if err := f.AddRows(rows); err != nil {
+			f.Fatal(err)
+		}
+		afterCommit()
+	}
+	return byteCount
+}
+
+type rowID struct {
+	key     string
+	version keyspace.Version
+}
+
+// model has the expected value of each row. The time of a row is a third of its version.
+type model struct {
+	*fixture
+	rows    map[rowID]string
+	version keyspace.Version
+}
+
+func (m *model) chooseKey() string {
+	return fmt.Sprint(m.random.IntN(1+m.random.IntN(40))) + strings.Repeat("\x00", m.random.IntN(2))
+}
+
+func (m *model) chooseRange() keyspace.Range {
+	first, second := m.chooseKey(), m.chooseKey()
+	return keyspace.Range{Start: min(first, second), End: keyspace.GetSuccessor(max(first, second))}
+}
+
+func (m *model) chooseVersion() keyspace.Version { return 1 + m.random.Uint64N(m.version) }
+
+func (m *model) addRandomRows() {
+	m.version++
+	var rows []object.Entry
+	for range 1 + m.random.IntN(8) {
+		id := rowID{m.chooseKey(), m.version}
+		if m.random.IntN(8) == 0 {
+			id.version = m.chooseVersion()
+		}
+		value := binary.AppendUvarint(binary.AppendUvarint(nil, id.version/3), m.random.Uint64())
+		m.rows[id], rows = string(value), append(rows, object.Entry{Key: id.key, Version: id.version, Descriptor: value})
+	}
+	m.requireNoError(m.AddRows(rows))
+}
+
+func (m *model) eraseRandomRows() {
+	keyRange, through := m.chooseRange(), []keyspace.Version{m.chooseVersion(), math.MaxUint64}[m.random.IntN(2)]
+	m.EraseRows(versionmap.Map{}.Set(keyRange, through))
+	maps.DeleteFunc(m.rows, func(id rowID, _ string) bool { return keyRange.Contains(id.key) && id.version <= through })
+}
+
+func (m *model) checkReads(selection store.RowSelection) {
+	var expected, actual []rowID
+	skipsKeys, timeMs, expectedVersion := m.random.IntN(2) == 0, m.chooseVersion()/3, keyspace.Version(math.MaxUint64)
+	for id := range m.rows {
+		if !selection.Range.Contains(id.key) {
+			continue
+		}
+		if id.version/3 > timeMs {
+			expectedVersion = min(expectedVersion, id.version)
+		}
+		if id.version > selection.After && id.version <= selection.Through && (id.key != selection.Range.Start || id.version > selection.StartAfter) {
+			expected = append(expected, id)
+		}
+	}
+	slices.SortFunc(expected, func(a, b rowID) int { return cmp.Or(cmp.Compare(a.key, b.key), cmp.Compare(a.version, b.version)) })
+	if skipsKeys {
+		expected = slices.CompactFunc(expected, func(a, b rowID) bool { return a.key == b.key })
+	}
+	m.requireNoError(m.ScanRows(selection, func(row object.Entry) string {
+		id := rowID{strings.Clone(row.Key), row.Version}
+		if actual = append(actual, id); m.rows[id] != string(row.Descriptor) {
+			m.Fatalf("row %+v has the value %x, expected %x", id, row.Descriptor, m.rows[id])
+		}
+		if skipsKeys {
+			return keyspace.GetSuccessor(row.Key)
+		}
+		return ""
+	}))
+	if !slices.Equal(actual, expected) {
+		m.Fatalf("%+v with skipsKeys %t has the rows %v, expected %v", selection, skipsKeys, actual, expected)
+	}
+	if version, err := m.FindFirstVersion(selection.Range, timeMs); err != nil || version != expectedVersion {
+		m.Fatalf("the first version of %v after time %d is %d (error %v), expected %d", selection.Range, timeMs, version, err, expectedVersion)
+	}
+}
+
+func (m *model) runSteps() {
+	durableRows, capturedRows, checkpoint := maps.Clone(m.rows), maps.Clone(m.rows), m.OpenCheckpoint()
+	for range 1000 {
+		switch m.addRandomRows(); m.random.IntN(100) {
+		case 0, 1:
+			m.eraseRandomRows()
+		case 2, 3, 4, 5, 6, 7:
+			m.finishCheckpoint(checkpoint)
+			durableRows, capturedRows, checkpoint = capturedRows, maps.Clone(m.rows), m.OpenCheckpoint()
+		case 8:
+			m.Close()
+			m.openStore(m.config, m.options)
+			m.rows, capturedRows, checkpoint = maps.Clone(durableRows), durableRows, m.OpenCheckpoint()
+			m.checkReads(allRows)
+		case 9:
+			m.RetireFiles()
+		}
+		if m.random.IntN(4) == 0 {
+			m.checkReads(store.RowSelection{Range: m.chooseRange(), After: m.chooseVersion() / 2, Through: 2 * m.chooseVersion(), StartAfter: m.chooseVersion()})
+		}
+	}
+}
+
+func TestReadsMatchTheModelDuringMergesAndRestarts(t *testing.T) {
+	for seed := range uint64(8) {
+		m := &model{fixture: newFixture(t, vfs.NewMem(), Options{FlushBytes: 256 << seed, BlockBytes: 64, SectionBlockCount: 3}), rows: map[rowID]string{}}
+		m.random = rand.New(rand.NewPCG(seed, 0))
+		m.runSteps()
+	}
+}
+
+func TestCostsDoNotGrowWithTheHistory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const commitCount = 20_000
+		f := newFixture(t, vfs.Default, Options{FlushBytes: 1 << 20})
+		rowBytes := f.addCommits(commitCount, 400, synctest.Wait)
+		f.finishCheckpoint(f.OpenCheckpoint())
+		if synctest.Wait(); f.fs.writtenBytes.Load() > 3*rowBytes || f.sumFileBytes() > rowBytes {
+			t.Errorf("%d bytes of rows caused %d bytes of writes and take %d", rowBytes, f.fs.writtenBytes.Load(), f.sumFileBytes())
+		}
+		tenant := keyspace.NewPrefixRange("tenant1/")
+		f.fs.readBytes.Store(0)
+		version, err := f.FindFirstVersion(tenant, commitCount/2)
+		f.requireNoError(err)
+		rowCount, err := f.countRows(store.RowSelection{Range: tenant, After: commitCount - 20, Through: commitCount})
+		if readBytes := f.fs.readBytes.Load(); err != nil || rowCount == 0 || version > commitCount || readBytes > rowBytes/32 {
+			t.Errorf("version %d and %d recent rows took %d bytes of reads (error %v), expected at most %d", version, rowCount, readBytes, err, rowBytes/32)
+		}
+		if byteCount, splitKey := f.EstimateRows(tenant); int64(byteCount) < rowBytes/8 || int64(byteCount) > rowBytes/3 || !tenant.Contains(splitKey) {
+			t.Errorf("a quarter of %d bytes is estimated at %d, with the split key %q", rowBytes, byteCount, splitKey)
+		}
+		f.EraseRows(versionmap.New(commitCount * 9 / 10))
+		synctest.Wait()
+		f.finishCheckpoint(f.OpenCheckpoint())
+		if synctest.Wait(); f.sumFileBytes() > rowBytes/6 {
+			t.Errorf("a tenth of %d bytes takes %d", rowBytes, f.sumFileBytes())
+		}
+	})
+}
+
+func TestScrubReportsDamageUntilItEndsOrIsErased(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		device := &faultfs.Device{}
+		f := newFixture(t, device.Mount(vfs.NewMem()), Options{})
+		f.addCommits(200, 40, func() {})
+		f.finishCheckpoint(f.OpenCheckpoint())
+		f.Close()
+		f.openStore(f.config, f.options)
+		failFirstBlock := func(_ string, offset int64) bool { return offset == 0 }
+		device.FailReads(failFirstBlock)
+		time.Sleep(scrubInterval + time.Minute)
+		damage := f.damage.Load()
+		if _, err := f.countRows(allRows); !errors.Is(err, store.ErrCorrupt) || damage == nil || f.IsRepaired(*damage) {
+			t.Fatalf("the scan returned %v and the scrub %v, expected lasting damage", err, damage)
+		}
+		if device.FailReads(nil); !f.IsRepaired(*damage) {
+			t.Fatal("the readable block still counts as damaged")
+		}
+		device.FailReads(failFirstBlock)
+		f.EraseRows(versionmap.Map{}.Set(keyspace.NewPrefixRange("tenant0/"), math.MaxUint64))
+		if rowCount, err := f.countRows(allRows); err != nil || rowCount == 0 {
+			t.Fatalf("the other tenants have %d rows (error %v)", rowCount, err)
+		}
+	})
+}
+
+// BenchmarkAddRows needs -benchtime 800000x for 10 million rows.
+func BenchmarkAddRows(b *testing.B) {
+	f := newFixture(b, vfs.Default, Options{})
+	rowBytes := f.addCommits(b.N, 40_000, func() {})
+	f.finishCheckpoint(f.OpenCheckpoint())
+	b.ReportMetric(float64(rowBytes)/float64(b.N), "row-B/op")
+	b.ReportMetric(float64(f.fs.writtenBytes.Load())/float64(b.N), "written-B/op")
+}
