@@ -24,6 +24,8 @@ type commitAttempt struct {
 	deadline   time.Time
 	changeTime changeTime
 	moves      object.MoveEncoder
+	// archive is the value of object.TagArchive, or nil.
+	archive []byte
 	// revert is nil unless the commit has planned one.
 	revert     *quirev1.RevertResult
 	turnTicket turn.Ticket

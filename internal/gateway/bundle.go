@@ -24,6 +24,9 @@ func (g *Gateway) encodeCommit(attempt *commitAttempt, mutations []object.Mutati
 	if moves := attempt.moves.Encoded; len(moves) > 0 {
 		fields = codec.AppendField(fields, object.TagMoves, moves)
 	}
+	if attempt.archive != nil {
+		fields = codec.AppendField(fields, object.TagArchive, attempt.archive)
+	}
 	item := batchItem{snapshot: record.Snapshot}
 	item.bundle, item.recipients = feed.EncodeBundle(g.config.View.GetState(), mutations, fields)
 	for _, mutation := range mutations {

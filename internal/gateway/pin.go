@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"fmt"
@@ -68,9 +69,6 @@ func (g *Gateway) PinSnapshot(ctx context.Context, request *quirev1.PinSnapshotR
 	if err := keyspace.ValidatePrefix(request.Prefix); err != nil {
 		return nil, err
 	}
-	if _, err := g.ChooseSnapshot(ctx, request.Snapshot); err != nil {
-		return nil, err
-	}
 	pin := &certifierpb.SetPin{
 		Id: id, Owner: getPrincipalName(ctx), Version: request.Snapshot, Range: encodePinRange(request.Prefix), TtlMs: pinLeaseMs,
 	}
@@ -78,8 +76,21 @@ func (g *Gateway) PinSnapshot(ctx context.Context, request *quirev1.PinSnapshotR
 	if ctx.Value(downloadKey{}) != nil {
 		pin.Owner, class = "", "downloads"
 	}
-	err = g.applyLeaseCommand(ctx, class, &certifierpb.Command{Kind: &certifierpb.Command_SetPin{SetPin: pin}})
-	return &quirev1.PinSnapshotResponse{LeaseMs: pinLeaseMs}, g.shards.ignoreIfRetained(ctx, err, request.Prefix, request.Snapshot)
+	pinErr, err := g.setPin(ctx, class, pin)
+	if err != nil {
+		return nil, err
+	}
+	return &quirev1.PinSnapshotResponse{LeaseMs: pinLeaseMs}, g.shards.ignoreIfRetained(ctx, pinErr, request.Prefix, request.Snapshot)
+}
+
+// setPin returns versionErr for a version that no retention can make readable. An imported one cannot be pinned.
+func (g *Gateway) setPin(ctx context.Context, class string, pin *certifierpb.SetPin) (pinErr, versionErr error) {
+	if _, isImported, err := g.CheckPastVersion(ctx, pin.Version); err != nil {
+		return nil, err
+	} else if isImported {
+		return errcode.New(errcode.SnapshotTooOld, "version %d precedes the restore of this cluster, and no retention keeps it", pin.Version), nil
+	}
+	return g.applyLeaseCommand(ctx, class, &certifierpb.Command{Kind: &certifierpb.Command_SetPin{SetPin: pin}}), nil
 }
 
 func encodePinRange(prefix string) *topologypb.KeyRange {
@@ -88,18 +99,15 @@ func encodePinRange(prefix string) *topologypb.KeyRange {
 
 // pinRevertSource validates version, and keeps the chunks under prefix at that version until a revert has committed their descriptors.
 func (g *Gateway) pinRevertSource(ctx context.Context, prefix string, version keyspace.Version) error {
-	if _, err := g.ChooseSnapshot(ctx, version); err != nil {
-		return err
-	}
 	pin := &certifierpb.SetPin{Owner: getPrincipalName(ctx), Version: version, Range: encodePinRange(prefix), TtlMs: revertPinLeaseMs}
 	pin.Id = fmt.Sprintf("%s%x", certifier.RevertPinPrefix, certifier.NewTransactionID(pin.Owner, fmt.Sprint(version, " ", prefix)).Hash)
-	err := g.applyLeaseCommand(ctx, "pins", &certifierpb.Command{Kind: &certifierpb.Command_SetPin{SetPin: pin}})
-	if errcode.Has(err, errcode.SnapshotTooOld) {
+	pinErr, versionErr := g.setPin(ctx, "pins", pin)
+	if errcode.Has(pinErr, errcode.SnapshotTooOld) {
 		if rule, listErr := g.shards.findRetention(ctx, prefix, version); listErr != nil || rule != nil && strings.HasPrefix(prefix, rule.Prefix) {
 			return listErr
 		}
 	}
-	return err
+	return cmp.Or(versionErr, pinErr)
 }
 
 // UnpinSnapshot removes a pin if it exists.

@@ -69,7 +69,7 @@ func (g *Gateway) serveRead(ctx context.Context, request *quirev1.ReadRequest, s
 	if recent, isCurrent := g.shards.writes.GetThrough(); snapshot == 0 && isCurrent && !isLocal {
 		return g.readSpeculatively(ctx, request, recent, api.ListReadFolders(request))
 	}
-	snapshot, err := g.ChooseSnapshot(ctx, snapshot)
+	snapshot, _, err := g.CheckPastVersion(ctx, snapshot)
 	if err != nil {
 		return nil, err
 	}
@@ -335,7 +335,7 @@ func (g *Gateway) ReadBody(ctx context.Context, request *quirev1.ReadBodyRequest
 	if isUpload {
 		return g.readUpload(ctx, request, length)
 	}
-	snapshot, err := g.ChooseSnapshot(ctx, request.Snapshot)
+	snapshot, _, err := g.CheckPastVersion(ctx, request.Snapshot)
 	if err != nil {
 		return nil, err
 	}

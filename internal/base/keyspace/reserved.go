@@ -15,6 +15,15 @@ func IsRestoreMarker(key string) bool {
 	return err == nil && len(digest) == sha256.Size
 }
 
+// IsRestoreKey reports whether key is a restore's marker, or lies under one.
+func IsRestoreKey(key string) bool {
+	if !strings.HasPrefix(key, RestoreMarkerPrefix) {
+		return false
+	}
+	marker, _, _ := strings.Cut(key, "/")
+	return IsRestoreMarker(marker)
+}
+
 // Each key of an S3 multipart upload in progress contains one of the three subdirectories of S3Directory.
 const (
 	S3Directory        = ".quire-s3/"

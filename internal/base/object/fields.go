@@ -12,6 +12,8 @@ const (
 	TagPrincipal codec.Tag = 2
 	// TagMoves is the bundle field with the sources of the keys that moves wrote. See MoveEncoder.
 	TagMoves codec.Tag = 4
+	// TagArchive is the bundle field with a page of the history that a restore imports. See package retention.
+	TagArchive codec.Tag = 6
 )
 
 // GetPrincipal returns the name of the principal that made c, or "" for a commit of release 0.4.0 or earlier.

@@ -9,6 +9,6 @@
 //   - A replica has a row for every write after the Horizon of a key that it holds, except for deletes of absent keys
 //     outside versioned S3 buckets.
 //   - An erasure of one write stays in the Table until the rows have its flags, and exported rows have them at once.
-//   - A Horizon never moves back. Rows may therefore be derived under a later Table than that of their commit.
+//   - A Horizon moves back only in an import (import.go). Rows may therefore be derived under a later Table than that of their commit.
 //   - A row is erased only after the Horizon has passed it. A read checks the Horizon after it has read the rows.
 package retention

@@ -34,6 +34,8 @@ func (r Reader) RunQuery(keyRange keyspace.Range, query *retentionpb.Query) (res
 		result, err = r.listDeletes(keyRange, query.Through)
 	case *retentionpb.Query_VersionScan:
 		result, err = r.scanVersions(keyRange, query.Through, kind.VersionScan)
+	case *retentionpb.Query_ExportsAfter:
+		result, err = r.exportArchive(keyRange, kind.ExportsAfter, query.Through)
 	default:
 		result, err = r.resolveTime(keyRange, query.GetResolveTimeMs(), query.Through)
 	}
@@ -65,15 +67,17 @@ func (r Reader) listChanges(keyRange keyspace.Range, after, through keyspace.Ver
 		var change *retentionpb.Event
 		endTimeMs, rowCount := uint64(math.MaxUint64), 0
 		err := r.visitRows(store.RowSelection{Range: keyRange, After: after, Through: through}, func(key string, next *row) string {
-			if rowCount++; key != change.GetKey() {
-				if rowCount > maxQueryRowCount || len(result.Events) == maxChangeCount {
-					result.NextStart = []byte(key)
-					return keyspace.MaxBound
-				}
+			isNewKey := key != change.GetKey()
+			if rowCount++; isNewKey && (rowCount > maxQueryRowCount || len(result.Events) == maxChangeCount) {
+				result.NextStart = []byte(key)
+				return keyspace.MaxBound
+			}
+			if endTimeMs = min(endTimeMs, next.timeMs); next.flags&flagRestore != 0 {
+				return ""
+			} else if isNewKey {
 				change = &retentionpb.Event{Key: strings.Clone(key), WasPresent: next.previous.Exists()}
 				result.Events = append(result.Events, change)
 			}
-			endTimeMs = min(endTimeMs, next.timeMs)
 			updateChange(change, next)
 			return ""
 		})
@@ -163,12 +167,18 @@ func (r Reader) listEvents(key string, through keyspace.Version, limit int) (*re
 			break
 		}
 		event := current.buildEvent(key)
-		event.Header, value, next = object.GetHeader(value.Descriptor), current.previous, current
-		result.Events = append(result.Events, event)
+		if current.flags&flagRestore != 0 {
+			event = &retentionpb.Event{Key: key, Version: value.Version, WasPresent: true}
+		}
+		if current.flags&flagRestore == 0 || value.Exists() && next.flags&flagRestore == 0 {
+			event.Header, event.IsErased = object.GetHeader(value.Descriptor), event.IsErased || next.flags&flagPreviousErased != 0
+			result.Events = append(result.Events, event)
+		}
+		value, next = current.previous, current
 	}
 	if hasOlderRows {
 		result.Version = rows[0].version - 1
-	} else if value.Exists() {
+	} else if value.Exists() && next.flags&flagRestore == 0 {
 		result.Events = append(result.Events, &retentionpb.Event{Key: key, Version: value.Version, Header: object.GetHeader(value.Descriptor), IsErased: next.flags&flagPreviousErased != 0})
 	}
 	return result, nil

@@ -21,6 +21,9 @@ const (
 	// flagErased marks the write of the row as erased, and flagPreviousErased that of the replaced value.
 	flagErased
 	flagPreviousErased
+	// flagRestore marks the row that follows a key's imported history, at a version that no commit has. It has the value that
+	// the restore has written again, in a commit without a row.
+	flagRestore
 	knownFlags = 1<<iota - 1
 )
 
@@ -135,11 +138,15 @@ func (e *rowEncoder) AppendRow(buffer []byte, commit *object.Commit, mutation ob
 
 // isRecorded also decodes the fields of commit, if it has a row.
 func (e *rowEncoder) isRecorded(commit *object.Commit, key string, isDeleteOfAbsentKey bool) bool {
-	if e.version == commit.Version && !isDeleteOfAbsentKey && strings.HasPrefix(key, e.prefix) {
-		return key < ordinaryKeys.End
+	if key >= ordinaryKeys.End || keyspace.IsRestoreKey(key) {
+		return false
+	} else if e.version == commit.Version && !isDeleteOfAbsentKey && strings.HasPrefix(key, e.prefix) {
+		return true
 	}
 	prefix, isRecorded := e.table.findRecordedPrefix(key, commit.Version, isDeleteOfAbsentKey)
 	if !isRecorded {
+		return false
+	} else if _, isImport := commit.Fields.Find(object.TagArchive); isImport {
 		return false
 	}
 	if e.prefix = prefix; e.version != commit.Version {

@@ -81,6 +81,9 @@ func (e *Expiry) addRow(key string, candidate *row) (isExpired bool) {
 
 // expireRow needs mutex.
 func (t *Table) expireRow(key string, candidate *row, timeMs uint64) (isExpired bool) {
+	if t.GetImport().GetIsInProgress() {
+		return false
+	}
 	for purge := range t.purges.matchKey(key) {
 		if purge.updateTimeMs < timeMs && candidate.version <= purge.oldest.Version {
 			return true
@@ -102,6 +105,9 @@ func (t *Table) expireRow(key string, candidate *row, timeMs uint64) (isExpired 
 func (t *Table) FinishSweep(timeMs uint64, unswept keyspace.RangeSet) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	if t.GetImport().GetIsInProgress() {
+		return
+	}
 	isErased := func(r *rule) bool {
 		return r.durationMs == 0 && r.sweepTimeMs > r.updateTimeMs && !unswept.Overlaps(r.getRange())
 	}

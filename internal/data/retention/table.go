@@ -29,6 +29,7 @@ type Table struct {
 	jumpsTimeMs     uint64
 	hasRules        atomic.Bool
 	lastPurgeTimeMs atomic.Uint64
+	lastImport      atomic.Pointer[retentionpb.Import]
 }
 
 const durationMetadataName = "duration-ms"
@@ -62,10 +63,12 @@ func (t *Table) ObserveWatermarks(marks *topologypb.Watermarks) {
 func (t *Table) Encode() *retentionpb.Table {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	if len(t.rules)+len(t.purges) == 0 && t.GetLastPurgeTimeMs() == 0 && t.GetErasureBytes() == 0 {
+	if len(t.rules)+len(t.purges) == 0 && t.GetLastPurgeTimeMs() == 0 && t.GetErasureBytes() == 0 && t.GetImport() == nil {
 		return nil
 	}
-	return &retentionpb.Table{Rules: t.rules.encodeRules(), Purges: t.purges.encodeRules(), LastPurgeTimeMs: t.GetLastPurgeTimeMs(), Erasures: t.erasures.encodeErasures()}
+	return &retentionpb.Table{
+		Rules: t.rules.encodeRules(), Purges: t.purges.encodeRules(), LastPurgeTimeMs: t.GetLastPurgeTimeMs(), Erasures: t.erasures.encodeErasures(), Import: t.GetImport(),
+	}
 }
 
 // ReplaceRules makes t equal to encoded, which may be nil.
@@ -74,6 +77,7 @@ func (t *Table) ReplaceRules(encoded *retentionpb.Table) {
 	defer t.mutex.Unlock()
 	t.rules, t.purges = decodeRules(encoded.GetRules()), decodeRules(encoded.GetPurges())
 	t.erasures.replaceErasures(encoded.GetErasures())
+	t.lastImport.Store(encoded.GetImport())
 	t.lastPurgeTimeMs.Store(encoded.GetLastPurgeTimeMs())
 	t.hasRules.Store(len(t.rules) > 0)
 }
@@ -85,6 +89,7 @@ func (t *Table) ApplyCommits(commits []object.Commit) (isChanged bool) {
 		for position := len(commit.Mutations) - 1; position >= 0 && commit.Mutations[position].Key >= keyspace.RetentionRange.Start; position-- {
 			if mutation := commit.Mutations[position]; mutation.Key < keyspace.RetentionRange.End {
 				t.applyMutation(mutation, Horizon{Version: commit.Version, TimeMs: commit.TimeMs})
+				t.applyImportStep(commit, mutation)
 				isChanged = true
 			}
 		}
@@ -152,7 +157,7 @@ func (t *Table) findRecordedPrefix(key string, version keyspace.Version, isDelet
 	defer t.mutex.RUnlock()
 	for matching := range t.rules.matchKey(key) {
 		if matching.durationMs > 0 && (!isDeleteOfAbsentKey || matching.versioningDurationMs > 0 && version > matching.versioningStartVersion) {
-			return matching.prefix, key < ordinaryKeys.End
+			return matching.prefix, version > t.GetImport().GetStartVersion()
 		}
 	}
 	return "", false

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/data/shard/shardpb"
 	"github.com/palisade-docs/quire/internal/data/shard/store"
@@ -189,7 +190,7 @@ func (c *reconciler) importPage(ctx context.Context, t *transfer) (isDone bool, 
 	t.floors = t.floors.Raise(floors)
 	// Small writes keep the wait of the next commit for writeLock short.
 	for part := range slices.Chunk(entries, maxImportEntryCount) {
-		if err := c.writeLock.run(ctx, func() error { return exportScope{through: t.through, isRows: t.isRows}.writePage(c.store, part) }); errors.Is(err, store.ErrCorrupt) {
+		if err := c.writeLock.run(ctx, func() error { return c.storeEntries(t, part) }); errors.Is(err, store.ErrCorrupt) {
 			return false, sourceError{c.convertStoreError(err)}
 		} else if err != nil {
 			return false, err
@@ -202,9 +203,23 @@ func (c *reconciler) importPage(ctx context.Context, t *transfer) (isDone bool, 
 		if err := c.waitForVersion(ctx, response.AppliedVersion); err != nil {
 			return false, sourceError{err}
 		}
-		c.retentions.ImportHorizons(response.Horizons)
+		err = c.writeLock.run(ctx, func() error {
+			if !c.hasImportAfter(t.through) {
+				c.retentions.ImportHorizons(response.Horizons)
+			}
+			return nil
+		})
+		return err == nil, err
 	}
 	return response.IsDone, nil
+}
+
+// storeEntries needs writeLock.
+func (c *reconciler) storeEntries(t *transfer, entries []object.Entry) error {
+	if t.isRows && c.hasImportAfter(t.through) {
+		return nil
+	}
+	return exportScope{through: t.through, isRows: t.isRows}.writePage(c.store, entries)
 }
 
 // importRows copies the rows of keyRange, whose live keys are complete. The rows that the replica has derived so far
@@ -212,7 +227,7 @@ func (c *reconciler) importPage(ctx context.Context, t *transfer) (isDone bool, 
 func (c *reconciler) importRows(ctx context.Context, source topology.NodeID, keyRange keyspace.Range) error {
 	t, isDone := &transfer{source: source, remaining: keyRange, isRows: true}, false
 	err := c.writeLock.run(ctx, func() error {
-		t.through, isDone = c.progress.getApplied(), len(c.retentions.ExportHorizons(keyRange)) == 0
+		t.through, isDone = c.progress.getApplied(), len(c.retentions.ExportHorizons(keyRange)) == 0 && !c.retentions.GetImport().GetIsInProgress()
 		c.dropRows(keyspace.RangeSet{keyRange})
 		return nil
 	})

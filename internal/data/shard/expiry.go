@@ -145,9 +145,12 @@ func (s *rowSweeper) storeErasures(ctx context.Context, rows []object.Entry, sta
 	})
 }
 
-// changeRows calls change under writeLock, for the sweep that began at start.
+// changeRows calls change under writeLock, unless the rows of the sweep that began at start are gone.
 func (s *rowSweeper) changeRows(ctx context.Context, start *topologypb.Watermarks, change func(store.Rows) error) error {
 	return s.replica.writeLock.run(ctx, func() error {
+		if s.replica.hasImportAfter(start.Version) {
+			return nil
+		}
 		s.hasErasedRows.Store(true)
 		return change(s.replica.store.GetRows())
 	})

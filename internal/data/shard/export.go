@@ -55,8 +55,9 @@ func (r *Replica) handleExport(ctx context.Context, request *shardpb.ExportReque
 		}
 		response.Floors = state.floors.Restrict(keyspace.NewRangeSet(keyRange)).Append(nil)
 		if request.IsRows {
-			if isDone {
-				response.Horizons, response.AppliedVersion = r.retentions.ExportHorizons(keyRange), r.progress.getApplied()
+			// No row expires during a restore, whose end may have lowered the receiver's horizons already.
+			if response.AppliedVersion = r.progress.getApplied(); isDone && !r.retentions.GetImport().GetIsInProgress() {
+				response.Horizons = r.retentions.ExportHorizons(keyRange)
 			}
 			// The live keys above keyRange may follow.
 			if granted, isLeased := r.leases[request.LeaseOwner]; isLeased {

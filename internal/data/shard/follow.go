@@ -181,14 +181,19 @@ func (r *Replica) getFeedRanges(tracked keyspace.RangeSet) keyspace.RangeSet {
 
 // applyCommits applies commits, which are restricted to addRetentionRange(tracked), to the retentions and the store.
 func (r *Replica) applyCommits(commits []object.Commit, tracked keyspace.RangeSet) error {
+	previousImport := r.retentions.GetImport()
 	if r.retentions.ApplyCommits(commits) {
+		if r.hasImportAfter(previousImport.GetStartVersion()) {
+			r.dropRows(keyspace.RangeSet{keyspace.FullRange})
+			r.sweeper.hasErasedRows.Store(true)
+		}
 		// The journal shares commits.
 		commits = slices.Clone(commits)
 		for index := range commits {
 			commits[index].Mutations = filterMutations(slices.Clone(commits[index].Mutations), tracked)
 		}
 	}
-	return r.store.Apply(commits)
+	return errors.Join(r.store.Apply(commits), r.store.GetRows().AddRows(r.retentions.ListImportedRows(commits)))
 }
 
 // filterMutations removes, in place, the mutations outside ranges.

@@ -58,6 +58,11 @@ func (h *historyServer) readClockMs() (timeMs uint64, isCurrent bool) {
 	return marks.CommitTimeMs, env.Clock.GetAge(sample.instant) <= maxHistoryLag
 }
 
+// hasImportAfter reports whether a restore has replaced the rows that the replica had at version.
+func (r *Replica) hasImportAfter(version keyspace.Version) bool {
+	return r.retentions.GetImport().GetStartVersion() > version
+}
+
 // checkRows returns Unavailable unless state has all rows of keyRange through the version that was applied before the call.
 func (h *historyServer) checkRows(state *rangeState, keyRange keyspace.Range) error {
 	r := h.replica
@@ -90,6 +95,8 @@ func (h *historyServer) readRange(keyRange keyspace.Range, read func(retention.R
 		})
 	if err != nil {
 		return err
+	} else if r.retentions.GetImport().GetLastStepVersion() > reader.AppliedVersion {
+		return errcode.New(errcode.Unavailable, "node %d is importing history", r.env.NodeID)
 	}
 	return refusal
 }
@@ -157,5 +164,8 @@ func (h *historyServer) handleListRules(ctx context.Context, request *retentionp
 		return nil, err
 	}
 	nowMs, _ := h.readClockMs()
-	return &retentionpb.Table{Rules: r.retentions.ListRules(request, nowMs), LastPurgeTimeMs: r.retentions.GetLastPurgeTimeMs(), ErasureBytes: r.retentions.GetErasureBytes()}, nil
+	return &retentionpb.Table{
+		Rules: r.retentions.ListRules(request, nowMs), LastPurgeTimeMs: r.retentions.GetLastPurgeTimeMs(), ErasureBytes: r.retentions.GetErasureBytes(),
+		Import: r.retentions.GetImport(),
+	}, nil
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/data/retention"
 	"github.com/palisade-docs/quire/internal/data/shard/store"
 )
@@ -60,7 +61,12 @@ func (r *Replica) checkRange(state *rangeState, keyRange keyspace.Range, version
 
 // checkReadFloor refuses a version below the watermarks, which the store's floors follow with a delay.
 func (r *Replica) checkReadFloor(keyRange keyspace.Range, version keyspace.Version) error {
-	if state := r.env.View.GetState(); version < state.Watermarks.ReadFloor {
+	state := r.env.View.GetState()
+	if version < state.Watermarks.LastGapEnd && version != keyspace.InitialVersion && topology.IsForeignVersion(state.Map.ClusterMap, version) {
+		// Only imported history can answer for such a version.
+		return newTooOldError(version, max(state.Watermarks.LastGapEnd, state.Watermarks.ReadFloor))
+	}
+	if version < state.Watermarks.ReadFloor {
 		if floor := state.GetReadFloor(keyRange); version < floor {
 			return newTooOldError(version, floor)
 		}
@@ -70,7 +76,8 @@ func (r *Replica) checkReadFloor(keyRange keyspace.Range, version keyspace.Versi
 
 // checkKeys is checkRange and checkReadFloor for the key of each entry.
 func (r *Replica) checkKeys(state *rangeState, entries []object.Entry, version keyspace.Version) error {
-	isAboveAllFloors := version >= r.env.View.GetState().Watermarks.ReadFloor && version >= state.floors.GetMax(keyspace.FullRange)
+	marks := r.env.View.GetState().Watermarks
+	isAboveAllFloors := version >= max(marks.ReadFloor, marks.LastGapEnd) && version >= state.floors.GetMax(keyspace.FullRange)
 	for _, entry := range entries {
 		if isAboveAllFloors && state.held.Contains(entry.Key) {
 			continue

@@ -78,7 +78,7 @@ func (s *Service) chooseChangesSnapshot(ctx context.Context, request *quirev1.Li
 	case request.Snapshot != 0 && request.Snapshot < request.After:
 		return 0, errcode.New(errcode.InvalidArgument, "snapshot %d is below after, which is %d", request.Snapshot, request.After)
 	}
-	if _, err := s.gateway.ChooseSnapshot(ctx, request.After); err != nil {
+	if _, _, err := s.gateway.CheckPastVersion(ctx, request.After); err != nil {
 		return 0, err
 	}
 	return s.gateway.ChooseSnapshot(ctx, request.Snapshot)

@@ -23,6 +23,8 @@ func (s *Server) routeHistoryMethods() {
 	routeMethod(s, api.ScanVersions, (*Backend).ScanVersions)
 	routeMethod(s, api.ListChanges, (*Backend).ListChanges)
 	routeMethod(s, api.PurgeHistory, (*Backend).PurgeHistory)
+	routeMethod(s, api.ExportHistory, (*Backend).ExportHistory)
+	routeMethod(s, api.ImportHistory, (*Backend).importHistory)
 }
 
 // listRetentions needs either of the rights read and admin.
@@ -32,6 +34,15 @@ func (b *Backend) listRetentions(ctx context.Context, request *quirev1.ListReten
 		return nil, err
 	}
 	return b.ListRetentions(ctx, request)
+}
+
+// importHistory needs the rights of the write that begins an import.
+func (b *Backend) importHistory(ctx context.Context, request *quirev1.ImportHistoryRequest) (*quirev1.ImportHistoryResponse, error) {
+	start := &quirev1.Write{Operation: &quirev1.Write_Put{Put: &quirev1.Put{Key: keyspace.HistoryImportKey}}}
+	if err := b.checkRetentionWrites(ctx, []*quirev1.Write{start}); err != nil {
+		return nil, err
+	}
+	return b.ImportHistory(ctx, request)
 }
 
 func (s scope) confineRetentions(request *quirev1.ListRetentionsRequest) error {

@@ -51,6 +51,8 @@ var rules = map[string]rule{
 	api.ResolveOutcome.GetName(): {rights: auth.RightWrite},
 
 	// The pages have the outcomes of all principals.
+	api.ExportHistory.GetName():  {rights: auth.RightRead, confineRequest: scope.refuseRequest},
+	api.ImportHistory.GetName():  {rights: auth.RightRead | auth.RightWrite, confineRequest: scope.refuseRequest},
 	api.ExportOutcomes.GetName(): {rights: auth.RightRead, confineRequest: scope.refuseRequest},
 	api.ImportOutcomes.GetName(): {rights: auth.RightRead | auth.RightWrite, confineRequest: scope.refuseRequest},
 

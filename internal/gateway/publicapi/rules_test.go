@@ -76,7 +76,10 @@ func TestEveryTextFieldOfAnObjectRequestIsReviewed(t *testing.T) {
 		FinishUploadRequest.parts RenewUploadRequest.handle_or_part`)
 	content := strings.Fields(`Put.body Put.content_type Put.expected_sha256 UploadPartRequest.data UploadPartRequest.sha256_state
 		FinishUploadRequest.expected_sha256 Attributes.content_type GetEndpointsRequest.lineage`)
-	refusedForAPrefix := []string{"ExportOutcomesRequest.cursor", "ImportOutcomesRequest.page", "GetRestoreFenceRequest.prefix", "SetRestoreFenceRequest.prefix", "SetRestoreFenceRequest.source"}
+	refusedForAPrefix := []string{
+		"ExportHistoryRequest.start", "ImportHistoryRequest.page",
+		"ExportOutcomesRequest.cursor", "ImportOutcomesRequest.page", "GetRestoreFenceRequest.prefix", "SetRestoreFenceRequest.prefix", "SetRestoreFenceRequest.source",
+	}
 	reviewed := slices.Concat(refusedForAPrefix, confined, boundedByConfinedField, scopedToPrincipal, content)
 	for name, method := range listMethods() {
 		if !(auth.RightRead | auth.RightWrite).Has(getRule(name).rights) {
@@ -91,7 +94,10 @@ func TestEveryTextFieldOfAnObjectRequestIsReviewed(t *testing.T) {
 }
 
 func TestClusterWideObjectCallsNeedATokenWithoutAPrefix(t *testing.T) {
-	for _, name := range []string{api.ReadApplied.GetName(), api.ExportOutcomes.GetName(), api.ImportOutcomes.GetName(), api.SetRestoreFence.GetName(), api.GetRestoreFence.GetName()} {
+	for _, name := range []string{
+		api.ExportHistory.GetName(), api.ImportHistory.GetName(),
+		api.ReadApplied.GetName(), api.ExportOutcomes.GetName(), api.ImportOutcomes.GetName(), api.SetRestoreFence.GetName(), api.GetRestoreFence.GetName(),
+	} {
 		for prefix, isExpected := range map[string]bool{"": true, "acme/": false} {
 			if err := getRule(name).authorizeRequest(auth.Principal{Name: "service", Rights: auth.RightRead | auth.RightWrite, Prefix: prefix}, nil); (err == nil) != isExpected {
 				t.Errorf("%s with prefix %q returned error %v", name, prefix, err)

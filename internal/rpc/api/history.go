@@ -15,5 +15,7 @@ var (
 	ListVersions   = transport.NewMethod[quirev1.ListVersionsRequest, quirev1.ListVersionsResponse](historyService+"ListVersions", transport.LaneBulk)
 	ScanVersions   = transport.NewMethod[quirev1.ScanVersionsRequest, quirev1.ScanVersionsResponse](historyService+"ScanVersions", transport.LaneBulk)
 	ListChanges    = transport.NewMethod[quirev1.ListChangesRequest, quirev1.ListChangesResponse](historyService+"ListChanges", transport.LaneBulk)
+	ExportHistory  = transport.NewMethod[quirev1.ExportHistoryRequest, quirev1.ExportHistoryResponse](historyService+"ExportHistory", transport.LaneBulk)
+	ImportHistory  = transport.NewMethod[quirev1.ImportHistoryRequest, quirev1.ImportHistoryResponse](historyService+"ImportHistory", transport.LaneBulk)
 	PurgeHistory   = transport.NewMethod[quirev1.PurgeHistoryRequest, quirev1.PurgeHistoryResponse](historyService+"PurgeHistory", transport.LaneCommit)
 )

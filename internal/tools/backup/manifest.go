@@ -23,7 +23,8 @@ const (
 	snapshotTimeFormat   = 4
 	oldestManifestFormat = 2
 
-	tagManifestTime codec.Tag = 2
+	tagManifestTime    codec.Tag = 2
+	tagManifestHistory codec.Tag = 3
 )
 
 // manifest describes a complete version of a backup.
@@ -39,7 +40,8 @@ type manifest struct {
 	// snapshotSecond is a Unix time, by the clock of the backup, at which no later version was committed, or 0.
 	snapshotSecond uint64
 	// time is not before the commit of version, by the clock of the backup. It is zero if it is unknown.
-	time time.Time
+	time    time.Time
+	history historyFiles
 }
 
 func (m *manifest) encodeManifest() []byte {
@@ -57,7 +59,7 @@ func (m *manifest) encodeManifest() []byte {
 // hasSameContent ignores the snapshot time.
 func (m *manifest) hasSameContent(other manifest) bool {
 	other.snapshotSecond = m.snapshotSecond
-	return bytes.Equal(m.encodeManifest(), other.encodeManifest())
+	return bytes.Equal(m.encodeManifest(), other.encodeManifest()) && bytes.Equal(m.history.encodeNames(), other.history.encodeNames())
 }
 
 func appendDigests(buffer []byte, names []digest) []byte {
@@ -102,9 +104,12 @@ func decodeManifestFile(payload []byte, format uint32) (*manifest, error) {
 	}
 	reader := codec.NewReader(payload)
 	m, err := decodeManifest(reader.ReadBytes(), true)
-	fields, fieldsErr := reader.FinishWithFields()
+	fields, fieldsErr := reader.FinishWithFields(tagManifestHistory)
 	encodedTime, _ := fields.Find(tagManifestTime)
 	m.time = readTime(new(codec.NewReader(encodedTime)))
+	if names, hasHistory := fields.Find(tagManifestHistory); hasHistory {
+		m.history, fieldsErr = decodeHistoryFiles(names)
+	}
 	return m, cmp.Or(err, fieldsErr)
 }
 
@@ -130,6 +135,9 @@ func (s store) classifyDecodingError(name string, err error) error {
 
 func (s store) writeManifestFile(name string, m *manifest) error {
 	payload := codec.AppendField(codec.AppendBytes(nil, m.encodeManifest()), tagManifestTime, binary.AppendUvarint(nil, encodeTime(m.time)))
+	if len(m.history.pages) > 0 {
+		payload = codec.AppendField(payload, tagManifestHistory, m.history.encodeNames())
+	}
 	return s.writeFile(name, durable.EncodeFile(manifestFormat, payload))
 }
 

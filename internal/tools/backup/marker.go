@@ -223,6 +223,10 @@ func AbandonRestore(ctx context.Context, client *quire.Client, prefix string) (w
 		// Without the marker, a restore that still runs writes nothing more.
 		err = (&restorer{client: client}).deleteKeys(ctx, markerKey, nil)
 	}
+	if err == nil && prefix == "" {
+		client.IgnoreRestoreFences()
+		err = (&restorer{client: client}).abandonHistoryImport(ctx)
+	}
 	if err == nil {
 		wasUnfinished, err = client.EndRestoreFence(ctx, prefix, "")
 	}

@@ -20,6 +20,7 @@ type restorer struct {
 	point   *restorePoint
 	// manifest is set by loadState.
 	manifest *manifest
+	history  historyReplay
 	// markerKey identifies the restore of all keys, and fenceSource that of a prefix. The latter starts with the version.
 	markerKey, fenceSource string
 	streamLimit            *semaphore.Weighted
@@ -37,7 +38,10 @@ func Restore(ctx context.Context, client *quire.Client, options Options) (Summar
 	}
 	r := &restorer{store: files, options: options, client: client, streamLimit: options.newStreamLimit()}
 	client.IgnoreRestoreFences()
-	defer func() { r.scratch.removeFiles(options.Warn) }()
+	defer func() {
+		r.scratch.removeFiles(options.Warn)
+		r.history.db.removeFiles(options.Warn)
+	}()
 	if options.isPartial() {
 		return restorePrefix(ctx, r)
 	}
@@ -68,7 +72,7 @@ func (r *restorer) restoreCluster(ctx context.Context) (Summary, error) {
 	}
 	holdPath := r.generateHoldName(isResumed)
 	r.holdVersion(holdPath)
-	if err = r.loadVerifiedState(ctx); err == nil && !isResumed {
+	if err = runSteps(ctx, r.loadVerifiedState, r.loadHistory); err == nil && !isResumed {
 		_, err = client.BeginRestore(ctx, r.manifest.version, r.manifest.hasOutcomes())
 	}
 	if err != nil {
@@ -128,7 +132,11 @@ func (r *restorer) restoreContents(ctx context.Context) error {
 
 // restoreKeys writes and compares the objects and the hidden records, behind the fence.
 func (r *restorer) restoreKeys(ctx context.Context) error {
-	steps := []func(context.Context) error{r.beginFence, r.restoreObjects, r.restoreHiddenRecords, r.recordDroppedDates, r.compareListing, r.recordComparison}
+	return runSteps(ctx, r.beginFence, r.restoreObjects, r.restoreRecordsAndHistory, r.recordDroppedDates, r.compareListing, r.recordComparison)
+}
+
+// runSteps stops at the first error.
+func runSteps(ctx context.Context, steps ...func(context.Context) error) error {
 	for _, runStep := range steps {
 		if err := runStep(ctx); err != nil {
 			return err

@@ -173,6 +173,17 @@ func (r *restorer) uploadLargeObject(ctx context.Context, info *quire.ObjectInfo
 		r.options.Progress.AddDone(0, info.Size)
 		return err
 	}
+	return r.uploadBody(ctx, info, func(upload *quire.Upload) error {
+		_, err := r.writeMissing(ctx, func(tx *quire.Tx, info *quire.ObjectInfo) error {
+			tx.PutUpload(info.Key, upload, quire.RestoreAttributes(r.completeAttributes(*info)))
+			return nil
+		}, info)
+		return err
+	})
+}
+
+// uploadBody passes an upload of the large body of info to commit.
+func (r *restorer) uploadBody(ctx context.Context, info *quire.ObjectInfo, commit func(*quire.Upload) error) error {
 	if err := r.streamLimit.Acquire(ctx, 1); err != nil {
 		return err
 	}
@@ -189,11 +200,7 @@ func (r *restorer) uploadLargeObject(ctx context.Context, info *quire.ObjectInfo
 	}
 	defer upload.Release()
 	r.transferredBytes.Add(info.Size)
-	_, err = r.writeMissing(ctx, func(tx *quire.Tx, info *quire.ObjectInfo) error {
-		tx.PutUpload(info.Key, upload, quire.RestoreAttributes(r.completeAttributes(*info)))
-		return nil
-	}, info)
-	return err
+	return commit(upload)
 }
 
 // copyLargeObject shares the body of original. That was submitted earlier, so it has a worker.

@@ -263,10 +263,10 @@ func (u *updater) removeUnnamedFiles(ctx context.Context, packs, largeBodies map
 
 // markFiles adds the files of m to the sets. largeBodies has those of every member of packs.
 func (s store) markFiles(ctx context.Context, m *manifest, packs, largeBodies map[digest]bool) error {
-	for _, name := range m.outcomePages {
+	for _, name := range slices.Concat(m.outcomePages, m.history.pages) {
 		largeBodies[name] = true
 	}
-	unmarked := slices.DeleteFunc(m.packs, func(name digest) bool { return packs[name] })
+	unmarked := slices.DeleteFunc(slices.Concat(m.packs, m.history.packs), func(name digest) bool { return packs[name] })
 	return prefetchInOrder(ctx, unmarked, tablePrefetchCount, s.readTable, func(name digest, objects table) error {
 		packs[name] = true
 		for index := range objects {

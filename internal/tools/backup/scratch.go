@@ -2,6 +2,8 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"errors"
 	"os"
 
@@ -20,6 +22,12 @@ const (
 	scratchBody = "b"
 	// scratchPack and the name of a derived pack map to the name of its origin and its table.
 	scratchPack = "p"
+	// scratchNeededBody and a digest mark a body that history needs. scratchLiveBody and a digest map to a key with that body.
+	scratchNeededBody = "n"
+	scratchLiveBody   = "l"
+	// scratchSpooledPage and a number map to a page of history. For scratchEvent, see historyReplay.setEvent.
+	scratchSpooledPage = "s"
+	scratchEvent       = "e"
 
 	scratchMemTableBytes = 64 << 20
 )
@@ -59,7 +67,26 @@ func (s *scratch) removeFiles(warn func(string)) {
 }
 
 func (s *scratch) setValue(kind string, name digest, value []byte) error {
-	return s.Set(append([]byte(kind), name[:]...), value, pebble.NoSync)
+	return s.setKey(append([]byte(kind), name[:]...), value)
+}
+
+func (s *scratch) setKey(key, value []byte) error { return s.Set(key, value, pebble.NoSync) }
+
+func (s *scratch) deleteValue(kind string, name digest) error {
+	return s.Delete(append([]byte(kind), name[:]...), pebble.NoSync)
+}
+
+// scanValues visits the keys of kind, without that byte, in ascending order. The slices are valid only during the call.
+func (s *scratch) scanValues(ctx context.Context, kind string, visit func(key, value []byte) error) error {
+	keyRange := keyspace.NewPrefixRange(kind)
+	iterator, err := s.NewIter(&pebble.IterOptions{LowerBound: []byte(keyRange.Start), UpperBound: []byte(keyRange.End)})
+	if err != nil {
+		return err
+	}
+	for iterator.First(); iterator.Valid() && err == nil; iterator.Next() {
+		err = cmp.Or(visit(iterator.Key()[len(kind):], iterator.Value()), ctx.Err())
+	}
+	return cmp.Or(err, iterator.Close())
 }
 
 func (s *scratch) getValue(kind string, name digest) (value []byte, isFound bool, err error) {
@@ -93,26 +120,22 @@ func (s *scratch) applyCommits(commits []quire.WatchEvent, isSelected func(key s
 	return batch.Commit(pebble.NoSync)
 }
 
+var errScanStopped = errors.New("the scan was stopped")
+
 // scanChanges yields the result of applyCommits in key order.
 func (s *scratch) scanChanges(yield func(quire.Change, error) bool) {
-	keyRange := keyspace.NewPrefixRange(scratchChange)
-	iterator, err := s.NewIter(&pebble.IterOptions{LowerBound: []byte(keyRange.Start), UpperBound: []byte(keyRange.End)})
-	if err != nil {
-		yield(quire.Change{}, err)
-		return
-	}
-	defer iterator.Close()
-	for iterator.First(); iterator.Valid(); iterator.Next() {
-		change, reader := quire.Change{Key: string(iterator.Key()[1:])}, codec.NewReader(iterator.Value())
-		if len(iterator.Value()) > 0 {
+	err := s.scanValues(context.Background(), scratchChange, func(key, value []byte) error {
+		change, reader := quire.Change{Key: string(key)}, codec.NewReader(value)
+		if len(value) > 0 {
 			change.Object = &quire.ObjectInfo{Key: change.Key}
 			readObject(&reader, formatVersion, change.Object)
 		}
 		if !yield(change, reader.Finish()) {
-			return
+			return errScanStopped
 		}
-	}
-	if err := iterator.Error(); err != nil {
+		return nil
+	})
+	if err != nil && !errors.Is(err, errScanStopped) {
 		yield(quire.Change{}, err)
 	}
 }

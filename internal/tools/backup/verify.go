@@ -108,7 +108,10 @@ func (s store) verifyUnseenFiles(ctx context.Context, m *manifest, options Optio
 		}
 		err = cmp.Or(err, ctx.Err())
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return s.verifyHistory(ctx, m.history, options, seenBodies)
 }
 
 // visitTables visits the tables of m in key order, and checks their order and their totals.

@@ -1108,6 +1108,210 @@ func (x *PurgeHistoryResponse) GetVersion() uint64 {
 	return 0
 }
 
+type ExportHistoryRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Required. The history through this version is exported.
+	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// A previous page's next_start and next_start_version.
+	Start         []byte `protobuf:"bytes,2,opt,name=start,proto3" json:"start,omitempty"`
+	StartVersion  uint64 `protobuf:"varint,3,opt,name=start_version,json=startVersion,proto3" json:"start_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExportHistoryRequest) Reset() {
+	*x = ExportHistoryRequest{}
+	mi := &file_proto_quire_v1_history_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExportHistoryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExportHistoryRequest) ProtoMessage() {}
+
+func (x *ExportHistoryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_quire_v1_history_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExportHistoryRequest.ProtoReflect.Descriptor instead.
+func (*ExportHistoryRequest) Descriptor() ([]byte, []int) {
+	return file_proto_quire_v1_history_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ExportHistoryRequest) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *ExportHistoryRequest) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *ExportHistoryRequest) GetStartVersion() uint64 {
+	if x != nil {
+		return x.StartVersion
+	}
+	return 0
+}
+
+type ExportHistoryResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty if the cluster has no retention.
+	Page []byte `protobuf:"bytes,1,opt,name=page,proto3" json:"page,omitempty"`
+	// Empty on the last page.
+	NextStart        []byte `protobuf:"bytes,2,opt,name=next_start,json=nextStart,proto3" json:"next_start,omitempty"`
+	NextStartVersion uint64 `protobuf:"varint,3,opt,name=next_start_version,json=nextStartVersion,proto3" json:"next_start_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *ExportHistoryResponse) Reset() {
+	*x = ExportHistoryResponse{}
+	mi := &file_proto_quire_v1_history_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExportHistoryResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExportHistoryResponse) ProtoMessage() {}
+
+func (x *ExportHistoryResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_quire_v1_history_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExportHistoryResponse.ProtoReflect.Descriptor instead.
+func (*ExportHistoryResponse) Descriptor() ([]byte, []int) {
+	return file_proto_quire_v1_history_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ExportHistoryResponse) GetPage() []byte {
+	if x != nil {
+		return x.Page
+	}
+	return nil
+}
+
+func (x *ExportHistoryResponse) GetNextStart() []byte {
+	if x != nil {
+		return x.NextStart
+	}
+	return nil
+}
+
+func (x *ExportHistoryResponse) GetNextStartVersion() uint64 {
+	if x != nil {
+		return x.NextStartVersion
+	}
+	return 0
+}
+
+type ImportHistoryRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Page          []byte                 `protobuf:"bytes,1,opt,name=page,proto3" json:"page,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportHistoryRequest) Reset() {
+	*x = ImportHistoryRequest{}
+	mi := &file_proto_quire_v1_history_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportHistoryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportHistoryRequest) ProtoMessage() {}
+
+func (x *ImportHistoryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_quire_v1_history_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportHistoryRequest.ProtoReflect.Descriptor instead.
+func (*ImportHistoryRequest) Descriptor() ([]byte, []int) {
+	return file_proto_quire_v1_history_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *ImportHistoryRequest) GetPage() []byte {
+	if x != nil {
+		return x.Page
+	}
+	return nil
+}
+
+type ImportHistoryResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportHistoryResponse) Reset() {
+	*x = ImportHistoryResponse{}
+	mi := &file_proto_quire_v1_history_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportHistoryResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportHistoryResponse) ProtoMessage() {}
+
+func (x *ImportHistoryResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_quire_v1_history_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportHistoryResponse.ProtoReflect.Descriptor instead.
+func (*ImportHistoryResponse) Descriptor() ([]byte, []int) {
+	return file_proto_quire_v1_history_proto_rawDescGZIP(), []int{20}
+}
+
 var File_proto_quire_v1_history_proto protoreflect.FileDescriptor
 
 const file_proto_quire_v1_history_proto_rawDesc = "" +
@@ -1193,7 +1397,19 @@ const file_proto_quire_v1_history_proto_rawDesc = "" +
 	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshotB\t\n" +
 	"\a_prefix\"0\n" +
 	"\x14PurgeHistoryResponse\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion2\xb9\x04\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\"k\n" +
+	"\x14ExportHistoryRequest\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
+	"\x05start\x18\x02 \x01(\fR\x05start\x12#\n" +
+	"\rstart_version\x18\x03 \x01(\x04R\fstartVersion\"x\n" +
+	"\x15ExportHistoryResponse\x12\x12\n" +
+	"\x04page\x18\x01 \x01(\fR\x04page\x12\x1d\n" +
+	"\n" +
+	"next_start\x18\x02 \x01(\fR\tnextStart\x12,\n" +
+	"\x12next_start_version\x18\x03 \x01(\x04R\x10nextStartVersion\"*\n" +
+	"\x14ImportHistoryRequest\x12\x12\n" +
+	"\x04page\x18\x01 \x01(\fR\x04page\"\x17\n" +
+	"\x15ImportHistoryResponse2\xdd\x05\n" +
 	"\x0eHistoryService\x12M\n" +
 	"\fSetRetention\x12\x1d.quire.v1.SetRetentionRequest\x1a\x1e.quire.v1.SetRetentionResponse\x12S\n" +
 	"\x0eListRetentions\x12\x1f.quire.v1.ListRetentionsRequest\x1a .quire.v1.ListRetentionsResponse\x12J\n" +
@@ -1201,7 +1417,9 @@ const file_proto_quire_v1_history_proto_rawDesc = "" +
 	"\fListVersions\x12\x1d.quire.v1.ListVersionsRequest\x1a\x1e.quire.v1.ListVersionsResponse\x12M\n" +
 	"\fScanVersions\x12\x1d.quire.v1.ScanVersionsRequest\x1a\x1e.quire.v1.ScanVersionsResponse\x12J\n" +
 	"\vListChanges\x12\x1c.quire.v1.ListChangesRequest\x1a\x1d.quire.v1.ListChangesResponse\x12M\n" +
-	"\fPurgeHistory\x12\x1d.quire.v1.PurgeHistoryRequest\x1a\x1e.quire.v1.PurgeHistoryResponseB7Z5github.com/palisade-docs/quire/proto/quire/v1;quirev1b\x06proto3"
+	"\fPurgeHistory\x12\x1d.quire.v1.PurgeHistoryRequest\x1a\x1e.quire.v1.PurgeHistoryResponse\x12P\n" +
+	"\rExportHistory\x12\x1e.quire.v1.ExportHistoryRequest\x1a\x1f.quire.v1.ExportHistoryResponse\x12P\n" +
+	"\rImportHistory\x12\x1e.quire.v1.ImportHistoryRequest\x1a\x1f.quire.v1.ImportHistoryResponseB7Z5github.com/palisade-docs/quire/proto/quire/v1;quirev1b\x06proto3"
 
 var (
 	file_proto_quire_v1_history_proto_rawDescOnce sync.Once
@@ -1215,7 +1433,7 @@ func file_proto_quire_v1_history_proto_rawDescGZIP() []byte {
 	return file_proto_quire_v1_history_proto_rawDescData
 }
 
-var file_proto_quire_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_proto_quire_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_proto_quire_v1_history_proto_goTypes = []any{
 	(*Retention)(nil),              // 0: quire.v1.Retention
 	(*SetRetentionRequest)(nil),    // 1: quire.v1.SetRetentionRequest
@@ -1234,11 +1452,15 @@ var file_proto_quire_v1_history_proto_goTypes = []any{
 	(*ListChangesResponse)(nil),    // 14: quire.v1.ListChangesResponse
 	(*PurgeHistoryRequest)(nil),    // 15: quire.v1.PurgeHistoryRequest
 	(*PurgeHistoryResponse)(nil),   // 16: quire.v1.PurgeHistoryResponse
-	(*ObjectInfo)(nil),             // 17: quire.v1.ObjectInfo
+	(*ExportHistoryRequest)(nil),   // 17: quire.v1.ExportHistoryRequest
+	(*ExportHistoryResponse)(nil),  // 18: quire.v1.ExportHistoryResponse
+	(*ImportHistoryRequest)(nil),   // 19: quire.v1.ImportHistoryRequest
+	(*ImportHistoryResponse)(nil),  // 20: quire.v1.ImportHistoryResponse
+	(*ObjectInfo)(nil),             // 21: quire.v1.ObjectInfo
 }
 var file_proto_quire_v1_history_proto_depIdxs = []int32{
 	0,  // 0: quire.v1.ListRetentionsResponse.retentions:type_name -> quire.v1.Retention
-	17, // 1: quire.v1.ObjectVersion.object:type_name -> quire.v1.ObjectInfo
+	21, // 1: quire.v1.ObjectVersion.object:type_name -> quire.v1.ObjectInfo
 	9,  // 2: quire.v1.ListVersionsRequest.cursors:type_name -> quire.v1.VersionCursor
 	7,  // 3: quire.v1.ListVersionsResponse.versions:type_name -> quire.v1.ObjectVersion
 	9,  // 4: quire.v1.ListVersionsResponse.next_cursors:type_name -> quire.v1.VersionCursor
@@ -1251,15 +1473,19 @@ var file_proto_quire_v1_history_proto_depIdxs = []int32{
 	11, // 11: quire.v1.HistoryService.ScanVersions:input_type -> quire.v1.ScanVersionsRequest
 	13, // 12: quire.v1.HistoryService.ListChanges:input_type -> quire.v1.ListChangesRequest
 	15, // 13: quire.v1.HistoryService.PurgeHistory:input_type -> quire.v1.PurgeHistoryRequest
-	2,  // 14: quire.v1.HistoryService.SetRetention:output_type -> quire.v1.SetRetentionResponse
-	4,  // 15: quire.v1.HistoryService.ListRetentions:output_type -> quire.v1.ListRetentionsResponse
-	6,  // 16: quire.v1.HistoryService.ResolveTime:output_type -> quire.v1.ResolveTimeResponse
-	10, // 17: quire.v1.HistoryService.ListVersions:output_type -> quire.v1.ListVersionsResponse
-	12, // 18: quire.v1.HistoryService.ScanVersions:output_type -> quire.v1.ScanVersionsResponse
-	14, // 19: quire.v1.HistoryService.ListChanges:output_type -> quire.v1.ListChangesResponse
-	16, // 20: quire.v1.HistoryService.PurgeHistory:output_type -> quire.v1.PurgeHistoryResponse
-	14, // [14:21] is the sub-list for method output_type
-	7,  // [7:14] is the sub-list for method input_type
+	17, // 14: quire.v1.HistoryService.ExportHistory:input_type -> quire.v1.ExportHistoryRequest
+	19, // 15: quire.v1.HistoryService.ImportHistory:input_type -> quire.v1.ImportHistoryRequest
+	2,  // 16: quire.v1.HistoryService.SetRetention:output_type -> quire.v1.SetRetentionResponse
+	4,  // 17: quire.v1.HistoryService.ListRetentions:output_type -> quire.v1.ListRetentionsResponse
+	6,  // 18: quire.v1.HistoryService.ResolveTime:output_type -> quire.v1.ResolveTimeResponse
+	10, // 19: quire.v1.HistoryService.ListVersions:output_type -> quire.v1.ListVersionsResponse
+	12, // 20: quire.v1.HistoryService.ScanVersions:output_type -> quire.v1.ScanVersionsResponse
+	14, // 21: quire.v1.HistoryService.ListChanges:output_type -> quire.v1.ListChangesResponse
+	16, // 22: quire.v1.HistoryService.PurgeHistory:output_type -> quire.v1.PurgeHistoryResponse
+	18, // 23: quire.v1.HistoryService.ExportHistory:output_type -> quire.v1.ExportHistoryResponse
+	20, // 24: quire.v1.HistoryService.ImportHistory:output_type -> quire.v1.ImportHistoryResponse
+	16, // [16:25] is the sub-list for method output_type
+	7,  // [7:16] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name
 	7,  // [7:7] is the sub-list for extension extendee
 	0,  // [0:7] is the sub-list for field type_name
@@ -1279,7 +1505,7 @@ func file_proto_quire_v1_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_quire_v1_history_proto_rawDesc), len(file_proto_quire_v1_history_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -30,7 +30,8 @@ type Table struct {
 	LastPurgeTimeMs uint64                 `protobuf:"varint,3,opt,name=last_purge_time_ms,json=lastPurgeTimeMs,proto3" json:"last_purge_time_ms,omitempty"`
 	Erasures        []*Erasure             `protobuf:"bytes,4,rep,name=erasures,proto3" json:"erasures,omitempty"`
 	// The memory of the erasures. Only the answer to a RulesRequest has it.
-	ErasureBytes  uint64 `protobuf:"varint,5,opt,name=erasure_bytes,json=erasureBytes,proto3" json:"erasure_bytes,omitempty"`
+	ErasureBytes  uint64  `protobuf:"varint,5,opt,name=erasure_bytes,json=erasureBytes,proto3" json:"erasure_bytes,omitempty"`
+	Import        *Import `protobuf:"bytes,6,opt,name=import,proto3" json:"import,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -98,6 +99,13 @@ func (x *Table) GetErasureBytes() uint64 {
 		return x.ErasureBytes
 	}
 	return 0
+}
+
+func (x *Table) GetImport() *Import {
+	if x != nil {
+		return x.Import
+	}
+	return nil
 }
 
 // Erasure is a keyspace.Erasure that the rows may not yet show.
@@ -470,6 +478,7 @@ type Query struct {
 	//	*Query_ChangesAfter
 	//	*Query_ResolveTimeMs
 	//	*Query_ListsDeletes
+	//	*Query_ExportsAfter
 	//	*Query_VersionScan
 	Kind          isQuery_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
@@ -563,6 +572,15 @@ func (x *Query) GetListsDeletes() bool {
 	return false
 }
 
+func (x *Query) GetExportsAfter() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Query_ExportsAfter); ok {
+			return x.ExportsAfter
+		}
+	}
+	return 0
+}
+
 func (x *Query) GetVersionScan() *VersionScan {
 	if x != nil {
 		if x, ok := x.Kind.(*Query_VersionScan); ok {
@@ -596,6 +614,11 @@ type Query_ListsDeletes struct {
 	ListsDeletes bool `protobuf:"varint,6,opt,name=lists_deletes,json=listsDeletes,proto3,oneof"`
 }
 
+type Query_ExportsAfter struct {
+	// The rows, without those of the first key at or below this version, which is `version` of the previous Result.
+	ExportsAfter uint64 `protobuf:"varint,7,opt,name=exports_after,json=exportsAfter,proto3,oneof"`
+}
+
 type Query_VersionScan struct {
 	VersionScan *VersionScan `protobuf:"bytes,15,opt,name=version_scan,json=versionScan,proto3,oneof"`
 }
@@ -607,6 +630,8 @@ func (*Query_ChangesAfter) isQuery_Kind() {}
 func (*Query_ResolveTimeMs) isQuery_Kind() {}
 
 func (*Query_ListsDeletes) isQuery_Kind() {}
+
+func (*Query_ExportsAfter) isQuery_Kind() {}
 
 func (*Query_VersionScan) isQuery_Kind() {}
 
@@ -686,7 +711,8 @@ type Result struct {
 	// For version_scan: the start_version of the next page.
 	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	// If not empty, the result covers only the keys below it.
-	NextStart     []byte `protobuf:"bytes,3,opt,name=next_start,json=nextStart,proto3" json:"next_start,omitempty"`
+	NextStart     []byte   `protobuf:"bytes,3,opt,name=next_start,json=nextStart,proto3" json:"next_start,omitempty"`
+	Archive       *Archive `protobuf:"bytes,4,opt,name=archive,proto3" json:"archive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -738,6 +764,13 @@ func (x *Result) GetVersion() uint64 {
 func (x *Result) GetNextStart() []byte {
 	if x != nil {
 		return x.NextStart
+	}
+	return nil
+}
+
+func (x *Result) GetArchive() *Archive {
+	if x != nil {
+		return x.Archive
 	}
 	return nil
 }
@@ -822,17 +855,288 @@ func (x *RulesRequest) GetIsCoveringOnly() bool {
 	return false
 }
 
+// Archive is a page of history in an export, a backup or an import. Backups store it, so its fields are permanent.
+type Archive struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Rows   []*ArchivedRow         `protobuf:"bytes,1,rep,name=rows,proto3" json:"rows,omitempty"`
+	Rules  []*Rule                `protobuf:"bytes,2,rep,name=rules,proto3" json:"rules,omitempty"`
+	Purges []*Rule                `protobuf:"bytes,3,rep,name=purges,proto3" json:"purges,omitempty"`
+	// The versions that belong to the history, in ascending order.
+	Versions []*VersionInterval `protobuf:"bytes,4,rep,name=versions,proto3" json:"versions,omitempty"`
+	// The commit time of the export.
+	TimeMs        uint64 `protobuf:"varint,5,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Archive) Reset() {
+	*x = Archive{}
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Archive) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Archive) ProtoMessage() {}
+
+func (x *Archive) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Archive.ProtoReflect.Descriptor instead.
+func (*Archive) Descriptor() ([]byte, []int) {
+	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Archive) GetRows() []*ArchivedRow {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
+func (x *Archive) GetRules() []*Rule {
+	if x != nil {
+		return x.Rules
+	}
+	return nil
+}
+
+func (x *Archive) GetPurges() []*Rule {
+	if x != nil {
+		return x.Purges
+	}
+	return nil
+}
+
+func (x *Archive) GetVersions() []*VersionInterval {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
+}
+
+func (x *Archive) GetTimeMs() uint64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+// ArchivedRow is a row. Until a gateway imports it, its value has only the header of the replaced descriptor.
+type ArchivedRow struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Key     string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Version uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Value   []byte                 `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
+	// In an import: a key that has the body of that descriptor, unless it is empty.
+	SourceKey     string `protobuf:"bytes,4,opt,name=source_key,json=sourceKey,proto3" json:"source_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchivedRow) Reset() {
+	*x = ArchivedRow{}
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchivedRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchivedRow) ProtoMessage() {}
+
+func (x *ArchivedRow) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchivedRow.ProtoReflect.Descriptor instead.
+func (*ArchivedRow) Descriptor() ([]byte, []int) {
+	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ArchivedRow) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *ArchivedRow) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *ArchivedRow) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *ArchivedRow) GetSourceKey() string {
+	if x != nil {
+		return x.SourceKey
+	}
+	return ""
+}
+
+type VersionInterval struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	First         uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	Last          uint64                 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VersionInterval) Reset() {
+	*x = VersionInterval{}
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VersionInterval) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VersionInterval) ProtoMessage() {}
+
+func (x *VersionInterval) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VersionInterval.ProtoReflect.Descriptor instead.
+func (*VersionInterval) Descriptor() ([]byte, []int) {
+	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *VersionInterval) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *VersionInterval) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+// Import describes the restore of another cluster's history.
+type Import struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	StartVersion    uint64                 `protobuf:"varint,1,opt,name=start_version,json=startVersion,proto3" json:"start_version,omitempty"`
+	LastStepVersion uint64                 `protobuf:"varint,2,opt,name=last_step_version,json=lastStepVersion,proto3" json:"last_step_version,omitempty"`
+	IsInProgress    bool                   `protobuf:"varint,3,opt,name=is_in_progress,json=isInProgress,proto3" json:"is_in_progress,omitempty"`
+	Versions        []*VersionInterval     `protobuf:"bytes,4,rep,name=versions,proto3" json:"versions,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Import) Reset() {
+	*x = Import{}
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Import) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Import) ProtoMessage() {}
+
+func (x *Import) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Import.ProtoReflect.Descriptor instead.
+func (*Import) Descriptor() ([]byte, []int) {
+	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Import) GetStartVersion() uint64 {
+	if x != nil {
+		return x.StartVersion
+	}
+	return 0
+}
+
+func (x *Import) GetLastStepVersion() uint64 {
+	if x != nil {
+		return x.LastStepVersion
+	}
+	return 0
+}
+
+func (x *Import) GetIsInProgress() bool {
+	if x != nil {
+		return x.IsInProgress
+	}
+	return false
+}
+
+func (x *Import) GetVersions() []*VersionInterval {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
+}
+
 var File_internal_data_retention_retentionpb_retention_proto protoreflect.FileDescriptor
 
 const file_internal_data_retention_retentionpb_retention_proto_rawDesc = "" +
 	"\n" +
-	"3internal/data/retention/retentionpb/retention.proto\x12\x18quire.internal.retention\x1a3internal/cluster/topology/topologypb/topology.proto\"\x86\x02\n" +
+	"3internal/data/retention/retentionpb/retention.proto\x12\x18quire.internal.retention\x1a3internal/cluster/topology/topologypb/topology.proto\"\xc0\x02\n" +
 	"\x05Table\x124\n" +
 	"\x05rules\x18\x01 \x03(\v2\x1e.quire.internal.retention.RuleR\x05rules\x126\n" +
 	"\x06purges\x18\x02 \x03(\v2\x1e.quire.internal.retention.RuleR\x06purges\x12+\n" +
 	"\x12last_purge_time_ms\x18\x03 \x01(\x04R\x0flastPurgeTimeMs\x12=\n" +
 	"\berasures\x18\x04 \x03(\v2!.quire.internal.retention.ErasureR\berasures\x12#\n" +
-	"\rerasure_bytes\x18\x05 \x01(\x04R\ferasureBytes\"]\n" +
+	"\rerasure_bytes\x18\x05 \x01(\x04R\ferasureBytes\x128\n" +
+	"\x06import\x18\x06 \x01(\v2 .quire.internal.retention.ImportR\x06import\"]\n" +
 	"\aErasure\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12$\n" +
@@ -865,7 +1169,7 @@ const file_internal_data_retention_retentionpb_retention_proto_rawDesc = "" +
 	"\vwas_present\x18\t \x01(\bR\n" +
 	"wasPresent\x12\x1b\n" +
 	"\tis_erased\x18\x0f \x01(\bR\bisErased\x12!\n" +
-	"\flast_version\x18\x0e \x01(\x04R\vlastVersion\"\xc9\x02\n" +
+	"\flast_version\x18\x0e \x01(\x04R\vlastVersion\"\xf0\x02\n" +
 	"\x05Query\x127\n" +
 	"\x05range\x18\x01 \x01(\v2!.quire.internal.topology.KeyRangeR\x05range\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x12!\n" +
@@ -873,25 +1177,47 @@ const file_internal_data_retention_retentionpb_retention_proto_rawDesc = "" +
 	"eventLimit\x12%\n" +
 	"\rchanges_after\x18\x04 \x01(\x04H\x00R\fchangesAfter\x12(\n" +
 	"\x0fresolve_time_ms\x18\x05 \x01(\x04H\x00R\rresolveTimeMs\x12%\n" +
-	"\rlists_deletes\x18\x06 \x01(\bH\x00R\flistsDeletes\x12J\n" +
+	"\rlists_deletes\x18\x06 \x01(\bH\x00R\flistsDeletes\x12%\n" +
+	"\rexports_after\x18\a \x01(\x04H\x00R\fexportsAfter\x12J\n" +
 	"\fversion_scan\x18\x0f \x01(\v2%.quire.internal.retention.VersionScanH\x00R\vversionScanB\x06\n" +
 	"\x04kind\"~\n" +
 	"\vVersionScan\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x1c\n" +
 	"\tdelimiter\x18\x02 \x01(\tR\tdelimiter\x12#\n" +
 	"\rstart_version\x18\x03 \x01(\x04R\fstartVersion\x12\x14\n" +
-	"\x05limit\x18\x04 \x01(\rR\x05limit\"z\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limit\"\xb7\x01\n" +
 	"\x06Result\x127\n" +
 	"\x06events\x18\x01 \x03(\v2\x1f.quire.internal.retention.EventR\x06events\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
-	"next_start\x18\x03 \x01(\fR\tnextStart\"\x96\x01\n" +
+	"next_start\x18\x03 \x01(\fR\tnextStart\x12;\n" +
+	"\aarchive\x18\x04 \x01(\v2!.quire.internal.retention.ArchiveR\aarchive\"\x96\x01\n" +
 	"\fRulesRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\tR\x05start\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12(\n" +
-	"\x10is_covering_only\x18\x05 \x01(\bR\x0eisCoveringOnlyBDZBgithub.com/palisade-docs/quire/internal/data/retention/retentionpbb\x06proto3"
+	"\x10is_covering_only\x18\x05 \x01(\bR\x0eisCoveringOnly\"\x92\x02\n" +
+	"\aArchive\x129\n" +
+	"\x04rows\x18\x01 \x03(\v2%.quire.internal.retention.ArchivedRowR\x04rows\x124\n" +
+	"\x05rules\x18\x02 \x03(\v2\x1e.quire.internal.retention.RuleR\x05rules\x126\n" +
+	"\x06purges\x18\x03 \x03(\v2\x1e.quire.internal.retention.RuleR\x06purges\x12E\n" +
+	"\bversions\x18\x04 \x03(\v2).quire.internal.retention.VersionIntervalR\bversions\x12\x17\n" +
+	"\atime_ms\x18\x05 \x01(\x04R\x06timeMs\"n\n" +
+	"\vArchivedRow\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
+	"\x05value\x18\x03 \x01(\fR\x05value\x12\x1d\n" +
+	"\n" +
+	"source_key\x18\x04 \x01(\tR\tsourceKey\";\n" +
+	"\x0fVersionInterval\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\"\xc6\x01\n" +
+	"\x06Import\x12#\n" +
+	"\rstart_version\x18\x01 \x01(\x04R\fstartVersion\x12*\n" +
+	"\x11last_step_version\x18\x02 \x01(\x04R\x0flastStepVersion\x12$\n" +
+	"\x0eis_in_progress\x18\x03 \x01(\bR\fisInProgress\x12E\n" +
+	"\bversions\x18\x04 \x03(\v2).quire.internal.retention.VersionIntervalR\bversionsBDZBgithub.com/palisade-docs/quire/internal/data/retention/retentionpbb\x06proto3"
 
 var (
 	file_internal_data_retention_retentionpb_retention_proto_rawDescOnce sync.Once
@@ -905,7 +1231,7 @@ func file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP() []by
 	return file_internal_data_retention_retentionpb_retention_proto_rawDescData
 }
 
-var file_internal_data_retention_retentionpb_retention_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_data_retention_retentionpb_retention_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_data_retention_retentionpb_retention_proto_goTypes = []any{
 	(*Table)(nil),               // 0: quire.internal.retention.Table
 	(*Erasure)(nil),             // 1: quire.internal.retention.Erasure
@@ -916,21 +1242,32 @@ var file_internal_data_retention_retentionpb_retention_proto_goTypes = []any{
 	(*VersionScan)(nil),         // 6: quire.internal.retention.VersionScan
 	(*Result)(nil),              // 7: quire.internal.retention.Result
 	(*RulesRequest)(nil),        // 8: quire.internal.retention.RulesRequest
-	(*topologypb.KeyRange)(nil), // 9: quire.internal.topology.KeyRange
+	(*Archive)(nil),             // 9: quire.internal.retention.Archive
+	(*ArchivedRow)(nil),         // 10: quire.internal.retention.ArchivedRow
+	(*VersionInterval)(nil),     // 11: quire.internal.retention.VersionInterval
+	(*Import)(nil),              // 12: quire.internal.retention.Import
+	(*topologypb.KeyRange)(nil), // 13: quire.internal.topology.KeyRange
 }
 var file_internal_data_retention_retentionpb_retention_proto_depIdxs = []int32{
-	2, // 0: quire.internal.retention.Table.rules:type_name -> quire.internal.retention.Rule
-	2, // 1: quire.internal.retention.Table.purges:type_name -> quire.internal.retention.Rule
-	1, // 2: quire.internal.retention.Table.erasures:type_name -> quire.internal.retention.Erasure
-	3, // 3: quire.internal.retention.Rule.former_durations:type_name -> quire.internal.retention.FormerDuration
-	9, // 4: quire.internal.retention.Query.range:type_name -> quire.internal.topology.KeyRange
-	6, // 5: quire.internal.retention.Query.version_scan:type_name -> quire.internal.retention.VersionScan
-	4, // 6: quire.internal.retention.Result.events:type_name -> quire.internal.retention.Event
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	2,  // 0: quire.internal.retention.Table.rules:type_name -> quire.internal.retention.Rule
+	2,  // 1: quire.internal.retention.Table.purges:type_name -> quire.internal.retention.Rule
+	1,  // 2: quire.internal.retention.Table.erasures:type_name -> quire.internal.retention.Erasure
+	12, // 3: quire.internal.retention.Table.import:type_name -> quire.internal.retention.Import
+	3,  // 4: quire.internal.retention.Rule.former_durations:type_name -> quire.internal.retention.FormerDuration
+	13, // 5: quire.internal.retention.Query.range:type_name -> quire.internal.topology.KeyRange
+	6,  // 6: quire.internal.retention.Query.version_scan:type_name -> quire.internal.retention.VersionScan
+	4,  // 7: quire.internal.retention.Result.events:type_name -> quire.internal.retention.Event
+	9,  // 8: quire.internal.retention.Result.archive:type_name -> quire.internal.retention.Archive
+	10, // 9: quire.internal.retention.Archive.rows:type_name -> quire.internal.retention.ArchivedRow
+	2,  // 10: quire.internal.retention.Archive.rules:type_name -> quire.internal.retention.Rule
+	2,  // 11: quire.internal.retention.Archive.purges:type_name -> quire.internal.retention.Rule
+	11, // 12: quire.internal.retention.Archive.versions:type_name -> quire.internal.retention.VersionInterval
+	11, // 13: quire.internal.retention.Import.versions:type_name -> quire.internal.retention.VersionInterval
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_data_retention_retentionpb_retention_proto_init() }
@@ -943,6 +1280,7 @@ func file_internal_data_retention_retentionpb_retention_proto_init() {
 		(*Query_ChangesAfter)(nil),
 		(*Query_ResolveTimeMs)(nil),
 		(*Query_ListsDeletes)(nil),
+		(*Query_ExportsAfter)(nil),
 		(*Query_VersionScan)(nil),
 	}
 	type x struct{}
@@ -951,7 +1289,7 @@ func file_internal_data_retention_retentionpb_retention_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_data_retention_retentionpb_retention_proto_rawDesc), len(file_internal_data_retention_retentionpb_retention_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -54,6 +54,12 @@ const (
 	// HistoryServicePurgeHistoryProcedure is the fully-qualified name of the HistoryService's
 	// PurgeHistory RPC.
 	HistoryServicePurgeHistoryProcedure = "/quire.v1.HistoryService/PurgeHistory"
+	// HistoryServiceExportHistoryProcedure is the fully-qualified name of the HistoryService's
+	// ExportHistory RPC.
+	HistoryServiceExportHistoryProcedure = "/quire.v1.HistoryService/ExportHistory"
+	// HistoryServiceImportHistoryProcedure is the fully-qualified name of the HistoryService's
+	// ImportHistory RPC.
+	HistoryServiceImportHistoryProcedure = "/quire.v1.HistoryService/ImportHistory"
 )
 
 // HistoryServiceClient is a client for the quire.v1.HistoryService service.
@@ -71,6 +77,9 @@ type HistoryServiceClient interface {
 	ListChanges(context.Context, *v1.ListChangesRequest) (*v1.ListChangesResponse, error)
 	// PurgeHistory erases the deleted and replaced objects under a prefix.
 	PurgeHistory(context.Context, *v1.PurgeHistoryRequest) (*v1.PurgeHistoryResponse, error)
+	// ExportHistory and ImportHistory serve `quire backup` and `quire restore`. Their pages are opaque.
+	ExportHistory(context.Context, *v1.ExportHistoryRequest) (*v1.ExportHistoryResponse, error)
+	ImportHistory(context.Context, *v1.ImportHistoryRequest) (*v1.ImportHistoryResponse, error)
 }
 
 // NewHistoryServiceClient constructs a client for the quire.v1.HistoryService service. By default,
@@ -126,6 +135,18 @@ func NewHistoryServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(historyServiceMethods.ByName("PurgeHistory")),
 			connect.WithClientOptions(opts...),
 		),
+		exportHistory: connect.NewClient[v1.ExportHistoryRequest, v1.ExportHistoryResponse](
+			httpClient,
+			baseURL+HistoryServiceExportHistoryProcedure,
+			connect.WithSchema(historyServiceMethods.ByName("ExportHistory")),
+			connect.WithClientOptions(opts...),
+		),
+		importHistory: connect.NewClient[v1.ImportHistoryRequest, v1.ImportHistoryResponse](
+			httpClient,
+			baseURL+HistoryServiceImportHistoryProcedure,
+			connect.WithSchema(historyServiceMethods.ByName("ImportHistory")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -138,6 +159,8 @@ type historyServiceClient struct {
 	scanVersions   *connect.Client[v1.ScanVersionsRequest, v1.ScanVersionsResponse]
 	listChanges    *connect.Client[v1.ListChangesRequest, v1.ListChangesResponse]
 	purgeHistory   *connect.Client[v1.PurgeHistoryRequest, v1.PurgeHistoryResponse]
+	exportHistory  *connect.Client[v1.ExportHistoryRequest, v1.ExportHistoryResponse]
+	importHistory  *connect.Client[v1.ImportHistoryRequest, v1.ImportHistoryResponse]
 }
 
 // SetRetention calls quire.v1.HistoryService.SetRetention.
@@ -203,6 +226,24 @@ func (c *historyServiceClient) PurgeHistory(ctx context.Context, req *v1.PurgeHi
 	return nil, err
 }
 
+// ExportHistory calls quire.v1.HistoryService.ExportHistory.
+func (c *historyServiceClient) ExportHistory(ctx context.Context, req *v1.ExportHistoryRequest) (*v1.ExportHistoryResponse, error) {
+	response, err := c.exportHistory.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ImportHistory calls quire.v1.HistoryService.ImportHistory.
+func (c *historyServiceClient) ImportHistory(ctx context.Context, req *v1.ImportHistoryRequest) (*v1.ImportHistoryResponse, error) {
+	response, err := c.importHistory.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // HistoryServiceHandler is an implementation of the quire.v1.HistoryService service.
 type HistoryServiceHandler interface {
 	// SetRetention creates, changes or removes the retention of a prefix.
@@ -218,6 +259,9 @@ type HistoryServiceHandler interface {
 	ListChanges(context.Context, *v1.ListChangesRequest) (*v1.ListChangesResponse, error)
 	// PurgeHistory erases the deleted and replaced objects under a prefix.
 	PurgeHistory(context.Context, *v1.PurgeHistoryRequest) (*v1.PurgeHistoryResponse, error)
+	// ExportHistory and ImportHistory serve `quire backup` and `quire restore`. Their pages are opaque.
+	ExportHistory(context.Context, *v1.ExportHistoryRequest) (*v1.ExportHistoryResponse, error)
+	ImportHistory(context.Context, *v1.ImportHistoryRequest) (*v1.ImportHistoryResponse, error)
 }
 
 // NewHistoryServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -269,6 +313,18 @@ func NewHistoryServiceHandler(svc HistoryServiceHandler, opts ...connect.Handler
 		connect.WithSchema(historyServiceMethods.ByName("PurgeHistory")),
 		connect.WithHandlerOptions(opts...),
 	)
+	historyServiceExportHistoryHandler := connect.NewUnaryHandlerSimple(
+		HistoryServiceExportHistoryProcedure,
+		svc.ExportHistory,
+		connect.WithSchema(historyServiceMethods.ByName("ExportHistory")),
+		connect.WithHandlerOptions(opts...),
+	)
+	historyServiceImportHistoryHandler := connect.NewUnaryHandlerSimple(
+		HistoryServiceImportHistoryProcedure,
+		svc.ImportHistory,
+		connect.WithSchema(historyServiceMethods.ByName("ImportHistory")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/quire.v1.HistoryService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case HistoryServiceSetRetentionProcedure:
@@ -285,6 +341,10 @@ func NewHistoryServiceHandler(svc HistoryServiceHandler, opts ...connect.Handler
 			historyServiceListChangesHandler.ServeHTTP(w, r)
 		case HistoryServicePurgeHistoryProcedure:
 			historyServicePurgeHistoryHandler.ServeHTTP(w, r)
+		case HistoryServiceExportHistoryProcedure:
+			historyServiceExportHistoryHandler.ServeHTTP(w, r)
+		case HistoryServiceImportHistoryProcedure:
+			historyServiceImportHistoryHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -320,4 +380,12 @@ func (UnimplementedHistoryServiceHandler) ListChanges(context.Context, *v1.ListC
 
 func (UnimplementedHistoryServiceHandler) PurgeHistory(context.Context, *v1.PurgeHistoryRequest) (*v1.PurgeHistoryResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quire.v1.HistoryService.PurgeHistory is not implemented"))
+}
+
+func (UnimplementedHistoryServiceHandler) ExportHistory(context.Context, *v1.ExportHistoryRequest) (*v1.ExportHistoryResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quire.v1.HistoryService.ExportHistory is not implemented"))
+}
+
+func (UnimplementedHistoryServiceHandler) ImportHistory(context.Context, *v1.ImportHistoryRequest) (*v1.ImportHistoryResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quire.v1.HistoryService.ImportHistory is not implemented"))
 }

@@ -1,0 +1,120 @@
+package retention
+
+import (
+	"crypto/sha256"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/data/retention/retentionpb"
+	"github.com/palisade-docs/quire/internal/data/shard/store"
+)
+
+// A page of an export ends after maxExportBytes of rows, or maxQueryRowCount retained and expired ones.
+const maxExportBytes = 1 << 20
+
+// exportArchive returns the retained rows of keyRange that follow startAfter of its first key, and the horizons above
+// which they are complete.
+func (r Reader) exportArchive(keyRange keyspace.Range, startAfter, through keyspace.Version) (*retentionpb.Result, error) {
+	var rows []*retentionpb.ArchivedRow
+	result, rowCount, byteCount := &retentionpb.Result{}, 0, 0
+	err := r.visitRows(store.RowSelection{Range: keyRange, StartAfter: startAfter, Through: through}, func(key string, next *row) string {
+		if rowCount++; rowCount > maxQueryRowCount || byteCount >= maxExportBytes {
+			result.NextStart, result.Version, keyRange.End = []byte(key), next.version-1, keyspace.GetSuccessor(key)
+			return keyspace.MaxBound
+		}
+		rows = append(rows, next.archiveRow(strings.Clone(key)))
+		byteCount += rows[len(rows)-1].SizeVT()
+		return ""
+	})
+	table := r.Table.copyHorizons(keyRange, r.NowMs)
+	rows = slices.DeleteFunc(rows, func(archived *retentionpb.ArchivedRow) bool {
+		decoded, _ := decodeArchivedRow(archived)
+		return table.expireRow(archived.Key, &decoded, r.NowMs)
+	})
+	result.Archive = &retentionpb.Archive{Rows: rows, Rules: table.rules.encodeRules(), Purges: table.purges.encodeRules(), TimeMs: r.NowMs}
+	return result, err
+}
+
+// copyHorizons returns a table with the retentions and purges of keyRange, as they apply at nowMs.
+func (t *Table) copyHorizons(keyRange keyspace.Range, nowMs uint64) *Table {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	copied := &Table{jumps: t.jumps}
+	for matching := range t.rules.matchRange(keyRange) {
+		if current := *matching; current.durationMs > 0 {
+			current.oldest, current.formerDurations, current.updateTimeMs = matching.getHorizon(nowMs, t.jumps), nil, 0
+			copied.rules = append(copied.rules, &current)
+		}
+	}
+	for purge := range t.purges.matchRange(keyRange) {
+		copied.purges = append(copied.purges, &rule{prefix: purge.prefix, oldest: purge.oldest})
+	}
+	return copied
+}
+
+// MergeHorizons adds the rules and purges of a page of an export to t.
+func (t *Table) MergeHorizons(page *retentionpb.Archive) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for list, messages := range map[*ruleList][]*retentionpb.Rule{&t.rules: page.Rules, &t.purges: page.Purges} {
+		for _, added := range decodeRules(messages) {
+			merged := list.findOrAddRule(added.prefix)
+			added.oldest.raiseTo(merged.oldest)
+			*merged = *added
+		}
+	}
+	t.hasRules.Store(len(t.rules) > 0)
+}
+
+// archiveRow reduces the descriptor of r to its header.
+func (r *row) archiveRow(key string) *retentionpb.ArchivedRow {
+	archived := *r
+	if archived.previous.Descriptor = object.GetHeader(r.previous.Descriptor); r.flags&flagPreviousErased != 0 {
+		archived.previous.Descriptor = erasedDescriptor
+	}
+	return &retentionpb.ArchivedRow{Key: key, Version: r.version, Value: archived.appendValue(nil)}
+}
+
+func decodeArchivedRow(archived *retentionpb.ArchivedRow) (row, error) {
+	return decodeRow(object.Entry{Key: archived.GetKey(), Version: archived.GetVersion(), Descriptor: archived.GetValue()})
+}
+
+// GetArchivedBody returns the size and digest of the value that a row replaced. The size is 0 if there is none.
+func GetArchivedBody(archived *retentionpb.ArchivedRow) (size uint64, digest [sha256.Size]byte, err error) {
+	var header object.Descriptor
+	decoded, err := decodeArchivedRow(archived)
+	if decoded.previous.Exists() {
+		err = header.DecodeHeader(decoded.previous.Descriptor)
+	}
+	return header.Size, header.SHA256, err
+}
+
+// MarkBodyErased records that the value which a row replaced became unreadable before a backup could read it.
+func MarkBodyErased(archived *retentionpb.ArchivedRow) error {
+	decoded, err := decodeArchivedRow(archived)
+	decoded.flags |= flagPreviousErased
+	archived.Value = decoded.archiveRow(archived.Key).Value
+	return err
+}
+
+// ContainsVersion reports whether one of intervals has version.
+func ContainsVersion(intervals []*retentionpb.VersionInterval, version keyspace.Version) bool {
+	return slices.ContainsFunc(intervals, func(interval *retentionpb.VersionInterval) bool {
+		return interval.First <= version && version <= interval.Last
+	})
+}
+
+// RemoveVersions returns intervals without the versions in (after, before).
+func RemoveVersions(intervals []*retentionpb.VersionInterval, after, before keyspace.Version) (remaining []*retentionpb.VersionInterval) {
+	for _, interval := range intervals {
+		for _, bounds := range [...][2]keyspace.Version{{0, after}, {before, math.MaxUint64}} {
+			if first, last := max(interval.First, bounds[0]), min(interval.Last, bounds[1]); first <= last {
+				remaining = append(remaining, &retentionpb.VersionInterval{First: first, Last: last})
+			}
+		}
+	}
+	return remaining
+}

@@ -1,0 +1,126 @@
+package historyservice
+
+import (
+	"context"
+	"math"
+	"slices"
+
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/data/retention"
+	"github.com/palisade-docs/quire/internal/data/retention/retentionpb"
+	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
+)
+
+// maxImportBytes bounds the descriptors that one ImportHistory commits, unless it has only one row.
+const maxImportBytes = 8 << 20
+
+// ExportHistory returns one page of the history through a version.
+func (s *Service) ExportHistory(ctx context.Context, request *quirev1.ExportHistoryRequest) (*quirev1.ExportHistoryResponse, error) {
+	keyRange := keyspace.NewPrefixRange("")
+	if keyRange.Start = string(request.Start); request.Version == 0 || keyRange.IsEmpty() {
+		return nil, errcode.New(errcode.InvalidArgument, "version is required, and start must be empty or the next_start of the previous page")
+	}
+	if _, err := s.gateway.ChooseSnapshot(ctx, request.Version); err != nil {
+		return nil, err
+	}
+	table, err := s.shards.ListRetentions(ctx, &retentionpb.RulesRequest{Through: request.Version, Limit: 1})
+	if err != nil || len(table.Rules) == 0 && len(request.Start) == 0 {
+		return &quirev1.ExportHistoryResponse{}, err
+	}
+	result, err := s.shards.QueryHistory(ctx, &retentionpb.Query{
+		Range: topology.EncodeRange(keyRange), Through: request.Version, Kind: &retentionpb.Query_ExportsAfter{ExportsAfter: request.StartVersion},
+	})
+	if err != nil {
+		return nil, err
+	}
+	ownVersions := []*retentionpb.VersionInterval{{First: keyspace.InitialVersion, Last: request.Version}}
+	for _, gap := range s.view.GetState().Map.VersionGaps {
+		ownVersions = retention.RemoveVersions(ownVersions, gap.LastShared, gap.End)
+	}
+	result.Archive.Versions = append(retention.RemoveVersions(table.Import.GetVersions(), request.Version, math.MaxUint64), ownVersions...)
+	page, err := result.Archive.MarshalVT()
+	return &quirev1.ExportHistoryResponse{Page: page, NextStart: result.NextStart, NextStartVersion: result.Version}, err
+}
+
+// ImportHistory commits one page of rows or of horizons.
+func (s *Service) ImportHistory(ctx context.Context, request *quirev1.ImportHistoryRequest) (*quirev1.ImportHistoryResponse, error) {
+	for {
+		if isCommitted, err := s.tryImport(ctx, request.Page); isCommitted || err != nil {
+			return &quirev1.ImportHistoryResponse{}, err
+		}
+	}
+}
+
+func (s *Service) tryImport(ctx context.Context, encodedPage []byte) (isCommitted bool, err error) {
+	page, writtenKeys, err := parseImportedPage(encodedPage)
+	if err != nil {
+		return false, err
+	}
+	readKeys := append(slices.Clone(writtenKeys), keyspace.HistoryImportKey)
+	for _, row := range page.Rows {
+		if row.SourceKey != "" {
+			readKeys = append(readKeys, row.SourceKey)
+		}
+	}
+	snapshot, entries, err := s.gateway.ReadEntries(ctx, readKeys)
+	if err != nil {
+		return false, err
+	}
+	if err := attachBodies(page.Rows, entries); err != nil {
+		return false, err
+	}
+	if encodedPage, err = page.MarshalVT(); err != nil {
+		return false, err
+	}
+	mutations := make([]object.Mutation, len(writtenKeys))
+	for index, key := range writtenKeys {
+		mutations[index] = object.Mutation{Key: key, Descriptor: entries[key].Descriptor}
+	}
+	return s.gateway.CommitArchive(ctx, snapshot, mutations, encodedPage)
+}
+
+// parseImportedPage also returns the sorted keys whose replicas need the page.
+func parseImportedPage(encodedPage []byte) (page *retentionpb.Archive, keys []string, err error) {
+	page = new(retentionpb.Archive)
+	switch err := page.UnmarshalVT(encodedPage); {
+	case err != nil:
+		return nil, nil, errcode.New(errcode.InvalidArgument, "page is malformed: %v", err)
+	case len(page.Rows) > maxPageItemCount:
+		return nil, nil, errcode.New(errcode.TooLarge, "page has %d rows; the limit is %d", len(page.Rows), maxPageItemCount)
+	case len(page.Rows) == 0:
+		return page, []string{keyspace.HistoryHorizonsKey}, nil
+	}
+	for _, row := range page.Rows {
+		if err = validateKey(row.Key); err == nil && row.SourceKey != "" {
+			err = keyspace.ValidateKey(row.SourceKey)
+		}
+		if keys = append(keys, row.Key); err != nil {
+			return nil, nil, err
+		}
+	}
+	slices.Sort(keys)
+	return page, slices.Compact(keys), nil
+}
+
+// attachBodies refuses rows outside an import, and at versions that later commits of this cluster could have.
+func attachBodies(rows []*retentionpb.ArchivedRow, entries map[string]object.Entry) error {
+	start, byteCount := entries[keyspace.HistoryImportKey], 0
+	if !start.Exists() {
+		return errcode.New(errcode.PreconditionFailed, "no restore of history is in progress")
+	}
+	for _, row := range rows {
+		if row.Version == 0 || row.Version >= start.Version {
+			return errcode.New(errcode.InvalidArgument, "the row of key %q has version %d; expected 1 to %d", row.Key, row.Version, start.Version-1)
+		}
+		if err := retention.AttachBody(row, entries[row.SourceKey]); err != nil {
+			return err
+		}
+		if byteCount += len(row.Value) + len(entries[row.Key].Descriptor); byteCount > maxImportBytes && len(rows) > 1 {
+			return errcode.New(errcode.TooLarge, "the descriptors of the page exceed %d bytes", maxImportBytes)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,63 @@
+package gateway
+
+import (
+	"context"
+	"slices"
+
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/data/retention"
+	"github.com/palisade-docs/quire/internal/data/retention/retentionpb"
+	"github.com/palisade-docs/quire/internal/ordering/certifier"
+)
+
+// CheckPastVersion is ChooseSnapshot for a read, which also accepts a version of a history that a restore has imported.
+// Only a retention makes such a version readable.
+func (g *Gateway) CheckPastVersion(ctx context.Context, requested keyspace.Version) (snapshot keyspace.Version, isImported bool, err error) {
+	snapshot, refusal := g.ChooseSnapshot(ctx, requested)
+	if refusal == nil || !errcode.Has(refusal, errcode.SnapshotTooOld) {
+		return snapshot, false, refusal
+	}
+	table, err := g.config.Shards.ListRetentions(ctx, &retentionpb.RulesRequest{Through: g.GetKnownVersion()})
+	if err != nil {
+		return 0, false, err
+	} else if !retention.ContainsVersion(table.Import.GetVersions(), requested) {
+		return 0, false, refusal
+	}
+	return requested, true, nil
+}
+
+// ReadEntries returns the state of keys at a fresh snapshot.
+func (g *Gateway) ReadEntries(ctx context.Context, keys []string) (snapshot keyspace.Version, entriesByKey map[string]object.Entry, err error) {
+	if snapshot, err = g.ChooseSnapshot(ctx, 0); err != nil {
+		return 0, nil, err
+	}
+	entries, err := g.shards.getEntries(ctx, snapshot, sortDistinct(keys), (&memoryMeter{ctx: ctx}).chargeAllocatedBytes)
+	entriesByKey = make(map[string]object.Entry, len(entries))
+	for _, entry := range entries {
+		entriesByKey[entry.Key] = entry
+	}
+	return snapshot, entriesByKey, err
+}
+
+// CommitArchive commits a page of imported history with the sorted mutations, unless one of their keys or
+// keyspace.HistoryImportKey was written after snapshot.
+func (g *Gateway) CommitArchive(ctx context.Context, snapshot keyspace.Version, mutations []object.Mutation, archive []byte) (isCommitted bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, largePrepareTimeout)
+	defer cancel()
+	attempt := &commitAttempt{principalName: getPrincipalName(ctx), archive: archive, changeTime: g.newChangeTime(0)}
+	record, written := &attempt.record, make([]keyState, len(mutations))
+	for index, mutation := range mutations {
+		// The rows take space even if their key is absent.
+		record.WriteKeys, written[index] = append(record.WriteKeys, mutation.Key), keyState{key: mutation.Key, value: value{descriptor: archive}}
+	}
+	if err := checkSpace(g.config.View.GetState(), written); err != nil {
+		return false, err
+	}
+	record.Snapshot, record.ReadKeys = snapshot, sortDistinct(append(slices.Clone(record.WriteKeys), keyspace.HistoryImportKey))
+	record.IgnoresRestore = true
+	attempt.generateID(ctx)
+	err = g.submitMutations(ctx, attempt, mutations)
+	return attempt.outcome.Status == certifier.StatusCommitted, err
+}
