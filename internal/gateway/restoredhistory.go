@@ -46,7 +46,7 @@ func (g *Gateway) ReadEntries(ctx context.Context, keys []string) (snapshot keys
 func (g *Gateway) CommitArchive(ctx context.Context, snapshot keyspace.Version, mutations []object.Mutation, archive []byte) (isCommitted bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, largePrepareTimeout)
 	defer cancel()
-	attempt := &commitAttempt{principalName: getPrincipalName(ctx), archive: archive, changeTime: g.newChangeTime(0)}
+	attempt := &commitAttempt{principalName: getPrincipalName(ctx), archive: archive, changeTime: g.newChangeTime(ctx, 0)}
 	record, written := &attempt.record, make([]keyState, len(mutations))
 	for index, mutation := range mutations {
 		// The rows take space even if their key is absent.

@@ -12,8 +12,9 @@ const (
 	VersioningRulePrefix = retentionPrefix + "versioning/"
 	// PurgePrefix followed by a prefix is a key that never exists. Its delete purges the history under that prefix.
 	PurgePrefix = retentionPrefix + "purge/"
-	// HistoryImportKey exists while a restore imports history. HistoryHorizonsKey never exists; its deletes carry the horizons.
-	HistoryImportKey   = retentionPrefix + "import"
+	// HistoryImportKey exists while a restore imports history.
+	HistoryImportKey = retentionPrefix + "import"
+	// HistoryHorizonsKey never exists. Its deletes carry the horizons of that history.
 	HistoryHorizonsKey = retentionPrefix + "horizons"
 	// MaxRetentionPrefixBytes is the longest prefix of a retention or a purge.
 	MaxRetentionPrefixBytes = MaxKeyBytes - max(len(RetentionRulePrefix), len(PurgePrefix))

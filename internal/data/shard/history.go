@@ -40,6 +40,14 @@ type logSample struct {
 	instant clock.Instant
 }
 
+// sampleState keeps the samples of the log and the metrics current.
+func (h *historyServer) sampleState(context.Context) {
+	h.readClockMs()
+	memoryBytes, diskBytes := h.replica.store.GetRows().MeasureUsage()
+	h.replica.metrics.historyMemoryBytes.Set(float64(memoryBytes))
+	h.replica.metrics.historyDiskBytes.Set(float64(diskBytes))
+}
+
 // readClockMs returns the cluster's commit time, and whether the replica is within maxHistoryLag of the log.
 func (h *historyServer) readClockMs() (timeMs uint64, isCurrent bool) {
 	env, sample := h.replica.env, h.lastSample.Load()

@@ -194,7 +194,7 @@ func (r *Replica) Start(feed Feed, bundles BundleSource) {
 	r.startTask(r.runReclamation)
 	r.startTask(r.recoverOlderChanges)
 	r.startTask(r.sweeper.runSweeps)
-	r.tasks.StartPeriodic(expiryPollInterval, func(context.Context) { r.retained.readClockMs() })
+	r.tasks.StartPeriodic(expiryPollInterval, r.retained.sampleState)
 	r.tasks.Start(r.measureShards)
 	r.tasks.Start(r.journal.RunNotifier)
 	r.tasks.Start(r.detectStalls)

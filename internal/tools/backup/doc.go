@@ -7,9 +7,10 @@
 //     manifest therefore determines every byte, and a file is valid for any version that names it.
 //   - A manifest or a segment is written after all files that it names, and no file is removed while one names it.
 //   - A snapshot and its contiguous segments have every body of every version that they cover.
+//   - A snapshot has the history that was retained at its version, and names no body that only purged history had.
 //   - Only Options.KeepCount, Options.KeepDuration and Prune remove a complete snapshot. The former two
 //     remove only one of the same cluster and history.
-//   - A restore of all keys begins a new history before it writes, so no version of the source is valid afterwards.
+//   - A restore of all keys begins a new history before it writes, so a version of the source is valid only for retained history.
 //   - A restore writes nothing until all that it needs is verified, and replaces an object only with Options.CanOverwrite.
 //   - The cluster fences the restored keys from before the first write until their listing has been compared with the backup.
 //   - Memory holds a few packs for each worker, a few segments, and one small record for each file.

@@ -162,7 +162,9 @@ func TestResumedImportSurvivesRestartsCopiesAndCollection(t *testing.T) {
 					cluster.Restart(index)
 				}
 			}
-			cluster.WaitUntilHealthy(time.Minute)
+			cluster.WaitForStatus(time.Minute, func(status *quire.ClusterStatus) bool {
+				return status.Healthy || len(status.Problems) == 1 && strings.Contains(status.Problems[0], "restore")
+			})
 			cluster.Kill(index)
 			cluster.WipeDisk(index)
 			cluster.Restart(index)

@@ -30,6 +30,8 @@ type Rows interface {
 	FindFirstVersion(keyRange keyspace.Range, timeMs uint64) (keyspace.Version, error)
 	// EstimateRows is Reader.EstimateRange for rows. It reads no file.
 	EstimateRows(keyRange keyspace.Range) (byteCount uint64, splitKey string)
+	// MeasureUsage returns the memory of the rows and their indexes, and the size of their files.
+	MeasureUsage() (memoryBytes, diskBytes int64)
 	// AddRows copies rows, which may be in any order. Each replaces a row of its key and version, whose time it must keep.
 	AddRows(rows []object.Entry) error
 	// EraseRows removes the present rows of each key that are at or below its version in through.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"unsafe"
 
 	"golang.org/x/sync/semaphore"
 
@@ -137,6 +138,17 @@ func (s *Store) addMemoryBytes(difference int64) {
 
 // GetMemoryBytes returns the size of the rows that are only in memory.
 func (s *Store) GetMemoryBytes() int64 { return s.memoryBytes.Load() }
+
+// MeasureUsage implements store.Rows.
+func (s *Store) MeasureUsage() (memoryBytes, diskBytes int64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for opened := range s.files {
+		memoryBytes += int64(opened.root.length) + int64(len(opened.sections))*int64(unsafe.Sizeof(section{}))
+		diskBytes += opened.byteCount
+	}
+	return memoryBytes + s.GetMemoryBytes(), diskBytes
+}
 
 // EraseRows implements store.Rows.
 func (s *Store) EraseRows(through versionmap.Map) {
