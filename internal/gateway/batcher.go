@@ -24,8 +24,6 @@ const (
 	maxPendingBatches = 16
 	// A commit above maxBatchBytes is a batch of its own, and only one such is stored at a time.
 	maxBatchBytes = 1 << 20
-	// A stored batch waits for the answers of homes for 1/homeWaitDivisor of the mean duration of a batch.
-	homeWaitDivisor = 8
 	// storeTimeout bounds queueing and storing a batch, plus storeTimeoutPerMiB for its size.
 	storeTimeout       = 2 * time.Second
 	storeTimeoutPerMiB = 250 * time.Millisecond
@@ -52,7 +50,7 @@ type commitBatch struct {
 	bundles   blob.Batch
 	byteCount int
 	homeCalls []*homeCall
-	// stored is closed when ref or storeErr is set, and the homes have answered or are late.
+	// stored is closed when ref or storeErr is set.
 	stored   chan struct{}
 	ref      object.BatchRef
 	storeErr error
@@ -192,7 +190,6 @@ func (b *batcher) runBatch(batch *commitBatch, firstItemBytes int) {
 		defer func() { <-slots }()
 		batch.ref, batch.storeErr = b.storeBundles(ctx, batch.bundles)
 	}
-	waitForHomes(batch.homeCalls, b.duration.GetMean()/homeWaitDivisor)
 	close(batch.stored)
 	batch.undecided.Wait()
 	b.storingCount.Add(-1)

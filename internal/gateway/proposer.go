@@ -7,12 +7,18 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/data/turn"
 	"github.com/palisade-docs/quire/internal/ordering/certifier"
 	"github.com/palisade-docs/quire/internal/ordering/sequencer"
+	"github.com/palisade-docs/quire/internal/ordering/sequencer/sequencerpb"
 )
 
-// maxLateProposalCount bounds the proposals in flight that no batch has sent.
-const maxLateProposalCount = 16
+const (
+	// maxLateProposalCount bounds the shared proposals in flight that no batch has sent.
+	maxLateProposalCount = 16
+	// maxHeldProposalCount bounds the proposals that may wait at the leader for other commits.
+	maxHeldProposalCount = 256
+)
 
 var errSlotTimeout = errcode.New(errcode.Unavailable, "earlier commits have been waiting for blob holders or the leader for %v", storeTimeout)
 
@@ -22,6 +28,8 @@ type storedItem struct {
 	// byteCount includes the bundles. It exceeds maxBatchBytes for an item that must share no batch or proposal.
 	byteCount                int
 	deadline, appendDeadline time.Time
+	// ticket is the turn of the commit, or 0.
+	ticket turn.Ticket
 	// err is set if the bundles were not stored.
 	err error
 }
@@ -58,11 +66,26 @@ func (r entryResult) getOutcome(index int) (certifier.Outcome, keyspace.Version,
 type proposal struct {
 	runs                   []certifier.Run
 	recordCount, byteCount int
+	order                  sequencerpb.Order
 	// deadline and appendDeadline are the earliest of the items, or zero.
 	deadline, appendDeadline time.Time
 	// closed is closed when the proposal accepts no more items, and done when result is set.
 	closed, done chan struct{}
 	result       entryResult
+}
+
+func newProposal() *proposal {
+	return &proposal{closed: make(chan struct{}), done: make(chan struct{})}
+}
+
+func (p *proposal) appendItem(item storedItem) pendingItem {
+	pending := pendingItem{proposal: p, offset: p.recordCount, recordCount: len(item.run.Records)}
+	p.runs, p.recordCount, p.byteCount = append(p.runs, item.run), p.recordCount+pending.recordCount, p.byteCount+item.byteCount
+	p.deadline, p.appendDeadline = selectEarlierDeadline(p.deadline, item.deadline), selectEarlierDeadline(p.appendDeadline, item.appendDeadline)
+	if item.ticket != 0 {
+		p.order.Tickets = append(p.order.Tickets, uint64(item.ticket))
+	}
+	return pending
 }
 
 // pendingItem is the position of an item in its proposal, or the reason that it is in none.
@@ -88,9 +111,9 @@ func (p pendingItem) waitForResult() entryResult {
 
 // proposer collects the records whose bundles are stored and whose checks have passed. Whoever closes a proposal sends it.
 type proposer struct {
-	sequencer *sequencer.Client
-	metrics   *metrics
-	lateSlots chan struct{}
+	sequencer            *sequencer.Client
+	metrics              *metrics
+	lateSlots, heldSlots chan struct{}
 
 	mutex sync.Mutex
 	// open is nil or has an item. The caller that added the first one ensures that it is sent.
@@ -98,7 +121,7 @@ type proposer struct {
 }
 
 func newProposer(client *sequencer.Client, metrics *metrics) *proposer {
-	return &proposer{sequencer: client, metrics: metrics, lateSlots: make(chan struct{}, maxLateProposalCount)}
+	return &proposer{sequencer: client, metrics: metrics, lateSlots: make(chan struct{}, maxLateProposalCount), heldSlots: make(chan struct{}, maxHeldProposalCount)}
 }
 
 // addItem adds item to the open proposal. It does not block.
@@ -117,13 +140,27 @@ func (p *proposer) addItem(item storedItem) pendingItem {
 		go p.sendProposal(full)
 	}
 	if p.open == nil {
-		p.open = &proposal{closed: make(chan struct{}), done: make(chan struct{})}
+		p.open = newProposal()
 	}
-	open := p.open
-	pending := pendingItem{proposal: open, offset: open.recordCount, recordCount: len(item.run.Records)}
-	open.runs, open.recordCount, open.byteCount = append(open.runs, item.run), open.recordCount+pending.recordCount, open.byteCount+item.byteCount
-	open.deadline, open.appendDeadline = selectEarlierDeadline(open.deadline, item.deadline), selectEarlierDeadline(open.appendDeadline, item.appendDeadline)
-	return pending
+	return p.open.appendItem(item)
+}
+
+// trySendBehind proposes item alone, since the leader holds it until the commits of predecessors have arrived.
+func (p *proposer) trySendBehind(item storedItem, predecessors []uint64, timeoutUs uint32) (result entryResult, isSent bool) {
+	if item.err != nil {
+		return entryResult{}, false
+	}
+	select {
+	case p.heldSlots <- struct{}{}:
+		defer func() { <-p.heldSlots }()
+	default:
+		return entryResult{}, false
+	}
+	own := newProposal()
+	own.order.Predecessors, own.order.TimeoutUs = predecessors, timeoutUs
+	pending := own.appendItem(item)
+	p.sendProposal(own)
+	return pending.waitForResult(), true
 }
 
 // closeProposal closes and returns the open proposal, if there is one and expected is nil or that proposal.
@@ -184,7 +221,7 @@ func (p *proposer) sendProposal(closed *proposal) {
 		defer cancel()
 	}
 	result := &closed.result
-	result.outcomes, result.version, result.err = p.sequencer.Certify(ctx, certifier.EncodeRuns(closed.runs...), closed.appendDeadline)
+	result.outcomes, result.version, result.err = p.sequencer.Certify(ctx, certifier.EncodeRuns(closed.runs...), closed.appendDeadline, &closed.order)
 }
 
 // selectEarlierDeadline treats the zero time as no deadline.

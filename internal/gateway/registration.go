@@ -23,7 +23,7 @@ const (
 	maxRegisteredFolderCount = 4
 	// maxRegisteredKeyCount is the number of bits in BeginWriteRequest.CheckedMask.
 	maxRegisteredKeyCount = 64
-	// A holder's record is ahead once its turn has lasted holderWaitFactor batches. A commit waits for that,
+	// A holder's record is ahead once its turn has lasted holderWaitFactor batches. The leader awaits it until then,
 	// up to maxHolderWait. A home that takes homeTimeout longer is ignored, after a further busyHomeTimeout
 	// if it answers other calls. See journal/home-replica.md.
 	holderWaitFactor = 3
@@ -80,18 +80,6 @@ func (c *homeCall) sendRequest(peers *topology.Peers, timeout time.Duration) {
 	}
 }
 
-// waitForHomes returns when calls have ended or timeout has passed.
-func waitForHomes(calls []*homeCall, timeout time.Duration) {
-	ctx, cancel := context.WithTimeout(context.Background(), timeout)
-	defer cancel()
-	for _, call := range calls {
-		select {
-		case <-call.done:
-		case <-ctx.Done():
-		}
-	}
-}
-
 // getResult returns nil if the call is running or has failed.
 func (r *registration) getResult() *gatewaypb.BeginWriteResponse {
 	select {
@@ -104,10 +92,20 @@ func (r *registration) getResult() *gatewaypb.BeginWriteResponse {
 	return nil
 }
 
-// isPending reports whether the home has not yet let the commit proceed.
+// isPending reports whether the home has not yet let the commit proceed with its batch.
 func (r registration) isPending() bool {
 	result := r.getResult()
-	return result == nil || result.IsBlocked || result.OccupiedKey != ""
+	return result == nil || result.IsBlocked || result.Predecessor != 0 || result.OccupiedKey != ""
+}
+
+// collectPredecessors returns the turns that the homes have put ahead of a commit, and the longest of their timeouts.
+func collectPredecessors(registrations []registration) (predecessors []uint64, timeoutUs uint32) {
+	for _, r := range registrations {
+		if result := r.getResult(); result.GetPredecessor() != 0 {
+			predecessors, timeoutUs = append(predecessors, result.Predecessor), max(timeoutUs, result.PredecessorTimeoutUs)
+		}
+	}
+	return predecessors, timeoutUs
 }
 
 // planRegistrations returns a registration for each of the first folders that attempt writes into, and the
@@ -221,7 +219,10 @@ func (g *Gateway) beginWrite(ctx context.Context, principal string, request *gat
 			Keys: keys, IsNonblocking: !mayWait, Ticket: turn.Ticket(request.Ticket), MaxWait: time.Duration(request.MaxWaitUs) * time.Microsecond,
 		})
 	}
-	response := &gatewaypb.BeginWriteResponse{IsBlocked: result.IsBlocked, IsContended: result.IsContended}
+	response := &gatewaypb.BeginWriteResponse{
+		IsBlocked: result.IsBlocked, IsContended: result.IsContended,
+		Predecessor: uint64(result.Predecessor), PredecessorTimeoutUs: uint32(result.PredecessorTimeout.Microseconds()),
+	}
 	// Only the first occupied key matters, and each may have a descriptor of 500 KB.
 	const stepKeyCount = 8
 	for step := range slices.Chunk(selectKeys(keys, request.CheckedMask), stepKeyCount) {

@@ -36,6 +36,7 @@ func (g *Gateway) submitCommit(ctx context.Context, attempt *commitAttempt, item
 // batch, and its record joins a later proposal.
 func (g *Gateway) storeAndPropose(ctx context.Context, attempt *commitAttempt, item batchItem, registrations []registration, otherKeys []string) entryResult {
 	stored, batch := g.batcher.storeItem(item, registrations)
+	stored.ticket = attempt.turnTicket
 	isLate := len(otherKeys) > 0 || slices.ContainsFunc(registrations, registration.isPending)
 	if isLate {
 		batch.leaveBatch()
@@ -58,6 +59,11 @@ func (g *Gateway) storeAndPropose(ctx context.Context, attempt *commitAttempt, i
 		return entryResult{err: err}
 	}
 	g.metrics.lateCount.Inc()
+	if predecessors, timeoutUs := collectPredecessors(registrations); len(predecessors) > 0 && attempt.retryTicket == 0 {
+		if result, isSent := g.batcher.proposer.trySendBehind(stored, predecessors, timeoutUs); isSent {
+			return result
+		}
+	}
 	return g.batcher.proposeLate(stored)
 }
 

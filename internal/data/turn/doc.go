@@ -2,7 +2,7 @@
 //
 // A transaction aborts if another one writes into the folder that it has listed. So it takes a turn
 // before its snapshot, and the turn begins when the previous holder and the registered writers have
-// been applied. A writer that registers later waits for the holder.
+// been applied. A writer that registers later learns the holder's ticket, and the leader orders it behind that commit.
 //
 // Each folder has one home among the replicas of its shard, whose Table holds its turns and its
 // writers. That replica applies their commits, so a successful transaction ends them without a message.

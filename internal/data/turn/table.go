@@ -210,7 +210,7 @@ func (t *Table) observeWrite(name, key string, version keyspace.Version) {
 		p.resetSharing(q.nameHash)
 		p.endTurn(holder, version)
 	}
-	if own := p.writes[writeID{q, key}]; own != nil && own.released == nil {
+	if own := p.writes[writeID{q, key}]; own != nil {
 		p.endWrite(own, version)
 	}
 }

@@ -99,12 +99,16 @@ func TestAppliedCommitsEndTurnsAndWrites(t *testing.T) {
 	})
 }
 
-func TestWriterWaitsForAYoungOrExclusiveTurn(t *testing.T) {
+func TestWriterFollowsAYoungTurnAndWaitsForAnExclusiveOne(t *testing.T) {
 	runWithTable(t, func(f *fixture) {
 		first := f.requestTurn(Request{})
 		time.Sleep(4 * time.Millisecond)
-		if result, elapsed := f.timeWrite(folder + "a"); result.IsBlocked || elapsed != 6*time.Millisecond {
-			f.Errorf("the write returned %+v after %v, expected to proceed after 6ms", result, elapsed)
+		if result, elapsed := f.timeWrite(folder + "a"); result != (Registration{Predecessor: first, PredecessorTimeout: 6 * time.Millisecond}) || elapsed != 0 {
+			f.Errorf("the write returned %+v after %v, expected the holder as its predecessor for 6ms", result, elapsed)
+		}
+		time.Sleep(6 * time.Millisecond)
+		if result, _ := f.timeWrite(folder + "a"); result != (Registration{}) {
+			f.Errorf("the write returned %+v during an old turn, expected no predecessor", result)
 		}
 		second, retry := f.requestTurn(Request{}), f.requestTurn(Request{IsExclusive: true, IsRetry: true})
 		f.EndTurn(first, 0, false)
@@ -139,9 +143,10 @@ func TestWritersRunBetweenTurns(t *testing.T) {
 			go beginWrite(index)
 		}
 		expectStartedCount(1 + maxOvertakeCount)
-		// Further writers that did not wait could postpone the second turn forever.
-		go beginWrite(1 + maxOvertakeCount)
-		expectStartedCount(1 + maxOvertakeCount)
+		// Further writers ahead of the second turn could postpone it forever.
+		if result, _ := f.timeWrite(folder + "last"); result.Predecessor != second {
+			f.Fatalf("the last write returned %+v, expected the second turn as its predecessor", result)
+		}
 		for index := range 1 + maxOvertakeCount {
 			f.expectState(second, StateWaiting)
 			f.EndWrite(getKeys(index), keyspace.Version(20-index))
@@ -149,9 +154,12 @@ func TestWritersRunBetweenTurns(t *testing.T) {
 		if state, version := f.WaitForTurn(f.Context(), second, 0, 0); state != StateGranted || version != 20 {
 			f.Fatalf("the second turn has state %d at version %d, expected a grant at 20", state, version)
 		}
-		expectStartedCount(1 + maxOvertakeCount)
-		f.EndTurn(second, 0, false)
-		expectStartedCount(2 + maxOvertakeCount)
+		f.applied.Store(20)
+		third := f.requestTurn(Request{})
+		f.applyCommit(folder + "second")
+		f.expectState(third, StateWaiting)
+		f.applyCommit(folder + "last")
+		f.expectState(third, StateGranted)
 	})
 }
 

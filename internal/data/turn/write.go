@@ -22,7 +22,7 @@ type writeID struct {
 // write is a commit that writes under the name of its queue without holding the turn.
 type write struct {
 	writeID
-	// released is nil unless the write is blocked. It is closed when the write becomes active or ends.
+	// released is nil unless the write is behind a turn. It is closed when the write becomes active or ends.
 	released chan struct{}
 	// deadline is set when the write becomes active.
 	deadline time.Time
@@ -34,8 +34,8 @@ type Write struct {
 	Keys []string
 	// Ticket is the commit's own turn, or 0.
 	Ticket Ticket
-	// MaxWait is the age of a turn up to which the commit waits for it, and bounds the wait of one call
-	// for an exclusive turn. It also ends a cycle of commits that write into each other's folders.
+	// MaxWait is the age of a turn up to which its commit is expected at the leader. It also bounds the wait
+	// of one call for an exclusive turn.
 	MaxWait time.Duration
 	// IsNonblocking returns IsBlocked instead of waiting.
 	IsNonblocking bool
@@ -47,10 +47,14 @@ type Registration struct {
 	IsBlocked bool
 	// IsContended reports that transactions queue for the folder or for one of the keys.
 	IsContended bool
+	// Predecessor, unless it is 0, is the turn whose commit should precede this one in the log. That is worth
+	// waiting for until PredecessorTimeout.
+	Predecessor        Ticket
+	PredecessorTimeout time.Duration
 }
 
-// BeginWrite registers a commit, and returns when it may be proposed. The write ends when the commit
-// is applied, or with EndWrite.
+// BeginWrite registers a commit, and returns when it may be proposed. It waits only for exclusive turns. The write
+// ends when the commit is applied, or with EndWrite.
 func (t *Table) BeginWrite(ctx context.Context, w Write) (result Registration) {
 	t.registerWrite(ctx, keyspace.GetFolder(w.Keys[0]), w.Keys[0], w, &result)
 	if t.keyQueueCount.Load() > 0 {
@@ -83,25 +87,35 @@ func (t *Table) registerWrite(ctx context.Context, name, key string, w Write, re
 			p.activateWrite(own)
 		}
 	}
-	timeout := w.MaxWait
-	if q.holder != nil && !q.holder.isExclusive {
-		timeout -= time.Since(q.grantTime)
+	if own.isBehindExclusiveTurn() && !w.IsNonblocking {
+		t.waitUnlocked(ctx, p, q.name, own.released, w.MaxWait)
 	}
-	if own.released != nil && timeout > 0 {
-		if w.IsNonblocking {
-			result.IsBlocked = true
-			return
-		}
-		t.waitUnlocked(ctx, p, q.name, own.released, timeout)
-	}
-	switch {
-	case own.released == nil:
-	case q.holder != nil && q.holder.isExclusive:
+	switch predecessor := own.getPredecessor(); {
+	case predecessor == nil:
+	case predecessor.isExclusive:
 		result.IsBlocked = true
-	default:
-		q.unblockWrite(own)
-		p.activateWrite(own)
+	case predecessor != q.holder:
+		result.Predecessor, result.PredecessorTimeout = predecessor.ticket, w.MaxWait
+	case time.Since(q.grantTime) < w.MaxWait:
+		result.Predecessor, result.PredecessorTimeout = predecessor.ticket, max(0, w.MaxWait-time.Since(q.grantTime))
 	}
+}
+
+// getPredecessor returns the turn that w is behind, or nil if w is active or has ended.
+func (w *write) getPredecessor() *turn {
+	switch {
+	case w.released == nil:
+		return nil
+	case w.queue.holder != nil:
+		return w.queue.holder
+	default:
+		return w.queue.waiters[0]
+	}
+}
+
+func (w *write) isBehindExclusiveTurn() bool {
+	predecessor := w.getPredecessor()
+	return predecessor != nil && predecessor.isExclusive
 }
 
 // EndWrite ends the registration of keys. version is 0 or includes their commit.

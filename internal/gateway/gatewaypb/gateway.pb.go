@@ -220,13 +220,16 @@ func (x *BeginWriteRequest) GetVersion() uint64 {
 
 type BeginWriteResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// A turn is still held. The caller repeats the request.
+	// An exclusive turn is still held. The caller repeats the request.
 	IsBlocked   bool `protobuf:"varint,1,opt,name=is_blocked,json=isBlocked,proto3" json:"is_blocked,omitempty"`
 	IsContended bool `protobuf:"varint,2,opt,name=is_contended,json=isContended,proto3" json:"is_contended,omitempty"`
 	// The first checked key that exists, if any.
-	OccupiedKey   string `protobuf:"bytes,3,opt,name=occupied_key,json=occupiedKey,proto3" json:"occupied_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OccupiedKey string `protobuf:"bytes,3,opt,name=occupied_key,json=occupiedKey,proto3" json:"occupied_key,omitempty"`
+	// The turn whose commit should precede this one in the log, or 0, and how long that is worth waiting for.
+	Predecessor          uint64 `protobuf:"fixed64,4,opt,name=predecessor,proto3" json:"predecessor,omitempty"`
+	PredecessorTimeoutUs uint32 `protobuf:"varint,5,opt,name=predecessor_timeout_us,json=predecessorTimeoutUs,proto3" json:"predecessor_timeout_us,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *BeginWriteResponse) Reset() {
@@ -278,6 +281,20 @@ func (x *BeginWriteResponse) GetOccupiedKey() string {
 		return x.OccupiedKey
 	}
 	return ""
+}
+
+func (x *BeginWriteResponse) GetPredecessor() uint64 {
+	if x != nil {
+		return x.Predecessor
+	}
+	return 0
+}
+
+func (x *BeginWriteResponse) GetPredecessorTimeoutUs() uint32 {
+	if x != nil {
+		return x.PredecessorTimeoutUs
+	}
+	return 0
 }
 
 // BeginWritesRequest holds the registrations of one batch at one home.
@@ -852,12 +869,14 @@ const file_internal_gateway_gatewaypb_gateway_proto_rawDesc = "" +
 	"\x06ticket\x18\x03 \x01(\x06R\x06ticket\x12\x1e\n" +
 	"\vmax_wait_us\x18\x04 \x01(\rR\tmaxWaitUs\x12!\n" +
 	"\fchecked_mask\x18\x05 \x01(\x04R\vcheckedMask\x12\x18\n" +
-	"\aversion\x18\x06 \x01(\x04R\aversion\"y\n" +
+	"\aversion\x18\x06 \x01(\x04R\aversion\"\xd1\x01\n" +
 	"\x12BeginWriteResponse\x12\x1d\n" +
 	"\n" +
 	"is_blocked\x18\x01 \x01(\bR\tisBlocked\x12!\n" +
 	"\fis_contended\x18\x02 \x01(\bR\visContended\x12!\n" +
-	"\foccupied_key\x18\x03 \x01(\tR\voccupiedKey\"\x90\x01\n" +
+	"\foccupied_key\x18\x03 \x01(\tR\voccupiedKey\x12 \n" +
+	"\vpredecessor\x18\x04 \x01(\x06R\vpredecessor\x124\n" +
+	"\x16predecessor_timeout_us\x18\x05 \x01(\rR\x14predecessorTimeoutUs\"\x90\x01\n" +
 	"\x12BeginWritesRequest\x12A\n" +
 	"\x06writes\x18\x01 \x03(\v2).quire.internal.gateway.BeginWriteRequestR\x06writes\x12\x19\n" +
 	"\bmay_wait\x18\x02 \x01(\bR\amayWait\x12\x1c\n" +

@@ -104,6 +104,8 @@ func (m *BeginWriteResponse) CloneVT() *BeginWriteResponse {
 	r.IsBlocked = m.IsBlocked
 	r.IsContended = m.IsContended
 	r.OccupiedKey = m.OccupiedKey
+	r.Predecessor = m.Predecessor
+	r.PredecessorTimeoutUs = m.PredecessorTimeoutUs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -515,6 +517,17 @@ func (m *BeginWriteResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PredecessorTimeoutUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PredecessorTimeoutUs))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.Predecessor != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Predecessor))
+		i--
+		dAtA[i] = 0x21
 	}
 	if len(m.OccupiedKey) > 0 {
 		i -= len(m.OccupiedKey)
@@ -1149,6 +1162,12 @@ func (m *BeginWriteResponse) SizeVT() (n int) {
 	l = len(m.OccupiedKey)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Predecessor != 0 {
+		n += 9
+	}
+	if m.PredecessorTimeoutUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PredecessorTimeoutUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1935,6 +1954,35 @@ func (m *BeginWriteResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.OccupiedKey = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Predecessor", wireType)
+			}
+			m.Predecessor = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Predecessor = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PredecessorTimeoutUs", wireType)
+			}
+			m.PredecessorTimeoutUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PredecessorTimeoutUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3625,6 +3673,35 @@ func (m *BeginWriteResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.OccupiedKey = stringValue
 			iNdEx = postIndex
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Predecessor", wireType)
+			}
+			m.Predecessor = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Predecessor = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PredecessorTimeoutUs", wireType)
+			}
+			m.PredecessorTimeoutUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PredecessorTimeoutUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -107,7 +107,7 @@ func (c *logCluster) certifyBatch(ctx context.Context, gateway *sequencer.Client
 		records[index] = c.generator.AppendRecord(records[index][:0], snapshot)
 	}
 	startTime := time.Now()
-	outcomes, _, err := gateway.Certify(ctx, certifier.EncodeRuns(certifier.Run{Ref: object.BatchRef{GroupID: 1, BatchID: 1}, Records: records}), time.Time{})
+	outcomes, _, err := gateway.Certify(ctx, certifier.EncodeRuns(certifier.Run{Ref: object.BatchRef{GroupID: 1, BatchID: 1}, Records: records}), time.Time{}, nil)
 	for _, outcome := range outcomes {
 		if outcome.Reason == certifier.ReasonConflict {
 			abortCount++

@@ -29,6 +29,7 @@ type entryPart struct {
 }
 
 func (s *Server) certify(ctx context.Context, request *sequencerpb.ProposeRequest) (response *sequencerpb.ProposeResponse, err error) {
+	s.arrivals.waitForPredecessors(ctx, request.Order)
 	if err := s.checkMembership(); err != nil {
 		return nil, err
 	}
@@ -41,15 +42,16 @@ func (s *Server) certify(ctx context.Context, request *sequencerpb.ProposeReques
 			_, err = s.appendEntry(ctx, body)
 			return err
 		}
-		response, err = s.certifyPart(ctx, &entryPart{body: body, recordCount: recordCount, appendDeadline: request.AppendDeadline}, request.SummaryAfter)
+		response, err = s.certifyPart(ctx, &entryPart{body: body, recordCount: recordCount, appendDeadline: request.AppendDeadline}, request)
 		return err
 	})
 	return response, err
 }
 
 // certifyPart adds part to the next entry, and returns its decisions.
-func (s *Server) certifyPart(ctx context.Context, part *entryPart, summaryAfter keyspace.Version) (*sequencerpb.ProposeResponse, error) {
+func (s *Server) certifyPart(ctx context.Context, part *entryPart, request *sequencerpb.ProposeRequest) (*sequencerpb.ProposeResponse, error) {
 	entry, _ := s.entries.SubmitItem(s.tasks, part, len(part.body), entryInterval, s.appendParts)
+	s.arrivals.recordArrivals(request.Order.GetTickets())
 	if !entry.WaitUntilDone(ctx) {
 		return nil, errcode.New(errcode.OutcomeUnknown, "the proposal was accepted but not yet applied: %v", ctx.Err())
 	}
@@ -59,7 +61,7 @@ func (s *Server) certifyPart(ctx context.Context, part *entryPart, summaryAfter 
 	} else if err != nil {
 		return nil, err
 	}
-	response := &sequencerpb.ProposeResponse{Position: s.buildPosition(version, summaryAfter), Outcomes: make([]*sequencerpb.Outcome, part.recordCount)}
+	response := &sequencerpb.ProposeResponse{Position: s.buildPosition(version, request.SummaryAfter), Outcomes: make([]*sequencerpb.Outcome, part.recordCount)}
 	messages := make([]sequencerpb.Outcome, part.recordCount)
 	for index := range part.outcomes {
 		response.Outcomes[index] = encodeOutcome(&part.outcomes[index], &messages[index])

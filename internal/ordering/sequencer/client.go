@@ -79,7 +79,8 @@ func (c *Client) Close() { c.tasks.Stop() }
 
 // Certify appends an encoded record batch to the log. It returns one outcome for each record, and
 // the version after the batch. No leader appends the batch after appendDeadline, unless that is the zero time.
-func (c *Client) Certify(ctx context.Context, batch []byte, appendDeadline time.Time) ([]certifier.Outcome, keyspace.Version, error) {
+// order may be nil.
+func (c *Client) Certify(ctx context.Context, batch []byte, appendDeadline time.Time, order *sequencerpb.Order) ([]certifier.Outcome, keyspace.Version, error) {
 	weight := min(int64(len(batch))*int64(c.leader.getCallerCount()), maxProposedBytes)
 	if !c.proposedBytes.TryAcquire(weight) {
 		waitContext, cancel := context.WithTimeout(ctx, callTimeout)
@@ -92,13 +93,13 @@ func (c *Client) Certify(ctx context.Context, batch []byte, appendDeadline time.
 	var summaryAfter keyspace.Version
 	startedAt, mayBeAppended := c.clock.ReadInstant(), false
 	// Every call in flight would get nearly the same summary, so one at a time carries it, or frequent read rounds.
-	needsSummary := !c.hasFrequentRounds() && !c.isAwaitingSummary.Swap(true)
+	needsSummary := len(order.GetPredecessors()) == 0 && !c.hasFrequentRounds() && !c.isAwaitingSummary.Swap(true)
 	if needsSummary {
 		defer c.isAwaitingSummary.Store(false)
 		summaryAfter = c.getSummaryAfter()
 	}
 	response, err := CallLeader(ctx, c, true, func(ctx context.Context, peer *transport.Peer) (*sequencerpb.ProposeResponse, error) {
-		response, err := c.sendBatch(ctx, peer, batch, summaryAfter, appendDeadline)
+		response, err := c.sendBatch(ctx, peer, batch, summaryAfter, appendDeadline, order)
 		mayBeAppended = mayBeAppended || err != nil && isAmbiguousError(err)
 		return response, err
 	})

@@ -19,8 +19,9 @@ const (
 	// maxRoundsPerSecond bounds the rounds of all gateways together.
 	maxRoundsPerSecond = 7000
 	maxRunningRounds   = 8
-	// witnessTimeout is how long after the leader's answer a round waits for the followers' answers.
-	witnessTimeout = 5 * time.Millisecond
+	// After the leader's answer, a round waits for the followers' answers for minWitnessTimeout, and for the two
+	// round trips that the leader's own round would take.
+	minWitnessTimeout = 2 * time.Millisecond
 )
 
 // ReadRound is one request for a fresh version, shared by the callers that arrived before it began.
@@ -81,12 +82,12 @@ func (c *Client) readPosition(ctx context.Context, leader *transport.Peer) (*seq
 	leaderID := leader.GetTarget().NodeID
 	rotation := c.witnessRotation.Load()
 	if witnesses := c.chooseWitnesses(leaderID, rotation); len(witnesses) > 0 {
-		answers := make(chan witnessAnswer, len(witnesses))
+		answers, startTime := make(chan witnessAnswer, len(witnesses)), time.Now()
 		for _, id := range witnesses {
 			c.tasks.Start(func(ctx context.Context) { answers <- witnessAnswer{id, c.leader.askVoter(ctx, id)} })
 		}
 		position, err := readPositionMethod.Call(ctx, leader, &sequencerpb.ReadPositionRequest{SummaryAfter: c.getSummaryAfter(), IsUnconfirmed: true})
-		if err != nil || isConfirmed(position, leaderID, answers) {
+		if err != nil || isConfirmed(position, leaderID, answers, minWitnessTimeout+2*time.Since(startTime)) {
 			return position, err
 		}
 		c.witnessRotation.CompareAndSwap(rotation, rotation+1)
@@ -121,7 +122,7 @@ type witnessAnswer struct {
 }
 
 // isConfirmed counts the answers against the leader's own configuration, since the map may differ.
-func isConfirmed(position *sequencerpb.Position, leaderID topology.NodeID, answers <-chan witnessAnswer) bool {
+func isConfirmed(position *sequencerpb.Position, leaderID topology.NodeID, answers <-chan witnessAnswer, witnessTimeout time.Duration) bool {
 	timeout := time.NewTimer(witnessTimeout)
 	defer timeout.Stop()
 	confirmedCount := 0

@@ -3,6 +3,7 @@ package sequencer
 import (
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/palisade-docs/quire/internal/ordering/sequencer/sequencerpb"
 )
@@ -27,7 +28,7 @@ func TestOnlyAMajorityInTheLeadersTermConfirms(t *testing.T) {
 			for _, answer := range append(test.second, witnessAnswer{2, &response{LeaderId: 1, Term: 7}}) {
 				answers <- answer
 			}
-			if isConfirmed(position, 1, answers) != test.isExpected {
+			if isConfirmed(position, 1, answers, time.Minute) != test.isExpected {
 				t.Errorf("%s: expected %v", name, test.isExpected)
 			}
 		})

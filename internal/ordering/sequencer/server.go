@@ -32,6 +32,7 @@ type Server struct {
 	tasks           *lifetime.Group
 	wallClock       clock.Clock
 	entries         pacing.Queue[*entryPart, keyspace.Version]
+	arrivals        arrivalOrder
 	// voters samples the wall clocks of the voters.
 	voters *leaderTracker
 	// clockID and startTime define the clock of append deadlines.

@@ -30,6 +30,7 @@ type ProposeRequest struct {
 	SummaryAfter uint64 `protobuf:"varint,2,opt,name=summary_after,json=summaryAfter,proto3" json:"summary_after,omitempty"`
 	// If set, the leader appends the batch only if this is a future time of its own clock.
 	AppendDeadline *LeaderTime `protobuf:"bytes,3,opt,name=append_deadline,json=appendDeadline,proto3" json:"append_deadline,omitempty"`
+	Order          *Order      `protobuf:"bytes,4,opt,name=order,proto3" json:"order,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -85,6 +86,76 @@ func (x *ProposeRequest) GetAppendDeadline() *LeaderTime {
 	return nil
 }
 
+func (x *ProposeRequest) GetOrder() *Order {
+	if x != nil {
+		return x.Order
+	}
+	return nil
+}
+
+// Order is advice on the position of a proposal in the log.
+type Order struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The turns that its commits hold.
+	Tickets []uint64 `protobuf:"fixed64,1,rep,packed,name=tickets,proto3" json:"tickets,omitempty"`
+	// The turns whose commits should precede it. The leader waits for them for at most timeout_us.
+	Predecessors  []uint64 `protobuf:"fixed64,2,rep,packed,name=predecessors,proto3" json:"predecessors,omitempty"`
+	TimeoutUs     uint32   `protobuf:"varint,3,opt,name=timeout_us,json=timeoutUs,proto3" json:"timeout_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Order) Reset() {
+	*x = Order{}
+	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Order) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Order) ProtoMessage() {}
+
+func (x *Order) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Order.ProtoReflect.Descriptor instead.
+func (*Order) Descriptor() ([]byte, []int) {
+	return file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Order) GetTickets() []uint64 {
+	if x != nil {
+		return x.Tickets
+	}
+	return nil
+}
+
+func (x *Order) GetPredecessors() []uint64 {
+	if x != nil {
+		return x.Predecessors
+	}
+	return nil
+}
+
+func (x *Order) GetTimeoutUs() uint32 {
+	if x != nil {
+		return x.TimeoutUs
+	}
+	return 0
+}
+
 // LeaderTime is a time on the monotonic clock of one run of a voter.
 type LeaderTime struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -96,7 +167,7 @@ type LeaderTime struct {
 
 func (x *LeaderTime) Reset() {
 	*x = LeaderTime{}
-	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[1]
+	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -108,7 +179,7 @@ func (x *LeaderTime) String() string {
 func (*LeaderTime) ProtoMessage() {}
 
 func (x *LeaderTime) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[1]
+	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -121,7 +192,7 @@ func (x *LeaderTime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderTime.ProtoReflect.Descriptor instead.
 func (*LeaderTime) Descriptor() ([]byte, []int) {
-	return file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{1}
+	return file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *LeaderTime) GetClockId() uint64 {
@@ -164,7 +235,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[2]
+	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -176,7 +247,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[2]
+	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -189,7 +260,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{2}
+	return file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Position) GetVersion() uint64 {
@@ -292,7 +363,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[3]
+	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -304,7 +375,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[3]
+	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -317,7 +388,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{3}
+	return file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Outcome) GetStatus() uint32 {
@@ -381,7 +452,7 @@ type ProposeResponse struct {
 
 func (x *ProposeResponse) Reset() {
 	*x = ProposeResponse{}
-	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[4]
+	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -393,7 +464,7 @@ func (x *ProposeResponse) String() string {
 func (*ProposeResponse) ProtoMessage() {}
 
 func (x *ProposeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[4]
+	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -406,7 +477,7 @@ func (x *ProposeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposeResponse.ProtoReflect.Descriptor instead.
 func (*ProposeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{4}
+	return file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ProposeResponse) GetPosition() *Position {
@@ -442,7 +513,7 @@ type ReadPositionRequest struct {
 
 func (x *ReadPositionRequest) Reset() {
 	*x = ReadPositionRequest{}
-	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[5]
+	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -454,7 +525,7 @@ func (x *ReadPositionRequest) String() string {
 func (*ReadPositionRequest) ProtoMessage() {}
 
 func (x *ReadPositionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[5]
+	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -467,7 +538,7 @@ func (x *ReadPositionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadPositionRequest.ProtoReflect.Descriptor instead.
 func (*ReadPositionRequest) Descriptor() ([]byte, []int) {
-	return file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{5}
+	return file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReadPositionRequest) GetSummaryAfter() uint64 {
@@ -494,7 +565,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[6]
+	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -506,7 +577,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[6]
+	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -519,7 +590,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{6}
+	return file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LookupRequest) GetSnapshot() uint64 {
@@ -544,7 +615,7 @@ type FindLeaderRequest struct {
 
 func (x *FindLeaderRequest) Reset() {
 	*x = FindLeaderRequest{}
-	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[7]
+	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -556,7 +627,7 @@ func (x *FindLeaderRequest) String() string {
 func (*FindLeaderRequest) ProtoMessage() {}
 
 func (x *FindLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[7]
+	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -569,7 +640,7 @@ func (x *FindLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindLeaderRequest.ProtoReflect.Descriptor instead.
 func (*FindLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{7}
+	return file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{8}
 }
 
 type FindLeaderResponse struct {
@@ -587,7 +658,7 @@ type FindLeaderResponse struct {
 
 func (x *FindLeaderResponse) Reset() {
 	*x = FindLeaderResponse{}
-	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[8]
+	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -599,7 +670,7 @@ func (x *FindLeaderResponse) String() string {
 func (*FindLeaderResponse) ProtoMessage() {}
 
 func (x *FindLeaderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[8]
+	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -612,7 +683,7 @@ func (x *FindLeaderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindLeaderResponse.ProtoReflect.Descriptor instead.
 func (*FindLeaderResponse) Descriptor() ([]byte, []int) {
-	return file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{8}
+	return file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FindLeaderResponse) GetLeaderId() uint64 {
@@ -647,11 +718,17 @@ var File_internal_ordering_sequencer_sequencerpb_sequencer_proto protoreflect.Fi
 
 const file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDesc = "" +
 	"\n" +
-	"7internal/ordering/sequencer/sequencerpb/sequencer.proto\x12\x18quire.internal.sequencer\x1a3internal/cluster/topology/topologypb/topology.proto\"\x98\x01\n" +
+	"7internal/ordering/sequencer/sequencerpb/sequencer.proto\x12\x18quire.internal.sequencer\x1a3internal/cluster/topology/topologypb/topology.proto\"\xcf\x01\n" +
 	"\x0eProposeRequest\x12\x12\n" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12#\n" +
 	"\rsummary_after\x18\x02 \x01(\x04R\fsummaryAfter\x12M\n" +
-	"\x0fappend_deadline\x18\x03 \x01(\v2$.quire.internal.sequencer.LeaderTimeR\x0eappendDeadline\"F\n" +
+	"\x0fappend_deadline\x18\x03 \x01(\v2$.quire.internal.sequencer.LeaderTimeR\x0eappendDeadline\x125\n" +
+	"\x05order\x18\x04 \x01(\v2\x1f.quire.internal.sequencer.OrderR\x05order\"d\n" +
+	"\x05Order\x12\x18\n" +
+	"\atickets\x18\x01 \x03(\x06R\atickets\x12\"\n" +
+	"\fpredecessors\x18\x02 \x03(\x06R\fpredecessors\x12\x1d\n" +
+	"\n" +
+	"timeout_us\x18\x03 \x01(\rR\ttimeoutUs\"F\n" +
 	"\n" +
 	"LeaderTime\x12\x19\n" +
 	"\bclock_id\x18\x01 \x01(\x06R\aclockId\x12\x1d\n" +
@@ -712,31 +789,33 @@ func file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDescGZIP() 
 	return file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDescData
 }
 
-var file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_ordering_sequencer_sequencerpb_sequencer_proto_goTypes = []any{
 	(*ProposeRequest)(nil),      // 0: quire.internal.sequencer.ProposeRequest
-	(*LeaderTime)(nil),          // 1: quire.internal.sequencer.LeaderTime
-	(*Position)(nil),            // 2: quire.internal.sequencer.Position
-	(*Outcome)(nil),             // 3: quire.internal.sequencer.Outcome
-	(*ProposeResponse)(nil),     // 4: quire.internal.sequencer.ProposeResponse
-	(*ReadPositionRequest)(nil), // 5: quire.internal.sequencer.ReadPositionRequest
-	(*LookupRequest)(nil),       // 6: quire.internal.sequencer.LookupRequest
-	(*FindLeaderRequest)(nil),   // 7: quire.internal.sequencer.FindLeaderRequest
-	(*FindLeaderResponse)(nil),  // 8: quire.internal.sequencer.FindLeaderResponse
-	(*topologypb.KeyRange)(nil), // 9: quire.internal.topology.KeyRange
+	(*Order)(nil),               // 1: quire.internal.sequencer.Order
+	(*LeaderTime)(nil),          // 2: quire.internal.sequencer.LeaderTime
+	(*Position)(nil),            // 3: quire.internal.sequencer.Position
+	(*Outcome)(nil),             // 4: quire.internal.sequencer.Outcome
+	(*ProposeResponse)(nil),     // 5: quire.internal.sequencer.ProposeResponse
+	(*ReadPositionRequest)(nil), // 6: quire.internal.sequencer.ReadPositionRequest
+	(*LookupRequest)(nil),       // 7: quire.internal.sequencer.LookupRequest
+	(*FindLeaderRequest)(nil),   // 8: quire.internal.sequencer.FindLeaderRequest
+	(*FindLeaderResponse)(nil),  // 9: quire.internal.sequencer.FindLeaderResponse
+	(*topologypb.KeyRange)(nil), // 10: quire.internal.topology.KeyRange
 }
 var file_internal_ordering_sequencer_sequencerpb_sequencer_proto_depIdxs = []int32{
-	1, // 0: quire.internal.sequencer.ProposeRequest.append_deadline:type_name -> quire.internal.sequencer.LeaderTime
-	1, // 1: quire.internal.sequencer.Position.leader_time:type_name -> quire.internal.sequencer.LeaderTime
-	9, // 2: quire.internal.sequencer.Outcome.conflict_range:type_name -> quire.internal.topology.KeyRange
-	2, // 3: quire.internal.sequencer.ProposeResponse.position:type_name -> quire.internal.sequencer.Position
-	3, // 4: quire.internal.sequencer.ProposeResponse.outcomes:type_name -> quire.internal.sequencer.Outcome
-	1, // 5: quire.internal.sequencer.ProposeResponse.refusal_time:type_name -> quire.internal.sequencer.LeaderTime
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	2,  // 0: quire.internal.sequencer.ProposeRequest.append_deadline:type_name -> quire.internal.sequencer.LeaderTime
+	1,  // 1: quire.internal.sequencer.ProposeRequest.order:type_name -> quire.internal.sequencer.Order
+	2,  // 2: quire.internal.sequencer.Position.leader_time:type_name -> quire.internal.sequencer.LeaderTime
+	10, // 3: quire.internal.sequencer.Outcome.conflict_range:type_name -> quire.internal.topology.KeyRange
+	3,  // 4: quire.internal.sequencer.ProposeResponse.position:type_name -> quire.internal.sequencer.Position
+	4,  // 5: quire.internal.sequencer.ProposeResponse.outcomes:type_name -> quire.internal.sequencer.Outcome
+	2,  // 6: quire.internal.sequencer.ProposeResponse.refusal_time:type_name -> quire.internal.sequencer.LeaderTime
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_ordering_sequencer_sequencerpb_sequencer_proto_init() }
@@ -750,7 +829,7 @@ func file_internal_ordering_sequencer_sequencerpb_sequencer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDesc), len(file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
