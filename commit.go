@@ -75,7 +75,7 @@ func (t *Tx) prepareRequest(ctx context.Context) error {
 		return err
 	}
 	t.session.turn.addSealedSources(request.Writes)
-	t.session.gateway = t.session.client.router.PickCommitGateway(t.session.gateway)
+	t.session.gateway = t.session.client.router.PickTransactionGateway(t.session.gateway)
 	if request.WriteGroup = api.GetWriteGroup(ctx, request.Snapshot); request.WriteGroup != nil {
 		t.session.gateway = t.session.client.router.PickGroupGateway(t.session.gateway, request.WriteGroup.Id)
 	} else if !request.DependsOnWrites {

@@ -16,7 +16,7 @@ const directReadTimeout = 200 * time.Millisecond
 
 // resolveVersions implements freshness.SendFunc.
 func (c *Client) resolveVersions(ctx context.Context, request *quirev1.ResolveVersionsRequest) (*quirev1.ResolveVersionsResponse, *routing.Gateway, error) {
-	options := routing.Options{Gateway: c.router.PickCommitGateway(nil)}
+	options := routing.Options{Gateway: c.router.PickTransactionGateway(nil)}
 	response, err := sendRequest(ctx, c, &options, api.ResolveVersions.Call, request)
 	return response, options.Gateway, err
 }

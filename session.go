@@ -42,7 +42,7 @@ type session struct {
 func (s *session) sendRead(ctx context.Context, request *quirev1.ReadRequest) (*readResponse, error) {
 	request.Snapshot, request.IgnoresRestore = s.version, s.client.ignoresRestores.Load()
 	if s.reads != nil {
-		s.gateway = s.client.router.PickCommitGateway(s.gateway)
+		s.gateway = s.client.router.PickTransactionGateway(s.gateway)
 	}
 	options, requestTime := routing.Options{Gateway: s.gateway}, time.Now()
 	var response *quirev1.ReadResponse

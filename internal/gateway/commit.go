@@ -26,7 +26,7 @@ func (g *Gateway) Commit(ctx context.Context, request *quirev1.CommitRequest) (*
 		g.releaseLock(attempt.turnTicket)
 	}
 	if err == nil {
-		response.IsNodeSlow = g.isMarkedSlow()
+		response.IsNodeSlow, response.PrimaryNodeId = g.isMarkedSlow(), g.config.View.GetState().PrimaryID
 	}
 	latency := time.Since(startTime)
 	g.metrics.commitSeconds.Observe(latency.Seconds())

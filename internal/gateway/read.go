@@ -106,7 +106,8 @@ func (g *Gateway) readAtSnapshot(ctx context.Context, request *quirev1.ReadReque
 // readMetered is readAtSnapshot that charges its results to memory.
 func (g *Gateway) readMetered(ctx context.Context, memory *memoryMeter, request *quirev1.ReadRequest, snapshot keyspace.Version, isLocal, shouldSeal bool) (*quirev1.ReadResponse, error) {
 	defer startStage(g.metrics.readSeconds).stop()
-	response := &quirev1.ReadResponse{Snapshot: snapshot, IsNodeSlow: g.isMarkedSlow(), Lists: make([]*quirev1.ListResult, len(request.Lists))}
+	response := &quirev1.ReadResponse{Snapshot: snapshot, Lists: make([]*quirev1.ListResult, len(request.Lists))}
+	response.IsNodeSlow, response.PrimaryNodeId = g.isMarkedSlow(), g.config.View.GetState().PrimaryID
 	response.ReadWindowMs = g.config.View.GetState().Map.Settings.GetReadWindowMs()
 	// Task i is listing i, and the last task is all the gets.
 	taskCount := len(request.Lists) + min(len(request.Gets), 1)

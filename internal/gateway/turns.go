@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -42,8 +43,12 @@ var (
 // findHome returns the replica that holds the turns of folder, or this node if none is reachable.
 func (g *Gateway) findHome(state *topology.State, folder string) topology.NodeID {
 	folderShard, _ := state.Map.FindShard(folder)
+	isUsable := func(id topology.NodeID) bool { return !state.IsDown(id) && g.config.Peers.IsPreferred(id) }
+	if slices.Contains(folderShard.Replicas, state.PrimaryID) && isUsable(state.PrimaryID) {
+		return state.PrimaryID
+	}
 	index := turn.FindHome(folder, len(folderShard.Replicas), func(index int) string {
-		if id := folderShard.Replicas[index]; !state.IsDown(id) && g.config.Peers.IsPreferred(id) {
+		if id := folderShard.Replicas[index]; isUsable(id) {
 			return state.Map.FindNode(id).Address
 		}
 		return ""

@@ -291,8 +291,8 @@ func (c *call[Request, Response]) endAttempt(target *Gateway, response *Response
 		target.successCount.Add(1)
 		target.budget.recordSuccess()
 		c.router.budget.recordSuccess()
-		if reply, hasMark := any(response).(interface{ GetIsNodeSlow() bool }); hasMark && reply.GetIsNodeSlow() {
-			c.router.requestRefresh()
+		if hints, hasHints := any(response).(routingHints); hasHints {
+			c.router.applyHints(hints)
 		}
 		if c.response == nil {
 			c.response, c.options.Gateway = response, target

@@ -102,11 +102,12 @@ type gatewayList struct {
 	// preferred holds the gateways of rankCommitGateway.
 	preferred []*Gateway
 	byAddress map[string]*Gateway
+	byNodeID  map[uint64]*Gateway
 }
 
 // setEndpoints replaces the discovered gateways. It must not run concurrently with itself.
 func (r *Router) setEndpoints(endpoints []*quirev1.Endpoint) {
-	existing, list := r.list.Load().byAddress, &gatewayList{byAddress: map[string]*Gateway{}}
+	existing, list := r.list.Load().byAddress, &gatewayList{byAddress: map[string]*Gateway{}, byNodeID: map[uint64]*Gateway{}}
 	addGateway := func(address string, rank gatewayRank) {
 		if list.byAddress[address] != nil {
 			return
@@ -130,6 +131,7 @@ func (r *Router) setEndpoints(endpoints []*quirev1.Endpoint) {
 		default:
 			addGateway(endpoint.Address, rankOther)
 		}
+		list.byNodeID[endpoint.NodeId] = list.byAddress[endpoint.Address]
 	}
 	advertisedCount, seedRank := len(list.all), rankOther
 	if len(endpoints) == 0 {

@@ -79,6 +79,9 @@ func (r *Router) FindReplicas(key string) []string {
 // PickHome returns the replica that holds the turns of folder, or else a commit gateway, which forwards.
 func (r *Router) PickHome(folder string) *Gateway {
 	addresses := r.FindReplicas(folder)
+	if primary := r.getPrimary(); primary != nil && slices.Contains(addresses, primary.address) {
+		return primary
+	}
 	if index := turn.FindHome(folder, len(addresses), func(index int) string { return addresses[index] }); index >= 0 {
 		home := r.list.Load().byAddress[addresses[index]]
 		if home == nil || home.getRank() == rankReportedDown {

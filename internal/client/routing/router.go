@@ -45,6 +45,8 @@ type Router struct {
 	otherMemberTime atomic.Pointer[time.Time]
 	// fallback is the other member that last answered in place of a failed gateway, or nil.
 	fallback atomic.Pointer[Gateway]
+	// primaryID is the latest value of routingHints.GetPrimaryNodeId.
+	primaryID atomic.Uint64
 	// lineage holds the string of GetLineage.
 	lineage atomic.Value
 }

@@ -144,6 +144,7 @@ func (s *Sender) sendRound() (memberCount int) {
 		// The old leader's opinion of who is down or slow has expired too.
 		s.env.View.SetDownNodes(nil)
 		s.env.View.SetSlowNodes(nil)
+		s.env.View.SetLeader(state.LeaderID, 0)
 		s.startMapFetch(getMapMethod, state.Map.Nodes[rand.IntN(len(state.Map.Nodes))].Id)
 	}
 	return len(state.Map.Nodes)
@@ -192,7 +193,7 @@ func (s *Sender) sendBeat(ctx context.Context, voter topology.NodeID, request *h
 		}
 		s.env.View.SetFullNodes(levels)
 		s.env.View.SetMemoryLimits(topology.MemoryLimits{Voter: decodeMemoryLimit(response.SmallestVoter), StorageNode: decodeMemoryLimit(response.SmallestStorageNode)})
-		s.env.View.SetLeader(voter)
+		s.env.View.SetLeader(voter, response.PrimaryId)
 	}
 }
 

@@ -88,8 +88,9 @@ type Tracker struct {
 	log   Log
 	maps  *mapServer
 
-	mutex sync.Mutex
-	beats map[topology.NodeID]lastBeat
+	mutex   sync.Mutex
+	beats   map[topology.NodeID]lastBeat
+	primary primaryPolicy
 	// probeFailures has each member's consecutive failures in ProbeMembers.
 	probeFailures map[topology.NodeID]failureSpan
 	// The liveness of the members, as of countedAt.
@@ -137,7 +138,7 @@ func (t *Tracker) receiveBeat(_ context.Context, request *heartbeatpb.BeatReques
 	}
 	if response.IsLeader {
 		t.countLiveness()
-		response.DownNodes, response.FullNodes = t.downNodes, t.fullNodes
+		response.DownNodes, response.FullNodes, response.PrimaryId = t.downNodes, t.fullNodes, t.choosePrimary()
 		response.SmallestVoter, response.SmallestStorageNode = encodeMemoryLimit(t.memoryLimits.Voter), encodeMemoryLimit(t.memoryLimits.StorageNode)
 	}
 	t.mutex.Unlock()

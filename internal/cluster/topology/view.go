@@ -24,6 +24,9 @@ type State struct {
 	SlowNodes []NodeID
 	// LeaderID is the last leader that answered a heartbeat, or 0. It is a hint for routing too.
 	LeaderID NodeID
+	// PrimaryID is the commit gateway that should get all transactions, and is the home of all folders that it
+	// holds. It is 0 while they should be spread. It is a hint for routing too.
+	PrimaryID NodeID
 	// FullNodes has the members whose disks are short of space, as the leader last heard.
 	FullNodes map[NodeID]disk.SpaceLevel
 	// MemoryLimits are those that the leader last heard.
@@ -129,11 +132,11 @@ func (v *View) SetSlowNodes(ids []NodeID) {
 	})
 }
 
-// SetLeader publishes id.
-func (v *View) SetLeader(id NodeID) {
+// SetLeader publishes leaderID and primaryID.
+func (v *View) SetLeader(leaderID, primaryID NodeID) {
 	v.update(func(state *State) bool {
-		isDifferent := id != state.LeaderID
-		state.LeaderID = id
+		isDifferent := leaderID != state.LeaderID || primaryID != state.PrimaryID
+		state.LeaderID, state.PrimaryID = leaderID, primaryID
 		return isDifferent
 	})
 }

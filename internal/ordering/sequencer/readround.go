@@ -96,11 +96,8 @@ func (c *Client) readPosition(ctx context.Context, leader *transport.Peer) (*seq
 }
 
 // chooseWitnesses returns healthy followers that form a majority with the leader, this node first.
-// It returns none if there are too few, or if this node leads and so would save no round trip.
+// It returns none if there are too few.
 func (c *Client) chooseWitnesses(leaderID topology.NodeID, rotation uint64) []topology.NodeID {
-	if leaderID == c.nodeID {
-		return nil
-	}
 	voters := c.leader.view.GetState().Map.GetVoterIDs()
 	neededCount, first := len(voters)/2, slices.Index(voters, c.nodeID)
 	if first < 0 {

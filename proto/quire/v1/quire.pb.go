@@ -534,7 +534,8 @@ type ReadResponse struct {
 	// Another node holds the folder's turns. A client that chose this one by LocateShards should call it again.
 	IsForwarded bool `protobuf:"varint,8,opt,name=is_forwarded,json=isForwarded,proto3" json:"is_forwarded,omitempty"`
 	// As in CommitResponse.
-	IsNodeSlow bool `protobuf:"varint,9,opt,name=is_node_slow,json=isNodeSlow,proto3" json:"is_node_slow,omitempty"`
+	IsNodeSlow    bool   `protobuf:"varint,9,opt,name=is_node_slow,json=isNodeSlow,proto3" json:"is_node_slow,omitempty"`
+	PrimaryNodeId uint64 `protobuf:"varint,10,opt,name=primary_node_id,json=primaryNodeId,proto3" json:"primary_node_id,omitempty"`
 	// As in GetEndpointsResponse.
 	ReadWindowMs  uint64 `protobuf:"varint,15,opt,name=read_window_ms,json=readWindowMs,proto3" json:"read_window_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -632,6 +633,13 @@ func (x *ReadResponse) GetIsNodeSlow() bool {
 		return x.IsNodeSlow
 	}
 	return false
+}
+
+func (x *ReadResponse) GetPrimaryNodeId() uint64 {
+	if x != nil {
+		return x.PrimaryNodeId
+	}
+	return 0
 }
 
 func (x *ReadResponse) GetReadWindowMs() uint64 {
@@ -2349,6 +2357,8 @@ type CommitResponse struct {
 	// conflict_key was written after guard_version. There is no outcome, and the id is undecided: send the
 	// request again with next_snapshot as guard_version.
 	HasNewerWrite bool `protobuf:"varint,15,opt,name=has_newer_write,json=hasNewerWrite,proto3" json:"has_newer_write,omitempty"`
+	// The commit gateway that should get all transactions at present, or 0 if they should be spread.
+	PrimaryNodeId uint64 `protobuf:"varint,11,opt,name=primary_node_id,json=primaryNodeId,proto3" json:"primary_node_id,omitempty"`
 	// Set for a copy with `past`, unless this is the earlier decision of a resend that could not be planned again.
 	Revert        *RevertResult `protobuf:"bytes,20,opt,name=revert,proto3" json:"revert,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2446,6 +2456,13 @@ func (x *CommitResponse) GetHasNewerWrite() bool {
 		return x.HasNewerWrite
 	}
 	return false
+}
+
+func (x *CommitResponse) GetPrimaryNodeId() uint64 {
+	if x != nil {
+		return x.PrimaryNodeId
+	}
+	return 0
 }
 
 func (x *CommitResponse) GetRevert() *RevertResult {
@@ -5825,7 +5842,7 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\trecursive\x18\x02 \x01(\bR\trecursive\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\fR\x05start\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x16\n" +
-	"\x06packed\x18\t \x01(\bR\x06packedJ\x04\b\x05\x10\x06\"\xf3\x02\n" +
+	"\x06packed\x18\t \x01(\bR\x06packedJ\x04\b\x05\x10\x06\"\x9b\x03\n" +
 	"\fReadResponse\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12'\n" +
 	"\x04gets\x18\x02 \x03(\v2\x13.quire.v1.GetResultR\x04gets\x12*\n" +
@@ -5838,7 +5855,9 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\fturn_refusal\x18\a \x01(\tR\vturnRefusal\x12!\n" +
 	"\fis_forwarded\x18\b \x01(\bR\visForwarded\x12 \n" +
 	"\fis_node_slow\x18\t \x01(\bR\n" +
-	"isNodeSlow\x12$\n" +
+	"isNodeSlow\x12&\n" +
+	"\x0fprimary_node_id\x18\n" +
+	" \x01(\x04R\rprimaryNodeId\x12$\n" +
 	"\x0eread_window_ms\x18\x0f \x01(\x04R\freadWindowMs\"M\n" +
 	"\tGetResult\x12,\n" +
 	"\x06object\x18\x01 \x01(\v2\x14.quire.v1.ObjectInfoR\x06object\x12\x12\n" +
@@ -5972,7 +5991,7 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1c\n" +
 	"\tcommitted\x18\x02 \x01(\bR\tcommitted\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reason\"\xa9\x03\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\"\xd1\x03\n" +
 	"\x0eCommitResponse\x12+\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x11.quire.v1.OutcomeR\aoutcome\x12\x1b\n" +
 	"\tid_reused\x18\x02 \x01(\bR\bidReused\x12\x1a\n" +
@@ -5985,7 +6004,8 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"contention\x12 \n" +
 	"\fis_node_slow\x18\b \x01(\bR\n" +
 	"isNodeSlow\x12&\n" +
-	"\x0fhas_newer_write\x18\x0f \x01(\bR\rhasNewerWrite\x12.\n" +
+	"\x0fhas_newer_write\x18\x0f \x01(\bR\rhasNewerWrite\x12&\n" +
+	"\x0fprimary_node_id\x18\v \x01(\x04R\rprimaryNodeId\x12.\n" +
 	"\x06revert\x18\x14 \x01(\v2\x16.quire.v1.RevertResultR\x06revert\"=\n" +
 	"\n" +
 	"Contention\x12\x12\n" +

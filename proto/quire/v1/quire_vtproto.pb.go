@@ -195,6 +195,7 @@ func (m *ReadResponse) CloneVT() *ReadResponse {
 	r.TurnRefusal = m.TurnRefusal
 	r.IsForwarded = m.IsForwarded
 	r.IsNodeSlow = m.IsNodeSlow
+	r.PrimaryNodeId = m.PrimaryNodeId
 	r.ReadWindowMs = m.ReadWindowMs
 	if rhs := m.Gets; rhs != nil {
 		tmpContainer := make([]*GetResult, len(rhs))
@@ -877,6 +878,7 @@ func (m *CommitResponse) CloneVT() *CommitResponse {
 	r.Contention = m.Contention.CloneVT()
 	r.IsNodeSlow = m.IsNodeSlow
 	r.HasNewerWrite = m.HasNewerWrite
+	r.PrimaryNodeId = m.PrimaryNodeId
 	r.Revert = m.Revert.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -2492,6 +2494,11 @@ func (m *ReadResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReadWindowMs))
 		i--
 		dAtA[i] = 0x78
+	}
+	if m.PrimaryNodeId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PrimaryNodeId))
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.IsNodeSlow {
 		i--
@@ -4152,6 +4159,11 @@ func (m *CommitResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i--
 		dAtA[i] = 0x78
+	}
+	if m.PrimaryNodeId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PrimaryNodeId))
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.IsNodeSlow {
 		i--
@@ -7406,6 +7418,9 @@ func (m *ReadResponse) SizeVT() (n int) {
 	if m.IsNodeSlow {
 		n += 2
 	}
+	if m.PrimaryNodeId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PrimaryNodeId))
+	}
 	if m.ReadWindowMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReadWindowMs))
 	}
@@ -8073,6 +8088,9 @@ func (m *CommitResponse) SizeVT() (n int) {
 	}
 	if m.IsNodeSlow {
 		n += 2
+	}
+	if m.PrimaryNodeId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PrimaryNodeId))
 	}
 	if m.HasNewerWrite {
 		n += 2
@@ -10611,6 +10629,25 @@ func (m *ReadResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsNodeSlow = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PrimaryNodeId", wireType)
+			}
+			m.PrimaryNodeId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PrimaryNodeId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReadWindowMs", wireType)
@@ -14716,6 +14753,25 @@ func (m *CommitResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsNodeSlow = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PrimaryNodeId", wireType)
+			}
+			m.PrimaryNodeId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PrimaryNodeId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HasNewerWrite", wireType)
@@ -22975,6 +23031,25 @@ func (m *ReadResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsNodeSlow = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PrimaryNodeId", wireType)
+			}
+			m.PrimaryNodeId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PrimaryNodeId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReadWindowMs", wireType)
@@ -27099,6 +27174,25 @@ func (m *CommitResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsNodeSlow = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PrimaryNodeId", wireType)
+			}
+			m.PrimaryNodeId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PrimaryNodeId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HasNewerWrite", wireType)

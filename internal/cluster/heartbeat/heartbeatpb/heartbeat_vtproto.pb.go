@@ -55,6 +55,7 @@ func (m *BeatResponse) CloneVT() *BeatResponse {
 	r.NeedsRanges = m.NeedsRanges
 	r.MapEpoch = m.MapEpoch
 	r.IsLeader = m.IsLeader
+	r.PrimaryId = m.PrimaryId
 	r.SmallestVoter = m.SmallestVoter.CloneVT()
 	r.SmallestStorageNode = m.SmallestStorageNode.CloneVT()
 	if rhs := m.Watermarks; rhs != nil {
@@ -354,6 +355,11 @@ func (m *BeatResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa2
+	}
+	if m.PrimaryId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PrimaryId))
+		i--
+		dAtA[i] = 0x60
 	}
 	if len(m.SlowNodes) > 0 {
 		var pksize2 int
@@ -816,6 +822,9 @@ func (m *BeatResponse) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.PrimaryId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PrimaryId))
 	}
 	if m.SmallestVoter != nil {
 		l = m.SmallestVoter.SizeVT()
@@ -1477,6 +1486,25 @@ func (m *BeatResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field SlowNodes", wireType)
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PrimaryId", wireType)
+			}
+			m.PrimaryId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PrimaryId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		case 20:
 			if wireType != 2 {
@@ -2616,6 +2644,25 @@ func (m *BeatResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field SlowNodes", wireType)
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PrimaryId", wireType)
+			}
+			m.PrimaryId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PrimaryId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		case 20:
 			if wireType != 2 {
