@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -43,7 +44,7 @@ func (s *session) sendReadInTurn(ctx context.Context, options *routing.Options, 
 	if s.turn.holdMs == 0 || s.version != 0 || len(request.Lists) == 0 || !isWholeListing(request.Lists[0]) {
 		return sendRequest(ctx, s.client, options, api.Read.Call, request)
 	}
-	request.TurnHoldMs, request.TurnRetry = s.turn.holdMs, s.turn.isRetry
+	request.TurnHoldMs, request.TurnRetry, request.TurnId = s.turn.holdMs, s.turn.isRetry, rand.Uint32()
 	if deadline, isSet := ctx.Deadline(); isSet {
 		request.TimeoutMs = uint32(min(max(time.Until(deadline).Milliseconds(), 1), math.MaxUint32))
 	}

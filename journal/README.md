@@ -23,6 +23,9 @@ Figures here are history, taken at the commit that added them. The current ones 
 - [From 12 to 96 storage nodes on one machine](scaling-on-one-machine.md)
 - [Snapshots beside the read](parallel-snapshots.md)
 - [Merged log entries](merged-entries.md)
+- [Writers are ordered at the leader](arrival-order.md)
+- [One gateway for a small cluster](primary-gateway.md)
+- [The new commit path on 59 machines](medium-cluster.md)
 - [A spare bundle holder](spare-bundle-holder.md)
 - [Bundles travel with the feed](feed-relay.md)
 - [One pushed stream for each node](feed-stream.md)

@@ -150,7 +150,8 @@ func (g *Gateway) readAtHome(ctx context.Context, request *quirev1.ReadRequest, 
 			}
 		}()
 		turnRequest := turn.Request{
-			Name: list.Prefix, Hold: time.Duration(request.TurnHoldMs) * time.Millisecond, IsExclusive: request.TurnRetry, IsRetry: request.TurnRetry, OnEnd: releaseSlot,
+			Name: list.Prefix, ID: request.TurnId, Hold: time.Duration(request.TurnHoldMs) * time.Millisecond,
+			IsExclusive: request.TurnRetry, IsRetry: request.TurnRetry, OnEnd: releaseSlot,
 		}
 		if request.TimeoutMs != 0 {
 			turnRequest.Deadline = time.Now().Add(time.Duration(request.TimeoutMs) * time.Millisecond)

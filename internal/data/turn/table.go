@@ -60,6 +60,8 @@ func (t *Table) lockPartition(selector uint64) *partition {
 type Request struct {
 	// Name is a folder or a key.
 	Name string
+	// ID, unless it is 0, is equal in the copies of a hedged request. They share one turn.
+	ID uint32
 	// Hold is the time from the grant at which the turn expires.
 	Hold time.Duration
 	// Deadline, unless it is zero, is when the caller gives up.
@@ -69,7 +71,7 @@ type Request struct {
 	IsExclusive bool
 	// IsRetry puts the turn ahead of first attempts, behind which it has queued already.
 	IsRetry bool
-	// OnEnd, unless it is nil, is called when a turn with a ticket has ended. It must not call the Table.
+	// OnEnd, unless it is nil, is called when a turn with a ticket has ended, or at once for a further copy. It must not call the Table.
 	OnEnd func()
 }
 
@@ -79,11 +81,17 @@ type Request struct {
 func (t *Table) RequestTurn(request Request) (ticket Ticket, position int, err error) {
 	nameHash := computeStableHash(request.Name)
 	own := &turn{
-		ticket: newTicket(t.nodeID, request.Name), hold: min(request.Hold, MaxHold), callerDeadline: request.Deadline,
+		ticket: newTicket(t.nodeID, request.Name, request.ID), hold: min(request.Hold, MaxHold), callerDeadline: request.Deadline,
 		isExclusive: request.IsExclusive, isRetry: request.IsRetry, onEnd: request.OnEnd,
 	}
 	p := t.lockPartition(nameHash)
 	defer p.mutex.Unlock()
+	if p.turns[own.ticket] != nil {
+		if request.OnEnd != nil {
+			request.OnEnd()
+		}
+		return own.ticket, 1, nil
+	}
 	if !request.IsExclusive && p.isShared(nameHash) {
 		return 0, 0, nil
 	}

@@ -121,6 +121,20 @@ func TestWriterFollowsAYoungTurnAndWaitsForAnExclusiveOne(t *testing.T) {
 	})
 }
 
+func TestCopiesOfARequestShareOneTurn(t *testing.T) {
+	runWithTable(t, func(f *fixture) {
+		endCount := 0
+		request := Request{ID: 5, OnEnd: func() { endCount++ }}
+		first, hedge, other := f.requestTurn(request), f.requestTurn(request), f.requestTurn(Request{ID: 6})
+		f.expectState(hedge, StateGranted)
+		f.expectState(other, StateWaiting)
+		f.EndTurn(first, 0, false)
+		if f.expectState(other, StateGranted); endCount != 2 {
+			f.Errorf("OnEnd was called %d times, expected once for each copy", endCount)
+		}
+	})
+}
+
 func TestWritersRunBetweenTurns(t *testing.T) {
 	runWithTable(t, func(f *fixture) {
 		first, second := f.requestTurn(Request{IsExclusive: true}), f.requestTurn(Request{})

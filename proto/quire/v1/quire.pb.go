@@ -276,6 +276,8 @@ type ReadRequest struct {
 	TimeoutMs uint32 `protobuf:"varint,8,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	// The wait for the turn after which the response is turn_pending. It is clamped to 100 to 2,000.
 	TurnWaitMs uint32 `protobuf:"varint,9,opt,name=turn_wait_ms,json=turnWaitMs,proto3" json:"turn_wait_ms,omitempty"`
+	// A random number. Copies of a request that have the same one, unless it is 0, share one turn.
+	TurnId uint32 `protobuf:"fixed32,10,opt,name=turn_id,json=turnId,proto3" json:"turn_id,omitempty"`
 	// Serves the request also in the range of an unfinished restore.
 	IgnoresRestore bool `protobuf:"varint,70,opt,name=ignores_restore,json=ignoresRestore,proto3" json:"ignores_restore,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -371,6 +373,13 @@ func (x *ReadRequest) GetTimeoutMs() uint32 {
 func (x *ReadRequest) GetTurnWaitMs() uint32 {
 	if x != nil {
 		return x.TurnWaitMs
+	}
+	return 0
+}
+
+func (x *ReadRequest) GetTurnId() uint32 {
+	if x != nil {
+		return x.TurnId
 	}
 	return 0
 }
@@ -5817,7 +5826,7 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\x15content_type_declared\x18\t \x01(\bR\x13contentTypeDeclared\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe1\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xfa\x02\n" +
 	"\vReadRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12!\n" +
 	"\x04gets\x18\x02 \x03(\v2\r.quire.v1.GetR\x04gets\x12$\n" +
@@ -5832,7 +5841,9 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\n" +
 	"timeout_ms\x18\b \x01(\rR\ttimeoutMs\x12 \n" +
 	"\fturn_wait_ms\x18\t \x01(\rR\n" +
-	"turnWaitMs\x12'\n" +
+	"turnWaitMs\x12\x17\n" +
+	"\aturn_id\x18\n" +
+	" \x01(\aR\x06turnId\x12'\n" +
 	"\x0fignores_restore\x18F \x01(\bR\x0eignoresRestore\"4\n" +
 	"\x03Get\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1b\n" +

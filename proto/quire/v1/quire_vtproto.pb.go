@@ -114,6 +114,7 @@ func (m *ReadRequest) CloneVT() *ReadRequest {
 	r.TurnRetry = m.TurnRetry
 	r.TimeoutMs = m.TimeoutMs
 	r.TurnWaitMs = m.TurnWaitMs
+	r.TurnId = m.TurnId
 	r.IgnoresRestore = m.IgnoresRestore
 	if rhs := m.Gets; rhs != nil {
 		tmpContainer := make([]*Get, len(rhs))
@@ -2269,6 +2270,12 @@ func (m *ReadRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xb0
+	}
+	if m.TurnId != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.TurnId))
+		i--
+		dAtA[i] = 0x55
 	}
 	if m.TurnWaitMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TurnWaitMs))
@@ -7327,6 +7334,9 @@ func (m *ReadRequest) SizeVT() (n int) {
 	if m.TurnWaitMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TurnWaitMs))
 	}
+	if m.TurnId != 0 {
+		n += 5
+	}
 	if m.IgnoresRestore {
 		n += 3
 	}
@@ -10070,6 +10080,16 @@ func (m *ReadRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TurnId", wireType)
+			}
+			m.TurnId = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TurnId = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		case 70:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IgnoresRestore", wireType)
@@ -22463,6 +22483,16 @@ func (m *ReadRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TurnId", wireType)
+			}
+			m.TurnId = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TurnId = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		case 70:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IgnoresRestore", wireType)

@@ -1,0 +1,32 @@
+# One gateway for a small cluster, while it has room
+
+**Problem.** Three nodes that all take transactions run three streams of batches and read rounds, and register with each other. That was two thirds of the
+[CPU added since 0.2.0](roofline.md). But they had been [spread](home-replica.md) because one gateway limited three separate machines.
+
+Three placements were built behind a temporary switch. In "commits", the leader gets all commits and the homes stay spread. In "all", it is also every folder's home.
+
+One idle 32-core machine, 1 million objects, alternating runs of 4 to 8 s. The host withheld CPU from the first spread run and from "commits".
+
+| | Spread, two runs | Commits, one run | All, three runs |
+|---|---|---|---|
+| Server CPU µs at 1,500/s | 2,650, 2,676 | 2,157 | 2,053, 2,002, 2,039 |
+| The same at 22,000/s | 827, 749 | 658 | 557, 553, 538 |
+| p99 ms there | 402, 23 | 24 | 24, 25, 40 |
+| 512 clients, commits/s | 25,059, 31,720 | 23,796 | 27,540, 32,472, 32,422 |
+
+Three machines with 8 cores, 2 million objects, R 1.4 to 2.2 ms, in the order spread, all, commits, spread, all. The hosts became busier after the second.
+
+| | Spread | Commits | All |
+|---|---|---|---|
+| p50 ms at 2,000/s | 14.3, 15.7 | 71.7 | 17.6, 22.6 |
+| p99 ms at 14,000/s | 88, 131 | 614 | 1,525, 4,276 |
+| 1,200 clients, commits/s | 21,847, 18,294 | 12,908 | 15,001, 13,862 |
+
+So each placement wins in one setting. On separate machines the leader stopped at half of its processors, presumably at the limit of its tunnel, with 135 MB/s. On one
+machine it was still ahead at that utilization. **Utilization alone therefore cannot choose.** The leader is the primary while it uses under 65% of its processors and its shortest
+heartbeat round trip is under 0.5 ms. A saturated link should fail the second test through its standing queue; no fast network between machines was available to confirm that.
+
+The choice travels in heartbeat replies and in the replies to clients. A flag in the cluster map was rejected, since commit gateways there also hold bundles. While nodes disagree,
+a read is forwarded or a turn is lost, which costs a retry.
+
+The leader's own read rounds used Raft's confirmation, of which one runs at a time. It now asks one follower, as other gateways do. That was not timed alone.
