@@ -106,9 +106,13 @@ func (f *file) WriteAt(data []byte, offset int64) (writtenCount int, err error) 
 	return writtenCount, err
 }
 
-func (f *file) Sync() error { return f.guard.runTimedSync(f.name, f.File.Sync) }
+func (f *file) Sync() error {
+	return f.guard.runTimedSync(f.name, func() error { return syncFile(f.File) })
+}
 
-func (f *file) SyncData() error { return f.guard.runTimedSync(f.name, f.File.SyncData) }
+func (f *file) SyncData() error {
+	return f.guard.runTimedSync(f.name, func() error { return syncFileData(f.File) })
+}
 
 func (f *file) SyncTo(length int64) (isFullSync bool, err error) {
 	err = f.guard.runSync(f.name, func() (err error) {
