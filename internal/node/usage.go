@@ -1,6 +1,8 @@
 package node
 
 import (
+	"sync"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/procfs"
@@ -25,7 +27,7 @@ func (n *Node) fillResourceUsage(report *topologypb.NodeReport) {
 		// A node on a simulated network shares its process with others.
 		return
 	}
-	process, err := procfs.Self()
+	process, err := findOwnProcess()
 	if err != nil {
 		return
 	}
@@ -36,3 +38,5 @@ func (n *Node) fillResourceUsage(report *topologypb.NodeReport) {
 		report.DiskWriteBytes = counters.WriteBytes
 	}
 }
+
+var findOwnProcess = sync.OnceValues(procfs.Self)

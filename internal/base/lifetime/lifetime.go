@@ -35,10 +35,10 @@ func (g *Group) Start(task func(ctx context.Context)) bool {
 	return true
 }
 
-// StartPeriodic runs task in a goroutine, at once and then interval after each run.
+// StartPeriodic runs task in a goroutine, at once and then at the ticks of interval. See SleepUntilTick.
 func (g *Group) StartPeriodic(interval time.Duration, task func(ctx context.Context)) {
 	g.Start(func(ctx context.Context) {
-		for isRunning := true; isRunning; isRunning = Sleep(ctx, interval) {
+		for isRunning := true; isRunning; isRunning = SleepUntilTick(ctx, interval) {
 			task(ctx)
 		}
 	})

@@ -106,7 +106,7 @@ func (c *Controller) runPasses(ctx context.Context) {
 // waitForNextPass returns after passInterval, or once a leader has begun to suspect a member. It returns false if ctx has ended.
 func (c *Controller) waitForNextPass(ctx context.Context) bool {
 	for range passInterval / suspicionPollInterval {
-		if !lifetime.Sleep(ctx, suspicionPollInterval) {
+		if !lifetime.SleepUntilTick(ctx, suspicionPollInterval) {
 			return false
 		}
 		hadSuspect := c.hasSuspect

@@ -74,7 +74,7 @@ func StartSender(env environment.Environment, fillReport func(*topologypb.NodeRe
 	s.tasks.Start(func(ctx context.Context) {
 		for {
 			memberCount := s.sendRound()
-			if !lifetime.Sleep(ctx, getInterval(memberCount)) {
+			if !lifetime.SleepUntilTick(ctx, getInterval(memberCount)) {
 				return
 			}
 		}

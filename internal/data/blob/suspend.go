@@ -12,7 +12,7 @@ const suspendPollInterval = 250 * time.Millisecond
 
 // detectSuspends treats every group as damaged after a suspend, which may be a revert to a machine snapshot.
 func (h *Holder) detectSuspends(ctx context.Context) {
-	for previous := h.env.Clock.ReadInstant(); lifetime.Sleep(ctx, suspendPollInterval); {
+	for previous := h.env.Clock.ReadInstant(); lifetime.SleepUntilTick(ctx, suspendPollInterval); {
 		now := h.env.Clock.ReadInstant()
 		if now.Sub(previous) > clock.MaxInactiveDuration {
 			for _, group := range h.env.View.GetState().Map.BlobGroups {

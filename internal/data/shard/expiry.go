@@ -56,7 +56,7 @@ func (s *rowSweeper) listRetainedValues(rows []object.Entry, version keyspace.Ve
 }
 
 func (s *rowSweeper) runSweeps(ctx context.Context) error {
-	for lifetime.Sleep(ctx, expiryPollInterval) {
+	for lifetime.SleepUntilTick(ctx, expiryPollInterval) {
 		if err := s.runSweep(ctx); err != nil {
 			return err
 		}

@@ -81,7 +81,7 @@ func (r *Replica) syncJournal(ctx context.Context) error {
 // runJournalTrims removes the journal entries that have expired and that the last checkpoint covers, and
 // the quarantined store once it is replaced.
 func (r *Replica) runJournalTrims(ctx context.Context) error {
-	for isQuarantineRemoved := false; lifetime.Sleep(ctx, maintenanceInterval); {
+	for isQuarantineRemoved := false; lifetime.SleepUntilTick(ctx, maintenanceInterval); {
 		err := r.trimLock.run(ctx, func() error {
 			r.journal.RereadSegments(ctx)
 			return nil
@@ -112,7 +112,7 @@ func (r *Replica) runJournalTrims(ctx context.Context) error {
 
 // runReclamation raises the floors and removes the versions below them.
 func (r *Replica) runReclamation(ctx context.Context) error {
-	for lifetime.Sleep(ctx, maintenanceInterval) {
+	for lifetime.SleepUntilTick(ctx, maintenanceInterval) {
 		if err := r.writeLock.run(ctx, r.followReadFloors); err != nil {
 			return err
 		}

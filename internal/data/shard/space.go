@@ -61,7 +61,7 @@ func (r *Replica) runUntilResetIsNeeded(ctx context.Context, step func(context.C
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	monitor.Go(func() {
-		for lifetime.Sleep(ctx, maintenanceInterval) {
+		for lifetime.SleepUntilTick(ctx, maintenanceInterval) {
 			// The first checkpoint precedes the reconciler.
 			if r.checkpoint.Load() != nil && r.needsResetForSpace() {
 				cancel(errCheckpointBlocked)

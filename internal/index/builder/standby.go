@@ -38,7 +38,7 @@ func startStandby(host *Host, assigned assignment) *standby {
 				host.config.Logger.Debug("cannot copy the index from its builder", "index_partition", s.id, "error", err)
 			}
 			if s.copiedVersion == reportedVersion {
-				lifetime.Sleep(ctx, standbyPollInterval)
+				lifetime.SleepUntilTick(ctx, standbyPollInterval)
 			}
 		}
 	})

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"github.com/palisade-docs/quire/internal/base/lifetime"
 )
 
 // The dialing side detects failures. While it expects bytes it ticks; the first tick without any
@@ -30,10 +32,10 @@ var (
 )
 
 type livenessState struct {
-	// timer fires after tickInterval if isTicking, and otherwise at idleDeadline.
-	timer        *time.Timer
-	isTicking    bool
-	idleDeadline time.Time
+	// timer fires by deadline, which is that of the next tick if isTicking, and otherwise the end of idleTimeout.
+	timer     *time.Timer
+	isTicking bool
+	deadline  time.Time
 	// isExpectingBytes is true if something was sent after the last receive.
 	isExpectingBytes bool
 	// hasReceived is true if something was received after the last tick.
@@ -61,10 +63,18 @@ func (c *clientConnection) expectBytesLocked() {
 		return
 	}
 	state.isTicking, state.hasReceived = true, false
-	if state.timer == nil {
-		state.timer = time.AfterFunc(tickInterval, c.handleLivenessTimer)
+	c.scheduleTickLocked()
+}
+
+// scheduleTickLocked sets the timer to an instant that all connections share. Only a tick that counts
+// as silent waits for its deadline.
+func (c *clientConnection) scheduleTickLocked() {
+	state := &c.liveness
+	state.deadline = time.Now().Add(tickInterval)
+	if delay := lifetime.GetTimeUntilTick(tickInterval); state.timer == nil {
+		state.timer = time.AfterFunc(delay, c.handleLivenessTimer)
 	} else {
-		state.timer.Reset(tickInterval)
+		state.timer.Reset(delay)
 	}
 }
 
@@ -114,9 +124,9 @@ func (c *clientConnection) advanceLivenessLocked() (shouldPing bool, closeCause 
 	}
 	if !state.isExpectingBytes && len(c.calls) == 0 && state.waitingCallCount == 0 {
 		if state.isTicking {
-			state.isTicking, state.idleDeadline = false, time.Now().Add(idleTimeout)
+			state.isTicking, state.deadline = false, time.Now().Add(idleTimeout)
 		}
-		remaining := time.Until(state.idleDeadline)
+		remaining := time.Until(state.deadline)
 		if remaining <= 0 {
 			return false, errIdle
 		}
@@ -124,6 +134,10 @@ func (c *clientConnection) advanceLivenessLocked() (shouldPing bool, closeCause 
 		return false, nil
 	}
 	if !state.hasReceived {
+		if remaining := time.Until(state.deadline); remaining > 0 {
+			state.timer.Reset(remaining)
+			return false, nil
+		}
 		state.silentTickCount++
 	}
 	state.hasReceived = false
@@ -133,7 +147,7 @@ func (c *clientConnection) advanceLivenessLocked() (shouldPing bool, closeCause 
 	if state.silentTickCount >= unhealthyTickCount {
 		c.isSilent.Store(true)
 	}
-	state.timer.Reset(tickInterval)
+	c.scheduleTickLocked()
 	state.tickCount++
 	shouldPing = c.socket != nil && (state.silentTickCount == 1 || state.tickCount%keepaliveTickCount == 0)
 	state.isExpectingBytes = state.isExpectingBytes || shouldPing

@@ -14,6 +14,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/heapsize"
+	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/cluster/membership"
 	"github.com/palisade-docs/quire/internal/cluster/placement"
 	"github.com/palisade-docs/quire/internal/node"
@@ -75,6 +76,7 @@ func (inv *invocation) runServer(ctx context.Context, flags serverFlags) error {
 	if flags.processorLimit > 0 {
 		runtime.GOMAXPROCS(flags.processorLimit)
 	}
+	lifetime.RandomizeTickPhase()
 	heapsize.SetMemoryLimit(int64(flags.memoryMiB) << 20)
 	defer heapsize.StartTuning()()
 	executable, err := os.Executable()
