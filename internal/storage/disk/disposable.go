@@ -86,13 +86,17 @@ func (f disposableFile) runSync(runGuarded func(string, func() error) error, syn
 	return cmp.Or(guardError, syncError)
 }
 
-func (f disposableFile) Sync() error { return f.runSync(f.guard.runTimedSync, f.File.Sync) }
+func (f disposableFile) Sync() error {
+	return f.runSync(f.guard.runTimedSync, func() error { return syncFile(f.File) })
+}
 
-func (f disposableFile) SyncData() error { return f.runSync(f.guard.runTimedSync, f.File.SyncData) }
+func (f disposableFile) SyncData() error {
+	return f.runSync(f.guard.runTimedSync, func() error { return syncFileData(f.File) })
+}
 
 func (f disposableFile) SyncTo(length int64) (isFullSync bool, err error) {
 	err = f.runSync(f.guard.runSync, func() (err error) {
-		isFullSync, err = f.File.SyncTo(length)
+		isFullSync, err = syncFileTo(f.File, length)
 		return err
 	})
 	return isFullSync, err

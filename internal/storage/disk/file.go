@@ -83,7 +83,7 @@ func (f *file) Read(buffer []byte) (int, error) {
 
 func (f *file) ReadAt(buffer []byte, offset int64) (int, error) {
 	defer f.guard.beginOperation().Add(-1)
-	return f.File.ReadAt(buffer, offset)
+	return readFileAt(f.File, buffer, offset)
 }
 
 func (f *file) Write(data []byte) (writtenCount int, err error) {
@@ -116,7 +116,7 @@ func (f *file) SyncData() error {
 
 func (f *file) SyncTo(length int64) (isFullSync bool, err error) {
 	err = f.guard.runSync(f.name, func() (err error) {
-		isFullSync, err = f.File.SyncTo(length)
+		isFullSync, err = syncFileTo(f.File, length)
 		return err
 	})
 	return isFullSync, err

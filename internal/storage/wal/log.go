@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/palisade-docs/quire/internal/base/codec"
+	"github.com/palisade-docs/quire/internal/storage/disk"
 )
 
 const (
@@ -212,7 +213,7 @@ func (l *Log) writeRecords(records [][][]byte, headers []recordHeader, positions
 				_, err = active.file.WriteAt(piece, int64(offset))
 			}
 			if offset += uint32(len(piece)); err == nil && writebackErr == nil && int(offset-writebackStart) >= pieceBytes {
-				writebackErr, writebackStart = continueWriteback(active.file, int64(offset)), offset
+				writebackErr, writebackStart = disk.ContinueWriteback(active.file.Fd(), int64(offset)), offset
 			}
 		}
 	}

@@ -6,6 +6,3 @@ import "github.com/cockroachdb/pebble/v2/vfs"
 
 // startWriteback does nothing: only Linux can start writeback without waiting for it.
 func startWriteback(vfs.File, int64, int64) {}
-
-// continueWriteback does nothing, for the same reason.
-func continueWriteback(vfs.File, int64) error { return nil }
