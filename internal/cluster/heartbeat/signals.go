@@ -2,6 +2,7 @@ package heartbeat
 
 import (
 	"context"
+	"math/rand/v2"
 	"runtime"
 	"slices"
 	"sync"
@@ -26,6 +27,10 @@ const (
 	minSyncWeight      = 3.0 / 16
 
 	timerProbeInterval = 20 * time.Millisecond
+	// Each probe costs several thread wake-ups. So one stands for a random number of intervals, from
+	// sparseProbeSpacing to twice that, except for denseProbeFactor times the length of the last pause.
+	sparseProbeSpacing = 4
+	denseProbeFactor   = 16
 	// The short window detects frequent pauses quickly, and the long one those that are seconds apart.
 	timerProbeCount     = 64
 	longTimerProbeCount = 256
@@ -99,12 +104,25 @@ func newSignalMeter() *signalMeter {
 }
 
 func (m *signalMeter) runTimerProbes(ctx context.Context) {
-	for start := time.Now(); lifetime.Sleep(ctx, timerProbeInterval); start = time.Now() {
+	for denseProbeCount := 0; ; denseProbeCount-- {
+		intervalCount := 1
+		if denseProbeCount <= 0 {
+			intervalCount = sparseProbeSpacing + rand.IntN(sparseProbeSpacing)
+		}
+		dueTime := time.Now().Add(time.Duration(intervalCount) * timerProbeInterval)
+		if !lifetime.Sleep(ctx, time.Until(dueTime)) {
+			return
+		}
 		wakeTime := time.Now()
 		// A goroutine that a timer wakes runs next. One that yields waits in the run queue, like a socket's reader.
 		runtime.Gosched()
-		now := time.Now()
-		m.recordTimerProbe(wakeTime.Sub(start)-timerProbeInterval, now.Sub(wakeTime), now)
+		now, lateness := time.Now(), wakeTime.Sub(dueTime)
+		for range intervalCount - 1 {
+			m.recordTimerProbe(0, now.Sub(wakeTime), now)
+		}
+		if m.recordTimerProbe(lateness, now.Sub(wakeTime), now); lateness >= minPause {
+			denseProbeCount = max(denseProbeCount, min(int(denseProbeFactor*lateness/timerProbeInterval), longTimerProbeCount))
+		}
 	}
 }
 
