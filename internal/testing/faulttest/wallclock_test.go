@@ -40,6 +40,7 @@ var allowedWallClockUses = map[string]string{
 	"write.go":                                   "sends a stated write time",
 	"internal/rpc/auth/clusterkey.go":            "makes certificates valid from 1970 through 9999",
 	"internal/base/clock/clock.go":               "ends leases early after a suspend",
+	"internal/base/lifetime/tick.go":             "chooses the phase of periodic work, once at the start",
 	"internal/gateway/read.go":                   "reports the write time",
 	"internal/gateway/writes.go":                 "accepts a stated write time",
 	"internal/gateway/changetime.go":             "sets the write time and the change time",
