@@ -20,6 +20,16 @@ Only a running call sends the same id again with a newer guard: twice at once, t
 - The check of a large record is the bisection that its reads use, and runs beside the serial stage. Keys that nobody else writes between take one query.
 - Transactions that write one key blindly now commit one per round trip, as those that read it do. Single writes keep their write groups.
 
+Keys written per second by blind `Transact` calls, from one client to three processes, in seven alternating pairs of 2 s on a busy machine:
+
+| Callers, keys | Without the guard | With it |
+|---|---|---|
+| 4, with 3,000 new keys each | 201,000 to 502,000; median 336,000 | 163,000 to 466,000; median 368,000 |
+| 64, with one new key each | 4,372 to 10,296; median 8,411 | 5,685 to 7,573; median 6,724 |
+| 64, all with the same key | 4,238 to 12,039 | 163 to 315; none failed, and the slowest took 1.9 s |
+
+The second row was lower in six pairs of seven. One pair of profiles showed no cause, and the certifier below 4%. The last row could recover if the holders of a turn committed as one chain.
+
 A late transaction can still create a key that was absent throughout, after a recursive delete above it. That replaces no write, and a transaction that read the key does the same.
 Tombstones in every record would prevent it; `WithKeyDependency` adds them.
 
