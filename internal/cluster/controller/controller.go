@@ -59,6 +59,7 @@ type Controller struct {
 	// nextPlanTime is the earliest time of the next call of the planner. It belongs to the passes.
 	nextPlanTime time.Time
 	lag          lagMonitor
+	coverage     placement.CoverageCache
 	// hasSuspect belongs to waitForNextPass.
 	hasSuspect bool
 }
@@ -151,7 +152,8 @@ func (c *Controller) runPass(ctx context.Context) error {
 			}
 		}
 		// The floor must suit the replicas of the map that is in force when it applies.
-		if floor := placement.ComputeFeedFloor(next, input.Watermarks, input.Health); floor != input.Watermarks.FeedFloor {
+		input.Map = next
+		if floor := placement.ComputeFeedFloor(input); floor != input.Watermarks.FeedFloor {
 			floorCommand = &certifierpb.Command{Kind: &certifierpb.Command_SetFeedFloor{SetFeedFloor: &certifierpb.SetFeedFloor{Version: floor}}}
 		}
 		return next, nil
@@ -179,7 +181,7 @@ func (c *Controller) readInput(ctx context.Context) (placement.Input, error) {
 			HeldRanges: observation.HeldRanges, SlowEvidence: observation.SlowEvidence, IsUndialable: observation.IsUndialable,
 		}
 	}
-	return input, nil
+	return c.coverage.AnnotateInput(input), nil
 }
 
 // changeMap proposes the map that change derives from the current one, and returns the map that is

@@ -251,7 +251,9 @@ func (s *Sender) fetchMap(ctx context.Context, method mapMethod, source *transpo
 		s.env.OnFatal(err)
 		return
 	}
-	view.SetMap(known.IndexSuccessor(next))
+	indexed := known.IndexSuccessor(next)
+	indexed.GetStripes() // Otherwise a commit would wait for the decoding.
+	view.SetMap(indexed)
 }
 
 // minBusyUtilization is low, because the kernel's network stack may take half of a saturated machine.

@@ -11,6 +11,7 @@
 // Invariants:
 //   - Copy first, delete last. A move names its joining and leaving nodes, and the leaving ones stay
 //     members until the joining ones have reported their copies.
+//   - A stripe changes its shard only to one with the same replicas, while neither has a move.
 //   - Each acknowledged write of a blob group is on write_quorum of its members. If the end of a move
 //     does not prove that, the leaving members count as holders until they have handed off their items.
 //   - Each write quorum spans f+1 hosts, and no f hosts have a majority of the votes, as far as the members allow

@@ -304,7 +304,7 @@ func TestFeedFloorWaitsForASecondHost(t *testing.T) {
 	for id, durable := range map[topology.NodeID]uint64{1: version, 2: version, 3: expected} {
 		health[id] = NodeHealth{IsUp: true, Report: &topologypb.NodeReport{DurableVersion: durable}, HeldRanges: keyspace.NewRangeSet(keyspace.FullRange)}
 	}
-	if floor := ComputeFeedFloor(clusterMap, &topologypb.Watermarks{Version: version, FeedFloor: 10}, health); floor != expected {
+	if floor := ComputeFeedFloor(Input{Map: clusterMap, Watermarks: &topologypb.Watermarks{Version: version, FeedFloor: 10}, Health: health}); floor != expected {
 		t.Errorf("got floor %d, expected %d", floor, expected)
 	}
 }

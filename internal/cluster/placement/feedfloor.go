@@ -7,7 +7,6 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
-	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 )
 
 // maxLagVersions is how many commits the log and the bundles are kept for a replica that is not
@@ -20,16 +19,17 @@ const maxLagVersions = 1_000_000
 // Every shard must be durable through it on a write quorum of replicas in distinct failure domains. Beyond
 // that, a lagging or absent replica holds it back for up to maxLagVersions and the journal retention, and one with a stalled
 // disk for the read window.
-func ComputeFeedFloor(clusterMap *topologypb.ClusterMap, watermarks *topologypb.Watermarks, health Health) keyspace.Version {
+func ComputeFeedFloor(input Input) keyspace.Version {
+	clusterMap, watermarks, health := input.Map, input.Watermarks, input.Health
 	floor := watermarks.Version
 	lagLimit := topology.SubtractCommits(clusterMap, watermarks.Version, maxLagVersions)
 	retention := time.Duration(clusterMap.Settings.JournalRetentionMs) * time.Millisecond
-	p := newPlanner(Input{Map: clusterMap, Health: health}, clusterMap)
+	p := newPlanner(input, clusterMap)
 	durableVersions := make([]keyspace.Version, len(p.members)+1)
 	for _, shard := range clusterMap.Shards {
 		ranges, replicas := p.stripes.GetShardRanges(shard.Id), p.getMembers(shard.Replicas)
 		for _, m := range replicas {
-			if durableVersions[m.index] = 0; m.HeldRanges.CoversSet(ranges) {
+			if durableVersions[m.index] = 0; m.holdsShard(shard.Id, ranges) {
 				durableVersions[m.index] = m.Report.DurableVersion
 			}
 		}

@@ -16,7 +16,7 @@ func TestStalledReplicaHoldsTheFeedFloorForTheReadWindow(t *testing.T) {
 	}
 	for readFloor, expected := range map[keyspace.Version]keyspace.Version{stalledVersion: stalledVersion, stalledVersion + 1: version} {
 		watermarks := &topologypb.Watermarks{Version: version, FeedFloor: 10, ReadFloor: readFloor}
-		if floor := ComputeFeedFloor(newMap(t, 3, nil), watermarks, health); floor != expected {
+		if floor := ComputeFeedFloor(Input{Map: newMap(t, 3, nil), Watermarks: watermarks, Health: health}); floor != expected {
 			t.Errorf("read floor %d gives feed floor %d, expected %d", readFloor, floor, expected)
 		}
 	}

@@ -20,6 +20,8 @@ type NodeHealth struct {
 	ArrivalVersion keyspace.Version
 	// HeldRanges is Report.HeldRanges, decoded.
 	HeldRanges keyspace.RangeSet
+	// heldShards is set by a CoverageCache. It has, by shard id, stripes that HeldRanges covers.
+	heldShards map[uint64]keyspace.RangeSet
 	// SlowEvidence is nil unless the member is marked as slow.
 	SlowEvidence *outlier.Evidence
 	// IsOutdated means that Report may overstate what the member holds, and IsVoterBehind that its voter may be

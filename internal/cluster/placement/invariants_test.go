@@ -26,6 +26,7 @@ func (m *model) checkStep(previous Input) {
 		m.t.Fatalf("the planner's map is refused: %v: %v", err, next)
 	}
 	m.checkShards()
+	m.checkStripeReplicas(before)
 	m.checkGroups(before)
 	checkTiling(m, next.IndexPartitions, (*topologypb.IndexPartition).GetRange)
 	for _, partition := range next.IndexPartitions {
@@ -76,6 +77,17 @@ func (m *model) checkShards() {
 		survivors := filterItems(shard.Replicas, func(id topology.NodeID) bool { return !m.nodes[id].isDestroyed })
 		if len(survivors) == 0 || !isEvery(survivors, func(id topology.NodeID) bool { return m.nodes[id].held.CoversSet(ranges) }) {
 			m.t.Fatalf("shard %v is lost, or has a replica without its data", shard)
+		}
+	}
+}
+
+// checkStripeReplicas requires that a node becomes a replica of a key only after it has been joining there.
+func (m *model) checkStripeReplicas(before *topology.Map) {
+	for shard, keyRange := range topology.NewMap(m.input.Map).SplitRange(keyspace.FullRange) {
+		for previous := range before.SplitRange(keyRange) {
+			if len(subtractItems(shard.Replicas, slices.Concat(previous.Replicas, previous.Joining)...)) > 0 {
+				m.t.Fatalf("stripe %v went from shard %v to shard %v", keyRange, previous, shard)
+			}
 		}
 	}
 }

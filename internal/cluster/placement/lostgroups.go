@@ -83,11 +83,28 @@ func (p *planner) adoptSurplusHolders() {
 	}
 	for _, shard := range p.next.Shards {
 		set := p.newShardSet(shard)
-		adoptHolders(set, set.isServedBy)
+		if slices.ContainsFunc(set.members, (*member).isResponsive) || slices.ContainsFunc(p.members, set.isServedBy) {
+			adoptHolders(set, set.isServedBy)
+		} else if collector := p.findStripeCollector(set); collector != nil {
+			adoptHolders(set, func(m *member) bool { return m == collector })
+		}
 	}
 	for _, group := range p.next.BlobGroups {
 		adoptHolders(p.newGroupSet(group), func(m *member) bool { return m.IsUp && slices.Contains(m.Report.SurplusGroups, group.Id) })
 	}
+}
+
+// findStripeCollector returns a node with some stripes of set that can copy the rest from other nodes, or nil.
+func (p *planner) findStripeCollector(set *replicaSet) *member {
+	missing := set.ranges
+	for _, m := range p.members {
+		if m.IsUp && m.Report.DurableVersion >= set.feedFloor {
+			if missing = missing.Subtract(m.HeldRanges); len(missing) == 0 {
+				return m
+			}
+		}
+	}
+	return nil
 }
 
 // describeUnavailability names set, of which no running node can supply some data, and says what an operator can do.

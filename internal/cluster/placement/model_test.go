@@ -39,10 +39,11 @@ type modelFolder struct {
 
 // model is a cluster that advances in steps of one second.
 type model struct {
-	t      rapid.TB
-	random *rand.Rand
-	input  Input
-	nodes  map[topology.NodeID]*modelNode
+	t        rapid.TB
+	random   *rand.Rand
+	input    Input
+	coverage CoverageCache
+	nodes    map[topology.NodeID]*modelNode
 	// folders is sorted by key.
 	folders []modelFolder
 	// folderOffsets has the bytes before each of folders, and their total.
@@ -150,15 +151,22 @@ func (m *model) runSteps(count int) (changeCount int) {
 		}
 		m.input.LeaderID = m.filterRunning(m.input.RaftVoters)[0]
 		m.advanceRaft()
-		previous := m.input
+		previous := m.annotateInput()
 		if next := PlanNextMap(previous); next != previous.Map {
 			changeCount++
 			m.setMap(next, nil)
 			m.checkStep(previous)
 		}
-		m.input.Watermarks.FeedFloor = ComputeFeedFloor(m.input.Map, m.input.Watermarks, m.input.Health)
+		m.input.Watermarks.FeedFloor = ComputeFeedFloor(m.annotateInput())
 	}
 	return changeCount
+}
+
+// annotateInput leaves m.input as it is, since tests edit its held ranges.
+func (m *model) annotateInput() Input {
+	input := m.input
+	input.Health = maps.Clone(input.Health)
+	return m.coverage.AnnotateInput(input)
 }
 
 // writeItem stores an item on no more members than the write quorum demands.

@@ -110,7 +110,7 @@ func TestFeedFloorWaitsForAWriteQuorum(t *testing.T) {
 				IsUp: true, Report: &topologypb.NodeReport{DurableVersion: durable}, HeldRanges: keyspace.NewRangeSet(keyspace.FullRange),
 			}
 		}
-		if floor := ComputeFeedFloor(clusterMap, &topologypb.Watermarks{Version: version, FeedFloor: 10}, health); floor != test.expected {
+		if floor := ComputeFeedFloor(Input{Map: clusterMap, Watermarks: &topologypb.Watermarks{Version: version, FeedFloor: 10}, Health: health}); floor != test.expected {
 			t.Errorf("durable versions %v give floor %d, expected %d", test.durableVersions, floor, test.expected)
 		}
 	}

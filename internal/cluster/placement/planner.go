@@ -29,6 +29,9 @@ type Input struct {
 	LeaderID                 topology.NodeID
 	// LeaderSeeds are the advertised addresses of the nodes in the leader's --join.
 	LeaderSeeds []string
+
+	// indexed is set by a CoverageCache.
+	indexed *topology.Map
 }
 
 // member is a node as the planner sees it. A retired id is a failed member without an address.
@@ -145,7 +148,7 @@ func PlanNextMap(input Input) *topologypb.ClusterMap {
 
 func newPlanner(input Input, next *topologypb.ClusterMap) *planner {
 	p := &planner{Input: input, next: next, membersByID: make(map[topology.NodeID]*member, len(next.Nodes)), zoneIndexes: map[string]int{}, zoneSizes: map[int]int{}}
-	p.stripes = topology.NewMap(next)
+	p.stripes = input.indexed.IndexSuccessor(next)
 	hostIndexes := map[string]int{}
 	internName := func(indexes map[string]int, name string) int {
 		indexes[name] = cmp.Or(indexes[name], len(indexes)+1)

@@ -12,8 +12,6 @@ import (
 type replicaSet struct {
 	shard  *topologypb.Shard
 	ranges keyspace.RangeSet
-	// holders are the nodes that are known to hold all of ranges.
-	holders []*member
 	// feedFloor is the version below which a replica cannot catch up by itself.
 	feedFloor keyspace.Version
 	group     *topologypb.BlobGroup
@@ -130,17 +128,7 @@ func (set *replicaSet) countConflicts(m *member, members []*member) int {
 // isServedBy reports whether m is up and, for a shard, has its data. The held ranges alone do not prove
 // that, because an empty replica at the initial version reports every assigned range as held.
 func (set *replicaSet) isServedBy(m *member) bool {
-	return m.IsUp && (set.shard == nil || m.Report.DurableVersion >= set.feedFloor && set.isHeldBy(m))
-}
-
-func (set *replicaSet) isHeldBy(m *member) bool {
-	if !slices.Contains(set.holders, m) {
-		if !m.HeldRanges.CoversSet(set.ranges) {
-			return false
-		}
-		set.holders = append(slices.Clip(set.holders), m)
-	}
-	return true
+	return m.IsUp && (set.shard == nil || m.Report.DurableVersion >= set.feedFloor && m.holdsShard(set.id, set.ranges))
 }
 
 // getMargin returns how many of members can fail before some data of set is unavailable. It is

@@ -21,6 +21,10 @@ const (
 	targetStripesPerNode = 512
 	// Undersized stripes merge only while the mean stripe is below the limit divided by mergeRatio.
 	mergeRatio = 4
+	// Each copy costs six nodes a checkpoint. A few stripes below urgentSizeRatio times the limit therefore wait for the
+	// first wavePassMs of each waveIntervalMs of log time.
+	urgentSizeRatio            = 2
+	waveIntervalMs, wavePassMs = 60_000, 2000
 	// A node, or a shard, with this many stripes more than another costs as much as one adjacent stripe.
 	nodeExcessStripeCount, shardExcessStripeCount = 16, 16
 )
@@ -70,7 +74,7 @@ type stripePlanner struct {
 
 // planStripes cuts and merges the stripes that the replicas have reported, and excludes their destinations from balancing.
 func (p *planner) planStripes(sizes shardSizes) {
-	if reports := p.collectStripeReports(sizes); len(reports) > 0 {
+	if reports := p.collectStripeReports(sizes); len(reports) > 0 && p.isWaveDue(reports) {
 		newStripePlanner(p, sizes).applyReports(reports)
 	}
 	isDestination := map[uint64]bool{}
@@ -97,6 +101,19 @@ func (p *planner) collectStripeReports(sizes shardSizes) map[keyspace.Range]*top
 		}
 	}
 	return reports
+}
+
+func (p *planner) isWaveDue(reports map[keyspace.Range]*topologypb.StripeReport) bool {
+	for _, report := range reports {
+		var byteCount uint64
+		for _, piece := range report.Pieces {
+			byteCount += piece.ByteCount
+		}
+		if byteCount > urgentSizeRatio*p.next.MaxStripeBytes {
+			return true
+		}
+	}
+	return len(reports) >= p.storageCount || p.Watermarks.LogTimeMs%waveIntervalMs < wavePassMs
 }
 
 func newStripePlanner(base *planner, sizes shardSizes) *stripePlanner {
@@ -210,9 +227,9 @@ func (p *stripePlanner) sendStripe(source, destination *replicaSet, byteCount ui
 		if p.stripePool.hasBusySource(source.members) {
 			return source.id
 		}
-		// The members hold all ranges of source, so the set may use those in this pass.
+		// source is settled, so this pass need not check the ranges again.
 		set := new(*source)
-		set.shard, set.pool = p.deriveShard(p.sizes, source.shard, byteCount), p.stripePool
+		set.shard, set.pool, set.ranges = p.deriveShard(p.sizes, source.shard, byteCount), p.stripePool, nil
 		set.id, set.shard.DestinationId = set.shard.Id, destination.id
 		set.weight = p.sizes.getWeight(set.shard)
 		if p.accountSet(set, 1); !p.startMove(set, joining, subtractItems(source.members, destination.members...)) {

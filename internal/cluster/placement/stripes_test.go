@@ -4,7 +4,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/tools/workload/namespace"
@@ -71,15 +73,17 @@ func TestBulkLoadEndsSpread(t *testing.T) {
 	m.checkSettled()
 }
 
-func TestSteadyTrafficCutsNoStripe(t *testing.T) {
+func TestSteadyTrafficCutsFewStripes(t *testing.T) {
 	m := newModel(t, 7, 12, 3, new(uint32(1)))
 	m.loadNamespace(300_000, 50_000, 1)
-	m.runSteps(30)
+	m.runSteps(70)
 	for index := range m.folders {
 		m.folders[index].byteCount += m.folders[index].byteCount / 10
 	}
-	if changeCount := m.runSteps(30); changeCount > 0 {
-		t.Errorf("a tenth more data has changed the map %d times", changeCount)
+	stripeCount := len(topology.DecodeStripes(m.input.Map))
+	m.runSteps(70)
+	if cutCount := len(topology.DecodeStripes(m.input.Map)) - stripeCount; cutCount > stripeCount/100 {
+		t.Errorf("a tenth more data has cut %d of %d stripes, expected at most 1%%", cutCount, stripeCount)
 	}
 }
 
@@ -90,6 +94,66 @@ func TestFullyReplicatedClusterKeepsItsMap(t *testing.T) {
 	}
 }
 
+func TestSlowGrowthIsCutInWaves(t *testing.T) {
+	m := newModel(t, 7, 12, 3, new(uint32(1)))
+	m.loadNamespace(300_000, 50_000, 1)
+	stripeCount, changeCount := len(topology.DecodeStripes(m.input.Map)), 0
+	for range 600 {
+		for index := range m.folders {
+			m.folders[index].byteCount += m.folders[index].byteCount / 1000
+		}
+		changeCount += m.runSteps(1)
+	}
+	cutCount := len(topology.DecodeStripes(m.input.Map)) - stripeCount
+	if cutCount < 20 || changeCount > cutCount {
+		t.Errorf("%d cuts took %d map changes, expected at least 20 cuts and fewer changes", cutCount, changeCount)
+	}
+}
+
+func TestMapWithoutStripesIsConvertedByItsFirstChange(t *testing.T) {
+	m := newModel(t, 7, 6, 3, new(uint32(1)))
+	m.setFolders("tenant", 1000, 1<<14)
+	m.settle()
+	current, legacy := topology.NewMap(m.input.Map), m.input.Map.CloneVT()
+	legacy.Shards, legacy.StripeSegments, legacy.MaxStripeBytes = nil, nil, 0
+	for shard, keyRange := range current.SplitRange(keyspace.FullRange) {
+		legacy.Shards = append(legacy.Shards, &topologypb.Shard{Id: legacy.NextShardId, Range: topology.EncodeRange(keyRange), Replicas: shard.Replicas})
+		legacy.NextShardId++
+	}
+	for _, node := range legacy.Nodes {
+		if !topology.NewMap(legacy).GetAssignedRanges(node.Id).IsEqual(current.GetAssignedRanges(node.Id)) {
+			t.Errorf("the map without stripes assigns other ranges to node %d", node.Id)
+		}
+	}
+	m.setMap(legacy, nil)
+	m.settle()
+	if shardCount := len(m.input.Map.Shards); len(legacy.Shards) < 100 || shardCount > 2*maxShardsPerNode || len(m.input.Map.StripeSegments) == 0 {
+		t.Errorf("%d shards have become %d, expected at most %d with stripes", len(legacy.Shards), shardCount, 2*maxShardsPerNode)
+	}
+	m.checkBalance("shard bytes", m.sumShardBytes())
+	m.checkSettled()
+}
+
+// A history that a forced recovery dropped has cut a stripe, moved the pieces apart, and retired its replicas.
+func TestShardWithScatteredStripesGetsAReplica(t *testing.T) {
+	m := newModel(t, 7, 9, 3, new(uint32(1)))
+	m.input.Map.VersionGaps = []*topologypb.VersionGap{{Id: 1, LastShared: 2, LastAssigned: 2, End: 3}}
+	shard, keyRange := topology.NewMap(m.input.Map).FindShard("")
+	pieces := []keyspace.Range{{End: "a"}, {Start: "a", End: keyRange.End}}
+	for _, id := range shard.Replicas {
+		m.input.Health[id] = NodeHealth{Silence: time.Hour}
+	}
+	for _, node := range m.input.Map.Nodes {
+		if health := m.input.Health[node.Id]; health.IsUp && len(pieces) > 0 {
+			health.HeldRanges, pieces = health.HeldRanges.Union(pieces[:1]), pieces[1:]
+			m.input.Health[node.Id] = health
+			if next, _ := topology.NewMap(PlanNextMap(m.input)).FindShard(""); slices.Contains(next.Replicas, node.Id) != (len(pieces) == 0) {
+				t.Errorf("with %d pieces missing, shard %v became %v", len(pieces), shard, next)
+			}
+		}
+	}
+}
+
 // BenchmarkBulkLoad has the figures of journal/stripes.md.
 func BenchmarkBulkLoad(b *testing.B) {
 	for name, size := range map[string]struct{ storageCount, objectCount, hotFolderCount int }{"medium": {48, 12e6, 280}, "full": {261, 60e6, 700}} {
@@ -97,10 +161,12 @@ func BenchmarkBulkLoad(b *testing.B) {
 			m := newModel(b, 1, size.storageCount+5, 3, new(uint32(2)))
 			m.progressPercent = 50
 			result, clusterMap := m.loadNamespace(size.objectCount, size.objectCount/120, size.hotFolderCount), m.input.Map
-			b.Logf("%.3v with %d stripes, %d shards and a map of %d bytes", result, len(topology.DecodeStripes(clusterMap)), len(clusterMap.Shards), clusterMap.SizeVT())
+			b.Logf("%v with %d stripes, %d shards and a map of %d bytes", result, len(topology.DecodeStripes(clusterMap)), len(clusterMap.Shards), clusterMap.SizeVT())
 			m.checkBalance("shard bytes", m.sumShardBytes())
 			for b.Loop() {
-				PlanNextMap(m.input)
+				input := m.annotateInput()
+				PlanNextMap(input)
+				ComputeFeedFloor(input)
 			}
 		})
 	}

@@ -83,14 +83,13 @@ func SetStripes(message *topologypb.ClusterMap, table stripe.Table) {
 	}
 }
 
-// IndexSuccessor is NewMap for a later map. It decodes the stripes at once, unless they are those of m.
+// IndexSuccessor is NewMap, but shares the decoded stripes of m if message has the same. m may be nil.
 func (m *Map) IndexSuccessor(message *topologypb.ClusterMap) *Map {
 	next := NewMap(message)
 	isEqual := func(a, b *topologypb.StripeSegment) bool { return bytes.Equal(a.Stripes, b.Stripes) }
-	if len(message.StripeSegments) > 0 && slices.EqualFunc(m.StripeSegments, message.StripeSegments, isEqual) {
+	if m != nil && len(message.StripeSegments) > 0 && slices.EqualFunc(m.StripeSegments, message.StripeSegments, isEqual) {
 		next.stripes = m.stripes
 	}
-	next.GetStripes()
 	return next
 }
 
@@ -128,4 +127,26 @@ func (m *Map) GetAssignedRanges(id NodeID) keyspace.RangeSet {
 		}
 	}
 	return keyspace.NewRangeSet(ranges...)
+}
+
+// ShardPart is the part of some ranges that lies in one shard.
+type ShardPart struct {
+	Shard  *topologypb.Shard
+	Ranges keyspace.RangeSet
+}
+
+// SplitByShard returns the parts of ranges in the order of their first keys.
+func (m *Map) SplitByShard(ranges keyspace.RangeSet) (parts []ShardPart) {
+	indexes := map[uint64]int{}
+	for _, keyRange := range ranges {
+		for shard, stripeRange := range m.SplitRange(keyRange) {
+			index, isKnown := indexes[shard.Id]
+			if !isKnown {
+				index, indexes[shard.Id] = len(parts), len(parts)
+				parts = append(parts, ShardPart{Shard: shard})
+			}
+			parts[index].Ranges = append(parts[index].Ranges, stripeRange)
+		}
+	}
+	return parts
 }

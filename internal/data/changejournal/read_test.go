@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 
@@ -11,6 +12,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/data/shard/store/storetest"
 )
 
 func (f *fixture) appendKey(key string) {
@@ -86,6 +88,38 @@ func TestFilterMatchesEveryRangeWithAKey(t *testing.T) {
 					}
 				}
 			}
+		}
+	})
+}
+
+func TestReadOfSeveralRangesMatchesModel(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		f := newFixture(t, rapid.Uint64().Draw(t, "seed"), Config{MemoryBytes: rapid.SampledFrom([]int{1, 0}).Draw(t, "memoryBytes")})
+		defer func() { _ = f.journal.Close() }()
+		var ranges keyspace.RangeSet
+		for range 8 {
+			ranges = ranges.Union(keyspace.NewRangeSet(keyspace.NewPrefixRange(f.generator.DrawKey())))
+		}
+		if rapid.Bool().Draw(t, "isComplement") {
+			ranges = keyspace.RangeSet{keyspace.FullRange}.Subtract(ranges)
+		}
+		f.journal.SetRanges(f.ranges)
+		subscription := f.journal.Subscribe(ranges)
+		defer subscription.Close()
+		f.writeBlocks(3)
+		f.journal.matchAppendedCommits()
+		var expected []object.Commit
+		for _, commit := range f.model.GetChanges(keyspace.FullRange, 1, f.through) {
+			commit.Mutations = slices.DeleteFunc(slices.Clone(commit.Mutations), func(mutation object.Mutation) bool { return !ranges.Contains(mutation.Key) })
+			if len(commit.Mutations) > 0 {
+				expected = append(expected, commit)
+			}
+		}
+		if page, err := f.journal.Read(ranges, 1, math.MaxInt); err != nil || page.Through != f.through || !storetest.AreCommitsEqual(page.Commits, expected) {
+			t.Fatalf("Read(%v) returned %d commits and error %v, expected %d commits", ranges, len(page.Commits), err, len(expected))
+		}
+		if idleThrough, isWoken := subscription.WaitForCommit(t.Context(), 1, 0); len(expected) > 0 && (!isWoken || idleThrough >= expected[0].Version) {
+			t.Fatalf("ranges %v are idle through %d with isWoken %t, and have commit %d", ranges, idleThrough, isWoken, expected[0].Version)
 		}
 	})
 }

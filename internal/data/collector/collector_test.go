@@ -2,11 +2,13 @@ package collector
 
 import (
 	"errors"
+	"fmt"
 	"reflect"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
@@ -90,9 +92,10 @@ func TestScheduleRunsOnlyWhenGarbageMayExist(t *testing.T) {
 
 func TestShardsAreSpreadOverTheirReplicas(t *testing.T) {
 	const nodeCount, shardCount = 300, 3000
-	var shards []*topologypb.Shard
+	var shards []topology.ShardPart
 	for id := range uint64(shardCount) {
-		shards = append(shards, &topologypb.Shard{Id: id, Replicas: []uint64{id % nodeCount, (id*7 + 1) % nodeCount, (id*13 + 2) % nodeCount}})
+		shard := &topologypb.Shard{Id: id, Replicas: []uint64{id % nodeCount, (id*7 + 1) % nodeCount, (id*13 + 2) % nodeCount}}
+		shards = append(shards, topology.ShardPart{Shard: shard, Ranges: keyspace.RangeSet{keyspace.NewPrefixRange(fmt.Sprint(id, "/"))}})
 	}
 	assigned, err := assignShards(shards, func(id topology.NodeID) bool { return id != 5 })
 	if err != nil || len(assigned[5]) > 0 {

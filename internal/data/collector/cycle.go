@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
@@ -60,7 +61,7 @@ func (c *Collector) runCycle(ctx context.Context, state *topology.State) cycleRe
 		}
 	}()
 	result := &current.result
-	if result.err = current.runPinned(ctx, func(ctx context.Context) error { return current.markShards(ctx, state.Map) }); result.err == nil {
+	if result.err = current.runPinned(ctx, current.markShards); result.err == nil {
 		result.missedHolders, result.err = current.sweepGroups(ctx)
 	}
 	return *result
@@ -94,49 +95,52 @@ func (c *cycle) runPinned(ctx context.Context, scan func(context.Context) error)
 	return err
 }
 
-// assignShards gives each shard to the usable replica that has the fewest so far.
-func assignShards(shards []*topologypb.Shard, isUsable func(topology.NodeID) bool) (map[topology.NodeID][]*topologypb.Shard, error) {
-	assigned := map[topology.NodeID][]*topologypb.Shard{}
-	for _, shard := range shards {
-		usable := slices.DeleteFunc(slices.Clone(shard.Replicas), func(id topology.NodeID) bool { return !isUsable(id) })
+// assignShards gives each part to the usable replica that has the fewest stripes so far.
+func assignShards(parts []topology.ShardPart, isUsable func(topology.NodeID) bool) (map[topology.NodeID]keyspace.RangeSet, error) {
+	assigned, stripeCounts := map[topology.NodeID]keyspace.RangeSet{}, map[topology.NodeID]int{}
+	for _, part := range parts {
+		usable := slices.DeleteFunc(slices.Clone(part.Shard.Replicas), func(id topology.NodeID) bool { return !isUsable(id) })
 		if len(usable) == 0 {
-			return nil, fmt.Errorf("none of the replicas %v of shard %d can scan it", shard.Replicas, shard.Id)
+			return nil, fmt.Errorf("none of the replicas %v of shard %d can scan it", part.Shard.Replicas, part.Shard.Id)
 		}
-		id := slices.MinFunc(usable, func(a, b topology.NodeID) int { return len(assigned[a]) - len(assigned[b]) })
-		assigned[id] = append(assigned[id], shard)
+		id := slices.MinFunc(usable, func(a, b topology.NodeID) int { return stripeCounts[a] - stripeCounts[b] })
+		assigned[id], stripeCounts[id] = assigned[id].Union(part.Ranges), stripeCounts[id]+len(part.Ranges)
 	}
 	return assigned, nil
 }
 
-// markShards has each shard scanned once. The shards of a node that fails go to other replicas.
-func (c *cycle) markShards(ctx context.Context, clusterMap *topology.Map) error {
-	shards := clusterMap.Shards
+// markShards has each key scanned. The ranges of a node that fails, and stripes that move meanwhile, go to
+// their replicas in the latest map. In a growing cluster, some stripe moves during every scan.
+func (c *cycle) markShards(ctx context.Context) error {
 	var mutex sync.Mutex
 	var lastErr error
-	hasFailed := map[topology.NodeID]bool{}
-	for taskCount := uint32(0); len(shards) > 0; {
-		assigned, err := assignShards(shards, func(id topology.NodeID) bool { return !hasFailed[id] && c.config.Peers.IsHealthy(id) })
+	hasFailed, remaining := map[topology.NodeID]bool{}, keyspace.RangeSet{keyspace.FullRange}
+	for taskCount := uint32(0); len(remaining) > 0; {
+		clusterMap := c.config.View.GetState().Map
+		assigned, err := assignShards(clusterMap.SplitByShard(remaining), func(id topology.NodeID) bool { return !hasFailed[id] && c.config.Peers.IsHealthy(id) })
 		if err != nil {
 			return errors.Join(err, lastErr)
 		}
-		shards = nil
+		remaining = nil
 		var calls sync.WaitGroup
-		for id, nodeShards := range assigned {
+		for id, ranges := range assigned {
 			request := &collectorpb.MarkRequest{
 				CycleId: c.id, TaskIndex: taskCount, LogIndex: c.marks.LogIndex, Version: c.marks.Version, LeaseFloor: max(topology.GetSweepFloor(c.marks), c.marks.CheckedLeaseEpoch),
+				Ranges: topology.EncodeRangeSet(ranges),
 			}
 			taskCount++
-			for _, shard := range nodeShards {
-				request.Ranges = append(request.Ranges, topology.EncodeRangeSet(clusterMap.GetShardRanges(shard.Id))...)
-			}
 			calls.Go(func() {
 				response, err := markMethod.Call(ctx, c.config.Peers.GetPeer(id), request)
+				if len(response.GetMissedRanges()) > 0 && c.config.View.GetState().Map.Epoch == clusterMap.Epoch {
+					err = fmt.Errorf("it lacks %d ranges of the map of epoch %d", len(response.MissedRanges), clusterMap.Epoch)
+				}
 				mutex.Lock()
 				defer mutex.Unlock()
 				if err != nil {
-					hasFailed[id], lastErr, shards = true, fmt.Errorf("node %d: %w", id, err), append(shards, nodeShards...)
+					hasFailed[id], lastErr, remaining = true, fmt.Errorf("node %d: %w", id, err), remaining.Union(ranges)
 					return
 				}
+				remaining = remaining.Union(topology.DecodeRangeSet(response.MissedRanges))
 				c.markTasks = append(c.markTasks, &collectorpb.MarkTask{NodeId: id, TaskIndex: request.TaskIndex})
 				c.idCount += response.IdCount
 				c.result.maxScannedBytes = max(c.result.maxScannedBytes, response.ScannedBytes)

@@ -165,7 +165,9 @@ func (c *Collector) markRanges(ctx context.Context, request *collectorpb.MarkReq
 			}
 			return err
 		})
-		if err != nil {
+		if errcode.Has(err, errcode.Unavailable) && !c.config.View.GetState().Map.GetAssignedRanges(c.config.NodeID).Covers(keyRange) {
+			response.MissedRanges = append(response.MissedRanges, topology.EncodeRange(keyRange))
+		} else if err != nil {
 			return nil, err
 		}
 	}

@@ -31,14 +31,14 @@ const (
 
 // acquireMissingRanges imports the assigned ranges that are not held, those of transient shards last.
 func (c *reconciler) acquireMissingRanges(ctx context.Context) error {
-	parts := splitByShard(c.clusterMap, c.getMissingRanges())
-	slices.SortStableFunc(parts, func(a, b shardPart) int {
-		return cmp.Compare(min(a.shard.DestinationId, 1), min(b.shard.DestinationId, 1))
+	parts := c.clusterMap.SplitByShard(c.getMissingRanges())
+	slices.SortStableFunc(parts, func(a, b topology.ShardPart) int {
+		return cmp.Compare(min(a.Shard.DestinationId, 1), min(b.Shard.DestinationId, 1))
 	})
 	for len(parts) > 0 {
 		partCount := 0
 		for stripeCount := 0; partCount < len(parts) && stripeCount < maxBatchStripeCount; partCount++ {
-			stripeCount += len(parts[partCount].ranges)
+			stripeCount += len(parts[partCount].Ranges)
 		}
 		// Where a source fails, the next one continues after the last finished key.
 		for probes := range c.planProbes(parts[:partCount], true, c.getMissingRanges) {

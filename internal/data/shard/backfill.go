@@ -277,8 +277,8 @@ func (r *Replica) fillGaps(ctx context.Context, gaps versionmap.Map) (exhausted 
 
 // listBackfillSources returns the other reachable members, those of the shards of ranges first.
 func (c *reconciler) listBackfillSources(ranges keyspace.RangeSet) (ids []topology.NodeID) {
-	for _, part := range splitByShard(c.clusterMap, ranges) {
-		ids = append(ids, c.listCandidates(part.shard, false)...)
+	for _, part := range c.clusterMap.SplitByShard(ranges) {
+		ids = append(ids, c.listCandidates(part.Shard, false)...)
 	}
 	isListed := map[topology.NodeID]bool{}
 	return slices.DeleteFunc(append(ids, c.listCandidates(&topologypb.Shard{}, true)...), func(id topology.NodeID) (isRepeated bool) {

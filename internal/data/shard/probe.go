@@ -16,28 +16,6 @@ import (
 
 const probeTimeout = 2 * time.Second
 
-// shardPart is the part of some ranges that lies in one shard.
-type shardPart struct {
-	shard  *topologypb.Shard
-	ranges keyspace.RangeSet
-}
-
-// splitByShard returns the parts of ranges in the order of their first keys.
-func splitByShard(clusterMap *topology.Map, ranges keyspace.RangeSet) (parts []shardPart) {
-	indexes := map[uint64]int{}
-	for _, keyRange := range ranges {
-		for shard, stripeRange := range clusterMap.SplitRange(keyRange) {
-			index, isKnown := indexes[shard.Id]
-			if !isKnown {
-				index, indexes[shard.Id] = len(parts), len(parts)
-				parts = append(parts, shardPart{shard: shard})
-			}
-			parts[index].ranges = append(parts[index].ranges, stripeRange)
-		}
-	}
-	return parts
-}
-
 // listCandidates returns the reachable nodes to ask for shard: its own, and then, if isExhaustive,
 // all other members, which may still have its stripes from an earlier map.
 func (c *reconciler) listCandidates(shard *topologypb.Shard, isExhaustive bool) []topology.NodeID {
@@ -63,17 +41,17 @@ type probe struct {
 
 // planProbes yields rounds with at most one probe for each peer. Each round asks the next candidate of each part
 // about the keys that are still in getRemaining.
-func (c *reconciler) planProbes(parts []shardPart, isExhaustive bool, getRemaining func() keyspace.RangeSet) iter.Seq[[]*probe] {
+func (c *reconciler) planProbes(parts []topology.ShardPart, isExhaustive bool, getRemaining func() keyspace.RangeSet) iter.Seq[[]*probe] {
 	candidates := make([][]topology.NodeID, len(parts))
 	for index, part := range parts {
-		candidates[index] = c.listCandidates(part.shard, isExhaustive)
+		candidates[index] = c.listCandidates(part.Shard, isExhaustive)
 	}
 	return func(yield func([]*probe) bool) {
 		for round := 0; ; round++ {
 			var probes []*probe
 			remaining, probesByPeer := getRemaining(), map[topology.NodeID]*probe{}
 			for index, part := range parts {
-				if asked := part.ranges.Intersect(remaining); len(asked) > 0 && round < len(candidates[index]) {
+				if asked := part.Ranges.Intersect(remaining); len(asked) > 0 && round < len(candidates[index]) {
 					id := candidates[index][round]
 					if probesByPeer[id] == nil {
 						probesByPeer[id] = &probe{peerID: id}
@@ -121,7 +99,7 @@ func (c *reconciler) findCopies(ctx context.Context, ranges keyspace.RangeSet, i
 
 // probeRanges is findCopies for the answers of all peers.
 func (c *reconciler) probeRanges(ctx context.Context, ranges keyspace.RangeSet, isExhaustive bool, selectRanges func(*probe) keyspace.RangeSet) (copies keyspace.RangeSet) {
-	for probes := range c.planProbes(splitByShard(c.clusterMap, ranges), isExhaustive, func() keyspace.RangeSet { return ranges.Subtract(copies) }) {
+	for probes := range c.planProbes(c.clusterMap.SplitByShard(ranges), isExhaustive, func() keyspace.RangeSet { return ranges.Subtract(copies) }) {
 		for _, answer := range c.sendProbes(ctx, probes, 0) {
 			copies = copies.Union(selectRanges(answer))
 		}

@@ -89,13 +89,11 @@ func (r *Replica) readWholeRange(ctx context.Context, scope exportScope) error {
 	for cursor := (store.Cursor{}); ; {
 		scope.through = r.progress.getApplied()
 		entries, isDone, err := scope.readPage(r.store, cursor, r.options.TransferPageBytes)
-		if err != nil || isDone {
-			return err
+		byteCount := 0
+		for _, entry := range entries {
+			cursor, byteCount = store.Cursor{Key: entry.Key, Version: entry.Version}, byteCount+store.GetEntryBytes(entry)
 		}
-		if count := len(entries); count > 0 {
-			cursor = store.Cursor{Key: entries[count-1].Key, Version: entries[count-1].Version}
-		}
-		if err := errors.Join(ctx.Err(), r.env.Background.WaitForBytes(ctx, r.options.TransferPageBytes)); err != nil {
+		if err := errors.Join(err, r.env.Background.WaitForBytes(ctx, byteCount)); err != nil || isDone {
 			return err
 		}
 	}

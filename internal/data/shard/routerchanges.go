@@ -103,21 +103,21 @@ func (r *Router) planSources(keyRange keyspace.Range, canMerge bool) (sources []
 	state := r.env.View.GetState()
 	// sourcesByNode is keyed by the first candidate.
 	sourcesByNode := map[topology.NodeID]*changeSource{}
-	for _, part := range splitByShard(state.Map, keyspace.RangeSet{keyRange}) {
-		candidates := r.orderReplicas(part.shard)
+	for _, part := range state.Map.SplitByShard(keyspace.RangeSet{keyRange}) {
+		candidates := r.orderReplicas(part.Shard)
 		if !canMerge {
-			sources = append(sources, &changeSource{ranges: part.ranges, shardIDs: []uint64{part.shard.Id}, candidates: candidates})
+			sources = append(sources, &changeSource{ranges: part.Ranges, shardIDs: []uint64{part.Shard.Id}, candidates: candidates})
 			continue
 		}
 		index := slices.IndexFunc(candidates, func(id topology.NodeID) bool {
-			return sourcesByNode[id] != nil && slices.Contains(part.shard.Replicas, id)
+			return sourcesByNode[id] != nil && slices.Contains(part.Shard.Replicas, id)
 		})
 		if index < 0 {
 			index, sourcesByNode[candidates[0]] = 0, &changeSource{candidates: slices.Clone(candidates)}
 			sources = append(sources, sourcesByNode[candidates[0]])
 		}
 		source := sourcesByNode[candidates[index]]
-		source.ranges, source.shardIDs = source.ranges.Union(part.ranges), append(source.shardIDs, part.shard.Id)
+		source.ranges, source.shardIDs = source.ranges.Union(part.Ranges), append(source.shardIDs, part.Shard.Id)
 		source.candidates = slices.DeleteFunc(source.candidates, func(id topology.NodeID) bool { return !slices.Contains(candidates, id) })
 	}
 	return sources

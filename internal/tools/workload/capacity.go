@@ -31,7 +31,7 @@ func (o CapacityOptions) Validate() error {
 		return fmt.Errorf("precision %g is outside 0.005 to 0.5", o.Precision)
 	case o.Run.Rate < minSearchRate:
 		return fmt.Errorf("start rate %g is below %d", o.Run.Rate, minSearchRate)
-	case o.Run.Part.Count != 1 || o.Run.Scenario == ScenarioOverload:
+	case o.Run.Part.Count != 1 || o.Run.Scenario == ScenarioOverload || o.Run.Scenario == ScenarioHotTenant:
 		return fmt.Errorf("a capacity search needs part 1/1 and a constant rate; got part %s and scenario %q", o.Run.Part, o.Run.Scenario)
 	}
 	return o.Run.Validate()

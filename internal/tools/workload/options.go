@@ -11,6 +11,7 @@ const (
 	ScenarioLargeBodies  = "large-bodies"
 	ScenarioOldSnapshots = "old-snapshots"
 	ScenarioHotFolder    = "hot-folder"
+	ScenarioHotTenant    = "hot-tenant"
 	ScenarioOverload     = "overload"
 )
 
@@ -120,13 +121,17 @@ func (o RunOptions) validateScenario() error {
 		if o.HotFolderRate == 0 || !isWithin(o.HotFolderRate, maxRate) {
 			return fmt.Errorf("hot folder rate %g must be positive and at most %.0f", o.HotFolderRate, maxRate)
 		}
+	case ScenarioHotTenant:
+		if o.Rate == 0 || o.Skew.FolderRateCap == 0 {
+			return fmt.Errorf("scenario %s needs a rate and a folder rate cap; got %g and %g", o.Scenario, o.Rate, o.Skew.FolderRateCap)
+		}
 	case ScenarioOverload:
 		if o.Rate == 0 || o.OverloadDuration < time.Second || o.Duration < o.OverloadDuration+minRecoveryWindow {
 			return fmt.Errorf("scenario %s needs a rate, an overload duration of at least 1s, and a duration %v longer than that; got %g, %v and %v",
 				o.Scenario, minRecoveryWindow, o.Rate, o.OverloadDuration, o.Duration)
 		}
 	default:
-		return fmt.Errorf("scenario %q is not %s, %s, %s or %s", o.Scenario, ScenarioLargeBodies, ScenarioOldSnapshots, ScenarioHotFolder, ScenarioOverload)
+		return fmt.Errorf("scenario %q is not %s, %s, %s, %s or %s", o.Scenario, ScenarioLargeBodies, ScenarioOldSnapshots, ScenarioHotFolder, ScenarioHotTenant, ScenarioOverload)
 	}
 	return nil
 }

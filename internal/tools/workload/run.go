@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -49,6 +50,8 @@ type runner struct {
 	layout  *layout
 	// scenario is nil for the standard workload.
 	scenario scenario
+	// redirectArrival, if set, may replace each arrival of an open loop.
+	redirectArrival func(next arrival, offset time.Duration, random *rand.Rand) arrival
 
 	// start is the beginning of the warmup, and end the offset at which arrivals stop.
 	start time.Time
@@ -200,6 +203,8 @@ func (r *runner) newScenario() (scenario, error) {
 		return newOldSnapshots(r)
 	case ScenarioHotFolder:
 		return newHotFolder(r)
+	case ScenarioHotTenant:
+		return newHotTenant(r)
 	case ScenarioOverload:
 		return newOverload(r), nil
 	}

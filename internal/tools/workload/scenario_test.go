@@ -21,6 +21,16 @@ func TestLargeBodies(t *testing.T) {
 	})
 }
 
+func TestHotTenant(t *testing.T) {
+	testLoadedStore(t, func(t *testing.T, backend *memorybackend.Backend) {
+		options := getRunOptions(200, 33*time.Second)
+		options.Scenario = workload.ScenarioHotTenant
+		report := runAudited(t, backend, options)
+		checkNear(t, "committed_per_second", report.CommittedPerSecond, 180, 0.06)
+		checkNear(t, "transactions of the tenant", report.Operations["hot_tenant"].AcknowledgedCount, 600, 0.2)
+	})
+}
+
 func TestOldSnapshots(t *testing.T) {
 	testLoadedStore(t, func(t *testing.T, backend *memorybackend.Backend) {
 		options := getRunOptions(50, time.Minute)

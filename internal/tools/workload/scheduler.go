@@ -153,6 +153,9 @@ func (r *runner) runOpenLoop(ctx context.Context) {
 			table = <-tables
 		}
 		next := r.sampler.drawArrival(random, table)
+		if r.redirectArrival != nil {
+			next = r.redirectArrival(next, offset, random)
+		}
 		if !r.ownsArrival(next) {
 			continue
 		}

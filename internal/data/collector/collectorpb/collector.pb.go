@@ -164,9 +164,11 @@ func (x *MarkRequest) GetRanges() []*topologypb.KeyRange {
 }
 
 type MarkResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	IdCount       uint64                 `protobuf:"varint,1,opt,name=id_count,json=idCount,proto3" json:"id_count,omitempty"`
-	ScannedBytes  uint64                 `protobuf:"varint,2,opt,name=scanned_bytes,json=scannedBytes,proto3" json:"scanned_bytes,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	IdCount      uint64                 `protobuf:"varint,1,opt,name=id_count,json=idCount,proto3" json:"id_count,omitempty"`
+	ScannedBytes uint64                 `protobuf:"varint,2,opt,name=scanned_bytes,json=scannedBytes,proto3" json:"scanned_bytes,omitempty"`
+	// The requested ranges that have moved to other nodes, and whose scan is incomplete.
+	MissedRanges  []*topologypb.KeyRange `protobuf:"bytes,3,rep,name=missed_ranges,json=missedRanges,proto3" json:"missed_ranges,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -213,6 +215,13 @@ func (x *MarkResponse) GetScannedBytes() uint64 {
 		return x.ScannedBytes
 	}
 	return 0
+}
+
+func (x *MarkResponse) GetMissedRanges() []*topologypb.KeyRange {
+	if x != nil {
+		return x.MissedRanges
+	}
+	return nil
 }
 
 // MarkTask names the result of a MarkRequest.
@@ -671,10 +680,11 @@ const file_internal_data_collector_collectorpb_collector_proto_rawDesc = "" +
 	"\aversion\x18\x04 \x01(\x04R\aversion\x12\x1f\n" +
 	"\vlease_floor\x18\x05 \x01(\x04R\n" +
 	"leaseFloor\x129\n" +
-	"\x06ranges\x18\x06 \x03(\v2!.quire.internal.topology.KeyRangeR\x06ranges\"N\n" +
+	"\x06ranges\x18\x06 \x03(\v2!.quire.internal.topology.KeyRangeR\x06ranges\"\x96\x01\n" +
 	"\fMarkResponse\x12\x19\n" +
 	"\bid_count\x18\x01 \x01(\x04R\aidCount\x12#\n" +
-	"\rscanned_bytes\x18\x02 \x01(\x04R\fscannedBytes\"B\n" +
+	"\rscanned_bytes\x18\x02 \x01(\x04R\fscannedBytes\x12F\n" +
+	"\rmissed_ranges\x18\x03 \x03(\v2!.quire.internal.topology.KeyRangeR\fmissedRanges\"B\n" +
 	"\bMarkTask\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1d\n" +
 	"\n" +
@@ -737,13 +747,14 @@ var file_internal_data_collector_collectorpb_collector_proto_goTypes = []any{
 }
 var file_internal_data_collector_collectorpb_collector_proto_depIdxs = []int32{
 	11, // 0: quire.internal.collector.MarkRequest.ranges:type_name -> quire.internal.topology.KeyRange
-	3,  // 1: quire.internal.collector.SweepRequest.tasks:type_name -> quire.internal.collector.MarkTask
-	7,  // 2: quire.internal.collector.FetchResponse.groups:type_name -> quire.internal.collector.GroupMarks
-	3,  // [3:3] is the sub-list for method output_type
-	3,  // [3:3] is the sub-list for method input_type
-	3,  // [3:3] is the sub-list for extension type_name
-	3,  // [3:3] is the sub-list for extension extendee
-	0,  // [0:3] is the sub-list for field type_name
+	11, // 1: quire.internal.collector.MarkResponse.missed_ranges:type_name -> quire.internal.topology.KeyRange
+	3,  // 2: quire.internal.collector.SweepRequest.tasks:type_name -> quire.internal.collector.MarkTask
+	7,  // 3: quire.internal.collector.FetchResponse.groups:type_name -> quire.internal.collector.GroupMarks
+	4,  // [4:4] is the sub-list for method output_type
+	4,  // [4:4] is the sub-list for method input_type
+	4,  // [4:4] is the sub-list for extension type_name
+	4,  // [4:4] is the sub-list for extension extendee
+	0,  // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_data_collector_collectorpb_collector_proto_init() }

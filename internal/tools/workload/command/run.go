@@ -54,7 +54,7 @@ func (i *invocation) newRunCommand() *cobra.Command {
 // registerWorkloadFlags adds the flags that run and capacity share, with the defaults in options.
 func registerWorkloadFlags(flags *pflag.FlagSet, options *workload.RunOptions) {
 	flags.StringVar(&options.Mix, "mix", options.Mix, "transactions or peak")
-	flags.StringVar(&options.Scenario, "scenario", "", "large-bodies, old-snapshots, hot-folder or overload")
+	flags.StringVar(&options.Scenario, "scenario", "", "large-bodies, old-snapshots, hot-folder, hot-tenant or overload")
 	flags.StringVar(&options.Tree, "tree", "", "move the files of the imported tree under `PREFIX` instead of the loaded namespace; this rearranges and renames them")
 	flags.Uint64Var(&options.Seed, "seed", options.Seed, "seed of the traffic")
 	flags.DurationVar(&options.Duration, "duration", options.Duration, "length of the measured interval")

@@ -1,0 +1,44 @@
+package collector
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/stripe"
+	"github.com/palisade-docs/quire/internal/cluster/environment/environmenttest"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
+	"github.com/palisade-docs/quire/internal/data/collector/collectorpb"
+)
+
+func TestMarkingFollowsAStripeThatMovesDuringTheScan(t *testing.T) {
+	for _, isMoved := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			buildMap := func(epoch, upperShardID uint64) *topologypb.ClusterMap {
+				clusterMap := &topologypb.ClusterMap{
+					Epoch: epoch, Nodes: []*topologypb.Node{{Id: 1}, {Id: 2}}, Shards: []*topologypb.Shard{{Id: 1, Replicas: []uint64{1}}, {Id: 2, Replicas: []uint64{2}}},
+				}
+				topology.SetStripes(clusterMap, stripe.Table{{End: "m", ShardID: 1}, {End: keyspace.MaxBound, ShardID: upperShardID}})
+				return clusterMap
+			}
+			cluster, upper := environmenttest.NewCluster(t, buildMap(1, 1)), keyspace.RangeSet{{Start: "m", End: keyspace.MaxBound}}
+			markMethod.Handle(cluster.Environments[1].Server, func(context.Context, *collectorpb.MarkRequest) (*collectorpb.MarkResponse, error) {
+				if isMoved {
+					cluster.SetMap(buildMap(2, 2))
+				}
+				return &collectorpb.MarkResponse{MissedRanges: topology.EncodeRangeSet(upper)}, nil
+			})
+			var rescanned keyspace.RangeSet
+			markMethod.Handle(cluster.Environments[2].Server, func(_ context.Context, request *collectorpb.MarkRequest) (*collectorpb.MarkResponse, error) {
+				rescanned = topology.DecodeRangeSet(request.Ranges)
+				return &collectorpb.MarkResponse{}, nil
+			})
+			c := &cycle{Collector: &Collector{config: Config{Environment: cluster.Environments[1]}}, marks: &topologypb.Watermarks{}}
+			if err := c.markShards(t.Context()); (err == nil) != isMoved || rescanned.IsEqual(upper) != isMoved {
+				t.Errorf("with isMoved %t, node 2 scanned %v and the error is %v", isMoved, rescanned, err)
+			}
+		})
+	}
+}
