@@ -23,8 +23,9 @@ Three machines with 8 cores, 2 million objects, R 1.4 to 2.2 ms, in the order sp
 | 1,200 clients, commits/s | 21,847, 18,294 | 12,908 | 15,001, 13,862 |
 
 So each placement wins in one setting. On separate machines the leader stopped at half of its processors, presumably at the limit of its tunnel, with 135 MB/s. On one
-machine it was still ahead at that utilization. **Utilization alone therefore cannot choose.** The leader is the primary while it uses under 65% of its processors and its shortest
-heartbeat round trip is under 0.5 ms. A saturated link should fail the second test through its standing queue; no fast network between machines was available to confirm that.
+machine it was still ahead at that utilization. **Utilization alone therefore cannot choose.** The leader is the primary while it uses under 65% of its processors, if it has ever seen
+a heartbeat round trip under 0.5 ms, and one under 5 ms in the last second. A saturated link should fail the last test through its standing queue; no fast network between
+machines was available to confirm that. The first version demanded 0.5 ms in every second. Under load the scheduler alone exceeds that, and the choice kept changing.
 
 The choice travels in heartbeat replies and in the replies to clients. A flag in the cluster map was rejected, since commit gateways there also hold bundles. While nodes disagree,
 a read is forwarded or a turn is lost, which costs a retry.

@@ -14,25 +14,33 @@ const (
 	maxPrimaryUtilization = 0.65
 	// maxSpreadUtilization is what a leader may use before it becomes the primary, which multiplies its load by 1.6.
 	maxSpreadUtilization = 0.4
-	// A link whose shortest round trip exceeds maxPrimaryRoundTripMs has a standing queue, or is slow for each packet.
-	maxPrimaryRoundTripMs = 0.5
+	// A link that has never had a round trip below maxIdleRoundTripMs costs much for each packet.
+	maxIdleRoundTripMs = 0.5
+	// One that has had none below maxLoadedRoundTripMs in the last second has a standing queue.
+	maxLoadedRoundTripMs = 5
 	// spreadDuration spaces the changes, each of which loses the turns in progress.
 	spreadDuration = 5 * time.Second
 )
 
 // primaryPolicy decides from the leader's own signals whether it is the primary.
-type primaryPolicy struct{ spreadEndTime time.Time }
+type primaryPolicy struct {
+	hasFastLink   bool
+	spreadEndTime time.Time
+}
 
 func (p *primaryPolicy) applySignals(signals *topologypb.NodeSignals, now time.Time) (isPrimary bool) {
 	maxUtilization := float32(maxPrimaryUtilization)
 	if now.Before(p.spreadEndTime) {
 		maxUtilization = maxSpreadUtilization
 	}
-	isFast := func(roundTrip *topologypb.RoundTrip) bool { return roundTrip.MinimumMs <= maxPrimaryRoundTripMs }
-	if signals.GetCpuUtilization() > maxUtilization || !slices.ContainsFunc(signals.GetRoundTrips(), isFast) {
+	hasRoundTripWithin := func(limitMs float32) bool {
+		return slices.ContainsFunc(signals.GetRoundTrips(), func(roundTrip *topologypb.RoundTrip) bool { return roundTrip.MinimumMs <= limitMs })
+	}
+	p.hasFastLink = p.hasFastLink || hasRoundTripWithin(maxIdleRoundTripMs)
+	if signals.GetCpuUtilization() > maxUtilization || !hasRoundTripWithin(maxLoadedRoundTripMs) {
 		p.spreadEndTime = now.Add(spreadDuration)
 	}
-	return !now.Before(p.spreadEndTime)
+	return p.hasFastLink && !now.Before(p.spreadEndTime)
 }
 
 // choosePrimary returns topology.State.PrimaryID. It requires the mutex of the leader's Tracker.
