@@ -12,6 +12,7 @@ import (
 	"github.com/palisade-docs/quire/internal/data/blob"
 	"github.com/palisade-docs/quire/internal/data/shard"
 	"github.com/palisade-docs/quire/internal/data/turn"
+	"github.com/palisade-docs/quire/internal/ordering/feed"
 	"github.com/palisade-docs/quire/internal/ordering/sequencer"
 	"github.com/palisade-docs/quire/internal/rpc/auth"
 )
@@ -49,6 +50,8 @@ type Gateway struct {
 	locks  turn.LockTable
 
 	tokenScopes atomic.Pointer[tokenScopes]
+
+	bundleEncoder feed.BundleEncoder
 }
 
 // New returns a Gateway and registers the calls of other gateways. It starts no goroutine that outlives a call.

@@ -146,7 +146,7 @@ func (n *Node) startComponents(env environment.Environment, fence *membership.Fe
 	blobs := blob.NewClient(routingEnv, holder)
 	n.deferClose(blobs.Close)
 
-	feedClient := feed.NewClient(env)
+	feedClient := feed.NewClient(env, blobs.TryGetBundles)
 	replica.Start(feedClient, blobs)
 	n.closers = append(n.closers, replica.Close)
 	shards := shard.NewRouter(routingEnv, replica)

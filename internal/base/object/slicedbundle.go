@@ -1,6 +1,7 @@
 package object
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"sync"
@@ -87,8 +88,10 @@ type Slicer struct {
 var slicerPool = sync.Pool{New: func() any { return new(Slicer) }}
 
 func (s *Slicer) returnToPool() {
-	s.SetBundle(nil)
-	slicerPool.Put(s)
+	const maxPooledBytes = 64 << 10
+	if s.SetBundle(nil); cap(s.scratch) <= maxPooledBytes {
+		slicerPool.Put(s)
+	}
 }
 
 // SetBundle parses bundle, and retains it until the next call.
@@ -166,24 +169,41 @@ func (s *Slicer) computeHash() BundleHash { return sha256.Sum256(s.SelectSlices(
 // joinSlices returns a new bundle that is not sliced, with the mutations of the present slices in mask, or nil if one is malformed.
 func (s *Slicer) joinSlices(mask SliceMask) []byte {
 	var mutationCount, keyBytes uint64
-	var keyBuffer [keyspace.MaxKeyBytes + 1]byte
-	s.scratch = s.scratch[:0]
-	for index, slice := range s.slices {
-		if mask&(1<<index) == 0 {
-			continue
+	capacity := 1 + 2*binary.MaxVarintLen32 + len(s.fields)
+	for index := range s.slices {
+		if slice := &s.slices[index]; mask&(1<<index) != 0 {
+			reader := codec.NewReader(slice.body)
+			mutationCount, keyBytes = mutationCount+reader.ReadUvarint(), keyBytes+reader.ReadUvarint()
+			capacity += len(slice.keyRange.Start) + len(slice.body)
 		}
-		reader := codec.NewReader(slice.body)
-		mutationCount += reader.ReadUvarint()
-		keyBytes += reader.ReadUvarint()
-		firstKey := reader.ReadKey(append(keyBuffer[:0], slice.keyRange.Start...))
-		if reader.Err() != nil {
-			return nil
-		}
-		// The first key shares no prefix with its predecessor.
-		s.scratch = append(codec.AppendBytes(append(s.scratch, 0), firstKey), reader.GetRemaining()...)
 	}
-	header := binary.AppendUvarint(binary.AppendUvarint(append(keyBuffer[:0], bundleFormatVersion), mutationCount), keyBytes)
-	return append(append(append(make([]byte, 0, len(header)+len(s.scratch)+len(s.fields)), header...), s.scratch...), s.fields...)
+	bundle := binary.AppendUvarint(binary.AppendUvarint(append(make([]byte, 0, capacity), bundleFormatVersion), mutationCount), keyBytes)
+	var keyBuffer [keyspace.MaxKeyBytes + 1]byte
+	for index := range s.slices {
+		if slice := &s.slices[index]; mask&(1<<index) != 0 {
+			reader := codec.NewReader(slice.body)
+			reader.SkipUvarint()
+			reader.SkipUvarint()
+			firstKey := reader.ReadKey(append(keyBuffer[:0], slice.keyRange.Start...))
+			if reader.Err() != nil {
+				return nil
+			}
+			// The first key shares no prefix with its predecessor.
+			bundle = append(codec.AppendBytes(append(bundle, 0), firstKey), reader.GetRemaining()...)
+		}
+	}
+	return append(bundle, s.fields...)
+}
+
+// RestrictBundle returns bundle without the slices that have no key in ranges.
+func RestrictBundle(bundle []byte, ranges keyspace.RangeSet) []byte {
+	slicer := slicerPool.Get().(*Slicer)
+	defer slicer.returnToPool()
+	slicer.SetBundle(bundle)
+	if mask := slicer.FindSlices(ranges); slicer.presentMask&^mask != 0 {
+		return bytes.Clone(slicer.SelectSlices(mask))
+	}
+	return bundle
 }
 
 // HashBundle returns the hash that a commit record carries for bundle, or for the bundle of which it is a selection.

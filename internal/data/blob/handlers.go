@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/data/blob/blobpb"
@@ -174,7 +175,7 @@ func (h *Holder) handleGetBundles(ctx context.Context, request *blobpb.GetBundle
 		return nil, err
 	}
 	defer h.batchAdmission.reads.Release(ticket)
-	response := &blobpb.GetBundlesResponse{}
+	response, ranges := &blobpb.GetBundlesResponse{}, topology.DecodeRangeSet(request.Ranges)
 	for locations, isFull := request.Locations, false; len(locations) > 0 && !isFull; {
 		batchID := locations[0].BatchId
 		batchBytes := h.batches.getBatchBytes(request.GroupId, batchID)
@@ -186,6 +187,9 @@ func (h *Holder) handleGetBundles(ctx context.Context, request *blobpb.GetBundle
 			reader, err := h.readBatch(request.GroupId, batchID)
 			for ; err == nil && len(locations) > 0 && locations[0].BatchId == batchID; locations = locations[1:] {
 				bundle := reader.findBundle(locations[0].Index)
+				if len(ranges) > 0 {
+					bundle = object.RestrictBundle(bundle, ranges)
+				}
 				if maxBytes -= len(bundle); maxBytes < 0 && len(response.Bundles) >= minCount {
 					isFull = true
 					break

@@ -12,6 +12,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/data/blob/blobpb"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
 )
@@ -37,12 +38,23 @@ func (c *Client) GetBundles(ctx context.Context, refs []object.BundleRef, ranges
 	var remainingBytes atomic.Int64
 	remainingBytes.Store(int64(maxBytes))
 	if c.local == nil || !c.local.findBundles(refs, ranges, bundles, &remainingBytes) {
-		if err := c.fetchBundles(ctx, refs, ranges, bundles, &remainingBytes); err != nil {
+		if err := c.fetchBundles(ctx, refs, ranges, bundles, &remainingBytes, true); err != nil {
 			return nil, err
 		}
 	}
 	c.metrics.bundleSeconds.Observe(time.Since(startTime).Seconds())
 	return bundles, nil
+}
+
+// TryGetBundles is GetBundles for a caller with another source. It omits large bundles, and returns nil after an error.
+func (c *Client) TryGetBundles(ctx context.Context, refs []object.BundleRef, ranges keyspace.RangeSet, maxBytes int) [][]byte {
+	bundles := make([][]byte, len(refs))
+	var remainingBytes atomic.Int64
+	remainingBytes.Store(int64(maxBytes))
+	if c.fetchBundles(ctx, refs, ranges, bundles, &remainingBytes, false) != nil {
+		return nil
+	}
+	return bundles
 }
 
 // bundleRun is consecutive references to one batch, and the slots for their bundles.
@@ -134,7 +146,7 @@ func (h *Holder) waitForBatches(runs []bundleRun) (isComplete bool) {
 }
 
 // fetchBundles sets nil bundles from remote holders, the earliest first.
-func (c *Client) fetchBundles(ctx context.Context, refs []object.BundleRef, ranges keyspace.RangeSet, bundles [][]byte, remainingBytes *atomic.Int64) error {
+func (c *Client) fetchBundles(ctx context.Context, refs []object.BundleRef, ranges keyspace.RangeSet, bundles [][]byte, remainingBytes *atomic.Int64, allowsBulk bool) error {
 	var groupIDs []uint64
 	indexesByGroup := map[uint64][]int{}
 	for index, ref := range refs {
@@ -150,7 +162,7 @@ func (c *Client) fetchBundles(ctx context.Context, refs []object.BundleRef, rang
 	for position, groupID := range groupIDs {
 		c.metrics.fetchedBundles.Add(float64(len(indexesByGroup[groupID])))
 		for indexes := range slices.Chunk(indexesByGroup[groupID], maxLocationsPerFetch) {
-			fetch := &bundleFetch{groupID: groupID, refs: refs, ranges: ranges, indexes: indexes, bundles: bundles, remainingBytes: remainingBytes, allowsBulk: position == 0, budget: c.fetchedBatches}
+			fetch := &bundleFetch{groupID: groupID, refs: refs, ranges: ranges, indexes: indexes, bundles: bundles, remainingBytes: remainingBytes, allowsBulk: allowsBulk && position == 0, budget: c.fetchedBatches}
 			fetchers.Go(func() error { return c.readFromHolders(ctx, groupID, readHedgeDelay, fetch.readFromHolder) })
 		}
 	}
@@ -183,25 +195,24 @@ func (f *bundleFetch) listMissing(indexes []int) []int {
 
 // lacksFirstBundle reports whether f has yet to fetch the bundle that GetBundles never omits.
 func (f *bundleFetch) lacksFirstBundle() bool {
-	return f.indexes[0] == 0 && len(f.listMissing(f.indexes[:1])) > 0
+	return f.allowsBulk && f.indexes[0] == 0 && len(f.listMissing(f.indexes[:1])) > 0
 }
 
 // readFromHolder asks on the bundle lane, and on the bulk lane for what does not fit that answer.
 func (f *bundleFetch) readFromHolder(ctx context.Context, peer *transport.Peer) (isLacking bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	method := getSmallBundlesMethod
-	for pending, isBulk := f.listMissing(f.indexes), false; len(pending) > 0; method, isBulk = getBulkBundlesMethod, true {
+	for pending, isBulk := f.listMissing(f.indexes), false; len(pending) > 0; isBulk = true {
 		if isBulk && !f.allowsBulk || f.remainingBytes.Load() <= 0 && !f.lacksFirstBundle() {
 			return isLacking, nil
 		}
-		answeredCount, omittedBytes, err := f.requestBundles(ctx, method.Call, peer, pending, maxUnreservedBatchBytes, &isLacking)
-		if err == nil && omittedBytes > 0 && pending[answeredCount] == 0 {
+		answeredCount, omittedBytes, err := f.requestBundles(ctx, isBulk, peer, pending, maxUnreservedBatchBytes, &isLacking)
+		if err == nil && omittedBytes > 0 && pending[answeredCount] == 0 && f.allowsBulk {
 			err = f.budget.runReserved(ctx, omittedBytes, func() (err error) {
 				// Another attempt may have fetched the bundle during the wait.
 				if f.lacksFirstBundle() {
 					pending = slices.DeleteFunc(pending, func(index int) bool { return f.refs[index].Batch != f.refs[0].Batch })
-					_, _, err = f.requestBundles(ctx, getBulkBundlesMethod.Call, peer, pending, 0, &isLacking)
+					_, _, err = f.requestBundles(ctx, true, peer, pending, 0, &isLacking)
 				}
 				return err
 			})
@@ -221,16 +232,19 @@ func (f *bundleFetch) readFromHolder(ctx context.Context, peer *transport.Peer) 
 	return isLacking, nil
 }
 
-type getBundlesFunc = func(context.Context, *transport.Peer, *blobpb.GetBundlesRequest) (*blobpb.GetBundlesResponse, error)
-
 // requestBundles asks peer for the bundles with the given indexes, and sets isLacking if one of the first
 // answeredCount is missing there. omittedBytes is the OmittedBatchBytes of the response.
-func (f *bundleFetch) requestBundles(ctx context.Context, call getBundlesFunc, peer *transport.Peer, indexes []int, maxBatchBytes uint64, isLacking *bool) (answeredCount int, omittedBytes uint64, err error) {
+func (f *bundleFetch) requestBundles(ctx context.Context, isBulk bool, peer *transport.Peer, indexes []int, maxBatchBytes uint64, isLacking *bool) (answeredCount int, omittedBytes uint64, err error) {
 	request := &blobpb.GetBundlesRequest{GroupId: f.groupID, Locations: make([]*blobpb.BundleLocation, len(indexes)), MaxBatchBytes: maxBatchBytes}
 	for position, index := range indexes {
 		request.Locations[position] = &blobpb.BundleLocation{BatchId: f.refs[index].Batch.BatchID, Index: f.refs[index].Index}
 	}
-	response, err := call(ctx, peer, request)
+	method := getSmallBundlesMethod
+	if isBulk {
+		// The ranges may be larger than a small response.
+		method, request.Ranges = getBulkBundlesMethod, topology.EncodeRangeSet(f.ranges)
+	}
+	response, err := method.Call(ctx, peer, request)
 	if err != nil {
 		return 0, 0, err
 	}

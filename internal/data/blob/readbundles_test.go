@@ -5,7 +5,9 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/rpc/transport"
 )
 
 // The batches compress well, so the limit must apply to their decompressed size.
@@ -48,6 +50,35 @@ func TestLargeBatchIsReadOnlyForTheFirstBundle(t *testing.T) {
 					t.Errorf("node %d read %d bytes from bundle %d on, expected %d", id, len(actual), start, len(expected[start]))
 				}
 			}
+		}
+	})
+}
+
+func TestHoldersSendOnlyTheRequestedSlicesOfALargeBundle(t *testing.T) {
+	const sliceBytes = maxBundleLaneBytes / 2
+	countSentBytes := func() (byteCount uint64) {
+		for _, traffic := range transport.GetTraffic().Messages {
+			if traffic.Method == getBulkBundlesMethod.GetName() {
+				byteCount += traffic.ByteCount
+			}
+		}
+		return byteCount
+	}
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 4, newGroup(1, 2, 1, 2, 3))
+		var bundleSlices []object.Slice
+		for _, key := range []string{"a", "b", "c", "d"} {
+			bundleSlices = append(bundleSlices, object.Slice{Limits: keyspace.NewPrefixRange(key), Mutations: []object.Mutation{{Key: key, Descriptor: make([]byte, sliceBytes)}}})
+		}
+		refs := f.putBatch(1, Batch{Bundles: [][]byte{[]byte("small"), object.AppendSlicedBundle(nil, bundleSlices, nil)}}).refs
+		ranges, initialBytes := keyspace.RangeSet{bundleSlices[1].Limits}, countSentBytes()
+		if bundles := f.clients[4].TryGetBundles(t.Context(), refs, ranges, 1<<30); len(bundles) != 2 || string(bundles[0]) != "small" || bundles[1] != nil {
+			t.Errorf("TryGetBundles returned %.20q, expected only the small bundle", bundles)
+		}
+		bundles, err := f.clients[4].GetBundles(t.Context(), refs[1:], ranges, 1<<30)
+		requireNoError(t, err)
+		if sentBytes := countSentBytes() - initialBytes; sentBytes > sliceBytes+1024 || !bytes.Equal(bundles[0], object.AppendBundle(nil, bundleSlices[1].Mutations, nil)) {
+			t.Errorf("a transfer of %d bytes returned %.20q, expected only the slice of key b", sentBytes, bundles[0])
 		}
 	})
 }

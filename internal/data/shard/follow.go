@@ -198,6 +198,9 @@ func (r *Replica) applyCommits(commits []object.Commit, tracked keyspace.RangeSe
 
 // filterMutations removes, in place, the mutations outside ranges.
 func filterMutations(mutations []object.Mutation, ranges keyspace.RangeSet) []object.Mutation {
+	if last := len(mutations) - 1; last >= 0 && ranges.Contains(mutations[last].Key) && ranges.Covers(keyspace.Range{Start: mutations[0].Key, End: mutations[last].Key}) {
+		return mutations
+	}
 	return slices.DeleteFunc(mutations, func(mutation object.Mutation) bool { return !ranges.Contains(mutation.Key) })
 }
 

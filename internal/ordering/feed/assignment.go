@@ -2,6 +2,7 @@ package feed
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 )
@@ -28,4 +29,21 @@ func (r Relays) FindRelay(id topology.NodeID) topology.NodeID {
 		return id
 	}
 	return r.followers[id%uint64(len(r.followers))]
+}
+
+// relayCache retains the Relays of the last state, since NewRelays visits every node.
+type relayCache struct{ last atomic.Pointer[cachedRelays] }
+
+type cachedRelays struct {
+	state  *topology.State
+	relays Relays
+}
+
+func (c *relayCache) getRelays(state *topology.State) Relays {
+	cached := c.last.Load()
+	if cached == nil || cached.state != state {
+		cached = &cachedRelays{state, NewRelays(state)}
+		c.last.Store(cached)
+	}
+	return cached.relays
 }

@@ -29,12 +29,8 @@ func attachBundles(ctx context.Context, response *feedpb.FetchResponse, ranges k
 	commits, err := decodeCommits(response.Commits, nil)
 	response.Bundles = findBundles(listBundleRefs(commits))
 	byteCount := 0
-	var slicer object.Slicer
 	for index, bundle := range response.Bundles {
-		if slicer.SetBundle(bundle); object.IsSliced(bundle) {
-			bundle = slices.Clone(slicer.SelectSlices(slicer.FindSlices(ranges)))
-		}
-		if byteCount+len(bundle) > maxAttachedBytes {
+		if bundle = object.RestrictBundle(bundle, ranges); byteCount+len(bundle) > maxAttachedBytes {
 			response.Bundles = response.Bundles[:index]
 			break
 		}

@@ -62,8 +62,9 @@ type reader struct {
 
 // Client drives the subscription of a node. The shard replica reads it with ReadPage, and other readers through a Tail.
 type Client struct {
-	env     environment.Environment
-	fetcher fetcher
+	env           environment.Environment
+	fetcher       fetcher
+	tryGetBundles BundleSource
 	// isCatchingUp is set while the replica is too far behind to use the stream. It belongs to the caller of ReadPage.
 	isCatchingUp bool
 
@@ -75,12 +76,14 @@ type Client struct {
 	frameArrived chan struct{}
 	// isSilent is set from a timeout until the next frame.
 	isSilent bool
+	// probeID names a subscription without filters at the previous relay, whose frames show when that is current again.
+	probeID uint64
 }
 
 // NewClient returns the only Client of the node of env.
-func NewClient(env environment.Environment) *Client {
+func NewClient(env environment.Environment, tryGetBundles BundleSource) *Client {
 	c := &Client{
-		env: env, fetcher: fetcher{env: env},
+		env: env, fetcher: fetcher{env: env}, tryGetBundles: tryGetBundles,
 		// The random id excludes the frames for an earlier process. Its increments cannot reach 0.
 		subscription: subscription{nodeID: env.NodeID, id: rand.Uint64() >> 1, maxWindowBytes: heapsize.LimitCacheBytes(maxWindowBytes)},
 	}
@@ -92,6 +95,9 @@ func (c *Client) handleFrame(frame *feedpb.Frame) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if !c.subscription.receiveFrame(frame) {
+		if frame.SubscriptionId == c.probeID && c.subscription.isConfirmed && frame.Through >= c.subscription.through {
+			c.fetcher.recordCurrentProbe()
+		}
 		return
 	}
 	if frame.Through > frame.After {
@@ -119,13 +125,16 @@ func (c *Client) ReadPage(ctx context.Context, request Request) (page Page, err 
 	if ctx.Err() != nil {
 		return Page{}, ctx.Err()
 	}
-	hedgeDelay := urgentHedgeDelay
-	if result == resultGap && !request.isAwaiting() {
-		hedgeDelay = catchUpHedgeDelay
-	}
-	page, err = c.fetcher.fetchPage(ctx, request, hedgeDelay)
+	page, err = c.fetcher.fetchPage(ctx, request, getHedgeDelay(request, result))
 	c.isCatchingUp = max(page.Through, request.After) < watermarks.Version
 	return c.finishPage(page, request), err
+}
+
+func getHedgeDelay(request Request, result streamResult) time.Duration {
+	if result == resultGap && !request.isAwaiting() {
+		return catchUpHedgeDelay
+	}
+	return urgentHedgeDelay
 }
 
 // finishPage verifies the contents of page, and removes the commits that a forced recovery has discarded.
@@ -141,7 +150,7 @@ func (c *Client) finishPage(page Page, request Request) Page {
 // readStream returns the buffered frames above request.After, or else waits for one frame.
 func (c *Client) readStream(ctx context.Context, own *reader, request Request, maxBytes int) (Page, streamResult) {
 	state := c.env.View.GetState()
-	source := streamSource{relayID: c.fetcher.orderVoters(NewRelays(state))[0], historyID: state.Map.GetIndexDropID()}
+	source := streamSource{relayID: c.fetcher.orderVoters(state)[0], historyID: state.Map.GetIndexDropID()}
 	c.mutex.Lock()
 	c.updateSubscription(own, request, source)
 	stream := &c.subscription
@@ -164,7 +173,9 @@ func (c *Client) readStream(ctx context.Context, own *reader, request Request, m
 // updateSubscription requires the mutex, which keeps the requests in order. A lost request ends in a timeout.
 func (c *Client) updateSubscription(own *reader, read Request, source streamSource) {
 	if previousID := c.subscription.source.relayID; previousID != 0 && previousID != source.relayID {
-		_ = subscribeMethod.Send(c.env.Peers.GetPeer(previousID), &feedpb.SubscribeRequest{NodeId: c.env.NodeID})
+		// Nothing renews this subscription.
+		c.probeID = ^c.subscription.id
+		_ = subscribeMethod.Send(c.env.Peers.GetPeer(previousID), &feedpb.SubscribeRequest{NodeId: c.env.NodeID, SubscriptionId: c.probeID, Generation: 1})
 	}
 	if request := c.subscription.moveCursor(&own.cursor, read, source, time.Now()); request != nil {
 		_ = subscribeMethod.Send(c.env.Peers.GetPeer(source.relayID), request)
@@ -211,22 +222,4 @@ func (c *Client) getFrameTimeout(own *reader, request Request) time.Duration {
 	default:
 		return progressInterval + overdueTimeout
 	}
-}
-
-// Tail reads recent commits from the node's stream, and makes no frame due earlier. Its caller has another source
-// for the commits that the stream lacks. A Tail that is not read leaves the subscription by itself.
-type Tail struct {
-	client *Client
-	reader reader
-}
-
-// NewTail returns a Tail for one goroutine.
-func (c *Client) NewTail() *Tail {
-	return &Tail{client: c, reader: reader{cursor: cursor{isDeferred: true}}}
-}
-
-// ReadPage returns about maxBytes at most of the commits above after that write into ranges. It waits like Client.ReadPage.
-func (t *Tail) ReadPage(ctx context.Context, ranges keyspace.RangeSet, after keyspace.Version, maxBytes int) (page Page, isAvailable bool) {
-	page, result := t.client.readStream(ctx, &t.reader, Request{Ranges: ranges, After: after}, maxBytes)
-	return page, result == resultPage
 }

@@ -8,7 +8,8 @@
 //	server.go        retains a voter's decided entries, and answers fetches
 //	relay.go         routes commits and schedules frames; relaydriver.go drives it
 //	subscription.go  keeps a node's window and renews its subscription; client.go drives it
-//	fetcher.go       fills the replica's gaps, and replaces a relay that does not answer
+//	tail.go          reads the stream for an index builder
+//	fetcher.go       fills gaps, and replaces a relay that does not answer
 //
 // Invariants:
 //   - A page or a frame lists every commit in (after, through] that writes into its ranges. It may list others.

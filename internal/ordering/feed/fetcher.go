@@ -13,22 +13,51 @@ import (
 	"github.com/palisade-docs/quire/internal/rpc/transport"
 )
 
-// substituteDuration is how long a node follows another voter after its relay failed.
-const substituteDuration = 3 * time.Second
+const (
+	// substituteDuration is how long a node follows another voter after its relay failed.
+	substituteDuration = 3 * time.Second
+	// That voter lacks about half of the node's slices. So currentProbeCount frames that show the relay to be current
+	// end a substitution, unless it began within substituteDuration of the previous one.
+	currentProbeCount = 3
+)
 
 // fetcher reads from any voter what the stream has not delivered, and so finds out which relay to follow.
 type fetcher struct {
-	env environment.Environment
+	env    environment.Environment
+	relays relayCache
 
 	mutex           sync.Mutex
 	substitute      topology.NodeID
 	substituteUntil time.Time
+	// remainingProbeCount is 0 if the substitution cannot end early.
+	remainingProbeCount int
+}
+
+func (f *fetcher) beginSubstitution(id topology.NodeID) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	switch now := time.Now(); {
+	case !now.Before(f.substituteUntil):
+		f.remainingProbeCount = currentProbeCount
+	case id != f.substitute:
+		f.remainingProbeCount = 0
+	}
+	f.substitute, f.substituteUntil = id, time.Now().Add(substituteDuration)
+}
+
+func (f *fetcher) recordCurrentProbe() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.remainingProbeCount == 1 {
+		f.substitute = 0
+	}
+	f.remainingProbeCount = max(f.remainingProbeCount-1, 0)
 }
 
 // fetchPage asks the node's relay, and a further voter after each failure or hedgeDelay. It does not verify Content.
 func (f *fetcher) fetchPage(ctx context.Context, read Request, hedgeDelay time.Duration) (Page, error) {
 	state, after := f.env.View.GetState(), read.After
-	voters := f.orderVoters(NewRelays(state))
+	voters := f.orderVoters(state)
 	request := &feedpb.FetchRequest{
 		// The next version serves every waiter, since the page ends at the voter's newest.
 		Ranges: topology.EncodeRangeSet(read.Ranges), After: after, AwaitedVersion: min(read.AwaitedVersion, after+1),
@@ -49,9 +78,7 @@ func (f *fetcher) fetchPage(ctx context.Context, read Request, hedgeDelay time.D
 		return Page{}, errcode.New(errcode.Unavailable, "no voter serves the feed after version %d: %v", after, err)
 	}
 	if result.voterIndex > 0 {
-		f.mutex.Lock()
-		f.substitute, f.substituteUntil = voters[result.voterIndex], time.Now().Add(substituteDuration)
-		f.mutex.Unlock()
+		f.beginSubstitution(voters[result.voterIndex])
 	}
 	if result.Through > after {
 		f.env.View.Observed.Observe(topology.CommitPosition{Version: result.Through, Term: result.Term, LogIndex: result.LogIndex})
@@ -66,7 +93,8 @@ func (f *fetcher) fetchPage(ctx context.Context, read Request, hedgeDelay time.D
 }
 
 // orderVoters returns the voters in the order in which to ask them.
-func (f *fetcher) orderVoters(relays Relays) []topology.NodeID {
+func (f *fetcher) orderVoters(state *topology.State) []topology.NodeID {
+	relays := f.relays.getRelays(state)
 	f.mutex.Lock()
 	chosen := relays.FindRelay(f.env.NodeID)
 	if time.Now().Before(f.substituteUntil) && slices.Contains(relays.voters, f.substitute) {

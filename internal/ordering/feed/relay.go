@@ -84,13 +84,10 @@ type subscriber struct {
 
 func newRelay() *relay { return &relay{subscribers: map[topology.NodeID]*subscriber{}} }
 
-// handleRequest creates, renews or cancels a subscription.
+// handleRequest creates, changes or renews a subscription.
 func (r *relay) handleRequest(request *feedpb.SubscribeRequest, now time.Time) {
 	own := r.subscribers[request.NodeId]
 	switch {
-	case request.SubscriptionId == 0:
-		r.removeSubscriber(request.NodeId)
-		return
 	case own != nil && own.id == request.SubscriptionId:
 	case request.Generation == 0:
 		r.finished = append(r.finished, outgoingFrame{request.NodeId, &feedpb.Frame{SubscriptionId: request.SubscriptionId, IsRejected: true}})

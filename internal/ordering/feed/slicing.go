@@ -9,33 +9,52 @@ import (
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 )
 
-// maxSlicedBundleBytes excludes the bundles that no push carries. Opening a sliced bundle copies it.
-const maxSlicedBundleBytes = 1 << 20
+// maxSlicedBundleBytes leaves memory for the copy that object.OpenBundle makes.
+const maxSlicedBundleBytes = keyspace.MaxBundleBytes / 2
+
+// BundleEncoder encodes the bundles of a gateway. The zero value is ready, and is safe for concurrent use.
+type BundleEncoder struct{ relays relayCache }
 
 // EncodeBundle returns the bundle of mutations, and the relays of the nodes that will apply or index it. It has a slice
-// for each intersection of a shard and an index partition, unless all those nodes need all of it.
-func EncodeBundle(state *topology.State, mutations []object.Mutation, fields codec.Fields) (bundle []byte, recipients []object.Recipient) {
-	relays, isUniform := NewRelays(state), true
-	recipients = make([]object.Recipient, 0, len(relays.voters))
-	bundleSlices, readerIDs, previousIDs := make([]object.Slice, 0, 4), make([]topology.NodeID, 0, 8), make([]topology.NodeID, 0, 8)
-	for remaining := mutations; len(remaining) > 0; readerIDs, previousIDs = previousIDs[:0], readerIDs {
-		var limits keyspace.Range
-		readerIDs, limits = appendReaders(readerIDs, state.Map, remaining[0].Key)
-		for _, id := range readerIDs {
-			recipients = addRecipient(recipients, relays.FindRelay(id), 1<<len(bundleSlices))
-		}
-		isUniform = isUniform && (len(bundleSlices) == 0 || slices.Equal(readerIDs, previousIDs))
-		count := 1
-		for count < len(remaining) && remaining[count].Key < limits.End {
-			count++
-		}
-		bundleSlices, remaining = append(bundleSlices, object.Slice{Limits: limits, Mutations: remaining[:count]}), remaining[count:]
+// for each intersection of a stripe and an index partition, unless all those nodes need all of it.
+func (e *BundleEncoder) EncodeBundle(state *topology.State, mutations []object.Mutation, fields codec.Fields) (bundle []byte, recipients []object.Recipient) {
+	// cutSlices is repeated only if there are too many intersections, and then joins adjacent ones.
+	bundleSlices, isUniform := make([]object.Slice, 0, 4), false
+	for joinedCount := 1; recipients == nil || len(bundleSlices) > object.MaxSliceCount; joinedCount = 1 + len(bundleSlices)/object.MaxSliceCount {
+		bundleSlices, recipients, isUniform = e.cutSlices(bundleSlices[:0], state, mutations, joinedCount)
 	}
-	buffer := make([]byte, 0, estimateBundleBytes(mutations)+len(fields))
-	if isUniform || len(bundleSlices) > object.MaxSliceCount || cap(buffer) > maxSlicedBundleBytes {
+	const sliceHeaderBytes = 32
+	buffer := make([]byte, 0, estimateBundleBytes(mutations)+len(fields)+len(bundleSlices)*sliceHeaderBytes)
+	if isUniform || cap(buffer) > maxSlicedBundleBytes {
 		return object.AppendBundle(buffer, mutations, fields), recipients
 	}
 	return object.AppendSlicedBundle(buffer, bundleSlices, fields), recipients
+}
+
+// cutSlices appends one slice for each joinedCount intersections. isUniform is set if these all have the same readers.
+func (e *BundleEncoder) cutSlices(
+	bundleSlices []object.Slice, state *topology.State, mutations []object.Mutation, joinedCount int,
+) (_ []object.Slice, recipients []object.Recipient, isUniform bool) {
+	relays := e.relays.getRelays(state)
+	recipients, isUniform = make([]object.Recipient, 0, len(relays.voters)), true
+	readerIDs, previousIDs := make([]topology.NodeID, 0, 8), make([]topology.NodeID, 0, 8)
+	for start, end, count := 0, 0, 0; end < len(mutations); readerIDs, previousIDs, count = previousIDs[:0], readerIDs, count+1 {
+		var limits keyspace.Range
+		readerIDs, limits = appendReaders(readerIDs, state.Map, mutations[end].Key)
+		isUniform = isUniform && (count == 0 || slices.Equal(readerIDs, previousIDs))
+		if count%joinedCount == 0 {
+			bundleSlices, start = append(bundleSlices, object.Slice{Limits: limits}), end
+		}
+		for end++; end < len(mutations) && mutations[end].Key < limits.End; {
+			end++
+		}
+		index := len(bundleSlices) - 1
+		bundleSlices[index].Limits.End, bundleSlices[index].Mutations = limits.End, mutations[start:end]
+		for _, id := range readerIDs {
+			recipients = addRecipient(recipients, relays.FindRelay(id), 1<<index)
+		}
+	}
+	return bundleSlices, recipients, isUniform
 }
 
 // appendReaders appends the sorted set of the nodes that apply or index key. They do so for all keys in limits.
@@ -70,9 +89,9 @@ func addRecipient(recipients []object.Recipient, id topology.NodeID, mask object
 	return append(recipients, object.Recipient{NodeID: id, Slices: mask})
 }
 
-// estimateBundleBytes is an upper bound for a bundle without fields and with few slices.
+// estimateBundleBytes is an upper bound for a bundle without fields or slices.
 func estimateBundleBytes(mutations []object.Mutation) int {
-	const headerBytes, lengthBytes = 96, 7
+	const headerBytes, lengthBytes = 16, 7
 	byteCount, previous := headerBytes, ""
 	for _, mutation := range mutations {
 		byteCount += lengthBytes + len(mutation.Key) - keyspace.GetCommonPrefixLength(previous, mutation.Key) + len(mutation.Descriptor)

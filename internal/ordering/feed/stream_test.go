@@ -2,6 +2,7 @@ package feed
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -19,6 +20,9 @@ import (
 
 // The relay of subscriberID is ownRelayID.
 const ownRelayID, otherRelayID, subscriberID = 1, 2, 4
+
+// heldBundle is what the holders return for every commit.
+const heldBundle = "a bundle from a holder"
 
 var subscribedRanges = keyspace.NewRangeSet(keyspace.NewPrefixRange("a/"))
 
@@ -44,7 +48,9 @@ func runStreamTest(t *testing.T, test func(t *testing.T, f *streamFixture)) {
 			server.Serve(f.cluster.Environments[id].Server, testLog{}, findBundles)
 			t.Cleanup(server.StartRelay(f.cluster.Environments[id], testLog{}, findBundles))
 		}
-		f.client = NewClient(f.cluster.Environments[subscriberID])
+		f.client = NewClient(f.cluster.Environments[subscriberID], func(_ context.Context, refs []object.BundleRef, _ keyspace.RangeSet, _ int) [][]byte {
+			return slices.Repeat([][]byte{[]byte(heldBundle)}, len(refs))
+		})
 		f.readPage(Request{})
 		test(t, f)
 	})
@@ -241,4 +247,38 @@ func TestOnlyTheFirstRequestOfAGenerationHasFilters(t *testing.T) {
 			t.Errorf("request %d is %v", version, request)
 		}
 	}
+}
+
+func TestTailContinuesAcrossAChangeOfRelay(t *testing.T) {
+	runStreamTest(t, func(t *testing.T, f *streamFixture) {
+		tail := f.client.NewTail()
+		tail.ReadPage(t.Context(), subscribedRanges, 1, maxAttachedBytes)
+		f.cluster.Network.SetBlocked(environmenttest.GetAddress(ownRelayID), environmenttest.GetAddress(subscriberID), true)
+		f.publishCommit("a/x")
+		f.readPage(Request{})
+		page, isAvailable := tail.ReadPage(t.Context(), subscribedRanges, 1, maxAttachedBytes)
+		if !isAvailable || len(page.Commits) != 1 || string(page.Commits[0].Content) != heldBundle {
+			t.Errorf("the tail returned %+v and %v, expected commit 2 with its bundle", page, isAvailable)
+		}
+		if page, isAvailable := f.client.NewTail().ReadPage(t.Context(), subscribedRanges, 1, maxAttachedBytes); isAvailable {
+			t.Errorf("a new tail returned %+v from below the stream", page)
+		}
+	})
+}
+
+func TestNodeReturnsEarlyToARelayThatFailedOnce(t *testing.T) {
+	runStreamTest(t, func(t *testing.T, f *streamFixture) {
+		for _, expectedID := range []topology.NodeID{ownRelayID, otherRelayID} {
+			for index := range 20 {
+				f.cluster.Network.SetBlocked(environmenttest.GetAddress(ownRelayID), environmenttest.GetAddress(subscriberID), index < 2)
+				f.publishCommit("a/x")
+				if f.readPage(Request{}); index == 1 && f.client.subscription.source.relayID != otherRelayID {
+					t.Fatal("the node has not replaced its silent relay")
+				}
+			}
+			if actual := f.client.subscription.source.relayID; actual != expectedID {
+				t.Errorf("the node follows relay %d, expected %d", actual, expectedID)
+			}
+		}
+	})
 }

@@ -7,6 +7,7 @@
 package blobpb
 
 import (
+	topologypb "github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -613,6 +614,8 @@ type GetBundlesRequest struct {
 	Locations []*BundleLocation      `protobuf:"bytes,2,rep,name=locations,proto3" json:"locations,omitempty"`
 	// If not 0, the response ends before a bundle of a larger batch.
 	MaxBatchBytes uint64 `protobuf:"varint,3,opt,name=max_batch_bytes,json=maxBatchBytes,proto3" json:"max_batch_bytes,omitempty"`
+	// If there are any, the response omits the slices outside them.
+	Ranges        []*topologypb.KeyRange `protobuf:"bytes,4,rep,name=ranges,proto3" json:"ranges,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -666,6 +669,13 @@ func (x *GetBundlesRequest) GetMaxBatchBytes() uint64 {
 		return x.MaxBatchBytes
 	}
 	return 0
+}
+
+func (x *GetBundlesRequest) GetRanges() []*topologypb.KeyRange {
+	if x != nil {
+		return x.Ranges
+	}
+	return nil
 }
 
 type GetBundlesResponse struct {
@@ -1477,7 +1487,7 @@ var File_internal_data_blob_blobpb_blob_proto protoreflect.FileDescriptor
 
 const file_internal_data_blob_blobpb_blob_proto_rawDesc = "" +
 	"\n" +
-	"$internal/data/blob/blobpb/blob.proto\x12\x13quire.internal.blob\"h\n" +
+	"$internal/data/blob/blobpb/blob.proto\x12\x13quire.internal.blob\x1a3internal/cluster/topology/topologypb/topology.proto\"h\n" +
 	"\x04Item\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x06R\bsequence\x12\x1a\n" +
@@ -1514,11 +1524,12 @@ const file_internal_data_blob_blobpb_blob_proto_rawDesc = "" +
 	"\x06chunks\x18\x01 \x03(\fR\x06chunks\"A\n" +
 	"\x0eBundleLocation\x12\x19\n" +
 	"\bbatch_id\x18\x01 \x01(\x06R\abatchId\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\rR\x05index\"\x99\x01\n" +
+	"\x05index\x18\x02 \x01(\rR\x05index\"\xd4\x01\n" +
 	"\x11GetBundlesRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12A\n" +
 	"\tlocations\x18\x02 \x03(\v2#.quire.internal.blob.BundleLocationR\tlocations\x12&\n" +
-	"\x0fmax_batch_bytes\x18\x03 \x01(\x04R\rmaxBatchBytes\"^\n" +
+	"\x0fmax_batch_bytes\x18\x03 \x01(\x04R\rmaxBatchBytes\x129\n" +
+	"\x06ranges\x18\x04 \x03(\v2!.quire.internal.topology.KeyRangeR\x06ranges\"^\n" +
 	"\x12GetBundlesResponse\x12\x18\n" +
 	"\abundles\x18\x01 \x03(\fR\abundles\x12.\n" +
 	"\x13omitted_batch_bytes\x18\x02 \x01(\x04R\x11omittedBatchBytes\"S\n" +
@@ -1624,6 +1635,7 @@ var file_internal_data_blob_blobpb_blob_proto_goTypes = []any{
 	(*SweepRequest)(nil),            // 22: quire.internal.blob.SweepRequest
 	(*Empty)(nil),                   // 23: quire.internal.blob.Empty
 	(*FindMissingResponse)(nil),     // 24: quire.internal.blob.FindMissingResponse
+	(*topologypb.KeyRange)(nil),     // 25: quire.internal.topology.KeyRange
 }
 var file_internal_data_blob_blobpb_blob_proto_depIdxs = []int32{
 	0,  // 0: quire.internal.blob.PutRequest.kind:type_name -> quire.internal.blob.Kind
@@ -1631,16 +1643,17 @@ var file_internal_data_blob_blobpb_blob_proto_depIdxs = []int32{
 	0,  // 2: quire.internal.blob.FetchRequest.kind:type_name -> quire.internal.blob.Kind
 	1,  // 3: quire.internal.blob.FetchResponse.items:type_name -> quire.internal.blob.Item
 	9,  // 4: quire.internal.blob.GetBundlesRequest.locations:type_name -> quire.internal.blob.BundleLocation
-	0,  // 5: quire.internal.blob.GetDigestsRequest.kind:type_name -> quire.internal.blob.Kind
-	12, // 6: quire.internal.blob.GetDigestsResponse.digests:type_name -> quire.internal.blob.Digest
-	0,  // 7: quire.internal.blob.ListRequest.kind:type_name -> quire.internal.blob.Kind
-	0,  // 8: quire.internal.blob.HandOffRequest.kind:type_name -> quire.internal.blob.Kind
-	1,  // 9: quire.internal.blob.HandOffRequest.items:type_name -> quire.internal.blob.Item
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	25, // 5: quire.internal.blob.GetBundlesRequest.ranges:type_name -> quire.internal.topology.KeyRange
+	0,  // 6: quire.internal.blob.GetDigestsRequest.kind:type_name -> quire.internal.blob.Kind
+	12, // 7: quire.internal.blob.GetDigestsResponse.digests:type_name -> quire.internal.blob.Digest
+	0,  // 8: quire.internal.blob.ListRequest.kind:type_name -> quire.internal.blob.Kind
+	0,  // 9: quire.internal.blob.HandOffRequest.kind:type_name -> quire.internal.blob.Kind
+	1,  // 10: quire.internal.blob.HandOffRequest.items:type_name -> quire.internal.blob.Item
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_data_blob_blobpb_blob_proto_init() }

@@ -235,10 +235,9 @@ func (x *Filter) GetIsDeferred() bool {
 
 // SubscribeRequest is one-way. It creates or renews the only subscription of a node at a relay.
 type SubscribeRequest struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	NodeId uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	// 0 cancels the subscription.
-	SubscriptionId uint64 `protobuf:"fixed64,2,opt,name=subscription_id,json=subscriptionId,proto3" json:"subscription_id,omitempty"`
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	NodeId         uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	SubscriptionId uint64                 `protobuf:"fixed64,2,opt,name=subscription_id,json=subscriptionId,proto3" json:"subscription_id,omitempty"`
 	// A renewal omits these three. One generation of a subscription always has the same filters.
 	Generation   uint64    `protobuf:"varint,7,opt,name=generation,proto3" json:"generation,omitempty"`
 	Filters      []*Filter `protobuf:"bytes,3,rep,name=filters,proto3" json:"filters,omitempty"`
