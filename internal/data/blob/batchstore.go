@@ -61,7 +61,8 @@ func openBatchStore(env environment.Environment, directory string, onDamage func
 		entries: map[object.BatchRef]batchEntry{}, buckets: map[bucketKey]*batchBucket{}, newestSnapshots: map[uint64]uint64{},
 	}
 	options := wal.Options{
-		FS: env.FS, Directory: directory, SegmentBytes: batchSegmentBytes, Recycle: true, Salvage: true, IsSoleCopy: func() bool { return mayHoldSoleCopy(env) },
+		FS: env.FS, Directory: directory, SegmentBytes: batchSegmentBytes, Recycle: true, Salvage: true, DeferHeaders: true,
+		IsSoleCopy: func() bool { return mayHoldSoleCopy(env) },
 		OnDamage: func(segment uint64, err error) {
 			s.unindexed.addSegment(segment, err)
 			onSegmentDamage(segment, err)

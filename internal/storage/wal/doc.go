@@ -7,7 +7,7 @@
 //   - A segment is synced, with its final length in its header, before its successor exists. The
 //     exception is a segment whose recovery met EIO: no result of a failed read is stored, so the next
 //     Open or ScanSegment repeats that recovery.
-//   - Sync writes the durable length into the header before it returns, and each record carries the
+//   - Sync writes the durable length into the header, or its deferred copy, before it returns. Each record carries the
 //     length that was durable when it was appended. An invalid record below either is damage and is
 //     reported. Any other invalid record starts a torn tail, which is dropped. A record whose read
 //     returns EIO is always damage.

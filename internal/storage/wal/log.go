@@ -89,11 +89,16 @@ type Options struct {
 	// IsSoleCopy, if set, is called for each sync. If it returns true, Sync also syncs the header with the
 	// new durable length. Otherwise a power loss may erase the proof that the last records were synced.
 	IsSoleCopy func() bool
+	// DeferHeaders saves the header's page in most syncs. After a power loss, a loss of the last 256 KiB as a whole
+	// may then pass for a torn tail, so it suits a log that is compared with its peers at each start.
+	DeferHeaders bool
 }
 
 // Log is a segmented append-only log. It is safe for concurrent use.
 type Log struct {
 	options Options
+	// syncProof is nil unless headers are deferred.
+	syncProof vfs.File
 
 	// appendLock is a semaphore that serializes appends, rotation and Close. It guards the fields in
 	// this block.
@@ -292,11 +297,11 @@ func (l *Log) Sync() error {
 		// Rotation and Close wait for this sync, so the active segment cannot change under it.
 		l.isSyncing = true
 		active, length, writeCount := l.active, l.active.length, l.writeCount
-		hasNewRecords := length > l.syncedLength
+		previousLength := l.syncedLength
 		l.mutex.Unlock()
 		err := l.syncFile(active)
-		if err == nil && hasNewRecords {
-			err = l.writeSyncedLength(active, length)
+		if err == nil && length > previousLength {
+			err = l.writeSyncedLength(active, previousLength, length)
 		}
 		l.mutex.Lock()
 		l.isSyncing = false
@@ -326,8 +331,12 @@ func (l *Log) writeHeader(target *segment, state segmentState, length uint32) er
 }
 
 // writeSyncedLength stores the proof that the records of active below length are no torn tail.
-func (l *Log) writeSyncedLength(active *segment, length uint32) error {
-	if err := l.writeHeader(active, stateActive, length); err != nil || l.options.IsSoleCopy == nil || !l.options.IsSoleCopy() {
+func (l *Log) writeSyncedLength(active *segment, previousLength, length uint32) error {
+	isSoleCopy := l.options.IsSoleCopy != nil && l.options.IsSoleCopy()
+	if !isSoleCopy && l.deferHeader(active, previousLength, length) {
+		return nil
+	}
+	if err := l.writeHeader(active, stateActive, length); err != nil || !isSoleCopy {
 		return err
 	}
 	return l.syncFile(active)
@@ -395,6 +404,9 @@ func (l *Log) Close() error {
 	l.active.referenceCount--
 	files := l.detachIdleFiles()
 	l.mutex.Unlock()
+	if l.syncProof != nil {
+		files = append(files, l.syncProof)
+	}
 	closeFiles(files)
 	return err
 }

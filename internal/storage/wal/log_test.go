@@ -326,3 +326,22 @@ func TestPacedAppendsAreWrittenInPiecesAndReplayed(t *testing.T) {
 		t.Errorf("the %d replayed records differ from the %d appended ones", len(replayed), len(expected))
 	}
 }
+
+func TestDeferredHeadersAreWrittenOncePerInterval(t *testing.T) {
+	const intervalCount, recordsPerInterval = 3, 32
+	headerWriteCount := 0
+	log, _ := mustOpenLog(t, Options{DeferHeaders: true, FS: errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileWriteAt && operation.Offset == 0 && IsSegmentFile(operation.Path) {
+			headerWriteCount++
+		}
+		return nil
+	}))})
+	defer log.Close()
+	for range intervalCount * recordsPerInterval {
+		mustAppend(t, log, strings.Repeat("x", maxDeferredHeaderBytes/recordsPerInterval))
+		requireNoError(t, log.Sync())
+	}
+	if headerWriteCount != intervalCount {
+		t.Errorf("the log wrote its header %d times, expected %d", headerWriteCount, intervalCount)
+	}
+}

@@ -46,6 +46,12 @@ func Open(options Options, replay func(position Position, payload []byte) error)
 	if err := l.startSegment(nextNumber); err != nil {
 		return nil, err
 	}
+	if options.DeferHeaders {
+		// Without the file, each sync writes the header.
+		if file, err := l.openSyncProof(); err == nil {
+			l.syncProof = file
+		}
+	}
 	return l, nil
 }
 
@@ -89,6 +95,11 @@ func (l *Log) recoverSegment(number uint64, isLast bool, headerCopy *segmentHead
 		return err
 	}
 	defer file.Close()
+	if isLast && l.options.DeferHeaders {
+		if err := l.restoreDeferredHeader(file, number); err != nil {
+			return fmt.Errorf("recover segment %d: %w", number, err)
+		}
+	}
 	recovered, err := loadSegment(file, number, isLast, headerCopy)
 	if err != nil {
 		return err

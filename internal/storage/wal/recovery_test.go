@@ -18,11 +18,12 @@ const firstSegmentPath = testDirectory + "/000000000001.wal"
 
 // crashModel runs operations on a log and checks crash images taken between file system writes.
 type crashModel struct {
-	t       *rapid.T
-	random  *rand.Rand
-	memory  *vfs.MemFS
-	log     *Log
-	records []string
+	defersHeaders bool
+	t             *rapid.T
+	random        *rand.Rand
+	memory        *vfs.MemFS
+	log           *Log
+	records       []string
 	// segments has the segment of each record whose Append has returned.
 	segments []uint64
 	// A recovered log has records[start:end], with start in [removedCount, removingCount] and end at
@@ -30,7 +31,9 @@ type crashModel struct {
 	removedCount, removingCount, syncedCount int
 }
 
-func newCrashOptions(fs vfs.FS) Options { return Options{FS: fs, SegmentBytes: 30000, Recycle: true} }
+func (m *crashModel) newOptions(fs vfs.FS) Options {
+	return Options{FS: fs, SegmentBytes: 30000, Recycle: true, DeferHeaders: m.defersHeaders}
+}
 
 func (m *crashModel) takeImage() *vfs.MemFS {
 	return m.memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: []int{0, 20, 50, 80, 100}[m.random.IntN(5)], RNG: m.random})
@@ -52,9 +55,9 @@ func (m *crashModel) checkReplay(replayed []string) int {
 func (m *crashModel) reopen(memory *vfs.MemFS) {
 	m.memory = memory
 	var replayed []string
-	m.log, replayed = mustOpenLog(m.t, newCrashOptions(injectErrors(memory, func(operation errorfs.Op) error {
+	m.log, replayed = mustOpenLog(m.t, m.newOptions(injectErrors(memory, func(operation errorfs.Op) error {
 		if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && m.random.IntN(4) == 0 {
-			_, replayed := mustOpenLog(m.t, newCrashOptions(m.takeImage()))
+			_, replayed := mustOpenLog(m.t, m.newOptions(m.takeImage()))
 			m.checkReplay(replayed)
 		}
 		return nil
@@ -66,6 +69,7 @@ func (m *crashModel) reopen(memory *vfs.MemFS) {
 func TestCrashAtAnyPointReplaysAPrefixWithEverySyncedRecord(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		m := &crashModel{t: t, random: rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))}
+		m.defersHeaders = rapid.Bool().Draw(t, "defersHeaders")
 		m.reopen(vfs.NewCrashableMem())
 		sequence := 0
 		appendRecord := func(t *rapid.T) {
@@ -183,9 +187,15 @@ func FuzzOpen(f *testing.F) {
 
 // No record follows the last sync. A kill keeps the unsynced header, and a sole copy has synced it.
 func TestDamageToTheLastSyncedRecordIsReported(t *testing.T) {
+	for _, defersHeaders := range []bool{false, true} {
+		checkDamageToTheLastSyncedRecord(t, defersHeaders)
+	}
+}
+
+func checkDamageToTheLastSyncedRecord(t *testing.T, defersHeaders bool) {
 	for isSoleCopy, unsyncedPercent := range map[bool]int{false: 100, true: 0} {
 		fs := vfs.NewCrashableMem()
-		log, _ := mustOpenLog(t, Options{FS: fs, IsSoleCopy: func() bool { return isSoleCopy }})
+		log, _ := mustOpenLog(t, Options{FS: fs, DeferHeaders: defersHeaders, IsSoleCopy: func() bool { return isSoleCopy }})
 		position := mustAppend(t, log, "acknowledged")
 		requireNoError(t, log.Sync())
 		for offset := position.Offset; offset < position.Offset+RecordOverheadBytes+position.Length; offset++ {
@@ -196,7 +206,7 @@ func TestDamageToTheLastSyncedRecordIsReported(t *testing.T) {
 				image := fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: unsyncedPercent, RNG: rand.New(rand.NewPCG(1, 1))})
 				replaceFile(t, image, firstSegmentPath, content)
 				for range 2 {
-					_, _, err := openLog(Options{FS: image})
+					_, _, err := openLog(Options{FS: image, DeferHeaders: defersHeaders})
 					requireErrorIs(t, err, ErrCorrupt)
 				}
 			}

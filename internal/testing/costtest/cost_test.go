@@ -3,6 +3,7 @@ package costtest
 import (
 	"log/slog"
 	"path"
+	"runtime"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -30,11 +31,15 @@ const (
 	minDelay = 700 * time.Microsecond
 )
 
-// readCounters returns the totals "messages", "bytes" and "syncs", and the messages of each method.
+// readCounters returns the totals "messages", "bytes", "syncs" and "allocations", and the messages and
+// bytes of each method.
 func readCounters(syncCount *atomic.Int64) map[string]float64 {
-	counters := map[string]float64{"syncs": float64(syncCount.Load())}
+	var memory runtime.MemStats
+	runtime.ReadMemStats(&memory)
+	counters := map[string]float64{"syncs": float64(syncCount.Load()), "allocations": float64(memory.Mallocs)}
 	for _, traffic := range transport.GetTraffic().Messages {
 		counters[traffic.Method] += float64(traffic.MessageCount)
+		counters[traffic.Method+" bytes"] += float64(traffic.ByteCount)
 		counters["messages"] += float64(traffic.MessageCount)
 		counters["bytes"] += float64(traffic.ByteCount)
 	}
@@ -96,11 +101,13 @@ func TestCommitCostsStayBounded(t *testing.T) {
 	}{
 		"three nodes": {make([]string, 3), 1, map[string]float64{
 			"messages": 15, "bytes": 17_000, "syncs": 2.7, readMethod: 2.4, "gateway.EndCommit": 0.1,
+			"allocations": 1,
 		}},
 		"separate roles": {
 			slices.Concat(slices.Repeat([]string{placement.RoleVoter}, 5), slices.Repeat([]string{placement.RoleGateway}, 4), slices.Repeat([]string{placement.RoleStorage}, 9)),
 			2, map[string]float64{
 				"messages": 26, "bytes": 31_000, "syncs": 4.6, readMethod: 2.4, "gateway.EndCommit": 0.1, "sequencer.ReadPosition": 1.1, "consensus.Raft.v1": 4.8,
+				"allocations": 1, "feed.Frame bytes": 1, "blob.Push bytes": 1, "feed.Subscribe bytes": 1, "feed.Fetch": 0.02,
 			},
 		},
 	} {
