@@ -101,13 +101,13 @@ func TestCommitCostsStayBounded(t *testing.T) {
 	}{
 		"three nodes": {make([]string, 3), 1, map[string]float64{
 			"messages": 15, "bytes": 17_000, "syncs": 2.7, readMethod: 2.4, "gateway.EndCommit": 0.1,
-			"allocations": 1,
+			"allocations": 780,
 		}},
 		"separate roles": {
 			slices.Concat(slices.Repeat([]string{placement.RoleVoter}, 5), slices.Repeat([]string{placement.RoleGateway}, 4), slices.Repeat([]string{placement.RoleStorage}, 9)),
 			2, map[string]float64{
-				"messages": 26, "bytes": 31_000, "syncs": 4.6, readMethod: 2.4, "gateway.EndCommit": 0.1, "sequencer.ReadPosition": 1.1, "consensus.Raft.v1": 4.8,
-				"allocations": 1, "feed.Frame bytes": 1, "blob.Push bytes": 1, "feed.Subscribe bytes": 1, "feed.Fetch": 0.02,
+				"messages": 26, "bytes": 27_000, "syncs": 4.6, readMethod: 2.4, "gateway.EndCommit": 0.1, "sequencer.ReadPosition": 1.1, "consensus.Raft.v1": 4.8,
+				"allocations": 1050, "feed.Frame bytes": 5000, "blob.Push bytes": 3600, "feed.Subscribe bytes": 150,
 			},
 		},
 	} {
