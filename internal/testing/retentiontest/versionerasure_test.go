@@ -127,3 +127,20 @@ func TestVersionWritesConflictWithErasuresAndNewRetentions(t *testing.T) {
 		f.requireError(getError(tx.Commit(f.Context())), quire.ErrConflict, "")
 	})
 }
+
+func TestErasureSurvivesTheReplacementOfEveryReplica(t *testing.T) {
+	runFixture(t, 3, func(f *fixture) {
+		f.enableVersioning("b/", time.Hour)
+		_, erased, _ := f.putText("b/a", "1"), f.putText("b/a", "22"), f.putText("b/a", "333")
+		requireValue(0, f.eraseVersion("b/a", erased))
+		f.passReadWindow()
+		for index := range 3 {
+			f.cluster.CutPower(index)
+			f.cluster.WipeDisk(index)
+			f.cluster.Restart(index)
+			f.cluster.WaitUntilHealthy(5 * time.Minute)
+			f.passReadWindow()
+			f.requireScan(quire.VersionScan{Key: "b/a"}, "b/a=3", "b/a=1")
+		}
+	})
+}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math"
 	"net/http"
 	"slices"
 	"strconv"
@@ -47,8 +48,17 @@ func newKeyDeletion(key string) *keyDeletion {
 
 // loadVersions resolves the keys of versionsByID.
 func (d *keyDeletion) loadVersions(ctx context.Context, index versionIndex) error {
+	// minNumber is 0 if the null version is named, whose position is unknown.
+	minNumber, maxNumber := quire.Version(math.MaxUint64), quire.Version(0)
+	for id := range d.versionsByID {
+		minNumber, maxNumber = min(minNumber, parseVersionNumber(id)), max(maxNumber, parseVersionNumber(id))
+	}
+	versions := index.scanKey(ctx, d.key)
+	if minNumber != 0 {
+		versions = index.scanKeyFrom(ctx, d.key, maxNumber)
+	}
 	missingCount, hasOtherVersion, hasObject := len(d.versionsByID), false, false
-	for version, err := range index.scanKey(ctx, d.key) {
+	for version, err := range versions {
 		if err != nil {
 			return err
 		}
@@ -62,14 +72,18 @@ func (d *keyDeletion) loadVersions(ctx context.Context, index versionIndex) erro
 		if isNamed || !hasOtherVersion {
 			d.candidates, hasOtherVersion = append(d.candidates, version), hasOtherVersion || !isNamed
 		}
-		if missingCount == 0 && (hasOtherVersion || d.isReplaced) {
+		if missingCount == 0 && (hasOtherVersion || d.isReplaced) || version.number < minNumber {
 			break
 		}
 	}
 	if !hasObject {
 		return nil
 	}
-	// The cluster would refuse the whole transaction.
+	return d.loadRetention(ctx, index)
+}
+
+// loadRetention lets one version fail by itself. The cluster would refuse the whole transaction.
+func (d *keyDeletion) loadRetention(ctx context.Context, index versionIndex) error {
 	retentions, err := index.client.ListRetentions(ctx, d.key)
 	for _, retention := range retentions {
 		if strings.HasPrefix(d.key, retention.Prefix) && retention.Duration > d.retention.Duration {

@@ -18,6 +18,10 @@ const (
 	promotionName = internalNamePrefix + "promotion"
 	// keyPageLimit is the size of the first page of a search among the writes of one key.
 	keyPageLimit = 8
+	// maxSteppedVersionCount is the number of versions after which a seek is cheaper than further steps.
+	maxSteppedVersionCount = 4
+	// maxSuccessorStepCount bounds the erased writes that a seek passes, each with one call.
+	maxSuccessorStepCount = 16
 )
 
 // objectVersion is an S3 version or delete marker: one retained write, with its promotions. See journal/s3-versioning.md.
@@ -132,6 +136,41 @@ func (i versionIndex) scanVersions(ctx context.Context, scan quire.VersionScan) 
 
 func (i versionIndex) scanKey(ctx context.Context, key string) iter.Seq2[*objectVersion, error] {
 	return i.scanVersions(ctx, quire.VersionScan{Key: key, ExpectedCount: keyPageLimit})
+}
+
+// scanKeyFrom is scanKey that may omit some versions above number, and then misplace isNull.
+func (i versionIndex) scanKeyFrom(ctx context.Context, key string, number quire.Version) iter.Seq2[*objectVersion, error] {
+	return func(yield func(*objectVersion, error) bool) {
+		successor, versionCount := quire.Version(0), 0
+		for version, err := range i.scanKey(ctx, key) {
+			if versionCount++; err == nil && versionCount == maxSteppedVersionCount && version.number > number {
+				if successor, err = i.findSuccessor(ctx, key, number); successor != 0 {
+					break
+				}
+			}
+			if !yield(version, err) {
+				return
+			}
+		}
+		if successor != 0 {
+			i.scanVersions(ctx, quire.VersionScan{Key: key, Start: key, StartVersion: successor - 1, ExpectedCount: keyPageLimit})(yield)
+		}
+	}
+}
+
+// findSuccessor returns a write of a later version than number, or 0. All promotions of number and of earlier versions precede it.
+func (i versionIndex) findSuccessor(ctx context.Context, key string, number quire.Version) (quire.Version, error) {
+	startVersion := number
+	for range maxSuccessorStepCount {
+		for written, err := range i.client.ScanVersions(ctx, quire.VersionScan{Key: key, Start: key, StartVersion: startVersion, Snapshot: i.snapshot, ExpectedCount: 1}) {
+			if err != nil || written.Version > number && !written.IsErased && written.Metadata[promotionName] == "" {
+				return written.Version, err
+			}
+			startVersion = written.LastVersion + 1
+			break
+		}
+	}
+	return 0, nil
 }
 
 // findVersion returns the version of key with id, the latest if id is empty, or nil. A null version is also found
