@@ -20,7 +20,7 @@ const (
 	keyPageLimit = 8
 	// maxSteppedVersionCount is the number of versions after which a seek is cheaper than further steps.
 	maxSteppedVersionCount = 4
-	// maxSuccessorStepCount bounds the erased writes that a seek passes, each with one call.
+	// maxSuccessorStepCount bounds the calls of a seek.
 	maxSuccessorStepCount = 16
 )
 
@@ -161,12 +161,15 @@ func (i versionIndex) scanKeyFrom(ctx context.Context, key string, number quire.
 // findSuccessor returns a write of a later version than number, or 0. All promotions of number and of earlier versions precede it.
 func (i versionIndex) findSuccessor(ctx context.Context, key string, number quire.Version) (quire.Version, error) {
 	startVersion := number
-	for range maxSuccessorStepCount {
+	for stepIndex := range maxSuccessorStepCount {
 		for written, err := range i.client.ScanVersions(ctx, quire.VersionScan{Key: key, Start: key, StartVersion: startVersion, Snapshot: i.snapshot, ExpectedCount: 1}) {
 			if err != nil || written.Version > number && !written.IsErased && written.Metadata[promotionName] == "" {
 				return written.Version, err
 			}
-			startVersion = written.LastVersion + 1
+			// After the immediate successor, the distance from number doubles.
+			if startVersion = written.LastVersion + 1; stepIndex > 0 {
+				startVersion += startVersion - number
+			}
 			break
 		}
 	}
