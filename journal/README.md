@@ -117,6 +117,7 @@ Figures here are history, taken at the commit that added them. The current ones 
 - [A watch costs what its prefix writes](watch-cost.md)
 - [S3 gateway](s3-gateway.md)
 - [The S3 gateway on net/http](s3-on-net-http.md) (W12, SEC9)
+- [S3 versioning on retained history, and CORS](s3-versioning.md)
 - [Validators that detect changes](validators.md)
 - [Input that was accepted and ignored](ignored-input.md)
 - [The console and its statistics](console.md)

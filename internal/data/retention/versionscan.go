@@ -8,7 +8,6 @@ import (
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/data/retention/retentionpb"
-	"github.com/palisade-docs/quire/internal/data/shard/store"
 )
 
 const (
@@ -19,10 +18,12 @@ const (
 
 // scanVersions returns the retained writes at or below through, in key order and then newest first.
 func (r Reader) scanVersions(keyRange keyspace.Range, through keyspace.Version, scan *retentionpb.VersionScan) (*retentionpb.Result, error) {
+	window := &rowWindow{Rows: r.Rows, through: r.AppliedVersion}
+	r.Rows = window
 	// nextVersion, unless it is 0, bounds the writes of the key rest.Start.
 	result, rest, nextVersion, byteCount := &retentionpb.Result{}, keyRange, min(scan.StartVersion, through), 0
 	for stepCount := 0; !rest.IsEmpty(); stepCount++ {
-		key, err := r.findFirstKey(rest)
+		key, err := r.findFirstKey(window, rest)
 		if err != nil {
 			return nil, err
 		}
@@ -83,17 +84,13 @@ func getCommonPrefix(key string, scan *retentionpb.VersionScan) string {
 }
 
 // findFirstKey returns the first key of keyRange that exists or has a row, or else keyRange.End.
-func (r Reader) findFirstKey(keyRange keyspace.Range) (string, error) {
-	err := r.Store.Scan(r.AppliedVersion, keyRange, func(live object.Entry) string {
-		keyRange.End = strings.Clone(live.Key)
-		return keyspace.MaxBound
-	})
-	if err != nil || keyRange.IsEmpty() {
-		return keyRange.End, err
+func (r Reader) findFirstKey(window *rowWindow, keyRange keyspace.Range) (key string, err error) {
+	if key, err = window.findFirstKey(keyRange); err != nil || key == keyRange.Start {
+		return key, err
 	}
-	err = r.visitRows(store.RowSelection{Range: keyRange, Through: r.AppliedVersion}, func(key string, _ *row) string {
-		keyRange.End = strings.Clone(key)
+	err = r.Store.Scan(r.AppliedVersion, keyspace.Range{Start: keyRange.Start, End: key}, func(live object.Entry) string {
+		key = strings.Clone(live.Key)
 		return keyspace.MaxBound
 	})
-	return keyRange.End, err
+	return key, err
 }
