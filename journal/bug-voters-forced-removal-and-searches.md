@@ -13,7 +13,9 @@ A node with a pending handoff had the only copies of some chunks. Its forced rem
 The removal now marks each group in which the node may have the only copy, also as a member beside unverified ones (`TestForcedRemovalOfAPossibleOnlyCopyAcceptsItsLoss`).
 A chunk still counts as lost only once every holder has denied it. Such a removal now drops the indexes, and earlier uploads may get `upload_expired`.
 
-## Open: a lost shard
+## A lost shard
 
-If the removals also lose a shard, the dropped partitions that overlap it cannot be rebuilt, so their intact keys cannot be searched (`TestKnownIssueLostShardEndsSearchesOfItsIndexPartition`).
-Omitting the drop was rejected on paper: lost bodies would again be hits until a rebuild. A rebuild of only the intact ranges was not attempted. Such a cluster needs a restore in any case.
+If the removals also lost a shard, the dropped partitions that overlapped it could not be rebuilt, so their intact keys could not be searched. With stripes, that would be many partitions.
+Omitting the drop was rejected on paper: lost bodies would again be hits until a rebuild. So was cutting the partitions at each lost stripe, which multiplies them.
+
+Builders now omit the stripes whose replicas have all been removed, and each generation and manifest names them. A search that overlaps one is refused (`TestLostShardRefusesOnlyTheSearchesThatOverlapIt`).

@@ -20,7 +20,7 @@ type FeedTail interface {
 func (r *Router) FollowChanges(ctx context.Context, tail FeedTail, keyRange keyspace.Range, after keyspace.Version, options ChangeOptions) (Changes, error) {
 	isLocal := r.local != nil && r.local.ranges.Load().held.Covers(keyRange)
 	if tail != nil && !isLocal && options.MaxWait > 0 {
-		if changes, isAvailable := readTail(ctx, tail, keyspace.NewRangeSet(keyRange), after, options.MaxBytes); isAvailable {
+		if changes, isAvailable := readTail(ctx, tail, keyspace.NewRangeSet(keyRange).Subtract(options.OmittedRanges), after, options.MaxBytes); isAvailable {
 			changes.SourceNodes = r.listLocalSources(keyRange)
 			return changes, nil
 		}

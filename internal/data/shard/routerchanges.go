@@ -37,6 +37,8 @@ type ChangeOptions struct {
 	MaxBytes int
 	// SizeLimit, unless it is 0, turns a larger page of any replica into a *PageSizeError.
 	SizeLimit int
+	// OmittedRanges are not read.
+	OmittedRanges keyspace.RangeSet
 }
 
 // PageSizeError tells the caller of ReadChanges how much memory to reserve before it reads again.
@@ -77,7 +79,8 @@ type changeSource struct {
 // It returns JournalTruncated only if the changes of some shard have expired, or all of its replicas
 // report them as truncated.
 func (r *Router) ReadChanges(ctx context.Context, keyRange keyspace.Range, after uint64, options ChangeOptions) (changes Changes, err error) {
-	if keyRange = keyRange.Intersect(keyspace.FullRange); keyRange.IsEmpty() {
+	ranges := keyspace.NewRangeSet(keyRange.Intersect(keyspace.FullRange)).Subtract(options.OmittedRanges)
+	if len(ranges) == 0 {
 		return Changes{}, errcode.New(errcode.InvalidArgument, "range %v is empty", keyRange)
 	}
 	if options.MaxBytes <= 0 {
@@ -87,7 +90,7 @@ func (r *Router) ReadChanges(ctx context.Context, keyRange keyspace.Range, after
 	deadline := time.Now().Add(options.MaxWait)
 	readOnce := func(canMerge bool) error {
 		options.MaxWait = max(time.Until(deadline), 0)
-		changes, err = r.readSources(ctx, r.planSources(keyRange, canMerge), after, options)
+		changes, err = r.readSources(ctx, r.planSources(ranges, canMerge), after, options)
 		return err
 	}
 	// After a failure each shard is read from all of its replicas, not only from the common ones.
@@ -97,13 +100,13 @@ func (r *Router) ReadChanges(ctx context.Context, keyRange keyspace.Range, after
 	return changes, err
 }
 
-// planSources divides keyRange by shard. If canMerge, shards with a common replica are one source, so that
+// planSources divides ranges by shard. If canMerge, shards with a common replica are one source, so that
 // a node gets at most about one call.
-func (r *Router) planSources(keyRange keyspace.Range, canMerge bool) (sources []*changeSource) {
+func (r *Router) planSources(ranges keyspace.RangeSet, canMerge bool) (sources []*changeSource) {
 	state := r.env.View.GetState()
 	// sourcesByNode is keyed by the first candidate.
 	sourcesByNode := map[topology.NodeID]*changeSource{}
-	for _, part := range state.Map.SplitByShard(keyspace.RangeSet{keyRange}) {
+	for _, part := range state.Map.SplitByShard(ranges) {
 		candidates := r.orderReplicas(part.Shard)
 		if !canMerge {
 			sources = append(sources, &changeSource{ranges: part.Ranges, shardIDs: []uint64{part.Shard.Id}, candidates: candidates})

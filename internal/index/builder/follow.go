@@ -73,6 +73,11 @@ func (l *lineage) isScanCheaper(ctx context.Context) bool {
 	return err == nil && version > loaded.Through+maxReplayedCount && l.host.enforceStateLimit() > 2*loaded.Bindings.GetTreeBytes()
 }
 
+func (l *lineage) readChanges(ctx context.Context, after uint64, options shard.ChangeOptions) (shard.Changes, error) {
+	options.OmittedRanges = l.partition.lostRanges
+	return l.host.config.Shards.FollowChanges(ctx, l.feedTail, l.keyRange, after, options)
+}
+
 // runRound applies one page of the journal, and then waits for the next round unless it is behind.
 // buffer is empty scratch space, which it returns for reuse.
 func (l *lineage) runRound(ctx context.Context, buffer []bindings.Change) ([]bindings.Change, error) {
@@ -89,7 +94,7 @@ func (l *lineage) runRound(ctx context.Context, buffer []bindings.Change) ([]bin
 	if previous.SourceNodes == nil {
 		options.MaxWait = 0
 	}
-	page, err := l.host.config.Shards.FollowChanges(ctx, l.feedTail, l.keyRange, previous.Through, options)
+	page, err := l.readChanges(ctx, previous.Through, options)
 	if err != nil {
 		return buffer, err
 	}

@@ -12,8 +12,8 @@ import (
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/cluster/placement"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
-	"github.com/palisade-docs/quire/internal/testing/knownissue"
 )
 
 // replaceNodes adds a node for each of the stopped nodes at indexes, and removes those by force.
@@ -64,8 +64,8 @@ func TestLaterPageIsRefusedAfterALossOfBodies(t *testing.T) {
 	})
 }
 
-func TestKnownIssueLostShardEndsSearchesOfItsIndexPartition(t *testing.T) {
-	knownissue.ExpectFailure(t, "a search of the intact prefix")
+func TestLostShardRefusesOnlyTheSearchesThatOverlapIt(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		var isPlacementDisabled atomic.Bool
 		var clusterMap atomic.Pointer[topologypb.ClusterMap]
@@ -93,8 +93,20 @@ func TestKnownIssueLostShardEndsSearchesOfItsIndexPartition(t *testing.T) {
 		time.Sleep(30 * time.Second)
 		_, err := f.client.Stat(t.Context(), "0/note")
 		f.requireNoError(err)
-		if _, err := f.client.Search(t.Context(), quire.MatchPrefix("0/")); err != nil {
-			t.Errorf("a search of the intact prefix returned %v, expected its key", err)
+		lost := shards[slices.IndexFunc(shards, func(entry *topologypb.Shard) bool { return !slices.Contains(entry.Replicas, survivorID) })]
+		lostPrefix := topology.NewMap(clusterMap.Load()).GetShardRanges(lost.Id)[0].Start + "/"
+		for noteCount := 2; noteCount <= 3; noteCount++ {
+			version := f.commit(func(tx *quire.Tx) { tx.Put(fmt.Sprint("0/", noteCount), []byte("budget")) })
+			f.expectBudgetCount("0/", version, noteCount)
+			for _, scope := range []string{"", lostPrefix} {
+				for _, query := range []quire.Query{quire.MatchPrefix(scope), quire.MatchText("budget")} {
+					if _, err := f.client.Search(t.Context(), query, quire.InScope(scope)); !errors.Is(err, quire.ErrIndexUnavailable) {
+						t.Errorf("a search in %q returned the error %v, expected index_unavailable", scope, err)
+					}
+				}
+			}
+			f.Restart(int(survivorID - 1))
+			f.waitUntilFollowing(0)
 		}
 	})
 }

@@ -1,14 +1,22 @@
 package builder
 
 import (
+	"errors"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
+	"runtime"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
+	"github.com/palisade-docs/quire/internal/base/heapsize"
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/data/shard"
 	"github.com/palisade-docs/quire/internal/index/bindings"
+	"github.com/palisade-docs/quire/internal/index/generation"
 )
 
 func TestTruncatedPageBoundsTheReplacedBytes(t *testing.T) {
@@ -54,4 +62,40 @@ func TestFullHeapEvictsEarlyOnlyIfTheCurrentKeysDoNotFit(t *testing.T) {
 	if usage.replacedBytes = 250; usage.getEvictionDelay(0) != maxEvictionDelay {
 		t.Errorf("%+v waits for %v, expected maxEvictionDelay", usage, usage.getEvictionDelay(0))
 	}
+}
+
+func TestFullHeapWaitsForReplacedPagesBeforeItEvictsAPartition(t *testing.T) {
+	const copyCount, keyCount = 8, 4000
+	runtime.GC()
+	defer heapsize.SetMemoryLimit(heapsize.GetMemoryLimit())
+	heapsize.SetMemoryLimit(32 << 20)
+	synctest.Test(t, func(t *testing.T) {
+		l := newIdleLineage()
+		host, owner := l.host, l.partition
+		host.config.Catalog, host.heapReliefSlot, host.partitions = generation.NewCatalog(), make(semaphore, 1), map[uint64]*partition{0: owner}
+		defer host.config.Catalog.Close()
+		owner.logger, owner.current = slog.New(slog.DiscardHandler), l
+		ctx := owner.beginResidence(t.Context())
+		buildCopies := func() (copies []*bindings.Set) {
+			for range copyCount {
+				loader := bindings.NewLoader(1)
+				for number := range keyCount {
+					loader.Add(bindings.Binding{Key: fmt.Sprintf("%01000d", number), Version: 1})
+				}
+				copies = append(copies, loader.Finish())
+			}
+			runtime.GC()
+			return copies
+		}
+		var held atomic.Pointer[[]*bindings.Set]
+		held.Store(new(buildCopies()))
+		time.AfterFunc(3*minEvictionDelay, func() { held.Store(nil) })
+		if err := owner.waitForHeap(ctx, 0); err != nil || held.Load() != nil {
+			t.Fatalf("the wait returned %v, expected it to succeed once the copies are released", err)
+		}
+		held.Store(new(buildCopies()))
+		if err := owner.waitForHeap(ctx, 0); !errors.Is(err, errEvicted) || held.Load() == nil {
+			t.Errorf("the wait returned %v while the copies were held, expected errEvicted", err)
+		}
+	})
 }

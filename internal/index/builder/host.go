@@ -55,12 +55,17 @@ type assignment struct {
 	id       uint64
 	keyRange keyspace.Range
 	dropID   uint64
+	// lostRangesText describes the lost ranges of the whole cluster.
+	lostRangesText string
 	// builder is another node if this node is the standby.
 	builder topology.NodeID
 }
 
 func newAssignment(clusterMap *topology.Map, entry *topologypb.IndexPartition) assignment {
-	return assignment{id: entry.Id, keyRange: topology.DecodeRange(entry.Range), dropID: clusterMap.GetIndexDropID(), builder: entry.Builder}
+	return assignment{
+		id: entry.Id, keyRange: topology.DecodeRange(entry.Range), dropID: clusterMap.GetIndexDropID(), builder: entry.Builder,
+		lostRangesText: formatRanges(listLostRanges(clusterMap)),
+	}
 }
 
 // worker is a partition or a standby.
@@ -179,9 +184,10 @@ func (h *Host) reconcileWorkers(previous, next *topology.Map) {
 			h.retireTimes[predecessor] = time.Now().Add(retireDelay)
 		}
 	}
+	lostRanges := listLostRanges(next)
 	h.stopWorkers(func(running assignment) bool {
 		_, isRetiring := h.retireTimes[running]
-		return !slices.Contains(assignments, running) && (!isRetiring || running.dropID != next.GetIndexDropID())
+		return !slices.Contains(assignments, running) && (!isRetiring || running.dropID != next.GetIndexDropID() || running.lostRangesText != formatRanges(lostRanges))
 	}, next.GetIndexDropID())
 	for _, assigned := range assignments {
 		switch {
@@ -189,7 +195,7 @@ func (h *Host) reconcileWorkers(previous, next *topology.Map) {
 		case assigned.builder != h.config.NodeID:
 			h.workers[assigned] = startStandby(h, assigned)
 		default:
-			started := startPartition(h, assigned, predecessors[assigned.id], h.listCopyHolders(assigned.keyRange, next, previous))
+			started := startPartition(h, assigned, lostRanges, predecessors[assigned.id], h.listCopyHolders(assigned.keyRange, next, previous))
 			h.workers[assigned] = started
 			h.mutex.Lock()
 			h.partitions[assigned.id] = started

@@ -256,7 +256,7 @@ func (l *lineage) publishLocked(kind generation.Kind, checkpoint coverage.Checkp
 		return
 	}
 	l.host.config.Catalog.Publish(l.partition.id, kind, &generation.Generation{
-		Range: l.keyRange, From: checkpoint.From, Through: checkpoint.Through, Bindings: checkpoint.Bindings, Segments: segments,
+		Range: l.keyRange, LostRanges: l.partition.lostRanges, From: checkpoint.From, Through: checkpoint.Through, Bindings: checkpoint.Bindings, Segments: segments,
 	})
 	l.published[kind] = publication{
 		number: l.partition.publishedCounts[kind].Add(1), from: checkpoint.From, through: checkpoint.Through,

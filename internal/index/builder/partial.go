@@ -38,7 +38,7 @@ func (l *lineage) publishPartialCheckpointLocked(checkpoint coverage.Checkpoint,
 		return nil
 	}
 	partial := &generation.Generation{
-		Range: keyRange, From: checkpoint.From, Through: checkpoint.Through,
+		Range: keyRange, LostRanges: l.partition.lostRanges, From: checkpoint.From, Through: checkpoint.Through,
 		Bindings: checkpoint.Bindings, Segments: unwrapSegments(l.segments), Pending: pending,
 	}
 	if checkpoint.From < l.tracker.GetFloor() {

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
@@ -23,6 +24,8 @@ type partition struct {
 	tasks         *lifetime.Group
 	rebuildSignal lifetime.Signal
 	startTime     time.Time
+	// lostRanges lie in keyRange, and are not indexed.
+	lostRanges keyspace.RangeSet
 
 	summary        atomic.Pointer[partitionSummary]
 	tokenizedCount atomic.Uint64
@@ -52,10 +55,13 @@ type partition struct {
 }
 
 // startPartition starts building. copyHolders are the nodes that may have a generation of the range.
-func startPartition(host *Host, assigned assignment, predecessors []*topologypb.IndexPartition, copyHolders []topology.NodeID) *partition {
+func startPartition(
+	host *Host, assigned assignment, lostRanges keyspace.RangeSet, predecessors []*topologypb.IndexPartition, copyHolders []topology.NodeID,
+) *partition {
 	p := &partition{
 		assignment: assigned, host: host, logger: host.config.Logger.With("index_partition", assigned.id),
 		tasks: lifetime.NewGroup(), rebuildSignal: lifetime.NewSignal(), startTime: time.Now(),
+		lostRanges: lostRanges.Intersect(keyspace.NewRangeSet(assigned.keyRange)),
 	}
 	p.tasks.Start(func(ctx context.Context) {
 		for sources := p.requestHandovers(ctx, predecessors); ; sources = nil {

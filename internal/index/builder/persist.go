@@ -143,6 +143,7 @@ func (l *lineage) selectCheckpointLocked(isPeriodic bool) (checkpoint coverage.C
 func (l *lineage) persistGeneration(ctx context.Context, limiter *throttle.Limiter, isPeriodic bool) error {
 	startTime := time.Now()
 	manifest := &builderpb.Manifest{Range: topology.EncodeRange(l.keyRange), Builder: l.host.config.NodeID, RebuildCount: l.rebuildCount}
+	manifest.LostRanges = topology.EncodeRangeSet(l.partition.lostRanges)
 	var changeCount uint64
 	var stateBytes int64
 	var encodeBindings func(io.Writer) error

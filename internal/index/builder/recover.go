@@ -161,7 +161,8 @@ func (l *lineage) loadGeneration(ctx context.Context, manifest *builderpb.Manife
 	}
 	var set *bindings.Set
 	bound := roaring.New()
-	if storedRange := topology.DecodeRange(manifest.Range); storedRange.Covers(l.keyRange) && !l.partition.wasEvicted.Load() {
+	hasEqualLosses := topology.DecodeRangeSet(manifest.LostRanges).Intersect(keyspace.NewRangeSet(l.keyRange)).IsEqual(l.partition.lostRanges)
+	if storedRange := topology.DecodeRange(manifest.Range); storedRange.Covers(l.keyRange) && hasEqualLosses && !l.partition.wasEvicted.Load() {
 		var err error
 		if set, err = l.loadBindings(ctx, manifest); err != nil {
 			return err

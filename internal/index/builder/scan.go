@@ -1,6 +1,7 @@
 package builder
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -94,7 +95,12 @@ func (s *snapshotScan) readPage(ctx context.Context) error {
 	if err := s.charge.setBytes(ctx, s.loader.GetMemoryBytes()+s.spoolBytes); err != nil {
 		return err
 	}
-	page, err := s.lineage.host.config.Shards.List(ctx, s.pin.version, shard.ListOptions{Range: s.remaining, MaxBytes: scanPageBytes})
+	intact := keyspace.NewRangeSet(s.remaining).Subtract(s.lineage.partition.lostRanges)
+	if len(intact) == 0 {
+		s.remaining.Start = s.remaining.End
+		return nil
+	}
+	page, err := s.lineage.host.config.Shards.List(ctx, s.pin.version, shard.ListOptions{Range: intact[0], MaxBytes: scanPageBytes})
 	if err != nil {
 		return err
 	}
@@ -102,8 +108,7 @@ func (s *snapshotScan) readPage(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if s.remaining.Start = page.NextStart; page.NextStart == "" {
-		s.remaining.Start = s.remaining.End
+	if s.remaining.Start = cmp.Or(page.NextStart, intact[0].End); s.remaining.IsEmpty() {
 		return nil
 	}
 	if s.lineage.paceRebuild(ctx, time.Duration(len(page.Entries))*keyScanCost); !s.lineage.isRebuilding() {
@@ -158,7 +163,7 @@ func (s *snapshotScan) spoolJournal(ctx context.Context) error {
 	config := &s.lineage.host.config
 	for target := config.Sequencer.GetKnownVersion(); s.spoolThrough < target; {
 		options := shard.ChangeOptions{AwaitedVersion: target, MaxWait: idlePollTimeout, MaxBytes: maxPageBytes}
-		page, err := config.Shards.FollowChanges(ctx, s.lineage.feedTail, s.lineage.keyRange, s.spoolThrough, options)
+		page, err := s.lineage.readChanges(ctx, s.spoolThrough, options)
 		if err != nil {
 			return err
 		}

@@ -29,6 +29,8 @@ func (k Kind) String() string {
 // Generation is an immutable index of one key range.
 type Generation struct {
 	Range keyspace.Range
+	// LostRanges are the parts of Range for which the generation does not answer.
+	LostRanges keyspace.RangeSet
 	// From and Through bound the versions at which the generation is exact. They lie within the
 	// interval of Bindings.
 	From, Through uint64

@@ -20,7 +20,7 @@ const (
 func (c *Catalog) listGenerations(selector Selector) (generations []*Generation, published <-chan struct{}) {
 	c.mutex.Lock()
 	for _, candidate := range slices.Backward(c.histories[selector.getHistoryKey()]) {
-		if candidate.generation.Range.Covers(selector.Range) {
+		if candidate.generation.Range.Covers(selector.Range) && !candidate.generation.LostRanges.Overlaps(selector.Range) {
 			generations = append(generations, candidate.generation)
 		}
 	}

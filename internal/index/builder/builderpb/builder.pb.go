@@ -39,6 +39,8 @@ type Manifest struct {
 	Segments []*File `protobuf:"bytes,8,rep,name=segments,proto3" json:"segments,omitempty"`
 	// The lineage is a rebuild that has not replaced its predecessor yet.
 	IsReplacement bool `protobuf:"varint,9,opt,name=is_replacement,json=isReplacement,proto3" json:"is_replacement,omitempty"`
+	// The parts of range that the bindings lack, since their shards are lost.
+	LostRanges    []*topologypb.KeyRange `protobuf:"bytes,10,rep,name=lost_ranges,json=lostRanges,proto3" json:"lost_ranges,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -134,6 +136,13 @@ func (x *Manifest) GetIsReplacement() bool {
 		return x.IsReplacement
 	}
 	return false
+}
+
+func (x *Manifest) GetLostRanges() []*topologypb.KeyRange {
+	if x != nil {
+		return x.LostRanges
+	}
+	return nil
 }
 
 // File is an immutable file. Its name is random, so equal names mean equal bytes on every node.
@@ -724,7 +733,7 @@ var File_internal_index_builder_builderpb_builder_proto protoreflect.FileDescrip
 
 const file_internal_index_builder_builderpb_builder_proto_rawDesc = "" +
 	"\n" +
-	".internal/index/builder/builderpb/builder.proto\x12\x1cquire.internal.index.builder\x1a3internal/cluster/topology/topologypb/topology.proto\"\xaf\x03\n" +
+	".internal/index/builder/builderpb/builder.proto\x12\x1cquire.internal.index.builder\x1a3internal/cluster/topology/topologypb/topology.proto\"\xf3\x03\n" +
 	"\bManifest\x127\n" +
 	"\x05range\x18\x01 \x01(\v2!.quire.internal.topology.KeyRangeR\x05range\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x12\x18\n" +
@@ -734,7 +743,10 @@ const file_internal_index_builder_builderpb_builder_proto_rawDesc = "" +
 	"\bbindings\x18\x06 \x01(\v2\".quire.internal.index.builder.FileR\bbindings\x12G\n" +
 	"\rcontent_table\x18\a \x01(\v2\".quire.internal.index.builder.FileR\fcontentTable\x12>\n" +
 	"\bsegments\x18\b \x03(\v2\".quire.internal.index.builder.FileR\bsegments\x12%\n" +
-	"\x0eis_replacement\x18\t \x01(\bR\risReplacement\"J\n" +
+	"\x0eis_replacement\x18\t \x01(\bR\risReplacement\x12B\n" +
+	"\vlost_ranges\x18\n" +
+	" \x03(\v2!.quire.internal.topology.KeyRangeR\n" +
+	"lostRanges\"J\n" +
 	"\x04File\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1a\n" +
@@ -804,18 +816,19 @@ var file_internal_index_builder_builderpb_builder_proto_depIdxs = []int32{
 	1,  // 1: quire.internal.index.builder.Manifest.bindings:type_name -> quire.internal.index.builder.File
 	1,  // 2: quire.internal.index.builder.Manifest.content_table:type_name -> quire.internal.index.builder.File
 	1,  // 3: quire.internal.index.builder.Manifest.segments:type_name -> quire.internal.index.builder.File
-	2,  // 4: quire.internal.index.builder.StoredGeneration.location:type_name -> quire.internal.index.builder.Location
-	0,  // 5: quire.internal.index.builder.StoredGeneration.manifest:type_name -> quire.internal.index.builder.Manifest
-	12, // 6: quire.internal.index.builder.ListGenerationsRequest.range:type_name -> quire.internal.topology.KeyRange
-	3,  // 7: quire.internal.index.builder.ListGenerationsResponse.generations:type_name -> quire.internal.index.builder.StoredGeneration
-	3,  // 8: quire.internal.index.builder.PollGenerationResponse.generation:type_name -> quire.internal.index.builder.StoredGeneration
-	0,  // 9: quire.internal.index.builder.PollGenerationResponse.fallbacks:type_name -> quire.internal.index.builder.Manifest
-	2,  // 10: quire.internal.index.builder.ReadFileRequest.location:type_name -> quire.internal.index.builder.Location
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	12, // 4: quire.internal.index.builder.Manifest.lost_ranges:type_name -> quire.internal.topology.KeyRange
+	2,  // 5: quire.internal.index.builder.StoredGeneration.location:type_name -> quire.internal.index.builder.Location
+	0,  // 6: quire.internal.index.builder.StoredGeneration.manifest:type_name -> quire.internal.index.builder.Manifest
+	12, // 7: quire.internal.index.builder.ListGenerationsRequest.range:type_name -> quire.internal.topology.KeyRange
+	3,  // 8: quire.internal.index.builder.ListGenerationsResponse.generations:type_name -> quire.internal.index.builder.StoredGeneration
+	3,  // 9: quire.internal.index.builder.PollGenerationResponse.generation:type_name -> quire.internal.index.builder.StoredGeneration
+	0,  // 10: quire.internal.index.builder.PollGenerationResponse.fallbacks:type_name -> quire.internal.index.builder.Manifest
+	2,  // 11: quire.internal.index.builder.ReadFileRequest.location:type_name -> quire.internal.index.builder.Location
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_index_builder_builderpb_builder_proto_init() }
