@@ -15,9 +15,13 @@ import (
 const directReadTimeout = 200 * time.Millisecond
 
 // resolveVersions implements freshness.SendFunc.
-func (c *Client) resolveVersions(ctx context.Context, request *quirev1.ResolveVersionsRequest) (*quirev1.ResolveVersionsResponse, *routing.Gateway, error) {
-	options := routing.Options{Gateway: c.router.PickTransactionGateway(nil)}
-	response, err := sendRequest(ctx, c, &options, api.ResolveVersions.Call, request)
+func (c *Client) resolveVersions(ctx context.Context, request *quirev1.ResolveVersionsRequest) (response *quirev1.ResolveVersionsResponse, _ *routing.Gateway, err error) {
+	options := routing.Options{Gateway: c.router.PickSnapshotGateway()}
+	first := options.Gateway
+	first.SnapshotLatency.MeasureCall(func() bool {
+		response, err = sendRequest(ctx, c, &options, api.ResolveVersions.Call, request)
+		return err == nil && options.Gateway == first
+	})
 	return response, options.Gateway, err
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/rpc/api"
+	"github.com/palisade-docs/quire/internal/rpc/pacing"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
@@ -51,6 +52,9 @@ const (
 
 // Gateway is one address that serves the public API.
 type Gateway struct {
+	// SnapshotLatency is for the callers of PickSnapshotGateway to measure.
+	SnapshotLatency pacing.Latency
+
 	address        string
 	peer           *transport.Peer
 	discoveredRank atomic.Int32

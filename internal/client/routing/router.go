@@ -106,6 +106,20 @@ func (r *Router) PickCommitGateway(current *Gateway) *Gateway {
 	return preferred[uint64(time.Since(r.readSliceOrigin)/readSliceDuration)%uint64(len(preferred))]
 }
 
+// PickSnapshotGateway is PickTransactionGateway, unless a random other commit gateway is clearly faster. It is never nil.
+// Comparing only two keeps all clients from choosing the same one.
+func (r *Router) PickSnapshotGateway() *Gateway {
+	first, preferred := r.pickFirst(r.PickTransactionGateway(nil)), r.list.Load().preferred
+	if len(preferred) == 0 || first == r.getPrimary() {
+		return first
+	}
+	second, now := preferred[rand.IntN(len(preferred))], time.Now()
+	if second.IsUsable() && 5*second.SnapshotLatency.GetEstimate(now) < 4*first.SnapshotLatency.GetEstimate(now) {
+		return second
+	}
+	return first
+}
+
 // PickOtherCommitGateway returns a random usable commit gateway other than current, or else current.
 func (r *Router) PickOtherCommitGateway(current *Gateway) *Gateway {
 	if other := r.pickBest(func(candidate *Gateway) bool { return candidate != current && candidate.getRank() == rankCommitGateway }); other != nil {

@@ -47,8 +47,8 @@ type Client struct {
 	// proposedBytes is charged each batch's size times the number of gateways.
 	proposedBytes     *semaphore.Weighted
 	isAwaitingSummary atomic.Bool
-	// witnessRotation advances after an unconfirmed read round, which moves off a slow follower.
-	witnessRotation atomic.Uint64
+	// witnessLatencies maps the id of a voter to a *pacing.Latency.
+	witnessLatencies sync.Map
 	// RestoreFenceEpoch is the epoch of a map that has the restore fences of every version known to the Client.
 	RestoreFenceEpoch atomic.Uint64
 

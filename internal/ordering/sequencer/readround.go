@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -80,36 +81,50 @@ func (c *Client) fetchVersion(ctx context.Context, _ []struct{}) (keyspace.Versi
 // one round trip later. Otherwise the leader runs that round.
 func (c *Client) readPosition(ctx context.Context, leader *transport.Peer) (*sequencerpb.Position, error) {
 	leaderID := leader.GetTarget().NodeID
-	rotation := c.witnessRotation.Load()
-	if witnesses := c.chooseWitnesses(leaderID, rotation); len(witnesses) > 0 {
+	if witnesses := c.chooseWitnesses(leaderID); len(witnesses) > 0 {
 		answers, startTime := make(chan witnessAnswer, len(witnesses)), time.Now()
 		for _, id := range witnesses {
-			c.tasks.Start(func(ctx context.Context) { answers <- witnessAnswer{id, c.leader.askVoter(ctx, id)} })
+			c.tasks.Start(func(ctx context.Context) { answers <- c.askWitness(ctx, id, leaderID) })
 		}
 		position, err := readPositionMethod.Call(ctx, leader, &sequencerpb.ReadPositionRequest{SummaryAfter: c.getSummaryAfter(), IsUnconfirmed: true})
 		if err != nil || isConfirmed(position, leaderID, answers, minWitnessTimeout+2*time.Since(startTime)) {
 			return position, err
 		}
-		c.witnessRotation.CompareAndSwap(rotation, rotation+1)
 	}
 	return readPositionMethod.Call(ctx, leader, &sequencerpb.ReadPositionRequest{SummaryAfter: c.getSummaryAfter()})
 }
 
-// chooseWitnesses returns healthy followers that form a majority with the leader, this node first.
-// It returns none if there are too few.
-func (c *Client) chooseWitnesses(leaderID topology.NodeID, rotation uint64) []topology.NodeID {
+// chooseWitnesses returns the fastest healthy followers that form a majority with the leader, or none if there are too few.
+func (c *Client) chooseWitnesses(leaderID topology.NodeID) []topology.NodeID {
 	voters := c.leader.view.GetState().Map.GetVoterIDs()
-	neededCount, first := len(voters)/2, slices.Index(voters, c.nodeID)
-	if first < 0 {
-		first = int((c.nodeID + rotation) % uint64(len(voters)))
-	}
-	followers := slices.DeleteFunc(slices.Concat(voters[first:], voters[:first]), func(id topology.NodeID) bool {
+	followers := slices.DeleteFunc(slices.Clone(voters), func(id topology.NodeID) bool {
 		return id == leaderID || id != c.nodeID && !c.leader.peers.IsPreferred(id)
 	})
-	if len(followers) < neededCount {
+	if len(followers) < len(voters)/2 {
 		return nil
 	}
-	return followers[:neededCount]
+	now := time.Now()
+	slices.SortStableFunc(followers, func(a, b topology.NodeID) int {
+		return cmp.Compare(c.getWitnessLatency(a).GetEstimate(now), c.getWitnessLatency(b).GetEstimate(now))
+	})
+	return followers[:len(voters)/2]
+}
+
+func (c *Client) getWitnessLatency(id topology.NodeID) *pacing.Latency {
+	latency, isKnown := c.witnessLatencies.Load(id)
+	if !isKnown {
+		latency, _ = c.witnessLatencies.LoadOrStore(id, new(pacing.Latency))
+	}
+	return latency.(*pacing.Latency)
+}
+
+func (c *Client) askWitness(ctx context.Context, id, leaderID topology.NodeID) witnessAnswer {
+	answer := witnessAnswer{id: id}
+	c.getWitnessLatency(id).MeasureCall(func() bool {
+		answer.response = c.leader.askVoter(ctx, id)
+		return answer.response.GetLeaderId() == leaderID && answer.response.WaitReason == ""
+	})
+	return answer
 }
 
 type witnessAnswer struct {

@@ -38,6 +38,7 @@ const (
 const (
 	counterHostCPUSeconds  CounterKind = "host_cpu_seconds"
 	counterHostUtilization CounterKind = "host_utilization"
+	counterHostSteal       CounterKind = "host_steal"
 	counterPackets         CounterKind = "packets"
 	counterPacketBytes     CounterKind = "packet_bytes"
 )
@@ -127,7 +128,8 @@ func getHost(address string) string {
 func convertHostCounters(host hostagent.Counters, err error) (map[CounterID]float64, error) {
 	return map[CounterID]float64{
 		{Kind: counterHostCPUSeconds}: host.BusySeconds, {Kind: counterHostUtilization}: divide(host.BusySeconds, float64(host.CoreCount)),
-		{Kind: counterPackets}: float64(host.SentPacketCount), {Kind: counterPacketBytes}: float64(host.SentBytes),
+		{Kind: counterHostSteal}: divide(host.StolenSeconds, float64(host.CoreCount)),
+		{Kind: counterPackets}:   float64(host.SentPacketCount), {Kind: counterPacketBytes}: float64(host.SentBytes),
 	}, err
 }
 

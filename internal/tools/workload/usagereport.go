@@ -30,6 +30,8 @@ type RoleUsage struct {
 	PacketBytes         float64            `json:"bytes_per_commit,omitzero"`
 	// MaxHostUtilization is the busy fraction of the cores of the busiest host.
 	MaxHostUtilization float64 `json:"max_host_utilization,omitzero"`
+	// MaxHostSteal is the largest fraction of a host's cores that its hypervisor withheld.
+	MaxHostSteal float64 `json:"max_host_steal,omitzero"`
 }
 
 // MessageUsage holds the messages of one method and direction that all processes sent, per commit.
@@ -83,6 +85,8 @@ func (u *RoleUsage) addRate(rate CounterRate, perCommit float64) {
 		addToEntry(&u.SocketWritesByLane, rate.Name, perCommit)
 	case counterHostCPUSeconds:
 		u.HostCPUMicroseconds += 1e6 * perCommit
+	case counterHostSteal:
+		u.MaxHostSteal = max(u.MaxHostSteal, rate.PerSecond)
 	case counterHostUtilization:
 		u.MaxHostUtilization = max(u.MaxHostUtilization, rate.PerSecond)
 	case counterPackets:

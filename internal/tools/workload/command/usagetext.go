@@ -39,12 +39,12 @@ func printRoles(output io.Writer, roles map[string]*workload.RoleUsage) {
 		return
 	}
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "\nper commit\thosts\tpackets\tbytes\thost CPU us\tbusiest\tCPU us\tmessages\tbytes\tsocket writes")
+	fmt.Fprintln(table, "\nper commit\thosts\tpackets\tbytes\thost CPU us\tbusiest\tmax steal\tCPU us\tmessages\tbytes\tsocket writes")
 	for _, name := range slices.Sorted(maps.Keys(roles)) {
 		role := roles[name]
 		fmt.Fprintln(table, strings.Join([]string{
 			name, formatMeasured("%.0f", float64(role.HostCount)), formatMeasured("%.2f", role.PacketCount), formatMeasured("%.0f", role.PacketBytes),
-			formatMeasured("%.0f", role.HostCPUMicroseconds), formatMeasured("%.0f%%", 100*role.MaxHostUtilization),
+			formatMeasured("%.0f", role.HostCPUMicroseconds), formatMeasured("%.0f%%", 100*role.MaxHostUtilization), formatMeasured("%.0f%%", 100*role.MaxHostSteal),
 			formatMeasured("%.0f", role.CPUMicroseconds), formatMeasured("%.2f", role.MessageCount), formatMeasured("%.0f", role.MessageBytes),
 			formatMeasured("%.2f", role.SocketWriteCount) + formatShares(role.SocketWritesByLane),
 		}, "\t"))

@@ -14,7 +14,9 @@ import (
 type Counters struct {
 	CoreCount int `json:"core_count"`
 	// BusySeconds is the CPU time of all processes and the kernel.
-	BusySeconds     float64 `json:"busy_seconds"`
+	BusySeconds float64 `json:"busy_seconds"`
+	// StolenSeconds is the time for which a hypervisor has withheld the cores.
+	StolenSeconds   float64 `json:"stolen_seconds"`
 	SentPacketCount uint64  `json:"sent_packet_count"`
 	SentBytes       uint64  `json:"sent_bytes"`
 }
@@ -38,7 +40,7 @@ func ReadCounters(interfaceName string) (Counters, error) {
 		traffic = interfaces.Total()
 	}
 	return Counters{
-		CoreCount: len(times.CPU), BusySeconds: cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ,
+		CoreCount: len(times.CPU), BusySeconds: cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ, StolenSeconds: cpu.Steal,
 		SentPacketCount: traffic.TxPackets, SentBytes: traffic.TxBytes,
 	}, nil
 }
@@ -80,7 +82,7 @@ func NewHandler(directory string, isNetworkOnly bool) http.Handler {
 			return
 		}
 		if isNetworkOnly {
-			counters.CoreCount, counters.BusySeconds = 0, 0
+			counters.CoreCount, counters.BusySeconds, counters.StolenSeconds = 0, 0, 0
 		}
 		_ = json.NewEncoder(writer).Encode(counters) // A failed write means that the caller has disconnected.
 	})
