@@ -75,6 +75,10 @@ func getPollWait(request *quirev1.ReadRequest) time.Duration {
 
 // readInTurn serves a read in a turn on the folder of its first listing.
 func (g *Gateway) readInTurn(ctx context.Context, request *quirev1.ReadRequest) (*quirev1.ReadResponse, error) {
+	// On an isolated node no turn would end, since its replica applies no commits.
+	if err := g.config.Sequencer.CheckIsolation(); err != nil {
+		return nil, err
+	}
 	state := g.config.View.GetState()
 	home := g.findHome(state, request.Lists[0].Prefix)
 	if home == g.config.NodeID {

@@ -18,8 +18,11 @@ import (
 
 const (
 	// checkInterval is the period at which a call checks its deadline and considers a hedge.
-	checkInterval     = 200 * time.Millisecond
-	defaultHedgeDelay = checkInterval
+	// A call with a default hedge delay checks every earlyCheckInterval during the first earlyCheckDuration.
+	checkInterval      = 200 * time.Millisecond
+	earlyCheckInterval = 50 * time.Millisecond
+	earlyCheckDuration = 2 * checkInterval
+	defaultHedgeDelay  = checkInterval
 	// TransferHedgeDelay is the hedge delay of a 4 MiB transfer.
 	TransferHedgeDelay = 600 * time.Millisecond
 	// BulkHedgeDelay is the hedge delay of a commit that is costly to repeat.
@@ -77,7 +80,7 @@ type attemptRecord struct {
 }
 
 // call is one idempotent request with failover and hedging. The first chain of attempts runs on the
-// caller's goroutine, so a call that is answered within checkInterval starts no goroutine. Each
+// caller's goroutine, so a call that is answered within earlyCheckInterval starts no goroutine. Each
 // hedge is another chain, on the goroutine of the timer. The first final reply ends all chains.
 type call[Request, Response any] struct {
 	router  *Router
@@ -96,6 +99,8 @@ type call[Request, Response any] struct {
 	inlineRecords [1]attemptRecord
 	deadline      time.Time
 	hedgeTime     time.Time
+	// earlyCheckEndTime is zero for a call without early checks.
+	earlyCheckEndTime time.Time
 	// transferTime is the total by which flowing bytes have postponed hedgeTime.
 	transferTime     time.Duration
 	hasTrialInFlight bool
@@ -104,8 +109,10 @@ type call[Request, Response any] struct {
 	lossCount          int
 	// The values of options.Progress and of the newest gateway's successCount at the last check.
 	seenProgress, seenSuccessCount uint64
-	response                       *Response
-	finalErr                       error
+	// busyTime is the last check at which seenSuccessCount changed.
+	busyTime time.Time
+	response *Response
+	finalErr error
 }
 
 // Call sends request until a gateway gives a final reply, Config.Timeout passes or ctx ends. Its
@@ -128,11 +135,14 @@ func Call[Request, Response any](ctx context.Context, router *Router, options *O
 	if options.Progress != nil {
 		c.seenProgress = options.Progress.Load()
 	}
+	if options.HedgeDelay == 0 && options.ServerWait <= earlyCheckDuration {
+		c.earlyCheckEndTime = now.Add(earlyCheckDuration)
+	}
 	first := router.pickFirst(options.Gateway)
 
 	c.mutex.Lock()
 	c.beginAttempt(first)
-	c.timer = time.AfterFunc(min(checkInterval, router.timeout), c.checkProgress)
+	c.timer = time.AfterFunc(min(c.getCheckInterval(now), router.timeout), c.checkProgress)
 	c.mutex.Unlock()
 
 	c.runAttempts(first)
@@ -233,7 +243,7 @@ func (c *call[Request, Response]) beginAttempt(target *Gateway) {
 		c.records = slices.Delete(c.records, index, index+1)
 	}
 	c.records = append(c.records, record)
-	c.seenSuccessCount = target.successCount.Load()
+	c.seenSuccessCount, c.busyTime = target.successCount.Load(), time.Time{}
 }
 
 // beginNextAttempt chooses the best gateway that the call has not tried, or else the least recently
@@ -348,6 +358,13 @@ func (c *call[Request, Response]) avoidGateways(records []attemptRecord) {
 	}
 }
 
+func (c *call[Request, Response]) getCheckInterval(now time.Time) time.Duration {
+	if now.Before(c.earlyCheckEndTime) {
+		return earlyCheckInterval
+	}
+	return checkInterval
+}
+
 // checkProgress runs on the timer's goroutine, and continues as a hedge if one is due.
 func (c *call[Request, Response]) checkProgress() {
 	if target := c.beginHedge(); target != nil {
@@ -373,7 +390,7 @@ func (c *call[Request, Response]) beginHedge() *Gateway {
 		c.cancel()
 		return nil
 	}
-	c.timer.Reset(min(checkInterval, remainingTime))
+	c.timer.Reset(min(c.getCheckInterval(now), remainingTime))
 	isDue := c.isHedgeDue(now)
 	if c.isGivingUp(now) {
 		return nil
@@ -418,17 +435,28 @@ func (c *call[Request, Response]) getAllowedGap(now time.Time) time.Duration {
 // isHedgeDue reports whether the newest attempt has stalled. It requires c.mutex.
 func (c *call[Request, Response]) isHedgeDue(now time.Time) bool {
 	newest := c.records[len(c.records)-1]
-	successCount := newest.gateway.successCount.Load()
-	isBusy := successCount != c.seenSuccessCount
-	c.seenSuccessCount = successCount
+	if successCount := newest.gateway.successCount.Load(); successCount != c.seenSuccessCount {
+		c.seenSuccessCount, c.busyTime = successCount, now
+	}
+	isSmall := !c.earlyCheckEndTime.IsZero()
+	if isSmall {
+		newest.gateway.peer.PingIfSilent()
+	}
 	switch elapsed := now.Sub(c.hedgeTime); {
 	case !newest.isInFlight || c.hasTrialInFlight || elapsed < c.getAllowedGap(now):
 		return false
-	case isBusy:
+	case isSmall && !newest.gateway.IsUsable() && c.hasUsableAlternative():
+		return true
+	case now.Sub(c.busyTime) < checkInterval-earlyCheckInterval:
 		return !c.options.IsForHome && elapsed >= c.options.ServerWait+busyHedgeFactor*c.options.HedgeDelay && c.router.takeRetry(&newest.gateway.budget)
 	default:
 		return elapsed >= c.options.ServerWait+c.options.HedgeDelay || !newest.gateway.peer.IsHealthy() && elapsed >= c.options.HedgeDelay/4
 	}
+}
+
+// hasUsableAlternative reports whether a usable commit gateway is untried. It requires c.mutex.
+func (c *call[Request, Response]) hasUsableAlternative() bool {
+	return slices.ContainsFunc(c.router.list.Load().preferred, func(candidate *Gateway) bool { return candidate.IsUsable() && c.findRecord(candidate) < 0 })
 }
 
 // buildError explains a call without a response. ctx is the caller's context.

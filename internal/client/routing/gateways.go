@@ -18,8 +18,10 @@ const (
 	minDiscoveryInterval = time.Second
 	maxDiscoveryInterval = 30 * time.Second
 	minProbeInterval     = time.Second
-	maxProbeInterval     = 8 * time.Second
-	probeTimeout         = time.Second
+	maxProbeInterval     = 2 * time.Second
+	// repeatedFailoverWindow is the time after a failover in which the next one counts as a repetition.
+	repeatedFailoverWindow = 5 * time.Second
+	probeTimeout           = time.Second
 	// minRedialInterval spaces the connections to an address that may be a load balancer.
 	minRedialInterval = time.Second
 	// overloadDuration is how long a gateway counts as overloaded after such a refusal.
@@ -60,6 +62,8 @@ type Gateway struct {
 	discoveredRank atomic.Int32
 	// isAvoided is set from a failover until a probe succeeds.
 	isAvoided atomic.Bool
+	// avoidanceTime is when isAvoided was last set, or nil.
+	avoidanceTime atomic.Pointer[time.Time]
 	// hasFailedProbe is set from the first failed probe until one succeeds.
 	hasFailedProbe atomic.Bool
 	// successCount distinguishes a busy gateway from a stalled one.
@@ -93,7 +97,7 @@ func (g *Gateway) getRank() gatewayRank {
 	switch {
 	case !g.peer.IsHealthy():
 		return rankUnhealthy
-	case g.isAvoided.Load():
+	case g.isAvoided.Load() || g.peer.IsSuspected():
 		return rankAvoided
 	default:
 		return g.discoveredRank.Load()
@@ -176,7 +180,7 @@ func (r *Router) pickBest(isEligible func(*Gateway) bool) *Gateway {
 		case rank == rankOther && target == fallback:
 			rank = rankFallback
 		case rank != rankAvoided || !target.isCommitGateway():
-		case target.hasFailedProbe.Load():
+		case target.hasFailedProbe.Load() || target.peer.IsSuspected():
 			rank = rankFailedCommitGateway
 		default:
 			rank = rankAvoidedCommitGateway
@@ -216,7 +220,12 @@ func (r *Router) avoidGateway(target *Gateway) {
 	r.tasks.Start(func(ctx context.Context) {
 		defer target.isAvoided.Store(false)
 		defer target.hasFailedProbe.Store(false)
-		for interval := minProbeInterval; lifetime.Sleep(ctx, lifetime.AddJitter(interval)); interval = min(2*interval, maxProbeInterval) {
+		// During an election, hedges overtake sound gateways. Only a repeated failover delays the probe.
+		interval := minRetryBackoff
+		if previous := target.avoidanceTime.Swap(new(time.Now())); previous != nil && time.Since(*previous) < repeatedFailoverWindow && time.Since(*previous) > checkInterval {
+			interval = minProbeInterval
+		}
+		for ; lifetime.Sleep(ctx, lifetime.AddJitter(interval)); interval = min(max(2*interval, minProbeInterval), maxProbeInterval) {
 			if lostTime := target.lostTrialTime.Load(); lostTime != nil && time.Since(*lostTime) < slowLinkDuration {
 				continue
 			}

@@ -21,6 +21,8 @@ const (
 	windowDuration  = 1100 * time.Millisecond
 	minWindowWeight = 3
 	sampleTimeout   = 2 * time.Second
+	// roundTripWindowDuration is shorter, since all of its samples must be slow for a mark.
+	roundTripWindowDuration = 650 * time.Millisecond
 	// The syncs of an interval have weight 1 if together they took fullWeightSyncTime. A few slow syncs of
 	// a nearly idle disk may be chance.
 	fullWeightSyncTime = 100 * time.Millisecond
@@ -66,8 +68,11 @@ func (w sampleWindow) addSample(value time.Duration, weight float64, now time.Ti
 	if w.isExpired(now) {
 		w = nil
 	}
-	w = append(w, sample{value, now, weight})
-	for now.Sub(w[0].time) > windowDuration && w[1:].hasMinWeight() {
+	return append(w, sample{value, now, weight}).dropOldSamples(windowDuration, now)
+}
+
+func (w sampleWindow) dropOldSamples(maxAge time.Duration, now time.Time) sampleWindow {
+	for now.Sub(w[0].time) > maxAge && w[1:].hasMinWeight() {
 		w = w[1:]
 	}
 	return w
@@ -140,7 +145,7 @@ func (m *signalMeter) recordTimerProbe(lateness, schedulerDelay time.Duration, n
 func (m *signalMeter) recordRoundTrip(voter topology.NodeID, roundTrip time.Duration, now time.Time) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.roundTrips[voter] = m.roundTrips[voter].addSample(roundTrip, 1, now)
+	m.roundTrips[voter] = m.roundTrips[voter].addSample(roundTrip, 1, now).dropOldSamples(roundTripWindowDuration, now)
 }
 
 // takeSignals ends a heartbeat interval.

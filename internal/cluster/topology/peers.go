@@ -33,5 +33,8 @@ func (p *Peers) IsHealthy(id NodeID) bool {
 	return !p.view.GetState().IsDown(id) && p.GetPeer(id).IsHealthy()
 }
 
-// IsPreferred reports whether id is healthy and not marked as slow.
-func (p *Peers) IsPreferred(id NodeID) bool { return !p.view.GetState().IsSlow(id) && p.IsHealthy(id) }
+// IsPreferred reports whether id is healthy, and neither suspected nor marked as slow.
+func (p *Peers) IsPreferred(id NodeID) bool {
+	state, peer := p.view.GetState(), p.GetPeer(id)
+	return !state.IsSlow(id) && !state.IsDown(id) && peer.IsHealthy() && !peer.IsSuspected()
+}

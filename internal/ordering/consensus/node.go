@@ -145,13 +145,14 @@ type Node struct {
 	// readRoundCount numbers the read rounds of all terms, because Raft may answer an earlier term's.
 	readRoundCount uint64
 	// isYielding drops granted pre-votes until the next tick. See shouldYieldTo.
-	isYielding bool
-	peers      map[uint64]*peer
-	writes     writeQueue
-	outbox     outbox
-	election   election
-	recovery   recovery
-	snapshots  snapshots
+	isYielding    bool
+	peers         map[uint64]*peer
+	writes        writeQueue
+	outbox        outbox
+	election      election
+	earlyElection earlyElection
+	recovery      recovery
+	snapshots     snapshots
 	// desiredVoters is empty until SetDesiredVoters.
 	desiredVoters []uint64
 	// retiredVoters are those of SetRetiredVoters.

@@ -68,6 +68,7 @@ func (f *fetcher) fetchPage(ctx context.Context, read Request, hedgeDelay time.D
 		voterIndex int
 	}
 	result, err := transport.Hedge(ctx, len(voters), hedgeDelay, func(ctx context.Context, index int) (answer, error) {
+		defer f.env.Peers.GetPeer(voters[index]).WatchSilence(ctx, nil).Stop()
 		response, err := fetchMethod.Call(ctx, f.env.Peers.GetPeer(voters[index]), request)
 		if err == nil && response.Through <= after && after < state.Watermarks.Version {
 			err = errcode.New(errcode.Unavailable, "voter %d has not reached version %d", voters[index], state.Watermarks.Version)

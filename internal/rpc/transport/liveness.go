@@ -93,7 +93,9 @@ func (c *clientConnection) recordReceive() {
 func (c *clientConnection) recordReceiveLocked() {
 	c.liveness.hasReceived, c.liveness.isExpectingBytes, c.liveness.silentTickCount = true, false, 0
 	c.isSilent.Store(false)
-	c.lastReceiveTime.Store(int64(time.Since(c.creationTime)))
+	if !c.peer.suspicion.recordReceive() {
+		c.lastReceiveTime.Store(int64(time.Since(c.creationTime)))
+	}
 }
 
 func (c *clientConnection) handleLivenessTimer() {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/release"
@@ -29,6 +30,7 @@ type Peer struct {
 	support atomic.Pointer[release.Support]
 	// isInDemand records that a caller asked for the peer while it was silent or being dialed.
 	isInDemand atomic.Bool
+	suspicion  suspicionState
 
 	mutex sync.Mutex
 	// probeDeadline is when the pool stops redialing a silent peer that nobody has asked for.
@@ -61,6 +63,18 @@ func (p *Peer) IsHealthy() bool {
 		}
 	}
 	return p.checkDialAllowed() == nil
+}
+
+// CheckPortClosed reports whether the peer's host has just refused a connection. Otherwise it starts to
+// connect if necessary, so that a later call knows.
+func (p *Peer) CheckPortClosed() bool {
+	if failure := p.dialFailure.Load(); failure != nil && time.Since(failure.retryTime) < maxDialBackoff && errors.Is(failure.err, syscall.ECONNREFUSED) {
+		return true
+	}
+	if p.local == nil {
+		_, _ = p.getConnection(LaneConsensus)
+	}
+	return false
 }
 
 func (p *Peer) checkDialAllowed() error {

@@ -1,0 +1,109 @@
+package transport
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/base/lifetime"
+)
+
+// A peer is suspected while a ping is overdue that a waiting caller has asked for. That is ten times sooner than
+// it is unhealthy, and more often wrong, so it only steers requests that another peer can serve. See journal/failover.md.
+const (
+	// SilenceBeforePing is how long a caller waits for any byte of a peer before it has that peer pinged.
+	SilenceBeforePing = 40 * time.Millisecond
+	// A ping is overdue after minPingTimeout, or after twice the slowest answer of the last pingDelayLifetime.
+	minPingTimeout    = 48 * time.Millisecond
+	pingDelayLifetime = 30 * time.Second
+	// An answer after maxPingDelay ends a fault, and says nothing about the next one.
+	maxPingDelay = 300 * time.Millisecond
+	// maxSuspicionAge is the age of a ping at which a silent peer is unhealthy.
+	maxSuspicionAge = (unhealthyTickCount + 2) * tickInterval
+	// silenceCheckCount bounds the checks of one call. Later calls detect a later failure.
+	silenceCheckCount = 4
+)
+
+// suspicionState is the state of the pings of one Peer.
+type suspicionState struct {
+	// pingTime is nil unless a ping is unanswered.
+	pingTime                    atomic.Pointer[time.Time]
+	latestAnswer, slowestAnswer atomic.Pointer[pingAnswer]
+}
+
+type pingAnswer struct {
+	time  time.Time
+	delay time.Duration
+}
+
+func (s *suspicionState) getPingTimeout() time.Duration {
+	if slowest := s.slowestAnswer.Load(); slowest != nil && time.Since(slowest.time) < pingDelayLifetime {
+		return 2 * slowest.delay
+	}
+	return minPingTimeout
+}
+
+// recordReceive reports whether the received bytes answer a ping.
+func (s *suspicionState) recordReceive() bool {
+	pingTime := s.pingTime.Load()
+	if pingTime == nil {
+		return false
+	}
+	answer := &pingAnswer{time.Now(), time.Since(*pingTime)}
+	if s.latestAnswer.Store(answer); answer.delay <= maxPingDelay && 2*answer.delay >= s.getPingTimeout() {
+		s.slowestAnswer.Store(answer)
+	}
+	return s.pingTime.CompareAndSwap(pingTime, nil)
+}
+
+// IsSuspected reports whether a ping of PingIfSilent is overdue.
+func (p *Peer) IsSuspected() bool {
+	pingTime := p.suspicion.pingTime.Load()
+	if pingTime == nil {
+		return false
+	}
+	age := time.Since(*pingTime)
+	return age >= p.suspicion.getPingTimeout() && age < maxSuspicionAge
+}
+
+// PingIfSilent pings a connected peer that has sent nothing for SilenceBeforePing. Concurrent callers share one ping.
+func (p *Peer) PingIfSilent() {
+	previous, answer := p.suspicion.pingTime.Load(), p.suspicion.latestAnswer.Load()
+	if previous != nil && time.Since(*previous) < maxSuspicionAge || answer != nil && time.Since(answer.time) < SilenceBeforePing || p.HasReceivedWithin(SilenceBeforePing) {
+		return
+	}
+	for lane := range p.connections {
+		if connection := p.connections[lane].Load(); connection != nil {
+			if p.suspicion.pingTime.CompareAndSwap(previous, new(time.Now())) {
+				connection.sendPing()
+			}
+			return
+		}
+	}
+}
+
+// sendPing sends nothing during the handshake, whose end is an answer too.
+func (c *clientConnection) sendPing() {
+	c.mutex.Lock()
+	c.expectBytesLocked()
+	c.mutex.Unlock()
+	if c.isEstablished.Load() {
+		c.queue.enqueueControl(kindPing, 0)
+	}
+}
+
+// WatchSilence pings the peer if it is silent early in the call of ctx, and calls onSuspicion, unless that is nil, if
+// it is then suspected. The caller stops the timer.
+func (p *Peer) WatchSilence(ctx context.Context, onSuspicion func()) *time.Timer {
+	return time.AfterFunc(SilenceBeforePing, func() {
+		for range silenceCheckCount {
+			if p.IsSuspected() && onSuspicion != nil {
+				onSuspicion()
+				return
+			}
+			if p.PingIfSilent(); !lifetime.Sleep(ctx, minPingTimeout) {
+				return
+			}
+		}
+	})
+}
