@@ -94,6 +94,8 @@ Figures here are history, taken at the commit that added them. The current ones 
 
 - [A cluster version, and rolling upgrades](cluster-version.md)
 - [What SIGTERM hands over](graceful-shutdown.md)
+- [Failover without waiting for the failure detector](failover.md)
+- [A required member instead of a raised quorum](required-member.md)
 - [Replacing the cluster key without downtime](key-rotation.md)
 - [Placement and repair](placement.md)
 - [Detecting a node that is slow but alive](slow-nodes.md)

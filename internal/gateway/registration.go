@@ -73,7 +73,7 @@ func (r *registration) joinCall(calls []*homeCall) []*homeCall {
 func (c *homeCall) sendRequest(peers *topology.Peers, timeout time.Duration) {
 	defer close(c.done)
 	home := peers.GetPeer(c.home)
-	ctx, cancel := home.WithSilenceTimeout(context.Background(), timeout, timeout+busyHomeTimeout)
+	ctx, cancel := home.WithSuspicionTimeout(context.Background(), timeout, timeout+busyHomeTimeout)
 	defer cancel()
 	if response, _ := beginWritesMethod.Call(ctx, home, &c.request); len(response.GetResults()) == len(c.request.Writes) {
 		c.results = response.Results

@@ -120,7 +120,7 @@ func (g *Gateway) readBesideSnapshot(ctx context.Context, home topology.NodeID, 
 
 func (g *Gateway) forwardRead(ctx context.Context, home topology.NodeID, request *quirev1.ReadRequest) (*quirev1.ReadResponse, error) {
 	peer, timeout := g.config.Peers.GetPeer(home), getPollWait(request)+forwardTimeout
-	callContext, cancel := peer.WithSilenceTimeout(ctx, timeout, timeout+maxTurnDelay)
+	callContext, cancel := peer.WithSuspicionTimeout(ctx, timeout, timeout+maxTurnDelay)
 	defer cancel()
 	return readAtHomeMethod.Call(callContext, peer, &gatewaypb.ForwardedReadRequest{Read: request, Principal: getPrincipalName(ctx)})
 }

@@ -104,7 +104,7 @@ func (c *Controller) runPasses(ctx context.Context) {
 	}
 }
 
-// waitForNextPass returns after passInterval, or once a leader has begun to suspect a member. It returns false if ctx has ended.
+// waitForNextPass returns after passInterval, or once a required member has exited. It returns false if ctx has ended.
 func (c *Controller) waitForNextPass(ctx context.Context) bool {
 	for range passInterval / suspicionPollInterval {
 		if !lifetime.SleepUntilTick(ctx, suspicionPollInterval) {
@@ -121,7 +121,7 @@ func (c *Controller) waitForNextPass(ctx context.Context) bool {
 func (c *Controller) isAnyMemberSuspected() bool {
 	clusterMap := c.config.Machine.GetMap()
 	for id, observation := range c.config.Heartbeats.ObserveMembers(clusterMap) {
-		if placement.IsSuspected(clusterMap, id, placement.NodeHealth{IsUp: observation.IsUp(), Silence: observation.Silence}) {
+		if c.hasRequiredMemberExited(clusterMap, id, observation) {
 			return true
 		}
 	}
@@ -179,6 +179,7 @@ func (c *Controller) readInput(ctx context.Context) (placement.Input, error) {
 		input.Health[id] = placement.NodeHealth{
 			IsUp: observation.IsUp(), Silence: observation.Silence, Report: observation.Report, ArrivalVersion: observation.ArrivalVersion,
 			HeldRanges: observation.HeldRanges, SlowEvidence: observation.SlowEvidence, IsUndialable: observation.IsUndialable,
+			HasExited: c.hasRequiredMemberExited(input.Map, id, observation),
 		}
 	}
 	return c.coverage.AnnotateInput(input), nil

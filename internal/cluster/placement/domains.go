@@ -3,7 +3,6 @@ package placement
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
@@ -79,16 +78,41 @@ func isSingleHost(nodes []*topologypb.Node) bool {
 	return isEvery(nodes, func(node *topologypb.Node) bool { return node.Host == nodes[0].Host })
 }
 
-// countHolderHosts returns the least number of hosts on which a write that is on quorum of members has a
-// copy that isHolder accepts.
-func countHolderHosts(members []*member, quorum int, isHolder func(*member) bool) int {
+// writeRule is the write quorum of a group and its required member, or 0.
+type writeRule struct {
+	quorum     int
+	requiredID topology.NodeID
+}
+
+func getWriteRule(group *topologypb.BlobGroup) writeRule {
+	return writeRule{int(group.GetWriteQuorum()), group.GetRequiredMember()}
+}
+
+// countHolderHosts returns the least number of hosts on which a write to members under rule has a copy that isHolder accepts.
+func countHolderHosts(members []*member, rule writeRule, isHolder func(*member) bool) int {
 	holders := filterItems(members, isHolder)
-	return countByDomain(holders, getHost).countSpanned(quorum - (len(members) - len(holders)))
+	if rule.requiredID == 0 {
+		return countByDomain(holders, getHost).countSpanned(rule.quorum - (len(members) - len(holders)))
+	}
+	hostCount := countHosts(holders)
+	for _, absent := range members {
+		if absent.Id != rule.requiredID {
+			hostCount = min(hostCount, countHosts(subtractItems(holders, absent)))
+		}
+	}
+	return hostCount
 }
 
 // countHolderHosts is the function of that name for the members of set. Any replica can supply a shard.
 func (set *replicaSet) countHolderHosts(isHolder func(*member) bool) int {
-	return countHolderHosts(set.members, cmp.Or(int(set.group.GetWriteQuorum()), len(set.members)), isHolder)
+	return countHolderHosts(set.members, cmp.Or(getWriteRule(set.group), writeRule{quorum: len(set.members)}), isHolder)
+}
+
+// hasWriteQuorum is topology.HasWriteQuorum for the group of set.
+func (set *replicaSet) hasWriteQuorum(isCounted func(*member) bool) bool {
+	return topology.HasWriteQuorum(set.group, func(id topology.NodeID) bool {
+		return slices.ContainsFunc(set.members, func(m *member) bool { return m.Id == id && isCounted(m) })
+	})
 }
 
 // spansDomains reports whether any quorum of holders, which are among members, is on hostCount hosts and in
@@ -105,14 +129,19 @@ func (p *planner) spansDomains(holders []*member, quorum int, members []*member,
 	return countIf(holders, isInMinorityZone) < quorum || isEvery(members, isInMinorityZone)
 }
 
-// getTargetQuorum returns the write quorum of a blob group on members. Where members share a failure domain it
-// is higher than GetWriteQuorum, so that writers and holders only need to count nodes.
-func (p *planner) getTargetQuorum(members []*member) int {
+// getTargetRule returns the rule of a blob group on members. Where they share a failure domain, one of them is required if
+// a write may then lack any one other. Otherwise the quorum is higher than GetWriteQuorum. See journal/required-member.md.
+func (p *planner) getTargetRule(members []*member) writeRule {
 	quorum := GetWriteQuorum(p.targetTolerance, len(members))
-	for quorum < len(members) && !p.spansDomains(members, quorum, members, p.targetHostCount) {
-		quorum++
+	for ; quorum < len(members) && !p.spansDomains(members, quorum, members, p.targetHostCount); quorum++ {
+		required := filterItems(members, func(m *member) bool {
+			return !p.spansDomains(subtractItems(members, m), quorum, members, p.targetHostCount)
+		})
+		if quorum == len(members)-1 && len(required) == 1 {
+			return writeRule{quorum, required[0].Id}
+		}
 	}
-	return quorum
+	return writeRule{quorum: quorum}
 }
 
 // getMinWriteQuorum returns 2 if the map tolerates a failure, and otherwise 1.
@@ -122,12 +151,12 @@ func (p *planner) getMinWriteQuorum() int {
 
 // isQuorumSafe reports whether each write quorum of group, which is on members, has nodeCount nodes and spans hostCount hosts.
 func isQuorumSafe(members []*member, group *topologypb.BlobGroup, nodeCount, hostCount int) bool {
-	return int(group.WriteQuorum) >= nodeCount && countByDomain(members, getHost).countSpanned(int(group.WriteQuorum)) >= hostCount
+	return int(group.WriteQuorum) >= nodeCount && countHolderHosts(members, getWriteRule(group), func(*member) bool { return true }) >= hostCount
 }
 
-// keepsGroupHosts reports whether the group of set, on final and with quorum, has each write on the required hosts, or on as many as now.
-func (p *planner) keepsGroupHosts(set *replicaSet, final []*member, quorum int) bool {
-	return countHolderHosts(final, quorum, (*member).isMember) >= min(p.requiredHostCount, set.countHolderHosts((*member).isMember))
+// keepsGroupHosts reports whether the group of set, on final and under rule, has each write on the required hosts, or on as many as now.
+func (p *planner) keepsGroupHosts(set *replicaSet, final []*member, rule writeRule) bool {
+	return countHolderHosts(final, rule, (*member).isMember) >= min(p.requiredHostCount, set.countHolderHosts((*member).isMember))
 }
 
 // keepsShardHosts is keepsGroupHosts for a shard. A leaving replica counts whether or not hasCopy accepts it,
@@ -149,44 +178,14 @@ func ListWritableGroups(clusterMap *topologypb.ClusterMap) []*topologypb.BlobGro
 }
 
 // IsInEveryRaisedQuorum reports whether no writable blob group has a write quorum without the member at address,
-// and one has a higher quorum than the fault tolerance requires.
+// and one has a required member or a higher quorum than the fault tolerance requires.
 func IsInEveryRaisedQuorum(clusterMap *topologypb.ClusterMap, address string) bool {
 	index, groups := slices.IndexFunc(clusterMap.Nodes, func(node *topologypb.Node) bool { return node.Address == address }), ListWritableGroups(clusterMap)
 	return index >= 0 && isEvery(groups, func(group *topologypb.BlobGroup) bool {
-		return len(subtractItems(group.Members, clusterMap.Nodes[index].Id)) < int(group.WriteQuorum)
+		return !topology.HasWriteQuorum(group, func(id topology.NodeID) bool { return id != clusterMap.Nodes[index].Id })
 	}) && slices.ContainsFunc(groups, func(group *topologypb.BlobGroup) bool {
-		return int(group.WriteQuorum) > GetWriteQuorum(clusterMap.FaultTolerance, len(group.Members))
+		return group.RequiredMember != 0 || int(group.WriteQuorum) > GetWriteQuorum(clusterMap.FaultTolerance, len(group.Members))
 	})
-}
-
-// A heartbeat is overdue after minSuspicionDelay, plus suspicionDelayPerMember for each member, since the interval grows with them.
-const (
-	minSuspicionDelay       = 400 * time.Millisecond
-	suspicionDelayPerMember = 2 * time.Millisecond
-)
-
-// IsSuspected reports whether the member id is up with an overdue heartbeat, and a blob group needs it only because
-// other members share a failure domain. Writers cannot avoid it, so the planner does not wait until it is down.
-func IsSuspected(clusterMap *topologypb.ClusterMap, id topology.NodeID, health NodeHealth) bool {
-	isOverdue := health.IsUp && health.Silence >= minSuspicionDelay+time.Duration(len(clusterMap.Nodes))*suspicionDelayPerMember
-	// Each suspicion may add a group.
-	return isOverdue && len(clusterMap.BlobGroups) < 2*blobGroupsPerNode*len(clusterMap.Nodes) && slices.ContainsFunc(clusterMap.BlobGroups, func(group *topologypb.BlobGroup) bool {
-		quorum := int(group.WriteQuorum)
-		return quorum == len(group.Members) && quorum > GetWriteQuorum(clusterMap.FaultTolerance, quorum) && slices.Contains(group.Members, id)
-	})
-}
-
-// keepZonesWritable withdraws the suspicions in each zone that has no other node for new data. A group without
-// that zone could acknowledge writes in a single one, while two have nodes up.
-func (p *planner) keepZonesWritable() {
-	for _, m := range filterItems(p.members, func(m *member) bool {
-		return m.isSuspected && !slices.ContainsFunc(p.members, func(other *member) bool {
-			return other.zone == m.zone && other.IsStorage == m.IsStorage && other.IsUp && !other.IsDraining && other.acceptsData() &&
-				(m.IsStorage || other.DeclaredRole == m.DeclaredRole)
-		})
-	}) {
-		m.isSuspected = false
-	}
 }
 
 // updateHostTolerance lowers the map's host tolerance at once, and raises it as far as the placement provides it.

@@ -104,7 +104,7 @@ func (m *model) checkSurvivingData(claim string, isSurvivor func(topology.NodeID
 		hasCopy := func(item int) bool {
 			return slices.ContainsFunc(survivors, func(id topology.NodeID) bool { return m.nodes[id].items[group.Id][item] })
 		}
-		if !isEvery(m.items[group.Id], hasCopy) || len(group.Members)-len(survivors) >= int(group.WriteQuorum) {
+		if !isEvery(m.items[group.Id], hasCopy) || isWriteQuorum(group, subtractItems(group.Members, survivors...)) {
 			m.t.Fatalf("%s: group %v has lost an item or cannot be repaired: %v", claim, group, m.input.Map.Nodes)
 		}
 	}
@@ -158,7 +158,7 @@ func (m *model) destroyToleratedHosts() {
 	}
 	m.runSteps(3 + 20*m.random.IntN(2))
 	if !slices.ContainsFunc(ListWritableGroups(m.input.Map), func(group *topologypb.BlobGroup) bool {
-		return len(m.filterRunning(group.Members)) >= int(group.WriteQuorum)
+		return isWriteQuorum(group, m.filterRunning(group.Members))
 	}) {
 		m.t.Fatalf("no group is writable after the destruction of %d hosts: %v", count, m.input.Map)
 	}
@@ -346,7 +346,7 @@ func TestStalledMemberOfEveryQuorumGetsNoWrites(t *testing.T) {
 	m.input.Health[1].Report.IsDiskStalled = true
 	groups := ListWritableGroups(PlanNextMap(m.input))
 	if !slices.ContainsFunc(groups, func(group *topologypb.BlobGroup) bool {
-		return len(subtractItems(group.Members, 1)) >= int(group.WriteQuorum)
+		return isWriteQuorum(group, subtractItems(group.Members, 1))
 	}) {
 		t.Errorf("each of the groups %v needs the stalled node 1", groups)
 	}
@@ -414,7 +414,7 @@ func TestOverdueHeartbeatsOpenNoGroupInOneZone(t *testing.T) {
 			}
 		}
 		for _, group := range PlanNextMap(m.input).GetBlobGroups() {
-			if !group.IsForBundles && len(subtractItems(group.Members, overdueIDs...)) >= int(group.WriteQuorum) {
+			if !group.IsForBundles && isWriteQuorum(group, subtractItems(group.Members, overdueIDs...)) {
 				t.Errorf("zones %s: group %v has a write quorum in zone a", zones, group)
 			}
 		}

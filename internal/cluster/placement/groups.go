@@ -57,7 +57,8 @@ func (p *planner) addGroup(group *topologypb.BlobGroup, members []*member) (isAd
 	if set.members = members; members == nil {
 		set.members = set.chooseMembers()
 	}
-	group.Members, group.WriteQuorum = getSortedIDs(set.members), uint32(p.getTargetQuorum(set.members))
+	rule := p.getTargetRule(set.members)
+	group.Members, group.WriteQuorum, group.RequiredMember = getSortedIDs(set.members), uint32(rule.quorum), rule.requiredID
 	if len(set.members) < p.getRequiredQuorum() || !isQuorumSafe(set.members, group, p.getMinWriteQuorum(), p.requiredHostCount) {
 		return false
 	}

@@ -101,7 +101,7 @@ func (p *planner) finishHandoffs() {
 func (p *planner) isAudited(set *replicaSet) bool {
 	// The bundle floor of an idle cluster does not advance.
 	areBundlesUnneeded := p.Watermarks.GetBundleFloor() > set.group.HandoffVersion || p.Watermarks.GetFeedFloor() >= p.Watermarks.GetVersion()
-	return areBundlesUnneeded && countIf(set.members, func(m *member) bool { return m.IsUp && set.isListedIn(m.Report.AuditedGroups) }) >= int(set.group.WriteQuorum)
+	return areBundlesUnneeded && set.hasWriteQuorum(func(m *member) bool { return m.IsUp && set.isListedIn(m.Report.AuditedGroups) })
 }
 
 // mayHaveOnlyCopy reports whether m may have data of set that no other running node has.

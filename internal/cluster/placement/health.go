@@ -29,6 +29,8 @@ type NodeHealth struct {
 	IsOutdated, IsVoterBehind bool
 	// IsUndialable means that the member sends heartbeats, and is down because it answers no call.
 	IsUndialable bool
+	// HasExited means that a required member still counts as up, but is silent and its port is closed.
+	HasExited bool
 	// isStalled is set instead of IsUp during a removal. Such a member still counts toward the majority of nodes.
 	isStalled bool
 }

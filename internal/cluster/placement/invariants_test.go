@@ -115,15 +115,18 @@ func (m *model) checkGroups(before *topology.Map) {
 			if m.revertedItems[item] && copyCount+countIf(group.PendingHandoffs, hasItem) > 0 {
 				continue
 			}
+			if id := group.RequiredMember; id != 0 && !m.nodes[id].isDestroyed && !hasItem(id) {
+				m.t.Fatalf("the required member of group %v lacks item %d", group, item)
+			}
 			if copyCount == 0 || copyCount+destroyedCount < int(group.WriteQuorum) {
 				m.t.Fatalf("item %d has %d copies in group %v, of which %d members are destroyed", item, copyCount, group, destroyedCount)
 			}
 		}
-		availableCount := countIf(group.Members, func(id topology.NodeID) bool {
+		availableIDs := filterItems(group.Members, func(id topology.NodeID) bool {
 			health, isMember := m.input.Health[id]
 			return health.IsUp || isMember && health.Report == nil
 		})
-		hasWritableGroup = hasWritableGroup || !group.IsForBundles && !topology.IsGroupFenced(group) && availableCount >= int(group.WriteQuorum)
+		hasWritableGroup = hasWritableGroup || !group.IsForBundles && !topology.IsGroupFenced(group) && isWriteQuorum(group, availableIDs)
 	}
 	storageNodes := filterItems(next.Nodes, (*topologypb.Node).GetIsStorage)
 	upCount := countIf(storageNodes, func(node *topologypb.Node) bool { return m.input.Health[node.Id].IsUp })

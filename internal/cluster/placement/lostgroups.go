@@ -10,8 +10,9 @@ import (
 
 // listLostMembers returns the retired members of set if some of its data may have been only on them, and otherwise nil.
 func (set *replicaSet) listLostMembers() []*member {
-	retired := filterItems(set.members, func(m *member) bool { return !m.isMember() })
-	if len(retired) < len(set.members) && (set.shard != nil || len(retired) < int(set.group.WriteQuorum)) {
+	isRetired := func(m *member) bool { return !m.isMember() }
+	retired := filterItems(set.members, isRetired)
+	if len(retired) < len(set.members) && (set.shard != nil || !set.hasWriteQuorum(isRetired)) {
 		return nil
 	}
 	return retired
@@ -43,7 +44,7 @@ func (p *planner) acceptLostItems(id topology.NodeID) (isChanged bool) {
 			}
 			holders = []*member{target}
 		}
-		set.endMove(holders, 1)
+		set.endMove(holders, writeRule{quorum: 1})
 		markLoss(group)
 	}
 	if isChanged {
@@ -78,7 +79,7 @@ func (p *planner) adoptSurplusHolders() {
 			return
 		}
 		if holders := filterItems(p.members, hasData); len(holders) > 0 {
-			set.endMove(slices.Concat(set.members, holders, subtractItems(set.joining, holders...)), int(set.group.GetWriteQuorum()))
+			set.endMove(slices.Concat(set.members, holders, subtractItems(set.joining, holders...)), writeRule{quorum: int(set.group.GetWriteQuorum())})
 		}
 	}
 	for _, shard := range p.next.Shards {

@@ -169,16 +169,25 @@ func (m *model) annotateInput() Input {
 	return m.coverage.AnnotateInput(input)
 }
 
+// isWriteQuorum takes some members of group.
+func isWriteQuorum(group *topologypb.BlobGroup, ids []topology.NodeID) bool {
+	return len(ids) >= int(group.WriteQuorum) && (group.RequiredMember == 0 || slices.Contains(ids, group.RequiredMember))
+}
+
 // writeItem stores an item on no more members than the write quorum demands.
 func (m *model) writeItem() {
 	group := m.input.Map.BlobGroups[m.random.IntN(len(m.input.Map.BlobGroups))]
 	holders := m.filterRunning(group.Members)
-	if !slices.Contains(ListWritableGroups(m.input.Map), group) || len(holders) < int(group.WriteQuorum) {
+	if !slices.Contains(ListWritableGroups(m.input.Map), group) || !isWriteQuorum(group, holders) {
 		return
 	}
 	m.itemCount++
 	m.items[group.Id] = append(m.items[group.Id], m.itemCount)
-	for _, index := range m.random.Perm(len(holders))[:group.WriteQuorum] {
+	order := m.random.Perm(len(holders))
+	if position := slices.Index(order, slices.Index(holders, group.RequiredMember)); position > 0 {
+		order[0], order[position] = order[position], order[0]
+	}
+	for _, index := range order[:group.WriteQuorum] {
 		m.nodes[holders[index]].getItems(group.Id)[m.itemCount] = true
 	}
 }
@@ -276,13 +285,14 @@ func (m *model) advanceGroup(id topology.NodeID, group *topologypb.BlobGroup, re
 		}
 		return
 	}
-	sources, requiredCount := m.filterRunning(group.Members), len(group.Members)-int(group.WriteQuorum)+1
-	if (node.comparedEpochs[group.Id] != group.Epoch || !node.isVerified[group.Id]) && len(sources) >= requiredCount && m.drawProgress() {
+	sources := m.filterRunning(group.Members)
+	hasEveryItem := func(ids []topology.NodeID) bool { return !isWriteQuorum(group, subtractItems(group.Members, ids...)) }
+	if (node.comparedEpochs[group.Id] != group.Epoch || !node.isVerified[group.Id]) && hasEveryItem(sources) && m.drawProgress() {
 		for _, source := range sources {
 			maps.Copy(node.getItems(group.Id), m.nodes[source].items[group.Id])
 		}
 		node.comparedEpochs[group.Id] = group.Epoch
-		node.isVerified[group.Id] = countIf(sources, func(source topology.NodeID) bool { return m.nodes[source].isVerified[group.Id] }) >= requiredCount ||
+		node.isVerified[group.Id] = hasEveryItem(filterItems(sources, func(source topology.NodeID) bool { return m.nodes[source].isVerified[group.Id] })) ||
 			isEvery(m.input.Map.Nodes, func(other *topologypb.Node) bool {
 				return m.nodes[other.Id].isRunning || !slices.Contains(group.Members, other.Id)
 			})
@@ -308,7 +318,7 @@ func (m *model) handOffGroup(node *modelNode, group *topologypb.BlobGroup) (isCo
 	for _, target := range targets {
 		maps.Copy(m.nodes[target].getItems(group.Id), node.items[group.Id])
 	}
-	return len(targets) >= int(group.WriteQuorum)
+	return isWriteQuorum(group, targets)
 }
 
 // sumFolders returns the total weight of the folders in keyRange, and the key that divides it best.

@@ -2,6 +2,9 @@ package placement
 
 import (
 	"slices"
+
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 )
 
 // getRequiredQuorum returns the lowest write quorum that keeps the promise of the map's fault tolerance.
@@ -16,19 +19,24 @@ func (p *planner) canFinishMove(set *replicaSet, joining, leaving []*member, isA
 	case !isEvery(joining, isAvailable) || set.shard != nil && !p.keepsShardHosts(set, final, isAvailable):
 		return false
 	case isEvery(final, isAvailable) && !slices.ContainsFunc(final, set.cannotComplete):
-		return set.shard != nil || p.keepsGroupHosts(set, final, len(final))
+		return set.shard != nil || p.keepsGroupHosts(set, final, writeRule{quorum: len(final)})
 	case len(joining) < countIf(leaving, isAvailable):
 		return false
 	case set.shard != nil:
 		return true
 	}
 	quorum := int(set.group.WriteQuorum) + len(joining) - len(leaving)
-	return len(joining) > 0 && quorum >= p.getRequiredQuorum() && p.keepsGroupHosts(set, final, p.limitQuorum(set, final, quorum))
+	return len(joining) > 0 && quorum >= p.getRequiredQuorum() && p.keepsGroupHosts(set, final, p.limitRule(set, final, quorum, isAvailable))
 }
 
-// limitQuorum returns the write quorum of the group of set on final, if each write is on copyCount of them.
-func (p *planner) limitQuorum(set *replicaSet, final []*member, copyCount int) int {
-	return min(copyCount, max(int(set.group.WriteQuorum), p.getTargetQuorum(final)), len(final))
+// limitRule returns the rule of the group of set on final, if each write is on copyCount of them, and on all that hasCopy accepts.
+func (p *planner) limitRule(set *replicaSet, final []*member, copyCount int, hasCopy func(*member) bool) writeRule {
+	target := p.getTargetRule(final)
+	quorum := min(copyCount, max(int(set.group.WriteQuorum), target.quorum), len(final))
+	if id := target.requiredID; quorum == target.quorum && id != 0 && (id == set.group.RequiredMember || hasCopy(p.getMember(id))) {
+		return target
+	}
+	return writeRule{quorum: quorum}
 }
 
 func (pl *pool) hasBusySource(members []*member) bool {
@@ -68,58 +76,60 @@ func (p *planner) finishMoves() {
 }
 
 func (p *planner) finishMove(set *replicaSet) {
-	if writeQuorum, isComplete := p.checkCopies(set); isComplete {
+	if rule, isComplete := p.checkCopies(set); isComplete {
 		if set.group != nil {
 			set.addPendingHandoffs()
 		}
-		set.endMove(set.getFinalMembers(), writeQuorum)
+		set.endMove(set.getFinalMembers(), rule)
 		return
 	}
 	canJoin := func(m *member) bool { return set.pool.hasCandidate(m) && m.canStoreData() }
 	isObsolete := !isEvery(set.joining, canJoin) || len(set.getFinalMembers()) < min(len(set.members), set.pool.copyCount)
 	// While the members cannot supply the data, a joining node may have the last copy.
 	if (isObsolete || !p.canFinishMove(set, set.joining, set.leaving, (*member).isResponsive)) && set.getMargin(set.members) >= 0 {
-		set.endMove(set.members, int(set.group.GetWriteQuorum()))
+		set.endMove(set.members, getWriteRule(set.group))
 	}
 }
 
-// checkCopies reports whether the move of set can end now, and the write quorum of a group after it.
-func (p *planner) checkCopies(set *replicaSet) (writeQuorum int, isComplete bool) {
+// checkCopies reports whether the move of set can end now, and the rule of a group after it.
+func (p *planner) checkCopies(set *replicaSet) (rule writeRule, isComplete bool) {
 	final := set.getFinalMembers()
 	if !isEvery(set.joining, set.hasCopy) || len(final) < min(len(set.members), set.pool.copyCount) {
-		return 0, false
+		return rule, false
 	}
 	// A running member must not leave its copy to one that is down or retired.
 	if !isEvery(final, (*member).isUp) && len(set.joining) < countIf(set.leaving, (*member).isUp) {
-		return 0, false
+		return rule, false
 	}
 	copyCount := countIf(final, set.hasCopy)
 	if set.shard != nil {
-		return 0, copyCount >= max(1, min(len(final), countIf(set.members, set.hasCopy))) && p.keepsShardHosts(set, final, set.hasCopy)
+		return rule, copyCount >= max(1, min(len(final), countIf(set.members, set.hasCopy))) && p.keepsShardHosts(set, final, set.hasCopy)
 	}
 	// A joining node has every write, and so has a member that has compared its inventory since the
 	// move stopped the writes. Without that, each leaving member may take a copy of a write with it.
-	oldQuorum, targetQuorum := int(set.group.WriteQuorum), p.getTargetQuorum(final)
+	oldQuorum, target := int(set.group.WriteQuorum), p.getTargetRule(final)
 	if copyCount == len(final) {
-		return targetQuorum, p.keepsGroupHosts(set, final, targetQuorum)
+		return target, p.keepsGroupHosts(set, final, target)
 	}
 	// The quorum does not fall before every member has confirmed its copy, since a lower quorum needs
 	// more members to supply the data.
-	writeQuorum = p.limitQuorum(set, final, max(copyCount, oldQuorum+len(set.joining)-len(set.leaving)))
-	if writeQuorum <= len(final)-countIf(final, (*member).isUp) || !p.keepsGroupHosts(set, final, writeQuorum) {
-		return 0, false
+	rule = p.limitRule(set, final, max(copyCount, oldQuorum+len(set.joining)-len(set.leaving)), set.hasCopy)
+	finished := &topologypb.BlobGroup{Members: getSortedIDs(final), WriteQuorum: uint32(rule.quorum), RequiredMember: rule.requiredID}
+	if topology.HasWriteQuorum(finished, func(id topology.NodeID) bool { return !p.getMember(id).IsUp }) || !p.keepsGroupHosts(set, final, rule) {
+		return rule, false
 	}
 	isBlocked := !isEvery(final, (*member).isUp) || len(set.joining) > 0 && slices.ContainsFunc(final, set.cannotComplete)
-	return writeQuorum, writeQuorum == targetQuorum || writeQuorum >= p.getRequiredQuorum() && isBlocked
+	return rule, rule == target || rule.quorum >= p.getRequiredQuorum() && isBlocked
 }
 
 // endMove changes only the map, since it runs before the sets are collected.
-func (set *replicaSet) endMove(members []*member, writeQuorum int) {
+func (set *replicaSet) endMove(members []*member, rule writeRule) {
 	if shard := set.shard; shard != nil {
 		shard.Replicas, shard.Joining, shard.Leaving, shard.MoveEpoch, shard.MoveVersion = getSortedIDs(members), nil, nil, 0, 0
 		return
 	}
 	group := set.group
-	group.Members, group.Joining, group.Leaving, group.MoveEpoch, group.WriteQuorum = getSortedIDs(members), nil, nil, 0, uint32(writeQuorum)
+	group.Members, group.Joining, group.Leaving, group.MoveEpoch, group.WriteQuorum = getSortedIDs(members), nil, nil, 0, uint32(rule.quorum)
+	group.RequiredMember = rule.requiredID
 	group.Epoch++
 }

@@ -46,8 +46,6 @@ type member struct {
 	isStarting bool
 	// isFull means that the node has only reserved disk space, and receives no data.
 	isFull bool
-	// isSuspected is the result of IsSuspected.
-	isSuspected bool
 }
 
 // isResponsive reports whether the member is up, or has been silent for less than abortDelay.
@@ -55,7 +53,7 @@ func (m *member) isResponsive() bool { return !m.isFailed && m.Silence < abortDe
 
 func (m *member) isUp() bool { return m.IsUp }
 
-func (m *member) acceptsData() bool { return m.canStoreData() && !m.isSuspected }
+func (m *member) acceptsData() bool { return m.canStoreData() && !m.HasExited }
 
 func (m *member) canStoreData() bool {
 	return !m.isFull && !m.Report.GetIsDiskStalled() && !m.Report.GetIsStopping()
@@ -160,10 +158,9 @@ func newPlanner(input Input, next *topologypb.ClusterMap) *planner {
 		usage := vfs.DiskUsage{AvailBytes: health.Report.GetDiskFreeBytes(), TotalBytes: health.Report.GetDiskTotalBytes()}
 		m := &member{
 			Node: node, NodeHealth: health, index: index, host: internName(hostIndexes, node.Host), zone: internName(p.zoneIndexes, node.Zone),
-			isFailed:    !health.IsUp && health.Silence >= repairDelay,
-			isStarting:  health.Report == nil && health.Silence < min(startupTimeout, repairDelay),
-			isSuspected: IsSuspected(next, node.Id, health),
-			isFull:      disk.GetSpaceLevel(usage) != disk.SpaceAvailable,
+			isFailed:   !health.IsUp && health.Silence >= repairDelay,
+			isStarting: health.Report == nil && health.Silence < min(startupTimeout, repairDelay),
+			isFull:     disk.GetSpaceLevel(usage) != disk.SpaceAvailable,
 		}
 		p.members, p.membersByID[node.Id] = append(p.members, m), m
 		p.zoneSizes[m.zone]++
@@ -173,7 +170,6 @@ func newPlanner(input Input, next *topologypb.ClusterMap) *planner {
 			m.host = m.index + 1
 		}
 	}
-	p.keepZonesWritable()
 	p.capacity = countCapacity(next.Nodes, next.StatedFaultTolerance)
 	p.targetTolerance = p.computeTargetTolerance()
 	p.targetHostCount = p.capacity.getWriteHostCount(p.targetTolerance)

@@ -32,7 +32,7 @@ func (p *planner) needsRepair(set *replicaSet) bool {
 }
 
 func (p *planner) hasWrongQuorum(set *replicaSet) bool {
-	return set.group != nil && int(set.group.WriteQuorum) != p.getTargetQuorum(set.members)
+	return set.group != nil && getWriteRule(set.group) != p.getTargetRule(set.members)
 }
 
 // isFit reports whether m should stay in set. A replica that lags far behind another one should not,

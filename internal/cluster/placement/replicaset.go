@@ -117,7 +117,7 @@ func (set *replicaSet) acceptsChunks() bool { return set.canStoreChunks() && !se
 // canStoreChunks is acceptsChunks without regard to a seal.
 func (set *replicaSet) canStoreChunks() bool {
 	return set.group != nil && !set.group.IsForBundles && !set.isMoving() && isQuorumSafe(set.members, set.group, set.pool.minWriteQuorum, set.pool.requiredHostCount) &&
-		countIf(set.members, func(m *member) bool { return m.IsUp && m.acceptsData() || m.isStarting }) >= int(set.group.WriteQuorum)
+		set.hasWriteQuorum(func(m *member) bool { return m.IsUp && m.acceptsData() || m.isStarting })
 }
 
 // countConflicts is the function of that name, plus the cost of the avoided zone.
@@ -139,7 +139,11 @@ func (set *replicaSet) getMargin(members []*member) int {
 		return servingCount - 1
 	}
 	// Any acknowledged write may have all of its missing copies on the members that serve.
-	return int(set.group.WriteQuorum) - (len(set.members) - servingCount) - 1
+	margin := int(set.group.WriteQuorum) - (len(set.members) - servingCount) - 1
+	if slices.ContainsFunc(members, func(m *member) bool { return m.Id == set.group.RequiredMember && set.isServedBy(m) }) {
+		return max(margin, 0)
+	}
+	return margin
 }
 
 // hasCopy reports whether m has a current copy of set that survives a power loss.
@@ -169,7 +173,7 @@ func (set *replicaSet) isMisplaced() bool {
 // isAtTarget reports whether set has the copies for targetTolerance, in the right failure domains.
 func (p *planner) isAtTarget(set *replicaSet) bool {
 	return p.hasAllCopies(set) && set.countHolderHosts((*member).isMember) >= p.targetHostCount && !set.isMisplaced() &&
-		(set.shard != nil || int(set.group.WriteQuorum) >= p.getTargetQuorum(set.members))
+		(set.shard != nil || !p.hasWrongQuorum(set) || int(set.group.WriteQuorum) > p.getTargetRule(set.members).quorum)
 }
 
 func (p *planner) hasAllCopies(set *replicaSet) bool {

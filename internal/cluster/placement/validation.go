@@ -188,9 +188,12 @@ func validateCopies(current, next *topology.Map, lostIDs []topology.NodeID) erro
 			return errcode.New(errcode.InvalidArgument, "data would be lost, because the replicas %v of shard %d are retired", shard.Replicas, shard.Id)
 		}
 	}
+	hasRetiredQuorum := func(clusterMap *topology.Map, group *topologypb.BlobGroup) bool {
+		return topology.HasWriteQuorum(group, func(id topology.NodeID) bool { return clusterMap.FindNode(id) == nil || slices.Contains(lostIDs, id) })
+	}
 	for _, group := range next.BlobGroups {
 		previous := current.FindBlobGroup(group.Id)
-		if countRetired(next, group.Members) >= int(group.WriteQuorum) && countRetired(current, previous.GetMembers()) < int(previous.GetWriteQuorum()) {
+		if hasRetiredQuorum(next, group) && !hasRetiredQuorum(current, previous) {
 			return errcode.New(errcode.InvalidArgument, "data would be lost, because a write quorum of the members %v of blob group %d is retired", group.Members, group.Id)
 		}
 	}

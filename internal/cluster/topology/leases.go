@@ -42,13 +42,7 @@ func (m *Map) MayHaveLostChunks(groupID, leaseEpoch uint64) bool {
 		// A group leaves the map only when its members have no chunks.
 		return groupID < m.NextBlobGroupId
 	}
-	var retiredCount uint32
-	for _, id := range group.Members {
-		if m.FindNode(id) == nil {
-			retiredCount++
-		}
-	}
-	return leaseEpoch < group.MinIntactLeaseEpoch || retiredCount >= group.WriteQuorum
+	return leaseEpoch < group.MinIntactLeaseEpoch || HasWriteQuorum(group, func(id NodeID) bool { return m.FindNode(id) == nil })
 }
 
 // GetLastUploadCheck returns the lease epoch of the newest UploadCheck of clusterMap, or 0.

@@ -41,7 +41,7 @@ func (h *Holder) compareGroup(ctx context.Context, group *topologypb.BlobGroup, 
 	var sources comparisonSources
 	if slices.Contains(group.Members, h.env.NodeID) {
 		hasUnreadableData := h.hasUnreadableData(group.Id)
-		sources.addMember(wasVerified, hasUnreadableData)
+		sources.addMember(h.env.NodeID, wasVerified, hasUnreadableData)
 		state.mayHaveUnsentItems.CompareAndSwap(false, hasUnreadableData || hasNewDamage)
 	}
 
@@ -64,7 +64,7 @@ func (h *Holder) compareGroup(ctx context.Context, group *topologypb.BlobGroup, 
 		}
 		switch isVerified, hasUnreadableData, err := h.copyFromMember(ctx, group, member, state); {
 		case err == nil:
-			sources.addMember(isVerified, hasUnreadableData)
+			sources.addMember(member, isVerified, hasUnreadableData)
 			needsHandoff = needsHandoff || hasUnreadableData && slices.Contains(group.Leaving, member) && slices.Contains(group.Joining, h.env.NodeID)
 		case errors.Is(err, disk.ErrStalled):
 			stallErrs = append(stallErrs, fmt.Errorf("copy from node %d: %w", member, err))
@@ -96,19 +96,19 @@ func (h *Holder) compareGroup(ctx context.Context, group *topologypb.BlobGroup, 
 }
 
 // sendRereadItems gives the other members the items that were unreadable during their comparisons. It returns an
-// error if fewer than write_quorum members have them.
+// error if no write quorum has them.
 func (h *Holder) sendRereadItems(ctx context.Context, group *topologypb.BlobGroup, state *groupState, unreadable unreadableCounts) error {
 	if !state.mayHaveUnsentItems.Load() {
 		return nil
 	}
-	copyCount := uint32(0)
+	hasItems := map[topology.NodeID]bool{}
 	for _, member := range group.Members {
 		if member == h.env.NodeID || h.env.Peers.IsHealthy(member) && h.sendToMember(ctx, group, member) == nil {
-			copyCount++
+			hasItems[member] = true
 		}
 	}
-	if copyCount < group.WriteQuorum {
-		return fmt.Errorf("%d members have the items of this node, expected %d", copyCount, group.WriteQuorum)
+	if !topology.HasWriteQuorum(group, func(id topology.NodeID) bool { return hasItems[id] }) {
+		return fmt.Errorf("%d members have the items of this node, expected a write quorum", len(hasItems))
 	}
 	state.mayHaveUnsentItems.Store(unreadable != unreadableCounts{})
 	return nil

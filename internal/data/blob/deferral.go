@@ -20,7 +20,7 @@ const deferralDelay = 5 * time.Millisecond
 // Groups on dedicated gateways defer none, since their disks do nothing else.
 func (c *Client) chooseDeferredMembers(group *topologypb.BlobGroup, now time.Time) (members []topology.NodeID, immediateCount int) {
 	lane := &c.bundleLane
-	if int(group.WriteQuorum) == len(group.Members) || group.IsForBundles {
+	if int(group.WriteQuorum) == len(group.Members) || group.IsForBundles || group.RequiredMember != 0 {
 		return group.Members, len(group.Members)
 	}
 	members = make([]topology.NodeID, 0, len(group.Members))

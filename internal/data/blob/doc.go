@@ -2,12 +2,13 @@
 // a blob group. A Holder keeps one node's copies, and a Client writes and reads them on any node.
 //
 // Invariants:
-//   - A write succeeds only when write_quorum members of one group have verified and synced it.
+//   - A write succeeds only when write_quorum members of one group have verified and synced it,
+//     among them its required_member, if it has one.
 //   - A holder acknowledges a write only if the item is in its inventory while its map still has the
 //     writer's group epoch. An inventory taken at a later epoch therefore has every write that the
 //     holder acknowledged, or will acknowledge, at an earlier one.
-//   - Any len(members)-write_quorum+1 members have every acknowledged item between them. A joining
-//     node copies at least that many inventories at its own epoch before it reports the group.
+//   - Any len(members)-write_quorum+1 members have every acknowledged item between them, and so has a
+//     required member. A joining node copies such inventories at its own epoch before it reports the group.
 //   - That holds only for members that have lost nothing. A member is unverified from its start and from
 //     any damage, until it has compared with that many verified members, or with all members.
 //   - Every read verifies a checksum. A damaged copy is fetched again and never sent. It is kept until

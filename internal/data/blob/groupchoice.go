@@ -192,6 +192,8 @@ func (c *Client) chooseGroup(lane *writeLane, isBatch bool, excludedIDs []uint64
 			for _, member := range group.Members {
 				if c.isWritable(lane, member, refusingLevel, now) {
 					healthyCount++
+				} else if member == group.RequiredMember {
+					healthyCount -= len(group.Members)
 				}
 			}
 			if healthyCount == len(group.Members) && !slices.ContainsFunc(group.Members, c.env.View.GetState().IsSlow) {

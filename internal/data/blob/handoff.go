@@ -22,18 +22,18 @@ func (h *Holder) handOffGroup(ctx context.Context, group *topologypb.BlobGroup, 
 	// A segment that is indexed after this check may add items that the handoff has not sent.
 	unindexedErr := h.checkUnindexedItemsHaveCopies(ctx, group)
 	var errs []error
-	confirmedCount := 0
+	isConfirmed := map[topology.NodeID]bool{}
 	for _, member := range group.Members {
 		if !h.env.Peers.IsHealthy(member) {
 			errs = append(errs, fmt.Errorf("node %d is unreachable", member))
 		} else if err := h.sendToMember(ctx, group, member); err != nil {
 			errs = append(errs, fmt.Errorf("send to node %d: %w", member, err))
 		} else {
-			confirmedCount++
+			isConfirmed[member] = true
 		}
 	}
-	if confirmedCount < int(group.WriteQuorum) {
-		return fmt.Errorf("%d members confirmed the handoff, expected %d: %w", confirmedCount, group.WriteQuorum, errors.Join(errs...))
+	if !topology.HasWriteQuorum(group, func(id topology.NodeID) bool { return isConfirmed[id] }) {
+		return fmt.Errorf("%d members confirmed the handoff, expected a write quorum: %w", len(isConfirmed), errors.Join(errs...))
 	}
 	if unindexedErr != nil {
 		return unindexedErr

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
@@ -17,7 +18,7 @@ import (
 
 // comparisonSources counts the members whose inventories a comparison covered, the local node included.
 type comparisonSources struct {
-	comparedCount, verifiedCount int
+	comparedIDs, verifiedIDs []topology.NodeID
 	// removedCount is the number of members that have left the cluster, whose data no comparison can cover.
 	removedCount int
 	// unreadableCount is the number of compared members whose inventories omit unreadable data.
@@ -27,25 +28,28 @@ type comparisonSources struct {
 	unreadableFormerCount int
 }
 
-func (s *comparisonSources) addMember(isVerified, hasUnreadableData bool) {
+func (s *comparisonSources) addMember(id topology.NodeID, isVerified, hasUnreadableData bool) {
 	if hasUnreadableData {
 		s.unreadableCount++
 	}
-	if s.comparedCount++; isVerified {
-		s.verifiedCount++
+	if s.comparedIDs = append(s.comparedIDs, id); isVerified {
+		s.verifiedIDs = append(s.verifiedIDs, id)
 	}
 }
 
 // isSufficient reports whether the sources have every acknowledged item unless one of them has lost data.
-// Each item is on write_quorum members, so any len(members)-write_quorum+1 of them have it.
 func (s comparisonSources) isSufficient(group *topologypb.BlobGroup) bool {
-	return s.comparedCount > len(group.Members)-int(group.WriteQuorum)
+	return intersectsEveryQuorum(group, s.comparedIDs)
+}
+
+func intersectsEveryQuorum(group *topologypb.BlobGroup, ids []topology.NodeID) bool {
+	return !topology.HasWriteQuorum(group, func(id topology.NodeID) bool { return !slices.Contains(ids, id) })
 }
 
 // isProof reports whether no other member can have an acknowledged item that the sources lack.
 func (s comparisonSources) isProof(group *topologypb.BlobGroup) bool {
 	hasReadableCopies := s.unreadableCount == 0 || s.unreadableCount+s.unreadableFormerCount+s.removedCount < int(group.WriteQuorum)
-	return s.verifiedCount > len(group.Members)-int(group.WriteQuorum) || s.comparedCount+s.removedCount == len(group.Members) && hasReadableCopies
+	return intersectsEveryQuorum(group, s.verifiedIDs) || len(s.comparedIDs)+s.removedCount == len(group.Members) && hasReadableCopies
 }
 
 // setVerified keeps the verification id while the inventory stays verified. The caller holds Holder.mutex.

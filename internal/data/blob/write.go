@@ -35,8 +35,19 @@ type attempt struct {
 	runningCount   int
 	isAcknowledged bool
 	// These belong to the writing goroutine.
-	successCount, failureCount int
-	err                        error
+	isLost bool
+	err    error
+}
+
+func (a *attempt) hasQuorum(isCounted func(*memberCall) bool) bool {
+	return topology.HasWriteQuorum(a.group, func(id topology.NodeID) bool {
+		for index := range a.calls {
+			if a.calls[index].nodeID == id {
+				return isCounted(&a.calls[index])
+			}
+		}
+		return false
+	})
 }
 
 // memberCall is the part of an attempt that goes to one member. The lane's mutex guards its flags,
@@ -48,6 +59,8 @@ type memberCall struct {
 	isDeferred                     bool
 	err                            error
 	isDone, isOverdue, isStraggler bool
+	// isRecorded belongs to the writing goroutine.
+	isRecorded bool
 }
 
 // write stores one set of items in any one group.
@@ -225,18 +238,17 @@ func (w *write) runCall(ctx context.Context, call *memberCall) {
 // recordResult reports whether call has decided its attempt.
 func (w *write) recordResult(call *memberCall) (isWon, isLost bool) {
 	current := call.attempt
-	if call.err == nil {
-		current.successCount++
-		return current.successCount == int(current.group.WriteQuorum), false
+	if call.isRecorded = true; call.err == nil {
+		return current.hasQuorum(func(other *memberCall) bool { return other.isRecorded && other.err == nil }), false
 	}
 	// A full disk is the cause to report, because it does not pass by itself.
 	if !errcode.Has(current.err, errcode.NoSpace) {
 		current.err = fmt.Errorf("node %d: %w", call.nodeID, call.err)
 	}
-	if current.failureCount++; current.failureCount != len(current.calls)-int(current.group.WriteQuorum)+1 {
+	if current.isLost || current.hasQuorum(func(other *memberCall) bool { return !other.isRecorded || other.err == nil }) {
 		return false, false
 	}
-	w.lastErr = current.err
+	w.lastErr, current.isLost = current.err, true
 	w.runningIDs = slices.DeleteFunc(w.runningIDs, func(id uint64) bool { return id == current.group.Id })
 	w.failedIDs = append(w.failedIDs, current.group.Id)
 	return false, true

@@ -17,7 +17,7 @@ func (p *Peer) HasReceivedWithin(duration time.Duration) bool {
 	return p.local != nil
 }
 
-// WithSilenceTimeout returns a context that ends once the peer is suspected or has answered no call for maxSilence, or
+// WithSilenceTimeout returns a context that ends once the peer has answered no call for maxSilence, or
 // after timeout. Doing the work of a peer that is merely busy elsewhere would add to an overload.
 func (p *Peer) WithSilenceTimeout(parent context.Context, maxSilence, timeout time.Duration) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(parent)
@@ -30,9 +30,7 @@ func (p *Peer) WithSilenceTimeout(parent context.Context, maxSilence, timeout ti
 			}
 		}
 	})
-	pingTimer := p.WatchSilence(ctx, cancel)
 	return ctx, func() {
-		pingTimer.Stop()
 		timer.Stop()
 		cancel()
 	}

@@ -107,3 +107,13 @@ func (p *Peer) WatchSilence(ctx context.Context, onSuspicion func()) *time.Timer
 		}
 	})
 }
+
+// WithSuspicionTimeout is WithSilenceTimeout for a call that another peer can serve. Its context also ends on suspicion.
+func (p *Peer) WithSuspicionTimeout(parent context.Context, maxSilence, timeout time.Duration) (context.Context, context.CancelFunc) {
+	ctx, cancel := p.WithSilenceTimeout(parent, maxSilence, timeout)
+	timer := p.WatchSilence(ctx, cancel)
+	return ctx, func() {
+		timer.Stop()
+		cancel()
+	}
+}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire/internal/node"
-	"github.com/palisade-docs/quire/internal/testing/knownissue"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
@@ -18,13 +17,11 @@ func TestCrashInASharedZoneDelaysWritesBriefly(t *testing.T) {
 	checkWriteLatencyInASharedZone(t, 0, func(f *fixture) { f.Kill(0) })
 }
 
-func TestKnownIssueCrashOfAZonesOnlyStorageNodeDelaysWrites(t *testing.T) {
-	knownissue.ExpectFailure(t, "expected at most 1s")
+func TestCrashOfAZonesOnlyStorageNodeDelaysWritesBriefly(t *testing.T) {
 	checkWriteLatencyInASharedZone(t, 2, func(f *fixture) { f.Kill(2) })
 }
 
-func TestKnownIssueManyPausesMakeACrashInASharedZoneDelayWrites(t *testing.T) {
-	knownissue.ExpectFailure(t, "expected at most 1s")
+func TestCrashInASharedZoneAfterManyPausesDelaysWritesBriefly(t *testing.T) {
 	checkWriteLatencyInASharedZone(t, 0, func(f *fixture) {
 		client := f.Connect(1)
 		for range 40 {

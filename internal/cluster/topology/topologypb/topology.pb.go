@@ -1531,6 +1531,8 @@ type BlobGroup struct {
 	Joining []uint64 `protobuf:"varint,4,rep,packed,name=joining,proto3" json:"joining,omitempty"`
 	// Synced copies that each acknowledged write has among members.
 	WriteQuorum uint32 `protobuf:"varint,5,opt,name=write_quorum,json=writeQuorum,proto3" json:"write_quorum,omitempty"`
+	// If set, this member has one of those copies, because the other members share a failure domain.
+	RequiredMember uint64 `protobuf:"varint,40,opt,name=required_member,json=requiredMember,proto3" json:"required_member,omitempty"`
 	// Members that are removed when the move in progress finishes.
 	Leaving []uint64 `protobuf:"varint,6,rep,packed,name=leaving,proto3" json:"leaving,omitempty"`
 	// The map epoch at the start of the move in progress, or 0. A group accepts no writes during a
@@ -1617,6 +1619,13 @@ func (x *BlobGroup) GetJoining() []uint64 {
 func (x *BlobGroup) GetWriteQuorum() uint32 {
 	if x != nil {
 		return x.WriteQuorum
+	}
+	return 0
+}
+
+func (x *BlobGroup) GetRequiredMember() uint64 {
+	if x != nil {
+		return x.RequiredMember
 	}
 	return 0
 }
@@ -3310,13 +3319,14 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\fmove_version\x18\a \x01(\x04R\vmoveVersion\x12'\n" +
 	"\x0finherited_bytes\x18\t \x01(\x04R\x0einheritedBytes\x12%\n" +
 	"\x0edestination_id\x18\v \x01(\x04R\rdestinationIdJ\x04\b\b\x10\tJ\x04\b\n" +
-	"\x10\v\"\x90\x04\n" +
+	"\x10\v\"\xb9\x04\n" +
 	"\tBlobGroup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\amembers\x18\x03 \x03(\x04R\amembers\x12\x18\n" +
 	"\ajoining\x18\x04 \x03(\x04R\ajoining\x12!\n" +
-	"\fwrite_quorum\x18\x05 \x01(\rR\vwriteQuorum\x12\x18\n" +
+	"\fwrite_quorum\x18\x05 \x01(\rR\vwriteQuorum\x12'\n" +
+	"\x0frequired_member\x18( \x01(\x04R\x0erequiredMember\x12\x18\n" +
 	"\aleaving\x18\x06 \x03(\x04R\aleaving\x12\x1d\n" +
 	"\n" +
 	"move_epoch\x18\a \x01(\x04R\tmoveEpoch\x12$\n" +

@@ -502,6 +502,7 @@ func (m *BlobGroup) CloneVT() *BlobGroup {
 	r.Id = m.Id
 	r.Epoch = m.Epoch
 	r.WriteQuorum = m.WriteQuorum
+	r.RequiredMember = m.RequiredMember
 	r.MoveEpoch = m.MoveEpoch
 	r.IsForBundles = m.IsForBundles
 	r.AvoidedZone = m.AvoidedZone
@@ -2500,6 +2501,13 @@ func (m *BlobGroup) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RequiredMember != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequiredMember))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.CheckedLeaseEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CheckedLeaseEpoch))
@@ -4652,6 +4660,9 @@ func (m *BlobGroup) SizeVT() (n int) {
 	}
 	if m.CheckedLeaseEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CheckedLeaseEpoch))
+	}
+	if m.RequiredMember != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RequiredMember))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9647,6 +9658,25 @@ func (m *BlobGroup) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CheckedLeaseEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequiredMember", wireType)
+			}
+			m.RequiredMember = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequiredMember |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -17598,6 +17628,25 @@ func (m *BlobGroup) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CheckedLeaseEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequiredMember", wireType)
+			}
+			m.RequiredMember = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequiredMember |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

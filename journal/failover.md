@@ -1,0 +1,30 @@
+# Failover without waiting for the failure detector
+
+**Problem.** A paused storage node held transactions for 1.6 s, and a killed leader for 1.1 s. On a shared machine such figures drown in noise, so
+`failovertest` runs the folder transaction on the simulated clock: round trips of 1.5 ms, a median of 11 ms, and a fault of a few seconds.
+
+## Causes
+
+| Trace | Cause | Change |
+|---|---|---|
+| First reads of 500 ms, commits of 300 ms for a whole second | The hedge came after 200 ms, and its gateway forwarded it to the same silent home. Every registration there took its own 300 ms timeout, while holding a turn | A caller that has heard nothing from a peer for 40 ms has it pinged. While the ping is overdue the peer is suspected: clients hedge at once, gateways choose other homes and stop waiting |
+| Reads of 3.4 s at an isolated storage node | Its "turn pending" replies counted as successes, so it looked busy and was never hedged | It refuses turns once most voters are suspected |
+| Calls went to an isolated leader for a second after the election | During the election hedges overtook both sound nodes, so the client avoided all three | The first probe of an avoided gateway is immediate. Later ones are at most 2 s apart, not 8 |
+| No leader for 300 to 600 ms after a crash | The election timeout | A follower that has missed a heartbeat campaigns if the leader's port refuses connections |
+| Queues of 1.2 s behind a node with 40 ms added | It was marked after 1.4 s | The window of round trips is 650 ms, not 1,100 |
+
+A suspicion only steers requests that another node can serve. A first version also ended the broadcast of a prefix lock, which a test with a 100 ms link caught.
+The ping timeout is 48 ms, or twice the slowest recent answer, so a distant or starved peer causes one false suspicion in 30 s.
+
+## Results
+
+The slowest transaction in ms, before and after, in one run each at 300/s. No transaction failed. The changes were measured together.
+
+RESULTS
+
+## Not built
+
+- **An election on suspicion of a silent leader.** It would save about 200 ms, but any stall of 150 ms would depose a sound leader.
+- **Hedges without a turn.** During an election, a hedge takes a second turn at the same home, which nobody ends. Without a turn it would also bypass the
+  admission of a saturated home.
+- **A faster SIGTERM.** Its 2 to 3 s go to the handover of indexes, during which the node serves.
