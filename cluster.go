@@ -57,6 +57,8 @@ type RepairStatus struct {
 	UnavailableBlobGroupCount uint64 `json:"unavailable_blob_group_count"`
 	// MoveCount counts the shards and blob groups that are being copied, for any reason.
 	MoveCount uint64 `json:"move_count"`
+	// RemainingBodyBytes estimates the bytes of bodies that these and the following moves have yet to copy.
+	RemainingBodyBytes uint64 `json:"remaining_body_bytes"`
 }
 
 // NodeStatus describes one member. Its counters start with the node's process, and are at most one
@@ -134,6 +136,7 @@ func (c *Client) GetClusterStatus(ctx context.Context) (*ClusterStatus, error) {
 			UnavailableShardCount:     response.Repair.GetUnavailableShardCount(),
 			UnavailableBlobGroupCount: response.Repair.GetUnavailableBlobGroupCount(),
 			MoveCount:                 response.Repair.GetMoveCount(),
+			RemainingBodyBytes:        response.Repair.GetRemainingBodyBytes(),
 		},
 	}
 	for index, node := range response.Nodes {

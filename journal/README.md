@@ -96,6 +96,7 @@ Figures here are history, taken at the commit that added them. The current ones 
 - [What SIGTERM hands over](graceful-shutdown.md)
 - [Failover without waiting for the failure detector](failover.md)
 - [A required member instead of a raised quorum](required-member.md)
+- [Growth moves stored bytes](byte-balance.md)
 - [Replacing the cluster key without downtime](key-rotation.md)
 - [Placement and repair](placement.md)
 - [Detecting a node that is slow but alive](slow-nodes.md)

@@ -1,5 +1,5 @@
 # shellcheck shell=bash
-# Sourced by benchmark.sh and benchmark-repair.sh: a fresh cluster on loopback, with the standard namespace.
+# Sourced by the benchmark scripts: a fresh cluster on loopback, with the standard namespace.
 
 # start_cluster NODES OBJECTS [FLAG...] builds the commands, starts `quire dev` with the
 # flags, and loads it. It sets $directory and QUIRE_ENDPOINT. The cluster is deleted on exit.

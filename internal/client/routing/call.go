@@ -302,6 +302,10 @@ func (c *call[Request, Response]) endAttempt(target *Gateway, response *Response
 		target.budget.recordSuccess()
 		c.router.budget.recordSuccess()
 		if hints, hasHints := any(response).(routingHints); hasHints {
+			if hints.GetIsNodeSlow() && target.isAdvertised.Load() {
+				// The node that answers the refresh may not know the mark yet.
+				target.discoveredRank.Store(rankReportedDown)
+			}
 			c.router.applyHints(hints)
 		}
 		if c.response == nil {

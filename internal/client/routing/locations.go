@@ -94,7 +94,13 @@ func (r *Router) PickHome(folder string) *Gateway {
 	}
 	// One gateway for each folder keeps its transactions in their order of arrival.
 	preferred := r.list.Load().preferred
-	if index := turn.FindHome(folder, len(preferred), func(index int) string { return preferred[index].address }); index >= 0 {
+	getUsableAddress := func(index int) string {
+		if preferred[index].getRank() != rankCommitGateway {
+			return ""
+		}
+		return preferred[index].address
+	}
+	if index := turn.FindHome(folder, len(preferred), getUsableAddress); index >= 0 {
 		return preferred[index]
 	}
 	return nil

@@ -47,7 +47,7 @@ func (c *Controller) getStatus(ctx context.Context, _ *quirev1.GetClusterStatusR
 		Repair: &quirev1.RepairStatus{
 			DegradedShardCount: uint64(shards.DegradedCount), DegradedBlobGroupCount: uint64(groups.DegradedCount),
 			UnavailableShardCount: uint64(shards.UnavailableCount), UnavailableBlobGroupCount: uint64(groups.UnavailableCount),
-			MoveCount: uint64(shards.MovingCount + groups.MovingCount),
+			MoveCount: uint64(shards.MovingCount + groups.MovingCount), RemainingBodyBytes: assessment.RemainingChunkBytes,
 		},
 	}
 	reportRestoreFences(response, clusterMap)

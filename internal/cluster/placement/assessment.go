@@ -21,6 +21,8 @@ type Assessment struct {
 	Problems, Notices []string
 	Shards, Groups    SetCounts
 	StripeCount       int
+	// RemainingChunkBytes estimates what the moves of blob groups have yet to copy.
+	RemainingChunkBytes uint64
 	// Assignments has an entry for each member.
 	Assignments map[topology.NodeID]*Assignment
 }
@@ -59,6 +61,7 @@ func AssessRedundancy(input Input) Assessment {
 		a.addProblem("the voters are changing from %v to %v; keep all of them running until that ends", p.RaftVoters, expected)
 	}
 	a.Shards, a.Groups = p.assessSets(&a, p.shards, "shards"), p.assessSets(&a, p.groups, "blob groups")
+	a.RemainingChunkBytes = p.estimateRemainingBytes()
 	p.assessTolerance(&a)
 	return a
 }

@@ -20,7 +20,7 @@ const (
 func (p *planner) balanceSets(pl *pool, sets []*replicaSet) {
 	setsByMember := make([][]*replicaSet, len(pl.loads))
 	for _, set := range sets {
-		if set.pool != pl || set.isReserved || set.isMoving() || !isEvery(set.members, set.isServedBy) || p.improveSpread(set) {
+		if set.pool != pl || set.isReserved || set.isMoving() || !isEvery(set.members, set.isServedBy) || p.improveSpread(set) || set.isLarge() {
 			continue
 		}
 		for _, m := range set.members {
@@ -32,17 +32,22 @@ func (p *planner) balanceSets(pl *pool, sets []*replicaSet) {
 		totalLoad += pl.loads[m.index]
 	}
 	slices.SortStableFunc(nodes, func(a, b *member) int { return cmp.Compare(pl.loads[a.index], pl.loads[b.index]) })
-	var targets []*member
-	for _, m := range nodes {
-		if len(targets) < maxTargetCount && pl.canTakeOptionalMove(m) && countIf(targets, func(other *member) bool { return other.zone == m.zone }) < maxTargetsPerZone {
-			targets = append(targets, m)
-		}
-	}
+	targets := pl.selectTargets(nodes)
 	for _, source := range slices.Backward(nodes) {
 		for isStarted := true; isStarted && pl.sourceCounts[source.index] < pl.maxSourceCount/2; {
 			isStarted = p.offloadNode(pl, source, setsByMember[source.index], targets, minImbalance*totalLoad/float64(len(nodes)))
 		}
 	}
+}
+
+// selectTargets takes nodes in ascending order of load.
+func (pl *pool) selectTargets(nodes []*member) (targets []*member) {
+	for _, m := range nodes {
+		if len(targets) < maxTargetCount && pl.canTakeOptionalMove(m) && countIf(targets, func(other *member) bool { return other.zone == m.zone }) < maxTargetsPerZone {
+			targets = append(targets, m)
+		}
+	}
+	return targets
 }
 
 func (pl *pool) canTakeOptionalMove(m *member) bool {

@@ -46,7 +46,7 @@ func (p *planner) countRegularGroups() int {
 
 // hasRoomForGroups reports whether the regular groups are below the count that outages may add up to.
 func (p *planner) hasRoomForGroups() bool {
-	return p.countRegularGroups() < 2*p.chunkPool.getTargetGroupCount()
+	return p.countRegularGroups() < 2*max(p.chunkPool.getTargetGroupCount(), p.getGroupCountForBytes())
 }
 
 // addGroup adds group, which has no id yet, on members, or on the best nodes if members is nil. It
@@ -140,11 +140,12 @@ func (p *planner) addMissingCombinations() {
 // a group only if there is none. Repairs leave such duplicates.
 func (p *planner) coverCombination(members []*member) {
 	pl := p.chunkPool
+	hasRoom := p.hasRoomForGroups()
 	duplicates := filterItems(p.groups, func(set *replicaSet) bool {
-		return set.pool == pl && !set.isMoving() && pl.combinationCounts[getCombination(set.members)] > 1
+		return set.pool == pl && !set.isMoving() && (!set.isLarge() || !hasRoom) && pl.combinationCounts[getCombination(set.members)] > 1
 	})
 	if len(duplicates) == 0 {
-		if p.hasRoomForGroups() {
+		if hasRoom {
 			p.addGroup(&topologypb.BlobGroup{}, members)
 		}
 		return

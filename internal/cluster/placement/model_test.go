@@ -57,6 +57,9 @@ type model struct {
 	revertedItems map[int]bool
 	// progressPercent is the chance that a node finishes one copy in one step.
 	progressPercent int
+	// completeReport, unless it is nil, may change each report.
+	completeReport func(*topologypb.NodeReport)
+	isReadOnly     bool
 }
 
 func newModel(t rapid.TB, seed uint64, nodeCount, zoneCount int, faultTolerance *uint32) *model {
@@ -178,7 +181,7 @@ func isWriteQuorum(group *topologypb.BlobGroup, ids []topology.NodeID) bool {
 func (m *model) writeItem() {
 	group := m.input.Map.BlobGroups[m.random.IntN(len(m.input.Map.BlobGroups))]
 	holders := m.filterRunning(group.Members)
-	if !slices.Contains(ListWritableGroups(m.input.Map), group) || !isWriteQuorum(group, holders) {
+	if m.isReadOnly || !slices.Contains(ListWritableGroups(m.input.Map), group) || !isWriteQuorum(group, holders) {
 		return
 	}
 	m.itemCount++
@@ -223,6 +226,9 @@ func (m *model) advanceNode(clusterMap *topology.Map, id topology.NodeID) {
 	report := &topologypb.NodeReport{NodeId: id, MapEpoch: clusterMap.Epoch, BootId: node.bootID, DurableVersion: m.input.Watermarks.Version}
 	for _, group := range clusterMap.BlobGroups {
 		m.advanceGroup(id, group, report)
+	}
+	if m.completeReport != nil {
+		m.completeReport(report)
 	}
 	node.held = node.held.Intersect(clusterMap.GetAssignedRanges(id))
 	for _, shard := range clusterMap.Shards {

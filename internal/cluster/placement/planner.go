@@ -119,6 +119,7 @@ func PlanNextMap(input Input) *topologypb.ClusterMap {
 	p.dissolveSurplusShards(sizes)
 	p.planStripes(sizes)
 	p.balanceSets(p.shardPool, p.shards)
+	p.balanceBytes()
 	p.balanceSets(p.chunkPool, p.groups)
 	if p.sealedPool != p.chunkPool {
 		p.balanceSets(p.sealedPool, p.groups)
@@ -126,6 +127,7 @@ func PlanNextMap(input Input) *topologypb.ClusterMap {
 	p.balanceSets(p.bundlePool, p.groups)
 	if p.movingGroupCount == 0 && p.isEveryMemberUpOrFailed() {
 		p.addMissingGroups()
+		p.addGroupsForBytes()
 	}
 	p.retireGroups()
 	p.planIndexPartitions()

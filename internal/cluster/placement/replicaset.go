@@ -22,6 +22,8 @@ type replicaSet struct {
 	// pendingHandoffs are former members of a group that may have items which the members lack.
 	pendingHandoffs []*member
 	weight          float64
+	// chunkBytes is the size of a group. Only collectSets sets it.
+	chunkBytes uint64
 	// A member in avoidedZone has the cost avoidedZoneCost.
 	avoidedZone, avoidedZoneCost int
 	// isReserved excludes the set from balancing in this pass.
@@ -73,8 +75,10 @@ func (p *planner) collectSets(sizes shardSizes) {
 		p.shards = append(p.shards, set)
 		p.accountSet(set, 1)
 	}
+	groupSizes := p.measureGroups()
 	for _, group := range p.next.BlobGroups {
 		set := p.newGroupSet(group)
+		set.chunkBytes = groupSizes[group.Id]
 		p.groups = append(p.groups, set)
 		p.accountSet(set, 1)
 	}

@@ -32,7 +32,8 @@ func (p *planner) retireGroups() {
 }
 
 // findSurplusGroups returns the groups that addMissingGroups would not replace. The oldest groups of
-// each kind are needed. So is one further regular group, which takes the writes during moves.
+// each kind are needed. So are further regular groups up to getGroupCountForBytes, and at least one, which takes
+// the writes during moves.
 func (p *planner) findSurplusGroups() map[*replicaSet]bool {
 	type kind struct {
 		isForBundles bool
@@ -40,7 +41,7 @@ func (p *planner) findSurplusGroups() map[*replicaSet]bool {
 		combination  uint64
 	}
 	pl, criticalZones := p.chunkPool, p.listCriticalZones()
-	surplus, counts, hasExtraGroup := map[*replicaSet]bool{}, map[kind]int{}, false
+	surplus, counts, extraCount := map[*replicaSet]bool{}, map[kind]int{}, max(1, p.getGroupCountForBytes()-pl.getTargetGroupCount())
 	for _, set := range p.groups {
 		key, neededCount := kind{isForBundles: set.group.IsForBundles, avoidedZone: set.group.AvoidedZone}, 0
 		switch {
@@ -55,7 +56,7 @@ func (p *planner) findSurplusGroups() map[*replicaSet]bool {
 		}
 		if counts[key]++; counts[key] > neededCount {
 			isRegular := !set.group.IsForBundles && set.group.AvoidedZone == ""
-			surplus[set], hasExtraGroup = hasExtraGroup || !isRegular, hasExtraGroup || isRegular
+			surplus[set], extraCount = extraCount <= 0 || !isRegular, extraCount-convertBool(isRegular)
 		}
 	}
 	return surplus

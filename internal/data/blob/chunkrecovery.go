@@ -72,7 +72,7 @@ func recoverChunkStore(env environment.Environment, directory, indexDirectory st
 	}
 	s := &chunkStore{
 		env: env, directory: directory, index: index, onDamage: listener.onItemDamage,
-		compactionLock: make(chan struct{}, 1), buckets: map[uint64]map[uint64]*chunkBucket{}, damageCandidates: map[uint64]map[itemID]uint64{},
+		compactionLock: make(chan struct{}, 1), groupBytes: map[uint64]uint64{}, buckets: map[uint64]map[uint64]*chunkBucket{}, damageCandidates: map[uint64]map[itemID]uint64{},
 	}
 	s.mayHaveGarbage.Store(true)
 	if err = s.replayPacks(listener.onSegmentDamage); err == nil {
@@ -168,6 +168,7 @@ func (s *chunkStore) verifyIndex(onDamage func(uint64, error)) error {
 			s.addDamageCandidate(entry)
 		} else if entry.isPresent() {
 			bucket.addItem(entry.id)
+			s.countStoredBytes([]chunkEntry{entry})
 			if int64(entry.position.Offset)+wal.RecordOverheadBytes+int64(entry.position.Length) > packSizes[entry.position.Segment] {
 				dangling = append(dangling, entry)
 			}

@@ -15,6 +15,8 @@ import (
 
 // chunkBucket caches a digest. It is current if computedAt equals changeCount.
 type chunkBucket struct {
+	// byteCount is exact when the digest is computed, and rises with each stored chunk.
+	byteCount uint64
 	digest
 	changeCount, computedAt uint64
 }
@@ -44,6 +46,8 @@ type chunkStore struct {
 	mutex sync.Mutex
 	// buckets is keyed by group id, then by bucket.
 	buckets map[uint64]map[uint64]*chunkBucket
+	// groupBytes has the sum of byteCount over the buckets of each group.
+	groupBytes map[uint64]uint64
 	// damageCandidates is keyed by group id, and includes every row with isDamaged. Each value is
 	// damageCount at the time of that damage.
 	damageCandidates map[uint64]map[itemID]uint64
@@ -93,8 +97,24 @@ func (s *chunkStore) storeItems(groupID uint64, items []*blobpb.Item) error {
 	}
 	return s.writeChunks(func(int) uint64 { return groupID }, items, func(entries []chunkEntry) error {
 		defer s.invalidateDigests(entries)
+		s.countStoredBytes(entries)
 		return s.index.setEntries(entries)
 	})
+}
+
+func (s *chunkStore) countStoredBytes(entries []chunkEntry) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, entry := range entries {
+		s.getBucket(entry.groupID, entry.id).byteCount += uint64(entry.position.Length)
+		s.groupBytes[entry.groupID] += uint64(entry.position.Length)
+	}
+}
+
+func (s *chunkStore) getGroupBytes() map[uint64]uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return maps.Clone(s.groupBytes)
 }
 
 // writeChunks appends and syncs items, and passes their new entries to updateIndex.
@@ -160,11 +180,12 @@ func (s *chunkStore) getDigests(groupID uint64) ([]*blobpb.Digest, error) {
 		current := *bucket
 		s.mutex.Unlock()
 		if current.computedAt != current.changeCount {
-			current.digest = digest{}
+			current.digest, current.byteCount = digest{}, 0
 			start, end := getBucketBounds(number)
 			err := s.index.scanGroup(groupID, start, end, func(entry chunkEntry) bool {
 				if entry.isPresent() {
 					current.addItem(entry.id)
+					current.byteCount += uint64(entry.position.Length)
 				}
 				return true
 			})
@@ -172,7 +193,10 @@ func (s *chunkStore) getDigests(groupID uint64) ([]*blobpb.Digest, error) {
 				return nil, err
 			}
 			s.mutex.Lock()
-			bucket.digest, bucket.computedAt = current.digest, current.changeCount
+			if s.buckets[groupID][number] == bucket {
+				s.groupBytes[groupID] += current.byteCount - bucket.byteCount
+			}
+			bucket.digest, bucket.computedAt, bucket.byteCount = current.digest, current.changeCount, current.byteCount
 			s.mutex.Unlock()
 		}
 		if current.itemCount > 0 {
@@ -221,6 +245,7 @@ func (s *chunkStore) dropGroup(groupID uint64) error {
 	s.mutex.Lock()
 	_, exists := s.buckets[groupID]
 	delete(s.buckets, groupID)
+	delete(s.groupBytes, groupID)
 	delete(s.damageCandidates, groupID)
 	s.mutex.Unlock()
 	if !exists {

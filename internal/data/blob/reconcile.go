@@ -67,6 +67,9 @@ func (h *Holder) FillReport(report *topologypb.NodeReport) {
 	report.CopiedGroups, report.EmptyGroups, report.IncompleteGroups, report.UnverifiedGroups, report.HandedOffGroups = nil, nil, nil, nil, nil
 	report.UnreadableItemCount, report.UnindexedSegmentCount = 0, uint64(h.countUnindexedSegments())
 	report.UnindexedQuorum, report.SurplusGroups, report.AuditedGroups = h.unindexedQuorum.Load(), nil, nil
+	if h.chunks != nil {
+		report.GroupBytes = h.chunks.getGroupBytes()
+	}
 	for _, state := range h.groups {
 		report.UnreadableItemCount += uint64(state.unreadableItemCount)
 	}

@@ -1,22 +1,28 @@
 package consensus
 
+import "go.etcd.io/raft/v3"
+
 // leaderCheckTicks is the silence of the leader from which a follower checks its port.
 const leaderCheckTicks = heartbeatTicks + 1
 
-// earlyElection is the period in which a follower campaigns at each tick, because the leader of term has exited.
+// earlyElection is the period after the loss of the leader of term in which a follower repeats its pre-vote at each
+// tick. Voters that heard that leader slightly later ignore the first one.
 type earlyElection struct {
-	term           uint64
-	remainingTicks int
+	term            uint64
+	remainingTicks  int
+	hasLeaderExited bool
 }
 
-// checkLeaderExit reports whether an early election is due. A refused connection proves the exit, unlike silence.
-// Pre-votes still protect a leader that the other voters hear. See journal/failover.md.
-func (n *Node) checkLeaderExit() bool {
-	n.earlyElection.remainingTicks--
-	if n.leaderID != 0 && n.getPeer(n.leaderID).silentTicks >= leaderCheckTicks && n.config.Peers.GetPeer(n.leaderID).CheckPortClosed() {
-		n.earlyElection = earlyElection{n.log.State.Term, electionTicks}
-		_ = n.raft.ForgetLeader()
-		n.processReady()
+// advanceEarlyElection takes one tick, and reports whether a pre-vote is due. A refused connection proves that the leader has
+// exited, and replaces the election timeout. Pre-votes still protect a leader that the other voters hear. See journal/failover.md.
+func (n *Node) advanceEarlyElection() bool {
+	early := &n.earlyElection
+	if early.remainingTicks--; n.leaderID != 0 {
+		hasExited := n.getPeer(n.leaderID).silentTicks >= leaderCheckTicks && n.config.Peers.GetPeer(n.leaderID).CheckPortClosed()
+		if *early = (earlyElection{n.log.State.Term, electionTicks, hasExited}); hasExited {
+			_ = n.raft.ForgetLeader()
+			n.processReady()
+		}
 	}
-	return n.earlyElection.remainingTicks > 0 && n.earlyElection.term == n.log.State.Term
+	return early.remainingTicks > 0 && early.term == n.log.State.Term && (early.hasLeaderExited || n.role == raft.StatePreCandidate)
 }

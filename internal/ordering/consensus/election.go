@@ -84,10 +84,10 @@ func (n *Node) CanLead() (canLead bool) {
 }
 
 // campaignEagerly skips the election timeout for a sole voter, for the first voter of a cluster
-// that has never had a leader, and after the exit of the leader.
+// that has never had a leader, and after the loss of the leader.
 func (n *Node) campaignEagerly() {
 	voters := n.configuration.Voters
-	isEager := voters[0] == n.config.NodeID && (len(voters) == 1 || n.log.State.Term == 1) || n.checkLeaderExit()
+	isEager := voters[0] == n.config.NodeID && (len(voters) == 1 || n.log.State.Term == 1) || n.advanceEarlyElection()
 	isWaiting := n.role == raft.StateCandidate || n.role == raft.StatePreCandidate && n.writes.isWriting
 	if isEager && !isWaiting && n.leaderID == 0 && n.canCampaign() {
 		_ = n.raft.Campaign()

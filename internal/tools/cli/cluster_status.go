@@ -67,6 +67,9 @@ func printStatus(writer io.Writer, status *quire.ClusterStatus, load *quire.Clus
 	fmt.Fprintf(table, "Blob groups:\t%d (%d degraded)\n", status.BlobGroupCount, status.Repair.DegradedBlobGroupCount)
 	fmt.Fprintf(table, "Index partitions:\t%d\n", status.IndexPartitionCount)
 	fmt.Fprintf(table, "Moves in progress:\t%d\n", status.Repair.MoveCount)
+	if byteCount := status.Repair.RemainingBodyBytes; byteCount > 0 {
+		fmt.Fprintf(table, "Left to move:\tabout %d MiB of bodies\n", max(byteCount>>20, 1))
+	}
 	for _, problem := range status.Problems {
 		fmt.Fprintf(table, "Problem:\t%s\n", escapeText(problem))
 	}

@@ -1458,6 +1458,7 @@ func (m *RepairStatus) CloneVT() *RepairStatus {
 	r.UnavailableShardCount = m.UnavailableShardCount
 	r.UnavailableBlobGroupCount = m.UnavailableBlobGroupCount
 	r.MoveCount = m.MoveCount
+	r.RemainingBodyBytes = m.RemainingBodyBytes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -5706,6 +5707,13 @@ func (m *RepairStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RemainingBodyBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemainingBodyBytes))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.MoveCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MoveCount))
 		i--
@@ -8679,6 +8687,9 @@ func (m *RepairStatus) SizeVT() (n int) {
 	}
 	if m.MoveCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MoveCount))
+	}
+	if m.RemainingBodyBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RemainingBodyBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -18201,6 +18212,25 @@ func (m *RepairStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MoveCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemainingBodyBytes", wireType)
+			}
+			m.RemainingBodyBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RemainingBodyBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -30704,6 +30734,25 @@ func (m *RepairStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MoveCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemainingBodyBytes", wireType)
+			}
+			m.RemainingBodyBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RemainingBodyBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

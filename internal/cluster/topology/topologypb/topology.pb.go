@@ -2319,6 +2319,8 @@ type NodeReport struct {
 	IsReplicaStuck bool `protobuf:"varint,95,opt,name=is_replica_stuck,json=isReplicaStuck,proto3" json:"is_replica_stuck,omitempty"`
 	// Groups of which the node has items, although it is neither a member nor joining.
 	SurplusGroups []uint64 `protobuf:"varint,96,rep,packed,name=surplus_groups,json=surplusGroups,proto3" json:"surplus_groups,omitempty"`
+	// The bytes of the node's chunks, by group. Deletions show within minutes.
+	GroupBytes map[uint64]uint64 `protobuf:"bytes,180,rep,name=group_bytes,json=groupBytes,proto3" json:"group_bytes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The advertised addresses of the nodes in --join. Only a node with needs_seed reports them.
 	Seeds []string `protobuf:"bytes,97,rep,name=seeds,proto3" json:"seeds,omitempty"`
 	// The advertised addresses for Identity.unused_seeds. An old image of the node may not wait for them.
@@ -2632,6 +2634,13 @@ func (x *NodeReport) GetIsReplicaStuck() bool {
 func (x *NodeReport) GetSurplusGroups() []uint64 {
 	if x != nil {
 		return x.SurplusGroups
+	}
+	return nil
+}
+
+func (x *NodeReport) GetGroupBytes() map[uint64]uint64 {
+	if x != nil {
+		return x.GroupBytes
 	}
 	return nil
 }
@@ -3392,7 +3401,7 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
 	"\tmap_epoch\x18\x02 \x01(\x04R\bmapEpoch\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1b\n" +
-	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\"\xfd\x0f\n" +
+	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\"\x93\x11\n" +
 	"\n" +
 	"NodeReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1b\n" +
@@ -3439,12 +3448,17 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\vis_stopping\x18^ \x01(\bR\n" +
 	"isStopping\x12(\n" +
 	"\x10is_replica_stuck\x18_ \x01(\bR\x0eisReplicaStuck\x12%\n" +
-	"\x0esurplus_groups\x18` \x03(\x04R\rsurplusGroups\x12\x14\n" +
+	"\x0esurplus_groups\x18` \x03(\x04R\rsurplusGroups\x12U\n" +
+	"\vgroup_bytes\x18\xb4\x01 \x03(\v23.quire.internal.topology.NodeReport.GroupBytesEntryR\n" +
+	"groupBytes\x12\x14\n" +
 	"\x05seeds\x18a \x03(\tR\x05seeds\x12!\n" +
 	"\funused_seeds\x18n \x03(\tR\vunusedSeeds\x12)\n" +
 	"\x10fenced_addresses\x18p \x03(\tR\x0ffencedAddresses\x12\x18\n" +
 	"\aboot_id\x18\xaa\x01 \x01(\tR\x06bootId\x123\n" +
-	"\x15dropped_history_paths\x18\x8c\x01 \x03(\tR\x13droppedHistoryPaths\"\xfa\x01\n" +
+	"\x15dropped_history_paths\x18\x8c\x01 \x03(\tR\x13droppedHistoryPaths\x1a=\n" +
+	"\x0fGroupBytesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xfa\x01\n" +
 	"\vNodeSignals\x12C\n" +
 	"\vround_trips\x18\x01 \x03(\v2\".quire.internal.topology.RoundTripR\n" +
 	"roundTrips\x12&\n" +
@@ -3496,7 +3510,7 @@ func file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP() []by
 	return file_internal_cluster_topology_topologypb_topology_proto_rawDescData
 }
 
-var file_internal_cluster_topology_topologypb_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_internal_cluster_topology_topologypb_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_internal_cluster_topology_topologypb_topology_proto_goTypes = []any{
 	(*KeyRange)(nil),             // 0: quire.internal.topology.KeyRange
 	(*ClusterMap)(nil),           // 1: quire.internal.topology.ClusterMap
@@ -3528,6 +3542,7 @@ var file_internal_cluster_topology_topologypb_topology_proto_goTypes = []any{
 	(*ShardReport)(nil),          // 27: quire.internal.topology.ShardReport
 	(*StripeReport)(nil),         // 28: quire.internal.topology.StripeReport
 	(*StripePiece)(nil),          // 29: quire.internal.topology.StripePiece
+	nil,                          // 30: quire.internal.topology.NodeReport.GroupBytesEntry
 }
 var file_internal_cluster_topology_topologypb_topology_proto_depIdxs = []int32{
 	10, // 0: quire.internal.topology.ClusterMap.settings:type_name -> quire.internal.topology.Settings
@@ -3561,15 +3576,16 @@ var file_internal_cluster_topology_topologypb_topology_proto_depIdxs = []int32{
 	24, // 28: quire.internal.topology.NodeReport.index_partitions:type_name -> quire.internal.topology.IndexPartitionReport
 	22, // 29: quire.internal.topology.NodeReport.signals:type_name -> quire.internal.topology.NodeSignals
 	0,  // 30: quire.internal.topology.NodeReport.journal_gap_ranges:type_name -> quire.internal.topology.KeyRange
-	23, // 31: quire.internal.topology.NodeSignals.round_trips:type_name -> quire.internal.topology.RoundTrip
-	27, // 32: quire.internal.topology.ShardReports.reports:type_name -> quire.internal.topology.ShardReport
-	28, // 33: quire.internal.topology.ShardReports.stripes:type_name -> quire.internal.topology.StripeReport
-	29, // 34: quire.internal.topology.StripeReport.pieces:type_name -> quire.internal.topology.StripePiece
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	30, // 31: quire.internal.topology.NodeReport.group_bytes:type_name -> quire.internal.topology.NodeReport.GroupBytesEntry
+	23, // 32: quire.internal.topology.NodeSignals.round_trips:type_name -> quire.internal.topology.RoundTrip
+	27, // 33: quire.internal.topology.ShardReports.reports:type_name -> quire.internal.topology.ShardReport
+	28, // 34: quire.internal.topology.ShardReports.stripes:type_name -> quire.internal.topology.StripeReport
+	29, // 35: quire.internal.topology.StripeReport.pieces:type_name -> quire.internal.topology.StripePiece
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_topology_topologypb_topology_proto_init() }
@@ -3584,7 +3600,7 @@ func file_internal_cluster_topology_topologypb_topology_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_topology_topologypb_topology_proto_rawDesc), len(file_internal_cluster_topology_topologypb_topology_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

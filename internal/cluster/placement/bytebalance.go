@@ -1,0 +1,181 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
+	"github.com/palisade-docs/quire/internal/storage/disk"
+)
+
+// Stored references name their blob group, so chunks move only with it. A cluster therefore adds groups as
+// its data grows, and moves whole groups until its disks are evenly full. See journal/byte-balance.md.
+const (
+	// A cluster has one group for each bytesPerGroup of chunks, until each node is in maxGroupsPerNode.
+	bytesPerGroup    = 16 << 20
+	maxGroupsPerNode = 12
+	// Only balanceBytes moves a group of minLargeGroupBytes for balance, and it ignores smaller ones.
+	minLargeGroupBytes = bytesPerGroup / 4
+	// A group moves only between nodes whose fullness differs by minFullnessGap of the mean.
+	minFullnessGap = 0.1
+)
+
+// measureGroups returns the largest reported size of each group.
+func (p *planner) measureGroups() map[uint64]uint64 {
+	sizes := map[uint64]uint64{}
+	for _, m := range p.members {
+		for groupID, byteCount := range m.Report.GetGroupBytes() {
+			if m.IsUp {
+				sizes[groupID] = max(sizes[groupID], byteCount)
+			}
+		}
+	}
+	return sizes
+}
+
+func (set *replicaSet) isLarge() bool { return set.chunkBytes >= minLargeGroupBytes }
+
+// getGroupCountForBytes returns the number of regular groups that the stored chunks call for.
+func (p *planner) getGroupCountForBytes() int {
+	var totalBytes uint64
+	for _, set := range p.groups {
+		totalBytes += set.chunkBytes
+	}
+	return int(min(totalBytes/bytesPerGroup+1, uint64(maxGroupsPerNode*len(p.chunkPool.candidates)/p.chunkPool.copyCount)))
+}
+
+// addGroupsForBytes repeats the members of existing groups, so that no further set of nodes can lose data together.
+func (p *planner) addGroupsForBytes() {
+	templates := filterItems(p.groups, func(set *replicaSet) bool {
+		return set.acceptsChunks() && set.group.AvoidedZone == "" && !set.isReserved && isEvery(set.members, (*member).acceptsData)
+	})
+	missingCount := p.getGroupCountForBytes() - p.countRegularGroups()
+	if missingCount <= 0 || len(templates) == 0 {
+		return
+	}
+	counts := map[uint64]int{}
+	for _, set := range templates {
+		counts[getCombination(set.members)]++
+	}
+	for range missingCount {
+		rarest := slices.MinFunc(templates, func(a, b *replicaSet) int {
+			return counts[getCombination(a.members)] - counts[getCombination(b.members)]
+		})
+		counts[getCombination(rarest.members)]++
+		p.addGroup(&topologypb.BlobGroup{}, rarest.members)
+	}
+}
+
+// byteLoads has, by member index, the bytes of large groups after all moves, the part of them that is yet to arrive, and the disk sizes.
+type byteLoads struct {
+	storedBytes, incomingBytes, diskBytes []float64
+	meanFullness                          float64
+}
+
+func (p *planner) computeByteLoads() *byteLoads {
+	size := len(p.chunkPool.loads)
+	loads := &byteLoads{storedBytes: make([]float64, size), incomingBytes: make([]float64, size), diskBytes: make([]float64, size)}
+	for _, set := range filterItems(p.groups, (*replicaSet).isLarge) {
+		loads.accountSet(set, 1)
+	}
+	// If one disk reports no size, all count as equal.
+	hasSizes := isEvery(p.chunkPool.candidates, func(m *member) bool { return m.Report.GetDiskTotalBytes() > 0 })
+	var totalStoredBytes, totalDiskBytes float64
+	for _, m := range p.chunkPool.candidates {
+		if loads.diskBytes[m.index] = 1; hasSizes {
+			loads.diskBytes[m.index] = float64(m.Report.DiskTotalBytes)
+		}
+		totalStoredBytes, totalDiskBytes = totalStoredBytes+loads.storedBytes[m.index], totalDiskBytes+loads.diskBytes[m.index]
+	}
+	loads.meanFullness = totalStoredBytes / max(totalDiskBytes, 1)
+	return loads
+}
+
+func (l *byteLoads) accountSet(set *replicaSet, sign float64) {
+	for _, m := range set.getFinalMembers() {
+		l.storedBytes[m.index] += sign * float64(set.chunkBytes)
+	}
+	for _, m := range set.joining {
+		l.incomingBytes[m.index] += sign * float64(set.chunkBytes-min(set.chunkBytes, m.Report.GetGroupBytes()[set.id]))
+	}
+}
+
+func (l *byteLoads) getFullness(m *member, addedBytes float64) float64 {
+	return (l.storedBytes[m.index] + addedBytes) / l.diskBytes[m.index]
+}
+
+// hasRoom reports whether twice the reserve of m stays free with addedBytes.
+func (l *byteLoads) hasRoom(m *member, addedBytes float64) bool {
+	usage := vfs.DiskUsage{AvailBytes: m.Report.DiskFreeBytes, TotalBytes: m.Report.DiskTotalBytes}
+	return usage.TotalBytes == 0 || float64(usage.AvailBytes) >= float64(2*disk.GetReservedBytes(usage))+l.incomingBytes[m.index]+addedBytes
+}
+
+// computeGain returns how far a move of byteCount lowers the variance of the fullness, or 0 if noise could undo it.
+func (l *byteLoads) computeGain(source, target *member, byteCount float64) float64 {
+	getGap := func(movedBytes float64) float64 {
+		return l.getFullness(source, -movedBytes) - l.getFullness(target, movedBytes)
+	}
+	if getGap(0) <= minFullnessGap*l.meanFullness || getGap(byteCount*(1+minFullnessGap)/2) <= 0 || !l.hasRoom(target, byteCount) {
+		return 0
+	}
+	return byteCount * getGap(byteCount/2)
+}
+
+// balanceBytes starts at most one move off each node, from the fullest on.
+func (p *planner) balanceBytes() {
+	pl := p.chunkPool
+	if !isEvery(pl.candidates, (*member).isUp) {
+		return
+	}
+	loads, setsByMember := p.computeByteLoads(), make([][]*replicaSet, len(pl.loads))
+	for _, set := range filterItems(p.groups, func(set *replicaSet) bool { return set.isLarge() && !set.isReserved && len(set.pendingHandoffs) == 0 }) {
+		for _, m := range set.members {
+			setsByMember[m.index] = append(setsByMember[m.index], set)
+		}
+	}
+	nodes := slices.SortedStableFunc(slices.Values(pl.candidates), func(a, b *member) int { return cmp.Compare(loads.getFullness(a, 0), loads.getFullness(b, 0)) })
+	targets := pl.selectTargets(filterItems(nodes, func(m *member) bool { return loads.hasRoom(m, minLargeGroupBytes) }))
+	for _, source := range slices.Backward(nodes) {
+		var bestSet *replicaSet
+		var bestTarget *member
+		bestGain := 0.0
+		for _, target := range filterItems(targets, pl.canTakeOptionalMove) {
+			for _, set := range setsByMember[source.index] {
+				if gain := loads.computeGain(source, target, float64(set.chunkBytes)); gain > bestGain && p.canMoveBytes(set, source, target) {
+					bestSet, bestTarget, bestGain = set, target, gain
+				}
+			}
+		}
+		if bestSet != nil {
+			loads.accountSet(bestSet, -1)
+			if p.startMove(bestSet, []*member{bestTarget}, []*member{source}) && pl.combinationCounts != nil && pl.combinationCounts[getCombination(bestSet.members)] == 0 {
+				p.addGroup(&topologypb.BlobGroup{}, bestSet.members)
+			}
+			loads.accountSet(bestSet, 1)
+		}
+	}
+}
+
+// canMoveBytes is canReplaceMember, except that a new group may take the place of set on its combination of nodes.
+func (p *planner) canMoveBytes(set *replicaSet, source, target *member) bool {
+	if set.pool.combinationCounts == nil {
+		return set.canReplaceMember(source, target)
+	}
+	return !set.isMoving() && !slices.Contains(set.members, target) && set.pool.isWellSpread(append(subtractItems(set.members, source), target)) &&
+		(set.pool.combinationCounts[getCombination(set.members)] > 1 || p.hasRoomForGroups())
+}
+
+// estimateRemainingBytes returns the chunk bytes that the moves in progress have yet to copy. While there are any, it adds
+// those that will still be above their nodes' shares.
+func (p *planner) estimateRemainingBytes() uint64 {
+	if !slices.ContainsFunc(p.groups, func(set *replicaSet) bool { return set.isLarge() && set.isMoving() }) {
+		return 0
+	}
+	loads, remainingBytes := p.computeByteLoads(), 0.0
+	for _, m := range p.members {
+		remainingBytes += loads.incomingBytes[m.index] + max(0, loads.storedBytes[m.index]-loads.meanFullness*loads.diskBytes[m.index])
+	}
+	return uint64(remainingBytes)
+}
