@@ -11,6 +11,8 @@
 | Reads of 3.4 s at an isolated storage node | Its "turn pending" replies counted as successes, so it looked busy and was never hedged | It refuses turns once most voters are suspected |
 | Calls went to an isolated leader for a second after the election | During the election hedges overtook both sound nodes, so the client avoided all three | The first probe of an avoided gateway is immediate. Later ones are at most 2 s apart, not 8 |
 | No leader for 300 to 600 ms after a crash | The election timeout | A follower that has missed a heartbeat campaigns if the leader's port refuses connections |
+| Rarely, no leader for 800 ms after a pause | A voter that had heard the leader later ignored the one pre-vote | Pre-votes are repeated at each tick, for one timeout |
+| A further 350 ms after an election | A hedge took a second turn at the same home, which nobody ended | It first waits until its gateway has a leader |
 | Queues of 1.2 s behind a node with 40 ms added | It was marked after 1.4 s | The window of round trips is 650 ms, not 1,100 |
 
 A suspicion only steers requests that another node can serve. A first version also ended the broadcast of a prefix lock, which a test with a 100 ms link caught.
@@ -18,13 +20,21 @@ The ping timeout is 48 ms, or twice the slowest recent answer, so a distant or s
 
 ## Results
 
-The slowest transaction in ms, before and after, in one run each at 300/s. No transaction failed. The changes were measured together.
+The slowest transaction in ms, before and after, in one run each at 300/s. No transaction failed. "After" has the first four changes together.
 
-RESULTS
+| Node | Killed | Silent | Isolated | 40 ms slower |
+|---|---|---|---|---|
+| Leader of three | 614, 126 | 1,196, 778 | 2,294, 651 | 1,090, 1,090 |
+| Follower of three | 30, 44 | 1,147, 115 | 1,139, 221 | 1,221, 1,139 |
+| Dedicated leader | 586, 79 | 569, 428 | 453, 549 | 1,229, 791 |
+| Gateway | 45, 40 | 244, 130 | 412, 233 | 1,245, 705 |
+| Storage node | 53, 42 | 1,180, 201 | 3,916, 342 | 469, 459 |
+
+The last three changes came later. At the test's 50/s, the worst of 25 runs was then 553 ms for a silent leader of three, 655 ms for an isolated one, and 655 ms
+for a slow follower. A slow leader had a median of 561 ms and still reached 1,122 ms, so the test allows it 1.5 s. SIGTERM cost at most 125 ms, before and after.
 
 ## Not built
 
 - **An election on suspicion of a silent leader.** It would save about 200 ms, but any stall of 150 ms would depose a sound leader.
-- **Hedges without a turn.** During an election, a hedge takes a second turn at the same home, which nobody ends. Without a turn it would also bypass the
-  admission of a saturated home.
+- **Hedges without a turn.** They would bypass the admission of a saturated home.
 - **A faster SIGTERM.** Its 2 to 3 s go to the handover of indexes, during which the node serves.

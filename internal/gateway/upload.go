@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding"
 	"encoding/binary"
+	"errors"
 	"hash"
 	"time"
 
@@ -96,7 +97,9 @@ func (g *Gateway) UploadPart(ctx context.Context, request *quirev1.UploadPartReq
 		}
 		return err
 	})
-	if err != nil {
+	if err != nil && errors.Is(context.Cause(ctx), errQuorumLost) {
+		return nil, &errcode.Error{Code: errcode.Unavailable, Message: errQuorumLost.Message, IsLasting: g.config.Sequencer.IsOutageLasting()}
+	} else if err != nil {
 		return nil, err
 	}
 	leaseMs := g.getLeaseMs()

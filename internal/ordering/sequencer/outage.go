@@ -53,3 +53,6 @@ func (d *outageDetector) hasLastingTimeouts(now time.Time) bool {
 	defer d.mutex.Unlock()
 	return now.Sub(d.failureEndTime) < lastingOutage && now.Sub(d.failureStartTime) >= lastingOutage
 }
+
+// IsOutageLasting reports whether this node has been without a leader for so long that a retry is unlikely to help.
+func (c *Client) IsOutageLasting() bool { return c.leader.isOutageLasting() }

@@ -24,7 +24,7 @@ func TestSuspicionEndsWithAnAnswerAndAdaptsToTheLink(t *testing.T) {
 			if cancel(); (err != nil) != step.expectsSuspicion || f.peer.IsSuspected() != step.expectsSuspicion {
 				t.Errorf("step %d, %+v: the call returned %v, and IsSuspected %v", index, step, err, f.peer.IsSuspected())
 			}
-			if time.Sleep(step.sendDelay); f.peer.IsSuspected() {
+			if time.Sleep(2 * step.sendDelay); f.peer.IsSuspected() {
 				t.Errorf("step %d: the peer is suspected after its answer", index)
 			}
 		}

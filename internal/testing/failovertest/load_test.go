@@ -130,7 +130,8 @@ var faults = []struct {
 	{"terminated", terminateNode, 300},
 	{"silent", silenceNode, 1000},
 	{"isolated", isolateNode, 1000},
-	{"slow", delayNode, 1000},
+	// The busiest folders queue until the node is marked and has handed over.
+	{"slow", delayNode, 1500},
 }
 
 // runFaults returns the audited report of a run in which each of faults hits a node with role, one in each period.

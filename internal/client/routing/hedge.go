@@ -1,0 +1,126 @@
+package routing
+
+import (
+	"slices"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/base/lifetime"
+)
+
+func (c *call[Request, Response]) getCheckInterval(now time.Time) time.Duration {
+	if now.Before(c.earlyCheckEndTime) {
+		return earlyCheckInterval
+	}
+	return checkInterval
+}
+
+// checkProgress runs on the timer's goroutine, and continues as a hedge if one is due.
+func (c *call[Request, Response]) checkProgress() {
+	if target := c.beginHedge(); target != nil {
+		defer c.hedges.Done()
+		if !c.options.IsForHome || c.waitForElection(target) {
+			c.runAttempts(target)
+		}
+	}
+}
+
+// waitForElection delays the hedge of a read in a turn while target has no leader either. The hedge would take a second
+// turn at the same home, which nobody ends. It returns false if the call has ended.
+func (c *call[Request, Response]) waitForElection(target *Gateway) bool {
+	c.mutex.Lock()
+	mayShareHome := slices.ContainsFunc(c.records, func(record attemptRecord) bool {
+		return record.isInFlight && record.gateway != target && record.gateway.IsUsable()
+	})
+	c.mutex.Unlock()
+	if startTime := time.Now(); mayShareHome && probeGateway(c.ctx, target) {
+		// The home learns of the new leader about as soon.
+		lifetime.Sleep(c.ctx, min(time.Since(startTime), 2*earlyCheckInterval))
+	}
+	return c.ctx.Err() == nil
+}
+
+// beginHedge enforces the deadline, and returns the gateway of a new hedge or nil.
+func (c *call[Request, Response]) beginHedge() *Gateway {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.ctx.Err() != nil {
+		return nil
+	}
+	now := time.Now()
+	isTransferring := c.discountTransferTime(now)
+	if progress := c.options.Progress; progress != nil && progress.Load() != c.seenProgress {
+		c.seenProgress, c.deadline = progress.Load(), now.Add(c.router.timeout)
+	}
+	remainingTime := c.getRemainingTime(now)
+	if remainingTime <= 0 {
+		c.cancel()
+		return nil
+	}
+	c.timer.Reset(min(c.getCheckInterval(now), remainingTime))
+	isDue := c.isHedgeDue(now)
+	if c.isGivingUp(now) {
+		return nil
+	}
+	if !isDue {
+		if isTransferring {
+			c.startTrialIfDue()
+		}
+		return nil
+	}
+	target := c.beginNextAttempt()
+	if target != nil {
+		c.hedges.Add(1)
+		// Doubling bounds the chains of one call by the logarithm of the timeout.
+		c.hedgeTime, c.options.HedgeDelay = now, 2*c.options.HedgeDelay
+	}
+	return target
+}
+
+// discountTransferTime stops the timeout and the hedge delay while the call's bytes, or those ahead of them,
+// are flowing. A hedge may share the same link, so such a call gets only trials. It requires c.mutex.
+func (c *call[Request, Response]) discountTransferTime(now time.Time) (isTransferring bool) {
+	discount := transferTimeFactor * c.meter.TakeTransferTime(c.router.timeout+c.options.ServerWait)
+	c.deadline = c.deadline.Add(min(discount, now.Add(c.router.timeout+c.options.ServerWait).Sub(c.deadline)))
+	discount = min(discount, now.Sub(c.hedgeTime))
+	c.hedgeTime = c.hedgeTime.Add(discount)
+	if c.transferTime += discount; discount > 0 && c.transferTime >= c.router.timeout {
+		c.router.slowTransferTime.Store(new(now))
+	}
+	return discount > 0
+}
+
+// getAllowedGap returns how long the call may lack progress because of a slow link. A bulk call beside or
+// just after a slow transfer may wait that long for its first packets. It requires c.mutex.
+func (c *call[Request, Response]) getAllowedGap(now time.Time) time.Duration {
+	if slowTime := c.router.slowTransferTime.Load(); slowTime != nil && now.Sub(*slowTime) < 2*maxTransferGap && c.options.HedgeDelay >= TransferHedgeDelay {
+		return maxTransferGap
+	}
+	return min(c.transferTime, maxTransferGap)
+}
+
+// isHedgeDue reports whether the newest attempt has stalled. It requires c.mutex.
+func (c *call[Request, Response]) isHedgeDue(now time.Time) bool {
+	newest := c.records[len(c.records)-1]
+	if successCount := newest.gateway.successCount.Load(); successCount != c.seenSuccessCount {
+		c.seenSuccessCount, c.busyTime = successCount, now
+	}
+	isSmall := !c.earlyCheckEndTime.IsZero()
+	if isSmall {
+		newest.gateway.peer.PingIfSilent()
+	}
+	switch elapsed := now.Sub(c.hedgeTime); {
+	case !newest.isInFlight || c.hasTrialInFlight || elapsed < c.getAllowedGap(now):
+		return false
+	case isSmall && !newest.gateway.IsUsable() && c.hasUsableAlternative():
+		return true
+	case now.Sub(c.busyTime) < checkInterval-earlyCheckInterval:
+		return !c.options.IsForHome && elapsed >= c.options.ServerWait+busyHedgeFactor*c.options.HedgeDelay && c.router.takeRetry(&newest.gateway.budget)
+	default:
+		return elapsed >= c.options.ServerWait+c.options.HedgeDelay || !newest.gateway.peer.IsHealthy() && elapsed >= c.options.HedgeDelay/4
+	}
+}
+
+// hasUsableAlternative reports whether a usable commit gateway is untried. It requires c.mutex.
+func (c *call[Request, Response]) hasUsableAlternative() bool {
+	return slices.ContainsFunc(c.router.list.Load().preferred, func(candidate *Gateway) bool { return candidate.IsUsable() && c.findRecord(candidate) < 0 })
+}
