@@ -96,6 +96,14 @@ func (p *partition) scheduleExpiry(timeout time.Duration) time.Time {
 	return deadline
 }
 
+// stopIdleTimer saves the wake-up for a deadline that no turn or write has any more.
+func (p *partition) stopIdleTimer() {
+	if len(p.turns) == 0 && len(p.writes) == 0 && !p.expiryTime.IsZero() {
+		p.expiryTimer.Stop()
+		p.expiryTime = time.Time{}
+	}
+}
+
 // lockAndExpire ends the turns and writes that are past their deadline.
 func (p *partition) lockAndExpire() {
 	p.mutex.Lock()
@@ -136,7 +144,8 @@ func (p *partition) endTurn(own *turn, version keyspace.Version) {
 }
 
 func (p *partition) removeTurn(own *turn) {
-	if delete(p.turns, own.ticket); own.onEnd != nil {
+	delete(p.turns, own.ticket)
+	if p.stopIdleTimer(); own.onEnd != nil {
 		own.onEnd()
 	}
 }

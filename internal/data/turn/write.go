@@ -137,6 +137,7 @@ func (t *Table) EndWrite(keys []string, version keyspace.Version) {
 
 func (p *partition) endWrite(own *write, version keyspace.Version) {
 	delete(p.writes, own.writeID)
+	p.stopIdleTimer()
 	q := own.queue
 	if own.released != nil {
 		q.unblockWrite(own)
