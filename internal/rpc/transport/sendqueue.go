@@ -77,14 +77,13 @@ type sendQueue struct {
 	isWriting bool
 	isClosed  bool
 
-	socket        net.Conn
-	direct        *directWriter // nil if socket has no non-blocking write
-	records       *recordSocket // nil without TLS
-	onError       func(error)
-	writeDeadline time.Time
-	batch         []*buffer
-	vector        net.Buffers
-	vectorArray   [maxWriteBytes / minBufferBytes][]byte
+	socket      net.Conn
+	direct      *directWriter // nil if socket has no non-blocking write
+	records     *recordSocket // nil without TLS
+	onError     func(error)
+	batch       []*buffer
+	vector      net.Buffers
+	vectorArray [maxWriteBytes / minBufferBytes][]byte
 }
 
 func newSendQueue(limitBytes int, lane Lane) *sendQueue {

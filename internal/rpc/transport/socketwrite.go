@@ -20,13 +20,20 @@ const (
 // writeVector consumes vector. It fails once socket has accepted no byte for about writeTimeout, or for
 // contendedWriteTimeout while calls wait for the budget that the queue's responses are charged to.
 func (q *sendQueue) writeVector(socket net.Conn, vector *net.Buffers) error {
+	retryInterval := writeRetryInterval
+	if q.responseBudget != nil {
+		retryInterval = budgetedWriteRetryInterval
+	}
+	// A remaining deadline would wake the process, and then fail the next direct write.
+	defer func() { _ = socket.SetWriteDeadline(time.Time{}) }()
 	for progressTime := time.Now(); ; {
-		if err := q.extendWriteDeadline(); err != nil {
+		deadline := time.Now().Add(retryInterval)
+		if err := socket.SetWriteDeadline(deadline); err != nil {
 			return err
 		}
 		count, err := vector.WriteTo(getVectorWriter(socket))
 		// A tls.Conn repeats a timeout without waiting for the new deadline.
-		if !errors.Is(err, os.ErrDeadlineExceeded) || time.Now().Before(q.writeDeadline) {
+		if !errors.Is(err, os.ErrDeadlineExceeded) || time.Now().Before(deadline) {
 			return err
 		}
 		if count > 0 {
@@ -35,18 +42,4 @@ func (q *sendQueue) writeVector(socket net.Conn, vector *net.Buffers) error {
 			return err
 		}
 	}
-}
-
-// extendWriteDeadline leaves at least half of the retry interval, without a timer operation for each write.
-// After an idle period a direct write fails on the expired deadline, and the writer goroutine repeats it.
-func (q *sendQueue) extendWriteDeadline() error {
-	retryInterval := writeRetryInterval
-	if q.responseBudget != nil {
-		retryInterval = budgetedWriteRetryInterval
-	}
-	if time.Until(q.writeDeadline) > retryInterval/2 {
-		return nil
-	}
-	q.writeDeadline = time.Now().Add(retryInterval)
-	return q.socket.SetWriteDeadline(q.writeDeadline)
 }
