@@ -43,7 +43,7 @@ type Aggregator struct {
 // Start registers the calls of other nodes and starts reporting the counts of recorder.
 func Start(env environment.Environment, recorder *Recorder) *Aggregator {
 	a := &Aggregator{env: env, tasks: lifetime.NewGroup(), startTime: time.Now()}
-	reportMethod.Handle(env.Server, a.receiveReport)
+	reportMethod.HandleInline(env.Server, a.receiveReport)
 	getHistoryMethod.Handle(env.Server, a.getHistory)
 	promauto.With(env.Metrics).NewCounterFunc(prometheus.CounterOpts{
 		Name: "quire_gateway_failed_reads_total", Help: "Reads and searches that this node could not serve.",

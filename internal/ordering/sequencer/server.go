@@ -59,7 +59,7 @@ func NewServer(env environment.Environment, log *consensus.Node, machine *certif
 	lookupMethod.Handle(env.Server, s.lookupOutcome)
 	repeatedTimesMethod.Handle(env.Server, s.listRepeatedTimes)
 	exportMethod.Handle(env.Server, s.exportOutcomes)
-	findLeaderMethod.Handle(env.Server, s.findLeader)
+	findLeaderMethod.HandleInline(env.Server, s.findLeader)
 	checkMembershipMethod.Handle(env.Server, s.serveMembershipCheck)
 	s.tasks.StartPeriodic(tickInterval/4, s.tickIfIdle)
 	return s

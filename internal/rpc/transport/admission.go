@@ -102,29 +102,10 @@ func (c *serverConnection) admitCall(oneWayContext context.Context, reader *fram
 		return err
 	}
 	if isOneWay {
-		c.dispatchAdmittedOneWay(admitted, cancel, handler, request.payload)
+		c.dispatchOneWay(admitted, cancel, request)
 		return nil
 	}
 	return c.dispatchCall(admitted, cancel, request)
-}
-
-// dispatchAdmittedOneWay runs or drops a one-way request, and then releases admitted.
-func (c *serverConnection) dispatchAdmittedOneWay(admitted AdmittedCall, cancel context.CancelFunc, handler *registration, payload []byte) {
-	finish := func() {
-		cancel()
-		admitted.Release()
-	}
-	run := func() {
-		defer finish()
-		if admitted.AdmitDecoding(payload) == nil {
-			_, _ = handler.decodeAndInvoke(admitted, payload)
-		}
-	}
-	if handler.isInOrder {
-		run()
-	} else if c.workers.submit(task{owner: admitted.GetOwner(), requestBytes: len(payload), run: run}) != nil {
-		finish()
-	}
 }
 
 // releaseAdmission ends the admission of a call, if it has one.

@@ -98,3 +98,10 @@ func BenchmarkIdleConnections(b *testing.B) {
 		}
 	}
 }
+
+func BenchmarkInlineCall(b *testing.B) {
+	server := newEchoServer(b)
+	echoMethod.HandleInline(server, handleEcho)
+	peer, data := connectLoopback(b, server), make([]byte, 256)
+	measureCalls(b, 1, func() error { return callEcho(context.Background(), peer, data) })
+}

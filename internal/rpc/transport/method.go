@@ -80,29 +80,29 @@ func (m Method[Request, Response, RequestPointer, ResponsePointer]) Handle(
 	m.register(server, false, handler)
 }
 
-// HandleInOrder registers a handler for Send. It runs on the connection's reader goroutine, or on
-// a local sender's goroutine, and must not block.
+// HandleInline is Handle for a handler that does not block. It runs on the connection's reader goroutine,
+// or on a local caller's, which saves the wake-up of a second thread.
+func (m Method[Request, Response, RequestPointer, ResponsePointer]) HandleInline(
+	server *Server, handler func(ctx context.Context, request *Request) (*Response, error),
+) {
+	m.register(server, true, handler)
+}
+
+// HandleInOrder is HandleInline for Send. The handler gets the requests of one connection in order.
 func (m Method[Request, Response, RequestPointer, ResponsePointer]) HandleInOrder(server *Server, handler func(request *Request)) {
 	emptyResponse := new(Response)
-	m.register(server, true, func(_ context.Context, request *Request) (*Response, error) {
+	m.HandleInline(server, func(_ context.Context, request *Request) (*Response, error) {
 		handler(request)
 		return emptyResponse, nil
 	})
 }
 
 func (m Method[Request, Response, RequestPointer, ResponsePointer]) register(
-	server *Server, isInOrder bool, handler func(context.Context, *Request) (*Response, error),
+	server *Server, isInline bool, handler func(context.Context, *Request) (*Response, error),
 ) {
 	server.register(m.info.id, &registration{
-		name:       m.info.name,
-		methodID:   m.info.id,
-		isInOrder:  isInOrder,
-		isLongPoll: m.info.isLongPoll,
-
-		isRepeatable:         m.info.isRepeatable,
-		hasResponseAdmission: m.info.hasResponseAdmission,
-		hasOptionalPayload:   m.info.hasOptionalPayload,
-
+		methodInfo: m.info,
+		isInline:   isInline,
 		newRequest: func() Message { return RequestPointer(new(Request)) },
 		invoke: func(ctx context.Context, request Message) (Message, error) {
 			response, err := handler(ctx, request.(RequestPointer))
@@ -157,16 +157,10 @@ func (m Method[Request, Response, RequestPointer, ResponsePointer]) Send(peer *P
 
 // registration is a handler with its message types erased.
 type registration struct {
-	name       string
-	methodID   uint32
-	isInOrder  bool
-	isLongPoll bool
+	methodInfo
+	isInline   bool
 	newRequest func() Message
 	invoke     func(ctx context.Context, request Message) (Message, error)
-
-	isRepeatable         bool
-	hasResponseAdmission bool
-	hasOptionalPayload   bool
 	// lastResponseBytes is maintained only if isRepeatable.
 	lastResponseBytes atomic.Int64
 }
@@ -177,4 +171,14 @@ func (r *registration) decodeAndInvoke(ctx context.Context, payload []byte) (Mes
 		return nil, errcode.New(errcode.InvalidArgument, "malformed %s request: %v", r.name, err)
 	}
 	return r.invoke(ctx, request)
+}
+
+func (r *registration) runOneWay(ctx context.Context, payload []byte) (err error) {
+	if admitted, isAdmitted := ctx.(AdmittedCall); isAdmitted {
+		err = admitted.AdmitDecoding(payload)
+	}
+	if err == nil {
+		_, err = r.decodeAndInvoke(ctx, payload)
+	}
+	return err
 }

@@ -209,7 +209,7 @@ func (s *Server) callLocal(ctx context.Context, method methodInfo, target Target
 func (s *Server) sendLocal(method methodInfo, target Target, request Message) error {
 	handler, err := s.findLocalRegistration(method, target)
 	if err == nil {
-		if handler.isInOrder {
+		if handler.isInline {
 			_, _ = handler.invoke(s.ctx, request)
 			return nil
 		}

@@ -124,7 +124,7 @@ func (c *serverConnection) readRequests(source io.Reader) error {
 			ctx, cancel := context.WithCancel(c.valueContext)
 			err = c.dispatchCall(ctx, cancel, request)
 		case kindOneWay:
-			c.dispatchOneWay(oneWayContext, request)
+			c.dispatchOneWay(oneWayContext, func() {}, request)
 		case kindCancel:
 			c.cancelCall(request.callID)
 		case kindPing:
@@ -190,7 +190,7 @@ func (c *serverConnection) dispatchCall(ctx context.Context, cancel context.Canc
 		err = c.startLongPoll(ctx, handler, callID, payload)
 	case callCount-int(c.longPollCount.Load()) > maxCallsPerConnection:
 		err = errcode.New(errcode.Overloaded, "the connection has reached its limit of %d concurrent calls", maxCallsPerConnection)
-	case handler.isInOrder:
+	case handler.isInline:
 		c.runCall(ctx, handler, callID, payload)
 	default:
 		err = c.workers.submit(task{owner: getCallOwner(ctx), requestBytes: len(payload), run: func() { c.runCall(ctx, handler, callID, payload) }})
@@ -238,24 +238,34 @@ func (c *serverConnection) runCall(ctx context.Context, handler *registration, c
 			err = admitted.AdmitResponse(responseBytes)
 		}
 		if err == nil {
-			err = c.queue.enqueue(frameHeader{kind: kindResponse, callID: callID, methodID: handler.methodID}, response, responseBytes, overflowWait, mode)
+			err = c.queue.enqueue(frameHeader{kind: kindResponse, callID: callID, methodID: handler.id}, response, responseBytes, overflowWait, mode)
 		}
 	}
 	if err != nil {
-		c.sendError(frameHeader{kind: kindError, callID: callID, methodID: handler.methodID}, errcode.From(err))
+		c.sendError(frameHeader{kind: kindError, callID: callID, methodID: handler.id}, errcode.From(err))
 	}
 }
 
-func (c *serverConnection) dispatchOneWay(ctx context.Context, request frame) {
+// dispatchOneWay runs or drops a one-way request. It takes over ctx, which may be an AdmittedCall.
+func (c *serverConnection) dispatchOneWay(ctx context.Context, cancel context.CancelFunc, request frame) {
 	payload := request.payload
 	handler, err := c.server.findRegistration(request.methodID)
 	switch {
 	case err != nil:
-	case handler.isInOrder:
-		_, err = handler.decodeAndInvoke(ctx, payload)
+	case handler.isInline:
+		err = handler.runOneWay(ctx, payload)
 	default:
-		err = c.workers.submit(task{requestBytes: len(payload), run: func() { _, _ = handler.decodeAndInvoke(ctx, payload) }})
+		err = c.workers.submit(task{owner: getCallOwner(ctx), requestBytes: len(payload), run: func() {
+			_ = handler.runOneWay(ctx, payload)
+			cancel()
+			releaseAdmission(ctx)
+		}})
+		if err == nil {
+			return
+		}
 	}
+	cancel()
+	releaseAdmission(ctx)
 	if err != nil && !c.hasReportedDrops {
 		c.hasReportedDrops = true
 		c.server.logger.Debug("dropping one-way requests", "remote_address", c.socket.RemoteAddr(), "error", err)
