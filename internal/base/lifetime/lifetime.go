@@ -31,8 +31,24 @@ func (g *Group) Start(task func(ctx context.Context)) bool {
 	if g.ctx.Err() != nil {
 		return false
 	}
-	g.waitGroup.Go(func() { task(g.ctx) })
+	g.waitGroup.Go(func() {
+		growStack(0)
+		task(g.ctx)
+	})
 	return true
+}
+
+// growStack has a frame that needs a stack of 8 KiB, as a call to another node does. One copy of a nearly
+// empty stack is cheaper than two of a deep one. With index 0 it touches no memory.
+//
+//go:noinline
+func growStack(index int) byte {
+	if index == 0 {
+		return 0
+	}
+	var frame [5 << 10]byte
+	frame[index] = 1
+	return frame[index/2]
 }
 
 // StartPeriodic runs task in a goroutine, at once and then at the ticks of interval. See SleepUntilTick.
