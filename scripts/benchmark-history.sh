@@ -97,11 +97,12 @@ time_following_backup() {
   wait "$load_pid" "$backup_pid"
 }
 
+# time_revert NAME [FLAG...]
 time_revert() {
   local start_seconds
-  bin/quire rm "$tenant" --recursive --batched >&2
   start_seconds=$(jq -n now)
-  bin/quire revert "$tenant" --recursive --batched --at "$middle_time" --json | jq -c "{name: \"revert\", written_count, seconds: (now - $start_seconds)}"
+  bin/quire revert "$tenant" --recursive --batched --at "$middle_time" "${@:2}" --json |
+    jq -c "{name: \"$1\", written_count, deleted_count, seconds: (now - $start_seconds)}"
 }
 
 case ${1:-} in
@@ -112,7 +113,8 @@ scale)
   fill_history
   time_reads
   time_following_backup
-  time_revert
+  time_revert "revert into another prefix" --into reverted/
+  time_revert "revert in place"
   ;;
 *)
   echo "usage: $0 compare ARGUMENTS | scale" >&2

@@ -150,13 +150,13 @@ var defects = []defect{
 	},
 	{
 		"collect_pinned_chunk",
-		"data/shard/export.go", "for _, entry := range entries {\n\t\t\tdescriptor,",
-		"for index, entry := range entries {\nif index > 0 && entry.Key == entries[index-1].Key {\ncontinue\n}\ndescriptor,",
+		"data/shard/export.go", "for _, entry := range entries {\n\t\t\tif !entry.Exists()",
+		"for index, entry := range entries {\nif index > 0 && entry.Key == entries[index-1].Key {\ncontinue\n}\nif !entry.Exists()",
 		"testing/disktest", "TestCollectionKeepsPinnedChunks", `the pinned body of .* is lost`,
 	},
 	{
 		"collect_retained_chunk",
-		"data/shard/export.go", "visitPage(rows))", "visitPage(rows[:0]))",
+		"data/shard/export.go", "visitPage(values))", "visitPage(values[:0]))",
 		"testing/retentiontest", "TestTreeReturnsAfterEveryNodeWasReplaced", `read the body of key`,
 	},
 	{
