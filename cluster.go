@@ -57,6 +57,8 @@ type RepairStatus struct {
 	UnavailableBlobGroupCount uint64 `json:"unavailable_blob_group_count"`
 	// MoveCount counts the shards and blob groups that are being copied, for any reason.
 	MoveCount uint64 `json:"move_count"`
+	// SurplusRangeCount counts the ranges that former replicas keep until their successors have copied the change journal.
+	SurplusRangeCount uint64 `json:"surplus_range_count"`
 	// RemainingBodyBytes estimates the bytes of bodies that these and the following moves have yet to copy.
 	RemainingBodyBytes uint64 `json:"remaining_body_bytes"`
 }
@@ -136,6 +138,7 @@ func (c *Client) GetClusterStatus(ctx context.Context) (*ClusterStatus, error) {
 			UnavailableShardCount:     response.Repair.GetUnavailableShardCount(),
 			UnavailableBlobGroupCount: response.Repair.GetUnavailableBlobGroupCount(),
 			MoveCount:                 response.Repair.GetMoveCount(),
+			SurplusRangeCount:         response.Repair.GetSurplusRangeCount(),
 			RemainingBodyBytes:        response.Repair.GetRemainingBodyBytes(),
 		},
 	}

@@ -83,6 +83,15 @@ func (s RangeSet) findFirstEndingAfter(key string) int {
 	return sort.Search(len(s), func(index int) bool { return s[index].End > key })
 }
 
+// skipBelow returns the ranges whose End is above key. It is fast if it skips few.
+func (s RangeSet) skipBelow(key string) RangeSet {
+	count := 1
+	for count < len(s) && s[count-1].End <= key {
+		count *= 2
+	}
+	return s[s[:min(count, len(s))].findFirstEndingAfter(key):]
+}
+
 // Contains reports whether key lies in a range of s.
 func (s RangeSet) Contains(key string) bool {
 	index := s.findFirstEndingAfter(key)
@@ -133,9 +142,15 @@ func (s RangeSet) Intersect(other RangeSet) RangeSet {
 
 // Subtract returns the byte strings that are in s and not in other.
 func (s RangeSet) Subtract(other RangeSet) RangeSet {
+	if s.IsEqual(other) {
+		return nil
+	} else if len(other) == 0 {
+		return slices.Clip(s)
+	}
 	var difference RangeSet
 	for _, remainder := range s {
-		for _, hole := range other[other.findFirstEndingAfter(remainder.Start):] {
+		other = other.skipBelow(remainder.Start)
+		for _, hole := range other {
 			if hole.Start >= remainder.End {
 				break
 			}

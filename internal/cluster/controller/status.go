@@ -55,6 +55,9 @@ func (c *Controller) getStatus(ctx context.Context, _ *quirev1.GetClusterStatusR
 		status := describeNode(node, input.Health[node.Id], assessment.Assignments[node.Id], slices.Contains(input.RaftVoters, node.Id))
 		status.VoterLagCommits, status.ReplicaLagCommits = countLagCommits(input, node.Id)
 		response.Nodes = append(response.Nodes, status)
+		if health := input.Health[node.Id]; health.IsUp {
+			response.Repair.SurplusRangeCount += health.Report.SurplusRangeCount
+		}
 	}
 	if err := c.config.Peers.CheckReleases(listNodes(input, func(health placement.NodeHealth) bool { return !health.IsUp })); err != nil {
 		response.Healthy, response.Problems = false, slices.Insert(response.Problems, 0, err.Error())

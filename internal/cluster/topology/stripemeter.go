@@ -23,9 +23,10 @@ const (
 
 // StripeMeter derives a replica's ShardReports from the sizes of its stripes. The zero value is usable.
 type StripeMeter struct {
-	// HasGrowth means that a stripe of the last measurement was new or growing.
+	// HasGrowth means that the last measurement found a stripe to cut, or a stripe's worth of new data.
 	HasGrowth bool
 
+	totalBytes uint64
 	// recentSizes were measured at rotatedAt, and olderSizes at least growthPeriod earlier.
 	olderSizes, recentSizes map[keyspace.Range]uint64
 	rotatedAt               time.Time
@@ -37,7 +38,8 @@ func (s *StripeMeter) MeasureShards(clusterMap *Map, id NodeID, held keyspace.Ra
 	cutter := stripe.Cutter{EstimateRange: estimateRange, MaxBytes: limit, MaxFolderBytes: min(folderSizeRatio*limit, max(limit, clusterMap.Settings.GetMaxShardBytes()))}
 	reports, sizes := &topologypb.ShardReports{MaxStripeBytes: limit}, make(map[keyspace.Range]uint64, len(s.recentSizes))
 	pieceCount, undersizedCount := 0, 0
-	s.HasGrowth = false
+	previousTotalBytes := s.totalBytes
+	s.totalBytes = 0
 	for _, shard := range clusterMap.Shards {
 		if shard.DestinationId != 0 || !slices.Contains(shard.Replicas, id) || !held.CoversSet(clusterMap.GetShardRanges(shard.Id)) {
 			continue
@@ -45,8 +47,8 @@ func (s *StripeMeter) MeasureShards(clusterMap *Map, id NodeID, held keyspace.Ra
 		report, ranges := &topologypb.ShardReport{Id: shard.Id}, clusterMap.GetShardRanges(shard.Id)
 		for _, keyRange := range ranges {
 			byteCount, _ := estimateRange(keyRange)
-			isGrowing := byteCount-byteCount/growthDivisor > s.olderSizes[keyRange] && !cutter.IsUndersized(byteCount)
-			sizes[keyRange], s.HasGrowth = byteCount, s.HasGrowth || isGrowing
+			isGrowing := byteCount-byteCount/growthDivisor > s.olderSizes[keyRange]
+			sizes[keyRange], s.totalBytes = byteCount, s.totalBytes+byteCount
 			if isOversized := byteCount > limit && isGrowing || 2*byteCount > 3*limit; isOversized && limit > 0 && shard.MoveEpoch == 0 {
 				// Each stripe leaves some of the report to the others.
 				pieces := cutter.CutRange(keyRange, max(2, (maxReportedPieceCount-pieceCount)*3/4))
@@ -63,6 +65,7 @@ func (s *StripeMeter) MeasureShards(clusterMap *Map, id NodeID, held keyspace.Ra
 		}
 		reports.Reports = append(reports.Reports, report)
 	}
+	s.HasGrowth = pieceCount > 0 || s.totalBytes > previousTotalBytes+limit
 	if now.Sub(s.rotatedAt) >= growthPeriod {
 		s.olderSizes, s.recentSizes, s.rotatedAt = s.recentSizes, sizes, now
 	}

@@ -26,9 +26,7 @@ func newMetrics(registerer prometheus.Registerer, replica *Replica) metrics {
 		func() float64 { return float64(replica.progress.getApplied()) })
 	factory.NewGaugeFunc(
 		prometheus.GaugeOpts{Name: "quire_shard_surplus_ranges", Help: "Ranges that the replica follows only until a successor has copied their journal."},
-		func() float64 {
-			return float64(len(replica.ranges.Load().held.Subtract(replica.env.View.GetState().Map.GetAssignedRanges(replica.env.NodeID))))
-		})
+		func() float64 { return float64(replica.surplusRangeCount.Load()) })
 	return metrics{
 		bundleSeconds:  newHistogram("bundle_fetch_seconds", "Time to get and decode the bundles of one batch of commits."),
 		applySeconds:   newHistogram("apply_seconds", "Time to journal and apply one batch of commits."),

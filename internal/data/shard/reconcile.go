@@ -140,6 +140,7 @@ func (c *reconciler) holdEmptyRanges(ctx context.Context) error {
 // they are assigned has them, and their journal entries.
 func (c *reconciler) releaseSurplusRanges(ctx context.Context) error {
 	surplus := c.ranges.Load().held.Subtract(c.assigned)
+	c.surplusRangeCount.Store(uint64(len(surplus)))
 	getStarts := sync.OnceValue(c.getRetainedStarts)
 	confirmed := c.findCopies(ctx, surplus, false, func(answer *probe) keyspace.RangeSet {
 		if len(answer.AssignedRanges) == 0 || answer.DurableVersion < c.env.View.GetState().Watermarks.FeedFloor {
@@ -156,6 +157,7 @@ func (c *reconciler) releaseSurplusRanges(ctx context.Context) error {
 		// Probes hold writeLock too, so two replicas never release a range on each other's word.
 		if c.env.View.GetState().Map == c.clusterMap {
 			c.stopHolding(confirmed)
+			c.surplusRangeCount.Store(uint64(len(surplus.Subtract(confirmed))))
 		}
 		return nil
 	})

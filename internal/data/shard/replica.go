@@ -142,7 +142,9 @@ type Replica struct {
 	// hasStartReadError is set if EIO kept recoverState from opening the store or replaying the journal.
 	hasStartReadError bool
 
-	shardReports atomic.Pointer[topologypb.ShardReports]
+	// surplusRangeCount is as of the last attempt at a release.
+	surplusRangeCount atomic.Uint64
+	shardReports      atomic.Pointer[topologypb.ShardReports]
 
 	commitSignal, progressSignal, flushSignal, reconcileSignal, backfillSignal, damageScanSignal lifetime.Signal
 }
@@ -252,6 +254,7 @@ func (r *Replica) FillReport(report *topologypb.NodeReport) {
 	held, report.AppliedVersion, report.DurableVersion = r.getDurableState()
 	held = held.Subtract(r.getDamagedRanges())
 	report.HeldRanges, report.Shards = topology.EncodeRangeSet(held), r.shardReports.Load()
+	report.SurplusRangeCount = r.surplusRangeCount.Load()
 	report.JournalGapRanges = topology.EncodeRangeSet(r.getJournalGaps().GetNonzeroRanges().Subtract(r.backfills.Load().lostGaps.GetNonzeroRanges()))
 	// Like a write that waits for space, this must not hold the log back.
 	report.IsDiskStalled = r.isWaitingForSpace.Load()

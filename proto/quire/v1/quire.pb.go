@@ -4125,6 +4125,8 @@ type RepairStatus struct {
 	UnavailableBlobGroupCount uint64 `protobuf:"varint,4,opt,name=unavailable_blob_group_count,json=unavailableBlobGroupCount,proto3" json:"unavailable_blob_group_count,omitempty"`
 	// Shards and blob groups that are being copied, for repair, draining or balance.
 	MoveCount uint64 `protobuf:"varint,5,opt,name=move_count,json=moveCount,proto3" json:"move_count,omitempty"`
+	// Ranges that former replicas keep until their successors have copied the change journal.
+	SurplusRangeCount uint64 `protobuf:"varint,30,opt,name=surplus_range_count,json=surplusRangeCount,proto3" json:"surplus_range_count,omitempty"`
 	// An estimate of the bytes of bodies that these and the following moves have yet to copy.
 	RemainingBodyBytes uint64 `protobuf:"varint,20,opt,name=remaining_body_bytes,json=remainingBodyBytes,proto3" json:"remaining_body_bytes,omitempty"`
 	unknownFields      protoimpl.UnknownFields
@@ -4192,6 +4194,13 @@ func (x *RepairStatus) GetUnavailableBlobGroupCount() uint64 {
 func (x *RepairStatus) GetMoveCount() uint64 {
 	if x != nil {
 		return x.MoveCount
+	}
+	return 0
+}
+
+func (x *RepairStatus) GetSurplusRangeCount() uint64 {
+	if x != nil {
+		return x.SurplusRangeCount
 	}
 	return 0
 }
@@ -6141,14 +6150,15 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\fRepeatedTime\x12\x19\n" +
 	"\bfirst_ms\x18\x01 \x01(\x04R\afirstMs\x12\x17\n" +
 	"\alast_ms\x18\x02 \x01(\x04R\x06lastMs\x12!\n" +
-	"\flast_version\x18\x03 \x01(\x04R\vlastVersion\"\xc5\x02\n" +
+	"\flast_version\x18\x03 \x01(\x04R\vlastVersion\"\xf5\x02\n" +
 	"\fRepairStatus\x120\n" +
 	"\x14degraded_shard_count\x18\x01 \x01(\x04R\x12degradedShardCount\x129\n" +
 	"\x19degraded_blob_group_count\x18\x02 \x01(\x04R\x16degradedBlobGroupCount\x126\n" +
 	"\x17unavailable_shard_count\x18\x03 \x01(\x04R\x15unavailableShardCount\x12?\n" +
 	"\x1cunavailable_blob_group_count\x18\x04 \x01(\x04R\x19unavailableBlobGroupCount\x12\x1d\n" +
 	"\n" +
-	"move_count\x18\x05 \x01(\x04R\tmoveCount\x120\n" +
+	"move_count\x18\x05 \x01(\x04R\tmoveCount\x12.\n" +
+	"\x13surplus_range_count\x18\x1e \x01(\x04R\x11surplusRangeCount\x120\n" +
 	"\x14remaining_body_bytes\x18\x14 \x01(\x04R\x12remainingBodyBytes\"\xca\x06\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +

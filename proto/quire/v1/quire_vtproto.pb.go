@@ -1458,6 +1458,7 @@ func (m *RepairStatus) CloneVT() *RepairStatus {
 	r.UnavailableShardCount = m.UnavailableShardCount
 	r.UnavailableBlobGroupCount = m.UnavailableBlobGroupCount
 	r.MoveCount = m.MoveCount
+	r.SurplusRangeCount = m.SurplusRangeCount
 	r.RemainingBodyBytes = m.RemainingBodyBytes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -5707,6 +5708,13 @@ func (m *RepairStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SurplusRangeCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SurplusRangeCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.RemainingBodyBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemainingBodyBytes))
 		i--
@@ -8690,6 +8698,9 @@ func (m *RepairStatus) SizeVT() (n int) {
 	}
 	if m.RemainingBodyBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RemainingBodyBytes))
+	}
+	if m.SurplusRangeCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SurplusRangeCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -18231,6 +18242,25 @@ func (m *RepairStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RemainingBodyBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SurplusRangeCount", wireType)
+			}
+			m.SurplusRangeCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SurplusRangeCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -30753,6 +30783,25 @@ func (m *RepairStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RemainingBodyBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SurplusRangeCount", wireType)
+			}
+			m.SurplusRangeCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SurplusRangeCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -2271,6 +2271,8 @@ type NodeReport struct {
 	// The shard replica would recover held_ranges through this version after a power loss.
 	DurableVersion uint64      `protobuf:"varint,4,opt,name=durable_version,json=durableVersion,proto3" json:"durable_version,omitempty"`
 	HeldRanges     []*KeyRange `protobuf:"bytes,5,rep,name=held_ranges,json=heldRanges,proto3" json:"held_ranges,omitempty"`
+	// The held ranges that the map no longer assigns to the node.
+	SurplusRangeCount uint64 `protobuf:"varint,190,opt,name=surplus_range_count,json=surplusRangeCount,proto3" json:"surplus_range_count,omitempty"`
 	// The newest commit that the node's voter has applied, or 0 without a voter.
 	VoterVersion uint64 `protobuf:"varint,16,opt,name=voter_version,json=voterVersion,proto3" json:"voter_version,omitempty"`
 	// Groups in which the node is joining and has copied everything, with the group's epoch.
@@ -2447,6 +2449,13 @@ func (x *NodeReport) GetHeldRanges() []*KeyRange {
 		return x.HeldRanges
 	}
 	return nil
+}
+
+func (x *NodeReport) GetSurplusRangeCount() uint64 {
+	if x != nil {
+		return x.SurplusRangeCount
+	}
+	return 0
 }
 
 func (x *NodeReport) GetVoterVersion() uint64 {
@@ -3401,7 +3410,7 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
 	"\tmap_epoch\x18\x02 \x01(\x04R\bmapEpoch\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1b\n" +
-	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\"\x93\x11\n" +
+	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\"\xc4\x11\n" +
 	"\n" +
 	"NodeReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1b\n" +
@@ -3418,7 +3427,8 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\x0fapplied_version\x18\x03 \x01(\x04R\x0eappliedVersion\x12'\n" +
 	"\x0fdurable_version\x18\x04 \x01(\x04R\x0edurableVersion\x12B\n" +
 	"\vheld_ranges\x18\x05 \x03(\v2!.quire.internal.topology.KeyRangeR\n" +
-	"heldRanges\x12#\n" +
+	"heldRanges\x12/\n" +
+	"\x13surplus_range_count\x18\xbe\x01 \x01(\x04R\x11surplusRangeCount\x12#\n" +
 	"\rvoter_version\x18\x10 \x01(\x04R\fvoterVersion\x12H\n" +
 	"\rcopied_groups\x18\x06 \x03(\v2#.quire.internal.topology.GroupEpochR\fcopiedGroups\x12+\n" +
 	"\x11incomplete_groups\x18\a \x03(\x04R\x10incompleteGroups\x12F\n" +

@@ -719,6 +719,7 @@ func (m *NodeReport) CloneVT() *NodeReport {
 	r.KeyPolicyEpoch = m.KeyPolicyEpoch
 	r.AppliedVersion = m.AppliedVersion
 	r.DurableVersion = m.DurableVersion
+	r.SurplusRangeCount = m.SurplusRangeCount
 	r.VoterVersion = m.VoterVersion
 	r.UnreadableItemCount = m.UnreadableItemCount
 	r.UnindexedSegmentCount = m.UnindexedSegmentCount
@@ -3161,6 +3162,13 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SurplusRangeCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SurplusRangeCount))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf0
+	}
 	if len(m.GroupBytes) > 0 {
 		for k := range m.GroupBytes {
 			v := m.GroupBytes[k]
@@ -5086,6 +5094,9 @@ func (m *NodeReport) SizeVT() (n int) {
 			mapEntrySize := 1 + protohelpers.SizeOfVarint(uint64(k)) + 1 + protohelpers.SizeOfVarint(uint64(v))
 			n += mapEntrySize + 2 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
+	}
+	if m.SurplusRangeCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SurplusRangeCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12328,6 +12339,25 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 			}
 			m.GroupBytes[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 190:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SurplusRangeCount", wireType)
+			}
+			m.SurplusRangeCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SurplusRangeCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -20437,6 +20467,25 @@ func (m *NodeReport) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.GroupBytes[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 190:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SurplusRangeCount", wireType)
+			}
+			m.SurplusRangeCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SurplusRangeCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

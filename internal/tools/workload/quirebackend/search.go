@@ -77,7 +77,7 @@ func (b *Backend) WaitForRebalancing(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if cluster.Repair.MoveCount > 0 || !slices.EqualFunc(previous, status.Partitions, isUnchanged) {
+		if cluster.Repair.MoveCount+cluster.Repair.SurplusRangeCount > 0 || !slices.EqualFunc(previous, status.Partitions, isUnchanged) {
 			changedAt = time.Now()
 		}
 		previous = status.Partitions
