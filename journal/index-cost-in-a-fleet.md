@@ -51,3 +51,26 @@ Not built: a content table in increments, which would save a third, and standbys
 
 A round, two tokenizers, a merge, a persist, two searches and the fetches of other builders could all run at once. Go then runs a request only at a preemption, after 10 ms.
 All of these now take a lease on one of half of the processors. A plain semaphore was rejected, since a holder on a stalled disk would stop the path index. A lease expires after 25 ms.
+Its effect on latency was not measured by itself.
+
+## Rebuilds
+
+**A surprise: the background limiter never slowed them.** It follows the latency of commits and syncs, and a storage node behind dedicated gateways observes neither, so it stayed at 256 MiB/s.
+Bytes are also the wrong unit: a note of 256 bytes costs about 60 µs on three nodes. While the cluster is busy, a node's rebuilds may now cause a sixteenth of its processors' time.
+By that limit, 60 million objects on 261 nodes with two cores take 2 minutes.
+
+## On processes
+
+Three voters, a gateway and six storage nodes with two processors each; 500,000 objects at 2,000/s. The machine's load average was 23 to 108 on 32 cores, so the times are weak evidence.
+The later builds also had stripes and sliced bundles.
+
+| | Before | After |
+|---|---|---|
+| Fetch messages per commit, one run of 150 s | 0.16 | 0.04 |
+| Bytes to standbys per commit, the same run | 706 | 433 |
+| Commit p99 in that run, ms | 175 | 2,286, with 5 failures. The cause was not isolated; seven later runs had 10 to 26 |
+| Index lag p99 over 50 s in which a builder is killed | Over 10 s | 4.2 s with the comparison; 1.3 s with the next row |
+| From the kill until the partition is current | | 8.0 s; 3.6 s with a failover after 2 s instead of 4, and the comparison at 8 times the background rate |
+| Commit p99 in 8 s with `index drop`, relative to the preceding run | 1.8 and 2.7, with leases but no pacing | 0.7, 0.5 and 1.2 |
+
+The aim of 25 µs per commit is missed. `BenchmarkFollow`, in which no move crosses partitions, took 33 µs in one run: half for the manifest's text, a third for the bindings and the rest for merges.

@@ -16,4 +16,7 @@ Each page and redo log is counted until the garbage collector frees it. The inde
 of the memory. A round ends before the commit that would copy more than a quarter of what is available. With nothing available, the catalog drops superseded generations, the followers
 wait for the other holders, and at last the largest partition is evicted. A scan applies its spool in steps, and shares its pages when it moves to a newer snapshot.
 
+The same load then peaked at 503 MiB in two runs, and the partition was evicted at 120 MB of keys, since the rest of the node took over 300 MiB. With 1 GiB, 800,000 keys peaked at 945 MiB
+during the load, while the index fell behind. 280,000 keys peaked at 797 MiB, and were all indexed 45 s later. A test on processes was dropped, since it took 48 s.
+
 **Cost.** A node whose other parts fill the heap now evicts a partition that is below half of its memory. Leases of paged searches end early there.

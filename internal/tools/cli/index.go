@@ -81,9 +81,14 @@ func formatGeneration(generation *quire.GenerationStatus) string {
 	if generation == nil {
 		return "none\t-\t-\t-"
 	}
-	stamps := make([]string, len(generation.Stamp))
-	for index, stamp := range generation.Stamp {
+	// A partition of a large cluster overlaps hundreds of shards. The JSON output has all of them.
+	const maxPrintedStampCount = 4
+	stamps := make([]string, min(len(generation.Stamp), maxPrintedStampCount))
+	for index, stamp := range generation.Stamp[:len(stamps)] {
 		stamps[index] = fmt.Sprintf("%d@%d:%d", stamp.Shard, stamp.Node, stamp.Through)
+	}
+	if omittedCount := len(generation.Stamp) - len(stamps); omittedCount > 0 {
+		stamps = append(stamps, fmt.Sprintf("and %d more", omittedCount))
 	}
 	return fmt.Sprintf("%d\t%d-%d\t%d ms\t%s", generation.Number, generation.From, generation.Through, generation.LagMs, strings.Join(stamps, " "))
 }
