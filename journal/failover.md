@@ -38,3 +38,11 @@ for a slow follower. A slow leader had a median of 561 ms and still reached 1,12
 - **An election on suspicion of a silent leader.** It would save about 200 ms, but any stall of 150 ms would depose a sound leader.
 - **Hedges without a turn.** They would bypass the admission of a saturated home.
 - **A faster SIGTERM.** Its 2 to 3 s go to the handover of indexes, during which the node serves.
+
+## On real processes
+
+`scripts/benchmark-failover.sh`, three nodes at 800/s, one run at a load average of 29 on 32 cores: no failure. The slowest transaction took 120 ms at a killed leader, 465 ms
+at a paused one, 62 ms at a paused follower, and 108 ms at a SIGTERM.
+
+Forty nodes without roles had once failed thousands of transactions under `peak` at 1,500/s. That is still unexplained. Simulated at 100/s they failed none, and the slowest
+took 512 ms. As processes at 300/s, at a load average of 54, they failed none either; the slowest took 1,327 ms, against 244 ms without a fault.

@@ -60,7 +60,7 @@ var defects = []defect{
 	},
 	{
 		"trust_restarted_repair_source",
-		"data/blob/verification.go", "return s.verifiedCount >", "return s.comparedCount >",
+		"data/blob/verification.go", "intersectsEveryQuorum(group, s.verifiedIDs)", "intersectsEveryQuorum(group, s.comparedIDs)",
 		"testing/healtest", "TestNodeWithTheOnlyCopyIsNotRemoved", `expected a refusal`,
 	},
 	{
