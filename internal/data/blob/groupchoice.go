@@ -176,7 +176,11 @@ func (c *Client) chooseGroup(lane *writeLane, isBatch bool, excludedIDs []uint64
 		refusingLevel = disk.SpaceExhausted
 	}
 	bestSlack := 0
-	for _, groups := range candidateLists {
+	for listIndex, groups := range candidateLists {
+		if listIndex == 2 && best.GetIsForBundles() && bestSlack >= 0 && len(best.Members) > int(best.WriteQuorum) {
+			// The spare member covers a slow one. Storage nodes have smaller machines and busier disks.
+			break
+		}
 		// The first probes are independent, which keeps the choice even when some groups are unhealthy.
 		// The scan after them finds any group that is left.
 		randomProbeCount := min(2*len(groups)-2, 16)

@@ -27,3 +27,20 @@ func TestOnlyAPersistentlySlowMemberIsAvoided(t *testing.T) {
 		}
 	})
 }
+
+func TestBundlesStayOnTheirGroupWhileItHasAQuorum(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		bundleGroup, regularGroup := newGroup(1, 3, 1, 2, 3, 4), newGroup(2, 3, 5, 6, 7)
+		bundleGroup.IsForBundles = true
+		f := newFixture(t, 7, bundleGroup, regularGroup)
+		for _, step := range []struct{ isolatedID, expectedGroupID uint64 }{{4, 1}, {3, 2}} {
+			f.setIsolated(step.isolatedID, true)
+			for range 3 {
+				if groupID := f.putSmallBatch(1, 1).refs[0].Batch.GroupID; groupID != step.expectedGroupID {
+					t.Errorf("without node %d the batch went to group %d, expected %d", step.isolatedID, groupID, step.expectedGroupID)
+				}
+				time.Sleep(failurePenalty / 4)
+			}
+		}
+	})
+}
