@@ -22,8 +22,6 @@ const (
 // batchCache holds the most recent encoded batches by id. Readers verify bundle hashes, so an entry
 // may be partial or may belong to a write that failed.
 type batchCache struct {
-	readers readerCache
-
 	mutex   sync.Mutex
 	batches map[uint64][]byte
 	// insertionOrder has the ids of batches, oldest first.
@@ -50,17 +48,40 @@ func (c *batchCache) insertBatch(batchID uint64, batch []byte) {
 	}
 	c.batches[batchID] = batch
 	c.insertionOrder, c.insertionTimes = append(c.insertionOrder, batchID), append(c.insertionTimes, time.Now())
-	c.byteCount += len(batch) + cacheEntryBytes
+	c.addBytes(len(batch) + cacheEntryBytes)
+	if c.inserted != nil {
+		close(c.inserted)
+		c.inserted = nil
+	}
+}
+
+// addBytes evicts the oldest batches above the limit. The caller holds the mutex.
+func (c *batchCache) addBytes(byteCount int) {
+	c.byteCount += byteCount
 	for c.byteCount > batchCacheBytes && (c.byteCount > int(c.relayLimitBytes.Load()) || time.Since(c.insertionTimes[0]) > maxRelayAge) {
 		oldestID := c.insertionOrder[0]
 		c.byteCount -= len(c.batches[oldestID]) + cacheEntryBytes
 		delete(c.batches, oldestID)
 		c.insertionOrder, c.insertionTimes = c.insertionOrder[1:], c.insertionTimes[1:]
 	}
-	if c.inserted != nil {
-		close(c.inserted)
-		c.inserted = nil
+}
+
+// openBatch is newBatchReader for a result of findBatch, which it replaces with its decompressed form. The records of
+// one batch can be spread over several log entries and pages, each of which would otherwise decompress all of it.
+func (c *batchCache) openBatch(batchID uint64, batch []byte) (batchReader, error) {
+	plain, err := decompressBatch(batch)
+	if err != nil {
+		return batchReader{}, err
 	}
+	if &plain[0] != &batch[0] && len(plain) <= maxCachedBatchBytes {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		if cached := c.batches[batchID]; len(cached) > 0 && &cached[0] == &batch[0] {
+			c.batches[batchID] = plain
+			c.addBytes(len(plain) - len(batch))
+		}
+	}
+	return newBatchReader(plain)
 }
 
 // findBatch returns the batch, or nil and a channel that the next insertion closes.

@@ -86,21 +86,31 @@ type batchReader struct {
 }
 
 func newBatchReader(batch []byte) (batchReader, error) {
+	plain, err := decompressBatch(batch)
+	if err != nil {
+		return batchReader{}, err
+	}
+	return batchReader{body: plain[batchHeaderBytes:], remaining: plain[batchHeaderBytes:]}, nil
+}
+
+// decompressBatch inverts compressBatch.
+func decompressBatch(batch []byte) ([]byte, error) {
 	if len(batch) < batchHeaderBytes || batch[0] != batchFormatVersion || batch[1] > compressionS2 {
-		return batchReader{}, fmt.Errorf("batch of %d bytes is not of format version %d: %w", len(batch), batchFormatVersion, codec.ErrMalformed)
+		return nil, fmt.Errorf("batch of %d bytes is not of format version %d: %w", len(batch), batchFormatVersion, codec.ErrMalformed)
 	}
-	body := batch[batchHeaderBytes:]
-	if batch[1] == compressionS2 {
-		length, err := s2.DecodedLen(body)
-		if err != nil || length > maxBatchBytes {
-			return batchReader{}, fmt.Errorf("compressed batch has an invalid length %d: %w", length, codec.ErrMalformed)
-		}
-		heapsize.PrepareAllocation(length)
-		if body, err = s2.Decode(nil, body); err != nil {
-			return batchReader{}, fmt.Errorf("decompress batch: %w", err)
-		}
+	if batch[1] == compressionNone {
+		return batch, nil
 	}
-	return batchReader{body: body, remaining: body}, nil
+	length, err := s2.DecodedLen(batch[batchHeaderBytes:])
+	if err != nil || length > maxBatchBytes {
+		return nil, fmt.Errorf("compressed batch has an invalid length %d: %w", length, codec.ErrMalformed)
+	}
+	heapsize.PrepareAllocation(length)
+	plain := newBatchBuffer(length)[:batchHeaderBytes+length]
+	if _, err := s2.Decode(plain[batchHeaderBytes:], batch[batchHeaderBytes:]); err != nil {
+		return nil, fmt.Errorf("decompress batch: %w", err)
+	}
+	return plain, nil
 }
 
 // findBundle returns the bundle with the given index, which aliases the batch, or nil.

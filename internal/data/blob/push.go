@@ -64,7 +64,7 @@ func (h *Holder) FindCachedBundles(refs []object.BundleRef) [][]byte {
 			// The reader of an absent or malformed batch finds nothing.
 			reader = batchReader{}
 			if batch, _ := h.cache.findBatch(ref.Batch.BatchID); batch != nil {
-				reader, _ = h.cache.readers.openBatch(batch)
+				reader, _ = h.cache.openBatch(ref.Batch.BatchID, batch)
 			}
 		}
 		bundles[index] = reader.findBundle(ref.Index)

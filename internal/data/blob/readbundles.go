@@ -107,7 +107,7 @@ func (h *Holder) findBundles(refs []object.BundleRef, ranges keyspace.RangeSet, 
 		if start > 0 && getDecompressedBytes(cached) > maxUnreservedBatchBytes {
 			break
 		}
-		if cached != nil && run.fillFromBatch(h.cache.readers.openBatch(cached)) {
+		if cached != nil && run.fillFromBatch(h.cache.openBatch(batchRef.BatchID, cached)) {
 			continue
 		}
 		if start > 0 && h.batches.getBatchBytes(batchRef.GroupID, batchRef.BatchID) > maxUnreservedBatchBytes {
@@ -130,7 +130,7 @@ func (h *Holder) waitForBatches(runs []bundleRun) (isComplete bool) {
 	for len(runs) > 0 {
 		batch, inserted := h.cache.findBatch(runs[0].refs[0].Batch.BatchID)
 		if batch != nil {
-			if !runs[0].fillFromBatch(h.cache.readers.openBatch(batch)) {
+			if !runs[0].fillFromBatch(h.cache.openBatch(runs[0].refs[0].Batch.BatchID, batch)) {
 				return false
 			}
 			runs = runs[1:]

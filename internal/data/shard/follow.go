@@ -103,7 +103,8 @@ func (r *Replica) pollFeed(ctx context.Context) (changejournal.Block, feed.Page,
 		return block, feed.Page{}, errPollSuperseded
 	}
 	page, err := r.feed.ReadPage(pollContext, feed.Request{
-		Ranges: r.getFeedRanges(block.Ranges), After: block.After, AwaitedVersion: awaitedVersion, PromptRanges: promptRanges, PromptAdded: r.progress.promptSignal,
+		Ranges: r.getFeedRanges(block.Ranges), After: block.After, AwaitedVersion: awaitedVersion,
+		IsEager: r.isEager(), PromptRanges: promptRanges, PromptAdded: r.progress.promptSignal,
 	})
 	switch {
 	case err == nil:

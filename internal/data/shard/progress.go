@@ -168,9 +168,15 @@ func (p *progress) cancelPollLocked() {
 	}
 }
 
+// isEager reports whether the next read probably needs each commit: the replica has all keys, and no other node gets all transactions.
+func (r *Replica) isEager() bool {
+	primaryID := r.env.View.GetState().PrimaryID
+	return (primaryID == 0 || primaryID == r.env.NodeID) && r.ranges.Load().tracked.Covers(keyspace.FullRange)
+}
+
 // BeginPrompting implements turn.Replica.
 func (r *Replica) BeginPrompting(prefix string, ended <-chan struct{}) (endPrompting func()) {
-	if r.ranges.Load().tracked.Covers(keyspace.FullRange) {
+	if r.isEager() {
 		// The feed delays none of this replica's commits.
 		return func() {}
 	}

@@ -35,6 +35,8 @@ type Request struct {
 	AwaitedVersion keyspace.Version
 	// PromptRanges are where something waits for a commit whose version is not known.
 	PromptRanges keyspace.RangeSet
+	// IsEager asks for each commit in Ranges without delay, although nothing waits for it yet.
+	IsEager bool
 	// A value from PromptAdded ends the wait for a frame with an empty page. Unlike a cancellation, it abandons no fetch.
 	PromptAdded <-chan struct{}
 }

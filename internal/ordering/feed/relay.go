@@ -60,8 +60,6 @@ type subscriber struct {
 	id, generation uint64
 	routes         []*route
 	needsBundles   bool
-	// hasAllKeys is set if a filter that is not deferred covers all keys. Every read of such a node needs every commit.
-	hasAllKeys bool
 
 	// The pending frame has the uncompressed pendingEntries, and is complete from after through relay.version.
 	after              keyspace.Version
@@ -78,6 +76,7 @@ type subscriber struct {
 	// wasAdvancing is set if the last frame advanced the version.
 	wasAdvancing   bool
 	promptRanges   keyspace.RangeSet
+	isEager        bool
 	awaitedVersion keyspace.Version
 	unrenewedBytes int
 }
@@ -103,7 +102,7 @@ func (r *relay) handleRequest(request *feedpb.SubscribeRequest, now time.Time) {
 		}
 		r.replaceFilters(own, request)
 	}
-	own.renewalTime, own.unrenewedBytes, own.awaitedVersion = now, 0, request.AwaitedVersion
+	own.renewalTime, own.unrenewedBytes, own.awaitedVersion, own.isEager = now, 0, request.AwaitedVersion, request.IsEager
 	own.promptRanges = topology.DecodeRangeSet(request.PromptRanges)
 	own.isPrompted = slices.ContainsFunc(own.pendingSpans, own.promptRanges.Overlaps)
 }
@@ -115,7 +114,7 @@ func (r *relay) replaceFilters(s *subscriber, request *feedpb.SubscribeRequest) 
 	for index, filter := range request.Filters {
 		added := &route{subscriber: s, ranges: topology.DecodeRangeSet(filter.Ranges), filterMask: getFilterMask(index), isDeferred: filter.IsDeferred}
 		r.index.addRoute(added)
-		s.routes, s.hasAllKeys = append(s.routes, added), s.hasAllKeys || !added.isDeferred && added.ranges.Covers(keyspace.FullRange)
+		s.routes = append(s.routes, added)
 	}
 	for _, route := range previousRoutes {
 		r.index.removeRoute(route)
@@ -214,7 +213,7 @@ func (s *subscriber) getFrameInterval(version keyspace.Version) time.Duration {
 	isAdvancing := version > s.after
 	switch {
 	case isAdvancing && s.awaitedVersion > s.after,
-		s.isPrompted || s.pendingCommitCount > 0 && s.hasAllKeys,
+		s.isPrompted || s.pendingCommitCount > 0 && s.isEager,
 		s.pendingCommitCount >= fullFrameCommitCount || len(s.pendingEntries) >= fullFrameBytes:
 		return 0
 	case s.pendingCommitCount > 0:

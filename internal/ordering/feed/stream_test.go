@@ -114,6 +114,8 @@ func TestFramesAreSpacedUnlessAReaderWaits(t *testing.T) {
 		f.requireCurrentPage(prompt, 1, commitInterval)
 		f.publishCommit("a/x")
 		f.requireCurrentPage(prompt, 1, 0)
+		f.publishCommit("a/y")
+		f.requireCurrentPage(Request{IsEager: true}, 1, 0)
 		f.requireCurrentPage(Request{}, 0, progressInterval)
 		for range 2 * subscriptionTimeout / keepaliveInterval {
 			f.requireCurrentPage(Request{}, 0, keepaliveInterval)

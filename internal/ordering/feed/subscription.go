@@ -33,6 +33,7 @@ type cursor struct {
 	// These are the demand of the last read.
 	awaitedVersion keyspace.Version
 	promptRanges   keyspace.RangeSet
+	isEager        bool
 }
 
 // streamSource identifies where frames come from. Frames of different sources never share a window.
@@ -67,6 +68,7 @@ type subscription struct {
 
 	// These describe what the relay was last told.
 	requestTime, filterTime time.Time
+	isEager                 bool
 	awaitedVersion          keyspace.Version
 	promptRanges            keyspace.RangeSet
 	unrenewedBytes          int
@@ -125,21 +127,24 @@ func (s *subscription) moveCursor(own *cursor, read Request, source streamSource
 		s.source = source
 		s.restartStream()
 	}
-	own.after, own.readTime, own.awaitedVersion, own.promptRanges = read.After, now, read.AwaitedVersion, read.PromptRanges
+	own.after, own.readTime, own.awaitedVersion, own.promptRanges, own.isEager = read.After, now, read.AwaitedVersion, read.PromptRanges, read.IsEager
 	s.updateFilters(own, read.Ranges, now)
 	s.trimWindow()
 
 	needsFilters := s.confirmedGeneration != s.generation && now.Sub(s.filterTime) >= progressInterval
-	isDue := needsFilters || now.Sub(s.requestTime) >= renewalInterval || s.unrenewedBytes >= renewalBytes ||
+	isDue := needsFilters || now.Sub(s.requestTime) >= renewalInterval || s.unrenewedBytes >= renewalBytes || read.IsEager && !s.isEager ||
 		read.AwaitedVersion > max(s.through, read.After, s.awaitedVersion) || len(read.PromptRanges.Subtract(s.promptRanges)) > 0
 	if !isDue {
 		return nil
 	}
-	s.requestTime, s.unrenewedBytes, s.awaitedVersion, s.promptRanges = now, 0, 0, nil
+	s.requestTime, s.unrenewedBytes, s.awaitedVersion, s.promptRanges, s.isEager = now, 0, 0, nil, false
 	for reader := range s.iterateCursors {
 		s.awaitedVersion, s.promptRanges = max(s.awaitedVersion, reader.awaitedVersion), s.promptRanges.Union(reader.promptRanges)
+		s.isEager = s.isEager || reader.isEager
 	}
-	request := &feedpb.SubscribeRequest{NodeId: s.nodeID, SubscriptionId: s.id, AwaitedVersion: s.awaitedVersion, PromptRanges: topology.EncodeRangeSet(s.promptRanges)}
+	request := &feedpb.SubscribeRequest{
+		NodeId: s.nodeID, SubscriptionId: s.id, AwaitedVersion: s.awaitedVersion, PromptRanges: topology.EncodeRangeSet(s.promptRanges), IsEager: s.isEager,
+	}
 	if needsFilters {
 		s.filterTime = now
 		s.setFilters(request)

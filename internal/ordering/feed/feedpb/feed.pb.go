@@ -245,7 +245,9 @@ type SubscribeRequest struct {
 	// The relay delays no progress until a frame has reached this version.
 	AwaitedVersion uint64 `protobuf:"varint,5,opt,name=awaited_version,json=awaitedVersion,proto3" json:"awaited_version,omitempty"`
 	// The relay delays no commit into these ranges, until the next request.
-	PromptRanges  []*topologypb.KeyRange `protobuf:"bytes,6,rep,name=prompt_ranges,json=promptRanges,proto3" json:"prompt_ranges,omitempty"`
+	PromptRanges []*topologypb.KeyRange `protobuf:"bytes,6,rep,name=prompt_ranges,json=promptRanges,proto3" json:"prompt_ranges,omitempty"`
+	// The same for all filters that are not deferred.
+	IsEager       bool `protobuf:"varint,8,opt,name=is_eager,json=isEager,proto3" json:"is_eager,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -327,6 +329,13 @@ func (x *SubscribeRequest) GetPromptRanges() []*topologypb.KeyRange {
 		return x.PromptRanges
 	}
 	return nil
+}
+
+func (x *SubscribeRequest) GetIsEager() bool {
+	if x != nil {
+		return x.IsEager
+	}
+	return false
 }
 
 // Frame is one-way. It lists every commit in (after, through] that writes into a filter of its generation.
@@ -489,7 +498,7 @@ const file_internal_ordering_feed_feedpb_feed_proto_rawDesc = "" +
 	"\x06Filter\x129\n" +
 	"\x06ranges\x18\x01 \x03(\v2!.quire.internal.topology.KeyRangeR\x06ranges\x12\x1f\n" +
 	"\vis_deferred\x18\x02 \x01(\bR\n" +
-	"isDeferred\"\xc1\x02\n" +
+	"isDeferred\"\xdc\x02\n" +
 	"\x10SubscribeRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12'\n" +
 	"\x0fsubscription_id\x18\x02 \x01(\x06R\x0esubscriptionId\x12\x1e\n" +
@@ -499,7 +508,8 @@ const file_internal_ordering_feed_feedpb_feed_proto_rawDesc = "" +
 	"\afilters\x18\x03 \x03(\v2\x1b.quire.internal.feed.FilterR\afilters\x12#\n" +
 	"\rneeds_bundles\x18\x04 \x01(\bR\fneedsBundles\x12'\n" +
 	"\x0fawaited_version\x18\x05 \x01(\x04R\x0eawaitedVersion\x12F\n" +
-	"\rprompt_ranges\x18\x06 \x03(\v2!.quire.internal.topology.KeyRangeR\fpromptRanges\"\xec\x01\n" +
+	"\rprompt_ranges\x18\x06 \x03(\v2!.quire.internal.topology.KeyRangeR\fpromptRanges\x12\x19\n" +
+	"\bis_eager\x18\b \x01(\bR\aisEager\"\xec\x01\n" +
 	"\x05Frame\x12'\n" +
 	"\x0fsubscription_id\x18\x01 \x01(\x06R\x0esubscriptionId\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x18\n" +
