@@ -23,9 +23,6 @@ const (
 // SliceMask has bit i set if it selects slice i.
 type SliceMask uint64
 
-// AllSlices selects a whole bundle.
-const AllSlices = ^SliceMask(0)
-
 // Recipient is a node that applies or relays some slices of a bundle.
 type Recipient struct {
 	NodeID uint64
@@ -71,8 +68,17 @@ type parsedSlice struct {
 	keyRange     keyspace.Range
 	encodedRange []byte
 	// body is empty if the slice is omitted.
-	body   []byte
-	digest [sliceDigestBytes]byte
+	body     []byte
+	digest   [sliceDigestBytes]byte
+	isHashed bool
+}
+
+func (s *parsedSlice) getDigest() []byte {
+	if len(s.body) > 0 && !s.isHashed {
+		hash := sha256.Sum256(s.body)
+		s.digest, s.isHashed = [sliceDigestBytes]byte(hash[:]), true
+	}
+	return s.digest[:]
 }
 
 // Slicer selects slices of one bundle at a time. It treats a bundle that is not sliced, or is malformed, as indivisible.
@@ -121,8 +127,7 @@ func (s *Slicer) parseSlices() (isValid bool) {
 		if slice.body = reader.ReadFixed(int(reader.ReadUint32())); len(slice.body) == 0 {
 			copy(slice.digest[:], reader.ReadFixed(sliceDigestBytes))
 		} else {
-			hash := sha256.Sum256(slice.body)
-			slice.digest, s.presentMask = [sliceDigestBytes]byte(hash[:]), s.presentMask|1<<index
+			s.presentMask |= 1 << index
 		}
 		s.slices = append(s.slices, slice)
 	}
@@ -157,7 +162,7 @@ func (s *Slicer) SelectSlices(mask SliceMask) []byte {
 		if buffer = append(buffer, slice.encodedRange...); mask&(1<<index) != 0 {
 			buffer = append(binary.LittleEndian.AppendUint32(buffer, uint32(len(slice.body))), slice.body...)
 		} else {
-			buffer = append(binary.LittleEndian.AppendUint32(buffer, 0), slice.digest[:]...)
+			buffer = append(binary.LittleEndian.AppendUint32(buffer, 0), slice.getDigest()...)
 		}
 	}
 	s.scratch = buffer

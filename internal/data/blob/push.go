@@ -40,8 +40,14 @@ func (c *Client) pushBundles(batchID uint64, batch Batch, batchBytes int, holder
 	}
 }
 
+// handlePush decompresses the batch, which keeps that work off the relay's routing goroutine.
 func (h *Holder) handlePush(request *blobpb.PushRequest) {
-	h.cache.insertBatch(request.BatchId, request.Batch)
+	if getDecompressedBytes(request.Batch) > maxCachedBatchBytes {
+		return
+	}
+	if batch, err := decompressBatch(request.Batch); err == nil {
+		h.cache.insertBatch(request.BatchId, batch)
+	}
 }
 
 // FindCachedBundles implements feed.BundleCache. It verifies no hash. A nil Holder has no bundles.

@@ -7,6 +7,7 @@
 //	slicing.go       cuts a bundle into slices at the gateway, and names their relays
 //	server.go        retains a voter's decided entries, and answers fetches
 //	relay.go         routes commits and schedules frames; relaydriver.go drives it
+//	framesender.go   compresses and sends them
 //	subscription.go  keeps a node's window and renews its subscription; client.go drives it
 //	tail.go          reads the stream for an index builder
 //	fetcher.go       fills gaps, and replaces a relay that does not answer

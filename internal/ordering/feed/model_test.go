@@ -139,6 +139,7 @@ func (m *streamModel) sendFrames(r *relay) {
 		m.t.Fatalf("seed %d: nextDelay is %v, expected a positive value", m.seed, nextDelay)
 	}
 	for _, outgoing := range frames {
+		compressEntries(outgoing.frame)
 		m.deliveries = append(m.deliveries, func() { m.streams[outgoing.nodeID].receiveFrame(outgoing.frame) })
 	}
 }

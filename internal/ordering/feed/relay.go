@@ -4,8 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/klauspost/compress/s2"
-
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
@@ -27,6 +25,8 @@ const (
 	// A subscription ends after subscriptionTimeout or maxUnrenewedBytes without a renewal.
 	subscriptionTimeout = 4 * time.Second
 	maxUnrenewedBytes   = 8 << 20
+	// maxRetainedSpanCount bounds the buffer that a subscriber keeps between frames.
+	maxRetainedSpanCount = 4096
 )
 
 // decidedEntry is the input of a relay: the commits of one log entry.
@@ -36,7 +36,7 @@ type decidedEntry struct {
 	getSpans func() entrySpans
 }
 
-// outgoingFrame is the output of a relay.
+// outgoingFrame is the output of a relay. Its entries await compressEntries.
 type outgoingFrame struct {
 	nodeID topology.NodeID
 	frame  *feedpb.Frame
@@ -143,14 +143,13 @@ func (r *relay) needsBundles() bool {
 func (r *relay) routeEntry(entry decidedEntry) {
 	for position, commit := range entry.commits {
 		r.version = commit.Version
-		r.slicer.SetBundle(commit.Content)
-		r.addRecipients(r.index.fullRoutes, keyspace.FullRange, object.AllSlices)
+		r.addRecipients(r.index.fullRoutes, keyspace.FullRange, commit.Content)
 		if r.index.rangeCount > 0 {
 			spans := entry.getSpans()
 			for spanIndex := spans.firstSpans[position]; spanIndex < spans.firstSpans[position+1]; spanIndex++ {
 				span := spans.getSpan(int(spanIndex))
 				for _, routes := range r.index.findSegments(span) {
-					r.addRecipients(routes, span, r.slicer.FindSlices(keyspace.RangeSet{span}))
+					r.addRecipients(routes, span, commit.Content)
 				}
 			}
 		}
@@ -162,8 +161,15 @@ func (r *relay) routeEntry(entry decidedEntry) {
 	r.slicer.SetBundle(nil)
 }
 
-// addRecipients routes the current commit, whose slices in sliceMask may write into span, to routes.
-func (r *relay) addRecipients(routes []*route, span keyspace.Range, sliceMask object.SliceMask) {
+// addRecipients routes the current commit, whose bundle may write into span, to routes.
+func (r *relay) addRecipients(routes []*route, span keyspace.Range, bundle []byte) {
+	if len(routes) == 0 {
+		return
+	}
+	if len(r.recipients) == 0 {
+		r.slicer.SetBundle(bundle)
+	}
+	sliceMask := r.slicer.FindSlices(keyspace.RangeSet{span})
 	for _, route := range routes {
 		s := route.subscriber
 		if s.filterMask == 0 {
@@ -186,6 +192,9 @@ func (s *subscriber) appendCommit(commit Commit, slicer *object.Slicer) {
 			commit.Content = content
 		}
 	}
+	if s.pendingEntries == nil {
+		s.pendingEntries = acquireEntryBuffer()
+	}
 	s.pendingEntries, s.filterMask, s.sliceMask = appendFrameEntry(s.pendingEntries, commit, s.filterMask), 0, 0
 }
 
@@ -201,11 +210,11 @@ func (r *relay) skipTo(version keyspace.Version) {
 }
 
 func (s *subscriber) beginFrame(after keyspace.Version) {
-	if cap(s.pendingEntries) > fullFrameBytes {
-		s.pendingEntries, s.pendingSpans = nil, nil
+	if cap(s.pendingSpans) > maxRetainedSpanCount {
+		s.pendingSpans = nil
 	}
 	clear(s.pendingSpans)
-	s.after, s.pendingEntries, s.pendingCommitCount, s.pendingSpans, s.isPrompted = after, s.pendingEntries[:0], 0, s.pendingSpans[:0], false
+	s.after, s.pendingEntries, s.pendingCommitCount, s.pendingSpans, s.isPrompted = after, nil, 0, s.pendingSpans[:0], false
 }
 
 // getFrameInterval returns the time from the last frame to the pending one, which ends at version.
@@ -242,7 +251,7 @@ func (r *relay) takeFrames(now time.Time) (frames []outgoingFrame, nextDelay tim
 }
 
 func (s *subscriber) finishFrame(through keyspace.Version, now time.Time) *feedpb.Frame {
-	frame := &feedpb.Frame{SubscriptionId: s.id, Generation: s.generation, After: s.after, Through: through, Entries: s2.Encode(nil, s.pendingEntries)}
+	frame := &feedpb.Frame{SubscriptionId: s.id, Generation: s.generation, After: s.after, Through: through, Entries: s.pendingEntries}
 	s.frameTime, s.wasAdvancing, s.unrenewedBytes = now, through > frame.After, s.unrenewedBytes+len(s.pendingEntries)
 	s.beginFrame(through)
 	return frame

@@ -216,8 +216,7 @@ func TestSubscriberThatDoesNotReadCostsBoundedBytes(t *testing.T) {
 		r.routeEntry(decidedEntry{commits: []Commit{{Version: version + 1, Content: bundle}}})
 		frames, _ := r.takeFrames(now)
 		for _, outgoing := range frames {
-			entries, _ := decompressEntries(outgoing.frame.Entries)
-			sentBytes += len(entries)
+			sentBytes += outgoing.frame.SizeVT()
 		}
 	}
 	if sentBytes < maxUnrenewedBytes || sentBytes > maxUnrenewedBytes+2*fullFrameBytes || len(r.subscribers) != 0 {

@@ -101,7 +101,7 @@ func TestCommitCostsStayBounded(t *testing.T) {
 	}{
 		"three nodes": {make([]string, 3), 1, map[string]float64{
 			"messages": 15, "bytes": 17_000, "syncs": 2.7, readMethod: 2.4, "gateway.EndCommit": 0.1,
-			"allocations": 780,
+			"allocations": 620,
 		}},
 		"separate roles": {
 			slices.Concat(slices.Repeat([]string{placement.RoleVoter}, 5), slices.Repeat([]string{placement.RoleGateway}, 4), slices.Repeat([]string{placement.RoleStorage}, 9)),
