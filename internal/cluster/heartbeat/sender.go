@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -52,8 +53,8 @@ type Sender struct {
 
 	mutex sync.Mutex
 	// busyVoters have a heartbeat in flight, and get no second one.
-	busyVoters    map[topology.NodeID]bool
-	leaderHeardAt time.Time
+	busyVoters                         map[topology.NodeID]bool
+	leaderHeardAt, followersReportedAt time.Time
 	// confirmedRangesIDs has the BeatRequest.RangesId of the last heartbeat to each voter, if that accepted it.
 	confirmedRangesIDs map[topology.NodeID]uint64
 	// firstLeaderEpoch is the map epoch of the first leader that answered, or 0.
@@ -129,7 +130,7 @@ func (s *Sender) sendRound() (memberCount int) {
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, voter := range state.Map.GetVoterIDs() {
+	for _, voter := range s.chooseRecipients(state) {
 		if !s.busyVoters[voter] {
 			s.busyVoters[voter] = true
 			request := full
@@ -148,6 +149,19 @@ func (s *Sender) sendRound() (memberCount int) {
 		s.startMapFetch(getMapMethod, state.Map.Nodes[rand.IntN(len(state.Map.Nodes))].Id)
 	}
 	return len(state.Map.Nodes)
+}
+
+// chooseRecipients returns the voters of one round. Followers need reports only to take over, so in a large cluster they get one
+// about every maxInterval while the leader answers. It requires the mutex.
+func (s *Sender) chooseRecipients(state *topology.State) []topology.NodeID {
+	voters, interval := state.Map.GetVoterIDs(), getInterval(len(state.Map.Nodes))
+	isOneOfMany := len(state.Map.Nodes) > 3*len(voters) && !slices.Contains(voters, s.env.NodeID)
+	hasLeader := slices.Contains(voters, state.LeaderID) && time.Since(s.leaderHeardAt) < interval*3/2
+	if isOneOfMany && hasLeader && time.Since(s.followersReportedAt) < maxInterval-interval/4 {
+		return []topology.NodeID{state.LeaderID}
+	}
+	s.followersReportedAt = time.Now()
+	return voters
 }
 
 // updateIncarnation returns the incarnation for a report under the map of mapEpoch.
