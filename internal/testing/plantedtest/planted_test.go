@@ -70,12 +70,12 @@ var defects = []defect{
 	},
 	{
 		"grant_turn_at_stale_snapshot",
-		"../turn.go", "request.TurnHoldMs, request.TurnRetry =", "request.MinSnapshot, request.TurnHoldMs, request.TurnRetry = 1,",
+		"../turn.go", "readAtHome := s.pollHome", "request.MinSnapshot = 1; readAtHome := s.pollHome",
 		"gateway", "TestNoAttemptOfTransactReadsAStaleSnapshot", `stale`,
 	},
 	{
 		"grant_turn_at_stale_snapshot_under_faults",
-		"../turn.go", "request.TurnHoldMs, request.TurnRetry =", "request.MinSnapshot, request.TurnHoldMs, request.TurnRetry = 1,",
+		"../turn.go", "readAtHome := s.pollHome", "request.MinSnapshot = 1; readAtHome := s.pollHome",
 		"testing/faulttest", "TestRandomFaults/^nodes=[35],", `(current_reads|fresh_snapshot): line`,
 	},
 	{
