@@ -73,6 +73,8 @@ Figures here are history, taken at the commit that added them. The current ones 
 - [Ordering garbage collection against commits](leases.md)
 - [Collecting chunks](garbage-collection.md)
 - [Retained history](retained-history.md)
+- [Sorted runs for history](history-runs.md)
+- [History in backups](history-backup.md)
 
 ## Indexes and search
 

@@ -116,5 +116,5 @@ One node with 4 GiB, and so 256 MiB of cached pages, after 429,000 transactions,
 
 **The weak point is the write amplification once the rows exceed the cache**: each of a transaction's 13 rows then reads and writes
 a page, and evicts live pages. The page directory also stays in memory, at an estimated 10 bytes for each row. One buffer in front of
-the rows would not help: merging 100 MB into 2 GB still rewrites every page. The next step is tiered runs in the same region, with a
-run number before the key, merged in the background. By arithmetic, four tiers write about 10 KB per commit, and a read merges the runs.
+the rows would not help: merging 100 MB into 2 GB still rewrites every page. [Sorted runs](history-runs.md) have since replaced
+the rows in pages, and the scans of `changes` and of a time.

@@ -63,7 +63,10 @@ func (r *Replica) checkRange(state *rangeState, keyRange keyspace.Range, version
 func (r *Replica) checkReadFloor(keyRange keyspace.Range, version keyspace.Version) error {
 	state := r.env.View.GetState()
 	if version < state.Watermarks.LastGapEnd && version != keyspace.InitialVersion && topology.IsForeignVersion(state.Map.ClusterMap, version) {
-		// Only imported history can answer for such a version.
+		// Only imported history can answer for such a version, and gateways refuse the others.
+		if imported := r.retentions.GetImport(); imported.GetIsInProgress() || !retention.ContainsVersion(imported.GetVersions(), version) {
+			return errcode.New(errcode.Unavailable, "node %d has not imported the history of version %d", r.env.NodeID, version)
+		}
 		return newTooOldError(version, max(state.Watermarks.LastGapEnd, state.Watermarks.ReadFloor))
 	}
 	if version < state.Watermarks.ReadFloor {

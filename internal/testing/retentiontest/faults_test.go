@@ -1,9 +1,17 @@
 package retentiontest
 
 import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/testing/chaos"
@@ -52,5 +60,41 @@ func TestRecordedHistoryMovesToNewNodes(t *testing.T) {
 		}
 		f.WaitUntil("a collection finishes", time.Minute, func() bool { return f.SumMetric("quire_collector_cycles_total", 0, 1, 2, 3, 4, 5) > 0 })
 		time.Sleep(scenario.ReadWindow)
+	})
+}
+
+func TestDamagedHistoryIsRepairedOnEachNodeInTurn(t *testing.T) {
+	runFixture(t, 3, func(f *fixture) {
+		f.setRetention("acme/", time.Hour)
+		expected := tree{"acme/note": f.generateBody(60)}
+		version := f.putText("acme/note", expected["acme/note"])
+		f.putText("acme/note", "")
+		listIntactFiles := func(index int) []string {
+			return slices.DeleteFunc(f.findFiles(expected["acme/note"]), func(path string) bool {
+				return !strings.HasPrefix(path, fmt.Sprint(index, ":")) || !strings.HasSuffix(path, ".rows")
+			})
+		}
+		// The first checkpoint writes the rows to a file.
+		time.Sleep(70 * time.Second)
+		for index := range 3 {
+			_, path, _ := strings.Cut(listIntactFiles(index)[0], ":")
+			file := requireValue(f.cluster.GetFS(index).OpenReadWrite(path, vfs.WriteCategoryUnspecified))
+			offset := bytes.Index(requireValue(io.ReadAll(file)), []byte(expected["acme/note"]))
+			if err := errors.Join(getError(file.WriteAt([]byte("damaged"), int64(offset))), file.Sync(), file.Close()); err != nil || len(listIntactFiles(index)) > 0 {
+				f.Fatalf("node %d still has an intact file (error %v)", index, err)
+			}
+			if actual, err := f.readTree(f.cluster.Connect(index), "acme/", version); err != nil || !maps.Equal(actual, expected) {
+				f.Fatalf("with damage on node %d, the tree is %q (error %v)", index, actual, err)
+			}
+			// If that read used another replica, the sweep after this change finds the damage.
+			f.setRetention("acme/", time.Duration(index+2)*time.Hour)
+			for deadline := time.Now().Add(10 * time.Minute); len(listIntactFiles(index)) == 0; time.Sleep(20 * time.Second) {
+				if time.Now().After(deadline) {
+					f.Fatalf("node %d has not repaired %s", index, path)
+				}
+			}
+			f.cluster.WaitUntilHealthy(time.Minute)
+		}
+		f.requireTree("acme/", version, expected)
 	})
 }

@@ -72,7 +72,9 @@ func (w *writer) saveHistory(ctx context.Context) error {
 // spoolRows opens db, unless the cluster has no retention.
 func (h *historyWriter) spoolRows(ctx context.Context) (rowCount int64, err error) {
 	for encodedPage, err := range h.client.ExportHistory(ctx, h.manifest.version) {
-		if err == nil && h.db == nil {
+		if coded, isCoded := errors.AsType[*quire.Error](err); isCoded && coded.Code == quire.CodeUnknownEndpoint && h.db == nil {
+			return 0, nil // Releases through 0.4.0 have no history.
+		} else if err == nil && h.db == nil {
 			h.db, err = openScratch()
 		}
 		page, needed, decodeErr := decodeExportedPage(encodedPage)
