@@ -101,6 +101,7 @@ Figures here are history, taken at the commit that added them. The current ones 
 - [Growth moves stored bytes](byte-balance.md)
 - [Replacing the cluster key without downtime](key-rotation.md)
 - [Placement and repair](placement.md)
+- [Stripes: a tenant is spread before it is hot](stripes.md)
 - [Detecting a node that is slow but alive](slow-nodes.md)
 - [Full, stalled and damaged disks](disk-faults.md)
 - [Failed syncs and unreadable sectors](device-errors.md)
