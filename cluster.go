@@ -34,6 +34,7 @@ type ClusterStatus struct {
 	Notices             []string        `json:"notices"`
 	ShardCount          uint64          `json:"shard_count"`
 	StripeCount         uint64          `json:"stripe_count"`
+	LargestStripeBytes  uint64          `json:"largest_stripe_bytes"`
 	BlobGroupCount      uint64          `json:"blob_group_count"`
 	IndexPartitionCount uint64          `json:"index_partition_count"`
 	Repair              RepairStatus    `json:"repair"`
@@ -124,6 +125,7 @@ func (c *Client) GetClusterStatus(ctx context.Context) (*ClusterStatus, error) {
 		Problems:             append([]string{}, response.Problems...),
 		ShardCount:           response.ShardCount,
 		StripeCount:          response.StripeCount,
+		LargestStripeBytes:   response.LargestStripeBytes,
 		BlobGroupCount:       response.BlobGroupCount,
 		IndexPartitionCount:  response.IndexPartitionCount,
 		TargetFaultTolerance: int(response.TargetFaultTolerance),

@@ -57,6 +57,7 @@ func (c *Controller) getStatus(ctx context.Context, _ *quirev1.GetClusterStatusR
 		response.Nodes = append(response.Nodes, status)
 		if health := input.Health[node.Id]; health.IsUp {
 			response.Repair.SurplusRangeCount += health.Report.SurplusRangeCount
+			response.LargestStripeBytes = max(response.LargestStripeBytes, health.Report.Shards.GetLargestStripeBytes())
 		}
 	}
 	if err := c.config.Peers.CheckReleases(listNodes(input, func(health placement.NodeHealth) bool { return !health.IsUp })); err != nil {

@@ -19,7 +19,7 @@ const (
 	maxGroupMovesPerNode = 8
 	sourceMoveFactor     = 4
 	// Stripes are small, and all those of a new tenant start on the same nodes.
-	maxStripeMovesPerNode  = 96
+	maxStripeMovesPerNode  = 128
 	stripeSourceMoveFactor = 16
 )
 

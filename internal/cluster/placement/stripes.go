@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
@@ -25,8 +26,14 @@ const (
 	// first wavePassMs of each waveIntervalMs of log time.
 	urgentSizeRatio            = 2
 	waveIntervalMs, wavePassMs = 60_000, 2000
-	// A node, or a shard, with this many stripes more than another costs as much as one adjacent stripe.
-	nodeExcessStripeCount, shardExcessStripeCount = 16, 16
+	// An adjacent stripe costs 1 on each of its nodes. A node or a shard costs half of maxSizeCost if it is halfCostStripeCount
+	// stripes above the mean. Without a bound, an empty node would take every stripe of a tenant.
+	maxSizeCost, halfCostStripeCount = 0.5, 8
+	// A piece waits rather than go to a destination that costs maxExtraCost more than the best one.
+	maxExtraCost = 0.5
+	// Of as many consecutive stripes as there are storage nodes, a node should have one for each copy. It gives
+	// up those beyond maxConcentration times that.
+	maxConcentration = 3
 )
 
 func (p *planner) setStripes(table stripe.Table) {
@@ -68,13 +75,17 @@ type stripePlanner struct {
 	// settled are the shards that may give or take stripes.
 	settled     []*replicaSet
 	settledByID map[uint64]*replicaSet
-	// nodeBytes and nodeCosts are by member index.
+	// These are by member index. windowCounts counts the last stripes of table, one fewer than there are storage nodes.
 	nodeBytes, nodeCosts []float64
+	windowCounts         []int
+	totalNodeBytes       float64
+	permanentCount       int
 }
 
-// planStripes cuts and merges the stripes that the replicas have reported, and excludes their destinations from balancing.
+// planStripes cuts and merges the stripes that the replicas have reported, and spreads concentrated ones. It excludes their
+// destinations from balancing.
 func (p *planner) planStripes(sizes shardSizes) {
-	if reports := p.collectStripeReports(sizes); len(reports) > 0 && p.isWaveDue(reports) {
+	if reports := p.collectStripeReports(sizes); (len(reports) > 0 || p.storageCount > maxConcentration*p.shardPool.copyCount) && p.isWaveDue(reports) {
 		newStripePlanner(p, sizes).applyReports(reports)
 	}
 	isDestination := map[uint64]bool{}
@@ -118,8 +129,8 @@ func (p *planner) isWaveDue(reports map[keyspace.Range]*topologypb.StripeReport)
 
 func newStripePlanner(base *planner, sizes shardSizes) *stripePlanner {
 	p := &stripePlanner{
-		planner: base, sizes: sizes, finalSets: map[uint64]*replicaSet{}, settledByID: map[uint64]*replicaSet{},
-		nodeBytes: make([]float64, len(base.members)+1), nodeCosts: make([]float64, len(base.members)+1),
+		planner: base, sizes: sizes, permanentCount: countIf(base.next.Shards, isPermanent), finalSets: map[uint64]*replicaSet{}, settledByID: map[uint64]*replicaSet{},
+		nodeBytes: make([]float64, len(base.members)+1), nodeCosts: make([]float64, len(base.members)+1), windowCounts: make([]int, len(base.members)+1),
 	}
 	for _, set := range p.shards {
 		if p.finalSets[set.id] = set; set.isSettled() {
@@ -139,55 +150,88 @@ func newStripePlanner(base *planner, sizes shardSizes) *stripePlanner {
 func (p *stripePlanner) addNodeBytes(members []*member, byteCount float64) {
 	for _, m := range members {
 		p.nodeBytes[m.index] += byteCount
+		p.totalNodeBytes += byteCount
 	}
 }
 
 // applyReports ignores a report whose range is no longer a stripe.
 func (p *stripePlanner) applyReports(reports map[keyspace.Range]*topologypb.StripeReport) {
-	previous, mergedCounts := p.stripes.GetStripes(), map[uint64]int{}
+	previous, removedCounts := p.stripes.GetStripes(), map[uint64]int{}
 	for index, current := range previous {
 		source, pieces := p.settledByID[current.ShardID], reports[previous.GetRange(index)].GetPieces()
-		p.following = previous[index+1:]
-		switch {
-		case source != nil && len(pieces) > 1:
-			p.distributePieces(source, pieces)
-			continue
-		case source != nil && len(pieces) == 1 && index > 0 && mergedCounts[source.id]+1 < len(p.stripes.GetShardRanges(source.id)):
-			if destination := p.settledByID[p.finalSets[p.table[len(p.table)-1].ShardID].id]; destination != nil && p.canReceive(destination, source) {
-				current.ShardID = p.sendStripe(source, destination, pieces[0].ByteCount)
-				mergedCounts[source.id]++
+		if p.following = previous[index+1:]; source != nil && len(pieces) > 1 {
+			current.ShardID = p.distributePieces(source, pieces)
+		} else if source != nil && index > 0 && removedCounts[source.id]+1 < len(p.stripes.GetShardRanges(source.id)) {
+			if current.ShardID = p.relocateStripe(source, pieces); current.ShardID != source.id {
+				removedCounts[source.id]++
 			}
 		}
-		p.table = p.table.AppendStripe(current)
+		p.appendStripe(current)
 	}
 	if !slices.Equal(p.table, previous) {
 		p.setStripes(p.table)
 	}
 }
 
-// distributePieces leaves the largest piece in source, and those for which no move can start now.
-func (p *stripePlanner) distributePieces(source *replicaSet, pieces []*topologypb.StripePiece) {
+func (p *stripePlanner) appendStripe(next stripe.Stripe) {
+	countStripe := func(index, sign int) {
+		for _, m := range p.finalSets[p.table[index].ShardID].members {
+			p.windowCounts[m.index] += sign
+		}
+	}
+	index := len(p.table)
+	if p.table = p.table.AppendStripe(next); index < len(p.table) {
+		if countStripe(index, 1); len(p.table) >= p.storageCount {
+			countStripe(len(p.table)-p.storageCount, -1)
+		}
+	}
+}
+
+// distributePieces appends all pieces but the last, and returns the shard of that. The largest stays in source, and so do
+// all from the first that must wait. A later report has those again.
+func (p *stripePlanner) distributePieces(source *replicaSet, pieces []*topologypb.StripePiece) (shardID uint64) {
 	largest := slices.MaxFunc(pieces, func(a, b *topologypb.StripePiece) int { return cmp.Compare(a.ByteCount, b.ByteCount) })
 	for index, piece := range pieces {
-		next := stripe.Stripe{End: string(piece.End), ShardID: source.id}
-		if piece != largest {
-			if destination := p.chooseDestination(source, len(pieces)-1-index); destination != nil {
-				next.ShardID = p.sendStripe(source, destination, piece.ByteCount)
+		if shardID = source.id; piece != largest {
+			if shardID = p.sendStripe(source, p.chooseDestination(source, len(pieces)-1-index), piece.ByteCount); shardID == source.id {
+				break
 			}
 		}
-		p.table = p.table.AppendStripe(next)
+		if index < len(pieces)-1 {
+			p.appendStripe(stripe.Stripe{End: string(piece.End), ShardID: shardID})
+		}
 	}
+	return shardID
+}
+
+// relocateStripe returns the shard for the next stripe, which is in source. It is undersized if it has one piece.
+func (p *stripePlanner) relocateStripe(source *replicaSet, pieces []*topologypb.StripePiece) (shardID uint64) {
+	if len(pieces) == 1 {
+		return p.sendStripe(source, p.settledByID[p.finalSets[p.table[len(p.table)-1].ShardID].id], pieces[0].ByteCount)
+	}
+	isConcentrated := func(m *member) bool { return p.windowCounts[m.index] >= maxConcentration*p.shardPool.copyCount }
+	if slices.ContainsFunc(source.members, isConcentrated) {
+		// The few nodes of a small zone are in every shard.
+		if destination := p.chooseDestination(source, 0); destination != nil && !slices.ContainsFunc(destination.members, isConcentrated) {
+			return p.sendStripe(source, destination, p.next.MaxStripeBytes/2)
+		}
+	}
+	return source.id
+}
+
+// getSizeCost returns the cost of a node or a shard that has excessBytes more than the mean.
+func (p *stripePlanner) getSizeCost(excessBytes float64) float64 {
+	return maxSizeCost * excessBytes / (math.Abs(excessBytes) + halfCostStripeCount*float64(p.next.MaxStripeBytes))
 }
 
 func (p *stripePlanner) canReceive(destination, source *replicaSet) bool {
 	return isEvery(destination.members, func(m *member) bool { return p.stripePool.canTakeOptionalMove(m) || slices.Contains(source.members, m) })
 }
 
-// chooseDestination returns the best shard for the next stripe, which laterPieceCount pieces separate from p.following, or nil.
+// chooseDestination returns the shard for the next stripe, which laterPieceCount pieces separate from p.following, or nil if it must wait.
 func (p *stripePlanner) chooseDestination(source *replicaSet, laterPieceCount int) (best *replicaSet) {
-	stripeBytes := float64(p.next.MaxStripeBytes)
 	for index, byteCount := range p.nodeBytes {
-		p.nodeCosts[index] = byteCount / (nodeExcessStripeCount * stripeBytes)
+		p.nodeCosts[index] = p.getSizeCost(byteCount - p.totalNodeBytes/float64(p.storageCount))
 	}
 	// The shard of an adjacent stripe would undo the cut.
 	excluded, maxDistance := []*replicaSet{source}, p.getShardCount(2)
@@ -207,21 +251,32 @@ func (p *stripePlanner) chooseDestination(source *replicaSet, laterPieceCount in
 	for index := range min(maxDistance-laterPieceCount, len(p.following)) {
 		addNeighbor(p.following[index], laterPieceCount+index)
 	}
-	bestCost := 0.0
+	bestCost, lowestCost := math.Inf(1), math.Inf(1)
+	meanShardBytes := p.totalNodeBytes / float64(p.shardPool.copyCount*p.permanentCount)
 	for _, set := range p.settled {
-		cost := float64(p.sizes.byteCounts[set.id]) / (shardExcessStripeCount * stripeBytes)
+		cost := p.getSizeCost(float64(p.sizes.byteCounts[set.id]) - meanShardBytes)
 		for _, m := range set.members {
 			cost += p.nodeCosts[m.index]
 		}
-		if (best == nil || cost < bestCost) && !slices.Contains(excluded, set) && p.canReceive(set, source) {
+		if cost >= bestCost || slices.Contains(excluded, set) || !isEvery(set.members, (*member).acceptsData) {
+			continue
+		}
+		if lowestCost = min(lowestCost, cost); p.canReceive(set, source) {
 			best, bestCost = set, cost
 		}
+	}
+	if bestCost > lowestCost+maxExtraCost {
+		return nil
 	}
 	return best
 }
 
-// sendStripe returns the shard that takes a stripe of source on its way to destination, or source if the move must wait.
+// sendStripe returns the shard that takes a stripe of source on its way to destination, which may be nil.
+// That is source if the move must wait.
 func (p *stripePlanner) sendStripe(source, destination *replicaSet, byteCount uint64) (shardID uint64) {
+	if destination == nil || !p.canReceive(destination, source) {
+		return source.id
+	}
 	shardID = destination.id
 	if joining := subtractItems(destination.members, source.members...); len(joining) > 0 {
 		if p.stripePool.hasBusySource(source.members) {

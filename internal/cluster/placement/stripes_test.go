@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/stripe"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/tools/workload/namespace"
@@ -63,14 +64,75 @@ func (m *model) loadNamespace(objectCount, objectsPerStep, hotFolderCount int) (
 func TestBulkLoadEndsSpread(t *testing.T) {
 	m := newModel(t, 7, 29, 3, new(uint32(2)))
 	result := m.loadNamespace(1_000_000, 50_000, 140)
-	if result.settleStepCount > 30 || result.copyRatio > 1.3 || slices.Max(result.hotRatios) > 1.4 {
-		t.Errorf("got %+v, expected at most 30 steps, 1.3 copies and 1.4 times the mean load", result)
+	if result.settleStepCount > 60 || result.copyRatio > 1.3 || slices.Max(result.hotRatios) > 1.4 {
+		t.Errorf("got %+v, expected at most 60 steps, 1.3 copies and 1.4 times the mean load", result)
 	}
 	if shardCount := len(m.input.Map.Shards); shardCount != 24*targetShardsPerNode/3 {
 		t.Errorf("the load has changed the number of shards to %d", shardCount)
 	}
 	m.checkBalance("shard bytes", m.sumShardBytes())
 	m.checkSettled()
+}
+
+// findMaxConcentration returns the most stripes that one node has among any stripeCount consecutive ones.
+func (m *model) findMaxConcentration(stripeCount int) (highest int) {
+	var replicaSets [][]topology.NodeID
+	counts := map[topology.NodeID]int{}
+	for shard := range topology.NewMap(m.input.Map).SplitRange(keyspace.FullRange) {
+		if replicaSets = append(replicaSets, shard.Replicas); len(replicaSets) > stripeCount {
+			for _, id := range replicaSets[len(replicaSets)-1-stripeCount] {
+				counts[id]--
+			}
+		}
+		for _, id := range shard.Replicas {
+			counts[id]++
+			highest = max(highest, counts[id])
+		}
+	}
+	return highest
+}
+
+func (m *model) grantAssignedRanges() {
+	for id, node := range m.nodes {
+		node.held = topology.NewMap(m.input.Map).GetAssignedRanges(id)
+	}
+}
+
+// A shard with the source's replicas needs no move, so it is the only free destination while all moves are taken.
+func TestPiecesWaitForAGoodDestination(t *testing.T) {
+	m := newModel(t, 7, 29, 3, new(uint32(2)))
+	source, _ := topology.NewMap(m.input.Map).FindShard("tenant")
+	m.input.Map.Shards[0].Replicas = source.Replicas
+	m.grantAssignedRanges()
+	var folders []modelFolder
+	for _, prefix := range []string{"f", "m", "tenant"} {
+		m.setFolders(prefix, 400, 1<<17)
+		folders = append(folders, m.folders...)
+	}
+	m.folders, m.progressPercent = folders, 0
+	m.runSteps(5)
+	m.progressPercent = 60
+	m.runSteps(35)
+	if count := m.findMaxConcentration(24); count > 8 {
+		t.Errorf("a node has %d of 24 consecutive stripes, expected about 3 and at most 8", count)
+	}
+}
+
+func TestConcentratedStripesAreSpread(t *testing.T) {
+	m := newModel(t, 7, 29, 3, new(uint32(2)))
+	m.setFolders("0", 100, 1<<10)
+	var table stripe.Table
+	for index, folder := range m.folders {
+		table = append(table, stripe.Stripe{End: folder.key, ShardID: m.input.Map.Shards[1+index%2].Id})
+	}
+	next := m.input.Map.CloneVT()
+	topology.SetStripes(next, append(table[:90], topology.DecodeStripes(next)...))
+	m.setMap(next, nil)
+	m.grantAssignedRanges()
+	m.runSteps(130)
+	if count := m.findMaxConcentration(24); count > 10 || m.runSteps(130) > 0 {
+		t.Errorf("a node has %d of 24 consecutive stripes, expected at most 10 and a stable map", count)
+	}
 }
 
 func TestSteadyTrafficCutsFewStripes(t *testing.T) {
@@ -161,7 +223,7 @@ func BenchmarkBulkLoad(b *testing.B) {
 			m := newModel(b, 1, size.storageCount+5, 3, new(uint32(2)))
 			m.progressPercent = 50
 			result, clusterMap := m.loadNamespace(size.objectCount, size.objectCount/120, size.hotFolderCount), m.input.Map
-			b.Logf("%v with %d stripes, %d shards and a map of %d bytes", result, len(topology.DecodeStripes(clusterMap)), len(clusterMap.Shards), clusterMap.SizeVT())
+			b.Logf("%v and a concentration of %d, with %d stripes, %d shards and a map of %d bytes", result, m.findMaxConcentration(size.storageCount), len(topology.DecodeStripes(clusterMap)), len(clusterMap.Shards), clusterMap.SizeVT())
 			m.checkBalance("shard bytes", m.sumShardBytes())
 			for b.Loop() {
 				input := m.annotateInput()

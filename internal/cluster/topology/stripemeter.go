@@ -47,6 +47,7 @@ func (s *StripeMeter) MeasureShards(clusterMap *Map, id NodeID, held keyspace.Ra
 		report, ranges := &topologypb.ShardReport{Id: shard.Id}, clusterMap.GetShardRanges(shard.Id)
 		for _, keyRange := range ranges {
 			byteCount, _ := estimateRange(keyRange)
+			reports.LargestStripeBytes = max(reports.LargestStripeBytes, byteCount)
 			isGrowing := byteCount-byteCount/growthDivisor > s.olderSizes[keyRange]
 			sizes[keyRange], s.totalBytes = byteCount, s.totalBytes+byteCount
 			if isOversized := byteCount > limit && isGrowing || 2*byteCount > 3*limit; isOversized && limit > 0 && shard.MoveEpoch == 0 {

@@ -3702,6 +3702,7 @@ type GetClusterStatusResponse struct {
 	ShardCount uint64   `protobuf:"varint,9,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
 	// The key ranges of which the shards consist.
 	StripeCount         uint64 `protobuf:"varint,180,opt,name=stripe_count,json=stripeCount,proto3" json:"stripe_count,omitempty"`
+	LargestStripeBytes  uint64 `protobuf:"varint,181,opt,name=largest_stripe_bytes,json=largestStripeBytes,proto3" json:"largest_stripe_bytes,omitempty"`
 	BlobGroupCount      uint64 `protobuf:"varint,10,opt,name=blob_group_count,json=blobGroupCount,proto3" json:"blob_group_count,omitempty"`
 	IndexPartitionCount uint64 `protobuf:"varint,11,opt,name=index_partition_count,json=indexPartitionCount,proto3" json:"index_partition_count,omitempty"`
 	// Above fault_tolerance while the additional copies are made.
@@ -3819,6 +3820,13 @@ func (x *GetClusterStatusResponse) GetShardCount() uint64 {
 func (x *GetClusterStatusResponse) GetStripeCount() uint64 {
 	if x != nil {
 		return x.StripeCount
+	}
+	return 0
+}
+
+func (x *GetClusterStatusResponse) GetLargestStripeBytes() uint64 {
+	if x != nil {
+		return x.LargestStripeBytes
 	}
 	return 0
 }
@@ -6111,7 +6119,7 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\ais_down\x18\x04 \x01(\bR\x06isDown\x12\x17\n" +
 	"\ais_slow\x18\n" +
 	" \x01(\bR\x06isSlowJ\x04\b\x05\x10\x06\"\x19\n" +
-	"\x17GetClusterStatusRequest\"\x9e\x06\n" +
+	"\x17GetClusterStatusRequest\"\xd1\x06\n" +
 	"\x18GetClusterStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x18\n" +
@@ -6124,7 +6132,8 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\bproblems\x18\b \x03(\tR\bproblems\x12\x1f\n" +
 	"\vshard_count\x18\t \x01(\x04R\n" +
 	"shardCount\x12\"\n" +
-	"\fstripe_count\x18\xb4\x01 \x01(\x04R\vstripeCount\x12(\n" +
+	"\fstripe_count\x18\xb4\x01 \x01(\x04R\vstripeCount\x121\n" +
+	"\x14largest_stripe_bytes\x18\xb5\x01 \x01(\x04R\x12largestStripeBytes\x12(\n" +
 	"\x10blob_group_count\x18\n" +
 	" \x01(\x04R\x0eblobGroupCount\x122\n" +
 	"\x15index_partition_count\x18\v \x01(\x04R\x13indexPartitionCount\x124\n" +

@@ -1326,6 +1326,7 @@ func (m *GetClusterStatusResponse) CloneVT() *GetClusterStatusResponse {
 	r.ToleratedFailures = m.ToleratedFailures
 	r.ShardCount = m.ShardCount
 	r.StripeCount = m.StripeCount
+	r.LargestStripeBytes = m.LargestStripeBytes
 	r.BlobGroupCount = m.BlobGroupCount
 	r.IndexPartitionCount = m.IndexPartitionCount
 	r.TargetFaultTolerance = m.TargetFaultTolerance
@@ -5342,6 +5343,13 @@ func (m *GetClusterStatusResponse) MarshalToSizedBufferVT(dAtA []byte) (int, err
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LargestStripeBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LargestStripeBytes))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.StripeCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StripeCount))
 		i--
@@ -8600,6 +8608,9 @@ func (m *GetClusterStatusResponse) SizeVT() (n int) {
 	}
 	if m.StripeCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.StripeCount))
+	}
+	if m.LargestStripeBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LargestStripeBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -17687,6 +17698,25 @@ func (m *GetClusterStatusResponse) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StripeCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 181:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LargestStripeBytes", wireType)
+			}
+			m.LargestStripeBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LargestStripeBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -30228,6 +30258,25 @@ func (m *GetClusterStatusResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StripeCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 181:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LargestStripeBytes", wireType)
+			}
+			m.LargestStripeBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LargestStripeBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -2968,10 +2968,11 @@ type ShardReports struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Reports []*ShardReport         `protobuf:"bytes,1,rep,name=reports,proto3" json:"reports,omitempty"`
 	// A bounded number of the stripes that are too large or too small for max_stripe_bytes.
-	Stripes        []*StripeReport `protobuf:"bytes,2,rep,name=stripes,proto3" json:"stripes,omitempty"`
-	MaxStripeBytes uint64          `protobuf:"varint,3,opt,name=max_stripe_bytes,json=maxStripeBytes,proto3" json:"max_stripe_bytes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	Stripes            []*StripeReport `protobuf:"bytes,2,rep,name=stripes,proto3" json:"stripes,omitempty"`
+	MaxStripeBytes     uint64          `protobuf:"varint,3,opt,name=max_stripe_bytes,json=maxStripeBytes,proto3" json:"max_stripe_bytes,omitempty"`
+	LargestStripeBytes uint64          `protobuf:"varint,4,opt,name=largest_stripe_bytes,json=largestStripeBytes,proto3" json:"largest_stripe_bytes,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ShardReports) Reset() {
@@ -3021,6 +3022,13 @@ func (x *ShardReports) GetStripes() []*StripeReport {
 func (x *ShardReports) GetMaxStripeBytes() uint64 {
 	if x != nil {
 		return x.MaxStripeBytes
+	}
+	return 0
+}
+
+func (x *ShardReports) GetLargestStripeBytes() uint64 {
+	if x != nil {
+		return x.LargestStripeBytes
 	}
 	return 0
 }
@@ -3491,11 +3499,12 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\n" +
 	"GroupEpoch\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xb9\x01\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xeb\x01\n" +
 	"\fShardReports\x12>\n" +
 	"\areports\x18\x01 \x03(\v2$.quire.internal.topology.ShardReportR\areports\x12?\n" +
 	"\astripes\x18\x02 \x03(\v2%.quire.internal.topology.StripeReportR\astripes\x12(\n" +
-	"\x10max_stripe_bytes\x18\x03 \x01(\x04R\x0emaxStripeBytes\"<\n" +
+	"\x10max_stripe_bytes\x18\x03 \x01(\x04R\x0emaxStripeBytes\x120\n" +
+	"\x14largest_stripe_bytes\x18\x04 \x01(\x04R\x12largestStripeBytes\"<\n" +
 	"\vShardReport\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +

@@ -949,6 +949,7 @@ func (m *ShardReports) CloneVT() *ShardReports {
 	}
 	r := new(ShardReports)
 	r.MaxStripeBytes = m.MaxStripeBytes
+	r.LargestStripeBytes = m.LargestStripeBytes
 	if rhs := m.Reports; rhs != nil {
 		tmpContainer := make([]*ShardReport, len(rhs))
 		for k, v := range rhs {
@@ -3878,6 +3879,11 @@ func (m *ShardReports) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LargestStripeBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LargestStripeBytes))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.MaxStripeBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxStripeBytes))
 		i--
@@ -5211,6 +5217,9 @@ func (m *ShardReports) SizeVT() (n int) {
 	}
 	if m.MaxStripeBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxStripeBytes))
+	}
+	if m.LargestStripeBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LargestStripeBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12964,6 +12973,25 @@ func (m *ShardReports) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MaxStripeBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LargestStripeBytes", wireType)
+			}
+			m.LargestStripeBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LargestStripeBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -21089,6 +21117,25 @@ func (m *ShardReports) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MaxStripeBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LargestStripeBytes", wireType)
+			}
+			m.LargestStripeBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LargestStripeBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
