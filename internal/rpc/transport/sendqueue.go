@@ -100,6 +100,9 @@ func (q *sendQueue) start(socket net.Conn, onError func(error)) {
 	if q.records = collectRecords(socket); q.records != nil {
 		socket = q.records.Conn
 	}
+	if q.lane != LaneBulk {
+		replaceBBR(socket)
+	}
 	q.direct = newDirectWriter(socket)
 	q.handOverLocked(flushAsync, 0)
 }
