@@ -60,16 +60,11 @@ func (m Method[Request, Response, RequestPointer, ResponsePointer]) WithResponse
 	return m
 }
 
-// admitCall reads and dispatches the request of header, or discards and refuses it. It returns an
+// readRequest reads and dispatches the request of header, or discards and refuses it. It returns an
 // error only if the connection must close.
-func (c *serverConnection) admitCall(oneWayContext context.Context, reader *frameReader, header receivedHeader, admit AdmitFunc) error {
-	isOneWay, parent := header.kind == kindOneWay, c.valueContext
-	if isOneWay {
-		parent = oneWayContext
-	} else if header.kind != kindRequest {
-		return errcode.New(errcode.InvalidArgument, "unexpected frame of kind %d with %d payload bytes", header.kind, header.payloadBytes)
-	}
-	if header.payloadBytes > len(reader.unread) {
+func (c *serverConnection) readRequest(parent context.Context, reader *frameReader, header receivedHeader) error {
+	admit := c.selectAdmission(header.payloadBytes)
+	if admit != nil && header.payloadBytes > len(reader.unread) {
 		c.isReadingBody = true
 		_ = c.socket.SetReadDeadline(time.Now().Add(baseBodyTimeout))
 		defer func() {
@@ -78,34 +73,41 @@ func (c *serverConnection) admitCall(oneWayContext context.Context, reader *fram
 		}()
 	}
 	ctx, cancel := context.WithCancel(parent)
-	var admitted AdmittedCall
 	handler, err := c.server.findRegistration(header.methodID)
-	if err == nil {
-		admitted, err = admit(ctx, handler.name, header.payloadBytes)
+	if err == nil && admit != nil {
+		ctx, err = admit(ctx, handler.name, header.payloadBytes)
 	}
 	if err != nil {
 		cancel()
-		if isOneWay {
-			return reader.discardPayload(header)
-		}
 		kind := kindError
 		if handler == nil || errcode.Has(err, errcode.Overloaded) {
 			kind = kindRefusal
 		}
-		c.sendError(frameHeader{kind: kind, callID: header.callID, methodID: header.methodID}, errcode.From(err))
+		c.refuseRequest(kind, header.frameHeader, err)
 		return reader.discardPayload(header)
 	}
 	request, err := reader.readBody(header)
-	if err != nil {
+	switch {
+	case err != nil:
 		cancel()
-		admitted.Release()
-		return err
+		releaseAdmission(ctx)
+	case header.kind == kindOneWay:
+		c.dispatchOneWay(ctx, cancel, handler, request)
+	default:
+		err = c.dispatchCall(ctx, cancel, handler, request)
 	}
-	if isOneWay {
-		c.dispatchOneWay(admitted, cancel, request)
-		return nil
+	return err
+}
+
+// refuseRequest answers a call with a frame of replyKind. Of the one-way requests, it logs the first.
+func (c *serverConnection) refuseRequest(replyKind frameKind, request frameHeader, err error) {
+	if request.kind == kindRequest {
+		request.kind = replyKind
+		c.sendError(request, errcode.From(err))
+	} else if !c.hasReportedDrops {
+		c.hasReportedDrops = true
+		c.server.logger.Debug("dropping one-way requests", "remote_address", c.socket.RemoteAddr(), "error", err)
 	}
-	return c.dispatchCall(admitted, cancel, request)
 }
 
 // releaseAdmission ends the admission of a call, if it has one.

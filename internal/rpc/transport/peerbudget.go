@@ -29,15 +29,12 @@ func (s *Server) SetPeerMemory(memoryBytes int64) {
 	}
 }
 
-// selectAdmission returns the function that must admit the frame of header, or nil.
-func (c *serverConnection) selectAdmission(header receivedHeader) AdmitFunc {
-	switch {
-	case c.peerBudget != nil && header.payloadBytes > maxUnchargedPeerBytes:
+// selectAdmission returns the function that must admit a request of payloadBytes, or nil.
+func (c *serverConnection) selectAdmission(payloadBytes int) AdmitFunc {
+	if c.peerBudget != nil && payloadBytes > maxUnchargedPeerBytes {
 		return c.admitPeerRequest
-	case header.kind == kindRequest || header.kind == kindOneWay || header.payloadBytes > 0:
-		return c.server.admit
 	}
-	return nil
+	return c.server.admit
 }
 
 // admitPeerRequest does not wait, since that would delay the connection's other calls. Requests of over half of the

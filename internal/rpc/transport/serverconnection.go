@@ -109,28 +109,17 @@ func (c *serverConnection) readRequests(source io.Reader) error {
 		if err != nil {
 			return err
 		}
-		if admit := c.selectAdmission(header); admit != nil {
-			if err := c.admitCall(oneWayContext, reader, header, admit); err != nil {
-				return err
-			}
-			continue
-		}
-		request, err := reader.readBody(header)
-		if err != nil {
-			return err
-		}
-		switch request.kind {
-		case kindRequest:
-			ctx, cancel := context.WithCancel(c.valueContext)
-			err = c.dispatchCall(ctx, cancel, request)
-		case kindOneWay:
-			c.dispatchOneWay(oneWayContext, func() {}, request)
-		case kindCancel:
-			c.cancelCall(request.callID)
-		case kindPing:
+		switch {
+		case header.kind == kindRequest:
+			err = c.readRequest(c.valueContext, reader, header)
+		case header.kind == kindOneWay:
+			err = c.readRequest(oneWayContext, reader, header)
+		case header.kind == kindCancel && header.payloadBytes == 0:
+			c.cancelCall(header.callID)
+		case header.kind == kindPing && header.payloadBytes == 0:
 			c.queue.enqueueControl(kindPong, 0)
 		default:
-			err = errcode.New(errcode.InvalidArgument, "unexpected frame kind %d", request.kind)
+			err = errcode.New(errcode.InvalidArgument, "unexpected frame kind %d with %d payload bytes", header.kind, header.payloadBytes)
 		}
 		if err != nil {
 			return err
@@ -175,7 +164,7 @@ func (c *serverConnection) extendReadDeadline(now time.Time) {
 
 // dispatchCall starts or refuses a call. It returns an error only if the connection must close.
 // It takes over ctx, which may be an AdmittedCall.
-func (c *serverConnection) dispatchCall(ctx context.Context, cancel context.CancelFunc, request frame) error {
+func (c *serverConnection) dispatchCall(ctx context.Context, cancel context.CancelFunc, handler *registration, request frame) error {
 	callID, payload := request.callID, request.payload
 	callCount, err := c.addCall(callID, cancel)
 	if err != nil {
@@ -183,9 +172,7 @@ func (c *serverConnection) dispatchCall(ctx context.Context, cancel context.Canc
 		releaseAdmission(ctx)
 		return err
 	}
-	handler, err := c.server.findRegistration(request.methodID)
 	switch {
-	case err != nil:
 	case handler.isLongPoll:
 		err = c.startLongPoll(ctx, handler, callID, payload)
 	case callCount-int(c.longPollCount.Load()) > maxCallsPerConnection:
@@ -198,7 +185,7 @@ func (c *serverConnection) dispatchCall(ctx context.Context, cancel context.Canc
 	if err != nil {
 		c.removeCall(callID)
 		releaseAdmission(ctx)
-		c.sendError(frameHeader{kind: kindRefusal, callID: callID, methodID: request.methodID}, errcode.From(err))
+		c.refuseRequest(kindRefusal, request.frameHeader, err)
 	}
 	return nil
 }
@@ -247,14 +234,11 @@ func (c *serverConnection) runCall(ctx context.Context, handler *registration, c
 }
 
 // dispatchOneWay runs or drops a one-way request. It takes over ctx, which may be an AdmittedCall.
-func (c *serverConnection) dispatchOneWay(ctx context.Context, cancel context.CancelFunc, request frame) {
-	payload := request.payload
-	handler, err := c.server.findRegistration(request.methodID)
-	switch {
-	case err != nil:
-	case handler.isInline:
+func (c *serverConnection) dispatchOneWay(ctx context.Context, cancel context.CancelFunc, handler *registration, request frame) {
+	var err error
+	if payload := request.payload; handler.isInline {
 		err = handler.runOneWay(ctx, payload)
-	default:
+	} else {
 		err = c.workers.submit(task{owner: getCallOwner(ctx), requestBytes: len(payload), run: func() {
 			_ = handler.runOneWay(ctx, payload)
 			cancel()
@@ -265,10 +249,8 @@ func (c *serverConnection) dispatchOneWay(ctx context.Context, cancel context.Ca
 		}
 	}
 	cancel()
-	releaseAdmission(ctx)
-	if err != nil && !c.hasReportedDrops {
-		c.hasReportedDrops = true
-		c.server.logger.Debug("dropping one-way requests", "remote_address", c.socket.RemoteAddr(), "error", err)
+	if releaseAdmission(ctx); err != nil {
+		c.refuseRequest(kindRefusal, request.frameHeader, err)
 	}
 }
 
