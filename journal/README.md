@@ -106,6 +106,8 @@ Figures here are history, taken at the commit that added them. The current ones 
 - [Full, stalled and damaged disks](disk-faults.md)
 - [Failed syncs and unreadable sectors](device-errors.md)
 - [RPC transport](transport.md)
+- [The fixed cost of a message, a batch and an idle second](wake-ups.md)
+- [BBR and p99](congestion-control.md)
 - [The Go heap](heap.md)
 - [Allocations and their bounds](allocation-audit.md)
 - [Access control and plain HTTP](access-control.md)

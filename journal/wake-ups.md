@@ -24,7 +24,7 @@ Socket calls took 11% in a later profile. No function of the project had over 1.
 **Wrong guess:** that goroutine handoffs are the cost. A lone commit passes about 20 on its critical path: reader to worker at each hop, commit to
 batcher to each blob call and back, proposal to round to log writer to marker writer, acknowledgement to applier to proposer to round to caller. In a merged
 trace of three nodes, most took 2 to 15 µs, since the woken goroutine runs next on the same thread. Of a transaction's 2.4 ms, the two rounds of syncs took 0.8 ms.
-`GOMAXPROCS=1`, which wakes no thread for a handoff, saved only 9 to 10% of one client's CPU time. That bounds what removing all of them could gain.
+`GOMAXPROCS=1`, which wakes no thread for a handoff, saved only 9 to 10% of one client's CPU time. Removing all of them would hardly gain more.
 
 **The monitor thread** parks when all processors are idle. The next ordinary system call wakes it, and it then polls every 20 µs, in effect 75, at least 50 times before it backs
 off toward 10 ms. A node that is often idle for a moment, and writes a log, never lets it back off.
@@ -65,10 +65,10 @@ One client's p50 hardly moved: 4.06, 4.21 and 4.64 ms before, and 4.02, 4.03 and
 |---|---|
 | A timer slack of 2 ms for the monitor thread | 11 and 17% of one client's CPU, like the kept form. Setting another thread's slack needs `CAP_SYS_NICE`, and the threads that the monitor starts inherit it |
 | No commit notification to followers until the next append or tick | 2 to 6% of one client's CPU. A read at a follower would wait up to 30 ms |
-| Writing zeros 64 KiB ahead of a growing log, so that a sync needs no inode write | 0 to 2% of CPU and 2 to 6% of one client's p50. It doubles the bytes written, and recycled segments gain nothing |
+| Writing zeros 64 KiB ahead of a growing log, so that a sync needs no inode write | -1 to 2% of CPU and 2 to 6% of one client's p50. It doubles the bytes written, and recycled segments gain nothing |
 | Reads and registrations on the reader goroutine | Not built. They may wait for a turn or a disk, and the timer that would hand the socket to another goroutine can wake a thread itself. In a tight loop `BenchmarkInlineCall` gains nothing (18 to 20 µs against 18 to 26), since a thread is spinning anyway |
 | Fewer bare TCP acknowledgements | Not built. They are 20% of the packets of 17 nodes: one for two one-way messages, one for each call on a sparse connection, and one for about seven messages on a dense one. Raft's responses could carry theirs by using the request's connection, which is 6% of the packets at 1,000/s and by calculation 1% at 15,000/s |
 | Fewer heartbeats to followers | Not built. They are 2% of the messages at 15,000/s on 59 machines, and the detection of slow links needs their samples |
 | Tuning the collector for 2 processors | An echo server with 300,000 live objects answered during forced collections at a p50 of 0.7 ms and a p99 of 3 to 4 ms, and otherwise at 0.2 and 0.6 to 1.4 ms. The limit is 25 ms. Two computing goroutines cost ten times as much |
 
-What remains is the number of batches: each has six to nine syncs and about ten messages.
+What remains is the number of batches: each has about six syncs and over ten messages.
