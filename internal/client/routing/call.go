@@ -247,7 +247,7 @@ func (c *call[Request, Response]) beginAttempt(target *Gateway) {
 }
 
 // beginNextAttempt chooses the best gateway that the call has not tried, or else the least recently
-// tried one, with healthy ones first. It returns nil if every gateway has an attempt in flight. It
+// tried one, with healthy ones first. It returns nil if no gateway is eligible. It
 // requires c.mutex.
 func (c *call[Request, Response]) beginNextAttempt() *Gateway {
 	gateways := c.router
@@ -263,7 +263,12 @@ func (c *call[Request, Response]) beginNextAttempt() *Gateway {
 			return candidate.getRank() == rankOther && c.findRecord(candidate) < 0
 		}), target)
 	}
+	// A retry after a lasting refusal could outlast the other attempts, and delay the error of the call.
+	awaitsReply := slices.ContainsFunc(c.records, func(record attemptRecord) bool { return record.isInFlight && record.gateway.peer.IsHealthy() })
 	for _, record := range c.records {
+		if awaitsReply && record.err != nil && errcode.From(record.err).IsLasting {
+			continue
+		}
 		if !record.isInFlight && (target == nil || !target.peer.IsHealthy() && record.gateway.peer.IsHealthy()) {
 			target = record.gateway
 		}

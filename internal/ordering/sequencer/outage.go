@@ -9,7 +9,7 @@ const (
 	// lastingOutage is the age from which callers do not retry, which keeps a refusal within 5 s.
 	lastingOutage = 4 * time.Second
 	// lastingCallTimeout replaces callTimeout once log time has stood still for lastingOutage.
-	lastingCallTimeout = 500 * time.Millisecond
+	lastingCallTimeout = 400 * time.Millisecond
 )
 
 // outageDetector dates the loss of the leader. Log time shows it without any call. The timeouts of calls
