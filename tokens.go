@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"time"
 
 	"github.com/palisade-docs/quire/internal/client/routing"
 	"github.com/palisade-docs/quire/internal/rpc/api"
@@ -52,6 +53,8 @@ type TokenOptions struct {
 	// Separate states that the token replaces none. Once a token has used a chosen id or an idempotency key, another
 	// one that can write under the same prefix needs Replaces or Separate, and otherwise gets ErrAlreadyExists.
 	Separate bool
+	// TTL, unless it is 0, makes the token expire that long after its creation.
+	TTL time.Duration
 }
 
 // Token is a revocable credential. Formatting or logging one omits its Secret.
@@ -64,6 +67,9 @@ type Token struct {
 	ReadOnly    bool    `json:"read_only"`
 	Rights      []Right `json:"rights"`
 	Description string  `json:"description"`
+	// ExpiresAt and TTL are zero for a token without an expiry.
+	ExpiresAt time.Time     `json:"expires_at,omitzero"`
+	TTL       time.Duration `json:"-"`
 }
 
 // GetCredential returns the value for Config.Token and for the header "Authorization: Bearer".
@@ -84,6 +90,9 @@ func convertToken(message *quirev1.Token) Token {
 	for _, right := range message.GetRights() {
 		token.Rights = append(token.Rights, Right(right))
 	}
+	if message.GetExpiresAtMs() != 0 {
+		token.ExpiresAt, token.TTL = time.UnixMilli(int64(message.ExpiresAtMs)).UTC(), time.Duration(message.TtlMs)*time.Millisecond
+	}
 	token.ReadOnly = !slices.Contains(token.Rights, RightWrite)
 	return token
 }
@@ -91,9 +100,12 @@ func convertToken(message *quirev1.Token) Token {
 // CreateToken returns a new token, which every node accepts at once. Like the other token calls, it
 // requires the root credential. After ErrOutcomeUnknown, ListTokens shows whether the token exists.
 func (c *Client) CreateToken(ctx context.Context, options TokenOptions) (Token, error) {
+	if options.TTL != 0 && options.TTL < time.Millisecond {
+		return Token{}, newError(CodeInvalidArgument, "TTL is %v, expected 0 or at least 1ms", options.TTL)
+	}
 	request := &quirev1.CreateTokenRequest{
 		RequestId: rand.Text(), Prefix: options.Prefix, AllowPartialName: options.AllowPartialName,
-		Description: options.Description, Replaces: options.Replaces, Separate: options.Separate,
+		Description: options.Description, Replaces: options.Replaces, Separate: options.Separate, TtlMs: uint64(options.TTL.Milliseconds()),
 	}
 	if !options.NoObjects {
 		if options.ReadOnly || slices.Contains(options.Rights, RightWrite) {
@@ -120,15 +132,20 @@ func (c *Client) CreateToken(ctx context.Context, options TokenOptions) (Token, 
 
 // ListTokens returns every token in order of creation, without secrets.
 func (c *Client) ListTokens(ctx context.Context) ([]Token, error) {
-	response, err := sendRequest(ctx, c, &routing.Options{}, api.ListTokens.Call, &quirev1.ListTokensRequest{})
-	if err != nil {
-		return nil, err
+	const pageTokenCount = 1999 // With the token that shows a next page, this is one page of the leader.
+	tokens := []Token{}
+	for cursor := uint64(0); ; {
+		response, err := sendRequest(ctx, c, &routing.Options{}, api.ListTokens.Call, &quirev1.ListTokensRequest{Limit: pageTokenCount, Cursor: cursor})
+		if err != nil {
+			return nil, err
+		}
+		for _, message := range response.Tokens {
+			tokens = append(tokens, convertToken(message))
+		}
+		if cursor = response.NextCursor; cursor == 0 {
+			return tokens, nil
+		}
 	}
-	tokens := make([]Token, len(response.Tokens))
-	for index, message := range response.Tokens {
-		tokens[index] = convertToken(message)
-	}
-	return tokens, nil
 }
 
 // LookupToken returns a token with its secret. It fails with ErrNotFound for an unknown or revoked one.

@@ -111,6 +111,7 @@ Figures here are history, taken at the commit that added them. The current ones 
 - [The Go heap](heap.md)
 - [Allocations and their bounds](allocation-audit.md)
 - [Access control and plain HTTP](access-control.md)
+- [Tokens leave the cluster map](token-table.md)
 
 ## Clients and tools
 

@@ -8,7 +8,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/cluster/environment"
 	"github.com/palisade-docs/quire/internal/cluster/statistics"
-	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
+	"github.com/palisade-docs/quire/internal/cluster/tokentable"
 	"github.com/palisade-docs/quire/internal/data/blob"
 	"github.com/palisade-docs/quire/internal/data/shard"
 	"github.com/palisade-docs/quire/internal/data/turn"
@@ -25,8 +25,8 @@ type Config struct {
 	Turns     *turn.Table
 	Blobs     *blob.Client
 	Garbage   GarbageHints
-	// GetTokens returns the newest access tokens that the node knows, and the epoch of their map.
-	GetTokens func() (epoch uint64, tokens []*topologypb.AccessToken)
+	// TokenScopes follows the tokens that the node knows.
+	TokenScopes *tokentable.Scopes
 	// IsBusy reports whether the node's processors may be saturated.
 	IsBusy func() bool
 	// GetSecrets returns the keys of upload tokens and sealed descriptors.

@@ -105,7 +105,7 @@ func (g *Gateway) planCommit(ctx context.Context, attempt *commitAttempt, writes
 			return nil, err
 		}
 	}
-	written = addTombstones(ctx, written, writes, scopes)
+	written = addTombstones(ctx, written, writes)
 	record.WriteKeys = make([]string, 0, len(written))
 	for _, state := range written {
 		record.WriteKeys = append(record.WriteKeys, state.key)

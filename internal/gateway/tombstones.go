@@ -1,13 +1,13 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"slices"
 	"strings"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/cluster/tokentable"
 	"github.com/palisade-docs/quire/internal/data/turn"
 	"github.com/palisade-docs/quire/internal/rpc/auth"
 )
@@ -16,7 +16,7 @@ import (
 const maxTombstoneReadCount = 3072
 
 // addTombstones inserts the tombstones of the recursive deletes and moves among writes into written, which is sorted.
-func addTombstones(ctx context.Context, written []keyState, writes []write, scopes *tokenScopes) []keyState {
+func addTombstones(ctx context.Context, written []keyState, writes []write) []keyState {
 	var tombstones []string
 	for index := range writes {
 		if w := &writes[index]; w.isRecursive && w.kind != writeCopy && !keyspace.IsHidden(w.key) {
@@ -25,7 +25,7 @@ func addTombstones(ctx context.Context, written []keyState, writes []write, scop
 			scope := keyspace.GetTombstoneScope(w.key)
 			if principal, _ := auth.GetPrincipal(ctx); !strings.HasPrefix(scope, principal.Prefix) {
 				scope = keyspace.TruncateTombstoneScope(principal.Prefix)
-				tombstones = append(tombstones, keyspace.FormatEpochTombstone(cmp.Or(scopes.firstEpochs[principal.AccessKeyID], scopes.tokenEpoch)))
+				tombstones = append(tombstones, keyspace.FormatEpochTombstone(principal.CreationRevision))
 			}
 			tombstones = append(tombstones, keyspace.FolderTombstonePrefix+scope)
 		}
@@ -124,7 +124,7 @@ func listEnclosingTombstones(keys []string, scopes *tokenScopes) []string {
 	tombstones := map[string]bool{}
 	for _, key := range keys {
 		addAncestorTombstones(tombstones, key)
-		if scopes.addTombstones(tombstones, key); len(tombstones) > maxTombstoneReadCount {
+		if scopes.AddTombstones(tombstones, key); len(tombstones) > maxTombstoneReadCount {
 			return nil
 		}
 	}
@@ -142,52 +142,21 @@ func addAncestorTombstones(tombstones map[string]bool, key string) {
 	}
 }
 
-// tokenScopes holds the token prefixes that are longer than their keyspace.GetTombstoneScope. The recursive
-// deletes of such a token write the folder tombstone of its prefix. It is immutable.
+// tokenScopes has at least the scopes of the tokens that were created through revision.
 type tokenScopes struct {
-	// The epochs are those of the view's map and of Config.GetTokens, which may be ahead of it.
-	mapEpoch, tokenEpoch uint64
-	scopes               map[string]bool
+	*tokentable.Scopes
+	revision uint64
 	// laterEpochs covers the epoch tombstones of the tokens that this node does not know yet.
 	laterEpochs keyspace.Range
-	// firstEpochs holds, by access key id, the earliest tokenEpoch at which this node has seen each such token.
-	firstEpochs map[string]uint64
-	// lengths holds the distinct lengths of the scopes.
-	lengths []int
-}
-
-func (s *tokenScopes) addTombstones(tombstones map[string]bool, key string) {
-	for _, length := range s.lengths {
-		if length <= len(key) && s.scopes[key[:length]] {
-			tombstones[keyspace.FolderTombstonePrefix+key[:length]] = true
-		}
-	}
 }
 
 func (g *Gateway) getTokenScopes() *tokenScopes {
-	clusterMap := g.config.View.GetState().Map
-	tokenEpoch, tokens := g.config.GetTokens()
-	latest := g.tokenScopes.Load()
-	if latest != nil && latest.mapEpoch == clusterMap.Epoch && latest.tokenEpoch == tokenEpoch {
+	revision := g.config.TokenScopes.GetRevision()
+	if latest := g.tokenScopes.Load(); latest != nil && latest.revision == revision {
 		return latest
 	}
-	epoch := max(clusterMap.Epoch, tokenEpoch)
-	result := &tokenScopes{mapEpoch: clusterMap.Epoch, tokenEpoch: tokenEpoch, scopes: map[string]bool{}, firstEpochs: map[string]uint64{}}
-	result.laterEpochs = keyspace.Range{Start: keyspace.FormatEpochTombstone(epoch + 1), End: keyspace.NewPrefixRange(keyspace.EpochTombstonePrefix).End}
-	for _, token := range slices.Concat(tokens, clusterMap.AccessTokens, clusterMap.FormerTokens) {
-		if scope := keyspace.TruncateTombstoneScope(token.Prefix); scope != keyspace.GetTombstoneScope(scope) {
-			if result.scopes[scope] = true; !slices.Contains(result.lengths, len(scope)) {
-				result.lengths = append(result.lengths, len(scope))
-			}
-		}
-	}
-	for _, token := range tokens {
-		if id := token.AccessKeyId; latest != nil && latest.firstEpochs[id] != 0 {
-			result.firstEpochs[id] = latest.firstEpochs[id]
-		} else if result.scopes[keyspace.TruncateTombstoneScope(token.Prefix)] {
-			result.firstEpochs[id] = tokenEpoch
-		}
-	}
+	laterEpochs := keyspace.Range{Start: keyspace.FormatEpochTombstone(revision + 1), End: keyspace.NewPrefixRange(keyspace.EpochTombstonePrefix).End}
+	result := &tokenScopes{Scopes: g.config.TokenScopes, revision: revision, laterEpochs: laterEpochs}
 	g.tokenScopes.Store(result)
 	return result
 }

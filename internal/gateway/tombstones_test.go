@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/cluster/tokentable"
 )
 
 func TestKeyDependsOnExactlyTheTombstonesOfItsPrefixes(t *testing.T) {
@@ -40,7 +41,7 @@ func TestWideCommitDependsOnNoUnrelatedTombstone(t *testing.T) {
 	for index := range maxTombstoneReadCount {
 		p.writeKey(fmt.Sprintf("acme/release/%d/file", index), value{body: &newBody{}})
 	}
-	reads := p.listTombstoneReads(&tokenScopes{}, true)
+	reads := p.listTombstoneReads(&tokenScopes{Scopes: &tokentable.Scopes{}}, true)
 	ranges := keyspace.NewRangeSet(reads.ranges...)
 	hasDependency := func(prefix string) bool {
 		tombstone := keyspace.FolderTombstonePrefix + keyspace.GetTombstoneScope(prefix)

@@ -35,6 +35,8 @@ const (
 	voterDirectory = "voter"
 	blobDirectory  = "blob"
 	shardDirectory = "shard"
+	// tokenDirectory outlasts a rewind, since a revocation holds in every history.
+	tokenDirectory = "tokens"
 )
 
 // Bounds of the rate of background work, in bytes per second.
@@ -183,7 +185,8 @@ func (n *Node) startComponents(env environment.Environment, fence *membership.Fe
 	n.deferClose(garbage.Close)
 
 	controllerClient := controller.NewClient(env, leader)
-	controllerClient.ServeRecoveries(fence, replica.GetAppliedVersion, heartbeats.HasHeardLeader, n.discovery.ListSilentSeeds, n.hasSeveralKeys)
+	revocations := tokenregistry.OpenRevocationLog(env.FS, n.getPath(tokenDirectory), n.config.Logger)
+	controllerClient.ServeRecoveries(fence, revocations, replica.GetAppliedVersion, heartbeats.HasHeardLeader, n.discovery.ListSilentSeeds, n.hasSeveralKeys)
 	n.witnesses.SetClient(controllerClient)
 	n.deferClose(fence.Close)
 	n.member.ServeJoins(controllerClient.AdmitNode)
@@ -192,9 +195,9 @@ func (n *Node) startComponents(env environment.Environment, fence *membership.Fe
 		isBusy = heartbeats.IsBusy
 	}
 	getSecrets := n.newSecretSource(env.View.GetState().Map.ClusterId)
-	tokens := tokenregistry.Start(routingEnv.View, env.Clock, leader, getSecrets, n.config.Logger)
+	tokens := tokenregistry.Start(routingEnv.View, env.Clock, leader, revocations, getSecrets, n.config.Logger)
 	n.deferClose(tokens.Close)
-	commitGateway := gateway.New(gateway.Config{IsBusy: isBusy, Environment: routingEnv, Sequencer: leader, Shards: shards, Turns: replica.Turns, Blobs: blobs, Garbage: garbage, GetTokens: tokens.GetKnownTokens, GetSecrets: getSecrets})
+	commitGateway := gateway.New(gateway.Config{IsBusy: isBusy, Environment: routingEnv, Sequencer: leader, Shards: shards, Turns: replica.Turns, Blobs: blobs, Garbage: garbage, TokenScopes: tokens.GetScopes(), GetSecrets: getSecrets})
 	aggregator := statistics.Start(env, &commitGateway.Statistics)
 	n.deferClose(aggregator.Close)
 	n.aggregator.Store(aggregator)

@@ -82,10 +82,13 @@ func (n *Node) readUnappliedLog() (unapplied membership.UnappliedLog, err error)
 		unapplied.LastTerm = position.Term
 		if proposed := certifier.DecodeProposedMap(entry); proposed != nil {
 			unapplied.Maps = append(unapplied.Maps, proposed)
+		} else if change := certifier.DecodeProposedTokenChange(entry); change != nil {
+			unapplied.TokenChanges = append(unapplied.TokenChanges, change)
 		} else if _, err := certifier.DecodeEntry(entry); err == nil {
 			unapplied.LastBatch = topology.CommitPosition{Term: position.Term, LogIndex: position.Index}
 		}
 	})
+	unapplied.AppliedTokens = running.machine.GetTokens()
 	return unapplied, err
 }
 

@@ -14,8 +14,8 @@ const (
 	PrefixTombstonePrefix = HiddenPrefix + "/deleted-prefixes/"
 	// FolderTombstonePrefix starts the tombstones that name its GetTombstoneScope, on which a transaction can depend.
 	FolderTombstonePrefix = HiddenPrefix + "/deleted-folders/"
-	// EpochTombstonePrefix starts the tombstones that name a map epoch. A token with a scope of its own writes one for
-	// an epoch that has the token, which aborts the writes that were planned with an earlier map.
+	// EpochTombstonePrefix starts the tombstones that name a revision of the token table. A token with a scope of its own
+	// writes that of its creation, which aborts the writes that were planned with an earlier table.
 	EpochTombstonePrefix = FolderTombstonePrefix + HiddenPrefix
 	// MaxRecordWriteCount is MaxWriteCount with the tombstones.
 	MaxRecordWriteCount = MaxWriteCount + 2*MaxRecursiveWriteCount + 1

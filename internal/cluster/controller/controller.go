@@ -82,7 +82,7 @@ func Start(config Config) *Controller {
 	retireKeysMethod.Handle(config.Server, c.retireKeys)
 	setRestoreFenceMethod.Handle(config.Server, c.setRestoreFence)
 	describeVoterMethod.Handle(config.Server, c.describeVoter)
-	tokenregistry.Leader{ReadIndex: config.Log.ReadIndex, GetMap: config.Machine.GetMap, ChangeMap: c.editMap}.Serve(config.Server)
+	tokenregistry.Leader{ReadTable: c.readTokens, ApplyChange: c.changeTokens, GetWatermarks: config.Machine.GetWatermarks}.Serve(config.Server)
 	findMajorityMethod.Handle(config.Server, c.findMajority)
 	c.tasks.Start(c.serveMarkRequests)
 	c.tasks.Start(c.runHandovers)
@@ -193,18 +193,10 @@ func (c *Controller) changeMap(ctx context.Context, change func(placement.Input)
 
 // forceMapChange is changeMap with the overrides of placement.ValidateChange.
 func (c *Controller) forceMapChange(ctx context.Context, overrides placement.Overrides, change func(placement.Input) (*topologypb.ClusterMap, error)) (*topologypb.ClusterMap, error) {
-	select {
-	case c.mapSlot <- struct{}{}:
-		defer func() { <-c.mapSlot }()
-	case <-ctx.Done():
-		return nil, errcode.New(errcode.Unavailable, "another map change is in progress")
-	}
-	if err := c.markRestart(ctx); err != nil {
+	if err := c.acquireMapSlot(ctx); err != nil {
 		return nil, err
 	}
-	if err := c.recordRecoveryGaps(ctx); err != nil {
-		return nil, err
-	}
+	defer func() { <-c.mapSlot }()
 	input, err := c.readInput(ctx)
 	if err != nil {
 		return nil, err
@@ -230,6 +222,23 @@ func (c *Controller) forceMapChange(ctx context.Context, overrides placement.Ove
 	c.config.Log.SetRetiredVoters(placement.ListRetiredVoters(next, input.RaftVoters))
 	c.config.Log.SetDesiredVoters(placement.GetDesiredVoters(next))
 	return next, nil
+}
+
+// acquireMapSlot takes mapSlot, and commits the restart mark and the version gaps that must precede any other change.
+func (c *Controller) acquireMapSlot(ctx context.Context) error {
+	select {
+	case c.mapSlot <- struct{}{}:
+	case <-ctx.Done():
+		return errcode.New(errcode.Unavailable, "another map change is in progress")
+	}
+	err := c.markRestart(ctx)
+	if err == nil {
+		err = c.recordRecoveryGaps(ctx)
+	}
+	if err != nil {
+		<-c.mapSlot
+	}
+	return err
 }
 
 func (c *Controller) proposeMap(ctx context.Context, current, next *topologypb.ClusterMap) error {

@@ -10,6 +10,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/cluster/controller/controllerpb"
 	"github.com/palisade-docs/quire/internal/cluster/placement"
+	"github.com/palisade-docs/quire/internal/cluster/tokentable"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
@@ -58,11 +59,15 @@ func (c *Client) RotateKey(ctx context.Context, request *quirev1.RotateKeyReques
 
 // rotateKey takes one step. The caller repeats it while the response has pending nodes.
 func (c *Controller) rotateKey(ctx context.Context, request *quirev1.RotateKeyRequest) (*quirev1.RotateKeyResponse, error) {
+	if _, err := c.readTokens(ctx); err != nil {
+		return nil, err
+	}
 	response := &quirev1.RotateKeyResponse{}
 	takeStep := func(input placement.Input) (*topologypb.ClusterMap, error) {
-		next, err := planKeyRotation(input, request.Retire)
+		tokens := c.config.Machine.GetTokens()
+		next, err := planKeyRotation(input, tokens, request.Retire)
 		if err == nil {
-			response.PreviousKeyTokens = listPreviousKeyTokens(next)
+			response.PreviousKeyTokens = listPreviousKeyTokens(next, tokens)
 			response.PendingNodes = listNodes(input, func(health placement.NodeHealth) bool { return health.Report.GetKeyPolicyEpoch() < next.KeyPolicyEpoch })
 		}
 		return next, err
@@ -85,9 +90,13 @@ func listNodes(input placement.Input, isListed func(placement.NodeHealth) bool) 
 	return ids
 }
 
-func listPreviousKeyTokens(clusterMap *topologypb.ClusterMap) (accessKeyIDs []string) {
-	for _, token := range clusterMap.AccessTokens {
-		if clusterMap.PreviousKey != 0 && token.KeyFingerprint == clusterMap.PreviousKey {
+// listPreviousKeyTokens includes the tokens without a fingerprint, which get that of the previous key with clusterMap.
+func listPreviousKeyTokens(clusterMap *topologypb.ClusterMap, tokens *tokentable.Table) (accessKeyIDs []string) {
+	if clusterMap.PreviousKey == 0 {
+		return nil
+	}
+	for _, fingerprint := range []uint64{0, clusterMap.PreviousKey} {
+		for token := range tokens.ListValidOfKey(fingerprint) {
 			accessKeyIDs = append(accessKeyIDs, token.AccessKeyId)
 		}
 	}
@@ -107,7 +116,7 @@ func listRotationNotices(input placement.Input) []string {
 	return []string{"the previous cluster key is still accepted; once the clients have new credentials, run `quire cluster rotate-key --retire`"}
 }
 
-func planKeyRotation(input placement.Input, shouldRetire bool) (*topologypb.ClusterMap, error) {
+func planKeyRotation(input placement.Input, tokens *tokentable.Table, shouldRetire bool) (*topologypb.ClusterMap, error) {
 	if ids := listNodes(input, func(health placement.NodeHealth) bool { return !health.IsUp }); len(ids) > 0 {
 		return nil, errcode.New(errcode.InvalidArgument, "nodes %v are down, and could not connect after the rotation; start or remove them", ids)
 	}
@@ -123,7 +132,7 @@ func planKeyRotation(input placement.Input, shouldRetire bool) (*topologypb.Clus
 	next := input.Map.CloneVT()
 	next.Epoch++
 	if next.KeyPolicyEpoch = next.Epoch; shouldRetire {
-		return next, retirePreviousKey(input, next)
+		return next, retirePreviousKey(input, tokens, next)
 	}
 	return next, activateNextKey(input, next)
 }
@@ -153,14 +162,11 @@ func activateNextKey(input placement.Input, next *topologypb.ClusterMap) error {
 		return errcode.New(errcode.InvalidArgument, "the --cluster-key files of nodes %v do not hold the current key followed by the next one; "+
 			"run `quire cluster keygen next.key`, and append that file to the key file of every node", ids)
 	}
-	for _, token := range next.AccessTokens {
-		token.KeyFingerprint = cmp.Or(token.KeyFingerprint, next.PreviousKey)
-	}
 	return nil
 }
 
-func retirePreviousKey(input placement.Input, next *topologypb.ClusterMap) error {
-	if ids := listPreviousKeyTokens(next); len(ids) > 0 {
+func retirePreviousKey(input placement.Input, tokens *tokentable.Table, next *topologypb.ClusterMap) error {
+	if ids := listPreviousKeyTokens(next, tokens); len(ids) > 0 {
 		return errcode.New(errcode.InvalidArgument, "%d tokens, such as %v, have secrets of the previous key; "+
 			"for each, run `quire token create --replaces ID` and then `quire token revoke ID`", len(ids), ids[:min(len(ids), maxNamedTokenCount)])
 	}

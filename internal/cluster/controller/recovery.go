@@ -14,6 +14,7 @@ import (
 	"github.com/palisade-docs/quire/internal/cluster/heartbeat"
 	"github.com/palisade-docs/quire/internal/cluster/membership"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/gateway/tokenregistry"
 	"github.com/palisade-docs/quire/internal/ordering/consensus"
 	"github.com/palisade-docs/quire/internal/ordering/sequencer"
@@ -56,7 +57,7 @@ func (c *Controller) describeVoter(ctx context.Context, request *controllerpb.De
 
 // ServeRecoveries makes the node report the newest committed state that it has seen, which a forced
 // recovery must retain, and starts fence. getAppliedVersion returns the version of the node's shard replica.
-func (c *Client) ServeRecoveries(fence *membership.Fence, getAppliedVersion func() keyspace.Version, hasHeardLeader func() bool, listSilentSeeds func() []string, hasSeveralKeys func() bool) {
+func (c *Client) ServeRecoveries(fence *membership.Fence, revocations *tokenregistry.RevocationLog, getAppliedVersion func() keyspace.Version, hasHeardLeader func() bool, listSilentSeeds func() []string, hasSeveralKeys func() bool) {
 	c.fence = fence
 	getSeenState := func(ctx context.Context) (membership.SeenState, error) {
 		view := c.env.View
@@ -85,10 +86,14 @@ func (c *Client) ServeRecoveries(fence *membership.Fence, getAppliedVersion func
 	revokeTokens := func(ctx context.Context, accessKeyIDs []string) error {
 		return tokenregistry.RevokeTokens(ctx, c.leader, accessKeyIDs)
 	}
-	fence.Start(membership.Observer{GetSeenState: getSeenState, RevokeTokens: revokeTokens, RetireKeys: c.retireKeys, HasHeardLeader: hasHeardLeader, ConfirmLeader: func(ctx context.Context) error {
-		_, err := c.leader.BeginReadVersion().WaitForVersion(ctx)
-		return err
-	}})
+	listMigratedTokens := func(ctx context.Context) ([]*topologypb.AccessToken, error) {
+		return tokenregistry.ListMigratedTokens(ctx, c.leader)
+	}
+	fence.Start(membership.Observer{ListRevocations: revocations.ListRevocations, ListMigratedTokens: listMigratedTokens,
+		GetSeenState: getSeenState, RevokeTokens: revokeTokens, RetireKeys: c.retireKeys, HasHeardLeader: hasHeardLeader, ConfirmLeader: func(ctx context.Context) error {
+			_, err := c.leader.BeginReadVersion().WaitForVersion(ctx)
+			return err
+		}})
 }
 
 // RecoverCluster describes the voters, and forces their recovery if request abandons every voter that

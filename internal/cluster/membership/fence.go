@@ -15,6 +15,7 @@ import (
 	"github.com/palisade-docs/quire/internal/cluster/environment"
 	"github.com/palisade-docs/quire/internal/cluster/membership/membershippb"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
 )
 
@@ -58,6 +59,10 @@ type Observer struct {
 	RevokeTokens func(ctx context.Context, accessKeyIDs []string) error
 	// RetireKeys does the same for cluster keys.
 	RetireKeys func(ctx context.Context, fingerprints []uint64) error
+	// ListRevocations returns the access key ids that the node has stored as revoked.
+	ListRevocations func() []string
+	// ListMigratedTokens returns the leader's valid tokens that a cluster map once had.
+	ListMigratedTokens func(context.Context) ([]*topologypb.AccessToken, error)
 }
 
 // Fence separates the nodes that have adopted different sets of forced recoveries. It makes the set part
@@ -81,6 +86,8 @@ type Fence struct {
 	polledPeer *fencedPeer
 	// loggedSteps belongs to logOtherHistory.
 	loggedSteps sync.Map
+	// sharedRevocations is a set of sharedRevocation.
+	sharedRevocations sync.Map
 	// isHistoryDiscarded is set by applyChoiceFiles.
 	isHistoryDiscarded atomic.Bool
 }
@@ -165,8 +172,7 @@ func (f *Fence) exchangeRecoveries(ctx context.Context, target transport.Target,
 	if err != nil {
 		return nil, err
 	}
-	// Only a confirmed answer has a map.
-	return answer, f.shareTokenRevocations(ctx, target, answer.Map)
+	return answer, f.shareTokenRevocations(ctx, target, answer)
 }
 
 func (f *Fence) answerExchange(ctx context.Context, offer *membershippb.Recoveries) (*membershippb.Recoveries, error) {
@@ -180,7 +186,11 @@ func (f *Fence) answerExchange(ctx context.Context, offer *membershippb.Recoveri
 		if own.IsConfirmed = f.observer.ConfirmLeader(ctx) == nil && sumRecoveryIDs(f.getRecoveries()) == sumRecoveryIDs(own); own.IsConfirmed {
 			identity := f.member.getIdentity()
 			own.Map, own.MapPosition = identity.Map, identity.MapPosition
-			return own, nil
+			var err error
+			if own.Map.HasMigratedTokens {
+				own.MigratedTokens, err = f.observer.ListMigratedTokens(ctx)
+			}
+			return own, err
 		}
 	}
 	if err := f.adoptRecoveries(ctx, offer, nil); err != nil && !errors.Is(err, errNotRetained) {
@@ -251,7 +261,7 @@ func (f *Fence) adoptRecoveries(ctx context.Context, offer, request *membershipp
 	}
 	if err := f.member.updateIdentity(func(identity *membershippb.Identity) {
 		setRecoveries(identity, next)
-		identity.PendingRevocations = slices.Concat(identity.PendingRevocations, unapplied.listRevocations())
+		identity.PendingRevocations = slices.Concat(identity.PendingRevocations, f.listKnownRevocations(unapplied))
 		addPendingRetiredKeys(identity, unapplied.Maps...)
 		identity.PendingRetiredKeys = subtractRetiredKeys(identity.PendingRetiredKeys, identity.Map)
 	}); err != nil {

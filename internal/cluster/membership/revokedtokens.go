@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/palisade-docs/quire/internal/cluster/membership/membershippb"
+	"github.com/palisade-docs/quire/internal/cluster/tokentable"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/rpc/auth"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
@@ -17,9 +18,25 @@ import (
 
 var revokeTokensMethod = transport.NewMethod[membershippb.RevokeTokensRequest, membershippb.Empty]("membership.RevokeTokens", transport.LaneRead)
 
-// shareTokenRevocations returns nil once the history of otherMap, which the node at target follows, has no token that this node knows as revoked.
-func (f *Fence) shareTokenRevocations(ctx context.Context, target transport.Target, otherMap *topologypb.ClusterMap) error {
-	if len(otherMap.GetAccessTokens()) == 0 {
+// maxRevocationCount limits one RevokeTokensRequest.
+const maxRevocationCount = 2000
+
+// sharedRevocation names a token that has been revoked in the history with the given sumRecoveryIDs.
+type sharedRevocation struct {
+	recoveryDigest uint64
+	accessKeyID    string
+}
+
+// listKnownRevocations returns the distinct access key ids that the node has seen revoked.
+func (f *Fence) listKnownRevocations(unapplied UnappliedLog) []string {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(unapplied.listRevocations(), f.observer.ListRevocations()))))
+}
+
+// shareTokenRevocations returns nil once the history of answer, which the node at target follows, has no token that this node knows as revoked.
+func (f *Fence) shareTokenRevocations(ctx context.Context, target transport.Target, answer *membershippb.Recoveries) error {
+	ownMap := slices.MaxFunc(f.listOwnMaps(), func(a, b *topologypb.ClusterMap) int { return cmp.Compare(a.GetEpoch(), b.GetEpoch()) })
+	// Only a confirmed answer has a map.
+	if answer.Map.GetClusterId() != ownMap.ClusterId {
 		return nil
 	}
 	// After a crash, only the voter's log may have an acknowledged revocation.
@@ -27,19 +44,26 @@ func (f *Fence) shareTokenRevocations(ctx context.Context, target transport.Targ
 	if err != nil {
 		return err
 	}
-	ownMap := slices.MaxFunc(f.listOwnMaps(), func(a, b *topologypb.ClusterMap) int { return cmp.Compare(a.GetEpoch(), b.GetEpoch()) })
-	request := &membershippb.RevokeTokensRequest{AccessKeyIds: listRevokedTokens(ownMap, otherMap)}
-	loggedIDs := slices.Concat(unapplied.listRevocations(), f.member.getIdentity().PendingRevocations)
-	for _, token := range otherMap.AccessTokens {
-		if ownMap.ClusterId == otherMap.ClusterId && slices.Contains(loggedIDs, token.AccessKeyId) {
-			request.AccessKeyIds = append(request.AccessKeyIds, token.AccessKeyId)
+	accessKeyIDs := slices.Concat(f.listKnownRevocations(unapplied), f.member.getIdentity().PendingRevocations)
+	if tokentable.HasMapTokens(ownMap) {
+		otherMap := answer.Map.CloneVT()
+		otherMap.AccessTokens = append(otherMap.AccessTokens, answer.MigratedTokens...)
+		accessKeyIDs = append(accessKeyIDs, listRevokedTokens(ownMap, otherMap)...)
+	}
+	// A long list may need several exchanges, so each continues the previous one.
+	accessKeyIDs = slices.DeleteFunc(accessKeyIDs, func(id string) bool {
+		_, isShared := f.sharedRevocations.Load(sharedRevocation{sumRecoveryIDs(answer), id})
+		return isShared
+	})
+	for page := range slices.Chunk(accessKeyIDs, maxRevocationCount) {
+		if _, err := revokeTokensMethod.Call(ctx, f.member.config.Pool.GetPeer(target), &membershippb.RevokeTokensRequest{AccessKeyIds: page}); err != nil {
+			return err
+		}
+		for _, id := range page {
+			f.sharedRevocations.Store(sharedRevocation{sumRecoveryIDs(answer), id}, true)
 		}
 	}
-	if len(request.AccessKeyIds) == 0 {
-		return nil
-	}
-	_, err = revokeTokensMethod.Call(ctx, f.member.config.Pool.GetPeer(target), request)
-	return err
+	return nil
 }
 
 // commitPendingRevocations passes Identity.PendingRevocations to the leader. After a failure, the next call retries.
@@ -48,6 +72,7 @@ func (f *Fence) commitPendingRevocations(ctx context.Context) {
 	if len(accessKeyIDs) == 0 {
 		return
 	}
+	accessKeyIDs = accessKeyIDs[:min(len(accessKeyIDs), maxRevocationCount)]
 	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
 	defer cancel()
 	if _, err := f.revokeTokens(ctx, &membershippb.RevokeTokensRequest{AccessKeyIds: accessKeyIDs}); err == nil {
@@ -59,7 +84,7 @@ func (f *Fence) commitPendingRevocations(ctx context.Context) {
 }
 
 // listRevokedTokens returns the access key ids of the tokens of otherMap that the history of ownMap has created and
-// revoked. It infers that from their absence, since a list of revoked ids would need a limit.
+// revoked. ownMap is of a release before 0.5.0, and shows that only by their absence.
 func listRevokedTokens(ownMap, otherMap *topologypb.ClusterMap) (accessKeyIDs []string) {
 	if ownMap.ClusterId != otherMap.ClusterId {
 		return nil
@@ -104,6 +129,6 @@ func (f *Fence) revokeTokens(ctx context.Context, request *membershippb.RevokeTo
 	if err := f.observer.RevokeTokens(ctx, request.AccessKeyIds); err != nil {
 		return nil, err
 	}
-	f.env.Logger.Warn("repeated the token revocations of a node from another history", "access_key_ids", request.AccessKeyIds)
+	f.env.Logger.Warn("repeated the token revocations of a node from another history", "token_count", len(request.AccessKeyIds))
 	return &membershippb.Empty{}, nil
 }

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/palisade-docs/quire/internal/cluster/membership/membershippb"
+	"github.com/palisade-docs/quire/internal/cluster/tokentable"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 )
@@ -20,7 +21,10 @@ type UnappliedLog struct {
 	// LastBatch has the term and the log index of the last proposal with transactions, or is zero.
 	LastBatch topology.CommitPosition
 	// Maps has the applied map, and then the proposed ones in log order. Those may lack members and placements.
-	Maps []*topologypb.ClusterMap
+	Maps         []*topologypb.ClusterMap
+	TokenChanges []*topologypb.TokenChange
+	// AppliedTokens has every change that precedes TokenChanges. It is nil without a voter.
+	AppliedTokens *tokentable.Table
 }
 
 // mayHaveDroppedCommits reports whether l may have committed transactions that the log which ends at retained lacks.
@@ -33,17 +37,31 @@ func (l UnappliedLog) mayHaveDroppedCommits(retained topology.CommitPosition) bo
 	return !hasCommonPrefix || l.LastBatch.LogIndex > retained.LogIndex
 }
 
-// hasOnlyRestartMarks reports whether l proposes no transaction, and no map other than for a restart mark.
+// hasOnlyRestartMarks reports whether l proposes no transaction, no token change, and no map other than for a restart mark.
 func (l UnappliedLog) hasOnlyRestartMarks() bool {
-	return l.LastBatch.LogIndex == 0 && !slices.ContainsFunc(l.Maps, func(proposed *topologypb.ClusterMap) bool {
+	return l.LastBatch.LogIndex == 0 && len(l.TokenChanges) == 0 && !slices.ContainsFunc(l.Maps, func(proposed *topologypb.ClusterMap) bool {
 		return proposed != l.Maps[0] && !slices.ContainsFunc(proposed.RestartMarks, func(mark *topologypb.RestartMark) bool { return mark.Epoch == proposed.Epoch })
 	})
 }
 
-// listRevocations returns the access key ids of the tokens that the proposed maps remove.
+// listRevocations returns the access key ids of the tokens that the voter has revoked, or that its proposals revoke.
 func (l UnappliedLog) listRevocations() (accessKeyIDs []string) {
+	if l.AppliedTokens != nil {
+		for token := range l.AppliedTokens.ListChanges(0) {
+			if token.State == topologypb.AccessToken_REVOKED {
+				accessKeyIDs = append(accessKeyIDs, token.AccessKeyId)
+			}
+		}
+	}
+	for _, change := range l.TokenChanges {
+		accessKeyIDs = append(accessKeyIDs, change.GetRevocation().GetAccessKeyIds()...)
+	}
+	// A release before 0.5.0 revoked a token by removing it from the map.
 	var current *topologypb.ClusterMap
 	for _, next := range l.Maps {
+		if next.GetHasMigratedTokens() {
+			break
+		}
 		if next.GetEpoch() <= current.GetEpoch() {
 			continue // The certifier rejects this proposal.
 		}

@@ -10,7 +10,6 @@ import (
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
-	"github.com/palisade-docs/quire/internal/gateway/tokenregistry"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
@@ -278,7 +277,7 @@ func TestTokensSurviveAPowerCutAndSecretsAreNotDisclosed(t *testing.T) {
 	})
 }
 
-func TestCreateTokenIsIdempotentAndLimited(t *testing.T) {
+func TestCreateTokenIsIdempotent(t *testing.T) {
 	runWithCluster(t, testcluster.Options{NodeCount: 1}, func(f *fixture) {
 		sendCreate := func(expected int, prefix string) string {
 			body := fmt.Sprintf(`{"request_id": "a", "rights": ["read"], "prefix": %q}`, prefix)
@@ -288,11 +287,6 @@ func TestCreateTokenIsIdempotentAndLimited(t *testing.T) {
 			f.Error("a resend created another token")
 		}
 		sendCreate(http.StatusConflict, "b/")
-		for range tokenregistry.MaxTokenCount - 1 {
-			f.createToken(quire.TokenOptions{})
-		}
-		_, err := f.root.CreateToken(f.Context(), quire.TokenOptions{})
-		f.expectError("a token above the limit", err, quire.ErrTooLarge)
 	})
 }
 

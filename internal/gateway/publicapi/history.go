@@ -2,6 +2,7 @@ package publicapi
 
 import (
 	"context"
+	"strings"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
@@ -36,18 +37,19 @@ const (
 	suspensionPageCursor = "suspension"
 	// noDecisionsCursor replaces ownerPageCursor if there is no decision, so that an empty list of owners can be omitted.
 	noDecisionsCursor = "no-decisions"
+	// laterOwnersCursorPrefix precedes a cursor of ExportOwners.
+	laterOwnersCursorPrefix = "owners-after-principal:"
 )
 
-// exportOutcomes returns the pages of decisions, one of the principals that they may belong to, and
+// exportOutcomes returns the pages of decisions, those of the principals that they may belong to, and
 // api.SuspensionPage if decisions are missing.
 func (b *Backend) exportOutcomes(ctx context.Context, request *quirev1.ExportOutcomesRequest) (*quirev1.ExportOutcomesResponse, error) {
+	if cursor, isOwnerCursor := strings.CutPrefix(string(request.Cursor), laterOwnersCursorPrefix); isOwnerCursor {
+		return b.exportOwnerPage(ctx, cursor, true)
+	}
 	switch string(request.Cursor) {
 	case ownerPageCursor, noDecisionsCursor:
-		page, err := b.ExportOwners(ctx)
-		if len(page) == 1 && string(request.Cursor) == noDecisionsCursor {
-			page = nil
-		}
-		return &quirev1.ExportOutcomesResponse{Page: page, NextCursor: []byte(suspensionPageCursor)}, err
+		return b.exportOwnerPage(ctx, "", string(request.Cursor) == noDecisionsCursor)
 	case suspensionPageCursor:
 		if state, err := b.GetOutcomeImport(ctx); !state.GetIsSuspended() {
 			return &quirev1.ExportOutcomesResponse{}, err
@@ -136,4 +138,15 @@ func (b *Backend) resolveAndRecordOwner(ctx context.Context, request *quirev1.Re
 		return nil, err
 	}
 	return b.ResolveOutcome(ctx, request)
+}
+
+func (b *Backend) exportOwnerPage(ctx context.Context, cursor string, omitsEmptyPage bool) (*quirev1.ExportOutcomesResponse, error) {
+	page, nextCursor, err := b.ExportOwners(ctx, cursor)
+	if len(page) == 1 && omitsEmptyPage {
+		page = nil
+	}
+	if nextCursor != "" {
+		return &quirev1.ExportOutcomesResponse{Page: page, NextCursor: []byte(laterOwnersCursorPrefix + nextCursor)}, err
+	}
+	return &quirev1.ExportOutcomesResponse{Page: page, NextCursor: []byte(suspensionPageCursor)}, err
 }

@@ -1,103 +1,113 @@
 package tokenregistry
 
 import (
+	"cmp"
 	"context"
-	"slices"
-	"strings"
-
-	"google.golang.org/protobuf/proto"
+	"iter"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/cluster/tokentable"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/gateway/tokenregistry/tokenregistrypb"
+	"github.com/palisade-docs/quire/internal/ordering/sequencer"
 	"github.com/palisade-docs/quire/internal/rpc/auth"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
 )
 
-// MaxTokenCount bounds the tokens' share of the cluster map, which every map change copies.
-const MaxTokenCount = 1000
+// maxPageTokenCount limits the tokens in one message between nodes, and in one page of a backup.
+const maxPageTokenCount = 2000
 
 var (
 	fetchMethod  = transport.NewMethod[tokenregistrypb.FetchRequest, tokenregistrypb.FetchResponse]("tokenregistry.Fetch", transport.LaneCommit)
-	addMethod    = transport.NewMethod[tokenregistrypb.AddRequest, topologypb.AccessToken]("tokenregistry.Add", transport.LaneRead)
-	removeMethod = transport.NewMethod[tokenregistrypb.RemoveRequest, tokenregistrypb.RemoveResponse]("tokenregistry.Remove", transport.LaneRead)
+	createMethod = transport.NewMethod[topologypb.TokenCreation, topologypb.AccessToken]("tokenregistry.Create", transport.LaneRead)
+	changeMethod = transport.NewMethod[topologypb.TokenChange, tokenregistrypb.TokenList]("tokenregistry.Change", transport.LaneRead)
+	listMethod   = transport.NewMethod[tokenregistrypb.ListRequest, tokenregistrypb.TokenList]("tokenregistry.List", transport.LaneBulk)
 )
 
-// Leader is a voter's side of the registry. Its functions fail unless the voter leads.
+// Leader is a voter's side of the registry. ReadTable and ApplyChange fail unless the voter leads.
 type Leader struct {
-	// ReadIndex returns once GetMap reflects every change that was committed before the call.
-	ReadIndex func(context.Context) error
-	GetMap    func() *topologypb.ClusterMap
-	// ChangeMap commits the map that change derives from the current one, unless that is its argument.
-	ChangeMap func(ctx context.Context, change func(*topologypb.ClusterMap) (*topologypb.ClusterMap, error)) (*topologypb.ClusterMap, error)
+	// ReadTable returns a table with every change that was committed before the call.
+	ReadTable func(context.Context) (*tokentable.Table, error)
+	// ApplyChange commits change, and returns a table that has it.
+	ApplyChange   func(ctx context.Context, change *topologypb.TokenChange) (*tokentable.Table, error)
+	GetWatermarks func() *topologypb.Watermarks
 }
 
 // Serve registers the leader's calls.
 func (l Leader) Serve(server *transport.Server) {
-	fetchMethod.Handle(server, l.fetchTokens)
-	addMethod.Handle(server, l.addToken)
-	removeMethod.Handle(server, l.removeTokens)
-	adoptKeyMethod.Handle(server, l.adoptKey)
-	markOwnerMethod.Handle(server, l.markOwner)
-	listOwnersMethod.Handle(server, l.listOwners)
-	importOwnersMethod.Handle(server, l.importOwners)
+	fetchMethod.Handle(server, l.fetchChanges)
+	createMethod.Handle(server, l.createToken)
+	listMethod.Handle(server, l.listTokens)
+	changeMethod.Handle(server, func(ctx context.Context, change *topologypb.TokenChange) (*tokenregistrypb.TokenList, error) {
+		_, err := l.ApplyChange(ctx, change)
+		return &tokenregistrypb.TokenList{}, err
+	})
 }
 
-func (l Leader) fetchTokens(ctx context.Context, request *tokenregistrypb.FetchRequest) (*tokenregistrypb.FetchResponse, error) {
-	if err := l.ReadIndex(ctx); err != nil {
+func sendChange(ctx context.Context, leader *sequencer.Client, isDecision bool, change *topologypb.TokenChange) error {
+	_, err := sequencer.CallLeader(ctx, leader, isDecision, func(ctx context.Context, peer *transport.Peer) (*tokenregistrypb.TokenList, error) {
+		return changeMethod.Call(ctx, peer, change)
+	})
+	return err
+}
+
+func fetchPage(ctx context.Context, leader *sequencer.Client, request *tokenregistrypb.ListRequest) (*tokenregistrypb.TokenList, error) {
+	return sequencer.CallLeader(ctx, leader, false, func(ctx context.Context, peer *transport.Peer) (*tokenregistrypb.TokenList, error) {
+		return listMethod.Call(ctx, peer, request)
+	})
+}
+
+func collectPage(tokens iter.Seq[*topologypb.AccessToken]) (page []*topologypb.AccessToken) {
+	for token := range tokens {
+		if page = append(page, token); len(page) == maxPageTokenCount {
+			break
+		}
+	}
+	return page
+}
+
+func (l Leader) fetchChanges(ctx context.Context, request *tokenregistrypb.FetchRequest) (*tokenregistrypb.FetchResponse, error) {
+	table, err := l.ReadTable(ctx)
+	if err != nil {
 		return nil, err
 	}
-	clusterMap := l.GetMap()
-	response := &tokenregistrypb.FetchResponse{Epoch: clusterMap.Epoch}
-	if clusterMap.Epoch > request.KnownEpoch {
-		response.Tokens = clusterMap.AccessTokens
+	marks := l.GetWatermarks()
+	response := &tokenregistrypb.FetchResponse{Next: request.CloneVT(), CommitTimeMs: marks.CommitTimeMs}
+	if request.LastGapEnd != marks.LastGapEnd || !table.HasChangesSince(max(request.AfterRevision, request.ResetRevision)) {
+		response.IsReset, response.Next = true, &tokenregistrypb.FetchRequest{LastGapEnd: marks.LastGapEnd, ResetRevision: table.GetRevision()}
+	}
+	response.Tokens = collectPage(table.ListChanges(response.Next.AfterRevision))
+	if response.Next.AfterRevision = table.GetRevision(); len(response.Tokens) == maxPageTokenCount {
+		response.Next.AfterRevision = response.Tokens[maxPageTokenCount-1].Revision
 	}
 	return response, nil
 }
 
-// addToken chooses the access key id, so a request that is delayed past the revocation of its token
-// cannot make that token's secret valid again.
-func (l Leader) addToken(ctx context.Context, addition *tokenregistrypb.AddRequest) (*topologypb.AccessToken, error) {
-	request := addition.Token
-	token, replacedName := request.CloneVT(), auth.GetPrincipalName(request.AccessKeyId)
-	_, err := l.ChangeMap(ctx, func(current *topologypb.ClusterMap) (*topologypb.ClusterMap, error) {
-		token.IsSeparate = addition.IsSeparate || isSeparatePrincipal(current, replacedName)
-		for _, existing := range current.AccessTokens {
-			if existing.RequestId != token.RequestId {
-				continue
-			}
-			token.AccessKeyId, token.HasNoChosenIds, token.CreationEpoch = existing.AccessKeyId, existing.HasNoChosenIds, existing.CreationEpoch
-			if existing.KeyFingerprint == current.PreviousKey {
-				token.KeyFingerprint = existing.KeyFingerprint
-			}
-			if !proto.Equal(token, existing) || !strings.HasPrefix(existing.AccessKeyId, replacedName) {
-				return nil, errcode.New(errcode.AlreadyExists, "request_id %q created token %s with other parameters", token.RequestId, existing.AccessKeyId)
-			}
-			return current, nil
-		}
-		if slices.Contains(current.RetiredKeys, token.KeyFingerprint) {
-			return nil, errcode.New(errcode.Unavailable, "the cluster key was retired during the request")
-		}
-		next := current.CloneVT()
-		next.Epoch++
-		retireTokensOfOtherKeys(next, token.KeyFingerprint)
-		if len(next.AccessTokens) >= MaxTokenCount {
-			return nil, errcode.New(errcode.TooLarge, "the cluster has reached its limit of %d tokens; revoke one first", MaxTokenCount)
-		}
-		if err := checkSuccession(next, request, addition.IsSeparate); err != nil {
-			return nil, err
-		}
-		token.HasNoChosenIds, token.CreationEpoch = true, next.Epoch
-		if token.AccessKeyId = auth.GenerateAccessKeyID(); replacedName != "" {
-			token.AccessKeyId = auth.GenerateReplacementID(request.AccessKeyId)
-		}
-		next.AccessTokens = append(next.AccessTokens, token)
-		return next, nil
-	})
-	return token, err
+func (l Leader) listTokens(ctx context.Context, request *tokenregistrypb.ListRequest) (*tokenregistrypb.TokenList, error) {
+	table, err := l.ReadTable(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if request.PrincipalCursor != nil {
+		return &tokenregistrypb.TokenList{Tokens: collectPage(table.ListPrincipals(string(request.PrincipalCursor)))}, nil
+	}
+	return &tokenregistrypb.TokenList{Tokens: collectPage(table.ListValid(request.AfterRevision))}, nil
 }
 
-// findToken returns the index of a valid token, or -1.
-func findToken(clusterMap *topologypb.ClusterMap, accessKeyID string) int {
-	return slices.IndexFunc(clusterMap.AccessTokens, func(token *topologypb.AccessToken) bool { return token.AccessKeyId == accessKeyID })
+// createToken chooses the access key id, so a request that is delayed past the revocation of its token
+// cannot make that token's secret valid again.
+func (l Leader) createToken(ctx context.Context, request *topologypb.TokenCreation) (*topologypb.AccessToken, error) {
+	creation := request.CloneVT()
+	token := creation.Token
+	if token.AccessKeyId = auth.GenerateAccessKeyID(); creation.ReplacedId != "" {
+		token.AccessKeyId = auth.GenerateReplacementID(creation.ReplacedId)
+	}
+	table, err := l.ApplyChange(ctx, &topologypb.TokenChange{Kind: &topologypb.TokenChange_Creation{Creation: creation}})
+	if err != nil {
+		return nil, err
+	}
+	if created := cmp.Or(table.FindToken(token.AccessKeyId), table.FindByRequestID(token.RequestId)); created != nil {
+		return created, nil
+	}
+	return nil, errcode.New(errcode.Unavailable, "the token of request_id %q was revoked during the request", token.RequestId)
 }

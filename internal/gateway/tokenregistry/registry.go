@@ -2,6 +2,7 @@ package tokenregistry
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -10,6 +11,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/clock"
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/cluster/tokentable"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/gateway/tokenregistry/tokenregistrypb"
@@ -26,25 +28,16 @@ const (
 	maxTableAge = 3 * time.Second
 )
 
-// entry is a valid token. Every table that has the token shares it.
-type entry struct {
-	token *topologypb.AccessToken
-	// validity ends when the node learns of the revocation.
-	validity context.Context
-	revoke   context.CancelCauseFunc
-	// isMarkedAsOwner overrides token.HasNoChosenIds, which no later table updates.
-	isMarkedAsOwner atomic.Bool
+// confirmation describes the last complete refresh. It is immutable.
+type confirmation struct {
+	// confirmedAt is a time at which the leader had no newer table, or zero.
+	confirmedAt  clock.Instant
+	commitTimeMs uint64
 }
 
-// table is the immutable set of the tokens of one map epoch.
-type table struct {
-	epoch   uint64
-	tokens  []*topologypb.AccessToken
-	entries map[string]*entry
-	// foreignTokenCount is the number of the map's tokens that another key has derived.
-	foreignTokenCount int
-	// confirmedAt is a time at which the leader had no newer map, or zero.
-	confirmedAt clock.Instant
+// hasExpired also covers the tokens that the table, which expires a bounded number in each log entry, still has.
+func (c *confirmation) hasExpired(token *topologypb.AccessToken) bool {
+	return token.ExpiresAtMs != 0 && token.ExpiresAtMs <= c.commitTimeMs
 }
 
 // refresh is one call to the leader, shared by the callers that arrived before it began.
@@ -60,8 +53,10 @@ type Registry struct {
 	leader     *sequencer.Client
 	getSecrets func() auth.Secrets
 	tasks      *lifetime.Group
-	// table is written only by the goroutine of followChanges.
-	table           atomic.Pointer[table]
+	// mirror and confirmation are written only by the goroutine of followChanges.
+	mirror          mirror
+	confirmation    atomic.Pointer[confirmation]
+	flushSignal     lifetime.Signal
 	refreshRequests chan struct{}
 	// isRefreshing spares callers the mutex while a refresh is requested or running.
 	isRefreshing        atomic.Bool
@@ -72,9 +67,16 @@ type Registry struct {
 }
 
 // Start returns a Registry that follows view.
-func Start(view *topology.View, wallClock clock.Clock, leader *sequencer.Client, getSecrets func() auth.Secrets, logger *slog.Logger) *Registry {
+func Start(view *topology.View, wallClock clock.Clock, leader *sequencer.Client, revocations *RevocationLog, getSecrets func() auth.Secrets, logger *slog.Logger) *Registry {
 	r := &Registry{clock: wallClock, logger: logger, leader: leader, getSecrets: getSecrets, tasks: lifetime.NewGroup(), refreshRequests: make(chan struct{}, 1)}
-	r.table.Store(&table{})
+	r.mirror.revocations, r.mirror.next, r.flushSignal = revocations, &tokenregistrypb.FetchRequest{}, lifetime.NewSignal()
+	r.confirmation.Store(&confirmation{})
+	for _, token := range readScrapeTokens(revocations.fileSystem, revocations.directory) {
+		r.mirror.putToken(token)
+	}
+	// The first refresh removes those of the stored tokens that the leader lacks.
+	r.mirror.resetCount++
+	r.tasks.Start(r.flushFiles)
 	r.tasks.Start(func(ctx context.Context) { r.followChanges(ctx, view) })
 	r.tasks.StartPeriodic(adoptionInterval, r.adoptOldTokens)
 	return r
@@ -83,11 +85,8 @@ func Start(view *topology.View, wallClock clock.Clock, leader *sequencer.Client,
 // Close stops the refreshes.
 func (r *Registry) Close() { r.tasks.Stop() }
 
-// GetKnownTokens returns the valid tokens and the epoch of their map, without a call.
-func (r *Registry) GetKnownTokens() (epoch uint64, tokens []*topologypb.AccessToken) {
-	current := r.table.Load()
-	return current.epoch, current.tokens
-}
+// GetScopes returns the tombstone scopes of the tokens that the node knows.
+func (r *Registry) GetScopes() *tokentable.Scopes { return &r.mirror.scopes }
 
 // Authenticate returns the principal of a token's secret. Its errors are those of CheckToken.
 func (r *Registry) Authenticate(ctx context.Context, secret string) (auth.Principal, error) {
@@ -99,14 +98,15 @@ func (r *Registry) Authenticate(ctx context.Context, secret string) (auth.Princi
 	if err != nil {
 		return auth.Principal{}, err
 	}
-	if lacksFingerprint(found.token) {
+	token := found.token.Load()
+	if lacksFingerprint(token) {
 		r.hasVerifiedOldToken.Store(true)
-	} else if found.token.KeyFingerprint != key.GetFingerprint() {
+	} else if token.KeyFingerprint != key.GetFingerprint() {
 		return auth.Principal{}, auth.NewInvalidCredentialError()
 	}
 	return auth.Principal{
 		Name: auth.GetPrincipalName(accessKeyID), AccessKeyID: accessKeyID, Validity: found.validity,
-		Prefix: found.token.Prefix, Rights: auth.Rights(found.token.Rights), IsSeparate: found.token.IsSeparate,
+		Prefix: token.Prefix, Rights: auth.Rights(token.Rights), IsSeparate: token.IsSeparate, CreationRevision: token.CreationRevision,
 	}, nil
 }
 
@@ -118,8 +118,8 @@ func (r *Registry) AuthenticateScrape(ctx context.Context, secret string) (auth.
 		return auth.Principal{}, err
 	}
 	principal, err := r.Authenticate(ctx, secret)
-	known := r.table.Load().entries[accessKeyID]
-	if !errcode.Has(err, errcode.Unavailable) || known == nil || !auth.Rights(known.token.Rights).Has(auth.RightMetrics) {
+	known := r.findKnownEntry(accessKeyID)
+	if !errcode.Has(err, errcode.Unavailable) || known == nil || !auth.Rights(known.token.Load().Rights).Has(auth.RightMetrics) {
 		return principal, err
 	}
 	return auth.Principal{Name: auth.GetPrincipalName(accessKeyID), AccessKeyID: accessKeyID, Validity: known.validity, Rights: auth.RightMetrics}, nil
@@ -136,42 +136,45 @@ func (r *Registry) CheckToken(ctx context.Context, accessKeyID string) (validity
 	return found.validity, nil
 }
 
+// findKnownEntry returns nil unless the token was valid at the last refresh.
+func (r *Registry) findKnownEntry(accessKeyID string) *entry {
+	if found := r.mirror.getEntry(accessKeyID); found != nil && !r.confirmation.Load().hasExpired(found.token.Load()) {
+		return found
+	}
+	return nil
+}
+
 func (r *Registry) findEntry(ctx context.Context, accessKeyID string) (*entry, error) {
-	current := r.table.Load()
-	if found, age := current.entries[accessKeyID], r.clock.GetAge(current.confirmedAt); found != nil && age < maxTableAge {
+	age := r.clock.GetAge(r.confirmation.Load().confirmedAt)
+	if found := r.findKnownEntry(accessKeyID); found != nil && age < maxTableAge {
 		if age >= refreshAge && !r.isRefreshing.Load() {
 			r.requestRefresh()
 		}
 		return found, nil
 	}
-	current, err := r.fetchTable(ctx)
-	if err != nil {
+	if err := r.waitForRefresh(ctx); err != nil {
 		return nil, err
 	}
-	if found := current.entries[accessKeyID]; found != nil {
+	if found := r.findKnownEntry(accessKeyID); found != nil {
 		return found, nil
 	}
-	return nil, newRevokedError(accessKeyID)
+	return nil, tokentable.NewRevokedError(accessKeyID)
 }
 
-func newRevokedError(accessKeyID string) error {
-	return errcode.New(errcode.Unauthenticated, "token %s has been revoked", accessKeyID)
-}
-
-// fetchTable returns a table that has every change acknowledged before the call.
-func (r *Registry) fetchTable(ctx context.Context) (*table, error) {
+// waitForRefresh returns nil once the mirror has every change acknowledged before the call.
+func (r *Registry) waitForRefresh(ctx context.Context) error {
 	pending := r.requestRefresh()
 	select {
 	case <-pending.done:
 		if pending.err != nil {
 			cause := errcode.From(pending.err)
-			return nil, &errcode.Error{Code: errcode.Unavailable, Message: "cannot confirm the access tokens: " + cause.Message, IsLasting: cause.IsLasting}
+			return &errcode.Error{Code: errcode.Unavailable, Message: "cannot confirm the access tokens: " + cause.Message, IsLasting: cause.IsLasting}
 		}
-		return r.table.Load(), nil
+		return nil
 	case <-ctx.Done():
-		return nil, errcode.New(errcode.Unavailable, "confirming the access tokens: %v", ctx.Err())
+		return errcode.New(errcode.Unavailable, "confirming the access tokens: %v", ctx.Err())
 	case <-r.tasks.GetContext().Done():
-		return nil, errcode.New(errcode.Unavailable, "the node is stopping")
+		return errcode.New(errcode.Unavailable, "the node is stopping")
 	}
 }
 
@@ -188,10 +191,16 @@ func (r *Registry) requestRefresh() *refresh {
 }
 
 func (r *Registry) followChanges(ctx context.Context, view *topology.View) {
+	var requestedState *topology.State
 	for {
 		state := view.GetState()
-		if current := r.table.Load(); state.Map.Epoch > current.epoch {
-			r.publishTable(state.Map.Epoch, state.Map.AccessTokens, current.confirmedAt)
+		marks, known := state.Watermarks, r.mirror.next
+		if marks.GetTokenRevision() > known.AfterRevision || known.AfterRevision > 0 && marks.GetLastGapEnd() > known.LastGapEnd || tokentable.HasMapTokens(state.Map.ClusterMap) {
+			// After a failure, the next state repeats the request.
+			if state != requestedState {
+				requestedState = state
+				r.requestRefresh()
+			}
 		}
 		select {
 		case <-state.Superseded:
@@ -212,44 +221,41 @@ func (r *Registry) runRefresh(ctx context.Context) {
 	defer close(running.done)
 	defer r.isRefreshing.Store(false)
 
-	confirmed := *r.table.Load()
-	response, err := sequencer.CallLeader(ctx, r.leader, false, func(ctx context.Context, peer *transport.Peer) (*tokenregistrypb.FetchResponse, error) {
-		// The age counts from before the request, so a delayed reply extends nothing.
-		confirmed.confirmedAt = r.clock.ReadInstant()
-		return fetchMethod.Call(ctx, peer, &tokenregistrypb.FetchRequest{KnownEpoch: confirmed.epoch})
-	})
-	switch {
-	case err != nil:
-		running.err = err
-	case response.Epoch > confirmed.epoch:
-		r.publishTable(response.Epoch, response.Tokens, confirmed.confirmedAt)
-	default:
-		r.table.Store(&confirmed)
+	for hasMore := true; hasMore && running.err == nil; {
+		hasMore, running.err = r.fetchChanges(ctx)
 	}
 }
 
-// publishTable replaces the table, and then ends the validity of the tokens that it lacks.
-func (r *Registry) publishTable(epoch uint64, tokens []*topologypb.AccessToken, confirmedAt clock.Instant) {
-	previous := r.table.Load()
-	tokens, foreignTokens := splitByKey(tokens, r.listFingerprints()...)
-	if len(foreignTokens) > previous.foreignTokenCount {
-		r.logger.Warn("the tokens of another cluster key count as revoked; to keep them, restart with that key before creating a token", "token_count", len(foreignTokens))
+// fetchChanges applies the next page of changes to the mirror.
+func (r *Registry) fetchChanges(ctx context.Context) (hasMore bool, err error) {
+	var requestedAt clock.Instant
+	page, err := sequencer.CallLeader(ctx, r.leader, false, func(ctx context.Context, peer *transport.Peer) (*tokenregistrypb.FetchResponse, error) {
+		// The age counts from before the request, so a delayed reply extends nothing.
+		requestedAt = r.clock.ReadInstant()
+		return fetchMethod.Call(ctx, peer, r.mirror.next)
+	})
+	if err != nil {
+		return false, err
 	}
-	next := &table{epoch: epoch, tokens: tokens, foreignTokenCount: len(foreignTokens), entries: make(map[string]*entry, len(tokens)), confirmedAt: confirmedAt}
-	for _, token := range tokens {
-		kept := previous.entries[token.AccessKeyId]
-		if kept == nil {
-			kept = &entry{token: token}
-			kept.validity, kept.revoke = context.WithCancelCause(context.Background())
-		} else if kept.token.KeyFingerprint != token.KeyFingerprint {
-			kept = &entry{token: token, validity: kept.validity, revoke: kept.revoke}
-		}
-		next.entries[token.AccessKeyId] = kept
+	if foreignTokenCount := r.mirror.applyPage(page, r.listFingerprints()); foreignTokenCount > 0 {
+		r.logger.Warn("the tokens of another cluster key count as revoked; to keep them, restart with that key before creating a token", "token_count", foreignTokenCount)
 	}
-	r.table.Store(next)
-	for accessKeyID, old := range previous.entries {
-		if next.entries[accessKeyID] == nil {
-			old.revoke(newRevokedError(accessKeyID))
+	if len(page.Tokens) > 0 || page.IsReset {
+		r.flushSignal.Send()
+	}
+	if hasMore = len(page.Tokens) == maxPageTokenCount; !hasMore {
+		r.confirmation.Store(&confirmation{confirmedAt: requestedAt, commitTimeMs: page.CommitTimeMs})
+	}
+	return hasMore, nil
+}
+
+// flushFiles runs beside followChanges, so that a stalled disk delays no token check.
+func (r *Registry) flushFiles(ctx context.Context) {
+	for r.flushSignal.Wait(ctx) {
+		stored := r.mirror.revocations
+		if err := errors.Join(stored.flushSegments(), r.mirror.scrapeTokens.flushTokens(stored.fileSystem, stored.directory)); err != nil && lifetime.Sleep(ctx, maxTableAge) {
+			r.logger.Warn("cannot store the token changes", "error", err)
+			r.flushSignal.Send()
 		}
 	}
 }

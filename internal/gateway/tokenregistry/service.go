@@ -21,7 +21,10 @@ import (
 // maxTextBytes limits a description and a request id.
 const maxTextBytes = 128
 
-// CreateToken adds a token to the cluster map.
+// maxTTLMs is 100 years.
+const maxTTLMs uint64 = 36525 * 24 * 60 * 60 * 1000
+
+// CreateToken adds a token to the table.
 func (r *Registry) CreateToken(ctx context.Context, request *quirev1.CreateTokenRequest) (*quirev1.CreateTokenResponse, error) {
 	rights, err := auth.ParseRights(request.Rights, request.Prefix)
 	err = cmp.Or(err, keyspace.ValidatePrefix(request.Prefix), validateText("description", request.Description), validateText("request_id", request.RequestId))
@@ -41,12 +44,15 @@ func (r *Registry) CreateToken(ctx context.Context, request *quirev1.CreateToken
 	if request.Replaces != "" && request.Separate {
 		return nil, errcode.New(errcode.InvalidArgument, "both replaces and separate are set")
 	}
+	if request.TtlMs > maxTTLMs {
+		return nil, errcode.New(errcode.InvalidArgument, "ttl_ms is %d, expected at most %d (100 years)", request.TtlMs, maxTTLMs)
+	}
 	token := &topologypb.AccessToken{
-		AccessKeyId: request.Replaces, KeyFingerprint: r.listFingerprints()[0],
+		IsSeparate: request.Separate, TtlMs: request.TtlMs, KeyFingerprint: r.listFingerprints()[0],
 		Prefix: request.Prefix, Rights: uint32(rights), Description: request.Description, RequestId: cmp.Or(request.RequestId, rand.Text()),
 	}
 	created, err := sequencer.CallLeader(ctx, r.leader, true, func(ctx context.Context, peer *transport.Peer) (*topologypb.AccessToken, error) {
-		return addMethod.Call(ctx, peer, &tokenregistrypb.AddRequest{Token: token, IsSeparate: request.Separate})
+		return createMethod.Call(ctx, peer, &topologypb.TokenCreation{Token: token, ReplacedId: request.Replaces})
 	})
 	if err != nil {
 		return nil, err
@@ -61,17 +67,27 @@ func validateText(parameter, text string) error {
 	return nil
 }
 
-// ListTokens returns every token, without secrets.
-func (r *Registry) ListTokens(ctx context.Context, _ *quirev1.ListTokensRequest) (*quirev1.ListTokensResponse, error) {
-	current, err := r.fetchTable(ctx)
-	if err != nil {
-		return nil, err
+// ListTokens returns the valid tokens in order of creation, without secrets.
+func (r *Registry) ListTokens(ctx context.Context, request *quirev1.ListTokensRequest) (*quirev1.ListTokensResponse, error) {
+	response, fingerprints := &quirev1.ListTokensResponse{}, r.listFingerprints()
+	for cursor := request.Cursor; ; {
+		page, err := fetchPage(ctx, r.leader, &tokenregistrypb.ListRequest{AfterRevision: cursor})
+		if err != nil {
+			return nil, err
+		}
+		for _, token := range page.Tokens {
+			if request.Limit > 0 && len(response.Tokens) == int(request.Limit) {
+				response.NextCursor = cursor
+				return response, nil
+			}
+			if cursor = token.CreationRevision; hasAcceptedKey(token, fingerprints) {
+				response.Tokens = append(response.Tokens, describeToken(token))
+			}
+		}
+		if len(page.Tokens) < maxPageTokenCount {
+			return response, nil
+		}
 	}
-	response := &quirev1.ListTokensResponse{}
-	for _, token := range current.tokens {
-		response.Tokens = append(response.Tokens, describeToken(token))
-	}
-	return response, nil
 }
 
 // LookupToken returns one token with its secret.
@@ -79,36 +95,34 @@ func (r *Registry) LookupToken(ctx context.Context, request *quirev1.LookupToken
 	if !auth.IsAccessKeyID(request.AccessKeyId) {
 		return nil, newNotFoundError(request.AccessKeyId)
 	}
-	current, err := r.fetchTable(ctx)
-	if err != nil {
+	if err := r.waitForRefresh(ctx); err != nil {
 		return nil, err
 	}
-	found := current.entries[request.AccessKeyId]
-	if found == nil {
+	found := r.findKnownEntry(request.AccessKeyId)
+	if found == nil || !hasAcceptedKey(found.token.Load(), r.listFingerprints()) {
 		return nil, newNotFoundError(request.AccessKeyId)
 	}
-	return &quirev1.LookupTokenResponse{Token: r.describeWithSecret(found.token)}, nil
+	return &quirev1.LookupTokenResponse{Token: r.describeWithSecret(found.token.Load())}, nil
 }
 
-// RevokeToken removes a token from the cluster map.
+// RevokeToken makes a valid token a former one.
 func (r *Registry) RevokeToken(ctx context.Context, request *quirev1.RevokeTokenRequest) (*quirev1.RevokeTokenResponse, error) {
 	if !auth.IsAccessKeyID(request.AccessKeyId) {
 		return nil, newNotFoundError(request.AccessKeyId)
 	}
 	hasUnknownEffect := false
-	response, err := sequencer.CallLeader(ctx, r.leader, true, func(ctx context.Context, peer *transport.Peer) (*tokenregistrypb.RemoveResponse, error) {
-		response, err := removeMethod.Call(ctx, peer, &tokenregistrypb.RemoveRequest{AccessKeyIds: []string{request.AccessKeyId}})
+	_, err := sequencer.CallLeader(ctx, r.leader, true, func(ctx context.Context, peer *transport.Peer) (*tokenregistrypb.TokenList, error) {
+		response, err := changeMethod.Call(ctx, peer, newRevocation(request.AccessKeyId))
 		hasUnknownEffect = hasUnknownEffect || errors.Is(err, transport.ErrNoReply) || errcode.Has(err, errcode.OutcomeUnknown)
 		return response, err
 	})
-	if err != nil {
+	if isAbsent := errcode.Has(err, errcode.NotFound); isAbsent && !hasUnknownEffect {
+		return nil, newNotFoundError(request.AccessKeyId)
+	} else if err != nil && !isAbsent {
 		return nil, err
 	}
-	if !response.WasPresent && !hasUnknownEffect {
-		return nil, newNotFoundError(request.AccessKeyId)
-	}
 	// This node rejects the token at once. If the fetch fails, it learns like the other nodes.
-	_, _ = r.fetchTable(ctx)
+	_ = r.waitForRefresh(ctx)
 	return &quirev1.RevokeTokenResponse{}, nil
 }
 
@@ -121,11 +135,14 @@ func newNotFoundError(accessKeyID string) error {
 	if !auth.IsAccessKeyID(accessKeyID) {
 		return newMalformedIDError(errcode.NotFound, "access_key_id")
 	}
-	return errcode.New(errcode.NotFound, "token %s does not exist or has been revoked", accessKeyID)
+	return errcode.New(errcode.NotFound, "token %s does not exist, has expired or has been revoked", accessKeyID)
 }
 
 func describeToken(token *topologypb.AccessToken) *quirev1.Token {
-	return &quirev1.Token{AccessKeyId: token.AccessKeyId, Prefix: token.Prefix, Rights: auth.Rights(token.Rights).GetNames(), Description: token.Description}
+	return &quirev1.Token{
+		AccessKeyId: token.AccessKeyId, Prefix: token.Prefix, Rights: auth.Rights(token.Rights).GetNames(), Description: token.Description,
+		TtlMs: token.TtlMs, ExpiresAtMs: token.ExpiresAtMs,
+	}
 }
 
 func (r *Registry) describeWithSecret(token *topologypb.AccessToken) *quirev1.Token {

@@ -120,7 +120,7 @@ func (c *checkpointer) start(chosen candidate, table *outcomestore.Table, checkp
 	c.isWriting.Store(true)
 	c.waitGroup.Go(func() {
 		startTime := time.Now()
-		checkpoint.Pins = encodePins(chosen.pins)
+		checkpoint.Pins, checkpoint.Tokens = encodePins(chosen.pins), chosen.tokens.Encode()
 		err := c.outcomes.Flush(c.ctx, table, getOutcomeFloors(checkpoint), func(runs []*certifierpb.OutcomeRun) error {
 			return c.commit(chosen.index, checkpoint, runs)
 		})

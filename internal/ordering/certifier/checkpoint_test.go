@@ -193,7 +193,7 @@ func FuzzDecodeCheckpoint(f *testing.F) {
 	f.Add(marshalMessage(voter.checkpointer.latest))
 	f.Fuzz(func(_ *testing.T, payload []byte) {
 		if checkpoint, message, err := decodeCheckpoint(payload); err == nil {
-			decoded, verdicts := newState(message, checkpoint.Pins), verdictLog{replay: checkpoint.Verdicts}
+			decoded, verdicts := newState(message, checkpoint), verdictLog{replay: checkpoint.Verdicts}
 			decoded.finishEntry(0)
 			verdicts.takeReplayed(2, 0)
 		}

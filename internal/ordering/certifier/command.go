@@ -33,6 +33,10 @@ func (s *state) applyCommand(payload []byte) error {
 		s.pins.RemovePin(kind.RemovePin.GetId())
 	case *certifierpb.Command_HoldLease:
 		return s.holdLease(kind.HoldLease)
+	case *certifierpb.Command_ChangeTokens:
+		var err error
+		s.tokens, err = s.tokens.ApplyChange(kind.ChangeTokens, s.Map, s.Watermarks.CommitTimeMs)
+		return err
 	default:
 		return errcode.New(errcode.InvalidArgument, "command of %d bytes has no known kind", len(payload))
 	}
@@ -55,6 +59,7 @@ func (s *state) setMap(command *certifierpb.SetMap) error {
 		s.ChosenIdFloor = gap.End
 		s.resetClockSpans()
 	}
+	s.tokens = s.tokens.ApplyMapChange(s.Map, clusterMap)
 	s.Map, s.settings = clusterMap, resolveSettings(clusterMap)
 	s.Watermarks.LastGapEnd = topology.GetLastGapEnd(clusterMap)
 	s.Watermarks.Version = max(s.Watermarks.Version, s.Watermarks.LastGapEnd)

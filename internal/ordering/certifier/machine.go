@@ -14,6 +14,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/cluster/tokentable"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/ordering/certifier/certifierpb"
@@ -73,6 +74,7 @@ type Machine struct {
 
 	watermarks atomic.Pointer[topologypb.Watermarks]
 	clusterMap atomic.Pointer[topologypb.ClusterMap]
+	tokens     atomic.Pointer[tokentable.Table]
 	failure    atomic.Pointer[error]
 	// repeatedTimes is the result of findRepeatedTimes.
 	repeatedTimes atomic.Pointer[[]*quirev1.RepeatedTime]
@@ -114,7 +116,7 @@ func (m *Machine) Close() error {
 
 // resetState moves the machine to the checkpoint index, whose state is message.
 func (m *Machine) resetState(checkpoint *certifierpb.Checkpoint, message *certifierpb.State) {
-	m.state, m.history = newState(message, checkpoint.Pins), newWriteHistory(message.Watermarks.Version, m.config.getHistoryBudgetBytes())
+	m.state, m.history = newState(message, checkpoint), newWriteHistory(message.Watermarks.Version, m.config.getHistoryBudgetBytes())
 	m.sharedHistory.Store(m.history)
 	m.verdicts = verdictLog{replay: checkpoint.Verdicts}
 	m.schedule = newCheckpointSchedule(m.captureCandidate(), message.Watermarks.LogTimeMs)
@@ -127,6 +129,8 @@ func (m *Machine) resetState(checkpoint *certifierpb.Checkpoint, message *certif
 }
 
 func (m *Machine) publishState() {
+	// A reader that finds no tokens in the map must find them in the table.
+	m.tokens.Store(m.state.tokens)
 	m.clusterMap.Store(m.state.Map)
 	m.watermarks.Store(m.state.copyWatermarks())
 }
@@ -140,6 +144,9 @@ func (m *Machine) GetWatermarks() *topologypb.Watermarks { return m.watermarks.L
 
 // GetMap returns the immutable current map.
 func (m *Machine) GetMap() *topologypb.ClusterMap { return m.clusterMap.Load() }
+
+// GetTokens returns the current token table.
+func (m *Machine) GetTokens() *tokentable.Table { return m.tokens.Load() }
 
 // Apply applies the entry at index and returns a *Result. An error means that the stored state is
 // damaged or cannot be written, or that entry is of a later release. Every later call fails too.
@@ -196,6 +203,8 @@ func (m *Machine) applyEntry(index uint64, entry []byte) (*Result, error) {
 			marks.Version, len(m.verdicts.replay), m.recovered.version, ErrCorrupt)
 	}
 
+	m.state.tokens = m.state.tokens.ExpireTokens(marks.CommitTimeMs)
+	marks.TokenRevision = m.state.tokens.GetRevision()
 	m.state.finishEntry(previousVersion)
 	if m.state.recordWallTime(entryTime.WallTimeMs, previousVersion) {
 		m.publishRepeatedTimes()

@@ -4,6 +4,7 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/palisade-docs/quire/internal/cluster/tokentable"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/ordering/certifier/certifierpb"
 	"github.com/palisade-docs/quire/internal/ordering/certifier/pintable"
@@ -25,6 +26,7 @@ type candidate struct {
 	index, version uint64
 	encodedState   []byte
 	pins           iter.Seq2[string, *pintable.Pin]
+	tokens         *tokentable.Table
 	// verdictOffset is where the verdicts of the entries above index begin.
 	verdictOffset int
 }
@@ -45,7 +47,7 @@ func (m *Machine) captureCandidate() candidate {
 	marks := m.state.Watermarks
 	return candidate{
 		index: marks.LogIndex, version: marks.Version, encodedState: marshalMessage(m.state.State),
-		pins: m.state.pins.CapturePins(), verdictOffset: m.verdicts.getEndOffset(),
+		pins: m.state.pins.CapturePins(), tokens: m.state.tokens, verdictOffset: m.verdicts.getEndOffset(),
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/cluster/tokentable"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/ordering/certifier/certifierpb"
@@ -25,6 +26,7 @@ type state struct {
 	// settings are those of Map, with the default in place of each zero.
 	settings *topologypb.Settings
 	pins     *pintable.Table
+	tokens   *tokentable.Table
 
 	// isLegacyEntry describes the entry that is being applied.
 	isLegacyEntry bool
@@ -46,8 +48,8 @@ func newInitialState(clusterMap *topologypb.ClusterMap) *certifierpb.State {
 	}
 }
 
-func newState(message *certifierpb.State, pins []*topologypb.Pin) state {
-	return state{State: message, settings: resolveSettings(message.Map), pins: decodePins(pins)}
+func newState(message *certifierpb.State, checkpoint *certifierpb.Checkpoint) state {
+	return state{State: message, settings: resolveSettings(message.Map), pins: decodePins(checkpoint.GetPins()), tokens: tokentable.Decode(checkpoint.GetTokens())}
 }
 
 func resolveSettings(clusterMap *topologypb.ClusterMap) *topologypb.Settings {
@@ -141,6 +143,6 @@ func (s *state) copyWatermarks() *topologypb.Watermarks {
 		BundleFloor: marks.BundleFloor, LeaseFloor: marks.LeaseFloor, OutcomeFloor: marks.OutcomeFloor,
 		UnheldLeaseFloor: marks.UnheldLeaseFloor, HeldEpochs: marks.HeldEpochs, CheckedLeaseEpoch: marks.CheckedLeaseEpoch,
 		JournalFloor: marks.JournalFloor, Pins: marks.Pins, LastGapEnd: marks.LastGapEnd,
-		EntryTerm: marks.EntryTerm, TermEnds: marks.TermEnds,
+		EntryTerm: marks.EntryTerm, TermEnds: marks.TermEnds, TokenRevision: marks.TokenRevision,
 	}
 }

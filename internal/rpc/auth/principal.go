@@ -20,6 +20,8 @@ type Principal struct {
 	Rights Rights
 	// IsSeparate reports that the token's creator declared it unrelated to all other tokens.
 	IsSeparate bool
+	// CreationRevision is the first revision of the token table with the token.
+	CreationRevision uint64
 	// Validity ends when the node learns that the token is revoked, or that the key of root is retired. It is nil without a key.
 	Validity context.Context
 }

@@ -80,6 +80,9 @@ func TestMigrationSurvivesACrash(t *testing.T) {
 			}
 			cluster.WaitUntilHealthy(time.Minute)
 			checkObjects(t, cluster.Connect())
+			// The tokens have left the cluster map once they are listed.
+			_, err := cluster.Connect().ListTokens(t.Context())
+			requireNoError(t, err)
 			recorder.isRecording.Store(false)
 			checkExtendedContents(t, cluster.Connect(), versionOffset)
 			checkHistory(t, cluster.Connect(), versionOffset, versionOffset+lastExtendedVersion)

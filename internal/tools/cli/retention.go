@@ -26,14 +26,18 @@ const (
 
 var daysPattern = regexp.MustCompile(`^(\d{1,5})d(\d.*)?$`)
 
-// parseRetentionDuration is time.ParseDuration that also accepts leading whole days.
-func parseRetentionDuration(text string) (time.Duration, error) {
+// parseLongDuration is time.ParseDuration that also accepts leading whole days.
+func parseLongDuration(text string) (time.Duration, error) {
 	inHours := text
 	if match := daysPattern.FindStringSubmatch(text); match != nil {
 		dayCount, _ := strconv.Atoi(match[1]) // The pattern has validated it.
 		inHours = fmt.Sprintf("%dh%s", 24*dayCount, match[2])
 	}
-	duration, err := time.ParseDuration(inHours)
+	return time.ParseDuration(inHours)
+}
+
+func parseRetentionDuration(text string) (time.Duration, error) {
+	duration, err := parseLongDuration(text)
 	if err != nil || duration < 0 || duration > maxRetentionDays*dayDuration {
 		return 0, newUsageError("DURATION is %q; expected one such as 30d, 12h or 1d6h, of at most %dd, or 0 to remove the retention", text, maxRetentionDays)
 	}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"text/tabwriter"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -28,7 +29,7 @@ func (inv *invocation) newTokenCreateCommand() *cobra.Command {
 		Long: `Create a token and print its access key id, secret, scope and rights.
 
 Pass the secret in QUIRE_TOKEN or --token-file, or as an HTTP bearer token. S3 tools need both values.`,
-		Example: `  quire token create --prefix acme/
+		Example: `  quire token create --prefix acme/ --expires 30d
   quire token create --read-only --allow status,metrics --description console
   quire token create --allow metrics --description prometheus
   quire token create --replaces ACCESS_KEY_ID`,
@@ -43,7 +44,13 @@ Pass the secret in QUIRE_TOKEN or --token-file, or as an HTTP bearer token. S3 t
 	flags.StringVar(&options.Description, "description", "", "`TEXT` that says what the token is for")
 	flags.StringVar(&options.Replaces, "replaces", "", "share the transaction ids and idempotency keys of token `ID`, and default to its settings")
 	flags.BoolVar(&options.Separate, "separate", false, "replace no token, although another one with this prefix uses chosen transaction ids")
-	command.PreRunE = func(*cobra.Command, []string) error {
+	expiry := flags.String("expires", "never", "end the token after `DURATION`, such as 30d or 12h")
+	command.PreRunE = func(*cobra.Command, []string) (err error) {
+		if *expiry != "never" {
+			if options.TTL, err = parseLongDuration(*expiry); err != nil || options.TTL <= 0 {
+				return newUsageError(`--expires is %q; expected a positive duration such as 30d, 12h or 1d6h, or "never"`, *expiry)
+			}
+		}
 		if flags.Changed("prefix") && options.Prefix == "" {
 			// An unset shell variable must not grant every key.
 			return newUsageError("--prefix is empty; omit it to create a token for every key")
@@ -60,7 +67,7 @@ Pass the secret in QUIRE_TOKEN or --token-file, or as an HTTP bearer token. S3 t
 		return nil
 	}
 	inv.setClientAction(command, func(ctx context.Context, client *quire.Client, _ []string) error {
-		if err := inv.inheritTokenOptions(ctx, client, &options, *isWholeStore, flags.Changed("read-only") || flags.Changed("no-objects") || flags.Changed("allow")); err != nil {
+		if err := inv.inheritTokenOptions(ctx, client, &options, *isWholeStore, flags.Changed); err != nil {
 			return err
 		}
 		token, err := client.CreateToken(ctx, options)
@@ -72,14 +79,18 @@ Pass the secret in QUIRE_TOKEN or --token-file, or as an HTTP bearer token. S3 t
 		case err != nil:
 			return err
 		}
-		return inv.printResult(token, "access_key_id: %s\nsecret:        %s\nscope:         %s\nrights:        %s",
-			token.AccessKeyID, token.Secret, formatTokenScope(token), formatRights(token))
+		expiryLine := ""
+		if token.TTL != 0 {
+			expiryLine = "\nexpires:       " + formatExpiry(token)
+		}
+		return inv.printResult(token, "access_key_id: %s\nsecret:        %s\nscope:         %s\nrights:        %s%s",
+			token.AccessKeyID, token.Secret, formatTokenScope(token), formatRights(token), expiryLine)
 	})
 	return command
 }
 
 // inheritTokenOptions fills the unstated options from the token that options replaces, if that is valid.
-func (inv *invocation) inheritTokenOptions(ctx context.Context, client *quire.Client, options *quire.TokenOptions, isWholeStore, hasStatedRights bool) error {
+func (inv *invocation) inheritTokenOptions(ctx context.Context, client *quire.Client, options *quire.TokenOptions, isWholeStore bool, isStated func(flagName string) bool) error {
 	if !auth.IsAccessKeyID(options.Replaces) {
 		return nil
 	}
@@ -97,7 +108,10 @@ func (inv *invocation) inheritTokenOptions(ctx context.Context, client *quire.Cl
 	}
 	options.Description = cmp.Or(options.Description, replaced.Description)
 	options.AllowPartialName = options.AllowPartialName || options.Prefix == replaced.Prefix
-	if !hasStatedRights {
+	if !isStated("expires") {
+		options.TTL = replaced.TTL
+	}
+	if !isStated("read-only") && !isStated("no-objects") && !isStated("allow") {
 		options.Rights = replaced.Rights
 	}
 	return err
@@ -109,6 +123,13 @@ func formatRights(token quire.Token) string {
 		names[index] = string(right)
 	}
 	return strings.Join(names, ",")
+}
+
+func formatExpiry(token quire.Token) string {
+	if token.ExpiresAt.IsZero() {
+		return "never"
+	}
+	return token.ExpiresAt.Format(time.RFC3339)
 }
 
 func formatTokenScope(token quire.Token) string {
@@ -132,9 +153,9 @@ func (inv *invocation) newTokenListCommand() *cobra.Command {
 			return inv.printJSON(map[string][]quire.Token{"tokens": tokens})
 		}
 		table := tabwriter.NewWriter(inv.stdout, 0, 0, 2, ' ', 0)
-		fmt.Fprintln(table, "ACCESS KEY ID\tPREFIX\tRIGHTS\tDESCRIPTION")
+		fmt.Fprintln(table, "ACCESS KEY ID\tPREFIX\tRIGHTS\tEXPIRES\tDESCRIPTION")
 		for _, token := range tokens {
-			fmt.Fprintf(table, "%s\t%q\t%s\t%s\n", token.AccessKeyID, token.Prefix, formatRights(token), escapeText(token.Description))
+			fmt.Fprintf(table, "%s\t%q\t%s\t%s\t%s\n", token.AccessKeyID, token.Prefix, formatRights(token), formatExpiry(token), escapeText(token.Description))
 		}
 		return table.Flush()
 	})

@@ -31,8 +31,11 @@ type Token struct {
 	// The token reaches only the keys that start with this prefix.
 	Prefix string `protobuf:"bytes,3,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	// Any of read, write, status, metrics, pprof and admin.
-	Rights        []string `protobuf:"bytes,4,rep,name=rights,proto3" json:"rights,omitempty"`
-	Description   string   `protobuf:"bytes,5,opt,name=description,proto3" json:"description,omitempty"`
+	Rights      []string `protobuf:"bytes,4,rep,name=rights,proto3" json:"rights,omitempty"`
+	Description string   `protobuf:"bytes,5,opt,name=description,proto3" json:"description,omitempty"`
+	// The lifetime that the token was created with, and the Unix time of its end. Both are 0 without an expiry.
+	TtlMs         uint64 `protobuf:"varint,6,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	ExpiresAtMs   uint64 `protobuf:"varint,7,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -102,6 +105,20 @@ func (x *Token) GetDescription() string {
 	return ""
 }
 
+func (x *Token) GetTtlMs() uint64 {
+	if x != nil {
+		return x.TtlMs
+	}
+	return 0
+}
+
+func (x *Token) GetExpiresAtMs() uint64 {
+	if x != nil {
+		return x.ExpiresAtMs
+	}
+	return 0
+}
+
 type CreateTokenRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Optional, up to 128 bytes. A resend with the same value returns the same token.
@@ -119,8 +136,10 @@ type CreateTokenRequest struct {
 	Separate bool `protobuf:"varint,6,opt,name=separate,proto3" json:"separate,omitempty"`
 	// Accept a prefix that does not end with "/": "acme" then also covers "acme-2/a".
 	AllowPartialName bool `protobuf:"varint,7,opt,name=allow_partial_name,json=allowPartialName,proto3" json:"allow_partial_name,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Optional, at most 100 years: the token expires this long after its creation.
+	TtlMs         uint64 `protobuf:"varint,8,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CreateTokenRequest) Reset() {
@@ -202,6 +221,13 @@ func (x *CreateTokenRequest) GetAllowPartialName() bool {
 	return false
 }
 
+func (x *CreateTokenRequest) GetTtlMs() uint64 {
+	if x != nil {
+		return x.TtlMs
+	}
+	return 0
+}
+
 type CreateTokenResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Token         *Token                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
@@ -247,7 +273,11 @@ func (x *CreateTokenResponse) GetToken() *Token {
 }
 
 type ListTokensRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The most tokens to return, or 0 for all.
+	Limit uint32 `protobuf:"varint,1,opt,name=limit,proto3" json:"limit,omitempty"`
+	// The next_cursor of the previous page.
+	Cursor        uint64 `protobuf:"varint,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -282,10 +312,26 @@ func (*ListTokensRequest) Descriptor() ([]byte, []int) {
 	return file_proto_quire_v1_token_proto_rawDescGZIP(), []int{3}
 }
 
+func (x *ListTokensRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *ListTokensRequest) GetCursor() uint64 {
+	if x != nil {
+		return x.Cursor
+	}
+	return 0
+}
+
 type ListTokensResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In order of creation.
-	Tokens        []*Token `protobuf:"bytes,1,rep,name=tokens,proto3" json:"tokens,omitempty"`
+	Tokens []*Token `protobuf:"bytes,1,rep,name=tokens,proto3" json:"tokens,omitempty"`
+	// 0 on the last page.
+	NextCursor    uint64 `protobuf:"varint,2,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -325,6 +371,13 @@ func (x *ListTokensResponse) GetTokens() []*Token {
 		return x.Tokens
 	}
 	return nil
+}
+
+func (x *ListTokensResponse) GetNextCursor() uint64 {
+	if x != nil {
+		return x.NextCursor
+	}
+	return 0
 }
 
 type LookupTokenRequest struct {
@@ -499,13 +552,15 @@ var File_proto_quire_v1_token_proto protoreflect.FileDescriptor
 
 const file_proto_quire_v1_token_proto_rawDesc = "" +
 	"\n" +
-	"\x1aproto/quire/v1/token.proto\x12\bquire.v1\"\x95\x01\n" +
+	"\x1aproto/quire/v1/token.proto\x12\bquire.v1\"\xd0\x01\n" +
 	"\x05Token\x12\"\n" +
 	"\raccess_key_id\x18\x01 \x01(\tR\vaccessKeyId\x12\x16\n" +
 	"\x06secret\x18\x02 \x01(\tR\x06secret\x12\x16\n" +
 	"\x06prefix\x18\x03 \x01(\tR\x06prefix\x12\x16\n" +
 	"\x06rights\x18\x04 \x03(\tR\x06rights\x12 \n" +
-	"\vdescription\x18\x05 \x01(\tR\vdescription\"\xeb\x01\n" +
+	"\vdescription\x18\x05 \x01(\tR\vdescription\x12\x15\n" +
+	"\x06ttl_ms\x18\x06 \x01(\x04R\x05ttlMs\x12\"\n" +
+	"\rexpires_at_ms\x18\a \x01(\x04R\vexpiresAtMs\"\x82\x02\n" +
 	"\x12CreateTokenRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x16\n" +
@@ -514,12 +569,17 @@ const file_proto_quire_v1_token_proto_rawDesc = "" +
 	"\vdescription\x18\x04 \x01(\tR\vdescription\x12\x1a\n" +
 	"\breplaces\x18\x05 \x01(\tR\breplaces\x12\x1a\n" +
 	"\bseparate\x18\x06 \x01(\bR\bseparate\x12,\n" +
-	"\x12allow_partial_name\x18\a \x01(\bR\x10allowPartialName\"<\n" +
+	"\x12allow_partial_name\x18\a \x01(\bR\x10allowPartialName\x12\x15\n" +
+	"\x06ttl_ms\x18\b \x01(\x04R\x05ttlMs\"<\n" +
 	"\x13CreateTokenResponse\x12%\n" +
-	"\x05token\x18\x01 \x01(\v2\x0f.quire.v1.TokenR\x05token\"\x13\n" +
-	"\x11ListTokensRequest\"=\n" +
+	"\x05token\x18\x01 \x01(\v2\x0f.quire.v1.TokenR\x05token\"A\n" +
+	"\x11ListTokensRequest\x12\x14\n" +
+	"\x05limit\x18\x01 \x01(\rR\x05limit\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\"^\n" +
 	"\x12ListTokensResponse\x12'\n" +
-	"\x06tokens\x18\x01 \x03(\v2\x0f.quire.v1.TokenR\x06tokens\"8\n" +
+	"\x06tokens\x18\x01 \x03(\v2\x0f.quire.v1.TokenR\x06tokens\x12\x1f\n" +
+	"\vnext_cursor\x18\x02 \x01(\x04R\n" +
+	"nextCursor\"8\n" +
 	"\x12LookupTokenRequest\x12\"\n" +
 	"\raccess_key_id\x18\x01 \x01(\tR\vaccessKeyId\"<\n" +
 	"\x13LookupTokenResponse\x12%\n" +

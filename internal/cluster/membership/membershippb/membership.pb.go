@@ -727,10 +727,12 @@ type Recoveries struct {
 	IsConfirmed  bool     `protobuf:"varint,3,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
 	DiscardedIds []uint64 `protobuf:"fixed64,4,rep,packed,name=discarded_ids,json=discardedIds,proto3" json:"discarded_ids,omitempty"`
 	// With is_confirmed: the node's stored map, and its position.
-	Map           *topologypb.ClusterMap     `protobuf:"bytes,5,opt,name=map,proto3" json:"map,omitempty"`
-	MapPosition   *topologypb.CommitPosition `protobuf:"bytes,6,opt,name=map_position,json=mapPosition,proto3" json:"map_position,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Map         *topologypb.ClusterMap     `protobuf:"bytes,5,opt,name=map,proto3" json:"map,omitempty"`
+	MapPosition *topologypb.CommitPosition `protobuf:"bytes,6,opt,name=map_position,json=mapPosition,proto3" json:"map_position,omitempty"`
+	// With is_confirmed: the valid tokens that have moved from the map to the token table.
+	MigratedTokens []*topologypb.AccessToken `protobuf:"bytes,20,rep,name=migrated_tokens,json=migratedTokens,proto3" json:"migrated_tokens,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Recoveries) Reset() {
@@ -801,6 +803,13 @@ func (x *Recoveries) GetMap() *topologypb.ClusterMap {
 func (x *Recoveries) GetMapPosition() *topologypb.CommitPosition {
 	if x != nil {
 		return x.MapPosition
+	}
+	return nil
+}
+
+func (x *Recoveries) GetMigratedTokens() []*topologypb.AccessToken {
+	if x != nil {
+		return x.MigratedTokens
 	}
 	return nil
 }
@@ -1012,7 +1021,7 @@ const file_internal_cluster_membership_membershippb_membership_proto_rawDesc = "
 	"\fis_rejoining\x18\x05 \x01(\bR\visRejoining\x12+\n" +
 	"\x11unstarted_members\x18\x06 \x03(\tR\x10unstartedMembers\"@\n" +
 	"\vJoinRequest\x121\n" +
-	"\x04node\x18\x01 \x01(\v2\x1d.quire.internal.topology.NodeR\x04node\"\xbb\x02\n" +
+	"\x04node\x18\x01 \x01(\v2\x1d.quire.internal.topology.NodeR\x04node\"\x8a\x03\n" +
 	"\n" +
 	"Recoveries\x12\x1d\n" +
 	"\n" +
@@ -1023,7 +1032,8 @@ const file_internal_cluster_membership_membershippb_membership_proto_rawDesc = "
 	"\fis_confirmed\x18\x03 \x01(\bR\visConfirmed\x12#\n" +
 	"\rdiscarded_ids\x18\x04 \x03(\x06R\fdiscardedIds\x125\n" +
 	"\x03map\x18\x05 \x01(\v2#.quire.internal.topology.ClusterMapR\x03map\x12J\n" +
-	"\fmap_position\x18\x06 \x01(\v2'.quire.internal.topology.CommitPositionR\vmapPosition\"\x8e\x01\n" +
+	"\fmap_position\x18\x06 \x01(\v2'.quire.internal.topology.CommitPositionR\vmapPosition\x12M\n" +
+	"\x0fmigrated_tokens\x18\x14 \x03(\v2$.quire.internal.topology.AccessTokenR\x0emigratedTokens\"\x8e\x01\n" +
 	"\rDecideRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12?\n" +
@@ -1066,6 +1076,7 @@ var file_internal_cluster_membership_membershippb_membership_proto_goTypes = []a
 	(*topologypb.CommitPosition)(nil), // 15: quire.internal.topology.CommitPosition
 	(*topologypb.TermEnd)(nil),        // 16: quire.internal.topology.TermEnd
 	(*topologypb.Node)(nil),           // 17: quire.internal.topology.Node
+	(*topologypb.AccessToken)(nil),    // 18: quire.internal.topology.AccessToken
 }
 var file_internal_cluster_membership_membershippb_membership_proto_depIdxs = []int32{
 	14, // 0: quire.internal.membership.Identity.initial_map:type_name -> quire.internal.topology.ClusterMap
@@ -1086,12 +1097,13 @@ var file_internal_cluster_membership_membershippb_membership_proto_depIdxs = []i
 	3,  // 15: quire.internal.membership.Recoveries.recoveries:type_name -> quire.internal.membership.Recovery
 	14, // 16: quire.internal.membership.Recoveries.map:type_name -> quire.internal.topology.ClusterMap
 	15, // 17: quire.internal.membership.Recoveries.map_position:type_name -> quire.internal.topology.CommitPosition
-	3,  // 18: quire.internal.membership.DecideRequest.recovery:type_name -> quire.internal.membership.Recovery
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	18, // 18: quire.internal.membership.Recoveries.migrated_tokens:type_name -> quire.internal.topology.AccessToken
+	3,  // 19: quire.internal.membership.DecideRequest.recovery:type_name -> quire.internal.membership.Recovery
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_membership_membershippb_membership_proto_init() }

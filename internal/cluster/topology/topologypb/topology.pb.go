@@ -21,6 +21,59 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type AccessToken_State int32
+
+const (
+	AccessToken_VALID   AccessToken_State = 0
+	AccessToken_REVOKED AccessToken_State = 1
+	AccessToken_EXPIRED AccessToken_State = 2
+	// A principal of a restored backup, or of ClusterMap.former_tokens. A valid token may have the same id.
+	AccessToken_IMPORTED AccessToken_State = 3
+)
+
+// Enum value maps for AccessToken_State.
+var (
+	AccessToken_State_name = map[int32]string{
+		0: "VALID",
+		1: "REVOKED",
+		2: "EXPIRED",
+		3: "IMPORTED",
+	}
+	AccessToken_State_value = map[string]int32{
+		"VALID":    0,
+		"REVOKED":  1,
+		"EXPIRED":  2,
+		"IMPORTED": 3,
+	}
+)
+
+func (x AccessToken_State) Enum() *AccessToken_State {
+	p := new(AccessToken_State)
+	*p = x
+	return p
+}
+
+func (x AccessToken_State) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (AccessToken_State) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_cluster_topology_topologypb_topology_proto_enumTypes[0].Descriptor()
+}
+
+func (AccessToken_State) Type() protoreflect.EnumType {
+	return &file_internal_cluster_topology_topologypb_topology_proto_enumTypes[0]
+}
+
+func (x AccessToken_State) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use AccessToken_State.Descriptor instead.
+func (AccessToken_State) EnumDescriptor() ([]byte, []int) {
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{9, 0}
+}
+
 // KeyRange is the half-open interval [start, end).
 type KeyRange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -110,6 +163,8 @@ type ClusterMap struct {
 	// the last drop, and replaces those from before the last rebuild.
 	IndexDropCount    uint64 `protobuf:"varint,20,opt,name=index_drop_count,json=indexDropCount,proto3" json:"index_drop_count,omitempty"`
 	IndexRebuildCount uint64 `protobuf:"varint,21,opt,name=index_rebuild_count,json=indexRebuildCount,proto3" json:"index_rebuild_count,omitempty"`
+	// The first map with this flag has moved the next two fields, which only releases before 0.5.0 write, to the TokenTable.
+	HasMigratedTokens bool `protobuf:"varint,46,opt,name=has_migrated_tokens,json=hasMigratedTokens,proto3" json:"has_migrated_tokens,omitempty"`
 	// In order of creation.
 	AccessTokens []*AccessToken `protobuf:"bytes,40,rep,name=access_tokens,json=accessTokens,proto3" json:"access_tokens,omitempty"`
 	// Revoked tokens and those of a restored backup, oldest first, at most one for each principal.
@@ -304,6 +359,13 @@ func (x *ClusterMap) GetIndexRebuildCount() uint64 {
 		return x.IndexRebuildCount
 	}
 	return 0
+}
+
+func (x *ClusterMap) GetHasMigratedTokens() bool {
+	if x != nil {
+		return x.HasMigratedTokens
+	}
+	return false
 }
 
 func (x *ClusterMap) GetAccessTokens() []*AccessToken {
@@ -949,7 +1011,7 @@ func (x *MapEdits) GetStripeSegments() []uint32 {
 	return nil
 }
 
-// AccessToken is immutable. Its secret is derived from the cluster key and is not stored.
+// AccessToken is a row of the TokenTable. Its secret is derived from the cluster key and is not stored.
 type AccessToken struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	AccessKeyId string                 `protobuf:"bytes,1,opt,name=access_key_id,json=accessKeyId,proto3" json:"access_key_id,omitempty"`
@@ -967,6 +1029,15 @@ type AccessToken struct {
 	KeyFingerprint uint64 `protobuf:"fixed64,12,opt,name=key_fingerprint,json=keyFingerprint,proto3" json:"key_fingerprint,omitempty"`
 	// The epoch of the first map with the token. It is 0 for a token of a release that did not record this.
 	CreationEpoch uint64 `protobuf:"varint,30,opt,name=creation_epoch,json=creationEpoch,proto3" json:"creation_epoch,omitempty"`
+	// The token was in ClusterMap.access_tokens. No other has a creation_epoch.
+	IsFromMap bool              `protobuf:"varint,31,opt,name=is_from_map,json=isFromMap,proto3" json:"is_from_map,omitempty"`
+	State     AccessToken_State `protobuf:"varint,6,opt,name=state,proto3,enum=quire.internal.topology.AccessToken_State" json:"state,omitempty"`
+	// The table revisions of the row's last change and of its creation.
+	Revision         uint64 `protobuf:"varint,7,opt,name=revision,proto3" json:"revision,omitempty"`
+	CreationRevision uint64 `protobuf:"varint,8,opt,name=creation_revision,json=creationRevision,proto3" json:"creation_revision,omitempty"`
+	// The requested lifetime, and the commit time of its end. Both are 0 for a token without expiry.
+	TtlMs         uint64 `protobuf:"varint,13,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	ExpiresAtMs   uint64 `protobuf:"varint,14,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1064,6 +1135,391 @@ func (x *AccessToken) GetCreationEpoch() uint64 {
 	return 0
 }
 
+func (x *AccessToken) GetIsFromMap() bool {
+	if x != nil {
+		return x.IsFromMap
+	}
+	return false
+}
+
+func (x *AccessToken) GetState() AccessToken_State {
+	if x != nil {
+		return x.State
+	}
+	return AccessToken_VALID
+}
+
+func (x *AccessToken) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *AccessToken) GetCreationRevision() uint64 {
+	if x != nil {
+		return x.CreationRevision
+	}
+	return 0
+}
+
+func (x *AccessToken) GetTtlMs() uint64 {
+	if x != nil {
+		return x.TtlMs
+	}
+	return 0
+}
+
+func (x *AccessToken) GetExpiresAtMs() uint64 {
+	if x != nil {
+		return x.ExpiresAtMs
+	}
+	return 0
+}
+
+// TokenTable is the stored form of a tokentable.Table.
+type TokenTable struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Revision uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	// The highest revision of a former token that the table no longer has.
+	DroppedRevision uint64         `protobuf:"varint,2,opt,name=dropped_revision,json=droppedRevision,proto3" json:"dropped_revision,omitempty"`
+	Tokens          []*AccessToken `protobuf:"bytes,3,rep,name=tokens,proto3" json:"tokens,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *TokenTable) Reset() {
+	*x = TokenTable{}
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TokenTable) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TokenTable) ProtoMessage() {}
+
+func (x *TokenTable) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TokenTable.ProtoReflect.Descriptor instead.
+func (*TokenTable) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *TokenTable) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *TokenTable) GetDroppedRevision() uint64 {
+	if x != nil {
+		return x.DroppedRevision
+	}
+	return 0
+}
+
+func (x *TokenTable) GetTokens() []*AccessToken {
+	if x != nil {
+		return x.Tokens
+	}
+	return nil
+}
+
+type TokenChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Kind:
+	//
+	//	*TokenChange_Creation
+	//	*TokenChange_Revocation
+	//	*TokenChange_NewOwnerId
+	//	*TokenChange_OwnerImport
+	//	*TokenChange_AdoptedFingerprint
+	Kind          isTokenChange_Kind `protobuf_oneof:"kind"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TokenChange) Reset() {
+	*x = TokenChange{}
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TokenChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TokenChange) ProtoMessage() {}
+
+func (x *TokenChange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TokenChange.ProtoReflect.Descriptor instead.
+func (*TokenChange) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *TokenChange) GetKind() isTokenChange_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return nil
+}
+
+func (x *TokenChange) GetCreation() *TokenCreation {
+	if x != nil {
+		if x, ok := x.Kind.(*TokenChange_Creation); ok {
+			return x.Creation
+		}
+	}
+	return nil
+}
+
+func (x *TokenChange) GetRevocation() *TokenRevocation {
+	if x != nil {
+		if x, ok := x.Kind.(*TokenChange_Revocation); ok {
+			return x.Revocation
+		}
+	}
+	return nil
+}
+
+func (x *TokenChange) GetNewOwnerId() string {
+	if x != nil {
+		if x, ok := x.Kind.(*TokenChange_NewOwnerId); ok {
+			return x.NewOwnerId
+		}
+	}
+	return ""
+}
+
+func (x *TokenChange) GetOwnerImport() *OwnerImport {
+	if x != nil {
+		if x, ok := x.Kind.(*TokenChange_OwnerImport); ok {
+			return x.OwnerImport
+		}
+	}
+	return nil
+}
+
+func (x *TokenChange) GetAdoptedFingerprint() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*TokenChange_AdoptedFingerprint); ok {
+			return x.AdoptedFingerprint
+		}
+	}
+	return 0
+}
+
+type isTokenChange_Kind interface {
+	isTokenChange_Kind()
+}
+
+type TokenChange_Creation struct {
+	Creation *TokenCreation `protobuf:"bytes,1,opt,name=creation,proto3,oneof"`
+}
+
+type TokenChange_Revocation struct {
+	Revocation *TokenRevocation `protobuf:"bytes,2,opt,name=revocation,proto3,oneof"`
+}
+
+type TokenChange_NewOwnerId struct {
+	// The access key id of a token that is about to send a chosen transaction id.
+	NewOwnerId string `protobuf:"bytes,3,opt,name=new_owner_id,json=newOwnerId,proto3,oneof"`
+}
+
+type TokenChange_OwnerImport struct {
+	OwnerImport *OwnerImport `protobuf:"bytes,4,opt,name=owner_import,json=ownerImport,proto3,oneof"`
+}
+
+type TokenChange_AdoptedFingerprint struct {
+	// The key_fingerprint for the tokens that lack one.
+	AdoptedFingerprint uint64 `protobuf:"fixed64,5,opt,name=adopted_fingerprint,json=adoptedFingerprint,proto3,oneof"`
+}
+
+func (*TokenChange_Creation) isTokenChange_Kind() {}
+
+func (*TokenChange_Revocation) isTokenChange_Kind() {}
+
+func (*TokenChange_NewOwnerId) isTokenChange_Kind() {}
+
+func (*TokenChange_OwnerImport) isTokenChange_Kind() {}
+
+func (*TokenChange_AdoptedFingerprint) isTokenChange_Kind() {}
+
+type TokenCreation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Token         *AccessToken           `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	ReplacedId    string                 `protobuf:"bytes,2,opt,name=replaced_id,json=replacedId,proto3" json:"replaced_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TokenCreation) Reset() {
+	*x = TokenCreation{}
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TokenCreation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TokenCreation) ProtoMessage() {}
+
+func (x *TokenCreation) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TokenCreation.ProtoReflect.Descriptor instead.
+func (*TokenCreation) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *TokenCreation) GetToken() *AccessToken {
+	if x != nil {
+		return x.Token
+	}
+	return nil
+}
+
+func (x *TokenCreation) GetReplacedId() string {
+	if x != nil {
+		return x.ReplacedId
+	}
+	return ""
+}
+
+type TokenRevocation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	AccessKeyIds  []string               `protobuf:"bytes,1,rep,name=access_key_ids,json=accessKeyIds,proto3" json:"access_key_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TokenRevocation) Reset() {
+	*x = TokenRevocation{}
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TokenRevocation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TokenRevocation) ProtoMessage() {}
+
+func (x *TokenRevocation) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TokenRevocation.ProtoReflect.Descriptor instead.
+func (*TokenRevocation) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *TokenRevocation) GetAccessKeyIds() []string {
+	if x != nil {
+		return x.AccessKeyIds
+	}
+	return nil
+}
+
+type OwnerImport struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Principals []*AccessToken         `protobuf:"bytes,1,rep,name=principals,proto3" json:"principals,omitempty"`
+	// The backup is of this cluster and names no principals, so no valid token is refused as unrelated.
+	IsOwnBackup   bool `protobuf:"varint,2,opt,name=is_own_backup,json=isOwnBackup,proto3" json:"is_own_backup,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OwnerImport) Reset() {
+	*x = OwnerImport{}
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OwnerImport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OwnerImport) ProtoMessage() {}
+
+func (x *OwnerImport) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OwnerImport.ProtoReflect.Descriptor instead.
+func (*OwnerImport) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *OwnerImport) GetPrincipals() []*AccessToken {
+	if x != nil {
+		return x.Principals
+	}
+	return nil
+}
+
+func (x *OwnerImport) GetIsOwnBackup() bool {
+	if x != nil {
+		return x.IsOwnBackup
+	}
+	return false
+}
+
 // Settings are the cluster-wide windows, in log time, and the limits of placement.
 type Settings struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
@@ -1084,7 +1540,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[10]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1096,7 +1552,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[10]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1109,7 +1565,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Settings) GetConflictWindowMs() uint64 {
@@ -1211,7 +1667,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[11]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1223,7 +1679,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[11]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1236,7 +1692,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{11}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Node) GetId() uint64 {
@@ -1362,7 +1818,7 @@ type StripeSegment struct {
 
 func (x *StripeSegment) Reset() {
 	*x = StripeSegment{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[12]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1374,7 +1830,7 @@ func (x *StripeSegment) String() string {
 func (*StripeSegment) ProtoMessage() {}
 
 func (x *StripeSegment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[12]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1387,7 +1843,7 @@ func (x *StripeSegment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StripeSegment.ProtoReflect.Descriptor instead.
 func (*StripeSegment) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StripeSegment) GetId() uint64 {
@@ -1429,7 +1885,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[13]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1441,7 +1897,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[13]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1454,7 +1910,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{13}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Shard) GetId() uint64 {
@@ -1560,7 +2016,7 @@ type BlobGroup struct {
 
 func (x *BlobGroup) Reset() {
 	*x = BlobGroup{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[14]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1572,7 +2028,7 @@ func (x *BlobGroup) String() string {
 func (*BlobGroup) ProtoMessage() {}
 
 func (x *BlobGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[14]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1585,7 +2041,7 @@ func (x *BlobGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlobGroup.ProtoReflect.Descriptor instead.
 func (*BlobGroup) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{14}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *BlobGroup) GetId() uint64 {
@@ -1712,7 +2168,7 @@ type UploadCheck struct {
 
 func (x *UploadCheck) Reset() {
 	*x = UploadCheck{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[15]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1724,7 +2180,7 @@ func (x *UploadCheck) String() string {
 func (*UploadCheck) ProtoMessage() {}
 
 func (x *UploadCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[15]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1737,7 +2193,7 @@ func (x *UploadCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadCheck.ProtoReflect.Descriptor instead.
 func (*UploadCheck) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *UploadCheck) GetLeaseEpoch() uint64 {
@@ -1773,7 +2229,7 @@ type IndexPartition struct {
 
 func (x *IndexPartition) Reset() {
 	*x = IndexPartition{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[16]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1785,7 +2241,7 @@ func (x *IndexPartition) String() string {
 func (*IndexPartition) ProtoMessage() {}
 
 func (x *IndexPartition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[16]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1798,7 +2254,7 @@ func (x *IndexPartition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexPartition.ProtoReflect.Descriptor instead.
 func (*IndexPartition) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{16}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *IndexPartition) GetId() uint64 {
@@ -1858,7 +2314,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[17]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1870,7 +2326,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[17]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1883,7 +2339,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{17}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Pin) GetId() string {
@@ -1933,6 +2389,8 @@ type Watermarks struct {
 	CommitTimeMs uint64 `protobuf:"varint,50,opt,name=commit_time_ms,json=commitTimeMs,proto3" json:"commit_time_ms,omitempty"`
 	// The latest outages and forward steps of the clocks, oldest first. Retentions do not count them.
 	TimeJumps []*TimeJump `protobuf:"bytes,70,rep,name=time_jumps,json=timeJumps,proto3" json:"time_jumps,omitempty"`
+	// The revision of the TokenTable.
+	TokenRevision uint64 `protobuf:"varint,90,opt,name=token_revision,json=tokenRevision,proto3" json:"token_revision,omitempty"`
 	// The oldest snapshot that can commit.
 	ConflictFloor uint64 `protobuf:"varint,4,opt,name=conflict_floor,json=conflictFloor,proto3" json:"conflict_floor,omitempty"`
 	// The oldest snapshot that is readable without a pin.
@@ -1966,7 +2424,7 @@ type Watermarks struct {
 
 func (x *Watermarks) Reset() {
 	*x = Watermarks{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[18]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1978,7 +2436,7 @@ func (x *Watermarks) String() string {
 func (*Watermarks) ProtoMessage() {}
 
 func (x *Watermarks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[18]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1991,7 +2449,7 @@ func (x *Watermarks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watermarks.ProtoReflect.Descriptor instead.
 func (*Watermarks) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{18}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Watermarks) GetLogIndex() uint64 {
@@ -2027,6 +2485,13 @@ func (x *Watermarks) GetTimeJumps() []*TimeJump {
 		return x.TimeJumps
 	}
 	return nil
+}
+
+func (x *Watermarks) GetTokenRevision() uint64 {
+	if x != nil {
+		return x.TokenRevision
+	}
+	return 0
 }
 
 func (x *Watermarks) GetConflictFloor() uint64 {
@@ -2138,7 +2603,7 @@ type TimeJump struct {
 
 func (x *TimeJump) Reset() {
 	*x = TimeJump{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[19]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2150,7 +2615,7 @@ func (x *TimeJump) String() string {
 func (*TimeJump) ProtoMessage() {}
 
 func (x *TimeJump) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[19]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2163,7 +2628,7 @@ func (x *TimeJump) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeJump.ProtoReflect.Descriptor instead.
 func (*TimeJump) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{19}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *TimeJump) GetEndMs() uint64 {
@@ -2194,7 +2659,7 @@ type CommitPosition struct {
 
 func (x *CommitPosition) Reset() {
 	*x = CommitPosition{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[20]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2206,7 +2671,7 @@ func (x *CommitPosition) String() string {
 func (*CommitPosition) ProtoMessage() {}
 
 func (x *CommitPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[20]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2219,7 +2684,7 @@ func (x *CommitPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitPosition.ProtoReflect.Descriptor instead.
 func (*CommitPosition) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{20}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CommitPosition) GetVersion() uint64 {
@@ -2339,7 +2804,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[21]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2351,7 +2816,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[21]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2364,7 +2829,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{21}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *NodeReport) GetNodeId() uint64 {
@@ -2708,7 +3173,7 @@ type NodeSignals struct {
 
 func (x *NodeSignals) Reset() {
 	*x = NodeSignals{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[22]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2720,7 +3185,7 @@ func (x *NodeSignals) String() string {
 func (*NodeSignals) ProtoMessage() {}
 
 func (x *NodeSignals) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[22]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2733,7 +3198,7 @@ func (x *NodeSignals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSignals.ProtoReflect.Descriptor instead.
 func (*NodeSignals) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{22}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *NodeSignals) GetRoundTrips() []*RoundTrip {
@@ -2781,7 +3246,7 @@ type RoundTrip struct {
 
 func (x *RoundTrip) Reset() {
 	*x = RoundTrip{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[23]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2793,7 +3258,7 @@ func (x *RoundTrip) String() string {
 func (*RoundTrip) ProtoMessage() {}
 
 func (x *RoundTrip) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[23]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2806,7 +3271,7 @@ func (x *RoundTrip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoundTrip.ProtoReflect.Descriptor instead.
 func (*RoundTrip) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{23}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RoundTrip) GetVoterId() uint64 {
@@ -2842,7 +3307,7 @@ type IndexPartitionReport struct {
 
 func (x *IndexPartitionReport) Reset() {
 	*x = IndexPartitionReport{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[24]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2854,7 +3319,7 @@ func (x *IndexPartitionReport) String() string {
 func (*IndexPartitionReport) ProtoMessage() {}
 
 func (x *IndexPartitionReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[24]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2867,7 +3332,7 @@ func (x *IndexPartitionReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexPartitionReport.ProtoReflect.Descriptor instead.
 func (*IndexPartitionReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{24}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *IndexPartitionReport) GetId() uint64 {
@@ -2922,7 +3387,7 @@ type GroupEpoch struct {
 
 func (x *GroupEpoch) Reset() {
 	*x = GroupEpoch{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[25]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2934,7 +3399,7 @@ func (x *GroupEpoch) String() string {
 func (*GroupEpoch) ProtoMessage() {}
 
 func (x *GroupEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[25]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2947,7 +3412,7 @@ func (x *GroupEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupEpoch.ProtoReflect.Descriptor instead.
 func (*GroupEpoch) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{25}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GroupEpoch) GetGroupId() uint64 {
@@ -2977,7 +3442,7 @@ type ShardReports struct {
 
 func (x *ShardReports) Reset() {
 	*x = ShardReports{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[26]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2989,7 +3454,7 @@ func (x *ShardReports) String() string {
 func (*ShardReports) ProtoMessage() {}
 
 func (x *ShardReports) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[26]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3002,7 +3467,7 @@ func (x *ShardReports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReports.ProtoReflect.Descriptor instead.
 func (*ShardReports) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{26}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ShardReports) GetReports() []*ShardReport {
@@ -3045,7 +3510,7 @@ type ShardReport struct {
 
 func (x *ShardReport) Reset() {
 	*x = ShardReport{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[27]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3057,7 +3522,7 @@ func (x *ShardReport) String() string {
 func (*ShardReport) ProtoMessage() {}
 
 func (x *ShardReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[27]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3070,7 +3535,7 @@ func (x *ShardReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
 func (*ShardReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{27}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ShardReport) GetId() uint64 {
@@ -3098,7 +3563,7 @@ type StripeReport struct {
 
 func (x *StripeReport) Reset() {
 	*x = StripeReport{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[28]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3110,7 +3575,7 @@ func (x *StripeReport) String() string {
 func (*StripeReport) ProtoMessage() {}
 
 func (x *StripeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[28]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3123,7 +3588,7 @@ func (x *StripeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StripeReport.ProtoReflect.Descriptor instead.
 func (*StripeReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{28}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *StripeReport) GetStart() []byte {
@@ -3150,7 +3615,7 @@ type StripePiece struct {
 
 func (x *StripePiece) Reset() {
 	*x = StripePiece{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[29]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3162,7 +3627,7 @@ func (x *StripePiece) String() string {
 func (*StripePiece) ProtoMessage() {}
 
 func (x *StripePiece) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[29]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3175,7 +3640,7 @@ func (x *StripePiece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StripePiece.ProtoReflect.Descriptor instead.
 func (*StripePiece) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{29}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *StripePiece) GetEnd() []byte {
@@ -3199,7 +3664,7 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"3internal/cluster/topology/topologypb/topology.proto\x12\x17quire.internal.topology\"2\n" +
 	"\bKeyRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\"\xed\x0e\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"\x9d\x0f\n" +
 	"\n" +
 	"ClusterMap\x12\x1d\n" +
 	"\n" +
@@ -3224,7 +3689,8 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\x12last_command_epoch\x18\x0e \x01(\x04R\x10lastCommandEpoch\x12%\n" +
 	"\x0ehost_tolerance\x18\x0f \x01(\rR\rhostTolerance\x12(\n" +
 	"\x10index_drop_count\x18\x14 \x01(\x04R\x0eindexDropCount\x12.\n" +
-	"\x13index_rebuild_count\x18\x15 \x01(\x04R\x11indexRebuildCount\x12I\n" +
+	"\x13index_rebuild_count\x18\x15 \x01(\x04R\x11indexRebuildCount\x12.\n" +
+	"\x13has_migrated_tokens\x18. \x01(\bR\x11hasMigratedTokens\x12I\n" +
 	"\raccess_tokens\x18( \x03(\v2$.quire.internal.topology.AccessTokenR\faccessTokens\x12I\n" +
 	"\rformer_tokens\x18- \x03(\v2$.quire.internal.topology.AccessTokenR\fformerTokens\x12I\n" +
 	"\rrestart_marks\x18< \x03(\v2$.quire.internal.topology.RestartMarkR\frestartMarks\x12+\n" +
@@ -3286,7 +3752,7 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\vblob_groups\x18\x03 \x03(\rR\n" +
 	"blobGroups\x12)\n" +
 	"\x10index_partitions\x18\x04 \x03(\rR\x0findexPartitions\x12'\n" +
-	"\x0fstripe_segments\x18\x05 \x03(\rR\x0estripeSegments\"\xbe\x02\n" +
+	"\x0fstripe_segments\x18\x05 \x03(\rR\x0estripeSegments\"\xe0\x04\n" +
 	"\vAccessToken\x12\"\n" +
 	"\raccess_key_id\x18\x01 \x01(\tR\vaccessKeyId\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x16\n" +
@@ -3299,7 +3765,44 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\vis_separate\x18\v \x01(\bR\n" +
 	"isSeparate\x12'\n" +
 	"\x0fkey_fingerprint\x18\f \x01(\x06R\x0ekeyFingerprint\x12%\n" +
-	"\x0ecreation_epoch\x18\x1e \x01(\x04R\rcreationEpoch\"\xa7\x03\n" +
+	"\x0ecreation_epoch\x18\x1e \x01(\x04R\rcreationEpoch\x12\x1e\n" +
+	"\vis_from_map\x18\x1f \x01(\bR\tisFromMap\x12@\n" +
+	"\x05state\x18\x06 \x01(\x0e2*.quire.internal.topology.AccessToken.StateR\x05state\x12\x1a\n" +
+	"\brevision\x18\a \x01(\x04R\brevision\x12+\n" +
+	"\x11creation_revision\x18\b \x01(\x04R\x10creationRevision\x12\x15\n" +
+	"\x06ttl_ms\x18\r \x01(\x04R\x05ttlMs\x12\"\n" +
+	"\rexpires_at_ms\x18\x0e \x01(\x04R\vexpiresAtMs\":\n" +
+	"\x05State\x12\t\n" +
+	"\x05VALID\x10\x00\x12\v\n" +
+	"\aREVOKED\x10\x01\x12\v\n" +
+	"\aEXPIRED\x10\x02\x12\f\n" +
+	"\bIMPORTED\x10\x03\"\x91\x01\n" +
+	"\n" +
+	"TokenTable\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\x12)\n" +
+	"\x10dropped_revision\x18\x02 \x01(\x04R\x0fdroppedRevision\x12<\n" +
+	"\x06tokens\x18\x03 \x03(\v2$.quire.internal.topology.AccessTokenR\x06tokens\"\xc9\x02\n" +
+	"\vTokenChange\x12D\n" +
+	"\bcreation\x18\x01 \x01(\v2&.quire.internal.topology.TokenCreationH\x00R\bcreation\x12J\n" +
+	"\n" +
+	"revocation\x18\x02 \x01(\v2(.quire.internal.topology.TokenRevocationH\x00R\n" +
+	"revocation\x12\"\n" +
+	"\fnew_owner_id\x18\x03 \x01(\tH\x00R\n" +
+	"newOwnerId\x12I\n" +
+	"\fowner_import\x18\x04 \x01(\v2$.quire.internal.topology.OwnerImportH\x00R\vownerImport\x121\n" +
+	"\x13adopted_fingerprint\x18\x05 \x01(\x06H\x00R\x12adoptedFingerprintB\x06\n" +
+	"\x04kind\"l\n" +
+	"\rTokenCreation\x12:\n" +
+	"\x05token\x18\x01 \x01(\v2$.quire.internal.topology.AccessTokenR\x05token\x12\x1f\n" +
+	"\vreplaced_id\x18\x02 \x01(\tR\n" +
+	"replacedId\"7\n" +
+	"\x0fTokenRevocation\x12$\n" +
+	"\x0eaccess_key_ids\x18\x01 \x03(\tR\faccessKeyIds\"w\n" +
+	"\vOwnerImport\x12D\n" +
+	"\n" +
+	"principals\x18\x01 \x03(\v2$.quire.internal.topology.AccessTokenR\n" +
+	"principals\x12\"\n" +
+	"\ris_own_backup\x18\x02 \x01(\bR\visOwnBackup\"\xa7\x03\n" +
 	"\bSettings\x12,\n" +
 	"\x12conflict_window_ms\x18\x01 \x01(\x04R\x10conflictWindowMs\x12,\n" +
 	"\x12conflict_key_limit\x18\x02 \x01(\x04R\x10conflictKeyLimit\x12$\n" +
@@ -3381,7 +3884,7 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x127\n" +
 	"\x05range\x18\x03 \x01(\v2!.quire.internal.topology.KeyRangeR\x05range\x12\"\n" +
 	"\rexpires_at_ms\x18\x04 \x01(\x04R\vexpiresAtMs\x12\x14\n" +
-	"\x05owner\x18\x05 \x01(\tR\x05owner\"\xef\x05\n" +
+	"\x05owner\x18\x05 \x01(\tR\x05owner\"\x96\x06\n" +
 	"\n" +
 	"Watermarks\x12\x1b\n" +
 	"\tlog_index\x18\x01 \x01(\x04R\blogIndex\x12\x18\n" +
@@ -3390,6 +3893,7 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\x0ecommit_time_ms\x182 \x01(\x04R\fcommitTimeMs\x12@\n" +
 	"\n" +
 	"time_jumps\x18F \x03(\v2!.quire.internal.topology.TimeJumpR\ttimeJumps\x12%\n" +
+	"\x0etoken_revision\x18Z \x01(\x04R\rtokenRevision\x12%\n" +
 	"\x0econflict_floor\x18\x04 \x01(\x04R\rconflictFloor\x12\x1d\n" +
 	"\n" +
 	"read_floor\x18\x05 \x01(\x04R\treadFloor\x12\x1d\n" +
@@ -3529,82 +4033,96 @@ func file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP() []by
 	return file_internal_cluster_topology_topologypb_topology_proto_rawDescData
 }
 
-var file_internal_cluster_topology_topologypb_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_internal_cluster_topology_topologypb_topology_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_internal_cluster_topology_topologypb_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_internal_cluster_topology_topologypb_topology_proto_goTypes = []any{
-	(*KeyRange)(nil),             // 0: quire.internal.topology.KeyRange
-	(*ClusterMap)(nil),           // 1: quire.internal.topology.ClusterMap
-	(*VersionGap)(nil),           // 2: quire.internal.topology.VersionGap
-	(*TermEnd)(nil),              // 3: quire.internal.topology.TermEnd
-	(*OutcomeImport)(nil),        // 4: quire.internal.topology.OutcomeImport
-	(*RestoreFence)(nil),         // 5: quire.internal.topology.RestoreFence
-	(*RestartMark)(nil),          // 6: quire.internal.topology.RestartMark
-	(*ClientLineage)(nil),        // 7: quire.internal.topology.ClientLineage
-	(*MapEdits)(nil),             // 8: quire.internal.topology.MapEdits
-	(*AccessToken)(nil),          // 9: quire.internal.topology.AccessToken
-	(*Settings)(nil),             // 10: quire.internal.topology.Settings
-	(*Node)(nil),                 // 11: quire.internal.topology.Node
-	(*StripeSegment)(nil),        // 12: quire.internal.topology.StripeSegment
-	(*Shard)(nil),                // 13: quire.internal.topology.Shard
-	(*BlobGroup)(nil),            // 14: quire.internal.topology.BlobGroup
-	(*UploadCheck)(nil),          // 15: quire.internal.topology.UploadCheck
-	(*IndexPartition)(nil),       // 16: quire.internal.topology.IndexPartition
-	(*Pin)(nil),                  // 17: quire.internal.topology.Pin
-	(*Watermarks)(nil),           // 18: quire.internal.topology.Watermarks
-	(*TimeJump)(nil),             // 19: quire.internal.topology.TimeJump
-	(*CommitPosition)(nil),       // 20: quire.internal.topology.CommitPosition
-	(*NodeReport)(nil),           // 21: quire.internal.topology.NodeReport
-	(*NodeSignals)(nil),          // 22: quire.internal.topology.NodeSignals
-	(*RoundTrip)(nil),            // 23: quire.internal.topology.RoundTrip
-	(*IndexPartitionReport)(nil), // 24: quire.internal.topology.IndexPartitionReport
-	(*GroupEpoch)(nil),           // 25: quire.internal.topology.GroupEpoch
-	(*ShardReports)(nil),         // 26: quire.internal.topology.ShardReports
-	(*ShardReport)(nil),          // 27: quire.internal.topology.ShardReport
-	(*StripeReport)(nil),         // 28: quire.internal.topology.StripeReport
-	(*StripePiece)(nil),          // 29: quire.internal.topology.StripePiece
-	nil,                          // 30: quire.internal.topology.NodeReport.GroupBytesEntry
+	(AccessToken_State)(0),       // 0: quire.internal.topology.AccessToken.State
+	(*KeyRange)(nil),             // 1: quire.internal.topology.KeyRange
+	(*ClusterMap)(nil),           // 2: quire.internal.topology.ClusterMap
+	(*VersionGap)(nil),           // 3: quire.internal.topology.VersionGap
+	(*TermEnd)(nil),              // 4: quire.internal.topology.TermEnd
+	(*OutcomeImport)(nil),        // 5: quire.internal.topology.OutcomeImport
+	(*RestoreFence)(nil),         // 6: quire.internal.topology.RestoreFence
+	(*RestartMark)(nil),          // 7: quire.internal.topology.RestartMark
+	(*ClientLineage)(nil),        // 8: quire.internal.topology.ClientLineage
+	(*MapEdits)(nil),             // 9: quire.internal.topology.MapEdits
+	(*AccessToken)(nil),          // 10: quire.internal.topology.AccessToken
+	(*TokenTable)(nil),           // 11: quire.internal.topology.TokenTable
+	(*TokenChange)(nil),          // 12: quire.internal.topology.TokenChange
+	(*TokenCreation)(nil),        // 13: quire.internal.topology.TokenCreation
+	(*TokenRevocation)(nil),      // 14: quire.internal.topology.TokenRevocation
+	(*OwnerImport)(nil),          // 15: quire.internal.topology.OwnerImport
+	(*Settings)(nil),             // 16: quire.internal.topology.Settings
+	(*Node)(nil),                 // 17: quire.internal.topology.Node
+	(*StripeSegment)(nil),        // 18: quire.internal.topology.StripeSegment
+	(*Shard)(nil),                // 19: quire.internal.topology.Shard
+	(*BlobGroup)(nil),            // 20: quire.internal.topology.BlobGroup
+	(*UploadCheck)(nil),          // 21: quire.internal.topology.UploadCheck
+	(*IndexPartition)(nil),       // 22: quire.internal.topology.IndexPartition
+	(*Pin)(nil),                  // 23: quire.internal.topology.Pin
+	(*Watermarks)(nil),           // 24: quire.internal.topology.Watermarks
+	(*TimeJump)(nil),             // 25: quire.internal.topology.TimeJump
+	(*CommitPosition)(nil),       // 26: quire.internal.topology.CommitPosition
+	(*NodeReport)(nil),           // 27: quire.internal.topology.NodeReport
+	(*NodeSignals)(nil),          // 28: quire.internal.topology.NodeSignals
+	(*RoundTrip)(nil),            // 29: quire.internal.topology.RoundTrip
+	(*IndexPartitionReport)(nil), // 30: quire.internal.topology.IndexPartitionReport
+	(*GroupEpoch)(nil),           // 31: quire.internal.topology.GroupEpoch
+	(*ShardReports)(nil),         // 32: quire.internal.topology.ShardReports
+	(*ShardReport)(nil),          // 33: quire.internal.topology.ShardReport
+	(*StripeReport)(nil),         // 34: quire.internal.topology.StripeReport
+	(*StripePiece)(nil),          // 35: quire.internal.topology.StripePiece
+	nil,                          // 36: quire.internal.topology.NodeReport.GroupBytesEntry
 }
 var file_internal_cluster_topology_topologypb_topology_proto_depIdxs = []int32{
-	10, // 0: quire.internal.topology.ClusterMap.settings:type_name -> quire.internal.topology.Settings
-	11, // 1: quire.internal.topology.ClusterMap.nodes:type_name -> quire.internal.topology.Node
-	13, // 2: quire.internal.topology.ClusterMap.shards:type_name -> quire.internal.topology.Shard
-	12, // 3: quire.internal.topology.ClusterMap.stripe_segments:type_name -> quire.internal.topology.StripeSegment
-	14, // 4: quire.internal.topology.ClusterMap.blob_groups:type_name -> quire.internal.topology.BlobGroup
-	16, // 5: quire.internal.topology.ClusterMap.index_partitions:type_name -> quire.internal.topology.IndexPartition
-	9,  // 6: quire.internal.topology.ClusterMap.access_tokens:type_name -> quire.internal.topology.AccessToken
-	9,  // 7: quire.internal.topology.ClusterMap.former_tokens:type_name -> quire.internal.topology.AccessToken
-	6,  // 8: quire.internal.topology.ClusterMap.restart_marks:type_name -> quire.internal.topology.RestartMark
-	15, // 9: quire.internal.topology.ClusterMap.upload_checks:type_name -> quire.internal.topology.UploadCheck
-	2,  // 10: quire.internal.topology.ClusterMap.version_gaps:type_name -> quire.internal.topology.VersionGap
-	4,  // 11: quire.internal.topology.ClusterMap.outcome_import:type_name -> quire.internal.topology.OutcomeImport
-	5,  // 12: quire.internal.topology.ClusterMap.restore_fences:type_name -> quire.internal.topology.RestoreFence
-	3,  // 13: quire.internal.topology.VersionGap.term_ends:type_name -> quire.internal.topology.TermEnd
-	1,  // 14: quire.internal.topology.ClientLineage.map:type_name -> quire.internal.topology.ClusterMap
-	0,  // 15: quire.internal.topology.Shard.range:type_name -> quire.internal.topology.KeyRange
-	0,  // 16: quire.internal.topology.IndexPartition.range:type_name -> quire.internal.topology.KeyRange
-	16, // 17: quire.internal.topology.IndexPartition.predecessors:type_name -> quire.internal.topology.IndexPartition
-	0,  // 18: quire.internal.topology.Pin.range:type_name -> quire.internal.topology.KeyRange
-	19, // 19: quire.internal.topology.Watermarks.time_jumps:type_name -> quire.internal.topology.TimeJump
-	17, // 20: quire.internal.topology.Watermarks.pins:type_name -> quire.internal.topology.Pin
-	3,  // 21: quire.internal.topology.Watermarks.term_ends:type_name -> quire.internal.topology.TermEnd
-	0,  // 22: quire.internal.topology.NodeReport.held_ranges:type_name -> quire.internal.topology.KeyRange
-	25, // 23: quire.internal.topology.NodeReport.copied_groups:type_name -> quire.internal.topology.GroupEpoch
-	25, // 24: quire.internal.topology.NodeReport.empty_groups:type_name -> quire.internal.topology.GroupEpoch
-	25, // 25: quire.internal.topology.NodeReport.handed_off_groups:type_name -> quire.internal.topology.GroupEpoch
-	25, // 26: quire.internal.topology.NodeReport.audited_groups:type_name -> quire.internal.topology.GroupEpoch
-	26, // 27: quire.internal.topology.NodeReport.shards:type_name -> quire.internal.topology.ShardReports
-	24, // 28: quire.internal.topology.NodeReport.index_partitions:type_name -> quire.internal.topology.IndexPartitionReport
-	22, // 29: quire.internal.topology.NodeReport.signals:type_name -> quire.internal.topology.NodeSignals
-	0,  // 30: quire.internal.topology.NodeReport.journal_gap_ranges:type_name -> quire.internal.topology.KeyRange
-	30, // 31: quire.internal.topology.NodeReport.group_bytes:type_name -> quire.internal.topology.NodeReport.GroupBytesEntry
-	23, // 32: quire.internal.topology.NodeSignals.round_trips:type_name -> quire.internal.topology.RoundTrip
-	27, // 33: quire.internal.topology.ShardReports.reports:type_name -> quire.internal.topology.ShardReport
-	28, // 34: quire.internal.topology.ShardReports.stripes:type_name -> quire.internal.topology.StripeReport
-	29, // 35: quire.internal.topology.StripeReport.pieces:type_name -> quire.internal.topology.StripePiece
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	16, // 0: quire.internal.topology.ClusterMap.settings:type_name -> quire.internal.topology.Settings
+	17, // 1: quire.internal.topology.ClusterMap.nodes:type_name -> quire.internal.topology.Node
+	19, // 2: quire.internal.topology.ClusterMap.shards:type_name -> quire.internal.topology.Shard
+	18, // 3: quire.internal.topology.ClusterMap.stripe_segments:type_name -> quire.internal.topology.StripeSegment
+	20, // 4: quire.internal.topology.ClusterMap.blob_groups:type_name -> quire.internal.topology.BlobGroup
+	22, // 5: quire.internal.topology.ClusterMap.index_partitions:type_name -> quire.internal.topology.IndexPartition
+	10, // 6: quire.internal.topology.ClusterMap.access_tokens:type_name -> quire.internal.topology.AccessToken
+	10, // 7: quire.internal.topology.ClusterMap.former_tokens:type_name -> quire.internal.topology.AccessToken
+	7,  // 8: quire.internal.topology.ClusterMap.restart_marks:type_name -> quire.internal.topology.RestartMark
+	21, // 9: quire.internal.topology.ClusterMap.upload_checks:type_name -> quire.internal.topology.UploadCheck
+	3,  // 10: quire.internal.topology.ClusterMap.version_gaps:type_name -> quire.internal.topology.VersionGap
+	5,  // 11: quire.internal.topology.ClusterMap.outcome_import:type_name -> quire.internal.topology.OutcomeImport
+	6,  // 12: quire.internal.topology.ClusterMap.restore_fences:type_name -> quire.internal.topology.RestoreFence
+	4,  // 13: quire.internal.topology.VersionGap.term_ends:type_name -> quire.internal.topology.TermEnd
+	2,  // 14: quire.internal.topology.ClientLineage.map:type_name -> quire.internal.topology.ClusterMap
+	0,  // 15: quire.internal.topology.AccessToken.state:type_name -> quire.internal.topology.AccessToken.State
+	10, // 16: quire.internal.topology.TokenTable.tokens:type_name -> quire.internal.topology.AccessToken
+	13, // 17: quire.internal.topology.TokenChange.creation:type_name -> quire.internal.topology.TokenCreation
+	14, // 18: quire.internal.topology.TokenChange.revocation:type_name -> quire.internal.topology.TokenRevocation
+	15, // 19: quire.internal.topology.TokenChange.owner_import:type_name -> quire.internal.topology.OwnerImport
+	10, // 20: quire.internal.topology.TokenCreation.token:type_name -> quire.internal.topology.AccessToken
+	10, // 21: quire.internal.topology.OwnerImport.principals:type_name -> quire.internal.topology.AccessToken
+	1,  // 22: quire.internal.topology.Shard.range:type_name -> quire.internal.topology.KeyRange
+	1,  // 23: quire.internal.topology.IndexPartition.range:type_name -> quire.internal.topology.KeyRange
+	22, // 24: quire.internal.topology.IndexPartition.predecessors:type_name -> quire.internal.topology.IndexPartition
+	1,  // 25: quire.internal.topology.Pin.range:type_name -> quire.internal.topology.KeyRange
+	25, // 26: quire.internal.topology.Watermarks.time_jumps:type_name -> quire.internal.topology.TimeJump
+	23, // 27: quire.internal.topology.Watermarks.pins:type_name -> quire.internal.topology.Pin
+	4,  // 28: quire.internal.topology.Watermarks.term_ends:type_name -> quire.internal.topology.TermEnd
+	1,  // 29: quire.internal.topology.NodeReport.held_ranges:type_name -> quire.internal.topology.KeyRange
+	31, // 30: quire.internal.topology.NodeReport.copied_groups:type_name -> quire.internal.topology.GroupEpoch
+	31, // 31: quire.internal.topology.NodeReport.empty_groups:type_name -> quire.internal.topology.GroupEpoch
+	31, // 32: quire.internal.topology.NodeReport.handed_off_groups:type_name -> quire.internal.topology.GroupEpoch
+	31, // 33: quire.internal.topology.NodeReport.audited_groups:type_name -> quire.internal.topology.GroupEpoch
+	32, // 34: quire.internal.topology.NodeReport.shards:type_name -> quire.internal.topology.ShardReports
+	30, // 35: quire.internal.topology.NodeReport.index_partitions:type_name -> quire.internal.topology.IndexPartitionReport
+	28, // 36: quire.internal.topology.NodeReport.signals:type_name -> quire.internal.topology.NodeSignals
+	1,  // 37: quire.internal.topology.NodeReport.journal_gap_ranges:type_name -> quire.internal.topology.KeyRange
+	36, // 38: quire.internal.topology.NodeReport.group_bytes:type_name -> quire.internal.topology.NodeReport.GroupBytesEntry
+	29, // 39: quire.internal.topology.NodeSignals.round_trips:type_name -> quire.internal.topology.RoundTrip
+	33, // 40: quire.internal.topology.ShardReports.reports:type_name -> quire.internal.topology.ShardReport
+	34, // 41: quire.internal.topology.ShardReports.stripes:type_name -> quire.internal.topology.StripeReport
+	35, // 42: quire.internal.topology.StripeReport.pieces:type_name -> quire.internal.topology.StripePiece
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_topology_topologypb_topology_proto_init() }
@@ -3613,18 +4131,26 @@ func file_internal_cluster_topology_topologypb_topology_proto_init() {
 		return
 	}
 	file_internal_cluster_topology_topologypb_topology_proto_msgTypes[1].OneofWrappers = []any{}
+	file_internal_cluster_topology_topologypb_topology_proto_msgTypes[11].OneofWrappers = []any{
+		(*TokenChange_Creation)(nil),
+		(*TokenChange_Revocation)(nil),
+		(*TokenChange_NewOwnerId)(nil),
+		(*TokenChange_OwnerImport)(nil),
+		(*TokenChange_AdoptedFingerprint)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_topology_topologypb_topology_proto_rawDesc), len(file_internal_cluster_topology_topologypb_topology_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   31,
+			NumEnums:      1,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_internal_cluster_topology_topologypb_topology_proto_goTypes,
 		DependencyIndexes: file_internal_cluster_topology_topologypb_topology_proto_depIdxs,
+		EnumInfos:         file_internal_cluster_topology_topologypb_topology_proto_enumTypes,
 		MessageInfos:      file_internal_cluster_topology_topologypb_topology_proto_msgTypes,
 	}.Build()
 	File_internal_cluster_topology_topologypb_topology_proto = out.File

@@ -22,9 +22,14 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// FetchRequest asks for a page of the rows that changed above after_revision.
 type FetchRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	KnownEpoch    uint64                 `protobuf:"varint,1,opt,name=known_epoch,json=knownEpoch,proto3" json:"known_epoch,omitempty"`
+	AfterRevision uint64                 `protobuf:"varint,1,opt,name=after_revision,json=afterRevision,proto3" json:"after_revision,omitempty"`
+	// The table's revision at the last reset. The node needs no row that was dropped before that.
+	ResetRevision uint64 `protobuf:"varint,2,opt,name=reset_revision,json=resetRevision,proto3" json:"reset_revision,omitempty"`
+	// Identifies the history of both revisions.
+	LastGapEnd    uint64 `protobuf:"varint,3,opt,name=last_gap_end,json=lastGapEnd,proto3" json:"last_gap_end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -59,19 +64,35 @@ func (*FetchRequest) Descriptor() ([]byte, []int) {
 	return file_internal_gateway_tokenregistry_tokenregistrypb_tokenregistry_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *FetchRequest) GetKnownEpoch() uint64 {
+func (x *FetchRequest) GetAfterRevision() uint64 {
 	if x != nil {
-		return x.KnownEpoch
+		return x.AfterRevision
+	}
+	return 0
+}
+
+func (x *FetchRequest) GetResetRevision() uint64 {
+	if x != nil {
+		return x.ResetRevision
+	}
+	return 0
+}
+
+func (x *FetchRequest) GetLastGapEnd() uint64 {
+	if x != nil {
+		return x.LastGapEnd
 	}
 	return 0
 }
 
 type FetchResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The epoch of the map at a moment after the request arrived.
-	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// Set only if epoch is above known_epoch.
-	Tokens        []*topologypb.AccessToken `protobuf:"bytes,2,rep,name=tokens,proto3" json:"tokens,omitempty"`
+	Next  *FetchRequest          `protobuf:"bytes,1,opt,name=next,proto3" json:"next,omitempty"`
+	// A page that is not full has every change from before the request.
+	Tokens []*topologypb.AccessToken `protobuf:"bytes,2,rep,name=tokens,proto3" json:"tokens,omitempty"`
+	// The requested changes are unknown, so this is the first page of the whole table.
+	IsReset       bool   `protobuf:"varint,3,opt,name=is_reset,json=isReset,proto3" json:"is_reset,omitempty"`
+	CommitTimeMs  uint64 `protobuf:"varint,4,opt,name=commit_time_ms,json=commitTimeMs,proto3" json:"commit_time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -106,11 +127,11 @@ func (*FetchResponse) Descriptor() ([]byte, []int) {
 	return file_internal_gateway_tokenregistry_tokenregistrypb_tokenregistry_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *FetchResponse) GetEpoch() uint64 {
+func (x *FetchResponse) GetNext() *FetchRequest {
 	if x != nil {
-		return x.Epoch
+		return x.Next
 	}
-	return 0
+	return nil
 }
 
 func (x *FetchResponse) GetTokens() []*topologypb.AccessToken {
@@ -120,95 +141,74 @@ func (x *FetchResponse) GetTokens() []*topologypb.AccessToken {
 	return nil
 }
 
-type RemoveRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	AccessKeyIds  []string               `protobuf:"bytes,1,rep,name=access_key_ids,json=accessKeyIds,proto3" json:"access_key_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RemoveRequest) Reset() {
-	*x = RemoveRequest{}
-	mi := &file_internal_gateway_tokenregistry_tokenregistrypb_tokenregistry_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RemoveRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RemoveRequest) ProtoMessage() {}
-
-func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_tokenregistry_tokenregistrypb_tokenregistry_proto_msgTypes[2]
+func (x *FetchResponse) GetIsReset() bool {
 	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RemoveRequest.ProtoReflect.Descriptor instead.
-func (*RemoveRequest) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_tokenregistry_tokenregistrypb_tokenregistry_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *RemoveRequest) GetAccessKeyIds() []string {
-	if x != nil {
-		return x.AccessKeyIds
-	}
-	return nil
-}
-
-type RemoveResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	WasPresent    bool                   `protobuf:"varint,1,opt,name=was_present,json=wasPresent,proto3" json:"was_present,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RemoveResponse) Reset() {
-	*x = RemoveResponse{}
-	mi := &file_internal_gateway_tokenregistry_tokenregistrypb_tokenregistry_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RemoveResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RemoveResponse) ProtoMessage() {}
-
-func (x *RemoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_tokenregistry_tokenregistrypb_tokenregistry_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RemoveResponse.ProtoReflect.Descriptor instead.
-func (*RemoveResponse) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_tokenregistry_tokenregistrypb_tokenregistry_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *RemoveResponse) GetWasPresent() bool {
-	if x != nil {
-		return x.WasPresent
+		return x.IsReset
 	}
 	return false
 }
 
-// TokenList holds tokens without their descriptions and request ids. Backups store it.
+func (x *FetchResponse) GetCommitTimeMs() uint64 {
+	if x != nil {
+		return x.CommitTimeMs
+	}
+	return 0
+}
+
+// ListRequest asks for a page of the principals if it has their cursor, and otherwise of the valid tokens.
+type ListRequest struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	AfterRevision   uint64                 `protobuf:"varint,1,opt,name=after_revision,json=afterRevision,proto3" json:"after_revision,omitempty"`
+	PrincipalCursor []byte                 `protobuf:"bytes,2,opt,name=principal_cursor,json=principalCursor,proto3,oneof" json:"principal_cursor,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *ListRequest) Reset() {
+	*x = ListRequest{}
+	mi := &file_internal_gateway_tokenregistry_tokenregistrypb_tokenregistry_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListRequest) ProtoMessage() {}
+
+func (x *ListRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_gateway_tokenregistry_tokenregistrypb_tokenregistry_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
+func (*ListRequest) Descriptor() ([]byte, []int) {
+	return file_internal_gateway_tokenregistry_tokenregistrypb_tokenregistry_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ListRequest) GetAfterRevision() uint64 {
+	if x != nil {
+		return x.AfterRevision
+	}
+	return 0
+}
+
+func (x *ListRequest) GetPrincipalCursor() []byte {
+	if x != nil {
+		return x.PrincipalCursor
+	}
+	return nil
+}
+
+// TokenList is one page. Backups store those of the principals.
 type TokenList struct {
 	state         protoimpl.MessageState    `protogen:"open.v1"`
 	Tokens        []*topologypb.AccessToken `protobuf:"bytes,1,rep,name=tokens,proto3" json:"tokens,omitempty"`
@@ -218,7 +218,7 @@ type TokenList struct {
 
 func (x *TokenList) Reset() {
 	*x = TokenList{}
-	mi := &file_internal_gateway_tokenregistry_tokenregistrypb_tokenregistry_proto_msgTypes[4]
+	mi := &file_internal_gateway_tokenregistry_tokenregistrypb_tokenregistry_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -230,7 +230,7 @@ func (x *TokenList) String() string {
 func (*TokenList) ProtoMessage() {}
 
 func (x *TokenList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_tokenregistry_tokenregistrypb_tokenregistry_proto_msgTypes[4]
+	mi := &file_internal_gateway_tokenregistry_tokenregistrypb_tokenregistry_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -243,7 +243,7 @@ func (x *TokenList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenList.ProtoReflect.Descriptor instead.
 func (*TokenList) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_tokenregistry_tokenregistrypb_tokenregistry_proto_rawDescGZIP(), []int{4}
+	return file_internal_gateway_tokenregistry_tokenregistrypb_tokenregistry_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *TokenList) GetTokens() []*topologypb.AccessToken {
@@ -253,82 +253,27 @@ func (x *TokenList) GetTokens() []*topologypb.AccessToken {
 	return nil
 }
 
-type AddRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Its id, if any, is that of the token to replace.
-	Token         *topologypb.AccessToken `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
-	IsSeparate    bool                    `protobuf:"varint,2,opt,name=is_separate,json=isSeparate,proto3" json:"is_separate,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *AddRequest) Reset() {
-	*x = AddRequest{}
-	mi := &file_internal_gateway_tokenregistry_tokenregistrypb_tokenregistry_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *AddRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*AddRequest) ProtoMessage() {}
-
-func (x *AddRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_tokenregistry_tokenregistrypb_tokenregistry_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use AddRequest.ProtoReflect.Descriptor instead.
-func (*AddRequest) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_tokenregistry_tokenregistrypb_tokenregistry_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *AddRequest) GetToken() *topologypb.AccessToken {
-	if x != nil {
-		return x.Token
-	}
-	return nil
-}
-
-func (x *AddRequest) GetIsSeparate() bool {
-	if x != nil {
-		return x.IsSeparate
-	}
-	return false
-}
-
 var File_internal_gateway_tokenregistry_tokenregistrypb_tokenregistry_proto protoreflect.FileDescriptor
 
 const file_internal_gateway_tokenregistry_tokenregistrypb_tokenregistry_proto_rawDesc = "" +
 	"\n" +
-	"Binternal/gateway/tokenregistry/tokenregistrypb/tokenregistry.proto\x12\x1cquire.internal.tokenregistry\x1a3internal/cluster/topology/topologypb/topology.proto\"/\n" +
-	"\fFetchRequest\x12\x1f\n" +
-	"\vknown_epoch\x18\x01 \x01(\x04R\n" +
-	"knownEpoch\"c\n" +
-	"\rFetchResponse\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12<\n" +
-	"\x06tokens\x18\x02 \x03(\v2$.quire.internal.topology.AccessTokenR\x06tokens\"5\n" +
-	"\rRemoveRequest\x12$\n" +
-	"\x0eaccess_key_ids\x18\x01 \x03(\tR\faccessKeyIds\"1\n" +
-	"\x0eRemoveResponse\x12\x1f\n" +
-	"\vwas_present\x18\x01 \x01(\bR\n" +
-	"wasPresent\"I\n" +
+	"Binternal/gateway/tokenregistry/tokenregistrypb/tokenregistry.proto\x12\x1cquire.internal.tokenregistry\x1a3internal/cluster/topology/topologypb/topology.proto\"~\n" +
+	"\fFetchRequest\x12%\n" +
+	"\x0eafter_revision\x18\x01 \x01(\x04R\rafterRevision\x12%\n" +
+	"\x0ereset_revision\x18\x02 \x01(\x04R\rresetRevision\x12 \n" +
+	"\flast_gap_end\x18\x03 \x01(\x04R\n" +
+	"lastGapEnd\"\xce\x01\n" +
+	"\rFetchResponse\x12>\n" +
+	"\x04next\x18\x01 \x01(\v2*.quire.internal.tokenregistry.FetchRequestR\x04next\x12<\n" +
+	"\x06tokens\x18\x02 \x03(\v2$.quire.internal.topology.AccessTokenR\x06tokens\x12\x19\n" +
+	"\bis_reset\x18\x03 \x01(\bR\aisReset\x12$\n" +
+	"\x0ecommit_time_ms\x18\x04 \x01(\x04R\fcommitTimeMs\"y\n" +
+	"\vListRequest\x12%\n" +
+	"\x0eafter_revision\x18\x01 \x01(\x04R\rafterRevision\x12.\n" +
+	"\x10principal_cursor\x18\x02 \x01(\fH\x00R\x0fprincipalCursor\x88\x01\x01B\x13\n" +
+	"\x11_principal_cursor\"I\n" +
 	"\tTokenList\x12<\n" +
-	"\x06tokens\x18\x01 \x03(\v2$.quire.internal.topology.AccessTokenR\x06tokens\"i\n" +
-	"\n" +
-	"AddRequest\x12:\n" +
-	"\x05token\x18\x01 \x01(\v2$.quire.internal.topology.AccessTokenR\x05token\x12\x1f\n" +
-	"\vis_separate\x18\x02 \x01(\bR\n" +
-	"isSeparateBOZMgithub.com/palisade-docs/quire/internal/gateway/tokenregistry/tokenregistrypbb\x06proto3"
+	"\x06tokens\x18\x01 \x03(\v2$.quire.internal.topology.AccessTokenR\x06tokensBOZMgithub.com/palisade-docs/quire/internal/gateway/tokenregistry/tokenregistrypbb\x06proto3"
 
 var (
 	file_internal_gateway_tokenregistry_tokenregistrypb_tokenregistry_proto_rawDescOnce sync.Once
@@ -342,20 +287,18 @@ func file_internal_gateway_tokenregistry_tokenregistrypb_tokenregistry_proto_raw
 	return file_internal_gateway_tokenregistry_tokenregistrypb_tokenregistry_proto_rawDescData
 }
 
-var file_internal_gateway_tokenregistry_tokenregistrypb_tokenregistry_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_gateway_tokenregistry_tokenregistrypb_tokenregistry_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_gateway_tokenregistry_tokenregistrypb_tokenregistry_proto_goTypes = []any{
 	(*FetchRequest)(nil),           // 0: quire.internal.tokenregistry.FetchRequest
 	(*FetchResponse)(nil),          // 1: quire.internal.tokenregistry.FetchResponse
-	(*RemoveRequest)(nil),          // 2: quire.internal.tokenregistry.RemoveRequest
-	(*RemoveResponse)(nil),         // 3: quire.internal.tokenregistry.RemoveResponse
-	(*TokenList)(nil),              // 4: quire.internal.tokenregistry.TokenList
-	(*AddRequest)(nil),             // 5: quire.internal.tokenregistry.AddRequest
-	(*topologypb.AccessToken)(nil), // 6: quire.internal.topology.AccessToken
+	(*ListRequest)(nil),            // 2: quire.internal.tokenregistry.ListRequest
+	(*TokenList)(nil),              // 3: quire.internal.tokenregistry.TokenList
+	(*topologypb.AccessToken)(nil), // 4: quire.internal.topology.AccessToken
 }
 var file_internal_gateway_tokenregistry_tokenregistrypb_tokenregistry_proto_depIdxs = []int32{
-	6, // 0: quire.internal.tokenregistry.FetchResponse.tokens:type_name -> quire.internal.topology.AccessToken
-	6, // 1: quire.internal.tokenregistry.TokenList.tokens:type_name -> quire.internal.topology.AccessToken
-	6, // 2: quire.internal.tokenregistry.AddRequest.token:type_name -> quire.internal.topology.AccessToken
+	0, // 0: quire.internal.tokenregistry.FetchResponse.next:type_name -> quire.internal.tokenregistry.FetchRequest
+	4, // 1: quire.internal.tokenregistry.FetchResponse.tokens:type_name -> quire.internal.topology.AccessToken
+	4, // 2: quire.internal.tokenregistry.TokenList.tokens:type_name -> quire.internal.topology.AccessToken
 	3, // [3:3] is the sub-list for method output_type
 	3, // [3:3] is the sub-list for method input_type
 	3, // [3:3] is the sub-list for extension type_name
@@ -368,13 +311,14 @@ func file_internal_gateway_tokenregistry_tokenregistrypb_tokenregistry_proto_ini
 	if File_internal_gateway_tokenregistry_tokenregistrypb_tokenregistry_proto != nil {
 		return
 	}
+	file_internal_gateway_tokenregistry_tokenregistrypb_tokenregistry_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_gateway_tokenregistry_tokenregistrypb_tokenregistry_proto_rawDesc), len(file_internal_gateway_tokenregistry_tokenregistrypb_tokenregistry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -34,6 +34,7 @@ type Command struct {
 	//	*Command_RemovePin
 	//	*Command_HoldLease
 	//	*Command_RaiseConflictFloor
+	//	*Command_ChangeTokens
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -139,6 +140,15 @@ func (x *Command) GetRaiseConflictFloor() *RaiseConflictFloor {
 	return nil
 }
 
+func (x *Command) GetChangeTokens() *topologypb.TokenChange {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_ChangeTokens); ok {
+			return x.ChangeTokens
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -171,6 +181,10 @@ type Command_RaiseConflictFloor struct {
 	RaiseConflictFloor *RaiseConflictFloor `protobuf:"bytes,12,opt,name=raise_conflict_floor,json=raiseConflictFloor,proto3,oneof"`
 }
 
+type Command_ChangeTokens struct {
+	ChangeTokens *topologypb.TokenChange `protobuf:"bytes,20,opt,name=change_tokens,json=changeTokens,proto3,oneof"`
+}
+
 func (*Command_Tick) isCommand_Kind() {}
 
 func (*Command_SetMap) isCommand_Kind() {}
@@ -184,6 +198,8 @@ func (*Command_RemovePin) isCommand_Kind() {}
 func (*Command_HoldLease) isCommand_Kind() {}
 
 func (*Command_RaiseConflictFloor) isCommand_Kind() {}
+
+func (*Command_ChangeTokens) isCommand_Kind() {}
 
 // Tick only carries an increment of log time.
 type Tick struct {
@@ -552,7 +568,7 @@ func (x *HoldLease) GetIsExact() bool {
 	return false
 }
 
-// State is the replicated state at one log index, without the conflict history, outcomes and pins.
+// State is the replicated state at one log index, without the conflict history, outcomes, pins and tokens.
 type State struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Watermarks *topologypb.Watermarks `protobuf:"bytes,1,opt,name=watermarks,proto3" json:"watermarks,omitempty"`
@@ -1038,7 +1054,9 @@ type Checkpoint struct {
 	// State.chosen_id_floor at decided_index.
 	ChosenIdFloor uint64 `protobuf:"varint,7,opt,name=chosen_id_floor,json=chosenIdFloor,proto3" json:"chosen_id_floor,omitempty"`
 	// The pins at the checkpoint index, sorted by id.
-	Pins          []*topologypb.Pin `protobuf:"bytes,8,rep,name=pins,proto3" json:"pins,omitempty"`
+	Pins []*topologypb.Pin `protobuf:"bytes,8,rep,name=pins,proto3" json:"pins,omitempty"`
+	// The tokens at the checkpoint index.
+	Tokens        *topologypb.TokenTable `protobuf:"bytes,20,opt,name=tokens,proto3" json:"tokens,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1125,6 +1143,13 @@ func (x *Checkpoint) GetChosenIdFloor() uint64 {
 func (x *Checkpoint) GetPins() []*topologypb.Pin {
 	if x != nil {
 		return x.Pins
+	}
+	return nil
+}
+
+func (x *Checkpoint) GetTokens() *topologypb.TokenTable {
+	if x != nil {
+		return x.Tokens
 	}
 	return nil
 }
@@ -1264,7 +1289,7 @@ var File_internal_ordering_certifier_certifierpb_certifier_proto protoreflect.Fi
 
 const file_internal_ordering_certifier_certifierpb_certifier_proto_rawDesc = "" +
 	"\n" +
-	"7internal/ordering/certifier/certifierpb/certifier.proto\x12\x18quire.internal.certifier\x1a3internal/cluster/topology/topologypb/topology.proto\"\xff\x03\n" +
+	"7internal/ordering/certifier/certifierpb/certifier.proto\x12\x18quire.internal.certifier\x1a3internal/cluster/topology/topologypb/topology.proto\"\xcc\x04\n" +
 	"\aCommand\x124\n" +
 	"\x04tick\x18\x01 \x01(\v2\x1e.quire.internal.certifier.TickH\x00R\x04tick\x12;\n" +
 	"\aset_map\x18\x02 \x01(\v2 .quire.internal.certifier.SetMapH\x00R\x06setMap\x12N\n" +
@@ -1274,7 +1299,8 @@ const file_internal_ordering_certifier_certifierpb_certifier_proto_rawDesc = "" 
 	"remove_pin\x18\x05 \x01(\v2#.quire.internal.certifier.RemovePinH\x00R\tremovePin\x12D\n" +
 	"\n" +
 	"hold_lease\x18\x06 \x01(\v2#.quire.internal.certifier.HoldLeaseH\x00R\tholdLease\x12`\n" +
-	"\x14raise_conflict_floor\x18\f \x01(\v2,.quire.internal.certifier.RaiseConflictFloorH\x00R\x12raiseConflictFloorB\x06\n" +
+	"\x14raise_conflict_floor\x18\f \x01(\v2,.quire.internal.certifier.RaiseConflictFloorH\x00R\x12raiseConflictFloor\x12K\n" +
+	"\rchange_tokens\x18\x14 \x01(\v2$.quire.internal.topology.TokenChangeH\x00R\fchangeTokensB\x06\n" +
 	"\x04kind\"\x06\n" +
 	"\x04Tick\"x\n" +
 	"\x06SetMap\x125\n" +
@@ -1339,7 +1365,7 @@ const file_internal_ordering_certifier_certifierpb_certifier_proto_rawDesc = "" 
 	"\aversion\x18\x03 \x01(\x04R\aversion\"W\n" +
 	"\x14BundleFloorCandidate\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12%\n" +
-	"\x0econflict_floor\x18\x02 \x01(\x04R\rconflictFloor\"\xd4\x02\n" +
+	"\x0econflict_floor\x18\x02 \x01(\x04R\rconflictFloor\"\x91\x03\n" +
 	"\n" +
 	"Checkpoint\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\fR\x05state\x12#\n" +
@@ -1349,7 +1375,8 @@ const file_internal_ordering_certifier_certifierpb_certifier_proto_rawDesc = "" 
 	"\bverdicts\x18\x05 \x01(\fR\bverdicts\x12G\n" +
 	"\foutcome_runs\x18\x06 \x03(\v2$.quire.internal.certifier.OutcomeRunR\voutcomeRuns\x12&\n" +
 	"\x0fchosen_id_floor\x18\a \x01(\x04R\rchosenIdFloor\x120\n" +
-	"\x04pins\x18\b \x03(\v2\x1c.quire.internal.topology.PinR\x04pins\"\x85\x03\n" +
+	"\x04pins\x18\b \x03(\v2\x1c.quire.internal.topology.PinR\x04pins\x12;\n" +
+	"\x06tokens\x18\x14 \x01(\v2#.quire.internal.topology.TokenTableR\x06tokens\"\x85\x03\n" +
 	"\n" +
 	"OutcomeRun\x12\x1f\n" +
 	"\vfile_number\x18\x01 \x01(\x04R\n" +
@@ -1383,27 +1410,29 @@ func file_internal_ordering_certifier_certifierpb_certifier_proto_rawDescGZIP() 
 
 var file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_ordering_certifier_certifierpb_certifier_proto_goTypes = []any{
-	(*Command)(nil),               // 0: quire.internal.certifier.Command
-	(*Tick)(nil),                  // 1: quire.internal.certifier.Tick
-	(*SetMap)(nil),                // 2: quire.internal.certifier.SetMap
-	(*SetFeedFloor)(nil),          // 3: quire.internal.certifier.SetFeedFloor
-	(*RaiseConflictFloor)(nil),    // 4: quire.internal.certifier.RaiseConflictFloor
-	(*SetPin)(nil),                // 5: quire.internal.certifier.SetPin
-	(*RemovePin)(nil),             // 6: quire.internal.certifier.RemovePin
-	(*HoldLease)(nil),             // 7: quire.internal.certifier.HoldLease
-	(*State)(nil),                 // 8: quire.internal.certifier.State
-	(*ClockSpan)(nil),             // 9: quire.internal.certifier.ClockSpan
-	(*LeaseHold)(nil),             // 10: quire.internal.certifier.LeaseHold
-	(*Window)(nil),                // 11: quire.internal.certifier.Window
-	(*WindowSample)(nil),          // 12: quire.internal.certifier.WindowSample
-	(*BundleFloorCandidate)(nil),  // 13: quire.internal.certifier.BundleFloorCandidate
-	(*Checkpoint)(nil),            // 14: quire.internal.certifier.Checkpoint
-	(*OutcomeRun)(nil),            // 15: quire.internal.certifier.OutcomeRun
-	(*topologypb.ClusterMap)(nil), // 16: quire.internal.topology.ClusterMap
-	(*topologypb.MapEdits)(nil),   // 17: quire.internal.topology.MapEdits
-	(*topologypb.KeyRange)(nil),   // 18: quire.internal.topology.KeyRange
-	(*topologypb.Watermarks)(nil), // 19: quire.internal.topology.Watermarks
-	(*topologypb.Pin)(nil),        // 20: quire.internal.topology.Pin
+	(*Command)(nil),                // 0: quire.internal.certifier.Command
+	(*Tick)(nil),                   // 1: quire.internal.certifier.Tick
+	(*SetMap)(nil),                 // 2: quire.internal.certifier.SetMap
+	(*SetFeedFloor)(nil),           // 3: quire.internal.certifier.SetFeedFloor
+	(*RaiseConflictFloor)(nil),     // 4: quire.internal.certifier.RaiseConflictFloor
+	(*SetPin)(nil),                 // 5: quire.internal.certifier.SetPin
+	(*RemovePin)(nil),              // 6: quire.internal.certifier.RemovePin
+	(*HoldLease)(nil),              // 7: quire.internal.certifier.HoldLease
+	(*State)(nil),                  // 8: quire.internal.certifier.State
+	(*ClockSpan)(nil),              // 9: quire.internal.certifier.ClockSpan
+	(*LeaseHold)(nil),              // 10: quire.internal.certifier.LeaseHold
+	(*Window)(nil),                 // 11: quire.internal.certifier.Window
+	(*WindowSample)(nil),           // 12: quire.internal.certifier.WindowSample
+	(*BundleFloorCandidate)(nil),   // 13: quire.internal.certifier.BundleFloorCandidate
+	(*Checkpoint)(nil),             // 14: quire.internal.certifier.Checkpoint
+	(*OutcomeRun)(nil),             // 15: quire.internal.certifier.OutcomeRun
+	(*topologypb.TokenChange)(nil), // 16: quire.internal.topology.TokenChange
+	(*topologypb.ClusterMap)(nil),  // 17: quire.internal.topology.ClusterMap
+	(*topologypb.MapEdits)(nil),    // 18: quire.internal.topology.MapEdits
+	(*topologypb.KeyRange)(nil),    // 19: quire.internal.topology.KeyRange
+	(*topologypb.Watermarks)(nil),  // 20: quire.internal.topology.Watermarks
+	(*topologypb.Pin)(nil),         // 21: quire.internal.topology.Pin
+	(*topologypb.TokenTable)(nil),  // 22: quire.internal.topology.TokenTable
 }
 var file_internal_ordering_certifier_certifierpb_certifier_proto_depIdxs = []int32{
 	1,  // 0: quire.internal.certifier.Command.tick:type_name -> quire.internal.certifier.Tick
@@ -1413,29 +1442,31 @@ var file_internal_ordering_certifier_certifierpb_certifier_proto_depIdxs = []int
 	6,  // 4: quire.internal.certifier.Command.remove_pin:type_name -> quire.internal.certifier.RemovePin
 	7,  // 5: quire.internal.certifier.Command.hold_lease:type_name -> quire.internal.certifier.HoldLease
 	4,  // 6: quire.internal.certifier.Command.raise_conflict_floor:type_name -> quire.internal.certifier.RaiseConflictFloor
-	16, // 7: quire.internal.certifier.SetMap.map:type_name -> quire.internal.topology.ClusterMap
-	17, // 8: quire.internal.certifier.SetMap.edits:type_name -> quire.internal.topology.MapEdits
-	18, // 9: quire.internal.certifier.SetPin.range:type_name -> quire.internal.topology.KeyRange
-	19, // 10: quire.internal.certifier.State.watermarks:type_name -> quire.internal.topology.Watermarks
-	16, // 11: quire.internal.certifier.State.map:type_name -> quire.internal.topology.ClusterMap
-	10, // 12: quire.internal.certifier.State.lease_holds:type_name -> quire.internal.certifier.LeaseHold
-	11, // 13: quire.internal.certifier.State.key_window:type_name -> quire.internal.certifier.Window
-	11, // 14: quire.internal.certifier.State.conflict_window:type_name -> quire.internal.certifier.Window
-	11, // 15: quire.internal.certifier.State.read_window:type_name -> quire.internal.certifier.Window
-	11, // 16: quire.internal.certifier.State.outcome_window:type_name -> quire.internal.certifier.Window
-	11, // 17: quire.internal.certifier.State.journal_window:type_name -> quire.internal.certifier.Window
-	13, // 18: quire.internal.certifier.State.bundle_floor_candidates:type_name -> quire.internal.certifier.BundleFloorCandidate
-	20, // 19: quire.internal.certifier.State.next_pin_summary:type_name -> quire.internal.topology.Pin
-	20, // 20: quire.internal.certifier.State.pin_sweep_cursor:type_name -> quire.internal.topology.Pin
-	9,  // 21: quire.internal.certifier.State.clock_spans:type_name -> quire.internal.certifier.ClockSpan
-	12, // 22: quire.internal.certifier.Window.samples:type_name -> quire.internal.certifier.WindowSample
-	15, // 23: quire.internal.certifier.Checkpoint.outcome_runs:type_name -> quire.internal.certifier.OutcomeRun
-	20, // 24: quire.internal.certifier.Checkpoint.pins:type_name -> quire.internal.topology.Pin
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	16, // 7: quire.internal.certifier.Command.change_tokens:type_name -> quire.internal.topology.TokenChange
+	17, // 8: quire.internal.certifier.SetMap.map:type_name -> quire.internal.topology.ClusterMap
+	18, // 9: quire.internal.certifier.SetMap.edits:type_name -> quire.internal.topology.MapEdits
+	19, // 10: quire.internal.certifier.SetPin.range:type_name -> quire.internal.topology.KeyRange
+	20, // 11: quire.internal.certifier.State.watermarks:type_name -> quire.internal.topology.Watermarks
+	17, // 12: quire.internal.certifier.State.map:type_name -> quire.internal.topology.ClusterMap
+	10, // 13: quire.internal.certifier.State.lease_holds:type_name -> quire.internal.certifier.LeaseHold
+	11, // 14: quire.internal.certifier.State.key_window:type_name -> quire.internal.certifier.Window
+	11, // 15: quire.internal.certifier.State.conflict_window:type_name -> quire.internal.certifier.Window
+	11, // 16: quire.internal.certifier.State.read_window:type_name -> quire.internal.certifier.Window
+	11, // 17: quire.internal.certifier.State.outcome_window:type_name -> quire.internal.certifier.Window
+	11, // 18: quire.internal.certifier.State.journal_window:type_name -> quire.internal.certifier.Window
+	13, // 19: quire.internal.certifier.State.bundle_floor_candidates:type_name -> quire.internal.certifier.BundleFloorCandidate
+	21, // 20: quire.internal.certifier.State.next_pin_summary:type_name -> quire.internal.topology.Pin
+	21, // 21: quire.internal.certifier.State.pin_sweep_cursor:type_name -> quire.internal.topology.Pin
+	9,  // 22: quire.internal.certifier.State.clock_spans:type_name -> quire.internal.certifier.ClockSpan
+	12, // 23: quire.internal.certifier.Window.samples:type_name -> quire.internal.certifier.WindowSample
+	15, // 24: quire.internal.certifier.Checkpoint.outcome_runs:type_name -> quire.internal.certifier.OutcomeRun
+	21, // 25: quire.internal.certifier.Checkpoint.pins:type_name -> quire.internal.topology.Pin
+	22, // 26: quire.internal.certifier.Checkpoint.tokens:type_name -> quire.internal.topology.TokenTable
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_internal_ordering_certifier_certifierpb_certifier_proto_init() }
@@ -1451,6 +1482,7 @@ func file_internal_ordering_certifier_certifierpb_certifier_proto_init() {
 		(*Command_RemovePin)(nil),
 		(*Command_HoldLease)(nil),
 		(*Command_RaiseConflictFloor)(nil),
+		(*Command_ChangeTokens)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
