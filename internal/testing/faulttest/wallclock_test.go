@@ -23,7 +23,11 @@ const modulePath = "github.com/palisade-docs/quire"
 
 // allowedWallClockUses maps each file that may use wall-clock time to its purpose.
 var allowedWallClockUses = map[string]string{
-	"retention.go":                               "reports a commit time",
+	"retention.go": "reports a commit time",
+	"tokens.go":    "reports the commit time of an expiry",
+	"internal/tools/s3gateway/versionindex.go":   "keeps the change time of a promoted version",
+	"internal/tools/s3gateway/versionlist.go":    "reports the change time",
+	"internal/tools/s3gateway/versionread.go":    "reports the time of a delete marker",
 	"objectversions.go":                          "sends and reports commit times",
 	"internal/data/retention/table.go":           "formats a commit time",
 	"internal/gateway/historyservice/service.go": "reports the change time",
