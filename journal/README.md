@@ -29,7 +29,8 @@ Figures here are history, taken at the commit that added them. The current ones 
 - [The new commit path on 59 machines](medium-cluster.md)
 - [A spare bundle holder](spare-bundle-holder.md)
 - [Bundles travel with the feed](feed-relay.md)
-- [One pushed stream for each node](feed-stream.md)
+- [One pushed stream for each node](feed-stream.md), and [slices of bundles](bundle-slices.md)
+- [Costs of applying a commit](apply-costs.md)
 - [When a hot tenant saturates its replicas](hot-replicas.md)
 - [One client's latency](commit-latency.md)
 - [The third sync](deferred-syncs.md)

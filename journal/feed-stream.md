@@ -88,6 +88,6 @@ bundle was gone, and never learned that it must copy its ranges. Below the feed 
 - **Slices.** Frames carry whole bundles, 7.4 KB per commit for three replicas and a builder. To send parts, the record's hash would become the hash of a
   list of slice hashes, one slice for each folder with the bundle's fields in a slice of their own. A frame would carry the matching slices and 32 bytes
   for each other one. The list must name each slice's key range, or a relay could omit a needed one. It saves bytes only for commits that span replica sets,
-  so it belongs with finer shards.
+  so it belongs with finer shards. It was [built with them](bundle-slices.md).
 - **Fewer heartbeats.** They cost 0.31 messages per commit above. Followers could get every second one, but the detection of slow links uses those round
   trips, and from 250 members the interval is at its maximum anyway.

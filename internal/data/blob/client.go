@@ -150,7 +150,11 @@ func (c *Client) PutBatch(ctx context.Context, batch Batch) (object.BatchRef, er
 		lane = &c.bulkLane
 	}
 	groupID, err := c.writeItems(ctx, lane, blobpb.Kind_KIND_BATCH, items, batch.PutBytes, func(group *topologypb.BlobGroup) {
-		c.pushBundles(batchID, batch, len(encoded), group.Members)
+		if c.local.wasRecentlyAskedForBundles() && len(encoded) <= maxBundleLaneBytes {
+			c.pushWholeBatch(batchID, batch, items[0].Data, group.Members)
+		} else {
+			c.pushBundles(batchID, batch, len(encoded), group.Members)
+		}
 	})
 	if err != nil {
 		return object.BatchRef{}, err

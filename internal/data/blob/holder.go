@@ -49,6 +49,8 @@ type Holder struct {
 	chunks *chunkStore
 	// groups has the groups in which the node is a member or joining, or has data to delete.
 	groups map[uint64]*groupState
+	// bundleRequestTime is that of the last request for small bundles, or nil.
+	bundleRequestTime atomic.Pointer[time.Time]
 }
 
 // OpenHolder recovers the data in directory, registers the holder's RPCs and starts its maintenance.

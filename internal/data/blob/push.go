@@ -2,6 +2,7 @@ package blob
 
 import (
 	"slices"
+	"time"
 
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
@@ -10,6 +11,25 @@ import (
 
 // maxRelayedBatchBytes bounds the decompressed batches of one page of the feed.
 const maxRelayedBatchBytes = 16 << 20
+
+// wholePushDuration is how long a node pushes whole batches after it was asked for small bundles. The caller probably
+// follows a substitute for its relay, and would otherwise fetch from the holders for each frame.
+const wholePushDuration = 3 * time.Second
+
+func (h *Holder) wasRecentlyAskedForBundles() bool {
+	return h != nil && h.bundleRequestTime.Load() != nil && time.Since(*h.bundleRequestTime.Load()) < wholePushDuration
+}
+
+// pushWholeBatch sends encoded to the recipients of any bundle of batch.
+func (c *Client) pushWholeBatch(batchID uint64, batch Batch, encoded []byte, holders []topology.NodeID) {
+	servedIDs := append(slices.Clone(holders), c.env.NodeID)
+	for _, recipient := range slices.Concat(batch.Recipients...) {
+		if !slices.Contains(servedIDs, recipient.NodeID) {
+			servedIDs = append(servedIDs, recipient.NodeID)
+			_ = pushMethod.Send(c.env.Peers.GetPeer(recipient.NodeID), &blobpb.PushRequest{BatchId: batchID, Batch: encoded})
+		}
+	}
+}
 
 // pushBundles sends each recipient its slices. A reader fetches the bundles whose slices do not reach it.
 func (c *Client) pushBundles(batchID uint64, batch Batch, batchBytes int, holders []topology.NodeID) {

@@ -63,3 +63,18 @@ func TestRelayCacheDoesNotGrowAtALowRate(t *testing.T) {
 		}
 	})
 }
+
+func TestFetchFromAHolderWidensItsPushesTemporarily(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 3, newGroup(1, 1, 1))
+		for _, isExpected := range []bool{false, true, false} {
+			batch := f.putBatch(1, Batch{Bundles: [][]byte{[]byte("first"), []byte("second")}, Recipients: [][]object.Recipient{{{NodeID: 2}}, {{NodeID: 3}}}})
+			synctest.Wait()
+			if isPushed := f.holders[3].FindCachedBundles(batch.refs)[0] != nil; isPushed != isExpected {
+				t.Fatalf("isPushed is %v for the bundle of another recipient, expected %v", isPushed, isExpected)
+			}
+			f.requireBatches(3, batch)
+			time.Sleep(wholePushDuration * 2 / 3)
+		}
+	})
+}

@@ -121,7 +121,20 @@ func (r *Replica) isCheckpointDue() bool {
 		// The read window dominates the replay of a deferred checkpoint.
 		maxAppendedBytes *= 2
 	}
-	return hasChanges && (time.Since(last.time) >= checkpointInterval || r.appendedBytes.Load()-last.appendedBytes >= maxAppendedBytes)
+	return hasChanges && (time.Since(last.time) >= getCheckpointDelay(r.env.NodeID, last.time.Sub(r.openTime)) || r.appendedBytes.Load()-last.appendedBytes >= maxAppendedBytes)
+}
+
+// getCheckpointDelay returns the time from a checkpoint at lastUptime to the next, from half to all of checkpointInterval.
+// Within two checkpoints it reaches a phase that depends on nodeID, so that nodes that start together do not write together.
+func getCheckpointDelay(nodeID topology.NodeID, lastUptime time.Duration) time.Duration {
+	// Multiples of the golden ratio spread any number of consecutive ids.
+	const phaseStep = checkpointInterval * 618 / 1000
+	phase := time.Duration(nodeID%1000) * phaseStep
+	delay := (checkpointInterval + phase - lastUptime%checkpointInterval) % checkpointInterval
+	if delay < checkpointInterval/2 {
+		return (checkpointInterval + delay) / 2
+	}
+	return delay
 }
 
 // hasNewJournalDamage reports whether a replay from the last checkpoint may meet a damaged block.

@@ -3,6 +3,7 @@ package shard
 import (
 	"fmt"
 	"path"
+	"slices"
 	"testing"
 	"time"
 
@@ -129,4 +130,23 @@ func TestJournalDamageBehindADeferredCheckpointIsRepairedFromAPeer(t *testing.T)
 			c.checkReplica(1, version, keyspace.FullRange)
 		}
 	})
+}
+
+func TestCheckpointsOfNodesThatStartTogetherSpreadOverTheInterval(t *testing.T) {
+	const nodeCount, bucketCount = 48, 6
+	var counts [bucketCount]int
+	for id := range uint64(nodeCount) {
+		var uptime time.Duration
+		for range 3 {
+			delay := getCheckpointDelay(id, uptime)
+			if delay < checkpointInterval/2 || delay > checkpointInterval {
+				t.Fatalf("node %d waits %v, expected half to all of %v", id, delay, checkpointInterval)
+			}
+			uptime += delay + maintenanceInterval
+		}
+		counts[uptime%checkpointInterval*bucketCount/checkpointInterval]++
+	}
+	if slices.Max(counts[:]) > nodeCount/bucketCount+2 {
+		t.Errorf("the checkpoint counts per bucket are %v, expected about %d each", counts, nodeCount/bucketCount)
+	}
 }

@@ -71,7 +71,8 @@ type rangeState struct {
 // Replica holds the shards of one node.
 type Replica struct {
 	// Turns holds the queues of the folders whose home is this replica.
-	Turns *turn.Table
+	Turns    *turn.Table
+	openTime time.Time
 
 	env       environment.Environment
 	options   Options
@@ -171,7 +172,8 @@ func openReplica(env environment.Environment, directory string, options Options)
 	options.JournalMaxBytes = cmp.Or(options.JournalMaxBytes, changejournal.DefaultMaxBytes)
 	options.MinDeferredBytes = cmp.Or(options.MinDeferredBytes, 32<<20)
 	r := &Replica{
-		env: env, options: options, directory: directory, tasks: lifetime.NewGroup(),
+		openTime: time.Now(),
+		env:      env, options: options, directory: directory, tasks: lifetime.NewGroup(),
 		checkpointLock: newLock(), journalLock: newLock(), trimLock: newLock(), writeLock: newLock(),
 		commitSignal: lifetime.NewSignal(), progressSignal: lifetime.NewSignal(), reconcileSignal: lifetime.NewSignal(), backfillSignal: lifetime.NewSignal(),
 		flushSignal: lifetime.NewSignal(), damageScanSignal: lifetime.NewSignal(), leases: map[topology.NodeID]lease{}, olderChangesRecovered: make(chan struct{}),

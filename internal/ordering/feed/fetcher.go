@@ -16,9 +16,10 @@ import (
 const (
 	// substituteDuration is how long a node follows another voter after its relay failed.
 	substituteDuration = 3 * time.Second
-	// That voter lacks about half of the node's slices. So currentProbeCount frames that show the relay to be current
-	// end a substitution, unless it began within substituteDuration of the previous one.
-	currentProbeCount = 3
+	// That voter lacks many of the node's slices. So currentProbeCount frames that show the relay to be current end a
+	// substitution, or repeatedProbeCount if it began within substituteDuration of the previous one.
+	currentProbeCount  = 3
+	repeatedProbeCount = 12
 )
 
 // fetcher reads from any voter what the stream has not delivered, and so finds out which relay to follow.
@@ -26,21 +27,17 @@ type fetcher struct {
 	env    environment.Environment
 	relays relayCache
 
-	mutex           sync.Mutex
-	substitute      topology.NodeID
-	substituteUntil time.Time
-	// remainingProbeCount is 0 if the substitution cannot end early.
+	mutex               sync.Mutex
+	substitute          topology.NodeID
+	substituteUntil     time.Time
 	remainingProbeCount int
 }
 
 func (f *fetcher) beginSubstitution(id topology.NodeID) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	switch now := time.Now(); {
-	case !now.Before(f.substituteUntil):
-		f.remainingProbeCount = currentProbeCount
-	case id != f.substitute:
-		f.remainingProbeCount = 0
+	if f.remainingProbeCount = currentProbeCount; time.Now().Before(f.substituteUntil) {
+		f.remainingProbeCount = repeatedProbeCount
 	}
 	f.substitute, f.substituteUntil = id, time.Now().Add(substituteDuration)
 }
