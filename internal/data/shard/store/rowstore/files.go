@@ -95,8 +95,9 @@ func (s *Store) fillFile(ctx context.Context, output *run, inputs []maskedRun) e
 	return output.file.SyncData()
 }
 
+// removeFile unlinks the file while it is open. Freeing a large one would otherwise count as a stall of the disk.
 func (s *Store) removeFile(removed *run) error {
-	return errors.Join(removed.file.Close(), s.config.FS.Remove(s.getPath(removed.number)))
+	return errors.Join(s.config.FS.Remove(s.getPath(removed.number)), removed.file.Close())
 }
 
 func (s *Store) removeUnusedFiles() (err error) {
