@@ -8,7 +8,6 @@ import (
 	"os"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/bloom"
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/codec"
@@ -31,7 +30,6 @@ const (
 	scratchEvent       = "e"
 
 	scratchMemTableBytes = 64 << 20
-	bloomBitsPerKey      = 10
 )
 
 // scratch is a temporary database on the local disk, which keeps the memory of a replay independent of the log's size.
@@ -49,13 +47,9 @@ func openScratch() (*scratch, error) {
 	if err != nil {
 		return nil, err
 	}
-	options := &pebble.Options{
+	db, err := pebble.Open(directory, &pebble.Options{
 		DisableWAL: true, MemTableSize: scratchMemTableBytes, CacheSize: 3 * scratchMemTableBytes, Logger: quietLogger{pebble.DefaultLogger},
-	}
-	for index := range options.Levels {
-		options.Levels[index].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
-	}
-	db, err := pebble.Open(directory, options)
+	})
 	if err != nil {
 		return nil, errors.Join(err, os.RemoveAll(directory))
 	}
