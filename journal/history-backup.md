@@ -47,5 +47,28 @@ since some row always expires. The row is marked as erased instead, so a read of
 The log needed no new field. A restore derives its rows with the replicas' own encoder, after it has applied the log's retentions,
 purges and erasures to the snapshot's horizons.
 
+## Wrong guesses
+
+- Snapshots store no versions, so a value from before the history gets the horizon as its version. That seemed harmless, but the log's
+  erasure of such a value names its true version, and the erased object returned. An erasure that matches no row now supplies the version.
+- A version was to be readable until just before the next write. For the last one before a restore, that is within the restore's
+  fence, so S3 could not copy it. It now ends at the backup's version. The restore's own writes are still refused by their numbers.
+- Bloom filters were to speed up the lookups of digests. A snapshot took 19.4 s of CPU with them and 19.5 s without, so they were removed.
+
 ## Measurements
 
+One node with four cores and a local backup, on a shared machine at a load average of 60 to 105. All are single runs.
+
+| Run | Result |
+|---|---|
+| First snapshot of 653,000 objects (1.3 GB) with 9.8 and 9.5 million versions | 262 and 301 s; 2.3 GB; 330 MB of memory at one sample |
+| Following it at 4,945 and 4,408 commits/s | Lag p50 0.9 and 0.8 s, maximum 1.6 and 1.7 s |
+| Snapshot of 102,000 objects (206 MB) with 940,000 versions | 38 s; 244 MB of bodies read |
+| Its update without a change | 16 s; no body read |
+| Its restore into one node | 27 s, and 113 s of CPU in the tool, which was not profiled |
+
+Each snapshot exports every row again, so its time grows with the history and not with the change.
+
+With real processes and MinIO, 752 files were overwritten, moved and deleted under load, and one of three nodes was replaced. `revert`
+returned them byte for byte. They were deleted again, and the cluster was destroyed. After a restore into five nodes, from snapshots
+that all postdate the first delete, `versions` gave the same output, and `export --at` and `revert` the same bytes.

@@ -169,6 +169,8 @@ func (r Reader) listEvents(key string, through keyspace.Version, limit int) (*re
 		event := current.buildEvent(key)
 		if current.flags&flagRestore != 0 {
 			event = &retentionpb.Event{Key: key, Version: value.Version, WasPresent: true}
+		} else if next.flags&flagRestore != 0 {
+			event.LastVersion = next.version - 1
 		}
 		if current.flags&flagRestore == 0 || value.Exists() && next.flags&flagRestore == 0 {
 			event.Header, event.IsErased = object.GetHeader(value.Descriptor), event.IsErased || next.flags&flagPreviousErased != 0

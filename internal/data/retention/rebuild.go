@@ -15,6 +15,8 @@ type KeyRebuild struct {
 	End      Horizon
 	Versions []*retentionpb.VersionInterval
 	Key      string
+	// ErasedVersion is the key's entry in ListErasedVersions of the snapshot.
+	ErasedVersion keyspace.Version
 
 	// current is the value after the last write so far.
 	current object.Entry
@@ -34,6 +36,9 @@ func (k *KeyRebuild) AddRow(version keyspace.Version, value []byte) (*retentionp
 	if k.current.Version = version; err != nil {
 		return nil, err
 	}
+	if k.ErasedVersion <= version {
+		k.ErasedVersion = 0
+	}
 	if decoded.flags&flagRestore != 0 {
 		// An earlier restore wrote the value soon after its version gap.
 		if later := RemoveVersions(k.Versions, 0, version); len(later) > 0 {
@@ -45,6 +50,10 @@ func (k *KeyRebuild) AddRow(version keyspace.Version, value []byte) (*retentionp
 
 // AddWrite takes a commit with only the key's mutation, and returns nil if that has no retained row.
 func (k *KeyRebuild) AddWrite(commit *object.Commit) (*retentionpb.ArchivedRow, error) {
+	if k.ErasedVersion != 0 {
+		// No row has this version or a later one, so it is that of the snapshot's value.
+		k.current.Version, k.ErasedVersion = k.ErasedVersion, 0
+	}
 	value := k.Table.NewRowEncoder().AppendRow(nil, commit, commit.Mutations[0], k.current)
 	if k.current = (object.Entry{Version: commit.Version, Descriptor: commit.Mutations[0].Descriptor}); len(value) == 0 {
 		return nil, nil
@@ -66,4 +75,15 @@ func (k *KeyRebuild) filterRow(candidate *row) *retentionpb.ArchivedRow {
 	}
 	k.Table.markErasures(k.Key, candidate)
 	return candidate.archiveRow(k.Key)
+}
+
+// ListErasedVersions returns the highest erased version, at most through, for each keyspace.Erasure.Name.
+func (t *Table) ListErasedVersions(through keyspace.Version) map[string]keyspace.Version {
+	versions := map[string]keyspace.Version{}
+	for _, erasure := range t.erasures.encodeErasures() {
+		if erasure.Version <= through {
+			versions[erasure.Name] = max(versions[erasure.Name], erasure.Version)
+		}
+	}
+	return versions
 }

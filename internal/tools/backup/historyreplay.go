@@ -155,6 +155,7 @@ func (r *historyReplay) addVersion(version quire.Version, timeMs uint64) {
 
 func (r *historyReplay) derivePages(ctx context.Context) error {
 	var rebuild retention.KeyRebuild
+	erasedVersions := r.table.ListErasedVersions(r.point.base.version)
 	end := retention.Horizon{Version: r.point.version, TimeMs: r.horizons.TimeMs}
 	err := r.db.scanValues(ctx, scratchEvent, func(eventKey, value []byte) error {
 		if key := eventKey[:len(eventKey)-eventSuffixBytes]; string(key) != rebuild.Key {
@@ -162,6 +163,7 @@ func (r *historyReplay) derivePages(ctx context.Context) error {
 				return err
 			}
 			rebuild = retention.KeyRebuild{Table: &r.table, End: end, Versions: r.horizons.Versions, Key: string(key)}
+			rebuild.ErasedVersion = erasedVersions[keyspace.NewErasure(rebuild.Key, 0).Name]
 		}
 		version := binary.BigEndian.Uint64(eventKey[len(eventKey)-8:])
 		if version == 0 {

@@ -20,6 +20,7 @@ import (
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/data/retention"
 	"github.com/palisade-docs/quire/internal/testing/scenario"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
@@ -275,5 +276,36 @@ func TestPurgeReachesLaterBackups(t *testing.T) {
 		requireError(t, discardResult(Verify(t.Context(), options)), ErrDamaged)
 		requireNoError(t, discardResult(Create(t.Context(), source, options)))
 		requireNoError(t, discardResult(Verify(t.Context(), options)))
+	})
+}
+
+func TestRestoredVersionsAreErasedOrReadableAtTheirLastVersion(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		source, destination, options := startShortWindowCluster(t, 1).Connect(), startShortWindowCluster(t, 1).Connect(), newOptions(vfs.NewMem())
+		erased, err := source.Put(t.Context(), "a/0", []byte("older than the history"))
+		requireNoError(t, err)
+		requireNoError(t, discardResult(source.Put(t.Context(), keyspace.VersioningRulePrefix+"a/", nil, quire.WithMetadata(retention.FormatRuleMetadata(3_600_000)))))
+		running := startFollower(t, source, options)
+		running.waitUntilCurrent()
+		requireNoError(t, discardResult(source.Transact(t.Context(), func(tx *quire.Tx) error {
+			tx.Put("a/0", []byte("kept"))
+			tx.EraseVersion("a/0", erased.Version)
+			return nil
+		})))
+		requireNoError(t, running.stopFollowing())
+		requireNoError(t, discardResult(Restore(t.Context(), destination, options)))
+		var bodies []string
+		for written, err := range destination.ScanVersions(t.Context(), quire.VersionScan{Prefix: "a/"}) {
+			if requireNoError(t, err); written.IsErased {
+				continue
+			}
+			results, err := destination.ReadAt(t.Context(), written.LastVersion, quire.Reads{Gets: []string{written.Key}})
+			requireNoError(t, err)
+			bodies = append(bodies, string(results.Gets[0].Body))
+		}
+		if expected := []string{"kept", "kept"}; !slices.Equal(bodies, expected) {
+			t.Fatalf("the versions have the bodies %q, expected %q", bodies, expected)
+		}
 	})
 }
