@@ -159,6 +159,9 @@ func (c *loadedCluster) runFaults(role string) *workload.Report {
 }
 
 func TestFailureOfOneNodeDelaysTransactionsBriefly(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes minutes under the race detector")
+	}
 	separateRoles := slices.Concat(slices.Repeat([]string{placement.RoleVoter}, 3), slices.Repeat([]string{placement.RoleGateway}, 2), slices.Repeat([]string{placement.RoleStorage}, 3))
 	for _, target := range []struct {
 		name, role string
@@ -172,9 +175,6 @@ func TestFailureOfOneNodeDelaysTransactionsBriefly(t *testing.T) {
 		{"roles/storage", placement.RoleStorage, separateRoles},
 	} {
 		t.Run(target.name, func(t *testing.T) {
-			if testing.Short() && target.name != "three/leader" {
-				t.Skip("the race detector makes it slow")
-			}
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
 				timeline := startLoadedCluster(t, target.roles).runFaults(target.role).Timeline
