@@ -19,6 +19,7 @@ Each replica already decodes a bundle once. No item is above 1.6% of the total.
 |---|---|---|---|
 | The bundle log writes its synced length to a file that is never synced, and to the segment's header only every 256 KiB | Bytes written for a synced record of 10,000 | 18,190 | 14,250 |
 | | Median µs on a recycled file, three alternating runs | 204, 143, 154 | 112, 155, 179 |
+| Stored batches of 16 to 256 KiB get a stronger S2 search and Huffman coding. On an idle machine, disk bytes had stopped three nodes at 35,000/s | Bytes for each bundle and copy, in batches of 60; µs at the gateway | 955; 2.4 | 842; 7.1 |
 | A replica beside a primary gets spaced frames | Blocks that a follower applied in a load and 22 s at 1,000/s, two alternating runs | 3,877, 9,682 | 1,481, 1,492 |
 | | Apply loop and relay, µs | 154, 210 | 132, 141 |
 | A cached batch is replaced by its decompressed form. The previous cache had 16 batches of up to 128 KiB | Decompressions of a larger batch | One for each page that names it | 1 |
@@ -32,7 +33,7 @@ loss, each record still proves the syncs before it. Only a loss of up to 256 KiB
 records. Holders compare inventories at each start, so that copy is repaired either way. A sole copy syncs its header as before.
 **Wrong guess:** that the second page also costs measurable time.
 
-**Checkpoints** of nodes that were loaded together began together each minute. Each node now moves to a phase that depends on its id. Their steps were paced
+**Checkpoints** of nodes that were loaded together began together each minute. Each node now moves to a phase that depends on its id, and so do the persists of each index partition. Checkpoint steps were paced
 already. On 59 machines 39 disks stalled within 30 s, but during an overload and when all index partitions were due to be persisted, so the cause is not established.
 
 ## Not built

@@ -2,6 +2,7 @@ package blob
 
 import (
 	"bytes"
+	"strconv"
 	"testing"
 )
 
@@ -23,4 +24,23 @@ func TestCachedBatchIsDecompressedOnceAndCountedInFull(t *testing.T) {
 	if count := len(cache.batches); count >= batchCacheBytes>>20 {
 		t.Errorf("the cache has %d batches of 1 MiB, expected less than %d bytes", count, batchCacheBytes)
 	}
+}
+
+func FuzzDecompressStoredBatch(f *testing.F) {
+	var text []byte
+	for index := range uint64(3000) {
+		text = strconv.AppendUint(text, index*index*0x9e3779b97f4a7c15, 10)
+	}
+	plain := encodeBatch([][]byte{text})
+	stored := compressStoredBatch(plain)
+	if actual, err := decompressBatch(stored); err != nil || stored[1] != compressionS2Huffman || !bytes.Equal(actual, plain) {
+		f.Fatalf("a batch with compression %d has %d bytes and error %v, expected %d bytes", stored[1], len(actual), err, len(plain))
+	}
+	f.Add(stored)
+	f.Add(stored[:len(stored)/2])
+	f.Fuzz(func(t *testing.T, batch []byte) {
+		if actual, err := decompressBatch(batch); err == nil && batch[1] != compressionNone && len(actual) != batchHeaderBytes+int(getDecompressedBytes(batch)) {
+			t.Fatalf("the batch has %d bytes, but states %d", len(actual), getDecompressedBytes(batch))
+		}
+	})
 }

@@ -2,15 +2,14 @@ package changejournal
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
 
-	"github.com/klauspost/compress/huff0"
 	"github.com/klauspost/compress/s2"
 
 	"github.com/palisade-docs/quire/internal/base/codec"
 	"github.com/palisade-docs/quire/internal/base/heapsize"
+	"github.com/palisade-docs/quire/internal/base/huffman"
 	"github.com/palisade-docs/quire/internal/storage/wal"
 )
 
@@ -18,18 +17,13 @@ import (
 const (
 	compressionNone = iota
 	compressionS2
-	// compressionS2Huffman is the length of an S2 block, and its Huffman coding. S2 leaves the
-	// literals as they are, which are most of its output.
 	compressionS2Huffman
 )
-
-// minHuffmanBytes is the size of an S2 block that repays the construction of a Huffman table.
-const minHuffmanBytes = 8 << 10
 
 // compressor reuses its buffers between blocks.
 type compressor struct {
 	s2Block []byte
-	huffman huff0.Scratch
+	huffman huffman.Encoder
 }
 
 // compressBody appends the start of the body to header, and returns the rest, which is valid until the next call.
@@ -37,12 +31,8 @@ func (c *compressor) compressBody(header, plain []byte) (extendedHeader, rest []
 	if c.s2Block = s2.Encode(c.s2Block[:cap(c.s2Block)], plain); len(c.s2Block) >= len(plain) {
 		return append(header, compressionNone), plain
 	}
-	if len(c.s2Block) >= minHuffmanBytes {
-		c.huffman.Reuse = huff0.ReusePolicyNone
-		// An error means that the input is too large or incompressible.
-		if coded, _, err := huff0.Compress4X(c.s2Block, &c.huffman); err == nil {
-			return binary.AppendUvarint(append(header, compressionS2Huffman), uint64(len(c.s2Block))), coded
-		}
+	if extendedHeader, rest = c.huffman.EncodeBlock(append(header, compressionS2Huffman), c.s2Block); rest != nil {
+		return extendedHeader, rest
 	}
 	return append(header, compressionS2), c.s2Block
 }
@@ -59,7 +49,7 @@ func decompressBody(body []byte, maxBytes int) (plain []byte, err error) {
 	case compressionS2:
 		plain, err = decodeS2(rest, maxBytes)
 	case compressionS2Huffman:
-		if rest, err = decodeHuffman(rest); err == nil {
+		if rest, err = huffman.DecodeBlock(rest); err == nil {
 			plain, err = decodeS2(rest, maxBytes)
 		}
 	default:
@@ -80,19 +70,6 @@ func decodeS2(block []byte, maxBytes int) ([]byte, error) {
 	}
 	heapsize.PrepareAllocation(length)
 	return s2.Decode(nil, block)
-}
-
-func decodeHuffman(encoded []byte) ([]byte, error) {
-	reader := codec.NewReader(encoded)
-	length := reader.ReadUvarint()
-	if length < minHuffmanBytes || length > huff0.BlockSizeMax {
-		return nil, fmt.Errorf("length %d of the Huffman coding is outside %d to %d", length, minHuffmanBytes, huff0.BlockSizeMax)
-	}
-	table, streams, err := huff0.ReadTable(reader.GetRemaining(), nil)
-	if err != nil {
-		return nil, err
-	}
-	return table.Decoder().Decompress4X(make([]byte, 0, length), streams)
 }
 
 // hasCommits reports whether body may have commits. The encoding of none is never compressed.

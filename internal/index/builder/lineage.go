@@ -98,6 +98,8 @@ type lineage struct {
 	// persistedStateBytes is getStateBytesLocked for the state in manifest.
 	persistedStateBytes int64
 	isPersistUrgent     bool
+	// wasLastPersistQuiet is set once the persists have the phase of quietPersistInterval.
+	wasLastPersistQuiet bool
 	handover            handoverState
 	// handoverBindings is the state in the final manifest, or nil without a successor on this node.
 	handoverBindings *bindings.Set

@@ -83,10 +83,18 @@ func (l *lineage) isPersistDue(age time.Duration) bool {
 	defer l.mutex.Unlock()
 	// Most documents since the last sweep are dead without being known to be.
 	interval, documentCount := persistInterval, l.tracker.CountLiveDocuments(l.persistedNextDocument, l.sweptNextDocument)
-	if l.changeCount > l.persistedChangeCount && documentCount < l.manifest.GetObjectCount()/persistDocumentDivisor && !l.progress.isActive {
+	isQuiet := l.changeCount > l.persistedChangeCount && documentCount < l.manifest.GetObjectCount()/persistDocumentDivisor && !l.progress.isActive
+	if isQuiet && l.wasLastPersistQuiet {
 		interval = quietPersistInterval
+	} else if isQuiet {
+		// Partitions that were loaded together get different phases. Multiples of the golden ratio spread consecutive ids.
+		interval += (quietPersistInterval - persistInterval) * time.Duration(l.partition.id*618%1000) / 1000
 	}
-	return l.isPersistUrgent || age >= min(interval, l.getMaxPersistInterval())
+	isDue := l.isPersistUrgent || age >= min(interval, l.getMaxPersistInterval())
+	if isDue {
+		l.wasLastPersistQuiet = isQuiet
+	}
+	return isDue
 }
 
 func (l *lineage) hasUnpersistedState() bool {
