@@ -58,6 +58,7 @@ func (t *Tx) prepareRequest(ctx context.Context) error {
 		}
 	}
 	request := &quirev1.CommitRequest{Reads: t.reads.buildDependencies(), Writes: t.buildWriteMessages()}
+	request.DescribesLease, request.TurnHoldMs = t.canRetry, uint32(defaultTurnHold.Milliseconds())
 	request.IgnoresRestore = t.session.client.ignoresRestores.Load()
 	request.DependsOnWrites = api.HasWriteDependency(ctx) || t.dependsOnWrites
 	isBlind := len(request.Reads) == 0 && !api.HasWriteDependency(ctx)
@@ -67,7 +68,7 @@ func (t *Tx) prepareRequest(ctx context.Context) error {
 	if t.session.version == 0 && isBlind && t.canRetry {
 		t.session.version = t.session.client.versions.getRecentVersion()
 	}
-	err := t.lockRecursiveSources(ctx)
+	err := t.leaseRecursiveSources(ctx)
 	if err != nil {
 		return err
 	}
@@ -144,7 +145,12 @@ func (t *Tx) sendRequest(ctx context.Context) error {
 	}
 	t.session.client.versions.advanceRecentVersion(max(response.NextSnapshot, response.Outcome.GetVersion()))
 	t.session.gateway = options.Gateway
-	t.recordDecision(response)
+	if needsResend(response) {
+		// Another copy of the request may still commit.
+		t.decision, t.hasUnknownEffect = response, t.hasUnknownEffect || options.HasUnknownEffect
+	} else {
+		t.recordDecision(response)
+	}
 	return nil
 }
 
@@ -157,7 +163,7 @@ func (t *Tx) recordDecision(decision *quirev1.CommitResponse) {
 			}
 		}
 	}
-	if !t.canRetry && !decision.HasNewerWrite {
+	if !t.canRetry {
 		t.bodies.releaseUploads()
 	}
 }

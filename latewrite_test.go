@@ -95,6 +95,7 @@ func TestBlindWritersOfAHotKeyCommitInOneAttempt(t *testing.T) {
 		cluster.Network.SetDelay(time.Millisecond, time.Millisecond)
 		clients := []*quire.Client{cluster.Connect(0), cluster.Connect(1), cluster.Connect(2)}
 		var commits errgroup.Group
+		startTime := time.Now()
 		for index := range 150 {
 			commits.Go(func() error {
 				tx := clients[index%len(clients)].Begin(quire.WithID(fmt.Sprint("id-", index)))
@@ -106,6 +107,10 @@ func TestBlindWritersOfAHotKeyCommitInOneAttempt(t *testing.T) {
 			})
 		}
 		requireNoError(t, commits.Wait())
+		// One at a time they would take 2 s.
+		if elapsed := time.Since(startTime); elapsed > 600*time.Millisecond {
+			t.Errorf("the commits took %v of simulated time, expected them to share a few grants", elapsed)
+		}
 	})
 }
 

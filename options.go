@@ -166,7 +166,7 @@ type transactOptions struct {
 }
 
 // LimitRetriesToTimeout makes Transact return the error of its last attempt once its retries have lasted for Config.Timeout.
-// During the first 16 attempts of a transaction that locks prefixes, waits for the cluster do not count.
+// The time in the queue of a range lease does not count.
 func LimitRetriesToTimeout() TransactOption {
 	return func(options *transactOptions) { options.limitsRetries = true }
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/client/routing"
+	"github.com/palisade-docs/quire/internal/ordering/rangelease"
 	"github.com/palisade-docs/quire/internal/rpc/admission"
 	"github.com/palisade-docs/quire/internal/rpc/api"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
@@ -16,7 +17,7 @@ import (
 
 const (
 	// immediateRetryCount is the number of retries that use the snapshot returned with the abort.
-	// Later ones take a turn, or back off if they get none.
+	// Later ones take a range lease, or back off if they get none.
 	immediateRetryCount = 2
 	// Four fifths of transactionSlotCount bound the calls of Transact that began within the last 50 to 100 ms and
 	// are still running. More would only wait for a processor with their snapshots taken.
@@ -58,7 +59,6 @@ func (c *Client) runTransaction(ctx context.Context, run *transaction, options [
 	defer c.transactions.Release(ticket)
 	defer run.releaseRetrySlot()
 	defer func() { run.bodies.releaseUploads() }()
-	defer func() { err = run.explainMissingLock(ctx, err) }()
 	settings := applyOptions(options)
 	if settings.limitsRetries {
 		run.retryTimeout = c.timeout
@@ -81,22 +81,16 @@ type transaction struct {
 	gateway      *routing.Gateway
 	nextSnapshot Version
 	turnTicket   uint64
-	// hasConflict, contention and attemptDuration describe the previous attempt.
-	hasConflict     bool
-	contention      *quirev1.Contention
+	// conflict, which may be nil, and attemptDuration describe the previous attempt.
+	conflict        *conflict
 	attemptDuration time.Duration
-	lock            lockPlan
-	// writeConflictKey is the key of the last conflict that appendWriteTargets has seen.
-	writeConflictKey string
-	// workDuration is the time of the function and of the transfer in the last attempt that had a conflict.
-	workDuration time.Duration
+	// lease is the request of the latest range lease, or nil.
+	lease *quirev1.TakeTurnRequest
 	// retryTimeout, unless it is 0, ends the retries that long after the first one began.
-	// While isQueuedForLock, only their workDuration counts.
+	// The waits for leases do not count.
 	retryTimeout time.Duration
 	// retrySlot is a ticket of Client.retries, or the zero value.
 	retrySlot admission.Ticket
-	// hasLostReadTurn reports a conflict on the folder for which the attempt's first read asked for a turn.
-	hasLostReadTurn bool
 	// uploadsAllBodies is set once a snapshot has expired during a slow commit, as it would again.
 	uploadsAllBodies bool
 	// transitExpiryCount counts the attempts whose snapshot expired with their request on a slow link.
@@ -105,13 +99,12 @@ type transaction struct {
 
 func (t *transaction) runAttempts(ctx context.Context) (Result, error) {
 	backoff := minConflictBackoff
-	var firstRetryTime time.Time
-	var retryWorkDuration time.Duration
+	var retryStartTime time.Time
 	for {
 		result, isRetryable, err := t.runAttempt(ctx)
 		if isRetryable && isOverloadError(err) {
 			if isRetryable = t.waitAfterOverload(ctx, err); isRetryable {
-				// Only conflicts lead to turns and locks.
+				// Only conflicts lead to leases.
 				t.attemptCount--
 				continue
 			}
@@ -124,25 +117,24 @@ func (t *transaction) runAttempts(ctx context.Context) (Result, error) {
 			failure.Message = fmt.Sprintf("%s (%d commit requests arrived too late over a slow link; use smaller transactions)", failure.Message, t.transitExpiryCount)
 			return Result{}, failure
 		}
-		retryDuration := time.Since(firstRetryTime)
-		if t.attemptCount > 1 && t.isQueuedForLock() {
-			retryWorkDuration += t.workDuration
-			retryDuration = retryWorkDuration
-		}
-		if t.attemptCount > 1 && t.retryTimeout > 0 && retryDuration > t.retryTimeout {
+		if t.attemptCount > 1 && t.retryTimeout > 0 && time.Since(retryStartTime) > t.retryTimeout {
 			failure := convertError(err)
 			failure.Message = fmt.Sprintf("%s (none of %d attempts committed within the timeout of %v)", failure.Message, t.attemptCount, t.retryTimeout)
 			return Result{}, failure
 		}
-		if t.hasLostReadTurn && len(t.lock.prefixes) == 0 {
-			// Only a read that chooses its snapshot takes a turn.
+		if t.attemptCount == 1 && t.conflict.isInListedFolder() && t.conflict.workDuration < t.attemptDuration/2 {
+			// Other writers let the turn of a fast function go first. Only a read that chooses its snapshot takes one.
 			t.nextSnapshot = 0
-		} else if t.needsTurn() && !t.takeTurn(ctx) {
-			lifetime.Sleep(ctx, rand.N(backoff))
-			t.nextSnapshot, backoff = 0, min(2*backoff, maxConflictBackoff)
+		} else if t.attemptCount > immediateRetryCount || t.conflict != nil && t.conflict.isLikelyAgain {
+			if waitStartTime := time.Now(); t.takeLease(ctx) {
+				retryStartTime = retryStartTime.Add(time.Since(waitStartTime))
+			} else {
+				lifetime.Sleep(ctx, rand.N(backoff))
+				t.nextSnapshot, backoff = 0, min(2*backoff, maxConflictBackoff)
+			}
 		}
 		if t.attemptCount == 1 {
-			firstRetryTime = time.Now()
+			retryStartTime = time.Now()
 		}
 		if ctx.Err() != nil {
 			failure := convertError(err)
@@ -180,7 +172,8 @@ func (t *transaction) runAttempt(ctx context.Context) (result Result, isRetryabl
 	t.attemptCount++
 	tx := t.client.Begin()
 	tx.canRetry, tx.bodies, tx.uploadsAllBodies = true, t.bodies, t.uploadsAllBodies
-	tx.session.turn = sessionTurn{holdMs: t.computeHoldMs(), ticket: t.turnTicket, isRetry: t.hasLostReadTurn}
+	tx.session.turn = sessionTurn{holdMs: t.computeHoldMs(), ticket: t.turnTicket, isRetry: t.conflict.isInListedFolder()}
+	defer t.client.startLeaseRenewals(ctx, t.gateway, t.turnTicket, t.lease, max(renewalFactor*t.attemptDuration, rangelease.DefaultTerm))()
 	startTime := time.Now()
 	tx.session.gateway, tx.session.version, tx.session.isVerified = t.gateway, t.nextSnapshot, t.nextSnapshot != 0
 	if t.ids != nil {
@@ -213,17 +206,12 @@ func (t *transaction) runAttempt(ctx context.Context) (result Result, isRetryabl
 	if tx.session.turn.ticket != 0 && tx.request == nil {
 		tx.session.endUnusedTurn(ctx.Err() != nil || err != nil || tx.session.turn.listedFolder == nil)
 	}
-	listedFolder := tx.session.turn.listedFolder
-	if listedFolder != nil {
+	if tx.session.turn.listedFolder != nil {
 		startTime = tx.session.turn.grantTime
 	}
 	t.bodies, t.gateway, t.nextSnapshot, t.turnTicket = tx.bodies, tx.session.gateway, 0, 0
-	t.contention, t.attemptDuration = tx.decision.GetContention(), time.Since(startTime)-uploadDuration
-	t.hasLostReadTurn = listedFolder != nil && t.contention != nil && t.contention.Name == *listedFolder
-	// The response to a resent commit names no key. The transaction keeps its lock and its priority.
-	t.hasConflict = t.contention != nil || getConflictKey(tx.decision) != "" || (len(t.lock.prefixes) > 0 || tx.request.GetDependsOnWrites()) && errors.Is(err, ErrConflict)
-	if t.hasConflict {
-		t.planPrefixLock(tx, functionEndTime.Sub(startTime))
+	if t.conflict, t.attemptDuration = nil, time.Since(startTime)-uploadDuration; errors.Is(err, ErrConflict) {
+		t.conflict = describeConflict(tx, functionEndTime.Sub(startTime))
 	}
 	if functionErr != nil {
 		isRetryable = tx.session.isTooOld && errors.Is(functionErr, ErrSnapshotTooOld) || tx.session.isOverloaded && isOverloadError(functionErr)

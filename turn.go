@@ -134,26 +134,6 @@ func (t *transaction) computeHoldMs() uint32 {
 	return uint32(min(max(2*t.attemptDuration+turnHoldMargin, defaultTurnHold), turn.MaxHold).Milliseconds())
 }
 
-// needsTurn reports whether an immediate retry is likely to conflict again.
-func (t *transaction) needsTurn() bool {
-	return len(t.lock.prefixes) > 0 || t.attemptCount > immediateRetryCount || t.contention.GetHasQueue()
-}
-
-// takeTurn queues the next attempt behind the others that contend for the same folder or key, and
-// reports whether it got a turn. Turns are advisory, so a failure is no error and is not retried.
-func (t *transaction) takeTurn(ctx context.Context) bool {
-	if !t.hasConflict || t.contention == nil && len(t.lock.prefixes) == 0 || !t.gateway.IsUsable() {
-		return false
-	}
-	request := &quirev1.TakeTurnRequest{Name: t.contention.GetName(), Prefixes: t.lock.prefixes, HoldMs: max(t.computeHoldMs(), uint32(t.lock.hold.Milliseconds()))}
-	response, err := api.TakeTurn.Call(ctx, t.gateway.GetPeer(), request)
-	if err != nil {
-		return false
-	}
-	t.turnTicket, t.nextSnapshot = response.Ticket, response.Snapshot
-	return true
-}
-
 // endUnusedTurn lets the next transaction begin without waiting for the turn's timeout.
 func (s *session) endUnusedTurn(isAbandoned bool) {
 	_ = api.EndTurn.Send(s.gateway.GetPeer(), &quirev1.EndTurnRequest{Ticket: s.turn.ticket, IsAbandoned: isAbandoned})

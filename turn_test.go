@@ -78,36 +78,6 @@ func TestRecursiveWriteEndsItsRetriesAtTheTimeout(t *testing.T) {
 	})
 }
 
-func TestLockPriorityGrowsWithTheWaitAndQueuedAttemptsAreBounded(t *testing.T) {
-	runWithMock(t, func(t *testing.T, mock *mockCluster, client *quire.Client) {
-		const lockWaitMs = 9000
-		var commitCount, lockCount, previousHoldMs atomic.Uint32
-		mock.setInterceptor(func(_ context.Context, call mockCall, serve func() (any, error)) (any, error) {
-			switch call.method {
-			case "TakeTurn":
-				holdMs := call.request.(*quirev1.TakeTurnRequest).HoldMs
-				if minHoldMs := previousHoldMs.Swap(holdMs) + lockWaitMs; lockCount.Add(1) > 1 && holdMs < minHoldMs {
-					t.Errorf("HoldMs is %d, expected at least %d", holdMs, minHoldMs)
-				}
-				time.Sleep(lockWaitMs * time.Millisecond)
-				return &quirev1.TakeTurnResponse{}, nil
-			case "Commit":
-				// Later responses name no contention, like that of a resent commit.
-				response := &quirev1.CommitResponse{Outcome: &quirev1.Outcome{Reason: quire.ReasonConflict}}
-				if commitCount.Add(1) == 1 {
-					response.Contention = &quirev1.Contention{Name: "source/"}
-				}
-				return response, nil
-			}
-			return serve()
-		})
-		_, err := client.MovePrefix(t.Context(), "source/", "archive/")
-		requireError(t, err, quire.ErrConflict)
-		requireEqual(t, "commit count", commitCount.Load(), 16)
-		requireEqual(t, "lock count", lockCount.Load(), 15)
-	})
-}
-
 func TestTransactWaitsForAnOverloadUntilItsDeadline(t *testing.T) {
 	const overloadDuration = 25 * time.Second
 	for name, testCase := range map[string]struct {
@@ -145,7 +115,7 @@ func TestTransactWaitsForAnOverloadUntilItsDeadline(t *testing.T) {
 	}
 }
 
-func TestWaitForTheFirstLockDoesNotCountTowardTheRetryTimeout(t *testing.T) {
+func TestWaitForTheFirstLeaseDoesNotCountTowardTheRetryTimeout(t *testing.T) {
 	runWithMock(t, func(t *testing.T, mock *mockCluster, client *quire.Client) {
 		const conflictCount = 2
 		commitCount := 0
@@ -155,7 +125,7 @@ func TestWaitForTheFirstLockDoesNotCountTowardTheRetryTimeout(t *testing.T) {
 				time.Sleep(11 * time.Second)
 			case "Commit":
 				if commitCount++; commitCount <= conflictCount {
-					return &quirev1.CommitResponse{Outcome: &quirev1.Outcome{Reason: quire.ReasonConflict}, ConflictKey: "source/a"}, nil
+					return &quirev1.CommitResponse{Outcome: &quirev1.Outcome{Reason: quire.ReasonConflict}, ConflictKey: "source/a", Lease: []byte{1}}, nil
 				}
 			}
 			return serve()

@@ -42,8 +42,6 @@ type Tx struct {
 	uploadsAllBodies bool
 	// transferTime is how long the bandwidth of a link delayed the commit request.
 	transferTime time.Duration
-	// hasGuardConflict is set once a response had has_newer_write.
-	hasGuardConflict bool
 	// request has the same id, snapshot, reads and writes in every resend.
 	request *quirev1.CommitRequest
 	// hasUnknownEffect is set once request may have reached the log without a reply.

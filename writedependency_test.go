@@ -16,37 +16,34 @@ import (
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
-func TestWriteDependencyLocksOnlyWhenATurnIsInsufficient(t *testing.T) {
+func TestLeaseFollowsAConflictThatIsLikelyToRecur(t *testing.T) {
 	for name, test := range map[string]struct {
 		write                 func(*quire.Tx)
-		contendedKeyCount     int
-		prefix                string
 		expectedConflictCount int
 	}{
-		"small commit":      {func(tx *quire.Tx) { tx.Put("target/0", nil) }, 1, "target/0", 8},
-		"one contended key": {func(tx *quire.Tx) { tx.CopyPrefix("source/", "target/") }, 1, "target/", 8},
-		"several keys":      {func(tx *quire.Tx) { tx.CopyPrefix("source/", "target/") }, 100, "target/", 2},
-		"top level":         {func(tx *quire.Tx) { tx.CopyPrefix("source/", "") }, 100, "", 8},
+		"small commit":    {func(tx *quire.Tx) { tx.Put("target/0", nil) }, 3},
+		"slow function":   {func(tx *quire.Tx) { time.Sleep(time.Second); tx.Put("target/0", nil) }, 1},
+		"recursive write": {func(tx *quire.Tx) { tx.CopyPrefix("source/", "target/") }, 1},
 	} {
 		runWithMock(t, func(t *testing.T, mock *mockCluster, client *quire.Client) {
-			conflictCount, isLocked := 0, false
+			conflictCount, hasLease := 0, false
 			mock.setInterceptor(func(_ context.Context, call mockCall, serve func() (any, error)) (any, error) {
+				request, isTakeTurn := call.request.(*quirev1.TakeTurnRequest)
 				switch {
-				case call.method == "TakeTurn":
-					isLocked = slices.Contains(call.request.(*quirev1.TakeTurnRequest).Prefixes, test.prefix)
+				case isTakeTurn && request.RenewedTicket == 0:
+					hasLease = string(request.Lease) == fmt.Sprint(conflictCount)
 					return &quirev1.TakeTurnResponse{}, nil
 				case call.method != "Commit":
 					return serve()
-				case isLocked || conflictCount > test.expectedConflictCount:
+				case hasLease || conflictCount > test.expectedConflictCount:
 					return &quirev1.CommitResponse{Outcome: &quirev1.Outcome{Committed: true}}, nil
 				}
 				conflictCount++
-				key := fmt.Sprint("target/", conflictCount%test.contendedKeyCount)
-				return &quirev1.CommitResponse{Outcome: &quirev1.Outcome{Reason: quire.ReasonConflict}, ConflictKey: key, Contention: &quirev1.Contention{Name: key}}, nil
+				return &quirev1.CommitResponse{Outcome: &quirev1.Outcome{Reason: quire.ReasonConflict}, Lease: fmt.Append(nil, conflictCount)}, nil
 			})
 			_, err := client.Transact(api.WithWriteDependency(t.Context()), func(tx *quire.Tx) error { test.write(tx); return nil })
 			requireNoError(t, err)
-			requireEqual(t, name+": conflicts before the lock", conflictCount, test.expectedConflictCount)
+			requireEqual(t, name+": conflicts before the lease", conflictCount, test.expectedConflictCount)
 		})
 	}
 }

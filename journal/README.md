@@ -34,6 +34,7 @@ Figures here are history, taken at the commit that added them. The current ones 
 - [When a hot tenant saturates its replicas](hot-replicas.md)
 - [One client's latency](commit-latency.md)
 - [The third sync](deferred-syncs.md)
+- [One queue of range leases at the leader](range-leases.md)
 - [Hot folders: a turn before the first snapshot](hot-folders.md)
 - [Overload and hot folders](overload.md)
 - [One admission mechanism](admission.md)

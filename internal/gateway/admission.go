@@ -70,7 +70,7 @@ type queues struct {
 	remoteReads *admission.Queue
 	// turnSlots bounds the transactions that have a turn at this node, so that their commits are not kept waiting by new ones.
 	turnSlots *admission.Queue
-	// turnCalls bounds the calls of TakeTurn and BeginWrites that wait at this home, which would otherwise hold the sum of all nodes' budgets.
+	// turnCalls bounds the calls of TakeTurn that wait at this home, which would otherwise hold the sum of all nodes' budgets.
 	turnCalls *admission.Queue
 	// largePages keeps the listings that exceed smallPageBytes to half of the processors.
 	largePages *admission.Queue

@@ -29,18 +29,16 @@ type commitAttempt struct {
 	// revert is nil unless the commit has planned one.
 	revert     *quirev1.RevertResult
 	turnTicket turn.Ticket
-	// retryTicket is the turn and lock that the gateway has taken for a retry under guard, or 0.
-	// Its holder has called BeginRetryProposal, and waits for no other turn or lock.
-	retryTicket turn.Ticket
-	// followerOutcomes are those of batchItem.followers in the latest submission.
-	followerOutcomes []certifier.Outcome
+	lease      commitLease
 	// group and guard are nil for most commits.
 	guard *WriteGuard
 	group *quirev1.WriteGroup
 	// With dependsOnWrites, destinations holds the sorted visible keys to which the plan gives a value.
 	dependsOnWrites bool
 	destinations    []string
-	guardVersion    keyspace.Version
+	// guardVersion and guardGroup are those of the record, unless its reads cover its writes.
+	guardVersion keyspace.Version
+	guardGroup   uint64
 	// isContended reports that transactions queue for a folder or key that the commit writes.
 	isContended bool
 

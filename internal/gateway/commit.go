@@ -1,8 +1,8 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
@@ -19,12 +19,17 @@ func (g *Gateway) Commit(ctx context.Context, request *quirev1.CommitRequest) (*
 		id: request.Id, principalName: getPrincipalName(ctx), group: request.WriteGroup, guard: GetWriteGuard(ctx), turnTicket: turn.Ticket(request.TurnTicket),
 	}
 	attempt.dependsOnWrites, attempt.guardVersion, attempt.record.IgnoresRestore = request.DependsOnWrites, request.GuardVersion, request.IgnoresRestore
+	attempt.guardGroup, attempt.lease.reservedMs = request.GuardGroup, request.TurnHoldMs
+	if attempt.guard != nil {
+		// The gateway chooses the guard of a commit without an id.
+		attempt.guardVersion, attempt.guardGroup = 0, 0
+	}
+	if attempt.turnTicket.HasLease() {
+		g.holdRangeLease(attempt, attempt.turnTicket)
+	}
 	response, err := g.decideRequest(ctx, request, attempt)
 	g.endOwnTurn(attempt)
-	// After these refusals the caller resends its ticket, and a hedge may be in progress elsewhere.
-	if mayResend := errcode.Has(err, errcode.Overloaded) || errcode.Has(err, errcode.Unavailable); attempt.turnTicket != 0 && (!mayResend || request.TurnTicket == 0) {
-		g.releaseLock(attempt.turnTicket)
-	}
+	g.endRangeLease(attempt, request, response, err)
 	if err == nil {
 		response.IsNodeSlow, response.PrimaryNodeId = g.isMarkedSlow(), g.config.View.GetState().PrimaryID
 	}
@@ -37,7 +42,7 @@ func (g *Gateway) Commit(ctx context.Context, request *quirev1.CommitRequest) (*
 	case response.Outcome.GetCommitted():
 		g.metrics.committedCount.Inc()
 		g.Statistics.RecordCommit(latency)
-	default:
+	case !response.TurnPending:
 		g.metrics.abortedCount.Inc()
 		g.Statistics.RecordAbort(latency, response.Contention.GetName())
 	}
@@ -51,7 +56,9 @@ func (g *Gateway) decideRequest(ctx context.Context, request *quirev1.CommitRequ
 		}
 	}
 	err := g.admitAndCertify(ctx, request, attempt)
-	if err != nil {
+	if errors.Is(err, errLeasePending) && request.TurnHoldMs != 0 {
+		return attempt.buildResendResponse(), nil
+	} else if err != nil {
 		err = g.replaceRefusal(ctx, request.Id, attempt, err)
 	}
 	switch {
@@ -62,7 +69,11 @@ func (g *Gateway) decideRequest(ctx context.Context, request *quirev1.CommitRequ
 	case err != nil:
 		return nil, err
 	}
-	return attempt.buildResponse(request)
+	response, err := attempt.buildResponse(request)
+	if err == nil && request.DescribesLease && attempt.outcome.Reason == certifier.ReasonConflict {
+		response.Lease, err = g.sealLease(ctx, &attempt.record)
+	}
+	return response, err
 }
 
 // admitAndCertify sets the outcome of attempt, or returns an error.
@@ -102,17 +113,10 @@ func (g *Gateway) certifyRequest(ctx context.Context, request *quirev1.CommitReq
 	if snapshot == 0 && len(request.Reads) > 0 {
 		return errcode.New(errcode.InvalidArgument, "snapshot is required when the transaction has reads")
 	}
-	if prefixes := listRecursiveSources(writes); snapshot == 0 && len(prefixes) > 0 {
-		attempt.turnTicket = cmp.Or(attempt.turnTicket, turn.NewLockTicket(g.config.NodeID))
-		if snapshot, err = g.lockPrefixes(ctx, attempt.turnTicket, prefixes, turn.LockLease, turn.MaxHold); err != nil {
+	if snapshot == 0 {
+		if snapshot, err = g.leaseRecursiveSources(ctx, attempt, writes); err != nil {
 			return err
 		}
-		if attempt.guard != nil && g.waitForPriorLocks(ctx, attempt.turnTicket, writes) {
-			snapshot = 0
-		}
-	}
-	if g.locks.HasLock(attempt.turnTicket) {
-		defer g.startLockRenewals(attempt.turnTicket).Stop()
 	}
 	if record.Snapshot, err = g.chooseCommitSnapshot(ctx, snapshot, writes); err != nil {
 		return err
@@ -143,7 +147,10 @@ func (g *Gateway) certifyRequest(ctx context.Context, request *quirev1.CommitReq
 	if err != nil {
 		return err
 	}
-	err = g.submitGuardedMutations(ctx, attempt, mutations)
+	if attempt.guard != nil {
+		attempt.guard.protectRecord(attempt, g.getTokenScopes())
+	}
+	err = g.submitMutations(ctx, attempt, mutations)
 	if attempt.outcome.Status == certifier.StatusCommitted {
 		noteGarbage(g.config.Garbage, writes, attempt.outcome.Version)
 	} else if errcode.Has(err, errcode.OutcomeUnknown) {
@@ -169,7 +176,7 @@ func (g *Gateway) chooseCommitSnapshot(ctx context.Context, requested keyspace.V
 
 func (a *commitAttempt) buildResponse(request *quirev1.CommitRequest) (*quirev1.CommitResponse, error) {
 	if a.outcome.Status == certifier.StatusNewerWrite {
-		return a.buildNewerWriteResponse(), nil
+		return a.buildResendResponse(), nil
 	}
 	outcome, err := encodeOutcome(a.id, a.outcome)
 	if err != nil {

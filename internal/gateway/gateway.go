@@ -43,11 +43,9 @@ type Gateway struct {
 	metrics *metrics
 	batcher *batcher
 	groups  writeGroups
-	retries retryGroups
 	queues
 	sealer *descriptorSealer
 	probe  quorumProbe
-	locks  turn.LockTable
 
 	tokenScopes atomic.Pointer[tokenScopes]
 
@@ -63,14 +61,10 @@ func New(config Config) *Gateway {
 		queues: newQueues(config.Metrics, config.GetMemoryBytes()),
 		sealer: &descriptorSealer{getSecrets: config.GetSecrets},
 	}
-	g.retries.openGroups = map[string]*retryGroup{}
 	readAtHomeMethod.WithResponseAdmission().Handle(config.Server, g.handleForwardedRead)
 	takeTurnMethod.Handle(config.Server, g.takeTurnAtHome)
 	beginWritesMethod.Handle(config.Server, g.handleBeginWrites)
 	endCommitMethod.HandleInOrder(config.Server, g.handleEndCommit)
-	acquireLockMethod.Handle(config.Server, g.handleAcquireLock)
-	updateLockMethod.HandleInOrder(config.Server, g.handleUpdateLock)
-	addBarrierMethod.HandleInOrder(config.Server, g.handleAddBarrier)
 	return g
 }
 

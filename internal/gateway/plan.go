@@ -122,7 +122,7 @@ func (g *Gateway) planCommit(ctx context.Context, attempt *commitAttempt, writes
 	if attempt.dependsOnWrites {
 		attempt.dependOnWrites(written, scopes)
 	} else if attempt.guardVersion != 0 && hasUnreadWrite(record) {
-		record.GuardVersion = attempt.guardVersion
+		record.GuardVersion, record.GuardGroup = attempt.guardVersion, attempt.guardGroup
 	}
 	mutations := make([]object.Mutation, len(written))
 	for index, state := range written {

@@ -3,7 +3,6 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"slices"
 	"strings"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
@@ -24,17 +23,6 @@ type readSet struct {
 	ranges []keyspace.Range
 	// listedPrefixes are delimited listings that expandListings has not yet turned into keys and ranges.
 	listedPrefixes []string
-}
-
-// containsAnyKey ignores listedPrefixes.
-func (r *readSet) containsAnyKey(sortedKeys []string) bool {
-	return slices.ContainsFunc(r.keys, func(key string) bool {
-		_, isFound := slices.BinarySearch(sortedKeys, key)
-		return isFound
-	}) || slices.ContainsFunc(r.ranges, func(keyRange keyspace.Range) bool {
-		index, _ := slices.BinarySearch(sortedKeys, keyRange.Start)
-		return index < len(sortedKeys) && keyRange.Contains(sortedKeys[index])
-	})
 }
 
 func (r *readSet) addDependencies(messages []*quirev1.ReadDependency) error {

@@ -14,7 +14,6 @@ import (
 	"github.com/palisade-docs/quire/internal/data/turn"
 	"github.com/palisade-docs/quire/internal/gateway/gatewaypb"
 	"github.com/palisade-docs/quire/internal/ordering/certifier"
-	"github.com/palisade-docs/quire/internal/rpc/admission"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
 )
 
@@ -95,7 +94,7 @@ func (r *registration) getResult() *gatewaypb.BeginWriteResponse {
 // isPending reports whether the home has not yet let the commit proceed with its batch.
 func (r registration) isPending() bool {
 	result := r.getResult()
-	return result == nil || result.IsBlocked || result.Predecessor != 0 || result.OccupiedKey != ""
+	return result == nil || result.Predecessor != 0 || result.OccupiedKey != ""
 }
 
 // collectPredecessors returns the turns that the homes have put ahead of a commit, and the longest of their timeouts.
@@ -157,36 +156,15 @@ func (g *Gateway) buildRegistrationRequest(attempt *commitAttempt, r *registrati
 	return request
 }
 
-// finishRegistration returns when the home lets the commit proceed or has failed to answer. It returns nil
-// only if the checked keys are absent at the snapshot.
+// finishRegistration waits for the home's answer. It returns nil only if the checked keys are absent at the snapshot.
 func (g *Gateway) finishRegistration(ctx context.Context, attempt *commitAttempt, r *registration) error {
-	// A commit that holds a turn itself may be what the other holder waits for.
-	maxBlockedTime := turn.MaxHold
-	if attempt.turnTicket != 0 {
-		maxBlockedTime /= 4
+	<-r.call.done
+	if result := r.getResult(); result == nil {
+		return checkAbsence(ctx, g.shards, attempt.record.Snapshot, selectKeys(r.keys, r.checkedMask))
+	} else if result.OccupiedKey != "" {
+		return newOccupiedError(result.OccupiedKey, attempt.record.Snapshot)
 	}
-	for startTime := time.Now(); ; {
-		<-r.call.done
-		switch result := r.getResult(); {
-		case result == nil:
-			return checkAbsence(ctx, g.shards, attempt.record.Snapshot, selectKeys(r.keys, r.checkedMask))
-		case result.OccupiedKey != "":
-			return newOccupiedError(result.OccupiedKey, attempt.record.Snapshot)
-		case !result.IsBlocked || time.Since(startTime) > maxBlockedTime || ctx.Err() != nil:
-			return nil
-		case attempt.retryTicket != 0:
-			// The holder of the turn may be waiting for the lock of this retry.
-			return nil
-		}
-		g.waitAtHome(ctx, r)
-	}
-}
-
-// waitAtHome sends r in a call of its own, which may wait for the holder of a turn.
-func (g *Gateway) waitAtHome(ctx context.Context, r *registration) {
-	r.joinCall(nil)
-	r.call.request.MayWait, r.call.request.Principal = true, getPrincipalName(ctx)
-	r.call.sendRequest(g.config.Peers, maxHolderWait+homeTimeout)
+	return nil
 }
 
 func selectKeys(keys []string, mask uint64) []string {
@@ -202,12 +180,12 @@ func selectKeys(keys []string, mask uint64) []string {
 func (g *Gateway) handleBeginWrites(ctx context.Context, request *gatewaypb.BeginWritesRequest) (response *gatewaypb.BeginWritesResponse, err error) {
 	response = &gatewaypb.BeginWritesResponse{Results: make([]*gatewaypb.BeginWriteResponse, len(request.Writes))}
 	for index := 0; index < len(request.Writes) && err == nil; index++ {
-		response.Results[index], err = g.beginWrite(ctx, request.Principal, request.Writes[index], request.MayWait)
+		response.Results[index], err = g.beginWrite(ctx, request.Writes[index])
 	}
 	return response, err
 }
 
-func (g *Gateway) beginWrite(ctx context.Context, principal string, request *gatewaypb.BeginWriteRequest, mayWait bool) (*gatewaypb.BeginWriteResponse, error) {
+func (g *Gateway) beginWrite(ctx context.Context, request *gatewaypb.BeginWriteRequest) (*gatewaypb.BeginWriteResponse, error) {
 	keys := make([]string, len(request.Names))
 	for index, name := range request.Names {
 		keys[index] = request.Folder + name
@@ -215,13 +193,10 @@ func (g *Gateway) beginWrite(ctx context.Context, principal string, request *gat
 	result := turn.Registration{}
 	// A replica that lags would not see the commit in time.
 	if len(keys) > 0 && g.config.Shards.IsLocalCurrent(request.Folder) {
-		result = g.registerAtHome(ctx, principal, turn.Write{
-			Keys: keys, IsNonblocking: !mayWait, Ticket: turn.Ticket(request.Ticket), MaxWait: time.Duration(request.MaxWaitUs) * time.Microsecond,
-		})
+		result = g.config.Turns.BeginWrite(turn.Write{Key: keys[0], Ticket: turn.Ticket(request.Ticket), MaxWait: time.Duration(request.MaxWaitUs) * time.Microsecond})
 	}
 	response := &gatewaypb.BeginWriteResponse{
-		IsBlocked: result.IsBlocked, IsContended: result.IsContended,
-		Predecessor: uint64(result.Predecessor), PredecessorTimeoutUs: uint32(result.PredecessorTimeout.Microseconds()),
+		IsContended: result.IsContended, Predecessor: uint64(result.Predecessor), PredecessorTimeoutUs: uint32(result.PredecessorTimeout.Microseconds()),
 	}
 	// Only the first occupied key matters, and each may have a descriptor of 500 KB.
 	const stepKeyCount = 8
@@ -238,25 +213,13 @@ func (g *Gateway) beginWrite(ctx context.Context, principal string, request *gat
 	return response, nil
 }
 
-// registerAtHome lets the commit proceed at once if g.turnCalls has no room for its wait.
-func (g *Gateway) registerAtHome(ctx context.Context, principal string, write turn.Write) turn.Registration {
-	if !write.IsNonblocking {
-		reservation, err := g.turnCalls.TryAdmit(admission.NewFlow(principal, write.Keys[0]), turnCallBytes)
-		if err != nil {
-			return turn.Registration{IsContended: true}
-		}
-		defer g.turnCalls.Release(reservation)
-	}
-	return g.config.Turns.BeginWrite(ctx, write)
-}
-
 // endRegistrations ends those that their homes will not end by applying the commit.
 func (g *Gateway) endRegistrations(attempt *commitAttempt, registrations []registration) {
 	for _, r := range registrations {
 		attempt.isContended = attempt.isContended || r.getResult().GetIsContended()
 		if !g.isAppliedAtHome(attempt, r.keys[0]) {
 			// A registration whose end is lost expires.
-			_ = endCommitMethod.Send(g.config.Peers.GetPeer(r.home), &gatewaypb.EndCommitRequest{Keys: r.keys, Version: attempt.outcome.Version})
+			_ = endCommitMethod.Send(g.config.Peers.GetPeer(r.home), &gatewaypb.EndCommitRequest{Key: r.keys[0], Version: attempt.outcome.Version})
 		}
 	}
 }
@@ -280,8 +243,8 @@ func (g *Gateway) isAppliedAtHome(attempt *commitAttempt, key string) bool {
 }
 
 func (g *Gateway) handleEndCommit(request *gatewaypb.EndCommitRequest) {
-	if len(request.Keys) > 0 {
-		g.config.Turns.EndWrite(request.Keys, request.Version)
+	if request.Key != "" {
+		g.config.Turns.EndWrite(request.Key, request.Version)
 	} else {
 		g.config.Turns.EndTurn(turn.Ticket(request.Ticket), request.Version, request.IsReader)
 	}

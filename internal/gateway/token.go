@@ -30,29 +30,37 @@ func (g *Gateway) appendSignature(ctx context.Context, secret auth.SigningKey, b
 
 func (g *Gateway) sealToken(ctx context.Context, token *gatewaypb.UploadToken) ([]byte, error) {
 	message, err := token.MarshalVT()
-	content := append([]byte{tokenFormatVersion}, message...)
-	return g.appendSignature(ctx, g.config.GetSecrets().Uploads[0], content, content), err
+	return g.signMessage(ctx, tokenFormatVersion, message), err
+}
+
+func (g *Gateway) signMessage(ctx context.Context, format byte, message []byte) []byte {
+	content := append([]byte{format}, message...)
+	return g.appendSignature(ctx, g.config.GetSecrets().Uploads[0], content, content)
+}
+
+// verifyMessage is the inverse of signMessage.
+func (g *Gateway) verifyMessage(ctx context.Context, format byte, sealed []byte) (message []byte, isSigned bool) {
+	contentLength := len(sealed) - sha256.Size
+	if contentLength < 1 || sealed[0] != format {
+		return nil, false
+	}
+	return sealed[1:contentLength], slices.ContainsFunc(g.config.GetSecrets().Uploads, func(secret auth.SigningKey) bool {
+		return hmac.Equal(sealed[contentLength:], g.appendSignature(ctx, secret, nil, sealed[:contentLength]))
+	})
 }
 
 // openToken verifies a token that the request carried in the named parameter.
 func (g *Gateway) openToken(ctx context.Context, parameter string, sealed []byte) (*gatewaypb.UploadToken, error) {
 	token := &gatewaypb.UploadToken{}
-	contentLength := len(sealed) - sha256.Size
-	isWellFormed := contentLength >= 1 && sealed[0] == tokenFormatVersion
-	hasValidSignature := func() bool {
-		return isWellFormed && slices.ContainsFunc(g.config.GetSecrets().Uploads, func(secret auth.SigningKey) bool {
-			return hmac.Equal(sealed[contentLength:], g.appendSignature(ctx, secret, nil, sealed[:contentLength]))
-		})
-	}
-	isSigned := hasValidSignature()
-	if isWellFormed && !isSigned {
+	message, isSigned := g.verifyMessage(ctx, tokenFormatVersion, sealed)
+	if message != nil && !isSigned {
 		// Only a node that reaches the leader is known to have the cluster's recovery digest.
 		if _, err := g.config.Sequencer.BeginReadVersion().WaitForVersion(ctx); err != nil {
 			return nil, err
 		}
-		isSigned = hasValidSignature()
+		_, isSigned = g.verifyMessage(ctx, tokenFormatVersion, sealed)
 	}
-	if !isSigned || token.UnmarshalVT(sealed[1:contentLength]) != nil {
+	if !isSigned || token.UnmarshalVT(message) != nil {
 		return nil, errcode.New(errcode.InvalidArgument, "%s was not issued by this cluster to this principal, was altered, or predates a forced recovery", parameter)
 	}
 	return token, g.checkChunksSurvive(parameter, token)

@@ -8,12 +8,14 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/cluster/tokentable"
-	"github.com/palisade-docs/quire/internal/data/turn"
 	"github.com/palisade-docs/quire/internal/rpc/auth"
 )
 
 // maxTombstoneReadCount is the number of folder tombstones above which a transaction depends on ranges of them.
 const maxTombstoneReadCount = 3072
+
+// maxSummaryPrefixCount bounds those ranges.
+const maxSummaryPrefixCount = 256
 
 // addTombstones inserts the tombstones of the recursive deletes and moves among writes into written, which is sorted.
 func addTombstones(ctx context.Context, written []keyState, writes []write) []keyState {
@@ -67,12 +69,35 @@ func listKeyTombstones(keys []string, scopes *tokenScopes) readSet {
 	if tombstones := listEnclosingTombstones(keys, scopes); tombstones != nil {
 		return buildTombstoneReads(tombstones, nil, scopes)
 	}
-	slices.Sort(keys)
-	prefixes := turn.SummarizeKeys(keys)
+	prefixes := summarizeKeys(keys)
 	if tombstones := listEnclosingTombstones(prefixes, scopes); tombstones != nil {
 		return buildTombstoneReads(tombstones, prefixes, scopes)
 	}
 	return listCommonPrefixTombstones(keys, scopes)
+}
+
+// summarizeKeys returns at most maxSummaryPrefixCount sorted prefixes that cover keys, which it sorts.
+func summarizeKeys(keys []string) []string {
+	slices.Sort(keys)
+	if keys = slices.Compact(slices.Clone(keys)); len(keys) <= maxSummaryPrefixCount {
+		return keys
+	}
+	// The groups are split between the neighbors with the shortest common prefixes.
+	commonLengths := make([]int, len(keys)-1)
+	for index := range commonLengths {
+		commonLengths[index] = keyspace.GetCommonPrefixLength(keys[index], keys[index+1])
+	}
+	minGroupLength := slices.Sorted(slices.Values(commonLengths))[maxSummaryPrefixCount-1]
+	var prefixes []string
+	firstIndex := 0
+	for index, key := range keys {
+		if index == len(commonLengths) || commonLengths[index] < minGroupLength {
+			prefixes = append(prefixes, strings.ToValidUTF8(key[:keyspace.GetCommonPrefixLength(keys[firstIndex], key)], ""))
+			firstIndex = index + 1
+		}
+	}
+	slices.Sort(prefixes)
+	return slices.Compact(prefixes)
 }
 
 // listCommonPrefixTombstones returns the tombstones around and under the common prefix of sortedKeys.

@@ -21,10 +21,6 @@ import (
 )
 
 const (
-	// maxTurnWait bounds the wait of TakeTurn for a turn.
-	maxTurnWait = 10 * time.Second
-	// maxLockWait bounds its further wait for earlier locks. It covers a barrier and its cooldown, and is below the client's default timeout.
-	maxLockWait = turn.MaxLockHold + 1500*time.Millisecond
 	// turnPollInterval is the shortest wait of one read for a turn. It is below the client's hedge delay.
 	turnPollInterval = 100 * time.Millisecond
 	// forwardTimeout after its wait, a read whose home is silent goes on without a turn.
@@ -155,7 +151,7 @@ func (g *Gateway) readAtHome(ctx context.Context, request *quirev1.ReadRequest, 
 		}()
 		turnRequest := turn.Request{
 			Name: list.Prefix, ID: request.TurnId, Hold: time.Duration(request.TurnHoldMs) * time.Millisecond,
-			IsExclusive: request.TurnRetry, IsRetry: request.TurnRetry, OnEnd: releaseSlot,
+			IsRetry: request.TurnRetry, OnEnd: releaseSlot,
 		}
 		if request.TimeoutMs != 0 {
 			turnRequest.Deadline = time.Now().Add(time.Duration(request.TimeoutMs) * time.Millisecond)
@@ -211,78 +207,17 @@ func (g *Gateway) waitForTurn(ctx context.Context, name string, ticket turn.Tick
 	if err != nil {
 		return turn.StateEnded, 0, err
 	}
+	state, snapshot := g.waitForTicket(ctx, name, ticket, minSnapshot, timeout)
+	return state, snapshot, nil
+}
+
+// waitForTicket is turn.Table.WaitForTurn with statistics.
+func (g *Gateway) waitForTicket(ctx context.Context, name string, ticket turn.Ticket, minSnapshot keyspace.Version, timeout time.Duration) (turn.State, keyspace.Version) {
 	timer := startStage(g.metrics.turnSeconds)
 	defer timer.stop()
 	state, snapshot := g.config.Turns.WaitForTurn(ctx, ticket, minSnapshot, timeout)
 	g.Statistics.RecordTurnWait(name, time.Since(timer.startedAt), state != turn.StateWaiting)
-	return state, max(snapshot, minSnapshot), nil
-}
-
-// TakeTurn waits for a turn and then takes a fresh snapshot.
-func (g *Gateway) TakeTurn(ctx context.Context, request *quirev1.TakeTurnRequest) (response *quirev1.TakeTurnResponse, err error) {
-	for _, name := range append([]string{request.Name}, request.Prefixes...) {
-		if err := keyspace.ValidatePrefix(name); err != nil {
-			return nil, err
-		}
-	}
-	response = &quirev1.TakeTurnResponse{}
-	if request.Name != "" || len(request.Prefixes) == 0 {
-		home := g.findHome(g.config.View.GetState(), keyspace.GetFolder(request.Name))
-		response, err = takeTurnMethod.Call(ctx, g.config.Peers.GetPeer(home), &gatewaypb.TakeTurnAtHomeRequest{
-			Name: request.Name, HoldMs: request.HoldMs, Principal: getPrincipalName(ctx),
-		})
-		if err != nil {
-			return nil, err
-		}
-	}
-	hasTurn := response.Ticket != 0
-	if !hasTurn {
-		response.Ticket = uint64(turn.NewLockTicket(g.config.NodeID))
-	}
-	if len(request.Prefixes) > 0 {
-		response.Snapshot, err = g.lockPrefixes(ctx, turn.Ticket(response.Ticket), request.Prefixes, time.Duration(request.HoldMs)*time.Millisecond, maxLockWait)
-	} else if !hasTurn {
-		response.Snapshot, err = g.ChooseSnapshot(ctx, 0)
-	}
-	return response, err
-}
-
-// takeTurnAtHome returns ticket 0 at once if g.turnCalls or the table is full. The transaction then runs without a turn.
-func (g *Gateway) takeTurnAtHome(ctx context.Context, request *gatewaypb.TakeTurnAtHomeRequest) (*quirev1.TakeTurnResponse, error) {
-	reservation, err := g.turnCalls.TryAdmit(admission.NewFlow(request.Principal, request.Name), turnCallBytes)
-	if errcode.Has(err, errcode.Overloaded) {
-		return &quirev1.TakeTurnResponse{}, nil
-	} else if err != nil {
-		return nil, err
-	}
-	defer g.turnCalls.Release(reservation)
-	ticket, _, err := g.config.Turns.RequestTurn(turn.Request{Name: request.Name, Hold: time.Duration(request.HoldMs) * time.Millisecond, IsExclusive: true})
-	if err != nil {
-		return nil, err
-	}
-	state, snapshot, err := g.waitForTurn(ctx, request.Name, ticket, 0, maxTurnWait)
-	if err == nil && state == turn.StateEnded {
-		return &quirev1.TakeTurnResponse{}, nil
-	} else if err == nil && state == turn.StateWaiting {
-		err = errcode.New(errcode.Overloaded, "no turn on %q within %v: more transactions arrive than can commit one after another", request.Name, maxTurnWait)
-	}
-	if retryLocks := g.locks.ListRetryLocks(request.Name); err == nil && len(retryLocks) > 0 {
-		// Their holders no longer wait for turns.
-		retryLocks.WaitForEnd(ctx)
-		snapshot, err = g.ChooseSnapshot(ctx, 0)
-	}
-	if err != nil {
-		g.config.Turns.EndTurn(ticket, 0, false)
-		return nil, err
-	}
-	return &quirev1.TakeTurnResponse{Ticket: uint64(ticket), Snapshot: snapshot}, nil
-}
-
-// EndTurn ends a turn whose transaction will not commit.
-func (g *Gateway) EndTurn(_ context.Context, request *quirev1.EndTurnRequest) (*quirev1.EndTurnResponse, error) {
-	g.endTurn(turn.Ticket(request.Ticket), 0, !request.IsAbandoned)
-	g.releaseLock(turn.Ticket(request.Ticket))
-	return &quirev1.EndTurnResponse{}, nil
+	return state, max(snapshot, minSnapshot)
 }
 
 // endTurn tells the node that issued ticket. A turn whose end is lost expires.

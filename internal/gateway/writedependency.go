@@ -33,7 +33,7 @@ func (a *commitAttempt) dependOnWrites(written []keyState, scopes *tokenScopes) 
 }
 
 // replaceTombstoneConflict reports a conflict on a tombstone of dependOnWrites as one on a range of one key.
-// A lock on that key, as a prefix, blocks the writers of the tombstone. The key is empty if the record depends on all tombstones.
+// The key is empty if the record depends on all tombstones.
 func (a *commitAttempt) replaceTombstoneConflict(response *quirev1.CommitResponse) {
 	scope, isTombstone := strings.CutPrefix(a.outcome.ConflictKey+a.outcome.ConflictRange.Start, keyspace.FolderTombstonePrefix)
 	if !isTombstone || len(a.destinations) == 0 {
@@ -59,13 +59,4 @@ func hasUnreadWrite(record *certifier.Record) bool {
 		_, isRead := slices.BinarySearch(record.ReadKeys, key)
 		return !isRead && !keyspace.RangeSet(record.ReadRanges).Contains(key) && !isTombstoneKey(key)
 	})
-}
-
-// buildNewerWriteResponse converts certifier.StatusNewerWrite.
-func (a *commitAttempt) buildNewerWriteResponse() *quirev1.CommitResponse {
-	response := &quirev1.CommitResponse{HasNewerWrite: true, Snapshot: a.record.Snapshot, NextSnapshot: a.nextSnapshot}
-	if !isTombstoneKey(a.outcome.ConflictKey) {
-		response.ConflictKey, response.Contention = a.outcome.ConflictKey, a.describeContention()
-	}
-	return response
 }

@@ -108,13 +108,31 @@ func (g *writeGroup) selectFollowers(leader *groupMember) []*groupMember {
 		member := g.members[endIndex]
 		record := &member.attempt.record
 		if byteCount += len(member.item.record) + len(member.item.bundle); byteCount > maxBatchBytes || len(member.attempt.planner.uncheckedKeys) > 0 ||
-			record.Snapshot != first.Snapshot || !slices.Equal(record.ReadKeys, first.ReadKeys) || !slices.Equal(record.ReadRanges, first.ReadRanges) ||
+			record.Snapshot != first.Snapshot || !slices.Equal(listOverwrittenReads(record), listOverwrittenReads(first)) || !slices.Equal(record.ReadRanges, first.ReadRanges) ||
 			!slices.Equal(record.WriteKeys, first.WriteKeys) || !certifier.EncodedRecord(member.item.record).MarkChained() {
 			break
 		}
 	}
 	excludeMembers(g.members[endIndex:])
 	return g.members[1:endIndex]
+}
+
+func listOverwrittenReads(record *certifier.Record) []string {
+	return slices.DeleteFunc(slices.Clone(record.ReadKeys), func(key string) bool {
+		_, isWritten := slices.BinarySearch(record.WriteKeys, key)
+		return !isWritten
+	})
+}
+
+// addFollowers chains followers to item. Its record then validates their reads too, since a chained record cannot.
+func (item *batchItem) addFollowers(record *certifier.Record, followers []*groupMember) {
+	for _, follower := range followers {
+		item.followers, record.ReadKeys = append(item.followers, follower.item), append(record.ReadKeys, follower.attempt.record.ReadKeys...)
+	}
+	if len(followers) > 0 {
+		record.ReadKeys = sortDistinct(record.ReadKeys)
+		item.record = certifier.AppendRecord(nil, record)
+	}
 }
 
 // collectFollowers returns the members that the first commit of a write group submits with its item, or none without a group.

@@ -50,15 +50,6 @@ func GetTombstoneScope(prefix string) string {
 	return prefix[:len(folder)+characterBytes]
 }
 
-// ListTombstoneScopes returns the scopes of the folder tombstones among sortedKeys.
-func ListTombstoneScopes(sortedKeys []string) (scopes []string) {
-	index, _ := slices.BinarySearch(sortedKeys, FolderTombstonePrefix)
-	for ; index < len(sortedKeys) && strings.HasPrefix(sortedKeys[index], FolderTombstonePrefix); index++ {
-		scopes = append(scopes, sortedKeys[index][len(FolderTombstonePrefix):])
-	}
-	return scopes
-}
-
 // FindAffectedKey returns the first of sortedKeys that is changedKey, from the change journal, or lies under the prefix
 // whose tombstone that is. It returns "" if there is none.
 func FindAffectedKey(sortedKeys []string, changedKey string) string {

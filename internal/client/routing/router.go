@@ -120,14 +120,6 @@ func (r *Router) PickSnapshotGateway() *Gateway {
 	return first
 }
 
-// PickOtherCommitGateway returns a random usable commit gateway other than current, or else current.
-func (r *Router) PickOtherCommitGateway(current *Gateway) *Gateway {
-	if other := r.pickBest(func(candidate *Gateway) bool { return candidate != current && candidate.getRank() == rankCommitGateway }); other != nil {
-		return other
-	}
-	return current
-}
-
 // PickGroupGateway returns the same gateway for all commits of the write group with groupID.
 func (r *Router) PickGroupGateway(current *Gateway, groupID uint64) *Gateway {
 	if preferred := r.list.Load().preferred; len(preferred) > 0 {

@@ -1,4 +1,4 @@
-// Package turn orders the transactions that contend for one folder or key.
+// Package turn orders the transactions that contend for one folder.
 //
 // A transaction aborts if another one writes into the folder that it has listed. So it takes a turn
 // before its snapshot, and the turn begins when the previous holder and the registered writers have
@@ -7,8 +7,7 @@
 // Each folder has one home among the replicas of its shard, whose Table holds its turns and its
 // writers. That replica applies their commits, so a successful transaction ends them without a message.
 //
-// The writers of a subtree have many homes. A transaction that depends on one therefore takes a prefix
-// lock in the LockTable of every gateway. It is advisory too.
+// No writer waits here. A transaction that has lost a conflict also takes a lease of package rangelease.
 //
 // Invariants:
 //   - Turns are advisory. Certification does not know of them, so a lost, expired or ignored turn costs

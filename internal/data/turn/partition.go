@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
@@ -15,7 +14,7 @@ const (
 	// maxEntryCount bounds the turns of a partition, and separately its writes.
 	maxEntryCount = 4096
 	// A folder is shared once sharedTurnCount consecutive turns have not written into it. Its readers
-	// do not conflict with each other, so it gives only exclusive turns until a holder writes.
+	// do not conflict with each other, so it gives turns only to retries until a holder writes.
 	sharedTurnCount  = 4
 	sharingSlotCount = 64
 	// maxInitialInterval bounds the start value of meanInterval, because a queue often forms behind one stalled turn.
@@ -26,8 +25,6 @@ const (
 
 // partition is the part of a Table that one mutex guards. Its methods require that mutex.
 type partition struct {
-	keyQueueCount *atomic.Int64
-
 	mutex  sync.Mutex
 	queues map[string]*queue
 	turns  map[Ticket]*turn
@@ -63,12 +60,12 @@ type queue struct {
 }
 
 type turn struct {
-	ticket                          Ticket
-	queue                           *queue
-	hold                            time.Duration
-	isExclusive, isRetry, isRefused bool
-	callerDeadline                  time.Time
-	onEnd                           func()
+	ticket             Ticket
+	queue              *queue
+	hold               time.Duration
+	isRetry, isRefused bool
+	callerDeadline     time.Time
+	onEnd              func()
 	// deadline is set by the grant, and snapshot when the holder learns of it.
 	deadline time.Time
 	snapshot keyspace.Version
@@ -171,20 +168,15 @@ func (p *partition) countReader(q *queue) {
 		*slot = sharingSlot{nameHash: q.nameHash}
 	}
 	if slot.readOnlyTurnCount++; slot.readOnlyTurnCount >= sharedTurnCount {
-		p.removeWaiters(q, func(waiter *turn) bool { return !waiter.isExclusive })
+		p.removeWaiters(q, func(waiter *turn) bool { return !waiter.isRetry })
 	}
 }
-
-func isKeyName(name string) bool { return name != "" && name[len(name)-1] != keyspace.Delimiter }
 
 func (p *partition) openQueue(name string, nameHash uint64) *queue {
 	q := p.queues[name]
 	if q == nil {
 		q = &queue{name: strings.Clone(name), nameHash: nameHash}
 		p.queues[q.name] = q
-		if isKeyName(name) {
-			p.keyQueueCount.Add(1)
-		}
 	}
 	return q
 }
@@ -244,8 +236,5 @@ func (p *partition) advanceQueue(q *queue) {
 	}
 	if p.releaseWrites(q); q.activeWriteCount == 0 {
 		delete(p.queues, q.name)
-		if isKeyName(q.name) {
-			p.keyQueueCount.Add(-1)
-		}
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 	"sort"
-	"sync/atomic"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
@@ -32,11 +31,9 @@ type Replica interface {
 
 // Table holds the queues of the folders whose home is one node.
 type Table struct {
-	nodeID  uint64
-	replica Replica
-	// keyQueueCount counts the queues whose name is a key, so that most commits look up only folders.
-	keyQueueCount atomic.Int64
-	partitions    [partitionCount]partition
+	nodeID     uint64
+	replica    Replica
+	partitions [partitionCount]partition
 }
 
 // NewTable returns an empty Table. The replica must pass the commits that it applies to ObserveCommits.
@@ -44,7 +41,7 @@ func NewTable(nodeID uint64, replica Replica) *Table {
 	t := &Table{nodeID: nodeID, replica: replica}
 	for index := range t.partitions {
 		p := &t.partitions[index]
-		p.keyQueueCount, p.queues, p.turns, p.writes = &t.keyQueueCount, map[string]*queue{}, map[Ticket]*turn{}, map[writeID]*write{}
+		p.queues, p.turns, p.writes = map[string]*queue{}, map[Ticket]*turn{}, map[writeID]*write{}
 	}
 	return t
 }
@@ -58,7 +55,7 @@ func (t *Table) lockPartition(selector uint64) *partition {
 
 // Request asks for a turn.
 type Request struct {
-	// Name is a folder or a key.
+	// Name is a folder.
 	Name string
 	// ID, unless it is 0, is equal in the copies of a hedged request. They share one turn.
 	ID uint32
@@ -66,11 +63,10 @@ type Request struct {
 	Hold time.Duration
 	// Deadline, unless it is zero, is when the caller gives up.
 	Deadline time.Time
-	// IsExclusive marks a transaction that has had a conflict. Writers wait for the whole of its turn,
-	// and it gets one on a shared folder too.
-	IsExclusive bool
-	// IsRetry puts the turn ahead of first attempts, behind which it has queued already.
+	// IsRetry marks a transaction that has had a conflict. It goes before first attempts, and gets a turn on a shared folder too.
 	IsRetry bool
+	// HasLease makes the ticket the id of a range lease too.
+	HasLease bool
 	// OnEnd, unless it is nil, is called when a turn with a ticket has ended, or at once for a further copy. It must not call the Table.
 	OnEnd func()
 }
@@ -81,8 +77,8 @@ type Request struct {
 func (t *Table) RequestTurn(request Request) (ticket Ticket, position int, err error) {
 	nameHash := computeStableHash(request.Name)
 	own := &turn{
-		ticket: newTicket(t.nodeID, request.Name, request.ID), hold: min(request.Hold, MaxHold), callerDeadline: request.Deadline,
-		isExclusive: request.IsExclusive, isRetry: request.IsRetry, onEnd: request.OnEnd,
+		ticket: newTicket(t.nodeID, request), hold: min(request.Hold, MaxHold), callerDeadline: request.Deadline,
+		isRetry: request.IsRetry, onEnd: request.OnEnd,
 	}
 	p := t.lockPartition(nameHash)
 	defer p.mutex.Unlock()
@@ -92,7 +88,7 @@ func (t *Table) RequestTurn(request Request) (ticket Ticket, position int, err e
 		}
 		return own.ticket, 1, nil
 	}
-	if !request.IsExclusive && p.isShared(nameHash) {
+	if !request.IsRetry && p.isShared(nameHash) {
 		return 0, 0, nil
 	}
 	if len(p.turns) >= maxEntryCount {
@@ -192,16 +188,12 @@ func (t *Table) EndTurn(ticket Ticket, version keyspace.Version, isReader bool) 
 // ObserveCommits ends the writes of commits that the replica has applied and published. It also ends
 // the turns under which they wrote: either a commit is the holder's, or the holder will abort.
 func (t *Table) ObserveCommits(commits []object.Commit) {
-	hasKeyQueues := t.keyQueueCount.Load() > 0
 	for _, commit := range commits {
 		previousFolder := keyspace.MaxBound
 		for _, mutation := range commit.Mutations {
 			if folder := keyspace.GetFolder(mutation.Key); folder != previousFolder {
 				t.observeWrite(folder, mutation.Key, commit.Version)
 				previousFolder = folder
-			}
-			if hasKeyQueues {
-				t.observeWrite(mutation.Key, mutation.Key, commit.Version)
 			}
 		}
 	}

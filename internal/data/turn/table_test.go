@@ -50,8 +50,8 @@ func runWithTable(t *testing.T, test func(f *fixture)) {
 			}
 			p.mutex.Unlock()
 		}
-		if f.promptCount.Load() != 0 || f.keyQueueCount.Load() != 0 {
-			t.Errorf("promptCount is %d and keyQueueCount %d, expected 0", f.promptCount.Load(), f.keyQueueCount.Load())
+		if f.promptCount.Load() != 0 {
+			t.Errorf("promptCount is %d, expected 0", f.promptCount.Load())
 		}
 	})
 }
@@ -76,14 +76,13 @@ func (f *fixture) applyCommit(key string) {
 	f.ObserveCommits([]object.Commit{{Version: f.applied.Add(1), Mutations: []object.Mutation{{Key: key}}}})
 }
 
-func (f *fixture) timeWrite(key string) (Registration, time.Duration) {
-	startTime := time.Now()
-	return f.BeginWrite(f.Context(), Write{Keys: []string{key}, MaxWait: 10 * time.Millisecond}), time.Since(startTime)
+func (f *fixture) beginWrite(key string) Registration {
+	return f.BeginWrite(Write{Key: key, MaxWait: 10 * time.Millisecond})
 }
 
 func TestAppliedCommitsEndTurnsAndWrites(t *testing.T) {
 	runWithTable(t, func(f *fixture) {
-		f.timeWrite(folder + "a")
+		f.beginWrite(folder + "a")
 		first, second := f.requestTurn(Request{}), f.requestTurn(Request{})
 		f.applyCommit(folder + "child/a")
 		f.expectState(first, StateWaiting)
@@ -99,24 +98,24 @@ func TestAppliedCommitsEndTurnsAndWrites(t *testing.T) {
 	})
 }
 
-func TestWriterFollowsAYoungTurnAndWaitsForAnExclusiveOne(t *testing.T) {
+func TestWriterFollowsAYoungTurn(t *testing.T) {
 	runWithTable(t, func(f *fixture) {
 		first := f.requestTurn(Request{})
 		time.Sleep(4 * time.Millisecond)
-		if result, elapsed := f.timeWrite(folder + "a"); result != (Registration{Predecessor: first, PredecessorTimeout: 6 * time.Millisecond}) || elapsed != 0 {
-			f.Errorf("the write returned %+v after %v, expected the holder as its predecessor for 6ms", result, elapsed)
+		if result := f.beginWrite(folder + "a"); result != (Registration{Predecessor: first, PredecessorTimeout: 6 * time.Millisecond}) {
+			f.Errorf("the write returned %+v, expected the holder as its predecessor for 6ms", result)
 		}
 		time.Sleep(6 * time.Millisecond)
-		if result, _ := f.timeWrite(folder + "a"); result != (Registration{}) {
+		if result := f.beginWrite(folder + "a"); result != (Registration{}) {
 			f.Errorf("the write returned %+v during an old turn, expected no predecessor", result)
 		}
-		second, retry := f.requestTurn(Request{}), f.requestTurn(Request{IsExclusive: true, IsRetry: true})
+		second, retry := f.requestTurn(Request{}), f.requestTurn(Request{IsRetry: true})
 		f.EndTurn(first, 0, false)
-		f.EndWrite([]string{folder + "a"}, 0)
+		f.EndWrite(folder+"a", 0)
 		f.expectState(retry, StateGranted)
 		f.expectState(second, StateWaiting)
-		if result, _ := f.timeWrite(folder + "b"); !result.IsBlocked || !result.IsContended {
-			f.Errorf("the write returned %+v during an exclusive turn", result)
+		if result := f.beginWrite(folder + "b"); result.Predecessor != retry || !result.IsContended {
+			f.Errorf("the write returned %+v during the turn of a retry", result)
 		}
 	})
 }
@@ -137,33 +136,22 @@ func TestCopiesOfARequestShareOneTurn(t *testing.T) {
 
 func TestWritersRunBetweenTurns(t *testing.T) {
 	runWithTable(t, func(f *fixture) {
-		first, second := f.requestTurn(Request{IsExclusive: true}), f.requestTurn(Request{})
-		var startedCount atomic.Int64
-		expectStartedCount := func(expected int) {
-			f.Helper()
-			if synctest.Wait(); startedCount.Load() != int64(expected) {
-				f.Fatalf("%d writes have started, expected %d", startedCount.Load(), expected)
+		first, second := f.requestTurn(Request{IsRetry: true}), f.requestTurn(Request{})
+		getKey := func(index int) string { return folder + strconv.Itoa(index) }
+		f.beginWrite(getKey(0))
+		f.EndTurn(first, 10, false)
+		for index := range 1 + maxOvertakeCount {
+			if result := f.beginWrite(getKey(index)); result.Predecessor != 0 {
+				f.Fatalf("write %d returned %+v between two turns, expected no predecessor", index, result)
 			}
 		}
-		getKeys := func(index int) []string { return []string{folder + strconv.Itoa(index)} }
-		beginWrite := func(index int) {
-			f.BeginWrite(f.Context(), Write{Keys: getKeys(index), MaxWait: time.Second})
-			startedCount.Add(1)
-		}
-		go beginWrite(0)
-		expectStartedCount(0)
-		f.EndTurn(first, 10, false)
-		for index := 1; index <= maxOvertakeCount; index++ {
-			go beginWrite(index)
-		}
-		expectStartedCount(1 + maxOvertakeCount)
 		// Further writers ahead of the second turn could postpone it forever.
-		if result, _ := f.timeWrite(folder + "last"); result.Predecessor != second {
+		if result := f.beginWrite(folder + "last"); result.Predecessor != second {
 			f.Fatalf("the last write returned %+v, expected the second turn as its predecessor", result)
 		}
 		for index := range 1 + maxOvertakeCount {
 			f.expectState(second, StateWaiting)
-			f.EndWrite(getKeys(index), keyspace.Version(20-index))
+			f.EndWrite(getKey(index), keyspace.Version(20-index))
 		}
 		if state, version := f.WaitForTurn(f.Context(), second, 0, 0); state != StateGranted || version != 20 {
 			f.Fatalf("the second turn has state %d at version %d, expected a grant at 20", state, version)
@@ -180,9 +168,9 @@ func TestWritersRunBetweenTurns(t *testing.T) {
 func TestAbandonedTurnsAndWritesExpire(t *testing.T) {
 	runWithTable(t, func(f *fixture) {
 		startTime := time.Now()
-		f.requestTurn(Request{Hold: time.Hour, IsExclusive: true})
+		f.requestTurn(Request{Hold: time.Hour, IsRetry: true})
 		absentWaiter := f.requestTurn(Request{})
-		f.timeWrite(folder + "a")
+		f.beginWrite(folder + "a")
 		state, _ := f.WaitForTurn(f.Context(), f.requestTurn(Request{}), 0, time.Minute)
 		if elapsed := time.Since(startTime); state != StateGranted || elapsed != MaxHold+writeTimeout {
 			f.Errorf("the last turn has state %d after %v, expected a grant after %v", state, elapsed, MaxHold+writeTimeout)
@@ -216,7 +204,7 @@ func TestOnlyReadersReleaseAQueue(t *testing.T) {
 		if f.expectState(last, StateEnded); f.requestTurn(Request{}) != 0 {
 			f.Error("a shared folder gave a turn")
 		}
-		f.expectState(f.requestTurn(Request{IsExclusive: true}), StateGranted)
+		f.expectState(f.requestTurn(Request{IsRetry: true}), StateGranted)
 		f.applyCommit(folder + "a")
 		f.expectState(f.requestTurn(Request{}), StateGranted)
 	})
@@ -263,15 +251,15 @@ func TestRandomTrafficLeavesNothingBehind(t *testing.T) {
 				key, ticket, flag := folder+strconv.Itoa(step>>4%3), tickets[step>>8%len(tickets)], step>>7&1 == 0
 				switch step % 8 {
 				case 0, 1:
-					tickets = append(tickets, f.requestTurn(Request{Name: []string{folder, key}[step%2], IsExclusive: flag, IsRetry: flag}))
+					tickets = append(tickets, f.requestTurn(Request{IsRetry: flag}))
 				case 2:
 					go f.WaitForTurn(f.Context(), ticket, 0, time.Second)
 				case 3:
 					f.EndTurn(ticket, 0, flag)
 				case 4, 5:
-					go f.BeginWrite(f.Context(), Write{Keys: []string{key}, Ticket: ticket, MaxWait: 10 * time.Millisecond})
+					f.BeginWrite(Write{Key: key, Ticket: ticket, MaxWait: 10 * time.Millisecond})
 				case 6:
-					f.EndWrite([]string{key}, 0)
+					f.EndWrite(key, 0)
 				default:
 					f.applyCommit(key)
 				}

@@ -3,21 +3,28 @@ package turn
 import (
 	"cmp"
 	"math/rand/v2"
-
-	"github.com/palisade-docs/quire/internal/base/keyspace"
 )
 
-// Ticket identifies a turn, and is 0 for none. From its highest bits down it holds 16 bits of the
-// home's node id, 32 random bits, and 16 bits of the hash of the turn's name.
+// Ticket identifies a turn, a range lease or both, and is 0 for none. From its highest bits down it holds 16 bits
+// of the home's node id, leaseBit, 31 random bits, and 16 bits of the hash of the turn's folder.
 type Ticket uint64
 
-// newTicket draws the random bits if id is 0.
-func newTicket(nodeID uint64, name string, id uint32) Ticket {
-	return Ticket(nodeID<<48 | uint64(cmp.Or(id, rand.Uint32()|1))<<16 | uint64(uint16(computeStableHash(name))))
+const leaseBit = 1 << 47
+
+// newTicket draws the random bits if request.ID is 0.
+func newTicket(nodeID uint64, request Request) Ticket {
+	ticket := Ticket(nodeID<<48|uint64(cmp.Or(request.ID, rand.Uint32()|1))<<16|uint64(uint16(computeStableHash(request.Name)))) &^ leaseBit
+	if request.HasLease {
+		ticket |= leaseBit
+	}
+	return ticket
 }
 
-// NewLockTicket returns the ticket of a prefix lock whose holder has no turn in a Table.
-func NewLockTicket(nodeID uint64) Ticket { return newTicket(nodeID, keyspace.MaxBound, 0) }
+// NewLeaseTicket returns the ticket of a range lease without a turn.
+func NewLeaseTicket(randomBits uint64) Ticket { return Ticket(leaseBit | randomBits%leaseBit) }
+
+// HasLease reports whether t is also the id of a range lease.
+func (t Ticket) HasLease() bool { return t&leaseBit != 0 }
 
 // IsFromNode reports whether the table of nodeID may have issued t.
 func (t Ticket) IsFromNode(nodeID uint64) bool { return uint16(t>>48) == uint16(nodeID) }

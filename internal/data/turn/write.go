@@ -1,7 +1,6 @@
 package turn
 
 import (
-	"context"
 	"slices"
 	"strings"
 	"time"
@@ -22,30 +21,25 @@ type writeID struct {
 // write is a commit that writes under the name of its queue without holding the turn.
 type write struct {
 	writeID
-	// released is nil unless the write is behind a turn. It is closed when the write becomes active or ends.
-	released chan struct{}
+	// isBehindTurn is set until the write becomes active.
+	isBehindTurn bool
 	// deadline is set when the write becomes active.
 	deadline time.Time
 }
 
 // Write describes what one commit writes directly into one folder.
 type Write struct {
-	// Keys is not empty, and holds the commit's first keys in that folder, in ascending order.
-	Keys []string
+	// Key is the commit's first key in that folder.
+	Key string
 	// Ticket is the commit's own turn, or 0.
 	Ticket Ticket
-	// MaxWait is the age of a turn up to which its commit is expected at the leader. It also bounds the wait
-	// of one call for an exclusive turn.
+	// MaxWait is the age of a turn up to which its commit is expected at the leader.
 	MaxWait time.Duration
-	// IsNonblocking returns IsBlocked instead of waiting.
-	IsNonblocking bool
 }
 
 // Registration is the result of BeginWrite.
 type Registration struct {
-	// IsBlocked reports that the commit should wait longer, by calling again.
-	IsBlocked bool
-	// IsContended reports that transactions queue for the folder or for one of the keys.
+	// IsContended reports that transactions queue for the folder.
 	IsContended bool
 	// Predecessor, unless it is 0, is the turn whose commit should precede this one in the log. That is worth
 	// waiting for until PredecessorTimeout.
@@ -53,85 +47,46 @@ type Registration struct {
 	PredecessorTimeout time.Duration
 }
 
-// BeginWrite registers a commit, and returns when it may be proposed. It waits only for exclusive turns. The write
-// ends when the commit is applied, or with EndWrite.
-func (t *Table) BeginWrite(ctx context.Context, w Write) (result Registration) {
-	t.registerWrite(ctx, keyspace.GetFolder(w.Keys[0]), w.Keys[0], w, &result)
-	if t.keyQueueCount.Load() > 0 {
-		for _, key := range w.Keys {
-			t.registerWrite(ctx, key, key, w, &result)
-		}
-	}
-	return result
-}
-
-func (t *Table) registerWrite(ctx context.Context, name, key string, w Write, result *Registration) {
+// BeginWrite registers a commit. The write ends when the commit is applied, or with EndWrite.
+func (t *Table) BeginWrite(w Write) (result Registration) {
+	name := keyspace.GetFolder(w.Key)
 	nameHash := computeStableHash(name)
 	p := t.lockPartition(nameHash)
 	defer p.mutex.Unlock()
-	if len(p.writes) >= maxEntryCount || isKeyName(name) && p.queues[name] == nil {
-		return
+	if len(p.writes) >= maxEntryCount {
+		return result
 	}
 	q := p.openQueue(name, nameHash)
-	result.IsContended = result.IsContended || len(q.waiters) > 0 || q.holder != nil && q.holder.isExclusive
-	if q.holder != nil && q.holder.ticket == w.Ticket {
-		return
+	if result.IsContended = len(q.waiters) > 0 || q.holder != nil && q.holder.isRetry; q.holder != nil && q.holder.ticket == w.Ticket {
+		return result
 	}
-	own := p.writes[writeID{q, key}]
+	own := p.writes[writeID{q, w.Key}]
 	if own == nil {
-		own = &write{writeID: writeID{q, strings.Clone(key)}}
+		own = &write{writeID: writeID{q, strings.Clone(w.Key)}}
 		p.writes[own.writeID] = own
 		if q.overtakeCount += min(len(q.waiters), 1); q.holder != nil || q.overtakeCount > maxOvertakeCount {
-			own.released, q.blockedWrites = make(chan struct{}), append(q.blockedWrites, own)
+			own.isBehindTurn, q.blockedWrites = true, append(q.blockedWrites, own)
 		} else {
 			p.activateWrite(own)
 		}
 	}
-	if own.isBehindExclusiveTurn() && !w.IsNonblocking {
-		t.waitUnlocked(ctx, p, q.name, own.released, w.MaxWait)
-	}
-	switch predecessor := own.getPredecessor(); {
-	case predecessor == nil:
-	case predecessor.isExclusive:
-		result.IsBlocked = true
-	case predecessor != q.holder:
-		result.Predecessor, result.PredecessorTimeout = predecessor.ticket, w.MaxWait
-	case time.Since(q.grantTime) < w.MaxWait:
-		result.Predecessor, result.PredecessorTimeout = predecessor.ticket, max(0, w.MaxWait-time.Since(q.grantTime))
-	}
-}
-
-// getPredecessor returns the turn that w is behind, or nil if w is active or has ended.
-func (w *write) getPredecessor() *turn {
 	switch {
-	case w.released == nil:
-		return nil
-	case w.queue.holder != nil:
-		return w.queue.holder
-	default:
-		return w.queue.waiters[0]
+	case !own.isBehindTurn:
+	case q.holder == nil:
+		result.Predecessor, result.PredecessorTimeout = q.waiters[0].ticket, w.MaxWait
+	case time.Since(q.grantTime) < w.MaxWait:
+		result.Predecessor, result.PredecessorTimeout = q.holder.ticket, max(0, w.MaxWait-time.Since(q.grantTime))
 	}
+	return result
 }
 
-func (w *write) isBehindExclusiveTurn() bool {
-	predecessor := w.getPredecessor()
-	return predecessor != nil && predecessor.isExclusive
-}
-
-// EndWrite ends the registration of keys. version is 0 or includes their commit.
-func (t *Table) EndWrite(keys []string, version keyspace.Version) {
-	endUnder := func(name, key string) {
-		p := t.lockPartition(computeStableHash(name))
-		defer p.mutex.Unlock()
-		if own := p.writes[writeID{p.queues[name], key}]; own != nil {
-			p.endWrite(own, version)
-		}
-	}
-	endUnder(keyspace.GetFolder(keys[0]), keys[0])
-	if t.keyQueueCount.Load() > 0 {
-		for _, key := range keys {
-			endUnder(key, key)
-		}
+// EndWrite ends the registration with Write.Key key. version is 0 or includes its commit.
+func (t *Table) EndWrite(key string, version keyspace.Version) {
+	name := keyspace.GetFolder(key)
+	p := t.lockPartition(computeStableHash(name))
+	defer p.mutex.Unlock()
+	if own := p.writes[writeID{p.queues[name], key}]; own != nil {
+		p.endWrite(own, version)
 	}
 }
 
@@ -139,18 +94,13 @@ func (p *partition) endWrite(own *write, version keyspace.Version) {
 	delete(p.writes, own.writeID)
 	p.stopIdleTimer()
 	q := own.queue
-	if own.released != nil {
-		q.unblockWrite(own)
+	if own.isBehindTurn {
+		q.blockedWrites = slices.DeleteFunc(q.blockedWrites, func(other *write) bool { return other == own })
 	} else {
 		q.activeWriteCount--
 	}
 	q.version = max(q.version, version)
 	p.advanceQueue(q)
-}
-
-func (q *queue) unblockWrite(own *write) {
-	close(own.released)
-	own.released, q.blockedWrites = nil, slices.DeleteFunc(q.blockedWrites, func(other *write) bool { return other == own })
 }
 
 func (p *partition) activateWrite(own *write) {
@@ -161,8 +111,7 @@ func (p *partition) activateWrite(own *write) {
 // releaseWrites activates the blocked writes of a queue without a holder.
 func (p *partition) releaseWrites(q *queue) {
 	for _, blocked := range q.blockedWrites {
-		close(blocked.released)
-		blocked.released = nil
+		blocked.isBehindTurn = false
 		p.activateWrite(blocked)
 	}
 	q.blockedWrites, q.overtakeCount = nil, 0

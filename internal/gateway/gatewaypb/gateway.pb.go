@@ -219,10 +219,8 @@ func (x *BeginWriteRequest) GetVersion() uint64 {
 }
 
 type BeginWriteResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// An exclusive turn is still held. The caller repeats the request.
-	IsBlocked   bool `protobuf:"varint,1,opt,name=is_blocked,json=isBlocked,proto3" json:"is_blocked,omitempty"`
-	IsContended bool `protobuf:"varint,2,opt,name=is_contended,json=isContended,proto3" json:"is_contended,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	IsContended bool                   `protobuf:"varint,2,opt,name=is_contended,json=isContended,proto3" json:"is_contended,omitempty"`
 	// The first checked key that exists, if any.
 	OccupiedKey string `protobuf:"bytes,3,opt,name=occupied_key,json=occupiedKey,proto3" json:"occupied_key,omitempty"`
 	// The turn whose commit should precede this one in the log, or 0, and how long that is worth waiting for.
@@ -262,13 +260,6 @@ func (*BeginWriteResponse) Descriptor() ([]byte, []int) {
 	return file_internal_gateway_gatewaypb_gateway_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *BeginWriteResponse) GetIsBlocked() bool {
-	if x != nil {
-		return x.IsBlocked
-	}
-	return false
-}
-
 func (x *BeginWriteResponse) GetIsContended() bool {
 	if x != nil {
 		return x.IsContended
@@ -299,12 +290,8 @@ func (x *BeginWriteResponse) GetPredecessorTimeoutUs() uint32 {
 
 // BeginWritesRequest holds the registrations of one batch at one home.
 type BeginWritesRequest struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Writes []*BeginWriteRequest   `protobuf:"bytes,1,rep,name=writes,proto3" json:"writes,omitempty"`
-	// Otherwise a write that must wait is answered with is_blocked at once.
-	MayWait bool `protobuf:"varint,2,opt,name=may_wait,json=mayWait,proto3" json:"may_wait,omitempty"`
-	// The principal that is charged for the wait.
-	Principal     string `protobuf:"bytes,3,opt,name=principal,proto3" json:"principal,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Writes        []*BeginWriteRequest   `protobuf:"bytes,1,rep,name=writes,proto3" json:"writes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -344,20 +331,6 @@ func (x *BeginWritesRequest) GetWrites() []*BeginWriteRequest {
 		return x.Writes
 	}
 	return nil
-}
-
-func (x *BeginWritesRequest) GetMayWait() bool {
-	if x != nil {
-		return x.MayWait
-	}
-	return false
-}
-
-func (x *BeginWritesRequest) GetPrincipal() string {
-	if x != nil {
-		return x.Principal
-	}
-	return ""
 }
 
 type BeginWritesResponse struct {
@@ -410,8 +383,8 @@ type EndCommitRequest struct {
 	Ticket uint64                 `protobuf:"fixed64,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	// The holder of ticket has finished without writing under the turn's name.
 	IsReader bool `protobuf:"varint,2,opt,name=is_reader,json=isReader,proto3" json:"is_reader,omitempty"`
-	// As in BeginWriteRequest, with the folder.
-	Keys []string `protobuf:"bytes,3,rep,name=keys,proto3" json:"keys,omitempty"`
+	// The first key of a BeginWriteRequest, with its folder.
+	Key string `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
 	// A version that includes the commit, or 0.
 	Version       uint64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -462,11 +435,11 @@ func (x *EndCommitRequest) GetIsReader() bool {
 	return false
 }
 
-func (x *EndCommitRequest) GetKeys() []string {
+func (x *EndCommitRequest) GetKey() string {
 	if x != nil {
-		return x.Keys
+		return x.Key
 	}
-	return nil
+	return ""
 }
 
 func (x *EndCommitRequest) GetVersion() uint64 {
@@ -566,11 +539,13 @@ func (x *ForwardedReadRequest) GetPrincipal() string {
 	return ""
 }
 
-// TakeTurnAtHomeRequest is a forwarded quire.v1.TakeTurnRequest without its prefixes.
+// TakeTurnAtHomeRequest waits for the turn of a folder, ahead of first attempts.
 type TakeTurnAtHomeRequest struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	HoldMs uint32                 `protobuf:"varint,2,opt,name=hold_ms,json=holdMs,proto3" json:"hold_ms,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	HoldMs    uint32                 `protobuf:"varint,2,opt,name=hold_ms,json=holdMs,proto3" json:"hold_ms,omitempty"`
+	TurnId    uint32                 `protobuf:"fixed32,3,opt,name=turn_id,json=turnId,proto3" json:"turn_id,omitempty"`
+	TimeoutMs uint32                 `protobuf:"varint,4,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	// The principal that is charged for the wait.
 	Principal     string `protobuf:"bytes,5,opt,name=principal,proto3" json:"principal,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -621,230 +596,25 @@ func (x *TakeTurnAtHomeRequest) GetHoldMs() uint32 {
 	return 0
 }
 
+func (x *TakeTurnAtHomeRequest) GetTurnId() uint32 {
+	if x != nil {
+		return x.TurnId
+	}
+	return 0
+}
+
+func (x *TakeTurnAtHomeRequest) GetTimeoutMs() uint32 {
+	if x != nil {
+		return x.TimeoutMs
+	}
+	return 0
+}
+
 func (x *TakeTurnAtHomeRequest) GetPrincipal() string {
 	if x != nil {
 		return x.Principal
 	}
 	return ""
-}
-
-// AcquireLockRequest has the fields of turn.LockRequest.
-type AcquireLockRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ticket        uint64                 `protobuf:"fixed64,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
-	Principal     string                 `protobuf:"bytes,2,opt,name=principal,proto3" json:"principal,omitempty"`
-	Prefixes      []string               `protobuf:"bytes,3,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
-	HoldMs        uint32                 `protobuf:"varint,4,opt,name=hold_ms,json=holdMs,proto3" json:"hold_ms,omitempty"`
-	Sequence      uint64                 `protobuf:"varint,5,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *AcquireLockRequest) Reset() {
-	*x = AcquireLockRequest{}
-	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[9]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *AcquireLockRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*AcquireLockRequest) ProtoMessage() {}
-
-func (x *AcquireLockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[9]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use AcquireLockRequest.ProtoReflect.Descriptor instead.
-func (*AcquireLockRequest) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_gatewaypb_gateway_proto_rawDescGZIP(), []int{9}
-}
-
-func (x *AcquireLockRequest) GetTicket() uint64 {
-	if x != nil {
-		return x.Ticket
-	}
-	return 0
-}
-
-func (x *AcquireLockRequest) GetPrincipal() string {
-	if x != nil {
-		return x.Principal
-	}
-	return ""
-}
-
-func (x *AcquireLockRequest) GetPrefixes() []string {
-	if x != nil {
-		return x.Prefixes
-	}
-	return nil
-}
-
-func (x *AcquireLockRequest) GetHoldMs() uint32 {
-	if x != nil {
-		return x.HoldMs
-	}
-	return 0
-}
-
-func (x *AcquireLockRequest) GetSequence() uint64 {
-	if x != nil {
-		return x.Sequence
-	}
-	return 0
-}
-
-// UpdateLockRequest renews or releases a prefix lock.
-type UpdateLockRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ticket        uint64                 `protobuf:"fixed64,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
-	IsRelease     bool                   `protobuf:"varint,2,opt,name=is_release,json=isRelease,proto3" json:"is_release,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *UpdateLockRequest) Reset() {
-	*x = UpdateLockRequest{}
-	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[10]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *UpdateLockRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*UpdateLockRequest) ProtoMessage() {}
-
-func (x *UpdateLockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[10]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use UpdateLockRequest.ProtoReflect.Descriptor instead.
-func (*UpdateLockRequest) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_gatewaypb_gateway_proto_rawDescGZIP(), []int{10}
-}
-
-func (x *UpdateLockRequest) GetTicket() uint64 {
-	if x != nil {
-		return x.Ticket
-	}
-	return 0
-}
-
-func (x *UpdateLockRequest) GetIsRelease() bool {
-	if x != nil {
-		return x.IsRelease
-	}
-	return false
-}
-
-// AddBarrierRequest has the parameters of turn.LockTable.AddBarrier.
-type AddBarrierRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Principal     string                 `protobuf:"bytes,1,opt,name=principal,proto3" json:"principal,omitempty"`
-	Prefixes      []string               `protobuf:"bytes,2,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *AddBarrierRequest) Reset() {
-	*x = AddBarrierRequest{}
-	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[11]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *AddBarrierRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*AddBarrierRequest) ProtoMessage() {}
-
-func (x *AddBarrierRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[11]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use AddBarrierRequest.ProtoReflect.Descriptor instead.
-func (*AddBarrierRequest) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_gatewaypb_gateway_proto_rawDescGZIP(), []int{11}
-}
-
-func (x *AddBarrierRequest) GetPrincipal() string {
-	if x != nil {
-		return x.Principal
-	}
-	return ""
-}
-
-func (x *AddBarrierRequest) GetPrefixes() []string {
-	if x != nil {
-		return x.Prefixes
-	}
-	return nil
-}
-
-type LockResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *LockResponse) Reset() {
-	*x = LockResponse{}
-	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[12]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LockResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LockResponse) ProtoMessage() {}
-
-func (x *LockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[12]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LockResponse.ProtoReflect.Descriptor instead.
-func (*LockResponse) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_gatewaypb_gateway_proto_rawDescGZIP(), []int{12}
 }
 
 var File_internal_gateway_gatewaypb_gateway_proto protoreflect.FileDescriptor
@@ -869,47 +639,32 @@ const file_internal_gateway_gatewaypb_gateway_proto_rawDesc = "" +
 	"\x06ticket\x18\x03 \x01(\x06R\x06ticket\x12\x1e\n" +
 	"\vmax_wait_us\x18\x04 \x01(\rR\tmaxWaitUs\x12!\n" +
 	"\fchecked_mask\x18\x05 \x01(\x04R\vcheckedMask\x12\x18\n" +
-	"\aversion\x18\x06 \x01(\x04R\aversion\"\xd1\x01\n" +
-	"\x12BeginWriteResponse\x12\x1d\n" +
-	"\n" +
-	"is_blocked\x18\x01 \x01(\bR\tisBlocked\x12!\n" +
+	"\aversion\x18\x06 \x01(\x04R\aversion\"\xb2\x01\n" +
+	"\x12BeginWriteResponse\x12!\n" +
 	"\fis_contended\x18\x02 \x01(\bR\visContended\x12!\n" +
 	"\foccupied_key\x18\x03 \x01(\tR\voccupiedKey\x12 \n" +
 	"\vpredecessor\x18\x04 \x01(\x06R\vpredecessor\x124\n" +
-	"\x16predecessor_timeout_us\x18\x05 \x01(\rR\x14predecessorTimeoutUs\"\x90\x01\n" +
+	"\x16predecessor_timeout_us\x18\x05 \x01(\rR\x14predecessorTimeoutUs\"W\n" +
 	"\x12BeginWritesRequest\x12A\n" +
-	"\x06writes\x18\x01 \x03(\v2).quire.internal.gateway.BeginWriteRequestR\x06writes\x12\x19\n" +
-	"\bmay_wait\x18\x02 \x01(\bR\amayWait\x12\x1c\n" +
-	"\tprincipal\x18\x03 \x01(\tR\tprincipal\"[\n" +
+	"\x06writes\x18\x01 \x03(\v2).quire.internal.gateway.BeginWriteRequestR\x06writes\"[\n" +
 	"\x13BeginWritesResponse\x12D\n" +
-	"\aresults\x18\x01 \x03(\v2*.quire.internal.gateway.BeginWriteResponseR\aresults\"u\n" +
+	"\aresults\x18\x01 \x03(\v2*.quire.internal.gateway.BeginWriteResponseR\aresults\"s\n" +
 	"\x10EndCommitRequest\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\x06R\x06ticket\x12\x1b\n" +
-	"\tis_reader\x18\x02 \x01(\bR\bisReader\x12\x12\n" +
-	"\x04keys\x18\x03 \x03(\tR\x04keys\x12\x18\n" +
+	"\tis_reader\x18\x02 \x01(\bR\bisReader\x12\x10\n" +
+	"\x03key\x18\x03 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x04 \x01(\x04R\aversion\"\x13\n" +
 	"\x11EndCommitResponse\"_\n" +
 	"\x14ForwardedReadRequest\x12)\n" +
 	"\x04read\x18\x01 \x01(\v2\x15.quire.v1.ReadRequestR\x04read\x12\x1c\n" +
-	"\tprincipal\x18\x02 \x01(\tR\tprincipal\"b\n" +
+	"\tprincipal\x18\x02 \x01(\tR\tprincipal\"\x9a\x01\n" +
 	"\x15TakeTurnAtHomeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
-	"\ahold_ms\x18\x02 \x01(\rR\x06holdMs\x12\x1c\n" +
-	"\tprincipal\x18\x05 \x01(\tR\tprincipal\"\x9b\x01\n" +
-	"\x12AcquireLockRequest\x12\x16\n" +
-	"\x06ticket\x18\x01 \x01(\x06R\x06ticket\x12\x1c\n" +
-	"\tprincipal\x18\x02 \x01(\tR\tprincipal\x12\x1a\n" +
-	"\bprefixes\x18\x03 \x03(\tR\bprefixes\x12\x17\n" +
-	"\ahold_ms\x18\x04 \x01(\rR\x06holdMs\x12\x1a\n" +
-	"\bsequence\x18\x05 \x01(\x04R\bsequence\"J\n" +
-	"\x11UpdateLockRequest\x12\x16\n" +
-	"\x06ticket\x18\x01 \x01(\x06R\x06ticket\x12\x1d\n" +
+	"\ahold_ms\x18\x02 \x01(\rR\x06holdMs\x12\x17\n" +
+	"\aturn_id\x18\x03 \x01(\aR\x06turnId\x12\x1d\n" +
 	"\n" +
-	"is_release\x18\x02 \x01(\bR\tisRelease\"M\n" +
-	"\x11AddBarrierRequest\x12\x1c\n" +
-	"\tprincipal\x18\x01 \x01(\tR\tprincipal\x12\x1a\n" +
-	"\bprefixes\x18\x02 \x03(\tR\bprefixes\"\x0e\n" +
-	"\fLockResponseB;Z9github.com/palisade-docs/quire/internal/gateway/gatewaypbb\x06proto3"
+	"timeout_ms\x18\x04 \x01(\rR\ttimeoutMs\x12\x1c\n" +
+	"\tprincipal\x18\x05 \x01(\tR\tprincipalB;Z9github.com/palisade-docs/quire/internal/gateway/gatewaypbb\x06proto3"
 
 var (
 	file_internal_gateway_gatewaypb_gateway_proto_rawDescOnce sync.Once
@@ -923,7 +678,7 @@ func file_internal_gateway_gatewaypb_gateway_proto_rawDescGZIP() []byte {
 	return file_internal_gateway_gatewaypb_gateway_proto_rawDescData
 }
 
-var file_internal_gateway_gatewaypb_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_gateway_gatewaypb_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_gateway_gatewaypb_gateway_proto_goTypes = []any{
 	(*UploadToken)(nil),           // 0: quire.internal.gateway.UploadToken
 	(*BeginWriteRequest)(nil),     // 1: quire.internal.gateway.BeginWriteRequest
@@ -934,21 +689,17 @@ var file_internal_gateway_gatewaypb_gateway_proto_goTypes = []any{
 	(*EndCommitResponse)(nil),     // 6: quire.internal.gateway.EndCommitResponse
 	(*ForwardedReadRequest)(nil),  // 7: quire.internal.gateway.ForwardedReadRequest
 	(*TakeTurnAtHomeRequest)(nil), // 8: quire.internal.gateway.TakeTurnAtHomeRequest
-	(*AcquireLockRequest)(nil),    // 9: quire.internal.gateway.AcquireLockRequest
-	(*UpdateLockRequest)(nil),     // 10: quire.internal.gateway.UpdateLockRequest
-	(*AddBarrierRequest)(nil),     // 11: quire.internal.gateway.AddBarrierRequest
-	(*LockResponse)(nil),          // 12: quire.internal.gateway.LockResponse
-	(*v1.ReadRequest)(nil),        // 13: quire.v1.ReadRequest
+	(*v1.ReadRequest)(nil),        // 9: quire.v1.ReadRequest
 }
 var file_internal_gateway_gatewaypb_gateway_proto_depIdxs = []int32{
-	1,  // 0: quire.internal.gateway.BeginWritesRequest.writes:type_name -> quire.internal.gateway.BeginWriteRequest
-	2,  // 1: quire.internal.gateway.BeginWritesResponse.results:type_name -> quire.internal.gateway.BeginWriteResponse
-	13, // 2: quire.internal.gateway.ForwardedReadRequest.read:type_name -> quire.v1.ReadRequest
-	3,  // [3:3] is the sub-list for method output_type
-	3,  // [3:3] is the sub-list for method input_type
-	3,  // [3:3] is the sub-list for extension type_name
-	3,  // [3:3] is the sub-list for extension extendee
-	0,  // [0:3] is the sub-list for field type_name
+	1, // 0: quire.internal.gateway.BeginWritesRequest.writes:type_name -> quire.internal.gateway.BeginWriteRequest
+	2, // 1: quire.internal.gateway.BeginWritesResponse.results:type_name -> quire.internal.gateway.BeginWriteResponse
+	9, // 2: quire.internal.gateway.ForwardedReadRequest.read:type_name -> quire.v1.ReadRequest
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_gateway_gatewaypb_gateway_proto_init() }
@@ -962,7 +713,7 @@ func file_internal_gateway_gatewaypb_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_gateway_gatewaypb_gateway_proto_rawDesc), len(file_internal_gateway_gatewaypb_gateway_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -315,7 +315,7 @@ func TestStalledCommitWithASnapshotConflictsOnlyOnItsReads(t *testing.T) {
 	})
 }
 
-func TestSlowCommitWithoutAnIDKeepsItsPrefixLock(t *testing.T) {
+func TestSlowCommitWithoutAnIDKeepsItsLease(t *testing.T) {
 	runWithCluster(t, testcluster.Options{NodeCount: 3}, func(f *fixture) {
 		f.cluster.WaitUntilHealthy(time.Minute)
 		lockPrefix := func(prefix string, holdMs int) (turn struct{ Snapshot, Ticket string }) {
@@ -324,7 +324,7 @@ func TestSlowCommitWithoutAnIDKeepsItsPrefixLock(t *testing.T) {
 			f.requireNoError(json.Unmarshal([]byte(response.body), &turn))
 			return turn
 		}
-		// The lock of the destination delays the move.
+		// The lease of the destination delays the move.
 		source, destination := lockPrefix("acme/", 4000), lockPrefix("moved/", 8000)
 		var writers sync.WaitGroup
 		writers.Go(func() { _, _ = f.root.Put(f.Context(), "acme/b", nil) })
@@ -384,6 +384,8 @@ func TestSlowCommitIsRefusedOnlyByDeletesOfItsOwnPrefixes(t *testing.T) {
 			time.Sleep(5 * time.Second)
 			f.cluster.Restart(0)
 			f.cluster.WaitUntilHealthy(time.Minute)
+			// A dial over the slow link would shorten delay to less than the stall threshold.
+			f.expectStatus(http.StatusOK, http.MethodGet, objects+"acme/a", "")
 			f.cluster.Network.SetSendDelay(f.cluster.GetAddress(0), 200*time.Millisecond)
 			statuses := make(chan int, 1)
 			go func() {
@@ -391,7 +393,7 @@ func TestSlowCommitIsRefusedOnlyByDeletesOfItsOwnPrefixes(t *testing.T) {
 			}()
 			isDeleted, deleteTime := false, time.Now().Add(delay)
 			for ; len(statuses) == 0; time.Sleep(30 * time.Millisecond) {
-				// A transaction that has its snapshot takes no prefix lock.
+				// A transaction that has its snapshot takes no lease.
 				tx, prefix := f.root.Begin(), "acme/tmp-"
 				if !isDeleted && time.Now().After(deleteTime) {
 					prefix = "acme/tea"

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/palisade-docs/quire/internal/testing/knownissue"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
@@ -17,6 +16,8 @@ type commitLoad struct {
 	clientCount    int
 	busyKeys       []string
 	addedLinkDelay time.Duration
+	// deletedPrefix, unless it is empty, is deleted in a closed loop too.
+	deletedPrefix string
 	// hasRead adds a snapshot, and a read of a key that nobody writes.
 	hasRead      bool
 	formatWrites func(clientIndex int) string
@@ -41,6 +42,10 @@ func (l commitLoad) checkAllCommits(t *testing.T) {
 	runWithCluster(t, testcluster.Options{NodeCount: 3}, func(f *fixture) {
 		f.cluster.WaitUntilHealthy(time.Minute)
 		f.cluster.Network.SetDelay(2*time.Millisecond+l.addedLinkDelay, 0)
+		// The leader measures an added delay first, takes itself for slow, and hands over. Each node then finds its successor.
+		for index := 0; l.addedLinkDelay > 0 && index < 12; index++ {
+			l.sendCommit(f, index)
+		}
 		var clients sync.WaitGroup
 		endTime := time.Now().Add(4 * time.Second)
 		startLoop := func(write func()) {
@@ -53,6 +58,12 @@ func (l commitLoad) checkAllCommits(t *testing.T) {
 		for _, key := range l.busyKeys {
 			startLoop(func() { f.putText(key, "concurrent") })
 		}
+		if l.deletedPrefix != "" {
+			startLoop(func() {
+				_, err := f.root.DeletePrefix(f.Context(), l.deletedPrefix)
+				f.requireNoError(err)
+			})
+		}
 		for clientIndex := range l.clientCount {
 			startLoop(func() { l.sendCommit(f, clientIndex) })
 		}
@@ -62,6 +73,12 @@ func (l commitLoad) checkAllCommits(t *testing.T) {
 
 func TestCommitsWithAReadAndASharedKeyAreNotRefused(t *testing.T) {
 	commitLoad{clientCount: 12, hasRead: true, formatWrites: func(clientIndex int) string {
+		return fmt.Sprintf(`{"put": {"key": "project/%d"}}, {"put": {"key": "project/manifest"}}`, clientIndex)
+	}}.checkAllCommits(t)
+}
+
+func TestDeletesOfTheirFolderRefuseNoCommits(t *testing.T) {
+	commitLoad{clientCount: 12, deletedPrefix: "project/", formatWrites: func(clientIndex int) string {
 		return fmt.Sprintf(`{"put": {"key": "project/%d"}}, {"put": {"key": "project/manifest"}}`, clientIndex)
 	}}.checkAllCommits(t)
 }
@@ -110,15 +127,13 @@ func TestConcurrentReplacementsOfAFolderRarelyAbort(t *testing.T) {
 	})
 }
 
-func TestKnownIssueContendedCommitsWithoutAnIDAreRefusedOnSlowLinks(t *testing.T) {
-	knownissue.ExpectFailure(t, "status 503")
+func TestContendedCommitsWithoutAnIDAreNotRefusedOnSlowLinks(t *testing.T) {
 	commitLoad{clientCount: 12, hasRead: true, addedLinkDelay: 50 * time.Millisecond, formatWrites: func(clientIndex int) string {
 		return fmt.Sprintf(`{"put": {"key": "project/%d"}}, {"put": {"key": "project/manifest"}}`, clientIndex)
 	}}.checkAllCommits(t)
 }
 
-func TestKnownIssueContendedCommitsWithoutAnIDSkipVersions(t *testing.T) {
-	knownissue.ExpectFailure(t, "expected one each")
+func TestContendedCommitsWithoutAnIDSkipNoVersion(t *testing.T) {
 	load := commitLoad{clientCount: 12, hasRead: true, formatWrites: func(int) string { return `{"put": {"key": "project/manifest"}}` }}
 	runWithCluster(t, testcluster.Options{NodeCount: 3}, func(f *fixture) {
 		f.cluster.WaitUntilHealthy(time.Minute)
@@ -137,7 +152,7 @@ func TestKnownIssueContendedCommitsWithoutAnIDSkipVersions(t *testing.T) {
 	})
 }
 
-func TestPrefixLockDoesNotWaitForASilentPeer(t *testing.T) {
+func TestLeaseDoesNotWaitForASilentPeer(t *testing.T) {
 	load := commitLoad{clientCount: 24, formatWrites: func(int) string { return `{"put": {"key": "project/a"}}, {"put": {"key": "project/manifest"}}` }}
 	runWithCluster(t, testcluster.Options{NodeCount: 3}, func(f *fixture) {
 		f.cluster.WaitUntilHealthy(time.Minute)

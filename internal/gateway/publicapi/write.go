@@ -244,12 +244,6 @@ func (o *objectServer) runAttempts(ctx context.Context, header http.Header, writ
 			_, _ = o.endTurn(ctx, &quirev1.EndTurnRequest{Ticket: turnTicket, IsAbandoned: true})
 		}
 	}()
-	// Without turns the node with the shortest commits would win every conflict. They are advisory.
-	waitForTurn := func(name string) bool {
-		turn, err := o.takeTurn(ctx, &quirev1.TakeTurnRequest{Name: name, HoldMs: turnHoldMs})
-		turnTicket = turn.GetTicket()
-		return err == nil
-	}
 	for deadline := time.Now().Add(retryTimeout); ; {
 		freshSnapshot, err := o.checkConditions(ctx, write)
 		if err != nil {
@@ -259,7 +253,7 @@ func (o *objectServer) runAttempts(ctx context.Context, header http.Header, writ
 		if err != nil {
 			return nil, err
 		}
-		response, err := o.sendAttempt(ctx, header, write, &quirev1.CommitRequest{Snapshot: snapshot, TurnTicket: turnTicket, WriteGroup: write.guard.StartGroup(snapshot)})
+		response, err := o.sendAttempt(ctx, header, write, &quirev1.CommitRequest{Snapshot: snapshot, TurnTicket: turnTicket, DescribesLease: true, WriteGroup: write.guard.StartGroup(snapshot)})
 		outcome := response.GetOutcome()
 		turnTicket = 0
 		switch {
@@ -269,8 +263,10 @@ func (o *objectServer) runAttempts(ctx context.Context, header http.Header, writ
 			return nil, errcode.New(errcode.UploadExpired, "the lease of the body expired before the commit; send it again")
 		case time.Now().After(deadline):
 			return nil, errcode.New(errcode.Aborted, "every attempt within %v was aborted, the last with the reason %s", retryTimeout, outcome.Reason)
-		case response.Contention != nil:
-			waitForTurn(response.Contention.Name)
+		case len(response.Lease) > 0:
+			// Without a lease the node with the shortest commits would win every conflict. It is advisory.
+			turn, _ := o.takeTurn(ctx, &quirev1.TakeTurnRequest{Lease: response.Lease, HoldMs: turnHoldMs})
+			turnTicket = turn.GetTicket()
 		}
 	}
 }

@@ -68,6 +68,34 @@ func CountRecords(body []byte) (recordCount int, isValid bool) {
 	return recordCount, err == nil
 }
 
+// FilterRecords returns body, which CountRecords has accepted, without the records that isKept rejects, and their indexes.
+// A chained record is kept exactly if its predecessor is. The result is nil if no record remains.
+func FilterRecords(body []byte, isKept func(index int, record EncodedRecord) bool) (filtered []byte, removedIndexes []int) {
+	index, isRemoved := 0, false
+	_ = visitRecords(body[1:], func(_ BundleLocation, record EncodedRecord) {
+		if !record.isChained() {
+			isRemoved = !isKept(index, record)
+		}
+		if isRemoved {
+			removedIndexes = append(removedIndexes, index)
+		}
+		index++
+	})
+	if len(removedIndexes) == 0 {
+		return body, nil
+	} else if len(removedIndexes) == index {
+		return nil, removedIndexes
+	}
+	runs, index := make([]Run, 0, index), 0
+	_ = visitRecords(body[1:], func(location BundleLocation, record EncodedRecord) {
+		if _, isRemoved := slices.BinarySearch(removedIndexes, index); !isRemoved {
+			runs = append(runs, Run{Ref: location.Batch, FirstIndex: location.Index, Records: [][]byte{record}})
+		}
+		index++
+	})
+	return EncodeRuns(runs...), removedIndexes
+}
+
 // BundleLocation is the position of a bundle in a stored batch.
 type BundleLocation struct {
 	Batch object.BatchRef

@@ -133,7 +133,7 @@ func (m *Machine) decideRecord(record *decodedRecord, entryFormat byte) (verdict
 	case record.isImported && record.snapshot < marks.ConflictFloor:
 		// An abort would contradict the imported commit for good.
 		return verdict{status: StatusExpired}, nil
-	case isForeign || record.snapshot < marks.ConflictFloor || m.isFenced(record):
+	case isForeign || record.snapshot < marks.ConflictFloor || record.guardGroup != 0 && record.guardVersion < marks.ConflictFloor || m.isFenced(record):
 		return verdict{status: StatusAborted, reason: ReasonSnapshotTooOld}, nil
 	case record.hasUploads && m.state.isLeaseExpired(record.oldestLeaseEpoch) || slices.ContainsFunc(record.laterLeaseEpochs, m.state.isLeaseExpired):
 		return verdict{status: StatusAborted, reason: ReasonUploadExpired}, nil
@@ -142,6 +142,9 @@ func (m *Machine) decideRecord(record *decodedRecord, entryFormat byte) (verdict
 	}
 	switch index := m.findConflict(record); {
 	case index < 0:
+		if index = m.history.findWrittenRange(record.guardBounds, max(record.snapshot, record.guardVersion)); index >= 0 {
+			return verdict{status: StatusNewerWrite, conflictIndex: uint64(firstGuardRangeIndex + index)}, nil
+		}
 		return commitVerdict, nil
 	case record.isReadItem(index):
 		return verdict{status: StatusAborted, reason: ReasonConflict, conflictIndex: uint64(index)}, nil
@@ -180,7 +183,7 @@ func (m *Machine) findConflict(record *decodedRecord) int {
 		return rangeCount + index
 	}
 	if record.guardVersion != 0 {
-		if index := m.history.findWrittenKey(&record.writeList, record.writeKeys, max(record.snapshot, record.guardVersion)); index >= 0 {
+		if index := m.findNewerWrite(record); index >= 0 {
 			return int(record.getReadCount()) + index
 		}
 	}
@@ -191,6 +194,9 @@ func (m *Machine) commitRecord(record *decodedRecord) {
 	m.state.Watermarks.Version++
 	m.state.WrittenKeyCount += uint64(len(record.writeKeys))
 	m.history.addRecord(record, m.state.Watermarks.Version)
+	if record.isGroupMember() {
+		m.addGroupWrites(record)
+	}
 	if record.large != nil {
 		m.state.WrittenKeyCount += uint64(record.large.getWriteCount())
 		m.deferredSignal.Send()

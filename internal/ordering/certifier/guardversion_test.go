@@ -3,6 +3,9 @@ package certifier
 import (
 	"fmt"
 	"testing"
+
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/object"
 )
 
 func TestNewerWriteLeavesTheIDUndecided(t *testing.T) {
@@ -29,6 +32,58 @@ func TestNewerWriteLeavesTheIDUndecided(t *testing.T) {
 			requireEqual(t, "reason after a write of a read key", submitRecord().Reason, ReasonConflict)
 		}
 	}
+}
+
+func TestGuardGroupReplacesOnlyItsOwnWrites(t *testing.T) {
+	voter := newTestVoter(t, nil)
+	snapshot := voter.GetVersion()
+	for index, step := range []struct {
+		group    uint64
+		expected Status
+	}{{7, StatusCommitted}, {7, StatusCommitted}, {8, StatusNewerWrite}, {0, StatusNewerWrite}, {7, StatusCommitted}, {7, StatusNewerWrite}} {
+		if index == 5 {
+			voter.commitWrite("key")
+		}
+		record := newGeneratedRecord(snapshot, uint64(1000+index))
+		record.WriteKeys, record.GuardVersion, record.GuardGroup = []string{"key"}, snapshot, step.group
+		outcome := voter.applyNext(StampEntry(EntryTime{}, encodeBatchBody(record))).Outcomes[0]
+		requireEqual(t, fmt.Sprint("status of record ", index), outcome.Status, step.expected)
+	}
+}
+
+func TestGuardRangesRefuseOnlyForTheirOwnKeys(t *testing.T) {
+	for _, writeCount := range []int{1, maxInlineKeyCount + 1} {
+		voter := newTestVoter(t, nil)
+		for number := range 20 {
+			record := newGeneratedRecord(voter.GetVersion(), uint64(1000+number))
+			for index := range writeCount {
+				record.WriteKeys = append(record.WriteKeys, fmt.Sprintf("key-%05d", index))
+			}
+			for index := range 10 {
+				key := fmt.Sprintf("guarded/%02d/", 2*index)
+				record.GuardRanges = append(record.GuardRanges, keyspace.Range{Start: key, End: keyspace.GetSuccessor(key)})
+			}
+			record.GuardVersion = record.Snapshot
+			expected := Outcome{Status: StatusNewerWrite, ConflictKey: fmt.Sprintf("guarded/%02d/", number)}
+			if voter.commitWrite(expected.ConflictKey); number%2 == 1 {
+				expected = Outcome{Status: StatusCommitted, Version: voter.GetVersion() + 1}
+			}
+			requireEqual(t, "outcome", voter.applyNext(StampEntry(EntryTime{}, voter.precheckBatch(encodeBatchBody(record)))).Outcomes[0], expected)
+		}
+	}
+}
+
+func TestFilterKeepsChainsWholeAndLocationsUnchanged(t *testing.T) {
+	var records [][]byte
+	for index := range 5 {
+		records = append(records, AppendRecord(nil, &Record{Snapshot: uint64(1 + index)}))
+	}
+	EncodedRecord(records[1]).MarkChained()
+	EncodedRecord(records[3]).MarkChained()
+	ref := object.BatchRef{GroupID: 1, BatchID: 2}
+	body, removedIndexes := FilterRecords(EncodeRuns(Run{Ref: ref, Records: records}), func(index int, _ EncodedRecord) bool { return index == 1 || index == 2 })
+	batch, err := DecodeEntry(StampEntry(EntryTime{}, body))
+	requireEqual(t, "result", fmt.Sprint(removedIndexes, batch.Locations, err), fmt.Sprint([]int{0, 1, 4}, []BundleLocation{{ref, 2}, {ref, 3}}, nil))
 }
 
 func TestVerdictLogRetainsEveryStatus(t *testing.T) {

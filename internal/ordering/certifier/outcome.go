@@ -56,10 +56,12 @@ const (
 	StatusNewerWrite
 	// StatusWithheld stands for a commit that a forced recovery has retained, and that may still be discarded. No verdict has it.
 	StatusWithheld
+	// StatusBlocked stands for a record that a range lease has kept out of the log. No verdict has it.
+	StatusBlocked
 )
 
 func (s Status) String() string {
-	return [...]string{"unknown", "committed", "aborted", "expired", "invalid", "suspended", "foreign_resend", "unchecked_upload", "newer_write", "withheld"}[min(s, StatusWithheld)]
+	return [...]string{"unknown", "committed", "aborted", "expired", "invalid", "suspended", "foreign_resend", "unchecked_upload", "newer_write", "withheld", "blocked"}[min(s, StatusBlocked)]
 }
 
 // Reason is the cause of an abort. The numbers are stored on disk.

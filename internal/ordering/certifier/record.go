@@ -78,6 +78,10 @@ type Record struct {
 	RequestHash [16]byte
 	// GuardVersion, unless it is 0, gives the record StatusNewerWrite if one of WriteKeys was written after it and after Snapshot.
 	GuardVersion uint64
+	// GuardRanges are checked like WriteKeys under GuardVersion.
+	GuardRanges keyspace.RangeSet
+	// GuardGroup, unless it is 0, exempts the writes of records with the same GuardGroup and GuardVersion. See guard.go.
+	GuardGroup uint64
 	// IgnoresRestore permits WriteKeys under the fence of an unfinished restore, which otherwise abort the record.
 	IgnoresRestore bool
 	// Fields has the tags above those of recordfields.go. A voter stops at a required field that it does not implement, since any
@@ -290,7 +294,9 @@ var keyBufferPool = sync.Pool{New: func() any { return new([keyspace.MaxKeyBytes
 func (r EncodedRecord) VisitWriteKeys(visit func(key []byte) bool) {
 	reader := codec.NewReader(r)
 	var header recordHeader
-	header.decode(&reader)
+	if header.decode(&reader); header.isResolve {
+		return
+	}
 	buffer := keyBufferPool.Get().(*[keyspace.MaxKeyBytes]byte)
 	defer keyBufferPool.Put(buffer)
 	key := buffer[:0]

@@ -23,7 +23,9 @@ type decodedRecord struct {
 	// unknownFieldErr is set if the record is well-formed, and has a required field of a later release.
 	unknownFieldErr error
 	recordHeader
-	guardVersion   uint64
+	guardVersion, guardGroup uint64
+	// guardBounds holds the start and the end of each of Record.GuardRanges.
+	guardBounds    [][]byte
 	ignoresRestore bool
 	// large has the keys of a record with flagIsLarge. The following lists are then empty.
 	large     *largeRecord
@@ -127,6 +129,8 @@ func (d *decodedRecord) appendKey(reader *codec.Reader, previous []byte, sharedL
 // if the record has no such item.
 func (d *decodedRecord) describeConflict(outcome *Outcome, index uint64) bool {
 	switch rangeCount := uint64(len(d.rangeBounds) / 2); {
+	case index >= firstGuardRangeIndex:
+		return d.describeGuardRange(outcome, index-firstGuardRangeIndex)
 	case d.large != nil:
 		return d.large.describeConflict(outcome, index)
 	case index < rangeCount:

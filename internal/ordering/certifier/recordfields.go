@@ -1,6 +1,8 @@
 package certifier
 
 import (
+	"bytes"
+	"cmp"
 	"encoding/binary"
 
 	"github.com/palisade-docs/quire/internal/base/codec"
@@ -10,6 +12,8 @@ import (
 const (
 	tagGuardVersion   codec.Tag = 1
 	tagIgnoresRestore codec.Tag = 3
+	tagGuardGroup     codec.Tag = 5
+	tagGuardRanges    codec.Tag = 7
 )
 
 func appendRecordFields(buffer []byte, record *Record) []byte {
@@ -20,13 +24,24 @@ func appendRecordFields(buffer []byte, record *Record) []byte {
 	if record.IgnoresRestore {
 		buffer = codec.AppendField(buffer, tagIgnoresRestore, "")
 	}
+	if record.GuardGroup != 0 {
+		buffer = codec.AppendField(buffer, tagGuardGroup, binary.LittleEndian.AppendUint64(nil, record.GuardGroup))
+	}
+	if len(record.GuardRanges) > 0 {
+		var value []byte
+		previous := ""
+		for _, guarded := range record.GuardRanges {
+			value, previous = codec.AppendKey(codec.AppendKey(value, previous, guarded.Start), guarded.Start, guarded.End), guarded.End
+		}
+		buffer = codec.AppendField(buffer, tagGuardRanges, value)
+	}
 	return append(buffer, record.Fields...)
 }
 
 // decodeFields reads the end of a record.
 func (d *decodedRecord) decodeFields(reader *codec.Reader) error {
-	d.guardVersion, d.ignoresRestore = 0, false
-	fields, err := reader.FinishWithFields(tagGuardVersion, tagIgnoresRestore)
+	d.guardVersion, d.guardGroup, d.guardBounds, d.ignoresRestore = 0, 0, nil, false
+	fields, err := reader.FinishWithFields(tagGuardVersion, tagIgnoresRestore, tagGuardGroup, tagGuardRanges)
 	if fields == nil {
 		return err
 	}
@@ -34,7 +49,19 @@ func (d *decodedRecord) decodeFields(reader *codec.Reader) error {
 	if value, isFound := fields.Find(tagGuardVersion); isFound {
 		valueReader := codec.NewReader(value)
 		d.guardVersion = valueReader.ReadUvarint()
-		return valueReader.Err()
+		err = valueReader.Err()
 	}
-	return nil
+	if value, isFound := fields.Find(tagGuardGroup); isFound {
+		valueReader := codec.NewReader(value)
+		d.guardGroup = valueReader.ReadUint64()
+		err = cmp.Or(err, valueReader.Err())
+	}
+	value, _ := fields.Find(tagGuardRanges)
+	valueReader := codec.NewReader(value)
+	for end := []byte(nil); len(valueReader.GetRemaining()) > 0 && valueReader.Err() == nil; {
+		start := valueReader.ReadKey(bytes.Clone(end))
+		end = valueReader.ReadKey(bytes.Clone(start))
+		d.guardBounds = append(d.guardBounds, start, end)
+	}
+	return cmp.Or(err, valueReader.Err())
 }

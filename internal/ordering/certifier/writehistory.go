@@ -37,7 +37,8 @@ type writeHistory struct {
 	// A conflict.History takes writes in version order, so the deferred commits have their own.
 	inline, bulk *conflict.History
 	// deferred holds the commits whose keys are not all in bulk yet, in version order.
-	deferred []*deferredCommit
+	deferred    []*deferredCommit
+	groupWrites groupWrites
 	// The buffers of insertDeferredKeys and findWrittenKey.
 	stepKeys  [insertStepKeyCount][]byte
 	stepList  conflict.KeyList

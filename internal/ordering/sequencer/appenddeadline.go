@@ -56,10 +56,10 @@ func (c *leaderClock) convertDeadline(deadline time.Time) *sequencerpb.LeaderTim
 
 // sendBatch calls peer again if it refuses a deadline that has not passed, as a new leader does.
 func (c *Client) sendBatch(
-	ctx context.Context, peer *transport.Peer, batch []byte, summaryAfter uint64, appendDeadline time.Time, order *sequencerpb.Order,
+	ctx context.Context, peer *transport.Peer, batch []byte, summaryAfter uint64, appendDeadline time.Time, order *sequencerpb.Order, isResend bool,
 ) (*sequencerpb.ProposeResponse, error) {
 	for {
-		request := &sequencerpb.ProposeRequest{Body: batch, SummaryAfter: summaryAfter, AppendDeadline: c.leaderClock.convertDeadline(appendDeadline), Order: order}
+		request := &sequencerpb.ProposeRequest{Body: batch, SummaryAfter: summaryAfter, AppendDeadline: c.leaderClock.convertDeadline(appendDeadline), Order: order, IsResend: isResend}
 		response, err := certifyMethod.Call(ctx, peer, request)
 		if err != nil || response.RefusalTime == nil {
 			return response, err

@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
@@ -23,6 +24,10 @@ type entryPart struct {
 	body           []byte
 	recordCount    int
 	appendDeadline *sequencerpb.LeaderTime
+	order          *sequencerpb.Order
+	isResend       bool
+	// blockedIndexes lists the records that a range lease has removed from body.
+	blockedIndexes []int
 	// When the entry is decided, either refusalTime or outcomes is set.
 	refusalTime *sequencerpb.LeaderTime
 	outcomes    []certifier.Outcome
@@ -42,7 +47,8 @@ func (s *Server) certify(ctx context.Context, request *sequencerpb.ProposeReques
 			_, err = s.appendEntry(ctx, body)
 			return err
 		}
-		response, err = s.certifyPart(ctx, &entryPart{body: body, recordCount: recordCount, appendDeadline: request.AppendDeadline}, request)
+		part := &entryPart{body: body, recordCount: recordCount, appendDeadline: request.AppendDeadline, order: request.Order, isResend: request.IsResend}
+		response, err = s.certifyPart(ctx, part, request)
 		return err
 	})
 	return response, err
@@ -61,7 +67,11 @@ func (s *Server) certifyPart(ctx context.Context, part *entryPart, request *sequ
 	} else if err != nil {
 		return nil, err
 	}
-	response := &sequencerpb.ProposeResponse{Position: s.buildPosition(version, request.SummaryAfter), Outcomes: make([]*sequencerpb.Outcome, part.recordCount)}
+	response := &sequencerpb.ProposeResponse{Outcomes: make([]*sequencerpb.Outcome, part.recordCount)}
+	// Only an appended entry confirms the leadership.
+	if part.body != nil {
+		response.Position = s.buildPosition(version, request.SummaryAfter)
+	}
 	messages := make([]sequencerpb.Outcome, part.recordCount)
 	for index := range part.outcomes {
 		response.Outcomes[index] = encodeOutcome(&part.outcomes[index], &messages[index])
@@ -69,29 +79,36 @@ func (s *Server) certifyPart(ctx context.Context, part *entryPart, request *sequ
 	return response, nil
 }
 
-// appendParts appends the parts that meet their deadlines as one entry, and returns the version after it.
+// appendParts appends the records that meet their deadlines and that no lease blocks as one entry, and returns the version after it.
 func (s *Server) appendParts(ctx context.Context, parts []*entryPart) (keyspace.Version, error) {
 	now, bodies := s.readLeaderTime(), make([][]byte, 0, len(parts))
-	for _, part := range parts {
+	parts = slices.DeleteFunc(parts, func(part *entryPart) bool {
 		if deadline := part.appendDeadline; deadline != nil && (deadline.ClockId != now.ClockId || deadline.ElapsedMs < now.ElapsedMs) {
 			part.refusalTime = now
-		} else {
+		}
+		return part.refusalTime != nil
+	})
+	defer s.leases.beginAppend(parts)()
+	for _, part := range parts {
+		if part.body != nil {
 			bodies = append(bodies, part.body)
 		}
 	}
-	if len(bodies) == 0 {
-		return 0, nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	result, err := s.appendEntry(ctx, certifier.MergeBodies(bodies))
-	if err != nil {
-		return 0, err
+	result := &certifier.Result{}
+	if len(bodies) > 0 {
+		ctx, cancel := context.WithTimeout(ctx, callTimeout)
+		defer cancel()
+		var err error
+		if result, err = s.appendEntry(ctx, certifier.MergeBodies(bodies)); err != nil {
+			return 0, err
+		}
 	}
 	outcomes := result.Outcomes
 	for _, part := range parts {
-		if part.refusalTime == nil {
-			part.outcomes, outcomes = outcomes[:part.recordCount], outcomes[part.recordCount:]
+		count := part.recordCount - len(part.blockedIndexes)
+		part.outcomes, outcomes = outcomes[:count:count], outcomes[count:]
+		for _, index := range part.blockedIndexes {
+			part.outcomes = slices.Insert(part.outcomes, index, certifier.Outcome{Status: certifier.StatusBlocked})
 		}
 	}
 	return result.Version, nil

@@ -79,7 +79,7 @@ func (c *Client) Close() { c.tasks.Stop() }
 
 // Certify appends an encoded record batch to the log. It returns one outcome for each record, and
 // the version after the batch. No leader appends the batch after appendDeadline, unless that is the zero time.
-// order may be nil.
+// No send of a record with StatusBlocked is in any log. order may be nil.
 func (c *Client) Certify(ctx context.Context, batch []byte, appendDeadline time.Time, order *sequencerpb.Order) ([]certifier.Outcome, keyspace.Version, error) {
 	weight := min(int64(len(batch))*int64(c.leader.getCallerCount()), maxProposedBytes)
 	if !c.proposedBytes.TryAcquire(weight) {
@@ -99,7 +99,7 @@ func (c *Client) Certify(ctx context.Context, batch []byte, appendDeadline time.
 		summaryAfter = c.getSummaryAfter()
 	}
 	response, err := CallLeader(ctx, c, true, func(ctx context.Context, peer *transport.Peer) (*sequencerpb.ProposeResponse, error) {
-		response, err := c.sendBatch(ctx, peer, batch, summaryAfter, appendDeadline, order)
+		response, err := c.sendBatch(ctx, peer, batch, summaryAfter, appendDeadline, order, mayBeAppended)
 		mayBeAppended = mayBeAppended || err != nil && isAmbiguousError(err)
 		return response, err
 	})
@@ -111,10 +111,12 @@ func (c *Client) Certify(ctx context.Context, batch []byte, appendDeadline time.
 	case response.RefusalTime != nil:
 		return nil, 0, ErrAppendRefused
 	}
-	if needsSummary {
-		c.applySummary(response.Position)
+	if response.Position != nil {
+		if needsSummary {
+			c.applySummary(response.Position)
+		}
+		c.recordPosition(response.Position, startedAt)
 	}
-	c.recordPosition(response.Position, startedAt)
 	outcomes := make([]certifier.Outcome, len(response.Outcomes))
 	for index, message := range response.Outcomes {
 		outcomes[index] = decodeOutcome(message)

@@ -15,6 +15,7 @@ import (
 	"github.com/palisade-docs/quire/internal/ordering/certifier/certifierpb"
 	"github.com/palisade-docs/quire/internal/ordering/consensus"
 	"github.com/palisade-docs/quire/internal/ordering/feed"
+	"github.com/palisade-docs/quire/internal/ordering/rangelease"
 	"github.com/palisade-docs/quire/internal/ordering/sequencer/sequencerpb"
 	"github.com/palisade-docs/quire/internal/rpc/pacing"
 )
@@ -33,6 +34,7 @@ type Server struct {
 	wallClock       clock.Clock
 	entries         pacing.Queue[*entryPart, keyspace.Version]
 	arrivals        arrivalOrder
+	leases          *leaseTable
 	// voters samples the wall clocks of the voters.
 	voters *leaderTracker
 	// clockID and startTime define the clock of append deadlines.
@@ -53,6 +55,9 @@ func NewServer(env environment.Environment, log *consensus.Node, machine *certif
 	s.wallClock, s.clockID, s.startTime = env.Clock, rand.Uint64(), time.Now()
 	s.voters = startLeaderTracker(env, s.tasks)
 	s.entries.MaxWeight = maxMergedEntryBytes
+	s.leases = newLeaseTable(env.GetMemoryBytes(), machine.GetVersion)
+	requestLeaseMethod.Handle(env.Server, s.serveLeaseRequest)
+	releaseLeaseMethod.HandleInOrder(env.Server, func(request *sequencerpb.LeaseRequest) { s.leases.endLease(rangelease.ID(request.Id)) })
 	certifyMethod.Handle(env.Server, s.certify)
 	commandMethod.Handle(env.Server, s.propose)
 	readPositionMethod.Handle(env.Server, s.readPosition)

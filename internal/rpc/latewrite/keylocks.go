@@ -40,6 +40,8 @@ type queuedWrite struct {
 	// invitations is nil if the write joins no group. It holds at most the latest.
 	invitations chan Invitation
 	groupClass  string
+	// hasLeftGroups makes each later group end before the write.
+	hasLeftGroups bool
 	// outageErr is the lasting refusal of an earlier holder. It is set before granted is closed.
 	outageErr error
 }
@@ -155,6 +157,13 @@ func NewOvertakenError(key string, version uint64) error {
 	return errcode.New(errcode.Unavailable, "the delayed write of key %q was not committed, because version %d overtook it; send it again", key, version)
 }
 
+// LeaveGroups is called by a JoinGroup that has sent no commit, for which each later group would wait in vain too.
+func (g *Guard) LeaveGroups() {
+	g.queued.locks.mutex.Lock()
+	defer g.queued.locks.mutex.Unlock()
+	g.queued.hasLeftGroups = true
+}
+
 // StartGroup invites the writes of its class that wait directly behind the request, which holds its lock and is
 // about to commit at snapshot. It returns the request's own position, or nil if there is no group.
 func (g *Guard) StartGroup(snapshot uint64) *quirev1.WriteGroup {
@@ -166,7 +175,7 @@ func (g *Guard) StartGroup(snapshot uint64) *quirev1.WriteGroup {
 	var followers []*queuedWrite
 	for element := g.queued.element.Next(); element != nil && len(followers) < api.MaxWriteGroupSize-1; element = element.Next() {
 		follower := element.Value.(*queuedWrite)
-		if follower.invitations == nil || follower.groupClass != g.GroupClass {
+		if follower.invitations == nil || follower.hasLeftGroups || follower.groupClass != g.GroupClass {
 			break
 		}
 		followers = append(followers, follower)

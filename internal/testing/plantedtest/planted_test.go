@@ -65,7 +65,7 @@ var defects = []defect{
 	},
 	{
 		"propose_before_destination_check",
-		"gateway/submit.go", "registrations, otherKeys); err != nil {", "registrations, otherKeys); false {",
+		"gateway/submit.go", "otherKeys), checkPrepareDeadline(ctx)); err != nil {", "otherKeys), checkPrepareDeadline(ctx)); false {",
 		"gateway", "TestMovesAreResolvedFromTheListing", `expected already_exists`,
 	},
 	{

@@ -59,8 +59,8 @@ func (r *request) copyObject() error {
 		return err
 	}
 	if r.queueWrite(); target.conditions == (conditions{}) && sourceKey != target.key && sourceVersion == nil {
-		// These parameters decide whether the copy fails without a commit, for which its group would wait.
-		target.setGroupClass(fmt.Sprintf("copy %q %v %q %q", sourceKey, r.parseConditions(copySourceHeader+"-"), replacement.contentType, r.getHeader("X-Amz-Checksum-Algorithm")))
+		// With its source, these parameters decide whether the copy fails without a commit, for which its group would wait.
+		target.setGroupClass(fmt.Sprintf("copy %v %q %q", r.parseConditions(copySourceHeader+"-"), replacement.contentType, r.getHeader("X-Amz-Checksum-Algorithm")))
 	}
 	var source quire.ObjectInfo
 	version, err := r.commitTransaction(func(ctx context.Context, tx *quire.Tx) (err error) {

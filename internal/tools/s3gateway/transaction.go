@@ -102,7 +102,9 @@ func (r *request) commitInGroup(invitation latewrite.Invitation, function transa
 	defer tx.Rollback()
 	var result quire.Result
 	err := function(ctx, tx)
-	if err == nil {
+	if err != nil {
+		r.guard.LeaveGroups()
+	} else {
 		result, err = tx.Commit(api.WithWriteGroupSource(ctx, func(quire.Version) *quirev1.WriteGroup { return invitation.Group }))
 	}
 	if errors.Is(err, quire.ErrOutcomeUnknown) || errors.Is(err, quire.ErrOutcomeExpired) {

@@ -213,9 +213,19 @@ func TestCopyWithASourceConditionJoinsNoGroupOfOtherCopies(t *testing.T) {
 	})
 }
 
-func TestKnownIssueBurstOfCopiesOfDifferentSourcesThroughSeveralGateways(t *testing.T) {
-	knownissue.ExpectFailure(t, "ServiceUnavailable")
+func TestBurstOfCopiesOfDifferentSourcesThroughSeveralGatewaysCommits(t *testing.T) {
 	checkBurst(t, copyFromSource)
+}
+
+func TestKnownIssueBurstOfAlternatingCopiesAndDeletesThroughSeveralGateways(t *testing.T) {
+	knownissue.ExpectFailure(t, "ServiceUnavailable")
+	checkBurst(t, func(r *request, index int) error {
+		// A delete and a copy make different reads before they queue.
+		if time.Sleep(time.Duration(index) * 2 * time.Millisecond); index%2 == 0 {
+			return r.deleteObject()
+		}
+		return copyFromSource(r, index)
+	})
 }
 
 func TestOvertakenPutsLeaveTheQueueOfTheirKeyAtOnce(t *testing.T) {

@@ -270,7 +270,7 @@ type ReadRequest struct {
 	// If set, a read that gets a turn may use any snapshot from this version on, which saves a round
 	// trip. A commit validates such reads. A caller that commits nothing must use ConfirmSnapshot.
 	MinSnapshot uint64 `protobuf:"varint,6,opt,name=min_snapshot,json=minSnapshot,proto3" json:"min_snapshot,omitempty"`
-	// The transaction has had a conflict on the folder. Its turn comes first, and writers wait for all of it.
+	// The transaction has had a conflict on the folder. Its turn comes first.
 	TurnRetry bool `protobuf:"varint,7,opt,name=turn_retry,json=turnRetry,proto3" json:"turn_retry,omitempty"`
 	// If set, the time until the caller gives up. See turn_refusal.
 	TimeoutMs uint32 `protobuf:"varint,8,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
@@ -1352,6 +1352,13 @@ type CommitRequest struct {
 	// A version that the caller has seen, or 0. If a key that the transaction writes was written after it and
 	// after the snapshot, the response has has_newer_write. A delayed request thus replaces no later write.
 	GuardVersion uint64 `protobuf:"varint,15,opt,name=guard_version,json=guardVersion,proto3" json:"guard_version,omitempty"`
+	// From the response that gave guard_version.
+	GuardGroup uint64 `protobuf:"fixed64,16,opt,name=guard_group,json=guardGroup,proto3" json:"guard_group,omitempty"`
+	// If set, a commit that waits for other transactions gets turn_pending instead of the error overloaded. After that
+	// and after has_newer_write, its turn is reserved for this long.
+	TurnHoldMs uint32 `protobuf:"varint,13,opt,name=turn_hold_ms,json=turnHoldMs,proto3" json:"turn_hold_ms,omitempty"`
+	// Asks for CommitResponse.lease.
+	DescribesLease bool `protobuf:"varint,14,opt,name=describes_lease,json=describesLease,proto3" json:"describes_lease,omitempty"`
 	// Serves the request also in the range of an unfinished restore.
 	IgnoresRestore bool `protobuf:"varint,70,opt,name=ignores_restore,json=ignoresRestore,proto3" json:"ignores_restore,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -1444,6 +1451,27 @@ func (x *CommitRequest) GetGuardVersion() uint64 {
 	return 0
 }
 
+func (x *CommitRequest) GetGuardGroup() uint64 {
+	if x != nil {
+		return x.GuardGroup
+	}
+	return 0
+}
+
+func (x *CommitRequest) GetTurnHoldMs() uint32 {
+	if x != nil {
+		return x.TurnHoldMs
+	}
+	return 0
+}
+
+func (x *CommitRequest) GetDescribesLease() bool {
+	if x != nil {
+		return x.DescribesLease
+	}
+	return false
+}
+
 func (x *CommitRequest) GetIgnoresRestore() bool {
 	if x != nil {
 		return x.IgnoresRestore
@@ -1451,8 +1479,8 @@ func (x *CommitRequest) GetIgnoresRestore() bool {
 	return false
 }
 
-// WriteGroup orders unconditional writes with equal snapshots and reads, which would otherwise abort each other.
-// They are sent to one node. The first is certified as usual. Each other one commits at the next version if its
+// WriteGroup orders unconditional writes of the same keys at one snapshot, which would otherwise abort each other.
+// They are sent to one node. The first is certified with the reads of all. Each other one commits at the next version if its
 // predecessor has committed, and otherwise aborts with the reason "resolved".
 type WriteGroup struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2364,8 +2392,15 @@ type CommitResponse struct {
 	// The answering node is marked as slow, so the caller should call GetEndpoints again.
 	IsNodeSlow bool `protobuf:"varint,8,opt,name=is_node_slow,json=isNodeSlow,proto3" json:"is_node_slow,omitempty"`
 	// conflict_key was written after guard_version. There is no outcome, and the id is undecided: send the
-	// request again with next_snapshot as guard_version.
-	HasNewerWrite bool `protobuf:"varint,15,opt,name=has_newer_write,json=hasNewerWrite,proto3" json:"has_newer_write,omitempty"`
+	// request again with the three fields below.
+	HasNewerWrite bool   `protobuf:"varint,15,opt,name=has_newer_write,json=hasNewerWrite,proto3" json:"has_newer_write,omitempty"`
+	TurnTicket    uint64 `protobuf:"fixed64,16,opt,name=turn_ticket,json=turnTicket,proto3" json:"turn_ticket,omitempty"`
+	GuardVersion  uint64 `protobuf:"varint,17,opt,name=guard_version,json=guardVersion,proto3" json:"guard_version,omitempty"`
+	GuardGroup    uint64 `protobuf:"fixed64,18,opt,name=guard_group,json=guardGroup,proto3" json:"guard_group,omitempty"`
+	// The commit has waited for other transactions, and has no outcome. Send it again as after has_newer_write.
+	TurnPending bool `protobuf:"varint,19,opt,name=turn_pending,json=turnPending,proto3" json:"turn_pending,omitempty"`
+	// With a conflict and describes_lease: what the transaction read and wrote, for TakeTurn. It is opaque.
+	Lease []byte `protobuf:"bytes,21,opt,name=lease,proto3" json:"lease,omitempty"`
 	// The commit gateway that should get all transactions at present, or 0 if they should be spread.
 	PrimaryNodeId uint64 `protobuf:"varint,11,opt,name=primary_node_id,json=primaryNodeId,proto3" json:"primary_node_id,omitempty"`
 	// Set for a copy with `past`, unless this is the earlier decision of a resend that could not be planned again.
@@ -2467,6 +2502,41 @@ func (x *CommitResponse) GetHasNewerWrite() bool {
 	return false
 }
 
+func (x *CommitResponse) GetTurnTicket() uint64 {
+	if x != nil {
+		return x.TurnTicket
+	}
+	return 0
+}
+
+func (x *CommitResponse) GetGuardVersion() uint64 {
+	if x != nil {
+		return x.GuardVersion
+	}
+	return 0
+}
+
+func (x *CommitResponse) GetGuardGroup() uint64 {
+	if x != nil {
+		return x.GuardGroup
+	}
+	return 0
+}
+
+func (x *CommitResponse) GetTurnPending() bool {
+	if x != nil {
+		return x.TurnPending
+	}
+	return false
+}
+
+func (x *CommitResponse) GetLease() []byte {
+	if x != nil {
+		return x.Lease
+	}
+	return nil
+}
+
 func (x *CommitResponse) GetPrimaryNodeId() uint64 {
 	if x != nil {
 		return x.PrimaryNodeId
@@ -2538,13 +2608,19 @@ func (x *Contention) GetHasQueue() bool {
 type TakeTurnRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// How long the turn lasts without a commit, at most 2,000.
+	// How long the turn lasts without a commit or a renewal: at most 2,000, or 8,000 with prefixes or lease.
 	HoldMs uint32 `protobuf:"varint,2,opt,name=hold_ms,json=holdMs,proto3" json:"hold_ms,omitempty"`
 	// Has no effect: writers wait for every turn of TakeTurn.
 	Exclusive bool `protobuf:"varint,3,opt,name=exclusive,proto3" json:"exclusive,omitempty"`
-	// The turn also blocks all writers under these prefixes, for hold_ms up to 8,000. With an empty
-	// name it waits in no queue.
-	Prefixes      []string `protobuf:"bytes,4,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
+	// The turn also blocks all writers under these prefixes.
+	Prefixes []string `protobuf:"bytes,4,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
+	// From CommitResponse. It replaces the keys that name and prefixes would block.
+	Lease []byte `protobuf:"bytes,5,opt,name=lease,proto3" json:"lease,omitempty"`
+	// A random number. Copies of a request that have the same one, unless it is 0, share one turn, and get
+	// is_pending instead of the error overloaded.
+	TurnId uint32 `protobuf:"fixed32,6,opt,name=turn_id,json=turnId,proto3" json:"turn_id,omitempty"`
+	// If set, the call only renews this turn for another hold_ms, up to 30 s after it began.
+	RenewedTicket uint64 `protobuf:"fixed64,7,opt,name=renewed_ticket,json=renewedTicket,proto3" json:"renewed_ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2607,11 +2683,34 @@ func (x *TakeTurnRequest) GetPrefixes() []string {
 	return nil
 }
 
+func (x *TakeTurnRequest) GetLease() []byte {
+	if x != nil {
+		return x.Lease
+	}
+	return nil
+}
+
+func (x *TakeTurnRequest) GetTurnId() uint32 {
+	if x != nil {
+		return x.TurnId
+	}
+	return 0
+}
+
+func (x *TakeTurnRequest) GetRenewedTicket() uint64 {
+	if x != nil {
+		return x.RenewedTicket
+	}
+	return 0
+}
+
 type TakeTurnResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Ticket uint64                 `protobuf:"fixed64,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	// A fresh snapshot, taken after the turn began.
-	Snapshot      uint64 `protobuf:"varint,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Snapshot uint64 `protobuf:"varint,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// The turn has not begun. Repeat the request at once, which keeps its position in the queue.
+	IsPending     bool `protobuf:"varint,3,opt,name=is_pending,json=isPending,proto3" json:"is_pending,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2658,6 +2757,13 @@ func (x *TakeTurnResponse) GetSnapshot() uint64 {
 		return x.Snapshot
 	}
 	return 0
+}
+
+func (x *TakeTurnResponse) GetIsPending() bool {
+	if x != nil {
+		return x.IsPending
+	}
+	return false
 }
 
 type ConfirmSnapshotRequest struct {
@@ -5941,7 +6047,7 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\x12RenewUploadRequest\x12$\n" +
 	"\x0ehandle_or_part\x18\x01 \x01(\fR\fhandleOrPart\"0\n" +
 	"\x13RenewUploadResponse\x12\x19\n" +
-	"\blease_ms\x18\x01 \x01(\x04R\aleaseMs\"\xe6\x02\n" +
+	"\blease_ms\x18\x01 \x01(\x04R\aleaseMs\"\xd2\x03\n" +
 	"\rCommitRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\x12.\n" +
@@ -5952,7 +6058,12 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\vwrite_group\x18\x06 \x01(\v2\x14.quire.v1.WriteGroupR\n" +
 	"writeGroup\x12*\n" +
 	"\x11depends_on_writes\x18\a \x01(\bR\x0fdependsOnWrites\x12#\n" +
-	"\rguard_version\x18\x0f \x01(\x04R\fguardVersion\x12'\n" +
+	"\rguard_version\x18\x0f \x01(\x04R\fguardVersion\x12\x1f\n" +
+	"\vguard_group\x18\x10 \x01(\x06R\n" +
+	"guardGroup\x12 \n" +
+	"\fturn_hold_ms\x18\r \x01(\rR\n" +
+	"turnHoldMs\x12'\n" +
+	"\x0fdescribes_lease\x18\x0e \x01(\bR\x0edescribesLease\x12'\n" +
 	"\x0fignores_restore\x18F \x01(\bR\x0eignoresRestore\"F\n" +
 	"\n" +
 	"WriteGroup\x12\x0e\n" +
@@ -6028,7 +6139,7 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1c\n" +
 	"\tcommitted\x18\x02 \x01(\bR\tcommitted\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reason\"\xd1\x03\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\"\xf1\x04\n" +
 	"\x0eCommitResponse\x12+\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x11.quire.v1.OutcomeR\aoutcome\x12\x1b\n" +
 	"\tid_reused\x18\x02 \x01(\bR\bidReused\x12\x1a\n" +
@@ -6041,21 +6152,33 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"contention\x12 \n" +
 	"\fis_node_slow\x18\b \x01(\bR\n" +
 	"isNodeSlow\x12&\n" +
-	"\x0fhas_newer_write\x18\x0f \x01(\bR\rhasNewerWrite\x12&\n" +
+	"\x0fhas_newer_write\x18\x0f \x01(\bR\rhasNewerWrite\x12\x1f\n" +
+	"\vturn_ticket\x18\x10 \x01(\x06R\n" +
+	"turnTicket\x12#\n" +
+	"\rguard_version\x18\x11 \x01(\x04R\fguardVersion\x12\x1f\n" +
+	"\vguard_group\x18\x12 \x01(\x06R\n" +
+	"guardGroup\x12!\n" +
+	"\fturn_pending\x18\x13 \x01(\bR\vturnPending\x12\x14\n" +
+	"\x05lease\x18\x15 \x01(\fR\x05lease\x12&\n" +
 	"\x0fprimary_node_id\x18\v \x01(\x04R\rprimaryNodeId\x12.\n" +
 	"\x06revert\x18\x14 \x01(\v2\x16.quire.v1.RevertResultR\x06revert\"=\n" +
 	"\n" +
 	"Contention\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
-	"\thas_queue\x18\x02 \x01(\bR\bhasQueue\"x\n" +
+	"\thas_queue\x18\x02 \x01(\bR\bhasQueue\"\xce\x01\n" +
 	"\x0fTakeTurnRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
 	"\ahold_ms\x18\x02 \x01(\rR\x06holdMs\x12\x1c\n" +
 	"\texclusive\x18\x03 \x01(\bR\texclusive\x12\x1a\n" +
-	"\bprefixes\x18\x04 \x03(\tR\bprefixes\"F\n" +
+	"\bprefixes\x18\x04 \x03(\tR\bprefixes\x12\x14\n" +
+	"\x05lease\x18\x05 \x01(\fR\x05lease\x12\x17\n" +
+	"\aturn_id\x18\x06 \x01(\aR\x06turnId\x12%\n" +
+	"\x0erenewed_ticket\x18\a \x01(\x06R\rrenewedTicket\"e\n" +
 	"\x10TakeTurnResponse\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\x06R\x06ticket\x12\x1a\n" +
-	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\"q\n" +
+	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\x12\x1d\n" +
+	"\n" +
+	"is_pending\x18\x03 \x01(\bR\tisPending\"q\n" +
 	"\x16ConfirmSnapshotRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\tR\x04keys\x12'\n" +

@@ -31,8 +31,10 @@ type ProposeRequest struct {
 	// If set, the leader appends the batch only if this is a future time of its own clock.
 	AppendDeadline *LeaderTime `protobuf:"bytes,3,opt,name=append_deadline,json=appendDeadline,proto3" json:"append_deadline,omitempty"`
 	Order          *Order      `protobuf:"bytes,4,opt,name=order,proto3" json:"order,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// An earlier send may be in the log, so no lease may block a record.
+	IsResend      bool `protobuf:"varint,10,opt,name=is_resend,json=isResend,proto3" json:"is_resend,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ProposeRequest) Reset() {
@@ -93,14 +95,23 @@ func (x *ProposeRequest) GetOrder() *Order {
 	return nil
 }
 
+func (x *ProposeRequest) GetIsResend() bool {
+	if x != nil {
+		return x.IsResend
+	}
+	return false
+}
+
 // Order is advice on the position of a proposal in the log.
 type Order struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The turns that its commits hold.
 	Tickets []uint64 `protobuf:"fixed64,1,rep,packed,name=tickets,proto3" json:"tickets,omitempty"`
 	// The turns whose commits should precede it. The leader waits for them for at most timeout_us.
-	Predecessors  []uint64 `protobuf:"fixed64,2,rep,packed,name=predecessors,proto3" json:"predecessors,omitempty"`
-	TimeoutUs     uint32   `protobuf:"varint,3,opt,name=timeout_us,json=timeoutUs,proto3" json:"timeout_us,omitempty"`
+	Predecessors []uint64 `protobuf:"fixed64,2,rep,packed,name=predecessors,proto3" json:"predecessors,omitempty"`
+	TimeoutUs    uint32   `protobuf:"varint,3,opt,name=timeout_us,json=timeoutUs,proto3" json:"timeout_us,omitempty"`
+	// The range lease that a record ends, by the record's index. The value 0 passes all leases.
+	LeaseIds      map[uint32]uint64 `protobuf:"bytes,10,rep,name=lease_ids,json=leaseIds,proto3" json:"lease_ids,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -156,6 +167,196 @@ func (x *Order) GetTimeoutUs() uint32 {
 	return 0
 }
 
+func (x *Order) GetLeaseIds() map[uint32]uint64 {
+	if x != nil {
+		return x.LeaseIds
+	}
+	return nil
+}
+
+// LeaseRequest has the fields of rangelease.Request.
+type LeaseRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Id        uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Kind      uint32                 `protobuf:"varint,2,opt,name=kind,proto3" json:"kind,omitempty"`
+	Protected []*topologypb.KeyRange `protobuf:"bytes,3,rep,name=protected,proto3" json:"protected,omitempty"`
+	Writes    []*topologypb.KeyRange `protobuf:"bytes,4,rep,name=writes,proto3" json:"writes,omitempty"`
+	IsGuarded bool                   `protobuf:"varint,5,opt,name=is_guarded,json=isGuarded,proto3" json:"is_guarded,omitempty"`
+	TermMs    uint32                 `protobuf:"varint,6,opt,name=term_ms,json=termMs,proto3" json:"term_ms,omitempty"`
+	// The principal that is charged for the memory.
+	Principal string `protobuf:"bytes,7,opt,name=principal,proto3" json:"principal,omitempty"`
+	// The call does not wait. With ranges it registers a lease that an earlier leader had granted.
+	IsRenewal     bool `protobuf:"varint,8,opt,name=is_renewal,json=isRenewal,proto3" json:"is_renewal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LeaseRequest) Reset() {
+	*x = LeaseRequest{}
+	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeaseRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeaseRequest) ProtoMessage() {}
+
+func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeaseRequest.ProtoReflect.Descriptor instead.
+func (*LeaseRequest) Descriptor() ([]byte, []int) {
+	return file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *LeaseRequest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *LeaseRequest) GetKind() uint32 {
+	if x != nil {
+		return x.Kind
+	}
+	return 0
+}
+
+func (x *LeaseRequest) GetProtected() []*topologypb.KeyRange {
+	if x != nil {
+		return x.Protected
+	}
+	return nil
+}
+
+func (x *LeaseRequest) GetWrites() []*topologypb.KeyRange {
+	if x != nil {
+		return x.Writes
+	}
+	return nil
+}
+
+func (x *LeaseRequest) GetIsGuarded() bool {
+	if x != nil {
+		return x.IsGuarded
+	}
+	return false
+}
+
+func (x *LeaseRequest) GetTermMs() uint32 {
+	if x != nil {
+		return x.TermMs
+	}
+	return 0
+}
+
+func (x *LeaseRequest) GetPrincipal() string {
+	if x != nil {
+		return x.Principal
+	}
+	return ""
+}
+
+func (x *LeaseRequest) GetIsRenewal() bool {
+	if x != nil {
+		return x.IsRenewal
+	}
+	return false
+}
+
+type LeaseResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The request still waits, and no other field is set.
+	IsPending bool `protobuf:"varint,1,opt,name=is_pending,json=isPending,proto3" json:"is_pending,omitempty"`
+	// The leader has no room for the lease, so the caller proceeds without one.
+	IsRefused bool `protobuf:"varint,2,opt,name=is_refused,json=isRefused,proto3" json:"is_refused,omitempty"`
+	// A fresh version that includes the records before the grant. It is absent for a record's lease.
+	Position *Position `protobuf:"bytes,3,opt,name=position,proto3" json:"position,omitempty"`
+	// For certifier.Record: a committed version that includes those records, and the group of the grant or 0.
+	GuardVersion  uint64 `protobuf:"varint,4,opt,name=guard_version,json=guardVersion,proto3" json:"guard_version,omitempty"`
+	GuardGroup    uint64 `protobuf:"fixed64,5,opt,name=guard_group,json=guardGroup,proto3" json:"guard_group,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LeaseResponse) Reset() {
+	*x = LeaseResponse{}
+	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeaseResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeaseResponse) ProtoMessage() {}
+
+func (x *LeaseResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeaseResponse.ProtoReflect.Descriptor instead.
+func (*LeaseResponse) Descriptor() ([]byte, []int) {
+	return file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *LeaseResponse) GetIsPending() bool {
+	if x != nil {
+		return x.IsPending
+	}
+	return false
+}
+
+func (x *LeaseResponse) GetIsRefused() bool {
+	if x != nil {
+		return x.IsRefused
+	}
+	return false
+}
+
+func (x *LeaseResponse) GetPosition() *Position {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+func (x *LeaseResponse) GetGuardVersion() uint64 {
+	if x != nil {
+		return x.GuardVersion
+	}
+	return 0
+}
+
+func (x *LeaseResponse) GetGuardGroup() uint64 {
+	if x != nil {
+		return x.GuardGroup
+	}
+	return 0
+}
+
 // LeaderTime is a time on the monotonic clock of one run of a voter.
 type LeaderTime struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -167,7 +368,7 @@ type LeaderTime struct {
 
 func (x *LeaderTime) Reset() {
 	*x = LeaderTime{}
-	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[2]
+	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -179,7 +380,7 @@ func (x *LeaderTime) String() string {
 func (*LeaderTime) ProtoMessage() {}
 
 func (x *LeaderTime) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[2]
+	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -192,7 +393,7 @@ func (x *LeaderTime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderTime.ProtoReflect.Descriptor instead.
 func (*LeaderTime) Descriptor() ([]byte, []int) {
-	return file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{2}
+	return file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LeaderTime) GetClockId() uint64 {
@@ -235,7 +436,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[3]
+	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -247,7 +448,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[3]
+	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -260,7 +461,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{3}
+	return file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Position) GetVersion() uint64 {
@@ -363,7 +564,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[4]
+	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -375,7 +576,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[4]
+	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -388,7 +589,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{4}
+	return file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Outcome) GetStatus() uint32 {
@@ -452,7 +653,7 @@ type ProposeResponse struct {
 
 func (x *ProposeResponse) Reset() {
 	*x = ProposeResponse{}
-	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[5]
+	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -464,7 +665,7 @@ func (x *ProposeResponse) String() string {
 func (*ProposeResponse) ProtoMessage() {}
 
 func (x *ProposeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[5]
+	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -477,7 +678,7 @@ func (x *ProposeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposeResponse.ProtoReflect.Descriptor instead.
 func (*ProposeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{5}
+	return file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ProposeResponse) GetPosition() *Position {
@@ -513,7 +714,7 @@ type ReadPositionRequest struct {
 
 func (x *ReadPositionRequest) Reset() {
 	*x = ReadPositionRequest{}
-	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[6]
+	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -525,7 +726,7 @@ func (x *ReadPositionRequest) String() string {
 func (*ReadPositionRequest) ProtoMessage() {}
 
 func (x *ReadPositionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[6]
+	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -538,7 +739,7 @@ func (x *ReadPositionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadPositionRequest.ProtoReflect.Descriptor instead.
 func (*ReadPositionRequest) Descriptor() ([]byte, []int) {
-	return file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{6}
+	return file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReadPositionRequest) GetSummaryAfter() uint64 {
@@ -565,7 +766,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[7]
+	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -577,7 +778,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[7]
+	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -590,7 +791,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{7}
+	return file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LookupRequest) GetSnapshot() uint64 {
@@ -615,7 +816,7 @@ type FindLeaderRequest struct {
 
 func (x *FindLeaderRequest) Reset() {
 	*x = FindLeaderRequest{}
-	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[8]
+	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -627,7 +828,7 @@ func (x *FindLeaderRequest) String() string {
 func (*FindLeaderRequest) ProtoMessage() {}
 
 func (x *FindLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[8]
+	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -640,7 +841,7 @@ func (x *FindLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindLeaderRequest.ProtoReflect.Descriptor instead.
 func (*FindLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{8}
+	return file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{10}
 }
 
 type FindLeaderResponse struct {
@@ -658,7 +859,7 @@ type FindLeaderResponse struct {
 
 func (x *FindLeaderResponse) Reset() {
 	*x = FindLeaderResponse{}
-	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[9]
+	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -670,7 +871,7 @@ func (x *FindLeaderResponse) String() string {
 func (*FindLeaderResponse) ProtoMessage() {}
 
 func (x *FindLeaderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[9]
+	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -683,7 +884,7 @@ func (x *FindLeaderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindLeaderResponse.ProtoReflect.Descriptor instead.
 func (*FindLeaderResponse) Descriptor() ([]byte, []int) {
-	return file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{9}
+	return file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FindLeaderResponse) GetLeaderId() uint64 {
@@ -718,17 +919,44 @@ var File_internal_ordering_sequencer_sequencerpb_sequencer_proto protoreflect.Fi
 
 const file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDesc = "" +
 	"\n" +
-	"7internal/ordering/sequencer/sequencerpb/sequencer.proto\x12\x18quire.internal.sequencer\x1a3internal/cluster/topology/topologypb/topology.proto\"\xcf\x01\n" +
+	"7internal/ordering/sequencer/sequencerpb/sequencer.proto\x12\x18quire.internal.sequencer\x1a3internal/cluster/topology/topologypb/topology.proto\"\xec\x01\n" +
 	"\x0eProposeRequest\x12\x12\n" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12#\n" +
 	"\rsummary_after\x18\x02 \x01(\x04R\fsummaryAfter\x12M\n" +
 	"\x0fappend_deadline\x18\x03 \x01(\v2$.quire.internal.sequencer.LeaderTimeR\x0eappendDeadline\x125\n" +
-	"\x05order\x18\x04 \x01(\v2\x1f.quire.internal.sequencer.OrderR\x05order\"d\n" +
+	"\x05order\x18\x04 \x01(\v2\x1f.quire.internal.sequencer.OrderR\x05order\x12\x1b\n" +
+	"\tis_resend\x18\n" +
+	" \x01(\bR\bisResend\"\xed\x01\n" +
 	"\x05Order\x12\x18\n" +
 	"\atickets\x18\x01 \x03(\x06R\atickets\x12\"\n" +
 	"\fpredecessors\x18\x02 \x03(\x06R\fpredecessors\x12\x1d\n" +
 	"\n" +
-	"timeout_us\x18\x03 \x01(\rR\ttimeoutUs\"F\n" +
+	"timeout_us\x18\x03 \x01(\rR\ttimeoutUs\x12J\n" +
+	"\tlease_ids\x18\n" +
+	" \x03(\v2-.quire.internal.sequencer.Order.LeaseIdsEntryR\bleaseIds\x1a;\n" +
+	"\rLeaseIdsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xa3\x02\n" +
+	"\fLeaseRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
+	"\x04kind\x18\x02 \x01(\rR\x04kind\x12?\n" +
+	"\tprotected\x18\x03 \x03(\v2!.quire.internal.topology.KeyRangeR\tprotected\x129\n" +
+	"\x06writes\x18\x04 \x03(\v2!.quire.internal.topology.KeyRangeR\x06writes\x12\x1d\n" +
+	"\n" +
+	"is_guarded\x18\x05 \x01(\bR\tisGuarded\x12\x17\n" +
+	"\aterm_ms\x18\x06 \x01(\rR\x06termMs\x12\x1c\n" +
+	"\tprincipal\x18\a \x01(\tR\tprincipal\x12\x1d\n" +
+	"\n" +
+	"is_renewal\x18\b \x01(\bR\tisRenewal\"\xd3\x01\n" +
+	"\rLeaseResponse\x12\x1d\n" +
+	"\n" +
+	"is_pending\x18\x01 \x01(\bR\tisPending\x12\x1d\n" +
+	"\n" +
+	"is_refused\x18\x02 \x01(\bR\tisRefused\x12>\n" +
+	"\bposition\x18\x03 \x01(\v2\".quire.internal.sequencer.PositionR\bposition\x12#\n" +
+	"\rguard_version\x18\x04 \x01(\x04R\fguardVersion\x12\x1f\n" +
+	"\vguard_group\x18\x05 \x01(\x06R\n" +
+	"guardGroup\"F\n" +
 	"\n" +
 	"LeaderTime\x12\x19\n" +
 	"\bclock_id\x18\x01 \x01(\x06R\aclockId\x12\x1d\n" +
@@ -789,33 +1017,40 @@ func file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDescGZIP() 
 	return file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDescData
 }
 
-var file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_ordering_sequencer_sequencerpb_sequencer_proto_goTypes = []any{
 	(*ProposeRequest)(nil),      // 0: quire.internal.sequencer.ProposeRequest
 	(*Order)(nil),               // 1: quire.internal.sequencer.Order
-	(*LeaderTime)(nil),          // 2: quire.internal.sequencer.LeaderTime
-	(*Position)(nil),            // 3: quire.internal.sequencer.Position
-	(*Outcome)(nil),             // 4: quire.internal.sequencer.Outcome
-	(*ProposeResponse)(nil),     // 5: quire.internal.sequencer.ProposeResponse
-	(*ReadPositionRequest)(nil), // 6: quire.internal.sequencer.ReadPositionRequest
-	(*LookupRequest)(nil),       // 7: quire.internal.sequencer.LookupRequest
-	(*FindLeaderRequest)(nil),   // 8: quire.internal.sequencer.FindLeaderRequest
-	(*FindLeaderResponse)(nil),  // 9: quire.internal.sequencer.FindLeaderResponse
-	(*topologypb.KeyRange)(nil), // 10: quire.internal.topology.KeyRange
+	(*LeaseRequest)(nil),        // 2: quire.internal.sequencer.LeaseRequest
+	(*LeaseResponse)(nil),       // 3: quire.internal.sequencer.LeaseResponse
+	(*LeaderTime)(nil),          // 4: quire.internal.sequencer.LeaderTime
+	(*Position)(nil),            // 5: quire.internal.sequencer.Position
+	(*Outcome)(nil),             // 6: quire.internal.sequencer.Outcome
+	(*ProposeResponse)(nil),     // 7: quire.internal.sequencer.ProposeResponse
+	(*ReadPositionRequest)(nil), // 8: quire.internal.sequencer.ReadPositionRequest
+	(*LookupRequest)(nil),       // 9: quire.internal.sequencer.LookupRequest
+	(*FindLeaderRequest)(nil),   // 10: quire.internal.sequencer.FindLeaderRequest
+	(*FindLeaderResponse)(nil),  // 11: quire.internal.sequencer.FindLeaderResponse
+	nil,                         // 12: quire.internal.sequencer.Order.LeaseIdsEntry
+	(*topologypb.KeyRange)(nil), // 13: quire.internal.topology.KeyRange
 }
 var file_internal_ordering_sequencer_sequencerpb_sequencer_proto_depIdxs = []int32{
-	2,  // 0: quire.internal.sequencer.ProposeRequest.append_deadline:type_name -> quire.internal.sequencer.LeaderTime
+	4,  // 0: quire.internal.sequencer.ProposeRequest.append_deadline:type_name -> quire.internal.sequencer.LeaderTime
 	1,  // 1: quire.internal.sequencer.ProposeRequest.order:type_name -> quire.internal.sequencer.Order
-	2,  // 2: quire.internal.sequencer.Position.leader_time:type_name -> quire.internal.sequencer.LeaderTime
-	10, // 3: quire.internal.sequencer.Outcome.conflict_range:type_name -> quire.internal.topology.KeyRange
-	3,  // 4: quire.internal.sequencer.ProposeResponse.position:type_name -> quire.internal.sequencer.Position
-	4,  // 5: quire.internal.sequencer.ProposeResponse.outcomes:type_name -> quire.internal.sequencer.Outcome
-	2,  // 6: quire.internal.sequencer.ProposeResponse.refusal_time:type_name -> quire.internal.sequencer.LeaderTime
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	12, // 2: quire.internal.sequencer.Order.lease_ids:type_name -> quire.internal.sequencer.Order.LeaseIdsEntry
+	13, // 3: quire.internal.sequencer.LeaseRequest.protected:type_name -> quire.internal.topology.KeyRange
+	13, // 4: quire.internal.sequencer.LeaseRequest.writes:type_name -> quire.internal.topology.KeyRange
+	5,  // 5: quire.internal.sequencer.LeaseResponse.position:type_name -> quire.internal.sequencer.Position
+	4,  // 6: quire.internal.sequencer.Position.leader_time:type_name -> quire.internal.sequencer.LeaderTime
+	13, // 7: quire.internal.sequencer.Outcome.conflict_range:type_name -> quire.internal.topology.KeyRange
+	5,  // 8: quire.internal.sequencer.ProposeResponse.position:type_name -> quire.internal.sequencer.Position
+	6,  // 9: quire.internal.sequencer.ProposeResponse.outcomes:type_name -> quire.internal.sequencer.Outcome
+	4,  // 10: quire.internal.sequencer.ProposeResponse.refusal_time:type_name -> quire.internal.sequencer.LeaderTime
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_ordering_sequencer_sequencerpb_sequencer_proto_init() }
@@ -829,7 +1064,7 @@ func file_internal_ordering_sequencer_sequencerpb_sequencer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDesc), len(file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

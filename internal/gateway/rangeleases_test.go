@@ -10,7 +10,7 @@ import (
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
-	"github.com/palisade-docs/quire/internal/data/turn"
+	"github.com/palisade-docs/quire/internal/ordering/rangelease"
 	"github.com/palisade-docs/quire/internal/rpc/api"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
@@ -138,28 +138,8 @@ func TestAbandonedPrefixLockDelaysOnlyItsWriters(t *testing.T) {
 		startTime := time.Now()
 		for _, key := range []string{"source0", "sourc/a", "source/a/b"} {
 			_, err := f.client.Put(f.Context(), key, nil)
-			if isDelayed := time.Since(startTime) > turn.MaxLockHold/2; err != nil || isDelayed != (key == "source/a/b") {
+			if isDelayed := time.Since(startTime) > rangelease.MaxTerm/2; err != nil || isDelayed != (key == "source/a/b") {
 				f.Errorf("Put(%q) returned %v after %v of simulated time", key, err, time.Since(startTime))
-			}
-		}
-	})
-}
-
-// Otherwise one principal could fill the memory that each node has for the requests of its peers.
-func TestPrefixLockAboveTheLimitIsNotBroadcast(t *testing.T) {
-	runWithCluster(t, func(f *fixture) {
-		request := &quirev1.TakeTurnRequest{HoldMs: 8000}
-		for index := range turn.MaxLockedPrefixCount {
-			request.Prefixes = append(request.Prefixes, fmt.Sprint(index, "/"))
-		}
-		const sendDelay = 100 * time.Millisecond
-		leaderIndex := f.cluster.FindLeader()
-		f.cluster.Network.SetSendDelay(f.cluster.GetAddress((leaderIndex+1)%3), sendDelay)
-		for _, expectsBroadcast := range []bool{true, false} {
-			startTime := time.Now()
-			_, err := api.TakeTurn.Call(f.Context(), f.peers[leaderIndex], request)
-			if elapsed := time.Since(startTime); err != nil || (elapsed >= sendDelay) != expectsBroadcast {
-				f.Errorf("TakeTurn returned %v after %v of simulated time with expectsBroadcast = %v", err, elapsed, expectsBroadcast)
 			}
 		}
 	})
@@ -202,7 +182,7 @@ func checkPutsBesideSlowTransactions(t *testing.T, hasRecursiveWrite bool, minCo
 				}
 				for startTime := time.Now(); time.Since(startTime) < 10*functionDuration; time.Sleep(200 * time.Millisecond) {
 					putTime := time.Now()
-					if _, err := f.client.Put(f.Context(), "source/inbox/a", nil); err != nil || time.Since(putTime) > turn.MaxLockHold+time.Second {
+					if _, err := f.client.Put(f.Context(), "source/inbox/a", nil); err != nil || time.Since(putTime) > rangelease.MaxTerm+time.Second {
 						f.Fatalf("Put returned %v after %v of simulated time", err, time.Since(putTime))
 					}
 				}
@@ -279,7 +259,7 @@ func commitBesideDisjointLocks(t *testing.T, addWrites func(tx *quire.Tx)) {
 			}
 		})
 		time.Sleep(5 * time.Second)
-		ctx, cancel := context.WithTimeout(f.Context(), 2*turn.MaxLockHold)
+		ctx, cancel := context.WithTimeout(f.Context(), 2*rangelease.MaxTerm)
 		defer cancel()
 		if _, err := f.client.Transact(ctx, func(tx *quire.Tx) error { addWrites(tx); return nil }); err != nil {
 			f.Errorf("the write beside disjoint locks failed: %v", err)

@@ -1,0 +1,64 @@
+package gateway
+
+import (
+	"context"
+	"slices"
+
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/ordering/certifier"
+	"github.com/palisade-docs/quire/internal/ordering/rangelease"
+	"github.com/palisade-docs/quire/internal/ordering/sequencer/sequencerpb"
+	"github.com/palisade-docs/quire/internal/rpc/auth"
+)
+
+// sealedLeaseFormat is the first byte of a sealed lease. No tokenFormatVersion has this value.
+const sealedLeaseFormat = 0x80
+
+// epochTombstones are shared by all tokens, so a lease on them would let one tenant delay another.
+var epochTombstones = keyspace.RangeSet{keyspace.NewPrefixRange(keyspace.EpochTombstonePrefix)}
+
+func newKeyRange(key string) keyspace.Range {
+	return keyspace.Range{Start: key, End: keyspace.GetSuccessor(key)}
+}
+
+func buildRangeSet(keys []string, ranges []keyspace.Range) keyspace.RangeSet {
+	ranges = slices.Grow(slices.Clip(ranges), len(keys))
+	for _, key := range keys {
+		ranges = append(ranges, newKeyRange(key))
+	}
+	return keyspace.NewRangeSet(ranges...)
+}
+
+// newLeaseRequest returns a request of bounded size whose ranges cover protected and writes.
+func newLeaseRequest(protected, writes keyspace.RangeSet) *sequencerpb.LeaseRequest {
+	return &sequencerpb.LeaseRequest{
+		Protected: topology.EncodeRangeSet(rangelease.SummarizeRanges(protected.Subtract(epochTombstones))),
+		Writes:    topology.EncodeRangeSet(rangelease.SummarizeRanges(writes.Subtract(epochTombstones))),
+	}
+}
+
+// sealLease returns CommitResponse.Lease: the lease under which record would have committed. The
+// signature shows that the principal may access those ranges.
+func (g *Gateway) sealLease(ctx context.Context, record *certifier.Record) ([]byte, error) {
+	writes := buildRangeSet(record.WriteKeys, nil)
+	request := newLeaseRequest(buildRangeSet(record.ReadKeys, record.ReadRanges).Union(writes), writes)
+	request.Principal = getTokenPrefix(ctx)
+	message, err := request.MarshalVT()
+	return g.signMessage(ctx, sealedLeaseFormat, message), err
+}
+
+// getTokenPrefix separates a token from a narrower one that has replaced it under the same principal.
+func getTokenPrefix(ctx context.Context) string {
+	principal, _ := auth.GetPrincipal(ctx)
+	return principal.Prefix
+}
+
+func (g *Gateway) openLease(ctx context.Context, sealed []byte) (*sequencerpb.LeaseRequest, error) {
+	request := &sequencerpb.LeaseRequest{}
+	if message, isSigned := g.verifyMessage(ctx, sealedLeaseFormat, sealed); !isSigned || request.UnmarshalVT(message) != nil || request.Principal != getTokenPrefix(ctx) {
+		return nil, errcode.New(errcode.InvalidArgument, "lease was not issued by this cluster to this principal, or was altered")
+	}
+	return request, nil
+}

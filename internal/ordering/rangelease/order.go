@@ -1,0 +1,113 @@
+package rangelease
+
+import (
+	"slices"
+	"time"
+)
+
+// Conflicting requests are granted in their order of arrival. Two exceptions keep a write from waiting for a whole
+// queue of slow transactions:
+//   - When a lease ends, the shorter kinds that it has blocked go before the next lease of its own kind.
+//     After a long hold they also get a cooldown, in which their callers can make further writes.
+//   - A request passes a waiter that cannot run anyway, because it waits for a longer kind than that of the request.
+
+// cooldownDivisor is the ratio of a long hold to its cooldown.
+const cooldownDivisor = 8
+
+// grantLeases grants every waiting lease that has no blocker.
+func (q *Queue) grantLeases(now time.Time) {
+	q.step++
+	for index, own := range q.holders {
+		if own.isWaiting && !q.isHolderBlocked(index) {
+			q.recordGrant(own)
+		}
+	}
+	remaining := q.waiters[:0]
+	for _, own := range q.waiters {
+		if own.blocker == nil || !own.yieldsTo(own.blocker) {
+			own.blocker = q.findBlocker(own, remaining)
+		}
+		if own.blocker != nil {
+			own.awaitedKind, remaining = max(own.blocker.Kind, own.blocker.awaitedKind), append(remaining, own)
+			continue
+		}
+		own.isHeld, own.grantTime, own.awaitedKind, q.holders = true, now, KindRecord, append(q.holders, own)
+		q.recordGrant(own)
+	}
+	clear(q.waiters[len(remaining):])
+	q.waiters = remaining
+}
+
+// recordGrant keeps the expiry of the wait. The term begins with the first renewal, which shows that the caller is present.
+func (q *Queue) recordGrant(own *lease) {
+	own.isWaiting, own.grantStep, q.effects.Granted = false, q.step, append(q.effects.Granted, own.ID)
+}
+
+// isHolderBlocked reports whether the waiting holder at index must wait longer. It passes the later holders that wait
+// too, so holders cannot deadlock.
+func (q *Queue) isHolderBlocked(index int) bool {
+	for otherIndex, other := range q.holders {
+		if (otherIndex < index || !other.isWaiting) && q.holders[index].conflictsWith(&other.Request) {
+			return true
+		}
+	}
+	return false
+}
+
+// yieldsTo reports whether l waits for a holder or earlier waiter if they conflict.
+func (l *lease) yieldsTo(other *lease) bool {
+	return other.isHeld || other.isCooling || other.isWaiting && other.awaitedKind <= l.Kind
+}
+
+// findBlocker returns nil if own can be granted. A guarded request that can join a group ignores earlierWaiters.
+func (q *Queue) findBlocker(own *lease, earlierWaiters []*lease) *lease {
+	joinsGroup := false
+	for _, holder := range slices.Backward(q.holders) {
+		if !own.conflictsWith(&holder.Request) {
+			continue
+		}
+		if holder.grantStep != q.step || !holder.IsGuarded || !own.IsGuarded || own.hasDependency(&holder.Request) {
+			return holder
+		}
+		joinsGroup = true
+	}
+	if joinsGroup {
+		q.effects.HasGroup = true
+		return nil
+	}
+	for _, ended := range q.cooling {
+		if own.Kind >= ended.Kind && own.conflictsWith(&ended.Request) {
+			return ended
+		}
+	}
+	for _, waiter := range slices.Backward(earlierWaiters) {
+		if own.yieldsTo(waiter) && own.conflictsWith(&waiter.Request) {
+			return waiter
+		}
+	}
+	return nil
+}
+
+// favorShorterWaiters moves the shorter kinds that the holder ended has blocked ahead of the first other waiter that it has blocked.
+func (q *Queue) favorShorterWaiters(ended *lease, now time.Time) {
+	isFavored := func(waiter *lease) bool { return waiter.Kind < ended.Kind && waiter.conflictsWith(&ended.Request) }
+	if ended.Kind == KindRecord || !slices.ContainsFunc(q.waiters, isFavored) {
+		return
+	}
+	if hold := now.Sub(ended.grantTime); hold > DefaultTerm {
+		ended.isCooling, ended.expiryTime, q.cooling = true, now.Add(hold/cooldownDivisor), append(q.cooling, ended)
+	}
+	firstIndex := slices.IndexFunc(q.waiters, func(waiter *lease) bool { return waiter.Kind >= ended.Kind && waiter.conflictsWith(&ended.Request) })
+	if firstIndex < 0 {
+		return
+	}
+	ahead, behind := q.waiters[:firstIndex], make([]*lease, 0, len(q.waiters)-firstIndex)
+	for _, waiter := range q.waiters[firstIndex:] {
+		if isFavored(waiter) {
+			waiter.blocker, ahead = nil, append(ahead, waiter)
+		} else {
+			behind = append(behind, waiter)
+		}
+	}
+	copy(q.waiters[len(ahead):], behind)
+}

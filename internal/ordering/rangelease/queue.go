@@ -1,0 +1,182 @@
+package rangelease
+
+import (
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+)
+
+// endedSlotCount is the size of Queue.ended. An id that is overwritten early can cost one unused term.
+const endedSlotCount = 4093
+
+type lease struct {
+	Request
+	// A holder waits again if its record writes into the lease of another. It keeps its protection meanwhile.
+	isHeld, isWaiting     bool
+	isCooling             bool
+	grantTime, expiryTime time.Time
+	// grantStep is the Queue.step of the latest grant.
+	grantStep uint64
+	// blocker is one lease that the waiter conflicts with and waits for.
+	blocker *lease
+	// awaitedKind is the longest Kind in the chain of blockers.
+	awaitedKind Kind
+}
+
+// Effects is the result of Queue.Advance.
+type Effects struct {
+	// Granted and Ended list the leases whose state has changed. An id in both has ended first.
+	Granted, Ended []ID
+	// HasGroup reports that guarded leases among Granted write a common key.
+	HasGroup bool
+	// NextExpiry is when Advance is due again, or zero for an empty queue.
+	NextExpiry time.Time
+}
+
+// Queue holds the leases of one leader. The caller reports events, and then calls Advance. The zero value is empty.
+type Queue struct {
+	leases map[ID]*lease
+	// holders is in the order of their grants, and waiters in the order in which they are served.
+	holders, waiters []*lease
+	// cooling holds the ended leases that still delay the next one of their kind.
+	cooling []*lease
+	// protected covers what the holders protect, and what staleCount former holders did.
+	protected  keyspace.RangeSet
+	staleCount int
+	// ended is a direct-mapped set of recent leases, which a delayed renewal must not register again.
+	ended   [endedSlotCount]ID
+	step    uint64
+	effects Effects
+}
+
+// IsEmpty reports whether the queue has no holder and no waiter.
+func (q *Queue) IsEmpty() bool { return len(q.leases) == 0 }
+
+// HasEnded reports whether the lease id has ended recently.
+func (q *Queue) HasEnded(id ID) bool { return q.leases[id] == nil && q.ended[id%endedSlotCount] == id }
+
+// AddRequest queues request, and reports whether a new wait has begun. A repeated request keeps its position, and adds
+// its Writes to the earlier ones. A waiter expires one term after waitEndTime.
+func (q *Queue) AddRequest(request Request, waitEndTime time.Time) (isNewWait bool) {
+	own := q.leases[request.ID]
+	wasWaiting := own != nil && own.isWaiting
+	switch {
+	case own == nil:
+		if q.leases == nil {
+			q.leases = map[ID]*lease{}
+		}
+		own = &lease{Request: request, isWaiting: true}
+		q.leases[own.ID], q.waiters = own, append(q.waiters, own)
+	case !own.Writes.CoversSet(request.Writes):
+		own.Writes, own.isWaiting = SummarizeRanges(own.Writes.Union(request.Writes)), true
+	}
+	if own.isWaiting {
+		own.setExpiry(waitEndTime.Add(own.Term))
+	}
+	return own.isWaiting && !wasWaiting
+}
+
+// RenewLease makes the lease id expire one term after now. It ignores an unknown id, and shortens no wait.
+func (q *Queue) RenewLease(id ID, now time.Time) {
+	if own := q.leases[id]; own != nil && (!own.isWaiting || now.Add(own.Term).After(own.expiryTime)) {
+		own.setExpiry(now.Add(own.Term))
+	}
+}
+
+func (l *lease) setExpiry(expiryTime time.Time) {
+	if l.expiryTime = expiryTime; l.isHeld && expiryTime.Sub(l.grantTime) > MaxHold {
+		l.expiryTime = l.grantTime.Add(MaxHold)
+	}
+}
+
+// EndLease removes the holder or waiter id. It ignores an unknown id.
+func (q *Queue) EndLease(id ID, now time.Time) {
+	own := q.leases[id]
+	if own == nil {
+		return
+	}
+	delete(q.leases, id)
+	q.ended[id%endedSlotCount], q.effects.Ended = id, append(q.effects.Ended, id)
+	isOwn := func(other *lease) bool { return other == own }
+	if own.isHeld {
+		q.holders, q.staleCount = slices.DeleteFunc(q.holders, isOwn), q.staleCount+1
+		q.favorShorterWaiters(own, now)
+	} else {
+		q.waiters = slices.DeleteFunc(q.waiters, isOwn)
+	}
+	own.isHeld, own.isWaiting, own.blocker = false, false, nil
+}
+
+// AdmitRecord reports whether a record that writes writeKeys may be appended now, which ends its lease id.
+// It retains no key.
+func (q *Queue) AdmitRecord(id ID, writeKeys iter.Seq[string], now time.Time) bool {
+	own := q.leases[id]
+	for key := range writeKeys {
+		if !q.protected.Contains(key) || own != nil && !own.isWaiting && own.Writes.Contains(key) {
+			continue
+		}
+		if slices.ContainsFunc(q.holders, func(holder *lease) bool { return holder != own && holder.protectsKey(key) }) {
+			return false
+		}
+	}
+	q.EndLease(id, now)
+	return true
+}
+
+// Advance ends the leases that have expired at now, grants those that nothing blocks, and returns the changes since the previous call.
+func (q *Queue) Advance(now time.Time) Effects {
+	q.cooling = slices.DeleteFunc(q.cooling, func(ended *lease) bool {
+		ended.isCooling = ended.expiryTime.After(now)
+		return !ended.isCooling
+	})
+	var expired []ID
+	for own := range q.listLeases {
+		if !own.expiryTime.After(now) {
+			expired = append(expired, own.ID)
+		}
+	}
+	for _, id := range expired {
+		q.EndLease(id, now)
+	}
+	q.grantLeases(now)
+	q.updateProtected()
+	effects := q.effects
+	for own := range q.listLeases {
+		if effects.NextExpiry.IsZero() || own.expiryTime.Before(effects.NextExpiry) {
+			effects.NextExpiry = own.expiryTime
+		}
+	}
+	q.effects = Effects{}
+	return effects
+}
+
+func (q *Queue) listLeases(yield func(*lease) bool) {
+	for _, leases := range [][]*lease{q.holders, q.waiters, q.cooling} {
+		for _, own := range leases {
+			if !yield(own) {
+				return
+			}
+		}
+	}
+}
+
+// updateProtected adds the new grants to q.protected, or rebuilds it once most of its leases have ended.
+func (q *Queue) updateProtected() {
+	isRebuilt := q.staleCount > len(q.holders)
+	if isRebuilt {
+		q.protected, q.staleCount = nil, 0
+	}
+	var added []keyspace.Range
+	for _, holder := range q.holders {
+		if isRebuilt || holder.grantStep == q.step {
+			if added = append(added, holder.Protected...); holder.IsGuarded {
+				added = append(added, holder.Writes...)
+			}
+		}
+	}
+	if len(added) > 0 {
+		q.protected = q.protected.Union(keyspace.NewRangeSet(added...))
+	}
+}

@@ -1,0 +1,89 @@
+package rangelease
+
+import (
+	"slices"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+)
+
+const (
+	// DefaultTerm is the usual time from a grant or renewal until the lease expires.
+	DefaultTerm = time.Second
+	// MaxTerm is the longest such time.
+	MaxTerm = 8 * time.Second
+	// RenewalInterval is the period at which a holder renews its lease.
+	RenewalInterval = DefaultTerm / 4
+	// MaxHold bounds a lease with all its renewals. It is the default conflict window, after which the holder's snapshot is too old.
+	MaxHold = 30 * time.Second
+	// MaxRangeCount bounds the result of SummarizeRanges.
+	MaxRangeCount = 256
+)
+
+// ID identifies a lease, and is 0 for none.
+type ID uint64
+
+// Kind is the expected duration of a lease, in ascending order.
+type Kind uint8
+
+const (
+	// KindRecord is the lease of a commit whose record is ready.
+	KindRecord Kind = iota
+	// KindShort is the lease of a transaction that is expected to end within DefaultTerm.
+	KindShort
+	// KindLong is the lease of any other transaction.
+	KindLong
+)
+
+// Request describes a lease.
+type Request struct {
+	ID   ID
+	Kind Kind
+	// Protected is what no other record may write, and Writes what the holder will write.
+	Protected, Writes keyspace.RangeSet
+	// IsGuarded protects Writes too, except from the guarded requests that are granted at the same time. Those form a group.
+	IsGuarded bool
+	Term      time.Duration
+}
+
+func (r *Request) protectsKey(key string) bool {
+	return r.Protected.Contains(key) || r.IsGuarded && r.Writes.Contains(key)
+}
+
+// hasDependency reports whether one of the requests writes into Protected of the other.
+func (r *Request) hasDependency(other *Request) bool {
+	return hasOverlap(r.Protected, other.Writes) || hasOverlap(r.Writes, other.Protected)
+}
+
+func (r *Request) conflictsWith(other *Request) bool {
+	return (r.IsGuarded || other.IsGuarded) && hasOverlap(r.Writes, other.Writes) || r.hasDependency(other)
+}
+
+func hasOverlap(a, b keyspace.RangeSet) bool {
+	if len(a) > len(b) {
+		a, b = b, a
+	}
+	return slices.ContainsFunc(a, b.Overlaps)
+}
+
+// SummarizeRanges returns at most MaxRangeCount ranges that cover ranges. It keeps the gaps whose bounds have the
+// shortest common prefixes, so that it merges within a folder before it merges across folders.
+func SummarizeRanges(ranges keyspace.RangeSet) keyspace.RangeSet {
+	if len(ranges) <= MaxRangeCount {
+		return ranges
+	}
+	commonLengths := make([]int, len(ranges)-1)
+	for index := range commonLengths {
+		commonLengths[index] = keyspace.GetCommonPrefixLength(ranges[index].End, ranges[index+1].Start)
+	}
+	minMergedLength := slices.Sorted(slices.Values(commonLengths))[MaxRangeCount-1]
+	summary := keyspace.RangeSet{ranges[0]}
+	for index, next := range ranges[1:] {
+		if commonLengths[index] < minMergedLength {
+			summary = append(summary, next)
+		} else {
+			summary[len(summary)-1].End = next.End
+		}
+	}
+	return summary
+}

@@ -1,0 +1,89 @@
+package sequencer
+
+import (
+	"context"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/ordering/rangelease"
+	"github.com/palisade-docs/quire/internal/ordering/sequencer/sequencerpb"
+	"github.com/palisade-docs/quire/internal/rpc/transport"
+)
+
+// leasePollTimeout bounds the wait of one call at the leader. It is well below callTimeout.
+const leasePollTimeout = 500 * time.Millisecond
+
+var (
+	requestLeaseMethod = transport.NewMethod[sequencerpb.LeaseRequest, sequencerpb.LeaseResponse]("sequencer.RequestLease", transport.LaneCommit).AsLongPoll()
+	releaseLeaseMethod = transport.NewMethod[sequencerpb.LeaseRequest, sequencerpb.LeaseResponse]("sequencer.ReleaseLease", transport.LaneCommit)
+)
+
+// RequestLease acquires or renews a range lease. After timeout it returns a response with IsPending, and the
+// request keeps its position for another term.
+func (c *Client) RequestLease(ctx context.Context, request *sequencerpb.LeaseRequest, timeout time.Duration) (*sequencerpb.LeaseResponse, error) {
+	var pending *sequencerpb.LeaseResponse
+	for deadline := time.Now().Add(timeout); pending == nil || time.Now().Before(deadline); {
+		startedAt := c.clock.ReadInstant()
+		response, err := CallLeader(ctx, c, false, func(ctx context.Context, peer *transport.Peer) (*sequencerpb.LeaseResponse, error) {
+			return requestLeaseMethod.Call(ctx, peer, request)
+		})
+		if response.GetPosition() != nil {
+			c.recordPosition(response.Position, startedAt)
+		}
+		if pending != nil && ctx.Err() != nil {
+			break
+		}
+		if pending = response; !response.GetIsPending() {
+			return response, err
+		}
+	}
+	return pending, nil
+}
+
+// ReleaseLease ends a lease or the wait for it. A lease whose release is lost expires.
+func (c *Client) ReleaseLease(id uint64) {
+	if leader := c.leader.getLeadership(); leader.id != 0 {
+		_ = releaseLeaseMethod.Send(c.leader.peers.GetPeer(leader.id), &sequencerpb.LeaseRequest{Id: id})
+	}
+}
+
+func (s *Server) serveLeaseRequest(ctx context.Context, request *sequencerpb.LeaseRequest) (*sequencerpb.LeaseResponse, error) {
+	if !s.log.IsLeader() {
+		return nil, errcode.New(errcode.NotLeader, "this voter is not the leader")
+	}
+	id, wait := rangelease.ID(request.Id), s.leases.addRequest(request)
+	response := &sequencerpb.LeaseResponse{IsRefused: wait == nil}
+	needsSnapshot := !request.IsRenewal && rangelease.Kind(request.Kind) != rangelease.KindRecord
+	if needsSnapshot {
+		// Every version that this voter reports from now on is fresh for the call.
+		if _, err := s.readPosition(ctx, &sequencerpb.ReadPositionRequest{}); err != nil {
+			return nil, err
+		}
+	}
+	if wait != nil && !request.IsRenewal {
+		select {
+		case <-wait.done:
+		case <-time.After(leasePollTimeout):
+			return &sequencerpb.LeaseResponse{IsPending: true}, nil
+		case <-ctx.Done():
+			return &sequencerpb.LeaseResponse{IsPending: true}, nil
+		}
+		// A record without a guard needs no version, and can directly follow that of the previous holder.
+		if wait.waitForVersion != nil && (needsSnapshot || request.IsGuarded) {
+			response.GuardVersion, response.GuardGroup = wait.waitForVersion(), wait.group
+		}
+	}
+	if s.leases.renewLease(id); needsSnapshot {
+		response.Position = s.buildPosition(s.machine.GetVersion(), 0)
+	}
+	return response, s.checkVersions()
+}
+
+func decodeLeaseRequest(message *sequencerpb.LeaseRequest) rangelease.Request {
+	return rangelease.Request{
+		ID: rangelease.ID(message.Id), Kind: rangelease.Kind(message.Kind), IsGuarded: message.IsGuarded,
+		Protected: topology.DecodeRangeSet(message.Protected), Writes: topology.DecodeRangeSet(message.Writes),
+		Term: min(time.Duration(message.TermMs)*time.Millisecond, rangelease.MaxTerm),
+	}
+}

@@ -1,0 +1,164 @@
+package sequencer
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+	"unsafe"
+
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/ordering/certifier"
+	"github.com/palisade-docs/quire/internal/ordering/rangelease"
+	"github.com/palisade-docs/quire/internal/ordering/sequencer/sequencerpb"
+	"github.com/palisade-docs/quire/internal/rpc/admission"
+)
+
+const (
+	// A lease is charged leaseBytes, which covers its waiting call, and twice its request.
+	leaseBytes = 16 << 10
+	// Leases take the node's memory divided by leaseMemoryDivisor. maxLeaseTableBytes also bounds the time of one event.
+	leaseMemoryDivisor = 8
+	maxLeaseTableBytes = 4096 * leaseBytes
+)
+
+// leaseTable drives the rangelease.Queue of a leader. On any other voter it is empty, or soon expires.
+type leaseTable struct {
+	getVersion func() keyspace.Version
+	memory     admission.Queue
+
+	mutex       sync.Mutex
+	queue       rangelease.Queue
+	waits       map[rangelease.ID]*leaseWait
+	expiryTimer *time.Timer
+	// appends has a channel for each entry in flight, which is closed at its end.
+	appends []chan struct{}
+}
+
+// leaseWait is shared by the calls that wait for one grant.
+type leaseWait struct {
+	reservation admission.Ticket
+	isGuarded   bool
+	// done is closed when the lease is granted or has ended. The fields below are set only by a grant.
+	done chan struct{}
+	// waitForVersion returns a version that includes the records before the grant. It is equal within a group.
+	waitForVersion func() keyspace.Version
+	group          uint64
+}
+
+func newLeaseTable(memoryBytes int64, getVersion func() keyspace.Version) *leaseTable {
+	t := &leaseTable{getVersion: getVersion, waits: map[rangelease.ID]*leaseWait{}}
+	t.memory.Name, t.memory.Capacity = "range lease bytes", min(memoryBytes/leaseMemoryDivisor, maxLeaseTableBytes)
+	return t
+}
+
+// addRequest returns nil if the principal has no room for the lease, or if a renewal cannot register it.
+func (t *leaseTable) addRequest(message *sequencerpb.LeaseRequest) *leaseWait {
+	request := decodeLeaseRequest(message)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	wait := t.waits[request.ID]
+	if message.IsRenewal && (wait != nil || len(request.Protected) == 0 || t.queue.HasEnded(request.ID)) {
+		return wait
+	}
+	if wait == nil {
+		reservation, err := t.memory.TryAdmit(admission.NewClassFlow(message.Principal, ""), int64(leaseBytes+2*message.SizeVT()))
+		if err != nil {
+			return nil
+		}
+		wait = &leaseWait{reservation: reservation, isGuarded: request.IsGuarded, done: make(chan struct{})}
+	}
+	isNewWait := t.queue.AddRequest(request, time.Now().Add(leasePollTimeout))
+	if isNewWait && wait.waitForVersion != nil {
+		wait = &leaseWait{reservation: wait.reservation, isGuarded: wait.isGuarded, done: make(chan struct{})}
+	}
+	if t.waits[request.ID] = wait; isNewWait {
+		t.advanceQueue()
+	}
+	return wait
+}
+
+func (t *leaseTable) renewLease(id rangelease.ID) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.queue.RenewLease(id, time.Now())
+	t.advanceQueue()
+}
+
+// endLease only advances the queue for id 0.
+func (t *leaseTable) endLease(id rangelease.ID) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.queue.EndLease(id, time.Now())
+	t.advanceQueue()
+}
+
+// beginAppend removes the blocked records from parts. The caller calls endAppend once the others are applied or lost.
+func (t *leaseTable) beginAppend(parts []*entryPart) (endAppend func()) {
+	done := make(chan struct{})
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.appends = append(t.appends, done); !t.queue.IsEmpty() {
+		for _, part := range parts {
+			t.removeBlockedRecords(part)
+		}
+		t.advanceQueue()
+	}
+	return func() {
+		close(done)
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		t.appends = slices.DeleteFunc(t.appends, func(other chan struct{}) bool { return other == done })
+	}
+}
+
+// removeBlockedRecords requires the mutex.
+func (t *leaseTable) removeBlockedRecords(part *entryPart) {
+	now := time.Now()
+	part.body, part.blockedIndexes = certifier.FilterRecords(part.body, func(index int, record certifier.EncodedRecord) bool {
+		id, hasID := part.order.GetLeaseIds()[uint32(index)]
+		return t.queue.AdmitRecord(rangelease.ID(id), func(yield func(string) bool) {
+			if !part.isResend && (id != 0 || !hasID) {
+				record.VisitWriteKeys(func(key []byte) bool { return yield(unsafe.String(unsafe.SliceData(key), len(key))) })
+			}
+		}, now)
+	})
+}
+
+// advanceQueue performs the effects of the preceding events. It requires the mutex.
+func (t *leaseTable) advanceQueue() {
+	effects := t.queue.Advance(time.Now())
+	for _, id := range effects.Ended {
+		wait := t.waits[id]
+		delete(t.waits, id)
+		if t.memory.Release(wait.reservation); wait.waitForVersion == nil {
+			close(wait.done)
+		}
+	}
+	if len(effects.Granted) > 0 {
+		t.announceGrants(effects)
+	}
+	if t.expiryTimer != nil {
+		t.expiryTimer.Stop()
+	}
+	if !effects.NextExpiry.IsZero() {
+		t.expiryTimer = time.AfterFunc(time.Until(effects.NextExpiry), func() { t.endLease(0) })
+	}
+}
+
+func (t *leaseTable) announceGrants(effects rangelease.Effects) {
+	earlierAppends, group := slices.Clone(t.appends), rand.Uint64()|1
+	getSharedVersion := sync.OnceValue(t.getVersion)
+	for _, id := range effects.Granted {
+		if effects.HasGroup && t.waits[id].isGuarded {
+			t.waits[id].group = group
+		}
+		t.waits[id].waitForVersion = func() keyspace.Version {
+			for _, done := range earlierAppends {
+				<-done
+			}
+			return getSharedVersion()
+		}
+		close(t.waits[id].done)
+	}
+}

@@ -1,0 +1,48 @@
+# One queue of range leases at the leader
+
+**Problem.** Each starvation had added a mechanism: exclusive turns, turns on keys, [prefix locks](bug-H8-recursive-move-livelock.md) at every node,
+[lock periods](bug-H8-overlapping-locks.md), [barriers](bug-H8-disjoint-locks.md), priorities, and [retry groups](bug-L13-commits-without-an-id.md) with turns of their own.
+No node saw all waiters, so every rule was a timeout. A function of over 8 s lost every conflict, a move gave up behind 15 holders, and commits without an id got 503 and wasted versions.
+The [guard against late transactions](bug-late-transaction.md) had cut blind writes of one key to about 250 a second.
+
+**Design.** Every record passes the leader, so the leader keeps the leases as soft state (`ordering/rangelease`), and removes blocked records from each entry.
+Their gateways wait in the same queue, and propose the stored record again. Without a lease the cost is two mutex operations and one channel per entry, and nothing per record.
+With leases elsewhere it is one binary search per written key.
+
+## Decisions
+
+| Question | Choice | Rejected |
+|---|---|---|
+| Who computes the ranges? | The gateway signs those of the aborted record, tombstones included, and the client hands them to `TakeTurn` | The client's planner: 180 lines of guesses that escalated over 8 attempts |
+| Order | Arrival, but a shorter kind goes before the next lease of the kind that blocked it | Strict arrival order, on paper: behind eight functions of 6 s a put would wait 48 s |
+| Consecutive long leases | A cooldown of an eighth of the hold | None. Each caller then got one write per lease, and puts that a client had queued for one key timed out |
+| Does a waiter block records? | No, only a holder | Blocking would stop all of `acme/` while a move of it waits for one subfolder |
+| A holder writes outside its lease | It waits with its lease, and passes later holders that wait too | The older holder always wins: a stream of small ones would abort a slow one forever |
+| A proposal that may already be in the log | Its resend passes all leases | A third outcome, "blocked or committed" |
+| A folder transaction that lost | A fast one first retries at the head of the folder's queue. Otherwise it takes that turn, then the lease | The lease alone, on paper: it aborts the turn's holder, which takes a lease and aborts the next. A lease for every retry: see the table |
+| How long does a client renew? | Four times its last attempt | Always 30 s: a function that writes into its own lease through another call would block itself that long |
+| A principal over its memory share | It runs without a lease, and its records pass | A refusal, which would make an advisory mechanism fail commits |
+
+## Guard groups
+
+Blind writers that are granted together get one guard version and a random group id. Each call began before the grant, and sent the id after it. So no member's write began after
+another member had given up, and they may replace each other. The certifier exempts exactly the writes with that id and version, from a small table beside the conflict history.
+It does not know of leases, and the argument does not need them to be exclusive.
+
+Rejected: holding the members at the leader for one entry, since all would wait for the slowest; and a guard version in the future, which a later write could precede.
+
+A commit without an id now uses the same guard, with its tombstones as guard ranges. It keeps its id, snapshot and stored bundle, and needs no record to validate its reads.
+
+## Wrong guesses
+
+- The property test found that the first queue marked only one of the members that a newcomer shared keys with.
+- Two tests seemed to show faults, and had wrong premises. In one, a dial of 200 ms put a "late" delete within the request's first second. In the other, the sudden link delay made the leader
+  hand over during the load. Both now prepare first, and the second still fails five runs of five with the earlier code.
+
+## What remains
+
+- Write groups and the key queues of each process stay. S3 and conditional HTTP writes read their key, which no guard group allows. The first record of a write group now validates the
+  reads of all, so copies of different sources share one. Hundreds of writes of alternating kinds still run one at a time.
+- A commit without an id that takes over 1 s, by any cause, still gets 503 if its key was written meanwhile. With round trips of 104 ms, contended ones were granted after up to 0.94 s.
+- A waiter whose caller has vanished is still granted, and blocks its keys until its term ends.
+- Each event walks the queue, which is therefore bounded at about 4,000 leases.
