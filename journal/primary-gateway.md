@@ -31,3 +31,25 @@ The choice travels in heartbeat replies and in the replies to clients. A flag in
 a read is forwarded or a turn is lost, which costs a retry.
 
 The leader's own read rounds used Raft's confirmation, of which one runs at a time. It now asks one follower, as other gateways do. That was not timed alone.
+
+## Larger batches at the primary
+
+At 1,500/s a batch had three commits, and its fixed cost was three quarters of the CPU. The primary now spaces batches by 4 ms and read rounds by 2 ms, unless the previous one
+had a lone caller. Three alternating runs on the idle machine:
+
+| | 2 and 1 ms, from 8 callers | 4 and 2 ms, from 2 callers |
+|---|---|---|
+| 1,500/s: server CPU µs | 1,972, 1,831, 2,067 | 1,408, 1,221, 1,368 |
+| Its p50 ms | 5.2, 5.0, 5.5 | 7.5, 7.0, 7.0 |
+| 8 clients: commits/s | 1,598, 1,456, 1,623 | 1,328, 1,443, 1,267 |
+| 25,000/s: server CPU µs | 813, 570, 589 | 531, 494, 552 |
+| Its p99 ms | 553, 44, 36 | 43, 35, 38 |
+| 768 clients: commits/s | 29,357, 34,692, 35,309 | 28,315, 34,296, 29,872 |
+
+So a third of the everyday CPU costs 2 ms, and a few closed-loop clients lose an eighth of their rate. One client is unaffected. The host withheld 10% and 5% of the cores in the
+two low runs of the last cell. Other gateways keep the short spacing, because on a slow network every millisecond of an attempt adds about two to the p99.
+
+At 35,000/s the three nodes write 335 MB/s to their one disk, and a sync takes 2 to 4 ms. The disk is then the limit.
+
+**Not kept:** a Raft tail marker that copies only batches of up to 8 KiB, and otherwise follows the log's sync. It saved 1.4 KB of 9.1. In three alternating pairs the closed-loop rate rose
+from 25,228, 29,853 and 32,982 to 27,002, 31,363 and 34,194/s. But in the two quiet pairs at 25,000/s, p99 rose from 50 and 34 to 54 and 38 ms, and separate machines would only pay the second sync.

@@ -133,7 +133,7 @@ func (c *commitBatch) leaveBatch() { c.undecided.Done() }
 func (b *batcher) proposeLate(stored storedItem) entryResult {
 	pending := b.proposer.addItem(stored)
 	if pending.isFirst() {
-		b.proposer.sendUnlessClosed(pending.proposal, b.duration.StretchInterval(batchInterval)*time.Duration(min(b.storingCount.Load(), 1)))
+		b.proposer.sendUnlessClosed(pending.proposal, b.duration.StretchInterval(b.getSpacing())*time.Duration(min(b.storingCount.Load(), 1)))
 	}
 	return pending.waitForResult()
 }
@@ -164,11 +164,13 @@ func (b *batcher) openBatch(firstItemBytes int) *commitBatch {
 	b.storingCount.Add(1)
 	go func() {
 		defer close(batch.done)
-		previous.WaitForNext(b.duration.StretchInterval(batchInterval))
+		previous.WaitForNext(b.getSpacing(), &b.duration)
 		b.runBatch(batch, firstItemBytes)
 	}()
 	return batch
 }
+
+func (b *batcher) getSpacing() pacing.Spacing { return b.proposer.sequencer.GetSpacing(batchInterval) }
 
 func getStoreTimeout(byteCount int) time.Duration {
 	return storeTimeout + time.Duration(byteCount>>20)*storeTimeoutPerMiB

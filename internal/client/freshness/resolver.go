@@ -54,7 +54,7 @@ type Query struct {
 // BeginQuery does not block.
 func (r *Resolver) BeginQuery(request *quirev1.ReadRequest) Query {
 	folders := api.ListReadFolders(request)
-	round, index := r.rounds.SubmitItem(r.tasks, folders, len(folders), roundInterval, r.resolveQueries)
+	round, index := r.rounds.SubmitItem(r.tasks, folders, len(folders), pacing.Spacing{Interval: roundInterval}, r.resolveQueries)
 	return Query{round, index}
 }
 

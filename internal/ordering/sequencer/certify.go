@@ -9,6 +9,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/ordering/certifier"
 	"github.com/palisade-docs/quire/internal/ordering/sequencer/sequencerpb"
+	"github.com/palisade-docs/quire/internal/rpc/pacing"
 )
 
 const (
@@ -56,7 +57,7 @@ func (s *Server) certify(ctx context.Context, request *sequencerpb.ProposeReques
 
 // certifyPart adds part to the next entry, and returns its decisions.
 func (s *Server) certifyPart(ctx context.Context, part *entryPart, request *sequencerpb.ProposeRequest) (*sequencerpb.ProposeResponse, error) {
-	entry, _ := s.entries.SubmitItem(s.tasks, part, len(part.body), entryInterval, s.appendParts)
+	entry, _ := s.entries.SubmitItem(s.tasks, part, len(part.body), pacing.Spacing{Interval: entryInterval}, s.appendParts)
 	s.arrivals.recordArrivals(request.Order.GetTickets())
 	if !entry.WaitUntilDone(ctx) {
 		return nil, errcode.New(errcode.OutcomeUnknown, "the proposal was accepted but not yet applied: %v", ctx.Err())

@@ -211,6 +211,11 @@ func (c *Client) ScaleInterval(interval time.Duration, maxCallsPerSecond int) ti
 	return c.leader.scaleInterval(interval, maxCallsPerSecond)
 }
 
+// GetSpacing returns this node's spacing of batches with the base interval.
+func (c *Client) GetSpacing(interval time.Duration) pacing.Spacing {
+	return pacing.Spacing{Interval: interval, SavesCPU: c.leader.view.GetState().PrimaryID == c.nodeID}
+}
+
 // hasFrequentRounds reports whether a read round is running, or began within the last two round intervals.
 func (c *Client) hasFrequentRounds() bool {
 	return len(c.rounds.Slots) > 0 || time.Since(c.rounds.GetLatestStartTime()) < 2*c.getRoundInterval()

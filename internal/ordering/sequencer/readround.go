@@ -40,14 +40,14 @@ func (c *Client) ReadVersion(ctx context.Context) (keyspace.Version, error) {
 	}
 	round, index := c.rounds.AddItem(struct{}{}, 0)
 	if index == 0 {
-		c.rounds.RunRound(c.tasks.GetContext(), round, c.getRoundInterval(), c.fetchVersion)
+		c.rounds.RunRound(c.tasks.GetContext(), round, c.GetSpacing(c.getRoundInterval()), c.fetchVersion)
 	}
 	return ReadRound{round, c.leader}.WaitForVersion(ctx)
 }
 
 // BeginReadVersion is ReadVersion for a caller that has other work to do meanwhile.
 func (c *Client) BeginReadVersion() ReadRound {
-	round, _ := c.rounds.SubmitItem(c.tasks, struct{}{}, 0, c.getRoundInterval(), c.fetchVersion)
+	round, _ := c.rounds.SubmitItem(c.tasks, struct{}{}, 0, c.GetSpacing(c.getRoundInterval()), c.fetchVersion)
 	return ReadRound{round, c.leader}
 }
 

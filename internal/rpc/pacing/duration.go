@@ -24,7 +24,11 @@ func (m *MeanDuration) AddSample(duration time.Duration) {
 // GetMean returns 0 before the first sample.
 func (m *MeanDuration) GetMean() time.Duration { return time.Duration(m.nanoseconds.Load()) }
 
-// StretchInterval returns base, or more while batches are slow. A congested cluster thus gets fewer and larger ones.
-func (m *MeanDuration) StretchInterval(base time.Duration) time.Duration {
-	return min(max(base, m.GetMean()/pipelineDepth), maxIntervalFactor*base)
+// StretchInterval returns the interval of spacing, or more while batches are slow. A congested cluster thus gets fewer and larger ones.
+func (m *MeanDuration) StretchInterval(spacing Spacing) time.Duration {
+	minInterval := spacing.Interval
+	if spacing.SavesCPU {
+		minInterval *= 2
+	}
+	return min(max(minInterval, m.GetMean()/pipelineDepth), maxIntervalFactor*spacing.Interval)
 }

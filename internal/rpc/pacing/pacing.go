@@ -11,6 +11,14 @@ import "time"
 // minBusySize is the batch size from which waiting is expected to collect more callers.
 const minBusySize = 8
 
+// Spacing is the distance of batches under load.
+type Spacing struct {
+	Interval time.Duration
+	// SavesCPU doubles Interval, and applies it to all but a lone caller. It suits a fast network, where latency has
+	// room and small batches would otherwise follow each other closely. See journal/primary-gateway.md.
+	SavesCPU bool
+}
+
 // Batch is the part of a started batch that paces the next one. The zero value delays nothing.
 type Batch struct {
 	StartedAt time.Time
@@ -19,12 +27,12 @@ type Batch struct {
 }
 
 // WaitForNext returns when the batch after b may start.
-func (b Batch) WaitForNext(interval time.Duration) {
-	remaining := interval - time.Since(b.StartedAt)
+func (b Batch) WaitForNext(spacing Spacing, duration *MeanDuration) {
+	remaining := duration.StretchInterval(spacing) - time.Since(b.StartedAt)
 	if remaining <= 0 {
 		return
 	}
-	if b.Size >= minBusySize {
+	if b.Size >= minBusySize || spacing.SavesCPU && b.Size > 1 {
 		time.Sleep(remaining)
 		return
 	}

@@ -21,7 +21,7 @@ func TestWaitForNext(t *testing.T) {
 			done := make(chan struct{})
 			defer time.AfterFunc(test.duration, func() { close(done) }).Stop()
 			batch := Batch{StartedAt: time.Now(), Size: test.size, Done: done}
-			batch.WaitForNext(interval)
+			batch.WaitForNext(Spacing{Interval: interval}, new(MeanDuration))
 			if wait := time.Since(batch.StartedAt); wait != test.expectedWait {
 				t.Errorf("after a batch of %d that took %v the wait was %v, expected %v", test.size, test.duration, wait, test.expectedWait)
 			}
@@ -33,8 +33,21 @@ func TestIntervalFollowsSlowBatchesWithinItsBounds(t *testing.T) {
 	for sampleMs, expectedMs := range map[time.Duration]time.Duration{0: 2, 3: 2, 15: 5, 400: 8} {
 		var mean MeanDuration
 		mean.AddSample(sampleMs * time.Millisecond)
-		if interval := mean.StretchInterval(2 * time.Millisecond); interval != expectedMs*time.Millisecond {
+		if interval := mean.StretchInterval(Spacing{Interval: 2 * time.Millisecond}); interval != expectedMs*time.Millisecond {
 			t.Errorf("batches of %d ms have the interval %v, expected %d ms", sampleMs, interval, expectedMs)
 		}
 	}
+}
+
+func TestSavingCPUDelaysAllButALoneCaller(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		done := make(chan struct{})
+		close(done)
+		for size, expected := range map[int]time.Duration{1: 0, 2: 2 * time.Millisecond} {
+			batch := Batch{StartedAt: time.Now(), Size: size, Done: done}
+			if batch.WaitForNext(Spacing{Interval: time.Millisecond, SavesCPU: true}, new(MeanDuration)); time.Since(batch.StartedAt) != expected {
+				t.Errorf("a batch of size %d delayed the next by %v, expected %v", size, time.Since(batch.StartedAt), expected)
+			}
+		}
+	})
 }

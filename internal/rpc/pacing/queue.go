@@ -47,9 +47,9 @@ func (q *Queue[Item, Result]) AddItem(item Item, weight int) (round *Round[Item,
 }
 
 // RunRound waits until round is due, and sets its result to that of operation.
-func (q *Queue[Item, Result]) RunRound(ctx context.Context, round *Round[Item, Result], interval time.Duration, operation func(context.Context, []Item) (Result, error)) {
+func (q *Queue[Item, Result]) RunRound(ctx context.Context, round *Round[Item, Result], spacing Spacing, operation func(context.Context, []Item) (Result, error)) {
 	defer close(round.done)
-	round.previous.WaitForNext(q.duration.StretchInterval(interval))
+	round.previous.WaitForNext(spacing, &q.duration)
 	if q.Slots != nil {
 		q.Slots <- struct{}{}
 		defer func() { <-q.Slots }()
@@ -67,10 +67,10 @@ func (q *Queue[Item, Result]) RunRound(ctx context.Context, round *Round[Item, R
 
 // SubmitItem is AddItem, and runs a new round in tasks. After their end it runs the round itself, with their ended context.
 func (q *Queue[Item, Result]) SubmitItem(
-	tasks *lifetime.Group, item Item, weight int, interval time.Duration, operation func(context.Context, []Item) (Result, error),
+	tasks *lifetime.Group, item Item, weight int, spacing Spacing, operation func(context.Context, []Item) (Result, error),
 ) (round *Round[Item, Result], index int) {
 	if round, index = q.AddItem(item, weight); index == 0 {
-		runRound := func(ctx context.Context) { q.RunRound(ctx, round, interval, operation) }
+		runRound := func(ctx context.Context) { q.RunRound(ctx, round, spacing, operation) }
 		if !tasks.Start(runRound) {
 			runRound(tasks.GetContext())
 		}

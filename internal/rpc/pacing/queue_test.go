@@ -37,7 +37,7 @@ func TestEachItemIsInOneRoundThatStartsAfterIt(t *testing.T) {
 			time.Sleep(100 * time.Microsecond)
 			callers.Go(func() {
 				addTime := time.Now()
-				round, index := queue.SubmitItem(tasks, item, 2, time.Millisecond, runRound)
+				round, index := queue.SubmitItem(tasks, item, 2, Spacing{Interval: time.Millisecond}, runRound)
 				round.WaitUntilDone(t.Context())
 				if actual, _ := round.GetResult(); actual.items[index] != item || actual.startTime.Before(addTime) {
 					t.Errorf("item %d, added at %v, has index %d in the round %v", item, addTime, index, actual)
