@@ -189,7 +189,7 @@ type InitOptions struct {
 	UploadLease      time.Duration
 	// RepairDelay is how long a node may be down before its roles and data move to other nodes.
 	RepairDelay time.Duration
-	// A shard or an index partition above these sizes always splits.
+	// A stripe of about MaxShardBytes, and an index partition above MaxIndexPartitionObjects, always split.
 	MaxShardBytes, MaxIndexPartitionObjects uint64
 	// CountFromOne gives the first commit version 2, for a disposable cluster. Otherwise the version first
 	// jumps to a random range, so that the cluster refuses the versions of any that it replaces.

@@ -34,6 +34,8 @@ const (
 	// Of as many consecutive stripes as there are storage nodes, a node should have one for each copy. It gives
 	// up those beyond maxConcentration times that.
 	maxConcentration = 3
+	// maxRelocationCount bounds the attempts at that in one pass.
+	maxRelocationCount = 1024
 )
 
 func (p *planner) setStripes(table stripe.Table) {
@@ -76,10 +78,10 @@ type stripePlanner struct {
 	settled     []*replicaSet
 	settledByID map[uint64]*replicaSet
 	// These are by member index. windowCounts counts the last stripes of table, one fewer than there are storage nodes.
-	nodeBytes, nodeCosts []float64
-	windowCounts         []int
-	totalNodeBytes       float64
-	permanentCount       int
+	nodeBytes, nodeCosts            []float64
+	windowCounts                    []int
+	totalNodeBytes                  float64
+	permanentCount, relocationCount int
 }
 
 // planStripes cuts and merges the stripes that the replicas have reported, and spreads concentrated ones. It excludes their
@@ -210,7 +212,8 @@ func (p *stripePlanner) relocateStripe(source *replicaSet, pieces []*topologypb.
 		return p.sendStripe(source, p.settledByID[p.finalSets[p.table[len(p.table)-1].ShardID].id], pieces[0].ByteCount)
 	}
 	isConcentrated := func(m *member) bool { return p.windowCounts[m.index] >= maxConcentration*p.shardPool.copyCount }
-	if slices.ContainsFunc(source.members, isConcentrated) {
+	if slices.ContainsFunc(source.members, isConcentrated) && p.relocationCount < maxRelocationCount {
+		p.relocationCount++
 		// The few nodes of a small zone are in every shard.
 		if destination := p.chooseDestination(source, 0); destination != nil && !slices.ContainsFunc(destination.members, isConcentrated) {
 			return p.sendStripe(source, destination, p.next.MaxStripeBytes/2)

@@ -39,7 +39,7 @@ func registerInitFlags(set *pflag.FlagSet) *initFlags {
 		{"upload-lease", &options.UploadLease, defaults.UploadLeaseMs, "`DURATION` after which an upload that is not renewed expires"},
 		{"repair-delay", &options.RepairDelay, defaults.RepairDelayMs, "`DURATION` for which a node may be down before its data moves to other nodes"},
 	}
-	set.Uint64Var(&options.MaxShardBytes, "max-shard-bytes", 0, fmt.Sprintf("split every shard above this many `BYTES` (default %d)", defaults.MaxShardBytes))
+	set.Uint64Var(&options.MaxShardBytes, "max-shard-bytes", 0, fmt.Sprintf("cut every stripe of about this many `BYTES` (default %d)", defaults.MaxShardBytes))
 	set.Uint64Var(&options.MaxIndexPartitionObjects, "max-index-partition-objects", 0,
 		fmt.Sprintf("split every index partition above this `COUNT` of objects (default %d)", defaults.MaxIndexPartitionObjects))
 	for _, window := range flags.windows {

@@ -64,6 +64,7 @@ func printStatus(writer io.Writer, status *quire.ClusterStatus, load *quire.Clus
 	fmt.Fprintf(table, "Fault tolerance:\t%d\n", status.FaultTolerance)
 	fmt.Fprintf(table, "Tolerates now:\t%s\n", tolerance)
 	fmt.Fprintf(table, "Shards:\t%d (%d degraded)\n", status.ShardCount, status.Repair.DegradedShardCount)
+	fmt.Fprintf(table, "Stripes:\t%d (the largest has %d KiB)\n", status.StripeCount, status.LargestStripeBytes>>10)
 	fmt.Fprintf(table, "Blob groups:\t%d (%d degraded)\n", status.BlobGroupCount, status.Repair.DegradedBlobGroupCount)
 	fmt.Fprintf(table, "Index partitions:\t%d\n", status.IndexPartitionCount)
 	fmt.Fprintf(table, "Moves in progress:\t%d\n", status.Repair.MoveCount)
