@@ -135,7 +135,7 @@ func TestRemoveRefusesToLoseData(t *testing.T) {
 // Shards split, merge and move under transactions and listings at old versions, while the leader and
 // the targets of moves die.
 func TestShardsSplitAndMoveWhileLeadersDie(t *testing.T) {
-	options := scenarioOptions{nodeCount: 5, prefix: "recorded/", init: quire.InitOptions{FaultTolerance: new(1), MaxShardBytes: 256 << 10, MaxIndexPartitionObjects: 2000}}
+	options := scenarioOptions{nodeCount: 5, prefix: "recorded/", init: quire.InitOptions{FaultTolerance: new(1), MaxShardBytes: 256 << 10, MaxIndexPartitionObjects: 800}}
 	runScenario(t, options, func(t *testing.T, f *fixture) {
 		const batchCount, batchSize = 24, 50
 		before, killCount := f.getStatus(), 0
