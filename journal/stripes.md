@@ -32,8 +32,8 @@ the limit is the setting `--max-shard-bytes`, and a node has one range.
 | How a stripe changes its shard | As a transient shard on the source's replicas, which makes an ordinary move and then merges into the destination. A stripe is relabeled only between shards with equal replicas, so there is no second protocol | Joining and leaving lists for each stripe |
 | Uncopied pieces | They are not cut yet: adjacent stripes of one shard are always one stripe | A queue of pending stripes in the map |
 | Where to cut | Recursive halving, at the shallowest folder bound that leaves 35% on each side. Bounds stay short, and a folder stays whole up to 8 times the limit | A scan of the keys |
-| Destination | The least sum of three costs: the nodes' nearby stripes, their bytes, and the shard's bytes | Strict rotation, which a later cut in the middle breaks |
-| Encoding | Prefix-compressed segments whose bounds follow from the keys, named by their hash: 15 bytes per stripe. The log, the nodes and the clients receive only changed segments | |
+| Destination | The least sum of three costs: the nodes' nearby stripes, their bytes, and the shard's bytes. The last two are bounded | Strict rotation, which a later cut in the middle breaks |
+| Encoding | Prefix-compressed segments whose bounds follow from the keys, named by their hash: 15 bytes per stripe. The log, the nodes and the clients receive only changed segments | A message for each stripe, which every copy of the map would allocate |
 | What a node reports | Its held ranges, once for each change. The leader caches which shards they cover | Ids of held shards: a shard gains stripes, so an old report would claim data that the node lacks, or every merge would void all reports |
 | When to cut | Above the limit if the stripe is growing fast, and otherwise at 1.5 times the limit. A few small cuts wait for a wave each minute | One threshold: a load leaves many stripes just below it, and each copy costs six nodes a checkpoint |
 
@@ -49,11 +49,12 @@ A stored map without stripes is read as one stripe for each shard. The leader's 
 
 | | 48 nodes | 261 nodes |
 |---|---|---|
-| Stripes, shards, size of the map | 9,926, 192, 153 KB | 49,826, 1,044, 808 KB |
-| Passes from the last write to the last change | 8 | 12 |
-| Copies for each replica of an object | 1.03 | 1.09 |
-| One tenant: median, worst | 1.23, 1.51 | 1.58, 1.87 |
-| A pass without a change, with the feed floor | 2 ms | 14 ms |
+| Stripes, shards, size of the map | 9,942, 192, 154 KB | 49,898, 1,044, 809 KB |
+| Passes from the last write to the last change | 8 | 11 |
+| Copies for each replica of an object | 1.02 | 1.08 |
+| One tenant: median, worst | 1.22, 1.35 | 1.60, 1.94 |
+| The most on one node, of as many consecutive stripes as nodes; 3 is even | 6 | 7 |
+| A pass without a change, with the feed floor | 1 to 2 ms | 9 to 14 ms |
 | The planner alone, before the leader's cache | 23 ms | 147 ms |
 
 The guess for the uncached pass on 261 nodes was 20 ms. Its 150,000 binary searches took 0.8 µs each, not 0.1.
@@ -81,9 +82,23 @@ within 14 s. Former replicas keep stripes until the journal is copied, and reads
 A cluster of 0.4.0 with 12 storage nodes and 400,000 objects was upgraded while 22 single nodes, and twice all nodes, were killed. It went from 35 shards to 346 stripes.
 A watch from the first version returned the same keys as before, and the audit passed.
 
+## The first run on 59 machines failed
+
+A load of 270,000 objects/s left a tenant of 130,000 objects on three nodes, which saturated at 24,000/s. The first guess was a stripe that had never been cut. The model
+reproduces another cause; the fleet's map was not kept. That load took every move that the nodes allow, and the planner chose the best destination that was free. Among 192 shards a few
+have the same replicas, and such a shard needs no move. So the pieces alternated between the two: 24 of 24 consecutive stripes on one node.
+
+| Change | Result in the model |
+|---|---|
+| A piece waits unless its destination is nearly the best of all, and so do the later pieces of its stripe | At most 8 of 24 |
+| Once a minute, the leader relocates stripes where a node has over three times its share of a run. This also covers unknown causes | 12 of 24 became at most 10, and stayed |
+| Keeping the last piece on the source instead of the largest | Reverted: 1.18 copies instead of 1.02 |
+
+With processes and a sixteenth of the moves, 1 million objects on 24 nodes then ended with at most 6 of 24.
+
 ## What remains
 
 - Every node still writes the whole map to its disk at each change, and decodes all stripes when one changes.
-- A watch of a tenant calls a third to a half of the nodes that hold it, twice for each page. Before, most tenants needed one call.
+- A watch of a tenant calls at least a third of the nodes that hold it, up to twice for each page. Before, most tenants needed one call.
 - Each import and release writes a whole checkpoint.
 - Load inside one stripe stays on three nodes, and nothing reacts to it.
