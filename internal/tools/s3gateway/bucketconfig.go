@@ -6,7 +6,6 @@ import (
 	"encoding/xml"
 	"errors"
 	"net/http"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -37,9 +36,6 @@ func parseBucketConfig(record *quire.ObjectInfo) (config bucketConfig) {
 	if encoded := record.Metadata[bucketConfigName]; encoded == "" || json.Unmarshal([]byte(encoded), &config) != nil {
 		return bucketConfig{}
 	}
-	if index := slices.Index(config.Versioning, recordVersion); index >= 0 {
-		config.Versioning[index] = record.Version
-	}
 	return config
 }
 
@@ -62,6 +58,13 @@ func updateBucketConfig(r *request, update func(*bucketConfig)) error {
 		}
 		config := witness.config
 		update(&config)
+		for index, version := range config.Versioning {
+			if version == pendingChangeVersion {
+				// With this dependency, the snapshot divides the bucket's writes as the commit does.
+				config.Versioning[index] = witness.snapshot
+				tx.DependOnPrefix(r.getBucketPrefix())
+			}
+		}
 		rules, rulesErr := json.Marshal(bucketConfig{Lifecycle: config.Lifecycle, CORS: config.CORS})
 		if len(rules) > maxBucketRulesBytes {
 			return newInvalidArgumentError("The lifecycle and CORS rules take %d bytes as JSON; the limit is %d.", len(rules), maxBucketRulesBytes)

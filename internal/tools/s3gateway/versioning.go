@@ -18,8 +18,9 @@ const (
 	deleteMarkerHeader = "x-amz-delete-marker"
 	// nullVersionID names the newest version of a key from a time when versioning was not enabled.
 	nullVersionID = "null"
-	// recordVersion in stored versioningChanges stands for the version of the bucket's record.
-	recordVersion            = 0
+	// pendingChangeVersion marks a change until updateBucketConfig stores it. The record's own version
+	// cannot stand for it, since a restore writes the record again.
+	pendingChangeVersion     = 0
 	maxVersioningChangeCount = 64
 )
 
@@ -41,10 +42,10 @@ func (c versioningChanges) isEnabledSince(version quire.Version) bool {
 	return c.isEnabled() && c[len(c)-1] < version
 }
 
-// applyStatus returns c after a change at recordVersion. Beyond maxVersioningChangeCount, the oldest suspension counts as enabled.
+// applyStatus returns c after a change at pendingChangeVersion. Beyond maxVersioningChangeCount, the oldest suspension counts as enabled.
 func (c versioningChanges) applyStatus(isEnabled bool) versioningChanges {
 	for !c.isConfigured() || c.isEnabled() != isEnabled {
-		c = append(c, recordVersion)
+		c = append(c, pendingChangeVersion)
 	}
 	if len(c) > maxVersioningChangeCount {
 		return slices.Delete(c, 1, 3)
