@@ -26,6 +26,7 @@ const (
 	CodeIndexUnavailable = errcode.IndexUnavailable
 	CodeOverloaded       = errcode.Overloaded
 	CodeNoSpace          = errcode.NoSpace
+	CodeQuotaExceeded    = errcode.QuotaExceeded
 	CodeUnauthenticated  = errcode.Unauthenticated
 	CodePermissionDenied = errcode.PermissionDenied
 	CodeUnknownEndpoint  = errcode.UnknownEndpoint
@@ -63,6 +64,7 @@ var (
 	ErrIndexUnavailable error = sentinel(CodeIndexUnavailable)
 	ErrOverloaded       error = sentinel(CodeOverloaded)
 	ErrNoSpace          error = sentinel(CodeNoSpace)
+	ErrQuotaExceeded    error = sentinel(CodeQuotaExceeded)
 	ErrUnauthenticated  error = sentinel(CodeUnauthenticated)
 	ErrPermissionDenied error = sentinel(CodePermissionDenied)
 	ErrAborted          error = sentinel(CodeAborted)

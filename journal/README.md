@@ -114,6 +114,7 @@ Figures here are history, taken at the commit that added them. The current ones 
 - [Allocations and their bounds](allocation-audit.md)
 - [Access control and plain HTTP](access-control.md)
 - [Tokens leave the cluster map](token-table.md)
+- [Usage and quotas](quotas.md)
 
 ## Clients and tools
 
@@ -372,6 +373,7 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - [A completion refused an upload whose parts were accepted](bug-s3-completion-refuses-valid-upload.md)
 - [An S3 delete retried for 30 s and blocked its key](bug-s3-delete-blocks-its-key.md)
 - [Concurrent S3 deletes exceeded the gateway's memory](bug-s3-deletes-exceed-buffers.md)
+- [After a restore, a put could destroy a numbered S3 version](bug-restore-unnumbers-versions.md)
 - [Second readings and anchors removed words from the index](bug-search-1-4-alternative-readings.md)
 - [Mail parsing dropped lines, decoded text twice and copied each level](bug-search-2-3-mail-text.md)
 - [A rebuild with 400,000 top-level prefixes exhausted memory](bug-search-5-queue-for-each-tenant.md)

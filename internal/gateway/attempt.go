@@ -6,6 +6,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/data/turn"
+	"github.com/palisade-docs/quire/internal/gateway/quota"
 	"github.com/palisade-docs/quire/internal/ordering/certifier"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
@@ -42,6 +43,7 @@ type commitAttempt struct {
 	// isContended reports that transactions queue for a folder or key that the commit writes.
 	isContended bool
 
+	quotas  quota.Reservation
 	reads   readSet
 	planner planner
 }

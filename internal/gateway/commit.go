@@ -141,6 +141,7 @@ func (g *Gateway) certifyRequest(ctx context.Context, request *quirev1.CommitReq
 		return err
 	}
 	mutations, err := g.planCommit(ctx, attempt, writes)
+	defer attempt.quotas.FinishCommit()
 	if err == nil {
 		err = restoreTransferTimes(request.Writes, mutations)
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/palisade-docs/quire/internal/data/blob"
 	"github.com/palisade-docs/quire/internal/data/shard"
 	"github.com/palisade-docs/quire/internal/data/turn"
+	"github.com/palisade-docs/quire/internal/gateway/quota"
 	"github.com/palisade-docs/quire/internal/ordering/feed"
 	"github.com/palisade-docs/quire/internal/ordering/sequencer"
 	"github.com/palisade-docs/quire/internal/rpc/auth"
@@ -47,6 +48,7 @@ type Gateway struct {
 	sealer *descriptorSealer
 	probe  quorumProbe
 
+	quotas      *quota.Enforcer
 	tokenScopes atomic.Pointer[tokenScopes]
 
 	bundleEncoder feed.BundleEncoder
@@ -59,6 +61,7 @@ func New(config Config) *Gateway {
 	g := &Gateway{
 		config: config, shards: shards, metrics: metrics, batcher: newBatcher(config, metrics),
 		queues: newQueues(config.Metrics, config.GetMemoryBytes()),
+		quotas: quota.NewEnforcer(config.NodeID, config.View, config.Sequencer, config.Shards),
 		sealer: &descriptorSealer{getSecrets: config.GetSecrets},
 	}
 	readAtHomeMethod.WithResponseAdmission().Handle(config.Server, g.handleForwardedRead)

@@ -105,6 +105,9 @@ func (g *Gateway) planCommit(ctx context.Context, attempt *commitAttempt, writes
 			return nil, err
 		}
 	}
+	if err := g.reserveQuotas(ctx, attempt, written); err != nil {
+		return nil, err
+	}
 	written = addTombstones(ctx, written, writes)
 	record.WriteKeys = make([]string, 0, len(written))
 	for _, state := range written {

@@ -22,6 +22,7 @@ import (
 	"github.com/palisade-docs/quire/internal/gateway/historyservice"
 	"github.com/palisade-docs/quire/internal/gateway/publicapi"
 	"github.com/palisade-docs/quire/internal/gateway/tokenregistry"
+	"github.com/palisade-docs/quire/internal/gateway/usageservice"
 	"github.com/palisade-docs/quire/internal/index/builder"
 	"github.com/palisade-docs/quire/internal/index/extraction/subprocess"
 	"github.com/palisade-docs/quire/internal/index/query"
@@ -204,8 +205,9 @@ func (n *Node) startComponents(env environment.Environment, fence *membership.Fe
 	env.Metrics.MustRegister(clusterCollector{isLeader: n.isLeader, controller: controllerClient})
 	n.public.SetBackend(&publicapi.Backend{
 		Gateway: commitGateway, Client: controllerClient, Registry: tokens, Aggregator: aggregator, NodeID: env.NodeID, View: routingEnv.View,
-		Service:  historyservice.New(commitGateway, shards, routingEnv.View),
-		Searcher: query.NewCoordinator(routingEnv, shards, blobs, extractor, commitGateway.ChooseSnapshot), IndexAdmin: builder.NewAdmin(env),
+		Service:      historyservice.New(commitGateway, shards, routingEnv.View),
+		UsageService: usageservice.New(commitGateway, shards),
+		Searcher:     query.NewCoordinator(routingEnv, shards, blobs, extractor, commitGateway.ChooseSnapshot), IndexAdmin: builder.NewAdmin(env),
 	})
 	return nil
 }

@@ -26,6 +26,7 @@ const (
 	IndexUnavailable Code = "index_unavailable"
 	Overloaded       Code = "overloaded"
 	NoSpace          Code = "no_space"
+	QuotaExceeded    Code = "quota_exceeded"
 	Unauthenticated  Code = "unauthenticated"
 	PermissionDenied Code = "permission_denied"
 	UnknownEndpoint  Code = "unknown_endpoint"

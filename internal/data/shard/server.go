@@ -28,6 +28,7 @@ var (
 func (r *Replica) registerHandlers() {
 	getMethod.Handle(r.env.Server, r.handleGet)
 	listMethod.Handle(r.env.Server, r.handleList)
+	usageMethod.Handle(r.env.Server, r.handleSumUsage)
 	probeMethod.Handle(r.env.Server, r.handleProbe)
 	changesMethod.Handle(r.env.Server, r.handleReadChanges)
 	exportMethod.Handle(r.env.Server, r.handleExport)

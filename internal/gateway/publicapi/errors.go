@@ -28,6 +28,7 @@ var statusCodes = map[errcode.Code]connect.Code{
 	errcode.Unavailable:        connect.CodeUnavailable,
 	errcode.IndexUnavailable:   connect.CodeUnavailable,
 	errcode.Overloaded:         connect.CodeResourceExhausted,
+	errcode.QuotaExceeded:      connect.CodeResourceExhausted,
 	errcode.NoSpace:            connect.CodeResourceExhausted,
 	errcode.Unauthenticated:    connect.CodeUnauthenticated,
 	errcode.PermissionDenied:   connect.CodePermissionDenied,

@@ -29,8 +29,7 @@ func (s *Server) routeHistoryMethods() {
 
 // listRetentions needs either of the rights read and admin.
 func (b *Backend) listRetentions(ctx context.Context, request *quirev1.ListRetentionsRequest) (*quirev1.ListRetentionsResponse, error) {
-	principal, _ := auth.GetPrincipal(ctx)
-	if err := principal.CheckRights(auth.RightRead); err != nil && principal.CheckRights(auth.RightAdmin) != nil {
+	if err := checkReadOrAdmin(ctx); err != nil {
 		return nil, err
 	}
 	return b.ListRetentions(ctx, request)
@@ -70,8 +69,8 @@ func (s scope) confineVersions(request *quirev1.ListVersionsRequest) error {
 	return s.checkKey("key", request.Key)
 }
 
-// checkRetentionWrites keeps a token that can overwrite objects from erasing their history too. A restore writes the
-// retentions of its backup.
+// checkRetentionWrites keeps a token that can overwrite objects from erasing their history too, and from changing
+// quotas. A restore writes the retentions and quotas of its backup.
 func (b *Backend) checkRetentionWrites(ctx context.Context, writes []*quirev1.Write) error {
 	if !slices.ContainsFunc(writes, mayWriteRetention) {
 		return nil
@@ -93,7 +92,7 @@ func mayWriteRetention(write *quirev1.Write) bool {
 		return false
 	}
 	for _, name := range [...]string{write.GetPut().GetKey(), write.GetDelete().GetKey(), write.GetMove().GetFrom(), write.GetMove().GetTo(), write.GetCopy().GetTo()} {
-		if keyspace.IsHidden(name) && keyspace.NewPrefixRange(name).Overlaps(keyspace.RetentionRange) {
+		if keyspace.IsHidden(name) && slices.ContainsFunc([]keyspace.Range{keyspace.RetentionRange, keyspace.QuotaRange}, keyspace.NewPrefixRange(name).Overlaps) {
 			return true
 		}
 	}

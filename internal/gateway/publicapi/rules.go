@@ -70,6 +70,12 @@ var rules = map[string]rule{
 	// Backend.listRetentions checks the rights.
 	api.ListRetentions.GetName(): {confineRequest: adaptCheck(scope.confineRetentions)},
 
+	api.GetUsage.GetName():  {rights: auth.RightRead, confineRequest: scope.confineUsage},
+	api.ListUsage.GetName(): {rights: auth.RightRead, confineRequest: scope.confineUsage},
+	api.SetQuota.GetName():  {rights: auth.RightAdmin},
+	// Backend.listQuotas checks the rights.
+	api.ListQuotas.GetName(): {confineRequest: adaptCheck(scope.confineQuotas)},
+
 	api.GetClusterStatus.GetName(): {rights: auth.RightStatus},
 	api.GetIndexStatus.GetName():   {rights: auth.RightStatus},
 	api.GetStatistics.GetName():    {rights: auth.RightStatus},

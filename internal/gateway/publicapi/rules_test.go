@@ -67,6 +67,7 @@ func TestEveryTextFieldOfAnObjectRequestIsReviewed(t *testing.T) {
 		ReadDependency.key ReadDependency.prefix ReadDependency.listing KeyRange.start KeyRange.end
 		Put.key Delete.key Transfer.from Transfer.to SearchRequest.scope SearchRequest.prefix LocateShardsRequest.prefix ConfirmSnapshotRequest.keys
 		ResolveVersionsRequest.keys
+		ListQuotasRequest.prefix ListQuotasRequest.start GetUsageRequest.prefix ListUsageRequest.prefix ListUsageRequest.start
 		ResolveTimeRequest.prefix ResolveTimeRequest.key ListVersionsRequest.key VersionCursor.key ListRetentionsRequest.prefix ListChangesRequest.prefix
 		ScanVersionsRequest.prefix ScanVersionsRequest.key`)
 	boundedByConfinedField := strings.Fields(`List.start WatchRequest.start_key SearchRequest.path SearchRequest.text SearchRequest.page_token Transfer.sealed_source

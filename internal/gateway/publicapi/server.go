@@ -20,6 +20,7 @@ import (
 	"github.com/palisade-docs/quire/internal/gateway"
 	"github.com/palisade-docs/quire/internal/gateway/historyservice"
 	"github.com/palisade-docs/quire/internal/gateway/tokenregistry"
+	"github.com/palisade-docs/quire/internal/gateway/usageservice"
 	"github.com/palisade-docs/quire/internal/rpc/admission"
 	"github.com/palisade-docs/quire/internal/rpc/admission/admissionmetrics"
 	"github.com/palisade-docs/quire/internal/rpc/api"
@@ -35,6 +36,7 @@ type Backend struct {
 	*tokenregistry.Registry
 	*statistics.Aggregator
 	*historyservice.Service
+	*usageservice.UsageService
 	Searcher
 	IndexAdmin
 	NodeID topology.NodeID
@@ -143,6 +145,7 @@ func NewServer(config Config) *Server {
 	routeMethod(s, api.DropIndexes, (*Backend).DropIndexes)
 	routeMethod(s, api.RebuildIndexes, (*Backend).RebuildIndexes)
 	s.routeHistoryMethods()
+	s.routeUsageMethods()
 	routeMethod(s, api.CreateToken, (*Backend).CreateToken)
 	routeMethod(s, api.ListTokens, (*Backend).ListTokens)
 	routeMethod(s, api.LookupToken, (*Backend).LookupToken)

@@ -192,6 +192,9 @@ func (m *Machine) findConflict(record *decodedRecord) int {
 
 func (m *Machine) commitRecord(record *decodedRecord) {
 	m.state.Watermarks.Version++
+	if record.writesQuota() {
+		m.state.Watermarks.QuotaVersion = m.state.Watermarks.Version
+	}
 	m.state.WrittenKeyCount += uint64(len(record.writeKeys))
 	m.history.addRecord(record, m.state.Watermarks.Version)
 	if record.isGroupMember() {

@@ -33,3 +33,9 @@ func (d *decodedRecord) hasWriteInRange(start, end string) bool {
 	}
 	return slices.ContainsFunc(d.writeKeys, func(key []byte) bool { return start <= string(key) && string(key) < end })
 }
+
+// writesQuota compares only the last write key of most records, since the hidden keys follow all others.
+func (d *decodedRecord) writesQuota() bool {
+	mayWrite := d.large != nil || len(d.writeKeys) > 0 && string(d.writeKeys[len(d.writeKeys)-1]) >= keyspace.QuotaPrefix
+	return mayWrite && d.hasWriteInRange(keyspace.QuotaRange.Start, keyspace.QuotaRange.End)
+}

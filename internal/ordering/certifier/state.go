@@ -143,6 +143,6 @@ func (s *state) copyWatermarks() *topologypb.Watermarks {
 		BundleFloor: marks.BundleFloor, LeaseFloor: marks.LeaseFloor, OutcomeFloor: marks.OutcomeFloor,
 		UnheldLeaseFloor: marks.UnheldLeaseFloor, HeldEpochs: marks.HeldEpochs, CheckedLeaseEpoch: marks.CheckedLeaseEpoch,
 		JournalFloor: marks.JournalFloor, Pins: marks.Pins, LastGapEnd: marks.LastGapEnd,
-		EntryTerm: marks.EntryTerm, TermEnds: marks.TermEnds, TokenRevision: marks.TokenRevision,
+		EntryTerm: marks.EntryTerm, TermEnds: marks.TermEnds, TokenRevision: marks.TokenRevision, QuotaVersion: marks.QuotaVersion,
 	}
 }

@@ -51,6 +51,8 @@ type Client struct {
 	witnessLatencies sync.Map
 	// RestoreFenceEpoch is the epoch of a map that has the restore fences of every version known to the Client.
 	RestoreFenceEpoch atomic.Uint64
+	// QuotaVersion is the last change of a quota, at or above that of every version known to the Client.
+	QuotaVersion atomic.Uint64
 
 	mutex sync.Mutex
 	// version and logTimeMs are the newest values that a leader has confirmed, at heardAt.
@@ -238,6 +240,7 @@ func (c *Client) recordPosition(position *sequencerpb.Position, startedAt clock.
 	if startedAt.IsAfter(c.confirmedAt) {
 		c.confirmedAt = startedAt
 	}
+	c.QuotaVersion.Store(max(c.QuotaVersion.Load(), position.GetQuotaVersion()))
 	c.RestoreFenceEpoch.Store(max(c.RestoreFenceEpoch.Load(), position.GetRestoreFenceEpoch()))
 	c.version, c.lastGapEnd = max(c.version, position.GetVersion()), max(c.lastGapEnd, position.GetLastGapEnd())
 	c.logTimeMs = max(c.logTimeMs, position.GetLogTimeMs())

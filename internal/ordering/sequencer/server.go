@@ -144,6 +144,7 @@ func (s *Server) buildPosition(version, summaryAfter uint64) *sequencerpb.Positi
 	position := &sequencerpb.Position{Version: version, LogTimeMs: marks.LogTimeMs, LastGapEnd: marks.LastGapEnd, SummaryAfter: version, LeaderTime: s.readLeaderTime()}
 	position.CommitTerm, position.CommitIndex = s.log.GetCommitPosition()
 	position.RestoreFenceEpoch = s.machine.GetMap().GetRestoreFenceEpoch()
+	position.QuotaVersion = marks.QuotaVersion
 	position.SummarySeed = uint64(s.feed.SummarySeed)
 	if summaryAfter != 0 && summaryAfter < version {
 		position.Summary, position.SummaryAfter = s.feed.SummarizeWrites(summaryAfter, version)

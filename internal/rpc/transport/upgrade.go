@@ -108,7 +108,7 @@ func getHTTPStatus(code errcode.Code) int {
 		return http.StatusRequestEntityTooLarge
 	case errcode.RangeNotSatisfiable:
 		return http.StatusRequestedRangeNotSatisfiable
-	case errcode.NoSpace:
+	case errcode.NoSpace, errcode.QuotaExceeded:
 		return http.StatusInsufficientStorage
 	case errcode.OutcomeUnknown:
 		return http.StatusGatewayTimeout

@@ -92,7 +92,7 @@ Exit codes: 0 success; 1 any other error; 2 usage; 3 aborted; 4 refused, with no
 		inv.newRetentionCommand(), inv.newVersionsCommand(), inv.newChangesCommand(), inv.newRevertCommand(), inv.newPurgeCommand())
 	addCommandGroup(root, "Backups", inv.newBackupCommand(), inv.newRestoreCommand())
 	addCommandGroup(root, "Clusters",
-		inv.newDemoCommand(), inv.newDevCommand(), inv.newServerCommand(), inv.newExtractorCommand(), inv.newClusterCommand(), inv.newTokenCommand())
+		inv.newDemoCommand(), inv.newDevCommand(), inv.newServerCommand(), inv.newExtractorCommand(), inv.newClusterCommand(), inv.newTokenCommand(), inv.newUsageCommand(), inv.newQuotaCommand())
 	root.AddCommand(inv.newVersionCommand())
 	inv.registerCompletions(root)
 	localpath.GuardCommands(root)

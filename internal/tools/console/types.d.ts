@@ -136,6 +136,13 @@ export interface SearchHit {
   highlights?: { start?: number; end?: number }[];
 }
 
+export interface Usage {
+  prefix: string;
+  bytes?: Uint64;
+  object_count?: Uint64;
+  quota?: { max_bytes?: Uint64; max_object_count?: Uint64 };
+}
+
 /** The response of each method that the console calls. Only Commit changes anything. */
 export interface Responses {
   "ClusterService/GetClusterStatus": ClusterStatus;
@@ -148,4 +155,5 @@ export interface Responses {
   "StoreService/Commit": { outcome: { committed?: boolean; reason?: string } };
   "StoreService/Read": { snapshot: Uint64; lists: [Listing]; gets: [{ object?: ObjectInfo }] };
   "StoreService/ReadBody": { snapshot: Uint64; object: ObjectInfo; data?: string };
+  "UsageService/ListUsage": { usages?: Usage[]; next_start?: string };
 }

@@ -47,6 +47,9 @@ func (r *request) convertError(err error) s3err.S3Error {
 			return newError(http.StatusBadRequest, "InvalidArgument", "%s", cause.Message)
 		case quire.CodeTooLarge:
 			return newError(http.StatusBadRequest, "EntityTooLarge", "%s", cause.Message)
+		case quire.CodeQuotaExceeded:
+			// SDKs would retry a status of 5xx.
+			return newError(http.StatusForbidden, "QuotaExceeded", "%s: %s", cause.Code, cause.Message)
 		case quire.CodeNoSpace:
 			return newError(http.StatusInsufficientStorage, "InsufficientStorage", "%s", cause.Message)
 		case quire.CodeOverloaded, quire.CodeAborted:

@@ -2391,6 +2391,8 @@ type Watermarks struct {
 	TimeJumps []*TimeJump `protobuf:"bytes,70,rep,name=time_jumps,json=timeJumps,proto3" json:"time_jumps,omitempty"`
 	// The revision of the TokenTable.
 	TokenRevision uint64 `protobuf:"varint,90,opt,name=token_revision,json=tokenRevision,proto3" json:"token_revision,omitempty"`
+	// The last commit that wrote a key of keyspace.QuotaRange, or 0.
+	QuotaVersion uint64 `protobuf:"varint,91,opt,name=quota_version,json=quotaVersion,proto3" json:"quota_version,omitempty"`
 	// The oldest snapshot that can commit.
 	ConflictFloor uint64 `protobuf:"varint,4,opt,name=conflict_floor,json=conflictFloor,proto3" json:"conflict_floor,omitempty"`
 	// The oldest snapshot that is readable without a pin.
@@ -2490,6 +2492,13 @@ func (x *Watermarks) GetTimeJumps() []*TimeJump {
 func (x *Watermarks) GetTokenRevision() uint64 {
 	if x != nil {
 		return x.TokenRevision
+	}
+	return 0
+}
+
+func (x *Watermarks) GetQuotaVersion() uint64 {
+	if x != nil {
+		return x.QuotaVersion
 	}
 	return 0
 }
@@ -3884,7 +3893,7 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x127\n" +
 	"\x05range\x18\x03 \x01(\v2!.quire.internal.topology.KeyRangeR\x05range\x12\"\n" +
 	"\rexpires_at_ms\x18\x04 \x01(\x04R\vexpiresAtMs\x12\x14\n" +
-	"\x05owner\x18\x05 \x01(\tR\x05owner\"\x96\x06\n" +
+	"\x05owner\x18\x05 \x01(\tR\x05owner\"\xbb\x06\n" +
 	"\n" +
 	"Watermarks\x12\x1b\n" +
 	"\tlog_index\x18\x01 \x01(\x04R\blogIndex\x12\x18\n" +
@@ -3893,7 +3902,8 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\x0ecommit_time_ms\x182 \x01(\x04R\fcommitTimeMs\x12@\n" +
 	"\n" +
 	"time_jumps\x18F \x03(\v2!.quire.internal.topology.TimeJumpR\ttimeJumps\x12%\n" +
-	"\x0etoken_revision\x18Z \x01(\x04R\rtokenRevision\x12%\n" +
+	"\x0etoken_revision\x18Z \x01(\x04R\rtokenRevision\x12#\n" +
+	"\rquota_version\x18[ \x01(\x04R\fquotaVersion\x12%\n" +
 	"\x0econflict_floor\x18\x04 \x01(\x04R\rconflictFloor\x12\x1d\n" +
 	"\n" +
 	"read_floor\x18\x05 \x01(\x04R\treadFloor\x12\x1d\n" +

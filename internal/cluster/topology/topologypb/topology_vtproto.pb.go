@@ -778,6 +778,7 @@ func (m *Watermarks) CloneVT() *Watermarks {
 	r.LogTimeMs = m.LogTimeMs
 	r.CommitTimeMs = m.CommitTimeMs
 	r.TokenRevision = m.TokenRevision
+	r.QuotaVersion = m.QuotaVersion
 	r.ConflictFloor = m.ConflictFloor
 	r.ReadFloor = m.ReadFloor
 	r.FeedFloor = m.FeedFloor
@@ -3426,6 +3427,13 @@ func (m *Watermarks) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.QuotaVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QuotaVersion))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.TokenRevision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TokenRevision))
 		i--
@@ -5568,6 +5576,9 @@ func (m *Watermarks) SizeVT() (n int) {
 	}
 	if m.TokenRevision != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TokenRevision))
+	}
+	if m.QuotaVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.QuotaVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12230,6 +12241,25 @@ func (m *Watermarks) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TokenRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 91:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QuotaVersion", wireType)
+			}
+			m.QuotaVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QuotaVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -21158,6 +21188,25 @@ func (m *Watermarks) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TokenRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 91:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QuotaVersion", wireType)
+			}
+			m.QuotaVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QuotaVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

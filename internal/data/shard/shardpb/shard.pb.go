@@ -874,6 +874,136 @@ func (x *ExportResponse) GetAppliedVersion() uint64 {
 	return 0
 }
 
+type UsageRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Start   []byte                 `protobuf:"bytes,2,opt,name=start,proto3" json:"start,omitempty"`
+	End     []byte                 `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
+	// Sum the retained history instead of the objects.
+	IsHistory     bool `protobuf:"varint,4,opt,name=is_history,json=isHistory,proto3" json:"is_history,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UsageRequest) Reset() {
+	*x = UsageRequest{}
+	mi := &file_internal_data_shard_shardpb_shard_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UsageRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UsageRequest) ProtoMessage() {}
+
+func (x *UsageRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_data_shard_shardpb_shard_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UsageRequest.ProtoReflect.Descriptor instead.
+func (*UsageRequest) Descriptor() ([]byte, []int) {
+	return file_internal_data_shard_shardpb_shard_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *UsageRequest) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *UsageRequest) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *UsageRequest) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *UsageRequest) GetIsHistory() bool {
+	if x != nil {
+		return x.IsHistory
+	}
+	return false
+}
+
+// UsageResponse covers the requested range up to end.
+type UsageResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Bytes         int64                  `protobuf:"varint,1,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	ObjectCount   int64                  `protobuf:"varint,2,opt,name=object_count,json=objectCount,proto3" json:"object_count,omitempty"`
+	End           []byte                 `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UsageResponse) Reset() {
+	*x = UsageResponse{}
+	mi := &file_internal_data_shard_shardpb_shard_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UsageResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UsageResponse) ProtoMessage() {}
+
+func (x *UsageResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_data_shard_shardpb_shard_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UsageResponse.ProtoReflect.Descriptor instead.
+func (*UsageResponse) Descriptor() ([]byte, []int) {
+	return file_internal_data_shard_shardpb_shard_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *UsageResponse) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *UsageResponse) GetObjectCount() int64 {
+	if x != nil {
+		return x.ObjectCount
+	}
+	return 0
+}
+
+func (x *UsageResponse) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
 var File_internal_data_shard_shardpb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_data_shard_shardpb_shard_proto_rawDesc = "" +
@@ -957,7 +1087,17 @@ const file_internal_data_shard_shardpb_shard_proto_rawDesc = "" +
 	"\ais_done\x18\x02 \x01(\bR\x06isDone\x12\x16\n" +
 	"\x06floors\x18\x03 \x01(\fR\x06floors\x12:\n" +
 	"\bhorizons\x18\x04 \x03(\v2\x1e.quire.internal.retention.RuleR\bhorizons\x12'\n" +
-	"\x0fapplied_version\x18\x05 \x01(\x04R\x0eappliedVersionB<Z:github.com/palisade-docs/quire/internal/data/shard/shardpbb\x06proto3"
+	"\x0fapplied_version\x18\x05 \x01(\x04R\x0eappliedVersion\"o\n" +
+	"\fUsageRequest\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
+	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x03 \x01(\fR\x03end\x12\x1d\n" +
+	"\n" +
+	"is_history\x18\x04 \x01(\bR\tisHistory\"Z\n" +
+	"\rUsageResponse\x12\x14\n" +
+	"\x05bytes\x18\x01 \x01(\x03R\x05bytes\x12!\n" +
+	"\fobject_count\x18\x02 \x01(\x03R\vobjectCount\x12\x10\n" +
+	"\x03end\x18\x03 \x01(\fR\x03endB<Z:github.com/palisade-docs/quire/internal/data/shard/shardpbb\x06proto3"
 
 var (
 	file_internal_data_shard_shardpb_shard_proto_rawDescOnce sync.Once
@@ -971,7 +1111,7 @@ func file_internal_data_shard_shardpb_shard_proto_rawDescGZIP() []byte {
 	return file_internal_data_shard_shardpb_shard_proto_rawDescData
 }
 
-var file_internal_data_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_data_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_data_shard_shardpb_shard_proto_goTypes = []any{
 	(*Checkpoint)(nil),          // 0: quire.internal.shard.Checkpoint
 	(*GetRequest)(nil),          // 1: quire.internal.shard.GetRequest
@@ -984,21 +1124,23 @@ var file_internal_data_shard_shardpb_shard_proto_goTypes = []any{
 	(*ProbeResponse)(nil),       // 8: quire.internal.shard.ProbeResponse
 	(*ExportRequest)(nil),       // 9: quire.internal.shard.ExportRequest
 	(*ExportResponse)(nil),      // 10: quire.internal.shard.ExportResponse
-	(*topologypb.KeyRange)(nil), // 11: quire.internal.topology.KeyRange
-	(*retentionpb.Table)(nil),   // 12: quire.internal.retention.Table
-	(*retentionpb.Rule)(nil),    // 13: quire.internal.retention.Rule
+	(*UsageRequest)(nil),        // 11: quire.internal.shard.UsageRequest
+	(*UsageResponse)(nil),       // 12: quire.internal.shard.UsageResponse
+	(*topologypb.KeyRange)(nil), // 13: quire.internal.topology.KeyRange
+	(*retentionpb.Table)(nil),   // 14: quire.internal.retention.Table
+	(*retentionpb.Rule)(nil),    // 15: quire.internal.retention.Rule
 }
 var file_internal_data_shard_shardpb_shard_proto_depIdxs = []int32{
-	11, // 0: quire.internal.shard.Checkpoint.held_ranges:type_name -> quire.internal.topology.KeyRange
-	12, // 1: quire.internal.shard.Checkpoint.retentions:type_name -> quire.internal.retention.Table
-	11, // 2: quire.internal.shard.ChangesRequest.ranges:type_name -> quire.internal.topology.KeyRange
-	11, // 3: quire.internal.shard.ProbeRequest.ranges:type_name -> quire.internal.topology.KeyRange
-	11, // 4: quire.internal.shard.ProbeResponse.held_ranges:type_name -> quire.internal.topology.KeyRange
-	11, // 5: quire.internal.shard.ProbeResponse.assigned_ranges:type_name -> quire.internal.topology.KeyRange
-	11, // 6: quire.internal.shard.ProbeResponse.damaged_ranges:type_name -> quire.internal.topology.KeyRange
-	12, // 7: quire.internal.shard.ProbeResponse.retentions:type_name -> quire.internal.retention.Table
-	11, // 8: quire.internal.shard.ExportRequest.range:type_name -> quire.internal.topology.KeyRange
-	13, // 9: quire.internal.shard.ExportResponse.horizons:type_name -> quire.internal.retention.Rule
+	13, // 0: quire.internal.shard.Checkpoint.held_ranges:type_name -> quire.internal.topology.KeyRange
+	14, // 1: quire.internal.shard.Checkpoint.retentions:type_name -> quire.internal.retention.Table
+	13, // 2: quire.internal.shard.ChangesRequest.ranges:type_name -> quire.internal.topology.KeyRange
+	13, // 3: quire.internal.shard.ProbeRequest.ranges:type_name -> quire.internal.topology.KeyRange
+	13, // 4: quire.internal.shard.ProbeResponse.held_ranges:type_name -> quire.internal.topology.KeyRange
+	13, // 5: quire.internal.shard.ProbeResponse.assigned_ranges:type_name -> quire.internal.topology.KeyRange
+	13, // 6: quire.internal.shard.ProbeResponse.damaged_ranges:type_name -> quire.internal.topology.KeyRange
+	14, // 7: quire.internal.shard.ProbeResponse.retentions:type_name -> quire.internal.retention.Table
+	13, // 8: quire.internal.shard.ExportRequest.range:type_name -> quire.internal.topology.KeyRange
+	15, // 9: quire.internal.shard.ExportResponse.horizons:type_name -> quire.internal.retention.Rule
 	10, // [10:10] is the sub-list for method output_type
 	10, // [10:10] is the sub-list for method input_type
 	10, // [10:10] is the sub-list for extension type_name
@@ -1017,7 +1159,7 @@ func file_internal_data_shard_shardpb_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_data_shard_shardpb_shard_proto_rawDesc), len(file_internal_data_shard_shardpb_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -428,10 +428,12 @@ type Position struct {
 	// Watermarks.last_gap_end at version or later.
 	LastGapEnd uint64 `protobuf:"varint,15,opt,name=last_gap_end,json=lastGapEnd,proto3" json:"last_gap_end,omitempty"`
 	// ClusterMap.restore_fence_epoch at version or later.
-	RestoreFenceEpoch uint64      `protobuf:"varint,70,opt,name=restore_fence_epoch,json=restoreFenceEpoch,proto3" json:"restore_fence_epoch,omitempty"`
-	LeaderTime        *LeaderTime `protobuf:"bytes,9,opt,name=leader_time,json=leaderTime,proto3" json:"leader_time,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	RestoreFenceEpoch uint64 `protobuf:"varint,70,opt,name=restore_fence_epoch,json=restoreFenceEpoch,proto3" json:"restore_fence_epoch,omitempty"`
+	// Watermarks.quota_version at version or later.
+	QuotaVersion  uint64      `protobuf:"varint,91,opt,name=quota_version,json=quotaVersion,proto3" json:"quota_version,omitempty"`
+	LeaderTime    *LeaderTime `protobuf:"bytes,9,opt,name=leader_time,json=leaderTime,proto3" json:"leader_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Position) Reset() {
@@ -537,6 +539,13 @@ func (x *Position) GetLastGapEnd() uint64 {
 func (x *Position) GetRestoreFenceEpoch() uint64 {
 	if x != nil {
 		return x.RestoreFenceEpoch
+	}
+	return 0
+}
+
+func (x *Position) GetQuotaVersion() uint64 {
+	if x != nil {
+		return x.QuotaVersion
 	}
 	return 0
 }
@@ -961,7 +970,7 @@ const file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDesc = "" 
 	"LeaderTime\x12\x19\n" +
 	"\bclock_id\x18\x01 \x01(\x06R\aclockId\x12\x1d\n" +
 	"\n" +
-	"elapsed_ms\x18\x02 \x01(\x03R\telapsedMs\"\xaf\x03\n" +
+	"elapsed_ms\x18\x02 \x01(\x03R\telapsedMs\"\xd4\x03\n" +
 	"\bPosition\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1e\n" +
 	"\vlog_time_ms\x18\x02 \x01(\x04R\tlogTimeMs\x12#\n" +
@@ -975,7 +984,8 @@ const file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDesc = "" 
 	"\fcommit_index\x18\b \x01(\x04R\vcommitIndex\x12 \n" +
 	"\flast_gap_end\x18\x0f \x01(\x04R\n" +
 	"lastGapEnd\x12.\n" +
-	"\x13restore_fence_epoch\x18F \x01(\x04R\x11restoreFenceEpoch\x12E\n" +
+	"\x13restore_fence_epoch\x18F \x01(\x04R\x11restoreFenceEpoch\x12#\n" +
+	"\rquota_version\x18[ \x01(\x04R\fquotaVersion\x12E\n" +
 	"\vleader_time\x18\t \x01(\v2$.quire.internal.sequencer.LeaderTimeR\n" +
 	"leaderTime\"\x88\x02\n" +
 	"\aOutcome\x12\x16\n" +

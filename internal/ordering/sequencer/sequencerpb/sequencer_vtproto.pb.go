@@ -178,6 +178,7 @@ func (m *Position) CloneVT() *Position {
 	r.CommitIndex = m.CommitIndex
 	r.LastGapEnd = m.LastGapEnd
 	r.RestoreFenceEpoch = m.RestoreFenceEpoch
+	r.QuotaVersion = m.QuotaVersion
 	r.LeaderTime = m.LeaderTime.CloneVT()
 	if rhs := m.Summary; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -748,6 +749,13 @@ func (m *Position) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.QuotaVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QuotaVersion))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd8
 	}
 	if m.RestoreFenceEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestoreFenceEpoch))
@@ -1373,6 +1381,9 @@ func (m *Position) SizeVT() (n int) {
 	}
 	if m.RestoreFenceEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RestoreFenceEpoch))
+	}
+	if m.QuotaVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.QuotaVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2791,6 +2802,25 @@ func (m *Position) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RestoreFenceEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 91:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QuotaVersion", wireType)
+			}
+			m.QuotaVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QuotaVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4855,6 +4885,25 @@ func (m *Position) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RestoreFenceEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 91:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QuotaVersion", wireType)
+			}
+			m.QuotaVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QuotaVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

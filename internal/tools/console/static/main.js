@@ -6,9 +6,10 @@ import { createIndexesView } from "./indexes.js";
 import { createObjectsView } from "./objects.js";
 import { createOverview } from "./overview.js";
 import { createSearchView } from "./search.js";
+import { createTenantsView } from "./tenants.js";
 
 /** A view stops its calls when signal aborts. @type {Map<string, (signal: AbortSignal, parameters: URLSearchParams) => Node>} */
-const views = new Map(Object.entries({ overview: createOverview, indexes: createIndexesView, objects: createObjectsView, search: createSearchView }));
+const views = new Map(Object.entries({ overview: createOverview, indexes: createIndexesView, objects: createObjectsView, search: createSearchView, tenants: createTenantsView }));
 
 const main = /** @type {HTMLElement} */ (document.querySelector("main"));
 const signOutButton = /** @type {HTMLElement} */ (document.querySelector("#sign-out"));

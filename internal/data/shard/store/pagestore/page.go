@@ -35,6 +35,8 @@ type page struct {
 	pageImage
 	// revision rises with each change of the content.
 	revision uint64
+	// usage is nil, or the sum of this or an earlier revision.
+	usage *pageUsage
 	// epoch is the last checkpoint that has the state of the page, or does not need it.
 	epoch uint64
 	// isRetired is set once the directory no longer lists the page.

@@ -4,6 +4,7 @@ import (
 	"math"
 	"strconv"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"pgregory.net/rapid"
@@ -140,6 +141,7 @@ func (h *history) checkReads() {
 	keyRange := h.generator.DrawRange()
 	version := h.generator.DrawVersion(h.subject.GetFloors().GetMax(keyRange), h.applied)
 	expected := h.model.List(version, keyRange)
+	h.checkUsage(version, keyRange, expected)
 	err := h.subject.Scan(version, keyRange, func(entry object.Entry) (resumeAt string) {
 		if len(expected) == 0 || !AreEntriesEqual(expected[:1], []object.Entry{entry}) {
 			h.t.Fatalf("scan of %v at version %d returned %+v, expected the first of %+v", keyRange, version, entry, expected)
@@ -163,5 +165,19 @@ func (h *history) checkReads() {
 	}
 	if err := h.subject.Get(version, entries); err != nil || !AreEntriesEqual(entries, expected) {
 		h.t.Fatalf("get at version %d returned %+v, expected %+v; error: %v", version, entries, expected, err)
+	}
+}
+
+func (h *history) checkUsage(version keyspace.Version, keyRange keyspace.Range, entries []object.Entry) {
+	source, hasSums := h.subject.(store.UsageReader)
+	if !hasSums {
+		return
+	}
+	var expected object.Usage
+	for _, entry := range entries {
+		expected = expected.Add(object.GetUsage(entry.Descriptor))
+	}
+	if actual, _, err := source.SumUsage(version, keyRange, time.Time{}); err != nil || actual != expected {
+		h.t.Fatalf("usage of %v at version %d is %+v, expected %+v; error: %v", keyRange, version, actual, expected, err)
 	}
 }

@@ -1,0 +1,140 @@
+package publicapi_test
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/testing/testcluster"
+)
+
+func (f *fixture) setQuota(quota quire.Quota) {
+	f.Helper()
+	_, err := f.root.SetQuota(f.Context(), quota)
+	f.requireNoError(err)
+}
+
+func (f *fixture) getUsage(prefix string, version quire.Version) quire.Usage {
+	f.Helper()
+	usage, err := f.root.GetUsage(f.Context(), prefix, version)
+	f.requireNoError(err)
+	return usage
+}
+
+func (f *fixture) expectUsage(prefix string, version quire.Version, byteCount, objectCount, historyBytes int64) quire.Version {
+	f.Helper()
+	usage := f.getUsage(prefix, version)
+	if usage.Bytes != byteCount || usage.ObjectCount != objectCount || usage.HistoryBytes != historyBytes {
+		f.Errorf("the usage is %+v, expected %d bytes, %d objects and %d history bytes", usage, byteCount, objectCount, historyBytes)
+	}
+	return usage.Version
+}
+
+func (f *fixture) expectCommit(client *quire.Client, expected error, addWrites func(*quire.Tx)) {
+	f.Helper()
+	_, err := client.Transact(f.Context(), func(tx *quire.Tx) error {
+		addWrites(tx)
+		return nil
+	})
+	f.expectError("the transaction", err, expected)
+}
+
+func TestUsageAtVersionsAndWithHistory(t *testing.T) {
+	runWithCluster(t, testcluster.Options{NodeCount: 5}, func(f *fixture) {
+		_, err := f.root.SetRetention(f.Context(), "t/", time.Hour)
+		f.requireNoError(err)
+		f.putText("t/a", "12345")
+		f.putText("t/d/b", strings.Repeat("x", 1000))
+		first := f.expectUsage("t/", 0, 1005, 2, 0)
+		f.putText("t/a", "1")
+		f.expectCommit(f.root, nil, func(tx *quire.Tx) { tx.Delete("t/d/b") })
+		for index := range 5 {
+			f.root = f.cluster.Connect(index)
+			f.expectUsage("t/", 0, 1, 1, 1005)
+			f.expectUsage("t/", first, 1005, 2, 0)
+		}
+		_, err = f.root.Purge(f.Context(), "t/d/")
+		f.requireNoError(err)
+		f.expectUsage("", 0, 23, 3, 5)
+		if usages, err := f.root.ListUsage(f.Context(), ""); len(usages) != 3 || usages[2].Prefix != "t/" || usages[0].Bytes != 11 {
+			f.Errorf("ListUsage returned %+v and %v", usages, err)
+		}
+		_, err = f.connectWithToken(f.createToken(quire.TokenOptions{Prefix: "t/"})).GetUsage(f.Context(), "", 0)
+		f.expectError("the usage outside a token's prefix", err, quire.ErrPermissionDenied)
+	})
+}
+
+func TestQuotaRefusesOnlyGrowth(t *testing.T) {
+	runWithCluster(t, testcluster.Options{NodeCount: 3}, func(f *fixture) {
+		tenant := f.connectWithToken(f.createToken(quire.TokenOptions{}))
+		f.putText("acme/b", "123456789")
+		f.setQuota(quire.Quota{Prefix: "acme/", MaxBytes: new(int64(20))})
+		for index := range 3 {
+			f.expectCommit(f.cluster.Connect(index), quire.ErrQuotaExceeded, func(tx *quire.Tx) { tx.Put("acme/d/c", []byte("1")) })
+		}
+		f.expectStatus(http.StatusInsufficientStorage, http.MethodPut, "/v1/objects/acme/c", "1")
+		f.expectCommit(tenant, quire.ErrQuotaExceeded, func(tx *quire.Tx) { tx.Copy("acme/a", "acme/c") })
+		f.expectCommit(tenant, quire.ErrQuotaExceeded, func(tx *quire.Tx) { tx.MovePrefix("other/", "acme/other/") })
+		f.expectCommit(tenant, quire.ErrQuotaExceeded, func(tx *quire.Tx) { tx.Move("acme/a", "acme/c"); tx.Copy("acme/c", "acme/a") })
+		f.expectCommit(tenant, quire.ErrPermissionDenied, func(tx *quire.Tx) { tx.Delete(keyspace.QuotaPrefix + "acme/") })
+
+		f.setQuota(quire.Quota{Prefix: "acme/", MaxBytes: new(int64(5)), MaxObjectCount: new(int64(1))})
+		f.setQuota(quire.Quota{Prefix: "acme/closed/", MaxObjectCount: new(int64(0))})
+		f.expectCommit(tenant, nil, func(tx *quire.Tx) { tx.Move("acme/a", "acme/d/a"); tx.Put("acme/b", []byte("987654321")) })
+		f.expectCommit(tenant, quire.ErrQuotaExceeded, func(tx *quire.Tx) { tx.Move("acme/b", "acme/closed/b") })
+		f.expectCommit(tenant, quire.ErrQuotaExceeded, func(tx *quire.Tx) { tx.Put("acme/empty", nil) })
+		f.expectCommit(tenant, nil, func(tx *quire.Tx) { tx.Put("acme-2/a", nil) })
+		f.expectCommit(tenant, nil, func(tx *quire.Tx) { tx.DeletePrefix("acme/") })
+		f.expectCommit(tenant, nil, func(tx *quire.Tx) { tx.Put("acme/a", []byte("12345")) })
+
+		f.cluster.CutPower(0, 1, 2)
+		for index := range 3 {
+			f.cluster.Restart(index)
+		}
+		f.cluster.WaitUntilHealthy(time.Minute)
+		f.expectCommit(tenant, quire.ErrQuotaExceeded, func(tx *quire.Tx) { tx.Put("acme/b", nil) })
+		f.setQuota(quire.Quota{Prefix: "acme/"})
+		f.expectCommit(tenant, nil, func(tx *quire.Tx) { tx.Put("acme/b", nil) })
+		if quotas, err := f.root.ListQuotas(f.Context(), ""); len(quotas) != 1 || quotas[0].Prefix != "acme/closed/" {
+			f.Errorf("ListQuotas returned %+v and %v", quotas, err)
+		}
+		for _, quota := range []quire.Quota{{Prefix: "acme"}, {MaxBytes: new(int64(-1))}, {Prefix: strings.Repeat("a/", 510)}} {
+			_, err := f.root.SetQuota(f.Context(), quota)
+			f.expectError("an invalid quota", err, quire.ErrInvalidArgument)
+		}
+	})
+}
+
+func TestQuotaOvershootIsBounded(t *testing.T) {
+	const maxBytes, objectBytes, writersPerNode = 30_000, 30, 4
+	for _, nodeCount := range []int{1, 3} {
+		runWithCluster(t, testcluster.Options{NodeCount: nodeCount}, func(f *fixture) {
+			f.setQuota(quire.Quota{Prefix: "t/", MaxBytes: new(int64(maxBytes))})
+			var writers sync.WaitGroup
+			for writer := range nodeCount * writersPerNode {
+				// Unlike the Go client, HTTP commits at the node that it names.
+				writers.Go(func() {
+					for number := range 2 * maxBytes / objectBytes {
+						request := f.newRequest(http.MethodPut, fmt.Sprintf("/v1/objects/t/%d/%d", writer, number), strings.NewReader(strings.Repeat("x", objectBytes)))
+						request.URL.Host = f.cluster.GetAddress(writer % nodeCount)
+						if f.sendRequest(request).status == http.StatusInsufficientStorage {
+							return
+						}
+					}
+				})
+			}
+			writers.Wait()
+			bound := int64(maxBytes + (nodeCount-1)*(maxBytes/100/nodeCount+writersPerNode*objectBytes))
+			if usage := f.getUsage("t/", 0); usage.Bytes < maxBytes || usage.Bytes > bound {
+				f.Errorf("%d nodes admitted %d bytes, expected %d to %d", nodeCount, usage.Bytes, maxBytes, bound)
+			} else {
+				f.Logf("%d nodes admitted %d bytes", nodeCount, usage.Bytes)
+			}
+		})
+	}
+}

@@ -1,0 +1,156 @@
+package quota
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/data/shard"
+	"github.com/palisade-docs/quire/internal/ordering/sequencer"
+)
+
+const (
+	// overshootFraction of a limit is the sum of the shares of all nodes.
+	overshootFraction = 0.01
+	maxJournalWait    = time.Second
+	// retryDelay is about the duration of the commits in flight that a check waits for.
+	retryDelay = 5 * time.Millisecond
+	// maxGetKeyCount bounds the replaced values that a check holds at once.
+	maxGetKeyCount = 256
+)
+
+// Write is the final state of one key in a commit.
+type Write struct {
+	Key string
+	// MovedFrom is the key that the object has at the commit's snapshot, if it is moved.
+	MovedFrom string
+	// Usage is zero for a delete.
+	Usage object.Usage
+}
+
+// Enforcer checks the commits of one gateway.
+type Enforcer struct {
+	nodeID topology.NodeID
+	view   *topology.View
+	leader *sequencer.Client
+	table  table
+}
+
+// NewEnforcer returns an Enforcer that reads the quotas when a commit first needs them.
+func NewEnforcer(nodeID topology.NodeID, view *topology.View, leader *sequencer.Client, shards *shard.Router) *Enforcer {
+	return &Enforcer{nodeID: nodeID, view: view, leader: leader, table: table{shards: shards, updateSlot: make(chan struct{}, 1), accounts: map[string]*account{}}}
+}
+
+// GetQuotaVersion returns the last commit that has changed a quota, or 0 if none has.
+func (e *Enforcer) GetQuotaVersion() keyspace.Version {
+	return max(e.leader.QuotaVersion.Load(), e.view.GetState().Watermarks.GetQuotaVersion())
+}
+
+// Reservation is the growth that one commit may cause.
+type Reservation struct{ growths map[*account]object.Usage }
+
+// FinishCommit must be called once the commit has ended, with any outcome.
+func (r Reservation) FinishCommit() {
+	for charged, growth := range r.growths {
+		charged.finishGrowth(growth)
+	}
+}
+
+// ReserveGrowth returns QuotaExceeded if writes do not fit a quota.
+func (e *Enforcer) ReserveGrowth(ctx context.Context, writes []Write) (Reservation, error) {
+	if err := e.updateQuotas(ctx); err != nil {
+		return Reservation{}, err
+	}
+	growths := e.table.estimateGrowth(writes)
+	if growths == nil {
+		return Reservation{}, nil
+	}
+	// A common order keeps two commits from waiting for each other's reservations.
+	accounts := slices.SortedFunc(maps.Keys(growths), func(a, b *account) int { return strings.Compare(a.prefix, b.prefix) })
+	for index, next := range accounts {
+		if next.reserveFromShare(growths[next], e.getShareFraction()) {
+			continue
+		}
+		var err error
+		if growths[next], err = e.reserveExactly(ctx, next, growths[next], writes); err != nil {
+			for _, reserved := range accounts[:index] {
+				reserved.finishGrowth(growths[reserved])
+			}
+			return Reservation{}, err
+		}
+	}
+	return Reservation{growths}, nil
+}
+
+func (e *Enforcer) updateQuotas(ctx context.Context) error {
+	return e.table.updateQuotas(ctx, e.GetQuotaVersion(), e.view.GetState().Watermarks.GetLastGapEnd(), e.leader.ReadVersion)
+}
+
+// getShareFraction divides half of overshootFraction among all nodes, and half among the commit gateways.
+func (e *Enforcer) getShareFraction() float64 {
+	clusterMap := e.view.GetState().Map
+	fraction := overshootFraction / 2 / float64(len(clusterMap.Nodes))
+	if clusterMap.FindNode(e.nodeID).GetIsCommitGateway() {
+		fraction += overshootFraction / 2 / float64(max(1, clusterMap.GetCommitGatewayCount()))
+	}
+	return fraction
+}
+
+// reserveExactly reserves and returns the growth that writes would cause at a fresh version, which is at most estimate.
+func (e *Enforcer) reserveExactly(ctx context.Context, target *account, estimate object.Usage, writes []Write) (object.Usage, error) {
+	for {
+		current, err := target.measureUsage(ctx, e.measurePrefix)
+		if err == nil {
+			// The read round of the measurement may have revealed a higher limit.
+			err = e.updateQuotas(ctx)
+		}
+		if err != nil {
+			return object.Usage{}, err
+		}
+		change, err := e.measureChange(ctx, current.version, target.prefix, writes)
+		if err != nil {
+			return object.Usage{}, err
+		}
+		growth := object.Usage{Bytes: max(0, min(change.Bytes, estimate.Bytes)), ObjectCount: max(0, min(change.ObjectCount, estimate.ObjectCount))}
+		if isReserved, err := target.reserveMeasured(current.usage, growth); isReserved || err != nil {
+			return growth, err
+		}
+		if !lifetime.Sleep(ctx, retryDelay) {
+			return object.Usage{}, errcode.New(errcode.Overloaded, "commits in progress have reserved the rest of the quota of prefix %q", target.prefix)
+		}
+	}
+}
+
+func (e *Enforcer) measurePrefix(ctx context.Context, prefix string) (result measurement, err error) {
+	if result.version, err = e.leader.ReadVersion(ctx); err == nil {
+		result.usage, err = e.table.shards.SumUsage(ctx, result.version, keyspace.NewPrefixRange(prefix))
+	}
+	return result, err
+}
+
+// measureChange returns the usage of writes under prefix, less that of the values that they replace at version.
+func (e *Enforcer) measureChange(ctx context.Context, version keyspace.Version, prefix string, writes []Write) (change object.Usage, err error) {
+	var keys []string
+	for _, write := range writes {
+		if keyspace.MatchesPrefix(write.Key, prefix) {
+			keys, change = append(keys, write.Key), change.Add(write.Usage)
+		}
+	}
+	for group := range slices.Chunk(keys, maxGetKeyCount) {
+		entries, err := e.table.shards.Get(ctx, version, group)
+		if err != nil {
+			return change, err
+		}
+		for _, entry := range entries {
+			change = change.Subtract(object.GetUsage(entry.Descriptor))
+		}
+	}
+	return change, nil
+}

@@ -1,0 +1,31 @@
+package gateway
+
+import (
+	"context"
+	"slices"
+
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/gateway/quota"
+	"github.com/palisade-docs/quire/internal/rpc/auth"
+)
+
+// reserveQuotas sets attempt.quotas, or returns QuotaExceeded. Deletes read no quota, and a restore is exempt.
+func (g *Gateway) reserveQuotas(ctx context.Context, attempt *commitAttempt, written []keyState) (err error) {
+	if g.quotas.GetQuotaVersion() == 0 || !slices.ContainsFunc(written, func(state keyState) bool { return state.exists() && !keyspace.IsHidden(state.key) }) {
+		return nil
+	}
+	if principal, _ := auth.GetPrincipal(ctx); attempt.record.IgnoresRestore && principal.Prefix == "" {
+		return nil
+	}
+	writes := slices.Grow(make([]quota.Write, 0, typicalKeyCount), len(written))
+	for _, state := range written {
+		usage := object.GetUsage(state.descriptor)
+		if state.body != nil {
+			usage = object.Usage{Bytes: int64(state.body.descriptor.Size), ObjectCount: 1}
+		}
+		writes = append(writes, quota.Write{Key: state.key, MovedFrom: state.movedFrom, Usage: usage})
+	}
+	attempt.quotas, err = g.quotas.ReserveGrowth(ctx, writes)
+	return err
+}

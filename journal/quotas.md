@@ -1,0 +1,39 @@
+# Usage and quotas
+
+## Problem
+
+A platform bills and limits each tenant, and could only list all its keys. A tenant spans many stripes on many nodes, so no replica knows its sum.
+The folder transaction may pay at most 3%.
+
+## Usage
+
+| Option | Verdict |
+|---|---|
+| A counter object for each tenant | Every commit of a tenant would conflict |
+| Sums that the apply path maintains and checkpoints store | Every write pays, used or not, and the format changes. Patches of evicted pages would need the old values |
+| A sum for each page, computed by the first reader and valid for the page's revision | Chosen. Writes pay nothing |
+
+A sum also has the lowest version at which a read sees exactly its entries. Older versions and the two edge pages use the ordinary scan.
+The price: the first call after a restart reads the prefix's pages, and each call walks their directory entries.
+`history_bytes` still scans the rows, since their expiry depends on the time, purges and erasures. Sums in the index of each run would be the next step.
+
+## Enforcement
+
+| Option | Verdict |
+|---|---|
+| In the certifier | Exact, but records have no sizes, and a blind overwrite does not know what it frees |
+| A periodic measurement of every quota | Costs 100,000 sums for each period, and bounds the overshoot only by rate times period |
+| A measurement for each commit | A read round and a call for each stripe, on every write |
+| Each gateway spends a share of 1% of the limit between its own measurements | Chosen. The bound needs no clock, and an idle quota costs nothing |
+
+The share is charged with an estimate that needs no read: every put counts as new, and a move within the prefix as nothing. A commit that does not fit is decided
+exactly, from the usage and its replaced values at one fresh version. The commit's own snapshot would not do, since a blind delete could be credited repeatedly.
+If only commits in flight take the room, it waits for them, because a measurement may already include them.
+
+Quotas are hidden objects, so backups have them. The certifier notes the last commit that wrote one, and each read round carries that version. A gateway
+that is behind reads the change journal, or all quotas. A cluster that never had a quota pays two atomic loads and one key comparison for each commit.
+
+## Cost
+
+Three processes on a busy machine set 100,000 quotas in 40 s, took a first put under each in 20 s, and refused 5,000 of 5,000 second puts.
+`ListUsage` of all took 2 s. In `TestQuotaOvershootIsBounded`, twelve writers on three nodes passed a limit of 30,000 bytes by 120, and four on one node by 0.
