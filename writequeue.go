@@ -38,16 +38,12 @@ func (c *Client) runQueuedWrite(ctx context.Context, run *transaction, only writ
 		isFinished = err == nil || errors.Is(err, ErrOutcomeUnknown) || errors.Is(err, ErrOutcomeExpired)
 		return isFinished
 	}
-	timeout := c.timeout
-	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		// ctx expires first, so that the error wraps its cause.
-		timeout += time.Until(deadline)
-	}
-	unlock, lockErr := c.writeQueues.locks.LockKey(ctx, only.key, guard, timeout)
+	unlock, lockErr := c.writeQueues.locks.LockKey(ctx, only.key, guard, c.timeout)
 	if lockErr != nil && ctx.Err() != nil {
 		return Result{}, newContextError(ctx)
 	} else if lockErr != nil {
-		return Result{}, convertError(lockErr)
+		// The earlier write may wait for range leases for longer than that, which is no failure.
+		return c.runTransaction(ctx, run, nil)
 	}
 	if !isFinished && c.writeQueues.outageCount.Load() != outageCount {
 		// Each write would otherwise wait for the failures of all earlier ones.

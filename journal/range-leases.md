@@ -33,8 +33,35 @@ Rejected: holding the members at the leader for one entry, since all would wait 
 
 A commit without an id now uses the same guard, with its tombstones as guard ranges. It keeps its id, snapshot and stored bundle, and needs no record to validate its reads.
 
+## Results
+
+Commits per second on one key, from one client to three processes. Three alternating runs of 2 s on a machine with a load average near 70.
+
+| Callers | Before | After |
+|---|---|---|
+| 64, blind `Transact` | 48, 82, 251 | 845, 2,153, 2,502 |
+| 1,000, blind `Transact` | 60, 163, 203 | 3,809, 7,293, 6,817 |
+| 64, `Put` in write groups (unchanged) | 3,003, 4,071, 5,587 | 3,609, 5,579, 7,528 |
+| 64, read and write | 58, 40, 235 | 82, 143, 175 |
+
+A blind transaction sends and stores its writes twice, since only its running caller may set the new guard. So 64 callers reach a third of the rate of `Put`.
+The last row was first lower in all three pairs. The suspected cause: a blocked record waited until its blocker was applied. It now follows it directly.
+
+`TestSimulatedLatency`, seeds 1 to 3:
+
+| Build | `single-hot`: share of the serial limit | `slow-load`: p99 ms |
+|---|---|---|
+| Before | 87%, 89%, 85% | 177, 216, 194 |
+| A lease for every retry on a folder | 87%, 93%, 87% | 187, 231, 211 |
+| A fast function first retries with only its turn | 90%, 90%, 88% | 180, 194, 183 |
+
+`quire-bench run --scenario hot-folder --rate 300 --duration 4s` gave 247, 272 and 272/s (86 to 89%) before, and 268, 292 and 212/s (92 to 107%) after. The slow client finished, and all audits passed.
+
+Outside `ordering`, the code is 940 lines shorter. The queue, its driver and the guard add 850.
+
 ## Wrong guesses
 
+- The cooldown was thought to cover a client's queued puts of one key. In 3 of 13 runs of 500 moves, one still timed out behind a put that waited for leases. It now leaves that queue instead of failing.
 - The property test found that the first queue marked only one of the members that a newcomer shared keys with.
 - Two tests seemed to show faults, and had wrong premises. In one, a dial of 200 ms put a "late" delete within the request's first second. In the other, the sudden link delay made the leader
   hand over during the load. Both now prepare first, and the second still fails five runs of five with the earlier code.

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/ordering/rangelease"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
@@ -76,7 +77,14 @@ func TestRenewalRegistersALeaseAtANewLeader(t *testing.T) {
 func TestTransactionAboveTheLongestTermCommitsBesideAWriter(t *testing.T) {
 	for _, functionDuration := range []time.Duration{rangelease.MaxTerm + time.Second, 25 * time.Second} {
 		runWithOptions(t, testcluster.Options{NodeCount: 3}, func(f *fixture) {
-			commitCounts := make([]atomic.Int64, 1)
+			commitCounts, secondWriter := make([]atomic.Int64, 1), lifetime.NewGroup()
+			defer secondWriter.Stop()
+			// The client queues these puts behind those of startSlowWorkers.
+			secondWriter.StartPeriodic(time.Second, func(ctx context.Context) {
+				if _, err := f.client.Put(ctx, "acme/team-0/inbox/a", nil); err != nil && ctx.Err() == nil {
+					f.Errorf("the second writer failed: %v", err)
+				}
+			})
 			defer f.startSlowWorkers(commitCounts, functionDuration).Stop()
 			if time.Sleep(functionDuration); commitCounts[0].Load() == 0 {
 				f.Errorf("no slow transaction committed with a function of %v", functionDuration)
