@@ -25,6 +25,7 @@ Figures here are history, taken at the commit that added them. The current ones 
 - [Merged log entries](merged-entries.md)
 - [Writers are ordered at the leader](arrival-order.md)
 - [One gateway for a small cluster](primary-gateway.md)
+- [A busy leader sends entries through followers](log-fan-out.md)
 - [Snapshots through the fastest peers](fastest-peers.md)
 - [The new commit path on 59 machines](medium-cluster.md)
 - [A spare bundle holder](spare-bundle-holder.md)

@@ -19,7 +19,9 @@ const transferPollInterval = 2 * time.Millisecond
 
 // leadership is the state of a leader in one term.
 type leadership struct {
-	term uint64
+	fanOut        fanOut
+	proposedBytes uint64
+	term          uint64
 	// firstIndex is that of the term's first entry.
 	firstIndex uint64
 	// previousCommitIndex is the commit index at the previous tick.

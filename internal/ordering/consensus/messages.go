@@ -225,6 +225,7 @@ func decodeMessage(encoded *consensuspb.RaftMessage, to uint64) *raftpb.Message 
 }
 
 func (n *Node) handleMessage(encoded *consensuspb.RaftMessage) {
+	n.forwardMessage(encoded)
 	message := decodeMessage(encoded, n.config.NodeID)
 	if message == nil {
 		return

@@ -339,6 +339,7 @@ func (n *Node) advanceTick() {
 	n.processReady()
 	if n.leadership != nil {
 		n.leadership.elapsedTicks++
+		n.updateFanOut()
 		n.leaveIfStalled()
 		n.transferIfSlow()
 		n.reconcileMembership()

@@ -30,7 +30,9 @@ func (n *Node) flushOutbox() {
 	o.isFlushing = true
 	for len(o.pending) > 0 && !n.isStopped {
 		messages := o.pending
-		o.pending = o.spare
+		if o.pending = o.spare; n.leadership != nil {
+			messages = n.leadership.fanOut.routeMessages(messages)
+		}
 		deferredID := n.getDeferredID()
 		n.mutex.Unlock()
 		// No commit waits for the deferred voter, so its messages go last.

@@ -79,6 +79,7 @@ func (n *Node) appendProposal(p *proposal, data []byte) error {
 		return errcode.New(errcode.NotLeader, "node %d is transferring its leadership", n.config.NodeID)
 	}
 	n.proposals[n.log.GetLastIndex()+1] = p
+	n.leadership.proposedBytes += uint64(len(data))
 	return nil
 }
 

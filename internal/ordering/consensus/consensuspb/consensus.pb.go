@@ -479,7 +479,11 @@ type RaftMessage struct {
 	// The leader expects its quorum from other voters, so the entries may wait to share a sync with later ones.
 	IsDeferred bool `protobuf:"varint,12,opt,name=is_deferred,json=isDeferred,proto3" json:"is_deferred,omitempty"`
 	// As in QueryResponse.
-	UptimeMs      uint64 `protobuf:"varint,13,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
+	UptimeMs uint64 `protobuf:"varint,13,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
+	// An append without its entries, which are those of this message. The receiver completes it and sends it to forwarded_to.
+	// A message that only carries one has no type.
+	Forwarded     *RaftMessage `protobuf:"bytes,14,opt,name=forwarded,proto3" json:"forwarded,omitempty"`
+	ForwardedTo   uint64       `protobuf:"varint,15,opt,name=forwarded_to,json=forwardedTo,proto3" json:"forwarded_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -601,6 +605,20 @@ func (x *RaftMessage) GetIsDeferred() bool {
 func (x *RaftMessage) GetUptimeMs() uint64 {
 	if x != nil {
 		return x.UptimeMs
+	}
+	return 0
+}
+
+func (x *RaftMessage) GetForwarded() *RaftMessage {
+	if x != nil {
+		return x.Forwarded
+	}
+	return nil
+}
+
+func (x *RaftMessage) GetForwardedTo() uint64 {
+	if x != nil {
+		return x.ForwardedTo
 	}
 	return 0
 }
@@ -1252,7 +1270,7 @@ const file_internal_ordering_consensus_consensuspb_consensus_proto_rawDesc = "" 
 	"\x05Entry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12)\n" +
 	"\x10is_configuration\x18\x02 \x01(\bR\x0fisConfiguration\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\x80\x03\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\xe8\x03\n" +
 	"\vRaftMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12 \n" +
@@ -1269,7 +1287,9 @@ const file_internal_ordering_consensus_consensuspb_consensus_proto_rawDesc = "" 
 	"\aentries\x18\v \x03(\v2\x1f.quire.internal.consensus.EntryR\aentries\x12\x1f\n" +
 	"\vis_deferred\x18\f \x01(\bR\n" +
 	"isDeferred\x12\x1b\n" +
-	"\tuptime_ms\x18\r \x01(\x04R\buptimeMs\"\a\n" +
+	"\tuptime_ms\x18\r \x01(\x04R\buptimeMs\x12C\n" +
+	"\tforwarded\x18\x0e \x01(\v2%.quire.internal.consensus.RaftMessageR\tforwarded\x12!\n" +
+	"\fforwarded_to\x18\x0f \x01(\x04R\vforwardedTo\"\a\n" +
 	"\x05Empty\"\x82\x01\n" +
 	"\fQueryRequest\x12:\n" +
 	"\x19should_confirm_leadership\x18\x01 \x01(\bR\x17shouldConfirmLeadership\x12\x19\n" +
@@ -1359,17 +1379,18 @@ var file_internal_ordering_consensus_consensuspb_consensus_proto_depIdxs = []int
 	3,  // 3: quire.internal.consensus.TailMarker.last_entry:type_name -> quire.internal.consensus.Position
 	3,  // 4: quire.internal.consensus.TailMarker.previous_entry:type_name -> quire.internal.consensus.Position
 	5,  // 5: quire.internal.consensus.RaftMessage.entries:type_name -> quire.internal.consensus.Entry
-	0,  // 6: quire.internal.consensus.QueryResponse.configurations:type_name -> quire.internal.consensus.Configuration
-	3,  // 7: quire.internal.consensus.QueryResponse.repair_bound:type_name -> quire.internal.consensus.Position
-	3,  // 8: quire.internal.consensus.QueryResponse.stored_commit:type_name -> quire.internal.consensus.Position
-	1,  // 9: quire.internal.consensus.SnapshotPiece.base:type_name -> quire.internal.consensus.Base
-	5,  // 10: quire.internal.consensus.ReadEntriesResponse.entries:type_name -> quire.internal.consensus.Entry
-	1,  // 11: quire.internal.consensus.ReadBaseResponse.base:type_name -> quire.internal.consensus.Base
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	6,  // 6: quire.internal.consensus.RaftMessage.forwarded:type_name -> quire.internal.consensus.RaftMessage
+	0,  // 7: quire.internal.consensus.QueryResponse.configurations:type_name -> quire.internal.consensus.Configuration
+	3,  // 8: quire.internal.consensus.QueryResponse.repair_bound:type_name -> quire.internal.consensus.Position
+	3,  // 9: quire.internal.consensus.QueryResponse.stored_commit:type_name -> quire.internal.consensus.Position
+	1,  // 10: quire.internal.consensus.SnapshotPiece.base:type_name -> quire.internal.consensus.Base
+	5,  // 11: quire.internal.consensus.ReadEntriesResponse.entries:type_name -> quire.internal.consensus.Entry
+	1,  // 12: quire.internal.consensus.ReadBaseResponse.base:type_name -> quire.internal.consensus.Base
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_ordering_consensus_consensuspb_consensus_proto_init() }
