@@ -116,6 +116,7 @@ Figures here are history, taken at the commit that added them. The current ones 
 - [Access control and plain HTTP](access-control.md)
 - [Tokens leave the cluster map](token-table.md)
 - [Usage and quotas](quotas.md)
+- [Moves and deletes of any size](batched-trees.md)
 
 ## Clients and tools
 

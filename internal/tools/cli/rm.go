@@ -22,31 +22,39 @@ under "acme/inbox/" in one transaction, and neither deletes "acme/inbox.manifest
 	isRecursive := command.Flags().BoolP("recursive", "r", false, "delete every key under the directory KEY")
 	isAllConfirmed := command.Flags().Bool("all", false, "allow --recursive with an empty KEY, which deletes every object")
 	ignoresRestore := command.Flags().Bool("ignore-restore", false, "delete also in the range of an unfinished restore")
+	isBatched := registerBatchedFlag(command)
 	command.PreRunE = func(_ *cobra.Command, args []string) error {
 		if *isRecursive && args[0] == "" && !*isAllConfirmed {
 			return newUsageError("--recursive with an empty KEY deletes every object; add --all to confirm")
 		}
-		return nil
+		return checkBatchedFlag(*isBatched, *isRecursive)
 	}
 	inv.setClientAction(command, func(ctx context.Context, client *quire.Client, args []string) error {
 		if *ignoresRestore {
 			client.IgnoreRestoreFences()
 		}
+		prefix := filetree.NormalizePrefix(args[0])
+		var options []quire.TransferOption
+		if *isAllConfirmed {
+			options = append(options, quire.AllowWholeStore())
+		}
+		if *isBatched {
+			return inv.runBatches(ctx, client, prefix, "Deleted", func(onProgress func(quire.TreeResult)) (quire.TreeResult, error) {
+				return client.DeletePrefixInBatches(ctx, prefix, onProgress, options...)
+			})
+		}
 		result, err := client.Transact(ctx, func(tx *quire.Tx) error {
-			switch {
-			case !*isRecursive:
+			if *isRecursive {
+				tx.DeletePrefix(prefix, options...)
+			} else {
 				// A request that arrives after the command has failed must not delete a newer object.
 				tx.DependOnKey(args[0])
 				tx.Delete(args[0])
-			case *isAllConfirmed:
-				tx.DeletePrefix(filetree.NormalizePrefix(args[0]), quire.AllowWholeStore())
-			default:
-				tx.DeletePrefix(filetree.NormalizePrefix(args[0]))
 			}
 			return nil
 		}, quire.LimitRetriesToTimeout())
 		if err != nil {
-			return err
+			return suggestBatches(err)
 		}
 		return inv.printCommit(result)
 	})

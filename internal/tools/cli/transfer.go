@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"strings"
@@ -36,8 +37,12 @@ goes to the same relative path under TO, all in one transaction.`,
 	}
 	isRecursive := command.Flags().BoolP("recursive", "r", false, strings.ToLower(verb)+" every key under the directory FROM")
 	canOverwrite := command.Flags().Bool("overwrite", false, "replace existing objects instead of failing with already_exists")
+	isMove, isBatched := name == "mv", new(bool)
+	if isMove {
+		isBatched = registerBatchedFlag(command)
+	}
 	command.PreRunE = func(_ *cobra.Command, args []string) error {
-		return checkTransferArguments(args[0], args[1], *isRecursive)
+		return cmp.Or(checkBatchedFlag(*isBatched, *isRecursive), checkTransferArguments(args[0], args[1], *isRecursive))
 	}
 	inv.setClientAction(command, func(ctx context.Context, client *quire.Client, args []string) error {
 		from, to, transfer := args[0], args[1], transferKey
@@ -51,6 +56,11 @@ goes to the same relative path under TO, all in one transaction.`,
 		if *canOverwrite {
 			options = append(options, quire.Overwrite())
 		}
+		if *isBatched {
+			return inv.runBatches(ctx, client, from, "Moved", func(onProgress func(quire.TreeResult)) (quire.TreeResult, error) {
+				return client.MovePrefixInBatches(ctx, from, to, onProgress, options...)
+			})
+		}
 		result, err := txnrequest.RunGuardedTransaction(ctx, client, func(tx *quire.Tx) error {
 			transfer(tx, from, to, options...)
 			return nil
@@ -60,6 +70,8 @@ goes to the same relative path under TO, all in one transaction.`,
 			return addHint(err, "Add --overwrite to replace it.")
 		case errors.Is(err, quire.ErrNotFound) && !*isRecursive:
 			return addHint(err, "For a directory, add --recursive.")
+		case err != nil && isMove && *isRecursive:
+			return suggestBatches(err)
 		case err != nil:
 			return err
 		}

@@ -1,0 +1,55 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/palisade-docs/quire"
+)
+
+// totalCountTimeout bounds the wait for the total of a progress line.
+const totalCountTimeout = 2 * time.Second
+
+func registerBatchedFlag(command *cobra.Command) *bool {
+	return command.Flags().Bool("batched", false, "with --recursive, use many transactions for a tree of any size; repeat the command to resume")
+}
+
+func checkBatchedFlag(isBatched, isRecursive bool) error {
+	if isBatched && !isRecursive {
+		return newUsageError("--batched needs --recursive")
+	}
+	return nil
+}
+
+// suggestBatches names --batched in the message of a refusal for size, which --json also prints.
+func suggestBatches(err error) error {
+	if refusal, isCoded := errors.AsType[*quire.Error](err); isCoded && refusal.Code == quire.CodeTooLarge {
+		refusal.Message += "; add --batched to use many transactions"
+	}
+	return err
+}
+
+// runBatches calls commitBatches, which empties prefix, with a progress line.
+func (inv *invocation) runBatches(ctx context.Context, client *quire.Client, prefix, pastVerb string, commitBatches func(onProgress func(quire.TreeResult)) (quire.TreeResult, error)) error {
+	display, _ := inv.startProgress()
+	if display.IsVisible() {
+		usageContext, cancel := context.WithTimeout(ctx, totalCountTimeout)
+		usage, _ := client.GetUsage(usageContext, prefix, 0) // After a failure, the line has no total.
+		cancel()
+		display.StartPhase(pastVerb, usage.ObjectCount, 0)
+	}
+	result, err := commitBatches(func(done quire.TreeResult) { display.DoneObjects.Store(done.ObjectCount) })
+	display.Stop()
+	switch {
+	case errors.Is(err, quire.ErrAlreadyExists):
+		return addHint(err, "%s %d objects. To continue, remove that key or add --overwrite, and repeat the command.", pastVerb, result.ObjectCount)
+	case err != nil && result.ObjectCount > 0:
+		return addHint(err, "%s at least %d objects. Repeat the command to continue.", pastVerb, result.ObjectCount)
+	case err != nil:
+		return err
+	}
+	return inv.printResult(result, "%s %d objects by version %d", pastVerb, result.ObjectCount, result.Version)
+}

@@ -1,0 +1,20 @@
+package cli
+
+import "testing"
+
+func TestBatchedMoveAndRemove(t *testing.T) {
+	prefix := getNamespace(t) + "/"
+	putText(t, prefix+"from/a", "a")
+	putText(t, prefix+"from/d/b", "b")
+	putText(t, prefix+"to/a", "occupied")
+	move := []string{"mv", "--recursive", "--batched", "--json", prefix + "from"}
+	runCommand(t, "rm", "--batched", prefix, "--json").requireError(2, "usage", "--recursive")
+	runCommand(t, append(move, prefix+"from/d")...).requireError(4, "invalid_argument", "contains the other")
+	runCommand(t, append(move, prefix+"to")...).requireError(4, "already_exists")
+	for _, expected := range []int{2, 0} {
+		requireEqual(t, "object_count", int(runJSON(t, append(move, prefix+"to", "--overwrite")...).ObjectCount), expected)
+	}
+	requireEqual(t, "keys", listKeys(t, prefix), "to/a to/d/b")
+	requireEqual(t, "object_count", runJSON(t, "rm", "-r", "--batched", prefix+"to").ObjectCount, 2)
+	runCommand(t, append(move, prefix+"to")...).requireError(4, "not_found")
+}
