@@ -22,3 +22,4 @@ Nested prefixes are refused in both directions. Moving `a/b/` to `a/` turns `a/b
 ## Cost
 
 With 5,000,000 files on one process, a `SIGKILL` after 5 s left 275,000 moved and the total unchanged.
+Repeating the command moved the other 4,725,000 in 74 s, and deleting all took 28 s. This is one run, on a busy machine.

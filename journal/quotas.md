@@ -37,3 +37,8 @@ that is behind reads the change journal, or all quotas. A cluster that never had
 
 Three processes on a busy machine set 100,000 quotas in 40 s, took a first put under each in 20 s, and refused 5,000 of 5,000 second puts.
 `ListUsage` of all took 2 s. In `TestQuotaOvershootIsBounded`, twelve writers on three nodes passed a limit of 30,000 bytes by 120, and four on one node by 0.
+`quire usage` of 5,000,000 objects on one process took 70 ms, and then 27 ms.
+
+With a quota on each of 26 tenants and 3,000 folder transactions a second, the checks and sums took 0.9% of the samples in the three nodes' CPU profiles.
+That omits the read rounds that they cause. Three alternating runs resolved nothing, since the machine's load average rose above 100: a commit took
+1,409, 1,236 and 5,325 us of CPU without quotas, and 1,175, 1,392 and 6,435 us with them. Many nodes have smaller shares, and were not measured.

@@ -12,7 +12,7 @@ func TestBatchedMoveAndRemove(t *testing.T) {
 	runCommand(t, append(move, prefix+"from/d")...).requireError(4, "invalid_argument", "contains the other")
 	runCommand(t, append(move, prefix+"to")...).requireError(4, "already_exists")
 	for _, expected := range []int{2, 0} {
-		requireEqual(t, "object_count", int(runJSON(t, append(move, prefix+"to", "--overwrite")...).ObjectCount), expected)
+		requireEqual(t, "object_count", runJSON(t, append(move, prefix+"to", "--overwrite")...).ObjectCount, expected)
 	}
 	requireEqual(t, "keys", listKeys(t, prefix), "to/a to/d/b")
 	requireEqual(t, "object_count", runJSON(t, "rm", "-r", "--batched", prefix+"to").ObjectCount, 2)
