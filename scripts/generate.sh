@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Regenerates the Go code of the given .proto files, or of all of them without arguments.
+# Regenerates the Go code of the given .proto files. Without arguments, regenerates all Go code and that of clients/.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 export GOBIN="$PWD/.tools"
@@ -14,3 +14,4 @@ install_tool github.com/planetscale/vtprotobuf/cmd/protoc-gen-go-vtproto@v0.6.0
 install_tool connectrpc.com/connect/cmd/protoc-gen-connect-go@v1.21.1
 
 buf generate "${@/#/--path=}"
+[ $# -gt 0 ] || clients/generate.sh

@@ -1,0 +1,113 @@
+package conformance
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/rpc/auth"
+	"github.com/palisade-docs/quire/internal/tools/devcluster"
+)
+
+const (
+	nodeCount    = 3
+	pollInterval = 20 * time.Millisecond
+	// hangTimeout only ends a test that would never finish.
+	hangTimeout = 2 * time.Minute
+)
+
+// cluster is a set of node processes with a cluster key, which devcluster does not support.
+type cluster struct {
+	config     clientConfig
+	rootClient *quire.Client
+	processes  map[string]*exec.Cmd
+}
+
+func startCluster(t *testing.T) *cluster {
+	key, err := auth.GenerateClusterKey()
+	requireNoError(t, err)
+	directory := t.TempDir()
+	keyPath := filepath.Join(directory, "cluster.key")
+	requireNoError(t, os.WriteFile(keyPath, key.Marshal(), 0o600))
+	basePort, err := devcluster.FindFreePorts(nodeCount)
+	requireNoError(t, err)
+	c := &cluster{processes: map[string]*exec.Cmd{}, config: clientConfig{
+		Token: key.GetRootToken(), CACertificate: string(key.GetCertificatePEM()), TimeoutMs: int(hangTimeout.Milliseconds()), UseDiscovery: true,
+	}}
+	for index := range nodeCount {
+		c.config.Endpoints = append(c.config.Endpoints, fmt.Sprintf("127.0.0.1:%d", basePort+index))
+	}
+	for index, endpoint := range c.config.Endpoints {
+		name, output := fmt.Sprintf("node-%d", index), new(strings.Builder)
+		process := exec.Command(os.Args[0], "server", "--data-dir", filepath.Join(directory, name), "--listen", endpoint, "--host", name)
+		process.Env, process.Stderr = append(os.Environ(), "QUIRE_CLUSTER_KEY="+keyPath), output
+		requireNoError(t, process.Start())
+		t.Cleanup(func() {
+			if killProcess(process); t.Failed() {
+				t.Logf("log of %s:\n%s", name, output)
+			}
+		})
+		c.processes[endpoint] = process
+	}
+	waitUntil(t, func() error {
+		if _, err := quire.InitCluster(t.Context(), c.config.buildGoConfig(), quire.InitOptions{}); !errors.Is(err, quire.ErrAlreadyExists) {
+			return err
+		}
+		return nil
+	})
+	c.rootClient, err = quire.Connect(t.Context(), c.config.buildGoConfig())
+	requireNoError(t, err)
+	t.Cleanup(func() { c.rootClient.Close() })
+	c.waitForHealthyLeader(t)
+	return c
+}
+
+// waitForHealthyLeader returns the leader's endpoint once the cluster has full redundancy.
+func (c *cluster) waitForHealthyLeader(t *testing.T) (endpoint string) {
+	waitUntil(t, func() error {
+		status, err := c.rootClient.GetClusterStatus(t.Context())
+		if err != nil {
+			return err
+		}
+		index := slices.IndexFunc(status.Nodes, func(node quire.NodeStatus) bool { return node.ID == status.Leader })
+		if status.ToleratedFailures < 1 || index < 0 {
+			return fmt.Errorf("the cluster tolerates no failure: %q", status.Problems)
+		}
+		endpoint = status.Nodes[index].Endpoint
+		return nil
+	})
+	return endpoint
+}
+
+func (c *cluster) putObject(t *testing.T, key, body string) quire.Version {
+	t.Helper()
+	result, err := c.rootClient.Put(t.Context(), key, []byte(body))
+	requireNoError(t, err)
+	return result.Version
+}
+
+func (c *cluster) checkBody(t *testing.T, key, expected string) error {
+	object, err := c.rootClient.Get(t.Context(), key)
+	if err == nil && string(object.Body) != expected {
+		return fmt.Errorf("body of %s is %.80q, expected %.80q", key, object.Body, expected)
+	}
+	return err
+}
+
+func waitUntil(t *testing.T, check func() error) {
+	t.Helper()
+	deadline := time.Now().Add(hangTimeout)
+	for err := check(); err != nil; err = check() {
+		if time.Now().After(deadline) {
+			t.Fatal(err)
+		}
+		time.Sleep(pollInterval)
+	}
+}

@@ -1,0 +1,210 @@
+package conformance
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/rpc/auth"
+)
+
+// scenario is the environment of one test of one language. Its keys begin with prefix.
+type scenario struct {
+	*cluster
+	language, prefix string
+}
+
+// expandKeys replaces "~/" with the scenario's prefix.
+func (s scenario) expandKeys(lines ...string) (expanded []string) {
+	for _, line := range lines {
+		expanded = append(expanded, strings.ReplaceAll(line, "~/", s.prefix))
+	}
+	return expanded
+}
+
+func (s scenario) newTransaction(lines ...string) command {
+	return newTransaction(s.expandKeys(lines...)...)
+}
+
+func TestConformance(t *testing.T) {
+	if len(driverCommands) == 1 {
+		t.Skip("no -driver flag; run scripts/check-clients.sh")
+	}
+	c := startCluster(t)
+	// The groups run concurrently whatever -parallel is, because most of them wait for timeouts.
+	var groups sync.WaitGroup
+	for _, group := range []map[string]func(*testing.T, scenario){
+		{
+			"ReadsAndWrites": testReadsAndWrites, "Refusals": testRefusals, "Conflicts": testConflicts, "OwnWrites": testOwnWrites,
+			"IdempotencyKey": testIdempotencyKey, "LargeBodies": testLargeBodies, "PagedResponses": testPagedResponses, "Search": testSearch,
+		},
+		{"Credentials": testCredentials, "LostResponse": testLostResponse, "UnresponsiveNode": testUnresponsiveNode},
+		{"UnknownOutcome": testUnknownOutcome},
+		{"LateCommit": testLateCommit},
+		{"LateCommitAfterOwnDelete": testLateCommitAfterOwnDelete},
+	} {
+		for language := range driverCommands {
+			groups.Go(func() {
+				for name, runTest := range group {
+					t.Run(language+"/"+name, func(t *testing.T) { runTest(t, scenario{c, language, language + "/" + name + "/"}) })
+				}
+			})
+		}
+	}
+	groups.Wait()
+	t.Run("LeaderKill", func(t *testing.T) { testLeaderKill(t, c) })
+}
+
+func testReadsAndWrites(t *testing.T, s scenario) {
+	d := connectDriver(t, s.language, s.config)
+	d.runCommand(s.newTransaction("put ~/a 1", "put ~/b 2", "put ~/d/..//ü?%20 3", "put ~/empty", "put ~/old/x 4"))
+	commit := d.runCommand(s.newTransaction("move ~/a ~/m", "copy ~/m ~/c", "delete ~/b", "copy-r ~/d/ ~/e/", "move-r ~/d/ ~/f/", "delete-r ~/old/"))
+	read := d.runCommand(s.newTransaction("get ~/a", "get ~/c", "get ~/empty", "get ~/f/..//ü?%20", "stat ~/m", "stat ~/b", "list ~/", "list-r ~/e/"))
+	requireValues(t, read, s.expandKeys("absent", "1", "", "3", "1 text/plain é", "absent", "~/c", "~/empty", "~/m", "~/e/", "~/f/", "~/e/..//ü?%20")...)
+	if read.ID != "" || read.Version < commit.Version {
+		t.Fatalf("a read after version %d has id %q and version %d", commit.Version, read.ID, read.Version)
+	}
+}
+
+func testRefusals(t *testing.T, s scenario) {
+	d := connectDriver(t, s.language, s.config)
+	d.runCommand(s.newTransaction("put ~/a 1", "put ~/b 2"))
+	for line, code := range map[string]string{
+		"move ~/absent ~/c": "not_found", "download ~/absent": "not_found", "copy ~/a ~/b": "already_exists",
+		"put": "invalid_argument", "delete-r ~/a": "invalid_argument", "delete-r": "invalid_argument", "fail": "function_error",
+	} {
+		requireCode(t, d.tryCommand(s.newTransaction("put ~/partial 1", line)), code)
+	}
+	requireValues(t, d.runCommand(s.newTransaction("list ~/")), s.expandKeys("~/a", "~/b")...)
+}
+
+func testConflicts(t *testing.T, s scenario) {
+	d := connectDriver(t, s.language, s.config)
+	for _, test := range []struct{ read, writtenKey, expected string }{
+		{"get ~/a", "a", "new"}, {"list ~/b/", "b/child/x", "~/b/child/"}, {"list-r ~/c/", "c/child/x", "~/c/child/x"},
+	} {
+		writeOnce := sync.OnceFunc(func() { s.putObject(t, s.prefix+test.writtenKey, "new") })
+		result := d.runCommand(s.newTransaction(test.read, "pause", "put ~/result 1").withPauseHandler(writeOnce))
+		requireValues(t, result, s.expandKeys(test.expected)...)
+	}
+	writeOnce := sync.OnceFunc(func() { s.putObject(t, s.prefix+"later", "new") })
+	requireValues(t, d.runCommand(s.newTransaction("get ~/a", "pause", "get ~/later").withPauseHandler(writeOnce)), "new", "absent")
+
+	// A newer write of a key that was not read causes a resend with a newer guard version.
+	writeOnce = sync.OnceFunc(func() { s.putObject(t, s.prefix+"unread", "earlier") })
+	d.runCommand(s.newTransaction("get ~/a", "pause", "put ~/unread later").withPauseHandler(writeOnce))
+	requireNoError(t, s.checkBody(t, s.prefix+"unread", "later"))
+}
+
+// A client either reads its buffered writes or refuses the read. It never returns the overwritten state.
+func testOwnWrites(t *testing.T, s scenario) {
+	d := connectDriver(t, s.language, s.config)
+	for _, test := range []struct{ write, read, expected string }{
+		{"put ~/d/a new", "get ~/d/a", "new"}, {"delete-r ~/d/", "get ~/d/a", "absent"}, {"move ~/d/a ~/b", "list ~/", "~/b"},
+	} {
+		s.putObject(t, s.prefix+"d/a", "old")
+		if result := d.tryCommand(s.newTransaction(test.write, test.read)); result.Code != "invalid_argument" {
+			requireValues(t, result, s.expandKeys(test.expected)...)
+		}
+	}
+}
+
+func testIdempotencyKey(t *testing.T, s scenario) {
+	d := connectDriver(t, s.language, s.config)
+	requireCode(t, d.tryCommand(s.newTransaction("fail").withIdempotencyKey(s.prefix)), "function_error")
+	writeOnce := sync.OnceFunc(func() { s.putObject(t, s.prefix+"counter", "10") })
+	increment := s.newTransaction("increment ~/counter", "pause").withPauseHandler(writeOnce)
+	first := d.runCommand(increment.withIdempotencyKey(s.prefix))
+	for language := range driverCommands {
+		repeated := connectDriver(t, language, s.config).runCommand(increment.withIdempotencyKey(s.prefix))
+		requireEqual(t, "id in "+language, repeated.ID, first.ID)
+		requireEqual(t, "version in "+language, repeated.Version, first.Version)
+	}
+	requireNoError(t, s.checkBody(t, s.prefix+"counter", "11"))
+
+	// Another caller commits the key while the function runs.
+	other := connectDriver(t, "go", s.config)
+	for index, lastStep := range []string{"put ~/counter 0", "fail", "get ~/counter"} {
+		key, concurrent := s.prefix+lastStep, reply{}
+		commitOnce := sync.OnceFunc(func() { concurrent = other.runCommand(increment.withIdempotencyKey(key)) })
+		result := d.runCommand(s.newTransaction("pause", lastStep).withIdempotencyKey(key).withPauseHandler(commitOnce))
+		requireEqual(t, "version after "+lastStep, result.Version, concurrent.Version)
+		requireNoError(t, s.checkBody(t, s.prefix+"counter", strconv.Itoa(12+index)))
+	}
+}
+
+func testLargeBodies(t *testing.T, s scenario) {
+	d := connectDriver(t, s.language, s.config)
+	for _, write := range []step{
+		{Operation: "upload", Value: "0123456789a", RepeatCount: 800_000},
+		{Operation: "put", Value: "abcdefg", RepeatCount: 700_000},
+		{Operation: "upload", Value: "x", RepeatCount: 4 << 20},
+		{Operation: "upload"},
+	} {
+		write.Key = s.prefix + "body"
+		d.runCommand(command{Operation: "transact", Steps: []step{write}})
+		body := strings.Repeat(write.Value, write.RepeatCount)
+		requireValues(t, d.runCommand(s.newTransaction("download ~/body", "get ~/body")), fmt.Sprintf("%x", sha256.Sum256([]byte(body))), body)
+	}
+}
+
+// The transaction exceeds a page of a listing, and a response of a watch.
+func testPagedResponses(t *testing.T, s scenario) {
+	var keys []string
+	for index := range 1100 {
+		keys = append(keys, fmt.Sprintf("%s%04d", s.prefix, index))
+	}
+	large, err := s.rootClient.Transact(t.Context(), func(tx *quire.Tx) error {
+		for _, key := range keys {
+			tx.Put(key, nil, quire.WithMetadata(map[string]string{"note": strings.Repeat("x", 2500)}))
+		}
+		return nil
+	})
+	requireNoError(t, err)
+	nextVersion := s.putObject(t, keys[0], "1")
+	d := connectDriver(t, s.language, s.config)
+	requireValues(t, d.runCommand(s.newTransaction("list ~/")), keys...)
+	events := d.runCommand(command{Operation: "watch", Prefix: s.prefix, Version: large.Version - 1, Count: 2})
+	requireValues(t, events, formatEvent(large.Version, len(keys)), formatEvent(nextVersion, 1))
+}
+
+func testSearch(t *testing.T, s scenario) {
+	d := connectDriver(t, s.language, s.config)
+	commit := d.runCommand(s.newTransaction("put ~/1 annual budget", "put ~/2 annual report", "put ~/3 annual budget", "put ~/4 annual budget"))
+	var hits reply
+	waitUntil(t, func() error {
+		hits = d.tryCommand(command{Operation: "search", Text: "budget", Prefix: s.prefix, Version: commit.Version, Count: 2})
+		if hits.Code == "index_unavailable" {
+			return errors.New(hits.Message)
+		}
+		return nil
+	})
+	requireCode(t, hits, "")
+	requireValues(t, hits, s.expandKeys("~/1", "~/3", "~/4")...)
+}
+
+func testCredentials(t *testing.T, s scenario) {
+	token, err := s.rootClient.CreateToken(t.Context(), quire.TokenOptions{Prefix: s.prefix, Separate: true})
+	requireNoError(t, err)
+	config := s.config
+	config.Token = token.GetCredential()
+	d := connectDriver(t, s.language, config)
+	d.runCommand(s.newTransaction("increment ~/counter").withIdempotencyKey("key"))
+	requireCode(t, d.tryCommand(newTransaction("put other/a 1")), "permission_denied")
+
+	otherKey, err := auth.GenerateClusterKey()
+	requireNoError(t, err)
+	config.Token = otherKey.GetRootToken()
+	_, result := startDriver(t, s.language, config)
+	requireCode(t, result, "unauthenticated")
+
+	config.Token, config.CACertificate, config.TimeoutMs = s.config.Token, string(otherKey.GetCertificatePEM()), 1000
+	if _, result := startDriver(t, s.language, config); result.Code == "" {
+		t.Fatal("the client accepted a certificate of another authority")
+	}
+}

@@ -1,0 +1,179 @@
+package conformance
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strconv"
+	"time"
+
+	"github.com/palisade-docs/quire"
+)
+
+// goDriver is the driver process of the Go client.
+type goDriver struct {
+	client  *quire.Client
+	decoder *json.Decoder
+	encoder *json.Encoder
+}
+
+func serveCommands() {
+	ctx, d := context.Background(), goDriver{decoder: json.NewDecoder(os.Stdin), encoder: json.NewEncoder(os.Stdout)}
+	var config clientConfig
+	err := d.decoder.Decode(&config)
+	if err == nil {
+		d.client, err = quire.Connect(ctx, config.buildGoConfig())
+	}
+	for result := (reply{}); ; {
+		if failure, isClientError := errors.AsType[*quire.Error](err); isClientError {
+			result = reply{Code: string(failure.Code), Message: failure.Message, ID: failure.ID, Version: failure.Snapshot}
+		} else if err != nil {
+			result = reply{Code: "function_error", Message: err.Error()}
+		}
+		var request command
+		if d.encoder.Encode(result) != nil || d.decoder.Decode(&request) != nil {
+			return
+		}
+		result, err = d.runCommand(ctx, request)
+	}
+}
+
+func (c clientConfig) buildGoConfig() quire.Config {
+	return quire.Config{
+		Endpoints: c.Endpoints, Token: c.Token, CACertificate: []byte(c.CACertificate),
+		Timeout: time.Duration(c.TimeoutMs) * time.Millisecond, DisableDiscovery: !c.UseDiscovery,
+	}
+}
+
+func (d *goDriver) runCommand(ctx context.Context, request command) (reply, error) {
+	var values []string
+	switch request.Operation {
+	case "transact":
+		var options []quire.TransactOption
+		if request.IdempotencyKey != "" {
+			options = append(options, quire.WithIdempotencyKey(request.IdempotencyKey))
+		}
+		result, err := d.client.Transact(ctx, func(tx *quire.Tx) error {
+			values = nil
+			for _, next := range request.Steps {
+				stepValues, err := d.runStep(ctx, tx, next)
+				if errors.Is(err, quire.ErrNotFound) && next.Operation != "download" {
+					stepValues = []string{"absent"}
+				} else if err != nil {
+					return err
+				}
+				values = append(values, stepValues...)
+			}
+			return nil
+		}, options...)
+		return reply{ID: result.ID, Version: result.Version, Values: values}, err
+	case "resolve":
+		outcome, err := d.client.ResolveOutcome(ctx, request.ID, request.Version)
+		return reply{Version: outcome.Version}, err
+	case "search":
+		options := []quire.SearchOption{quire.InScope(request.Prefix), quire.WithMinVersion(request.Version), quire.WithPageSize(request.Count)}
+		for page, err := range d.client.SearchPages(ctx, quire.MatchText(request.Text), options...) {
+			if err != nil {
+				return reply{}, err
+			}
+			for _, hit := range page.Hits {
+				values = append(values, hit.Key)
+			}
+		}
+	case "watch":
+		for event, err := range d.client.Watch(ctx, request.Prefix, quire.AfterVersion(request.Version)) {
+			if values = append(values, formatEvent(event.Version, len(event.Changes))); err != nil || len(values) == request.Count {
+				return reply{Values: values}, err
+			}
+		}
+	}
+	return reply{Values: values}, nil
+}
+
+func formatEvent(version uint64, changeCount int) string {
+	return fmt.Sprintf("%d %d", version, changeCount)
+}
+
+func (d *goDriver) runStep(ctx context.Context, tx *quire.Tx, next step) (values []string, err error) {
+	body := bytes.Repeat([]byte(next.Value), max(next.RepeatCount, 1))
+	switch operation := next.Operation; {
+	case operation == "get", operation == "stat", operation == "list", operation == "download":
+		return runReadStep(ctx, tx, next)
+	case operation == "increment":
+		count := 0
+		object, err := tx.Get(ctx, next.Key)
+		if err == nil {
+			count, err = strconv.Atoi(string(object.Body))
+		}
+		if err != nil && !errors.Is(err, quire.ErrNotFound) {
+			return nil, err
+		}
+		tx.Put(next.Key, []byte(strconv.Itoa(count+1)))
+	case operation == "put":
+		tx.Put(next.Key, body, quire.WithContentType("text/plain"), quire.WithMetadata(map[string]string{"note": "é"}))
+	case operation == "upload":
+		upload, err := d.client.Upload(ctx, bytes.NewReader(body))
+		if err != nil {
+			return nil, err
+		}
+		tx.PutUpload(next.Key, upload)
+	case operation == "delete" && next.Recursive:
+		tx.DeletePrefix(next.Key)
+	case operation == "delete":
+		tx.Delete(next.Key)
+	case operation == "move" && next.Recursive:
+		tx.MovePrefix(next.Key, next.Value)
+	case operation == "move":
+		tx.Move(next.Key, next.Value)
+	case operation == "copy" && next.Recursive:
+		tx.CopyPrefix(next.Key, next.Value)
+	case operation == "copy":
+		tx.Copy(next.Key, next.Value)
+	case operation == "pause":
+		return nil, errors.Join(d.encoder.Encode(reply{IsPaused: true}), d.decoder.Decode(&struct{}{}))
+	default:
+		return nil, errors.New("the transaction function failed")
+	}
+	return nil, nil
+}
+
+func runReadStep(ctx context.Context, tx *quire.Tx, next step) (values []string, err error) {
+	switch next.Operation {
+	case "get":
+		object, err := tx.Get(ctx, next.Key)
+		if err != nil {
+			return nil, err
+		}
+		return []string{string(object.Body)}, nil
+	case "stat":
+		info, err := tx.Stat(ctx, next.Key)
+		return []string{fmt.Sprintf("%d %s %s", info.Size, info.ContentType, info.Metadata["note"])}, err
+	case "list":
+		var options []quire.ListOption
+		if next.Recursive {
+			options = append(options, quire.Recursive())
+		}
+		listing, err := tx.List(ctx, next.Key, options...)
+		if err != nil {
+			return nil, err
+		}
+		for _, entry := range listing.Entries {
+			values = append(values, entry.Key)
+		}
+		return append(values, listing.Prefixes...), nil
+	default:
+		reader, err := tx.Open(ctx, next.Key)
+		if err != nil {
+			return nil, err
+		}
+		defer reader.Close()
+		digest := sha256.New()
+		_, err = io.Copy(digest, reader)
+		return []string{fmt.Sprintf("%x", digest.Sum(nil))}, err
+	}
+}

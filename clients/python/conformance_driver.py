@@ -1,0 +1,100 @@
+"""Executes the commands of the conformance suite. clients/conformance/driver_test.go defines the protocol."""
+
+import hashlib
+import io
+import itertools
+import json
+import sys
+from typing import Any
+
+import quire
+
+JsonObject = dict[str, Any]
+
+
+def run_step(client: quire.Client, transaction: quire.Transaction, step: JsonObject) -> list[str]:
+    key, value, recursive = step["key"], step["value"], step["recursive"]
+    body = value.encode() * max(step["repeatCount"], 1)
+    match step["operation"]:
+        case "get":
+            result = transaction.get_object(key)
+            return [result.body.decode() if result else "absent"]
+        case "stat":
+            info = transaction.stat_object(key)
+            return [f"{info.size} {info.content_type} {info.metadata['note']}" if info else "absent"]
+        case "list":
+            listing = transaction.list_objects(key, recursive=recursive)
+            return [entry.key for entry in listing.entries] + listing.prefixes
+        case "download":
+            return [hashlib.sha256(b"".join(transaction.stream_body(key))).hexdigest()]
+        case "increment":
+            result = transaction.get_object(key)
+            transaction.put_object(key, b"%d" % (int(result.body) + 1 if result else 1))
+        case "put":
+            transaction.put_object(key, body, content_type="text/plain", metadata={"note": "é"})
+        case "upload":
+            transaction.put_object(key, client.upload_body(io.BytesIO(body)))
+        case "delete":
+            transaction.delete_object(key, recursive=recursive)
+        case "move":
+            transaction.move_object(key, value, recursive=recursive)
+        case "copy":
+            transaction.copy_object(key, value, recursive=recursive)
+        case "pause":
+            print(json.dumps({"isPaused": True}), flush=True)
+            sys.stdin.readline()
+        case _:
+            raise RuntimeError("the transaction function failed")
+    return []
+
+
+def run_command(client: quire.Client, command: JsonObject) -> JsonObject:
+    values: list[str] = []
+    version = int(command["version"])
+    match command["operation"]:
+        case "transact":
+
+            def run_steps(transaction: quire.Transaction) -> None:
+                values[:] = [value for step in command["steps"] for value in run_step(client, transaction, step)]
+
+            result = client.run_transaction(run_steps, idempotency_key=command["idempotencyKey"] or None)
+            return {"id": result.transaction_id, "version": str(result.version), "values": values}
+        case "resolve":
+            return {"version": str(client.resolve_outcome(command["id"], version).version)}
+        case "search":
+            request = quire.SearchRequest(
+                text=command["text"], scope=command["prefix"], min_version=version, limit=command["count"]
+            )
+            values = [hit.key for page in client.search_pages(request) for hit in page.hits]
+        case "watch":
+            events = itertools.islice(client.watch_prefix(command["prefix"], after=version), command["count"])
+            values = [f"{event.version} {len(event.changes)}" for event in events]
+    return {"values": values}
+
+
+def serve_commands() -> None:
+    client = None
+    while line := sys.stdin.readline():
+        command = json.loads(line)
+        reply: JsonObject = {}
+        try:
+            if client:
+                reply = run_command(client, command)
+            else:
+                client = quire.Client(
+                    command["endpoints"],
+                    token=command["token"],
+                    ca_certificate=command["caCertificate"],
+                    timeout=command["timeoutMs"] / 1000,
+                    use_discovery=command["useDiscovery"],
+                )
+        except quire.QuireError as error:
+            reply = {"code": error.code, "message": error.message}
+            reply |= {"id": error.transaction_id, "version": str(error.snapshot)}
+        except RuntimeError as error:
+            reply = {"code": "function_error", "message": str(error)}
+        print(json.dumps(reply), flush=True)
+
+
+if __name__ == "__main__":
+    serve_commands()

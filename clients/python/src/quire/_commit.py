@@ -1,0 +1,82 @@
+"""Obtains the decision of one commit request."""
+
+from quire._errors import QuireError
+from quire._router import TRANSIENT_CODES, DecisionState, Router
+from quire.v1 import quire_pb2 as pb
+
+
+class Committer:
+    """Sends the commit requests of one client, and remembers those that may still be in flight."""
+
+    def __init__(self, router: Router) -> None:
+        self._router = router
+        self._unresolved_snapshots: dict[str, int] = {}
+
+    def get_outcome(self, transaction_id: str) -> pb.Outcome | None:
+        try:
+            return self._router.send_request(pb.GetOutcomeRequest(id=transaction_id), pb.GetOutcomeResponse).outcome
+        except QuireError as error:
+            if error.code != "outcome_unknown":
+                raise
+            return None
+
+    def resolve_outcome(self, transaction_id: str, snapshot: int) -> pb.Outcome:
+        request = pb.ResolveOutcomeRequest(id=transaction_id, snapshot=snapshot)
+        return self._router.send_request(request, pb.ResolveOutcomeResponse, decision=DecisionState()).outcome
+
+    def resolve_earlier_commits(self) -> None:
+        """Decide every abandoned request, so that none takes effect after the next commit."""
+        for transaction_id, snapshot in self._unresolved_snapshots.copy().items():
+            try:
+                self.resolve_outcome(transaction_id, snapshot)
+            except QuireError as error:
+                # After these errors, the request cannot commit either.
+                if error.code not in ("outcome_expired", "snapshot_too_old", "invalid_argument"):
+                    raise
+            self._unresolved_snapshots.pop(transaction_id, None)
+
+    def obtain_decision(self, request: pb.CommitRequest) -> pb.CommitResponse:
+        """Return a response with an outcome. Errors other than outcome_unknown and outcome_expired had no effect."""
+        state = DecisionState()
+        try:
+            return self._send_or_resolve(request, state)
+        except QuireError as error:
+            error.transaction_id, error.snapshot = request.id, request.snapshot
+            if error.code == "outcome_expired":
+                if not state.has_unknown_effect and request.id.startswith("v"):
+                    # No other caller has sent this generated id, so only its snapshot has expired.
+                    error.code = "snapshot_too_old"
+            elif state.has_unknown_effect:
+                error.code = "outcome_unknown"
+                error.message = f"transaction {request.id} may have committed; resolve it: {error.message}"
+                self._unresolved_snapshots[request.id] = request.snapshot
+            raise
+        except BaseException:  # For example KeyboardInterrupt, with the request in flight.
+            self._unresolved_snapshots[request.id] = request.snapshot
+            raise
+
+    def _send_or_resolve(self, request: pb.CommitRequest, state: DecisionState) -> pb.CommitResponse:
+        try:
+            return self._send_guarded_request(request, state)
+        except QuireError as refusal:
+            if not state.has_unknown_effect or refusal.code in (*TRANSIENT_CODES, "outcome_expired"):
+                raise
+            # The refusal does not apply to the earlier copy of the request, which may still commit.
+            outcome = self.resolve_outcome(request.id, request.snapshot)
+            if outcome.reason != "resolved":
+                return pb.CommitResponse(outcome=outcome)
+            state.has_unknown_effect, refusal.outcome = False, outcome
+            raise
+
+    def _send_guarded_request(self, request: pb.CommitRequest, state: DecisionState) -> pb.CommitResponse:
+        """Only a running call advances guard_version, so a delayed request replaces no later write.
+
+        The loop ends at the latest when the snapshot leaves the conflict window.
+        """
+        request.guard_version = request.snapshot
+        while True:
+            response = self._router.send_request(request, pb.CommitResponse, decision=state)
+            if response.HasField("outcome"):
+                return response
+            request.guard_version = max(request.guard_version, response.guard_version)
+            request.guard_group, request.turn_ticket = response.guard_group, response.turn_ticket

@@ -1,0 +1,121 @@
+"""Discovery, resends and failover."""
+
+import random
+import re
+import time
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+
+from google.protobuf.message import Message
+
+from quire._errors import QuireError
+from quire._transport import NoReplyError, Response, Transport
+from quire.v1.quire_pb2 import GetEndpointsRequest, GetEndpointsResponse
+
+FIRST_ATTEMPT_TIMEOUT_SECONDS = 3.0
+SEED_TIMEOUT_SECONDS = 1.0
+DISCOVERY_INTERVAL_SECONDS = 30.0
+TRANSIENT_CODES = ("unavailable", "overloaded")
+
+
+@dataclass
+class DecisionState:
+    """Records whether a failed attempt to log a decision may have taken effect."""
+
+    has_unknown_effect: bool = False
+
+
+def wait_for_retry(attempt_count: int) -> None:
+    time.sleep(random.uniform(0, 0.002 * 2 ** min(attempt_count, 8)))
+
+
+class Router:
+    """Sends all calls to one node until it fails. Threads share it without a lock: a race costs one attempt."""
+
+    def __init__(self, transport: Transport, seeds: Sequence[str], timeout: float, use_discovery: bool) -> None:
+        if not seeds or not all(re.fullmatch(r"([\w.-]+|\[[\w:.]+\]):\d{1,5}", seed) for seed in seeds):
+            raise QuireError("invalid_argument", f"endpoints is {seeds!r}; expected a list of HOST:PORT addresses")
+        if not timeout > 0:
+            raise QuireError("invalid_argument", f"timeout is {timeout}; expected a positive number of seconds")
+        self.timeout = timeout
+        self._transport = transport
+        self._use_discovery = use_discovery
+        self._seeds = self._addresses = list(dict.fromkeys(random.sample(seeds, len(seeds))))
+        self._address = self._seeds[0]
+        self._discovery_deadlines: dict[str, float] = {}
+        self._lineage = ""
+        with ThreadPoolExecutor() as executor:
+            cluster_ids = set(executor.map(self._fetch_cluster_id, self._seeds)) - {""}
+        if len(cluster_ids) > 1:
+            raise QuireError("invalid_argument", f"endpoints belong to different clusters: {sorted(cluster_ids)}")
+        self._cluster_id = next(iter(cluster_ids), "")
+        self.send_request(GetEndpointsRequest(), GetEndpointsResponse)
+
+    def send_request(
+        self,
+        request: Message,
+        response_type: type[Response],
+        *,
+        server_wait_ms: int = 0,
+        decision: DecisionState | None = None,
+    ) -> Response:
+        """Resend an idempotent request until a node gives a final response or the timeout passes."""
+        server_wait = server_wait_ms / 1000
+        deadline = time.monotonic() + self.timeout + server_wait
+        attempt_timeout = min(FIRST_ATTEMPT_TIMEOUT_SECONDS, self.timeout)
+        address, attempt_count = self._address, 0
+        while True:
+            start_time, is_sent = time.monotonic(), False
+            try:
+                self._discover_nodes(address, attempt_timeout)
+                is_sent = True
+                self._address = address
+                return self._transport.send_request(
+                    address, request, response_type, attempt_timeout + server_wait, self._lineage
+                )
+            except QuireError as error:
+                is_unknown = isinstance(error, NoReplyError) or error.code in ("outcome_unknown", "internal")
+                if decision and is_sent and is_unknown:
+                    decision.has_unknown_effect = True
+                elif error.code not in TRANSIENT_CODES:
+                    raise
+                if time.monotonic() - start_time >= attempt_timeout:
+                    attempt_timeout *= 2
+                self._discovery_deadlines.pop(address, None)
+                self._address = address = self._get_next_address(address)
+                attempt_count += 1
+                wait_for_retry(attempt_count)
+                attempt_timeout = min(attempt_timeout, deadline - time.monotonic())
+                if attempt_timeout <= 0:
+                    code = "overloaded" if error.code == "overloaded" else "unavailable"
+                    raise QuireError(code, f"no response within {self.timeout} s: {error.message}") from error
+
+    def _get_next_address(self, address: str) -> str:
+        addresses = self._addresses
+        return addresses[(addresses.index(address) + 1) % len(addresses) if address in addresses else 0]
+
+    def _fetch_endpoints(self, address: str, timeout: float) -> GetEndpointsResponse:
+        request = GetEndpointsRequest(lineage=self._lineage)
+        return self._transport.send_request(address, request, GetEndpointsResponse, timeout, request.lineage)
+
+    def _fetch_cluster_id(self, address: str) -> str:
+        try:
+            return self._fetch_endpoints(address, SEED_TIMEOUT_SECONDS).cluster_id
+        except QuireError:
+            return ""
+
+    def _discover_nodes(self, address: str, timeout: float) -> None:
+        """Verify the cluster of a node without a recent success, and update the lineage and the addresses."""
+        if time.monotonic() < self._discovery_deadlines.get(address, 0):
+            return
+        response = self._fetch_endpoints(address, timeout)
+        self._cluster_id = self._cluster_id or response.cluster_id
+        if response.cluster_id != self._cluster_id:
+            raise QuireError("unavailable", f"{address} is in cluster {response.cluster_id}, not {self._cluster_id}")
+        self._lineage = response.lineage
+        if self._use_discovery:
+            nodes = random.sample(list(response.endpoints), len(response.endpoints))
+            nodes.sort(key=lambda node: (node.is_down, node.is_slow, not node.is_commit_gateway))
+            self._addresses = list(dict.fromkeys(self._seeds + [node.address for node in nodes]))
+        self._discovery_deadlines[address] = time.monotonic() + DISCOVERY_INTERVAL_SECONDS

@@ -1,0 +1,74 @@
+"""Single unary calls of the Connect protocol."""
+
+import re
+import ssl
+from typing import TypeVar
+
+import httpx
+from google.protobuf.message import DecodeError, Message
+
+from quire._errors import QuireError
+from quire.v1 import quire_pb2, search_pb2
+
+Response = TypeVar("Response", bound=Message)
+
+# Every node certificate has this name, so a node is reachable at any address.
+NODE_SERVER_NAME = "node.quire.internal"
+CONTENT_TYPE = "application/proto"
+PATHS_BY_REQUEST_TYPE = {
+    method.input_type.full_name: f"/{service.full_name}/{method.name}"
+    for schema in (quire_pb2.DESCRIPTOR, search_pb2.DESCRIPTOR)
+    for service in schema.services_by_name.values()
+    for method in service.methods
+}
+
+
+class NoReplyError(QuireError):
+    """A request that may have reached a node got no valid response."""
+
+
+class Transport:
+    """A connection pool with credentials."""
+
+    def __init__(self, token: str, ca_certificate: str | None) -> None:
+        token = token.strip()
+        if not re.fullmatch(r"[!-~]*", token):
+            raise QuireError("invalid_argument", "token has a character outside printable ASCII")
+        tls_context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        tls_context.minimum_version = ssl.TLSVersion.TLSv1_3
+        if ca_certificate is not None:
+            try:
+                tls_context.load_verify_locations(cadata=ca_certificate)
+            except (ssl.SSLError, TypeError, ValueError) as error:
+                raise QuireError("invalid_argument", f"ca_certificate is not PEM text: {error}") from error
+        self._scheme = "http" if ca_certificate is None else "https"
+        headers = {"Content-Type": CONTENT_TYPE, "Connect-Protocol-Version": "1", "Accept-Encoding": "identity"}
+        if token:
+            headers["Authorization"] = f"Bearer {token}"
+        # Each watch occupies a connection, so a connection limit would block commits.
+        limits = httpx.Limits(max_connections=None, keepalive_expiry=30)
+        self._http = httpx.Client(headers=headers, verify=tls_context, limits=limits, trust_env=False)
+
+    def close(self) -> None:
+        self._http.close()
+
+    def send_request(
+        self, address: str, request: Message, response_type: type[Response], timeout: float, lineage: str = ""
+    ) -> Response:
+        try:
+            response = self._http.post(
+                f"{self._scheme}://{address}{PATHS_BY_REQUEST_TYPE[request.DESCRIPTOR.full_name]}",
+                content=request.SerializeToString(),
+                headers={"Quire-Lineage": lineage} if lineage else None,
+                timeout=timeout,
+                extensions={"sni_hostname": NODE_SERVER_NAME},
+            )
+            if code := response.headers.get("Quire-Error-Code"):
+                raise QuireError(code, response.json().get("message", ""))
+            if response.status_code != httpx.codes.OK or response.headers.get("Content-Type") != CONTENT_TYPE:
+                raise NoReplyError("unavailable", f"{address}: HTTP {response.status_code} is no response of a node")
+            return response_type.FromString(response.content)
+        except (httpx.ConnectError, httpx.ConnectTimeout, httpx.InvalidURL) as error:
+            raise QuireError("unavailable", f"{address}: {error}") from error
+        except (httpx.RequestError, DecodeError, ValueError) as error:
+            raise NoReplyError("unavailable", f"{address}: {error}") from error
