@@ -52,7 +52,7 @@ purges and erasures to the snapshot's horizons.
 - Snapshots store no versions, so a value from before the history gets the horizon as its version. That seemed harmless, but the log's
   erasure of such a value names its true version, and the erased object returned. An erasure that matches no row now supplies the version.
 - A version was to be readable until just before the next write. For the last one before a restore, that is within the restore's
-  fence, so S3 could not copy it. It now ends at the backup's version. The restore's own writes are still refused by their numbers.
+  fence, so S3 could not copy it. It now ends at the backup's version. The fence [hid other versions too](bug-restore-fence-hides-versions.md).
 - Bloom filters were to speed up the lookups of digests. A snapshot took 19.4 s of CPU with them and 19.5 s without, so they were removed.
 
 ## Measurements

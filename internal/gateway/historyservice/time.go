@@ -2,11 +2,13 @@ package historyservice
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/data/retention"
 	"github.com/palisade-docs/quire/internal/data/retention/retentionpb"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
@@ -26,16 +28,44 @@ func (s *Service) ResolveTime(ctx context.Context, request *quirev1.ResolveTimeR
 	}
 	through, err := s.waitForCommitTime(ctx, request.TimeMs)
 	version := through
-	for err == nil && !keyRange.IsEmpty() {
+	for rest := keyRange; err == nil && !rest.IsEmpty(); {
 		var result *retentionpb.Result
 		result, err = s.shards.QueryHistory(ctx, &retentionpb.Query{
-			Range: topology.EncodeRange(keyRange), Through: through, Kind: &retentionpb.Query_ResolveTimeMs{ResolveTimeMs: request.TimeMs},
+			Range: topology.EncodeRange(rest), Through: through, Kind: &retentionpb.Query_ResolveTimeMs{ResolveTimeMs: request.TimeMs},
 		})
-		if version, keyRange.Start = min(version, result.GetVersion()), string(result.GetNextStart()); keyRange.Start == "" {
+		if version, rest.Start = min(version, result.GetVersion()), string(result.GetNextStart()); rest.Start == "" {
 			break
 		}
 	}
+	if err == nil {
+		version, err = s.findUnfencedVersion(ctx, keyRange, version)
+	}
 	return &quirev1.ResolveTimeResponse{Version: version}, err
+}
+
+// findUnfencedVersion lowers a version within a restore's fence to the start of the fence, if keyRange has no write in between.
+func (s *Service) findUnfencedVersion(ctx context.Context, keyRange keyspace.Range, version keyspace.Version) (keyspace.Version, error) {
+	if err := s.gateway.LearnRestoreFences(ctx, version); err != nil {
+		return 0, err
+	}
+	fences, err := s.gateway.GetRestoreFences(ctx)
+	index := slices.IndexFunc(fences, func(fence *topologypb.RestoreFence) bool {
+		return fence.StartVersion < version && (fence.EndVersion == 0 || version < fence.EndVersion) && keyRange.Overlaps(keyspace.NewPrefixRange(fence.Prefix))
+	})
+	if index < 0 {
+		return version, err
+	}
+	for rest := keyRange; ; {
+		result, err := s.queryChanges(ctx, rest, fences[index].StartVersion, version)
+		if len(result.GetEvents()) > 0 || errcode.Has(err, errcode.SnapshotTooOld) {
+			return version, nil
+		} else if err != nil {
+			return 0, err
+		}
+		if rest.Start = string(result.NextStart); rest.Start == "" || rest.IsEmpty() {
+			return s.findUnfencedVersion(ctx, keyRange, fences[index].StartVersion)
+		}
+	}
 }
 
 // waitForCommitTime returns a version after which every commit has a time above timeMs.

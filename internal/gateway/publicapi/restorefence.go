@@ -26,12 +26,10 @@ func fenceHandler[Request, Response any](s *Server, handler handlerFunc[Request,
 	return func(ctx context.Context, request *Request) (*Response, error) {
 		backend, err := s.getBackend()
 		if err == nil {
-			err = backend.checkRestoreFences(ctx, request, getSnapshot(request))
+			err = backend.checkRestoreFences(ctx, request, getSnapshot(request), func() bool { return isPointRead(request) })
 		}
-		if source := getRevertSource(request); source != nil && err == nil {
-			if err = backend.LearnRestoreFences(ctx, source.Snapshot); err == nil {
-				err = backend.checkRestoreFences(ctx, source, source.Snapshot)
-			}
+		if commit, isCommit := any(request).(*quirev1.CommitRequest); isCommit && err == nil {
+			err = backend.checkRevertSource(ctx, commit)
 		}
 		if err != nil {
 			return nil, err
@@ -40,21 +38,55 @@ func fenceHandler[Request, Response any](s *Server, handler handlerFunc[Request,
 		if _, isCommit := any(request).(*quirev1.CommitRequest); isCommit && !errcode.Has(err, errcode.NotFound) && !errcode.Has(err, errcode.AlreadyExists) {
 			return response, err // A refusal would state that the commit had no effect.
 		}
-		if err := backend.checkRestoreFences(ctx, request, cmp.Or(getSnapshot(response), getSnapshot(request))); err != nil {
+		if err := backend.checkRestoreFences(ctx, request, cmp.Or(getSnapshot(response), getSnapshot(request)), func() bool {
+			if err != nil {
+				return isPointRead(request) && !errcode.Has(err, errcode.NotFound)
+			}
+			return isPointRead(request) && hasEveryObject(response)
+		}); err != nil {
 			return nil, err
 		}
 		return response, err
 	}
 }
 
-// getRevertSource returns nil, or the read at an earlier version that request implies.
-func getRevertSource(request any) *quirev1.ReadRequest {
-	commit, _ := request.(*quirev1.CommitRequest)
-	if len(commit.GetWrites()) == 0 || commit.Writes[0].GetCopy().GetPast() == nil {
+// isPointRead reports whether request reads only single keys.
+func isPointRead(request any) bool {
+	read, isRead := request.(*quirev1.ReadRequest)
+	_, isBodyRead := request.(*quirev1.ReadBodyRequest)
+	return isBodyRead || isRead && len(read.Lists) == 0
+}
+
+// hasEveryObject reports whether a point read found each of its keys. An ended fence refuses only absences and listings,
+// which may stem from the unfinished copy. The objects that a restore wrote or replaced are read at versions within it.
+func hasEveryObject(response any) bool {
+	read, _ := response.(*quirev1.ReadResponse)
+	return !slices.ContainsFunc(read.GetGets(), func(result *quirev1.GetResult) bool { return result.GetObject() == nil })
+}
+
+// checkRevertSource returns the refusal of the read at an earlier version that commit may imply.
+func (b *Backend) checkRevertSource(ctx context.Context, commit *quirev1.CommitRequest) error {
+	if len(commit.Writes) == 0 || commit.Writes[0].GetCopy().GetPast() == nil {
 		return nil
 	}
 	copied := commit.Writes[0].GetCopy()
-	return &quirev1.ReadRequest{Snapshot: copied.Past.Version, Lists: []*quirev1.List{{Prefix: copied.From, Recursive: true}}}
+	source := &quirev1.ReadRequest{Snapshot: copied.Past.Version, Gets: []*quirev1.Get{{Key: copied.From}}}
+	if copied.Recursive {
+		source.Gets, source.Lists = nil, []*quirev1.List{{Prefix: copied.From, Recursive: true}}
+	}
+	if err := b.LearnRestoreFences(ctx, source.Snapshot); err != nil {
+		return err
+	}
+	var readErr error
+	refusal := b.checkRestoreFences(ctx, source, source.Snapshot, func() bool {
+		if copied.Recursive {
+			return false
+		}
+		var response *quirev1.ReadResponse
+		response, readErr = b.Read(ctx, source)
+		return readErr == nil && hasEveryObject(response)
+	})
+	return cmp.Or(readErr, refusal)
 }
 
 func getSnapshot(message any) keyspace.Version {
@@ -64,8 +96,9 @@ func getSnapshot(message any) keyspace.Version {
 	return 0
 }
 
-// checkRestoreFences returns the refusal of request at snapshot, which is 0 for a fresh one.
-func (b *Backend) checkRestoreFences(ctx context.Context, request any, snapshot keyspace.Version) error {
+// checkRestoreFences returns the refusal of request at snapshot, which is 0 for a fresh one. It calls isExempt
+// only within an ended fence.
+func (b *Backend) checkRestoreFences(ctx context.Context, request any, snapshot keyspace.Version, isExempt func() bool) error {
 	snapshot = cmp.Or(snapshot, latestVersion)
 	fence, err := b.findRestoreFence(ctx, request, snapshot)
 	if fence != nil && fence.EndVersion == 0 {
@@ -79,6 +112,8 @@ func (b *Backend) checkRestoreFences(ctx context.Context, request any, snapshot 
 		return err
 	case fence.EndVersion == 0:
 		return topology.NewRestoreFenceError(fence)
+	case isExempt():
+		return nil
 	}
 	switch request.(type) {
 	case *quirev1.CommitRequest, *quirev1.ConfirmSnapshotRequest:
@@ -93,7 +128,7 @@ func (b *Backend) checkRestoreFences(ctx context.Context, request any, snapshot 
 func (b *Backend) findRestoreFence(ctx context.Context, request any, snapshot keyspace.Version) (*topologypb.RestoreFence, error) {
 	fences, err := b.GetRestoreFences(ctx)
 	for _, fence := range slices.Backward(fences) {
-		if snapshot < fence.StartVersion || fence.EndVersion != 0 && snapshot >= fence.EndVersion {
+		if snapshot < fence.StartVersion || fence.EndVersion != 0 && (snapshot == fence.StartVersion || snapshot >= fence.EndVersion) {
 			// A commit writes at the latest version, whatever its snapshot.
 			if _, isCommit := request.(*quirev1.CommitRequest); !isCommit || fence.EndVersion != 0 {
 				continue

@@ -309,3 +309,85 @@ func TestRestoredVersionsAreErasedOrReadableAtTheirLastVersion(t *testing.T) {
 		}
 	})
 }
+
+func TestEachListedVersionIsReadableAfterARestore(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		ctx := t.Context()
+		source, cluster, options := startShortWindowCluster(t, 1).Connect(), startShortWindowCluster(t, 1), newOptions(vfs.NewMem())
+		setRetention(t, source, "a/")
+		for _, body := range []string{"first", "second"} {
+			requireNoError(t, discardResult(source.Put(ctx, "a/0", []byte(body))))
+		}
+		requireNoError(t, discardResult(Create(ctx, source, options)))
+		requireNoError(t, discardResult(Restore(ctx, cluster.Connect(), options)))
+		destination := cluster.Connect() // The client of a restore ignores fences.
+		restored, err := destination.Stat(ctx, "a/0")
+		requireNoError(t, err)
+		requireBodies := func(expected ...string) {
+			var bodies []string
+			for written, err := range destination.ListVersions(ctx, "a/0") {
+				requireNoError(t, err)
+				snapshot, err := destination.SnapshotAt(ctx, written.Version, quire.PinOnlyPrefix("a/0"))
+				requireNoError(t, err)
+				requireNoError(t, discardResult(snapshot.Get(ctx, "a/0")))
+				reader, err := snapshot.OpenRange(ctx, "a/0", 0, -1)
+				requireNoError(t, err)
+				var body strings.Builder
+				requireNoError(t, errors.Join(discardResult(reader.WriteTo(&body)), reader.Close(), snapshot.Close()))
+				bodies = append(bodies, body.String())
+			}
+			if !slices.Equal(bodies, expected) {
+				t.Fatalf("the versions have the bodies %q, expected %q", bodies, expected)
+			}
+			requireError(t, discardResult(destination.ReadAt(ctx, restored.Version, quire.Reads{Gets: []string{"a/0", "a/absent"}})), quire.ErrSnapshotTooOld)
+			requireError(t, discardResult(destination.Revert(ctx, "a/absent", restored.Version)), quire.ErrSnapshotTooOld)
+			requireError(t, discardResult(destination.RevertPrefix(ctx, "a/", restored.Version)), quire.ErrSnapshotTooOld)
+		}
+		requireBodies("second", "second", "first")
+		requireNoError(t, discardResult(destination.Put(ctx, "a/0", []byte("third"))))
+		time.Sleep(3 * scenario.ReadWindow)
+		requireNoError(t, discardResult(destination.Revert(ctx, "a/0", restored.Version)))
+		requireBodies("second", "third", "second", "second", "first")
+	})
+}
+
+func TestVersionsThatARestoreReplacedStayReadableAndAreBackedUp(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		ctx := t.Context()
+		cluster, destination, options := startShortWindowCluster(t, 1), startShortWindowCluster(t, 1).Connect(), newOptions(vfs.NewMem())
+		source, restoring := cluster.Connect(), cluster.Connect()
+		restoring.IgnoreRestoreFences()
+		setRetention(t, source, "a/")
+		requireNoError(t, discardResult(source.Put(ctx, "a/replaced", []byte("backed up"))))
+		bodies, versions := map[string]string{"a/replaced": "newer", "a/deleted": strings.Repeat("large", 1<<20)}, map[string]quire.Version{}
+		for key, body := range bodies {
+			result, err := source.Put(ctx, key, []byte(body))
+			requireNoError(t, err)
+			versions[key] = result.Version
+		}
+		time.Sleep(time.Second)
+		instant := time.Now()
+		time.Sleep(time.Second)
+		// A commit of another tenant lies between the start of the fence and the first write of the restore.
+		requireNoError(t, discardResult(restoring.BeginRestoreFence(ctx, "a/", "backup")))
+		requireNoError(t, discardResult(source.Put(ctx, "b/0", nil)))
+		requireNoError(t, discardResult(restoring.Put(ctx, "a/replaced", []byte("backed up"))))
+		requireNoError(t, discardResult(restoring.Delete(ctx, "a/deleted")))
+		requireNoError(t, discardResult(restoring.EndRestoreFence(ctx, "a/", "backup")))
+
+		requireNoError(t, discardResult(Create(ctx, source, options)))
+		requireNoError(t, discardResult(Restore(ctx, destination, options)))
+		for key, body := range bodies {
+			if results, err := destination.ReadAt(ctx, versions[key], quire.Reads{Gets: []string{key}}); err != nil || string(results.Gets[0].Body) != body {
+				t.Errorf("the backup lacks the replaced body of key %q: %v", key, err)
+			}
+		}
+		version, err := source.ResolveTime(ctx, "a/", instant)
+		requireNoError(t, err)
+		if result, err := source.RevertPrefix(ctx, "a/", version); err != nil || result.WrittenCount != 2 {
+			t.Errorf("RevertPrefix returned %+v with error %v, expected 2 written objects", result, err)
+		}
+	})
+}
