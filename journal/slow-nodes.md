@@ -51,3 +51,18 @@ The time from the fault until status names the node and another node leads:
 
 The stopped node was unmarked 11 s after the fault. Nothing here was measured on separate machines. A marked voter can still
 win the election after a leader's crash, and then hands over. Barring it could delay that election by 2 s when it has the longest log.
+
+## Noisy hosts
+
+On 59 virtual machines the marks changed 76 times in 6 minutes. Most were for syncs of 12 to 110 ms on storage nodes, and five for pauses
+of 20 to 27%. Each moved the node's folder homes, although no read waits for a sync.
+
+| Option | Verdict |
+|---|---|
+| A longer window, or a higher tolerance, for all | A disk with 40 ms syncs is then named late or never, also in a quiet cluster. Not built |
+| A second kind of mark, which only writes avoid | Status and the log would still flap, and a throttled disk does delay reads. Not built |
+| Moderate evidence against a storage node must last 10 s for each other recent outlier, up to 60 s | Chosen |
+
+A quiet cluster marks as quickly as before. So does a noisy one for voters and commit gateways, for network delays, for syncs from about
+120 ms, and for pauses from 30%. In a synthetic trace of 40 such episodes of 1 to 18 s, the verdict changes twice
+(`TestNoisyStorageNodesRarelyChangeTheVerdict`). It was not measured again on those machines. A new leader learns the noise anew.

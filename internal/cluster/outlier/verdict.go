@@ -41,6 +41,8 @@ type Verdict struct {
 	SlowNodes []topology.NodeID
 	// records has the nodes that are marked, or were within recurrenceWindow.
 	records map[topology.NodeID]record
+	// episodes is empty on a follower.
+	episodes episodeTable
 }
 
 // FindEvidence returns the latest evidence against a node, or nil if it is not marked. The Cause is empty
@@ -55,12 +57,14 @@ func (v Verdict) FindEvidence(id topology.NodeID) *Evidence {
 // ComputeVerdict returns the leader's verdict that follows previous.
 func ComputeVerdict(previous Verdict, input Input) Verdict {
 	evidence := collectEvidence(input)
+	episodes := previous.episodes.addEvidence(evidence, input.Now)
 	var retained, added []topology.NodeID
-	for id := range input.Signals {
-		switch known := previous.records[id]; {
+	for _, node := range input.Map.Nodes {
+		switch id, known := node.Id, previous.records[node.Id]; {
+		case input.Signals[id] == nil:
 		case known.isMarked && (evidence[id].score >= retainScore || input.Now.Sub(known.evidenceTime) < known.holdTime):
 			retained = append(retained, id)
-		case evidence[id].score >= markScore:
+		case evidence[id].score >= markScore && (isUrgent(node, evidence[id]) || episodes.isConfirmed(id, input.Now)):
 			added = append(added, id)
 		}
 	}
@@ -75,7 +79,9 @@ func ComputeVerdict(previous Verdict, input Input) Verdict {
 	slices.SortFunc(candidates, func(a, b topology.NodeID) int {
 		return cmp.Or(cmp.Compare(getPriority(b), getPriority(a)), cmp.Compare(a, b))
 	})
-	return buildVerdict(previous, selectWithinLimits(candidates, input), evidence, input.Now)
+	next := buildVerdict(previous, selectWithinLimits(candidates, input), evidence, input.Now)
+	next.episodes = episodes
+	return next
 }
 
 // FollowVerdict returns a follower's copy of the leader's verdict slowNodes, from which it can continue as
