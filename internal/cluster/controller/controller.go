@@ -179,7 +179,7 @@ func (c *Controller) readInput(ctx context.Context) (placement.Input, error) {
 		input.Health[id] = placement.NodeHealth{
 			IsUp: observation.IsUp(), Silence: observation.Silence, Report: observation.Report, ArrivalVersion: observation.ArrivalVersion,
 			HeldRanges: observation.HeldRanges, SlowEvidence: observation.SlowEvidence, IsUndialable: observation.IsUndialable,
-			HasExited: c.hasRequiredMemberExited(input.Map, id, observation),
+			HasExited: c.hasRequiredMemberExited(input.Map, id, observation), Uptime: observation.Uptime,
 		}
 	}
 	return c.coverage.AnnotateInput(input), nil

@@ -69,6 +69,8 @@ type Observation struct {
 	SlowEvidence *outlier.Evidence
 	// IsUndialable means that the member reports, and that Silence comes from the failures of ProbeMembers.
 	IsUndialable bool
+	// Uptime is the time for which the voter has had reports of the member's current process.
+	Uptime time.Duration
 }
 
 // IsUp reports whether the member has reported recently.
@@ -79,6 +81,8 @@ type lastBeat struct {
 	at             time.Time
 	arrivalVersion uint64
 	ranges         reportedRanges
+	// startTime is the arrival of the first report with the incarnation of report.
+	startTime time.Time
 }
 
 // Tracker is a voter's side of the heartbeats.
@@ -134,7 +138,11 @@ func (t *Tracker) receiveBeat(_ context.Context, request *heartbeatpb.BeatReques
 	report.Shards = cmp.Or(report.Shards, t.beats[report.NodeId].report.GetShards())
 	ranges := t.beats[report.NodeId].ranges
 	if response.NeedsRanges = !ranges.completeReport(request, report); !response.NeedsRanges {
-		t.beats[report.NodeId] = lastBeat{report: report, at: time.Now(), arrivalVersion: response.Position.GetVersion(), ranges: ranges}
+		beat := lastBeat{report: report, at: time.Now(), arrivalVersion: response.Position.GetVersion(), ranges: ranges, startTime: time.Now()}
+		if previous := t.beats[report.NodeId]; previous.report != nil && previous.report.Incarnation == report.Incarnation {
+			beat.startTime = previous.startTime
+		}
+		t.beats[report.NodeId] = beat
 	}
 	if response.IsLeader {
 		t.countLiveness()
@@ -156,6 +164,9 @@ func (t *Tracker) observeMember(id topology.NodeID, now time.Time) Observation {
 		t.beats[id] = beat
 	}
 	observation := Observation{Report: beat.report, HeldRanges: beat.ranges.decodedHeld, Silence: now.Sub(beat.at), ArrivalVersion: beat.arrivalVersion, SlowEvidence: t.verdict.Load().FindEvidence(id)}
+	if beat.report != nil {
+		observation.Uptime = now.Sub(beat.startTime)
+	}
 	if span := t.probeFailures[id]; span.count >= maxProbeFailureCount {
 		observation.IsUndialable = observation.IsUp()
 		observation.Silence = max(observation.Silence, now.Sub(span.startTime))

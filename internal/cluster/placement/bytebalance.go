@@ -3,6 +3,7 @@ package placement
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -18,8 +19,11 @@ const (
 	maxGroupsPerNode = 12
 	// Only balanceBytes moves a group of minLargeGroupBytes for balance, and it ignores smaller ones.
 	minLargeGroupBytes = bytesPerGroup / 4
-	// A group moves only between nodes whose fullness differs by minFullnessGap of the mean.
+	// A group moves only between nodes whose fullness differs by minFullnessGap of the mean, and by minGapBytes.
 	minFullnessGap = 0.1
+	minGapBytes    = 3 * bytesPerGroup / 2
+	// Bytes move only once each node has minBalanceUptime, so that a rolling restart neither starts nor aborts a move.
+	minBalanceUptime = 30 * time.Second
 )
 
 // measureGroups returns the largest reported size of each group.
@@ -117,7 +121,7 @@ func (l *byteLoads) computeGain(source, target *member, byteCount float64) float
 	getGap := func(movedBytes float64) float64 {
 		return l.getFullness(source, -movedBytes) - l.getFullness(target, movedBytes)
 	}
-	if getGap(0) <= minFullnessGap*l.meanFullness || getGap(byteCount*(1+minFullnessGap)/2) <= 0 || !l.hasRoom(target, byteCount) {
+	if getGap(0) <= minFullnessGap*l.meanFullness || getGap(max(minGapBytes, byteCount*(1+minFullnessGap))/2) <= 0 || !l.hasRoom(target, byteCount) {
 		return 0
 	}
 	return byteCount * getGap(byteCount/2)
@@ -126,7 +130,7 @@ func (l *byteLoads) computeGain(source, target *member, byteCount float64) float
 // balanceBytes starts at most one move off each node, from the fullest on.
 func (p *planner) balanceBytes() {
 	pl := p.chunkPool
-	if !isEvery(pl.candidates, (*member).isUp) {
+	if !isEvery(pl.candidates, func(m *member) bool { return m.IsUp && m.Uptime >= minBalanceUptime && !m.Report.GetIsStopping() }) {
 		return
 	}
 	loads, setsByMember := p.computeByteLoads(), make([][]*replicaSet, len(pl.loads))

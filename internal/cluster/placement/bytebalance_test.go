@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
@@ -55,5 +56,29 @@ func TestGrowthFillsDisksInProportionToTheirSize(t *testing.T) {
 				t.Errorf("the disks are %.4f full, expected at most 1.3 times the mean", fullness)
 			}
 		})
+	}
+}
+
+func TestBytesMoveOnlyForALargeGapBetweenRunningNodes(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		groupBytes     uint64
+		uptime         time.Duration
+		isMoveExpected bool
+	}{"large gap": {1 << 30, time.Hour, true}, "small gap": {minLargeGroupBytes + 1<<20, time.Hour, false}, "recent restart": {1 << 30, time.Second, false}} {
+		m := newModel(t, 1, 12, 3, new(uint32(1)))
+		m.runSteps(50)
+		groupBytes := map[uint64]uint64{}
+		for _, group := range m.input.Map.BlobGroups {
+			if len(groupBytes) < 2 && slices.Contains(group.Members, 12) && !group.IsForBundles && group.AvoidedZone == "" {
+				groupBytes[group.Id] = testCase.groupBytes
+			}
+		}
+		health := m.input.Health[12]
+		health.Report.GroupBytes, health.Uptime = groupBytes, testCase.uptime
+		m.input.Health[12] = health
+		hasMove := slices.ContainsFunc(PlanNextMap(m.input).BlobGroups, func(group *topologypb.BlobGroup) bool { return group.MoveEpoch != 0 })
+		if hasMove != testCase.isMoveExpected {
+			t.Errorf("%s: hasMove is %t for the group sizes %v, expected %t", name, hasMove, groupBytes, testCase.isMoveExpected)
+		}
 	}
 }

@@ -14,6 +14,8 @@ type NodeHealth struct {
 	IsUp bool
 	// Silence is the time since the member's last report.
 	Silence time.Duration
+	// Uptime is the time for which the leader has had reports of the member's current process.
+	Uptime time.Duration
 	// Report is the member's last report. It is nil only if the member is not up.
 	Report *topologypb.NodeReport
 	// ArrivalVersion is the version that the leader had applied when Report arrived.

@@ -244,7 +244,7 @@ func (m *model) advanceNode(clusterMap *topology.Map, id topology.NodeID) {
 			report.IndexPartitions = append(report.IndexPartitions, entry)
 		}
 	}
-	node.health = NodeHealth{IsUp: true, Report: report, HeldRanges: node.held}
+	node.health = NodeHealth{IsUp: true, Uptime: time.Hour, Report: report, HeldRanges: node.held}
 }
 
 // copyStripes gives node the stripes that it lacks. Sometimes the last of several remains for a later step.
