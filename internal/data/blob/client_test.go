@@ -30,8 +30,8 @@ func TestItemsAreReadableThroughEveryNode(t *testing.T) {
 		chunks := slices.Concat(f.putChunks(1, 7, 300, 2048), f.putChunks(2, 7, 2, MaxChunkBytes), f.putChunks(3, 9000, 1, 1))
 		batches := []storedBatch{
 			f.putSmallBatch(1, 5),
-			f.putBatch(2, Batch{Bundles: [][]byte{bytes.Repeat([]byte("compressible "), 1000), {}, f.generateBytes(10)}}),
-			f.putBatch(3, Batch{Bundles: [][]byte{f.generateBytes(10), f.generateBytes(5 << 20), f.generateBytes(2 << 20)}}),
+			f.putBatch(2, Batch{Bundles: [][]byte{bytes.Repeat([]byte("compressible "), 1000), {}, f.generateBundle(10)}}),
+			f.putBatch(3, Batch{Bundles: [][]byte{f.generateBundle(10), f.generateBundle(5 << 20), f.generateBundle(2 << 20)}}),
 		}
 		for id := range f.holders {
 			f.requireChunks(id, chunks)

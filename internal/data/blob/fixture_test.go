@@ -230,9 +230,18 @@ func (f *fixture) putBatch(id uint64, batch Batch) storedBatch {
 	return stored
 }
 
+// generateBundle returns random bytes that are opaque to readers, which reject a malformed sliced bundle.
+func (f *fixture) generateBundle(length int) []byte {
+	bundle := f.generateBytes(length)
+	if object.IsSliced(bundle) {
+		bundle[0]++
+	}
+	return bundle
+}
+
 func (f *fixture) putSmallBatch(id, newestSnapshot uint64) storedBatch {
 	f.t.Helper()
-	return f.putBatch(id, Batch{NewestSnapshot: newestSnapshot, Bundles: [][]byte{f.generateBytes(100), f.generateBytes(700)}})
+	return f.putBatch(id, Batch{NewestSnapshot: newestSnapshot, Bundles: [][]byte{f.generateBundle(100), f.generateBundle(700)}})
 }
 
 func (f *fixture) requireBatches(id uint64, batches ...storedBatch) {
