@@ -12,6 +12,7 @@ import (
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/data/retention"
 	"github.com/palisade-docs/quire/internal/data/shard/store"
+	"github.com/palisade-docs/quire/internal/storage/throttle"
 )
 
 const (
@@ -36,6 +37,11 @@ func (r *Replica) reachVersion(ctx context.Context, version keyspace.Version, ti
 	isReached := r.progress.waitForVersion(ctx, version, timeout, true)
 	r.metrics.waitSeconds.Observe(time.Since(startTime).Seconds())
 	return isReached
+}
+
+// observeRead reports the latency of a successful read to the limiter of background work. A storage node sees no commit latency.
+func (r *Replica) observeRead(startTime time.Time) {
+	r.env.Background.ObserveLatency(throttle.SourceRead, time.Since(startTime))
 }
 
 func (r *Replica) newNotHeldError(keyRange keyspace.Range) error {

@@ -3,6 +3,7 @@ package shard
 import (
 	"context"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -45,8 +46,9 @@ func (r *Router) GetMetered(ctx context.Context, version uint64, keys []string, 
 	if ctx.Err() != nil {
 		return nil, newUnavailableError(ctx, nil, ctx.Err())
 	}
-	if r.holdsLocally(keys) && r.isLocalReady(ctx, version) {
+	if startTime := time.Now(); r.holdsLocally(keys) && r.isLocalReady(ctx, version) {
 		if err := r.getLocalEntries(version, entries, chargeBytes); err == nil {
+			r.local.observeRead(startTime)
 			return entries, nil
 		} else if !errcode.Has(err, errcode.Unavailable) {
 			return nil, err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
@@ -100,8 +101,11 @@ func (r *Router) listFromOneReplica(ctx context.Context, version uint64, options
 	if ctx.Err() != nil {
 		return Page{}, newUnavailableError(ctx, nil, ctx.Err())
 	}
-	if r.local != nil && r.local.findHeldEnd(options.Range.Start) != "" && r.isLocalReady(ctx, version) {
-		if page, err = r.local.listEntries(version, options); !errcode.Has(err, errcode.Unavailable) {
+	if startTime := time.Now(); r.local != nil && r.local.findHeldEnd(options.Range.Start) != "" && r.isLocalReady(ctx, version) {
+		if page, err = r.local.listEntries(version, options); err == nil {
+			r.local.observeRead(startTime)
+		}
+		if !errcode.Has(err, errcode.Unavailable) {
 			return page, err
 		}
 	}

@@ -37,7 +37,7 @@ func (r *Replica) registerHandlers() {
 }
 
 func (r *Replica) handleGet(ctx context.Context, request *shardpb.GetRequest) (*shardpb.GetResponse, error) {
-	entries := newEntries(request.Keys)
+	entries, startTime := newEntries(request.Keys), time.Now()
 	if r.progress.getApplied() < request.Version {
 		// A replica that lacks a key refuses without the wait.
 		if err := r.checkKeys(r.ranges.Load(), entries, request.Version); errcode.Has(err, errcode.Unavailable) {
@@ -62,6 +62,7 @@ func (r *Replica) handleGet(ctx context.Context, request *shardpb.GetRequest) (*
 	for index := range entryCount {
 		entries[index].Key = ""
 	}
+	r.observeRead(startTime)
 	return &shardpb.GetResponse{Entries: encodeEntries(entries[:entryCount])}, nil
 }
 
@@ -82,6 +83,7 @@ func (r *Replica) handleList(ctx context.Context, request *shardpb.ListRequest) 
 	if r.findHeldEnd(options.Range.Start) == "" {
 		return nil, r.newNotHeldError(options.Range)
 	}
+	startTime := time.Now()
 	if err := r.admitRead(ctx, request.Version); err != nil {
 		return nil, err
 	}
@@ -89,6 +91,7 @@ func (r *Replica) handleList(ctx context.Context, request *shardpb.ListRequest) 
 	if err != nil {
 		return nil, err
 	}
+	r.observeRead(startTime)
 	response := &shardpb.ListResponse{Entries: page.PackedEntries, Tails: page.Tails, Witnesses: page.Witnesses, NextStart: []byte(page.NextStart)}
 	if !request.IsPacked {
 		response.Entries = encodeEntries(page.Entries)

@@ -16,6 +16,7 @@ import (
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/data/shard/store"
 	"github.com/palisade-docs/quire/internal/data/shard/store/pagestore"
+	"github.com/palisade-docs/quire/internal/storage/throttle"
 )
 
 // slowScanStore takes 100 ms for each entry of a scan.
@@ -85,4 +86,34 @@ func TestPinnedListingPassesManyLaterKeysOnASlowDisk(t *testing.T) {
 			t.Errorf("List returned %+v and error %v, expected the old values of %q", page, err, expectedKeys)
 		}
 	})
+}
+
+func TestServedReadsLowerTheBackgroundRate(t *testing.T) {
+	const minRate, maxRate = 8 << 20, 256 << 20
+	for _, routerID := range []topology.NodeID{1, 2} {
+		for _, isList := range []bool{false, true} {
+			t.Run(fmt.Sprintf("router=%d,list=%t", routerID, isList), func(t *testing.T) {
+				runCluster(t, 2, []shardSpec{newShard("", 1)}, func(t *testing.T, c *testCluster) {
+					c.background = throttle.NewAdaptiveLimiter(minRate, maxRate)
+					c.startNode(1, c.stopNode(1))
+					c.put("a", "body")
+					c.waitUntilConverged()
+					for range 50 {
+						err := c.background.WaitForBytes(t.Context(), 4<<20)
+						if err == nil && isList {
+							_, err = c.routers[routerID].List(t.Context(), c.log.getVersion(), ListOptions{Range: keyspace.FullRange})
+						} else if err == nil {
+							_, err = c.routers[routerID].Get(t.Context(), c.log.getVersion(), []string{"a"})
+						}
+						if err != nil {
+							t.Fatal(err)
+						}
+					}
+					if actual := c.background.GetRate(); actual > maxRate/2 {
+						t.Errorf("the background rate is %.0f, expected at most %d", actual, maxRate/2)
+					}
+				})
+			})
+		}
+	}
 }

@@ -34,6 +34,8 @@ const (
 	SourceLogSync
 	SourceBundleSync
 	SourceChunkSync
+	// SourceRead is a read of a shard replica, including its wait for the snapshot.
+	SourceRead
 	sourceCount
 )
 
