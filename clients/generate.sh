@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Regenerates the message code of the clients. scripts/generate.sh calls it. Requires micromamba.
+# Regenerates the message code of the clients. scripts/generate.sh calls it. Requires micromamba and npm.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 source clients/tools.sh
@@ -15,3 +15,7 @@ done
 
 "$python_prefix/bin/protoc" --proto_path="$schema_directory" "${schema_files[@]}" \
   --python_out=clients/python/src --pyi_out=clients/python/src
+
+npm --prefix clients/typescript ci --ignore-scripts --no-audit --no-fund --silent
+"$python_prefix/bin/protoc" --proto_path="$schema_directory" "${schema_files[@]}" \
+  --plugin=clients/typescript/node_modules/.bin/protoc-gen-es --es_out=clients/typescript/src --es_opt=target=ts,import_extension=js

@@ -121,6 +121,7 @@ Figures here are history, taken at the commit that added them. The current ones 
 ## Clients and tools
 
 - [Client failover: hedge on silence, avoid on comparison](client-failover.md)
+- [Python and TypeScript clients: the Go client's safety, without its scheduling](other-language-clients.md)
 - [Client overlay: materialized by the first read after a write](client-overlay.md)
 - [Client costs: decoding listings and buffering streams](client-costs.md)
 - [Import and export](cli-import-export.md)

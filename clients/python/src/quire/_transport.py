@@ -64,7 +64,7 @@ class Transport:
                 extensions={"sni_hostname": NODE_SERVER_NAME},
             )
             if code := response.headers.get("Quire-Error-Code"):
-                raise QuireError(code, response.json().get("message", ""))
+                raise QuireError(code, response.json().get("message", "").removeprefix(f"{code}: "))
             if response.status_code != httpx.codes.OK or response.headers.get("Content-Type") != CONTENT_TYPE:
                 raise NoReplyError("unavailable", f"{address}: HTTP {response.status_code} is no response of a node")
             return response_type.FromString(response.content)

@@ -1,0 +1,127 @@
+// Executes the commands of the conformance suite. clients/conformance/driver_test.go defines the protocol.
+import { createHash } from "node:crypto";
+import { createInterface } from "node:readline";
+import { Readable } from "node:stream";
+
+import { Client, type ClientOptions, QuireError, type Transaction } from "quire-client";
+
+interface Step {
+  operation: string;
+  key: string;
+  value: string;
+  repeatCount: number;
+  recursive: boolean;
+}
+
+interface Command {
+  operation: "transact" | "resolve" | "search" | "watch";
+  steps: Step[];
+  idempotencyKey: string;
+  id: string;
+  version: string;
+  prefix: string;
+  text: string;
+  count: number;
+}
+
+const lines = createInterface({ input: process.stdin })[Symbol.asyncIterator]();
+
+function writeReply(reply: object): void {
+  console.log(JSON.stringify(reply, (_, value: unknown) => (typeof value === "bigint" ? value.toString() : value)));
+}
+
+async function getText(transaction: Transaction, key: string): Promise<string | undefined> {
+  const result = await transaction.getObject(key);
+  return result && new TextDecoder().decode(result.body);
+}
+
+async function runStep(client: Client, transaction: Transaction, { operation, key, value, repeatCount, recursive }: Step): Promise<string[]> {
+  const body = Buffer.from(value.repeat(Math.max(repeatCount, 1)));
+  switch (operation) {
+    case "get":
+      return [(await getText(transaction, key)) ?? "absent"];
+    case "stat": {
+      const info = await transaction.statObject(key);
+      return [info ? `${info.size} ${info.contentType} ${info.metadata.note}` : "absent"];
+    }
+    case "list": {
+      const listing = await transaction.listObjects(key, { recursive });
+      return [...listing.entries.map((entry) => entry.key), ...listing.prefixes];
+    }
+    case "download": {
+      const digest = createHash("sha256");
+      for await (const chunk of transaction.streamBody(key)) digest.update(chunk);
+      return [digest.digest("hex")];
+    }
+    case "increment": {
+      const [first, second] = await Promise.all([getText(transaction, key), getText(transaction, key)]);
+      if (first !== second) throw new Error(`concurrent reads of one transaction returned ${first} and ${second}`);
+      transaction.putObject(key, String(Number(first ?? 0) + 1));
+      break;
+    }
+    case "put":
+      transaction.putObject(key, body, { contentType: "text/plain", metadata: { note: "é" } });
+      break;
+    case "upload":
+      transaction.putObject(key, await client.uploadBody(Readable.from([body.subarray(0, 1000), body.subarray(1000)])));
+      break;
+    case "delete":
+      transaction.deleteObject(key, { recursive });
+      break;
+    case "move":
+      transaction.moveObject(key, value, { recursive });
+      break;
+    case "copy":
+      transaction.copyObject(key, value, { recursive });
+      break;
+    case "pause":
+      writeReply({ isPaused: true });
+      await lines.next();
+      break;
+    default:
+      throw new Error("the transaction function failed");
+  }
+  return [];
+}
+
+async function runCommand(client: Client, command: Command): Promise<object> {
+  const values: string[] = [];
+  const version = BigInt(command.version);
+  switch (command.operation) {
+    case "transact": {
+      const runSteps = async (transaction: Transaction) => {
+        values.length = 0;
+        for (const step of command.steps) values.push(...(await runStep(client, transaction, step)));
+      };
+      const { transactionId, ...result } = await client.runTransaction(runSteps, { idempotencyKey: command.idempotencyKey || undefined });
+      return { id: transactionId, ...result, values };
+    }
+    case "resolve":
+      return { version: (await client.resolveOutcome(command.id, version)).version };
+    case "search": {
+      const pages = client.searchPages({ query: { case: "text", value: command.text }, scope: command.prefix, minVersion: version, limit: command.count });
+      for await (const page of pages) values.push(...page.hits.map((hit) => hit.key));
+      break;
+    }
+    case "watch":
+      for await (const event of client.watchPrefix(command.prefix, { after: version })) {
+        if (values.push(`${event.version} ${event.changes.length}`) === command.count) break;
+      }
+  }
+  return { values };
+}
+
+let client: Client | undefined;
+for await (const line of lines) {
+  try {
+    if (client) {
+      writeReply(await runCommand(client, JSON.parse(line) as Command));
+    } else {
+      client = await Client.connect(JSON.parse(line) as ClientOptions);
+      writeReply({});
+    }
+  } catch (error) {
+    if (error instanceof QuireError) writeReply({ code: error.code, message: error.message, id: error.transactionId, version: error.snapshot });
+    else writeReply({ code: "function_error", message: String(error) });
+  }
+}

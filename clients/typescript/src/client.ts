@@ -1,0 +1,110 @@
+import { create, type MessageInitShape } from "@bufbuild/protobuf";
+
+import { Committer } from "./commit.js";
+import { type Outcome, StoreService } from "./quire/v1/quire_pb.js";
+import { type Change, SearchRequestSchema, type SearchResponse, SearchService, type WatchedTransaction, WatchedTransactionSchema } from "./quire/v1/search_pb.js";
+import { type Result, type TransactionFunction, type TransactionOptions, TransactionRunner } from "./retry.js";
+import { type ClientOptions, Router } from "./router.js";
+import { Snapshot } from "./snapshot.js";
+import { type BodySource, type Upload, uploadBody } from "./upload.js";
+
+const DEFAULT_SEARCH_WAIT_MS = 5_000n;
+const MAX_SEARCH_WAIT_MS = 30_000n;
+const WATCH_WAIT_MS = 2_000n;
+const MAX_WATCH_RESPONSE_BYTES = 2 << 20;
+
+export interface WatchOptions {
+  /** The watch starts above this version. By default it starts when the iteration does. */
+  after?: bigint;
+  /** Adds events without changes, whose versions can resume the watch of an idle prefix. */
+  withProgress?: boolean;
+  /** Ends the iteration with the signal's reason. */
+  signal?: AbortSignal;
+}
+
+/** A connection to one cluster. */
+export class Client {
+  readonly #committer: Committer;
+
+  private constructor(private readonly router: Router) {
+    this.#committer = new Committer(router);
+  }
+
+  static async connect(options: ClientOptions): Promise<Client> {
+    const router = new Router(options);
+    try {
+      await router.connect();
+    } catch (error) {
+      router.close();
+      throw error;
+    }
+    return new Client(router);
+  }
+
+  close(): void {
+    this.router.close();
+  }
+
+  /** Calls runFunction and commits its writes. After a conflict, calls it again. */
+  async runTransaction(runFunction: TransactionFunction, options: TransactionOptions = {}): Promise<Result> {
+    return new TransactionRunner(this.router, this.#committer, runFunction, options).runTransaction();
+  }
+
+  /** Returns a reader at version. By default it includes every commit acknowledged before its first read. */
+  getSnapshot(version = 0n): Snapshot {
+    return new Snapshot(this.router, version);
+  }
+
+  /** Returns the decision of transactionId, or undefined if the transaction may still commit. */
+  getOutcome(transactionId: string): Promise<Outcome | undefined> {
+    return this.#committer.getOutcome(transactionId);
+  }
+
+  /** Returns the decision of transactionId, and logs an abort if there is none. Safe to repeat. */
+  resolveOutcome(transactionId: string, snapshot: bigint): Promise<Outcome> {
+    return this.#committer.resolveOutcome(transactionId, snapshot);
+  }
+
+  /** Streams source. Pass the result to Transaction.putObject within the upload lease. */
+  uploadBody(source: BodySource): Promise<Upload> {
+    return uploadBody(this.router, source);
+  }
+
+  /** Restarts the lease of an uncommitted upload. */
+  async renewUpload(upload: Upload): Promise<void> {
+    await this.router.sendRequest(StoreService.method.renewUpload, { handleOrPart: upload.handle });
+  }
+
+  /** Yields all pages of a search, at one version. */
+  async *searchPages(search: MessageInitShape<typeof SearchRequestSchema>): AsyncGenerator<SearchResponse, void> {
+    const request = create(SearchRequestSchema, { ...search });
+    request.maxWaitMs ||= request.minVersion ? MAX_SEARCH_WAIT_MS : DEFAULT_SEARCH_WAIT_MS;
+    do {
+      const page = await this.router.sendRequest(SearchService.method.search, request, { serverWaitMs: request.maxWaitMs });
+      request.pageToken = page.nextPageToken;
+      yield page;
+    } while (request.pageToken.length > 0);
+  }
+
+  /** Yields each transaction under prefix once, whole and in version order. */
+  async *watchPrefix(prefix: string, { after = 0n, withProgress, signal }: WatchOptions = {}): AsyncGenerator<WatchedTransaction, never> {
+    let changes: Change[] = [];
+    for (let startKey = "", yieldedVersion = after; ; ) {
+      // A request that does not wait fixes the start, so that a failover cannot skip a commit.
+      const maxWaitMs = after ? WATCH_WAIT_MS : 0n;
+      const request = { prefix, after, startKey, maxWaitMs, maxResponseBytes: MAX_WATCH_RESPONSE_BYTES };
+      const response = await this.router.sendRequest(SearchService.method.watch, request, { serverWaitMs: maxWaitMs, signal });
+      [after, startKey] = [response.through, response.nextStartKey];
+      for (const part of response.transactions) {
+        for (const change of part.changes) changes.push(change);
+        if (startKey) continue;
+        yield { ...part, changes };
+        [changes, yieldedVersion] = [[], part.version];
+      }
+      if (withProgress && after > yieldedVersion) {
+        yieldedVersion = after;
+        yield create(WatchedTransactionSchema, { version: after });
+      }
+    }
+  }
+}

@@ -1,0 +1,91 @@
+import { hasCode, QuireError } from "./errors.js";
+import { type CommitRequest, type Outcome, StoreService } from "./quire/v1/quire_pb.js";
+import { DecisionState, type Router, TRANSIENT_CODES } from "./router.js";
+
+interface Decision {
+  outcome: Outcome;
+  idReused?: boolean;
+  conflictKey?: string;
+}
+
+/** Sends the commit requests of one client, and remembers those that may still be in flight. */
+export class Committer {
+  readonly #unresolvedSnapshots = new Map<string, bigint>();
+
+  constructor(private readonly router: Router) {}
+
+  async getOutcome(id: string): Promise<Outcome | undefined> {
+    try {
+      return (await this.router.sendRequest(StoreService.method.getOutcome, { id })).outcome;
+    } catch (error) {
+      if (!hasCode(error, "outcome_unknown")) throw error;
+      return undefined;
+    }
+  }
+
+  async resolveOutcome(id: string, snapshot: bigint): Promise<Outcome> {
+    const { outcome } = await this.router.sendRequest(StoreService.method.resolveOutcome, { id, snapshot }, { decision: new DecisionState() });
+    if (!outcome) throw new QuireError("internal", `the response has no outcome of transaction ${id}`);
+    return outcome;
+  }
+
+  /** Decides every abandoned request, so that none takes effect after the next commit. */
+  async resolveEarlierCommits(): Promise<void> {
+    for (const [id, snapshot] of this.#unresolvedSnapshots) {
+      try {
+        await this.resolveOutcome(id, snapshot);
+      } catch (error) {
+        // After these errors, the request cannot commit either.
+        if (!hasCode(error, "outcome_expired", "snapshot_too_old", "invalid_argument")) throw error;
+      }
+      this.#unresolvedSnapshots.delete(id);
+    }
+  }
+
+  /** Errors other than outcome_unknown and outcome_expired had no effect. */
+  async obtainDecision(request: CommitRequest): Promise<Decision> {
+    const state = new DecisionState();
+    try {
+      return await this.#sendOrResolve(request, state);
+    } catch (error) {
+      if (!(error instanceof QuireError)) throw error;
+      [error.transactionId, error.snapshot] = [request.id, request.snapshot];
+      if (error.code === "outcome_expired") {
+        // No other caller has sent a generated id, so only its snapshot has expired.
+        if (!state.hasUnknownEffect && request.id.startsWith("v")) error.code = "snapshot_too_old";
+      } else if (state.hasUnknownEffect) {
+        error.code = "outcome_unknown";
+        error.message = `transaction ${request.id} may have committed; resolve it: ${error.message}`;
+        this.#unresolvedSnapshots.set(request.id, request.snapshot);
+      }
+      throw error;
+    }
+  }
+
+  async #sendOrResolve(request: CommitRequest, state: DecisionState): Promise<Decision> {
+    try {
+      return await this.#sendGuardedRequest(request, state);
+    } catch (refusal) {
+      if (!(refusal instanceof QuireError) || !state.hasUnknownEffect || hasCode(refusal, ...TRANSIENT_CODES, "outcome_expired")) throw refusal;
+      // The refusal does not apply to the earlier copy of the request, which may still commit.
+      const outcome = await this.resolveOutcome(request.id, request.snapshot);
+      if (outcome.reason !== "resolved") return { outcome };
+      [state.hasUnknownEffect, refusal.outcome] = [false, outcome];
+      throw refusal;
+    }
+  }
+
+  /**
+   * Only a running call advances guardVersion, so a delayed request replaces no later write.
+   * The loop ends at the latest when the snapshot leaves the conflict window.
+   */
+  async #sendGuardedRequest(request: CommitRequest, state: DecisionState): Promise<Decision> {
+    request.guardVersion = request.snapshot;
+    for (;;) {
+      const response = await this.router.sendRequest(StoreService.method.commit, request, { decision: state });
+      if (response.outcome) return { ...response, outcome: response.outcome };
+      if (response.guardVersion > request.guardVersion) request.guardVersion = response.guardVersion;
+      [request.guardGroup, request.turnTicket] = [response.guardGroup, response.turnTicket];
+    }
+  }
+}

@@ -1,0 +1,9 @@
+export { Client, type WatchOptions } from "./client.js";
+export { QuireError } from "./errors.js";
+export type { ListResult, ObjectInfo, Outcome } from "./quire/v1/quire_pb.js";
+export type { SearchResponse, WatchedTransaction } from "./quire/v1/search_pb.js";
+export type { Result, TransactionFunction, TransactionOptions } from "./retry.js";
+export type { ClientOptions } from "./router.js";
+export type { Listing, ListOptions, Snapshot, StoredObject } from "./snapshot.js";
+export type { PutOptions, Transaction, TransferOptions } from "./transaction.js";
+export type { BodySource, Upload } from "./upload.js";

@@ -1,0 +1,155 @@
+import { createHash, randomBytes } from "node:crypto";
+
+import type { Committer } from "./commit.js";
+import { hasCode, QuireError, validateKey } from "./errors.js";
+import { type CommitRequest, type Outcome, StoreService } from "./quire/v1/quire_pb.js";
+import { type Router, waitForRetry } from "./router.js";
+import { Transaction } from "./transaction.js";
+import { uploadBody } from "./upload.js";
+
+const MAX_EMBEDDED_BODY_BYTES = 256 << 10;
+const MAX_EMBEDDED_TOTAL_BYTES = 8 << 20;
+
+export type TransactionFunction = (transaction: Transaction) => Promise<void> | void;
+
+export interface TransactionOptions {
+  /** At most one call per key ever commits, and later calls return its result. */
+  idempotencyKey?: string;
+  /** How long conflicts are retried. The default is 60,000. */
+  retryTimeoutMs?: number;
+}
+
+/** A commit. Without writes, transactionId is empty and version is the snapshot. */
+export interface Result {
+  transactionId: string;
+  version: bigint;
+  attemptCount: number;
+}
+
+function computeDigest(data: string | Uint8Array): string {
+  return createHash("sha256").update(data).digest("hex");
+}
+
+/**
+ * The attempts of one call of Client.runTransaction.
+ * Callers advance the id of an idempotency key only past a logged abort, so at most one of its ids commits.
+ */
+export class TransactionRunner {
+  readonly #keyDigest: string | undefined;
+  readonly #deadline: number;
+  readonly #handlesByDigest = new Map<string, Uint8Array>();
+  #idNumber = 1;
+  #attemptCount = 0;
+
+  constructor(
+    private readonly router: Router,
+    private readonly committer: Committer,
+    private readonly runFunction: TransactionFunction,
+    { idempotencyKey, retryTimeoutMs = 60_000 }: TransactionOptions,
+  ) {
+    if (idempotencyKey === "") throw new QuireError("invalid_argument", "idempotencyKey is empty");
+    validateKey(idempotencyKey ?? "");
+    this.#keyDigest = idempotencyKey && computeDigest(idempotencyKey).slice(0, 32);
+    this.#deadline = performance.now() + retryTimeoutMs;
+  }
+
+  async runTransaction(): Promise<Result> {
+    if (!this.#keyDigest) return this.#runAttempts();
+    let result = await this.#findEarlierCommit();
+    // If this call commits nothing, the request of a crashed caller may be in flight, or may have been the cause.
+    try {
+      result ??= await this.#runAttempts();
+    } catch (error) {
+      if (!hasCode(error, "outcome_unknown", "outcome_expired", "unavailable")) result = await this.#resolveIdempotencyKey();
+      if (!result) throw error;
+    }
+    return result.transactionId ? result : ((await this.#resolveIdempotencyKey()) ?? result);
+  }
+
+  async #runAttempts(): Promise<Result> {
+    for (;;) {
+      this.#attemptCount++;
+      const transaction = new Transaction(this.router);
+      let request: CommitRequest | undefined;
+      try {
+        await this.runFunction(transaction);
+        request = transaction.finishRequest();
+        return await this.#commitRequest(request);
+      } catch (error) {
+        if (!(error instanceof QuireError)) throw error;
+        if (request && error.outcome) this.#idNumber++;
+        const isRetryable = error.code === "snapshot_too_old" || (request && this.#isRetryableAbort(error));
+        if (!isRetryable || performance.now() >= this.#deadline) throw error;
+      }
+      await waitForRetry(this.#attemptCount);
+    }
+  }
+
+  #isRetryableAbort({ code, outcome }: QuireError): boolean {
+    // Another call with the same idempotency key causes id_reused and the reason "resolved".
+    const reasons = ["conflict", "snapshot_too_old", ...(this.#keyDigest ? ["resolved"] : [])];
+    return code === "id_reused" || (code === "aborted" && reasons.includes(outcome?.reason ?? ""));
+  }
+
+  async #commitRequest(request: CommitRequest): Promise<Result> {
+    if (request.writes.length === 0) return this.#buildResult("", request.snapshot || (await this.#fetchSnapshot()));
+    await this.committer.resolveEarlierCommits();
+    await this.#uploadLargeBodies(request);
+    request.snapshot ||= await this.#fetchSnapshot();
+    request.id = this.#keyDigest ? this.#getIdempotencyId() : `v${request.snapshot}.${randomBytes(12).toString("hex")}`;
+    const { outcome, idReused, conflictKey } = await this.committer.obtainDecision(request);
+    if (outcome.committed) return this.#buildResult(request.id, outcome.version);
+    let message = `${outcome.reason}: transaction ${request.id}, attempt ${this.#attemptCount}`;
+    if (conflictKey) message += `: key ${JSON.stringify(conflictKey)} was written after snapshot ${request.snapshot}`;
+    const error = new QuireError(idReused ? "id_reused" : "aborted", message);
+    [error.transactionId, error.snapshot, error.outcome] = [request.id, request.snapshot, outcome];
+    throw error;
+  }
+
+  async #uploadLargeBodies(request: CommitRequest): Promise<void> {
+    let embeddedBytes = 0;
+    for (const { operation } of request.writes) {
+      if (operation.case !== "put") continue;
+      const put = operation.value;
+      if (put.body.length <= Math.min(MAX_EMBEDDED_BODY_BYTES, MAX_EMBEDDED_TOTAL_BYTES - embeddedBytes)) {
+        embeddedBytes += put.body.length;
+        continue;
+      }
+      const digest = computeDigest(put.body);
+      put.uploadHandle = this.#handlesByDigest.get(digest) ?? (await uploadBody(this.router, [put.body])).handle;
+      put.body = new Uint8Array();
+      this.#handlesByDigest.set(digest, put.uploadHandle);
+    }
+  }
+
+  async #fetchSnapshot(): Promise<bigint> {
+    return (await this.router.sendRequest(StoreService.method.read, {})).snapshot;
+  }
+
+  #buildResult(transactionId: string, version: bigint): Result {
+    return { transactionId, version, attemptCount: this.#attemptCount };
+  }
+
+  /** Returns the current id. Its format is stored, and equal in all clients. */
+  #getIdempotencyId(): string {
+    return `k${this.#keyDigest}.${this.#idNumber}`;
+  }
+
+  /** Advances to the first id that is committed or undecided. */
+  async #findEarlierCommit(): Promise<Result | undefined> {
+    for (; ; this.#idNumber++) {
+      const outcome = await this.committer.getOutcome(this.#getIdempotencyId());
+      if (!outcome || outcome.committed) return this.#convertOutcome(outcome);
+    }
+  }
+
+  /** Returns the key's commit, or undefined once no request of an earlier call can commit. */
+  async #resolveIdempotencyKey(): Promise<Result | undefined> {
+    const earlier = await this.#findEarlierCommit();
+    return earlier ?? this.#convertOutcome(await this.committer.resolveOutcome(this.#getIdempotencyId(), await this.#fetchSnapshot()));
+  }
+
+  #convertOutcome(outcome: Outcome | undefined): Result | undefined {
+    return outcome?.committed ? this.#buildResult(this.#getIdempotencyId(), outcome.version) : undefined;
+  }
+}

@@ -1,0 +1,136 @@
+import { setTimeout as sleep } from "node:timers/promises";
+
+import type { DescMessage, DescMethodUnary, MessageInitShape, MessageShape } from "@bufbuild/protobuf";
+
+import { hasCode, NoReplyError, QuireError } from "./errors.js";
+import { ClusterService, type Endpoint, type GetEndpointsResponse } from "./quire/v1/quire_pb.js";
+import { Transport } from "./transport.js";
+
+const FIRST_ATTEMPT_TIMEOUT_MS = 3_000;
+const SEED_TIMEOUT_MS = 1_000;
+const DISCOVERY_INTERVAL_MS = 30_000;
+export const TRANSIENT_CODES = ["unavailable", "overloaded"];
+
+export interface ClientOptions {
+  /** The HOST:PORT addresses of one or more nodes. */
+  endpoints: readonly string[];
+  token?: string;
+  /** PEM text. It enables TLS. */
+  caCertificate?: string;
+  /** Limits the resends of each request. The default is 30,000. */
+  timeoutMs?: number;
+  /** If false, failover is restricted to endpoints. */
+  useDiscovery?: boolean;
+}
+
+/** Records whether a failed attempt to log a decision may have taken effect. */
+export class DecisionState {
+  hasUnknownEffect = false;
+}
+
+export function waitForRetry(attemptCount: number): Promise<void> {
+  return sleep(Math.random() * 2 * 2 ** Math.min(attemptCount, 8));
+}
+
+/** Sorts by an integer rank, and items of equal rank randomly. */
+function sortByRank<Item>(items: readonly Item[], getRank: (item: Item) => number): Item[] {
+  return items.map((item) => ({ item, rank: getRank(item) + Math.random() })).sort((a, b) => a.rank - b.rank).map(({ item }) => item);
+}
+
+function getNodeRank(node: Endpoint): number {
+  return 4 * Number(node.isDown) + 2 * Number(node.isSlow) + Number(!node.isCommitGateway);
+}
+
+/** Sends all calls to one node until it fails. */
+export class Router {
+  readonly #transport: Transport;
+  readonly #timeoutMs: number;
+  readonly #useDiscovery: boolean;
+  readonly #seeds: string[];
+  readonly #discoveryDeadlines = new Map<string, number>();
+  #addresses: string[];
+  #address: string;
+  #clusterId = "";
+  #lineage = "";
+
+  constructor({ endpoints, token = "", caCertificate, timeoutMs = 30_000, useDiscovery = true }: ClientOptions) {
+    if (endpoints.length === 0 || !endpoints.every((seed) => /^([\w.-]+|\[[\w:.]+\]):\d{1,5}$/.test(seed))) {
+      throw new QuireError("invalid_argument", `endpoints is ${JSON.stringify(endpoints)}; expected a list of HOST:PORT addresses`);
+    }
+    if (!(timeoutMs > 0)) throw new QuireError("invalid_argument", `timeoutMs is ${timeoutMs}; expected a positive number`);
+    this.#transport = new Transport(token, caCertificate);
+    this.#timeoutMs = timeoutMs;
+    this.#useDiscovery = useDiscovery;
+    this.#seeds = this.#addresses = sortByRank([...new Set(endpoints)], () => 0);
+    this.#address = this.#getNextAddress("");
+  }
+
+  async connect(): Promise<void> {
+    const results = await Promise.allSettled(this.#seeds.map((seed) => this.#fetchEndpoints(seed, SEED_TIMEOUT_MS)));
+    const clusterIds = [...new Set(results.flatMap((result) => (result.status === "fulfilled" ? result.value.clusterId : [])))];
+    if (clusterIds.length > 1) throw new QuireError("invalid_argument", `endpoints belong to different clusters: ${clusterIds.join(", ")}`);
+    this.#clusterId = clusterIds[0] ?? "";
+    await this.sendRequest(ClusterService.method.getEndpoints, {});
+  }
+
+  close(): void {
+    this.#transport.close();
+  }
+
+  /** Resends an idempotent request until a node gives a final response or the timeout passes. */
+  async sendRequest<Input extends DescMessage, Output extends DescMessage>(
+    method: DescMethodUnary<Input, Output>,
+    request: MessageInitShape<Input>,
+    { serverWaitMs = 0n, decision, signal }: { serverWaitMs?: bigint; decision?: DecisionState; signal?: AbortSignal } = {},
+  ): Promise<MessageShape<Output>> {
+    const deadline = performance.now() + this.#timeoutMs + Number(serverWaitMs);
+    let attemptTimeoutMs = Math.min(FIRST_ATTEMPT_TIMEOUT_MS, this.#timeoutMs);
+    for (let address = this.#address, attemptCount = 1; ; attemptCount++) {
+      const startTime = performance.now();
+      let isSent = false;
+      try {
+        await this.#discoverNodes(address, attemptTimeoutMs, signal);
+        isSent = true;
+        this.#address = address;
+        const timeoutMs = attemptTimeoutMs + Number(serverWaitMs);
+        return await this.#transport.sendRequest(address, method, request, { timeoutMs, lineage: this.#lineage, signal });
+      } catch (error) {
+        if (!(error instanceof QuireError)) throw error;
+        const isUnknown = hasCode(error, "outcome_unknown", "internal") || error instanceof NoReplyError;
+        if (decision && isSent && isUnknown) decision.hasUnknownEffect = true;
+        else if (!hasCode(error, ...TRANSIENT_CODES)) throw error;
+        attemptTimeoutMs = Math.max(attemptTimeoutMs, 2 * (performance.now() - startTime - Number(serverWaitMs)));
+        this.#discoveryDeadlines.delete(address);
+        this.#address = address = this.#getNextAddress(address);
+        await waitForRetry(attemptCount);
+        attemptTimeoutMs = Math.min(attemptTimeoutMs, deadline - performance.now());
+        if (attemptTimeoutMs <= 0) {
+          const code = error.code === "overloaded" ? "overloaded" : "unavailable";
+          throw new QuireError(code, `no response within ${this.#timeoutMs} ms: ${error.message}`, { cause: error });
+        }
+      }
+    }
+  }
+
+  #getNextAddress(address: string): string {
+    return this.#addresses[(this.#addresses.indexOf(address) + 1) % this.#addresses.length] ?? address;
+  }
+
+  #fetchEndpoints(address: string, timeoutMs: number, signal?: AbortSignal): Promise<GetEndpointsResponse> {
+    const lineage = this.#lineage;
+    return this.#transport.sendRequest(address, ClusterService.method.getEndpoints, { lineage }, { timeoutMs, lineage, signal });
+  }
+
+  /** Verifies the cluster of a node without a recent success, and updates the lineage and the addresses. */
+  async #discoverNodes(address: string, timeoutMs: number, signal?: AbortSignal): Promise<void> {
+    if (performance.now() < (this.#discoveryDeadlines.get(address) ?? 0)) return;
+    const { clusterId, lineage, endpoints } = await this.#fetchEndpoints(address, timeoutMs, signal);
+    this.#clusterId ||= clusterId;
+    if (clusterId !== this.#clusterId) throw new QuireError("unavailable", `${address} is in cluster ${clusterId}, not ${this.#clusterId}`);
+    this.#lineage = lineage;
+    if (this.#useDiscovery) {
+      this.#addresses = [...new Set([...this.#seeds, ...sortByRank(endpoints, getNodeRank).map((node) => node.address)])];
+    }
+    this.#discoveryDeadlines.set(address, performance.now() + DISCOVERY_INTERVAL_MS);
+  }
+}

@@ -1,0 +1,133 @@
+import { createHash, randomUUID } from "node:crypto";
+
+import type { MessageInitShape } from "@bufbuild/protobuf";
+
+import { QuireError, validateKey } from "./errors.js";
+import { type ListResult, type ObjectInfo, type ReadRequestSchema, type ReadResponse, StoreService } from "./quire/v1/quire_pb.js";
+import type { Router } from "./router.js";
+
+const PIN_DELAY_MS = 5_000;
+
+export type ReadKind = "key" | "prefix" | "listing";
+
+export interface StoredObject {
+  object: ObjectInfo;
+  body: Uint8Array;
+}
+
+export interface ListOptions {
+  /** Otherwise keys with a further "/" become prefixes. */
+  recursive?: boolean;
+}
+
+export interface Listing {
+  version: bigint;
+  entries: ObjectInfo[];
+  prefixes: string[];
+}
+
+/** Keeps a version readable during a long iteration, and expires after it. */
+class Pin {
+  readonly #pinId = randomUUID();
+  #renewalTime = performance.now() + PIN_DELAY_MS;
+
+  constructor(private readonly router: Router, private readonly prefix: string) {}
+
+  async renewIfDue(snapshot: bigint): Promise<void> {
+    if (performance.now() < this.#renewalTime) return;
+    const { leaseMs } = await this.router.sendRequest(StoreService.method.pinSnapshot, { pinId: this.#pinId, prefix: this.prefix, snapshot });
+    this.#renewalTime = performance.now() + Number(leaseMs) / 3;
+  }
+}
+
+/** Reads at one version. Reads may run concurrently. */
+export class Snapshot {
+  readonly #router: Router;
+  #version: bigint;
+
+  constructor(router: Router, version = 0n) {
+    this.#router = router;
+    this.#version = version;
+  }
+
+  /** 0 until the first read has taken a fresh snapshot. */
+  get version(): bigint {
+    return this.#version;
+  }
+
+  /** Returns the attributes and the whole body of key, or undefined if it is absent. */
+  async getObject(key: string): Promise<StoredObject | undefined> {
+    const result = await this.#readKey(key, true);
+    if (!result || BigInt(result.body.length) === result.object.size) return result;
+    const chunks: Uint8Array[] = [];
+    for await (const chunk of this.#readChunks(result.object)) chunks.push(chunk);
+    return { object: result.object, body: new Uint8Array(Buffer.concat(chunks)) };
+  }
+
+  /** Returns the attributes of key, or undefined if it is absent. */
+  async statObject(key: string): Promise<ObjectInfo | undefined> {
+    return (await this.#readKey(key, false))?.object;
+  }
+
+  /** Yields the body in chunks, and verifies its SHA-256 before the last one. An absent key is not_found. */
+  async *streamBody(key: string): AsyncGenerator<Uint8Array, void> {
+    const info = await this.statObject(key);
+    if (!info) throw new QuireError("not_found", `key ${JSON.stringify(key)} is absent at version ${this.#version}`);
+    yield* this.#readChunks(info);
+  }
+
+  /** Returns all entries under prefix. */
+  async listObjects(prefix: string, options: ListOptions = {}): Promise<Listing> {
+    const pages: ListResult[] = [];
+    for await (const page of this.listPages(prefix, options)) pages.push(page);
+    const prefixes = pages.flatMap((page) => page.prefixes).map((child) => child.prefix);
+    return { version: this.#version, entries: pages.flatMap((page) => page.entries), prefixes };
+  }
+
+  /** Yields the pages of listObjects. A transaction depends on the whole listing, also if it stops early. */
+  async *listPages(prefix: string, { recursive }: ListOptions = {}): AsyncGenerator<ListResult, void> {
+    this.recordRead(recursive ? "prefix" : "listing", prefix);
+    const pin = new Pin(this.#router, prefix);
+    for (let start: Uint8Array | undefined; ; ) {
+      const page: ListResult | undefined = (await this.#sendRead({ lists: [{ prefix, recursive, start }] })).lists[0];
+      if (!page) throw new QuireError("internal", `the response has no listing of ${JSON.stringify(prefix)}`);
+      start = page.nextStart;
+      yield page;
+      if (start.length === 0) return;
+      await pin.renewIfDue(this.#version);
+    }
+  }
+
+  protected recordRead(_kind: ReadKind, target: string): void {
+    validateKey(target);
+  }
+
+  async #sendRead(request: Pick<MessageInitShape<typeof ReadRequestSchema>, "gets" | "lists">): Promise<ReadResponse> {
+    const snapshot = this.#version;
+    const response = await this.#router.sendRequest(StoreService.method.read, { ...request, snapshot });
+    this.#version ||= response.snapshot;
+    // A concurrent first read may have fixed another version.
+    return snapshot !== 0n || response.snapshot === this.#version ? response : this.#sendRead(request);
+  }
+
+  async #readKey(key: string, withBody: boolean): Promise<StoredObject | undefined> {
+    this.recordRead("key", key);
+    const [result] = (await this.#sendRead({ gets: [{ key, withBody }] })).gets;
+    return result?.object && { object: result.object, body: result.body };
+  }
+
+  async *#readChunks({ key, size, sha256 }: ObjectInfo): AsyncGenerator<Uint8Array, void> {
+    const pin = new Pin(this.#router, key);
+    const digest = createHash("sha256");
+    for (let offset = 0n; offset < size; ) {
+      await pin.renewIfDue(this.#version);
+      const { data } = await this.#router.sendRequest(StoreService.method.readBody, { snapshot: this.#version, key, offset });
+      digest.update(data);
+      offset += BigInt(data.length);
+      if (data.length === 0 || (offset >= size && !digest.digest().equals(sha256))) {
+        throw new QuireError("checksum_mismatch", `the received body of key ${JSON.stringify(key)} has a wrong SHA-256`);
+      }
+      yield data;
+    }
+  }
+}

@@ -1,0 +1,86 @@
+import { create, type MessageInitShape } from "@bufbuild/protobuf";
+
+import { QuireError, validateKey } from "./errors.js";
+import { type CommitRequest, CommitRequestSchema, type WriteSchema } from "./quire/v1/quire_pb.js";
+import { type ReadKind, Snapshot } from "./snapshot.js";
+import type { Upload } from "./upload.js";
+
+type Operation = MessageInitShape<typeof WriteSchema>["operation"];
+
+export interface PutOptions {
+  /** Detected if absent. */
+  contentType?: string;
+  metadata?: Record<string, string>;
+}
+
+export interface TransferOptions {
+  /** The keys are prefixes that end with "/". */
+  recursive?: boolean;
+  /** Otherwise an occupied destination fails the commit with already_exists. */
+  overwrite?: boolean;
+}
+
+/** Reads one snapshot and buffers writes, which apply in order. A read of a written key is invalid_argument. */
+export class Transaction extends Snapshot {
+  readonly #reads = new Map<string, { target: { case: ReadKind; value: string } }>();
+  readonly #writes: { operation: Operation }[] = [];
+  readonly #writtenKeys = new Set<string>();
+  readonly #writtenPrefixes = new Set<string>();
+  #isFinished = false;
+
+  /** Writes a copy of body, which has any size. A string is encoded as UTF-8. */
+  putObject(key: string, body: Uint8Array | string | Upload, { contentType, metadata }: PutOptions = {}): void {
+    this.#addWrite({ case: "put", value: { key, contentType, metadata: { ...metadata }, ...convertBody(body) } }, [key]);
+  }
+
+  /** Deletes key, which may be absent. */
+  deleteObject(key: string, { recursive }: Pick<TransferOptions, "recursive"> = {}): void {
+    this.#addWrite({ case: "delete", value: { key, recursive } }, [key], recursive);
+  }
+
+  /** Moves an object. An absent one fails the commit with not_found. */
+  moveObject(from: string, to: string, { recursive, overwrite }: TransferOptions = {}): void {
+    this.#addWrite({ case: "move", value: { from, to, recursive, overwrite } }, [from, to], recursive);
+  }
+
+  /** Copies an object without transferring its body. An absent one fails the commit with not_found. */
+  copyObject(from: string, to: string, { recursive, overwrite }: TransferOptions = {}): void {
+    validateKey(from);
+    this.#addWrite({ case: "copy", value: { from, to, recursive, overwrite } }, [to], recursive);
+  }
+
+  /** @internal */
+  finishRequest(): CommitRequest {
+    this.#isFinished = true;
+    return create(CommitRequestSchema, { snapshot: this.version, reads: [...this.#reads.values()], writes: this.#writes });
+  }
+
+  protected override recordRead(kind: ReadKind, target: string): void {
+    this.#checkActive();
+    super.recordRead(kind, target);
+    const isWritten =
+      this.#writtenKeys.has(target) ||
+      [...this.#writtenPrefixes].some((prefix) => target.startsWith(prefix)) ||
+      (kind !== "key" && [...this.#writtenKeys, ...this.#writtenPrefixes].some((key) => key.startsWith(target)));
+    if (isWritten) throw new QuireError("invalid_argument", `${JSON.stringify(target)} overlaps a write of this transaction; read it first`);
+    this.#reads.set(`${kind} ${target}`, { target: { case: kind, value: target } });
+  }
+
+  #addWrite(operation: Operation, keys: string[], recursive = false): void {
+    this.#checkActive();
+    keys.forEach(validateKey);
+    this.#writes.push({ operation });
+    for (const key of keys) (recursive ? this.#writtenPrefixes : this.#writtenKeys).add(key);
+  }
+
+  #checkActive(): void {
+    if (this.#isFinished) throw new QuireError("invalid_argument", "the transaction was used after its function had returned");
+  }
+}
+
+function convertBody(body: Uint8Array | string | Upload): { body?: Uint8Array; uploadHandle?: Uint8Array } {
+  if (typeof body === "string" || body instanceof Uint8Array) return { body: Buffer.from(body) };
+  // Without this check, an ArrayBuffer or a stream from JavaScript would be stored as an empty body.
+  if (!(body.handle instanceof Uint8Array)) throw new QuireError("invalid_argument", "body is not a Uint8Array, a string or an Upload");
+  return { uploadHandle: body.handle };
+}
