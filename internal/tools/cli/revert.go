@@ -37,6 +37,8 @@ written to another directory instead, where nothing is replaced or deleted.`,
 		source, fileName, revert, resolveTime := args[0], args[0][strings.LastIndexByte(args[0], '/')+1:], client.Revert, client.ResolveKeyTime
 		if *isRecursive {
 			source, fileName, revert, resolveTime = filetree.NormalizePrefix(source), "", client.RevertPrefix, client.ResolveTime
+		} else if err := at.advanceToRetainedVersion(ctx, client, source); err != nil {
+			return err
 		}
 		var options []quire.RevertOption
 		if command.Flags().Changed("into") {

@@ -65,6 +65,34 @@ func (f *pointFlag) resolveVersion(ctx context.Context, resolveTime timeResolver
 	return resolveTime(ctx, keyOrPrefix, f.instant)
 }
 
+// advanceToRetainedVersion replaces a version that `versions` lists for key, and that precedes the history, with the
+// last version at which key had that object. The caller's own read reports any other refusal.
+func (f *pointFlag) advanceToRetainedVersion(ctx context.Context, client *quire.Client, key string) error {
+	version := quire.Version(f.version)
+	if version == 0 {
+		return nil
+	}
+	if _, err := client.ReadAt(ctx, version, quire.Reads{Stats: []string{key}}); !errors.Is(err, quire.ErrSnapshotTooOld) {
+		return nil
+	}
+	latest, err := client.Read(ctx, quire.Reads{})
+	if err != nil {
+		return err
+	}
+	lastVersion := latest.Version
+	for written, err := range client.ListVersions(ctx, key) {
+		switch {
+		case err != nil || written.Version < version:
+			return err
+		case written.Version > version && (written.Key == key || written.MovedFrom == key):
+			lastVersion = written.Version - 1
+		case written.Version == version && written.Key == key:
+			f.version = versionFlag(lastVersion)
+		}
+	}
+	return nil
+}
+
 func (f *pointFlag) openSnapshot(ctx context.Context, client *quire.Client, resolveTime timeResolver, keyOrPrefix string) (*quire.Snapshot, error) {
 	switch version, err := f.resolveVersion(ctx, resolveTime, keyOrPrefix); {
 	case err != nil:
@@ -90,6 +118,9 @@ func openSnapshot(ctx context.Context, client *quire.Client, at pointFlag, prefi
 // openSnapshotForKey is openSnapshot for a key instead of a prefix.
 func openSnapshotForKey(ctx context.Context, client *quire.Client, at pointFlag, key string) (*quire.Snapshot, error) {
 	if err := keyspace.ValidateKey(key); err != nil {
+		return nil, err
+	}
+	if err := at.advanceToRetainedVersion(ctx, client, key); err != nil {
 		return nil, err
 	}
 	return at.openSnapshot(ctx, client, client.ResolveKeyTime, key)
