@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -45,9 +46,11 @@ func (inv *invocation) runBatches(ctx context.Context, client *quire.Client, pre
 	display.Stop()
 	switch {
 	case errors.Is(err, quire.ErrAlreadyExists):
-		return addHint(err, "%s %d objects. To continue, remove that key or add --overwrite, and repeat the command.", pastVerb, result.ObjectCount)
+		hint := fmt.Sprintf("%s %d objects. To continue, remove that key or add --overwrite, and repeat the command.", pastVerb, result.ObjectCount)
+		return &annotatedError{error: err, hint: hint, hasManyRequests: result.ObjectCount > 0}
 	case err != nil && result.ObjectCount > 0:
-		return addHint(err, "%s at least %d objects. Repeat the command to continue.", pastVerb, result.ObjectCount)
+		hint := fmt.Sprintf("%s at least %d objects. Repeat the command to continue.", pastVerb, result.ObjectCount)
+		return &annotatedError{error: err, hint: hint, hasManyRequests: true}
 	case err != nil:
 		return err
 	}

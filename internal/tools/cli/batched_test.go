@@ -1,6 +1,9 @@
 package cli
 
-import "testing"
+import (
+	"fmt"
+	"testing"
+)
 
 func TestBatchedMoveAndRemove(t *testing.T) {
 	prefix := getNamespace(t) + "/"
@@ -17,4 +20,17 @@ func TestBatchedMoveAndRemove(t *testing.T) {
 	requireEqual(t, "keys", listKeys(t, prefix), "to/a to/d/b")
 	requireEqual(t, "object_count", runJSON(t, "rm", "-r", "--batched", prefix+"to").ObjectCount, 2)
 	runCommand(t, append(move, prefix+"to")...).requireError(4, "not_found")
+}
+
+func TestPartialBatchedMoveDoesNotExitAsARefusal(t *testing.T) {
+	prefix := getNamespace(t) + "/"
+	putText(t, prefix+"from/a", "")
+	// Each round doubles the objects.
+	for round := range 11 {
+		runJSON(t, "cp", "--recursive", prefix+"from", prefix+"copy")
+		runJSON(t, "mv", "--recursive", prefix+"copy", fmt.Sprint(prefix, "from/", round))
+	}
+	putText(t, prefix+"from/z", "")
+	putText(t, prefix+"to/z", "occupied")
+	runCommand(t, "mv", "--recursive", "--batched", "--json", prefix+"from", prefix+"to").requireError(exitFailure, "already_exists")
 }
