@@ -30,6 +30,9 @@ The share is charged with an estimate that needs no read: every put counts as ne
 exactly, from the usage and its replaced values at one fresh version. The commit's own snapshot would not do, since a blind delete could be credited repeatedly.
 If only commits in flight take the room, it waits for them, because a measurement may already include them.
 
+At first, a commit did not depend on the values that it was credited with. A concurrent rename kept such a value, and a quota of 10 objects ended at 205.
+Their keys are now read dependencies, but only if the estimate does not fit, so blind overwrites below the limit still never abort.
+
 Quotas are hidden objects, so backups have them. The certifier notes the last commit that wrote one, and each read round carries that version. A gateway
 that is behind reads the change journal, or all quotas. A cluster that never had a quota pays two atomic loads and one key comparison for each commit.
 

@@ -27,5 +27,8 @@ func (g *Gateway) reserveQuotas(ctx context.Context, attempt *commitAttempt, wri
 		writes = append(writes, quota.Write{Key: state.key, MovedFrom: state.movedFrom, Usage: usage})
 	}
 	attempt.quotas, err = g.quotas.ReserveGrowth(ctx, writes)
+	if len(attempt.quotas.CreditedKeys) > 0 {
+		attempt.record.ReadKeys = sortDistinct(slices.Concat(attempt.record.ReadKeys, attempt.quotas.CreditedKeys))
+	}
 	return err
 }

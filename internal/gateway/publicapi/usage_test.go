@@ -138,3 +138,32 @@ func TestQuotaOvershootIsBounded(t *testing.T) {
 		})
 	}
 }
+
+func TestOverwriteDuringARenameDoesNotExceedTheQuota(t *testing.T) {
+	runWithCluster(t, testcluster.Options{NodeCount: 3}, func(f *fixture) {
+		f.setQuota(quire.Quota{Prefix: "t/", MaxBytes: new(int64(1))})
+		f.putText("t/0", "x")
+		f.cluster.Network.SetDelay(time.Millisecond, time.Millisecond)
+		commitWrite := func(id, write string) {
+			request := f.newRequest(http.MethodPost, "/quire.v1.StoreService/Commit", strings.NewReader(fmt.Sprintf(`{"id":%q,"writes":[%s]}`, id, write)))
+			request.Header.Set("Content-Type", "application/json")
+			if response := f.sendRequest(request); response.status != http.StatusOK && !strings.Contains(response.body, "quota") {
+				f.Errorf("the write %s returned %s, expected a decision or quota_exceeded", write, response.body)
+			}
+		}
+		for round := range 40 {
+			listing, err := f.root.List(f.Context(), "t/")
+			if f.requireNoError(err); len(listing.Entries) != 1 {
+				f.Fatalf("round %d has %d objects, expected 1", round, len(listing.Entries))
+			}
+			var writers sync.WaitGroup
+			writers.Go(func() {
+				time.Sleep(time.Duration(round/2) * 500 * time.Microsecond)
+				commitWrite("", fmt.Sprintf(`{"move":{"from":%q,"to":"t/%d"}}`, listing.Entries[0].Key, round+1))
+			})
+			time.Sleep(4 * time.Millisecond)
+			commitWrite([]string{"", fmt.Sprint("put-", round)}[round%2], fmt.Sprintf(`{"put":{"key":%q,"body":"eA=="}}`, listing.Entries[0].Key))
+			writers.Wait()
+		}
+	})
+}

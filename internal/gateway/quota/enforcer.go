@@ -54,7 +54,12 @@ func (e *Enforcer) GetQuotaVersion() keyspace.Version {
 }
 
 // Reservation is the growth that one commit may cause.
-type Reservation struct{ growths map[*account]object.Usage }
+type Reservation struct {
+	growths map[*account]object.Usage
+	// CreditedKeys have the replaced values without whose usage the commit would not fit. It must depend on them,
+	// because a concurrent move would keep such a value under another key.
+	CreditedKeys []string
+}
 
 // FinishCommit must be called once the commit has ended, with any outcome.
 func (r Reservation) FinishCommit() {
@@ -74,19 +79,19 @@ func (e *Enforcer) ReserveGrowth(ctx context.Context, writes []Write) (Reservati
 	}
 	// A common order keeps two commits from waiting for each other's reservations.
 	accounts := slices.SortedFunc(maps.Keys(growths), func(a, b *account) int { return strings.Compare(a.prefix, b.prefix) })
+	reservation := Reservation{growths: growths}
 	for index, next := range accounts {
 		if next.reserveFromShare(growths[next], e.getShareFraction()) {
 			continue
 		}
-		var err error
-		if growths[next], err = e.reserveExactly(ctx, next, growths[next], writes); err != nil {
+		if err := e.reserveExactly(ctx, &reservation, next, writes); err != nil {
 			for _, reserved := range accounts[:index] {
 				reserved.finishGrowth(growths[reserved])
 			}
 			return Reservation{}, err
 		}
 	}
-	return Reservation{growths}, nil
+	return reservation, nil
 }
 
 func (e *Enforcer) updateQuotas(ctx context.Context) error {
@@ -103,8 +108,10 @@ func (e *Enforcer) getShareFraction() float64 {
 	return fraction
 }
 
-// reserveExactly reserves and returns the growth that writes would cause at a fresh version, which is at most estimate.
-func (e *Enforcer) reserveExactly(ctx context.Context, target *account, estimate object.Usage, writes []Write) (object.Usage, error) {
+// reserveExactly reserves the estimated growth of target if that fits at a fresh version. Otherwise it lowers the estimate
+// to the growth that writes would cause there.
+func (e *Enforcer) reserveExactly(ctx context.Context, reservation *Reservation, target *account, writes []Write) error {
+	estimate := reservation.growths[target]
 	for {
 		current, err := target.measureUsage(ctx, e.measurePrefix)
 		if err == nil {
@@ -112,18 +119,22 @@ func (e *Enforcer) reserveExactly(ctx context.Context, target *account, estimate
 			err = e.updateQuotas(ctx)
 		}
 		if err != nil {
-			return object.Usage{}, err
+			return err
 		}
-		change, err := e.measureChange(ctx, current.version, target.prefix, writes)
+		if isReserved, _ := target.reserveMeasured(current.usage, estimate); isReserved {
+			return nil
+		}
+		change, replacedKeys, err := e.measureChange(ctx, current.version, target.prefix, writes)
 		if err != nil {
-			return object.Usage{}, err
+			return err
 		}
 		growth := object.Usage{Bytes: max(0, min(change.Bytes, estimate.Bytes)), ObjectCount: max(0, min(change.ObjectCount, estimate.ObjectCount))}
 		if isReserved, err := target.reserveMeasured(current.usage, growth); isReserved || err != nil {
-			return growth, err
+			reservation.growths[target], reservation.CreditedKeys = growth, append(reservation.CreditedKeys, replacedKeys...)
+			return err
 		}
 		if !lifetime.Sleep(ctx, retryDelay) {
-			return object.Usage{}, errcode.New(errcode.Overloaded, "commits in progress have reserved the rest of the quota of prefix %q", target.prefix)
+			return errcode.New(errcode.Overloaded, "commits in progress have reserved the rest of the quota of prefix %q", target.prefix)
 		}
 	}
 }
@@ -136,7 +147,7 @@ func (e *Enforcer) measurePrefix(ctx context.Context, prefix string) (result mea
 }
 
 // measureChange returns the usage of writes under prefix, less that of the values that they replace at version.
-func (e *Enforcer) measureChange(ctx context.Context, version keyspace.Version, prefix string, writes []Write) (change object.Usage, err error) {
+func (e *Enforcer) measureChange(ctx context.Context, version keyspace.Version, prefix string, writes []Write) (change object.Usage, replacedKeys []string, err error) {
 	var keys []string
 	for _, write := range writes {
 		if keyspace.MatchesPrefix(write.Key, prefix) {
@@ -146,11 +157,13 @@ func (e *Enforcer) measureChange(ctx context.Context, version keyspace.Version, 
 	for group := range slices.Chunk(keys, maxGetKeyCount) {
 		entries, err := e.table.shards.Get(ctx, version, group)
 		if err != nil {
-			return change, err
+			return change, nil, err
 		}
-		for _, entry := range entries {
-			change = change.Subtract(object.GetUsage(entry.Descriptor))
+		for index, entry := range entries {
+			if entry.Exists() {
+				change, replacedKeys = change.Subtract(object.GetUsage(entry.Descriptor)), append(replacedKeys, group[index])
+			}
 		}
 	}
-	return change, nil
+	return change, replacedKeys, nil
 }
