@@ -404,3 +404,23 @@ follow an API, or only add cases. No seed, timeout, bound or workload size of a 
 |---|---|
 | f21f1c8a: a majority with a dormant voter elects no leader | Safe, but **weaker** than the fault model's "commits continuing", so it belongs among the known issues. On three processes, `cluster resume` ended that outage with every commit and no gap |
 | 72b53977: limits follow the smallest node's memory | Acceptable: both effects are refusals. 19,586 folder transactions took 10.2 MB of conflict history. Extrapolated, 10 s at 25,000 a second take 130 MB, a tenth of the budget of a voter with 8 GiB. That rate was not run |
+
+## The changes after 1606490e
+
+"Mutant" means that the reviewer removed the named check in a copy, and ran the test. The other verdicts come from reading.
+
+| Change | Verdict |
+|---|---|
+| `TestRepeatedInitCompletesAnInterruptedOne` replaces the test of the error's advice | Stricter: it demands a working cluster, for three sets of empty nodes. The advice remains for `CountFromOne`, and no test checks it |
+| It also replaces the expected failure of an interrupted initialization | **Narrower**: that demanded a commit without a second `cluster init`. [Justified](bug-shards-1-interrupted-init.md), since two lost disks look the same |
+| `TestRepeatedInitDiscardsNoClusterThatHadALeader` is new | **Too weak** at a83a76a1. A mutant without the leader check of `listUnstartedMembers` passed, because the surviving node received the command and refused earlier. It fails once the first endpoint is an empty node. Real processes refused in both orders |
+| Five cases of `TestLateWriteUndoesNoWriteOfAnotherClient` replace the expected failure of a late transaction | Stricter: the same delay, timeout and assertions, with a second timeout. All five fail on a mutant that sends no guard version |
+| Unit tests of eviction, page truncation and the wait for the heap replace `TestKnownIssueReplacedKeysExceedHalfOfTheMemory` | **Not as strict**. Each mechanism has a test, and a mutant that never waits fails one. But the bound of half the memory became one on the measured heap, and none of them bounds the total. That rests on [single measurements](index-memory-pressure.md) |
+| The expected failures of a lost shard, a split with a backlog, a full voter, two crashes in zones, a fast clock, skipped versions and a burst of S3 copies became tests | As strict: the bodies are unchanged, or assert more |
+| The test of contended commits on slow links first sends 12 commits | Slightly narrower: the leader's handover no longer falls within the load |
+| `TestMoveCommitsBehindManyLeaseHolders` runs once, not five times | Slightly weaker: the former code passed about one run in eight |
+| Tests of prefix locks and barriers left with that code | **Three assertions have no successor that the review found**: the memory limits of all locks and of one principal's, the limit of 16 attempts of a queued move, and the error of a function that outlasts its lock |
+| `TestTenantSpreadsBySize` and the stripe tests replace two tests of splits by load | A changed rule: nothing spreads a small tenant with a high load. The new test also checks the keys and the journal, but not that the tenant reaches every node, as its comment says |
+| An emptied cluster may have 48 shards and 96 stripes, instead of exactly 16 shards | Looser, as the design requires. It still demands merges |
+| `TestShardsSplitAndMoveWhileLeadersDie` counts stripes, and has a partition limit of 800, not 2,000 | As strict: the tenant still splits at 200 objects |
+| A writer follows a turn instead of waiting for it; the model's write quorum has a required member; other split points of indexes | They follow intended changes, and stay exact |
