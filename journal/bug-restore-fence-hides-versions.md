@@ -13,6 +13,9 @@ and S3 could not get a replaced version. Worse, each later backup took the refus
 A revert of one key first reads its source, because an absent source deletes the key. The fence's first version precedes the restore's
 writes, and is readable again. A time before the restore resolves to it, if the range has no write in between.
 
+The versions of one key can be scanned there too, which S3 does for a restored promotion. S3 also listed such a promotion beside its
+original, if that was older than the history and so had been renumbered. It now matches the two by body and change time.
+
 The first tests used the restore's own client, which ignores fences.
 
 Tests: `TestEachListedVersionIsReadableAfterARestore`, `TestVersionsThatARestoreReplacedStayReadableAndAreBackedUp`.

@@ -28,7 +28,8 @@ In the planner's model, after 300 writes of equal size:
 | 12 to 18 | 72 | 1.05 |
 
 **A wrong guess.** A gap of a tenth of the mean was to exclude noise. In a nearly empty cluster that mean is about 3 MiB. During a rolling restart of
-twelve nodes, a second group of one node passed 4 MiB and moved, and the balancer of counts answered with another move. A gap must now also exceed 24 MiB,
+twelve nodes, a second group of one node passed 4 MiB and moved, and the balancer of counts answered with another move. Such a move can also add a group on a node that has just died. The other members cannot verify that group,
+so `cluster remove` of the node was refused. A gap must now also exceed 24 MiB,
 and no bytes move until every node has run for 30 s.
 
 **Limits.** What an earlier release stored on three nodes is one group, and moves only as a whole. Shard and index files do not count. A group takes no

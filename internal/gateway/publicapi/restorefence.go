@@ -52,9 +52,15 @@ func fenceHandler[Request, Response any](s *Server, handler handlerFunc[Request,
 
 // isPointRead reports whether request reads only single keys.
 func isPointRead(request any) bool {
-	read, isRead := request.(*quirev1.ReadRequest)
-	_, isBodyRead := request.(*quirev1.ReadBodyRequest)
-	return isBodyRead || isRead && len(read.Lists) == 0
+	switch request := request.(type) {
+	case *quirev1.ReadRequest:
+		return len(request.Lists) == 0
+	case *quirev1.ScanVersionsRequest:
+		return request.Key != ""
+	case *quirev1.ReadBodyRequest:
+		return true
+	}
+	return false
 }
 
 // hasEveryObject reports whether a point read found each of its keys. An ended fence refuses only absences and listings,

@@ -340,6 +340,9 @@ func TestEachListedVersionIsReadableAfterARestore(t *testing.T) {
 			if !slices.Equal(bodies, expected) {
 				t.Fatalf("the versions have the bodies %q, expected %q", bodies, expected)
 			}
+			for _, err := range destination.ScanVersions(ctx, quire.VersionScan{Key: "a/0", Snapshot: restored.Version}) {
+				requireNoError(t, err)
+			}
 			requireError(t, discardResult(destination.ReadAt(ctx, restored.Version, quire.Reads{Gets: []string{"a/0", "a/absent"}})), quire.ErrSnapshotTooOld)
 			requireError(t, discardResult(destination.Revert(ctx, "a/absent", restored.Version)), quire.ErrSnapshotTooOld)
 			requireError(t, discardResult(destination.RevertPrefix(ctx, "a/", restored.Version)), quire.ErrSnapshotTooOld)
