@@ -19,6 +19,9 @@ const (
 	// immediateRetryCount is the number of retries that use the snapshot returned with the abort.
 	// Later ones take a range lease, or back off if they get none.
 	immediateRetryCount = 2
+	// A fast function that has lost in its listed folder retries in that folder's turn turnRetryCount times before it takes
+	// a lease. In a congested cluster, earlier leases cause more aborts than they prevent; see journal/medium-cluster.md.
+	turnRetryCount = 6
 	// Four fifths of transactionSlotCount bound the calls of Transact that began within the last 50 to 100 ms and
 	// are still running. More would only wait for a processor with their snapshots taken.
 	transactionSlotCount = 1280
@@ -122,7 +125,7 @@ func (t *transaction) runAttempts(ctx context.Context) (Result, error) {
 			failure.Message = fmt.Sprintf("%s (none of %d attempts committed within the timeout of %v)", failure.Message, t.attemptCount, t.retryTimeout)
 			return Result{}, failure
 		}
-		if t.attemptCount == 1 && t.conflict.isInListedFolder() && t.conflict.workDuration < t.attemptDuration/2 {
+		if t.attemptCount <= turnRetryCount && t.conflict.isInListedFolder() && t.conflict.workDuration < t.attemptDuration/2 {
 			// Other writers let the turn of a fast function go first. Only a read that chooses its snapshot takes one.
 			t.nextSnapshot = 0
 		} else if t.attemptCount > immediateRetryCount || t.conflict != nil && t.conflict.isLikelyAgain {
