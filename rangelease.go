@@ -24,7 +24,9 @@ type conflict struct {
 	// folder is set if the conflict lies in the folder whose turn the attempt had asked for.
 	folder string
 	// workDuration is the time of the function and of the transfer.
-	workDuration time.Duration
+	workDuration, functionDuration time.Duration
+	// hadTurn reports that the attempt asked for a turn, and has no recursive write.
+	hadTurn bool
 	// isLikelyAgain reports that an immediate retry would probably lose too.
 	isLikelyAgain bool
 }
@@ -32,14 +34,19 @@ type conflict struct {
 func describeConflict(tx *Tx, functionDuration time.Duration) *conflict {
 	contention, listedFolder := tx.decision.GetContention(), tx.session.turn.listedFolder
 	lost := &conflict{lease: tx.decision.GetLease(), workDuration: functionDuration + tx.transferTime}
+	lost.functionDuration, lost.hadTurn = functionDuration, listedFolder != nil && len(tx.listRecursiveSources()) == 0
 	lost.isLikelyAgain = contention.GetHasQueue() || lost.workDuration >= defaultTurnHold || len(tx.listRecursiveSources()) > 0
-	if listedFolder != nil && contention != nil && contention.Name == *listedFolder {
-		lost.folder, lost.isLikelyAgain = contention.Name, true
+	// The response to a resent commit names no contention.
+	if listedFolder != nil && (contention == nil || contention.Name == *listedFolder) {
+		lost.folder, lost.isLikelyAgain = *listedFolder, true
 	}
 	return lost
 }
 
-func (c *conflict) isInListedFolder() bool { return c != nil && c.folder != "" }
+// needsOnlyTurn reports that a fast function has lost in the folder of its turn, or after congestion had ended that turn.
+func (c *conflict) needsOnlyTurn(attemptDuration time.Duration) bool {
+	return c != nil && c.hadTurn && c.functionDuration < min(attemptDuration/2, defaultTurnHold) && (c.folder != "" || attemptDuration > defaultTurnHold)
+}
 
 // takeLease queues the next attempt behind the other writers of what the last one read and wrote, and
 // reports whether it got a lease. Leases are advisory, so a failure is no error.

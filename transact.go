@@ -21,7 +21,7 @@ const (
 	immediateRetryCount = 2
 	// A fast function that has lost in its listed folder retries in that folder's turn turnRetryCount times before it takes
 	// a lease. In a congested cluster, earlier leases cause more aborts than they prevent; see journal/medium-cluster.md.
-	turnRetryCount = 6
+	turnRetryCount = 12
 	// Four fifths of transactionSlotCount bound the calls of Transact that began within the last 50 to 100 ms and
 	// are still running. More would only wait for a processor with their snapshots taken.
 	transactionSlotCount = 1280
@@ -125,7 +125,7 @@ func (t *transaction) runAttempts(ctx context.Context) (Result, error) {
 			failure.Message = fmt.Sprintf("%s (none of %d attempts committed within the timeout of %v)", failure.Message, t.attemptCount, t.retryTimeout)
 			return Result{}, failure
 		}
-		if t.attemptCount <= turnRetryCount && t.conflict.isInListedFolder() && t.conflict.workDuration < t.attemptDuration/2 {
+		if t.attemptCount <= turnRetryCount && t.conflict.needsOnlyTurn(t.attemptDuration) {
 			// Other writers let the turn of a fast function go first. Only a read that chooses its snapshot takes one.
 			t.nextSnapshot = 0
 		} else if t.attemptCount > immediateRetryCount || t.conflict != nil && t.conflict.isLikelyAgain {
@@ -175,7 +175,7 @@ func (t *transaction) runAttempt(ctx context.Context) (result Result, isRetryabl
 	t.attemptCount++
 	tx := t.client.Begin()
 	tx.canRetry, tx.bodies, tx.uploadsAllBodies = true, t.bodies, t.uploadsAllBodies
-	tx.session.turn = sessionTurn{holdMs: t.computeHoldMs(), ticket: t.turnTicket, isRetry: t.conflict.isInListedFolder()}
+	tx.session.turn = sessionTurn{holdMs: t.computeHoldMs(), ticket: t.turnTicket, isRetry: t.conflict != nil && t.conflict.folder != ""}
 	defer t.client.startLeaseRenewals(ctx, t.gateway, t.turnTicket, t.lease, max(renewalFactor*t.attemptDuration, rangelease.DefaultTerm))()
 	startTime := time.Now()
 	tx.session.gateway, tx.session.version, tx.session.isVerified = t.gateway, t.nextSnapshot, t.nextSnapshot != 0

@@ -152,6 +152,12 @@ func (q *Queue) Advance(now time.Time) Effects {
 	return effects
 }
 
+// TakeEnded returns and removes the part of the next Effects.Ended that is already known.
+func (q *Queue) TakeEnded() (ids []ID) {
+	ids, q.effects.Ended = q.effects.Ended, nil
+	return ids
+}
+
 func (q *Queue) listLeases(yield func(*lease) bool) {
 	for _, leases := range [][]*lease{q.holders, q.waiters, q.cooling} {
 		for _, own := range leases {

@@ -20,6 +20,8 @@ const (
 	// Leases take the node's memory divided by leaseMemoryDivisor. maxLeaseTableBytes also bounds the time of one event.
 	leaseMemoryDivisor = 8
 	maxLeaseTableBytes = 4096 * leaseBytes
+	// Advancing the queue visits every lease and delays appends, so it pauses for advancePauseFactor times its duration.
+	advancePauseFactor = 7
 )
 
 // leaseTable drives the rangelease.Queue of a leader. On any other voter it is empty, or soon expires.
@@ -27,10 +29,13 @@ type leaseTable struct {
 	getVersion func() keyspace.Version
 	memory     admission.Queue
 
-	mutex       sync.Mutex
-	queue       rangelease.Queue
-	waits       map[rangelease.ID]*leaseWait
-	expiryTimer *time.Timer
+	mutex        sync.Mutex
+	queue        rangelease.Queue
+	waits        map[rangelease.ID]*leaseWait
+	advanceTimer *time.Timer
+	// Until pauseEndTime, events only set isAdvanceDue.
+	pauseEndTime time.Time
+	isAdvanceDue bool
 	// appends has a channel for each entry in flight, which is closed at its end.
 	appends []chan struct{}
 }
@@ -127,22 +132,39 @@ func (t *leaseTable) removeBlockedRecords(part *entryPart) {
 
 // advanceQueue performs the effects of the preceding events. It requires the mutex.
 func (t *leaseTable) advanceQueue() {
-	effects := t.queue.Advance(time.Now())
-	for _, id := range effects.Ended {
+	startTime := time.Now()
+	if startTime.Before(t.pauseEndTime) {
+		if t.endWaits(t.queue.TakeEnded()); !t.isAdvanceDue {
+			t.isAdvanceDue = true
+			t.scheduleAdvance(t.pauseEndTime)
+		}
+		return
+	}
+	effects := t.queue.Advance(startTime)
+	if t.endWaits(effects.Ended); len(effects.Granted) > 0 {
+		t.announceGrants(effects)
+	}
+	t.isAdvanceDue, t.pauseEndTime = false, time.Now().Add(min(advancePauseFactor*time.Since(startTime), rangelease.RenewalInterval))
+	t.scheduleAdvance(effects.NextExpiry)
+}
+
+// scheduleAdvance replaces the timer by one for dueTime, or by none if that is zero.
+func (t *leaseTable) scheduleAdvance(dueTime time.Time) {
+	if t.advanceTimer != nil {
+		t.advanceTimer.Stop()
+	}
+	if !dueTime.IsZero() {
+		t.advanceTimer = time.AfterFunc(time.Until(dueTime), func() { t.endLease(0) })
+	}
+}
+
+func (t *leaseTable) endWaits(ids []rangelease.ID) {
+	for _, id := range ids {
 		wait := t.waits[id]
 		delete(t.waits, id)
 		if t.memory.Release(wait.reservation); wait.waitForVersion == nil {
 			close(wait.done)
 		}
-	}
-	if len(effects.Granted) > 0 {
-		t.announceGrants(effects)
-	}
-	if t.expiryTimer != nil {
-		t.expiryTimer.Stop()
-	}
-	if !effects.NextExpiry.IsZero() {
-		t.expiryTimer = time.AfterFunc(time.Until(effects.NextExpiry), func() { t.endLease(0) })
 	}
 }
 
