@@ -58,13 +58,17 @@ func TestRepeatedInitCompletesAnInterruptedOne(t *testing.T) {
 }
 
 func TestRepeatedInitDiscardsNoClusterThatHadALeader(t *testing.T) {
-	runAfterInterruptedInit(t, nil, func(_ *testing.T, f *fixture) {
-		f.requireInitRefusal()
-		f.requireCommit(f.Connect())
-		f.CutPower(0, 1, 2)
-		f.WipeDisk(1)
-		f.WipeDisk(2)
-		f.restartNodes(0, 1, 2)
-		f.requireInitRefusal()
-	})
+	for name, wipedIndex := range map[string]int{"first node survives": 2, "last node survives": 0} {
+		t.Run(name, func(t *testing.T) {
+			runAfterInterruptedInit(t, nil, func(_ *testing.T, f *fixture) {
+				f.requireInitRefusal()
+				f.requireCommit(f.Connect())
+				f.CutPower(0, 1, 2)
+				f.WipeDisk(1)
+				f.WipeDisk(wipedIndex)
+				f.restartNodes(0, 1, 2)
+				f.requireInitRefusal()
+			})
+		})
+	}
 }
