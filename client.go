@@ -16,6 +16,7 @@ import (
 	"github.com/palisade-docs/quire/internal/rpc/api"
 	"github.com/palisade-docs/quire/internal/rpc/auth"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
+	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
 const (
@@ -38,11 +39,7 @@ type Config struct {
 	PinDelay time.Duration
 	// DisableDiscovery restricts the client to Endpoints.
 	DisableDiscovery bool
-	// DirectReads sends the Client's own gets, stats and listings to shard replicas, which takes most
-	// of their packets off the gateways. It is off because the client then connects to every storage
-	// node and sends three times as many packets, and no gateway cache shields the replicas of a
-	// popular key. Set it in a few busy clients of a large cluster whose gateways limit the reads.
-	// It has no effect with DisableDiscovery or a token with a prefix. See journal/direct-reads.md.
+	// DirectReads has no effect.
 	DirectReads bool
 	// Lineage is a result of GetLineage, or empty. The new Client then refuses the nodes that the earlier one would.
 	Lineage string
@@ -63,7 +60,6 @@ type Client struct {
 	// allowsHiddenWrites is true only for Quire's own tools.
 	allowsHiddenWrites bool
 	ignoresRestores    atomic.Bool
-	readsDirectly      bool
 	snapshots          *freshness.Resolver
 	versions           versionTracker
 	transactions       admission.Queue
@@ -88,10 +84,6 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 		failure := convertCallError(ctx, err)
 		failure.Message = "cannot connect to the cluster: " + failure.Message
 		return nil, failure
-	}
-	if config.DirectReads && !config.DisableDiscovery {
-		client.readsDirectly = true
-		client.router.RequestLocations()
 	}
 	return client, nil
 }
@@ -160,7 +152,18 @@ func (c *Client) GetEndpoints() []string { return c.router.GetAddresses() }
 func (c *Client) GetLineage() string { return c.router.GetLineage() }
 
 func (c *Client) openSession(context.Context) (*session, error) {
-	return &session{client: c, gateway: c.router.PickCommitGateway(nil)}, nil
+	return &session{client: c}, nil
+}
+
+// resolveVersions implements freshness.SendFunc.
+func (c *Client) resolveVersions(ctx context.Context, request *quirev1.ResolveVersionsRequest) (response *quirev1.ResolveVersionsResponse, _ *routing.Gateway, err error) {
+	options := routing.Options{Gateway: c.router.PickSnapshotGateway()}
+	first := options.Gateway
+	first.SnapshotLatency.MeasureCall(func() bool {
+		response, err = sendRequest(ctx, c, &options, api.ResolveVersions.Call, request)
+		return err == nil && options.Gateway == first
+	})
+	return response, options.Gateway, err
 }
 
 // sendRequest is routing.Call with an error of type *Error.

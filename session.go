@@ -8,7 +8,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/client/routing"
+	"github.com/palisade-docs/quire/internal/rpc/api"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
@@ -43,17 +45,13 @@ func (s *session) sendRead(ctx context.Context, request *quirev1.ReadRequest) (*
 	request.Snapshot, request.IgnoresRestore = s.version, s.client.ignoresRestores.Load()
 	if s.reads != nil {
 		s.gateway = s.client.router.PickTransactionGateway(s.gateway)
+	} else if s.gateway == nil {
+		s.gateway = s.client.router.PickReadGateway(keyspace.GetFolder(api.GetFirstKey(request)))
 	}
 	options, requestTime := routing.Options{Gateway: s.gateway}, time.Now()
-	var response *quirev1.ReadResponse
-	if s.client.readsDirectly && s.version == 0 && s.reads == nil {
-		response = s.client.tryDirectRead(ctx, request)
-	}
-	if response == nil {
-		var err error
-		if response, err = s.sendReadInTurn(ctx, &options, request); err != nil {
-			return nil, s.noteReadError(err)
-		}
+	response, err := s.sendReadInTurn(ctx, &options, request)
+	if err != nil {
+		return nil, s.noteReadError(err)
 	}
 	if len(response.Gets) != len(request.Gets) || len(response.Lists) != len(request.Lists) {
 		return nil, newError(CodeInternal, "%s answered %d gets and %d listings, expected %d and %d",

@@ -65,6 +65,7 @@ Figures here are history, taken at the commit that added them. The current ones 
 - [The time that a returning node needs](restart-time.md)
 - [Range transfer](range-transfer.md)
 - [Reads through a gateway, or directly from replicas](direct-reads.md)
+- [One read path: the gateway that owns the folder](read-owners.md)
 
 ## Blobs
 

@@ -1,5 +1,7 @@
 # Reads through a gateway, or directly from replicas
 
+The direct form was later deleted; see [read-owners.md](read-owners.md).
+
 **Problem.** `peak` at 25,000/s adds 225,000 reads/s. On separate machines it reached 5,000 to 8,000/s with idle cores:
 a machine passes about 45,000 packets/s each way, and every read cost a gateway two to six.
 

@@ -18,12 +18,11 @@ import (
 
 func main() {
 	var connection *clientflags.Flags
-	var hasDirectReads bool
 	program := command.Program{
 		Name: "quire-bench",
 		RegisterFlags: func(flags *pflag.FlagSet) {
 			connection = clientflags.Register(flags)
-			flags.BoolVar(&hasDirectReads, "direct-reads", false, "send reads outside transactions to shard replicas instead of gateways")
+			flags.Bool("direct-reads", false, "has no effect")
 		},
 		Connect: func(ctx context.Context) (workload.Backend, func() error, error) {
 			config, err := connection.BuildConfig()
@@ -33,7 +32,6 @@ func main() {
 			if err != nil {
 				return nil, nil, err
 			}
-			config.DirectReads = hasDirectReads
 			client, err := quire.Connect(ctx, config)
 			if err != nil {
 				return nil, nil, err

@@ -12,6 +12,7 @@ import (
 	"github.com/palisade-docs/quire/internal/data/shard"
 	"github.com/palisade-docs/quire/internal/rpc/admission"
 	"github.com/palisade-docs/quire/internal/rpc/admission/admissionmetrics"
+	"github.com/palisade-docs/quire/internal/rpc/api"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
@@ -93,21 +94,10 @@ func newQueues(registerer prometheus.Registerer, memoryBytes int64) queues {
 	return created
 }
 
-func getFirstKey(request *quirev1.ReadRequest) string {
-	switch {
-	case len(request.Lists) > 0:
-		return request.Lists[0].GetPrefix()
-	case len(request.Gets) > 0:
-		return request.Gets[0].GetKey()
-	default:
-		return ""
-	}
-}
-
 // classifyRead returns the flow of a read and its cost in request slots.
 func classifyRead(ctx context.Context, request *quirev1.ReadRequest) (admission.Flow, int64) {
 	cost := int64(len(request.Gets)/getsPerSlot + len(request.Lists))
-	return admission.NewFlow(getPrincipalName(ctx), getFirstKey(request)), min(max(cost, 1), maxReadCost)
+	return admission.NewFlow(getPrincipalName(ctx), api.GetFirstKey(request)), min(max(cost, 1), maxReadCost)
 }
 
 // admitRead delays only a read that begins a transaction.
@@ -136,12 +126,12 @@ func estimateReadBytes(request *quirev1.ReadRequest) int {
 }
 
 func reserveReadMemory(ctx context.Context, request *quirev1.ReadRequest) error {
-	return reserveMemory(ctx, getFirstKey(request), estimateReadBytes(request))
+	return reserveMemory(ctx, api.GetFirstKey(request), estimateReadBytes(request))
 }
 
 // newReadMeter requires that reserveReadMemory has succeeded.
 func newReadMeter(ctx context.Context, request *quirev1.ReadRequest) *memoryMeter {
-	return &memoryMeter{ctx: ctx, key: getFirstKey(request), reservedBytes: estimateReadBytes(request)}
+	return &memoryMeter{ctx: ctx, key: api.GetFirstKey(request), reservedBytes: estimateReadBytes(request)}
 }
 
 // measurePageBytes returns the memory of page and of the messages that describe it, without their metadata.
@@ -162,13 +152,13 @@ func reserveBodyMemory(ctx context.Context, key string, bodyBytes, length uint64
 }
 
 // listWithinReservation lists a small page first, and reserves memory only if that is not enough.
-func (g *Gateway) listWithinReservation(ctx context.Context, memory *memoryMeter, snapshot keyspace.Version, options shard.ListOptions) (shard.Page, error) {
+func (g *Gateway) listWithinReservation(ctx context.Context, shards shardReader, memory *memoryMeter, snapshot keyspace.Version, options shard.ListOptions) (shard.Page, error) {
 	if options.MaxBytes <= smallPageBytes {
-		return g.shards.listPage(ctx, snapshot, options)
+		return shards.listPage(ctx, snapshot, options)
 	}
 	small := options
 	small.MaxBytes = smallPageBytes
-	if page, err := g.shards.listPage(ctx, snapshot, small); err != nil || !page.HasReachedMaxBytes {
+	if page, err := shards.listPage(ctx, snapshot, small); err != nil || !page.HasReachedMaxBytes {
 		return page, err
 	}
 	ticket, err := g.largePages.WaitForAdmission(ctx, admission.NewFlow(getPrincipalName(ctx), options.Prefix), admission.SlotCost)
@@ -187,7 +177,7 @@ func (g *Gateway) listWithinReservation(ctx context.Context, memory *memoryMeter
 	}
 	// The caller charges the page by its real size.
 	defer memory.freeBytes(estimatedBytes - admission.EstimateResponseMemory(ctx, options.MaxBytes))
-	return g.shards.listPage(ctx, snapshot, options)
+	return shards.listPage(ctx, snapshot, options)
 }
 
 func getFirstWrittenKey(request *quirev1.CommitRequest) string {

@@ -57,7 +57,7 @@ type Gateway struct {
 // New returns a Gateway and registers the calls of other gateways. It starts no goroutine that outlives a call.
 func New(config Config) *Gateway {
 	metrics := newMetrics(config.Metrics)
-	shards := shardReader{router: config.Shards, writes: &config.Sequencer.RecentWrites, view: config.View, cache: newReadCache()}
+	shards := shardReader{router: config.Shards, writes: &config.Sequencer.RecentWrites, view: config.View, cache: new(readCache)}
 	g := &Gateway{
 		config: config, shards: shards, metrics: metrics, batcher: newBatcher(config, metrics),
 		queues: newQueues(config.Metrics, config.GetMemoryBytes()),

@@ -7,6 +7,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/cluster/statistics"
+	"github.com/palisade-docs/quire/internal/rpc/api"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
@@ -21,7 +22,7 @@ func (g *Gateway) RecordLoad(ctx context.Context, startTime time.Time, request, 
 	case *quirev1.CommitRequest:
 		kind, key = statistics.KindCommit, getFirstWrittenKey(request)
 	case *quirev1.ReadRequest:
-		key = getFirstKey(request)
+		key = api.GetFirstKey(request)
 	case *quirev1.ReadBodyRequest:
 		key = request.Key
 	case *quirev1.SearchRequest:

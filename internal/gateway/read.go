@@ -119,8 +119,9 @@ func (g *Gateway) readMetered(ctx context.Context, memory *memoryMeter, request 
 			response.Gets, err = g.getObjects(ctx, memory, snapshot, request.Gets)
 			return err
 		}
-		isSealed := index == 0 && shouldSeal
-		page, err := g.listPage(ctx, memory, snapshot, request.Lists[index], maxListedBytes/len(request.Lists), isSealed)
+		isSealed, shards := index == 0 && shouldSeal, g.shards
+		shards.cachesLocalReads = request.TurnHoldMs == 0
+		page, err := g.listPage(ctx, shards, memory, snapshot, request.Lists[index], maxListedBytes/len(request.Lists), isSealed)
 		if err != nil {
 			return err
 		}
@@ -203,7 +204,7 @@ func runTasks(ctx context.Context, count int, isParallel bool, task func(ctx con
 	return group.Wait()
 }
 
-func (g *Gateway) listPage(ctx context.Context, memory *memoryMeter, snapshot keyspace.Version, list *quirev1.List, maxBytes int, includesTails bool) (shard.Page, error) {
+func (g *Gateway) listPage(ctx context.Context, shards shardReader, memory *memoryMeter, snapshot keyspace.Version, list *quirev1.List, maxBytes int, includesTails bool) (shard.Page, error) {
 	options := shard.ListOptions{
 		Range: keyspace.NewPrefixRange(list.GetPrefix()), Prefix: list.GetPrefix(), IsDelimited: !list.GetRecursive(),
 		Limit: int(list.GetLimit()), MaxBytes: maxBytes, IsPacked: list.GetPacked(), IncludesTails: includesTails,
@@ -215,7 +216,7 @@ func (g *Gateway) listPage(ctx context.Context, memory *memoryMeter, snapshot ke
 	if options.Limit == 0 {
 		options.Limit = defaultListLimit
 	}
-	return g.listWithinReservation(ctx, memory, snapshot, options)
+	return g.listWithinReservation(ctx, shards, memory, snapshot, options)
 }
 
 func encodePage(memory *memoryMeter, list *quirev1.List, page shard.Page) (result *quirev1.ListResult, err error) {

@@ -2,11 +2,9 @@ package gateway
 
 import (
 	"context"
-	"hash/maphash"
 	"math"
 	"slices"
 	"strings"
-	"sync"
 
 	"github.com/palisade-docs/quire/internal/base/heapsize"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
@@ -15,98 +13,40 @@ import (
 )
 
 const (
-	readCacheSlotCount = 16384
-	maxReadCacheBytes  = 64 << 20
+	maxReadCacheBytes = 64 << 20
+	// No result takes more than 1/minCachedResultCount of a cache.
+	minCachedResultCount = 32
 	// cachedEntryOverheadBytes is charged for each entry and witness besides its key and descriptor.
 	cachedEntryOverheadBytes = 64
 )
 
-// versionSpan is the versions from first through last, at all of which a read has the same result.
-type versionSpan struct{ first, last keyspace.Version }
-
 // readCache holds the results of repeated reads. Without it the three nodes that hold the most popular
 // folder or body bound the read rate of the whole cluster.
 type readCache struct {
-	pages  slotCache[shard.ListOptions, shard.Page]
-	chunks slotCache[object.ChunkRef, []byte]
+	pages  spanCache[shard.ListOptions, shard.Page]
+	chunks spanCache[object.ChunkRef, []byte]
 }
 
-func newReadCache() *readCache {
-	cache := &readCache{}
-	cache.pages.seed, cache.chunks.seed = maphash.MakeSeed(), maphash.MakeSeed()
-	return cache
-}
-
-// slotCache is direct-mapped and never invalidated: a result is used only if its span overlaps that
-// of the new read. The zero Key is not valid.
-type slotCache[Key comparable, Result any] struct {
-	seed maphash.Seed
-
-	mutex     sync.Mutex
-	slots     []cacheSlot[Key, Result]
-	byteCount int
-}
-
-type cacheSlot[Key comparable, Result any] struct {
-	// missedHash belongs to the last read that was offered since the last hit. Only its repetition is
-	// stored, so that a less frequent read rarely evicts a more frequent one.
-	missedHash uint64
-	key        Key
-	span       versionSpan
-	result     Result
-	byteCount  int
-}
-
-// findResult returns the result of key in span, which must not be modified.
-func (c *slotCache[Key, Result]) findResult(key Key, span versionSpan) (result Result, isFound bool) {
-	index := maphash.Comparable(c.seed, key) % readCacheSlotCount
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.slots == nil {
-		return result, false
-	}
-	slot := &c.slots[index]
-	if slot.key != key || span.first > slot.span.last || span.last < slot.span.first {
-		return result, false
-	}
-	slot.span.last, slot.missedHash = max(slot.span.last, span.last), 0
-	return slot.result, true
-}
-
-// offerResult stores the result of key in span if the read was a repetition and there is room.
-func (c *slotCache[Key, Result]) offerResult(key Key, span versionSpan, result Result, byteCount int) {
-	hash := maphash.Comparable(c.seed, key)
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.slots == nil {
-		c.slots = make([]cacheSlot[Key, Result], readCacheSlotCount)
-	}
-	slot := &c.slots[hash%readCacheSlotCount]
-	switch {
-	case slot.key == key && span.last < slot.span.last:
-		return
-	case slot.key != key && slot.missedHash != hash:
-		slot.missedHash = hash
-		return
-	}
-	if c.byteCount += byteCount - slot.byteCount; c.byteCount > heapsize.LimitCacheBytes(maxReadCacheBytes) {
-		// The results that are still in use return after two reads.
-		clear(c.slots)
-		c.byteCount = 0
-		return
-	}
-	*slot = cacheSlot[Key, Result]{key: key, span: span, result: result, byteCount: byteCount}
-}
-
-// offerPage copies the strings that may alias a request's frame, which the cache would otherwise retain.
+// offerPage copies whatever may alias a request's frame or a page of the local store, which the cache would otherwise retain.
 func (c *readCache) offerPage(key shard.ListOptions, span versionSpan, page shard.Page) {
-	key.Prefix, key.Range = strings.Clone(key.Prefix), keyspace.Range{Start: strings.Clone(key.Range.Start), End: strings.Clone(key.Range.End)}
-	if key.Range.End == "" {
-		page.Entries = slices.Clone(page.Entries)
-		page.Entries[0].Key = key.Range.Start
+	byteCount := measurePage(page) + len(key.Prefix) + len(key.Range.Start) + len(key.Range.End)
+	if byteCount > getMaxCacheBytes()/minCachedResultCount {
+		return
 	}
-	c.pages.offerResult(key, span, page, measurePage(page)+len(key.Prefix)+len(key.Range.Start)+len(key.Range.End))
+	key.Prefix, key.Range = strings.Clone(key.Prefix), keyspace.Range{Start: strings.Clone(key.Range.Start), End: strings.Clone(key.Range.End)}
+	page.Entries, page.Witnesses, page.NextStart = slices.Clone(page.Entries), slices.Clone(page.Witnesses), strings.Clone(page.NextStart)
+	page.PackedEntries, page.Tails = slices.Clone(page.PackedEntries), slices.Clone(page.Tails)
+	for index := range page.Entries {
+		entry := &page.Entries[index]
+		entry.Key, entry.Descriptor = strings.Clone(entry.Key), slices.Clone(entry.Descriptor)
+	}
+	for index, witness := range page.Witnesses {
+		page.Witnesses[index] = strings.Clone(witness)
+	}
+	c.pages.offerResult(key, span, page, byteCount, getMaxCacheBytes())
 }
+
+func getMaxCacheBytes() int { return heapsize.LimitCacheBytes(maxReadCacheBytes) }
 
 func measurePage(page shard.Page) (byteCount int) {
 	for _, entry := range page.Entries {
@@ -129,8 +69,8 @@ func (g *Gateway) readWholeBody(ctx context.Context, descriptor *object.Descript
 		return body, nil
 	}
 	body, err := g.config.Blobs.GetChunk(ctx, ref)
-	if err == nil {
-		g.shards.cache.chunks.offerResult(ref, allVersions, body, len(body))
+	if maxBytes := getMaxCacheBytes(); err == nil && len(body) <= maxBytes/minCachedResultCount {
+		g.shards.cache.chunks.offerResult(ref, allVersions, slices.Clone(body), len(body), maxBytes)
 	}
 	return body, err
 }

@@ -18,14 +18,14 @@ func TestReadCacheReturnsOnlyTheResultAtTheSnapshot(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		// Every folder is written at each multiple of writeInterval.
 		const writeInterval = 10
-		cache := &newReadCache().pages
+		cache := &new(readCache).pages
 		for range 200 {
 			options := shard.ListOptions{Prefix: rapid.SampledFrom([]string{"a/", "b/"}).Draw(t, "prefix")}
 			snapshot := rapid.Uint64Range(writeInterval, 4*writeInterval).Draw(t, "snapshot")
 			expected := object.Entry{Key: options.Prefix, Version: snapshot - snapshot%writeInterval}
 			span := versionSpan{rapid.Uint64Range(expected.Version, snapshot).Draw(t, "first"), snapshot}
 			if page, isFound := cache.findResult(options, span); !isFound {
-				cache.offerResult(options, span, shard.Page{Entries: []object.Entry{expected}}, 1)
+				cache.offerResult(options, span, shard.Page{Entries: []object.Entry{expected}}, 1, maxReadCacheBytes)
 			} else if entry := page.Entries[0]; entry.Key != expected.Key || entry.Version != expected.Version {
 				t.Fatalf("span %v returned %v, expected %v", span, entry, expected)
 			}
@@ -33,25 +33,24 @@ func TestReadCacheReturnsOnlyTheResultAtTheSnapshot(t *testing.T) {
 	})
 }
 
-func TestReadCacheStoresRepeatedReadsWithinItsLimit(t *testing.T) {
-	cache, options := &newReadCache().pages, shard.ListOptions{Prefix: "a/"}
-	for offerCount := 1; offerCount <= 2; offerCount++ {
-		cache.offerResult(options, versionSpan{1, 5}, shard.Page{}, 1)
-		if _, isFound := cache.findResult(options, versionSpan{5, 9}); isFound != (offerCount == 2) {
-			t.Errorf("after %d offers isFound is %v", offerCount, isFound)
+func TestReadCacheKeepsRepeatedReadsDuringAScan(t *testing.T) {
+	const popularKey, maxBytes = -1, 10 * cachedResultOverheadBytes
+	var cache spanCache[int, int]
+	cache.offerResult(popularKey, versionSpan{0, 0}, 7, 0, maxBytes)
+	for version := range uint64(100) {
+		// Each hit extends the span to the next version.
+		if result, _ := cache.findResult(popularKey, versionSpan{version, version + 1}); result != 7 {
+			t.Fatalf("at version %d the result is %d, expected 7", version, result)
 		}
-	}
-	if _, isFound := cache.findResult(options, versionSpan{9, 12}); !isFound {
-		t.Error("a hit did not extend the span")
-	}
-	cache.offerResult(options, versionSpan{20, 20}, shard.Page{}, maxReadCacheBytes+1)
-	if _, isFound := cache.findResult(options, versionSpan{20, 20}); isFound || cache.byteCount != 0 {
-		t.Errorf("after a page above the limit isFound is %v and the cache has %d bytes", isFound, cache.byteCount)
+		cache.offerResult(int(version), versionSpan{}, 0, int(version), maxBytes)
+		if cache.byteCount > maxBytes || len(cache.elements) > 10 || len(cache.elements) != cache.results.Len() {
+			t.Fatalf("the cache has %d bytes, %d keys and %d results; maxBytes is %d", cache.byteCount, len(cache.elements), cache.results.Len(), maxBytes)
+		}
 	}
 }
 
 func TestReadCacheRetainsNoRequestFrame(t *testing.T) {
-	cache, frame := newReadCache(), bytes.Repeat([]byte("k"), 200<<10)
+	cache, frame := new(readCache), bytes.Repeat([]byte("k"), 200<<10)
 	frameReference := weak.Make(&frame[0])
 	for range 2 {
 		key := unsafe.String(&frame[0], 3)

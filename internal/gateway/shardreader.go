@@ -19,6 +19,9 @@ type shardReader struct {
 	writes *recency.Table
 	view   *topology.View
 	cache  *readCache
+	// cachesLocalReads is for listings outside turns. A local get costs little more than a cache lookup, and
+	// a listing in a turn precedes a commit to its folder.
+	cachesLocalReads bool
 }
 
 // chooseVersion goes back no further than the local replica needs, since old versions cost more to read.
@@ -58,7 +61,7 @@ func (r shardReader) listPage(ctx context.Context, snapshot keyspace.Version, op
 func (r shardReader) readPage(snapshot keyspace.Version, keys []string, cacheKey shard.ListOptions, read func(keyspace.Version) (shard.Page, error)) (shard.Page, error) {
 	span := versionSpan{last: snapshot}
 	// Only a replica can tell whether an old snapshot is still readable.
-	isCacheable := cacheKey.Range != keyspace.Range{} && r.router.GetLocalVersion(keys[0]) == 0 &&
+	isCacheable := cacheKey.Range != keyspace.Range{} && (r.cachesLocalReads || r.router.GetLocalVersion(keys[0]) == 0) &&
 		snapshot >= r.view.GetState().Watermarks.ConflictFloor
 	if isCacheable {
 		span.first = r.writes.FindOldestEquivalentVersion(snapshot, keys...)

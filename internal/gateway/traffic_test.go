@@ -57,7 +57,7 @@ func (c *trafficCounter) countWrite(from, to string, connectionID uint64, data [
 	link.frameCount, link.writeCount, link.byteCount = link.frameCount+frameCount, link.writeCount+1, link.byteCount+len(data)
 }
 
-// TestSimulatedPeakTraffic prints the figures of journal/direct-reads.md, for one client at the rate
+// TestSimulatedPeakTraffic prints the figures of journal/read-owners.md, for one client at the rate
 // of one load generator of a large cluster.
 func TestSimulatedPeakTraffic(t *testing.T) {
 	if !*isSimulationEnabled {
@@ -65,13 +65,13 @@ func TestSimulatedPeakTraffic(t *testing.T) {
 	}
 	const rate, warmup, duration = 1500, 5 * time.Second, 3 * time.Second
 	roles := slices.Concat(
-		slices.Repeat([]string{placement.RoleVoter}, 3), slices.Repeat([]string{placement.RoleGateway}, 8), slices.Repeat([]string{placement.RoleStorage}, 12))
-	for _, name := range []string{"no-reads", "gateway", "direct"} {
+		slices.Repeat([]string{placement.RoleVoter}, 3), slices.Repeat([]string{placement.RoleGateway}, 6), slices.Repeat([]string{placement.RoleStorage}, 12))
+	for _, name := range []string{workload.MixTransactions, workload.MixPeak} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
 				cluster := testcluster.Start(t, testcluster.Options{
-					NodeCount: len(roles), Seed: *simulationSeed, LogLevel: slog.LevelError, Init: quire.InitOptions{FaultTolerance: new(1), MaxShardBytes: 1 << 20},
+					NodeCount: len(roles), Seed: *simulationSeed, LogLevel: slog.LevelError, Init: quire.InitOptions{FaultTolerance: new(1)},
 					ConfigureNode: func(index int, config *node.Config) { config.Role, config.FS = roles[index], vfs.NewMem() },
 				})
 				counter := &trafficCounter{rolesByAddress: map[string]string{testcluster.ClientAddress: "client"}, remainingBytes: map[string]int{}, links: map[string]*linkTraffic{}}
@@ -79,14 +79,7 @@ func TestSimulatedPeakTraffic(t *testing.T) {
 					counter.rolesByAddress[cluster.GetAddress(index)] = role
 				}
 				cluster.Network.SetDelay(1400*time.Microsecond, 1400*time.Microsecond)
-				config := cluster.GetClientConfig()
-				config.DirectReads = name == "direct"
-				client, err := quire.Connect(t.Context(), config)
-				if err != nil {
-					t.Fatal(err)
-				}
-				defer client.Close()
-				backend := quirebackend.New(client)
+				backend := quirebackend.New(cluster.Connect())
 				parameters := namespace.Parameters{
 					FormatVersion: namespace.FormatVersion, ObjectCount: 200_000, Seed: *simulationSeed, ObjectBytes: 256, ManifestBytes: namespace.DefaultManifestBytes,
 				}
@@ -97,9 +90,7 @@ func TestSimulatedPeakTraffic(t *testing.T) {
 
 				options := workload.GetDefaultRunOptions()
 				options.Seed, options.Rate, options.Warmup, options.Duration, options.Sleep = *simulationSeed, rate, warmup, duration, time.Sleep
-				if options.StartAt = time.Now().Add(time.Second); name != "no-reads" {
-					options.Mix = workload.MixPeak
-				}
+				options.StartAt, options.Mix = time.Now().Add(time.Second), name
 				counter.from, counter.until = options.StartAt.Add(warmup), options.StartAt.Add(warmup+duration)
 				cluster.Network.SetTap(counter.countWrite)
 				report, err := workload.Run(t.Context(), backend, options)

@@ -195,7 +195,7 @@ func (g *Gateway) admitTurn(ctx context.Context, request *quirev1.ReadRequest) (
 	if !g.config.IsBusy() {
 		return admission.Ticket{}, nil
 	}
-	return g.turnSlots.WaitForAdmission(ctx, admission.NewFlow(getPrincipalName(ctx), getFirstKey(request)), 1)
+	return g.turnSlots.WaitForAdmission(ctx, admission.NewFlow(getPrincipalName(ctx), api.GetFirstKey(request)), 1)
 }
 
 // waitForTurn returns the snapshot of a granted turn, which is at least minSnapshot, or fresh for 0.

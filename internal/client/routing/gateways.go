@@ -111,6 +111,8 @@ type gatewayList struct {
 	preferred []*Gateway
 	byAddress map[string]*Gateway
 	byNodeID  map[uint64]*Gateway
+	// hasRemoteReads is set if at most half of the members are commit gateways, which then hold few shards or none.
+	hasRemoteReads bool
 }
 
 // setEndpoints replaces the discovered gateways. It must not run concurrently with itself.
@@ -141,6 +143,7 @@ func (r *Router) setEndpoints(endpoints []*quirev1.Endpoint) {
 		}
 		list.byNodeID[endpoint.NodeId] = list.byAddress[endpoint.Address]
 	}
+	list.hasRemoteReads = len(endpoints) > 0 && 2*len(list.preferred) <= len(endpoints)
 	advertisedCount, seedRank := len(list.all), rankOther
 	if len(endpoints) == 0 {
 		seedRank = rankCommitGateway

@@ -93,15 +93,5 @@ func (r *Router) PickHome(folder string) *Gateway {
 		}
 	}
 	// One gateway for each folder keeps its transactions in their order of arrival.
-	preferred := r.list.Load().preferred
-	getUsableAddress := func(index int) string {
-		if preferred[index].getRank() != rankCommitGateway {
-			return ""
-		}
-		return preferred[index].address
-	}
-	if index := turn.FindHome(folder, len(preferred), getUsableAddress); index >= 0 {
-		return preferred[index]
-	}
-	return nil
+	return r.findOwner(folder)
 }

@@ -39,6 +39,7 @@ type Router struct {
 	locationRequests lifetime.Signal
 	budget           retryBudget
 	trials           trialLimiter
+	reads            readCounter
 	// slowTransferTime is when a transfer that has outlasted the timeout last made progress, or nil.
 	slowTransferTime atomic.Pointer[time.Time]
 	// otherMemberTime is the time of the last attempt at a member that is no commit gateway.

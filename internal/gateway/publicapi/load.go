@@ -9,7 +9,6 @@ import (
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/cluster/statistics"
 	"github.com/palisade-docs/quire/internal/rpc/api"
-	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
 // recordLoad returns a handler that adds each call of handler to the load statistics.
@@ -22,16 +21,6 @@ func recordLoad[Request, Response any](
 		backend.RecordLoad(ctx, startTime, request, response, err)
 		return response, err
 	}
-}
-
-// readAppliedAndRecordLoad omits a failed call, which the client repeats as an ordinary read.
-func (b *Backend) readAppliedAndRecordLoad(ctx context.Context, request *quirev1.ReadRequest) (*quirev1.ReadResponse, error) {
-	startTime := time.Now()
-	response, err := b.ReadApplied(ctx, request)
-	if err == nil {
-		b.RecordLoad(ctx, startTime, request, response, nil)
-	}
-	return response, err
 }
 
 // recordTokenFailure counts a read or a search as failed if err means that its token could not be confirmed. It

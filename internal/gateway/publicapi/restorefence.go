@@ -181,7 +181,7 @@ func (b *Backend) searchAfterRestores(ctx context.Context, request *quirev1.Sear
 	}
 }
 
-// resolveUnfencedVersions makes the client discard its direct reads of fenced keys, and keep the others of the batch.
+// resolveUnfencedVersions makes the client discard the replicas' answers for fenced keys, and keep the others of the batch.
 func (b *Backend) resolveUnfencedVersions(ctx context.Context, request *quirev1.ResolveVersionsRequest) (*quirev1.ResolveVersionsResponse, error) {
 	response, err := b.ResolveVersions(ctx, request)
 	if err != nil {

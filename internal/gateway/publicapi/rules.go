@@ -38,7 +38,6 @@ var rules = map[string]rule{
 	api.ConfirmSnapshot.GetName(): {rights: auth.RightRead, confineRequest: adaptCheck(scope.confineConfirmation)},
 	api.LocateShards.GetName():    {rights: auth.RightRead, confineRequest: adaptCheck(scope.confineLocation)},
 	api.ResolveVersions.GetName(): {rights: auth.RightRead, confineRequest: adaptCheck(scope.confineResolution)},
-	api.ReadApplied.GetName():     {rights: auth.RightRead, confineRequest: scope.refuseRequest},
 
 	api.UploadPart.GetName():     {rights: auth.RightWrite},
 	api.FinishUpload.GetName():   {rights: auth.RightWrite},

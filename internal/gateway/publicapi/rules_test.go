@@ -97,7 +97,7 @@ func TestEveryTextFieldOfAnObjectRequestIsReviewed(t *testing.T) {
 func TestClusterWideObjectCallsNeedATokenWithoutAPrefix(t *testing.T) {
 	for _, name := range []string{
 		api.ExportHistory.GetName(), api.ImportHistory.GetName(),
-		api.ReadApplied.GetName(), api.ExportOutcomes.GetName(), api.ImportOutcomes.GetName(), api.SetRestoreFence.GetName(), api.GetRestoreFence.GetName(),
+		api.ExportOutcomes.GetName(), api.ImportOutcomes.GetName(), api.SetRestoreFence.GetName(), api.GetRestoreFence.GetName(),
 	} {
 		for prefix, isExpected := range map[string]bool{"": true, "acme/": false} {
 			if err := getRule(name).authorizeRequest(auth.Principal{Name: "service", Rights: auth.RightRead | auth.RightWrite, Prefix: prefix}, nil); (err == nil) != isExpected {

@@ -127,7 +127,6 @@ func NewServer(config Config) *Server {
 	s.objects.commit = admitEachCall(s, api.Commit.GetName(), handleMethod(s, api.Commit, s.serveCommit))
 	routeMethod(s, api.LocateShards, (*Backend).LocateShards)
 	routeMethod(s, api.ResolveVersions, (*Backend).resolveUnfencedVersions)
-	routeMethod(s, api.ReadApplied, (*Backend).readAppliedAndRecordLoad)
 	s.objects.takeTurn = routeMethod(s, api.TakeTurn, (*Backend).TakeTurn)
 	s.objects.endTurn = routeMethod(s, api.EndTurn, (*Backend).EndTurn)
 	routeMethod(s, api.ConfirmSnapshot, (*Backend).ConfirmSnapshot)

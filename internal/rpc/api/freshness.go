@@ -25,6 +25,18 @@ func ListReadFolders(request *quirev1.ReadRequest) []string {
 	return slices.Compact(folders)
 }
 
+// GetFirstKey returns the prefix of the first listing of request, or else the key of its first get, or "".
+func GetFirstKey(request *quirev1.ReadRequest) string {
+	switch {
+	case len(request.Lists) > 0:
+		return request.Lists[0].GetPrefix()
+	case len(request.Gets) > 0:
+		return request.Gets[0].GetKey()
+	default:
+		return ""
+	}
+}
+
 // Freshness states that the folders of a read did not change from EquivalentVersion through Snapshot, which is fresh.
 type Freshness struct{ Snapshot, EquivalentVersion keyspace.Version }
 

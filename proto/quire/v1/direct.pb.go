@@ -484,11 +484,10 @@ const file_proto_quire_v1_direct_proto_rawDesc = "" +
 	"\x04keys\x18\x01 \x03(\tR\x04keys\"f\n" +
 	"\x17ResolveVersionsResponse\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12/\n" +
-	"\x13equivalent_versions\x18\x02 \x03(\x04R\x12equivalentVersions2\xf8\x01\n" +
+	"\x13equivalent_versions\x18\x02 \x03(\x04R\x12equivalentVersions2\xba\x01\n" +
 	"\x11DirectReadService\x12M\n" +
 	"\fLocateShards\x12\x1d.quire.v1.LocateShardsRequest\x1a\x1e.quire.v1.LocateShardsResponse\x12V\n" +
-	"\x0fResolveVersions\x12 .quire.v1.ResolveVersionsRequest\x1a!.quire.v1.ResolveVersionsResponse\x12<\n" +
-	"\vReadApplied\x12\x15.quire.v1.ReadRequest\x1a\x16.quire.v1.ReadResponseB7Z5github.com/palisade-docs/quire/proto/quire/v1;quirev1b\x06proto3"
+	"\x0fResolveVersions\x12 .quire.v1.ResolveVersionsRequest\x1a!.quire.v1.ResolveVersionsResponseB7Z5github.com/palisade-docs/quire/proto/quire/v1;quirev1b\x06proto3"
 
 var (
 	file_proto_quire_v1_direct_proto_rawDescOnce sync.Once
@@ -512,8 +511,6 @@ var file_proto_quire_v1_direct_proto_goTypes = []any{
 	(*ResolveVersionsResponse)(nil), // 5: quire.v1.ResolveVersionsResponse
 	(*PackedLocations_Segment)(nil), // 6: quire.v1.PackedLocations.Segment
 	(*PackedLocations_Shard)(nil),   // 7: quire.v1.PackedLocations.Shard
-	(*ReadRequest)(nil),             // 8: quire.v1.ReadRequest
-	(*ReadResponse)(nil),            // 9: quire.v1.ReadResponse
 }
 var file_proto_quire_v1_direct_proto_depIdxs = []int32{
 	3, // 0: quire.v1.LocateShardsResponse.shards:type_name -> quire.v1.ShardLocation
@@ -522,12 +519,10 @@ var file_proto_quire_v1_direct_proto_depIdxs = []int32{
 	7, // 3: quire.v1.PackedLocations.shards:type_name -> quire.v1.PackedLocations.Shard
 	0, // 4: quire.v1.DirectReadService.LocateShards:input_type -> quire.v1.LocateShardsRequest
 	4, // 5: quire.v1.DirectReadService.ResolveVersions:input_type -> quire.v1.ResolveVersionsRequest
-	8, // 6: quire.v1.DirectReadService.ReadApplied:input_type -> quire.v1.ReadRequest
-	1, // 7: quire.v1.DirectReadService.LocateShards:output_type -> quire.v1.LocateShardsResponse
-	5, // 8: quire.v1.DirectReadService.ResolveVersions:output_type -> quire.v1.ResolveVersionsResponse
-	9, // 9: quire.v1.DirectReadService.ReadApplied:output_type -> quire.v1.ReadResponse
-	7, // [7:10] is the sub-list for method output_type
-	4, // [4:7] is the sub-list for method input_type
+	1, // 6: quire.v1.DirectReadService.LocateShards:output_type -> quire.v1.LocateShardsResponse
+	5, // 7: quire.v1.DirectReadService.ResolveVersions:output_type -> quire.v1.ResolveVersionsResponse
+	6, // [6:8] is the sub-list for method output_type
+	4, // [4:6] is the sub-list for method input_type
 	4, // [4:4] is the sub-list for extension type_name
 	4, // [4:4] is the sub-list for extension extendee
 	0, // [0:4] is the sub-list for field type_name

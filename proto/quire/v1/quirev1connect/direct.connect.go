@@ -39,9 +39,6 @@ const (
 	// DirectReadServiceResolveVersionsProcedure is the fully-qualified name of the DirectReadService's
 	// ResolveVersions RPC.
 	DirectReadServiceResolveVersionsProcedure = "/quire.v1.DirectReadService/ResolveVersions"
-	// DirectReadServiceReadAppliedProcedure is the fully-qualified name of the DirectReadService's
-	// ReadApplied RPC.
-	DirectReadServiceReadAppliedProcedure = "/quire.v1.DirectReadService/ReadApplied"
 )
 
 // DirectReadServiceClient is a client for the quire.v1.DirectReadService service.
@@ -49,8 +46,6 @@ type DirectReadServiceClient interface {
 	LocateShards(context.Context, *v1.LocateShardsRequest) (*v1.LocateShardsResponse, error)
 	// Takes one fresh snapshot for many reads.
 	ResolveVersions(context.Context, *v1.ResolveVersionsRequest) (*v1.ResolveVersionsResponse, error)
-	// Answers one get or listing at the version that the node's replica has applied, which may be stale.
-	ReadApplied(context.Context, *v1.ReadRequest) (*v1.ReadResponse, error)
 }
 
 // NewDirectReadServiceClient constructs a client for the quire.v1.DirectReadService service. By
@@ -76,12 +71,6 @@ func NewDirectReadServiceClient(httpClient connect.HTTPClient, baseURL string, o
 			connect.WithSchema(directReadServiceMethods.ByName("ResolveVersions")),
 			connect.WithClientOptions(opts...),
 		),
-		readApplied: connect.NewClient[v1.ReadRequest, v1.ReadResponse](
-			httpClient,
-			baseURL+DirectReadServiceReadAppliedProcedure,
-			connect.WithSchema(directReadServiceMethods.ByName("ReadApplied")),
-			connect.WithClientOptions(opts...),
-		),
 	}
 }
 
@@ -89,7 +78,6 @@ func NewDirectReadServiceClient(httpClient connect.HTTPClient, baseURL string, o
 type directReadServiceClient struct {
 	locateShards    *connect.Client[v1.LocateShardsRequest, v1.LocateShardsResponse]
 	resolveVersions *connect.Client[v1.ResolveVersionsRequest, v1.ResolveVersionsResponse]
-	readApplied     *connect.Client[v1.ReadRequest, v1.ReadResponse]
 }
 
 // LocateShards calls quire.v1.DirectReadService.LocateShards.
@@ -110,22 +98,11 @@ func (c *directReadServiceClient) ResolveVersions(ctx context.Context, req *v1.R
 	return nil, err
 }
 
-// ReadApplied calls quire.v1.DirectReadService.ReadApplied.
-func (c *directReadServiceClient) ReadApplied(ctx context.Context, req *v1.ReadRequest) (*v1.ReadResponse, error) {
-	response, err := c.readApplied.CallUnary(ctx, connect.NewRequest(req))
-	if response != nil {
-		return response.Msg, err
-	}
-	return nil, err
-}
-
 // DirectReadServiceHandler is an implementation of the quire.v1.DirectReadService service.
 type DirectReadServiceHandler interface {
 	LocateShards(context.Context, *v1.LocateShardsRequest) (*v1.LocateShardsResponse, error)
 	// Takes one fresh snapshot for many reads.
 	ResolveVersions(context.Context, *v1.ResolveVersionsRequest) (*v1.ResolveVersionsResponse, error)
-	// Answers one get or listing at the version that the node's replica has applied, which may be stale.
-	ReadApplied(context.Context, *v1.ReadRequest) (*v1.ReadResponse, error)
 }
 
 // NewDirectReadServiceHandler builds an HTTP handler from the service implementation. It returns
@@ -147,20 +124,12 @@ func NewDirectReadServiceHandler(svc DirectReadServiceHandler, opts ...connect.H
 		connect.WithSchema(directReadServiceMethods.ByName("ResolveVersions")),
 		connect.WithHandlerOptions(opts...),
 	)
-	directReadServiceReadAppliedHandler := connect.NewUnaryHandlerSimple(
-		DirectReadServiceReadAppliedProcedure,
-		svc.ReadApplied,
-		connect.WithSchema(directReadServiceMethods.ByName("ReadApplied")),
-		connect.WithHandlerOptions(opts...),
-	)
 	return "/quire.v1.DirectReadService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case DirectReadServiceLocateShardsProcedure:
 			directReadServiceLocateShardsHandler.ServeHTTP(w, r)
 		case DirectReadServiceResolveVersionsProcedure:
 			directReadServiceResolveVersionsHandler.ServeHTTP(w, r)
-		case DirectReadServiceReadAppliedProcedure:
-			directReadServiceReadAppliedHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -176,8 +145,4 @@ func (UnimplementedDirectReadServiceHandler) LocateShards(context.Context, *v1.L
 
 func (UnimplementedDirectReadServiceHandler) ResolveVersions(context.Context, *v1.ResolveVersionsRequest) (*v1.ResolveVersionsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quire.v1.DirectReadService.ResolveVersions is not implemented"))
-}
-
-func (UnimplementedDirectReadServiceHandler) ReadApplied(context.Context, *v1.ReadRequest) (*v1.ReadResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quire.v1.DirectReadService.ReadApplied is not implemented"))
 }

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -14,10 +16,10 @@ import (
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
-func TestDirectReadsIncludeEveryAcknowledgedCommit(t *testing.T) {
-	const firstStorageIndex = 4
+func TestCachedReadsIncludeEveryAcknowledgedCommit(t *testing.T) {
+	const firstStorageIndex = 6
 	roles := []string{
-		placement.RoleVoter, placement.RoleVoter, placement.RoleVoter, placement.RoleGateway,
+		placement.RoleVoter, placement.RoleVoter, placement.RoleVoter, placement.RoleGateway, placement.RoleGateway, placement.RoleGateway,
 		placement.RoleStorage, placement.RoleStorage, placement.RoleStorage,
 	}
 	options := testcluster.Options{
@@ -26,29 +28,38 @@ func TestDirectReadsIncludeEveryAcknowledgedCommit(t *testing.T) {
 	}
 	runWithCluster(t, options, func(t *testing.T, cluster *testcluster.Cluster, writer *quire.Client) {
 		cluster.Network.SetDelay(time.Millisecond, time.Millisecond)
-		config := cluster.GetClientConfig()
-		config.DirectReads = true
-		reader, err := quire.Connect(t.Context(), config)
-		requireNoError(t, err)
-		defer reader.Close()
+		reader := cluster.Connect()
 
 		quietBody := string(slices.Repeat([]byte("q"), 4096))
 		putText(t, writer, "quiet/note", quietBody)
 		time.Sleep(3 * time.Second)
-		var gatewayBytes atomic.Int64
+		var fetchCount atomic.Int64
+		var answeringGateways sync.Map
 		cluster.Network.SetTap(func(from, to string, _ uint64, data []byte) {
-			if from == cluster.GetAddress(firstStorageIndex-1) && to == testcluster.ClientAddress {
-				gatewayBytes.Add(int64(len(data)))
+			if !strings.Contains(string(data), quietBody) {
+				return
+			}
+			if to == testcluster.ClientAddress {
+				answeringGateways.Store(from, true)
+			} else {
+				fetchCount.Add(1)
 			}
 		})
-		for range 10 {
-			requireEqual(t, "body", getText(t, reader, "quiet/note"), quietBody)
+		// The first reads go to the folder's owner. Once the folder is hot, each gateway fetches the body once.
+		for _, step := range []struct{ readCount, expectedGatewayCount int }{{20, 1}, {200, 3}} {
+			for range step.readCount {
+				requireEqual(t, "body", getText(t, reader, "quiet/note"), quietBody)
+			}
+			gatewayCount := 0
+			for range answeringGateways.Range {
+				gatewayCount++
+			}
+			requireEqual(t, "answering gateways", gatewayCount, step.expectedGatewayCount)
+			requireEqual(t, "fetches of the body", int(fetchCount.Load()), step.expectedGatewayCount)
 		}
-		if gatewayBytes.Load() >= int64(len(quietBody)) {
-			t.Errorf("the gateway sent %d bytes for reads of an unchanged folder, expected no body", gatewayBytes.Load())
-		}
+		cluster.Network.SetTap(nil)
 
-		// One replica goes on answering the client, but learns of no commit.
+		// One replica learns of no commit.
 		for index := range firstStorageIndex {
 			cluster.Network.SetBlocked(cluster.GetAddress(index), cluster.GetAddress(firstStorageIndex), true)
 		}

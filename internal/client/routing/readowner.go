@@ -1,0 +1,61 @@
+package routing
+
+import (
+	"sync/atomic"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/palisade-docs/quire/internal/data/turn"
+)
+
+const (
+	// readWindowLength is the number of reads after which readCounter starts again.
+	readWindowLength = 1024
+	// One folder sends its owner at most 1/hotFolderDivisor of a gateway's mean share of the reads.
+	hotFolderDivisor = 4
+)
+
+// readCounter estimates how many of a client's recent reads each folder had. A collision or a race
+// only changes which gateway serves a read.
+type readCounter struct {
+	totalCount   atomic.Uint32
+	folderCounts [readWindowLength]atomic.Int32
+}
+
+// countRead returns the reads of folder in the current window, including this one.
+func (c *readCounter) countRead(folder string) int {
+	if c.totalCount.Add(1)%readWindowLength == 0 {
+		for index := range c.folderCounts {
+			c.folderCounts[index].Store(0)
+		}
+	}
+	return int(c.folderCounts[xxhash.Sum64String(folder)%readWindowLength].Add(1))
+}
+
+// PickReadGateway returns the gateway for a read of folder outside a transaction, or nil. Where gateways read from
+// other nodes, that is the folder's owner, so that their caches hold different results. The excess of a hot
+// folder, and all reads of a small cluster, rotate over the gateways. See journal/read-owners.md.
+func (r *Router) PickReadGateway(folder string) *Gateway {
+	list := r.list.Load()
+	if list.hasRemoteReads && folder != "" && r.reads.countRead(folder)*len(list.preferred)*hotFolderDivisor <= readWindowLength {
+		if owner := r.findOwner(folder); owner != nil && !owner.hasRecentOverload() {
+			return owner
+		}
+	}
+	return r.PickCommitGateway(nil)
+}
+
+// findOwner returns the usable commit gateway that rendezvous hashing assigns to folder, or nil.
+func (r *Router) findOwner(folder string) *Gateway {
+	preferred := r.list.Load().preferred
+	getUsableAddress := func(index int) string {
+		if preferred[index].getRank() != rankCommitGateway {
+			return ""
+		}
+		return preferred[index].address
+	}
+	if index := turn.FindHome(folder, len(preferred), getUsableAddress); index >= 0 {
+		return preferred[index]
+	}
+	return nil
+}
