@@ -413,7 +413,7 @@ follow an API, or only add cases. No seed, timeout, bound or workload size of a 
 |---|---|
 | `TestRepeatedInitCompletesAnInterruptedOne` replaces the test of the error's advice | Stricter: it demands a working cluster, for three sets of empty nodes. The advice remains for `CountFromOne`, and no test checks it |
 | It also replaces the expected failure of an interrupted initialization | **Narrower**: that demanded a commit without a second `cluster init`. [Justified](bug-shards-1-interrupted-init.md), since two lost disks look the same |
-| `TestRepeatedInitDiscardsNoClusterThatHadALeader` is new | **Too weak** at a83a76a1. A mutant without the leader check of `listUnstartedMembers` passed, because the surviving node received the command and refused earlier. It fails once the first endpoint is an empty node. Real processes refused in both orders |
+| `TestRepeatedInitDiscardsNoClusterThatHadALeader` is new | **Too weak** at a83a76a1. A mutant without the leader check of `listUnstartedMembers` passed, because the surviving node received the command and refused earlier. 6a948516 added a case whose first endpoint is empty, and the mutant now fails. Real processes refused in both orders |
 | Five cases of `TestLateWriteUndoesNoWriteOfAnotherClient` replace the expected failure of a late transaction | Stricter: the same delay, timeout and assertions, with a second timeout. All five fail on a mutant that sends no guard version |
 | Unit tests of eviction, page truncation and the wait for the heap replace `TestKnownIssueReplacedKeysExceedHalfOfTheMemory` | **Not as strict**. Each mechanism has a test, and a mutant that never waits fails one. But the bound of half the memory became one on the measured heap, and none of them bounds the total. That rests on [single measurements](index-memory-pressure.md) |
 | The expected failures of a lost shard, a split with a backlog, a full voter, two crashes in zones, a fast clock, skipped versions and a burst of S3 copies became tests | As strict: the bodies are unchanged, or assert more |
