@@ -11,10 +11,13 @@ import "time"
 // minBusySize is the batch size from which waiting is expected to collect more callers.
 const minBusySize = 8
 
+// minAmortizedSize is the batch size from which a longer interval saves too little for its latency.
+const minAmortizedSize = 16
+
 // Spacing is the distance of batches under load.
 type Spacing struct {
 	Interval time.Duration
-	// SavesCPU doubles Interval, and applies it to all but a lone caller. It suits a fast network, where latency has
+	// SavesCPU doubles Interval after a small batch, and applies it to all but a lone caller. It suits a fast network, where latency has
 	// room and small batches would otherwise follow each other closely. See journal/primary-gateway.md.
 	SavesCPU bool
 }
@@ -28,6 +31,7 @@ type Batch struct {
 
 // WaitForNext returns when the batch after b may start.
 func (b Batch) WaitForNext(spacing Spacing, duration *MeanDuration) {
+	spacing.SavesCPU = spacing.SavesCPU && b.Size < minAmortizedSize
 	remaining := duration.StretchInterval(spacing) - time.Since(b.StartedAt)
 	if remaining <= 0 {
 		return

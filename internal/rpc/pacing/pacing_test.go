@@ -43,7 +43,7 @@ func TestSavingCPUDelaysAllButALoneCaller(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		done := make(chan struct{})
 		close(done)
-		for size, expected := range map[int]time.Duration{1: 0, 2: 2 * time.Millisecond} {
+		for size, expected := range map[int]time.Duration{1: 0, 2: 2 * time.Millisecond, minAmortizedSize: time.Millisecond} {
 			batch := Batch{StartedAt: time.Now(), Size: size, Done: done}
 			if batch.WaitForNext(Spacing{Interval: time.Millisecond, SavesCPU: true}, new(MeanDuration)); time.Since(batch.StartedAt) != expected {
 				t.Errorf("a batch of size %d delayed the next by %v, expected %v", size, time.Since(batch.StartedAt), expected)
