@@ -53,3 +53,6 @@ At 35,000/s the three nodes write 335 MB/s to their one disk, and a sync takes 2
 
 **Not kept:** a Raft tail marker that copies only batches of up to 8 KiB, and otherwise follows the log's sync. It saved 1.4 KB of 9.1. In three alternating pairs the closed-loop rate rose
 from 25,228, 29,853 and 32,982 to 27,002, 31,363 and 34,194/s. But in the two quiet pairs at 25,000/s, p99 rose from 50 and 34 to 54 and 38 ms, and separate machines would only pay the second sync.
+
+**Narrowed afterwards.** At 20,000/s the long spacing gave a p50 of 12.0 to 12.6 ms and a p99 of 28 to 42, above the limit of 25. It now applies only after a batch of under 16. On another
+machine that gave 11.0 to 14.2 and 26 to 40 ms, at 553 to 599 µs instead of 486 to 519. Release 0.4.0 was slower there too (p50 13.5 to 19.6 against 8.4 and 10.6 ms), so the effect is not isolated.
