@@ -29,6 +29,7 @@ type objectAttributes struct {
 }
 
 type putOptions struct {
+	checkpointPath string
 	objectAttributes
 	expectedSHA256 []byte
 	writeTime      time.Time
@@ -56,6 +57,11 @@ func WithWriteTime(writeTime time.Time) PutOption {
 // WithSHA256 refuses a body that has a different digest with ErrChecksumMismatch.
 func WithSHA256(digest [sha256.Size]byte) PutOption {
 	return func(options *putOptions) { options.expectedSHA256 = digest[:] }
+}
+
+// WithCheckpoint is UseCheckpoint for PutStream, which deletes the file after the commit.
+func WithCheckpoint(path string) PutOption {
+	return func(options *putOptions) { options.checkpointPath = path }
 }
 
 // WithKeyDependency aborts the attempt if the key is written after its snapshot, or a folder above it is
@@ -121,6 +127,14 @@ type UploadOption func(*uploadOptions)
 type uploadOptions struct {
 	expectedSize   *int64
 	expectedSHA256 []byte
+	checkpointPath string
+}
+
+// UseCheckpoint records the stored parts in the file at path. Within the upload lease, a later call with that
+// file and the same credential reads its body from the start, but sends only from the first part that is absent
+// or differs. The caller deletes the file after the commit.
+func UseCheckpoint(path string) UploadOption {
+	return func(options *uploadOptions) { options.checkpointPath = path }
 }
 
 // ExpectSize refuses a body that has a different size with ErrChecksumMismatch.

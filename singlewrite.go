@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"os"
 )
 
 // Put commits a transaction with one Tx.Put.
@@ -15,6 +16,8 @@ func (c *Client) Put(ctx context.Context, key string, body []byte, options ...Pu
 // to combine the put with other writes, use Upload and Tx.PutUpload.
 func (c *Client) PutStream(ctx context.Context, key string, body io.Reader, options ...PutOption) (Result, error) {
 	put := newPutWrite(key, nil, nil, options)
+	checkpointPath := put.put.checkpointPath
+	put.put.checkpointPath = ""
 	if err := put.validateWrite(); err != nil {
 		return Result{}, err
 	}
@@ -25,16 +28,20 @@ func (c *Client) PutStream(ctx context.Context, key string, body io.Reader, opti
 	if err != nil {
 		return Result{}, err
 	}
-	if isEnd {
+	if isEnd && checkpointPath == "" {
 		put.put.body = head
 		return c.commitWrite(ctx, put)
 	}
-	put.put.upload, err = c.uploadBody(ctx, io.MultiReader(bytes.NewReader(head), body), uploadOptions{expectedSHA256: put.put.expectedSHA256})
+	put.put.upload, err = c.uploadBody(ctx, io.MultiReader(bytes.NewReader(head), body), uploadOptions{expectedSHA256: put.put.expectedSHA256, checkpointPath: checkpointPath})
 	if err != nil {
 		return Result{}, err
 	}
 	defer put.put.upload.Release()
-	return c.commitWrite(ctx, put)
+	result, err := c.commitWrite(ctx, put)
+	if err == nil && checkpointPath != "" {
+		_ = os.Remove(checkpointPath) // A remaining file is validated before its next use.
+	}
+	return result, err
 }
 
 // Delete commits a transaction with one Tx.Delete.

@@ -7,6 +7,7 @@ import (
 	"encoding"
 	"hash"
 	"io"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -68,6 +69,13 @@ func (c *Client) uploadBody(ctx context.Context, body io.Reader, options uploadO
 		return nil, newError(CodeTooLarge, "expected size %d exceeds the limit of %d bytes", *size, int64(MaxObjectBytes))
 	}
 	state := &uploader{client: c, options: options, upload: &Upload{}, digest: sha256.New()}
+	if options.checkpointPath != "" {
+		var err error
+		if state.checkpoint, err = c.openCheckpoint(ctx, options.checkpointPath); err != nil {
+			return nil, err
+		}
+		defer state.checkpoint.closeFile()
+	}
 	err := state.sendParts(ctx, body)
 	if err == nil {
 		err = state.finishUpload(ctx)
@@ -88,6 +96,11 @@ type uploader struct {
 	// parts is in body order. Each element is filled by the goroutine that sends the part.
 	parts    []*uploadedPart
 	progress atomic.Uint64
+
+	checkpoint *uploadCheckpoint
+	// unrecordedParts are the sent parts that checkpoint lacks, in body order. checkpointMutex guards it.
+	checkpointMutex sync.Mutex
+	unrecordedParts []*uploadedPart
 }
 
 // uploadedPart is one UploadPart call. Closing done publishes the other fields.
@@ -95,6 +108,10 @@ type uploadedPart struct {
 	done    chan struct{}
 	token   []byte
 	gateway *routing.Gateway
+	// prefixDigest is the SHA-256 of the body through the end of the part.
+	prefixDigest []byte
+	// isStored is guarded by uploader.checkpointMutex.
+	isStored bool
 }
 
 // sendParts reads and hashes on the caller's goroutine while earlier parts are in flight.
@@ -180,6 +197,14 @@ func (u *uploader) preparePart(data []byte) func(context.Context) error {
 		request.Sha256State, _ = u.digest.(encoding.BinaryMarshaler).MarshalBinary()
 	}
 	u.digest.Write(data)
+	part.prefixDigest = u.digest.Sum(nil)
+	if response := u.checkpoint.reusePart(part.prefixDigest); response != nil {
+		u.completePart(part, part == first, response)
+		return func(context.Context) error { return nil }
+	}
+	u.checkpointMutex.Lock()
+	u.unrecordedParts = append(u.unrecordedParts, part)
+	u.checkpointMutex.Unlock()
 	return func(ctx context.Context) error {
 		options := routing.Options{HedgeDelay: routing.TransferHedgeDelay, Progress: &u.progress}
 		if part != first {
@@ -194,12 +219,22 @@ func (u *uploader) preparePart(data []byte) func(context.Context) error {
 		if err != nil {
 			return err
 		}
-		part.token, part.gateway = response.Part, options.Gateway
-		if part == first {
-			u.upload.lease = u.client.startUploadLease(response)
-		}
-		close(part.done)
+		part.gateway = options.Gateway
+		u.completePart(part, part == first, response)
 		return nil
+	}
+}
+
+// completePart publishes the token of part, and appends the stored parts before the first unfinished one to the checkpoint.
+func (u *uploader) completePart(part *uploadedPart, isFirst bool, response *quirev1.UploadPartResponse) {
+	if part.token = response.Part; isFirst {
+		u.upload.lease = u.client.startUploadLease(response)
+	}
+	close(part.done)
+	u.checkpointMutex.Lock()
+	defer u.checkpointMutex.Unlock()
+	for part.isStored = true; len(u.unrecordedParts) > 0 && u.unrecordedParts[0].isStored; u.unrecordedParts = u.unrecordedParts[1:] {
+		u.checkpoint.appendPart(u.unrecordedParts[0].prefixDigest, u.unrecordedParts[0].token)
 	}
 }
 

@@ -76,6 +76,9 @@ func (w *write) validateWrite() error {
 }
 
 func (p *putWrite) validatePut(key string) error {
+	if p.checkpointPath != "" {
+		return newError(CodeInvalidArgument, "WithCheckpoint applies only to PutStream; pass UseCheckpoint to Upload instead")
+	}
 	if err := p.validateAttributes(key); err != nil {
 		return err
 	}

@@ -4,6 +4,9 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -44,7 +47,7 @@ func TestConformance(t *testing.T) {
 			"IdempotencyKey": testIdempotencyKey, "LargeBodies": testLargeBodies, "PagedResponses": testPagedResponses, "Search": testSearch,
 		},
 		{"Credentials": testCredentials, "LostResponse": testLostResponse, "UnresponsiveNode": testUnresponsiveNode},
-		{"UnknownOutcome": testUnknownOutcome},
+		{"UnknownOutcome": testUnknownOutcome, "ResumedUpload": testResumedUpload},
 		{"LateCommit": testLateCommit},
 		{"LateCommitAfterOwnDelete": testLateCommitAfterOwnDelete},
 	} {
@@ -151,6 +154,40 @@ func testLargeBodies(t *testing.T, s scenario) {
 		body := strings.Repeat(write.Value, write.RepeatCount)
 		requireValues(t, d.runCommand(s.newTransaction("download ~/body", "get ~/body")), fmt.Sprintf("%x", sha256.Sum256([]byte(body))), body)
 	}
+}
+
+// A resent part has a new chunk id, so an unchanged line of the checkpoint file is a reused part.
+func testResumedUpload(t *testing.T, s scenario) {
+	path := filepath.Join(t.TempDir(), "checkpoint")
+	uploadBody := func(d *driver, value string, byteCount int) (lines []string) {
+		d.runCommand(command{Operation: "transact", Steps: []step{{Operation: "upload", Key: s.prefix + "body", Value: value, RepeatCount: byteCount, CheckpointPath: path}}})
+		requireNoError(t, s.checkBody(t, s.prefix+"body", strings.Repeat(value, byteCount)))
+		content, err := os.ReadFile(path)
+		requireNoError(t, err)
+		return slices.Collect(strings.Lines(string(content)))
+	}
+	connectToNode := func(language string, nodeIndex int) *driver {
+		config := s.config
+		config.Endpoints, config.UseDiscovery = config.Endpoints[nodeIndex:][:1], false
+		return connectDriver(t, language, config)
+	}
+	earlier, d := uploadBody(connectToNode("go", 0), "a", 4<<20+1), connectToNode(s.language, 1)
+	requireNoError(t, os.WriteFile(path, []byte(strings.Join(earlier, "")+earlier[1][:101]), 0o600))
+	resumed := uploadBody(d, "a", 4<<20+2)
+	requireEqual(t, "line count", len(resumed), 3)
+	requireEqual(t, "line of the first part", resumed[1], earlier[1])
+	requireEqual(t, "reuse of all parts in Go", slices.Equal(uploadBody(connectToNode("go", 0), "a", 4<<20+2), resumed), true)
+
+	// The second line has the digest of the body, and the part of another.
+	other := uploadBody(d, "b", 10)
+	requireNoError(t, os.WriteFile(path, []byte(other[0]+other[1][:64]+earlier[1][64:]), 0o600))
+	requireEqual(t, "line count", len(uploadBody(d, "b", 10)), 2)
+
+	requireNoError(t, os.WriteFile(path, []byte("user data"), 0o600))
+	requireCode(t, d.tryCommand(command{Operation: "transact", Steps: []step{{Operation: "upload", Key: s.prefix + "body", CheckpointPath: path}}}), "invalid_argument")
+	content, err := os.ReadFile(path)
+	requireNoError(t, err)
+	requireEqual(t, "content of the refused file", string(content), "user data")
 }
 
 // The transaction exceeds a page of a listing, and a response of a watch.

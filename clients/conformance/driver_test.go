@@ -48,9 +48,10 @@ type step struct {
 	Operation string `json:"operation"`
 	Key       string `json:"key"`
 	// Value is a destination, or a body that is repeated RepeatCount times.
-	Value       string `json:"value"`
-	RepeatCount int    `json:"repeatCount"`
-	Recursive   bool   `json:"recursive"`
+	Value          string `json:"value"`
+	RepeatCount    int    `json:"repeatCount"`
+	Recursive      bool   `json:"recursive"`
+	CheckpointPath string `json:"checkpointPath,omitempty"`
 }
 
 type reply struct {

@@ -117,7 +117,7 @@ func (d *goDriver) runStep(ctx context.Context, tx *quire.Tx, next step) (values
 	case operation == "put":
 		tx.Put(next.Key, body, quire.WithContentType("text/plain"), quire.WithMetadata(map[string]string{"note": "é"}))
 	case operation == "upload":
-		upload, err := d.client.Upload(ctx, bytes.NewReader(body))
+		upload, err := d.client.Upload(ctx, bytes.NewReader(body), quire.UseCheckpoint(next.CheckpointPath))
 		if err != nil {
 			return nil, err
 		}

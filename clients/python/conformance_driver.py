@@ -33,7 +33,8 @@ def run_step(client: quire.Client, transaction: quire.Transaction, step: JsonObj
         case "put":
             transaction.put_object(key, body, content_type="text/plain", metadata={"note": "é"})
         case "upload":
-            transaction.put_object(key, client.upload_body(io.BytesIO(body)))
+            upload = client.upload_body(io.BytesIO(body), checkpoint_path=step.get("checkpointPath"))
+            transaction.put_object(key, upload)
         case "delete":
             transaction.delete_object(key, recursive=recursive)
         case "move":

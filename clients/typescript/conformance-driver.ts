@@ -11,6 +11,7 @@ interface Step {
   value: string;
   repeatCount: number;
   recursive: boolean;
+  checkpointPath?: string;
 }
 
 interface Command {
@@ -35,7 +36,7 @@ async function getText(transaction: Transaction, key: string): Promise<string | 
   return result && new TextDecoder().decode(result.body);
 }
 
-async function runStep(client: Client, transaction: Transaction, { operation, key, value, repeatCount, recursive }: Step): Promise<string[]> {
+async function runStep(client: Client, transaction: Transaction, { operation, key, value, repeatCount, recursive, checkpointPath }: Step): Promise<string[]> {
   const body = Buffer.from(value.repeat(Math.max(repeatCount, 1)));
   switch (operation) {
     case "get":
@@ -63,7 +64,7 @@ async function runStep(client: Client, transaction: Transaction, { operation, ke
       transaction.putObject(key, body, { contentType: "text/plain", metadata: { note: "é" } });
       break;
     case "upload":
-      transaction.putObject(key, await client.uploadBody(Readable.from([body.subarray(0, 1000), body.subarray(1000)])));
+      transaction.putObject(key, await client.uploadBody(Readable.from([body.subarray(0, 1000), body.subarray(1000)]), { checkpointPath }));
       break;
     case "delete":
       transaction.deleteObject(key, { recursive });

@@ -6,7 +6,7 @@ import { type Change, SearchRequestSchema, type SearchResponse, SearchService, t
 import { type Result, type TransactionFunction, type TransactionOptions, TransactionRunner } from "./retry.js";
 import { type ClientOptions, Router } from "./router.js";
 import { Snapshot } from "./snapshot.js";
-import { type BodySource, type Upload, uploadBody } from "./upload.js";
+import { type BodySource, type Upload, uploadBody, type UploadOptions } from "./upload.js";
 
 const DEFAULT_SEARCH_WAIT_MS = 5_000n;
 const MAX_SEARCH_WAIT_MS = 30_000n;
@@ -66,8 +66,8 @@ export class Client {
   }
 
   /** Streams source. Pass the result to Transaction.putObject within the upload lease. */
-  uploadBody(source: BodySource): Promise<Upload> {
-    return uploadBody(this.router, source);
+  uploadBody(source: BodySource, options?: UploadOptions): Promise<Upload> {
+    return uploadBody(this.router, source, options);
   }
 
   /** Restarts the lease of an uncommitted upload. */

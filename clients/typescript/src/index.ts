@@ -6,4 +6,4 @@ export type { Result, TransactionFunction, TransactionOptions } from "./retry.js
 export type { ClientOptions } from "./router.js";
 export type { Listing, ListOptions, Snapshot, StoredObject } from "./snapshot.js";
 export type { PutOptions, Transaction, TransferOptions } from "./transaction.js";
-export type { BodySource, Upload } from "./upload.js";
+export type { BodySource, Upload, UploadOptions } from "./upload.js";

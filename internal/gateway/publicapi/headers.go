@@ -28,13 +28,16 @@ var supportedHeaders = map[string][]string{
 }
 
 // singleValueHeaders are those of which a call reads only the first value.
-var singleValueHeaders = []string{"Content-Type", "Content-Encoding", "Range", "If-Range", sha256Header, api.LineageHeader}
+var singleValueHeaders = []string{"Content-Type", "Content-Encoding", "Range", "If-Range", sha256Header, previousPartHeader, api.LineageHeader}
 
 // validateHeaders refuses the input that the method of request would ignore.
 func validateHeaders(request *http.Request) error {
 	supported, isKnownMethod := supportedHeaders[request.Method]
 	if !isKnownMethod {
 		return nil
+	}
+	if request.URL.Path == uploadPartsPath {
+		supported = []string{previousPartHeader}
 	}
 	for name, values := range request.Header {
 		isSignificant := slices.ContainsFunc(significantHeaderPrefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) })

@@ -22,11 +22,13 @@ const (
 	PlainPathPrefix = "/v1/"
 	objectsPath     = PlainPathPrefix + "objects/"
 	uploadsPath     = PlainPathPrefix + "uploads"
+	uploadPartsPath = uploadsPath + "/parts"
 
 	versionHeader       = "Quire-Version"
 	snapshotHeader      = "Quire-Snapshot"
 	metadataHeader      = "Quire-Metadata"
 	sha256Header        = "Quire-Sha256"
+	previousPartHeader  = "Quire-Previous-Part"
 	transactionIDHeader = "Quire-Transaction-Id"
 
 	chunkBytes = keyspace.MaxChunkBytes
@@ -100,9 +102,11 @@ func (o *objectServer) routeRequest(writer http.ResponseWriter, request *http.Re
 		return o.deleteObject(writer, request, key)
 	case request.URL.Path == uploadsPath && request.Method == http.MethodPost:
 		return o.postUpload(writer, request)
+	case request.URL.Path == uploadPartsPath && request.Method == http.MethodPost:
+		return o.postUploadPart(writer, request)
 	default:
-		return errcode.New(errcode.UnknownEndpoint, "there is no endpoint %s %.200q; expected GET, HEAD, PUT or DELETE %sKEY, or POST %s",
-			request.Method, request.URL.Path, objectsPath, uploadsPath)
+		return errcode.New(errcode.UnknownEndpoint, "there is no endpoint %s %.200q; expected GET, HEAD, PUT or DELETE %sKEY, or POST %s or %s",
+			request.Method, request.URL.Path, objectsPath, uploadsPath, uploadPartsPath)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
@@ -47,7 +48,11 @@ func (o *objectServer) postUpload(writer http.ResponseWriter, request *http.Requ
 	if err != nil {
 		return err
 	}
-	encoded, err := jsonCodec{}.Marshal(finished)
+	return writeMessage(writer, finished)
+}
+
+func writeMessage(writer http.ResponseWriter, message proto.Message) error {
+	encoded, err := jsonCodec{}.Marshal(message)
 	if err == nil {
 		writeJSON(writer, encoded)
 	}

@@ -52,6 +52,7 @@ func runWithSharedCluster(m *testing.M) (err error) {
 		return err
 	}
 	defer os.RemoveAll(directory)
+	os.Setenv("XDG_CACHE_HOME", directory)
 	cluster, err := devcluster.Start(context.Background(), devcluster.Options{Binary: testBinary, Directory: directory, Progress: os.Stderr})
 	if err != nil {
 		return err

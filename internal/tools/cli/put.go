@@ -29,6 +29,7 @@ func (inv *invocation) newPutCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "put KEY FILE",
 		Short:   `Store a file, or standard input for "-", under a key`,
+		Long:    "Store a file, or standard input for \"-\", under a key.\nTo resume the interrupted upload of a file, repeat the command within the upload lease.",
 		Example: "  quire put acme/inbox/a.txt a.txt\n  echo hello | quire put acme/inbox/b.txt -",
 		Args:    expectArguments("KEY", "FILE"),
 	}
@@ -64,6 +65,12 @@ func (inv *invocation) newPutCommand() *cobra.Command {
 // uploadBody commits body at key, and shows progress unless the user may be typing the body.
 func (inv *invocation) uploadBody(ctx context.Context, client *quire.Client, key string, body io.Reader, options []quire.PutOption) (quire.Result, error) {
 	totalBytes, isRegular := getRegularFileSize(body)
+	if totalBytes > keyspace.MaxChunkBytes {
+		// Without a writable cache directory, a repeated put sends all parts again.
+		if path, err := createCheckpointFile(key); err == nil {
+			options = append(options, quire.WithCheckpoint(path))
+		}
+	}
 	body = filetree.DetectModification(ctx, body)
 	if isRegular || !isTerminal(inv.stdin) {
 		display, _ := inv.startProgress()

@@ -1,9 +1,12 @@
 """The public entry point."""
 
 import copy
+import functools
+import os
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Self
 
+from quire._checkpoint import Checkpoint
 from quire._commit import Committer
 from quire._retry import Result, TransactionRunner
 from quire._router import Router
@@ -80,9 +83,18 @@ class Client:
         """Return the decision of transaction_id, and log an abort if there is none. Safe to repeat."""
         return self._committer.resolve_outcome(transaction_id, snapshot)
 
-    def upload_body(self, source: BinaryReader | Iterable[bytes]) -> Upload:
-        """Stream a binary file or chunks. Pass the result to Transaction.put_object within the upload lease."""
-        return upload_body(self._router, source)
+    def upload_body(
+        self, source: BinaryReader | Iterable[bytes], *, checkpoint_path: str | os.PathLike[str] | None = None
+    ) -> Upload:
+        """Stream a binary file or chunks. Pass the result to Transaction.put_object within the upload lease.
+
+        The file at checkpoint_path records the stored parts. A later call with it reads source from the start, but
+        sends only from the first part that is absent or differs. The caller deletes the file after the commit.
+        """
+        if checkpoint_path is None:
+            return upload_body(self._router, source)
+        with open(checkpoint_path, "a+b", buffering=0, opener=functools.partial(os.open, mode=0o600)) as file:
+            return upload_body(self._router, source, Checkpoint(file))
 
     def renew_upload(self, upload: Upload) -> None:
         """Restart the lease of an uncommitted upload."""

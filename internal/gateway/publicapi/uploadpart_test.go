@@ -1,0 +1,40 @@
+package publicapi_test
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/palisade-docs/quire/internal/testing/testcluster"
+)
+
+func TestPartsContinueAfterTheirGatewayIsKilled(t *testing.T) {
+	runWithCluster(t, testcluster.Options{NodeCount: 3}, func(f *fixture) {
+		const path, jsonType = "/v1/uploads/parts", "Content-Type: application/json"
+		head := generateBody(4 << 20)
+		request := f.newRequest(http.MethodPost, path, strings.NewReader(head))
+		request.URL.Host = f.cluster.GetAddress(1)
+		firstPart := f.getField(f.sendRequest(request), "part")
+		f.cluster.Kill(1)
+		f.putText("acme/failover", "complete")
+
+		f.expectStatus(http.StatusBadRequest, http.MethodPost, path, "")
+		f.expectStatus(http.StatusBadRequest, http.MethodPost, path, "tail", "Quire-Previous-Part: undefined")
+		f.expectStatus(http.StatusBadRequest, http.MethodPost, path, "tail", "Quire-Previous-Part: AAAA"+firstPart)
+		f.expectStatus(http.StatusBadRequest, http.MethodPost, path, "tail", "Quire-Sha256: "+strings.Repeat("0", 64))
+		f.expectStatus(http.StatusBadRequest, http.MethodPost, "/v1/uploads", "tail", "Quire-Previous-Part: "+firstPart)
+		if code := f.getField(f.sendRequest(f.newRequest(http.MethodPost, path, io.MultiReader(strings.NewReader("tail")))), "code"); code != "invalid_argument" {
+			t.Errorf("a part without Content-Length has the code %q, expected invalid_argument", code)
+		}
+
+		lastPart := f.getField(f.expectStatus(http.StatusOK, http.MethodPost, path, "tail", "Quire-Previous-Part: "+firstPart), "part")
+		finished := f.expectStatus(http.StatusOK, http.MethodPost, "/quire.v1.StoreService/FinishUpload", fmt.Sprintf(`{"parts": [%q, %q]}`, firstPart, lastPart), jsonType)
+		commit := fmt.Sprintf(`{"writes": [{"put": {"key": "acme/video", "upload_handle": %q}}]}`, f.getField(finished, "handle"))
+		f.expectStatus(http.StatusOK, http.MethodPost, "/quire.v1.StoreService/Commit", commit, jsonType)
+		if body := f.expectStatus(http.StatusOK, http.MethodGet, "/v1/objects/acme/video", "").body; body != head+"tail" {
+			t.Errorf("the object has %d bytes that differ from the parts", len(body))
+		}
+	})
+}
