@@ -66,6 +66,17 @@ func newZeroVersionError() *Error {
 	return newError(CodeInvalidArgument, "snapshot version is 0; the first version is %d", keyspace.InitialVersion)
 }
 
+// verifyReadable also accepts a version before the history, if prefix is a key whose oldest retained object has it.
+func (s *Snapshot) verifyReadable(ctx context.Context, prefix string) error {
+	err := s.template.verifyVersion(ctx)
+	if errors.Is(err, ErrSnapshotTooOld) && keyspace.ValidateKey(prefix) == nil {
+		if _, keyErr := s.template.sendRead(ctx, &quirev1.ReadRequest{Gets: []*quirev1.Get{{Key: prefix}}}); !errors.Is(keyErr, ErrSnapshotTooOld) {
+			return keyErr
+		}
+	}
+	return err
+}
+
 func (c *Client) openSnapshot(ctx context.Context, version Version, options []SnapshotOption) (*Snapshot, error) {
 	prefix := applyOptions(options).pinPrefix
 	if err := keyspace.ValidatePrefix(prefix); err != nil {
@@ -73,7 +84,7 @@ func (c *Client) openSnapshot(ctx context.Context, version Version, options []Sn
 	}
 	snapshot := &Snapshot{template: session{client: c, version: version}}
 	snapshot.source = snapshot
-	if err := snapshot.template.verifyVersion(ctx); err != nil {
+	if err := snapshot.verifyReadable(ctx, prefix); err != nil {
 		return nil, err
 	}
 	snapshot.template.gateway = nil

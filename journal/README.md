@@ -208,6 +208,7 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - L23, L27: [`backup` exited with 0 and left no usable copy](bug-L23-L27-backup-that-is-none.md)
 - W21: [A killed restore served a part of the objects as the whole](bug-W21-partial-restore.md)
 - [An ended restore fence hid retained versions, and backups dropped them](bug-restore-fence-hides-versions.md)
+- [A restore added a version to each object, and changed S3 version ids](bug-restore-adds-a-version.md)
 - W4: [A resend committed again under a new token, or after the restore of an old backup](bug-W4-resend-commits-twice.md)
 - W4: [An idempotency key was compared by the wrong keys](bug-W4-written-keys-of-an-idempotency-key.md)
 - W5: [An identical resend got `id_reused` or `no_space`](bug-W5-resend-refused.md)

@@ -106,6 +106,7 @@ func (g *Gateway) pinRevertSource(ctx context.Context, prefix string, version ke
 		if rule, listErr := g.shards.findRetention(ctx, prefix, version); listErr != nil || rule != nil && strings.HasPrefix(prefix, rule.Prefix) {
 			return listErr
 		}
+		return g.shards.ignoreIfOldestWrite(ctx, pinErr, prefix, version)
 	}
 	return cmp.Or(versionErr, pinErr)
 }

@@ -89,6 +89,18 @@ func (r shardReader) ignoreIfRetained(ctx context.Context, err error, prefix str
 	if rule, listErr := r.findRetention(ctx, prefix, version); listErr != nil || rule != nil {
 		return listErr
 	}
+	return r.ignoreIfOldestWrite(ctx, err, prefix, version)
+}
+
+// ignoreIfOldestWrite returns tooOldErr, unless version precedes the history of key and wrote its oldest retained object.
+func (r shardReader) ignoreIfOldestWrite(ctx context.Context, tooOldErr error, key string, version keyspace.Version) error {
+	if keyspace.ValidateKey(key) != nil || keyspace.IsHidden(key) {
+		return tooOldErr
+	}
+	event, err := r.findRetainedWrite(ctx, key, version, version)
+	if errcode.Has(err, errcode.SnapshotTooOld) || err == nil && event.GetVersion() != version {
+		return tooOldErr
+	}
 	return err
 }
 

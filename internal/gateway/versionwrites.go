@@ -20,9 +20,7 @@ const (
 	maxVersionWriteCount = 10_000
 	// maxParallelVersionReads also bounds the descriptors that are read before they are charged.
 	maxParallelVersionReads = 16
-	// maxPendingErasureBytes bounds the memory, on each node, of the erasures that no sweep has stored.
-	maxPendingErasureBytes = 64 << 20
-	rulePageLimit          = 1000
+	rulePageLimit           = 1000
 )
 
 // validateVersionWrite checks a write with a version: an erasure, or a copy of an earlier object.
@@ -74,7 +72,7 @@ func (v versionPlan) loadSources(ctx context.Context, writes []write, pinSource 
 }
 
 func (v versionPlan) loadSource(ctx context.Context, w *write, pinSource func(context.Context, string, keyspace.Version) error) error {
-	event, err := v.findRetainedWrite(ctx, w)
+	event, err := v.shards.findRetainedWrite(ctx, w.key, w.version, v.snapshot)
 	if event == nil || event.IsErased {
 		err = pinSource(ctx, w.key, w.version)
 	}
@@ -91,11 +89,11 @@ func (v versionPlan) loadSource(ctx context.Context, w *write, pinSource func(co
 	return err
 }
 
-// findRetainedWrite returns the last write of w.key through w.version, or nil if no retention keeps it.
-func (v versionPlan) findRetainedWrite(ctx context.Context, w *write) (*retentionpb.Event, error) {
-	result, err := v.shards.router.QueryHistory(ctx, &retentionpb.Query{
-		Range: topology.EncodeRange(retention.GetKeyRange(w.key)), Through: v.snapshot,
-		Kind: &retentionpb.Query_VersionScan{VersionScan: &retentionpb.VersionScan{StartVersion: w.version, Limit: 1}},
+// findRetainedWrite returns the last write of key through version, or nil if no retention keeps it at snapshot.
+func (r shardReader) findRetainedWrite(ctx context.Context, key string, version, snapshot keyspace.Version) (*retentionpb.Event, error) {
+	result, err := r.router.QueryHistory(ctx, &retentionpb.Query{
+		Range: topology.EncodeRange(retention.GetKeyRange(key)), Through: snapshot,
+		Kind: &retentionpb.Query_VersionScan{VersionScan: &retentionpb.VersionScan{StartVersion: version, Limit: 1}},
 	})
 	if len(result.GetEvents()) == 0 {
 		return nil, err
@@ -147,9 +145,13 @@ func (v versionPlan) checkNoncurrent(ctx context.Context, erasures []*write) err
 				return errcode.New(errcode.InvalidArgument, "the transaction erases its own delete of key %q, and has none", w.key)
 			}
 			entryIndex, _ := slices.BinarySearch(keys, w.key)
-			if current := entries[entryIndex]; current.Exists() && current.Version == w.version && !v.findState(w.key).isWritten {
+			current := entries[entryIndex]
+			if !current.Exists() || current.Version != w.version && current.GetOriginalVersion() != w.version {
+				continue
+			} else if !v.findState(w.key).isWritten {
 				return errcode.New(errcode.PreconditionFailed, "version %d of key %q is current; delete or replace the key to erase it", w.version, w.key)
 			}
+			w.version = current.GetOriginalVersion()
 		}
 	}
 	return nil
@@ -160,12 +162,16 @@ func (v versionPlan) checkRetentions(ctx context.Context, erasures []*write) err
 	first, last := erasures[0].key, erasures[len(erasures)-1].key
 	prefix := strings.ToValidUTF8(first[:keyspace.GetCommonPrefixLength(first, last)], "")
 	var protected []*write
+	addedBytes := uint64(0)
+	for _, w := range erasures {
+		addedBytes += retention.CountErasureBytes(w.key)
+	}
 	for start, hasMore := "", true; hasMore; {
 		table, err := v.shards.router.ListRetentions(ctx, &retentionpb.RulesRequest{Prefix: prefix, Through: v.snapshot, Start: start, Limit: rulePageLimit})
 		if err != nil {
 			return err
-		} else if table.ErasureBytes >= maxPendingErasureBytes {
-			return errcode.New(errcode.Overloaded, "the pending erasures of versions take %d bytes, and the limit is %d; retry in a few minutes", table.ErasureBytes, maxPendingErasureBytes)
+		} else if err := retention.CheckErasureMemory(table, addedBytes); err != nil {
+			return err
 		}
 		for _, rule := range table.Rules {
 			if start = keyspace.GetSuccessor(rule.Prefix); rule.RequiredDurationMs == 0 {
@@ -183,7 +189,7 @@ func (v versionPlan) checkRetentions(ctx context.Context, erasures []*write) err
 	reads.SetLimit(maxParallelVersionReads)
 	for _, w := range protected {
 		reads.Go(func() error {
-			event, err := v.findRetainedWrite(ctx, w)
+			event, err := v.shards.findRetainedWrite(ctx, w.key, w.version, v.snapshot)
 			if event != nil && !event.IsDelete && !event.IsErased {
 				return errcode.New(errcode.PermissionDenied, "version %d of key %q cannot be erased, because an administrator has set a retention for it", w.version, w.key)
 			}

@@ -12,9 +12,10 @@ const MaxChangeTimeBytes = binary.MaxVarintLen64
 
 const flagsOffset = 1
 
-// AppendWithChangeTime appends the descriptor in encoded with another ChangeTimeMs. It decodes only
-// the fields before that one, and does not allocate if buffer has room.
+// AppendWithChangeTime appends the descriptor in encoded for another write: with another ChangeTimeMs, and without
+// TagOriginalVersion. Unless it has that field, the call does not allocate if buffer has room.
 func AppendWithChangeTime(buffer, encoded []byte, changeTimeMs uint64) ([]byte, error) {
+	encoded = removeOriginalVersion(encoded)
 	reader := codec.NewReader(encoded)
 	flags := skipToTimes(&reader)
 	prefixBytes := len(encoded) - len(reader.GetRemaining())

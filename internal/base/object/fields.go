@@ -14,6 +14,8 @@ const (
 	TagMoves codec.Tag = 4
 	// TagArchive is the bundle field with a page of the history that a restore imports. See package retention.
 	TagArchive codec.Tag = 6
+	// TagOriginalVersion is the descriptor field with the result of Entry.GetOriginalVersion.
+	TagOriginalVersion codec.Tag = 8
 )
 
 // GetPrincipal returns the name of the principal that made c, or "" for a commit of release 0.4.0 or earlier.

@@ -1,6 +1,7 @@
 package retention
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"math"
 	"slices"
@@ -12,30 +13,61 @@ import (
 	"github.com/palisade-docs/quire/internal/data/shard/store"
 )
 
-// A page of an export ends after maxExportBytes of rows, or maxQueryRowCount retained and expired ones.
+// A page of an export ends after maxExportBytes of rows or of keys, or after maxQueryRowCount retained and other ones.
 const maxExportBytes = 1 << 20
 
-// exportArchive returns the retained rows of keyRange that follow startAfter of its first key, and the horizons above
-// which they are complete.
+// IsCurrentVersion reports whether archived is no stored row, but has the original version of its key's current object.
+func IsCurrentVersion(archived *retentionpb.ArchivedRow) bool { return len(archived.GetValue()) == 0 }
+
+// exportArchive returns the retained rows of keyRange that follow startAfter of its first key, the versions of its
+// objects at through, and the horizons above which the rows are complete.
 func (r Reader) exportArchive(keyRange keyspace.Range, startAfter, through keyspace.Version) (*retentionpb.Result, error) {
 	var rows []*retentionpb.ArchivedRow
 	result, rowCount, byteCount := &retentionpb.Result{}, 0, 0
-	err := r.visitRows(store.RowSelection{Range: keyRange, StartAfter: startAfter, Through: through}, func(key string, next *row) string {
+	addRow := func(archived *retentionpb.ArchivedRow) {
+		rows, byteCount = append(rows, archived), byteCount+archived.SizeVT()
+	}
+	rowsErr := r.visitRows(store.RowSelection{Range: keyRange, StartAfter: startAfter, Through: r.AppliedVersion}, func(key string, next *row) string {
 		if rowCount++; rowCount > maxQueryRowCount || byteCount >= maxExportBytes {
 			result.NextStart, result.Version, keyRange.End = []byte(key), next.version-1, keyspace.GetSuccessor(key)
 			return keyspace.MaxBound
+		} else if next.version <= through {
+			addRow(next.archiveRow(strings.Clone(key)))
+			return ""
+		} else if next.hasValueAt(through) {
+			addRow(&retentionpb.ArchivedRow{Key: strings.Clone(key), Version: next.previous.Version})
 		}
-		rows = append(rows, next.archiveRow(strings.Clone(key)))
-		byteCount += rows[len(rows)-1].SizeVT()
+		return keyspace.GetSuccessor(key)
+	})
+	rowCount, byteCount = 0, 0
+	completeKeys := keyspace.Range{Start: keyRange.Start, End: cmp.Or(string(result.NextStart), keyRange.End)}
+	liveErr := r.Store.Scan(r.AppliedVersion, completeKeys, func(live object.Entry) string {
+		if rowCount++; rowCount > maxQueryRowCount || byteCount >= maxExportBytes {
+			result.NextStart, result.Version, keyRange.End = []byte(live.Key), 0, strings.Clone(live.Key)
+			return keyspace.MaxBound
+		}
+		if version := live.GetOriginalVersion(); version <= through && r.Table.hasRetention(live.Key) {
+			addRow(&retentionpb.ArchivedRow{Key: strings.Clone(live.Key), Version: version})
+		}
 		return ""
 	})
 	table := r.Table.copyHorizons(keyRange, r.NowMs)
 	rows = slices.DeleteFunc(rows, func(archived *retentionpb.ArchivedRow) bool {
+		if archived.Key >= keyRange.End || IsCurrentVersion(archived) {
+			return archived.Key >= keyRange.End
+		}
 		decoded, _ := decodeArchivedRow(archived)
 		return table.expireRow(archived.Key, &decoded, r.NowMs)
 	})
+	// This order does not depend on the bounds of the pages, so snapshots share their unchanged files.
+	slices.SortStableFunc(rows, func(a, b *retentionpb.ArchivedRow) int { return strings.Compare(a.Key, b.Key) })
 	result.Archive = &retentionpb.Archive{Rows: rows, Rules: table.rules.encodeRules(), Purges: table.purges.encodeRules(), TimeMs: r.NowMs}
-	return result, err
+	return result, cmp.Or(rowsErr, liveErr)
+}
+
+func (t *Table) hasRetention(key string) bool {
+	_, isRecorded := t.findRecordedPrefix(key, math.MaxUint64, false)
+	return isRecorded
 }
 
 // copyHorizons returns a table with the retentions and purges of keyRange, as they apply at nowMs.
@@ -84,6 +116,9 @@ func decodeArchivedRow(archived *retentionpb.ArchivedRow) (row, error) {
 
 // GetArchivedBody returns the size and digest of the value that a row replaced. The size is 0 if there is none.
 func GetArchivedBody(archived *retentionpb.ArchivedRow) (size uint64, digest [sha256.Size]byte, err error) {
+	if IsCurrentVersion(archived) {
+		return 0, digest, nil
+	}
 	var header object.Descriptor
 	decoded, err := decodeArchivedRow(archived)
 	if decoded.previous.Exists() {

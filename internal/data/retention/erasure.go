@@ -13,8 +13,33 @@ import (
 	"github.com/palisade-docs/quire/internal/data/retention/retentionpb"
 )
 
-// erasureOverheadBytes is the memory of a pending erasure without its name.
-const erasureOverheadBytes = 100
+const (
+	// erasureOverheadBytes is the memory of a pending erasure without its name.
+	erasureOverheadBytes = 100
+	// On each node, any tenant's pending erasures may take sharedErasureBytes. Above that total, a tenant may have only
+	// 1/erasureShareDivisor of what remains of maxErasureBytes, so busy tenants always leave room for others.
+	sharedErasureBytes  = 64 << 20
+	maxErasureBytes     = 96 << 20
+	erasureShareDivisor = 16
+)
+
+// CountErasureBytes returns the memory of a pending erasure with name.
+func CountErasureBytes(name string) uint64 { return uint64(len(name)) + erasureOverheadBytes }
+
+// CheckErasureMemory returns Overloaded unless the tenant of a RulesRequest, whose answer is table, may add addedBytes.
+func CheckErasureMemory(table *retentionpb.Table, addedBytes uint64) error {
+	shareBytes := (maxErasureBytes - min(table.ErasureBytes, maxErasureBytes)) / erasureShareDivisor
+	if table.ErasureBytes+addedBytes <= sharedErasureBytes || table.TenantErasureBytes+addedBytes <= shareBytes {
+		return nil
+	}
+	return errcode.New(errcode.Overloaded, "the tenant's pending erasures of versions would take %d bytes, and its share is %d; retry in a few minutes", table.TenantErasureBytes+addedBytes, shareBytes)
+}
+
+// getTenant returns the first segment of key, which is its S3 bucket.
+func getTenant(key string) string {
+	tenant, _, _ := strings.Cut(key, "/")
+	return tenant
+}
 
 // erasedDescriptor replaces the descriptor of an erased object in its row.
 var erasedDescriptor = new(object.Descriptor).Append(nil)
@@ -28,7 +53,8 @@ type erasureSet struct {
 	states map[keyspace.Erasure]erasureState
 	// countByVersion spares most rows the hashing of their key.
 	countByVersion map[keyspace.Version]int
-	memoryBytes    atomic.Int64
+	bytesByTenant  map[string]uint64
+	memoryBytes    atomic.Uint64
 }
 
 func (s *erasureSet) addErasure(erasure keyspace.Erasure, commitTimeMs uint64) {
@@ -38,12 +64,13 @@ func (s *erasureSet) addErasure(erasure keyspace.Erasure, commitTimeMs uint64) {
 		return
 	}
 	if len(s.states) == 0 {
-		s.states, s.countByVersion = map[keyspace.Erasure]erasureState{}, map[keyspace.Version]int{}
+		s.states, s.countByVersion, s.bytesByTenant = map[keyspace.Erasure]erasureState{}, map[keyspace.Version]int{}, map[string]uint64{}
 	}
 	erasure.Name = strings.Clone(erasure.Name)
 	s.states[erasure] = erasureState{commitTimeMs: commitTimeMs}
 	s.countByVersion[erasure.Version]++
-	s.memoryBytes.Add(int64(len(erasure.Name) + erasureOverheadBytes))
+	s.bytesByTenant[getTenant(erasure.Name)] += CountErasureBytes(erasure.Name)
+	s.memoryBytes.Add(CountErasureBytes(erasure.Name))
 }
 
 func (s *erasureSet) removeErasures(shouldRemove func(keyspace.Erasure, erasureState) bool) {
@@ -57,7 +84,11 @@ func (s *erasureSet) removeErasures(shouldRemove func(keyspace.Erasure, erasureS
 		if s.countByVersion[erasure.Version]--; s.countByVersion[erasure.Version] == 0 {
 			delete(s.countByVersion, erasure.Version)
 		}
-		s.memoryBytes.Add(-int64(len(erasure.Name) + erasureOverheadBytes))
+		tenant := getTenant(erasure.Name)
+		if s.bytesByTenant[tenant] -= CountErasureBytes(erasure.Name); s.bytesByTenant[tenant] == 0 {
+			delete(s.bytesByTenant, tenant)
+		}
+		s.memoryBytes.Add(-CountErasureBytes(erasure.Name))
 	}
 }
 
@@ -119,7 +150,14 @@ func (s *erasureSet) findErasure(key string, version keyspace.Version) (state er
 }
 
 // GetErasureBytes returns the memory of the pending erasures.
-func (t *Table) GetErasureBytes() uint64 { return uint64(t.erasures.memoryBytes.Load()) }
+func (t *Table) GetErasureBytes() uint64 { return t.erasures.memoryBytes.Load() }
+
+// GetTenantErasureBytes returns the part of GetErasureBytes that belongs to the tenant of prefix.
+func (t *Table) GetTenantErasureBytes(prefix string) uint64 {
+	t.erasures.mutex.RLock()
+	defer t.erasures.mutex.RUnlock()
+	return t.erasures.bytesByTenant[getTenant(prefix)]
+}
 
 // markErasures adds the flags of the pending erasures to decoded, a row of key.
 func (t *Table) markErasures(key string, decoded *row) {

@@ -14,12 +14,19 @@ import (
 // A restore imports history in commits, so that it is replicated and replayed like any other. See journal/history-backup.md.
 //
 //  1. A put of keyspace.HistoryImportKey drops all rows, and suspends their expiry.
-//  2. Each commit with rows in object.TagArchive rewrites their keys unchanged, which routes it to their replicas.
+//  2. Each commit with rows in object.TagArchive rewrites their keys, which routes it to their replicas. It also
+//     gives each current object its original version.
 //  3. Each commit of keyspace.HistoryHorizonsKey adds purges and lowers horizons, which makes the rows readable.
 //  4. The delete of keyspace.HistoryImportKey ends the import.
 
 // GetImport describes the last import, and is nil before the first. The result is immutable.
 func (t *Table) GetImport() *retentionpb.Import { return t.lastImport.Load() }
+
+// isReplacedByImport reports whether version is a state of this cluster before the last import, which the rows do not describe.
+func (t *Table) isReplacedByImport(version keyspace.Version) bool {
+	last := t.GetImport()
+	return version < last.GetStartVersion() && !ContainsVersion(last.Versions, version)
+}
 
 // applyImportStep applies a mutation of commit if it is one of the steps 1, 3 and 4.
 func (t *Table) applyImportStep(commit *object.Commit, mutation object.Mutation) {
@@ -96,7 +103,7 @@ func (t *Table) ListImportedRows(commits []object.Commit) (rows []object.Entry) 
 func AttachBody(archived *retentionpb.ArchivedRow, source object.Entry) error {
 	var restored, body object.Descriptor
 	decoded, err := decodeArchivedRow(archived)
-	if err == nil && !decoded.previous.Exists() {
+	if IsCurrentVersion(archived) || err == nil && !decoded.previous.Exists() {
 		return nil
 	}
 	if err = cmp.Or(err, restored.DecodeHeader(decoded.previous.Descriptor)); err != nil {
@@ -106,7 +113,7 @@ func AttachBody(archived *retentionpb.ArchivedRow, source object.Entry) error {
 		if body.Decode(source.Descriptor) != nil || body.Size != restored.Size || body.SHA256 != restored.SHA256 {
 			return errcode.New(errcode.PreconditionFailed, "source key %q lacks the body with SHA-256 %x", archived.SourceKey, restored.SHA256)
 		}
-		restored.Inline, restored.Chunks, restored.Fields = body.Inline, body.Chunks, body.Fields
+		restored.Inline, restored.Chunks, restored.Fields = body.Inline, body.Chunks, body.Fields.Without(object.TagOriginalVersion)
 		restored.IsText, restored.IsDocument, restored.IsBinary = body.IsText, body.IsDocument, body.IsBinary
 	}
 	decoded.previous.Descriptor = restored.Append(nil)

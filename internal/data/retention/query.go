@@ -72,9 +72,7 @@ func (r Reader) listChanges(keyRange keyspace.Range, after, through keyspace.Ver
 				result.NextStart = []byte(key)
 				return keyspace.MaxBound
 			}
-			if endTimeMs = min(endTimeMs, next.timeMs); next.flags&flagRestore != 0 {
-				return ""
-			} else if isNewKey {
+			if endTimeMs = min(endTimeMs, next.timeMs); isNewKey {
 				change = &retentionpb.Event{Key: strings.Clone(key), WasPresent: next.previous.Exists()}
 				result.Events = append(result.Events, change)
 			}
@@ -167,21 +165,14 @@ func (r Reader) listEvents(key string, through keyspace.Version, limit int) (*re
 			break
 		}
 		event := current.buildEvent(key)
-		if current.flags&flagRestore != 0 {
-			event = &retentionpb.Event{Key: key, Version: value.Version, WasPresent: true}
-		} else if next.flags&flagRestore != 0 {
-			event.LastVersion = next.version - 1
-		}
-		if current.flags&flagRestore == 0 || value.Exists() && next.flags&flagRestore == 0 {
-			event.Header, event.IsErased = object.GetHeader(value.Descriptor), event.IsErased || next.flags&flagPreviousErased != 0
-			result.Events = append(result.Events, event)
-		}
+		event.Header, event.IsErased = object.GetHeader(value.Descriptor), event.IsErased || next.flags&flagPreviousErased != 0
+		result.Events = append(result.Events, event)
 		value, next = current.previous, current
 	}
 	if hasOlderRows {
 		result.Version = rows[0].version - 1
-	} else if value.Exists() && next.flags&flagRestore == 0 {
-		result.Events = append(result.Events, &retentionpb.Event{Key: key, Version: value.Version, Header: object.GetHeader(value.Descriptor), IsErased: next.flags&flagPreviousErased != 0})
+	} else if value.Exists() {
+		result.Events = append(result.Events, &retentionpb.Event{Key: key, Version: value.GetOriginalVersion(), Header: object.GetHeader(value.Descriptor), IsErased: next.flags&flagPreviousErased != 0})
 	}
 	return result, nil
 }

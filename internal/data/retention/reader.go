@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/data/shard/store"
@@ -47,7 +48,7 @@ func (r Reader) visitRows(selection store.RowSelection, visit func(key string, d
 func (r Reader) readRetained(keyRange keyspace.Range, version keyspace.Version, read func() (endTimeMs uint64, err error)) error {
 	checkHorizon := func(endTimeMs uint64) error {
 		covered, err := r.Table.findCoverage(keyRange, r.NowMs)
-		if err == nil && (version < covered.Version || endTimeMs < covered.TimeMs) {
+		if err == nil && (version < covered.Version || endTimeMs < covered.TimeMs || r.Table.isReplacedByImport(version)) {
 			return covered.newVersionError(version)
 		}
 		return err
@@ -62,6 +63,24 @@ func (r Reader) readRetained(keyRange keyspace.Range, version keyspace.Version, 
 	return checkHorizon(endTimeMs)
 }
 
+// findOldestWrite returns refusal, unless version precedes the history and wrote the oldest retained object of key.
+func (r Reader) findOldestWrite(version keyspace.Version, key string, refusal error) (object.Entry, error) {
+	entry, next, err := r.findEntry(version, key)
+	covered, coverageErr := r.Table.findCoverage(GetKeyRange(key), r.NowMs)
+	if err != nil || coverageErr != nil || entry.GetOriginalVersion() != version || !covered.retainsRow(&next) {
+		return object.Entry{}, cmp.Or(err, refusal)
+	}
+	return entry, next.checkNotErased(key)
+}
+
+// resolveLiveEntry returns live as it was at version, and whether it was its key's value then.
+func resolveLiveEntry(live object.Entry, version keyspace.Version) (entry object.Entry, isCurrent bool) {
+	if live.Version > version {
+		live.Version = live.GetOriginalVersion()
+	}
+	return live, live.Exists() && live.Version <= version
+}
+
 // GetEntry returns the state of key at version.
 func (r Reader) GetEntry(version keyspace.Version, key string) (entry object.Entry, err error) {
 	err = r.readRetained(GetKeyRange(key), version, func() (uint64, error) {
@@ -69,6 +88,9 @@ func (r Reader) GetEntry(version keyspace.Version, key string) (entry object.Ent
 		entry, next, err = r.findEntry(version, key)
 		return next.timeMs, cmp.Or(err, next.checkNotErased(key))
 	})
+	if errcode.Has(err, errcode.SnapshotTooOld) {
+		return r.findOldestWrite(version, key, err)
+	}
 	return entry, err
 }
 
@@ -76,8 +98,10 @@ func (r Reader) GetEntry(version keyspace.Version, key string) (entry object.Ent
 // math.MaxUint64 for both.
 func (r Reader) findEntry(version keyspace.Version, key string) (entry object.Entry, next row, err error) {
 	next, live := row{version: math.MaxUint64, timeMs: math.MaxUint64}, []object.Entry{{Key: key}}
-	if err := r.Store.Get(r.AppliedVersion, live); err != nil || live[0].Exists() && live[0].Version <= version {
-		return live[0], next, err
+	if err := r.Store.Get(r.AppliedVersion, live); err != nil {
+		return entry, next, err
+	} else if resolved, isCurrent := resolveLiveEntry(live[0], version); isCurrent {
+		return resolved, next, nil
 	}
 	entry.Key = key
 	err = r.visitRows(store.RowSelection{Range: GetKeyRange(key), After: version, Through: r.AppliedVersion}, func(_ string, first *row) string {
@@ -91,6 +115,13 @@ func (r Reader) findEntry(version keyspace.Version, key string) (entry object.En
 
 // ScanUntil implements store.DeadlineScanner. After an error the caller discards the visited entries.
 func (r Reader) ScanUntil(version keyspace.Version, keyRange keyspace.Range, deadline time.Time, visit store.Visitor) (nextStart string, err error) {
+	if keyRange == GetKeyRange(keyRange.Start) {
+		entry, err := r.GetEntry(version, keyRange.Start)
+		if err == nil && entry.Exists() {
+			visit(entry)
+		}
+		return "", err
+	}
 	err = r.readRetained(keyRange, version, func() (uint64, error) {
 		scan := stateScan{Reader: r, version: version, visit: visit, rest: keyRange, endTimeMs: math.MaxUint64}
 		err := scan.scanWindows(deadline)
@@ -162,8 +193,9 @@ func (s *stateScan) mergeLiveKeys(windowEnd string) error {
 		}
 	}
 	err := s.Store.Scan(s.AppliedVersion, keyspace.Range{Start: s.rest.Start, End: windowEnd}, func(live object.Entry) string {
-		if visitOldValuesBelow(live.Key); live.Version <= s.version {
-			visitEntry(live)
+		visitOldValuesBelow(live.Key)
+		if resolved, isCurrent := resolveLiveEntry(live, s.version); isCurrent {
+			visitEntry(resolved)
 		}
 		if resumeAt > live.Key {
 			return resumeAt

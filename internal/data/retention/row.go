@@ -21,9 +21,6 @@ const (
 	// flagErased marks the write of the row as erased, and flagPreviousErased that of the replaced value.
 	flagErased
 	flagPreviousErased
-	// flagRestore marks the row that follows a key's imported history, at a version that no commit has. It has the value that
-	// the restore has written again, in a commit without a row.
-	flagRestore
 	knownFlags = 1<<iota - 1
 )
 
@@ -43,7 +40,7 @@ type row struct {
 	principal              []byte
 	destinationPrefixBytes int
 	sourcePrefix           []byte
-	// previous has no key.
+	// previous has no key, and its original version.
 	previous object.Entry
 }
 
@@ -131,7 +128,7 @@ func (e *rowEncoder) AppendRow(buffer []byte, commit *object.Commit, mutation ob
 		derived.flags, derived.sourcePrefix, derived.destinationPrefixBytes = flagMove, []byte(sourcePrefix), destinationPrefixBytes
 	}
 	if previous.Exists() {
-		derived.flags |= flagPrevious
+		derived.flags, derived.previous.Version = derived.flags|flagPrevious, previous.GetOriginalVersion()
 	}
 	return derived.appendValue(buffer)
 }

@@ -23,7 +23,7 @@ func (r Reader) SumHistoryBytes(keyRange keyspace.Range, through keyspace.Versio
 			}
 			covered, coverageErr = r.Table.findCoverage(GetKeyRange(key), r.NowMs)
 		}
-		if coverageErr == nil && covered.retainsRow(next) && next.flags&(flagPreviousErased|flagRestore) == 0 {
+		if coverageErr == nil && covered.retainsRow(next) && next.flags&flagPreviousErased == 0 {
 			byteCount += object.GetUsage(next.previous.Descriptor).Bytes
 		}
 		return ""

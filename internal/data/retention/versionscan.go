@@ -69,7 +69,7 @@ func (r Reader) listBoundedEvents(key string, startVersion, through keyspace.Ver
 	}
 	result, err := r.listEvents(key, startVersion, limit)
 	for _, event := range result.GetEvents() {
-		event.LastVersion, lastVersion = cmp.Or(event.LastVersion, lastVersion), event.Version-1
+		event.LastVersion, lastVersion = lastVersion, event.Version-1
 	}
 	return result, err
 }

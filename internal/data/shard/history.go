@@ -174,6 +174,6 @@ func (h *historyServer) handleListRules(ctx context.Context, request *retentionp
 	nowMs, _ := h.readClockMs()
 	return &retentionpb.Table{
 		Rules: r.retentions.ListRules(request, nowMs), LastPurgeTimeMs: r.retentions.GetLastPurgeTimeMs(), ErasureBytes: r.retentions.GetErasureBytes(),
-		Import: r.retentions.GetImport(),
+		TenantErasureBytes: r.retentions.GetTenantErasureBytes(request.Prefix), Import: r.retentions.GetImport(),
 	}, nil
 }

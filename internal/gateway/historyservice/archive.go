@@ -72,6 +72,15 @@ func (s *Service) tryImport(ctx context.Context, encodedPage []byte) (isCommitte
 	if err := attachBodies(page.Rows, entries); err != nil {
 		return false, err
 	}
+	for _, row := range page.Rows {
+		if entry := entries[row.Key]; retention.IsCurrentVersion(row) && entry.Exists() {
+			if entry.Descriptor, err = object.SetOriginalVersion(entry.Descriptor, row.Version); err != nil {
+				return false, err
+			}
+			entries[row.Key] = entry
+		}
+	}
+	page.Rows = slices.DeleteFunc(page.Rows, retention.IsCurrentVersion)
 	if encodedPage, err = page.MarshalVT(); err != nil {
 		return false, err
 	}

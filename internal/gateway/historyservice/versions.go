@@ -56,7 +56,6 @@ func (s *Service) ListVersions(ctx context.Context, request *quirev1.ListVersion
 		} else if event.IsErased && !event.IsDelete {
 			continue
 		}
-		event.LastVersion = 0 // Only a scan has it for every write.
 		described, err := describeEvent(ctx, event)
 		if err != nil {
 			return nil, err

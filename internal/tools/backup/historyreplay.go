@@ -18,6 +18,8 @@ const (
 	// A key under scratchEvent ends with eventSeparator, which no ordinary key has, and a big-endian version.
 	eventSeparator   = 0xff
 	eventSuffixBytes = 1 + 8
+	// These two events precede the rows of a key. They have the header and the version of its object in the snapshot.
+	headerEventVersion, currentEventVersion = 0, keyspace.InitialVersion
 	// An imported page ends at maxPackObjectCount rows or maxImportedPageBytes.
 	maxImportedPageBytes = 1 << 20
 )
@@ -89,7 +91,7 @@ func (s store) visitObjects(ctx context.Context, m *manifest, visit func(*quire.
 	})
 }
 
-// setEvent stores a header for version 0, the value of a row for a version of the snapshot, and otherwise a write of the log.
+// setEvent stores the value of a row for a commit of the snapshot, and a write for one of the log.
 func (r *historyReplay) setEvent(key string, version quire.Version, value []byte) error {
 	return r.db.setKey(binary.BigEndian.AppendUint64(append([]byte(scratchEvent+key), eventSeparator), version), value)
 }
@@ -106,7 +108,9 @@ func encodeHeader(info *quire.ObjectInfo) []byte {
 }
 
 func (r *historyReplay) addSnapshotEvents(ctx context.Context) error {
-	err := r.files.visitObjects(ctx, r.point.base, func(info *quire.ObjectInfo) error { return r.setEvent(info.Key, 0, encodeHeader(info)) })
+	err := r.files.visitObjects(ctx, r.point.base, func(info *quire.ObjectInfo) error {
+		return r.setEvent(info.Key, headerEventVersion, encodeHeader(info))
+	})
 	if err != nil {
 		return err
 	}
@@ -115,6 +119,9 @@ func (r *historyReplay) addSnapshotEvents(ctx context.Context) error {
 		r.horizons.Versions, r.horizons.TimeMs = page.Versions, max(r.horizons.TimeMs, page.TimeMs)
 		for _, row := range page.Rows {
 			timeMs, _ := binary.Uvarint(row.Value)
+			if retention.IsCurrentVersion(row) {
+				row.Version, row.Value = currentEventVersion, binary.BigEndian.AppendUint64(nil, row.Version)
+			}
 			r.horizons.TimeMs, err = max(r.horizons.TimeMs, timeMs), cmp.Or(err, r.setEvent(row.Key, row.Version, row.Value))
 		}
 		return err
@@ -155,21 +162,23 @@ func (r *historyReplay) addVersion(version quire.Version, timeMs uint64) {
 
 func (r *historyReplay) derivePages(ctx context.Context) error {
 	var rebuild retention.KeyRebuild
-	erasedVersions := r.table.ListErasedVersions(r.point.base.version)
-	end := retention.Horizon{Version: r.point.version, TimeMs: r.horizons.TimeMs}
 	err := r.db.scanValues(ctx, scratchEvent, func(eventKey, value []byte) error {
 		if key := eventKey[:len(eventKey)-eventSuffixBytes]; string(key) != rebuild.Key {
-			if err := r.addRow(rebuild.BuildRestoreRow(), nil); err != nil {
+			if err := r.addRow(rebuild.BuildCurrentVersion(), nil); err != nil {
 				return err
 			}
-			rebuild = retention.KeyRebuild{Table: &r.table, End: end, Versions: r.horizons.Versions, Key: string(key)}
-			rebuild.ErasedVersion = erasedVersions[keyspace.NewErasure(rebuild.Key, 0).Name]
+			rebuild = retention.KeyRebuild{Table: &r.table, EndTimeMs: r.horizons.TimeMs, Key: string(key)}
 		}
 		version := binary.BigEndian.Uint64(eventKey[len(eventKey)-8:])
-		if version == 0 {
-			rebuild.SetSnapshotValue(slices.Clone(value), r.point.base.version)
+		switch {
+		case version == headerEventVersion:
+			// The snapshot has the version only if a retention covered the key.
+			rebuild.Current = object.Entry{Version: r.point.base.version, Descriptor: slices.Clone(value)}
 			return nil
-		} else if version <= r.point.base.version {
+		case version == currentEventVersion:
+			rebuild.Current.Version = binary.BigEndian.Uint64(value)
+			return nil
+		case version <= r.point.base.version:
 			return r.addRow(rebuild.AddRow(version, value))
 		}
 		reader := codec.NewReader(slices.Clone(value))
@@ -177,7 +186,7 @@ func (r *historyReplay) derivePages(ctx context.Context) error {
 		commit.Mutations = []object.Mutation{{Key: rebuild.Key, Descriptor: reader.GetRemaining()}}
 		return r.addRow(rebuild.AddWrite(&commit))
 	})
-	err = cmp.Or(r.addRow(rebuild.BuildRestoreRow(), err), r.finishPage())
+	err = cmp.Or(r.addRow(rebuild.BuildCurrentVersion(), err), r.finishPage())
 	final := r.table.Encode()
 	r.horizons.Rules, r.horizons.Purges = final.GetRules(), final.GetPurges()
 	return err

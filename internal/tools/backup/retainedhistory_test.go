@@ -51,7 +51,7 @@ func commitPastStates(t *testing.T, client *quire.Client, random *rand.Rand) (st
 	return states
 }
 
-// describeWrites omits the writes without a principal: those before a retention, and those of a restore.
+// describeWrites omits the writes without a principal, which precede a retention.
 func describeWrites(t *testing.T, writes iter.Seq2[quire.ObjectVersion, error]) (descriptions []string) {
 	for written, err := range writes {
 		if requireNoError(t, err); written.Principal != "" {
@@ -304,7 +304,7 @@ func TestRestoredVersionsAreErasedOrReadableAtTheirLastVersion(t *testing.T) {
 			requireNoError(t, err)
 			bodies = append(bodies, string(results.Gets[0].Body))
 		}
-		if expected := []string{"kept", "kept"}; !slices.Equal(bodies, expected) {
+		if expected := []string{"kept"}; !slices.Equal(bodies, expected) {
 			t.Fatalf("the versions have the bodies %q, expected %q", bodies, expected)
 		}
 	})
@@ -315,6 +315,8 @@ func TestEachListedVersionIsReadableAfterARestore(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx := t.Context()
 		source, cluster, options := startShortWindowCluster(t, 1).Connect(), startShortWindowCluster(t, 1), newOptions(vfs.NewMem())
+		oldest, err := source.Put(ctx, "a/0", []byte("before the retention"))
+		requireNoError(t, err)
 		setRetention(t, source, "a/")
 		for _, body := range []string{"first", "second"} {
 			requireNoError(t, discardResult(source.Put(ctx, "a/0", []byte(body))))
@@ -347,11 +349,15 @@ func TestEachListedVersionIsReadableAfterARestore(t *testing.T) {
 			requireError(t, discardResult(destination.Revert(ctx, "a/absent", restored.Version)), quire.ErrSnapshotTooOld)
 			requireError(t, discardResult(destination.RevertPrefix(ctx, "a/", restored.Version)), quire.ErrSnapshotTooOld)
 		}
-		requireBodies("second", "second", "first")
+		requireBodies("second", "first", "before the retention")
 		requireNoError(t, discardResult(destination.Put(ctx, "a/0", []byte("third"))))
 		time.Sleep(3 * scenario.ReadWindow)
 		requireNoError(t, discardResult(destination.Revert(ctx, "a/0", restored.Version)))
-		requireBodies("second", "third", "second", "second", "first")
+		requireNoError(t, discardResult(destination.Revert(ctx, "a/0", oldest.Version)))
+		requireBodies("before the retention", "second", "third", "second", "first", "before the retention")
+		requireError(t, discardResult(destination.RevertPrefix(ctx, "a/", oldest.Version)), quire.ErrSnapshotTooOld)
+		requireNoError(t, discardResult(destination.Purge(ctx, "a/")))
+		requireError(t, discardResult(destination.ReadAt(ctx, oldest.Version, quire.Reads{Gets: []string{"a/0"}})), quire.ErrSnapshotTooOld)
 	})
 }
 

@@ -69,6 +69,7 @@ type Server struct {
 	callers           *callerCache
 	recordedDates     dateCache
 	bucketConfigs     configCache
+	restoreBoundary   restoreBoundary
 	periods           periodCache
 	repeatedTimes     atomic.Pointer[repeatedTimes]
 	tlsConfig         *tls.Config

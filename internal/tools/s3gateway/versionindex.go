@@ -42,11 +42,6 @@ func (v *objectVersion) formatID() string {
 	return strconv.FormatUint(v.number, 10)
 }
 
-// isPromotionOf takes the preceding write that is not erased. A restore gives a write from before the history a higher number.
-func (v *objectVersion) isPromotionOf(previous *objectVersion) bool {
-	return previous.number == v.number || previous.number > v.number && previous.SHA256 == v.SHA256 && previous.lastModified.Equal(v.lastModified)
-}
-
 // parseVersionNumber returns 0 unless id is a canonical decimal number.
 func parseVersionNumber(id string) quire.Version {
 	if number, err := strconv.ParseUint(id, 10, 64); err == nil && id[0] != '0' {
@@ -122,7 +117,7 @@ func (i versionIndex) scanVersions(ctx context.Context, scan quire.VersionScan) 
 				yield(nil, err)
 				return
 			}
-			if next.isLatest = pending == nil || pending.Key != next.Key; !next.isLatest && pending.isPromotionOf(next) {
+			if next.isLatest = pending == nil || pending.Key != next.Key; !next.isLatest && pending.number == next.number {
 				pending.writeVersions = append(pending.writeVersions, next.Version)
 				continue
 			}

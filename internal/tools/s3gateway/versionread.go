@@ -5,10 +5,12 @@ import (
 	"errors"
 	"net/http"
 	"strings"
+	"sync/atomic"
 
 	"github.com/versity/versitygw/s3err"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 )
 
 // objectSource is the object that a read or a copy names.
@@ -113,14 +115,29 @@ func (s objectSource) setVersionHeader(info *quire.ObjectInfo) error {
 		return err
 	}
 	id := cmp.Or(s.versionID, index.changes.formatLatestID(info.Version))
-	if s.versionID == "" && info.Metadata[promotionName] != "" {
+	boundary := &s.request.server.restoreBoundary
+	mayBeRestored := boundary.mayBeRestored(index.changes, info.Version)
+	if s.versionID == "" && (mayBeRestored || info.Metadata[promotionName] != "") {
 		var latest *objectVersion
-		if latest, err = index.findVersion(s.request.ctx, s.key, ""); latest != nil && latest.Version == info.Version {
-			id = latest.formatID()
+		if latest, err = index.findVersion(s.request.ctx, s.key, ""); latest != nil && latest.LastVersion == info.Version {
+			if id = latest.formatID(); mayBeRestored && latest.Version == info.Version {
+				boundary.minOwnVersion.Store(info.Version)
+			}
 		}
 	}
 	s.request.setHeader(versionIDHeader, id)
 	return err
+}
+
+// restoreBoundary spares most reads the lookup of an id in the history, which only a restored object needs.
+type restoreBoundary struct {
+	// minOwnVersion is that of an object in a versioned bucket that no restore wrote, or 0. A restore precedes every such write.
+	minOwnVersion atomic.Uint64
+}
+
+// mayBeRestored reports whether a restore may have written the object with version into a bucket that already had changes.
+func (b *restoreBoundary) mayBeRestored(changes versioningChanges, version quire.Version) bool {
+	return changes[0] < version && !keyspace.IsSameHistory(changes[0], version) && !keyspace.IsSameHistory(b.minOwnVersion.Load(), version)
 }
 
 // explainAbsence turns the absence of an object into NoSuchBucket if that is the cause, and names a delete marker.

@@ -29,11 +29,12 @@ type Table struct {
 	Purges          []*Rule                `protobuf:"bytes,2,rep,name=purges,proto3" json:"purges,omitempty"`
 	LastPurgeTimeMs uint64                 `protobuf:"varint,3,opt,name=last_purge_time_ms,json=lastPurgeTimeMs,proto3" json:"last_purge_time_ms,omitempty"`
 	Erasures        []*Erasure             `protobuf:"bytes,4,rep,name=erasures,proto3" json:"erasures,omitempty"`
-	// The memory of the erasures. Only the answer to a RulesRequest has it.
-	ErasureBytes  uint64  `protobuf:"varint,5,opt,name=erasure_bytes,json=erasureBytes,proto3" json:"erasure_bytes,omitempty"`
-	Import        *Import `protobuf:"bytes,6,opt,name=import,proto3" json:"import,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The memory of all erasures, and of those of the prefix's tenant. Only the answer to a RulesRequest has them.
+	ErasureBytes       uint64  `protobuf:"varint,5,opt,name=erasure_bytes,json=erasureBytes,proto3" json:"erasure_bytes,omitempty"`
+	TenantErasureBytes uint64  `protobuf:"varint,7,opt,name=tenant_erasure_bytes,json=tenantErasureBytes,proto3" json:"tenant_erasure_bytes,omitempty"`
+	Import             *Import `protobuf:"bytes,6,opt,name=import,proto3" json:"import,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Table) Reset() {
@@ -97,6 +98,13 @@ func (x *Table) GetErasures() []*Erasure {
 func (x *Table) GetErasureBytes() uint64 {
 	if x != nil {
 		return x.ErasureBytes
+	}
+	return 0
+}
+
+func (x *Table) GetTenantErasureBytes() uint64 {
+	if x != nil {
+		return x.TenantErasureBytes
 	}
 	return 0
 }
@@ -935,6 +943,7 @@ func (x *Archive) GetTimeMs() uint64 {
 }
 
 // ArchivedRow is a row. Until a gateway imports it, its value has only the header of the replaced descriptor.
+// One without a value has the original version of its key's current object.
 type ArchivedRow struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Key     string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -1129,13 +1138,14 @@ var File_internal_data_retention_retentionpb_retention_proto protoreflect.FileDe
 
 const file_internal_data_retention_retentionpb_retention_proto_rawDesc = "" +
 	"\n" +
-	"3internal/data/retention/retentionpb/retention.proto\x12\x18quire.internal.retention\x1a3internal/cluster/topology/topologypb/topology.proto\"\xc0\x02\n" +
+	"3internal/data/retention/retentionpb/retention.proto\x12\x18quire.internal.retention\x1a3internal/cluster/topology/topologypb/topology.proto\"\xf2\x02\n" +
 	"\x05Table\x124\n" +
 	"\x05rules\x18\x01 \x03(\v2\x1e.quire.internal.retention.RuleR\x05rules\x126\n" +
 	"\x06purges\x18\x02 \x03(\v2\x1e.quire.internal.retention.RuleR\x06purges\x12+\n" +
 	"\x12last_purge_time_ms\x18\x03 \x01(\x04R\x0flastPurgeTimeMs\x12=\n" +
 	"\berasures\x18\x04 \x03(\v2!.quire.internal.retention.ErasureR\berasures\x12#\n" +
-	"\rerasure_bytes\x18\x05 \x01(\x04R\ferasureBytes\x128\n" +
+	"\rerasure_bytes\x18\x05 \x01(\x04R\ferasureBytes\x120\n" +
+	"\x14tenant_erasure_bytes\x18\a \x01(\x04R\x12tenantErasureBytes\x128\n" +
 	"\x06import\x18\x06 \x01(\v2 .quire.internal.retention.ImportR\x06import\"]\n" +
 	"\aErasure\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +

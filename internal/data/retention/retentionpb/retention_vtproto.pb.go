@@ -28,6 +28,7 @@ func (m *Table) CloneVT() *Table {
 	r := new(Table)
 	r.LastPurgeTimeMs = m.LastPurgeTimeMs
 	r.ErasureBytes = m.ErasureBytes
+	r.TenantErasureBytes = m.TenantErasureBytes
 	r.Import = m.Import.CloneVT()
 	if rhs := m.Rules; rhs != nil {
 		tmpContainer := make([]*Rule, len(rhs))
@@ -454,6 +455,11 @@ func (m *Table) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TenantErasureBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TenantErasureBytes))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.Import != nil {
 		size, err := m.Import.MarshalToSizedBufferVT(dAtA[:i])
@@ -1436,6 +1442,9 @@ func (m *Table) SizeVT() (n int) {
 		l = m.Import.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.TenantErasureBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TenantErasureBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2033,6 +2042,25 @@ func (m *Table) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TenantErasureBytes", wireType)
+			}
+			m.TenantErasureBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TenantErasureBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4399,6 +4427,25 @@ func (m *Table) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TenantErasureBytes", wireType)
+			}
+			m.TenantErasureBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TenantErasureBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

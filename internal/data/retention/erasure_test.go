@@ -1,0 +1,27 @@
+package retention
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/data/retention/retentionpb"
+)
+
+func TestBusyTenantsLeaveErasureMemoryForOthers(t *testing.T) {
+	var table Table
+	for tenantIndex := range 50 {
+		key, admittedCount := fmt.Sprintf("tenant%d/%s", tenantIndex, strings.Repeat("k", 800)), uint64(0)
+		for CheckErasureMemory(&retentionpb.Table{ErasureBytes: table.GetErasureBytes(), TenantErasureBytes: table.GetTenantErasureBytes(key)}, CountErasureBytes(key)) == nil {
+			admittedCount++
+			table.erasures.addErasure(keyspace.NewErasure(key, admittedCount), 1)
+		}
+		if admittedCount < 50 || table.GetErasureBytes() > maxErasureBytes {
+			t.Fatalf("tenant %d added %d erasures, and all take %d bytes", tenantIndex, admittedCount, table.GetErasureBytes())
+		}
+	}
+	if table.ReplaceRules(nil); table.GetErasureBytes() != 0 || len(table.erasures.bytesByTenant) != 0 {
+		t.Errorf("an empty table counts %d bytes and %d tenants", table.GetErasureBytes(), len(table.erasures.bytesByTenant))
+	}
+}
