@@ -163,6 +163,9 @@ func (c *Client) resolveVersions(ctx context.Context, request *quirev1.ResolveVe
 		response, err = sendRequest(ctx, c, &options, api.ResolveVersions.Call, request)
 		return err == nil && options.Gateway == first
 	})
+	if err == nil {
+		c.router.SetHomePenalties(response.HomePenalties)
+	}
 	return response, options.Gateway, err
 }
 

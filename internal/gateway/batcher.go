@@ -9,6 +9,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/cluster/homebalance"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/data/blob"
 	"github.com/palisade-docs/quire/internal/ordering/certifier"
@@ -63,6 +64,7 @@ type commitBatch struct {
 // batcher stores the bundles of concurrent commits together, and then has their records proposed together.
 type batcher struct {
 	peers           *topology.Peers
+	homeMeter       *homebalance.Meter
 	blobs           *blob.Client
 	proposer        *proposer
 	background      *throttle.Limiter
@@ -82,7 +84,7 @@ type batcher struct {
 
 func newBatcher(config Config, metrics *metrics) *batcher {
 	return &batcher{
-		peers: config.Peers, blobs: config.Blobs, proposer: newProposer(config.Sequencer, metrics), background: config.Background, metrics: metrics,
+		peers: config.Peers, homeMeter: config.HomeMeter, blobs: config.Blobs, proposer: newProposer(config.Sequencer, metrics), background: config.Background, metrics: metrics,
 		slots: make(chan struct{}, maxPendingBatches), bulkSlot: make(chan struct{}, 1),
 	}
 }
@@ -186,7 +188,7 @@ func (b *batcher) runBatch(batch *commitBatch, firstItemBytes int) {
 	}
 	batch.storeErr = b.closeBatch(ctx, batch, slots)
 	for _, call := range batch.homeCalls {
-		go call.sendRequest(b.peers, homeTimeout)
+		go call.sendRequest(b.peers, b.homeMeter)
 	}
 	if batch.storeErr == nil {
 		defer func() { <-slots }()

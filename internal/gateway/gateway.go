@@ -7,6 +7,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/cluster/environment"
+	"github.com/palisade-docs/quire/internal/cluster/homebalance"
 	"github.com/palisade-docs/quire/internal/cluster/statistics"
 	"github.com/palisade-docs/quire/internal/cluster/tokentable"
 	"github.com/palisade-docs/quire/internal/data/blob"
@@ -29,7 +30,8 @@ type Config struct {
 	// TokenScopes follows the tokens that the node knows.
 	TokenScopes *tokentable.Scopes
 	// IsBusy reports whether the node's processors may be saturated.
-	IsBusy func() bool
+	IsBusy    func() bool
+	HomeMeter *homebalance.Meter
 	// GetSecrets returns the keys of upload tokens and sealed descriptors.
 	GetSecrets func() auth.Secrets
 }

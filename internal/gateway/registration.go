@@ -10,6 +10,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/cluster/homebalance"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/data/turn"
 	"github.com/palisade-docs/quire/internal/gateway/gatewaypb"
@@ -69,14 +70,15 @@ func (r *registration) joinCall(calls []*homeCall) []*homeCall {
 	return calls
 }
 
-func (c *homeCall) sendRequest(peers *topology.Peers, timeout time.Duration) {
+func (c *homeCall) sendRequest(peers *topology.Peers, meter *homebalance.Meter) {
 	defer close(c.done)
-	home := peers.GetPeer(c.home)
-	ctx, cancel := home.WithSuspicionTimeout(context.Background(), timeout, timeout+busyHomeTimeout)
+	home, startTime := peers.GetPeer(c.home), time.Now()
+	ctx, cancel := home.WithSuspicionTimeout(context.Background(), homeTimeout, homeTimeout+busyHomeTimeout)
 	defer cancel()
 	if response, _ := beginWritesMethod.Call(ctx, home, &c.request); len(response.GetResults()) == len(c.request.Writes) {
 		c.results = response.Results
 	}
+	meter.RecordCall(c.home, time.Since(startTime))
 }
 
 // getResult returns nil if the call is running or has failed.

@@ -43,11 +43,11 @@ func (g *Gateway) findHome(state *topology.State, folder string) topology.NodeID
 	if slices.Contains(folderShard.Replicas, state.PrimaryID) && isUsable(state.PrimaryID) {
 		return state.PrimaryID
 	}
-	index := turn.FindHome(folder, len(folderShard.Replicas), func(index int) string {
+	index := turn.FindBalancedHome(folder, state.HomePenalties, len(folderShard.Replicas), func(index int) (string, topology.NodeID) {
 		if id := folderShard.Replicas[index]; isUsable(id) {
-			return state.Map.FindNode(id).Address
+			return state.Map.FindNode(id).Address, id
 		}
-		return ""
+		return "", 0
 	})
 	if index < 0 {
 		return g.config.NodeID

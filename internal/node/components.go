@@ -11,6 +11,7 @@ import (
 	"github.com/palisade-docs/quire/internal/cluster/controller"
 	"github.com/palisade-docs/quire/internal/cluster/environment"
 	"github.com/palisade-docs/quire/internal/cluster/heartbeat"
+	"github.com/palisade-docs/quire/internal/cluster/homebalance"
 	"github.com/palisade-docs/quire/internal/cluster/membership"
 	"github.com/palisade-docs/quire/internal/cluster/statistics"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
@@ -166,7 +167,9 @@ func (n *Node) startComponents(env environment.Environment, fence *membership.Fe
 		return err
 	}
 	reportRewind := n.newRewindReporter(env.View)
+	homeMeter := new(homebalance.Meter)
 	heartbeats := heartbeat.StartSender(env, func(report *topologypb.NodeReport) {
+		report.HomeLatencies = homeMeter.TakeLatencies()
 		holder.FillReport(report)
 		replica.FillReport(report)
 		indexes.FillReport(report)
@@ -198,7 +201,7 @@ func (n *Node) startComponents(env environment.Environment, fence *membership.Fe
 	getSecrets := n.newSecretSource(env.View.GetState().Map.ClusterId)
 	tokens := tokenregistry.Start(routingEnv.View, env.Clock, leader, revocations, getSecrets, n.config.Logger)
 	n.deferClose(tokens.Close)
-	commitGateway := gateway.New(gateway.Config{IsBusy: isBusy, Environment: routingEnv, Sequencer: leader, Shards: shards, Turns: replica.Turns, Blobs: blobs, Garbage: garbage, TokenScopes: tokens.GetScopes(), GetSecrets: getSecrets})
+	commitGateway := gateway.New(gateway.Config{IsBusy: isBusy, HomeMeter: homeMeter, Environment: routingEnv, Sequencer: leader, Shards: shards, Turns: replica.Turns, Blobs: blobs, Garbage: garbage, TokenScopes: tokens.GetScopes(), GetSecrets: getSecrets})
 	aggregator := statistics.Start(env, &commitGateway.Statistics)
 	n.deferClose(aggregator.Close)
 	n.aggregator.Store(aggregator)

@@ -111,13 +111,15 @@ type gatewayList struct {
 	preferred []*Gateway
 	byAddress map[string]*Gateway
 	byNodeID  map[uint64]*Gateway
+	// nodeIDs is by address.
+	nodeIDs map[string]uint64
 	// hasRemoteReads is set if at most half of the members are commit gateways, which then hold few shards or none.
 	hasRemoteReads bool
 }
 
 // setEndpoints replaces the discovered gateways. It must not run concurrently with itself.
 func (r *Router) setEndpoints(endpoints []*quirev1.Endpoint) {
-	existing, list := r.list.Load().byAddress, &gatewayList{byAddress: map[string]*Gateway{}, byNodeID: map[uint64]*Gateway{}}
+	existing, list := r.list.Load().byAddress, &gatewayList{byAddress: map[string]*Gateway{}, byNodeID: map[uint64]*Gateway{}, nodeIDs: map[string]uint64{}}
 	addGateway := func(address string, rank gatewayRank) {
 		if list.byAddress[address] != nil {
 			return
@@ -141,7 +143,7 @@ func (r *Router) setEndpoints(endpoints []*quirev1.Endpoint) {
 		default:
 			addGateway(endpoint.Address, rankOther)
 		}
-		list.byNodeID[endpoint.NodeId] = list.byAddress[endpoint.Address]
+		list.byNodeID[endpoint.NodeId], list.nodeIDs[endpoint.Address] = list.byAddress[endpoint.Address], endpoint.NodeId
 	}
 	list.hasRemoteReads = len(endpoints) > 0 && 2*len(list.preferred) <= len(endpoints)
 	advertisedCount, seedRank := len(list.all), rankOther

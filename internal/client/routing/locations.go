@@ -9,6 +9,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/codec"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/base/stripe"
+	"github.com/palisade-docs/quire/internal/cluster/homebalance"
 	"github.com/palisade-docs/quire/internal/data/turn"
 	"github.com/palisade-docs/quire/internal/rpc/api"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
@@ -76,14 +77,20 @@ func (r *Router) FindReplicas(key string) []string {
 	return locations.addresses[locations.stripes[locations.stripes.FindIndex(key)].ShardID]
 }
 
+// SetHomePenalties records the penalties that a gateway has reported.
+func (r *Router) SetHomePenalties(penalties homebalance.Penalties) { r.homePenalties.Store(penalties) }
+
 // PickHome returns the replica that holds the turns of folder, or else a commit gateway, which forwards.
 func (r *Router) PickHome(folder string) *Gateway {
 	addresses := r.FindReplicas(folder)
 	if primary := r.getPrimary(); primary != nil && slices.Contains(addresses, primary.address) {
 		return primary
 	}
-	if index := turn.FindHome(folder, len(addresses), func(index int) string { return addresses[index] }); index >= 0 {
-		home := r.list.Load().byAddress[addresses[index]]
+	list := r.list.Load()
+	penalties, _ := r.homePenalties.Load().(homebalance.Penalties)
+	getReplica := func(index int) (string, uint64) { return addresses[index], list.nodeIDs[addresses[index]] }
+	if index := turn.FindBalancedHome(folder, penalties, len(addresses), getReplica); index >= 0 {
+		home := list.byAddress[addresses[index]]
 		if home == nil || home.getRank() == rankReportedDown {
 			// The endpoints and the locations disagree.
 			r.requestRefresh()

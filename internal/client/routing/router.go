@@ -48,6 +48,8 @@ type Router struct {
 	fallback atomic.Pointer[Gateway]
 	// primaryID is the latest value of routingHints.GetPrimaryNodeId.
 	primaryID atomic.Uint64
+	// homePenalties holds a homebalance.Penalties.
+	homePenalties atomic.Value
 	// lineage holds the string of GetLineage.
 	lineage atomic.Value
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/cluster/environment"
 	"github.com/palisade-docs/quire/internal/cluster/heartbeat/heartbeatpb"
+	"github.com/palisade-docs/quire/internal/cluster/homebalance"
 	"github.com/palisade-docs/quire/internal/cluster/outlier"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
@@ -95,6 +96,7 @@ type Tracker struct {
 	mutex   sync.Mutex
 	beats   map[topology.NodeID]lastBeat
 	primary primaryPolicy
+	homes   homebalance.Policy
 	// probeFailures has each member's consecutive failures in ProbeMembers.
 	probeFailures map[topology.NodeID]failureSpan
 	// The liveness of the members, as of countedAt.
@@ -147,6 +149,7 @@ func (t *Tracker) receiveBeat(_ context.Context, request *heartbeatpb.BeatReques
 	if response.IsLeader {
 		t.countLiveness()
 		response.DownNodes, response.FullNodes, response.PrimaryId = t.downNodes, t.fullNodes, t.choosePrimary()
+		response.HomePenalties = t.balanceHomes(report)
 		response.SmallestVoter, response.SmallestStorageNode = encodeMemoryLimit(t.memoryLimits.Voter), encodeMemoryLimit(t.memoryLimits.StorageNode)
 	}
 	t.mutex.Unlock()

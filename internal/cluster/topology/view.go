@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/cluster/homebalance"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/storage/disk"
 )
@@ -27,6 +28,8 @@ type State struct {
 	// PrimaryID is the commit gateway that should get all transactions, and is the home of all folders that it
 	// holds. It is 0 while they should be spread. It is a hint for routing too.
 	PrimaryID NodeID
+	// HomePenalties are a hint for routing too.
+	HomePenalties homebalance.Penalties
 	// FullNodes has the members whose disks are short of space, as the leader last heard.
 	FullNodes map[NodeID]disk.SpaceLevel
 	// MemoryLimits are those that the leader last heard.
@@ -137,6 +140,15 @@ func (v *View) SetLeader(leaderID, primaryID NodeID) {
 	v.update(func(state *State) bool {
 		isDifferent := leaderID != state.LeaderID || primaryID != state.PrimaryID
 		state.LeaderID, state.PrimaryID = leaderID, primaryID
+		return isDifferent
+	})
+}
+
+// SetHomePenalties publishes penalties.
+func (v *View) SetHomePenalties(penalties homebalance.Penalties) {
+	v.update(func(state *State) bool {
+		isDifferent := !slices.Equal(penalties, state.HomePenalties)
+		state.HomePenalties = penalties
 		return isDifferent
 	})
 }

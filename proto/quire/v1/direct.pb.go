@@ -302,8 +302,10 @@ type ResolveVersionsResponse struct {
 	Snapshot uint64                 `protobuf:"varint,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	// For each key, a version from which through snapshot nothing changed in its folder or below.
 	EquivalentVersions []uint64 `protobuf:"varint,2,rep,packed,name=equivalent_versions,json=equivalentVersions,proto3" json:"equivalent_versions,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// A routing hint for the Go client: the replicas that should be the homes of fewer folders.
+	HomePenalties []uint64 `protobuf:"varint,3,rep,packed,name=home_penalties,json=homePenalties,proto3" json:"home_penalties,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ResolveVersionsResponse) Reset() {
@@ -346,6 +348,13 @@ func (x *ResolveVersionsResponse) GetSnapshot() uint64 {
 func (x *ResolveVersionsResponse) GetEquivalentVersions() []uint64 {
 	if x != nil {
 		return x.EquivalentVersions
+	}
+	return nil
+}
+
+func (x *ResolveVersionsResponse) GetHomePenalties() []uint64 {
+	if x != nil {
+		return x.HomePenalties
 	}
 	return nil
 }
@@ -481,10 +490,11 @@ const file_proto_quire_v1_direct_proto_rawDesc = "" +
 	"\x03end\x18\x01 \x01(\fR\x03end\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\",\n" +
 	"\x16ResolveVersionsRequest\x12\x12\n" +
-	"\x04keys\x18\x01 \x03(\tR\x04keys\"f\n" +
+	"\x04keys\x18\x01 \x03(\tR\x04keys\"\x8d\x01\n" +
 	"\x17ResolveVersionsResponse\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12/\n" +
-	"\x13equivalent_versions\x18\x02 \x03(\x04R\x12equivalentVersions2\xba\x01\n" +
+	"\x13equivalent_versions\x18\x02 \x03(\x04R\x12equivalentVersions\x12%\n" +
+	"\x0ehome_penalties\x18\x03 \x03(\x04R\rhomePenalties2\xba\x01\n" +
 	"\x11DirectReadService\x12M\n" +
 	"\fLocateShards\x12\x1d.quire.v1.LocateShardsRequest\x1a\x1e.quire.v1.LocateShardsResponse\x12V\n" +
 	"\x0fResolveVersions\x12 .quire.v1.ResolveVersionsRequest\x1a!.quire.v1.ResolveVersionsResponseB7Z5github.com/palisade-docs/quire/proto/quire/v1;quirev1b\x06proto3"

@@ -112,6 +112,8 @@ type BeatResponse struct {
 	SlowNodes []uint64 `protobuf:"varint,11,rep,packed,name=slow_nodes,json=slowNodes,proto3" json:"slow_nodes,omitempty"`
 	// Set by the leader. See topology.State.PrimaryID.
 	PrimaryId uint64 `protobuf:"varint,12,opt,name=primary_id,json=primaryId,proto3" json:"primary_id,omitempty"`
+	// Set by the leader. See homebalance.Penalties.
+	HomePenalties []uint64 `protobuf:"varint,13,rep,packed,name=home_penalties,json=homePenalties,proto3" json:"home_penalties,omitempty"`
 	// Set by the leader. See topology.MemoryLimits.
 	SmallestVoter       *MemoryLimit `protobuf:"bytes,20,opt,name=smallest_voter,json=smallestVoter,proto3" json:"smallest_voter,omitempty"`
 	SmallestStorageNode *MemoryLimit `protobuf:"bytes,21,opt,name=smallest_storage_node,json=smallestStorageNode,proto3" json:"smallest_storage_node,omitempty"`
@@ -210,6 +212,13 @@ func (x *BeatResponse) GetPrimaryId() uint64 {
 		return x.PrimaryId
 	}
 	return 0
+}
+
+func (x *BeatResponse) GetHomePenalties() []uint64 {
+	if x != nil {
+		return x.HomePenalties
+	}
+	return nil
 }
 
 func (x *BeatResponse) GetSmallestVoter() *MemoryLimit {
@@ -483,7 +492,7 @@ const file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_rawDesc = "" +
 	"\x06report\x18\x01 \x01(\v2#.quire.internal.topology.NodeReportR\x06report\x12\x1b\n" +
 	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\x12\x1b\n" +
 	"\tranges_id\x18\x1e \x01(\x06R\brangesId\x12!\n" +
-	"\fomits_ranges\x18\x1f \x01(\bR\vomitsRanges\"\x8f\x05\n" +
+	"\fomits_ranges\x18\x1f \x01(\bR\vomitsRanges\"\xb6\x05\n" +
 	"\fBeatResponse\x12!\n" +
 	"\fneeds_ranges\x18\x1e \x01(\bR\vneedsRanges\x12\x1b\n" +
 	"\tmap_epoch\x18\x01 \x01(\x04R\bmapEpoch\x12C\n" +
@@ -500,7 +509,8 @@ const file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_rawDesc = "" +
 	"\n" +
 	"slow_nodes\x18\v \x03(\x04R\tslowNodes\x12\x1d\n" +
 	"\n" +
-	"primary_id\x18\f \x01(\x04R\tprimaryId\x12L\n" +
+	"primary_id\x18\f \x01(\x04R\tprimaryId\x12%\n" +
+	"\x0ehome_penalties\x18\r \x03(\x04R\rhomePenalties\x12L\n" +
 	"\x0esmallest_voter\x18\x14 \x01(\v2%.quire.internal.heartbeat.MemoryLimitR\rsmallestVoter\x12Y\n" +
 	"\x15smallest_storage_node\x18\x15 \x01(\v2%.quire.internal.heartbeat.MemoryLimitR\x13smallestStorageNode\x1a<\n" +
 	"\x0eFullNodesEntry\x12\x10\n" +

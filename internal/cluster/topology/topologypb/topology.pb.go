@@ -2781,6 +2781,8 @@ type NodeReport struct {
 	// The index partitions that the node builds.
 	IndexPartitions []*IndexPartitionReport `protobuf:"bytes,20,rep,name=index_partitions,json=indexPartitions,proto3" json:"index_partitions,omitempty"`
 	Signals         *NodeSignals            `protobuf:"bytes,40,opt,name=signals,proto3" json:"signals,omitempty"`
+	// The calls of the node's gateway since its previous report.
+	HomeLatencies []*HomeLatency `protobuf:"bytes,41,rep,name=home_latencies,json=homeLatencies,proto3" json:"home_latencies,omitempty"`
 	// Why data that a forced recovery retained may be unreadable after the node's rewind. Each is a clause.
 	RewindProblems []string `protobuf:"bytes,90,rep,name=rewind_problems,json=rewindProblems,proto3" json:"rewind_problems,omitempty"`
 	// The held ranges whose retained journal entries the node is still copying.
@@ -3068,6 +3070,13 @@ func (x *NodeReport) GetIndexPartitions() []*IndexPartitionReport {
 func (x *NodeReport) GetSignals() *NodeSignals {
 	if x != nil {
 		return x.Signals
+	}
+	return nil
+}
+
+func (x *NodeReport) GetHomeLatencies() []*HomeLatency {
+	if x != nil {
+		return x.HomeLatencies
 	}
 	return nil
 }
@@ -3666,6 +3675,67 @@ func (x *StripePiece) GetByteCount() uint64 {
 	return 0
 }
 
+// The registrations of commits at one home.
+type HomeLatency struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NodeId        uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	CallCount     uint64                 `protobuf:"varint,2,opt,name=call_count,json=callCount,proto3" json:"call_count,omitempty"`
+	TotalUs       uint64                 `protobuf:"varint,3,opt,name=total_us,json=totalUs,proto3" json:"total_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HomeLatency) Reset() {
+	*x = HomeLatency{}
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HomeLatency) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HomeLatency) ProtoMessage() {}
+
+func (x *HomeLatency) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HomeLatency.ProtoReflect.Descriptor instead.
+func (*HomeLatency) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *HomeLatency) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *HomeLatency) GetCallCount() uint64 {
+	if x != nil {
+		return x.CallCount
+	}
+	return 0
+}
+
+func (x *HomeLatency) GetTotalUs() uint64 {
+	if x != nil {
+		return x.TotalUs
+	}
+	return 0
+}
+
 var File_internal_cluster_topology_topologypb_topology_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
@@ -3932,7 +4002,7 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
 	"\tmap_epoch\x18\x02 \x01(\x04R\bmapEpoch\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1b\n" +
-	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\"\xc4\x11\n" +
+	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\"\x91\x12\n" +
 	"\n" +
 	"NodeReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1b\n" +
@@ -3972,7 +4042,8 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\x0fis_disk_stalled\x18\x11 \x01(\bR\risDiskStalled\x12=\n" +
 	"\x06shards\x18\x0e \x01(\v2%.quire.internal.topology.ShardReportsR\x06shards\x12X\n" +
 	"\x10index_partitions\x18\x14 \x03(\v2-.quire.internal.topology.IndexPartitionReportR\x0findexPartitions\x12>\n" +
-	"\asignals\x18( \x01(\v2$.quire.internal.topology.NodeSignalsR\asignals\x12'\n" +
+	"\asignals\x18( \x01(\v2$.quire.internal.topology.NodeSignalsR\asignals\x12K\n" +
+	"\x0ehome_latencies\x18) \x03(\v2$.quire.internal.topology.HomeLatencyR\rhomeLatencies\x12'\n" +
 	"\x0frewind_problems\x18Z \x03(\tR\x0erewindProblems\x12O\n" +
 	"\x12journal_gap_ranges\x18[ \x03(\v2!.quire.internal.topology.KeyRangeR\x10journalGapRanges\x12)\n" +
 	"\x10unindexed_quorum\x18\\ \x01(\rR\x0funindexedQuorum\x12#\n" +
@@ -4029,7 +4100,12 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\vStripePiece\x12\x10\n" +
 	"\x03end\x18\x01 \x01(\fR\x03end\x12\x1d\n" +
 	"\n" +
-	"byte_count\x18\x02 \x01(\x04R\tbyteCountBEZCgithub.com/palisade-docs/quire/internal/cluster/topology/topologypbb\x06proto3"
+	"byte_count\x18\x02 \x01(\x04R\tbyteCount\"`\n" +
+	"\vHomeLatency\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1d\n" +
+	"\n" +
+	"call_count\x18\x02 \x01(\x04R\tcallCount\x12\x19\n" +
+	"\btotal_us\x18\x03 \x01(\x04R\atotalUsBEZCgithub.com/palisade-docs/quire/internal/cluster/topology/topologypbb\x06proto3"
 
 var (
 	file_internal_cluster_topology_topologypb_topology_proto_rawDescOnce sync.Once
@@ -4044,7 +4120,7 @@ func file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP() []by
 }
 
 var file_internal_cluster_topology_topologypb_topology_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_cluster_topology_topologypb_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_internal_cluster_topology_topologypb_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_internal_cluster_topology_topologypb_topology_proto_goTypes = []any{
 	(AccessToken_State)(0),       // 0: quire.internal.topology.AccessToken.State
 	(*KeyRange)(nil),             // 1: quire.internal.topology.KeyRange
@@ -4082,7 +4158,8 @@ var file_internal_cluster_topology_topologypb_topology_proto_goTypes = []any{
 	(*ShardReport)(nil),          // 33: quire.internal.topology.ShardReport
 	(*StripeReport)(nil),         // 34: quire.internal.topology.StripeReport
 	(*StripePiece)(nil),          // 35: quire.internal.topology.StripePiece
-	nil,                          // 36: quire.internal.topology.NodeReport.GroupBytesEntry
+	(*HomeLatency)(nil),          // 36: quire.internal.topology.HomeLatency
+	nil,                          // 37: quire.internal.topology.NodeReport.GroupBytesEntry
 }
 var file_internal_cluster_topology_topologypb_topology_proto_depIdxs = []int32{
 	16, // 0: quire.internal.topology.ClusterMap.settings:type_name -> quire.internal.topology.Settings
@@ -4122,17 +4199,18 @@ var file_internal_cluster_topology_topologypb_topology_proto_depIdxs = []int32{
 	32, // 34: quire.internal.topology.NodeReport.shards:type_name -> quire.internal.topology.ShardReports
 	30, // 35: quire.internal.topology.NodeReport.index_partitions:type_name -> quire.internal.topology.IndexPartitionReport
 	28, // 36: quire.internal.topology.NodeReport.signals:type_name -> quire.internal.topology.NodeSignals
-	1,  // 37: quire.internal.topology.NodeReport.journal_gap_ranges:type_name -> quire.internal.topology.KeyRange
-	36, // 38: quire.internal.topology.NodeReport.group_bytes:type_name -> quire.internal.topology.NodeReport.GroupBytesEntry
-	29, // 39: quire.internal.topology.NodeSignals.round_trips:type_name -> quire.internal.topology.RoundTrip
-	33, // 40: quire.internal.topology.ShardReports.reports:type_name -> quire.internal.topology.ShardReport
-	34, // 41: quire.internal.topology.ShardReports.stripes:type_name -> quire.internal.topology.StripeReport
-	35, // 42: quire.internal.topology.StripeReport.pieces:type_name -> quire.internal.topology.StripePiece
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	36, // 37: quire.internal.topology.NodeReport.home_latencies:type_name -> quire.internal.topology.HomeLatency
+	1,  // 38: quire.internal.topology.NodeReport.journal_gap_ranges:type_name -> quire.internal.topology.KeyRange
+	37, // 39: quire.internal.topology.NodeReport.group_bytes:type_name -> quire.internal.topology.NodeReport.GroupBytesEntry
+	29, // 40: quire.internal.topology.NodeSignals.round_trips:type_name -> quire.internal.topology.RoundTrip
+	33, // 41: quire.internal.topology.ShardReports.reports:type_name -> quire.internal.topology.ShardReport
+	34, // 42: quire.internal.topology.ShardReports.stripes:type_name -> quire.internal.topology.StripeReport
+	35, // 43: quire.internal.topology.StripeReport.pieces:type_name -> quire.internal.topology.StripePiece
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_topology_topologypb_topology_proto_init() }
@@ -4154,7 +4232,7 @@ func file_internal_cluster_topology_topologypb_topology_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_topology_topologypb_topology_proto_rawDesc), len(file_internal_cluster_topology_topologypb_topology_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   36,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
