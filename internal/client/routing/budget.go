@@ -14,7 +14,7 @@ const (
 )
 
 // retryBudget bounds the attempts that a client adds to a busy cluster: retries after overloaded, and
-// hedges of a gateway that is answering. Failovers need none. The zero value is full.
+// hedges of a gateway that may only be busy. Failovers need none. The zero value is full.
 // Each node has one as well, or the successes at all others would pay for retries at one saturated node.
 type retryBudget struct {
 	// debt is in successes.

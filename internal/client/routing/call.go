@@ -47,7 +47,7 @@ const (
 type Options struct {
 	// Gateway receives the first attempt if it is usable. Call sets it to the one that answered.
 	Gateway *Gateway
-	// HedgeDelay is the wait for the first hedge. 0 means defaultHedgeDelay.
+	// HedgeDelay is the wait for the first hedge. 0 means defaultHedgeDelay. It grows while all nodes are slow.
 	HedgeDelay time.Duration
 	// ServerWait is how long the request lets the gateway wait. It counts toward neither the timeout
 	// nor, while the gateway's connection is healthy, the hedge delay.
@@ -77,6 +77,8 @@ type attemptRecord struct {
 	gateway    *Gateway
 	isInFlight bool
 	err        error
+	// successCount is that of gateway when the call last began an attempt at another one.
+	successCount uint64
 }
 
 // call is one idempotent request with failover and hedging. The first chain of attempts runs on the
@@ -128,7 +130,7 @@ func Call[Request, Response any](ctx context.Context, router *Router, options *O
 	c := &call[Request, Response]{router: router, send: send, request: request, options: *options}
 	c.meter.Context = ctx
 	c.ctx, c.cancel = context.WithCancel(&c.meter)
-	c.options.HedgeDelay = cmp.Or(options.HedgeDelay, defaultHedgeDelay)
+	c.options.HedgeDelay = max(options.HedgeDelay, router.hedges.GetDelay(defaultHedgeDelay))
 	c.records = c.inlineRecords[:0]
 	now := time.Now()
 	c.deadline, c.hedgeTime = now.Add(router.timeout+options.ServerWait), now
@@ -157,6 +159,9 @@ func Call[Request, Response any](ctx context.Context, router *Router, options *O
 	if c.response == nil {
 		options.IsCongested = ctx.Err() == nil && c.isCongested()
 		return nil, c.buildError(ctx)
+	}
+	if options.HedgeDelay == 0 && options.ServerWait == 0 {
+		router.hedges.RecordLatency(time.Since(now), defaultHedgeDelay)
 	}
 	options.Gateway = c.options.Gateway
 	if options.Progress != nil {
@@ -242,6 +247,9 @@ func (c *call[Request, Response]) beginAttempt(target *Gateway) {
 		record.err = c.records[index].err
 		c.records = slices.Delete(c.records, index, index+1)
 	}
+	for index := range c.records {
+		c.records[index].successCount = c.records[index].gateway.successCount.Load()
+	}
 	c.records = append(c.records, record)
 	c.seenSuccessCount, c.busyTime = target.successCount.Load(), time.Time{}
 }
@@ -283,6 +291,9 @@ func (c *call[Request, Response]) beginNextAttempt() *Gateway {
 // While commit gateways are reachable and refuse, the fault is almost always the cluster's, and the
 // load of all calls on hundreds of members would flood the leader. It requires c.mutex.
 func (c *call[Request, Response]) mayUseOtherMember() bool {
+	if c.router.hasAnsweringCommitGateway() && !c.isRefusedByAllCommitGateways() {
+		return false
+	}
 	hasReachableGateway := false
 	for _, record := range c.records {
 		if record.gateway.isCommitGateway() && record.gateway.peer.IsHealthy() {
@@ -293,6 +304,14 @@ func (c *call[Request, Response]) mayUseOtherMember() bool {
 		}
 	}
 	return !hasReachableGateway || c.router.admitOtherMemberAttempt()
+}
+
+// isRefusedByAllCommitGateways disregards the unhealthy and the suspected ones. It requires c.mutex.
+func (c *call[Request, Response]) isRefusedByAllCommitGateways() bool {
+	return !slices.ContainsFunc(c.router.list.Load().all, func(candidate *Gateway) bool {
+		index := c.findRecord(candidate)
+		return candidate.isCommitGateway() && candidate.peer.IsHealthy() && !candidate.peer.IsSuspected() && (index < 0 || c.records[index].err == nil)
+	})
 }
 
 // endAttempt records a reply and reports whether the chain is over.
@@ -307,11 +326,7 @@ func (c *call[Request, Response]) endAttempt(target *Gateway, response *Response
 		target.budget.recordSuccess()
 		c.router.budget.recordSuccess()
 		if hints, hasHints := any(response).(routingHints); hasHints {
-			if hints.GetIsNodeSlow() && target.isAdvertised.Load() {
-				// The node that answers the refresh may not know the mark yet.
-				target.discoveredRank.Store(rankReportedDown)
-			}
-			c.router.applyHints(hints)
+			c.router.applyHints(target, hints)
 		}
 		if c.response == nil {
 			c.response, c.options.Gateway = response, target
@@ -358,10 +373,11 @@ func hasUnknownEffect(err error) bool {
 }
 
 // avoidGateways takes the gateways that were tried before the one that answered. Only that
-// comparison counts against a gateway: when all of them fail, the fault is the cluster's.
+// comparison counts against a gateway: when all of them fail, the fault is the cluster's. One that has
+// meanwhile answered other calls is no slower than its peer.
 func (c *call[Request, Response]) avoidGateways(records []attemptRecord) {
 	for _, record := range records {
-		if !errcode.Has(record.err, errcode.Overloaded) {
+		if !errcode.Has(record.err, errcode.Overloaded) && record.gateway.successCount.Load() == record.successCount {
 			c.router.avoidGateway(record.gateway)
 		}
 	}

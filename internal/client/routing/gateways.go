@@ -31,6 +31,8 @@ const (
 	// After commitGatewayAttemptCount gateways have failed a call, it alternates between commit gateways
 	// and other members. It would time out before it had tried every commit gateway of a large cluster.
 	commitGatewayAttemptCount = 3
+	// gatewayAnswerLifetime is how long a read or commit that a commit gateway has served keeps calls from other members.
+	gatewayAnswerLifetime = time.Second
 )
 
 // gatewayRank orders gateways by preference. Calls are spread over the gateways of the lowest rank.
@@ -38,15 +40,17 @@ type gatewayRank = int32
 
 const (
 	rankCommitGateway gatewayRank = iota
-	// The next three ranks occur only in pickBest. After a leader change a client may avoid every commit
+	// The avoided, fallback and failed ranks occur only in pickBest. After a leader change a client may avoid every commit
 	// gateway, and its load on hundreds of nodes would flood the leader. So avoided commit gateways
 	// precede all other members but the fallback, which replaces those that have also failed a probe.
 	rankAvoidedCommitGateway
+	// rankReportedCommitGateway is a commit gateway that the leader reports as down or slow.
+	rankReportedCommitGateway
 	rankFallback
 	rankFailedCommitGateway
 	// rankOther is any other member, or a configured endpoint that no member advertises.
 	rankOther
-	// rankReportedDown is a member that the leader reports as down or slow.
+	// rankReportedDown is any other member that the leader reports as down or slow.
 	rankReportedDown
 	rankAvoided
 	rankUnhealthy
@@ -91,7 +95,20 @@ func (g *Gateway) IsUsable() bool { return g != nil && g.getRank() < rankAvoided
 // IsOtherMember reports whether g is a usable node that is no commit gateway, and so shares no read rounds.
 func (g *Gateway) IsOtherMember() bool { return g != nil && g.getRank() == rankOther }
 
-func (g *Gateway) isCommitGateway() bool { return g.discoveredRank.Load() == rankCommitGateway }
+func (g *Gateway) isCommitGateway() bool { return g.discoveredRank.Load() < rankOther }
+
+// isReported reports whether the leader counts g as down or slow.
+func (g *Gateway) isReported() bool {
+	rank := g.discoveredRank.Load()
+	return rank == rankReportedCommitGateway || rank == rankReportedDown
+}
+
+func getReportedRank(isCommitGateway bool) gatewayRank {
+	if isCommitGateway {
+		return rankReportedCommitGateway
+	}
+	return rankReportedDown
+}
 
 func (g *Gateway) getRank() gatewayRank {
 	switch {
@@ -137,7 +154,7 @@ func (r *Router) setEndpoints(endpoints []*quirev1.Endpoint) {
 	for _, endpoint := range endpoints {
 		switch {
 		case endpoint.IsDown || endpoint.IsSlow:
-			addGateway(endpoint.Address, rankReportedDown)
+			addGateway(endpoint.Address, getReportedRank(endpoint.IsCommitGateway))
 		case endpoint.IsCommitGateway:
 			addGateway(endpoint.Address, rankCommitGateway)
 		default:
@@ -182,10 +199,10 @@ func (r *Router) pickBest(isEligible func(*Gateway) bool) *Gateway {
 		}
 		rank := target.getRank()
 		switch {
-		case rank == rankOther && target == fallback:
+		case rank == rankOther && target == fallback && !r.hasAnsweringCommitGateway():
 			rank = rankFallback
 		case rank != rankAvoided || !target.isCommitGateway():
-		case target.hasFailedProbe.Load() || target.peer.IsSuspected():
+		case target.hasFailedProbe.Load() || target.peer.IsSuspected() || target.isReported():
 			rank = rankFailedCommitGateway
 		default:
 			rank = rankAvoidedCommitGateway
@@ -200,6 +217,11 @@ func (r *Router) pickBest(isEligible func(*Gateway) bool) *Gateway {
 		}
 	}
 	return best
+}
+
+func (r *Router) hasAnsweringCommitGateway() bool {
+	answerTime := r.gatewayAnswerTime.Load()
+	return answerTime != 0 && time.Since(r.readSliceOrigin)-time.Duration(answerTime) < gatewayAnswerLifetime
 }
 
 // admitOtherMemberAttempt returns true at most once in otherMemberInterval.

@@ -111,16 +111,25 @@ func (c *call[Request, Response]) isHedgeDue(now time.Time) bool {
 	switch elapsed := now.Sub(c.hedgeTime); {
 	case !newest.isInFlight || c.hasTrialInFlight || elapsed < c.getAllowedGap(now):
 		return false
-	case isSmall && !newest.gateway.IsUsable() && c.hasUsableAlternative():
+	case isSmall && !c.busyTime.Equal(now) && !newest.gateway.IsUsable() && c.hasUsableAlternative():
 		return true
 	case now.Sub(c.busyTime) < checkInterval-earlyCheckInterval:
 		return !c.options.IsForHome && elapsed >= c.options.ServerWait+busyHedgeFactor*c.options.HedgeDelay && c.router.takeRetry(&newest.gateway.budget)
+	case !newest.gateway.peer.IsHealthy():
+		return elapsed >= c.options.HedgeDelay/4
 	default:
-		return elapsed >= c.options.ServerWait+c.options.HedgeDelay || !newest.gateway.peer.IsHealthy() && elapsed >= c.options.HedgeDelay/4
+		return elapsed >= c.options.ServerWait+c.options.HedgeDelay && c.router.takeRetry(&newest.gateway.budget)
 	}
 }
 
-// hasUsableAlternative reports whether a usable commit gateway is untried. It requires c.mutex.
+// hasUsableAlternative reports whether a usable commit gateway is untried, and at least half of them are usable.
+// Otherwise the newest gateway is no worse than its peers. It requires c.mutex.
 func (c *call[Request, Response]) hasUsableAlternative() bool {
-	return slices.ContainsFunc(c.router.list.Load().preferred, func(candidate *Gateway) bool { return candidate.IsUsable() && c.findRecord(candidate) < 0 })
+	preferred, usableCount, hasUntried := c.router.list.Load().preferred, 0, false
+	for _, candidate := range preferred {
+		if candidate.IsUsable() {
+			usableCount, hasUntried = usableCount+1, hasUntried || c.findRecord(candidate) < 0
+		}
+	}
+	return hasUntried && 2*usableCount >= len(preferred)
 }

@@ -1,5 +1,7 @@
 package routing
 
+import "time"
+
 // routingHints is what the replies to reads and commits tell about the cluster.
 type routingHints interface {
 	GetSnapshot() uint64
@@ -7,8 +9,15 @@ type routingHints interface {
 	GetPrimaryNodeId() uint64
 }
 
-func (r *Router) applyHints(hints routingHints) {
+func (r *Router) applyHints(source *Gateway, hints routingHints) {
+	if source.isCommitGateway() {
+		r.gatewayAnswerTime.Store(int64(time.Since(r.readSliceOrigin)))
+	}
 	if hints.GetIsNodeSlow() {
+		if source.isAdvertised.Load() {
+			// The node that answers the refresh may not know the mark yet.
+			source.discoveredRank.Store(getReportedRank(source.isCommitGateway()))
+		}
 		r.requestRefresh()
 	}
 	// A reply without a snapshot, such as that for a pending turn, has no hints.

@@ -91,7 +91,7 @@ func (r *Router) PickHome(folder string) *Gateway {
 	getReplica := func(index int) (string, uint64) { return addresses[index], list.nodeIDs[addresses[index]] }
 	if index := turn.FindBalancedHome(folder, penalties, len(addresses), getReplica); index >= 0 {
 		home := list.byAddress[addresses[index]]
-		if home == nil || home.getRank() == rankReportedDown {
+		if home == nil || home.IsUsable() && home.isReported() {
 			// The endpoints and the locations disagree.
 			r.requestRefresh()
 			r.RequestLocations()

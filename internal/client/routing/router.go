@@ -40,6 +40,9 @@ type Router struct {
 	budget           retryBudget
 	trials           trialLimiter
 	reads            readCounter
+	hedges           transport.HedgePolicy
+	// gatewayAnswerTime is when a commit gateway last served a read or a commit, since readSliceOrigin, or 0.
+	gatewayAnswerTime atomic.Int64
 	// slowTransferTime is when a transfer that has outlasted the timeout last made progress, or nil.
 	slowTransferTime atomic.Pointer[time.Time]
 	// otherMemberTime is the time of the last attempt at a member that is no commit gateway.
@@ -97,14 +100,14 @@ func (r *Router) IsClosed() bool { return r.tasks.GetContext().Err() != nil }
 
 // PickCommitGateway returns current if that is a commit gateway. Otherwise the calls that begin within
 // one readSliceDuration get the same one, where they share packets, a read round and a batch. The slices
-// rotate over the commit gateways. It returns current, which may be nil, if there are none.
+// rotate over the commit gateways.
 func (r *Router) PickCommitGateway(current *Gateway) *Gateway {
-	if current != nil && current.isCommitGateway() {
+	if current != nil && current.discoveredRank.Load() == rankCommitGateway {
 		return current
 	}
 	preferred := r.list.Load().preferred
 	if len(preferred) == 0 {
-		return current
+		return r.pickFirst(nil)
 	}
 	return preferred[uint64(time.Since(r.readSliceOrigin)/readSliceDuration)%uint64(len(preferred))]
 }

@@ -65,7 +65,7 @@ func (c *call[Request, Response]) startTrialIfDue() {
 		return
 	}
 	target := c.router.pickBest(func(candidate *Gateway) bool {
-		return candidate.isCommitGateway() && candidate.peer.IsHealthy() && !candidate.hasRecentOverload() && c.findRecord(candidate) < 0
+		return candidate.isCommitGateway() && !candidate.isReported() && candidate.peer.IsHealthy() && !candidate.hasRecentOverload() && c.findRecord(candidate) < 0
 	})
 	if target == nil || !c.router.trials.admitTrial() {
 		return

@@ -9,9 +9,11 @@ import (
 
 // On shared hosts, many nodes are moderate outliers for a few seconds each. See journal/slow-nodes.md.
 const (
-	// Evidence that is not urgent must last confirmationStep for each other recent outlier, up to maxConfirmationDelay.
+	// Evidence that may be noise must last confirmationStep for each other recent outlier, up to maxConfirmationDelay.
 	confirmationStep     = 10 * time.Second
-	maxConfirmationDelay = time.Minute
+	maxConfirmationDelay = 20 * time.Second
+	// Evidence exceeds the noise if it is noiseFactor times as strong, or as long, as that against the peers.
+	noiseFactor = 2
 	// These scores are syncs of about 120 ms, and pauses for 30% of the time.
 	urgentDiskScore  = 10
 	urgentPauseScore = 1.5
@@ -28,35 +30,61 @@ func isUrgent(node *topologypb.Node, evidence Evidence) bool {
 	return evidence.score >= urgentPauseScore
 }
 
-// episode is the latest uninterrupted period in which a node had at least markScore.
+// episode is the latest uninterrupted period in which a node had at least markScore for one cause.
 type episode struct {
 	startTime, lastTime time.Time
 	hasEnded            bool
+	// urgentScore is the highest score of the evidence that was urgent.
+	urgentScore float32
 }
 
-// episodeTable has the nodes that were outliers within recurrenceWindow. It is immutable.
-type episodeTable map[topology.NodeID]episode
+type episodeKey struct {
+	nodeID topology.NodeID
+	cause  Cause
+}
 
-func (t episodeTable) addEvidence(evidence map[topology.NodeID]Evidence, now time.Time) episodeTable {
+// episodeTable has the episodes within recurrenceWindow. It is immutable.
+type episodeTable map[episodeKey]episode
+
+func (t episodeTable) addEvidence(evidence map[topology.NodeID]Evidence, input Input) episodeTable {
 	next := episodeTable{}
-	for id, known := range t {
-		if now.Sub(known.lastTime) < recurrenceWindow {
-			next[id] = episode{lastTime: known.lastTime, hasEnded: true}
+	for key, known := range t {
+		if input.Now.Sub(known.lastTime) < recurrenceWindow {
+			known.hasEnded = true
+			next[key] = known
 		}
 	}
-	for id := range evidence {
-		switch known, isKnown := t[id]; {
-		case evidence[id].score < markScore:
-		case isKnown && !known.hasEnded:
-			next[id] = episode{startTime: known.startTime, lastTime: now}
-		default:
-			next[id] = episode{startTime: now, lastTime: now}
+	for _, node := range input.Map.Nodes {
+		current := evidence[node.Id]
+		if current.score < markScore {
+			continue
 		}
+		key := episodeKey{node.Id, current.Cause}
+		updated, isKnown := t[key]
+		if !isKnown || updated.hasEnded {
+			updated = episode{startTime: input.Now}
+		}
+		if updated.lastTime = input.Now; isUrgent(node, current) {
+			updated.urgentScore = max(updated.urgentScore, current.score)
+		}
+		next[key] = updated
 	}
 	return next
 }
 
-// isConfirmed takes a node whose episode has not ended. The only outlier of a cluster is confirmed at once.
-func (t episodeTable) isConfirmed(id topology.NodeID, now time.Time) bool {
-	return now.Sub(t[id].startTime) >= min(time.Duration(len(t)-1)*confirmationStep, maxConfirmationDelay)
+// isConfirmed reports whether the current episode of node differs from the ended episodes of other nodes.
+// One such episode may have been a fault, so it takes two to delay an urgent mark.
+func (t episodeTable) isConfirmed(node *topologypb.Node, evidence Evidence, now time.Time) bool {
+	var similarCount int
+	var longestDuration time.Duration
+	for key, other := range t {
+		if key.nodeID != node.Id && other.hasEnded && (!isUrgent(node, evidence) || key.cause == evidence.Cause && noiseFactor*other.urgentScore >= evidence.score) {
+			similarCount, longestDuration = similarCount+1, max(longestDuration, other.lastTime.Sub(other.startTime))
+		}
+	}
+	if isUrgent(node, evidence) && similarCount < 2 {
+		return true
+	}
+	delay := min(time.Duration(similarCount)*confirmationStep, noiseFactor*longestDuration, maxConfirmationDelay)
+	return now.Sub(t[episodeKey{node.Id, evidence.Cause}].startTime) >= delay
 }

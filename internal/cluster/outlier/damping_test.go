@@ -49,7 +49,7 @@ func TestNoiseDelaysOnlyMarksThatAreNotUrgent(t *testing.T) {
 		"pauses":             {59, func(input Input) { input.Signals[59].PausedFraction = 0.4 }, 0},
 		"throttled disk":     {59, func(input Input) { setSyncLatency(input, 400, 59) }, 0},
 		"disk of a voter":    {2, func(input Input) { setSyncLatency(input, 20, 2) }, 0},
-		"moderate sync time": {59, func(input Input) { setSyncLatency(input, 20, 59) }, 60},
+		"moderate sync time": {59, func(input Input) { setSyncLatency(input, 20, 59) }, 20},
 	} {
 		quietInput := newInput(59, 5, 1)
 		if test.changeInput(quietInput); ComputeVerdict(Verdict{}, quietInput).FindEvidence(test.id) == nil {
@@ -64,5 +64,30 @@ func TestNoiseDelaysOnlyMarksThatAreNotUrgent(t *testing.T) {
 			}
 			input.Now = input.Now.Add(time.Second)
 		}
+	}
+}
+
+func TestNoiseOfAllVotersOutlastsALeaderChange(t *testing.T) {
+	verdict, now := Verdict{}, time.Unix(0, 0)
+	pauseVoter := func(id topology.NodeID, fraction float32, seconds int, update func(Verdict, Input) Verdict) {
+		for range seconds {
+			input := newInput(9, 5, 1)
+			input.Now, input.Signals[id].PausedFraction = now, fraction
+			verdict, now = update(verdict, input), now.Add(time.Second)
+		}
+	}
+	for id := range uint64(5) {
+		pauseVoter(id+1, 0.3, 4, func(previous Verdict, input Input) Verdict { return FollowVerdict(previous, nil, input) })
+	}
+	for index := range uint64(20) {
+		if pauseVoter(index%5+1, 0.4, 5, ComputeVerdict); len(verdict.SlowNodes) > 0 {
+			t.Fatalf("episode %d marked nodes %v, expected none", index, verdict.SlowNodes)
+		}
+	}
+	if pauseVoter(1, 0.4, 10, ComputeVerdict); verdict.FindEvidence(1) == nil {
+		t.Error("pauses that last twice as long as those of the peers caused no mark")
+	}
+	if pauseVoter(2, 0.9, 1, ComputeVerdict); verdict.FindEvidence(2) == nil {
+		t.Error("pauses of over twice the fraction of the peers caused no immediate mark")
 	}
 }

@@ -6,5 +6,5 @@
 //   - A node is marked only if the marked and the down nodes together are at most half of each set to
 //     which it belongs: the members, the voters, the commit gateways and each shard's replicas.
 //   - Within that limit, a mark outlasts its evidence by a hold time, which doubles at each recurrence.
-//   - The more nodes were recently outliers, the longer moderate evidence against a storage node must last.
+//   - Evidence like that which other nodes had recently must last longer than theirs.
 package outlier

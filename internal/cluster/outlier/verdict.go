@@ -40,8 +40,7 @@ type Verdict struct {
 	// SlowNodes is in ascending order.
 	SlowNodes []topology.NodeID
 	// records has the nodes that are marked, or were within recurrenceWindow.
-	records map[topology.NodeID]record
-	// episodes is empty on a follower.
+	records  map[topology.NodeID]record
 	episodes episodeTable
 }
 
@@ -57,14 +56,14 @@ func (v Verdict) FindEvidence(id topology.NodeID) *Evidence {
 // ComputeVerdict returns the leader's verdict that follows previous.
 func ComputeVerdict(previous Verdict, input Input) Verdict {
 	evidence := collectEvidence(input)
-	episodes := previous.episodes.addEvidence(evidence, input.Now)
+	episodes := previous.episodes.addEvidence(evidence, input)
 	var retained, added []topology.NodeID
 	for _, node := range input.Map.Nodes {
 		switch id, known := node.Id, previous.records[node.Id]; {
 		case input.Signals[id] == nil:
 		case known.isMarked && (evidence[id].score >= retainScore || input.Now.Sub(known.evidenceTime) < known.holdTime):
 			retained = append(retained, id)
-		case evidence[id].score >= markScore && (isUrgent(node, evidence[id]) || episodes.isConfirmed(id, input.Now)):
+		case evidence[id].score >= markScore && episodes.isConfirmed(node, evidence[id], input.Now):
 			added = append(added, id)
 		}
 	}
@@ -87,10 +86,10 @@ func ComputeVerdict(previous Verdict, input Input) Verdict {
 // FollowVerdict returns a follower's copy of the leader's verdict slowNodes, from which it can continue as
 // the next leader.
 func FollowVerdict(previous Verdict, slowNodes []topology.NodeID, input Input) Verdict {
-	if len(slowNodes) == 0 {
-		return buildVerdict(previous, nil, nil, input.Now)
-	}
-	return buildVerdict(previous, slowNodes, collectEvidence(input), input.Now)
+	evidence := collectEvidence(input)
+	next := buildVerdict(previous, slowNodes, evidence, input.Now)
+	next.episodes = previous.episodes.addEvidence(evidence, input)
+	return next
 }
 
 func buildVerdict(previous Verdict, slowNodes []topology.NodeID, evidence map[topology.NodeID]Evidence, now time.Time) Verdict {

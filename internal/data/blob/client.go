@@ -18,6 +18,7 @@ import (
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/data/blob/blobpb"
+	"github.com/palisade-docs/quire/internal/rpc/transport"
 )
 
 const (
@@ -49,6 +50,7 @@ type Client struct {
 
 	// A member that is slow on one lane stays eligible on the other.
 	bundleLane, bulkLane writeLane
+	readHedges           transport.HedgePolicy
 
 	hintAdded lifetime.Signal
 	hintMutex sync.Mutex

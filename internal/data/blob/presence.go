@@ -103,7 +103,7 @@ func (c *Client) confirmPage(ctx context.Context, group *topologypb.BlobGroup, c
 	request := &blobpb.FetchRequest{GroupId: group.Id, Kind: blobpb.Kind_KIND_CHUNK, Ids: appendItemIDs(nil, unconfirmedIDs...)}
 	var mutex sync.Mutex
 	reliableAnswerCount := 0
-	_, err = transport.Hedge(ctx, len(holders), readHedgeDelay, func(ctx context.Context, index int) (struct{}, error) {
+	_, err = transport.HedgeWithPolicy(ctx, &c.readHedges, len(holders), readHedgeDelay, func(ctx context.Context, index int) (struct{}, error) {
 		response, err := findMissingMethod.Call(ctx, c.env.Peers.GetPeer(holders[index]), request)
 		if err != nil {
 			return struct{}{}, err

@@ -80,7 +80,7 @@ func (c *Client) readFromHolders(ctx context.Context, groupID uint64, hedgeDelay
 				holders, lacking = append(holders, c.env.NodeID), append(lacking, c.env.NodeID)
 			}
 		}
-		_, err = transport.Hedge(ctx, len(holders), hedgeDelay, func(ctx context.Context, index int) (struct{}, error) {
+		_, err = transport.HedgeWithPolicy(ctx, &c.readHedges, len(holders), hedgeDelay, func(ctx context.Context, index int) (struct{}, error) {
 			isLacking, err := read(ctx, c.env.Peers.GetPeer(holders[index]))
 			if isLacking {
 				mutex.Lock()

@@ -21,14 +21,8 @@ const (
 	// localTimeout is the wait for the local replica after which it counts as lagging. A remote read costs
 	// several local ones, so a short wait keeps saturated replicas saturated. See journal/hot-replicas.md.
 	localTimeout = 500 * time.Millisecond
-	// The wait for one replica after which the next one is asked as well is three times the mean
-	// latency, within these bounds. A fixed one would triple the reads of a saturated gateway.
-	hedgeDelay    = 20 * time.Millisecond
-	maxHedgeDelay = 250 * time.Millisecond
-	// More than maxHedgeCount hedges in flight mean that the other replicas are slow too. Further calls
-	// then wait for overloadedHedgeDelay.
-	maxHedgeCount        = 64
-	overloadedHedgeDelay = 2 * maxHedgeDelay
+	// hedgeDelay is the shortest wait for one replica after which the next one is asked as well.
+	hedgeDelay = 20 * time.Millisecond
 	// callTimeout bounds one call, beyond the time for which it asks the replica to wait.
 	callTimeout = versionTimeout + time.Second
 	// retryWindow is the time during which a read that no replica served is routed again with the
@@ -45,10 +39,8 @@ type Router struct {
 	// missedVersion is the last version that the local replica did not reach within localTimeout.
 	// Reads do not wait for the local replica until it is there.
 	missedVersion atomic.Uint64
-	// meanLatency is a moving average of the calls to replicas, in nanoseconds.
-	meanLatency atomic.Int64
-	hedgeCount  atomic.Int64
-	refusals    refusalTable
+	hedges        transport.HedgePolicy
+	refusals      refusalTable
 }
 
 // NewRouter returns a Router that prefers the local replica, which may be nil.
@@ -145,20 +137,11 @@ func callReplicas[T any](ctx context.Context, r *Router, candidates []topology.N
 	}
 	callContext, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	startTime, delay := time.Now(), min(max(hedgeDelay, 3*time.Duration(r.meanLatency.Load())), maxHedgeDelay)
 	var isRefused, lacksMemory atomic.Bool
-	waitDuration := delay
-	if r.hedgeCount.Load() > maxHedgeCount {
-		waitDuration = overloadedHedgeDelay
-	}
-	first, err := transport.Hedge(callContext, len(candidates), waitDuration, func(ctx context.Context, index int) (answer, error) {
+	first, err := transport.HedgeWithPolicy(callContext, &r.hedges, len(candidates), hedgeDelay, func(ctx context.Context, index int) (answer, error) {
 		if r.refusals.isRefusing(candidates[index]) {
 			isRefused.Store(true)
 			return answer{}, errBacklogged
-		}
-		if index > 0 {
-			r.hedgeCount.Add(1)
-			defer r.hedgeCount.Add(-1)
 		}
 		value, err := call(ctx, r.env.Peers.GetPeer(candidates[index]))
 		if errcode.Has(err, errcode.SnapshotTooOld) {
@@ -182,10 +165,6 @@ func callReplicas[T any](ctx context.Context, r *Router, candidates []topology.N
 	if err != nil {
 		return first.value, newUnavailableError(ctx, candidates, err)
 	}
-	// The sample is capped, so that one stalled replica does not delay later hedges. Concurrent
-	// calls may lose a sample.
-	mean := r.meanLatency.Load()
-	r.meanLatency.Store(mean + (int64(min(time.Since(startTime), delay))-mean)/64)
 	return first.value, first.refusal
 }
 

@@ -151,6 +151,7 @@ type Node struct {
 	outbox        outbox
 	election      election
 	earlyElection earlyElection
+	handovers     handoverBudget
 	recovery      recovery
 	snapshots     snapshots
 	// desiredVoters is empty until SetDesiredVoters.
@@ -337,6 +338,7 @@ func (n *Node) advanceTick() {
 	n.abortIncomingSnapshot(n.log.State.Term)
 	n.raft.Tick()
 	n.processReady()
+	n.handovers.advanceTick(n.leaderID, n.config.View.GetState().IsSlow(n.leaderID))
 	if n.leadership != nil {
 		n.leadership.elapsedTicks++
 		n.updateFanOut()

@@ -2,8 +2,38 @@ package consensus
 
 import "time"
 
-// slowTransferTicks spaces the transfers of a slow leader, because each one suspends proposals and may fail.
-const slowTransferTicks = int(3 * time.Second / tickInterval)
+const (
+	// slowTransferTicks spaces the transfers of a slow leader, because each one suspends proposals and may fail.
+	slowTransferTicks = int(3 * time.Second / tickInterval)
+	// The successor of a slow leader stays for minHandoverSpacingTicks. That doubles while each successor becomes slow too.
+	minHandoverSpacingTicks = int(20 * time.Second / tickInterval)
+	maxHandoverSpacingTicks = 32 * minHandoverSpacingTicks
+)
+
+// handoverBudget keeps leadership from circulating when the leader's work, or a cause that all voters share, makes each
+// leader slow. Every voter observes the same handovers, so the next leader knows the budget.
+type handoverBudget struct {
+	leaderID     uint64
+	isLeaderSlow bool
+	// elapsedTicks is the time since a slow leader was last replaced. spacingTicks is 0 if none was.
+	elapsedTicks, spacingTicks int
+}
+
+// advanceTick takes the current leader, which is 0 during an election.
+func (b *handoverBudget) advanceTick(leaderID uint64, isLeaderSlow bool) {
+	if b.elapsedTicks++; leaderID == 0 {
+		return
+	}
+	if leaderID != b.leaderID && b.isLeaderSlow {
+		if b.elapsedTicks > 3*b.spacingTicks {
+			b.spacingTicks = 0
+		}
+		b.elapsedTicks, b.spacingTicks = 0, min(max(2*b.spacingTicks, minHandoverSpacingTicks), maxHandoverSpacingTicks)
+	}
+	b.leaderID, b.isLeaderSlow = leaderID, isLeaderSlow
+}
+
+func (b *handoverBudget) allowsHandover() bool { return b.elapsedTicks >= b.spacingTicks }
 
 // transferIfSlow runs at each tick of a leader. If the leader is marked as slow, it transfers leadership to
 // an unmarked voter that had every committed entry at the previous tick.
@@ -11,7 +41,7 @@ func (n *Node) transferIfSlow() {
 	state := n.config.View.GetState()
 	if n.leadership.slowTransferDelayTicks > 0 {
 		n.leadership.slowTransferDelayTicks--
-	} else if state.IsSlow(n.config.NodeID) {
+	} else if state.IsSlow(n.config.NodeID) && n.handovers.allowsHandover() {
 		minIndex := n.leadership.previousCommitIndex
 		if target := n.findTransferTarget(minIndex); target != 0 && !state.IsSlow(target) && n.isDesiredVoter(target) {
 			n.leadership.slowTransferDelayTicks = slowTransferTicks

@@ -26,6 +26,7 @@ const (
 type fetcher struct {
 	env    environment.Environment
 	relays relayCache
+	hedges transport.HedgePolicy
 
 	mutex               sync.Mutex
 	substitute          topology.NodeID
@@ -64,7 +65,7 @@ func (f *fetcher) fetchPage(ctx context.Context, read Request, hedgeDelay time.D
 		*feedpb.FetchResponse
 		voterIndex int
 	}
-	result, err := transport.Hedge(ctx, len(voters), hedgeDelay, func(ctx context.Context, index int) (answer, error) {
+	result, err := transport.HedgeWithPolicy(ctx, &f.hedges, len(voters), hedgeDelay, func(ctx context.Context, index int) (answer, error) {
 		defer f.env.Peers.GetPeer(voters[index]).WatchSilence(ctx, nil).Stop()
 		response, err := fetchMethod.Call(ctx, f.env.Peers.GetPeer(voters[index]), request)
 		if err == nil && response.Through <= after && after < state.Watermarks.Version {

@@ -93,7 +93,7 @@ func (c *clientConnection) recordReceive() {
 func (c *clientConnection) recordReceiveLocked() {
 	c.liveness.hasReceived, c.liveness.isExpectingBytes, c.liveness.silentTickCount = true, false, 0
 	c.isSilent.Store(false)
-	if !c.peer.suspicion.recordReceive() {
+	if !c.peer.suspicion.recordReceive(&c.peer.pool.pingDelay) {
 		c.lastReceiveTime.Store(int64(time.Since(c.creationTime)))
 	}
 }

@@ -53,6 +53,7 @@ type Pool struct {
 	goroutines sync.WaitGroup
 	// queueBudgets is nil for a lane without a budget.
 	queueBudgets [laneCount]*sharedQueueBudget
+	pingDelay    sharedPingDelay
 
 	mutex sync.RWMutex
 	peers map[Target]*Peer

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -18,6 +19,9 @@ const (
 	pingDelayLifetime = 30 * time.Second
 	// An answer after maxPingDelay ends a fault, and says nothing about the next one.
 	maxPingDelay = 300 * time.Millisecond
+	// Answers of two peers that are late by up to maxSharedPingDelay raise the timeout of all peers for sharedDelayLifetime.
+	maxSharedPingDelay  = 600 * time.Millisecond
+	sharedDelayLifetime = 5 * time.Second
 	// maxSuspicionAge is the age of a ping at which a silent peer is unhealthy.
 	maxSuspicionAge = (unhealthyTickCount + 2) * tickInterval
 	// silenceCheckCount bounds the checks of one call. Later calls detect a later failure.
@@ -29,11 +33,44 @@ type suspicionState struct {
 	// pingTime is nil unless a ping is unanswered.
 	pingTime                    atomic.Pointer[time.Time]
 	latestAnswer, slowestAnswer atomic.Pointer[pingAnswer]
+	// isRepeated is true if the latest ping replaced an unanswered one, so that its delay is unknown.
+	isRepeated atomic.Bool
 }
 
 type pingAnswer struct {
 	time  time.Time
 	delay time.Duration
+}
+
+// sharedPingDelay is the delay that the recent pings of two different peers have reached. Its cause is then
+// this process, the network or the load of the whole cluster, and no other peer would be faster.
+type sharedPingDelay struct {
+	shared atomic.Pointer[pingAnswer]
+
+	mutex       sync.Mutex
+	slowest     pingAnswer
+	slowestPeer *suspicionState
+}
+
+func (d *sharedPingDelay) getDelay() time.Duration {
+	if shared := d.shared.Load(); shared != nil && time.Since(shared.time) < sharedDelayLifetime {
+		return shared.delay
+	}
+	return 0
+}
+
+func (d *sharedPingDelay) recordAnswer(peer *suspicionState, answer pingAnswer) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if answer.time.Sub(d.slowest.time) >= sharedDelayLifetime {
+		d.slowest.delay = 0
+	}
+	if delay := min(answer.delay, d.slowest.delay); peer != d.slowestPeer && delay >= d.getDelay() {
+		d.shared.Store(&pingAnswer{answer.time, delay})
+	}
+	if answer.delay >= d.slowest.delay {
+		d.slowest, d.slowestPeer = answer, peer
+	}
 }
 
 func (s *suspicionState) getPingTimeout() time.Duration {
@@ -44,7 +81,7 @@ func (s *suspicionState) getPingTimeout() time.Duration {
 }
 
 // recordReceive reports whether the received bytes answer a ping.
-func (s *suspicionState) recordReceive() bool {
+func (s *suspicionState) recordReceive(shared *sharedPingDelay) bool {
 	pingTime := s.pingTime.Load()
 	if pingTime == nil {
 		return false
@@ -52,6 +89,9 @@ func (s *suspicionState) recordReceive() bool {
 	answer := &pingAnswer{time.Now(), time.Since(*pingTime)}
 	if s.latestAnswer.Store(answer); answer.delay <= maxPingDelay && 2*answer.delay >= s.getPingTimeout() {
 		s.slowestAnswer.Store(answer)
+	}
+	if answer.delay <= maxSharedPingDelay && !s.isRepeated.Load() {
+		shared.recordAnswer(s, *answer)
 	}
 	return s.pingTime.CompareAndSwap(pingTime, nil)
 }
@@ -63,7 +103,7 @@ func (p *Peer) IsSuspected() bool {
 		return false
 	}
 	age := time.Since(*pingTime)
-	return age >= p.suspicion.getPingTimeout() && age < maxSuspicionAge
+	return age >= max(p.suspicion.getPingTimeout(), 2*p.pool.pingDelay.getDelay()) && age < maxSuspicionAge
 }
 
 // PingIfSilent pings a connected peer that has sent nothing for SilenceBeforePing. Concurrent callers share one ping.
@@ -75,6 +115,7 @@ func (p *Peer) PingIfSilent() {
 	for lane := range p.connections {
 		if connection := p.connections[lane].Load(); connection != nil {
 			if p.suspicion.pingTime.CompareAndSwap(previous, new(time.Now())) {
+				p.suspicion.isRepeated.Store(previous != nil)
 				connection.sendPing()
 			}
 			return
@@ -101,7 +142,7 @@ func (p *Peer) WatchSilence(ctx context.Context, onSuspicion func()) *time.Timer
 				onSuspicion()
 				return
 			}
-			if p.PingIfSilent(); !lifetime.Sleep(ctx, minPingTimeout) {
+			if p.PingIfSilent(); !lifetime.Sleep(ctx, max(minPingTimeout, p.pool.pingDelay.getDelay())) {
 				return
 			}
 		}

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -26,6 +27,28 @@ func TestSuspicionEndsWithAnAnswerAndAdaptsToTheLink(t *testing.T) {
 			}
 			if time.Sleep(2 * step.sendDelay); f.peer.IsSuspected() {
 				t.Errorf("step %d: the peer is suspected after its answer", index)
+			}
+		}
+	})
+}
+
+func TestOnlyDelaysOfTwoPeersAreShared(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var shared sharedPingDelay
+		var first, second suspicionState
+		for index, step := range []struct {
+			peer                  *suspicionState
+			wait, delay, expected time.Duration
+		}{
+			{&first, 0, 200, 0},
+			{&first, 0, 300, 0},
+			{&second, 0, 100, 100},
+			{&second, 0, 400, 300},
+			{&first, sharedDelayLifetime, 200, 0},
+		} {
+			time.Sleep(step.wait)
+			if shared.recordAnswer(step.peer, pingAnswer{time.Now(), step.delay}); shared.getDelay() != step.expected {
+				t.Errorf("step %d: the shared delay is %v, expected %v", index, shared.getDelay(), step.expected)
 			}
 		}
 	})
