@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/palisade-docs/quire/bench/tundevice"
 )
 
 const (
@@ -41,29 +43,15 @@ func routePackets(hostCount int, roundTrip, jitter time.Duration) error {
 	}
 	readErrors := make(chan error)
 	for index, inbox := range inboxes {
-		name := fmt.Sprintf("host%d", index+1)
-		device, err := createDevice(name)
+		device, err := tundevice.Create(fmt.Sprintf("host%d", index+1))
 		if err != nil {
-			return fmt.Errorf("create TUN device %s: %w", name, err)
+			return err
 		}
 		queue := &delayQueue{meanDelay: roundTrip / 2, jitter: jitter / 2, random: rand.New(rand.NewPCG(1, uint64(index)))}
 		go func() { readErrors <- readPackets(device, index, inboxes) }()
 		go deliverPackets(device, inbox, queue)
 	}
 	return <-readErrors
-}
-
-func createDevice(name string) (*os.File, error) {
-	request, err := unix.NewIfreq(name)
-	if err != nil {
-		return nil, err
-	}
-	request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI)
-	descriptor, err := unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return nil, err
-	}
-	return os.NewFile(uintptr(descriptor), name), unix.IoctlIfreq(descriptor, unix.TUNSETIFF, request)
 }
 
 // readPackets drops packets that are not IPv4 or that no host has the address of.

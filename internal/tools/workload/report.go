@@ -113,6 +113,19 @@ type Report struct {
 	HotFolder    *HotFolderReport           `json:"hot_folder,omitempty"`
 	Overload     *OverloadReport            `json:"overload,omitempty"`
 	Timeline     []TimelineSecond           `json:"timeline,omitempty"`
+
+	seconds []*statistics
+}
+
+// SummarizeSeconds returns the folder transactions that were scheduled in the measured seconds from start to
+// before end. It needs a report that Run has returned.
+func (r *Report) SummarizeSeconds(start, end int) OperationReport {
+	sum := newStatistics(2)
+	for _, second := range r.seconds[start:end] {
+		sum.addResults(second.latencies, second.counts)
+	}
+	summary, _ := sum.buildReport(false) // Only the encoding of a histogram can fail.
+	return summary
 }
 
 // TimelineSecond describes the folder transactions of one measured second: the commits
@@ -152,16 +165,20 @@ func (s *statistics) addReport(report OperationReport) error {
 	if err != nil {
 		return fmt.Errorf("decode histogram: %w", err)
 	}
+	s.addResults(latencies, report.OperationCounts)
+	return nil
+}
+
+func (s *statistics) addResults(latencies *hdrhistogram.Histogram, counts OperationCounts) {
 	s.latencies.Merge(latencies)
 	s.counts.SucceededCount += latencies.TotalCount()
-	s.counts.FailedCount += report.FailedCount
-	s.counts.ShortCount += report.ShortCount
-	s.counts.NotFoundCount += report.NotFoundCount
-	s.counts.AttemptCount += report.AttemptCount
-	s.counts.AbortCount += report.AbortCount
-	s.counts.AcknowledgedCount += report.AcknowledgedCount
-	s.counts.FirstError = cmp.Or(s.counts.FirstError, report.FirstError)
-	return nil
+	s.counts.FailedCount += counts.FailedCount
+	s.counts.ShortCount += counts.ShortCount
+	s.counts.NotFoundCount += counts.NotFoundCount
+	s.counts.AttemptCount += counts.AttemptCount
+	s.counts.AbortCount += counts.AbortCount
+	s.counts.AcknowledgedCount += counts.AcknowledgedCount
+	s.counts.FirstError = cmp.Or(s.counts.FirstError, counts.FirstError)
 }
 
 // fillResults sets the fields that derive from the statistics, after the audit and lag fields.
@@ -199,7 +216,7 @@ func (r *runner) buildReport(audit AuditReport, stoppedAt time.Duration, isInter
 		ManifestBytes: r.layout.manifestBytes, FolderRateCap: options.Skew.FolderRateCap,
 		LongestCommitGap: toMilliseconds(r.recorder.longestCommitGap), SubstitutedCount: r.substitutedCount.Load(),
 		UnknownOutcomeCount: len(r.ledger.unknownOutcomes), AuditReport: audit, IsInterrupted: isInterrupted,
-		RoundTrip: r.roundTrip, StageHistogram: r.recorder.stages,
+		RoundTrip: r.roundTrip, StageHistogram: r.recorder.stages, seconds: r.recorder.seconds,
 		UsageReport: UsageReport{CounterRates: r.usage.rates, UsageProblems: r.usage.problems.descriptions},
 	}
 	for _, folder := range r.layout.folders {

@@ -1,0 +1,129 @@
+//go:build linux
+
+package main
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"runtime"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/palisade-docs/quire/bench/tundevice"
+)
+
+const (
+	routerAddress        = "192.0.2.254"
+	delayDeviceName      = "delay"
+	addedDelay           = 40 * time.Millisecond
+	maxQueuedPacketCount = 1 << 14
+	maxPacketBytes       = 1 << 16
+	// The rules of the faults have the priorities 10 and 40. Only the first precedes the traffic of the generator.
+	routerCommands = `link set lo up
+address add ` + routerAddress + `/32 dev lo
+link set ` + delayDeviceName + ` mtu 60000 txqueuelen 10000 up
+route add default dev ` + delayDeviceName + ` table 100
+rule add priority 20 lookup local
+rule add priority 30 iif lo lookup main
+rule delete priority 0`
+)
+
+func getHostAddress(index int) string { return fmt.Sprint("192.0.2.", index+1) }
+
+// runIPCommands runs one command of iproute2 for each line, in the namespace of the calling thread.
+func runIPCommands(format string, arguments ...any) error {
+	command, lines := exec.Command("ip", "-batch", "-"), fmt.Sprintf(format, arguments...)
+	command.Stdin = strings.NewReader(lines)
+	if output, err := command.CombinedOutput(); err != nil {
+		return fmt.Errorf("ip commands %q: %w: %s", lines, err, output)
+	}
+	return nil
+}
+
+// startRouter configures the namespace of this process. The exit of the process ends its goroutines.
+func startRouter() error {
+	if addresses, err := net.InterfaceAddrs(); err != nil || len(addresses) > 0 {
+		return errors.Join(fmt.Errorf("the network namespace has addresses %v, expected none; use scripts/benchmark-failover.sh", addresses), err)
+	}
+	for name, value := range map[string]string{"ip_forward": "1", "conf/all/rp_filter": "0", "conf/default/rp_filter": "0"} {
+		if err := os.WriteFile("/proc/sys/net/ipv4/"+name, []byte(value), 0); err != nil {
+			return err
+		}
+	}
+	device, err := tundevice.Create(delayDeviceName)
+	if err != nil {
+		return err
+	}
+	go delayPackets(device)
+	return runIPCommands(routerCommands)
+}
+
+// delayPackets returns each packet to the kernel after addedDelay.
+func delayPackets(device *os.File) {
+	type packet struct {
+		data    []byte
+		dueTime time.Time
+	}
+	queue := make(chan packet, maxQueuedPacketCount)
+	defer close(queue)
+	go func() {
+		for next := range queue {
+			time.Sleep(time.Until(next.dueTime))
+			_, _ = device.Write(next.data) // TCP resends a lost packet.
+		}
+	}()
+	for buffer := make([]byte, maxPacketBytes); ; {
+		length, err := device.Read(buffer)
+		if err != nil {
+			return
+		}
+		queue <- packet{bytes.Clone(buffer[:length]), time.Now().Add(addedDelay)}
+	}
+}
+
+// createHost returns the namespace of a new host with a link to the router.
+func createHost(index int) (namespace *os.File, err error) {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		// The thread stays locked, so it exits with the goroutine.
+		runtime.LockOSThread()
+		if err = unix.Unshare(unix.CLONE_NEWNET); err != nil {
+			return
+		}
+		namespace, err = os.Open("/proc/thread-self/ns/net")
+		err = errors.Join(err, runIPCommands(`link set lo up
+link add name uplink mtu 60000 type veth peer name host%d mtu 60000 netns %d
+address add %s/32 dev uplink
+link set uplink up
+route add default via %s dev uplink onlink`, index, os.Getpid(), getHostAddress(index), routerAddress))
+	}()
+	if <-done; err != nil {
+		return nil, fmt.Errorf("create the network namespace of host %d: %w", index, err)
+	}
+	return namespace, runIPCommands("link set host%d up\nroute add %s dev host%[1]d", index, getHostAddress(index))
+}
+
+// addRules returns the function that deletes them.
+func addRules(rules ...string) (deleteRules func() error, err error) {
+	applyAction := func(action string) error {
+		return runIPCommands("rule %s %s", action, strings.Join(rules, "\nrule "+action+" "))
+	}
+	return func() error { return applyAction("delete") }, applyAction("add")
+}
+
+// delayHost adds addedDelay to every packet that a host sends.
+func delayHost(index int) (endFault func() error, err error) {
+	return addRules(fmt.Sprintf("priority 10 iif host%d lookup 100", index))
+}
+
+// isolateHost drops the packets between a host and the other hosts. The generator still reaches it.
+func isolateHost(index int) (endFault func() error, err error) {
+	return addRules(fmt.Sprintf("priority 40 iif host%d blackhole", index), fmt.Sprintf("priority 40 to %s blackhole", getHostAddress(index)))
+}

@@ -1,0 +1,179 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"errors"
+	"syscall"
+	"time"
+
+	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/base/lifetime"
+)
+
+const (
+	faultDuration  = 10 * time.Second
+	longAbsence    = 5 * time.Minute
+	outageDuration = 5 * time.Second
+	// stutterInterval is the length of each stop, and of the run between two.
+	stutterInterval = 50 * time.Millisecond
+	// restartDuration is the time that the load allows for each node of a rolling restart.
+	restartDuration = 8 * time.Second
+)
+
+// scenario is one fault, or one operation of maintenance.
+type scenario struct {
+	name string
+	// limitMs bounds the latency of every transaction, unless it is 0.
+	limitMs float64
+	// The load allows duration, plus durationPerNode for each node, for inject.
+	duration, durationPerNode time.Duration
+	// isClusterWide means that the scenario has no target.
+	isClusterWide bool
+	// isSlowness requires the status to name the target, and the p99 to recover during the fault.
+	isSlowness      bool
+	interceptsSyncs bool
+	inject          func(*trial, context.Context) error
+}
+
+var scenarios = []scenario{
+	{name: "kill", limitMs: 1000, duration: faultDuration, inject: (*trial).killTarget},
+	{name: "pause", limitMs: 1000, duration: faultDuration, inject: (*trial).pauseTarget},
+	{name: "isolate", limitMs: 1000, duration: faultDuration, inject: (*trial).isolateTarget},
+	{name: "slow-network", isSlowness: true, duration: faultDuration, inject: (*trial).delayNetwork},
+	{name: "stutter", isSlowness: true, duration: faultDuration, inject: (*trial).stutterTarget},
+	{name: "slow-disk", isSlowness: true, interceptsSyncs: true, duration: faultDuration, inject: (*trial).delaySyncs},
+	{name: "restart-all", isClusterWide: true, limitMs: 10_000, duration: faultDuration, inject: (*trial).restartAll},
+	{name: "rolling-restart", isClusterWide: true, limitMs: 300, durationPerNode: restartDuration, inject: (*trial).restartEach},
+	{name: "rolling-upgrade", isClusterWide: true, limitMs: 300, durationPerNode: restartDuration, inject: (*trial).upgradeEach},
+	{name: "rotate-key", isClusterWide: true, limitMs: 300, duration: faultDuration, inject: (*trial).rotateKey},
+	{name: "long-absence", limitMs: 1000, duration: longAbsence, inject: (*trial).killTarget},
+}
+
+func (t *trial) killTarget(ctx context.Context) error {
+	if err := t.target.stopProcess(syscall.SIGKILL); err != nil {
+		return err
+	}
+	return t.measureCatchUp(ctx, t.target.startProcess)
+}
+
+func (t *trial) pauseTarget(ctx context.Context) error {
+	if err := t.target.process.Signal(syscall.SIGSTOP); err != nil {
+		return err
+	}
+	return t.measureCatchUp(ctx, func() error { return t.target.process.Signal(syscall.SIGCONT) })
+}
+
+func (t *trial) isolateTarget(ctx context.Context) error {
+	endFault, err := isolateHost(t.target.index)
+	if err != nil {
+		return err
+	}
+	return t.measureCatchUp(ctx, endFault)
+}
+
+// measureCatchUp ends the fault after its duration, and waits until the target lacks less than half a second of commits.
+func (t *trial) measureCatchUp(ctx context.Context, endFault func() error) error {
+	lifetime.Sleep(ctx, t.scenario.duration)
+	if err := endFault(); err != nil {
+		return err
+	}
+	t.result.CatchUpSeconds = t.cluster.measureWait(ctx, t.target, settleTimeout, func(node quire.NodeStatus) bool {
+		return node.State == "up" && float64(max(node.VoterLagCommits, node.ReplicaLagCommits)) <= t.load.Rate/2
+	})
+	if limit := t.scenario.duration / 2; t.result.CatchUpSeconds == nil || *t.result.CatchUpSeconds > limit.Seconds() {
+		t.result.addMiss("not caught up within %v", limit)
+	}
+	return nil
+}
+
+func (t *trial) delayNetwork(ctx context.Context) error {
+	endFault, err := delayHost(t.target.index)
+	if err != nil {
+		return err
+	}
+	t.measureDetection(ctx)
+	return endFault()
+}
+
+func (t *trial) delaySyncs(ctx context.Context) error {
+	t.target.isSyncDelayed.Store(true)
+	defer t.target.isSyncDelayed.Store(false)
+	t.measureDetection(ctx)
+	return nil
+}
+
+func (t *trial) stutterTarget(ctx context.Context) (err error) {
+	signals := lifetime.NewGroup()
+	signals.Start(func(ctx context.Context) {
+		for err == nil && lifetime.Sleep(ctx, stutterInterval) {
+			err = t.target.process.Signal(syscall.SIGSTOP)
+			time.Sleep(stutterInterval)
+			err = errors.Join(err, t.target.process.Signal(syscall.SIGCONT))
+		}
+	})
+	t.measureDetection(ctx)
+	signals.Stop()
+	return err
+}
+
+// measureDetection returns after the duration of the fault.
+func (t *trial) measureDetection(ctx context.Context) {
+	endTime := time.Now().Add(t.scenario.duration)
+	t.result.DetectionSeconds = t.cluster.measureWait(ctx, t.target, t.scenario.duration, func(node quire.NodeStatus) bool { return node.SlowReason != "" })
+	if t.result.DetectionSeconds == nil {
+		t.result.addMiss("the status did not name the node")
+	}
+	lifetime.Sleep(ctx, time.Until(endTime))
+}
+
+func (t *trial) restartAll(ctx context.Context) error {
+	return t.cluster.restartNodes(ctx, outageDuration)
+}
+
+func (t *trial) restartEach(ctx context.Context) error {
+	t.result.StopSeconds = new(0.0)
+	for _, node := range t.cluster.servers {
+		stopTime := time.Now()
+		if err := node.stopProcess(syscall.SIGTERM); err != nil {
+			return err
+		}
+		*t.result.StopSeconds = max(*t.result.StopSeconds, time.Since(stopTime).Seconds())
+		if err := node.startProcess(); err != nil {
+			return err
+		}
+		if err := t.cluster.waitUntilReady(ctx, node); err != nil {
+			return err
+		}
+		if _, err := t.cluster.waitUntilHealthy(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (t *trial) upgradeEach(ctx context.Context) error {
+	for _, node := range t.cluster.servers {
+		node.binary = t.nextBinary
+	}
+	if err := t.restartEach(ctx); err != nil {
+		return err
+	}
+	_, err := t.cluster.client.FinalizeUpgrade(ctx)
+	return err
+}
+
+func (t *trial) rotateKey(ctx context.Context) error {
+	if err := t.cluster.writeKeyFile(t.cluster.keys...); err != nil {
+		return err
+	}
+	if _, err := t.cluster.client.RotateKey(ctx); err != nil {
+		return err
+	}
+	lifetime.Sleep(ctx, t.scenario.duration/2)
+	if err := t.cluster.client.RetirePreviousKey(ctx); err != nil {
+		return err
+	}
+	return t.cluster.writeKeyFile(t.cluster.keys[1])
+}

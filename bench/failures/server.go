@@ -1,0 +1,69 @@
+//go:build linux
+
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"runtime"
+	"sync/atomic"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// server is one node and its latest process.
+type server struct {
+	index     int
+	endpoint  string
+	namespace *os.File
+	logFile   *os.File
+	binary    string
+	arguments []string
+	// isSyncDelayed affects a process that was started while interceptsSyncs was set.
+	interceptsSyncs bool
+	isSyncDelayed   atomic.Bool
+
+	process *os.Process
+	exited  chan struct{}
+}
+
+func (s *server) startProcess() error {
+	command := exec.Command(s.binary, s.arguments...)
+	command.Stdout, command.Stderr = s.logFile, s.logFile
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setsid: true}
+	started, exited := make(chan error), make(chan struct{})
+	go func() {
+		defer close(exited)
+		// The child inherits the namespace and the filter of this thread, and is killed when the thread exits.
+		runtime.LockOSThread()
+		err := unix.Setns(int(s.namespace.Fd()), unix.CLONE_NEWNET)
+		if err == nil && s.interceptsSyncs {
+			err = interceptSyncs(&s.isSyncDelayed)
+		}
+		if err == nil {
+			err = command.Start()
+		}
+		if started <- err; err == nil {
+			_ = command.Wait() // Most processes end by a signal.
+		}
+	}()
+	if err := <-started; err != nil {
+		return fmt.Errorf("start %s at %s: %w", s.binary, s.endpoint, err)
+	}
+	s.process, s.exited = command.Process, exited
+	return nil
+}
+
+// stopProcess waits for the exit. It fails if the process had already exited.
+func (s *server) stopProcess(signal os.Signal) error {
+	err := s.process.Signal(signal)
+	if errors.Is(err, os.ErrProcessDone) {
+		return fmt.Errorf("the node at %s exited by itself; its log is %s", s.endpoint, s.logFile.Name())
+	} else if err == nil {
+		<-s.exited
+	}
+	return err
+}

@@ -1,0 +1,87 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/tools/workload"
+	"github.com/palisade-docs/quire/internal/tools/workload/quirebackend"
+)
+
+const (
+	warmupDuration  = 3 * time.Second
+	baselineSeconds = 7
+	// minRecoveryDuration is the shortest load after the end of a fault.
+	minRecoveryDuration = 6 * time.Second
+)
+
+// trial is one scenario at one target, under its own audited run of the workload.
+type trial struct {
+	cluster    *cluster
+	scenario   *scenario
+	load       workload.RunOptions
+	nextBinary string
+	// target is nil if scenario.isClusterWide.
+	target *server
+	result result
+}
+
+// prepareCluster chooses the target, and reports whether the trial applies to the cluster.
+func (t *trial) prepareCluster(ctx context.Context) (isApplicable bool, err error) {
+	status, err := t.cluster.waitUntilHealthy(ctx)
+	if err != nil || !t.scenario.isClusterWide && t.cluster.findServer(status, t.result.Role) == nil {
+		return false, err
+	}
+	// The voters would take a series of slow nodes for noise, and the mark of one outlasts its trial.
+	if t.scenario.isSlowness || t.cluster.hadSlowNode {
+		for _, node := range t.cluster.servers {
+			node.interceptsSyncs = t.scenario.interceptsSyncs
+		}
+		if err := t.cluster.restartNodes(ctx, 0); err != nil {
+			return false, err
+		}
+		if status, err = t.cluster.waitUntilHealthy(ctx); err != nil {
+			return false, err
+		}
+	}
+	t.cluster.hadSlowNode, t.target = t.scenario.isSlowness, t.cluster.findServer(status, t.result.Role)
+	return true, nil
+}
+
+func (t *trial) runLoad(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	duration := t.scenario.duration + t.scenario.durationPerNode*time.Duration(len(t.cluster.servers))
+	loadedDuration := duration + max(minRecoveryDuration, duration/5)
+	options := t.load
+	options.Warmup, options.Duration, options.IncludesTimeline = warmupDuration, baselineSeconds*time.Second+loadedDuration, true
+	var injection sync.WaitGroup
+	var injectionErr error
+	options.ReadStartTime = func(context.Context) (time.Time, error) {
+		injection.Go(func() {
+			// Transactions of the baseline end before the fault.
+			if !lifetime.Sleep(ctx, warmupDuration+baselineSeconds*time.Second+pollInterval) {
+				return
+			}
+			t.result.FaultTime = time.Now()
+			if injectionErr = t.scenario.inject(t, ctx); injectionErr != nil {
+				cancel()
+			} else if time.Since(t.result.FaultTime) > loadedDuration {
+				t.result.addMiss("the scenario outlasted its load of %v", loadedDuration)
+			}
+		})
+		return time.Time{}, nil
+	}
+	report, err := workload.Run(ctx, quirebackend.New(t.cluster.client), options)
+	injection.Wait()
+	if err := errors.Join(err, injectionErr, ctx.Err()); err != nil {
+		return err
+	}
+	t.result.evaluateReport(t.scenario, report)
+	return nil
+}

@@ -1,0 +1,4 @@
+//go:build linux
+
+// Package tundevice creates the TUN devices through which the benchmarks delay packets.
+package tundevice
