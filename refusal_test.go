@@ -40,6 +40,34 @@ func TestSideWithoutLeaderRefusesDefinitely(t *testing.T) {
 	})
 }
 
+func TestDefaultCallsOutlastAShortOutage(t *testing.T) {
+	const outageDuration = 8 * time.Second
+	synctest.Test(t, func(t *testing.T) {
+		cluster := testcluster.Start(t, testcluster.Options{NodeCount: 3})
+		client := cluster.Connect()
+		putText(t, client, "key", "old")
+		cluster.Kill(1)
+		cluster.Kill(2)
+		var callers sync.WaitGroup
+		for second := range int(outageDuration / time.Second) {
+			callers.Go(func() {
+				if _, err := client.Put(t.Context(), strconv.Itoa(second), nil); err != nil {
+					t.Errorf("Put in second %d of the outage: %v", second, err)
+				}
+			})
+			callers.Go(func() {
+				if _, err := client.Stat(t.Context(), "key"); err != nil {
+					t.Errorf("Stat in second %d of the outage: %v", second, err)
+				}
+			})
+			time.Sleep(time.Second)
+		}
+		cluster.Restart(1)
+		cluster.Restart(2)
+		callers.Wait()
+	})
+}
+
 func TestCostlyCommitIsNotCarriedToEveryNode(t *testing.T) {
 	runWithMock(t, func(t *testing.T, mock *mockCluster, client *quire.Client) {
 		mock.setInterceptor(func(_ context.Context, call mockCall, serve func() (any, error)) (any, error) {

@@ -64,8 +64,7 @@ func (g *Gateway) decideRequest(ctx context.Context, request *quirev1.CommitRequ
 	switch {
 	case errcode.Has(err, errcode.OutcomeUnknown):
 		unknown := errcode.New(errcode.OutcomeUnknown, "transaction %q at snapshot %d: %s", attempt.id, attempt.record.Snapshot, errcode.From(err).Message)
-		unknown.IsLasting = errcode.From(err).IsLasting
-		return nil, unknown
+		return nil, unknown.CopyOutage(errcode.From(err))
 	case err != nil:
 		return nil, err
 	}

@@ -98,7 +98,7 @@ func (g *Gateway) UploadPart(ctx context.Context, request *quirev1.UploadPartReq
 		return err
 	})
 	if err != nil && errors.Is(context.Cause(ctx), errQuorumLost) {
-		return nil, &errcode.Error{Code: errcode.Unavailable, Message: errQuorumLost.Message, IsLasting: g.config.Sequencer.IsOutageLasting()}
+		return nil, g.config.Sequencer.DescribeOutage(errcode.New(errcode.Unavailable, "%s", errQuorumLost.Message))
 	} else if err != nil {
 		return nil, err
 	}

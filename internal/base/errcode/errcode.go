@@ -7,6 +7,7 @@ package errcode
 import (
 	"errors"
 	"fmt"
+	"time"
 )
 
 // Code names the cause of an error. The string values are part of the public API.
@@ -62,6 +63,8 @@ type Error struct {
 	OldestVersion uint64
 	// IsLasting marks an Unavailable or OutcomeUnknown whose cause has outlasted any election, so a retry is unlikely to help.
 	IsLasting bool
+	// IsRecent qualifies IsLasting: the outage is shorter than MaxRecentOutage.
+	IsRecent bool
 }
 
 // PartialCoverageSuffix ends the message of a pin's SnapshotTooOld error if other pins may keep the
@@ -91,4 +94,13 @@ func From(err error) *Error {
 func Has(err error, code Code) bool {
 	coded, ok := errors.AsType[*Error](err)
 	return ok && coded.Code == code
+}
+
+// MaxRecentOutage is the time that a restart of all nodes may take.
+const MaxRecentOutage = 10 * time.Second
+
+// CopyOutage gives e the IsLasting and IsRecent of cause, and returns e.
+func (e *Error) CopyOutage(cause *Error) *Error {
+	e.IsLasting, e.IsRecent = cause.IsLasting, cause.IsRecent
+	return e
 }

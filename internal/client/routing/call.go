@@ -274,7 +274,7 @@ func (c *call[Request, Response]) beginNextAttempt() *Gateway {
 	// A retry after a lasting refusal could outlast the other attempts, and delay the error of the call.
 	awaitsReply := slices.ContainsFunc(c.records, func(record attemptRecord) bool { return record.isInFlight && record.gateway.peer.IsHealthy() })
 	for _, record := range c.records {
-		if awaitsReply && record.err != nil && errcode.From(record.err).IsLasting {
+		if awaitsReply && c.router.isLasting(record.err) {
 			continue
 		}
 		if !record.isInFlight && (target == nil || !target.peer.IsHealthy() && record.gateway.peer.IsHealthy()) {
@@ -347,7 +347,7 @@ func (c *call[Request, Response]) endAttempt(target *Gateway, response *Response
 	if c.ctx.Err() != nil {
 		return true
 	}
-	if errcode.From(err).IsLasting && (record.err == nil || !errcode.From(record.err).IsLasting) {
+	if errcode.From(err).IsLasting && !c.router.isLasting(record.err) {
 		c.lastingRefusalTime = time.Now()
 	}
 	record.err = err

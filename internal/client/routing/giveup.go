@@ -16,11 +16,19 @@ import (
 const (
 	giveUpMargin       = 8200 * time.Millisecond
 	lastAttemptTimeout = 2200 * time.Millisecond
+	// recentOutageMargin applies while all lasting refusals are recent. Such a node refuses within half of it.
+	recentOutageMargin = time.Second
 )
 
 // isReply reports whether a node's handler returned err.
 func isReply(err error) bool {
 	return err != nil && !errors.Is(err, transport.ErrNotSent) && !errors.Is(err, transport.ErrNoReply)
+}
+
+// isLasting reports whether err is a reason to give up early. A client that can reach every node outlasts a recent
+// outage, such as a restart of all of them.
+func (r *Router) isLasting(err error) bool {
+	return err != nil && errcode.From(err).IsLasting && (!errcode.From(err).IsRecent || !r.isDiscovering.Load())
 }
 
 // isOutageLasting reports whether every reachable gateway of the call, and at least one, has given a
@@ -31,7 +39,7 @@ func (c *call[Request, Response]) isOutageLasting() bool {
 	}
 	for _, record := range c.records {
 		isAwaited := record.err == nil && record.gateway.peer.IsHealthy()
-		if isAwaited || errcode.Has(record.err, errcode.Overloaded) || isReply(record.err) && !errcode.From(record.err).IsLasting {
+		if isAwaited || errcode.Has(record.err, errcode.Overloaded) || isReply(record.err) && !c.router.isLasting(record.err) {
 			return false
 		}
 	}
@@ -42,7 +50,7 @@ func (c *call[Request, Response]) isOutageLasting() bool {
 // answer overloaded: their own calls time out, and so do their replies.
 func (c *call[Request, Response]) isCongested() bool {
 	return c.finalErr == nil && !c.router.IsClosed() && !c.isOutageLasting() && slices.ContainsFunc(c.records, func(record attemptRecord) bool {
-		isLasting := record.err != nil && errcode.From(record.err).IsLasting || errcode.Has(record.err, errcode.Internal)
+		isLasting := c.router.isLasting(record.err) || errcode.Has(record.err, errcode.Internal)
 		return !isLasting && (isReply(record.err) || !errors.Is(record.err, transport.ErrNotSent) && record.gateway.peer.IsHealthy())
 	})
 }
@@ -52,6 +60,8 @@ func (c *call[Request, Response]) getGiveUpTime() time.Time {
 	margin := lastAttemptTimeout
 	if c.isOutageLasting() {
 		margin = giveUpMargin
+	} else if !slices.ContainsFunc(c.records, func(record attemptRecord) bool { return c.router.isLasting(record.err) }) {
+		margin = recentOutageMargin
 	}
 	return c.deadline.Add(-min(margin, c.router.timeout*5/6))
 }

@@ -34,6 +34,7 @@ type Router struct {
 	// readSliceOrigin is random, so that clients do not rotate in step.
 	readSliceOrigin  time.Time
 	list             atomic.Pointer[gatewayList]
+	isDiscovering    atomic.Bool
 	refreshRequests  chan struct{}
 	locations        atomic.Pointer[shardLocations]
 	locationRequests lifetime.Signal
@@ -89,6 +90,7 @@ func (r *Router) Connect(ctx context.Context, shouldDiscover bool) error {
 	r.SetLineage(response.Lineage)
 	if shouldDiscover {
 		r.setEndpoints(response.Endpoints)
+		r.isDiscovering.Store(true)
 		r.tasks.Start(r.runLocation)
 	}
 	r.tasks.Start(func(ctx context.Context) { r.runDiscovery(ctx, shouldDiscover) })

@@ -107,8 +107,9 @@ type Tracker struct {
 	upCount, memberCount int
 	// undialableCount is included in upCount.
 	undialableCount int
-	// lastingDownCount is the number of members that have not reported for lastingSilence.
-	lastingDownCount int
+	// lastingDownCount is the number of members that have not reported for lastingSilence, and
+	// prolongedDownCount for errcode.MaxRecentOutage.
+	lastingDownCount, prolongedDownCount int
 
 	// verdict is a copy of the leader's on a follower.
 	verdict atomic.Pointer[outlier.Verdict]
@@ -189,7 +190,7 @@ func (t *Tracker) countLiveness() {
 		maps.DeleteFunc(t.beats, func(_ topology.NodeID, beat lastBeat) bool { return now.Sub(beat.at) >= silenceLimit/2 })
 	}
 	t.countedAt, t.downNodes, t.upCount, t.memberCount = now, nil, 0, len(members)
-	t.fullNodes, t.undialableCount, t.lastingDownCount = map[topology.NodeID]uint32{}, 0, 0
+	t.fullNodes, t.undialableCount, t.lastingDownCount, t.prolongedDownCount = map[topology.NodeID]uint32{}, 0, 0, 0
 	t.memoryLimits = t.findMemoryLimits(members)
 	for _, member := range members {
 		if observation := t.observeMember(member.Id, now); observation.IsUp() {
@@ -205,7 +206,9 @@ func (t *Tracker) countLiveness() {
 				t.upCount++
 				t.undialableCount++
 			} else if observation.Silence >= lastingSilence {
-				t.lastingDownCount++
+				if t.lastingDownCount++; observation.Silence >= errcode.MaxRecentOutage {
+					t.prolongedDownCount++
+				}
 			}
 		}
 	}
@@ -218,7 +221,7 @@ func (t *Tracker) CheckMajority() error {
 	t.countLiveness()
 	if 2*t.upCount <= t.memberCount {
 		refusal := errcode.New(errcode.Unavailable, "only %d of %d nodes have reported in the last %v, and commits need a majority", t.upCount, t.memberCount, silenceLimit)
-		refusal.IsLasting = 2*t.lastingDownCount >= t.memberCount
+		refusal.IsLasting, refusal.IsRecent = 2*t.lastingDownCount >= t.memberCount, 2*t.prolongedDownCount < t.memberCount
 		return refusal
 	}
 	return nil

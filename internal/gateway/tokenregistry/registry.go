@@ -168,7 +168,7 @@ func (r *Registry) waitForRefresh(ctx context.Context) error {
 	case <-pending.done:
 		if pending.err != nil {
 			cause := errcode.From(pending.err)
-			return &errcode.Error{Code: errcode.Unavailable, Message: "cannot confirm the access tokens: " + cause.Message, IsLasting: cause.IsLasting}
+			return errcode.New(errcode.Unavailable, "cannot confirm the access tokens: %s", cause.Message).CopyOutage(cause)
 		}
 		return nil
 	case <-ctx.Done():

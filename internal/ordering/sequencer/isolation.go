@@ -31,8 +31,7 @@ func (c *Client) CheckIsolation() error {
 	}
 	// After `cluster resume`, a leader needs no majority of the voters in the map. The caller's retry then passes.
 	c.BeginReadVersion()
-	refusal := errcode.New(errcode.Unavailable, "this node cannot reach a leader with a majority: %d of %d voters do not answer it", silentCount, len(voterIDs))
-	refusal.IsLasting = c.leader.isOutageLasting()
+	refusal := c.leader.describeOutage(errcode.New(errcode.Unavailable, "this node cannot reach a leader with a majority: %d of %d voters do not answer it", silentCount, len(voterIDs)))
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.clock.GetAge(c.heardAt) < contactLifetime {

@@ -65,8 +65,10 @@ func (t *leaderTracker) getStallDuration() time.Duration {
 	return t.outage.getStallDuration(t.view.GetState().Watermarks.GetLogTimeMs(), time.Now())
 }
 
-func (t *leaderTracker) isOutageLasting() bool {
-	return t.getStallDuration() >= lastingOutage || t.outage.hasLastingTimeouts(time.Now())
+func (t *leaderTracker) describeOutage(refusal *errcode.Error) error {
+	duration := max(t.getStallDuration(), t.outage.getTimeoutDuration(time.Now()))
+	refusal.IsLasting, refusal.IsRecent = duration >= lastingOutage, duration < errcode.MaxRecentOutage
+	return refusal
 }
 
 func (t *leaderTracker) getLeadership() leadership {
@@ -201,8 +203,7 @@ func CallLeader[Response any](ctx context.Context, client *Client, hasEffect boo
 		} else if mismatch := tracker.peers.CheckReleases(tracker.view.GetState().Map.GetVoterIDs()); mismatch != nil {
 			refusal.Message = mismatch.Error()
 		}
-		refusal.IsLasting = tracker.isOutageLasting()
-		return response, refusal
+		return response, tracker.describeOutage(refusal)
 	}
 }
 

@@ -3,6 +3,8 @@ package sequencer
 import (
 	"sync"
 	"time"
+
+	"github.com/palisade-docs/quire/internal/base/errcode"
 )
 
 const (
@@ -48,11 +50,17 @@ func (d *outageDetector) recordTimeout(startTime, now time.Time) {
 	d.failureEndTime = now
 }
 
-func (d *outageDetector) hasLastingTimeouts(now time.Time) bool {
+// getTimeoutDuration returns how long calls have been timing out, or 0.
+func (d *outageDetector) getTimeoutDuration(now time.Time) time.Duration {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	return now.Sub(d.failureEndTime) < lastingOutage && now.Sub(d.failureStartTime) >= lastingOutage
+	if now.Sub(d.failureEndTime) >= lastingOutage {
+		return 0
+	}
+	return now.Sub(d.failureStartTime)
 }
 
-// IsOutageLasting reports whether this node has been without a leader for so long that a retry is unlikely to help.
-func (c *Client) IsOutageLasting() bool { return c.leader.isOutageLasting() }
+// DescribeOutage marks refusal with the time for which this node has been without a leader, and returns it.
+func (c *Client) DescribeOutage(refusal *errcode.Error) error {
+	return c.leader.describeOutage(refusal)
+}

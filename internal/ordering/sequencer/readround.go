@@ -55,8 +55,7 @@ func (c *Client) BeginReadVersion() ReadRound {
 func (r ReadRound) WaitForVersion(ctx context.Context) (keyspace.Version, error) {
 	if !r.round.WaitUntilDone(ctx) {
 		refusal := errcode.New(errcode.Unavailable, "waiting for a fresh snapshot: %v", ctx.Err())
-		refusal.IsLasting = r.leader.isOutageLasting()
-		return 0, refusal
+		return 0, r.leader.describeOutage(refusal)
 	}
 	return r.round.GetResult()
 }

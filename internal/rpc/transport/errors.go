@@ -34,12 +34,11 @@ func (e *deliveryError) Unwrap() []error { return e.wrapped }
 // newNotSentError keeps the code of cause, if it has one. It does not wrap cause, so that a dial
 // timeout is not mistaken for the end of the caller's context.
 func newNotSentError(method string, target Target, cause error) *deliveryError {
-	code, reason, isLasting := errcode.Unavailable, cause.Error(), false
-	if coded, ok := errors.AsType[*errcode.Error](cause); ok {
-		code, reason, isLasting = coded.Code, coded.Message, coded.IsLasting
+	reason, isCoded := errors.AsType[*errcode.Error](cause)
+	if !isCoded {
+		reason = errcode.New(errcode.Unavailable, "%v", cause)
 	}
-	coded := errcode.New(code, "%s to %s not delivered: %s", method, target, reason)
-	coded.IsLasting = isLasting
+	coded := errcode.New(reason.Code, "%s to %s not delivered: %s", method, target, reason.Message).CopyOutage(reason)
 	return &deliveryError{wrapped: []error{coded, ErrNotSent}}
 }
 

@@ -29,8 +29,9 @@ const (
 	MaxMessageBytes = 96 << 20
 
 	maxErrorMessageBytes = 16 << 10
-	// errorFlagLasting carries errcode.Error.IsLasting.
-	errorFlagLasting = 1
+	// Either value carries errcode.Error.IsLasting. To a client of release 0.4.0, a recent outage is not lasting.
+	errorFlagLasting       = 1
+	errorFlagLastingRecent = 2
 )
 
 type frameKind uint8

@@ -123,7 +123,8 @@ func (p *Peer) call(ctx context.Context, method methodInfo, request encoder) ([]
 		return nil, newNotSentError(method.name, p.target, decodeError(reply.payload))
 	default:
 		coded := decodeError(reply.payload)
-		coded.IsLasting = reply.methodID == errorFlagLasting
+		coded.IsRecent = reply.methodID == errorFlagLastingRecent
+		coded.IsLasting = reply.methodID == errorFlagLasting || coded.IsRecent
 		return nil, coded
 	}
 }

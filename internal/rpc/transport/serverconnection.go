@@ -256,7 +256,9 @@ func (c *serverConnection) dispatchOneWay(ctx context.Context, cancel context.Ca
 
 // sendError has no effect on a closed connection.
 func (c *serverConnection) sendError(header frameHeader, coded *errcode.Error) {
-	if coded.IsLasting {
+	if coded.IsLasting && coded.IsRecent {
+		header.methodID = errorFlagLastingRecent
+	} else if coded.IsLasting {
 		header.methodID = errorFlagLasting
 	}
 	payload := encodeError(coded)

@@ -32,8 +32,9 @@ const (
 	clusterIDHeader = "Quire-Cluster-Id"
 	nodeIDHeader    = "Quire-Node-Id"
 	laneHeader      = "Quire-Lane"
-	// lastingHeader carries errcode.Error.IsLasting.
+	// lastingHeader carries errcode.Error.IsLasting, and IsRecent if it has recentValue.
 	lastingHeader = "Quire-Lasting"
+	recentValue   = "recent"
 
 	maxUpgradeResponseBytes = 64 << 10
 )
@@ -79,7 +80,9 @@ type refusalBody struct {
 func WriteRefusal(writer http.ResponseWriter, err error) {
 	coded := errcode.From(err)
 	writer.Header().Set("Content-Type", "application/json")
-	if coded.IsLasting {
+	if coded.IsLasting && coded.IsRecent {
+		writer.Header().Set(lastingHeader, recentValue)
+	} else if coded.IsLasting {
 		writer.Header().Set(lastingHeader, "true")
 	}
 	writer.WriteHeader(getHTTPStatus(coded.Code))
@@ -217,7 +220,8 @@ func readUpgradeResponse(source io.Reader) (http.Header, error) {
 		body, _ := io.ReadAll(response.Body)
 		var refusal refusalBody
 		if json.Unmarshal(body, &refusal) == nil && refusal.Code != "" {
-			return response.Header, &errcode.Error{Code: refusal.Code, Message: refusal.Message, IsLasting: response.Header.Get(lastingHeader) != ""}
+			lasting := response.Header.Get(lastingHeader)
+			return response.Header, &errcode.Error{Code: refusal.Code, Message: refusal.Message, IsLasting: lasting != "", IsRecent: lasting == recentValue}
 		}
 		return nil, fmt.Errorf("unexpected HTTP status %d with body %.100q", response.StatusCode, body)
 	}
