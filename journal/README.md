@@ -107,6 +107,7 @@ Figures here are history, taken at the commit that added them. The current ones 
 - [Placement and repair](placement.md)
 - [Stripes: a tenant is spread before it is hot](stripes.md)
 - [Detecting a node that is slow but alive](slow-nodes.md)
+- [When every node is slow](uniform-slowness.md)
 - [Full, stalled and damaged disks](disk-faults.md)
 - [Failed syncs and unreadable sectors](device-errors.md)
 - [RPC transport](transport.md)
