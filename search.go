@@ -52,6 +52,8 @@ type searchOptions struct {
 	pageSize     int
 	pageToken    []byte
 	withSnippets bool
+	filter       SearchFilter
+	order        quirev1.SearchOrder
 }
 
 // InScope restricts a path or text query to the keys that start with prefix.
@@ -76,7 +78,7 @@ func WithPageSize(hitCount int) SearchOption {
 	return func(options *searchOptions) { options.pageSize = hitCount }
 }
 
-// WithPageToken continues the same query and scope at a SearchResult.NextPageToken.
+// WithPageToken continues the same query, scope, filter and order at a SearchResult.NextPageToken.
 func WithPageToken(token []byte) SearchOption {
 	return func(options *searchOptions) { options.pageToken = token }
 }
@@ -104,6 +106,8 @@ type SearchHit struct {
 	Size int64  `json:"size"`
 	// Version is the commit that last wrote Key.
 	Version Version `json:"version"`
+	// WriteTime is that of ObjectInfo.
+	WriteTime time.Time `json:"write_time,omitzero"`
 	// Score is the BM25 score of a text hit.
 	Score float64 `json:"score,omitempty"`
 	// Snippet is plain text around a match, and Highlights holds its matching parts.
@@ -148,6 +152,9 @@ func (c *Client) searchPage(ctx context.Context, query Query, settings searchOpt
 	if settings.pageSize < 0 || settings.pageSize > MaxPageSize {
 		return nil, newError(CodeInvalidArgument, "page size %d is outside 0 to %d", settings.pageSize, MaxPageSize)
 	}
+	if err := settings.filter.validateSizes(); err != nil {
+		return nil, err
+	}
 	if settings.maxWait == 0 && settings.minVersion == 0 {
 		settings.maxWait = defaultSearchWait
 	}
@@ -173,6 +180,7 @@ func buildSearchRequest(query Query, settings searchOptions, wait time.Duration)
 	request := &quirev1.SearchRequest{
 		Scope: settings.scope, MinVersion: settings.minVersion, MaxWaitMs: uint64(wait.Milliseconds()),
 		Limit: uint32(settings.pageSize), PageToken: settings.pageToken, WithSnippets: settings.withSnippets, ExactScope: settings.isScopeExact,
+		Filter: settings.filter.buildMessage(), Order: settings.order,
 	}
 	switch {
 	case query.path != nil:
@@ -198,6 +206,9 @@ func convertSearchResponse(response *quirev1.SearchResponse) *SearchResult {
 	}
 	for index, hit := range response.Hits {
 		converted := SearchHit{Key: hit.Key, Size: int64(hit.Size), Version: hit.Version, Score: hit.Score, Snippet: hit.Snippet}
+		if hit.WriteTimeMs != 0 {
+			converted.WriteTime = time.UnixMilli(int64(hit.WriteTimeMs)).UTC()
+		}
 		for _, highlight := range hit.Highlights {
 			converted.Highlights = append(converted.Highlights, Highlight{Start: int(highlight.Start), End: int(highlight.End)})
 		}

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/rpc/auth"
@@ -213,16 +214,28 @@ func testPagedResponses(t *testing.T, s scenario) {
 func testSearch(t *testing.T, s scenario) {
 	d := connectDriver(t, s.language, s.config)
 	commit := d.runCommand(s.newTransaction("put ~/1 annual budget", "put ~/2 annual report", "put ~/3 annual budget", "put ~/4 annual budget"))
-	var hits reply
-	waitUntil(t, func() error {
-		hits = d.tryCommand(command{Operation: "search", Text: "budget", Prefix: s.prefix, Version: commit.Version, Count: 2})
-		if hits.Code == "index_unavailable" {
-			return errors.New(hits.Message)
-		}
+	runSearch := func(version uint64, contentType string) (hits reply) {
+		waitUntil(t, func() error {
+			hits = d.tryCommand(command{Operation: "search", Text: "budget", Prefix: s.prefix, Version: version, Count: 2, ContentType: contentType})
+			if hits.Code == "index_unavailable" {
+				return errors.New(hits.Message)
+			}
+			return nil
+		})
+		requireCode(t, hits, "")
+		return hits
+	}
+	requireValues(t, runSearch(commit.Version, ""), s.expandKeys("~/1", "~/3", "~/4")...)
+
+	update, err := s.rootClient.Transact(t.Context(), func(tx *quire.Tx) error {
+		withNote := quire.WithMetadata(map[string]string{"note": "é"})
+		tx.Put(s.prefix+"1", []byte("budget"), withNote, quire.WithWriteTime(time.Unix(1, 0)))
+		tx.Put(s.prefix+"5", []byte("budget"), withNote, quire.WithContentType("text/csv"))
+		tx.Put(s.prefix+"6", []byte("budget"))
 		return nil
 	})
-	requireCode(t, hits, "")
-	requireValues(t, hits, s.expandKeys("~/1", "~/3", "~/4")...)
+	requireNoError(t, err)
+	requireValues(t, runSearch(update.Version, "text/plain"), s.expandKeys("~/3", "~/4", "~/1")...)
 }
 
 func testCredentials(t *testing.T, s scenario) {

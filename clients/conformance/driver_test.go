@@ -37,6 +37,8 @@ type command struct {
 	Version        uint64 `json:"version,string"`
 	Prefix         string `json:"prefix"`
 	Text           string `json:"text"`
+	// ContentType selects a search for objects of that type with the metadata of a put step, newest first.
+	ContentType string `json:"contentType"`
 	// Count is the page size of a search, or the number of events of a watch.
 	Count int `json:"count"`
 	// onPause runs while the transaction function is in a pause step.

@@ -77,6 +77,9 @@ func (d *goDriver) runCommand(ctx context.Context, request command) (reply, erro
 		return reply{Version: outcome.Version}, err
 	case "search":
 		options := []quire.SearchOption{quire.InScope(request.Prefix), quire.WithMinVersion(request.Version), quire.WithPageSize(request.Count)}
+		if request.ContentType != "" {
+			options = append(options, quire.SortNewestFirst(), quire.WithFilter(quire.SearchFilter{ContentTypes: []string{request.ContentType}, Metadata: map[string]string{"note": "é"}}))
+		}
 		for page, err := range d.client.SearchPages(ctx, quire.MatchText(request.Text), options...) {
 			if err != nil {
 				return reply{}, err

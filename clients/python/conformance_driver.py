@@ -66,6 +66,11 @@ def run_command(client: quire.Client, command: JsonObject) -> JsonObject:
             request = quire.SearchRequest(
                 text=command["text"], scope=command["prefix"], min_version=version, limit=command["count"]
             )
+            if command["contentType"]:
+                request.filter.MergeFrom(
+                    quire.SearchFilter(content_types=[command["contentType"]], metadata={"note": "é"})
+                )
+                request.order = quire.SearchOrder.SEARCH_ORDER_NEWEST_FIRST
             values = [hit.key for page in client.search_pages(request) for hit in page.hits]
         case "watch":
             events = itertools.islice(client.watch_prefix(command["prefix"], after=version), command["count"])

@@ -3,7 +3,7 @@ import { createHash } from "node:crypto";
 import { createInterface } from "node:readline";
 import { Readable } from "node:stream";
 
-import { Client, type ClientOptions, QuireError, type Transaction } from "quire-client";
+import { Client, type ClientOptions, QuireError, SearchOrder, type Transaction } from "quire-client";
 
 interface Step {
   operation: string;
@@ -22,6 +22,7 @@ interface Command {
   version: string;
   prefix: string;
   text: string;
+  contentType: string;
   count: number;
 }
 
@@ -100,7 +101,8 @@ async function runCommand(client: Client, command: Command): Promise<object> {
     case "resolve":
       return { version: (await client.resolveOutcome(command.id, version)).version };
     case "search": {
-      const pages = client.searchPages({ query: { case: "text", value: command.text }, scope: command.prefix, minVersion: version, limit: command.count });
+      const filtered = { filter: { contentTypes: [command.contentType], metadata: { note: "é" } }, order: SearchOrder.NEWEST_FIRST };
+      const pages = client.searchPages({ query: { case: "text", value: command.text }, scope: command.prefix, minVersion: version, limit: command.count, ...(command.contentType ? filtered : {}) });
       for await (const page of pages) values.push(...page.hits.map((hit) => hit.key));
       break;
     }

@@ -31,3 +31,6 @@ const (
 	S3PartsDirectory   = S3Directory + "parts/"
 	S3StampsDirectory  = S3Directory + "age/"
 )
+
+// S3MetadataPrefix starts the metadata names that the S3 gateway sets itself.
+const S3MetadataPrefix = "s3:"

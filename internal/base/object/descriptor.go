@@ -132,6 +132,38 @@ func (d *Descriptor) DecodeHeader(encoded []byte) error {
 	return err
 }
 
+// EncodedMetadata is up to PairCount length-prefixed names and values at the start of Data.
+type EncodedMetadata struct {
+	PairCount int
+	Data      []byte
+}
+
+// VisitPairs is an iter.Seq2 of the names and values, which alias Data.
+func (m EncodedMetadata) VisitPairs(visit func(name, value []byte) bool) {
+	reader := codec.NewReader(m.Data)
+	for range m.PairCount {
+		if len(reader.GetRemaining()) == 0 || !visit(reader.ReadBytes(), reader.ReadBytes()) {
+			return
+		}
+	}
+}
+
+// DecodeScalarFields is DecodeHeader that returns the metadata instead of allocating d.Metadata.
+func (d *Descriptor) DecodeScalarFields(encoded []byte) (metadata EncodedMetadata, err error) {
+	reader := codec.NewReader(encoded)
+	flags, err := d.readScalarFields(&reader)
+	if flags&flagMetadata != 0 {
+		metadata = EncodedMetadata{PairCount: reader.ReadCount(), Data: reader.GetRemaining()}
+		for range 2 * metadata.PairCount {
+			reader.ReadBytes()
+		}
+	}
+	if err == nil && reader.Err() != nil {
+		return EncodedMetadata{}, fmt.Errorf("descriptor header: %w", reader.Err())
+	}
+	return metadata, err
+}
+
 // Decode sets every field of d. Inline and Fields alias encoded.
 func (d *Descriptor) Decode(encoded []byte) error {
 	reader := codec.NewReader(encoded)

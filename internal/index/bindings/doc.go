@@ -1,5 +1,5 @@
 // Package bindings is the path and prefix index: an immutable map from keys to object sizes,
-// versions and text documents that is exact at every version of an interval.
+// versions, times, attributes and text documents that is exact at every version of an interval.
 //
 // The map is a copy-on-write B+ tree with object and byte totals in every node. A leaf is a slotted
 // page. Its data and records are append-only and shared with the leaf's earlier copies; only its

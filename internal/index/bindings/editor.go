@@ -123,7 +123,7 @@ func (n *node) canAppend(lineageID uint64, entryCount, byteCount int) bool {
 
 func (e *editor) putBinding(binding *Binding) {
 	leaf := e.seekLeaf(binding.Key)
-	entryBytes := len(binding.Key) + maxEntryOverheadBytes
+	entryBytes := len(binding.Key) + len(binding.Attributes) + maxEntryOverheadBytes
 	if !leaf.canAppend(e.lineageID, 1, entryBytes) {
 		e.repackLeaf(entryBytes)
 		leaf = e.seekLeaf(binding.Key)

@@ -17,7 +17,7 @@ import (
 // An encoded Set is a header block (format version, version, count) and then blocks of bindings.
 // A block is a 4-byte length, the payload, and the CRC-32C of all lengths and payloads so far.
 const (
-	formatVersion    = 1
+	formatVersion    = 2
 	targetBlockBytes = 64 << 10
 	maxBlockBytes    = 2 * targetBlockBytes
 	blockFieldBytes  = 4
@@ -28,17 +28,19 @@ var ErrCorrupt = errors.New("corrupt path index")
 
 func appendBinding(buffer []byte, previousKey string, binding *Binding) []byte {
 	buffer = binary.AppendUvarint(codec.AppendKey(buffer, previousKey, binding.Key), binding.Version)
-	return binary.AppendUvarint(binary.AppendUvarint(buffer, binding.Size), uint64(binding.Document))
+	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, binding.Size), uint64(binding.Document))
+	return codec.AppendBytes(binary.LittleEndian.AppendUint64(buffer, binding.WriteTimeMs), binding.Attributes)
 }
 
-// readBinding overwrites key, which holds the previous key. The binding's Key aliases it.
+// readBinding overwrites key, which holds the previous key. The binding's Key aliases it, and its Attributes the input.
 func readBinding(reader *codec.Reader, key *[]byte) Binding {
 	*key = reader.ReadKey(*key)
 	version, size, document := reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint()
-	if document > math.MaxUint32 {
+	writeTimeMs, attributes := reader.ReadUint64(), reader.ReadBytes()
+	if document > math.MaxUint32 || len(attributes) > maxAttributeBytes {
 		reader.Fail()
 	}
-	return Binding{Key: aliasString(*key), Version: version, Size: size, Document: uint32(document)}
+	return Binding{Key: aliasString(*key), Version: version, Size: size, WriteTimeMs: writeTimeMs, Attributes: aliasString(attributes), Document: uint32(document)}
 }
 
 // redoLog holds changes in version order, with prefix-compressed keys.
@@ -65,7 +67,7 @@ func (e *editor) applyAndLog(changes []Change) redoLog {
 		}
 		change := &changes[index]
 		if change.IsDelete {
-			buffer = appendBinding(append(buffer, 1), previousKey, &Binding{Key: change.Key, Version: change.Version})
+			buffer = binary.AppendUvarint(codec.AppendKey(append(buffer, 1), previousKey, change.Key), change.Version)
 		} else {
 			buffer = appendBinding(append(buffer, 0), previousKey, &change.Binding)
 		}
@@ -81,8 +83,13 @@ func (l redoLog) visitChanges(through uint64, visit func(*Change)) {
 	var key []byte
 	var change Change
 	for reader := codec.NewReader(l); len(reader.GetRemaining()) > 0; {
-		change.IsDelete = reader.ReadUint8() == 1
-		if change.Binding = readBinding(&reader, &key); change.Version > through {
+		if change.IsDelete = reader.ReadUint8() == 1; change.IsDelete {
+			key = reader.ReadKey(key)
+			change.Binding = Binding{Key: aliasString(key), Version: reader.ReadUvarint()}
+		} else {
+			change.Binding = readBinding(&reader, &key)
+		}
+		if change.Version > through {
 			return
 		}
 		visit(&change)

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/index/glob"
 )
 
@@ -13,7 +14,7 @@ const (
 	filterHashBits = 13
 )
 
-// gramFilter is a Bloom filter, with one hash function, of the 4-byte substrings of page data. It
+// gramFilter is a Bloom filter, with one hash function, of the 4-byte substrings of directories and names. It
 // ignores ASCII case, so that it serves both globs and the words of names.
 type gramFilter struct {
 	words [1 << filterHashBits / 64]uint64
@@ -28,16 +29,29 @@ func hashGram(data []byte) uint32 {
 
 func newGramFilter(packed *page) *gramFilter {
 	filter := &gramFilter{recordCount: len(packed.records)}
+	directoryOffset := -1
 	for index, entry := range packed.records {
-		if !isASCII(packed.getText(entry.nameOffset)) {
+		if int(entry.directoryOffset) != directoryOffset {
+			directory, sharedBytes := packed.getText(entry.directoryOffset), 0
+			if directoryOffset >= 0 {
+				sharedBytes = keyspace.GetCommonPrefixLength(packed.getText(uint16(directoryOffset)), directory)
+			}
+			filter.addGrams(directory[max(sharedBytes-gramBytes+1, 0):])
+			directoryOffset = int(entry.directoryOffset)
+		}
+		name := packed.getText(entry.nameOffset)
+		if filter.addGrams(name); !isASCII(name) {
 			filter.nonASCIIRecords[index/64] |= 1 << (index % 64)
 		}
 	}
-	for data := packed.data; len(data) >= gramBytes; data = data[1:] {
-		hash := hashGram(data)
-		filter.words[hash/64] |= 1 << (hash % 64)
-	}
 	return filter
+}
+
+func (f *gramFilter) addGrams(text []byte) {
+	for ; len(text) >= gramBytes; text = text[1:] {
+		hash := hashGram(text)
+		f.words[hash/64] |= 1 << (hash % 64)
+	}
 }
 
 // appendLowered appends text with the case bit set in every byte, and up to 7 bytes of padding.

@@ -13,8 +13,13 @@ const (
 	maxSlotCount = 128
 	// lengthBytes is the size of the length that precedes a directory or a name in page data.
 	lengthBytes = 2
-	// maxEntryOverheadBytes bounds the page data of one entry beyond its key.
-	maxEntryOverheadBytes = 2*lengthBytes + 2*binary.MaxVarintLen64
+	// maxEntryOverheadBytes bounds the page data of one entry beyond its key and attributes.
+	maxEntryOverheadBytes = 2*lengthBytes + fieldsHeaderBytes + 2*binary.MaxVarintLen64
+	// The header of an entry's fields has the time, and then the lengths of the attributes and of the varints.
+	fieldsHeaderBytes   = 8
+	timeBits            = 48
+	attributeLengthBits = 11
+	maxAttributeBytes   = 1<<attributeLengthBits - 1
 	// largeSize in a record means that the size is in the page data.
 	largeSize = math.MaxUint32
 	// nodeBytes is the allocation size of a node, and separatorBytes a leaf's typical cost in its parent.
@@ -46,8 +51,8 @@ type branch struct {
 
 // page is the append-only storage of a leaf.
 type page struct {
-	// data holds directories (length, bytes) and entries (length, name, size, version). The size is 0
-	// unless that of the record is largeSize.
+	// data holds directories (length, bytes) and entries (length, name, fields). The fields are a header, the
+	// attributes, the version as a varint, and the size as a varint if that of the record is largeSize.
 	data    []byte
 	records []record
 	// filter covers data[:filteredBytes].
@@ -91,11 +96,15 @@ func (p *page) appendEntry(directoryOffset uint16, name string, binding *Binding
 	p.records = append(p.records, record{
 		nameOffset: p.appendText(name), directoryOffset: directoryOffset, document: binding.Document, size: uint32(min(binding.Size, largeSize)),
 	})
-	var storedSize uint64
+	headerOffset := len(p.data)
+	data := binary.AppendUvarint(append(binary.LittleEndian.AppendUint64(p.data, 0), binding.Attributes...), binding.Version)
 	if binding.Size >= largeSize {
-		storedSize = binding.Size
+		data = binary.AppendUvarint(data, binding.Size)
 	}
-	p.data = binary.AppendUvarint(binary.AppendUvarint(p.data, storedSize), binding.Version)
+	varintBytes := len(data) - headerOffset - fieldsHeaderBytes - len(binding.Attributes)
+	lengths := uint64(len(binding.Attributes) | varintBytes<<attributeLengthBits)
+	binary.LittleEndian.PutUint64(data[headerOffset:], min(binding.WriteTimeMs, 1<<timeBits-1)|lengths<<timeBits)
+	p.data = data
 }
 
 // findSlot returns the first slot of a leaf whose key is at least key, and whether it equals key.
@@ -160,11 +169,24 @@ func (e Entry) GetSize() uint64 {
 }
 
 func (e Entry) decodeSize() uint64 {
-	size, _ := binary.Uvarint(e.getFields())
+	_, varints := e.splitFields()
+	_, versionBytes := binary.Uvarint(varints)
+	size, _ := binary.Uvarint(varints[versionBytes:])
 	return size
 }
 
-// GetBinding returns the binding with a newly allocated key.
+// GetWriteTimeMs returns the object's write time.
+func (e Entry) GetWriteTimeMs() uint64 {
+	return binary.LittleEndian.Uint64(e.getFields()) & (1<<timeBits - 1)
+}
+
+// GetAttributes returns Binding.Attributes. The caller must not modify it.
+func (e Entry) GetAttributes() []byte {
+	attributes, _ := e.splitFields()
+	return attributes
+}
+
+// GetBinding returns the binding with a newly allocated key. Its Attributes keep the page reachable.
 func (e Entry) GetBinding() Binding {
 	return e.decodeBinding(string(e.getDirectory()) + string(e.getName()))
 }
@@ -186,26 +208,32 @@ func (e Entry) appendKey(buffer []byte) []byte {
 	return append(append(buffer, e.getDirectory()...), e.getName()...)
 }
 
-// getFields returns the page data from the entry's size onward.
+// getFields returns the page data from the entry's fields onward.
 func (e Entry) getFields() []byte {
 	return e.page.data[int(e.record.nameOffset)+lengthBytes+len(e.getName()):]
 }
 
-// getEncoding returns the entry's name, size and version as they are stored.
+func decodeFieldLengths(fields []byte) (attributeBytes, varintBytes int) {
+	lengths := int(binary.LittleEndian.Uint64(fields) >> timeBits)
+	return lengths & maxAttributeBytes, lengths >> attributeLengthBits
+}
+
+func (e Entry) splitFields() (attributes, varints []byte) {
+	fields := e.getFields()
+	attributeBytes, varintBytes := decodeFieldLengths(fields)
+	return fields[fieldsHeaderBytes:][:attributeBytes], fields[fieldsHeaderBytes+attributeBytes:][:varintBytes]
+}
+
+// getEncoding returns the entry's name and fields as they are stored.
 func (e Entry) getEncoding() []byte {
 	data := e.page.data[e.record.nameOffset:]
-	end := lengthBytes + int(binary.LittleEndian.Uint16(data))
-	for varintCount := 0; varintCount < 2; end++ {
-		if data[end] < 0x80 {
-			varintCount++
-		}
-	}
-	return data[:end]
+	nameEnd := lengthBytes + int(binary.LittleEndian.Uint16(data))
+	attributeBytes, varintBytes := decodeFieldLengths(data[nameEnd:])
+	return data[:nameEnd+fieldsHeaderBytes+attributeBytes+varintBytes]
 }
 
 func (e Entry) decodeBinding(key string) Binding {
-	fields := e.getFields()
-	_, length := binary.Uvarint(fields)
-	version, _ := binary.Uvarint(fields[length:])
-	return Binding{Key: key, Version: version, Size: e.GetSize(), Document: e.record.document}
+	attributes, varints := e.splitFields()
+	version, _ := binary.Uvarint(varints)
+	return Binding{Key: key, Version: version, Size: e.GetSize(), WriteTimeMs: e.GetWriteTimeMs(), Attributes: aliasString(attributes), Document: e.record.document}
 }

@@ -21,6 +21,10 @@ type Binding struct {
 	// Version is the commit that wrote the key.
 	Version uint64
 	Size    uint64
+	// WriteTimeMs is at most object.MaxWriteTimeMs.
+	WriteTimeMs uint64
+	// Attributes is an encoding of package attributes, of at most maxAttributeBytes.
+	Attributes string
 	// Document is the text document of the body, or 0 if the body is not text.
 	Document uint32
 }
@@ -86,7 +90,7 @@ func (l *Loader) Finish() *Set {
 
 // Apply returns the Set whose interval ends at through and includes the last version of s. The
 // changes are in version order, above the interval of s and at most through; it panics otherwise.
-// A delete of an absent key has no effect. Apply retains neither changes nor their keys.
+// A delete of an absent key has no effect. Apply retains neither changes nor their strings.
 //
 // Apply may be called more than once on one Set. Later calls start a lineage that copies each page
 // on its first put.

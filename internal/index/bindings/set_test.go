@@ -73,6 +73,7 @@ func (g *generator) generateCommit(deletedRange keyspace.Range, writeCount int) 
 		g.nextDocument += 1 + g.random.Uint32N(40)
 		document := []uint32{0, g.nextDocument, 1 + g.random.Uint32N(50), g.random.Uint32()}[g.random.IntN(4)]
 		binding := Binding{Key: g.drawKey(), Version: g.version, Size: g.random.Uint64N(1 << g.random.IntN(36)), Document: document}
+		binding.WriteTimeMs, binding.Attributes = binding.Size*0x9e3779b97f4a7c15>>(64-timeBits), binding.Key[:binding.Size%uint64(len(binding.Key))]
 		changes = append(changes, Change{Binding: binding, IsDelete: g.random.IntN(4) == 0})
 	}
 	for _, change := range changes {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/index/attributes"
 	"github.com/palisade-docs/quire/internal/index/bindings"
 	"github.com/palisade-docs/quire/internal/index/builder/contenttable"
 	"github.com/palisade-docs/quire/internal/index/extraction"
@@ -43,6 +44,8 @@ type bodyType struct {
 type typeTraits struct {
 	isCandidate bool
 	mask        contenttable.TypeMask
+	// attributes is the encoding of an object without metadata.
+	attributes string
 }
 
 // getTypeTraits parses and hashes each content type once.
@@ -54,7 +57,7 @@ func (b *changeBinder) getTypeTraits(descriptor *object.Descriptor) typeTraits {
 			b.traitsByType = map[bodyType]typeTraits{}
 		}
 		reduced := &object.Descriptor{ContentType: key.contentType, IsBinary: key.isBinary}
-		traits = typeTraits{isCandidate: extraction.IsCandidate(reduced), mask: contenttable.ComputeTypeMask(reduced)}
+		traits = typeTraits{isCandidate: extraction.IsCandidate(reduced), mask: contenttable.ComputeTypeMask(reduced), attributes: attributes.EncodeContentType(key.contentType)}
 		b.traitsByType[key] = traits
 	}
 	return traits
@@ -81,20 +84,20 @@ func (l *lineage) bindCommits(changes []bindings.Change, commits []object.Commit
 
 // addChange appends a change, which is a delete if encodedDescriptor is empty.
 func (b *changeBinder) addChange(key string, version uint64, encodedDescriptor []byte) {
-	change := bindings.Change{Binding: bindings.Binding{Key: key, Version: version}, IsDelete: len(encodedDescriptor) == 0}
-	var descriptor object.Descriptor
-	if !change.IsDelete {
-		if err := descriptor.DecodeHeader(encodedDescriptor); err != nil {
-			b.err = fmt.Errorf("key %q at version %d: %w", key, version, err)
-		}
-		change.Size = descriptor.Size
-	}
-	b.changes = append(b.changes, change)
-	if change.IsDelete || b.err != nil {
+	if len(encodedDescriptor) == 0 {
+		b.changes = append(b.changes, bindings.Change{Binding: bindings.Binding{Key: key, Version: version}, IsDelete: true})
 		return
 	}
+	var descriptor object.Descriptor
+	metadata, err := descriptor.DecodeScalarFields(encodedDescriptor)
+	if err != nil {
+		b.err = fmt.Errorf("key %q at version %d: %w", key, version, err)
+	}
 	traits := b.getTypeTraits(&descriptor)
-	if !traits.isCandidate {
+	b.changes = append(b.changes, bindings.Change{Binding: bindings.Binding{
+		Key: key, Version: version, Size: descriptor.Size, WriteTimeMs: descriptor.WriteTimeMs, Attributes: attributes.AddMetadata(traits.attributes, metadata),
+	}})
+	if b.err != nil || !traits.isCandidate {
 		return
 	}
 	index, content := b.pendingCount, b.lineage.qualifyContentID(traits.mask.DeriveContentID(&descriptor), encodedDescriptor)

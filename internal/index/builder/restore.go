@@ -9,6 +9,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/data/shard"
+	"github.com/palisade-docs/quire/internal/index/attributes"
 	"github.com/palisade-docs/quire/internal/index/bindings"
 	"github.com/palisade-docs/quire/internal/index/builder/contenttable"
 	"github.com/palisade-docs/quire/internal/index/extraction"
@@ -105,8 +106,11 @@ func (r *generationRestorer) loadBindings(ctx context.Context) error {
 // bindEntry queues the body of entry unless a segment or the queue has its content.
 func (r *generationRestorer) bindEntry(ctx context.Context, entry object.Entry) (bindings.Binding, error) {
 	var descriptor object.Descriptor
-	err := descriptor.DecodeHeader(entry.Descriptor)
-	binding := bindings.Binding{Key: entry.Key, Version: entry.Version, Size: descriptor.Size}
+	metadata, err := descriptor.DecodeScalarFields(entry.Descriptor)
+	binding := bindings.Binding{
+		Key: entry.Key, Version: entry.Version, Size: descriptor.Size, WriteTimeMs: descriptor.WriteTimeMs,
+		Attributes: attributes.AddMetadata(attributes.EncodeContentType(descriptor.ContentType), metadata),
+	}
 	if err != nil || r.indexed == nil || !extraction.IsCandidate(&descriptor) {
 		return binding, err
 	}

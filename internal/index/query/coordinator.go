@@ -111,11 +111,11 @@ func buildResponse(p *plan, state *querypb.PageToken, hits []*querypb.Hit) (resp
 	statistics := decodeStatistics(state.Statistics)
 	response.Unindexed, response.UnindexedByReason = statistics.CountSkipped(), statistics.SkippedCounts
 	for index, hit := range hits {
-		response.Hits[index] = &quirev1.SearchHit{Key: hit.Key, Size: hit.Size, Version: hit.Version, Score: hit.Score}
+		response.Hits[index] = &quirev1.SearchHit{Key: hit.Key, Size: hit.Size, Version: hit.Version, Score: hit.Score, WriteTimeMs: hit.WriteTimeMs}
 	}
 	if state.ReturnedCount += uint64(len(hits)); state.ReturnedCount < state.Total && len(hits) > 0 {
 		last := hits[len(hits)-1]
-		state.LastHit = &querypb.Hit{Key: last.Key, Score: last.Score}
+		state.LastHit = &querypb.Hit{Key: last.Key, Score: last.Score, WriteTimeMs: last.WriteTimeMs}
 		state.TermsVersionChecksum = termsVersionChecksum
 		response.NextPageToken, err = p.encodeToken(state)
 	}

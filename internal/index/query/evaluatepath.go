@@ -9,68 +9,62 @@ import (
 	"github.com/palisade-docs/quire/internal/index/query/querypb"
 )
 
-// needsFullScan reports whether request visits every key in its range. A path query does so only for
-// the totals of a glob.
+// needsFullScan reports whether request visits every key in its range. A query in key order does so only for
+// the totals of a glob or a filter.
 func needsFullScan(request *querypb.PartitionRequest) bool {
-	return request.Text != "" || request.Glob != "" && request.After == nil
+	return isRanked(request) || (request.Glob != "" || request.Filter != nil) && request.After == nil
+}
+
+// isRanked reports whether the hits of request are in another order than that of their keys.
+func isRanked(request *querypb.PartitionRequest) bool {
+	return request.Text != "" || request.Order != defaultOrder
+}
+
+// pathVisitor visits entries of view from startKey onward, in key order, until visit returns false.
+type pathVisitor func(view *bindings.View, startKey string, visit func(bindings.Entry) bool) error
+
+// newPathVisitor returns the visitor of the keys that match globText, or of all keys if it is empty.
+func newPathVisitor(ctx context.Context, globText string) (pathVisitor, error) {
+	if globText == "" {
+		return func(view *bindings.View, startKey string, visit func(bindings.Entry) bool) error {
+			view.VisitEntries(startKey, visit)
+			return nil
+		}, nil
+	}
+	pattern, err := glob.Compile(globText)
+	return func(view *bindings.View, startKey string, visit func(bindings.Entry) bool) error {
+		return view.VisitMatches(ctx, startKey, pattern, visit)
+	}, err
 }
 
 // evaluatePath answers a glob or a prefix query.
-func evaluatePath(ctx context.Context, view *bindings.View, workerCount int, request *querypb.PartitionRequest, response *querypb.PartitionResponse) error {
+func (e *evaluation) evaluatePath(ctx context.Context) error {
+	request, response := e.request, e.response
+	visitPaths, err := newPathVisitor(ctx, request.Glob)
+	if err != nil {
+		return err
+	}
+	if needsFullScan(request) {
+		views := e.view.Split(e.workerCount)
+		return collectHits(request, response, len(views), e.workerCount, func(index int, collector *hitCollector) error {
+			return visitPaths(views[index], "", func(entry bindings.Entry) bool {
+				if e.matchEntry(entry) {
+					collector.addMatch(entry, 0)
+				}
+				return true
+			})
+		})
+	}
 	startKey := ""
 	if request.After != nil {
 		startKey = keyspace.GetSuccessor(request.After.Key)
+	} else {
+		response.Total, response.TotalBytes = e.view.GetTotals().Count, e.view.GetTotals().Bytes
 	}
-	visit := func(entry bindings.Entry) bool { return appendHit(response, entry, int(request.Limit)) }
-	if request.Glob == "" {
-		response.Total, response.TotalBytes = view.GetTotals().Count, view.GetTotals().Bytes
-		view.VisitEntries(startKey, visit)
-		return nil
-	}
-	pattern, err := glob.Compile(request.Glob)
-	if err != nil {
-		return err
-	}
-	if !needsFullScan(request) {
-		return view.VisitMatches(ctx, startKey, pattern, visit)
-	}
-	views, partials := view.Split(workerCount), make([]*querypb.PartitionResponse, workerCount)
-	err = runInParallel(len(views), workerCount, func(index int) error {
-		partial := &querypb.PartitionResponse{}
-		partials[index] = partial
-		return views[index].VisitMatches(ctx, "", pattern, func(entry bindings.Entry) bool {
-			partial.Total++
-			partial.TotalBytes += entry.GetSize()
-			appendHit(partial, entry, int(request.Limit))
-			return true
-		})
+	return visitPaths(e.view, startKey, func(entry bindings.Entry) bool {
+		if len(response.Hits) < int(request.Limit) && e.matchEntry(entry) {
+			response.Hits = append(response.Hits, newHit(entry, 0))
+		}
+		return len(response.Hits) < int(request.Limit)
 	})
-	if err != nil {
-		return err
-	}
-	addPartialResponses(response, partials)
-	response.Hits = response.Hits[:min(len(response.Hits), int(request.Limit))]
-	return nil
-}
-
-// appendHit appends entry unless response has limit hits, and reports whether it has room for more.
-func appendHit(response *querypb.PartitionResponse, entry bindings.Entry, limit int) bool {
-	if len(response.Hits) < limit {
-		response.Hits = append(response.Hits, newHit(entry, 0))
-	}
-	return len(response.Hits) < limit
-}
-
-// addPartialResponses adds the totals and appends the hits of partials.
-func addPartialResponses(response *querypb.PartitionResponse, partials []*querypb.PartitionResponse) {
-	for _, partial := range partials {
-		response.Total += partial.Total
-		response.TotalBytes += partial.TotalBytes
-		response.Hits = append(response.Hits, partial.Hits...)
-	}
-}
-
-func newHit(entry bindings.Entry, score float64) *querypb.Hit {
-	binding := entry.GetBinding()
-	return &querypb.Hit{Key: binding.Key, Size: binding.Size, Version: binding.Version, Score: score}
 }

@@ -1,11 +1,7 @@
 package query
 
 import (
-	"cmp"
 	"context"
-	"math"
-	"slices"
-	"strings"
 	"weak"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
@@ -27,9 +23,8 @@ type textMatches struct {
 	statistics textquery.Statistics
 }
 
-func (s *server) evaluateText(
-	ctx context.Context, view *bindings.View, workerCount int, g *generation.Generation, request *querypb.PartitionRequest, response *querypb.PartitionResponse,
-) error {
+func (s *server) evaluateText(ctx context.Context, g *generation.Generation, e *evaluation) error {
+	view, request, response := e.view, e.request, e.response
 	parsed, err := textquery.Parse(request.Text)
 	if err != nil {
 		return err
@@ -46,7 +41,7 @@ func (s *server) evaluateText(
 		found = s.matches.getMatches(key)
 	}
 	if found == nil {
-		if found, err = findMatches(ctx, view, workerCount, g.Segments, parsed); err != nil {
+		if found, err = findMatches(ctx, view, e.workerCount, g.Segments, parsed); err != nil {
 			return err
 		}
 	}
@@ -54,7 +49,7 @@ func (s *server) evaluateText(
 		s.matches.putMatches(key, found)
 		return nil
 	}
-	return found.rankMatches(ctx, workerCount, request, response)
+	return found.rankMatches(ctx, e)
 }
 
 func findMatches(ctx context.Context, view *bindings.View, workerCount int, segments []*segment.Segment, parsed *textquery.Query) (*textMatches, error) {
@@ -78,8 +73,8 @@ func findMatches(ctx context.Context, view *bindings.View, workerCount int, segm
 }
 
 // rankMatches fills in the totals and the hits.
-func (m *textMatches) rankMatches(ctx context.Context, workerCount int, request *querypb.PartitionRequest, response *querypb.PartitionResponse) error {
-	statistics := m.statistics
+func (m *textMatches) rankMatches(ctx context.Context, e *evaluation) error {
+	request, statistics := e.request, m.statistics
 	if request.Statistics != nil {
 		if len(request.Statistics.ObjectFrequencies) != len(statistics.ObjectFrequencies) {
 			return errcode.New(errcode.InvalidArgument, "page_token has statistics for %d clauses; the query has %d",
@@ -87,9 +82,7 @@ func (m *textMatches) rankMatches(ctx context.Context, workerCount int, request 
 		}
 		statistics = decodeStatistics(request.Statistics)
 	}
-	partials := make([]*querypb.PartitionResponse, len(m.views))
-	err := runInParallel(len(m.views), workerCount, func(index int) error {
-		partials[index] = &querypb.PartitionResponse{}
+	return collectHits(request, e.response, len(m.views), e.workerCount, func(index int, collector *hitCollector) error {
 		matches := m.matches[index]
 		if matches.Documents.IsEmpty() && len(m.names[index].entries) == 0 {
 			return nil
@@ -98,76 +91,14 @@ func (m *textMatches) rankMatches(ctx context.Context, workerCount int, request 
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		rankEntries(m.views[index], scorer, request, partials[index])
+		m.views[index].VisitEntries("", func(entry bindings.Entry) bool {
+			if score, isMatch := scorer.scoreEntry(entry); isMatch && e.matchEntry(entry) {
+				collector.addMatch(entry, score)
+			}
+			return true
+		})
 		return nil
 	})
-	if err != nil {
-		return err
-	}
-	addPartialResponses(response, partials)
-	response.Hits = selectBestHits(response.Hits, int(request.Limit))
-	return nil
-}
-
-// selectBestHits sorts hits by descending score and then by key, and returns the first limit.
-func selectBestHits(hits []*querypb.Hit, limit int) []*querypb.Hit {
-	slices.SortFunc(hits, func(a, b *querypb.Hit) int {
-		return cmp.Or(cmp.Compare(b.Score, a.Score), strings.Compare(a.Key, b.Key))
-	})
-	return hits[:min(len(hits), limit)]
-}
-
-// rankEntries fills in the totals and the hits of the keys that match.
-func rankEntries(view *bindings.View, scorer *entryScorer, request *querypb.PartitionRequest, response *querypb.PartitionResponse) {
-	best := topEntries{limit: int(request.Limit), threshold: math.Inf(-1)}
-	after := request.After
-	view.VisitEntries("", func(entry bindings.Entry) bool {
-		score, isMatch := scorer.scoreEntry(entry)
-		if !isMatch {
-			return true
-		}
-		response.Total++
-		response.TotalBytes += entry.GetSize()
-		if after == nil || score < after.Score || score == after.Score && entry.CompareKey(after.Key) > 0 {
-			best.addEntry(rankedEntry{entry: entry, score: score, keyOrder: response.Total})
-		}
-		return true
-	})
-	best.truncateEntries()
-	for _, ranked := range best.entries {
-		response.Hits = append(response.Hits, newHit(ranked.entry, ranked.score))
-	}
-}
-
-type rankedEntry struct {
-	entry    bindings.Entry
-	score    float64
-	keyOrder uint64
-}
-
-// topEntries selects the best entries of a stream in key order.
-type topEntries struct {
-	limit   int
-	entries []rankedEntry
-	// threshold is a score that limit earlier entries reach. A later key must exceed it.
-	threshold float64
-}
-
-func (t *topEntries) addEntry(candidate rankedEntry) {
-	if candidate.score > t.threshold {
-		if t.entries = append(t.entries, candidate); len(t.entries) >= 2*t.limit {
-			t.truncateEntries()
-		}
-	}
-}
-
-func (t *topEntries) truncateEntries() {
-	slices.SortFunc(t.entries, func(a, b rankedEntry) int {
-		return cmp.Or(cmp.Compare(b.score, a.score), cmp.Compare(a.keyOrder, b.keyOrder))
-	})
-	if t.entries = t.entries[:min(len(t.entries), t.limit)]; t.limit > 0 && len(t.entries) == t.limit {
-		t.threshold = t.entries[t.limit-1].score
-	}
 }
 
 func encodeStatistics(statistics textquery.Statistics) *querypb.Statistics {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -34,11 +35,14 @@ const (
 type storedObject struct {
 	body    string
 	version uint64
+	// header has the content type, the write time and the metadata.
+	header object.Descriptor
 }
 
 // fixture is a model store with index partitions that follow it on demand.
 type fixture struct {
 	t       *testing.T
+	random  *rand.Rand
 	cluster *environmenttest.Cluster
 	// states is indexed by version.
 	states       []map[string]storedObject
@@ -57,7 +61,7 @@ type testPartition struct {
 
 // newFixture splits the key space at bounds. Partition i+1 is on node i%nodeCount+1.
 func newFixture(t *testing.T, bounds ...string) *fixture {
-	f := &fixture{t: t, states: []map[string]storedObject{nil, {}}}
+	f := &fixture{t: t, random: rand.New(rand.NewPCG(1, 1)), states: []map[string]storedObject{nil, {}}}
 	clusterMap := &topologypb.ClusterMap{ClusterId: "test", Epoch: 1}
 	var catalogs []*generation.Catalog
 	for id := range uint64(nodeCount) {
@@ -82,9 +86,10 @@ func newFixture(t *testing.T, bounds ...string) *fixture {
 			// The first node evaluates even small scopes in parallel, whatever the number of cores.
 			parallel := newServer(nil, catalog)
 			parallel.workers, parallel.minKeysPerWorker, parallel.maxWorkersPerEvaluation = newSlotQueue(nil, "search workers", 8, queueTimeout), 1, maxWorkersPerEvaluation
+			parallel.objects = f
 			partitionMethod.Handle(env.Server, parallel.handleRequest)
 		} else {
-			Serve(env, catalog)
+			Serve(env, catalog, f)
 		}
 		f.coordinators = append(f.coordinators, NewCoordinator(env, f, f, nil, f.checkVersion))
 	}
@@ -104,7 +109,7 @@ func (f *fixture) checkVersion(_ context.Context, requested uint64) (uint64, err
 func (f *fixture) GetMetered(_ context.Context, version uint64, keys []string, _ func(int) error) (entries []object.Entry, _ error) {
 	for _, key := range keys {
 		stored := f.states[version][key]
-		descriptor := object.Descriptor{Size: uint64(len(stored.body)), ContentType: textContentType, IsText: true, Inline: []byte(stored.body)}
+		descriptor := object.Descriptor{Size: uint64(len(stored.body)), ContentType: textContentType, IsText: true, Inline: []byte(stored.body), Metadata: stored.header.Metadata}
 		if strings.HasPrefix(stored.body, "chunked") || strings.HasPrefix(stored.body, "lost") {
 			descriptor.Inline, descriptor.Chunks = nil, []object.ChunkRef{{ID: object.ChunkID{Sequence: stored.version}, Size: uint32(len(stored.body))}}
 		}
@@ -125,8 +130,8 @@ func (f *fixture) GetChunk(_ context.Context, ref object.ChunkRef) ([]byte, erro
 // commitWrites commits bodies by key. An empty body deletes the key.
 func (f *fixture) commitWrites(writes map[string]string) {
 	state := maps.Clone(f.states[f.getVersion()])
-	for key, body := range writes {
-		if state[key] = (storedObject{body: body, version: f.getVersion() + 1}); body == "" {
+	for _, key := range slices.Sorted(maps.Keys(writes)) {
+		if state[key] = (storedObject{body: writes[key], version: f.getVersion() + 1, header: drawHeader(f.random)}); writes[key] == "" {
 			delete(state, key)
 		}
 	}
@@ -154,6 +159,7 @@ func (f *fixture) advancePartition(partition *testPartition, through uint64) {
 			}
 			changes = append(changes, bindings.Change{Binding: bindings.Binding{
 				Key: key, Version: version, Size: uint64(len(stored.body)), Document: partition.documents[stored.body],
+				WriteTimeMs: stored.header.WriteTimeMs, Attributes: encodeAttributes(f.t, stored.header),
 			}})
 		}
 	}
@@ -179,11 +185,28 @@ func (f *fixture) advanceAllPartitions() {
 }
 
 // scanSource returns all hits at version, from the model alone.
-func (f *fixture) scanSource(request *quirev1.SearchRequest, version uint64) (hits []*quirev1.SearchHit) {
+func (f *fixture) scanSource(request *quirev1.SearchRequest, version uint64) []*quirev1.SearchHit {
+	hits := slices.DeleteFunc(f.scanQuery(request, version), func(hit *quirev1.SearchHit) bool {
+		return !matchReferenceFilter(request.Filter, f.states[version][hit.Key])
+	})
+	if request.Order != defaultOrder {
+		slices.SortFunc(hits, func(a, b *quirev1.SearchHit) int {
+			timeOrder := cmp.Compare(a.WriteTimeMs, b.WriteTimeMs)
+			if request.Order == quirev1.SearchOrder_SEARCH_ORDER_NEWEST_FIRST {
+				timeOrder = -timeOrder
+			}
+			return cmp.Or(timeOrder, strings.Compare(a.Key, b.Key))
+		})
+	}
+	return hits
+}
+
+// scanQuery is scanSource without the filter and the order of request.
+func (f *fixture) scanQuery(request *quirev1.SearchRequest, version uint64) (hits []*quirev1.SearchHit) {
 	var inScope []*quirev1.SearchHit
 	for _, key := range slices.Sorted(maps.Keys(f.states[version])) {
 		if stored := f.states[version][key]; strings.HasPrefix(key, request.Scope) && strings.HasPrefix(key, request.GetPrefix()) {
-			inScope = append(inScope, &quirev1.SearchHit{Key: key, Size: uint64(len(stored.body)), Version: stored.version})
+			inScope = append(inScope, &quirev1.SearchHit{Key: key, Size: uint64(len(stored.body)), Version: stored.version, WriteTimeMs: stored.header.WriteTimeMs})
 		}
 	}
 	if pattern, err := glob.Compile(request.GetPath()); err == nil {

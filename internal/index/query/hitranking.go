@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/palisade-docs/quire/internal/index/query/querypb"
+	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
 // hitRanking retains only the best hits of the partitions that have answered.
@@ -24,7 +25,7 @@ func measureHits(hits []*querypb.Hit) (byteCount int64) {
 }
 
 // mergeHits moves the hits of response into r, and returns the growth of peakBytes.
-func (r *hitRanking) mergeHits(response *querypb.PartitionResponse, limit int) (growthBytes int64) {
+func (r *hitRanking) mergeHits(response *querypb.PartitionResponse, order quirev1.SearchOrder, limit int) (growthBytes int64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	// A decoded string would retain the whole encoded response.
@@ -41,6 +42,6 @@ func (r *hitRanking) mergeHits(response *querypb.PartitionResponse, limit int) (
 	response.Hits = nil
 	growthBytes = max(measureHits(merged)-r.peakBytes, 0)
 	r.peakBytes += growthBytes
-	r.hits = slices.Clone(selectBestHits(merged, limit))
+	r.hits = slices.Clone(selectBestHits(merged, order, limit))
 	return growthBytes
 }

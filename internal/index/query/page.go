@@ -47,11 +47,11 @@ func (s *search) collectOrderedPage(ctx context.Context) ([]*querypb.Hit, error)
 	return hits, nil
 }
 
-// collectRankedPage returns a page in descending order of score. Scores depend on the statistics of
+// collectRankedPage returns a page in descending order of rank. Scores depend on the statistics of
 // the whole scope, so a first page over several partitions sums those first.
 func (s *search) collectRankedPage(ctx context.Context) ([]*querypb.Hit, error) {
 	s.ranking.hits = nil
-	if s.state.Statistics == nil && len(s.parts) > 1 {
+	if s.plan.textQuery != nil && s.state.Statistics == nil && len(s.parts) > 1 {
 		if err := s.runStep(ctx, querypb.Step_STEP_STATISTICS); err != nil {
 			return nil, err
 		}
@@ -81,7 +81,7 @@ func (s *search) collectRankedPage(ctx context.Context) ([]*querypb.Hit, error) 
 	if previousCount := countDamagedObjects(s.state.Statistics); s.plan.token != nil && damagedCount != previousCount {
 		return nil, errcode.New(errcode.SnapshotTooOld, "version %d of page_token has %d damaged objects, and had %d; start the search again", s.state.Version, damagedCount, previousCount)
 	}
-	return selectBestHits(hits, s.plan.limit), nil
+	return selectBestHits(hits, s.plan.order, s.plan.limit), nil
 }
 
 func countDamagedObjects(statistics *querypb.Statistics) uint64 {
@@ -96,6 +96,9 @@ func (s *search) sumTotals() {
 }
 
 func (s *search) sumStatistics() {
+	if s.plan.textQuery == nil {
+		return
+	}
 	var sum textquery.Statistics
 	for _, current := range s.parts {
 		sum.Add(decodeStatistics(current.response.Statistics))

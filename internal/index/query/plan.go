@@ -6,6 +6,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/index/attributes"
 	"github.com/palisade-docs/quire/internal/index/glob"
 	"github.com/palisade-docs/quire/internal/index/query/querypb"
 	"github.com/palisade-docs/quire/internal/index/textquery"
@@ -27,6 +28,9 @@ type plan struct {
 	// At most one of glob and text is set. textQuery is the parsed text.
 	glob, text string
 	textQuery  *textquery.Query
+	// filter is nil if it has no condition.
+	filter *quirev1.SearchFilter
+	order  quirev1.SearchOrder
 
 	limit                 int
 	minVersion, maxWaitMs uint64
@@ -48,7 +52,7 @@ func newPlan(request *quirev1.SearchRequest) (*plan, error) {
 		}
 		p.keyRange = keyspace.Range{Start: request.Scope, End: keyspace.GetSuccessor(request.Scope)}
 	}
-	if err := p.parseQuery(request); err != nil {
+	if err := cmp.Or(p.parseQuery(request), p.parseFilterAndOrder(request)); err != nil {
 		return nil, err
 	}
 	if len(request.PageToken) == 0 {
@@ -88,6 +92,20 @@ func (p *plan) parseQuery(request *quirev1.SearchRequest) error {
 	}
 	return nil
 }
+
+func (p *plan) parseFilterAndOrder(request *quirev1.SearchRequest) error {
+	if p.order = request.Order; quirev1.SearchOrder_name[int32(p.order)] == "" {
+		return errcode.New(errcode.InvalidArgument, "order %d is not a value of SearchOrder", p.order)
+	}
+	filter, err := attributes.NewFilter(request.Filter)
+	if filter != nil {
+		p.filter = request.Filter
+	}
+	return err
+}
+
+// isRanked reports whether the hits are in another order than that of their keys.
+func (p *plan) isRanked() bool { return p.textQuery != nil || p.order != defaultOrder }
 
 func getMaxWait(requestedMs uint64) time.Duration {
 	return time.Duration(min(cmp.Or(requestedMs, defaultWaitMs), maxWaitMs)) * time.Millisecond

@@ -57,8 +57,11 @@ func TestAnswersEqualSourceScan(t *testing.T) {
 						f.commitWrites(drawWrites(random))
 						advanceRandomPartition()
 					}
-					for range 4 {
+					for requestIndex := range 7 {
 						request := drawRequest(random)
+						if requestIndex >= 4 {
+							request.Filter, request.Order = drawFilter(random), quirev1.SearchOrder(random.IntN(3))
+						}
 						p, _ := newPlan(request)
 						expectedVersion := f.getVersion()
 						for _, partition := range f.partitions {

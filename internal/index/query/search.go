@@ -34,7 +34,7 @@ type search struct {
 	parts []*part
 	// state has the version, the totals and the statistics of the answer, once they are known.
 	state *querypb.PageToken
-	// ranking has the hits of a text search's large responses.
+	// ranking has the hits of a ranked search's large responses.
 	ranking hitRanking
 	// hasLostVersion is set if a partition dropped the version that it had offered for a first page.
 	hasLostVersion atomic.Bool
@@ -65,7 +65,7 @@ func newSearch(env environment.Environment, p *plan, usesPredecessors bool) (*se
 			break
 		}
 		coveredEnd = serving.keyRange.End
-		if isFinished := p.token != nil && p.textQuery == nil && coveredEnd <= p.token.LastHit.Key; !isFinished {
+		if isFinished := p.token != nil && !p.isRanked() && coveredEnd <= p.token.LastHit.Key; !isFinished {
 			s.parts = append(s.parts, serving)
 		}
 	}
@@ -116,7 +116,7 @@ func runSearch(ctx context.Context, env environment.Environment, p *plan) (hits 
 
 func (s *search) collectPage(ctx context.Context) ([]*querypb.Hit, error) {
 	collect := s.collectOrderedPage
-	if s.plan.textQuery != nil {
+	if s.plan.isRanked() {
 		collect = s.collectRankedPage
 	}
 	hits, err := collect(ctx)
@@ -142,7 +142,7 @@ func (s *search) runStep(ctx context.Context, step querypb.Step) error {
 		return s.callParts(ctx, s.parts, step)
 	}
 	firstStep := querypb.Step_STEP_COVERAGE
-	if len(s.parts) == 1 || s.plan.glob == "" && s.plan.text == "" {
+	if len(s.parts) == 1 || s.plan.glob == "" && s.plan.filter == nil && !s.plan.isRanked() {
 		firstStep = step
 	}
 	if err := s.chooseVersion(ctx, firstStep); err != nil {
@@ -233,9 +233,12 @@ func (s *search) callPart(ctx context.Context, target *part, step querypb.Step) 
 		PartitionId: target.partitionID, Range: topology.EncodeRange(target.keyRange), Step: step, Glob: s.plan.glob, Text: s.plan.text,
 		Version: s.state.Version, Limit: uint32(target.limit), After: s.state.LastHit, Statistics: s.state.Statistics,
 		PrincipalName: getPrincipalName(ctx), SearchStart: []byte(s.plan.keyRange.Start),
-		HasOtherPartitions: len(s.parts) > 1, IsLaterPage: s.plan.token != nil,
+		HasOtherPartitions: len(s.parts) > 1, IsLaterPage: s.plan.token != nil, Filter: s.plan.filter, Order: s.plan.order,
 	}
 	timeout := callTimeout
+	if len(request.Filter.GetMetadata()) > 0 {
+		timeout += evaluationTimeout
+	}
 	if request.Version == 0 && s.plan.minVersion != 0 {
 		request.MinVersion, request.MaxWaitMs = s.plan.minVersion, s.plan.maxWaitMs
 		timeout += getMaxWait(request.MaxWaitMs)
@@ -249,8 +252,8 @@ func (s *search) callPart(ctx context.Context, target *part, step querypb.Step) 
 		if byteCount <= maxUnreservedHitBytes {
 			return nil
 		}
-		if s.plan.textQuery != nil && len(s.parts) > 1 && request.Version != 0 {
-			byteCount = s.ranking.mergeHits(target.response, s.plan.limit)
+		if s.plan.isRanked() && len(s.parts) > 1 && request.Version != 0 {
+			byteCount = s.ranking.mergeHits(target.response, s.plan.order, s.plan.limit)
 		}
 		if byteCount == 0 {
 			return nil

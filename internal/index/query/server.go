@@ -2,7 +2,6 @@ package query
 
 import (
 	"context"
-	"errors"
 	"runtime"
 	"time"
 
@@ -16,7 +15,6 @@ import (
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/index/generation"
 	"github.com/palisade-docs/quire/internal/index/query/querypb"
-	"github.com/palisade-docs/quire/internal/index/segment"
 	"github.com/palisade-docs/quire/internal/rpc/admission"
 	"github.com/palisade-docs/quire/internal/rpc/admission/admissionmetrics"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
@@ -39,6 +37,7 @@ var partitionMethod = transport.NewMethod[querypb.PartitionRequest, querypb.Part
 
 type server struct {
 	catalog          *generation.Catalog
+	objects          ObjectSource
 	pending, workers *admission.Queue
 	processors       *processor.Pool
 	// matchBytes bounds the memory of the running text queries.
@@ -50,10 +49,10 @@ type server struct {
 	maxWorkersPerEvaluation int64
 }
 
-// Serve registers the handler that answers coordinators from catalog.
-func Serve(env environment.Environment, catalog *generation.Catalog) {
+// Serve registers the handler that answers coordinators from catalog. objects has the metadata that is too large for it.
+func Serve(env environment.Environment, catalog *generation.Catalog, objects ObjectSource) {
 	s := newServer(env.Metrics, catalog)
-	s.processors = env.Processors
+	s.processors, s.objects = env.Processors, objects
 	partitionMethod.Handle(env.Server, s.handleRequest)
 }
 
@@ -82,7 +81,7 @@ func (s *server) handleRequest(ctx context.Context, request *querypb.PartitionRe
 	selector := generation.Selector{PartitionID: request.PartitionId, Range: topology.DecodeRange(request.Range)}
 	if request.Text != "" {
 		selector.Kind = generation.KindText
-	} else if request.After != nil && selector.Range.Contains(request.After.Key) {
+	} else if !isRanked(request) && request.After != nil && selector.Range.Contains(request.After.Key) {
 		selector.Range.Start = request.After.Key
 	}
 	response := &querypb.PartitionResponse{Version: request.Version}
@@ -113,8 +112,7 @@ func (s *server) handleRequest(ctx context.Context, request *querypb.PartitionRe
 			return nil, newLagError(selector, g.Through, request)
 		}
 	}
-	s.processors.RunTask(func() { err = s.evaluateRequest(ctx, selector, g, request, response) })
-	if err != nil {
+	if err := s.evaluateRequest(ctx, selector, g, request, response); err != nil {
 		return nil, err
 	}
 	if request.IsLaterPage {
@@ -158,41 +156,4 @@ func (s *server) waitForCoverage(ctx context.Context, selector generation.Select
 func newLagError(selector generation.Selector, newest uint64, request *querypb.PartitionRequest) error {
 	return errcode.New(errcode.IndexUnavailable, "the %s index is at version %d and did not reach version %d within %v",
 		selector.Kind, newest, request.MinVersion, getMaxWait(request.MaxWaitMs))
-}
-
-// evaluateRequest fills response, whose version g covers.
-func (s *server) evaluateRequest(
-	ctx context.Context, selector generation.Selector, g *generation.Generation, request *querypb.PartitionRequest, response *querypb.PartitionResponse,
-) error {
-	if request.Limit == 0 && request.After != nil {
-		return nil // The request only renews the lease.
-	}
-	defer prometheus.NewTimer(s.evaluationSeconds.WithLabelValues(selector.Kind.String())).ObserveDuration()
-	ctx, cancel := context.WithTimeout(ctx, evaluationTimeout)
-	defer cancel()
-	view := g.Bindings.GetView(response.Version, selector.Range)
-	workerCount := 1
-	if needsFullScan(request) {
-		ticket := s.acquireExtraWorkers(getRequestFlow(request), view)
-		defer s.workers.Release(ticket)
-		workerCount += int(ticket.GetCost() / admission.SlotCost)
-	}
-	var err error
-	earlierReadDuration := segment.SumSlowReadDurations(g.Segments)
-	if selector.Kind == generation.KindText {
-		err = s.evaluateText(ctx, view, workerCount, g, request, response)
-	} else {
-		err = evaluatePath(ctx, view, workerCount, request, response)
-	}
-	switch {
-	case errors.Is(err, segment.ErrCorrupt):
-		s.catalog.ReportCorruption(selector.PartitionID, err)
-		return errcode.New(errcode.IndexUnavailable, "the text index is damaged and will be rebuilt: %v", err)
-	case errors.Is(err, context.DeadlineExceeded):
-		if duration := segment.SumSlowReadDurations(g.Segments) - earlierReadDuration; duration > evaluationTimeout/2 {
-			return errcode.New(errcode.IndexUnavailable, "reads of the text index stalled for %v; retry, and check the node's disk", duration.Round(time.Millisecond))
-		}
-		return errcode.New(errcode.TooLarge, "the query ran for more than %v; narrow its scope or make it more specific", evaluationTimeout)
-	}
-	return err
 }

@@ -6,6 +6,8 @@ import (
 	"hash/crc32"
 	"math"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/palisade-docs/quire/internal/base/codec"
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/index/query/querypb"
@@ -24,8 +26,10 @@ const (
 var termsVersionChecksum = crc32.ChecksumIEEE([]byte(segment.TermsVersion))
 
 func (p *plan) computeTokenDigest(payload []byte) []byte {
+	// Only invalid UTF-8 causes an error, and attributes.NewFilter has refused that.
+	filter, _ := proto.MarshalOptions{Deterministic: true}.Marshal(p.filter)
 	input := codec.AppendBytes(nil, payload)
-	for _, field := range []string{p.keyRange.Start, p.keyRange.End, p.glob, p.text} {
+	for _, field := range []string{p.keyRange.Start, p.keyRange.End, p.glob, p.text, p.order.String(), string(filter)} {
 		input = codec.AppendBytes(input, field)
 	}
 	digest := sha256.Sum256(input)
@@ -49,7 +53,7 @@ func (p *plan) decodeToken(encoded []byte) (*querypb.PageToken, error) {
 		token.Version != 0 && token.ReturnedCount < token.Total && (token.Statistics != nil) == (p.textQuery != nil) &&
 		token.LastHit != nil && p.keyRange.Contains(token.LastHit.Key) && !math.IsNaN(token.LastHit.Score)
 	if !isValid {
-		return nil, errcode.New(errcode.InvalidArgument, "page_token is damaged or belongs to another query or scope")
+		return nil, errcode.New(errcode.InvalidArgument, "page_token is damaged or belongs to another query or scope, or another filter or order")
 	}
 	if p.textQuery != nil && token.TermsVersionChecksum != termsVersionChecksum {
 		return nil, errcode.New(errcode.SnapshotTooOld, "page_token is from a release with another tokenizer or text extractor; start the search again")

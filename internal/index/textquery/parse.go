@@ -156,7 +156,7 @@ func (l *lexeme) scanText(text string) (rest string, err error) {
 		end := findWordEnd(text)
 		content, rest = text[:end], text[end:]
 		if match := filterSyntax.FindStringSubmatch(text); match != nil {
-			return "", newSyntaxError(l.offset, `the filter %s: is not supported; to search for the text itself, put it in quotation marks: "%s"`,
+			return "", newSyntaxError(l.offset, `the filter %s: is not supported in the query; use the filter options of the search. To search for the text itself, put it in quotation marks: "%s"`,
 				match[1], strings.Join(strings.FieldsFunc(content, isQuote), " "))
 		}
 	}

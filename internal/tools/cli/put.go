@@ -90,9 +90,9 @@ func getRegularFileSize(stream any) (size int64, isRegular bool) {
 	return 0, false
 }
 
-func (f *putFlags) buildOptions() ([]quire.PutOption, error) {
+func parseMetadataFlags(pairs []string) (map[string]string, error) {
 	metadata := make(map[string]string)
-	for _, pair := range f.metadata {
+	for _, pair := range pairs {
 		name, value, hasValue := strings.Cut(pair, "=")
 		if name == "" || !hasValue {
 			return nil, newUsageError("invalid value for --metadata: %q is not NAME=VALUE", pair)
@@ -101,6 +101,14 @@ func (f *putFlags) buildOptions() ([]quire.PutOption, error) {
 			return nil, newUsageError("invalid value for --metadata: the name %q has the values %q and %q", name, previous, value)
 		}
 		metadata[name] = value
+	}
+	return metadata, nil
+}
+
+func (f *putFlags) buildOptions() ([]quire.PutOption, error) {
+	metadata, err := parseMetadataFlags(f.metadata)
+	if err != nil {
+		return nil, err
 	}
 	options := []quire.PutOption{quire.WithContentType(f.contentType), quire.WithMetadata(metadata), quire.WithKeyDependency()}
 	if f.sha256 != nil {

@@ -26,6 +26,7 @@ const (
 
 // searchFlags holds the flags of one search command.
 type searchFlags struct {
+	filterFlags
 	minVersion   versionFlag
 	maxWait      time.Duration
 	limit        int
@@ -63,14 +64,16 @@ func (inv *invocation) newQueryCommand(kind, argument string, newQuery func(stri
 		Use: kind + " " + argument, Short: summary, Args: expectArguments(argument),
 		Long: summary + ".\n\n" + details + "\n\nThe answer equals a scan of the store at the version that it states, which may lag.\n" +
 			"Pass the version of a commit as --min-version to include it.",
-		PreRunE: func(*cobra.Command, []string) error {
+		PreRunE: func(*cobra.Command, []string) (err error) {
 			if search.limit < 0 || search.maxWait < 0 {
 				return newUsageError("--limit (%d) and --max-wait (%v) must not be negative", search.limit, search.maxWait)
 			}
-			return nil
+			search.filter.Metadata, err = parseMetadataFlags(search.metadata)
+			return err
 		},
 	}
 	flags := command.Flags()
+	search.registerFlags(flags)
 	flags.Var(&search.minVersion, "min-version", "wait until the indexes cover version `V`")
 	flags.DurationVar(&search.maxWait, "max-wait", 0, "wait at most `DURATION` for the indexes (default 5s, and unlimited with --min-version)")
 	flags.IntVar(&search.limit, "limit", defaultHitLimit, "print at most `N` hits; with --all, the size of a page")
@@ -88,7 +91,7 @@ func (inv *invocation) newQueryCommand(kind, argument string, newQuery func(stri
 		if inv.isJSON {
 			return errors.Join(inv.writeSearchJSON(output, pages), output.Flush())
 		}
-		return inv.writeSearchText(output, pages, kind == "text")
+		return inv.writeSearchText(output, pages, kind == "text", search.sortOption != nil)
 	})
 	return command
 }
@@ -102,7 +105,10 @@ func (f *searchFlags) buildOptions(hasLimit bool) []quire.SearchOption {
 	if f.withSnippets {
 		options, pageSize = append(options, quire.WithSnippets()), min(pageSize, snippetPageSize)
 	}
-	return append(options, quire.WithPageSize(pageSize))
+	if f.sortOption != nil {
+		options = append(options, f.sortOption)
+	}
+	return append(options, quire.WithPageSize(pageSize), quire.WithFilter(f.filter))
 }
 
 // limitPages ends pages after --limit hits, unless --all is given.
@@ -151,7 +157,7 @@ func (inv *invocation) writeSearchJSON(output *bufio.Writer, pages iter.Seq2[*qu
 }
 
 // writeSearchText writes the hits to output, and the totals to standard error.
-func (inv *invocation) writeSearchText(output *bufio.Writer, pages iter.Seq2[*quire.SearchResult, error], isText bool) error {
+func (inv *invocation) writeSearchText(output *bufio.Writer, pages iter.Seq2[*quire.SearchResult, error], isText, showsTime bool) error {
 	var lastPage *quire.SearchResult
 	var hitCount int64
 	for page, err := range pages {
@@ -159,6 +165,9 @@ func (inv *invocation) writeSearchText(output *bufio.Writer, pages iter.Seq2[*qu
 			return err
 		}
 		for _, hit := range page.Hits {
+			if showsTime {
+				fmt.Fprint(output, hit.WriteTime.Format(time.RFC3339), " ")
+			}
 			writeHit(output, hit, isText)
 		}
 		if err := output.Flush(); err != nil {

@@ -132,6 +132,7 @@ export interface SearchHit {
   key: string;
   size?: Uint64;
   version: Uint64;
+  write_time_ms?: Uint64;
   snippet?: string;
   highlights?: { start?: number; end?: number }[];
 }

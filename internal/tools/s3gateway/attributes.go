@@ -15,11 +15,12 @@ import (
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/contenttype"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 )
 
 // Names of the metadata that S3 needs. No header name has a colon, so a caller cannot set them.
 const (
-	internalNamePrefix = "s3:"
+	internalNamePrefix = keyspace.S3MetadataPrefix
 	digestsName        = internalNamePrefix + "digests"
 	uploadIDName       = internalNamePrefix + "upload-id"
 )

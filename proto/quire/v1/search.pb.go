@@ -23,6 +23,57 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type SearchOrder int32
+
+const (
+	// The order of the query's kind.
+	SearchOrder_SEARCH_ORDER_UNSPECIFIED SearchOrder = 0
+	// By write_time_ms, and then by key.
+	SearchOrder_SEARCH_ORDER_NEWEST_FIRST SearchOrder = 1
+	SearchOrder_SEARCH_ORDER_OLDEST_FIRST SearchOrder = 2
+)
+
+// Enum value maps for SearchOrder.
+var (
+	SearchOrder_name = map[int32]string{
+		0: "SEARCH_ORDER_UNSPECIFIED",
+		1: "SEARCH_ORDER_NEWEST_FIRST",
+		2: "SEARCH_ORDER_OLDEST_FIRST",
+	}
+	SearchOrder_value = map[string]int32{
+		"SEARCH_ORDER_UNSPECIFIED":  0,
+		"SEARCH_ORDER_NEWEST_FIRST": 1,
+		"SEARCH_ORDER_OLDEST_FIRST": 2,
+	}
+)
+
+func (x SearchOrder) Enum() *SearchOrder {
+	p := new(SearchOrder)
+	*p = x
+	return p
+}
+
+func (x SearchOrder) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (SearchOrder) Descriptor() protoreflect.EnumDescriptor {
+	return file_proto_quire_v1_search_proto_enumTypes[0].Descriptor()
+}
+
+func (SearchOrder) Type() protoreflect.EnumType {
+	return &file_proto_quire_v1_search_proto_enumTypes[0]
+}
+
+func (x SearchOrder) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use SearchOrder.Descriptor instead.
+func (SearchOrder) EnumDescriptor() ([]byte, []int) {
+	return file_proto_quire_v1_search_proto_rawDescGZIP(), []int{0}
+}
+
 type SearchRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Query:
@@ -39,13 +90,16 @@ type SearchRequest struct {
 	MaxWaitMs uint64 `protobuf:"varint,6,opt,name=max_wait_ms,json=maxWaitMs,proto3" json:"max_wait_ms,omitempty"`
 	// Hits per page. 0 means 100, and the maximum is 10,000.
 	Limit uint32 `protobuf:"varint,7,opt,name=limit,proto3" json:"limit,omitempty"`
-	// The previous page's next_page_token, with the same query and scope. The page has that
+	// The previous page's next_page_token, with the same query, scope, filter and order. The page has that
 	// page's version, or the call fails with snapshot_too_old.
 	PageToken []byte `protobuf:"bytes,8,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	// Return a snippet with each text hit. At most 100 hits of a page get one.
 	WithSnippets bool `protobuf:"varint,9,opt,name=with_snippets,json=withSnippets,proto3" json:"with_snippets,omitempty"`
 	// scope is one key instead of a prefix.
-	ExactScope    bool `protobuf:"varint,10,opt,name=exact_scope,json=exactScope,proto3" json:"exact_scope,omitempty"`
+	ExactScope bool `protobuf:"varint,10,opt,name=exact_scope,json=exactScope,proto3" json:"exact_scope,omitempty"`
+	// Restricts the hits and the totals. It changes neither the scores nor `unindexed`.
+	Filter        *SearchFilter `protobuf:"bytes,11,opt,name=filter,proto3" json:"filter,omitempty"`
+	Order         SearchOrder   `protobuf:"varint,12,opt,name=order,proto3,enum=quire.v1.SearchOrder" json:"order,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -163,6 +217,20 @@ func (x *SearchRequest) GetExactScope() bool {
 	return false
 }
 
+func (x *SearchRequest) GetFilter() *SearchFilter {
+	if x != nil {
+		return x.Filter
+	}
+	return nil
+}
+
+func (x *SearchRequest) GetOrder() SearchOrder {
+	if x != nil {
+		return x.Order
+	}
+	return SearchOrder_SEARCH_ORDER_UNSPECIFIED
+}
+
 type isSearchRequest_Query interface {
 	isSearchRequest_Query()
 }
@@ -188,6 +256,95 @@ func (*SearchRequest_Prefix) isSearchRequest_Query() {}
 
 func (*SearchRequest_Text) isSearchRequest_Query() {}
 
+// SearchFilter selects the objects that meet all of its conditions.
+type SearchFilter struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Up to 32 alternatives, such as "application/pdf" and "image/*". The case and the parameters of an object's type are ignored.
+	ContentTypes []string `protobuf:"bytes,1,rep,name=content_types,json=contentTypes,proto3" json:"content_types,omitempty"`
+	// Both are inclusive.
+	MinSize uint64  `protobuf:"varint,2,opt,name=min_size,json=minSize,proto3" json:"min_size,omitempty"`
+	MaxSize *uint64 `protobuf:"varint,3,opt,name=max_size,json=maxSize,proto3,oneof" json:"max_size,omitempty"`
+	// write_time_ms is in the half-open interval [modified_since_ms, modified_before_ms).
+	ModifiedSinceMs  uint64  `protobuf:"varint,4,opt,name=modified_since_ms,json=modifiedSinceMs,proto3" json:"modified_since_ms,omitempty"`
+	ModifiedBeforeMs *uint64 `protobuf:"varint,5,opt,name=modified_before_ms,json=modifiedBeforeMs,proto3,oneof" json:"modified_before_ms,omitempty"`
+	// Pairs that the object's metadata contains exactly.
+	Metadata      map[string]string `protobuf:"bytes,6,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SearchFilter) Reset() {
+	*x = SearchFilter{}
+	mi := &file_proto_quire_v1_search_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SearchFilter) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SearchFilter) ProtoMessage() {}
+
+func (x *SearchFilter) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_quire_v1_search_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SearchFilter.ProtoReflect.Descriptor instead.
+func (*SearchFilter) Descriptor() ([]byte, []int) {
+	return file_proto_quire_v1_search_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *SearchFilter) GetContentTypes() []string {
+	if x != nil {
+		return x.ContentTypes
+	}
+	return nil
+}
+
+func (x *SearchFilter) GetMinSize() uint64 {
+	if x != nil {
+		return x.MinSize
+	}
+	return 0
+}
+
+func (x *SearchFilter) GetMaxSize() uint64 {
+	if x != nil && x.MaxSize != nil {
+		return *x.MaxSize
+	}
+	return 0
+}
+
+func (x *SearchFilter) GetModifiedSinceMs() uint64 {
+	if x != nil {
+		return x.ModifiedSinceMs
+	}
+	return 0
+}
+
+func (x *SearchFilter) GetModifiedBeforeMs() uint64 {
+	if x != nil && x.ModifiedBeforeMs != nil {
+		return *x.ModifiedBeforeMs
+	}
+	return 0
+}
+
+func (x *SearchFilter) GetMetadata() map[string]string {
+	if x != nil {
+		return x.Metadata
+	}
+	return nil
+}
+
 type SearchResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -207,7 +364,7 @@ type SearchResponse struct {
 
 func (x *SearchResponse) Reset() {
 	*x = SearchResponse{}
-	mi := &file_proto_quire_v1_search_proto_msgTypes[1]
+	mi := &file_proto_quire_v1_search_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -219,7 +376,7 @@ func (x *SearchResponse) String() string {
 func (*SearchResponse) ProtoMessage() {}
 
 func (x *SearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_search_proto_msgTypes[1]
+	mi := &file_proto_quire_v1_search_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -232,7 +389,7 @@ func (x *SearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResponse.ProtoReflect.Descriptor instead.
 func (*SearchResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_search_proto_rawDescGZIP(), []int{1}
+	return file_proto_quire_v1_search_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *SearchResponse) GetVersion() uint64 {
@@ -293,15 +450,17 @@ type SearchHit struct {
 	// BM25, with statistics over the text objects in scope at the answer's version.
 	Score float64 `protobuf:"fixed64,4,opt,name=score,proto3" json:"score,omitempty"`
 	// Plain text around a match.
-	Snippet       string       `protobuf:"bytes,5,opt,name=snippet,proto3" json:"snippet,omitempty"`
-	Highlights    []*Highlight `protobuf:"bytes,6,rep,name=highlights,proto3" json:"highlights,omitempty"`
+	Snippet    string       `protobuf:"bytes,5,opt,name=snippet,proto3" json:"snippet,omitempty"`
+	Highlights []*Highlight `protobuf:"bytes,6,rep,name=highlights,proto3" json:"highlights,omitempty"`
+	// As in ObjectInfo.
+	WriteTimeMs   uint64 `protobuf:"varint,7,opt,name=write_time_ms,json=writeTimeMs,proto3" json:"write_time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SearchHit) Reset() {
 	*x = SearchHit{}
-	mi := &file_proto_quire_v1_search_proto_msgTypes[2]
+	mi := &file_proto_quire_v1_search_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -313,7 +472,7 @@ func (x *SearchHit) String() string {
 func (*SearchHit) ProtoMessage() {}
 
 func (x *SearchHit) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_search_proto_msgTypes[2]
+	mi := &file_proto_quire_v1_search_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -326,7 +485,7 @@ func (x *SearchHit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchHit.ProtoReflect.Descriptor instead.
 func (*SearchHit) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_search_proto_rawDescGZIP(), []int{2}
+	return file_proto_quire_v1_search_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SearchHit) GetKey() string {
@@ -371,6 +530,13 @@ func (x *SearchHit) GetHighlights() []*Highlight {
 	return nil
 }
 
+func (x *SearchHit) GetWriteTimeMs() uint64 {
+	if x != nil {
+		return x.WriteTimeMs
+	}
+	return 0
+}
+
 // Highlight is a matching part of a snippet, in bytes of UTF-8.
 type Highlight struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -382,7 +548,7 @@ type Highlight struct {
 
 func (x *Highlight) Reset() {
 	*x = Highlight{}
-	mi := &file_proto_quire_v1_search_proto_msgTypes[3]
+	mi := &file_proto_quire_v1_search_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -394,7 +560,7 @@ func (x *Highlight) String() string {
 func (*Highlight) ProtoMessage() {}
 
 func (x *Highlight) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_search_proto_msgTypes[3]
+	mi := &file_proto_quire_v1_search_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -407,7 +573,7 @@ func (x *Highlight) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Highlight.ProtoReflect.Descriptor instead.
 func (*Highlight) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_search_proto_rawDescGZIP(), []int{3}
+	return file_proto_quire_v1_search_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Highlight) GetStart() uint32 {
@@ -447,7 +613,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_proto_quire_v1_search_proto_msgTypes[4]
+	mi := &file_proto_quire_v1_search_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -459,7 +625,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_search_proto_msgTypes[4]
+	mi := &file_proto_quire_v1_search_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -472,7 +638,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_search_proto_rawDescGZIP(), []int{4}
+	return file_proto_quire_v1_search_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *WatchRequest) GetPrefix() string {
@@ -538,7 +704,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_proto_quire_v1_search_proto_msgTypes[5]
+	mi := &file_proto_quire_v1_search_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -550,7 +716,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_search_proto_msgTypes[5]
+	mi := &file_proto_quire_v1_search_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -563,7 +729,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_search_proto_rawDescGZIP(), []int{5}
+	return file_proto_quire_v1_search_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *WatchResponse) GetTransactions() []*WatchedTransaction {
@@ -602,7 +768,7 @@ type WatchedTransaction struct {
 
 func (x *WatchedTransaction) Reset() {
 	*x = WatchedTransaction{}
-	mi := &file_proto_quire_v1_search_proto_msgTypes[6]
+	mi := &file_proto_quire_v1_search_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -614,7 +780,7 @@ func (x *WatchedTransaction) String() string {
 func (*WatchedTransaction) ProtoMessage() {}
 
 func (x *WatchedTransaction) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_search_proto_msgTypes[6]
+	mi := &file_proto_quire_v1_search_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -627,7 +793,7 @@ func (x *WatchedTransaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchedTransaction.ProtoReflect.Descriptor instead.
 func (*WatchedTransaction) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_search_proto_rawDescGZIP(), []int{6}
+	return file_proto_quire_v1_search_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *WatchedTransaction) GetVersion() uint64 {
@@ -671,7 +837,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_proto_quire_v1_search_proto_msgTypes[7]
+	mi := &file_proto_quire_v1_search_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -683,7 +849,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_search_proto_msgTypes[7]
+	mi := &file_proto_quire_v1_search_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -696,7 +862,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_search_proto_rawDescGZIP(), []int{7}
+	return file_proto_quire_v1_search_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Change) GetKey() string {
@@ -728,7 +894,7 @@ type GetIndexStatusRequest struct {
 
 func (x *GetIndexStatusRequest) Reset() {
 	*x = GetIndexStatusRequest{}
-	mi := &file_proto_quire_v1_search_proto_msgTypes[8]
+	mi := &file_proto_quire_v1_search_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -740,7 +906,7 @@ func (x *GetIndexStatusRequest) String() string {
 func (*GetIndexStatusRequest) ProtoMessage() {}
 
 func (x *GetIndexStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_search_proto_msgTypes[8]
+	mi := &file_proto_quire_v1_search_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -753,7 +919,7 @@ func (x *GetIndexStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetIndexStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetIndexStatusRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_search_proto_rawDescGZIP(), []int{8}
+	return file_proto_quire_v1_search_proto_rawDescGZIP(), []int{9}
 }
 
 type GetIndexStatusResponse struct {
@@ -767,7 +933,7 @@ type GetIndexStatusResponse struct {
 
 func (x *GetIndexStatusResponse) Reset() {
 	*x = GetIndexStatusResponse{}
-	mi := &file_proto_quire_v1_search_proto_msgTypes[9]
+	mi := &file_proto_quire_v1_search_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -779,7 +945,7 @@ func (x *GetIndexStatusResponse) String() string {
 func (*GetIndexStatusResponse) ProtoMessage() {}
 
 func (x *GetIndexStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_search_proto_msgTypes[9]
+	mi := &file_proto_quire_v1_search_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -792,7 +958,7 @@ func (x *GetIndexStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetIndexStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetIndexStatusResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_search_proto_rawDescGZIP(), []int{9}
+	return file_proto_quire_v1_search_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetIndexStatusResponse) GetVersion() uint64 {
@@ -839,7 +1005,7 @@ type IndexPartitionStatus struct {
 
 func (x *IndexPartitionStatus) Reset() {
 	*x = IndexPartitionStatus{}
-	mi := &file_proto_quire_v1_search_proto_msgTypes[10]
+	mi := &file_proto_quire_v1_search_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -851,7 +1017,7 @@ func (x *IndexPartitionStatus) String() string {
 func (*IndexPartitionStatus) ProtoMessage() {}
 
 func (x *IndexPartitionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_search_proto_msgTypes[10]
+	mi := &file_proto_quire_v1_search_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -864,7 +1030,7 @@ func (x *IndexPartitionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexPartitionStatus.ProtoReflect.Descriptor instead.
 func (*IndexPartitionStatus) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_search_proto_rawDescGZIP(), []int{10}
+	return file_proto_quire_v1_search_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *IndexPartitionStatus) GetId() uint64 {
@@ -987,7 +1153,7 @@ type GenerationStatus struct {
 
 func (x *GenerationStatus) Reset() {
 	*x = GenerationStatus{}
-	mi := &file_proto_quire_v1_search_proto_msgTypes[11]
+	mi := &file_proto_quire_v1_search_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -999,7 +1165,7 @@ func (x *GenerationStatus) String() string {
 func (*GenerationStatus) ProtoMessage() {}
 
 func (x *GenerationStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_search_proto_msgTypes[11]
+	mi := &file_proto_quire_v1_search_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1012,7 +1178,7 @@ func (x *GenerationStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenerationStatus.ProtoReflect.Descriptor instead.
 func (*GenerationStatus) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_search_proto_rawDescGZIP(), []int{11}
+	return file_proto_quire_v1_search_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GenerationStatus) GetNumber() uint64 {
@@ -1062,7 +1228,7 @@ type SourceStamp struct {
 
 func (x *SourceStamp) Reset() {
 	*x = SourceStamp{}
-	mi := &file_proto_quire_v1_search_proto_msgTypes[12]
+	mi := &file_proto_quire_v1_search_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1074,7 +1240,7 @@ func (x *SourceStamp) String() string {
 func (*SourceStamp) ProtoMessage() {}
 
 func (x *SourceStamp) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_search_proto_msgTypes[12]
+	mi := &file_proto_quire_v1_search_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1087,7 +1253,7 @@ func (x *SourceStamp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceStamp.ProtoReflect.Descriptor instead.
 func (*SourceStamp) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_search_proto_rawDescGZIP(), []int{12}
+	return file_proto_quire_v1_search_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SourceStamp) GetShard() uint64 {
@@ -1123,7 +1289,7 @@ type RebuildProgress struct {
 
 func (x *RebuildProgress) Reset() {
 	*x = RebuildProgress{}
-	mi := &file_proto_quire_v1_search_proto_msgTypes[13]
+	mi := &file_proto_quire_v1_search_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1135,7 +1301,7 @@ func (x *RebuildProgress) String() string {
 func (*RebuildProgress) ProtoMessage() {}
 
 func (x *RebuildProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_search_proto_msgTypes[13]
+	mi := &file_proto_quire_v1_search_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1148,7 +1314,7 @@ func (x *RebuildProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildProgress.ProtoReflect.Descriptor instead.
 func (*RebuildProgress) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_search_proto_rawDescGZIP(), []int{13}
+	return file_proto_quire_v1_search_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RebuildProgress) GetDoneCount() uint64 {
@@ -1180,7 +1346,7 @@ type DropIndexesRequest struct {
 
 func (x *DropIndexesRequest) Reset() {
 	*x = DropIndexesRequest{}
-	mi := &file_proto_quire_v1_search_proto_msgTypes[14]
+	mi := &file_proto_quire_v1_search_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1192,7 +1358,7 @@ func (x *DropIndexesRequest) String() string {
 func (*DropIndexesRequest) ProtoMessage() {}
 
 func (x *DropIndexesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_search_proto_msgTypes[14]
+	mi := &file_proto_quire_v1_search_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1205,7 +1371,7 @@ func (x *DropIndexesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropIndexesRequest.ProtoReflect.Descriptor instead.
 func (*DropIndexesRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_search_proto_rawDescGZIP(), []int{14}
+	return file_proto_quire_v1_search_proto_rawDescGZIP(), []int{15}
 }
 
 type DropIndexesResponse struct {
@@ -1216,7 +1382,7 @@ type DropIndexesResponse struct {
 
 func (x *DropIndexesResponse) Reset() {
 	*x = DropIndexesResponse{}
-	mi := &file_proto_quire_v1_search_proto_msgTypes[15]
+	mi := &file_proto_quire_v1_search_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1228,7 +1394,7 @@ func (x *DropIndexesResponse) String() string {
 func (*DropIndexesResponse) ProtoMessage() {}
 
 func (x *DropIndexesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_search_proto_msgTypes[15]
+	mi := &file_proto_quire_v1_search_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1241,7 +1407,7 @@ func (x *DropIndexesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropIndexesResponse.ProtoReflect.Descriptor instead.
 func (*DropIndexesResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_search_proto_rawDescGZIP(), []int{15}
+	return file_proto_quire_v1_search_proto_rawDescGZIP(), []int{16}
 }
 
 type RebuildIndexesRequest struct {
@@ -1252,7 +1418,7 @@ type RebuildIndexesRequest struct {
 
 func (x *RebuildIndexesRequest) Reset() {
 	*x = RebuildIndexesRequest{}
-	mi := &file_proto_quire_v1_search_proto_msgTypes[16]
+	mi := &file_proto_quire_v1_search_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1264,7 +1430,7 @@ func (x *RebuildIndexesRequest) String() string {
 func (*RebuildIndexesRequest) ProtoMessage() {}
 
 func (x *RebuildIndexesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_search_proto_msgTypes[16]
+	mi := &file_proto_quire_v1_search_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1277,7 +1443,7 @@ func (x *RebuildIndexesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildIndexesRequest.ProtoReflect.Descriptor instead.
 func (*RebuildIndexesRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_search_proto_rawDescGZIP(), []int{16}
+	return file_proto_quire_v1_search_proto_rawDescGZIP(), []int{17}
 }
 
 type RebuildIndexesResponse struct {
@@ -1288,7 +1454,7 @@ type RebuildIndexesResponse struct {
 
 func (x *RebuildIndexesResponse) Reset() {
 	*x = RebuildIndexesResponse{}
-	mi := &file_proto_quire_v1_search_proto_msgTypes[17]
+	mi := &file_proto_quire_v1_search_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1300,7 +1466,7 @@ func (x *RebuildIndexesResponse) String() string {
 func (*RebuildIndexesResponse) ProtoMessage() {}
 
 func (x *RebuildIndexesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_search_proto_msgTypes[17]
+	mi := &file_proto_quire_v1_search_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1313,14 +1479,14 @@ func (x *RebuildIndexesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildIndexesResponse.ProtoReflect.Descriptor instead.
 func (*RebuildIndexesResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_search_proto_rawDescGZIP(), []int{17}
+	return file_proto_quire_v1_search_proto_rawDescGZIP(), []int{18}
 }
 
 var File_proto_quire_v1_search_proto protoreflect.FileDescriptor
 
 const file_proto_quire_v1_search_proto_rawDesc = "" +
 	"\n" +
-	"\x1bproto/quire/v1/search.proto\x12\bquire.v1\x1a\x1aproto/quire/v1/quire.proto\"\xb0\x02\n" +
+	"\x1bproto/quire/v1/search.proto\x12\bquire.v1\x1a\x1aproto/quire/v1/quire.proto\"\x8d\x03\n" +
 	"\rSearchRequest\x12\x14\n" +
 	"\x04path\x18\x01 \x01(\tH\x00R\x04path\x12\x18\n" +
 	"\x06prefix\x18\x02 \x01(\tH\x00R\x06prefix\x12\x14\n" +
@@ -1335,8 +1501,22 @@ const file_proto_quire_v1_search_proto_rawDesc = "" +
 	"\rwith_snippets\x18\t \x01(\bR\fwithSnippets\x12\x1f\n" +
 	"\vexact_scope\x18\n" +
 	" \x01(\bR\n" +
-	"exactScopeB\a\n" +
-	"\x05query\"\xf7\x02\n" +
+	"exactScope\x12.\n" +
+	"\x06filter\x18\v \x01(\v2\x16.quire.v1.SearchFilterR\x06filter\x12+\n" +
+	"\x05order\x18\f \x01(\x0e2\x15.quire.v1.SearchOrderR\x05orderB\a\n" +
+	"\x05query\"\xf0\x02\n" +
+	"\fSearchFilter\x12#\n" +
+	"\rcontent_types\x18\x01 \x03(\tR\fcontentTypes\x12\x19\n" +
+	"\bmin_size\x18\x02 \x01(\x04R\aminSize\x12\x1e\n" +
+	"\bmax_size\x18\x03 \x01(\x04H\x00R\amaxSize\x88\x01\x01\x12*\n" +
+	"\x11modified_since_ms\x18\x04 \x01(\x04R\x0fmodifiedSinceMs\x121\n" +
+	"\x12modified_before_ms\x18\x05 \x01(\x04H\x01R\x10modifiedBeforeMs\x88\x01\x01\x12@\n" +
+	"\bmetadata\x18\x06 \x03(\v2$.quire.v1.SearchFilter.MetadataEntryR\bmetadata\x1a;\n" +
+	"\rMetadataEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\v\n" +
+	"\t_max_sizeB\x15\n" +
+	"\x13_modified_before_ms\"\xf7\x02\n" +
 	"\x0eSearchResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05total\x18\x02 \x01(\x04R\x05total\x12\x1f\n" +
@@ -1348,7 +1528,7 @@ const file_proto_quire_v1_search_proto_rawDesc = "" +
 	"\x13unindexed_by_reason\x18\a \x03(\v2/.quire.v1.SearchResponse.UnindexedByReasonEntryR\x11unindexedByReason\x1aD\n" +
 	"\x16UnindexedByReasonEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xb0\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xd4\x01\n" +
 	"\tSearchHit\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x18\n" +
@@ -1357,7 +1537,8 @@ const file_proto_quire_v1_search_proto_rawDesc = "" +
 	"\asnippet\x18\x05 \x01(\tR\asnippet\x123\n" +
 	"\n" +
 	"highlights\x18\x06 \x03(\v2\x13.quire.v1.HighlightR\n" +
-	"highlights\"3\n" +
+	"highlights\x12\"\n" +
+	"\rwrite_time_ms\x18\a \x01(\x04R\vwriteTimeMs\"3\n" +
 	"\tHighlight\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\rR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\rR\x03end\"\xf9\x01\n" +
@@ -1426,7 +1607,11 @@ const file_proto_quire_v1_search_proto_rawDesc = "" +
 	"\x12DropIndexesRequest\"\x15\n" +
 	"\x13DropIndexesResponse\"\x17\n" +
 	"\x15RebuildIndexesRequest\"\x18\n" +
-	"\x16RebuildIndexesResponse2\xfc\x02\n" +
+	"\x16RebuildIndexesResponse*i\n" +
+	"\vSearchOrder\x12\x1c\n" +
+	"\x18SEARCH_ORDER_UNSPECIFIED\x10\x00\x12\x1d\n" +
+	"\x19SEARCH_ORDER_NEWEST_FIRST\x10\x01\x12\x1d\n" +
+	"\x19SEARCH_ORDER_OLDEST_FIRST\x10\x022\xfc\x02\n" +
 	"\rSearchService\x12;\n" +
 	"\x06Search\x12\x17.quire.v1.SearchRequest\x1a\x18.quire.v1.SearchResponse\x128\n" +
 	"\x05Watch\x12\x16.quire.v1.WatchRequest\x1a\x17.quire.v1.WatchResponse\x12S\n" +
@@ -1446,58 +1631,65 @@ func file_proto_quire_v1_search_proto_rawDescGZIP() []byte {
 	return file_proto_quire_v1_search_proto_rawDescData
 }
 
-var file_proto_quire_v1_search_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_proto_quire_v1_search_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_proto_quire_v1_search_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_proto_quire_v1_search_proto_goTypes = []any{
-	(*SearchRequest)(nil),          // 0: quire.v1.SearchRequest
-	(*SearchResponse)(nil),         // 1: quire.v1.SearchResponse
-	(*SearchHit)(nil),              // 2: quire.v1.SearchHit
-	(*Highlight)(nil),              // 3: quire.v1.Highlight
-	(*WatchRequest)(nil),           // 4: quire.v1.WatchRequest
-	(*WatchResponse)(nil),          // 5: quire.v1.WatchResponse
-	(*WatchedTransaction)(nil),     // 6: quire.v1.WatchedTransaction
-	(*Change)(nil),                 // 7: quire.v1.Change
-	(*GetIndexStatusRequest)(nil),  // 8: quire.v1.GetIndexStatusRequest
-	(*GetIndexStatusResponse)(nil), // 9: quire.v1.GetIndexStatusResponse
-	(*IndexPartitionStatus)(nil),   // 10: quire.v1.IndexPartitionStatus
-	(*GenerationStatus)(nil),       // 11: quire.v1.GenerationStatus
-	(*SourceStamp)(nil),            // 12: quire.v1.SourceStamp
-	(*RebuildProgress)(nil),        // 13: quire.v1.RebuildProgress
-	(*DropIndexesRequest)(nil),     // 14: quire.v1.DropIndexesRequest
-	(*DropIndexesResponse)(nil),    // 15: quire.v1.DropIndexesResponse
-	(*RebuildIndexesRequest)(nil),  // 16: quire.v1.RebuildIndexesRequest
-	(*RebuildIndexesResponse)(nil), // 17: quire.v1.RebuildIndexesResponse
-	nil,                            // 18: quire.v1.SearchResponse.UnindexedByReasonEntry
-	(*ObjectInfo)(nil),             // 19: quire.v1.ObjectInfo
-	(*KeyRange)(nil),               // 20: quire.v1.KeyRange
+	(SearchOrder)(0),               // 0: quire.v1.SearchOrder
+	(*SearchRequest)(nil),          // 1: quire.v1.SearchRequest
+	(*SearchFilter)(nil),           // 2: quire.v1.SearchFilter
+	(*SearchResponse)(nil),         // 3: quire.v1.SearchResponse
+	(*SearchHit)(nil),              // 4: quire.v1.SearchHit
+	(*Highlight)(nil),              // 5: quire.v1.Highlight
+	(*WatchRequest)(nil),           // 6: quire.v1.WatchRequest
+	(*WatchResponse)(nil),          // 7: quire.v1.WatchResponse
+	(*WatchedTransaction)(nil),     // 8: quire.v1.WatchedTransaction
+	(*Change)(nil),                 // 9: quire.v1.Change
+	(*GetIndexStatusRequest)(nil),  // 10: quire.v1.GetIndexStatusRequest
+	(*GetIndexStatusResponse)(nil), // 11: quire.v1.GetIndexStatusResponse
+	(*IndexPartitionStatus)(nil),   // 12: quire.v1.IndexPartitionStatus
+	(*GenerationStatus)(nil),       // 13: quire.v1.GenerationStatus
+	(*SourceStamp)(nil),            // 14: quire.v1.SourceStamp
+	(*RebuildProgress)(nil),        // 15: quire.v1.RebuildProgress
+	(*DropIndexesRequest)(nil),     // 16: quire.v1.DropIndexesRequest
+	(*DropIndexesResponse)(nil),    // 17: quire.v1.DropIndexesResponse
+	(*RebuildIndexesRequest)(nil),  // 18: quire.v1.RebuildIndexesRequest
+	(*RebuildIndexesResponse)(nil), // 19: quire.v1.RebuildIndexesResponse
+	nil,                            // 20: quire.v1.SearchFilter.MetadataEntry
+	nil,                            // 21: quire.v1.SearchResponse.UnindexedByReasonEntry
+	(*ObjectInfo)(nil),             // 22: quire.v1.ObjectInfo
+	(*KeyRange)(nil),               // 23: quire.v1.KeyRange
 }
 var file_proto_quire_v1_search_proto_depIdxs = []int32{
-	2,  // 0: quire.v1.SearchResponse.hits:type_name -> quire.v1.SearchHit
-	18, // 1: quire.v1.SearchResponse.unindexed_by_reason:type_name -> quire.v1.SearchResponse.UnindexedByReasonEntry
-	3,  // 2: quire.v1.SearchHit.highlights:type_name -> quire.v1.Highlight
-	6,  // 3: quire.v1.WatchResponse.transactions:type_name -> quire.v1.WatchedTransaction
-	7,  // 4: quire.v1.WatchedTransaction.changes:type_name -> quire.v1.Change
-	19, // 5: quire.v1.Change.object:type_name -> quire.v1.ObjectInfo
-	10, // 6: quire.v1.GetIndexStatusResponse.partitions:type_name -> quire.v1.IndexPartitionStatus
-	20, // 7: quire.v1.IndexPartitionStatus.range:type_name -> quire.v1.KeyRange
-	11, // 8: quire.v1.IndexPartitionStatus.path:type_name -> quire.v1.GenerationStatus
-	11, // 9: quire.v1.IndexPartitionStatus.text:type_name -> quire.v1.GenerationStatus
-	13, // 10: quire.v1.IndexPartitionStatus.progress:type_name -> quire.v1.RebuildProgress
-	12, // 11: quire.v1.GenerationStatus.stamp:type_name -> quire.v1.SourceStamp
-	0,  // 12: quire.v1.SearchService.Search:input_type -> quire.v1.SearchRequest
-	4,  // 13: quire.v1.SearchService.Watch:input_type -> quire.v1.WatchRequest
-	8,  // 14: quire.v1.SearchService.GetIndexStatus:input_type -> quire.v1.GetIndexStatusRequest
-	14, // 15: quire.v1.SearchService.DropIndexes:input_type -> quire.v1.DropIndexesRequest
-	16, // 16: quire.v1.SearchService.RebuildIndexes:input_type -> quire.v1.RebuildIndexesRequest
-	1,  // 17: quire.v1.SearchService.Search:output_type -> quire.v1.SearchResponse
-	5,  // 18: quire.v1.SearchService.Watch:output_type -> quire.v1.WatchResponse
-	9,  // 19: quire.v1.SearchService.GetIndexStatus:output_type -> quire.v1.GetIndexStatusResponse
-	15, // 20: quire.v1.SearchService.DropIndexes:output_type -> quire.v1.DropIndexesResponse
-	17, // 21: quire.v1.SearchService.RebuildIndexes:output_type -> quire.v1.RebuildIndexesResponse
-	17, // [17:22] is the sub-list for method output_type
-	12, // [12:17] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	2,  // 0: quire.v1.SearchRequest.filter:type_name -> quire.v1.SearchFilter
+	0,  // 1: quire.v1.SearchRequest.order:type_name -> quire.v1.SearchOrder
+	20, // 2: quire.v1.SearchFilter.metadata:type_name -> quire.v1.SearchFilter.MetadataEntry
+	4,  // 3: quire.v1.SearchResponse.hits:type_name -> quire.v1.SearchHit
+	21, // 4: quire.v1.SearchResponse.unindexed_by_reason:type_name -> quire.v1.SearchResponse.UnindexedByReasonEntry
+	5,  // 5: quire.v1.SearchHit.highlights:type_name -> quire.v1.Highlight
+	8,  // 6: quire.v1.WatchResponse.transactions:type_name -> quire.v1.WatchedTransaction
+	9,  // 7: quire.v1.WatchedTransaction.changes:type_name -> quire.v1.Change
+	22, // 8: quire.v1.Change.object:type_name -> quire.v1.ObjectInfo
+	12, // 9: quire.v1.GetIndexStatusResponse.partitions:type_name -> quire.v1.IndexPartitionStatus
+	23, // 10: quire.v1.IndexPartitionStatus.range:type_name -> quire.v1.KeyRange
+	13, // 11: quire.v1.IndexPartitionStatus.path:type_name -> quire.v1.GenerationStatus
+	13, // 12: quire.v1.IndexPartitionStatus.text:type_name -> quire.v1.GenerationStatus
+	15, // 13: quire.v1.IndexPartitionStatus.progress:type_name -> quire.v1.RebuildProgress
+	14, // 14: quire.v1.GenerationStatus.stamp:type_name -> quire.v1.SourceStamp
+	1,  // 15: quire.v1.SearchService.Search:input_type -> quire.v1.SearchRequest
+	6,  // 16: quire.v1.SearchService.Watch:input_type -> quire.v1.WatchRequest
+	10, // 17: quire.v1.SearchService.GetIndexStatus:input_type -> quire.v1.GetIndexStatusRequest
+	16, // 18: quire.v1.SearchService.DropIndexes:input_type -> quire.v1.DropIndexesRequest
+	18, // 19: quire.v1.SearchService.RebuildIndexes:input_type -> quire.v1.RebuildIndexesRequest
+	3,  // 20: quire.v1.SearchService.Search:output_type -> quire.v1.SearchResponse
+	7,  // 21: quire.v1.SearchService.Watch:output_type -> quire.v1.WatchResponse
+	11, // 22: quire.v1.SearchService.GetIndexStatus:output_type -> quire.v1.GetIndexStatusResponse
+	17, // 23: quire.v1.SearchService.DropIndexes:output_type -> quire.v1.DropIndexesResponse
+	19, // 24: quire.v1.SearchService.RebuildIndexes:output_type -> quire.v1.RebuildIndexesResponse
+	20, // [20:25] is the sub-list for method output_type
+	15, // [15:20] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_proto_quire_v1_search_proto_init() }
@@ -1511,18 +1703,20 @@ func file_proto_quire_v1_search_proto_init() {
 		(*SearchRequest_Prefix)(nil),
 		(*SearchRequest_Text)(nil),
 	}
+	file_proto_quire_v1_search_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_quire_v1_search_proto_rawDesc), len(file_proto_quire_v1_search_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   19,
+			NumEnums:      1,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_proto_quire_v1_search_proto_goTypes,
 		DependencyIndexes: file_proto_quire_v1_search_proto_depIdxs,
+		EnumInfos:         file_proto_quire_v1_search_proto_enumTypes,
 		MessageInfos:      file_proto_quire_v1_search_proto_msgTypes,
 	}.Build()
 	File_proto_quire_v1_search_proto = out.File

@@ -7,7 +7,7 @@ from quire._snapshot import Listing, Snapshot
 from quire._transaction import Transaction
 from quire._upload import Upload
 from quire.v1.quire_pb2 import GetResult, ObjectInfo, Outcome
-from quire.v1.search_pb2 import SearchRequest, SearchResponse, WatchedTransaction
+from quire.v1.search_pb2 import SearchFilter, SearchOrder, SearchRequest, SearchResponse, WatchedTransaction
 
 __all__ = [
     "Client",
@@ -17,6 +17,8 @@ __all__ = [
     "Outcome",
     "QuireError",
     "Result",
+    "SearchFilter",
+    "SearchOrder",
     "SearchRequest",
     "SearchResponse",
     "Snapshot",

@@ -8,6 +8,7 @@ package querypb
 
 import (
 	topologypb "github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
+	v1 "github.com/palisade-docs/quire/proto/quire/v1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -90,7 +91,7 @@ type PartitionRequest struct {
 	MinVersion uint64 `protobuf:"varint,7,opt,name=min_version,json=minVersion,proto3" json:"min_version,omitempty"`
 	MaxWaitMs  uint64 `protobuf:"varint,8,opt,name=max_wait_ms,json=maxWaitMs,proto3" json:"max_wait_ms,omitempty"`
 	Limit      uint32 `protobuf:"varint,9,opt,name=limit,proto3" json:"limit,omitempty"`
-	// Only hits after this one are returned. If it is set, a glob query returns no totals.
+	// Only hits after this one are returned. If it is set, a query in key order returns no totals.
 	After *Hit `protobuf:"bytes,10,opt,name=after,proto3" json:"after,omitempty"`
 	// The statistics of the whole scope. Unset means that this partition holds the whole scope.
 	Statistics *Statistics `protobuf:"bytes,11,opt,name=statistics,proto3" json:"statistics,omitempty"`
@@ -99,6 +100,9 @@ type PartitionRequest struct {
 	HasOtherPartitions bool `protobuf:"varint,12,opt,name=has_other_partitions,json=hasOtherPartitions,proto3" json:"has_other_partitions,omitempty"`
 	// The request is for a page after the first.
 	IsLaterPage bool `protobuf:"varint,13,opt,name=is_later_page,json=isLaterPage,proto3" json:"is_later_page,omitempty"`
+	// Unset if it has no condition.
+	Filter *v1.SearchFilter `protobuf:"bytes,14,opt,name=filter,proto3" json:"filter,omitempty"`
+	Order  v1.SearchOrder   `protobuf:"varint,15,opt,name=order,proto3,enum=quire.v1.SearchOrder" json:"order,omitempty"`
 	// The caller of the search and the start of its whole range, by which the builder shares its workers.
 	PrincipalName string `protobuf:"bytes,20,opt,name=principal_name,json=principalName,proto3" json:"principal_name,omitempty"`
 	SearchStart   []byte `protobuf:"bytes,21,opt,name=search_start,json=searchStart,proto3" json:"search_start,omitempty"`
@@ -225,6 +229,20 @@ func (x *PartitionRequest) GetIsLaterPage() bool {
 		return x.IsLaterPage
 	}
 	return false
+}
+
+func (x *PartitionRequest) GetFilter() *v1.SearchFilter {
+	if x != nil {
+		return x.Filter
+	}
+	return nil
+}
+
+func (x *PartitionRequest) GetOrder() v1.SearchOrder {
+	if x != nil {
+		return x.Order
+	}
+	return v1.SearchOrder(0)
 }
 
 func (x *PartitionRequest) GetPrincipalName() string {
@@ -385,6 +403,7 @@ type Hit struct {
 	Size          uint64                 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
 	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
 	Score         float64                `protobuf:"fixed64,4,opt,name=score,proto3" json:"score,omitempty"`
+	WriteTimeMs   uint64                 `protobuf:"varint,5,opt,name=write_time_ms,json=writeTimeMs,proto3" json:"write_time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -443,6 +462,13 @@ func (x *Hit) GetVersion() uint64 {
 func (x *Hit) GetScore() float64 {
 	if x != nil {
 		return x.Score
+	}
+	return 0
+}
+
+func (x *Hit) GetWriteTimeMs() uint64 {
+	if x != nil {
+		return x.WriteTimeMs
 	}
 	return 0
 }
@@ -524,7 +550,7 @@ type PageToken struct {
 	TotalBytes uint64                 `protobuf:"varint,3,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
 	// The number of hits on all pages so far.
 	ReturnedCount uint64 `protobuf:"varint,4,opt,name=returned_count,json=returnedCount,proto3" json:"returned_count,omitempty"`
-	// The key and the score of the last of them.
+	// The key, the score and the time of the last of them.
 	LastHit *Hit `protobuf:"bytes,5,opt,name=last_hit,json=lastHit,proto3" json:"last_hit,omitempty"`
 	// Set for a text query.
 	Statistics *Statistics `protobuf:"bytes,6,opt,name=statistics,proto3" json:"statistics,omitempty"`
@@ -617,7 +643,7 @@ var File_internal_index_query_querypb_query_proto protoreflect.FileDescriptor
 
 const file_internal_index_query_querypb_query_proto_rawDesc = "" +
 	"\n" +
-	"(internal/index/query/querypb/query.proto\x12\x14quire.internal.query\x1a3internal/cluster/topology/topologypb/topology.proto\"\xca\x04\n" +
+	"(internal/index/query/querypb/query.proto\x12\x14quire.internal.query\x1a3internal/cluster/topology/topologypb/topology.proto\x1a\x1bproto/quire/v1/search.proto\"\xa7\x05\n" +
 	"\x10PartitionRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x127\n" +
 	"\x05range\x18\x02 \x01(\v2!.quire.internal.topology.KeyRangeR\x05range\x12.\n" +
@@ -635,7 +661,9 @@ const file_internal_index_query_querypb_query_proto_rawDesc = "" +
 	"statistics\x18\v \x01(\v2 .quire.internal.query.StatisticsR\n" +
 	"statistics\x120\n" +
 	"\x14has_other_partitions\x18\f \x01(\bR\x12hasOtherPartitions\x12\"\n" +
-	"\ris_later_page\x18\r \x01(\bR\visLaterPage\x12%\n" +
+	"\ris_later_page\x18\r \x01(\bR\visLaterPage\x12.\n" +
+	"\x06filter\x18\x0e \x01(\v2\x16.quire.v1.SearchFilterR\x06filter\x12+\n" +
+	"\x05order\x18\x0f \x01(\x0e2\x15.quire.v1.SearchOrderR\x05order\x12%\n" +
 	"\x0eprincipal_name\x18\x14 \x01(\tR\rprincipalName\x12!\n" +
 	"\fsearch_start\x18\x15 \x01(\fR\vsearchStart\"\x91\x02\n" +
 	"\x11PartitionResponse\x12\x18\n" +
@@ -650,12 +678,13 @@ const file_internal_index_query_querypb_query_proto_rawDesc = "" +
 	"statistics\"8\n" +
 	"\bInterval\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x18\n" +
-	"\athrough\x18\x02 \x01(\x04R\athrough\"[\n" +
+	"\athrough\x18\x02 \x01(\x04R\athrough\"\x7f\n" +
 	"\x03Hit\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x14\n" +
-	"\x05score\x18\x04 \x01(\x01R\x05score\"\x9d\x02\n" +
+	"\x05score\x18\x04 \x01(\x01R\x05score\x12\"\n" +
+	"\rwrite_time_ms\x18\x05 \x01(\x04R\vwriteTimeMs\"\x9d\x02\n" +
 	"\n" +
 	"Statistics\x12!\n" +
 	"\fobject_count\x18\x01 \x01(\x04R\vobjectCount\x12\x1f\n" +
@@ -706,23 +735,27 @@ var file_internal_index_query_querypb_query_proto_goTypes = []any{
 	(*PageToken)(nil),           // 6: quire.internal.query.PageToken
 	nil,                         // 7: quire.internal.query.Statistics.SkippedCountsEntry
 	(*topologypb.KeyRange)(nil), // 8: quire.internal.topology.KeyRange
+	(*v1.SearchFilter)(nil),     // 9: quire.v1.SearchFilter
+	(v1.SearchOrder)(0),         // 10: quire.v1.SearchOrder
 }
 var file_internal_index_query_querypb_query_proto_depIdxs = []int32{
 	8,  // 0: quire.internal.query.PartitionRequest.range:type_name -> quire.internal.topology.KeyRange
 	0,  // 1: quire.internal.query.PartitionRequest.step:type_name -> quire.internal.query.Step
 	4,  // 2: quire.internal.query.PartitionRequest.after:type_name -> quire.internal.query.Hit
 	5,  // 3: quire.internal.query.PartitionRequest.statistics:type_name -> quire.internal.query.Statistics
-	3,  // 4: quire.internal.query.PartitionResponse.coverage:type_name -> quire.internal.query.Interval
-	4,  // 5: quire.internal.query.PartitionResponse.hits:type_name -> quire.internal.query.Hit
-	5,  // 6: quire.internal.query.PartitionResponse.statistics:type_name -> quire.internal.query.Statistics
-	7,  // 7: quire.internal.query.Statistics.skipped_counts:type_name -> quire.internal.query.Statistics.SkippedCountsEntry
-	4,  // 8: quire.internal.query.PageToken.last_hit:type_name -> quire.internal.query.Hit
-	5,  // 9: quire.internal.query.PageToken.statistics:type_name -> quire.internal.query.Statistics
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	9,  // 4: quire.internal.query.PartitionRequest.filter:type_name -> quire.v1.SearchFilter
+	10, // 5: quire.internal.query.PartitionRequest.order:type_name -> quire.v1.SearchOrder
+	3,  // 6: quire.internal.query.PartitionResponse.coverage:type_name -> quire.internal.query.Interval
+	4,  // 7: quire.internal.query.PartitionResponse.hits:type_name -> quire.internal.query.Hit
+	5,  // 8: quire.internal.query.PartitionResponse.statistics:type_name -> quire.internal.query.Statistics
+	7,  // 9: quire.internal.query.Statistics.skipped_counts:type_name -> quire.internal.query.Statistics.SkippedCountsEntry
+	4,  // 10: quire.internal.query.PageToken.last_hit:type_name -> quire.internal.query.Hit
+	5,  // 11: quire.internal.query.PageToken.statistics:type_name -> quire.internal.query.Statistics
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_index_query_querypb_query_proto_init() }

@@ -137,6 +137,14 @@ test("the console of a dev cluster", testOptions, async (suite) => {
     await page.getByText("Page 2").waitFor();
     await runSearch("path", "**/note-12?.txt", /^10 objects/);
     await runSearch("path", "[", "invalid argument");
+    await page.getByText("Filters").click();
+    await page.getByLabel("Content types").fill("image/*");
+    await runSearch("prefix", "acme/inbox/note-12", "No objects match");
+    await page.getByLabel("Content types").fill("image/*, text/plain");
+    await page.getByLabel("Maximum bytes").fill("1000");
+    await page.getByLabel("Modified since").fill("2001-01-01T00:00");
+    await page.getByLabel("Order").selectOption("Newest first");
+    await runSearch("path", "**/note-12[0-6].txt", /^7 objects/);
     await runSearch("prefix", "absent/", "No objects match");
     await runSearch("prefix", "acme/inbox/note-229", /^1 object,/);
     await page.getByRole("link", { name: "acme/inbox/note-229.txt" }).click();

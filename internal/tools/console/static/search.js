@@ -2,7 +2,8 @@
 
 import { callMethod } from "./api.js";
 import { createBlock, createCard, createElement, createForm, createPager, createPlaceholder, createSpan, formatRoute, getParentPrefix, openRoute } from "./dom.js";
-import { formatBytes, formatCount, formatQuantity } from "./format.js";
+import { formatBytes, formatCount, formatQuantity, formatTime } from "./format.js";
+import { buildFilterFields, createFilterInputs } from "./searchfilter.js";
 
 /** @import { Responses, SearchHit } from "../types.js" */
 
@@ -32,7 +33,7 @@ function createSnippet({ snippet = "", highlights = [] }) {
 /** @param {SearchHit} hit @param {string} snapshot the version of the answer */
 function createHit(hit, snapshot) {
   const href = formatRoute("objects", { prefix: getParentPrefix(hit.key), key: hit.key, version: hit.version, snapshot });
-  const attributes = createSpan("muted number", `${formatBytes(hit.size)}, version ${formatCount(hit.version)}`);
+  const attributes = createSpan("muted number", `${formatBytes(hit.size)}, ${formatTime(hit.write_time_ms ?? 0)}, version ${formatCount(hit.version)}`);
   return createElement("li", {}, createBlock("hit-heading", createElement("a", { className: "key", href }, hit.key), attributes), createSnippet(hit));
 }
 
@@ -80,10 +81,11 @@ export function createSearchView(signal, parameters) {
   kindSelect.addEventListener("change", updateInputs);
   updateInputs();
 
-  const submitQuery = () => openRoute(formatRoute("search", { kind: kindSelect.value, query: queryInput.value, scope: scopeInput.hidden ? "" : scopeInput.value }));
-  const form = createForm(submitQuery, kindSelect, queryInput, scopeInput, createElement("button", { className: "primary" }, "Search"));
+  const filters = createFilterInputs(parameters);
+  const submitQuery = () => openRoute(formatRoute("search", { kind: kindSelect.value, query: queryInput.value, scope: scopeInput.hidden ? "" : scopeInput.value, ...filters.getValues() }));
+  const form = createForm(submitQuery, kindSelect, queryInput, scopeInput, filters.orderSelect, createElement("button", { className: "primary" }, "Search"), filters.details);
   const results = query
-    ? createResults({ [kind]: query, scope, with_snippets: kind === "text" }, createEmptyResult(kind, query, scope), signal)
+    ? createResults({ [kind]: query, scope, with_snippets: kind === "text", ...buildFilterFields(filters.getValues()) }, createEmptyResult(kind, query, scope), signal)
     : createPlaceholder("Search the text of the objects, or their keys by glob or prefix");
   queueMicrotask(() => queryInput.focus());
   return createCard("Search", "", form, results);

@@ -1,5 +1,6 @@
 from quire.v1 import quire_pb2 as _quire_pb2
 from google.protobuf.internal import containers as _containers
+from google.protobuf.internal import enum_type_wrapper as _enum_type_wrapper
 from google.protobuf import descriptor as _descriptor
 from google.protobuf import message as _message
 from collections.abc import Iterable as _Iterable, Mapping as _Mapping
@@ -7,8 +8,17 @@ from typing import ClassVar as _ClassVar, Optional as _Optional, Union as _Union
 
 DESCRIPTOR: _descriptor.FileDescriptor
 
+class SearchOrder(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+    __slots__ = ()
+    SEARCH_ORDER_UNSPECIFIED: _ClassVar[SearchOrder]
+    SEARCH_ORDER_NEWEST_FIRST: _ClassVar[SearchOrder]
+    SEARCH_ORDER_OLDEST_FIRST: _ClassVar[SearchOrder]
+SEARCH_ORDER_UNSPECIFIED: SearchOrder
+SEARCH_ORDER_NEWEST_FIRST: SearchOrder
+SEARCH_ORDER_OLDEST_FIRST: SearchOrder
+
 class SearchRequest(_message.Message):
-    __slots__ = ("path", "prefix", "text", "scope", "min_version", "max_wait_ms", "limit", "page_token", "with_snippets", "exact_scope")
+    __slots__ = ("path", "prefix", "text", "scope", "min_version", "max_wait_ms", "limit", "page_token", "with_snippets", "exact_scope", "filter", "order")
     PATH_FIELD_NUMBER: _ClassVar[int]
     PREFIX_FIELD_NUMBER: _ClassVar[int]
     TEXT_FIELD_NUMBER: _ClassVar[int]
@@ -19,6 +29,8 @@ class SearchRequest(_message.Message):
     PAGE_TOKEN_FIELD_NUMBER: _ClassVar[int]
     WITH_SNIPPETS_FIELD_NUMBER: _ClassVar[int]
     EXACT_SCOPE_FIELD_NUMBER: _ClassVar[int]
+    FILTER_FIELD_NUMBER: _ClassVar[int]
+    ORDER_FIELD_NUMBER: _ClassVar[int]
     path: str
     prefix: str
     text: str
@@ -29,7 +41,32 @@ class SearchRequest(_message.Message):
     page_token: bytes
     with_snippets: bool
     exact_scope: bool
-    def __init__(self, path: _Optional[str] = ..., prefix: _Optional[str] = ..., text: _Optional[str] = ..., scope: _Optional[str] = ..., min_version: _Optional[int] = ..., max_wait_ms: _Optional[int] = ..., limit: _Optional[int] = ..., page_token: _Optional[bytes] = ..., with_snippets: _Optional[bool] = ..., exact_scope: _Optional[bool] = ...) -> None: ...
+    filter: SearchFilter
+    order: SearchOrder
+    def __init__(self, path: _Optional[str] = ..., prefix: _Optional[str] = ..., text: _Optional[str] = ..., scope: _Optional[str] = ..., min_version: _Optional[int] = ..., max_wait_ms: _Optional[int] = ..., limit: _Optional[int] = ..., page_token: _Optional[bytes] = ..., with_snippets: _Optional[bool] = ..., exact_scope: _Optional[bool] = ..., filter: _Optional[_Union[SearchFilter, _Mapping]] = ..., order: _Optional[_Union[SearchOrder, str]] = ...) -> None: ...
+
+class SearchFilter(_message.Message):
+    __slots__ = ("content_types", "min_size", "max_size", "modified_since_ms", "modified_before_ms", "metadata")
+    class MetadataEntry(_message.Message):
+        __slots__ = ("key", "value")
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: str
+        value: str
+        def __init__(self, key: _Optional[str] = ..., value: _Optional[str] = ...) -> None: ...
+    CONTENT_TYPES_FIELD_NUMBER: _ClassVar[int]
+    MIN_SIZE_FIELD_NUMBER: _ClassVar[int]
+    MAX_SIZE_FIELD_NUMBER: _ClassVar[int]
+    MODIFIED_SINCE_MS_FIELD_NUMBER: _ClassVar[int]
+    MODIFIED_BEFORE_MS_FIELD_NUMBER: _ClassVar[int]
+    METADATA_FIELD_NUMBER: _ClassVar[int]
+    content_types: _containers.RepeatedScalarFieldContainer[str]
+    min_size: int
+    max_size: int
+    modified_since_ms: int
+    modified_before_ms: int
+    metadata: _containers.ScalarMap[str, str]
+    def __init__(self, content_types: _Optional[_Iterable[str]] = ..., min_size: _Optional[int] = ..., max_size: _Optional[int] = ..., modified_since_ms: _Optional[int] = ..., modified_before_ms: _Optional[int] = ..., metadata: _Optional[_Mapping[str, str]] = ...) -> None: ...
 
 class SearchResponse(_message.Message):
     __slots__ = ("version", "total", "total_bytes", "hits", "next_page_token", "unindexed", "unindexed_by_reason")
@@ -57,20 +94,22 @@ class SearchResponse(_message.Message):
     def __init__(self, version: _Optional[int] = ..., total: _Optional[int] = ..., total_bytes: _Optional[int] = ..., hits: _Optional[_Iterable[_Union[SearchHit, _Mapping]]] = ..., next_page_token: _Optional[bytes] = ..., unindexed: _Optional[int] = ..., unindexed_by_reason: _Optional[_Mapping[str, int]] = ...) -> None: ...
 
 class SearchHit(_message.Message):
-    __slots__ = ("key", "size", "version", "score", "snippet", "highlights")
+    __slots__ = ("key", "size", "version", "score", "snippet", "highlights", "write_time_ms")
     KEY_FIELD_NUMBER: _ClassVar[int]
     SIZE_FIELD_NUMBER: _ClassVar[int]
     VERSION_FIELD_NUMBER: _ClassVar[int]
     SCORE_FIELD_NUMBER: _ClassVar[int]
     SNIPPET_FIELD_NUMBER: _ClassVar[int]
     HIGHLIGHTS_FIELD_NUMBER: _ClassVar[int]
+    WRITE_TIME_MS_FIELD_NUMBER: _ClassVar[int]
     key: str
     size: int
     version: int
     score: float
     snippet: str
     highlights: _containers.RepeatedCompositeFieldContainer[Highlight]
-    def __init__(self, key: _Optional[str] = ..., size: _Optional[int] = ..., version: _Optional[int] = ..., score: _Optional[float] = ..., snippet: _Optional[str] = ..., highlights: _Optional[_Iterable[_Union[Highlight, _Mapping]]] = ...) -> None: ...
+    write_time_ms: int
+    def __init__(self, key: _Optional[str] = ..., size: _Optional[int] = ..., version: _Optional[int] = ..., score: _Optional[float] = ..., snippet: _Optional[str] = ..., highlights: _Optional[_Iterable[_Union[Highlight, _Mapping]]] = ..., write_time_ms: _Optional[int] = ...) -> None: ...
 
 class Highlight(_message.Message):
     __slots__ = ("start", "end")

@@ -4,8 +4,8 @@
 
 // Search, change notification and index administration.
 
-import type { GenFile, GenMessage, GenService } from "@bufbuild/protobuf/codegenv2";
-import { fileDesc, messageDesc, serviceDesc } from "@bufbuild/protobuf/codegenv2";
+import type { GenEnum, GenFile, GenMessage, GenService } from "@bufbuild/protobuf/codegenv2";
+import { enumDesc, fileDesc, messageDesc, serviceDesc } from "@bufbuild/protobuf/codegenv2";
 import type { KeyRange, ObjectInfo } from "./quire_pb.js";
 import { file_quire_v1_quire } from "./quire_pb.js";
 import type { Message } from "@bufbuild/protobuf";
@@ -14,7 +14,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file quire/v1/search.proto.
  */
 export const file_quire_v1_search: GenFile = /*@__PURE__*/
-  fileDesc("ChVxdWlyZS92MS9zZWFyY2gucHJvdG8SCHF1aXJlLnYxItIBCg1TZWFyY2hSZXF1ZXN0Eg4KBHBhdGgYASABKAlIABIQCgZwcmVmaXgYAiABKAlIABIOCgR0ZXh0GAMgASgJSAASDQoFc2NvcGUYBCABKAkSEwoLbWluX3ZlcnNpb24YBSABKAQSEwoLbWF4X3dhaXRfbXMYBiABKAQSDQoFbGltaXQYByABKA0SEgoKcGFnZV90b2tlbhgIIAEoDBIVCg13aXRoX3NuaXBwZXRzGAkgASgIEhMKC2V4YWN0X3Njb3BlGAogASgIQgcKBXF1ZXJ5IpwCCg5TZWFyY2hSZXNwb25zZRIPCgd2ZXJzaW9uGAEgASgEEg0KBXRvdGFsGAIgASgEEhMKC3RvdGFsX2J5dGVzGAMgASgEEiEKBGhpdHMYBCADKAsyEy5xdWlyZS52MS5TZWFyY2hIaXQSFwoPbmV4dF9wYWdlX3Rva2VuGAUgASgMEhEKCXVuaW5kZXhlZBgGIAEoBBJMChN1bmluZGV4ZWRfYnlfcmVhc29uGAcgAygLMi8ucXVpcmUudjEuU2VhcmNoUmVzcG9uc2UuVW5pbmRleGVkQnlSZWFzb25FbnRyeRo4ChZVbmluZGV4ZWRCeVJlYXNvbkVudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoBDoCOAEigAEKCVNlYXJjaEhpdBILCgNrZXkYASABKAkSDAoEc2l6ZRgCIAEoBBIPCgd2ZXJzaW9uGAMgASgEEg0KBXNjb3JlGAQgASgBEg8KB3NuaXBwZXQYBSABKAkSJwoKaGlnaGxpZ2h0cxgGIAMoCzITLnF1aXJlLnYxLkhpZ2hsaWdodCInCglIaWdobGlnaHQSDQoFc3RhcnQYASABKA0SCwoDZW5kGAIgASgNIqMBCgxXYXRjaFJlcXVlc3QSDgoGcHJlZml4GAEgASgJEg0KBWFmdGVyGAIgASgEEhMKC21heF93YWl0X21zGAMgASgEEhoKEm1heF9yZXNwb25zZV9ieXRlcxgEIAEoDRIRCglzdGFydF9rZXkYBSABKAkSFwoPaWdub3Jlc19yZXN0b3JlGEYgASgIEhcKD2luY2x1ZGVzX2hpZGRlbhhHIAEoCCJsCg1XYXRjaFJlc3BvbnNlEjIKDHRyYW5zYWN0aW9ucxgBIAMoCzIcLnF1aXJlLnYxLldhdGNoZWRUcmFuc2FjdGlvbhIPCgd0aHJvdWdoGAIgASgEEhYKDm5leHRfc3RhcnRfa2V5GAMgASgJImwKEldhdGNoZWRUcmFuc2FjdGlvbhIPCgd2ZXJzaW9uGAEgASgEEiEKB2NoYW5nZXMYAiADKAsyEC5xdWlyZS52MS5DaGFuZ2USDwoHdGltZV9tcxgDIAEoBBIRCglwcmluY2lwYWwYBCABKAkiTwoGQ2hhbmdlEgsKA2tleRgBIAEoCRIkCgZvYmplY3QYAiABKAsyFC5xdWlyZS52MS5PYmplY3RJbmZvEhIKCm1vdmVkX2Zyb20YAyABKAkiFwoVR2V0SW5kZXhTdGF0dXNSZXF1ZXN0Il0KFkdldEluZGV4U3RhdHVzUmVzcG9uc2USDwoHdmVyc2lvbhgBIAEoBBIyCgpwYXJ0aXRpb25zGAIgAygLMh4ucXVpcmUudjEuSW5kZXhQYXJ0aXRpb25TdGF0dXMimwMKFEluZGV4UGFydGl0aW9uU3RhdHVzEgoKAmlkGAEgASgEEiEKBXJhbmdlGAIgASgLMhIucXVpcmUudjEuS2V5UmFuZ2USDwoHYnVpbGRlchgDIAEoBBIPCgdzdGFuZGJ5GAQgASgEEg0KBXN0YXRlGAUgASgJEigKBHBhdGgYBiABKAsyGi5xdWlyZS52MS5HZW5lcmF0aW9uU3RhdHVzEigKBHRleHQYByABKAsyGi5xdWlyZS52MS5HZW5lcmF0aW9uU3RhdHVzEhkKEXBlcnNpc3RlZF92ZXJzaW9uGAggASgEEhcKD3N0YW5kYnlfdmVyc2lvbhgJIAEoBBIUCgxvYmplY3RfY291bnQYCiABKAQSFAoMbWVtb3J5X2J5dGVzGAsgASgEEhIKCmRpc2tfYnl0ZXMYDCABKAQSFwoPdG9rZW5pemVkX2NvdW50GA0gASgEEhUKDWxhc3RfcmVjb3ZlcnkYDiABKAkSKwoIcHJvZ3Jlc3MYDyABKAsyGS5xdWlyZS52MS5SZWJ1aWxkUHJvZ3Jlc3MidwoQR2VuZXJhdGlvblN0YXR1cxIOCgZudW1iZXIYASABKAQSDAoEZnJvbRgCIAEoBBIPCgd0aHJvdWdoGAMgASgEEg4KBmxhZ19tcxgEIAEoBBIkCgVzdGFtcBgFIAMoCzIVLnF1aXJlLnYxLlNvdXJjZVN0YW1wIjsKC1NvdXJjZVN0YW1wEg0KBXNoYXJkGAEgASgEEgwKBG5vZGUYAiABKAQSDwoHdGhyb3VnaBgDIAEoBCJQCg9SZWJ1aWxkUHJvZ3Jlc3MSEgoKZG9uZV9jb3VudBgBIAEoBBITCgt0b3RhbF9jb3VudBgCIAEoBBIUCgxyZW1haW5pbmdfbXMYAyABKAQiFAoSRHJvcEluZGV4ZXNSZXF1ZXN0IhUKE0Ryb3BJbmRleGVzUmVzcG9uc2UiFwoVUmVidWlsZEluZGV4ZXNSZXF1ZXN0IhgKFlJlYnVpbGRJbmRleGVzUmVzcG9uc2Uy/AIKDVNlYXJjaFNlcnZpY2USOwoGU2VhcmNoEhcucXVpcmUudjEuU2VhcmNoUmVxdWVzdBoYLnF1aXJlLnYxLlNlYXJjaFJlc3BvbnNlEjgKBVdhdGNoEhYucXVpcmUudjEuV2F0Y2hSZXF1ZXN0GhcucXVpcmUudjEuV2F0Y2hSZXNwb25zZRJTCg5HZXRJbmRleFN0YXR1cxIfLnF1aXJlLnYxLkdldEluZGV4U3RhdHVzUmVxdWVzdBogLnF1aXJlLnYxLkdldEluZGV4U3RhdHVzUmVzcG9uc2USSgoLRHJvcEluZGV4ZXMSHC5xdWlyZS52MS5Ecm9wSW5kZXhlc1JlcXVlc3QaHS5xdWlyZS52MS5Ecm9wSW5kZXhlc1Jlc3BvbnNlElMKDlJlYnVpbGRJbmRleGVzEh8ucXVpcmUudjEuUmVidWlsZEluZGV4ZXNSZXF1ZXN0GiAucXVpcmUudjEuUmVidWlsZEluZGV4ZXNSZXNwb25zZUI3WjVnaXRodWIuY29tL3BhbGlzYWRlLWRvY3MvcXVpcmUvcHJvdG8vcXVpcmUvdjE7cXVpcmV2MWIGcHJvdG8z", [file_quire_v1_quire]);
+  fileDesc("ChVxdWlyZS92MS9zZWFyY2gucHJvdG8SCHF1aXJlLnYxIqACCg1TZWFyY2hSZXF1ZXN0Eg4KBHBhdGgYASABKAlIABIQCgZwcmVmaXgYAiABKAlIABIOCgR0ZXh0GAMgASgJSAASDQoFc2NvcGUYBCABKAkSEwoLbWluX3ZlcnNpb24YBSABKAQSEwoLbWF4X3dhaXRfbXMYBiABKAQSDQoFbGltaXQYByABKA0SEgoKcGFnZV90b2tlbhgIIAEoDBIVCg13aXRoX3NuaXBwZXRzGAkgASgIEhMKC2V4YWN0X3Njb3BlGAogASgIEiYKBmZpbHRlchgLIAEoCzIWLnF1aXJlLnYxLlNlYXJjaEZpbHRlchIkCgVvcmRlchgMIAEoDjIVLnF1aXJlLnYxLlNlYXJjaE9yZGVyQgcKBXF1ZXJ5IpcCCgxTZWFyY2hGaWx0ZXISFQoNY29udGVudF90eXBlcxgBIAMoCRIQCghtaW5fc2l6ZRgCIAEoBBIVCghtYXhfc2l6ZRgDIAEoBEgAiAEBEhkKEW1vZGlmaWVkX3NpbmNlX21zGAQgASgEEh8KEm1vZGlmaWVkX2JlZm9yZV9tcxgFIAEoBEgBiAEBEjYKCG1ldGFkYXRhGAYgAygLMiQucXVpcmUudjEuU2VhcmNoRmlsdGVyLk1ldGFkYXRhRW50cnkaLwoNTWV0YWRhdGFFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAk6AjgBQgsKCV9tYXhfc2l6ZUIVChNfbW9kaWZpZWRfYmVmb3JlX21zIpwCCg5TZWFyY2hSZXNwb25zZRIPCgd2ZXJzaW9uGAEgASgEEg0KBXRvdGFsGAIgASgEEhMKC3RvdGFsX2J5dGVzGAMgASgEEiEKBGhpdHMYBCADKAsyEy5xdWlyZS52MS5TZWFyY2hIaXQSFwoPbmV4dF9wYWdlX3Rva2VuGAUgASgMEhEKCXVuaW5kZXhlZBgGIAEoBBJMChN1bmluZGV4ZWRfYnlfcmVhc29uGAcgAygLMi8ucXVpcmUudjEuU2VhcmNoUmVzcG9uc2UuVW5pbmRleGVkQnlSZWFzb25FbnRyeRo4ChZVbmluZGV4ZWRCeVJlYXNvbkVudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoBDoCOAEilwEKCVNlYXJjaEhpdBILCgNrZXkYASABKAkSDAoEc2l6ZRgCIAEoBBIPCgd2ZXJzaW9uGAMgASgEEg0KBXNjb3JlGAQgASgBEg8KB3NuaXBwZXQYBSABKAkSJwoKaGlnaGxpZ2h0cxgGIAMoCzITLnF1aXJlLnYxLkhpZ2hsaWdodBIVCg13cml0ZV90aW1lX21zGAcgASgEIicKCUhpZ2hsaWdodBINCgVzdGFydBgBIAEoDRILCgNlbmQYAiABKA0iowEKDFdhdGNoUmVxdWVzdBIOCgZwcmVmaXgYASABKAkSDQoFYWZ0ZXIYAiABKAQSEwoLbWF4X3dhaXRfbXMYAyABKAQSGgoSbWF4X3Jlc3BvbnNlX2J5dGVzGAQgASgNEhEKCXN0YXJ0X2tleRgFIAEoCRIXCg9pZ25vcmVzX3Jlc3RvcmUYRiABKAgSFwoPaW5jbHVkZXNfaGlkZGVuGEcgASgIImwKDVdhdGNoUmVzcG9uc2USMgoMdHJhbnNhY3Rpb25zGAEgAygLMhwucXVpcmUudjEuV2F0Y2hlZFRyYW5zYWN0aW9uEg8KB3Rocm91Z2gYAiABKAQSFgoObmV4dF9zdGFydF9rZXkYAyABKAkibAoSV2F0Y2hlZFRyYW5zYWN0aW9uEg8KB3ZlcnNpb24YASABKAQSIQoHY2hhbmdlcxgCIAMoCzIQLnF1aXJlLnYxLkNoYW5nZRIPCgd0aW1lX21zGAMgASgEEhEKCXByaW5jaXBhbBgEIAEoCSJPCgZDaGFuZ2USCwoDa2V5GAEgASgJEiQKBm9iamVjdBgCIAEoCzIULnF1aXJlLnYxLk9iamVjdEluZm8SEgoKbW92ZWRfZnJvbRgDIAEoCSIXChVHZXRJbmRleFN0YXR1c1JlcXVlc3QiXQoWR2V0SW5kZXhTdGF0dXNSZXNwb25zZRIPCgd2ZXJzaW9uGAEgASgEEjIKCnBhcnRpdGlvbnMYAiADKAsyHi5xdWlyZS52MS5JbmRleFBhcnRpdGlvblN0YXR1cyKbAwoUSW5kZXhQYXJ0aXRpb25TdGF0dXMSCgoCaWQYASABKAQSIQoFcmFuZ2UYAiABKAsyEi5xdWlyZS52MS5LZXlSYW5nZRIPCgdidWlsZGVyGAMgASgEEg8KB3N0YW5kYnkYBCABKAQSDQoFc3RhdGUYBSABKAkSKAoEcGF0aBgGIAEoCzIaLnF1aXJlLnYxLkdlbmVyYXRpb25TdGF0dXMSKAoEdGV4dBgHIAEoCzIaLnF1aXJlLnYxLkdlbmVyYXRpb25TdGF0dXMSGQoRcGVyc2lzdGVkX3ZlcnNpb24YCCABKAQSFwoPc3RhbmRieV92ZXJzaW9uGAkgASgEEhQKDG9iamVjdF9jb3VudBgKIAEoBBIUCgxtZW1vcnlfYnl0ZXMYCyABKAQSEgoKZGlza19ieXRlcxgMIAEoBBIXCg90b2tlbml6ZWRfY291bnQYDSABKAQSFQoNbGFzdF9yZWNvdmVyeRgOIAEoCRIrCghwcm9ncmVzcxgPIAEoCzIZLnF1aXJlLnYxLlJlYnVpbGRQcm9ncmVzcyJ3ChBHZW5lcmF0aW9uU3RhdHVzEg4KBm51bWJlchgBIAEoBBIMCgRmcm9tGAIgASgEEg8KB3Rocm91Z2gYAyABKAQSDgoGbGFnX21zGAQgASgEEiQKBXN0YW1wGAUgAygLMhUucXVpcmUudjEuU291cmNlU3RhbXAiOwoLU291cmNlU3RhbXASDQoFc2hhcmQYASABKAQSDAoEbm9kZRgCIAEoBBIPCgd0aHJvdWdoGAMgASgEIlAKD1JlYnVpbGRQcm9ncmVzcxISCgpkb25lX2NvdW50GAEgASgEEhMKC3RvdGFsX2NvdW50GAIgASgEEhQKDHJlbWFpbmluZ19tcxgDIAEoBCIUChJEcm9wSW5kZXhlc1JlcXVlc3QiFQoTRHJvcEluZGV4ZXNSZXNwb25zZSIXChVSZWJ1aWxkSW5kZXhlc1JlcXVlc3QiGAoWUmVidWlsZEluZGV4ZXNSZXNwb25zZSppCgtTZWFyY2hPcmRlchIcChhTRUFSQ0hfT1JERVJfVU5TUEVDSUZJRUQQABIdChlTRUFSQ0hfT1JERVJfTkVXRVNUX0ZJUlNUEAESHQoZU0VBUkNIX09SREVSX09MREVTVF9GSVJTVBACMvwCCg1TZWFyY2hTZXJ2aWNlEjsKBlNlYXJjaBIXLnF1aXJlLnYxLlNlYXJjaFJlcXVlc3QaGC5xdWlyZS52MS5TZWFyY2hSZXNwb25zZRI4CgVXYXRjaBIWLnF1aXJlLnYxLldhdGNoUmVxdWVzdBoXLnF1aXJlLnYxLldhdGNoUmVzcG9uc2USUwoOR2V0SW5kZXhTdGF0dXMSHy5xdWlyZS52MS5HZXRJbmRleFN0YXR1c1JlcXVlc3QaIC5xdWlyZS52MS5HZXRJbmRleFN0YXR1c1Jlc3BvbnNlEkoKC0Ryb3BJbmRleGVzEhwucXVpcmUudjEuRHJvcEluZGV4ZXNSZXF1ZXN0Gh0ucXVpcmUudjEuRHJvcEluZGV4ZXNSZXNwb25zZRJTCg5SZWJ1aWxkSW5kZXhlcxIfLnF1aXJlLnYxLlJlYnVpbGRJbmRleGVzUmVxdWVzdBogLnF1aXJlLnYxLlJlYnVpbGRJbmRleGVzUmVzcG9uc2VCN1o1Z2l0aHViLmNvbS9wYWxpc2FkZS1kb2NzL3F1aXJlL3Byb3RvL3F1aXJlL3YxO3F1aXJldjFiBnByb3RvMw", [file_quire_v1_quire]);
 
 /**
  * @generated from message quire.v1.SearchRequest
@@ -78,7 +78,7 @@ export type SearchRequest = Message<"quire.v1.SearchRequest"> & {
   limit: number;
 
   /**
-   * The previous page's next_page_token, with the same query and scope. The page has that
+   * The previous page's next_page_token, with the same query, scope, filter and order. The page has that
    * page's version, or the call fails with snapshot_too_old.
    *
    * @generated from field: bytes page_token = 8;
@@ -98,6 +98,18 @@ export type SearchRequest = Message<"quire.v1.SearchRequest"> & {
    * @generated from field: bool exact_scope = 10;
    */
   exactScope: boolean;
+
+  /**
+   * Restricts the hits and the totals. It changes neither the scores nor `unindexed`.
+   *
+   * @generated from field: quire.v1.SearchFilter filter = 11;
+   */
+  filter?: SearchFilter;
+
+  /**
+   * @generated from field: quire.v1.SearchOrder order = 12;
+   */
+  order: SearchOrder;
 };
 
 /**
@@ -106,6 +118,58 @@ export type SearchRequest = Message<"quire.v1.SearchRequest"> & {
  */
 export const SearchRequestSchema: GenMessage<SearchRequest> = /*@__PURE__*/
   messageDesc(file_quire_v1_search, 0);
+
+/**
+ * SearchFilter selects the objects that meet all of its conditions.
+ *
+ * @generated from message quire.v1.SearchFilter
+ */
+export type SearchFilter = Message<"quire.v1.SearchFilter"> & {
+  /**
+   * Up to 32 alternatives, such as "application/pdf" and "image/*". The case and the parameters of an object's type are ignored.
+   *
+   * @generated from field: repeated string content_types = 1;
+   */
+  contentTypes: string[];
+
+  /**
+   * Both are inclusive.
+   *
+   * @generated from field: uint64 min_size = 2;
+   */
+  minSize: bigint;
+
+  /**
+   * @generated from field: optional uint64 max_size = 3;
+   */
+  maxSize?: bigint;
+
+  /**
+   * write_time_ms is in the half-open interval [modified_since_ms, modified_before_ms).
+   *
+   * @generated from field: uint64 modified_since_ms = 4;
+   */
+  modifiedSinceMs: bigint;
+
+  /**
+   * @generated from field: optional uint64 modified_before_ms = 5;
+   */
+  modifiedBeforeMs?: bigint;
+
+  /**
+   * Pairs that the object's metadata contains exactly.
+   *
+   * @generated from field: map<string, string> metadata = 6;
+   */
+  metadata: { [key: string]: string };
+};
+
+/**
+ * Describes the message quire.v1.SearchFilter.
+ * Use `create(SearchFilterSchema)` to create a new message.
+ */
+export const SearchFilterSchema: GenMessage<SearchFilter> = /*@__PURE__*/
+  messageDesc(file_quire_v1_search, 1);
 
 /**
  * @generated from message quire.v1.SearchResponse
@@ -160,7 +224,7 @@ export type SearchResponse = Message<"quire.v1.SearchResponse"> & {
  * Use `create(SearchResponseSchema)` to create a new message.
  */
 export const SearchResponseSchema: GenMessage<SearchResponse> = /*@__PURE__*/
-  messageDesc(file_quire_v1_search, 1);
+  messageDesc(file_quire_v1_search, 2);
 
 /**
  * @generated from message quire.v1.SearchHit
@@ -201,6 +265,13 @@ export type SearchHit = Message<"quire.v1.SearchHit"> & {
    * @generated from field: repeated quire.v1.Highlight highlights = 6;
    */
   highlights: Highlight[];
+
+  /**
+   * As in ObjectInfo.
+   *
+   * @generated from field: uint64 write_time_ms = 7;
+   */
+  writeTimeMs: bigint;
 };
 
 /**
@@ -208,7 +279,7 @@ export type SearchHit = Message<"quire.v1.SearchHit"> & {
  * Use `create(SearchHitSchema)` to create a new message.
  */
 export const SearchHitSchema: GenMessage<SearchHit> = /*@__PURE__*/
-  messageDesc(file_quire_v1_search, 2);
+  messageDesc(file_quire_v1_search, 3);
 
 /**
  * Highlight is a matching part of a snippet, in bytes of UTF-8.
@@ -232,7 +303,7 @@ export type Highlight = Message<"quire.v1.Highlight"> & {
  * Use `create(HighlightSchema)` to create a new message.
  */
 export const HighlightSchema: GenMessage<Highlight> = /*@__PURE__*/
-  messageDesc(file_quire_v1_search, 3);
+  messageDesc(file_quire_v1_search, 4);
 
 /**
  * @generated from message quire.v1.WatchRequest
@@ -293,7 +364,7 @@ export type WatchRequest = Message<"quire.v1.WatchRequest"> & {
  * Use `create(WatchRequestSchema)` to create a new message.
  */
 export const WatchRequestSchema: GenMessage<WatchRequest> = /*@__PURE__*/
-  messageDesc(file_quire_v1_search, 4);
+  messageDesc(file_quire_v1_search, 5);
 
 /**
  * @generated from message quire.v1.WatchResponse
@@ -326,7 +397,7 @@ export type WatchResponse = Message<"quire.v1.WatchResponse"> & {
  * Use `create(WatchResponseSchema)` to create a new message.
  */
 export const WatchResponseSchema: GenMessage<WatchResponse> = /*@__PURE__*/
-  messageDesc(file_quire_v1_search, 5);
+  messageDesc(file_quire_v1_search, 6);
 
 /**
  * @generated from message quire.v1.WatchedTransaction
@@ -364,7 +435,7 @@ export type WatchedTransaction = Message<"quire.v1.WatchedTransaction"> & {
  * Use `create(WatchedTransactionSchema)` to create a new message.
  */
 export const WatchedTransactionSchema: GenMessage<WatchedTransaction> = /*@__PURE__*/
-  messageDesc(file_quire_v1_search, 6);
+  messageDesc(file_quire_v1_search, 7);
 
 /**
  * @generated from message quire.v1.Change
@@ -395,7 +466,7 @@ export type Change = Message<"quire.v1.Change"> & {
  * Use `create(ChangeSchema)` to create a new message.
  */
 export const ChangeSchema: GenMessage<Change> = /*@__PURE__*/
-  messageDesc(file_quire_v1_search, 7);
+  messageDesc(file_quire_v1_search, 8);
 
 /**
  * @generated from message quire.v1.GetIndexStatusRequest
@@ -408,7 +479,7 @@ export type GetIndexStatusRequest = Message<"quire.v1.GetIndexStatusRequest"> & 
  * Use `create(GetIndexStatusRequestSchema)` to create a new message.
  */
 export const GetIndexStatusRequestSchema: GenMessage<GetIndexStatusRequest> = /*@__PURE__*/
-  messageDesc(file_quire_v1_search, 8);
+  messageDesc(file_quire_v1_search, 9);
 
 /**
  * @generated from message quire.v1.GetIndexStatusResponse
@@ -432,7 +503,7 @@ export type GetIndexStatusResponse = Message<"quire.v1.GetIndexStatusResponse"> 
  * Use `create(GetIndexStatusResponseSchema)` to create a new message.
  */
 export const GetIndexStatusResponseSchema: GenMessage<GetIndexStatusResponse> = /*@__PURE__*/
-  messageDesc(file_quire_v1_search, 9);
+  messageDesc(file_quire_v1_search, 10);
 
 /**
  * @generated from message quire.v1.IndexPartitionStatus
@@ -533,7 +604,7 @@ export type IndexPartitionStatus = Message<"quire.v1.IndexPartitionStatus"> & {
  * Use `create(IndexPartitionStatusSchema)` to create a new message.
  */
 export const IndexPartitionStatusSchema: GenMessage<IndexPartitionStatus> = /*@__PURE__*/
-  messageDesc(file_quire_v1_search, 10);
+  messageDesc(file_quire_v1_search, 11);
 
 /**
  * @generated from message quire.v1.GenerationStatus
@@ -574,7 +645,7 @@ export type GenerationStatus = Message<"quire.v1.GenerationStatus"> & {
  * Use `create(GenerationStatusSchema)` to create a new message.
  */
 export const GenerationStatusSchema: GenMessage<GenerationStatus> = /*@__PURE__*/
-  messageDesc(file_quire_v1_search, 11);
+  messageDesc(file_quire_v1_search, 12);
 
 /**
  * SourceStamp says how far a generation has read one shard's change journal without a gap.
@@ -603,7 +674,7 @@ export type SourceStamp = Message<"quire.v1.SourceStamp"> & {
  * Use `create(SourceStampSchema)` to create a new message.
  */
 export const SourceStampSchema: GenMessage<SourceStamp> = /*@__PURE__*/
-  messageDesc(file_quire_v1_search, 12);
+  messageDesc(file_quire_v1_search, 13);
 
 /**
  * @generated from message quire.v1.RebuildProgress
@@ -632,7 +703,7 @@ export type RebuildProgress = Message<"quire.v1.RebuildProgress"> & {
  * Use `create(RebuildProgressSchema)` to create a new message.
  */
 export const RebuildProgressSchema: GenMessage<RebuildProgress> = /*@__PURE__*/
-  messageDesc(file_quire_v1_search, 13);
+  messageDesc(file_quire_v1_search, 14);
 
 /**
  * @generated from message quire.v1.DropIndexesRequest
@@ -645,7 +716,7 @@ export type DropIndexesRequest = Message<"quire.v1.DropIndexesRequest"> & {
  * Use `create(DropIndexesRequestSchema)` to create a new message.
  */
 export const DropIndexesRequestSchema: GenMessage<DropIndexesRequest> = /*@__PURE__*/
-  messageDesc(file_quire_v1_search, 14);
+  messageDesc(file_quire_v1_search, 15);
 
 /**
  * @generated from message quire.v1.DropIndexesResponse
@@ -658,7 +729,7 @@ export type DropIndexesResponse = Message<"quire.v1.DropIndexesResponse"> & {
  * Use `create(DropIndexesResponseSchema)` to create a new message.
  */
 export const DropIndexesResponseSchema: GenMessage<DropIndexesResponse> = /*@__PURE__*/
-  messageDesc(file_quire_v1_search, 15);
+  messageDesc(file_quire_v1_search, 16);
 
 /**
  * @generated from message quire.v1.RebuildIndexesRequest
@@ -671,7 +742,7 @@ export type RebuildIndexesRequest = Message<"quire.v1.RebuildIndexesRequest"> & 
  * Use `create(RebuildIndexesRequestSchema)` to create a new message.
  */
 export const RebuildIndexesRequestSchema: GenMessage<RebuildIndexesRequest> = /*@__PURE__*/
-  messageDesc(file_quire_v1_search, 16);
+  messageDesc(file_quire_v1_search, 17);
 
 /**
  * @generated from message quire.v1.RebuildIndexesResponse
@@ -684,7 +755,37 @@ export type RebuildIndexesResponse = Message<"quire.v1.RebuildIndexesResponse"> 
  * Use `create(RebuildIndexesResponseSchema)` to create a new message.
  */
 export const RebuildIndexesResponseSchema: GenMessage<RebuildIndexesResponse> = /*@__PURE__*/
-  messageDesc(file_quire_v1_search, 17);
+  messageDesc(file_quire_v1_search, 18);
+
+/**
+ * @generated from enum quire.v1.SearchOrder
+ */
+export enum SearchOrder {
+  /**
+   * The order of the query's kind.
+   *
+   * @generated from enum value: SEARCH_ORDER_UNSPECIFIED = 0;
+   */
+  UNSPECIFIED = 0,
+
+  /**
+   * By write_time_ms, and then by key.
+   *
+   * @generated from enum value: SEARCH_ORDER_NEWEST_FIRST = 1;
+   */
+  NEWEST_FIRST = 1,
+
+  /**
+   * @generated from enum value: SEARCH_ORDER_OLDEST_FIRST = 2;
+   */
+  OLDEST_FIRST = 2,
+}
+
+/**
+ * Describes the enum quire.v1.SearchOrder.
+ */
+export const SearchOrderSchema: GenEnum<SearchOrder> = /*@__PURE__*/
+  enumDesc(file_quire_v1_search, 0);
 
 /**
  * @generated from service quire.v1.SearchService

@@ -1,0 +1,95 @@
+package query
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/index/attributes"
+	"github.com/palisade-docs/quire/internal/index/bindings"
+	"github.com/palisade-docs/quire/internal/index/generation"
+	"github.com/palisade-docs/quire/internal/index/query/querypb"
+	"github.com/palisade-docs/quire/internal/index/segment"
+	"github.com/palisade-docs/quire/internal/rpc/admission"
+)
+
+// evaluation is the state of one request in one partition.
+type evaluation struct {
+	entryFilter
+	request     *querypb.PartitionRequest
+	response    *querypb.PartitionResponse
+	view        *bindings.View
+	workerCount int
+}
+
+// evaluateRequest fills response, whose version g covers.
+func (s *server) evaluateRequest(
+	ctx context.Context, selector generation.Selector, g *generation.Generation, request *querypb.PartitionRequest, response *querypb.PartitionResponse,
+) error {
+	if request.Limit == 0 && request.After != nil {
+		return nil // The request only renews the lease.
+	}
+	filter, err := attributes.NewFilter(request.Filter)
+	e := &evaluation{request: request, response: response, workerCount: 1, entryFilter: entryFilter{filter: filter}}
+	if err == nil && filter.HasMetadata() {
+		err = s.verifyMetadata(ctx, selector, g, e)
+	}
+	if err == nil {
+		s.processors.RunTask(func() { err = s.runEvaluation(ctx, selector, g, e) })
+	}
+	return err
+}
+
+// verifyMetadata sets e.view and prepares e.entryFilter for it. It holds no processor while it reads from the shards.
+func (s *server) verifyMetadata(ctx context.Context, selector generation.Selector, g *generation.Generation, e *evaluation) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, evaluationTimeout)
+	defer cancel()
+	s.processors.RunTask(func() {
+		e.view = g.Bindings.GetView(e.response.Version, selector.Range)
+		err = e.collectUnverifiedEntries(ctx, e.view, e.request.Glob)
+	})
+	if errors.Is(err, context.DeadlineExceeded) {
+		return newEvaluationTimeoutError()
+	} else if err != nil {
+		return err
+	}
+	return e.verifyEntries(ctx, s.objects, e.response.Version)
+}
+
+func newEvaluationTimeoutError() error {
+	return errcode.New(errcode.TooLarge, "the query ran for more than %v; narrow its scope or make it more specific", evaluationTimeout)
+}
+
+func (s *server) runEvaluation(ctx context.Context, selector generation.Selector, g *generation.Generation, e *evaluation) (err error) {
+	defer prometheus.NewTimer(s.evaluationSeconds.WithLabelValues(selector.Kind.String())).ObserveDuration()
+	ctx, cancel := context.WithTimeout(ctx, evaluationTimeout)
+	defer cancel()
+	if e.view == nil {
+		e.view = g.Bindings.GetView(e.response.Version, selector.Range)
+	}
+	if needsFullScan(e.request) {
+		ticket := s.acquireExtraWorkers(getRequestFlow(e.request), e.view)
+		defer s.workers.Release(ticket)
+		e.workerCount += int(ticket.GetCost() / admission.SlotCost)
+	}
+	earlierReadDuration := segment.SumSlowReadDurations(g.Segments)
+	if selector.Kind == generation.KindText {
+		err = s.evaluateText(ctx, g, e)
+	} else {
+		err = e.evaluatePath(ctx)
+	}
+	switch {
+	case errors.Is(err, segment.ErrCorrupt):
+		s.catalog.ReportCorruption(selector.PartitionID, err)
+		return errcode.New(errcode.IndexUnavailable, "the text index is damaged and will be rebuilt: %v", err)
+	case errors.Is(err, context.DeadlineExceeded):
+		if duration := segment.SumSlowReadDurations(g.Segments) - earlierReadDuration; duration > evaluationTimeout/2 {
+			return errcode.New(errcode.IndexUnavailable, "reads of the text index stalled for %v; retry, and check the node's disk", duration.Round(time.Millisecond))
+		}
+		return newEvaluationTimeoutError()
+	}
+	return err
+}
