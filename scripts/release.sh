@@ -33,25 +33,15 @@ commit_time=$(git log -1 --format=%ct)
 # An empty value would fall back to the user's `go env` file.
 export CGO_ENABLED=0 GOFLAGS=-mod=readonly GOWORK=off GOAMD64=v1 GOARM64=v8.0
 
-# copy_licenses copies the licence files of Go and of each linked module into the directory $1.
-copy_licenses() {
-  { echo "go $(go env GOROOT)"; go list -deps -f '{{with .Module}}{{if not .Main}}{{.Path}} {{.Dir}}{{end}}{{end}}' ./cmd/...; } |
-    sort -u | while read -r module module_directory; do
-      mkdir -p "$1/$module"
-      find "$module_directory/" -maxdepth 1 -type f \( -iname 'licen[cs]e*' -o -iname 'copying*' -o -iname 'notice*' \) \
-        -exec install -m 644 {} "$1/$module/" \;
-    done
-}
-
 archives=()
 for target in "${targets[@]}"; do
   export GOOS=${target%/*} GOARCH=${target#*/}
   staging_directory=$work_directory/staging
   go build -trimpath -buildvcs=true -ldflags='-s -w' -o "$staging_directory/bin/" ./cmd/...
   release=$(go version -m "$staging_directory/bin/quire" | awk '$1 == "mod" { print $3 }')
-  cp -R LICENSE README.md CHANGELOG.md docs deploy examples licenses "$staging_directory/"
+  cp -R LICENSE README.md CHANGELOG.md docs deploy examples "$staging_directory/"
   git archive HEAD 'proto/*.proto' | "$tar_command" --extract --directory "$staging_directory"
-  copy_licenses "$staging_directory/licenses"
+  scripts/copy-licenses.sh "$staging_directory/licenses"
 
   name=quire-$release-$GOOS-$GOARCH
   mv "$staging_directory" "$work_directory/$name"
