@@ -29,9 +29,14 @@ type changeTime struct {
 	appendDeadline time.Time
 }
 
+// GetWallTimeMs returns the Unix time that a commit would give its objects.
+func (g *Gateway) GetWallTimeMs(ctx context.Context) uint64 {
+	return g.config.Sequencer.GetWallTimeMs(ctx)
+}
+
 // newChangeTime returns the time at delay from now.
 func (g *Gateway) newChangeTime(ctx context.Context, delay time.Duration) changeTime {
-	unixMs := g.config.Sequencer.GetWallTimeMs(ctx)
+	unixMs := g.GetWallTimeMs(ctx)
 	return changeTime{appendDeadline: time.Now().Add(delay + commitTimeout), unixMs: unixMs + uint64(delay.Milliseconds())}
 }
 

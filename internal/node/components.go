@@ -20,6 +20,7 @@ import (
 	"github.com/palisade-docs/quire/internal/data/collector"
 	"github.com/palisade-docs/quire/internal/data/shard"
 	"github.com/palisade-docs/quire/internal/gateway"
+	"github.com/palisade-docs/quire/internal/gateway/actionlog"
 	"github.com/palisade-docs/quire/internal/gateway/historyservice"
 	"github.com/palisade-docs/quire/internal/gateway/publicapi"
 	"github.com/palisade-docs/quire/internal/gateway/tokenregistry"
@@ -209,6 +210,7 @@ func (n *Node) startComponents(env environment.Environment, fence *membership.Fe
 	n.public.SetBackend(&publicapi.Backend{
 		Gateway: commitGateway, Client: controllerClient, Registry: tokens, Aggregator: aggregator, NodeID: env.NodeID, View: routingEnv.View,
 		Service:      historyservice.New(commitGateway, shards, routingEnv.View),
+		ActionLog:    actionlog.New(commitGateway, shards, routingEnv.View, env.Logger),
 		UsageService: usageservice.New(commitGateway, shards),
 		Searcher:     query.NewCoordinator(routingEnv, shards, blobs, extractor, commitGateway.ChooseSnapshot), IndexAdmin: builder.NewAdmin(env),
 	})

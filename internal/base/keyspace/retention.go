@@ -20,6 +20,9 @@ const (
 	MaxRetentionPrefixBytes = MaxKeyBytes - max(len(RetentionRulePrefix), len(PurgePrefix))
 )
 
+// ActionPrefix starts the records of administrative calls. See package actionlog.
+const ActionPrefix = HiddenPrefix + "/actions/"
+
 // RetentionRange has the keys whose commits every shard replica receives.
 var RetentionRange = NewPrefixRange(retentionPrefix)
 

@@ -34,6 +34,8 @@ func (r Reader) RunQuery(keyRange keyspace.Range, query *retentionpb.Query) (res
 		result, err = r.listDeletes(keyRange, query.Through)
 	case *retentionpb.Query_VersionScan:
 		result, err = r.scanVersions(keyRange, query.Through, kind.VersionScan)
+	case *retentionpb.Query_WriteScan:
+		result, err = r.scanWrites(keyRange, query.Through, kind.WriteScan)
 	case *retentionpb.Query_ExportsAfter:
 		result, err = r.exportArchive(keyRange, kind.ExportsAfter, query.Through)
 	default:
@@ -103,10 +105,7 @@ func (r Reader) listDeletes(keyRange keyspace.Range, through keyspace.Version) (
 		}
 		return ""
 	})
-	result.Events = slices.DeleteFunc(result.Events, func(event *retentionpb.Event) bool {
-		covered, err := r.Table.findCoverage(GetKeyRange(event.Key), r.NowMs)
-		return err != nil || !covered.retainsRow(&row{version: event.Version, timeMs: event.TimeMs})
-	})
+	result.Events = slices.DeleteFunc(result.Events, r.hasExpired)
 	return result, err
 }
 

@@ -213,6 +213,8 @@ func (p fencedPrefix) overlapsRequest(request any) (overlaps, hasKeys bool) {
 		return slices.ContainsFunc(request.Keys, p.containsKey), true
 	case *quirev1.WatchRequest:
 		return p.overlapsPrefix(request.Prefix), true
+	case *quirev1.ListWritesRequest:
+		return p.overlapsPrefix(request.Prefix), true
 	case *quirev1.ListChangesRequest:
 		return p.overlapsPrefix(request.Prefix), true
 	case *quirev1.ScanVersionsRequest:

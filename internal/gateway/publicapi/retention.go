@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"net/url"
-	"slices"
 	"strconv"
 	"time"
 
@@ -22,6 +21,8 @@ func (s *Server) routeHistoryMethods() {
 	routeMethod(s, api.ListVersions, (*Backend).ListVersions)
 	routeMethod(s, api.ScanVersions, (*Backend).ScanVersions)
 	routeMethod(s, api.ListChanges, (*Backend).ListChanges)
+	routeMethod(s, api.ListWrites, (*Backend).ListWrites)
+	routeMethod(s, api.ListAdminActions, (*Backend).ListAdminActions)
 	routeMethod(s, api.PurgeHistory, (*Backend).PurgeHistory)
 	routeMethod(s, api.ExportHistory, (*Backend).ExportHistory)
 	routeMethod(s, api.ImportHistory, (*Backend).importHistory)
@@ -60,6 +61,10 @@ func (s scope) confineChanges(request *quirev1.ListChangesRequest) error {
 	return s.checkKey("prefix", request.Prefix)
 }
 
+func (s scope) confineWrites(request *quirev1.ListWritesRequest) error {
+	return s.checkKey("prefix", request.Prefix)
+}
+
 func (s scope) confineVersions(request *quirev1.ListVersionsRequest) error {
 	for _, cursor := range request.Cursors {
 		if err := s.checkKey("cursor key", cursor.GetKey()); err != nil {
@@ -70,13 +75,17 @@ func (s scope) confineVersions(request *quirev1.ListVersionsRequest) error {
 }
 
 // checkRetentionWrites keeps a token that can overwrite objects from erasing their history too, and from changing
-// quotas. A restore writes the retentions and quotas of its backup.
+// quotas, and an administrator from changing the audit log. A restore writes all three from its backup.
 func (b *Backend) checkRetentionWrites(ctx context.Context, writes []*quirev1.Write) error {
-	if !slices.ContainsFunc(writes, mayWriteRetention) {
+	var rights auth.Rights
+	for _, write := range writes {
+		rights |= getHiddenWriteRights(write)
+	}
+	if rights == 0 {
 		return nil
 	}
 	principal, _ := auth.GetPrincipal(ctx)
-	refusal := principal.CheckRights(auth.RightAdmin)
+	refusal := principal.CheckRights(rights)
 	if refusal == nil {
 		return nil
 	}
@@ -86,17 +95,21 @@ func (b *Backend) checkRetentionWrites(ctx context.Context, writes []*quirev1.Wr
 	return refusal
 }
 
-// mayWriteRetention is false for the versioning rule of a bucket, which cannot shorten an administrator's retention.
-func mayWriteRetention(write *quirev1.Write) bool {
+// getHiddenWriteRights returns 0 for the versioning rule of a bucket, which cannot shorten an administrator's retention.
+func getHiddenWriteRights(write *quirev1.Write) (rights auth.Rights) {
 	if _, isVersioning := keyspace.ParseVersioningRuleKey(cmp.Or(write.GetPut().GetKey(), write.GetDelete().GetKey())); isVersioning {
-		return false
+		return 0
 	}
 	for _, name := range [...]string{write.GetPut().GetKey(), write.GetDelete().GetKey(), write.GetMove().GetFrom(), write.GetMove().GetTo(), write.GetCopy().GetTo()} {
-		if keyspace.IsHidden(name) && slices.ContainsFunc([]keyspace.Range{keyspace.RetentionRange, keyspace.QuotaRange}, keyspace.NewPrefixRange(name).Overlaps) {
-			return true
+		if !keyspace.IsHidden(name) {
+			continue
+		} else if written := keyspace.NewPrefixRange(name); written.Overlaps(keyspace.NewPrefixRange(keyspace.ActionPrefix)) {
+			rights |= auth.RightRoot
+		} else if written.Overlaps(keyspace.RetentionRange) || written.Overlaps(keyspace.QuotaRange) {
+			rights |= auth.RightAdmin
 		}
 	}
-	return false
+	return rights
 }
 
 // resolveSnapshotParameter returns the version that the query parameter "snapshot" names for key, or 0 without one.

@@ -64,6 +64,7 @@ var rules = map[string]rule{
 	api.ListVersions.GetName(): {rights: auth.RightRead, confineRequest: adaptCheck(scope.confineVersions)},
 	api.ScanVersions.GetName(): {rights: auth.RightRead, confineRequest: adaptCheck(scope.confineVersionScan)},
 	api.ListChanges.GetName():  {rights: auth.RightRead, confineRequest: adaptCheck(scope.confineChanges)},
+	api.ListWrites.GetName():   {rights: auth.RightRead, confineRequest: adaptCheck(scope.confineWrites)},
 	api.SetRetention.GetName(): {rights: auth.RightAdmin},
 	api.PurgeHistory.GetName(): {rights: auth.RightAdmin},
 	// Backend.listRetentions checks the rights.
@@ -79,6 +80,7 @@ var rules = map[string]rule{
 	api.GetIndexStatus.GetName():   {rights: auth.RightStatus},
 	api.GetStatistics.GetName():    {rights: auth.RightStatus},
 
+	api.ListAdminActions.GetName(): {rights: auth.RightAdmin},
 	api.DropIndexes.GetName():      {rights: auth.RightAdmin},
 	api.RebuildIndexes.GetName():   {rights: auth.RightAdmin},
 	api.ConfigureCluster.GetName(): {rights: auth.RightAdmin},

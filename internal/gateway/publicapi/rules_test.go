@@ -69,9 +69,9 @@ func TestEveryTextFieldOfAnObjectRequestIsReviewed(t *testing.T) {
 		ResolveVersionsRequest.keys
 		ListQuotasRequest.prefix ListQuotasRequest.start GetUsageRequest.prefix ListUsageRequest.prefix ListUsageRequest.start
 		ResolveTimeRequest.prefix ResolveTimeRequest.key ListVersionsRequest.key VersionCursor.key ListRetentionsRequest.prefix ListChangesRequest.prefix
-		ScanVersionsRequest.prefix ScanVersionsRequest.key`)
+		ScanVersionsRequest.prefix ScanVersionsRequest.key ListWritesRequest.prefix`)
 	boundedByConfinedField := strings.Fields(`List.start WatchRequest.start_key SearchRequest.path SearchRequest.text SearchRequest.page_token Transfer.sealed_source
-		ListRetentionsRequest.start ListChangesRequest.start PastSource.start ScanVersionsRequest.start ScanVersionsRequest.delimiter`)
+		ListRetentionsRequest.start ListChangesRequest.start PastSource.start ScanVersionsRequest.start ScanVersionsRequest.delimiter ListWritesRequest.start ListWritesRequest.principal`)
 	scopedToPrincipal := strings.Fields(`CommitRequest.id GetOutcomeRequest.id ResolveOutcomeRequest.id PinSnapshotRequest.pin_id
 		UnpinSnapshotRequest.pin_id Put.upload_handle ReadBodyRequest.upload_handle UploadPartRequest.previous_part
 		FinishUploadRequest.parts RenewUploadRequest.handle_or_part TakeTurnRequest.lease`)

@@ -18,6 +18,7 @@ import (
 	"github.com/palisade-docs/quire/internal/cluster/statistics"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/gateway"
+	"github.com/palisade-docs/quire/internal/gateway/actionlog"
 	"github.com/palisade-docs/quire/internal/gateway/historyservice"
 	"github.com/palisade-docs/quire/internal/gateway/tokenregistry"
 	"github.com/palisade-docs/quire/internal/gateway/usageservice"
@@ -36,6 +37,7 @@ type Backend struct {
 	*tokenregistry.Registry
 	*statistics.Aggregator
 	*historyservice.Service
+	*actionlog.ActionLog
 	*usageservice.UsageService
 	Searcher
 	IndexAdmin
@@ -156,6 +158,7 @@ func NewServer(config Config) *Server {
 func (s *Server) SetBackend(backend *Backend) {
 	s.framed.SetIdentity(backend.View.GetState().Map.ClusterId, backend.NodeID)
 	s.backend.Store(backend)
+	s.tasks.Start(backend.RunCommits)
 	s.tasks.StartPeriodic(latewrite.PauseCheckInterval, func(context.Context) { s.objects.estimateArrival() })
 }
 
@@ -182,7 +185,7 @@ func handleMethod[Request, Response any, RequestPointer transport.MessagePointer
 	s *Server, method transport.Method[Request, Response, RequestPointer, ResponsePointer],
 	handler func(context.Context, *Request) (*Response, error),
 ) handlerFunc[Request, Response] {
-	handler = guardHandler(s, method.GetName(), fenceHandler(s, handler))
+	handler = guardHandler(s, method.GetName(), auditHandler(s, method.GetName(), fenceHandler(s, handler)))
 	method.Handle(s.framed, handler)
 	added := newEndpoint(method.GetName(), newMessageShape(any(new(Request)).(proto.Message).ProtoReflect().Descriptor()))
 	s.endpoints[added.name] = added

@@ -17,5 +17,8 @@ var (
 	ListChanges    = transport.NewMethod[quirev1.ListChangesRequest, quirev1.ListChangesResponse](historyService+"ListChanges", transport.LaneBulk)
 	ExportHistory  = transport.NewMethod[quirev1.ExportHistoryRequest, quirev1.ExportHistoryResponse](historyService+"ExportHistory", transport.LaneBulk)
 	ImportHistory  = transport.NewMethod[quirev1.ImportHistoryRequest, quirev1.ImportHistoryResponse](historyService+"ImportHistory", transport.LaneBulk)
+	ListWrites     = transport.NewMethod[quirev1.ListWritesRequest, quirev1.ListWritesResponse](historyService+"ListWrites", transport.LaneBulk)
 	PurgeHistory   = transport.NewMethod[quirev1.PurgeHistoryRequest, quirev1.PurgeHistoryResponse](historyService+"PurgeHistory", transport.LaneCommit)
+
+	ListAdminActions = transport.NewMethod[quirev1.ListAdminActionsRequest, quirev1.ListAdminActionsResponse](historyService+"ListAdminActions", transport.LaneBulk)
 )

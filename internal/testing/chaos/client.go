@@ -56,7 +56,7 @@ func (c *Client) ReadSnapshot(ctx context.Context, snapshot *quire.Snapshot, que
 }
 
 // readAllObjects records a final read of every key and body under prefix.
-func (c *Client) readAllObjects(ctx context.Context, prefix string) *history.Operation {
+func (c *Client) readAllObjects(ctx context.Context, prefix string, isRetained bool) *history.Operation {
 	operation := c.beginOperation(history.KindFinalRead)
 	operation.IsFresh = true
 	snapshot, err := c.store.Snapshot(ctx, quire.PinOnlyPrefix(prefix))
@@ -70,6 +70,9 @@ func (c *Client) readAllObjects(ctx context.Context, prefix string) *history.Ope
 			gets = append(gets, history.Query{Key: object.Key, WithBody: true})
 		}
 		err = performQueries(ctx, snapshot, operation, gets)
+	}
+	if err == nil && isRetained {
+		operation.ActionVersions, err = c.listActionVersions(ctx)
 	}
 	return c.recorder.recordOperation(operation, err)
 }

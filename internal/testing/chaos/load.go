@@ -283,7 +283,7 @@ func (l *Load) ReadAllObjects(ctx context.Context, addresses ...string) error {
 				return failed
 			}
 		}
-		if read := client.readAllObjects(ctx, l.options.Prefix); read.Error != "" {
+		if read := client.readAllObjects(ctx, l.options.Prefix, l.options.IsRetained); read.Error != "" {
 			return read
 		}
 		return nil

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/testing/history"
 )
@@ -52,6 +53,17 @@ func (c *Client) listChanges(ctx context.Context, prefix string, after uint64) {
 		_, err = collectPastWrites(operation.Past, changes.Changes)
 	}
 	c.recorder.recordOperation(operation, err)
+}
+
+// listActionVersions returns the commits of the audit log, which a retention enables.
+func (c *Client) listActionVersions(ctx context.Context) (versions []uint64, err error) {
+	for record, err := range c.store.Scan(ctx, keyspace.ActionPrefix) {
+		if err != nil {
+			return nil, err
+		}
+		versions = append(versions, record.Version)
+	}
+	return versions, nil
 }
 
 func collectPastWrites(past *history.Past, writes iter.Seq2[quire.ObjectVersion, error]) (firstTime time.Time, err error) {

@@ -22,6 +22,8 @@ type checker struct {
 	transactionByID map[string]*transaction
 	// commitVersions holds the versions of the recorded commits in ascending order.
 	commitVersions []uint64
+	// actionVersions holds those of Operation.ActionVersions.
+	actionVersions []uint64
 	// writtenKeys holds the keys of each commit of commitVersions.
 	writtenKeys [][]*keyHistory
 	// termsByHash holds the terms of each text body.
@@ -68,6 +70,7 @@ func Check(source io.ReadSeeker, versionGaps ...VersionGap) (*Report, error) {
 func (c *checker) collectOperation(operation *Operation) {
 	c.countOperation(operation)
 	c.timeline.addObservation(operation)
+	c.actionVersions = append(c.actionVersions, operation.ActionVersions...)
 	if operation.End > c.lastOperation.End {
 		c.lastOperation = operation
 	}

@@ -43,7 +43,10 @@ func (c *checker) replayCommits() {
 
 // checkGap takes versions (after, through] that evidence proves to exist and that no commit has.
 func (c *checker) checkGap(evidence *Operation, after, through uint64) {
-	if after = c.skipVersionGaps(after); c.header.IsExclusive && through > after {
+	for after = c.skipVersionGaps(after); slices.Contains(c.actionVersions, after+1); {
+		after = c.skipVersionGaps(after + 1)
+	}
+	if c.header.IsExclusive && through > after {
 		c.addViolation(RuleDenseVersions, evidence, "versions %d to %d belong to no transaction that is known to have committed", after+1, through)
 	}
 }

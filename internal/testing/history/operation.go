@@ -98,6 +98,8 @@ type Operation struct {
 	Search  *Search `json:"search,omitempty"`
 	Watch   *Watch  `json:"watch,omitempty"`
 	Past    *Past   `json:"past,omitempty"`
+	// ActionVersions, in a final read, are the commits in which the cluster recorded administrative calls.
+	ActionVersions []uint64 `json:"action_versions,omitempty"`
 
 	ID             string `json:"id,omitempty"`
 	IdempotencyKey string `json:"idempotency_key,omitempty"`

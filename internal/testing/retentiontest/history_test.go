@@ -9,7 +9,6 @@ import (
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
-	"github.com/palisade-docs/quire/internal/rpc/api"
 )
 
 func TestVersionsAndChangesFollowMoves(t *testing.T) {
@@ -49,10 +48,7 @@ func TestVersionsAndChangesFollowMoves(t *testing.T) {
 }
 
 func (f *fixture) connectWithToken(prefix string) *quire.Client {
-	config := f.cluster.GetClientConfig()
-	config.Token = requireValue(f.client.CreateToken(f.Context(), quire.TokenOptions{Prefix: prefix})).Secret
-	client := requireValue(quire.Connect(api.WithHiddenWrites(f.Context()), config))
-	f.Cleanup(func() { _ = client.Close() })
+	client, _ := f.connectWithOptions(quire.TokenOptions{Prefix: prefix})
 	return client
 }
 

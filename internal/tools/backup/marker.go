@@ -125,7 +125,10 @@ func (r *restorer) deleteKeys(ctx context.Context, prefix string, checkPrecondit
 				return err
 			}
 			for _, entry := range listing.Entries {
-				tx.Delete(entry.Key)
+				// The cluster's own administrative calls stay in its audit log, beside those of the backup.
+				if !strings.HasPrefix(entry.Key, keyspace.ActionPrefix) {
+					tx.Delete(entry.Key)
+				}
 			}
 			if nextStart = listing.NextStart; checkPrecondition == nil || len(listing.Entries) == 0 {
 				return nil

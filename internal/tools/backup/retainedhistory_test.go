@@ -143,6 +143,14 @@ func TestHistorySurvivesTwoGenerationsOfBackups(t *testing.T) {
 			requireError(t, discardResult(destination.SnapshotAt(t.Context(), lostVersion)), quire.ErrSnapshotTooOld)
 			source = destination
 		}
+		var methods []string
+		for action, err := range source.ListAdminActions(t.Context(), quire.ActionFilter{}) {
+			requireNoError(t, err)
+			methods = append(methods, action.Method)
+		}
+		if expected := strings.Fields("SetRetention" + strings.Repeat(" SetRetention SetRestoreFence", 2)); !slices.Equal(methods, expected) {
+			t.Errorf("the audit log has %q, expected %q", methods, expected)
+		}
 	})
 }
 

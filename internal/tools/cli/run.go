@@ -89,7 +89,7 @@ Exit codes: 0 success; 1 any other error; 2 usage; 3 aborted; 4 refused, with no
 		inv.newImportCommand(), inv.newExportCommand(), inv.newTransactionCommand(), inv.newOutcomeCommand())
 	addCommandGroup(root, "Search and changes", inv.newSearchCommand(), inv.newWatchCommand(), inv.newIndexCommand())
 	addCommandGroup(root, "History",
-		inv.newRetentionCommand(), inv.newVersionsCommand(), inv.newChangesCommand(), inv.newRevertCommand(), inv.newPurgeCommand())
+		inv.newRetentionCommand(), inv.newVersionsCommand(), inv.newChangesCommand(), inv.newAuditCommand(), inv.newRevertCommand(), inv.newPurgeCommand())
 	addCommandGroup(root, "Backups", inv.newBackupCommand(), inv.newRestoreCommand())
 	addCommandGroup(root, "Clusters",
 		inv.newDemoCommand(), inv.newDevCommand(), inv.newServerCommand(), inv.newExtractorCommand(), inv.newClusterCommand(), inv.newTokenCommand(), inv.newUsageCommand(), inv.newQuotaCommand())

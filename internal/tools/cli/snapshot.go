@@ -65,32 +65,18 @@ func (f *pointFlag) resolveVersion(ctx context.Context, resolveTime timeResolver
 	return resolveTime(ctx, keyOrPrefix, f.instant)
 }
 
-// advanceToRetainedVersion replaces a version that `versions` lists for key, and that precedes the history, with the
-// last version at which key had that object. The caller's own read reports any other refusal.
+// advanceToRetainedVersion replaces the version of key's current object, which `versions` lists also without a retention,
+// with the latest one if it is too old. The caller's own read reports any other refusal.
 func (f *pointFlag) advanceToRetainedVersion(ctx context.Context, client *quire.Client, key string) error {
-	version := quire.Version(f.version)
-	if version == 0 {
+	version, reads := quire.Version(f.version), quire.Reads{Stats: []string{key}}
+	if _, err := client.ReadAt(ctx, version, reads); !errors.Is(err, quire.ErrSnapshotTooOld) {
 		return nil
 	}
-	if _, err := client.ReadAt(ctx, version, quire.Reads{Stats: []string{key}}); !errors.Is(err, quire.ErrSnapshotTooOld) {
-		return nil
+	latest, err := client.Read(ctx, reads)
+	if err == nil && latest.Stats[0] != nil && latest.Stats[0].Version == version {
+		f.version = versionFlag(latest.Version)
 	}
-	latest, err := client.Read(ctx, quire.Reads{})
-	if err != nil {
-		return err
-	}
-	lastVersion := latest.Version
-	for written, err := range client.ListVersions(ctx, key) {
-		switch {
-		case err != nil || written.Version < version:
-			return err
-		case written.Version > version && (written.Key == key || written.MovedFrom == key):
-			lastVersion = written.Version - 1
-		case written.Version == version && written.Key == key:
-			f.version = versionFlag(lastVersion)
-		}
-	}
-	return nil
+	return err
 }
 
 func (f *pointFlag) openSnapshot(ctx context.Context, client *quire.Client, resolveTime timeResolver, keyOrPrefix string) (*quire.Snapshot, error) {

@@ -27,26 +27,23 @@ type objectVersionJSON struct {
 	MovedFrom string        `json:"moved_from"`
 }
 
-func newObjectVersionJSON(written quire.ObjectVersion) objectVersionJSON {
-	converted := objectVersionJSON{
+func describeObjectVersion(written quire.ObjectVersion) (jsonValue any, line string) {
+	converted, size := objectVersionJSON{
 		Key: written.Key, Version: written.Version, Time: written.Time.Format(timeLayout), Principal: written.Principal,
 		IsDeleted: written.IsDeleted, Size: written.Size, MovedFrom: written.MovedFrom,
-	}
+	}, "deleted"
 	if !written.IsDeleted {
-		converted.SHA256 = hex.EncodeToString(written.SHA256[:])
+		converted.SHA256, size = hex.EncodeToString(written.SHA256[:]), fmt.Sprint(written.Size)
 	}
-	return converted
+	return converted, fmt.Sprintf("%d  %s  %s  %12s  %s%s\n",
+		written.Version, converted.Time, cmp.Or(escapeText(written.Principal), "-"), size, escapeText(written.Key), formatMoveSource(written.MovedFrom))
 }
 
-func (v objectVersionJSON) formatLine() string {
-	size, source := fmt.Sprint(v.Size), ""
-	if v.IsDeleted {
-		size = "deleted"
+func formatMoveSource(key string) string {
+	if key == "" {
+		return ""
 	}
-	if v.MovedFrom != "" {
-		source = "  moved from " + escapeText(v.MovedFrom)
-	}
-	return fmt.Sprintf("%d  %s  %s  %12s  %s%s\n", v.Version, v.Time, cmp.Or(escapeText(v.Principal), "-"), size, escapeText(v.Key), source)
+	return "  moved from " + escapeText(key)
 }
 
 func (inv *invocation) newVersionsCommand() *cobra.Command {
@@ -60,7 +57,7 @@ The columns are version, time, principal, size and key. "quire get KEY --at VERS
 	}
 	inv.setClientAction(command, func(ctx context.Context, client *quire.Client, args []string) error {
 		emptyErr := errcode.New(errcode.NotFound, "key %q does not exist and has no retained version", args[0])
-		return inv.printObjectVersions(`{"versions":[`, client.ListVersions(ctx, args[0]), emptyErr)
+		return printSequence(inv, `{"versions":[`, client.ListVersions(ctx, args[0]), describeObjectVersion, emptyErr)
 	})
 	return command
 }
@@ -84,7 +81,7 @@ The columns are those of "quire versions". Pass the reported version as --from o
 		}
 		changes, err := client.ListChanges(ctx, args[0], after)
 		if err == nil {
-			err = inv.printObjectVersions(fmt.Sprintf(`{"version":%d,"changes":[`, changes.Version), changes.Changes, nil)
+			err = printSequence(inv, fmt.Sprintf(`{"version":%d,"changes":[`, changes.Version), changes.Changes, describeObjectVersion, nil)
 		}
 		if err == nil && !inv.isJSON {
 			fmt.Fprintf(inv.stderr, "Complete through version %d\n", changes.Version)
@@ -94,9 +91,9 @@ The columns are those of "quire versions". Pass the reported version as --from o
 	return command
 }
 
-// printObjectVersions streams versions as lines, or as the JSON array that jsonStart opens. Without any, it returns
+// printSequence streams items as lines, or as the JSON array that jsonStart opens. Without any, it returns
 // emptyErr unless that is nil. After a late failure the JSON stays unterminated, so no parser accepts a part.
-func (inv *invocation) printObjectVersions(jsonStart string, versions iter.Seq2[quire.ObjectVersion, error], emptyErr error) error {
+func printSequence[Item any](inv *invocation, jsonStart string, items iter.Seq2[Item, error], describeItem func(Item) (jsonValue any, line string), emptyErr error) error {
 	output, separator, byteCount := bufio.NewWriterSize(inv.stdout, listingBufferBytes), "", 0
 	writeText := func(text string) {
 		byteCount += len(text)
@@ -106,9 +103,10 @@ func (inv *invocation) printObjectVersions(jsonStart string, versions iter.Seq2[
 		writeText(jsonStart)
 	}
 	var encoded bytes.Buffer
-	for written, err := range versions {
-		if encoded.Reset(); err == nil {
-			err = newJSONEncoder(&encoded).Encode(newObjectVersionJSON(written))
+	for item, err := range items {
+		jsonValue, line := describeItem(item)
+		if encoded.Reset(); err == nil && inv.isJSON {
+			err = newJSONEncoder(&encoded).Encode(jsonValue)
 		}
 		switch {
 		case err != nil:
@@ -117,7 +115,7 @@ func (inv *invocation) printObjectVersions(jsonStart string, versions iter.Seq2[
 		case inv.isJSON:
 			writeText(separator + string(bytes.TrimSpace(encoded.Bytes())))
 		default:
-			writeText(newObjectVersionJSON(written).formatLine())
+			writeText(line)
 		}
 		separator, emptyErr = ",", nil
 	}

@@ -1312,6 +1312,465 @@ func (*ImportHistoryResponse) Descriptor() ([]byte, []int) {
 	return file_proto_quire_v1_history_proto_rawDescGZIP(), []int{20}
 }
 
+type ListWritesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One retention must cover it.
+	Prefix string `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// The writes above this version, which must be within the retention. 0 selects all that are retained.
+	After uint64 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
+	// The highest version. 0 takes a fresh snapshot.
+	Through uint64 `protobuf:"varint,3,opt,name=through,proto3" json:"through,omitempty"`
+	// "root" or an access key id. Empty selects all.
+	Principal string `protobuf:"bytes,4,opt,name=principal,proto3" json:"principal,omitempty"`
+	// For later pages: the previous page's next_start and next_start_after, together with its `through` or a lower one.
+	Start      []byte `protobuf:"bytes,5,opt,name=start,proto3" json:"start,omitempty"`
+	StartAfter uint64 `protobuf:"varint,6,opt,name=start_after,json=startAfter,proto3" json:"start_after,omitempty"`
+	// Also omits the writes through this version, which may be outside the retention.
+	SkipThrough   uint64 `protobuf:"varint,7,opt,name=skip_through,json=skipThrough,proto3" json:"skip_through,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListWritesRequest) Reset() {
+	*x = ListWritesRequest{}
+	mi := &file_proto_quire_v1_history_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListWritesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListWritesRequest) ProtoMessage() {}
+
+func (x *ListWritesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_quire_v1_history_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListWritesRequest.ProtoReflect.Descriptor instead.
+func (*ListWritesRequest) Descriptor() ([]byte, []int) {
+	return file_proto_quire_v1_history_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *ListWritesRequest) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *ListWritesRequest) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *ListWritesRequest) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *ListWritesRequest) GetPrincipal() string {
+	if x != nil {
+		return x.Principal
+	}
+	return ""
+}
+
+func (x *ListWritesRequest) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *ListWritesRequest) GetStartAfter() uint64 {
+	if x != nil {
+		return x.StartAfter
+	}
+	return 0
+}
+
+func (x *ListWritesRequest) GetSkipThrough() uint64 {
+	if x != nil {
+		return x.SkipThrough
+	}
+	return 0
+}
+
+// AuditedWrite is one write of one key. A move is a delete, and a write with moved_from.
+type AuditedWrite struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Key     string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Version uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	TimeMs  uint64                 `protobuf:"varint,3,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// "root", or the access key id of a token or of the first one that it replaces.
+	Principal string `protobuf:"bytes,4,opt,name=principal,proto3" json:"principal,omitempty"`
+	// "create", "overwrite" or "delete".
+	Operation string `protobuf:"bytes,5,opt,name=operation,proto3" json:"operation,omitempty"`
+	// Empty if the source is outside the prefix of the caller's token.
+	MovedFrom     string `protobuf:"bytes,6,opt,name=moved_from,json=movedFrom,proto3" json:"moved_from,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AuditedWrite) Reset() {
+	*x = AuditedWrite{}
+	mi := &file_proto_quire_v1_history_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuditedWrite) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuditedWrite) ProtoMessage() {}
+
+func (x *AuditedWrite) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_quire_v1_history_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuditedWrite.ProtoReflect.Descriptor instead.
+func (*AuditedWrite) Descriptor() ([]byte, []int) {
+	return file_proto_quire_v1_history_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *AuditedWrite) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *AuditedWrite) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *AuditedWrite) GetTimeMs() uint64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *AuditedWrite) GetPrincipal() string {
+	if x != nil {
+		return x.Principal
+	}
+	return ""
+}
+
+func (x *AuditedWrite) GetOperation() string {
+	if x != nil {
+		return x.Operation
+	}
+	return ""
+}
+
+func (x *AuditedWrite) GetMovedFrom() string {
+	if x != nil {
+		return x.MovedFrom
+	}
+	return ""
+}
+
+type ListWritesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The `after` of a later listing that continues this one.
+	Through uint64          `protobuf:"varint,1,opt,name=through,proto3" json:"through,omitempty"`
+	Writes  []*AuditedWrite `protobuf:"bytes,2,rep,name=writes,proto3" json:"writes,omitempty"`
+	// Empty on the last page. Any page may have no write.
+	NextStart      []byte `protobuf:"bytes,3,opt,name=next_start,json=nextStart,proto3" json:"next_start,omitempty"`
+	NextStartAfter uint64 `protobuf:"varint,4,opt,name=next_start_after,json=nextStartAfter,proto3" json:"next_start_after,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ListWritesResponse) Reset() {
+	*x = ListWritesResponse{}
+	mi := &file_proto_quire_v1_history_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListWritesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListWritesResponse) ProtoMessage() {}
+
+func (x *ListWritesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_quire_v1_history_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListWritesResponse.ProtoReflect.Descriptor instead.
+func (*ListWritesResponse) Descriptor() ([]byte, []int) {
+	return file_proto_quire_v1_history_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *ListWritesResponse) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *ListWritesResponse) GetWrites() []*AuditedWrite {
+	if x != nil {
+		return x.Writes
+	}
+	return nil
+}
+
+func (x *ListWritesResponse) GetNextStart() []byte {
+	if x != nil {
+		return x.NextStart
+	}
+	return nil
+}
+
+func (x *ListWritesResponse) GetNextStartAfter() uint64 {
+	if x != nil {
+		return x.NextStartAfter
+	}
+	return 0
+}
+
+type ListAdminActionsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Inclusive Unix times. 0 is no bound.
+	FromTimeMs uint64 `protobuf:"varint,1,opt,name=from_time_ms,json=fromTimeMs,proto3" json:"from_time_ms,omitempty"`
+	ToTimeMs   uint64 `protobuf:"varint,2,opt,name=to_time_ms,json=toTimeMs,proto3" json:"to_time_ms,omitempty"`
+	// As in ListWritesRequest.
+	Principal string `protobuf:"bytes,3,opt,name=principal,proto3" json:"principal,omitempty"`
+	// A previous page's next_start.
+	Start         []byte `protobuf:"bytes,4,opt,name=start,proto3" json:"start,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListAdminActionsRequest) Reset() {
+	*x = ListAdminActionsRequest{}
+	mi := &file_proto_quire_v1_history_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListAdminActionsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListAdminActionsRequest) ProtoMessage() {}
+
+func (x *ListAdminActionsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_quire_v1_history_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListAdminActionsRequest.ProtoReflect.Descriptor instead.
+func (*ListAdminActionsRequest) Descriptor() ([]byte, []int) {
+	return file_proto_quire_v1_history_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *ListAdminActionsRequest) GetFromTimeMs() uint64 {
+	if x != nil {
+		return x.FromTimeMs
+	}
+	return 0
+}
+
+func (x *ListAdminActionsRequest) GetToTimeMs() uint64 {
+	if x != nil {
+		return x.ToTimeMs
+	}
+	return 0
+}
+
+func (x *ListAdminActionsRequest) GetPrincipal() string {
+	if x != nil {
+		return x.Principal
+	}
+	return ""
+}
+
+func (x *ListAdminActionsRequest) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+// AdminAction is an administrative call that may have had an effect.
+type AdminAction struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	TimeMs    uint64                 `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	Principal string                 `protobuf:"bytes,2,opt,name=principal,proto3" json:"principal,omitempty"`
+	// The name of the RPC, and its request in JSON, truncated to 7 KiB.
+	Method  string `protobuf:"bytes,3,opt,name=method,proto3" json:"method,omitempty"`
+	Request string `protobuf:"bytes,4,opt,name=request,proto3" json:"request,omitempty"`
+	// "ok", the access key id of a created token, or the code of an error after which the effect is unknown.
+	Result        string `protobuf:"bytes,5,opt,name=result,proto3" json:"result,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdminAction) Reset() {
+	*x = AdminAction{}
+	mi := &file_proto_quire_v1_history_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdminAction) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdminAction) ProtoMessage() {}
+
+func (x *AdminAction) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_quire_v1_history_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdminAction.ProtoReflect.Descriptor instead.
+func (*AdminAction) Descriptor() ([]byte, []int) {
+	return file_proto_quire_v1_history_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *AdminAction) GetTimeMs() uint64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *AdminAction) GetPrincipal() string {
+	if x != nil {
+		return x.Principal
+	}
+	return ""
+}
+
+func (x *AdminAction) GetMethod() string {
+	if x != nil {
+		return x.Method
+	}
+	return ""
+}
+
+func (x *AdminAction) GetRequest() string {
+	if x != nil {
+		return x.Request
+	}
+	return ""
+}
+
+func (x *AdminAction) GetResult() string {
+	if x != nil {
+		return x.Result
+	}
+	return ""
+}
+
+type ListAdminActionsResponse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Actions []*AdminAction         `protobuf:"bytes,1,rep,name=actions,proto3" json:"actions,omitempty"`
+	// Empty on the last page. Any page may have no action.
+	NextStart     []byte `protobuf:"bytes,2,opt,name=next_start,json=nextStart,proto3" json:"next_start,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListAdminActionsResponse) Reset() {
+	*x = ListAdminActionsResponse{}
+	mi := &file_proto_quire_v1_history_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListAdminActionsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListAdminActionsResponse) ProtoMessage() {}
+
+func (x *ListAdminActionsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_quire_v1_history_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListAdminActionsResponse.ProtoReflect.Descriptor instead.
+func (*ListAdminActionsResponse) Descriptor() ([]byte, []int) {
+	return file_proto_quire_v1_history_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *ListAdminActionsResponse) GetActions() []*AdminAction {
+	if x != nil {
+		return x.Actions
+	}
+	return nil
+}
+
+func (x *ListAdminActionsResponse) GetNextStart() []byte {
+	if x != nil {
+		return x.NextStart
+	}
+	return nil
+}
+
 var File_proto_quire_v1_history_proto protoreflect.FileDescriptor
 
 const file_proto_quire_v1_history_proto_rawDesc = "" +
@@ -1409,14 +1868,57 @@ const file_proto_quire_v1_history_proto_rawDesc = "" +
 	"\x12next_start_version\x18\x03 \x01(\x04R\x10nextStartVersion\"*\n" +
 	"\x14ImportHistoryRequest\x12\x12\n" +
 	"\x04page\x18\x01 \x01(\fR\x04page\"\x17\n" +
-	"\x15ImportHistoryResponse2\xdd\x05\n" +
+	"\x15ImportHistoryResponse\"\xd3\x01\n" +
+	"\x11ListWritesRequest\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x18\n" +
+	"\athrough\x18\x03 \x01(\x04R\athrough\x12\x1c\n" +
+	"\tprincipal\x18\x04 \x01(\tR\tprincipal\x12\x14\n" +
+	"\x05start\x18\x05 \x01(\fR\x05start\x12\x1f\n" +
+	"\vstart_after\x18\x06 \x01(\x04R\n" +
+	"startAfter\x12!\n" +
+	"\fskip_through\x18\a \x01(\x04R\vskipThrough\"\xae\x01\n" +
+	"\fAuditedWrite\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x17\n" +
+	"\atime_ms\x18\x03 \x01(\x04R\x06timeMs\x12\x1c\n" +
+	"\tprincipal\x18\x04 \x01(\tR\tprincipal\x12\x1c\n" +
+	"\toperation\x18\x05 \x01(\tR\toperation\x12\x1d\n" +
+	"\n" +
+	"moved_from\x18\x06 \x01(\tR\tmovedFrom\"\xa7\x01\n" +
+	"\x12ListWritesResponse\x12\x18\n" +
+	"\athrough\x18\x01 \x01(\x04R\athrough\x12.\n" +
+	"\x06writes\x18\x02 \x03(\v2\x16.quire.v1.AuditedWriteR\x06writes\x12\x1d\n" +
+	"\n" +
+	"next_start\x18\x03 \x01(\fR\tnextStart\x12(\n" +
+	"\x10next_start_after\x18\x04 \x01(\x04R\x0enextStartAfter\"\x8d\x01\n" +
+	"\x17ListAdminActionsRequest\x12 \n" +
+	"\ffrom_time_ms\x18\x01 \x01(\x04R\n" +
+	"fromTimeMs\x12\x1c\n" +
+	"\n" +
+	"to_time_ms\x18\x02 \x01(\x04R\btoTimeMs\x12\x1c\n" +
+	"\tprincipal\x18\x03 \x01(\tR\tprincipal\x12\x14\n" +
+	"\x05start\x18\x04 \x01(\fR\x05start\"\x8e\x01\n" +
+	"\vAdminAction\x12\x17\n" +
+	"\atime_ms\x18\x01 \x01(\x04R\x06timeMs\x12\x1c\n" +
+	"\tprincipal\x18\x02 \x01(\tR\tprincipal\x12\x16\n" +
+	"\x06method\x18\x03 \x01(\tR\x06method\x12\x18\n" +
+	"\arequest\x18\x04 \x01(\tR\arequest\x12\x16\n" +
+	"\x06result\x18\x05 \x01(\tR\x06result\"j\n" +
+	"\x18ListAdminActionsResponse\x12/\n" +
+	"\aactions\x18\x01 \x03(\v2\x15.quire.v1.AdminActionR\aactions\x12\x1d\n" +
+	"\n" +
+	"next_start\x18\x02 \x01(\fR\tnextStart2\x81\a\n" +
 	"\x0eHistoryService\x12M\n" +
 	"\fSetRetention\x12\x1d.quire.v1.SetRetentionRequest\x1a\x1e.quire.v1.SetRetentionResponse\x12S\n" +
 	"\x0eListRetentions\x12\x1f.quire.v1.ListRetentionsRequest\x1a .quire.v1.ListRetentionsResponse\x12J\n" +
 	"\vResolveTime\x12\x1c.quire.v1.ResolveTimeRequest\x1a\x1d.quire.v1.ResolveTimeResponse\x12M\n" +
 	"\fListVersions\x12\x1d.quire.v1.ListVersionsRequest\x1a\x1e.quire.v1.ListVersionsResponse\x12M\n" +
 	"\fScanVersions\x12\x1d.quire.v1.ScanVersionsRequest\x1a\x1e.quire.v1.ScanVersionsResponse\x12J\n" +
-	"\vListChanges\x12\x1c.quire.v1.ListChangesRequest\x1a\x1d.quire.v1.ListChangesResponse\x12M\n" +
+	"\vListChanges\x12\x1c.quire.v1.ListChangesRequest\x1a\x1d.quire.v1.ListChangesResponse\x12G\n" +
+	"\n" +
+	"ListWrites\x12\x1b.quire.v1.ListWritesRequest\x1a\x1c.quire.v1.ListWritesResponse\x12Y\n" +
+	"\x10ListAdminActions\x12!.quire.v1.ListAdminActionsRequest\x1a\".quire.v1.ListAdminActionsResponse\x12M\n" +
 	"\fPurgeHistory\x12\x1d.quire.v1.PurgeHistoryRequest\x1a\x1e.quire.v1.PurgeHistoryResponse\x12P\n" +
 	"\rExportHistory\x12\x1e.quire.v1.ExportHistoryRequest\x1a\x1f.quire.v1.ExportHistoryResponse\x12P\n" +
 	"\rImportHistory\x12\x1e.quire.v1.ImportHistoryRequest\x1a\x1f.quire.v1.ImportHistoryResponseB7Z5github.com/palisade-docs/quire/proto/quire/v1;quirev1b\x06proto3"
@@ -1433,62 +1935,74 @@ func file_proto_quire_v1_history_proto_rawDescGZIP() []byte {
 	return file_proto_quire_v1_history_proto_rawDescData
 }
 
-var file_proto_quire_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_proto_quire_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_proto_quire_v1_history_proto_goTypes = []any{
-	(*Retention)(nil),              // 0: quire.v1.Retention
-	(*SetRetentionRequest)(nil),    // 1: quire.v1.SetRetentionRequest
-	(*SetRetentionResponse)(nil),   // 2: quire.v1.SetRetentionResponse
-	(*ListRetentionsRequest)(nil),  // 3: quire.v1.ListRetentionsRequest
-	(*ListRetentionsResponse)(nil), // 4: quire.v1.ListRetentionsResponse
-	(*ResolveTimeRequest)(nil),     // 5: quire.v1.ResolveTimeRequest
-	(*ResolveTimeResponse)(nil),    // 6: quire.v1.ResolveTimeResponse
-	(*ObjectVersion)(nil),          // 7: quire.v1.ObjectVersion
-	(*ListVersionsRequest)(nil),    // 8: quire.v1.ListVersionsRequest
-	(*VersionCursor)(nil),          // 9: quire.v1.VersionCursor
-	(*ListVersionsResponse)(nil),   // 10: quire.v1.ListVersionsResponse
-	(*ScanVersionsRequest)(nil),    // 11: quire.v1.ScanVersionsRequest
-	(*ScanVersionsResponse)(nil),   // 12: quire.v1.ScanVersionsResponse
-	(*ListChangesRequest)(nil),     // 13: quire.v1.ListChangesRequest
-	(*ListChangesResponse)(nil),    // 14: quire.v1.ListChangesResponse
-	(*PurgeHistoryRequest)(nil),    // 15: quire.v1.PurgeHistoryRequest
-	(*PurgeHistoryResponse)(nil),   // 16: quire.v1.PurgeHistoryResponse
-	(*ExportHistoryRequest)(nil),   // 17: quire.v1.ExportHistoryRequest
-	(*ExportHistoryResponse)(nil),  // 18: quire.v1.ExportHistoryResponse
-	(*ImportHistoryRequest)(nil),   // 19: quire.v1.ImportHistoryRequest
-	(*ImportHistoryResponse)(nil),  // 20: quire.v1.ImportHistoryResponse
-	(*ObjectInfo)(nil),             // 21: quire.v1.ObjectInfo
+	(*Retention)(nil),                // 0: quire.v1.Retention
+	(*SetRetentionRequest)(nil),      // 1: quire.v1.SetRetentionRequest
+	(*SetRetentionResponse)(nil),     // 2: quire.v1.SetRetentionResponse
+	(*ListRetentionsRequest)(nil),    // 3: quire.v1.ListRetentionsRequest
+	(*ListRetentionsResponse)(nil),   // 4: quire.v1.ListRetentionsResponse
+	(*ResolveTimeRequest)(nil),       // 5: quire.v1.ResolveTimeRequest
+	(*ResolveTimeResponse)(nil),      // 6: quire.v1.ResolveTimeResponse
+	(*ObjectVersion)(nil),            // 7: quire.v1.ObjectVersion
+	(*ListVersionsRequest)(nil),      // 8: quire.v1.ListVersionsRequest
+	(*VersionCursor)(nil),            // 9: quire.v1.VersionCursor
+	(*ListVersionsResponse)(nil),     // 10: quire.v1.ListVersionsResponse
+	(*ScanVersionsRequest)(nil),      // 11: quire.v1.ScanVersionsRequest
+	(*ScanVersionsResponse)(nil),     // 12: quire.v1.ScanVersionsResponse
+	(*ListChangesRequest)(nil),       // 13: quire.v1.ListChangesRequest
+	(*ListChangesResponse)(nil),      // 14: quire.v1.ListChangesResponse
+	(*PurgeHistoryRequest)(nil),      // 15: quire.v1.PurgeHistoryRequest
+	(*PurgeHistoryResponse)(nil),     // 16: quire.v1.PurgeHistoryResponse
+	(*ExportHistoryRequest)(nil),     // 17: quire.v1.ExportHistoryRequest
+	(*ExportHistoryResponse)(nil),    // 18: quire.v1.ExportHistoryResponse
+	(*ImportHistoryRequest)(nil),     // 19: quire.v1.ImportHistoryRequest
+	(*ImportHistoryResponse)(nil),    // 20: quire.v1.ImportHistoryResponse
+	(*ListWritesRequest)(nil),        // 21: quire.v1.ListWritesRequest
+	(*AuditedWrite)(nil),             // 22: quire.v1.AuditedWrite
+	(*ListWritesResponse)(nil),       // 23: quire.v1.ListWritesResponse
+	(*ListAdminActionsRequest)(nil),  // 24: quire.v1.ListAdminActionsRequest
+	(*AdminAction)(nil),              // 25: quire.v1.AdminAction
+	(*ListAdminActionsResponse)(nil), // 26: quire.v1.ListAdminActionsResponse
+	(*ObjectInfo)(nil),               // 27: quire.v1.ObjectInfo
 }
 var file_proto_quire_v1_history_proto_depIdxs = []int32{
 	0,  // 0: quire.v1.ListRetentionsResponse.retentions:type_name -> quire.v1.Retention
-	21, // 1: quire.v1.ObjectVersion.object:type_name -> quire.v1.ObjectInfo
+	27, // 1: quire.v1.ObjectVersion.object:type_name -> quire.v1.ObjectInfo
 	9,  // 2: quire.v1.ListVersionsRequest.cursors:type_name -> quire.v1.VersionCursor
 	7,  // 3: quire.v1.ListVersionsResponse.versions:type_name -> quire.v1.ObjectVersion
 	9,  // 4: quire.v1.ListVersionsResponse.next_cursors:type_name -> quire.v1.VersionCursor
 	7,  // 5: quire.v1.ScanVersionsResponse.versions:type_name -> quire.v1.ObjectVersion
 	7,  // 6: quire.v1.ListChangesResponse.changes:type_name -> quire.v1.ObjectVersion
-	1,  // 7: quire.v1.HistoryService.SetRetention:input_type -> quire.v1.SetRetentionRequest
-	3,  // 8: quire.v1.HistoryService.ListRetentions:input_type -> quire.v1.ListRetentionsRequest
-	5,  // 9: quire.v1.HistoryService.ResolveTime:input_type -> quire.v1.ResolveTimeRequest
-	8,  // 10: quire.v1.HistoryService.ListVersions:input_type -> quire.v1.ListVersionsRequest
-	11, // 11: quire.v1.HistoryService.ScanVersions:input_type -> quire.v1.ScanVersionsRequest
-	13, // 12: quire.v1.HistoryService.ListChanges:input_type -> quire.v1.ListChangesRequest
-	15, // 13: quire.v1.HistoryService.PurgeHistory:input_type -> quire.v1.PurgeHistoryRequest
-	17, // 14: quire.v1.HistoryService.ExportHistory:input_type -> quire.v1.ExportHistoryRequest
-	19, // 15: quire.v1.HistoryService.ImportHistory:input_type -> quire.v1.ImportHistoryRequest
-	2,  // 16: quire.v1.HistoryService.SetRetention:output_type -> quire.v1.SetRetentionResponse
-	4,  // 17: quire.v1.HistoryService.ListRetentions:output_type -> quire.v1.ListRetentionsResponse
-	6,  // 18: quire.v1.HistoryService.ResolveTime:output_type -> quire.v1.ResolveTimeResponse
-	10, // 19: quire.v1.HistoryService.ListVersions:output_type -> quire.v1.ListVersionsResponse
-	12, // 20: quire.v1.HistoryService.ScanVersions:output_type -> quire.v1.ScanVersionsResponse
-	14, // 21: quire.v1.HistoryService.ListChanges:output_type -> quire.v1.ListChangesResponse
-	16, // 22: quire.v1.HistoryService.PurgeHistory:output_type -> quire.v1.PurgeHistoryResponse
-	18, // 23: quire.v1.HistoryService.ExportHistory:output_type -> quire.v1.ExportHistoryResponse
-	20, // 24: quire.v1.HistoryService.ImportHistory:output_type -> quire.v1.ImportHistoryResponse
-	16, // [16:25] is the sub-list for method output_type
-	7,  // [7:16] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	22, // 7: quire.v1.ListWritesResponse.writes:type_name -> quire.v1.AuditedWrite
+	25, // 8: quire.v1.ListAdminActionsResponse.actions:type_name -> quire.v1.AdminAction
+	1,  // 9: quire.v1.HistoryService.SetRetention:input_type -> quire.v1.SetRetentionRequest
+	3,  // 10: quire.v1.HistoryService.ListRetentions:input_type -> quire.v1.ListRetentionsRequest
+	5,  // 11: quire.v1.HistoryService.ResolveTime:input_type -> quire.v1.ResolveTimeRequest
+	8,  // 12: quire.v1.HistoryService.ListVersions:input_type -> quire.v1.ListVersionsRequest
+	11, // 13: quire.v1.HistoryService.ScanVersions:input_type -> quire.v1.ScanVersionsRequest
+	13, // 14: quire.v1.HistoryService.ListChanges:input_type -> quire.v1.ListChangesRequest
+	21, // 15: quire.v1.HistoryService.ListWrites:input_type -> quire.v1.ListWritesRequest
+	24, // 16: quire.v1.HistoryService.ListAdminActions:input_type -> quire.v1.ListAdminActionsRequest
+	15, // 17: quire.v1.HistoryService.PurgeHistory:input_type -> quire.v1.PurgeHistoryRequest
+	17, // 18: quire.v1.HistoryService.ExportHistory:input_type -> quire.v1.ExportHistoryRequest
+	19, // 19: quire.v1.HistoryService.ImportHistory:input_type -> quire.v1.ImportHistoryRequest
+	2,  // 20: quire.v1.HistoryService.SetRetention:output_type -> quire.v1.SetRetentionResponse
+	4,  // 21: quire.v1.HistoryService.ListRetentions:output_type -> quire.v1.ListRetentionsResponse
+	6,  // 22: quire.v1.HistoryService.ResolveTime:output_type -> quire.v1.ResolveTimeResponse
+	10, // 23: quire.v1.HistoryService.ListVersions:output_type -> quire.v1.ListVersionsResponse
+	12, // 24: quire.v1.HistoryService.ScanVersions:output_type -> quire.v1.ScanVersionsResponse
+	14, // 25: quire.v1.HistoryService.ListChanges:output_type -> quire.v1.ListChangesResponse
+	23, // 26: quire.v1.HistoryService.ListWrites:output_type -> quire.v1.ListWritesResponse
+	26, // 27: quire.v1.HistoryService.ListAdminActions:output_type -> quire.v1.ListAdminActionsResponse
+	16, // 28: quire.v1.HistoryService.PurgeHistory:output_type -> quire.v1.PurgeHistoryResponse
+	18, // 29: quire.v1.HistoryService.ExportHistory:output_type -> quire.v1.ExportHistoryResponse
+	20, // 30: quire.v1.HistoryService.ImportHistory:output_type -> quire.v1.ImportHistoryResponse
+	20, // [20:31] is the sub-list for method output_type
+	9,  // [9:20] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_proto_quire_v1_history_proto_init() }
@@ -1505,7 +2019,7 @@ func file_proto_quire_v1_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_quire_v1_history_proto_rawDesc), len(file_proto_quire_v1_history_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -487,6 +487,7 @@ type Query struct {
 	//	*Query_ResolveTimeMs
 	//	*Query_ListsDeletes
 	//	*Query_ExportsAfter
+	//	*Query_WriteScan
 	//	*Query_VersionScan
 	Kind          isQuery_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
@@ -589,6 +590,15 @@ func (x *Query) GetExportsAfter() uint64 {
 	return 0
 }
 
+func (x *Query) GetWriteScan() *WriteScan {
+	if x != nil {
+		if x, ok := x.Kind.(*Query_WriteScan); ok {
+			return x.WriteScan
+		}
+	}
+	return nil
+}
+
 func (x *Query) GetVersionScan() *VersionScan {
 	if x != nil {
 		if x, ok := x.Kind.(*Query_VersionScan); ok {
@@ -627,6 +637,10 @@ type Query_ExportsAfter struct {
 	ExportsAfter uint64 `protobuf:"varint,7,opt,name=exports_after,json=exportsAfter,proto3,oneof"`
 }
 
+type Query_WriteScan struct {
+	WriteScan *WriteScan `protobuf:"bytes,8,opt,name=write_scan,json=writeScan,proto3,oneof"`
+}
+
 type Query_VersionScan struct {
 	VersionScan *VersionScan `protobuf:"bytes,15,opt,name=version_scan,json=versionScan,proto3,oneof"`
 }
@@ -641,7 +655,78 @@ func (*Query_ListsDeletes) isQuery_Kind() {}
 
 func (*Query_ExportsAfter) isQuery_Kind() {}
 
+func (*Query_WriteScan) isQuery_Kind() {}
+
 func (*Query_VersionScan) isQuery_Kind() {}
+
+// WriteScan has the fields of a quire.v1.ListWritesRequest.
+type WriteScan struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	After         uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
+	SkipThrough   uint64                 `protobuf:"varint,2,opt,name=skip_through,json=skipThrough,proto3" json:"skip_through,omitempty"`
+	StartAfter    uint64                 `protobuf:"varint,3,opt,name=start_after,json=startAfter,proto3" json:"start_after,omitempty"`
+	Principal     string                 `protobuf:"bytes,4,opt,name=principal,proto3" json:"principal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriteScan) Reset() {
+	*x = WriteScan{}
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteScan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteScan) ProtoMessage() {}
+
+func (x *WriteScan) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteScan.ProtoReflect.Descriptor instead.
+func (*WriteScan) Descriptor() ([]byte, []int) {
+	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *WriteScan) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *WriteScan) GetSkipThrough() uint64 {
+	if x != nil {
+		return x.SkipThrough
+	}
+	return 0
+}
+
+func (x *WriteScan) GetStartAfter() uint64 {
+	if x != nil {
+		return x.StartAfter
+	}
+	return 0
+}
+
+func (x *WriteScan) GetPrincipal() string {
+	if x != nil {
+		return x.Principal
+	}
+	return ""
+}
 
 // VersionScan has the fields of a quire.v1.ScanVersionsRequest.
 type VersionScan struct {
@@ -656,7 +741,7 @@ type VersionScan struct {
 
 func (x *VersionScan) Reset() {
 	*x = VersionScan{}
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[6]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -668,7 +753,7 @@ func (x *VersionScan) String() string {
 func (*VersionScan) ProtoMessage() {}
 
 func (x *VersionScan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[6]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -681,7 +766,7 @@ func (x *VersionScan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionScan.ProtoReflect.Descriptor instead.
 func (*VersionScan) Descriptor() ([]byte, []int) {
-	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{6}
+	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *VersionScan) GetPrefix() string {
@@ -716,7 +801,7 @@ type Result struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Events []*Event               `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
 	// For event_limit: the `through` of the next page, or 0. For resolve_time_ms: the version.
-	// For version_scan: the start_version of the next page.
+	// For version_scan: the start_version of the next page. For write_scan: its start_after.
 	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	// If not empty, the result covers only the keys below it.
 	NextStart     []byte   `protobuf:"bytes,3,opt,name=next_start,json=nextStart,proto3" json:"next_start,omitempty"`
@@ -727,7 +812,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[7]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -739,7 +824,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[7]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -752,7 +837,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{7}
+	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Result) GetEvents() []*Event {
@@ -800,7 +885,7 @@ type RulesRequest struct {
 
 func (x *RulesRequest) Reset() {
 	*x = RulesRequest{}
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[8]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -812,7 +897,7 @@ func (x *RulesRequest) String() string {
 func (*RulesRequest) ProtoMessage() {}
 
 func (x *RulesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[8]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -825,7 +910,7 @@ func (x *RulesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RulesRequest.ProtoReflect.Descriptor instead.
 func (*RulesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{8}
+	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RulesRequest) GetPrefix() string {
@@ -879,7 +964,7 @@ type Archive struct {
 
 func (x *Archive) Reset() {
 	*x = Archive{}
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[9]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -891,7 +976,7 @@ func (x *Archive) String() string {
 func (*Archive) ProtoMessage() {}
 
 func (x *Archive) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[9]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -904,7 +989,7 @@ func (x *Archive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Archive.ProtoReflect.Descriptor instead.
 func (*Archive) Descriptor() ([]byte, []int) {
-	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{9}
+	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Archive) GetRows() []*ArchivedRow {
@@ -957,7 +1042,7 @@ type ArchivedRow struct {
 
 func (x *ArchivedRow) Reset() {
 	*x = ArchivedRow{}
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[10]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -969,7 +1054,7 @@ func (x *ArchivedRow) String() string {
 func (*ArchivedRow) ProtoMessage() {}
 
 func (x *ArchivedRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[10]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -982,7 +1067,7 @@ func (x *ArchivedRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivedRow.ProtoReflect.Descriptor instead.
 func (*ArchivedRow) Descriptor() ([]byte, []int) {
-	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{10}
+	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ArchivedRow) GetKey() string {
@@ -1023,7 +1108,7 @@ type VersionInterval struct {
 
 func (x *VersionInterval) Reset() {
 	*x = VersionInterval{}
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[11]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1035,7 +1120,7 @@ func (x *VersionInterval) String() string {
 func (*VersionInterval) ProtoMessage() {}
 
 func (x *VersionInterval) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[11]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1048,7 +1133,7 @@ func (x *VersionInterval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionInterval.ProtoReflect.Descriptor instead.
 func (*VersionInterval) Descriptor() ([]byte, []int) {
-	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{11}
+	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *VersionInterval) GetFirst() uint64 {
@@ -1078,7 +1163,7 @@ type Import struct {
 
 func (x *Import) Reset() {
 	*x = Import{}
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[12]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1090,7 +1175,7 @@ func (x *Import) String() string {
 func (*Import) ProtoMessage() {}
 
 func (x *Import) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[12]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1103,7 +1188,7 @@ func (x *Import) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Import.ProtoReflect.Descriptor instead.
 func (*Import) Descriptor() ([]byte, []int) {
-	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{12}
+	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Import) GetStartVersion() uint64 {
@@ -1179,7 +1264,7 @@ const file_internal_data_retention_retentionpb_retention_proto_rawDesc = "" +
 	"\vwas_present\x18\t \x01(\bR\n" +
 	"wasPresent\x12\x1b\n" +
 	"\tis_erased\x18\x0f \x01(\bR\bisErased\x12!\n" +
-	"\flast_version\x18\x0e \x01(\x04R\vlastVersion\"\xf0\x02\n" +
+	"\flast_version\x18\x0e \x01(\x04R\vlastVersion\"\xb6\x03\n" +
 	"\x05Query\x127\n" +
 	"\x05range\x18\x01 \x01(\v2!.quire.internal.topology.KeyRangeR\x05range\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x12!\n" +
@@ -1188,9 +1273,17 @@ const file_internal_data_retention_retentionpb_retention_proto_rawDesc = "" +
 	"\rchanges_after\x18\x04 \x01(\x04H\x00R\fchangesAfter\x12(\n" +
 	"\x0fresolve_time_ms\x18\x05 \x01(\x04H\x00R\rresolveTimeMs\x12%\n" +
 	"\rlists_deletes\x18\x06 \x01(\bH\x00R\flistsDeletes\x12%\n" +
-	"\rexports_after\x18\a \x01(\x04H\x00R\fexportsAfter\x12J\n" +
+	"\rexports_after\x18\a \x01(\x04H\x00R\fexportsAfter\x12D\n" +
+	"\n" +
+	"write_scan\x18\b \x01(\v2#.quire.internal.retention.WriteScanH\x00R\twriteScan\x12J\n" +
 	"\fversion_scan\x18\x0f \x01(\v2%.quire.internal.retention.VersionScanH\x00R\vversionScanB\x06\n" +
-	"\x04kind\"~\n" +
+	"\x04kind\"\x83\x01\n" +
+	"\tWriteScan\x12\x14\n" +
+	"\x05after\x18\x01 \x01(\x04R\x05after\x12!\n" +
+	"\fskip_through\x18\x02 \x01(\x04R\vskipThrough\x12\x1f\n" +
+	"\vstart_after\x18\x03 \x01(\x04R\n" +
+	"startAfter\x12\x1c\n" +
+	"\tprincipal\x18\x04 \x01(\tR\tprincipal\"~\n" +
 	"\vVersionScan\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x1c\n" +
 	"\tdelimiter\x18\x02 \x01(\tR\tdelimiter\x12#\n" +
@@ -1241,7 +1334,7 @@ func file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP() []by
 	return file_internal_data_retention_retentionpb_retention_proto_rawDescData
 }
 
-var file_internal_data_retention_retentionpb_retention_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_data_retention_retentionpb_retention_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_data_retention_retentionpb_retention_proto_goTypes = []any{
 	(*Table)(nil),               // 0: quire.internal.retention.Table
 	(*Erasure)(nil),             // 1: quire.internal.retention.Erasure
@@ -1249,35 +1342,37 @@ var file_internal_data_retention_retentionpb_retention_proto_goTypes = []any{
 	(*FormerDuration)(nil),      // 3: quire.internal.retention.FormerDuration
 	(*Event)(nil),               // 4: quire.internal.retention.Event
 	(*Query)(nil),               // 5: quire.internal.retention.Query
-	(*VersionScan)(nil),         // 6: quire.internal.retention.VersionScan
-	(*Result)(nil),              // 7: quire.internal.retention.Result
-	(*RulesRequest)(nil),        // 8: quire.internal.retention.RulesRequest
-	(*Archive)(nil),             // 9: quire.internal.retention.Archive
-	(*ArchivedRow)(nil),         // 10: quire.internal.retention.ArchivedRow
-	(*VersionInterval)(nil),     // 11: quire.internal.retention.VersionInterval
-	(*Import)(nil),              // 12: quire.internal.retention.Import
-	(*topologypb.KeyRange)(nil), // 13: quire.internal.topology.KeyRange
+	(*WriteScan)(nil),           // 6: quire.internal.retention.WriteScan
+	(*VersionScan)(nil),         // 7: quire.internal.retention.VersionScan
+	(*Result)(nil),              // 8: quire.internal.retention.Result
+	(*RulesRequest)(nil),        // 9: quire.internal.retention.RulesRequest
+	(*Archive)(nil),             // 10: quire.internal.retention.Archive
+	(*ArchivedRow)(nil),         // 11: quire.internal.retention.ArchivedRow
+	(*VersionInterval)(nil),     // 12: quire.internal.retention.VersionInterval
+	(*Import)(nil),              // 13: quire.internal.retention.Import
+	(*topologypb.KeyRange)(nil), // 14: quire.internal.topology.KeyRange
 }
 var file_internal_data_retention_retentionpb_retention_proto_depIdxs = []int32{
 	2,  // 0: quire.internal.retention.Table.rules:type_name -> quire.internal.retention.Rule
 	2,  // 1: quire.internal.retention.Table.purges:type_name -> quire.internal.retention.Rule
 	1,  // 2: quire.internal.retention.Table.erasures:type_name -> quire.internal.retention.Erasure
-	12, // 3: quire.internal.retention.Table.import:type_name -> quire.internal.retention.Import
+	13, // 3: quire.internal.retention.Table.import:type_name -> quire.internal.retention.Import
 	3,  // 4: quire.internal.retention.Rule.former_durations:type_name -> quire.internal.retention.FormerDuration
-	13, // 5: quire.internal.retention.Query.range:type_name -> quire.internal.topology.KeyRange
-	6,  // 6: quire.internal.retention.Query.version_scan:type_name -> quire.internal.retention.VersionScan
-	4,  // 7: quire.internal.retention.Result.events:type_name -> quire.internal.retention.Event
-	9,  // 8: quire.internal.retention.Result.archive:type_name -> quire.internal.retention.Archive
-	10, // 9: quire.internal.retention.Archive.rows:type_name -> quire.internal.retention.ArchivedRow
-	2,  // 10: quire.internal.retention.Archive.rules:type_name -> quire.internal.retention.Rule
-	2,  // 11: quire.internal.retention.Archive.purges:type_name -> quire.internal.retention.Rule
-	11, // 12: quire.internal.retention.Archive.versions:type_name -> quire.internal.retention.VersionInterval
-	11, // 13: quire.internal.retention.Import.versions:type_name -> quire.internal.retention.VersionInterval
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	14, // 5: quire.internal.retention.Query.range:type_name -> quire.internal.topology.KeyRange
+	6,  // 6: quire.internal.retention.Query.write_scan:type_name -> quire.internal.retention.WriteScan
+	7,  // 7: quire.internal.retention.Query.version_scan:type_name -> quire.internal.retention.VersionScan
+	4,  // 8: quire.internal.retention.Result.events:type_name -> quire.internal.retention.Event
+	10, // 9: quire.internal.retention.Result.archive:type_name -> quire.internal.retention.Archive
+	11, // 10: quire.internal.retention.Archive.rows:type_name -> quire.internal.retention.ArchivedRow
+	2,  // 11: quire.internal.retention.Archive.rules:type_name -> quire.internal.retention.Rule
+	2,  // 12: quire.internal.retention.Archive.purges:type_name -> quire.internal.retention.Rule
+	12, // 13: quire.internal.retention.Archive.versions:type_name -> quire.internal.retention.VersionInterval
+	12, // 14: quire.internal.retention.Import.versions:type_name -> quire.internal.retention.VersionInterval
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_data_retention_retentionpb_retention_proto_init() }
@@ -1291,6 +1386,7 @@ func file_internal_data_retention_retentionpb_retention_proto_init() {
 		(*Query_ResolveTimeMs)(nil),
 		(*Query_ListsDeletes)(nil),
 		(*Query_ExportsAfter)(nil),
+		(*Query_WriteScan)(nil),
 		(*Query_VersionScan)(nil),
 	}
 	type x struct{}
@@ -1299,7 +1395,7 @@ func file_internal_data_retention_retentionpb_retention_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_data_retention_retentionpb_retention_proto_rawDesc), len(file_internal_data_retention_retentionpb_retention_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -51,6 +51,12 @@ const (
 	// HistoryServiceListChangesProcedure is the fully-qualified name of the HistoryService's
 	// ListChanges RPC.
 	HistoryServiceListChangesProcedure = "/quire.v1.HistoryService/ListChanges"
+	// HistoryServiceListWritesProcedure is the fully-qualified name of the HistoryService's ListWrites
+	// RPC.
+	HistoryServiceListWritesProcedure = "/quire.v1.HistoryService/ListWrites"
+	// HistoryServiceListAdminActionsProcedure is the fully-qualified name of the HistoryService's
+	// ListAdminActions RPC.
+	HistoryServiceListAdminActionsProcedure = "/quire.v1.HistoryService/ListAdminActions"
 	// HistoryServicePurgeHistoryProcedure is the fully-qualified name of the HistoryService's
 	// PurgeHistory RPC.
 	HistoryServicePurgeHistoryProcedure = "/quire.v1.HistoryService/PurgeHistory"
@@ -75,6 +81,10 @@ type HistoryServiceClient interface {
 	ScanVersions(context.Context, *v1.ScanVersionsRequest) (*v1.ScanVersionsResponse, error)
 	// ListChanges returns the keys under a prefix that were written after a version, in key order.
 	ListChanges(context.Context, *v1.ListChangesRequest) (*v1.ListChangesResponse, error)
+	// ListWrites returns the audit log of a prefix between two versions, in key order and then oldest first.
+	ListWrites(context.Context, *v1.ListWritesRequest) (*v1.ListWritesResponse, error)
+	// ListAdminActions returns the administrative calls since the cluster's first retention, oldest first.
+	ListAdminActions(context.Context, *v1.ListAdminActionsRequest) (*v1.ListAdminActionsResponse, error)
 	// PurgeHistory erases the deleted and replaced objects under a prefix.
 	PurgeHistory(context.Context, *v1.PurgeHistoryRequest) (*v1.PurgeHistoryResponse, error)
 	// ExportHistory and ImportHistory serve `quire backup` and `quire restore`. Their pages are opaque.
@@ -129,6 +139,18 @@ func NewHistoryServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(historyServiceMethods.ByName("ListChanges")),
 			connect.WithClientOptions(opts...),
 		),
+		listWrites: connect.NewClient[v1.ListWritesRequest, v1.ListWritesResponse](
+			httpClient,
+			baseURL+HistoryServiceListWritesProcedure,
+			connect.WithSchema(historyServiceMethods.ByName("ListWrites")),
+			connect.WithClientOptions(opts...),
+		),
+		listAdminActions: connect.NewClient[v1.ListAdminActionsRequest, v1.ListAdminActionsResponse](
+			httpClient,
+			baseURL+HistoryServiceListAdminActionsProcedure,
+			connect.WithSchema(historyServiceMethods.ByName("ListAdminActions")),
+			connect.WithClientOptions(opts...),
+		),
 		purgeHistory: connect.NewClient[v1.PurgeHistoryRequest, v1.PurgeHistoryResponse](
 			httpClient,
 			baseURL+HistoryServicePurgeHistoryProcedure,
@@ -152,15 +174,17 @@ func NewHistoryServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 
 // historyServiceClient implements HistoryServiceClient.
 type historyServiceClient struct {
-	setRetention   *connect.Client[v1.SetRetentionRequest, v1.SetRetentionResponse]
-	listRetentions *connect.Client[v1.ListRetentionsRequest, v1.ListRetentionsResponse]
-	resolveTime    *connect.Client[v1.ResolveTimeRequest, v1.ResolveTimeResponse]
-	listVersions   *connect.Client[v1.ListVersionsRequest, v1.ListVersionsResponse]
-	scanVersions   *connect.Client[v1.ScanVersionsRequest, v1.ScanVersionsResponse]
-	listChanges    *connect.Client[v1.ListChangesRequest, v1.ListChangesResponse]
-	purgeHistory   *connect.Client[v1.PurgeHistoryRequest, v1.PurgeHistoryResponse]
-	exportHistory  *connect.Client[v1.ExportHistoryRequest, v1.ExportHistoryResponse]
-	importHistory  *connect.Client[v1.ImportHistoryRequest, v1.ImportHistoryResponse]
+	setRetention     *connect.Client[v1.SetRetentionRequest, v1.SetRetentionResponse]
+	listRetentions   *connect.Client[v1.ListRetentionsRequest, v1.ListRetentionsResponse]
+	resolveTime      *connect.Client[v1.ResolveTimeRequest, v1.ResolveTimeResponse]
+	listVersions     *connect.Client[v1.ListVersionsRequest, v1.ListVersionsResponse]
+	scanVersions     *connect.Client[v1.ScanVersionsRequest, v1.ScanVersionsResponse]
+	listChanges      *connect.Client[v1.ListChangesRequest, v1.ListChangesResponse]
+	listWrites       *connect.Client[v1.ListWritesRequest, v1.ListWritesResponse]
+	listAdminActions *connect.Client[v1.ListAdminActionsRequest, v1.ListAdminActionsResponse]
+	purgeHistory     *connect.Client[v1.PurgeHistoryRequest, v1.PurgeHistoryResponse]
+	exportHistory    *connect.Client[v1.ExportHistoryRequest, v1.ExportHistoryResponse]
+	importHistory    *connect.Client[v1.ImportHistoryRequest, v1.ImportHistoryResponse]
 }
 
 // SetRetention calls quire.v1.HistoryService.SetRetention.
@@ -217,6 +241,24 @@ func (c *historyServiceClient) ListChanges(ctx context.Context, req *v1.ListChan
 	return nil, err
 }
 
+// ListWrites calls quire.v1.HistoryService.ListWrites.
+func (c *historyServiceClient) ListWrites(ctx context.Context, req *v1.ListWritesRequest) (*v1.ListWritesResponse, error) {
+	response, err := c.listWrites.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListAdminActions calls quire.v1.HistoryService.ListAdminActions.
+func (c *historyServiceClient) ListAdminActions(ctx context.Context, req *v1.ListAdminActionsRequest) (*v1.ListAdminActionsResponse, error) {
+	response, err := c.listAdminActions.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // PurgeHistory calls quire.v1.HistoryService.PurgeHistory.
 func (c *historyServiceClient) PurgeHistory(ctx context.Context, req *v1.PurgeHistoryRequest) (*v1.PurgeHistoryResponse, error) {
 	response, err := c.purgeHistory.CallUnary(ctx, connect.NewRequest(req))
@@ -257,6 +299,10 @@ type HistoryServiceHandler interface {
 	ScanVersions(context.Context, *v1.ScanVersionsRequest) (*v1.ScanVersionsResponse, error)
 	// ListChanges returns the keys under a prefix that were written after a version, in key order.
 	ListChanges(context.Context, *v1.ListChangesRequest) (*v1.ListChangesResponse, error)
+	// ListWrites returns the audit log of a prefix between two versions, in key order and then oldest first.
+	ListWrites(context.Context, *v1.ListWritesRequest) (*v1.ListWritesResponse, error)
+	// ListAdminActions returns the administrative calls since the cluster's first retention, oldest first.
+	ListAdminActions(context.Context, *v1.ListAdminActionsRequest) (*v1.ListAdminActionsResponse, error)
 	// PurgeHistory erases the deleted and replaced objects under a prefix.
 	PurgeHistory(context.Context, *v1.PurgeHistoryRequest) (*v1.PurgeHistoryResponse, error)
 	// ExportHistory and ImportHistory serve `quire backup` and `quire restore`. Their pages are opaque.
@@ -307,6 +353,18 @@ func NewHistoryServiceHandler(svc HistoryServiceHandler, opts ...connect.Handler
 		connect.WithSchema(historyServiceMethods.ByName("ListChanges")),
 		connect.WithHandlerOptions(opts...),
 	)
+	historyServiceListWritesHandler := connect.NewUnaryHandlerSimple(
+		HistoryServiceListWritesProcedure,
+		svc.ListWrites,
+		connect.WithSchema(historyServiceMethods.ByName("ListWrites")),
+		connect.WithHandlerOptions(opts...),
+	)
+	historyServiceListAdminActionsHandler := connect.NewUnaryHandlerSimple(
+		HistoryServiceListAdminActionsProcedure,
+		svc.ListAdminActions,
+		connect.WithSchema(historyServiceMethods.ByName("ListAdminActions")),
+		connect.WithHandlerOptions(opts...),
+	)
 	historyServicePurgeHistoryHandler := connect.NewUnaryHandlerSimple(
 		HistoryServicePurgeHistoryProcedure,
 		svc.PurgeHistory,
@@ -339,6 +397,10 @@ func NewHistoryServiceHandler(svc HistoryServiceHandler, opts ...connect.Handler
 			historyServiceScanVersionsHandler.ServeHTTP(w, r)
 		case HistoryServiceListChangesProcedure:
 			historyServiceListChangesHandler.ServeHTTP(w, r)
+		case HistoryServiceListWritesProcedure:
+			historyServiceListWritesHandler.ServeHTTP(w, r)
+		case HistoryServiceListAdminActionsProcedure:
+			historyServiceListAdminActionsHandler.ServeHTTP(w, r)
 		case HistoryServicePurgeHistoryProcedure:
 			historyServicePurgeHistoryHandler.ServeHTTP(w, r)
 		case HistoryServiceExportHistoryProcedure:
@@ -376,6 +438,14 @@ func (UnimplementedHistoryServiceHandler) ScanVersions(context.Context, *v1.Scan
 
 func (UnimplementedHistoryServiceHandler) ListChanges(context.Context, *v1.ListChangesRequest) (*v1.ListChangesResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quire.v1.HistoryService.ListChanges is not implemented"))
+}
+
+func (UnimplementedHistoryServiceHandler) ListWrites(context.Context, *v1.ListWritesRequest) (*v1.ListWritesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quire.v1.HistoryService.ListWrites is not implemented"))
+}
+
+func (UnimplementedHistoryServiceHandler) ListAdminActions(context.Context, *v1.ListAdminActionsRequest) (*v1.ListAdminActionsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quire.v1.HistoryService.ListAdminActions is not implemented"))
 }
 
 func (UnimplementedHistoryServiceHandler) PurgeHistory(context.Context, *v1.PurgeHistoryRequest) (*v1.PurgeHistoryResponse, error) {

@@ -1,0 +1,99 @@
+package retentiontest
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/rpc/api"
+)
+
+func (f *fixture) connectWithOptions(options quire.TokenOptions) (client *quire.Client, accessKeyID string) {
+	token, config := requireValue(f.client.CreateToken(f.Context(), options)), f.cluster.GetClientConfig()
+	config.Token = token.Secret
+	client = requireValue(quire.Connect(api.WithHiddenWrites(f.Context()), config))
+	f.Cleanup(func() { _ = client.Close() })
+	return client, token.AccessKeyID
+}
+
+func (f *fixture) listAuditedWrites(client *quire.Client, filter quire.WriteFilter) (lines []string, err error) {
+	for written, err := range client.ListWrites(f.Context(), filter) {
+		if err != nil {
+			return nil, err
+		}
+		lines = append(lines, strings.TrimSpace(fmt.Sprintln(written.Principal, written.Operation, written.Key, written.MovedFrom)))
+	}
+	return lines, nil
+}
+
+func (f *fixture) listActions(client *quire.Client, filter quire.ActionFilter) (lines []string, err error) {
+	for action, err := range client.ListAdminActions(f.Context(), filter) {
+		if err != nil {
+			return nil, err
+		}
+		lines = append(lines, action.Principal+" "+action.Method+" "+action.Result)
+	}
+	return lines, nil
+}
+
+func (f *fixture) requireLines(actual []string, expected ...string) {
+	if f.Helper(); !slices.Equal(actual, expected) {
+		f.Fatalf("the audit log is %q, expected %q", actual, expected)
+	}
+}
+
+func TestAuditLogHasEachWriteInCommitOrder(t *testing.T) {
+	runFixture(t, 1, func(f *fixture) {
+		ctx, early := f.Context(), f.putText("a/z", "before the retention")
+		f.requireError(getError(f.listAuditedWrites(f.client, quire.WriteFilter{Prefix: "a/"})), quire.ErrSnapshotTooOld, "no retention")
+		f.setRetention("", time.Hour)
+		tenant, id := f.connectWithOptions(quire.TokenOptions{Prefix: "a/"})
+		first := requireValue(tenant.Put(ctx, "a/z", nil)).Version
+		f.putText("b/secret", "")
+		moved := requireValue(f.client.Move(ctx, "b/secret", "a/m")).Version
+		requireValue(tenant.Move(ctx, "a/z", "a/b"))
+		f.passReadWindow()
+
+		listWrites := func(filter quire.WriteFilter) []string { return requireValue(f.listAuditedWrites(tenant, filter)) }
+		f.requireLines(listWrites(quire.WriteFilter{Prefix: "a/"}), id+" overwrite a/z", "root create a/m", id+" create a/b a/z", id+" delete a/z")
+		f.requireLines(listWrites(quire.WriteFilter{Prefix: "a/", Principal: "root"}), "root create a/m")
+		f.requireLines(requireValue(f.listAuditedWrites(f.client, quire.WriteFilter{After: first, Through: moved})), "root create b/secret", "root create a/m b/secret", "root delete b/secret")
+		f.requireError(getError(f.listAuditedWrites(tenant, quire.WriteFilter{})), quire.ErrPermissionDenied, "prefix")
+		f.requireError(getError(f.listAuditedWrites(tenant, quire.WriteFilter{Prefix: "a/", After: early})), quire.ErrSnapshotTooOld, "outside the retention")
+		requireValue(f.client.Purge(ctx, "a/m"))
+		f.requireLines(listWrites(quire.WriteFilter{Prefix: "a/"}), id+" overwrite a/z", id+" create a/b a/z", id+" delete a/z")
+		f.requireError(getError(f.listAuditedWrites(tenant, quire.WriteFilter{Prefix: "a/", After: first})), quire.ErrSnapshotTooOld, "purge")
+	})
+}
+
+func TestAuditLogHasAdministrativeCallsFromTheFirstRetention(t *testing.T) {
+	runFixture(t, 1, func(f *fixture) {
+		ctx, version := f.Context(), f.putText("a/key", "")
+		admin, adminID := f.connectWithOptions(quire.TokenOptions{Rights: []quire.Right{quire.RightWrite, quire.RightAdmin}})
+		if next := f.putText("a/key", ""); next != version+1 {
+			f.Fatalf("without a retention, CreateToken advanced the version from %d to %d", version, next-1)
+		}
+		requireValue(admin.SetRetention(ctx, "a/", time.Hour))
+		service, serviceID := f.connectWithOptions(quire.TokenOptions{})
+		f.requireError(getError(admin.SetRetention(ctx, "a/", time.Minute)), quire.ErrPreconditionFailed, "erases")
+		time.Sleep(time.Second)
+		middleTime := time.Now()
+		time.Sleep(time.Second)
+		requireValue(admin.SetRetention(ctx, "a/", 0, quire.AllowErasure()))
+		// A forward step of the clocks expires no record.
+		f.clockOffset.Store(int64(500 * 24 * time.Hour))
+		time.Sleep(time.Minute)
+		requireValue(f.client.Purge(ctx, ""))
+		f.requireError(getError(admin.DeletePrefix(ctx, keyspace.ActionPrefix)), quire.ErrPermissionDenied, "root")
+		f.requireError(getError(f.listActions(service, quire.ActionFilter{})), quire.ErrPermissionDenied, "admin")
+
+		retention, creation, purge := adminID+" SetRetention ok", "root CreateToken "+serviceID, "root PurgeHistory ok"
+		f.requireLines(requireValue(f.listActions(admin, quire.ActionFilter{})), retention, creation, retention, purge)
+		f.requireLines(requireValue(f.listActions(admin, quire.ActionFilter{To: middleTime})), retention, creation)
+		f.requireLines(requireValue(f.listActions(admin, quire.ActionFilter{From: middleTime, Principal: "root"})), purge)
+	})
+}
