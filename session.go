@@ -43,6 +43,7 @@ type session struct {
 // sendRead sends request at the session's version. It records no dependency.
 func (s *session) sendRead(ctx context.Context, request *quirev1.ReadRequest) (*readResponse, error) {
 	request.Snapshot, request.IgnoresRestore = s.version, s.client.ignoresRestores.Load()
+	request.ReadOnly = s.reads == nil
 	if s.reads != nil {
 		s.gateway = s.client.router.PickTransactionGateway(s.gateway)
 	} else if s.gateway == nil {

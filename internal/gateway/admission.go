@@ -19,7 +19,7 @@ import (
 // A read or a commit in progress costs one request slot, and a large read up to maxReadCost.
 const (
 	requestSlotCount    = 320
-	remoteReadSlotCount = 1280
+	remoteReadSlotCount = 2560
 	maxReadDelay        = 500 * time.Millisecond
 	maxLargePageDelay   = 2 * time.Second
 	maxReadCost         = 64
@@ -66,8 +66,8 @@ type queues struct {
 	// Reads that take a fresh snapshot wait in requests while too many reads and commits are in progress.
 	// An optimistic transaction conflicts more the longer it runs, so the excess must wait before its snapshot.
 	requests *admission.Queue
-	// Once admitted, those of other nodes' shards count toward remoteReads instead.
-	// They mostly wait for the network: 15,000 a second at 15 ms would fill the first queue.
+	// Those of other nodes' shards then count toward remoteReads instead, since they mostly wait for the network. The read-only
+	// ones skip the first queue, which 4,000 commits a second at 80 ms would fill.
 	remoteReads *admission.Queue
 	// turnSlots bounds the transactions that have a turn at this node, so that their commits are not kept waiting by new ones.
 	turnSlots *admission.Queue
@@ -100,13 +100,23 @@ func classifyRead(ctx context.Context, request *quirev1.ReadRequest) (admission.
 	return admission.NewFlow(getPrincipalName(ctx), api.GetFirstKey(request)), min(max(cost, 1), maxReadCost)
 }
 
-// admitRead delays only a read that begins a transaction.
-func (g *Gateway) admitRead(ctx context.Context, request *quirev1.ReadRequest) (admission.Ticket, error) {
+// admitRead delays only a read that takes a fresh snapshot. The caller releases the ticket to the returned queue.
+func (g *Gateway) admitRead(ctx context.Context, request *quirev1.ReadRequest, isLocal bool) (queue *admission.Queue, ticket admission.Ticket, err error) {
 	flow, cost := classifyRead(ctx, request)
-	if request.Snapshot != 0 || request.TurnTicket != 0 {
-		return g.requests.AdmitAtOnce(flow, cost), nil
+	isRemote := request.Snapshot == 0 && !isLocal
+	switch {
+	case isRemote && request.ReadOnly:
+	case request.Snapshot != 0 || request.TurnTicket != 0:
+		ticket = g.requests.AdmitAtOnce(flow, cost)
+	default:
+		ticket, err = g.requests.WaitForAdmission(ctx, flow, cost)
 	}
-	return g.requests.WaitForAdmission(ctx, flow, cost)
+	if err != nil || !isRemote {
+		return g.requests, ticket, err
+	}
+	g.requests.Release(ticket)
+	ticket, err = g.remoteReads.WaitForAdmission(ctx, flow, cost)
+	return g.remoteReads, ticket, err
 }
 
 func reserveMemory(ctx context.Context, key string, byteCount int) error {

@@ -45,31 +45,18 @@ func (g *Gateway) Read(ctx context.Context, request *quirev1.ReadRequest) (*quir
 	return g.readWithoutTurn(ctx, request)
 }
 
+// readWithoutTurn performs request at its snapshot, or at a fresh one for 0.
 func (g *Gateway) readWithoutTurn(ctx context.Context, request *quirev1.ReadRequest) (*quirev1.ReadResponse, error) {
-	issued, err := g.admitRead(ctx, request)
+	isLocal := g.isLocalRead(request)
+	queue, ticket, err := g.admitRead(ctx, request, isLocal)
 	if err != nil {
 		return nil, err
 	}
-	queue := g.requests
-	if request.Snapshot == 0 && !g.isLocalRead(request) {
-		queue.Release(issued)
-		queue = g.remoteReads
-		flow, cost := classifyRead(ctx, request)
-		if issued, err = queue.WaitForAdmission(ctx, flow, cost); err != nil {
-			return nil, err
-		}
-	}
-	defer queue.Release(issued)
-	return g.serveRead(ctx, request, request.Snapshot)
-}
-
-// serveRead performs request at snapshot, or at a fresh one for 0.
-func (g *Gateway) serveRead(ctx context.Context, request *quirev1.ReadRequest, snapshot keyspace.Version) (*quirev1.ReadResponse, error) {
-	isLocal := g.isLocalRead(request)
-	if recent, isCurrent := g.shards.writes.GetThrough(); snapshot == 0 && isCurrent && !isLocal {
+	defer queue.Release(ticket)
+	if recent, isCurrent := g.shards.writes.GetThrough(); request.Snapshot == 0 && isCurrent && !isLocal {
 		return g.readSpeculatively(ctx, request, recent, api.ListReadFolders(request))
 	}
-	snapshot, _, err := g.CheckPastVersion(ctx, snapshot)
+	snapshot, _, err := g.CheckPastVersion(ctx, request.Snapshot)
 	if err != nil {
 		return nil, err
 	}
@@ -307,7 +294,7 @@ func (g *Gateway) getObjects(ctx context.Context, memory *memoryMeter, snapshot 
 	}
 	return results, runTasks(ctx, len(chunkedIndexes), true, func(ctx context.Context, position int) (err error) {
 		index := chunkedIndexes[position]
-		results[index].Body, err = g.readWholeBody(ctx, &descriptors[index])
+		results[index].Body, err = g.readBodyRange(ctx, &descriptors[index], 0, descriptors[index].Size)
 		return addKeyToBodyError(err, keys[index])
 	})
 }
@@ -359,7 +346,7 @@ func (g *Gateway) ReadBody(ctx context.Context, request *quirev1.ReadBodyRequest
 	if err := reserveBodyMemory(ctx, request.Key, descriptor.Size, length); err != nil {
 		return nil, err
 	}
-	data, err := g.config.Blobs.ReadBody(ctx, &descriptor, request.Offset, length)
+	data, err := g.readBodyRange(ctx, &descriptor, request.Offset, length)
 	if err != nil {
 		return nil, addKeyToBodyError(err, request.Key)
 	}

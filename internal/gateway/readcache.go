@@ -9,13 +9,15 @@ import (
 	"github.com/palisade-docs/quire/internal/base/heapsize"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/data/blob"
 	"github.com/palisade-docs/quire/internal/data/shard"
 )
 
 const (
 	maxReadCacheBytes = 64 << 20
-	// No result takes more than 1/minCachedResultCount of a cache.
+	// No result takes more than 1/minCachedResultCount of a cache, or 1/minSharedResultCount if concurrent reads loaded it.
 	minCachedResultCount = 32
+	minSharedResultCount = 8
 	// cachedEntryOverheadBytes is charged for each entry and witness besides its key and descriptor.
 	cachedEntryOverheadBytes = 64
 )
@@ -28,9 +30,9 @@ type readCache struct {
 }
 
 // offerPage copies whatever may alias a request's frame or a page of the local store, which the cache would otherwise retain.
-func (c *readCache) offerPage(key shard.ListOptions, span versionSpan, page shard.Page) {
+func (c *readCache) offerPage(key shard.ListOptions, span versionSpan, page shard.Page, isShared bool) {
 	byteCount := measurePage(page) + len(key.Prefix) + len(key.Range.Start) + len(key.Range.End)
-	if byteCount > getMaxCacheBytes()/minCachedResultCount {
+	if !fitsInCache(byteCount, isShared) {
 		return
 	}
 	key.Prefix, key.Range = strings.Clone(key.Prefix), keyspace.Range{Start: strings.Clone(key.Range.Start), End: strings.Clone(key.Range.End)}
@@ -48,6 +50,11 @@ func (c *readCache) offerPage(key shard.ListOptions, span versionSpan, page shar
 
 func getMaxCacheBytes() int { return heapsize.LimitCacheBytes(maxReadCacheBytes) }
 
+func fitsInCache(byteCount int, isShared bool) bool {
+	maxBytes := getMaxCacheBytes()
+	return byteCount <= maxBytes/minCachedResultCount || isShared && byteCount <= maxBytes/minSharedResultCount
+}
+
 func measurePage(page shard.Page) (byteCount int) {
 	for _, entry := range page.Entries {
 		byteCount += len(entry.Key) + len(entry.Descriptor) + cachedEntryOverheadBytes
@@ -58,19 +65,17 @@ func measurePage(page shard.Page) (byteCount int) {
 	return byteCount + len(page.PackedEntries) + len(page.Tails)
 }
 
-// readWholeBody returns a body that must not be modified. One with a single chunk may come from the cache.
-func (g *Gateway) readWholeBody(ctx context.Context, descriptor *object.Descriptor) ([]byte, error) {
-	if len(descriptor.Chunks) != 1 {
-		return g.config.Blobs.ReadBody(ctx, descriptor, 0, descriptor.Size)
-	}
+// readBodyRange is blob.Client.ReadBody with cached chunks. Its result must not be modified.
+func (g *Gateway) readBodyRange(ctx context.Context, descriptor *object.Descriptor, offset, length uint64) ([]byte, error) {
+	return blob.AssembleBody(ctx, descriptor, offset, length, g.getCachedChunk)
+}
+
+func (g *Gateway) getCachedChunk(ctx context.Context, ref object.ChunkRef) ([]byte, error) {
 	// A chunk never changes, and its reference includes its checksum.
-	ref, allVersions := descriptor.Chunks[0], versionSpan{0, math.MaxUint64}
-	if body, isFound := g.shards.cache.chunks.findResult(ref, allVersions); isFound {
-		return body, nil
-	}
-	body, err := g.config.Blobs.GetChunk(ctx, ref)
-	if maxBytes := getMaxCacheBytes(); err == nil && len(body) <= maxBytes/minCachedResultCount {
-		g.shards.cache.chunks.offerResult(ref, allVersions, slices.Clone(body), len(body), maxBytes)
-	}
-	return body, err
+	chunks, allVersions := &g.shards.cache.chunks, versionSpan{0, math.MaxUint64}
+	return chunks.findOrLoadResult(ctx, ref, allVersions, func() ([]byte, error) { return g.config.Blobs.GetChunk(ctx, ref) }, func(data []byte, isShared bool) {
+		if fitsInCache(len(data), isShared) {
+			chunks.offerResult(ref, allVersions, slices.Clone(data), len(data), getMaxCacheBytes())
+		}
+	})
 }

@@ -2,13 +2,19 @@ package gateway
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"runtime"
+	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 	"unsafe"
 	"weak"
 
 	"pgregory.net/rapid"
 
+	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/data/shard"
@@ -54,11 +60,50 @@ func TestReadCacheRetainsNoRequestFrame(t *testing.T) {
 	frameReference := weak.Make(&frame[0])
 	for range 2 {
 		key := unsafe.String(&frame[0], 3)
-		cache.offerPage(shard.ListOptions{Range: keyspace.Range{Start: key}}, versionSpan{1, 5}, shard.Page{Entries: []object.Entry{{Key: key}}})
+		cache.offerPage(shard.ListOptions{Range: keyspace.Range{Start: key}}, versionSpan{1, 5}, shard.Page{Entries: []object.Entry{{Key: key}}}, false)
 	}
 	runtime.GC()
 	page, isFound := cache.pages.findResult(shard.ListOptions{Range: keyspace.Range{Start: "kkk"}}, versionSpan{5, 5})
 	if !isFound || page.Entries[0].Key != "kkk" || frameReference.Value() != nil {
 		t.Errorf("isFound is %t and the frame is retained: %t", isFound, frameReference.Value() != nil)
+	}
+}
+
+func TestConcurrentMissesShareOnlyValidResults(t *testing.T) {
+	const sharedResult, ownResult = 1, 2
+	unavailable := errcode.New(errcode.Unavailable, "no replica answered")
+	for name, testCase := range map[string]struct {
+		secondSpan            versionSpan
+		firstErr, expectedErr error
+		isFirstCanceled       bool
+		expected              int
+	}{
+		"overlapping span":  {secondSpan: versionSpan{5, 9}, expected: sharedResult},
+		"later span":        {secondSpan: versionSpan{6, 9}, expected: ownResult},
+		"earlier span":      {secondSpan: versionSpan{1, 2}, expected: ownResult},
+		"unavailable":       {secondSpan: versionSpan{3, 5}, firstErr: unavailable, expectedErr: unavailable},
+		"canceled caller":   {secondSpan: versionSpan{3, 5}, firstErr: unavailable, isFirstCanceled: true, expected: ownResult},
+		"overloaded caller": {secondSpan: versionSpan{3, 5}, firstErr: errcode.New(errcode.Overloaded, "no memory"), expected: ownResult},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var cache spanCache[string, int]
+			firstContext, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			var first sync.WaitGroup
+			defer first.Wait()
+			first.Go(func() {
+				_, _ = cache.findOrLoadResult(firstContext, "key", versionSpan{3, 5}, func() (int, error) {
+					if time.Sleep(time.Second); testCase.isFirstCanceled {
+						cancel()
+					}
+					return sharedResult, testCase.firstErr
+				}, func(int, bool) {})
+			})
+			synctest.Wait()
+			actual, err := cache.findOrLoadResult(t.Context(), "key", testCase.secondSpan, func() (int, error) { return ownResult, nil }, func(int, bool) {})
+			if first.Wait(); !errors.Is(err, testCase.expectedErr) || err == nil && actual != testCase.expected || len(cache.loads) != 0 {
+				t.Errorf("%s: the second miss returned %d and error %v, expected %d and %v; %d loads remain", name, actual, err, testCase.expected, testCase.expectedErr, len(cache.loads))
+			}
+		})
 	}
 }

@@ -42,7 +42,7 @@ func (r shardReader) getEntries(ctx context.Context, snapshot keyspace.Version, 
 	if len(keys) == 1 {
 		cacheKey.Range.Start = keys[0]
 	}
-	page, err := r.readPage(snapshot, keys, cacheKey, func(version keyspace.Version) (page shard.Page, err error) {
+	page, err := r.readPage(ctx, snapshot, keys, cacheKey, func(version keyspace.Version) (page shard.Page, err error) {
 		page.Entries, err = r.router.GetMetered(ctx, version, keys, chargeBytes)
 		return page, err
 	})
@@ -51,33 +51,32 @@ func (r shardReader) getEntries(ctx context.Context, snapshot keyspace.Version, 
 
 // listPage requires options.Range to lie under options.Prefix.
 func (r shardReader) listPage(ctx context.Context, snapshot keyspace.Version, options shard.ListOptions) (shard.Page, error) {
-	return r.readPage(snapshot, []string{options.Prefix}, options, func(version keyspace.Version) (shard.Page, error) {
+	return r.readPage(ctx, snapshot, []string{options.Prefix}, options, func(version keyspace.Version) (shard.Page, error) {
 		return r.router.List(ctx, version, options)
 	})
 }
 
 // readPage returns the result at snapshot of a read under keys. A cacheKey whose range has neither
 // a start nor an end bypasses the cache.
-func (r shardReader) readPage(snapshot keyspace.Version, keys []string, cacheKey shard.ListOptions, read func(keyspace.Version) (shard.Page, error)) (shard.Page, error) {
-	span := versionSpan{last: snapshot}
+func (r shardReader) readPage(ctx context.Context, snapshot keyspace.Version, keys []string, cacheKey shard.ListOptions, read func(keyspace.Version) (shard.Page, error)) (shard.Page, error) {
+	loadPage := func() (shard.Page, error) {
+		version := r.chooseVersion(snapshot, keys...)
+		page, err := read(version)
+		if version < snapshot && errcode.Has(err, errcode.SnapshotTooOld) {
+			return read(snapshot)
+		}
+		return page, err
+	}
 	// Only a replica can tell whether an old snapshot is still readable.
 	isCacheable := cacheKey.Range != keyspace.Range{} && (r.cachesLocalReads || r.router.GetLocalVersion(keys[0]) == 0) &&
 		snapshot >= r.view.GetState().Watermarks.ConflictFloor
-	if isCacheable {
-		span.first = r.writes.FindOldestEquivalentVersion(snapshot, keys...)
-		if page, isFound := r.cache.pages.findResult(cacheKey, span); isFound {
-			return page, nil
-		}
+	if !isCacheable {
+		return loadPage()
 	}
-	version := r.chooseVersion(snapshot, keys...)
-	page, err := read(version)
-	if version < snapshot && errcode.Has(err, errcode.SnapshotTooOld) {
-		page, err = read(snapshot)
-	}
-	if err == nil && isCacheable {
-		r.cache.offerPage(cacheKey, span, page)
-	}
-	return page, err
+	span := versionSpan{r.writes.FindOldestEquivalentVersion(snapshot, keys...), snapshot}
+	return r.cache.pages.findOrLoadResult(ctx, cacheKey, span, loadPage, func(page shard.Page, isShared bool) {
+		r.cache.offerPage(cacheKey, span, page, isShared)
+	})
 }
 
 // ignoreIfRetained returns err, unless that is SnapshotTooOld and a retention may keep version readable for some

@@ -2,8 +2,10 @@ package gateway
 
 import (
 	"container/list"
+	"context"
 	"sync"
 
+	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 )
 
@@ -12,6 +14,10 @@ const cachedResultOverheadBytes = 512
 
 // versionSpan is the versions from first through last, at all of which a read has the same result.
 type versionSpan struct{ first, last keyspace.Version }
+
+func (s versionSpan) overlapsSpan(other versionSpan) bool {
+	return s.first <= other.last && other.first <= s.last
+}
 
 // spanCache is never invalidated: a result is used only if its span overlaps that of the new read.
 // It evicts by the SIEVE algorithm, so a scan displaces few of the results that are read repeatedly.
@@ -22,6 +28,19 @@ type spanCache[Key comparable, Result any] struct {
 	results   list.List
 	hand      *list.Element
 	byteCount int
+	// loads has the latest running load of each key.
+	loads map[Key]*sharedLoad[Result]
+}
+
+// sharedLoad is a cache miss, for whose result later misses wait.
+type sharedLoad[Result any] struct {
+	span versionSpan
+	// done is nil until a second caller waits. Closing it publishes the other fields.
+	done   chan struct{}
+	result Result
+	err    error
+	// isCallerError is set if err may stem from the context or the memory budget of the first caller.
+	isCallerError bool
 }
 
 type cachedResult[Key comparable, Result any] struct {
@@ -36,16 +55,77 @@ type cachedResult[Key comparable, Result any] struct {
 func (c *spanCache[Key, Result]) findResult(key Key, span versionSpan) (result Result, isFound bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	return c.findResultLocked(key, span)
+}
+
+func (c *spanCache[Key, Result]) findResultLocked(key Key, span versionSpan) (result Result, isFound bool) {
 	element := c.elements[key]
 	if element == nil {
 		return result, false
 	}
 	cached := element.Value.(*cachedResult[Key, Result])
-	if span.first > cached.span.last || span.last < cached.span.first {
+	if !span.overlapsSpan(cached.span) {
 		return result, false
 	}
 	cached.span.last, cached.isVisited = max(cached.span.last, span.last), true
 	return cached.result, true
+}
+
+// findOrLoadResult returns the cached result of key in span, that of a running load whose span overlaps, or else that of load.
+// It passes the last to store, with isShared set if another caller waits for it.
+func (c *spanCache[Key, Result]) findOrLoadResult(
+	ctx context.Context, key Key, span versionSpan, load func() (Result, error), store func(result Result, isShared bool),
+) (Result, error) {
+	c.mutex.Lock()
+	if result, isFound := c.findResultLocked(key, span); isFound {
+		c.mutex.Unlock()
+		return result, nil
+	}
+	if running := c.loads[key]; running != nil && span.overlapsSpan(running.span) {
+		if running.done == nil {
+			running.done = make(chan struct{})
+		}
+		c.mutex.Unlock()
+		select {
+		case <-running.done:
+			if !running.isCallerError {
+				return running.result, running.err
+			}
+		case <-ctx.Done():
+		}
+		return load()
+	}
+	if c.loads == nil {
+		c.loads = map[Key]*sharedLoad[Result]{}
+	}
+	own := &sharedLoad[Result]{span: span}
+	c.loads[key] = own
+	c.mutex.Unlock()
+
+	if own.result, own.err = load(); own.err == nil {
+		store(own.result, c.hasWaiters(own))
+	} else {
+		own.isCallerError = ctx.Err() != nil || !errcode.Has(own.err, errcode.Unavailable)
+	}
+	c.finishLoad(key, own)
+	return own.result, own.err
+}
+
+func (c *spanCache[Key, Result]) hasWaiters(load *sharedLoad[Result]) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return load.done != nil
+}
+
+func (c *spanCache[Key, Result]) finishLoad(key Key, load *sharedLoad[Result]) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.loads[key] == load {
+		delete(c.loads, key)
+	}
+	if load.done != nil {
+		close(load.done)
+	}
 }
 
 // offerResult stores the result of key in span unless a newer one is stored, and then evicts down to maxBytes.

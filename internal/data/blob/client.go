@@ -18,6 +18,7 @@ import (
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/data/blob/blobpb"
+	"github.com/palisade-docs/quire/internal/rpc/pacing"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
 )
 
@@ -47,6 +48,8 @@ type Client struct {
 	groupChoices atomic.Pointer[groupChoices]
 	// fetchedBatches is shared with local.
 	fetchedBatches largeBatchBudget
+
+	smallFetchDuration pacing.MeanDuration
 
 	// A member that is slow on one lane stays eligible on the other.
 	bundleLane, bulkLane writeLane

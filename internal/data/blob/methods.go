@@ -23,6 +23,7 @@ var (
 	getSmallBundlesMethod = transport.NewMethod[blobpb.GetBundlesRequest, blobpb.GetBundlesResponse]("blob.GetBundles", transport.LaneBundle).AsRepeatable()
 	getBulkBundlesMethod  = transport.NewMethod[blobpb.GetBundlesRequest, blobpb.GetBundlesResponse]("blob.GetBundlesBulk", transport.LaneBulk)
 	fetchMethod           = transport.NewMethod[blobpb.FetchRequest, blobpb.FetchResponse]("blob.Fetch", transport.LaneBulk)
+	fetchSmallMethod      = transport.NewMethod[blobpb.FetchRequest, blobpb.FetchResponse]("blob.Fetch", transport.LaneRead)
 	fetchChunksMethod     = transport.NewMethod[blobpb.FetchChunksRequest, blobpb.FetchChunksResponse]("blob.FetchChunks", transport.LaneBulk)
 	getDigestsMethod      = transport.NewMethod[blobpb.GetDigestsRequest, blobpb.GetDigestsResponse]("blob.GetDigests", transport.LaneBulk)
 	listMethod            = transport.NewMethod[blobpb.ListRequest, blobpb.ListResponse]("blob.List", transport.LaneBulk)

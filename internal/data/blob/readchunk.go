@@ -24,6 +24,10 @@ import (
 
 const (
 	readHedgeDelay = 20 * time.Millisecond
+	// A chunk of up to maxSmallChunkBytes is fetched on transport.LaneRead, where it shares packets with lookups and queues behind no transfer.
+	maxSmallChunkBytes = 32 << 10
+	// Its hedge waits for three times the mean duration, up to maxSmallHedgeDelay. A fixed delay would multiply the fetches on a slow network.
+	maxSmallHedgeDelay = 250 * time.Millisecond
 	// readTimeout bounds the calls to one holder.
 	readTimeout = 10 * time.Second
 	// maxChunkReadTimeout replaces readTimeout while the bytes of a chunk, or those ahead of it, are arriving.
@@ -132,11 +136,16 @@ func (c *Client) GetChunk(ctx context.Context, ref object.ChunkRef) ([]byte, err
 	var data []byte
 	var once sync.Once
 	request := &blobpb.FetchRequest{GroupId: ref.GroupID, Kind: blobpb.Kind_KIND_CHUNK, Ids: appendItemIDs(nil, id)}
-	hedgeDelay := readHedgeDelay + time.Duration(ref.Size)*time.Second/hedgeBytesPerSecond
+	method, hedgeDelay := fetchMethod, readHedgeDelay+time.Duration(ref.Size)*time.Second/hedgeBytesPerSecond
+	if ref.Size <= maxSmallChunkBytes {
+		method, hedgeDelay = fetchSmallMethod, min(max(hedgeDelay, 3*c.smallFetchDuration.GetMean()), maxSmallHedgeDelay)
+		// The sample is capped, so that one stalled holder does not delay later hedges.
+		defer func(startTime time.Time) { c.smallFetchDuration.AddSample(min(time.Since(startTime), hedgeDelay/2)) }(time.Now())
+	}
 	err := c.readFromHolders(ctx, ref.GroupID, hedgeDelay, func(ctx context.Context, peer *transport.Peer) (bool, error) {
 		ctx, cancel := transport.WithTransferTimeout(ctx, readTimeout, maxChunkReadTimeout)
 		defer cancel()
-		response, err := fetchMethod.Call(ctx, peer, request)
+		response, err := method.Call(ctx, peer, request)
 		if err != nil {
 			return false, cmp.Or(context.Cause(ctx), err)
 		}
@@ -152,6 +161,11 @@ func (c *Client) GetChunk(ctx context.Context, ref object.ChunkRef) ([]byte, err
 // ReadBody returns length bytes of a body from offset, clipped to its size. The result may alias the
 // descriptor's inline body.
 func (c *Client) ReadBody(ctx context.Context, descriptor *object.Descriptor, offset, length uint64) ([]byte, error) {
+	return AssembleBody(ctx, descriptor, offset, length, c.GetChunk)
+}
+
+// AssembleBody is Client.ReadBody with the chunks that getChunk returns, which the result may alias.
+func AssembleBody(ctx context.Context, descriptor *object.Descriptor, offset, length uint64, getChunk func(context.Context, object.ChunkRef) ([]byte, error)) ([]byte, error) {
 	offset = min(offset, descriptor.Size)
 	length = min(length, descriptor.Size-offset)
 	chunks := descriptor.Chunks
@@ -165,7 +179,7 @@ func (c *Client) ReadBody(ctx context.Context, descriptor *object.Descriptor, of
 		offset, chunks = offset-uint64(chunks[0].Size), chunks[1:]
 	}
 	if offset+length <= uint64(chunks[0].Size) {
-		data, err := c.GetChunk(ctx, chunks[0])
+		data, err := getChunk(ctx, chunks[0])
 		if err != nil {
 			return nil, err
 		}
@@ -179,7 +193,7 @@ func (c *Client) ReadBody(ctx context.Context, descriptor *object.Descriptor, of
 		destination := remaining[:min(uint64(len(remaining)), uint64(ref.Size)-offset)]
 		remaining = remaining[len(destination):]
 		readers.Go(func() error {
-			data, err := c.GetChunk(ctx, ref)
+			data, err := getChunk(ctx, ref)
 			if err == nil {
 				copy(destination, data[chunkOffset:])
 			}

@@ -30,7 +30,7 @@ func (o *objectServer) getObject(writer http.ResponseWriter, request *http.Reque
 		return err
 	}
 	rangeHeader, isGet := request.Header.Get("Range"), request.Method == http.MethodGet
-	read := &quirev1.ReadRequest{Gets: []*quirev1.Get{{Key: key, WithBody: isGet && rangeHeader == "" && expected.ifNoneMatch == nil}}}
+	read := &quirev1.ReadRequest{ReadOnly: true, Gets: []*quirev1.Get{{Key: key, WithBody: isGet && rangeHeader == "" && expected.ifNoneMatch == nil}}}
 	if read.Snapshot, err = o.resolveSnapshotParameter(request.Context(), key, query); err != nil {
 		return err
 	}

@@ -280,8 +280,10 @@ type ReadRequest struct {
 	TurnId uint32 `protobuf:"fixed32,10,opt,name=turn_id,json=turnId,proto3" json:"turn_id,omitempty"`
 	// Serves the request also in the range of an unfinished restore.
 	IgnoresRestore bool `protobuf:"varint,70,opt,name=ignores_restore,json=ignoresRestore,proto3" json:"ignores_restore,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The read begins no transaction, so it need not wait while many commits are in progress.
+	ReadOnly      bool `protobuf:"varint,80,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadRequest) Reset() {
@@ -387,6 +389,13 @@ func (x *ReadRequest) GetTurnId() uint32 {
 func (x *ReadRequest) GetIgnoresRestore() bool {
 	if x != nil {
 		return x.IgnoresRestore
+	}
+	return false
+}
+
+func (x *ReadRequest) GetReadOnly() bool {
+	if x != nil {
+		return x.ReadOnly
 	}
 	return false
 }
@@ -5958,7 +5967,7 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\x15content_type_declared\x18\t \x01(\bR\x13contentTypeDeclared\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xfa\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x97\x03\n" +
 	"\vReadRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12!\n" +
 	"\x04gets\x18\x02 \x03(\v2\r.quire.v1.GetR\x04gets\x12$\n" +
@@ -5976,7 +5985,8 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"turnWaitMs\x12\x17\n" +
 	"\aturn_id\x18\n" +
 	" \x01(\aR\x06turnId\x12'\n" +
-	"\x0fignores_restore\x18F \x01(\bR\x0eignoresRestore\"4\n" +
+	"\x0fignores_restore\x18F \x01(\bR\x0eignoresRestore\x12\x1b\n" +
+	"\tread_only\x18P \x01(\bR\breadOnly\"4\n" +
 	"\x03Get\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1b\n" +
 	"\twith_body\x18\x02 \x01(\bR\bwithBody\"\x86\x01\n" +

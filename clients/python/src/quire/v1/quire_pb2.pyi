@@ -54,7 +54,7 @@ class ObjectInfo(_message.Message):
     def __init__(self, key: _Optional[str] = ..., size: _Optional[int] = ..., sha256: _Optional[bytes] = ..., version: _Optional[int] = ..., content_type: _Optional[str] = ..., metadata: _Optional[_Mapping[str, str]] = ..., write_time_ms: _Optional[int] = ..., change_time_ms: _Optional[int] = ..., content_type_declared: _Optional[bool] = ...) -> None: ...
 
 class ReadRequest(_message.Message):
-    __slots__ = ("snapshot", "gets", "lists", "turn_hold_ms", "turn_ticket", "min_snapshot", "turn_retry", "timeout_ms", "turn_wait_ms", "turn_id", "ignores_restore")
+    __slots__ = ("snapshot", "gets", "lists", "turn_hold_ms", "turn_ticket", "min_snapshot", "turn_retry", "timeout_ms", "turn_wait_ms", "turn_id", "ignores_restore", "read_only")
     SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
     GETS_FIELD_NUMBER: _ClassVar[int]
     LISTS_FIELD_NUMBER: _ClassVar[int]
@@ -66,6 +66,7 @@ class ReadRequest(_message.Message):
     TURN_WAIT_MS_FIELD_NUMBER: _ClassVar[int]
     TURN_ID_FIELD_NUMBER: _ClassVar[int]
     IGNORES_RESTORE_FIELD_NUMBER: _ClassVar[int]
+    READ_ONLY_FIELD_NUMBER: _ClassVar[int]
     snapshot: int
     gets: _containers.RepeatedCompositeFieldContainer[Get]
     lists: _containers.RepeatedCompositeFieldContainer[List]
@@ -77,7 +78,8 @@ class ReadRequest(_message.Message):
     turn_wait_ms: int
     turn_id: int
     ignores_restore: bool
-    def __init__(self, snapshot: _Optional[int] = ..., gets: _Optional[_Iterable[_Union[Get, _Mapping]]] = ..., lists: _Optional[_Iterable[_Union[List, _Mapping]]] = ..., turn_hold_ms: _Optional[int] = ..., turn_ticket: _Optional[int] = ..., min_snapshot: _Optional[int] = ..., turn_retry: _Optional[bool] = ..., timeout_ms: _Optional[int] = ..., turn_wait_ms: _Optional[int] = ..., turn_id: _Optional[int] = ..., ignores_restore: _Optional[bool] = ...) -> None: ...
+    read_only: bool
+    def __init__(self, snapshot: _Optional[int] = ..., gets: _Optional[_Iterable[_Union[Get, _Mapping]]] = ..., lists: _Optional[_Iterable[_Union[List, _Mapping]]] = ..., turn_hold_ms: _Optional[int] = ..., turn_ticket: _Optional[int] = ..., min_snapshot: _Optional[int] = ..., turn_retry: _Optional[bool] = ..., timeout_ms: _Optional[int] = ..., turn_wait_ms: _Optional[int] = ..., turn_id: _Optional[int] = ..., ignores_restore: _Optional[bool] = ..., read_only: _Optional[bool] = ...) -> None: ...
 
 class Get(_message.Message):
     __slots__ = ("key", "with_body")
