@@ -3,6 +3,7 @@ package gateway_test
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -96,32 +97,59 @@ func (f *cacheFixture) requireRefusedSnapshot(snapshot quire.Version) {
 	}
 }
 
+// forceRecovery restarts two of the three voters, which must be stopped, and abandons the third.
+func (f *cacheFixture) forceRecovery() {
+	f.cluster.Restart(0)
+	f.cluster.Restart(1)
+	time.Sleep(5 * time.Second)
+	admin := f.cluster.Connect(0)
+	plan, err := admin.PlanRecovery(f.Context())
+	f.requireNoError(nil, err)
+	f.requireNoError(nil, admin.ForceRecovery(f.Context(), plan, plan.SilentEndpoints...))
+	time.Sleep(5 * time.Second)
+}
+
+func TestReadCacheFollowsARecovery(t *testing.T) {
+	runWithReadCache(t, func(f *cacheFixture) {
+		f.requireCachedFolder(0, f.putCachedKey("before"), 1)
+		f.cluster.CutPower(0, 1, 2)
+		f.forceRecovery()
+		f.client = f.cluster.Connect(cachingGatewayIndex + 1)
+		f.requireCachedFolder(0, f.putCachedKey("after"), 1)
+	})
+}
+
+// A recovery discards no commit that a reachable node has seen, so the caching gateway is cut off during it.
 func TestReadCacheOmitsCommitsThatARecoveryDiscarded(t *testing.T) {
 	runWithReadCache(t, func(f *cacheFixture) {
 		keptBody := f.putCachedKey("kept")
 		time.Sleep(2 * time.Second)
-		voterImages := []*vfs.MemFS{f.cluster.CopyDisk(0), f.cluster.CopyDisk(1), f.cluster.CopyDisk(2)}
+		images := map[int]*vfs.MemFS{}
+		for index := range f.cluster.GetNodeCount() {
+			images[index] = f.cluster.CopyDisk(index)
+		}
+		delete(images, cachingGatewayIndex)
 		f.putObjects(map[string]string{cachedFolder + "discarded": ""})
 		discardedVersion := f.requireCachedFolder(0, f.putCachedKey("discarded"), 2)
-		f.cluster.CutPower(0, 1, 2)
-		for index, image := range voterImages {
-			f.cluster.ReplaceDisk(index, image)
-			f.cluster.Restart(index)
-		}
-		time.Sleep(5 * time.Second)
-		admin := f.cluster.Connect(0)
-		plan, err := admin.PlanRecovery(f.Context())
-		f.requireNoError(nil, err)
-		f.requireNoError(nil, admin.ForceRecovery(f.Context(), plan, plan.SilentEndpoints...))
 
-		// A stale hit needs no replica, so it would be the first answer.
-		for deadline := time.Now().Add(time.Minute); ; time.Sleep(20 * time.Millisecond) {
-			response, err := f.readFolder(0)
-			if err == nil && (string(response.Gets[0].Body) != keptBody || len(response.Lists[0].Entries) != 1) {
-				f.Fatalf("the first read after the recovery returned body %.20q and %d entries", response.Gets[0].Body, len(response.Lists[0].Entries))
-			} else if err == nil || time.Now().After(deadline) {
-				break
+		revertedIndexes := slices.Sorted(maps.Keys(images))
+		f.cluster.Partition([]int{cachingGatewayIndex}, revertedIndexes)
+		f.cluster.CutPower(revertedIndexes...)
+		for _, index := range revertedIndexes {
+			if f.cluster.ReplaceDisk(index, images[index]); index > cachingGatewayIndex {
+				f.cluster.Restart(index)
 			}
+		}
+		f.forceRecovery()
+		f.cluster.Heal()
+		for range 200 {
+			if response, err := f.readFolder(0); err == nil && (string(response.Gets[0].Body) != keptBody || len(response.Lists[0].Entries) != 1) {
+				f.Fatalf("a read after the recovery returned body %.20q and %d entries", response.Gets[0].Body, len(response.Lists[0].Entries))
+			}
+			if _, err := f.readFolder(discardedVersion); err == nil {
+				f.Fatalf("a read at the discarded version %d succeeded", discardedVersion)
+			}
+			time.Sleep(20 * time.Millisecond)
 		}
 		f.requireCachedFolder(0, keptBody, 1)
 		f.requireRefusedSnapshot(discardedVersion)

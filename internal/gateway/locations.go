@@ -59,5 +59,11 @@ func packLocations(state *topology.State, request *quirev1.LocateShardsRequest) 
 		}
 		packed.Shards = append(packed.Shards, sent)
 	}
+	packed.ReadOwnerIds = make([]uint64, len(packed.Addresses))
+	for _, node := range state.Map.Nodes {
+		if index, isListed := addressIndexes[node.Address]; isListed {
+			packed.ReadOwnerIds[index] = state.Map.ReadOwners.FindOwner(node.Id)
+		}
+	}
 	return packed
 }

@@ -57,15 +57,15 @@ func (c *trafficCounter) countWrite(from, to string, connectionID uint64, data [
 	link.frameCount, link.writeCount, link.byteCount = link.frameCount+frameCount, link.writeCount+1, link.byteCount+len(data)
 }
 
-// TestSimulatedPeakTraffic prints the figures of journal/read-owners.md, for one client at the rate
-// of one load generator of a large cluster.
+// TestSimulatedPeakTraffic prints the figures of journal/read-batches.md. Each storage node has the load
+// of one among 48 at 15,000 commits/s.
 func TestSimulatedPeakTraffic(t *testing.T) {
 	if !*isSimulationEnabled {
 		t.Skip("needs -simulate")
 	}
-	const rate, warmup, duration = 1500, 5 * time.Second, 3 * time.Second
+	const rate, warmup, duration = 3750, 3 * time.Second, 2 * time.Second
 	roles := slices.Concat(
-		slices.Repeat([]string{placement.RoleVoter}, 3), slices.Repeat([]string{placement.RoleGateway}, 6), slices.Repeat([]string{placement.RoleStorage}, 12))
+		slices.Repeat([]string{placement.RoleVoter}, 3), slices.Repeat([]string{placement.RoleGateway}, 3), slices.Repeat([]string{placement.RoleStorage}, 12))
 	for _, name := range []string{workload.MixTransactions, workload.MixPeak} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -78,10 +78,10 @@ func TestSimulatedPeakTraffic(t *testing.T) {
 				for index, role := range roles {
 					counter.rolesByAddress[cluster.GetAddress(index)] = role
 				}
-				cluster.Network.SetDelay(1400*time.Microsecond, 1400*time.Microsecond)
+				cluster.Network.SetDelay(2*time.Millisecond, 2*time.Millisecond)
 				backend := quirebackend.New(cluster.Connect())
 				parameters := namespace.Parameters{
-					FormatVersion: namespace.FormatVersion, ObjectCount: 200_000, Seed: *simulationSeed, ObjectBytes: 256, ManifestBytes: namespace.DefaultManifestBytes,
+					FormatVersion: namespace.FormatVersion, ObjectCount: 500_000, Seed: *simulationSeed, ObjectBytes: 256, ManifestBytes: namespace.DefaultManifestBytes,
 				}
 				if _, err := workload.Load(t.Context(), backend, workload.LoadOptions{Parameters: parameters, Part: workload.Part{Count: 1}, Concurrency: 16}); err != nil {
 					t.Fatal(err)

@@ -22,6 +22,8 @@ type shardLocations struct {
 	segments  map[uint64][]byte
 	addresses map[uint64][]string
 	fetchTime time.Time
+	// readOwnerIDs is by the address of a replica.
+	readOwnerIDs map[string]uint64
 }
 
 // unpackLocations decodes packed, which omits the content of knownSegments.
@@ -41,6 +43,10 @@ func unpackLocations(packed *quirev1.PackedLocations, knownSegments map[uint64][
 			}
 			locations.addresses[shard.Id] = append(locations.addresses[shard.Id], packed.Addresses[index])
 		}
+	}
+	locations.readOwnerIDs = map[string]uint64{}
+	for index := range min(len(packed.GetAddresses()), len(packed.GetReadOwnerIds())) {
+		locations.readOwnerIDs[packed.Addresses[index]] = packed.ReadOwnerIds[index]
 	}
 	locations.stripes, err = stripe.DecodeSegments(segments)
 	return locations, err

@@ -38,11 +38,29 @@ func (c *readCounter) countRead(folder string) int {
 func (r *Router) PickReadGateway(folder string) *Gateway {
 	list := r.list.Load()
 	if list.hasRemoteReads && folder != "" && r.reads.countRead(folder)*len(list.preferred)*hotFolderDivisor <= readWindowLength {
-		if owner := r.findOwner(folder); owner != nil && !owner.hasRecentOverload() {
+		if owner := r.findReadOwner(folder); owner != nil && !owner.hasRecentOverload() {
 			return owner
 		}
 	}
 	return r.PickCommitGateway(nil)
+}
+
+// findReadOwner returns the owner of one of folder's replicas, or else findOwner. Only a client with many reads fetches
+// the locations for this.
+func (r *Router) findReadOwner(folder string) *Gateway {
+	locations := r.locations.Load()
+	if locations == nil && r.reads.totalCount.Load()%readWindowLength == 0 {
+		r.RequestLocations()
+	}
+	if locations != nil {
+		addresses := r.FindReplicas(folder)
+		if index := turn.FindHome(folder, len(addresses), func(index int) string { return addresses[index] }); index >= 0 {
+			if owner := r.list.Load().byNodeID[locations.readOwnerIDs[addresses[index]]]; owner != nil && owner.getRank() == rankCommitGateway {
+				return owner
+			}
+		}
+	}
+	return r.findOwner(folder)
 }
 
 // findOwner returns the usable commit gateway that rendezvous hashing assigns to folder, or nil.

@@ -13,6 +13,7 @@ type NodeID = uint64
 // Map is a cluster map with lookup tables. Neither it nor the embedded message may be modified.
 type Map struct {
 	*topologypb.ClusterMap
+	ReadOwners   ReadOwners
 	stripes      stripeIndex
 	shardsByID   map[uint64]*topologypb.Shard
 	nodesByID    map[NodeID]*topologypb.Node
@@ -26,6 +27,7 @@ type Map struct {
 func NewMap(message *topologypb.ClusterMap) *Map {
 	m := &Map{
 		ClusterMap: message,
+		ReadOwners: newReadOwners(message.Nodes),
 		stripes:    newStripeIndex(message),
 		shardsByID: make(map[uint64]*topologypb.Shard, len(message.Shards)),
 		nodesByID:  make(map[NodeID]*topologypb.Node, len(message.Nodes)),

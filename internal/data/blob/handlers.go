@@ -39,6 +39,7 @@ func (h *Holder) registerHandlers() {
 		return h.handleGetBundles(ctx, request, maxBulkResponseBytes, 1)
 	})
 	fetchMethod.Handle(server, h.handleFetch)
+	fetchSmallMethod.EnableBatches(server, nil)
 	fetchChunksMethod.Handle(server, h.handleFetchChunks)
 	getDigestsMethod.Handle(server, h.handleGetDigests)
 	listMethod.Handle(server, h.handleList)

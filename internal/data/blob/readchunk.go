@@ -36,7 +36,7 @@ const (
 	readRetryWindow = 2 * time.Second
 )
 
-// listHolders returns the nodes that may have items of the group: healthy members in random order,
+// listHolders returns the nodes that may have items of the group: healthy members, by their distance and then at random,
 // then the joining nodes and the other members.
 func (c *Client) listHolders(ctx context.Context, groupID uint64) ([]topology.NodeID, error) {
 	// A stalled disk cannot store the map that has a newer group.
@@ -60,7 +60,15 @@ func (c *Client) listHolders(ctx context.Context, groupID uint64) ([]topology.No
 		}
 	}
 	rand.Shuffle(len(healthy), func(i, j int) { healthy[i], healthy[j] = healthy[j], healthy[i] })
-	clusterMap := c.env.View.GetState().Map
+	state := c.env.View.GetState()
+	clusterMap := state.Map
+	getDistance := func(id topology.NodeID) int {
+		if state.IsSlow(id) {
+			return len(clusterMap.Nodes)
+		}
+		return clusterMap.ReadOwners.GetDistance(c.env.NodeID, id)
+	}
+	slices.SortStableFunc(healthy, func(a, b topology.NodeID) int { return getDistance(a) - getDistance(b) })
 	return slices.DeleteFunc(slices.Concat(healthy, group.Joining, unhealthy), func(id topology.NodeID) bool {
 		return clusterMap.FindNode(id) == nil
 	}), nil

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -117,7 +118,10 @@ func (r *Router) orderReplicas(shard *topologypb.Shard) []topology.NodeID {
 		// A local call cannot be abandoned, so it would hold up the answer of another replica.
 		ids = slices.DeleteFunc(ids, func(id topology.NodeID) bool { return id == r.env.NodeID })
 	}
-	slices.SortStableFunc(ids, func(a, b topology.NodeID) int { return getRank(a) - getRank(b) })
+	owners := &r.env.View.GetState().Map.ReadOwners
+	slices.SortStableFunc(ids, func(a, b topology.NodeID) int {
+		return cmp.Or(getRank(a)-getRank(b), owners.GetDistance(r.env.NodeID, a)-owners.GetDistance(r.env.NodeID, b))
+	})
 	return ids
 }
 

@@ -28,6 +28,12 @@ var (
 func (r *Replica) registerHandlers() {
 	getMethod.Handle(r.env.Server, r.handleGet)
 	listMethod.Handle(r.env.Server, r.handleList)
+	getMethod.EnableBatches(r.env.Server, func(request *shardpb.GetRequest) (transport.Prerequisite, bool) {
+		return nil, request.Version <= r.progress.getApplied()
+	})
+	listMethod.EnableBatches(r.env.Server, func(request *shardpb.ListRequest) (transport.Prerequisite, bool) {
+		return nil, request.Version <= r.progress.getApplied()
+	})
 	usageMethod.Handle(r.env.Server, r.handleSumUsage)
 	probeMethod.Handle(r.env.Server, r.handleProbe)
 	changesMethod.Handle(r.env.Server, r.handleReadChanges)

@@ -80,6 +80,8 @@ func (e *endpoint) checkRequestSize(byteCount int64) error {
 type admittedCall struct {
 	admission.Reservation
 	endpoint *endpoint
+	// arrivalTime is set for a framed read, which may wait in a batch before its handler starts.
+	arrivalTime time.Time
 }
 
 // admitCall checks the caller's rights and reserves memory for payloadBytes, before any are read.
@@ -101,7 +103,11 @@ func (e *endpoint) admitCall(ctx context.Context, memory *admission.Queue, paylo
 }
 
 func (s *Server) admitFramedCall(ctx context.Context, methodName string, payloadBytes int) (transport.AdmittedCall, error) {
-	return s.endpoints[methodName].admitCall(ctx, s.memory, payloadBytes)
+	call, err := s.endpoints[methodName].admitCall(ctx, s.memory, payloadBytes)
+	if err == nil && methodName == api.Read.GetName() {
+		call.arrivalTime = time.Now()
+	}
+	return call, err
 }
 
 // GetOwner returns the name of the call's principal.

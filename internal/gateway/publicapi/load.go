@@ -16,11 +16,18 @@ func recordLoad[Request, Response any](
 	handler func(*Backend, context.Context, *Request) (*Response, error),
 ) func(*Backend, context.Context, *Request) (*Response, error) {
 	return func(backend *Backend, ctx context.Context, request *Request) (*Response, error) {
-		startTime := time.Now()
+		startTime := getArrivalTime(ctx)
 		response, err := handler(backend, ctx, request)
 		backend.RecordLoad(ctx, startTime, request, response, err)
 		return response, err
 	}
+}
+
+func getArrivalTime(ctx context.Context) time.Time {
+	if call, isAdmitted := ctx.(*admittedCall); isAdmitted && !call.arrivalTime.IsZero() {
+		return call.arrivalTime
+	}
+	return time.Now()
 }
 
 // recordTokenFailure counts a read or a search as failed if err means that its token could not be confirmed. It

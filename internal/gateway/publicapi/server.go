@@ -122,6 +122,12 @@ func NewServer(config Config) *Server {
 	routeMethod(s, api.SetRestoreFence, (*Backend).SetRestoreFence)
 	routeMethod(s, api.GetRestoreFence, (*Backend).getRestoreFence)
 	s.objects.read = routeMethod(s, api.Read, recordLoad((*Backend).Read))
+	api.Read.EnableBatches(s.framed, func(request *quirev1.ReadRequest) (transport.Prerequisite, bool) {
+		if backend := s.backend.Load(); backend != nil {
+			return backend.BeginBatchedRead(request)
+		}
+		return nil, false
+	})
 	s.objects.readBody = admitEachCall(s, api.ReadBody.GetName(), routeMethod(s, api.ReadBody, recordLoad((*Backend).ReadBody)))
 	s.objects.uploadPart = admitEachCall(s, api.UploadPart.GetName(), routeMethod(s, api.UploadPart, (*Backend).UploadPart))
 	s.objects.finishUpload = routeMethod(s, api.FinishUpload, (*Backend).FinishUpload)

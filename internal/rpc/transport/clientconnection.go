@@ -77,6 +77,9 @@ func newClientConnection(peer *Peer, lane Lane, cancelDial context.CancelFunc, i
 	if lane == LaneBulk && peer.pool.config.Path == PeerPath {
 		connection.requestBudget = newByteBudget(bulkRequestBudgetBytes)
 	}
+	if lane == LaneRead && peer.pool.config.Path == PeerPath {
+		connection.queue.pacer.divisor = peerPacingDivisor
+	}
 	connection.isSilent.Store(isProbe)
 	return connection
 }

@@ -1,7 +1,5 @@
 package transport
 
-import "context"
-
 // maxLongPollCount bounds the long polls of all connections of a server.
 const maxLongPollCount = 1 << 18
 
@@ -13,11 +11,11 @@ func (m Method[Request, Response, RequestPointer, ResponsePointer]) AsLongPoll()
 }
 
 // startLongPoll runs a call of a long-polling method, or returns Overloaded.
-func (c *serverConnection) startLongPoll(ctx context.Context, handler *registration, callID uint64, payload []byte) error {
+func (c *serverConnection) startLongPoll(call *serverCall) error {
 	c.longPollCount.Add(1)
-	err := c.server.longPolls.submit(task{owner: getCallOwner(ctx), requestBytes: len(payload), run: func() {
+	err := c.server.longPolls.submit(task{owner: getCallOwner(call.ctx), requestBytes: len(call.payload), run: func() {
 		defer c.longPollCount.Add(-1)
-		c.runCall(ctx, handler, callID, payload)
+		c.runCall(call, false)
 	}})
 	if err != nil {
 		c.longPollCount.Add(-1)

@@ -101,9 +101,10 @@ func (m Method[Request, Response, RequestPointer, ResponsePointer]) register(
 	server *Server, isInline bool, handler func(context.Context, *Request) (*Response, error),
 ) {
 	server.register(m.info.id, &registration{
-		methodInfo: m.info,
-		isInline:   isInline,
-		newRequest: func() Message { return RequestPointer(new(Request)) },
+		methodInfo:        m.info,
+		isInline:          isInline,
+		lastResponseBytes: new(atomic.Int64),
+		newRequest:        func() Message { return RequestPointer(new(Request)) },
 		invoke: func(ctx context.Context, request Message) (Message, error) {
 			response, err := handler(ctx, request.(RequestPointer))
 			if err != nil {
@@ -162,15 +163,17 @@ type registration struct {
 	newRequest func() Message
 	invoke     func(ctx context.Context, request Message) (Message, error)
 	// lastResponseBytes is maintained only if isRepeatable.
-	lastResponseBytes atomic.Int64
+	lastResponseBytes *atomic.Int64
+	// selectForBatch is set by EnableBatches.
+	selectForBatch func(request Message) (Prerequisite, bool)
 }
 
-func (r *registration) decodeAndInvoke(ctx context.Context, payload []byte) (Message, error) {
+func (r *registration) decodeRequest(payload []byte) (Message, error) {
 	request := r.newRequest()
 	if err := request.UnmarshalVTUnsafe(payload); err != nil {
 		return nil, errcode.New(errcode.InvalidArgument, "malformed %s request: %v", r.name, err)
 	}
-	return r.invoke(ctx, request)
+	return request, nil
 }
 
 func (r *registration) runOneWay(ctx context.Context, payload []byte) (err error) {
@@ -178,7 +181,7 @@ func (r *registration) runOneWay(ctx context.Context, payload []byte) (err error
 		err = admitted.AdmitDecoding(payload)
 	}
 	if err == nil {
-		_, err = r.decodeAndInvoke(ctx, payload)
+		_, err = (&serverCall{handler: r, payload: payload}).invokeHandler(ctx)
 	}
 	return err
 }

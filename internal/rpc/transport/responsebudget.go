@@ -140,10 +140,11 @@ func ReserveResponse(ctx context.Context, responseBytes int) error {
 
 // invokeHandler returns a response that the reservation covers. Its size is unknown until the handler returns,
 // so one that does not fit is discarded, and computed again once there is capacity for it.
-func (r *responseReservation) invokeHandler(ctx context.Context, handler *registration, payload []byte) (Message, error) {
+func (r *responseReservation) invokeHandler(ctx context.Context, call *serverCall) (Message, error) {
+	handler := call.handler
 	ctx = context.WithValue(ctx, reservationKey{}, r)
 	if handler.hasOptionalPayload {
-		return handler.decodeAndInvoke(ctx, payload)
+		return call.invokeHandler(ctx)
 	}
 	var expectedBytes int64
 	if !handler.isLongPoll && r.budget.waiterCount.Load() > 0 {
@@ -154,7 +155,7 @@ func (r *responseReservation) invokeHandler(ctx context.Context, handler *regist
 		if err := r.waitForCapacity(ctx, expectedBytes); err != nil {
 			return nil, err
 		}
-		response, err := handler.decodeAndInvoke(ctx, payload)
+		response, err := call.invokeHandler(ctx)
 		if excess, isExcess := errors.AsType[capacityError](err); isExcess {
 			expectedBytes = max(excess.responseBytes, 2*expectedBytes)
 			continue

@@ -18,6 +18,8 @@ const (
 	// One write has at most maxWriteBytes, and fails after writeTimeout without progress.
 	maxWriteBytes = 512 << 10
 	writeTimeout  = time.Minute
+	// maxDeferredBytes and one small frame fit in a buffer, as a direct write requires.
+	maxDeferredBytes = minBufferBytes/2 + bufferSlackBytes
 )
 
 // flushMode selects who writes a frame if no write is in progress.
@@ -30,6 +32,8 @@ const (
 	flushAsync
 	// flushBatched starts the writer goroutine, which first yields so that others can add frames.
 	flushBatched
+	// flushDeferred is flushDirect once maxDeferredBytes are queued, and otherwise leaves the frame to flushFrames.
+	flushDeferred
 )
 
 func selectFlushMode(concurrentCallCount int) flushMode {
@@ -220,13 +224,22 @@ func (q *sendQueue) releaseBytesLocked(byteCount int) {
 	q.hasRoom.Broadcast()
 }
 
+// flushFrames writes the frames that were queued with flushDeferred.
+func (q *sendQueue) flushFrames() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if len(q.pending) > 0 {
+		q.flushLocked(flushDirect)
+	}
+}
+
 func (q *sendQueue) flushLocked(mode flushMode) {
-	if q.isWriting {
+	if q.isWriting || mode == flushDeferred && q.queuedBytes < maxDeferredBytes {
 		return
 	}
 	q.isWriting = true
 	delay := q.pacer.reserveWrite()
-	if delay == 0 && mode == flushDirect {
+	if delay == 0 && (mode == flushDirect || mode == flushDeferred) {
 		q.writeDirectLocked()
 	}
 	q.handOverLocked(mode, delay)

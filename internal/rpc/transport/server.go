@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"maps"
 	"net/http"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -36,6 +37,9 @@ type Server struct {
 	workers   [laneCount]workerPool
 	longPolls workerPool
 	readers   sync.WaitGroup
+	// batchedCallCount is the number of calls that wait in a callBatch.
+	batchedCallCount    atomic.Int64
+	maxBatchedCallCount int64
 
 	// identity and registrations are immutable values, replaced under mutex and read without it.
 	identity      atomic.Pointer[identity]
@@ -52,6 +56,7 @@ func NewServer(logger *slog.Logger) *Server {
 	}
 	server := &Server{longPolls: workerPool{maxHandlerCount: maxLongPollCount}, logger: logger, connections: map[*serverConnection]struct{}{}}
 	server.ctx, server.cancel = context.WithCancel(context.Background())
+	server.maxBatchedCallCount = int64(batchedCallsPerProcessor * runtime.GOMAXPROCS(0))
 	server.identity.Store(&identity{})
 	server.registrations.Store(&map[uint32]*registration{})
 	return server

@@ -43,6 +43,7 @@ type serverConnection struct {
 	unansweredSince  time.Time // the first receive after the last queued frame
 	deadlineSetTime  time.Time
 	hasReportedDrops bool
+	openBatch        *callBatch // the latest batch, or nil
 	// isReadingBody is true while GetBodyTimeout determines the read deadline.
 	isReadingBody bool
 	// unreportedWait is the time spent receiving payloads that no pong has reported, and unreportedBytes their size.
@@ -160,77 +161,6 @@ func (c *serverConnection) handlePayloadRead(progress payloadProgress) {
 func (c *serverConnection) extendReadDeadline(now time.Time) {
 	c.deadlineSetTime = now
 	_ = c.socket.SetReadDeadline(now.Add(serverReadTimeout))
-}
-
-// dispatchCall starts or refuses a call. It returns an error only if the connection must close.
-// It takes over ctx, which may be an AdmittedCall.
-func (c *serverConnection) dispatchCall(ctx context.Context, cancel context.CancelFunc, handler *registration, request frame) error {
-	callID, payload := request.callID, request.payload
-	callCount, err := c.addCall(callID, cancel)
-	if err != nil {
-		cancel()
-		releaseAdmission(ctx)
-		return err
-	}
-	switch {
-	case handler.isLongPoll:
-		err = c.startLongPoll(ctx, handler, callID, payload)
-	case callCount-int(c.longPollCount.Load()) > maxCallsPerConnection:
-		err = errcode.New(errcode.Overloaded, "the connection has reached its limit of %d concurrent calls", maxCallsPerConnection)
-	case handler.isInline:
-		c.runCall(ctx, handler, callID, payload)
-	default:
-		err = c.workers.submit(task{owner: getCallOwner(ctx), requestBytes: len(payload), run: func() { c.runCall(ctx, handler, callID, payload) }})
-	}
-	if err != nil {
-		c.removeCall(callID)
-		releaseAdmission(ctx)
-		c.refuseRequest(kindRefusal, request.frameHeader, err)
-	}
-	return nil
-}
-
-func (c *serverConnection) runCall(ctx context.Context, handler *registration, callID uint64, payload []byte) {
-	startTime := c.queue.pacer.beginCall()
-	var response Message
-	var err error
-	if handler.hasResponseAdmission && c.server.admitResponse != nil {
-		defer releaseAdmission(ctx)
-		ctx = c.server.admitResponse(ctx, handler.name)
-	}
-	admitted, _ := ctx.(AdmittedCall)
-	if admitted != nil {
-		defer c.queue.releaseWhenWritten(admitted)
-		err = admitted.AdmitDecoding(payload)
-	}
-	if err == nil && (handler.isRepeatable || handler.hasOptionalPayload) && c.responseBudget != nil {
-		reservation := &responseReservation{budget: c.responseBudget}
-		defer c.queue.releaseWhenWritten(reservation)
-		response, err = reservation.invokeHandler(ctx, handler, payload)
-	} else if err == nil {
-		response, err = handler.decodeAndInvoke(ctx, payload)
-	}
-	c.queue.pacer.endCall(startTime)
-	// The caller of a canceled call no longer waits for a reply.
-	isCanceled := ctx.Err() != nil
-	mode := selectFlushMode(c.removeCall(callID))
-	if isCanceled {
-		return
-	}
-	if err == nil {
-		responseBytes := response.SizeVT()
-		if responseBytes > MaxMessageBytes {
-			err = newTooLargeError(handler.name+" response", responseBytes)
-		} else if admitted != nil {
-			err = admitted.AdmitResponse(responseBytes)
-		}
-		if err == nil {
-			err = c.queue.enqueue(frameHeader{kind: kindResponse, callID: callID, methodID: handler.id}, response, responseBytes, overflowWait, mode)
-		}
-	}
-	if err != nil {
-		c.sendError(frameHeader{kind: kindError, callID: callID, methodID: handler.id}, errcode.From(err))
-	}
 }
 
 // dispatchOneWay runs or drops a one-way request. It takes over ctx, which may be an AdmittedCall.

@@ -6,17 +6,20 @@ import (
 )
 
 const (
-	// Writes are spaced by 1/pacingDivisor of the median call duration, at most maxWriteInterval.
-	pacingDivisor    = 16
-	maxWriteInterval = time.Millisecond
-	// minWriteInterval turns pacing off for fast calls, which an imprecise timer would slow by more.
-	minWriteInterval = 250 * time.Microsecond
+	// Writes are spaced by the median call duration, up to maxMedianDuration, divided by pacingDivisor.
+	pacingDivisor     = 16
+	maxMedianDuration = 16 * time.Millisecond
+	// peerPacingDivisor applies to the requests of a node. Its lookups run beside a read round, which takes longer.
+	peerPacingDivisor = 2
+	// Calls of under minMedianDuration are not paced by under a millisecond, since an imprecise timer would slow them by more.
+	minMedianDuration = 4 * time.Millisecond
 )
 
 // writePacer spaces the writes of a connection whose calls take milliseconds, so that a dense stream
-// of frames shares packets at the cost of a few percent of its latency. A frame that follows a pause
+// of frames shares packets at the cost of some latency. A frame that follows a pause
 // is never delayed. The methods of a nil writePacer delay nothing. See journal/transport.md.
 type writePacer struct {
+	divisor time.Duration
 	// medianDuration is an estimate in nanoseconds. Unlike a mean it ignores a few long polls.
 	medianDuration atomic.Int64
 	// nextWriteTime is guarded by the mutex of the sendQueue.
@@ -28,7 +31,7 @@ func newWritePacer(lane Lane) *writePacer {
 	if lane != LaneRead {
 		return nil
 	}
-	return &writePacer{}
+	return &writePacer{divisor: pacingDivisor}
 }
 
 // beginCall returns the argument of endCall.
@@ -49,7 +52,7 @@ func (p *writePacer) endCall(startTime time.Time) {
 	if time.Since(startTime) < median {
 		step = -step
 	}
-	p.medianDuration.Store(int64(min(median+step, pacingDivisor*maxWriteInterval)))
+	p.medianDuration.Store(int64(min(median+step, maxMedianDuration)))
 }
 
 // reserveWrite returns how long the next write must wait.
@@ -57,8 +60,8 @@ func (p *writePacer) reserveWrite() time.Duration {
 	if p == nil {
 		return 0
 	}
-	interval := time.Duration(p.medianDuration.Load()) / pacingDivisor
-	if interval < minWriteInterval {
+	interval := time.Duration(p.medianDuration.Load()) / p.divisor
+	if interval < min(minMedianDuration/p.divisor, time.Millisecond) {
 		return 0
 	}
 	now := time.Now()

@@ -139,10 +139,12 @@ func (x *LocateShardsResponse) GetPacked() *PackedLocations {
 
 // PackedLocations is the Go client's compact form. Other programs must not rely on its encoding.
 type PackedLocations struct {
-	state         protoimpl.MessageState     `protogen:"open.v1"`
-	Segments      []*PackedLocations_Segment `protobuf:"bytes,1,rep,name=segments,proto3" json:"segments,omitempty"`
-	Shards        []*PackedLocations_Shard   `protobuf:"bytes,2,rep,name=shards,proto3" json:"shards,omitempty"`
-	Addresses     []string                   `protobuf:"bytes,3,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	state     protoimpl.MessageState     `protogen:"open.v1"`
+	Segments  []*PackedLocations_Segment `protobuf:"bytes,1,rep,name=segments,proto3" json:"segments,omitempty"`
+	Shards    []*PackedLocations_Shard   `protobuf:"bytes,2,rep,name=shards,proto3" json:"shards,omitempty"`
+	Addresses []string                   `protobuf:"bytes,3,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	// For each address, the id of the gateway that reads from it in the largest batches, or 0.
+	ReadOwnerIds  []uint64 `protobuf:"varint,10,rep,packed,name=read_owner_ids,json=readOwnerIds,proto3" json:"read_owner_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -194,6 +196,13 @@ func (x *PackedLocations) GetShards() []*PackedLocations_Shard {
 func (x *PackedLocations) GetAddresses() []string {
 	if x != nil {
 		return x.Addresses
+	}
+	return nil
+}
+
+func (x *PackedLocations) GetReadOwnerIds() []uint64 {
+	if x != nil {
+		return x.ReadOwnerIds
 	}
 	return nil
 }
@@ -475,11 +484,13 @@ const file_proto_quire_v1_direct_proto_rawDesc = "" +
 	"\x11known_segment_ids\x18\x03 \x03(\x06R\x0fknownSegmentIds\"z\n" +
 	"\x14LocateShardsResponse\x12/\n" +
 	"\x06shards\x18\x01 \x03(\v2\x17.quire.v1.ShardLocationR\x06shards\x121\n" +
-	"\x06packed\x18\x02 \x01(\v2\x19.quire.v1.PackedLocationsR\x06packed\"\x9e\x02\n" +
+	"\x06packed\x18\x02 \x01(\v2\x19.quire.v1.PackedLocationsR\x06packed\"\xc4\x02\n" +
 	"\x0fPackedLocations\x12=\n" +
 	"\bsegments\x18\x01 \x03(\v2!.quire.v1.PackedLocations.SegmentR\bsegments\x127\n" +
 	"\x06shards\x18\x02 \x03(\v2\x1f.quire.v1.PackedLocations.ShardR\x06shards\x12\x1c\n" +
-	"\taddresses\x18\x03 \x03(\tR\taddresses\x1a3\n" +
+	"\taddresses\x18\x03 \x03(\tR\taddresses\x12$\n" +
+	"\x0eread_owner_ids\x18\n" +
+	" \x03(\x04R\freadOwnerIds\x1a3\n" +
 	"\aSegment\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\astripes\x18\x02 \x01(\fR\astripes\x1a@\n" +
