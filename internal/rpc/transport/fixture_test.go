@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -84,7 +85,7 @@ func (f *fixture) newPool(t *testing.T, config PoolConfig) *Pool {
 			return f.network.NewDialer(clientAddress)(ctx, address)
 		}
 	}
-	config.Path = PeerPath
+	config.Path = cmp.Or(config.Path, PeerPath)
 	pool := NewPool(config)
 	t.Cleanup(pool.Close)
 	return pool

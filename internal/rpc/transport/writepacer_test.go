@@ -26,7 +26,7 @@ func TestOnlyDenseStreamsOfSlowCallsArePaced(t *testing.T) {
 		maxWriteCount                           int64
 		path                                    string
 	}{
-		"dense and slow":               {10 * time.Millisecond, 50 * time.Microsecond, 2 * (maxMedianDuration / pacingDivisor), callCount / 8, ClientPath},
+		"dense and slow":               {10 * time.Millisecond, 50 * time.Microsecond, 2 * maxMedianDuration / pacingDivisor, callCount / 8, ClientPath},
 		"dense and slow between nodes": {10 * time.Millisecond, 500 * time.Microsecond, maxMedianDuration / peerPacingDivisor, callCount / 8, PeerPath},
 		"dense and fast":               {time.Millisecond, 50 * time.Microsecond, 0, callCount, ClientPath},
 		"sparse and slow":              {10 * time.Millisecond, 2 * time.Millisecond, 0, callCount, ClientPath},
@@ -37,7 +37,7 @@ func TestOnlyDenseStreamsOfSlowCallsArePaced(t *testing.T) {
 				return request, nil
 			})
 			var writeCount atomic.Int64
-			peer := f.newPool(t, PoolConfig{Dial: func(ctx context.Context, address string) (net.Conn, error) {
+			peer := f.newPool(t, PoolConfig{Path: test.path, Dial: func(ctx context.Context, address string) (net.Conn, error) {
 				socket, err := f.network.NewDialer(clientAddress)(ctx, address)
 				return writeCountingSocket{socket, &writeCount}, err
 			}}).GetPeer(Target{Address: serverAddress})
