@@ -19,6 +19,10 @@ func (g *Gateway) BeginBatchedRead(request *quirev1.ReadRequest) (_ transport.Pr
 		!g.config.Shards.IsLocalCurrent(api.GetFirstKey(request)) {
 		return nil, false
 	}
+	// Without a recent round there is either nothing to share, or no leader, and then a second round would delay the refusal.
+	if _, hasRecentRound := g.shards.writes.GetThrough(); !hasRecentRound {
+		return nil, false
+	}
 	return snapshotPrerequisite{g.config.Sequencer.BeginReadVersion()}, true
 }
 

@@ -27,7 +27,7 @@ func TestOnlyDenseStreamsOfSlowCallsArePaced(t *testing.T) {
 		path                                    string
 	}{
 		"dense and slow":               {10 * time.Millisecond, 50 * time.Microsecond, 2 * maxMedianDuration / pacingDivisor, callCount / 8, ClientPath},
-		"dense and slow between nodes": {10 * time.Millisecond, 500 * time.Microsecond, maxMedianDuration / peerPacingDivisor, callCount / 8, PeerPath},
+		"dense and slow between nodes": {10 * time.Millisecond, 500 * time.Microsecond, maxMedianDuration/peerPacingDivisor + maxMedianDuration/pacingDivisor, callCount / 8, PeerPath},
 		"dense and fast":               {time.Millisecond, 50 * time.Microsecond, 0, callCount, ClientPath},
 		"sparse and slow":              {10 * time.Millisecond, 2 * time.Millisecond, 0, callCount, ClientPath},
 	} {
