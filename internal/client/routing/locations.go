@@ -93,9 +93,7 @@ func (r *Router) PickHome(folder string) *Gateway {
 		return primary
 	}
 	list := r.list.Load()
-	penalties, _ := r.homePenalties.Load().(homebalance.Penalties)
-	getReplica := func(index int) (string, uint64) { return addresses[index], list.nodeIDs[addresses[index]] }
-	if index := turn.FindBalancedHome(folder, penalties, len(addresses), getReplica); index >= 0 {
+	if index := r.findHomeIndex(folder, addresses); index >= 0 {
 		home := list.byAddress[addresses[index]]
 		if home == nil || home.IsUsable() && home.isReported() {
 			// The endpoints and the locations disagree.
@@ -107,4 +105,11 @@ func (r *Router) PickHome(folder string) *Gateway {
 	}
 	// One gateway for each folder keeps its transactions in their order of arrival.
 	return r.findOwner(folder)
+}
+
+// findHomeIndex returns the index of folder's home among the addresses of its replicas, or -1.
+func (r *Router) findHomeIndex(folder string, addresses []string) int {
+	nodeIDs := r.list.Load().nodeIDs
+	penalties, _ := r.homePenalties.Load().(homebalance.Penalties)
+	return turn.FindBalancedHome(folder, penalties, len(addresses), func(index int) (string, uint64) { return addresses[index], nodeIDs[addresses[index]] })
 }

@@ -45,7 +45,7 @@ func (r *Router) PickReadGateway(folder string) *Gateway {
 	return r.PickCommitGateway(nil)
 }
 
-// findReadOwner returns the owner of one of folder's replicas, or else findOwner. Only a client with many reads fetches
+// findReadOwner returns the owner of folder's home, or else findOwner. Only a client with many reads fetches
 // the locations for this.
 func (r *Router) findReadOwner(folder string) *Gateway {
 	locations := r.locations.Load()
@@ -54,7 +54,7 @@ func (r *Router) findReadOwner(folder string) *Gateway {
 	}
 	if locations != nil {
 		addresses := r.FindReplicas(folder)
-		if index := turn.FindHome(folder, len(addresses), func(index int) string { return addresses[index] }); index >= 0 {
+		if index := r.findHomeIndex(folder, addresses); index >= 0 {
 			if owner := r.list.Load().byNodeID[locations.readOwnerIDs[addresses[index]]]; owner != nil && owner.getRank() == rankCommitGateway {
 				return owner
 			}

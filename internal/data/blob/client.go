@@ -18,7 +18,6 @@ import (
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/data/blob/blobpb"
-	"github.com/palisade-docs/quire/internal/rpc/pacing"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
 )
 
@@ -48,8 +47,6 @@ type Client struct {
 	groupChoices atomic.Pointer[groupChoices]
 	// fetchedBatches is shared with local.
 	fetchedBatches largeBatchBudget
-
-	smallFetchDuration pacing.MeanDuration
 
 	// A member that is slow on one lane stays eligible on the other.
 	bundleLane, bulkLane writeLane

@@ -26,8 +26,6 @@ const (
 	readHedgeDelay = 20 * time.Millisecond
 	// A chunk of up to maxSmallChunkBytes is fetched on transport.LaneRead, where it shares packets with lookups and queues behind no transfer.
 	maxSmallChunkBytes = 32 << 10
-	// Its hedge waits for three times the mean duration, up to maxSmallHedgeDelay. A fixed delay would multiply the fetches on a slow network.
-	maxSmallHedgeDelay = 250 * time.Millisecond
 	// readTimeout bounds the calls to one holder.
 	readTimeout = 10 * time.Second
 	// maxChunkReadTimeout replaces readTimeout while the bytes of a chunk, or those ahead of it, are arriving.
@@ -146,9 +144,7 @@ func (c *Client) GetChunk(ctx context.Context, ref object.ChunkRef) ([]byte, err
 	request := &blobpb.FetchRequest{GroupId: ref.GroupID, Kind: blobpb.Kind_KIND_CHUNK, Ids: appendItemIDs(nil, id)}
 	method, hedgeDelay := fetchMethod, readHedgeDelay+time.Duration(ref.Size)*time.Second/hedgeBytesPerSecond
 	if ref.Size <= maxSmallChunkBytes {
-		method, hedgeDelay = fetchSmallMethod, min(max(hedgeDelay, 3*c.smallFetchDuration.GetMean()), maxSmallHedgeDelay)
-		// The sample is capped, so that one stalled holder does not delay later hedges.
-		defer func(startTime time.Time) { c.smallFetchDuration.AddSample(min(time.Since(startTime), hedgeDelay/2)) }(time.Now())
+		method = fetchSmallMethod
 	}
 	err := c.readFromHolders(ctx, ref.GroupID, hedgeDelay, func(ctx context.Context, peer *transport.Peer) (bool, error) {
 		ctx, cancel := transport.WithTransferTimeout(ctx, readTimeout, maxChunkReadTimeout)
