@@ -32,6 +32,8 @@ const (
 type leadership struct {
 	id   topology.NodeID
 	term uint64
+	// hasFailed is set from the failure of a call until a voter names a leader.
+	hasFailed bool
 	// ctx ends when a later leader is known, which abandons the calls to a paused or cut-off one.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -138,21 +140,25 @@ func (t *leaderTracker) recordAnswer(response *sequencerpb.FindLeaderResponse) {
 	if response.WaitReason != "" {
 		t.waitReason = response.WaitReason
 	}
-	if response.LeaderId == 0 || response.Term <= t.current.term {
+	if response.LeaderId == 0 || response.Term <= t.current.term && !t.current.hasFailed {
 		return
 	}
-	if t.current.cancel != nil {
-		t.current.cancel()
+	// A confirmation must not abandon the other calls: under congestion, their resends would make more calls fail.
+	if response.LeaderId != t.current.id || response.Term != t.current.term {
+		if t.current.cancel != nil {
+			t.current.cancel()
+		}
+		t.current = leadership{id: response.LeaderId, term: response.Term}
 	}
-	t.current, t.waitReason = leadership{id: response.LeaderId, term: response.Term}, ""
+	t.current.hasFailed, t.waitReason = false, ""
 }
 
-// forgetLeader makes the next answer of any voter count, whatever its term.
-func (t *leaderTracker) forgetLeader(failed leadership) (waitReason string) {
+// recordFailure makes the next answer of any voter count, whatever its term.
+func (t *leaderTracker) recordFailure(failed leadership) (waitReason string) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.current.term == failed.term {
-		t.current.term = 0
+		t.current.hasFailed = true
 	}
 	return t.waitReason
 }
@@ -192,7 +198,7 @@ func CallLeader[Response any](ctx context.Context, client *Client, hasEffect boo
 			tracker.outage.recordTimeout(startTime, now)
 		}
 		cause := errcode.From(err).Message
-		if waitReason := tracker.forgetLeader(leader); waitReason != "" {
+		if waitReason := tracker.recordFailure(leader); waitReason != "" {
 			cause += "; " + waitReason
 		}
 		refusal := errcode.New(errcode.Unavailable, "this node cannot reach a leader with a majority: %s", cause)
