@@ -15,6 +15,7 @@ import (
 	"github.com/palisade-docs/quire/internal/rpc/admission"
 	"github.com/palisade-docs/quire/internal/rpc/api"
 	"github.com/palisade-docs/quire/internal/rpc/auth"
+	"github.com/palisade-docs/quire/internal/rpc/pacing"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
@@ -68,6 +69,8 @@ type Client struct {
 	unresolved         unresolvedCommits
 	// recoveryGateway is the last gateway whose recovery plan had no obstacle, or nil.
 	recoveryGateway atomic.Pointer[routing.Gateway]
+	// turnCommitDuration covers the recent commits of transactions in a turn.
+	turnCommitDuration pacing.MeanDuration
 }
 
 // Connect returns a Client once one of config.Endpoints has answered. It fails with ErrUnavailable

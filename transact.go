@@ -211,6 +211,9 @@ func (t *transaction) runAttempt(ctx context.Context) (result Result, isRetryabl
 	}
 	if tx.session.turn.listedFolder != nil {
 		startTime = tx.session.turn.grantTime
+		if tx.decision != nil {
+			t.client.turnCommitDuration.AddSample(min(time.Since(functionEndTime), defaultTurnHold))
+		}
 	}
 	t.bodies, t.gateway, t.nextSnapshot, t.turnTicket = tx.bodies, tx.session.gateway, 0, 0
 	if t.conflict, t.attemptDuration = nil, time.Since(startTime)-uploadDuration; errors.Is(err, ErrConflict) {

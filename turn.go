@@ -21,6 +21,8 @@ const (
 	// defaultTurnHold is how long the turn of a first attempt can delay other transactions. It includes
 	// the commit, which takes over 100 ms in an overloaded cluster.
 	defaultTurnHold = 350 * time.Millisecond
+	// A turn lasts at least congestedHoldFactor recent commits, since its expiry would add aborts to a congestion.
+	congestedHoldFactor = 4
 	// A later turn is requested for twice the duration of the last attempt, plus turnHoldMargin.
 	turnHoldMargin = 20 * time.Millisecond
 )
@@ -131,7 +133,7 @@ func isWholeListing(list *quirev1.List) bool {
 }
 
 func (t *transaction) computeHoldMs() uint32 {
-	return uint32(min(max(2*t.attemptDuration+turnHoldMargin, defaultTurnHold), turn.MaxHold).Milliseconds())
+	return uint32(min(max(2*t.attemptDuration+turnHoldMargin, defaultTurnHold, congestedHoldFactor*t.client.turnCommitDuration.GetMean()), turn.MaxHold).Milliseconds())
 }
 
 // endUnusedTurn lets the next transaction begin without waiting for the turn's timeout.

@@ -27,7 +27,7 @@ const (
 	// up to maxHolderWait. A home that takes homeTimeout longer is ignored, after a further busyHomeTimeout
 	// if it answers other calls. See journal/home-replica.md.
 	holderWaitFactor = 3
-	maxHolderWait    = 100 * time.Millisecond
+	maxHolderWait    = 500 * time.Millisecond
 	homeTimeout      = 300 * time.Millisecond
 	busyHomeTimeout  = 700 * time.Millisecond
 )

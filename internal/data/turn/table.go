@@ -16,8 +16,8 @@ const (
 	MaxHold = 2 * time.Second
 	// MaxPollWait bounds the wait of one read for a turn.
 	MaxPollWait = 2 * time.Second
-	// writeTimeout bounds how long a write that is never applied delays the next turn.
-	writeTimeout = 250 * time.Millisecond
+	// A write that is never applied delays the next turn for minWriteTimeout, or twice its MaxWait.
+	minWriteTimeout = 250 * time.Millisecond
 	// partitionCount divides 65,536, so that a ticket selects the partition of its name.
 	partitionCount = 64
 )

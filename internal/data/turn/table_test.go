@@ -172,8 +172,8 @@ func TestAbandonedTurnsAndWritesExpire(t *testing.T) {
 		absentWaiter := f.requestTurn(Request{})
 		f.beginWrite(folder + "a")
 		state, _ := f.WaitForTurn(f.Context(), f.requestTurn(Request{}), 0, time.Minute)
-		if elapsed := time.Since(startTime); state != StateGranted || elapsed != MaxHold+writeTimeout {
-			f.Errorf("the last turn has state %d after %v, expected a grant after %v", state, elapsed, MaxHold+writeTimeout)
+		if elapsed := time.Since(startTime); state != StateGranted || elapsed != MaxHold+minWriteTimeout {
+			f.Errorf("the last turn has state %d after %v, expected a grant after %v", state, elapsed, MaxHold+minWriteTimeout)
 		}
 		f.expectState(absentWaiter, StateEnded)
 	})

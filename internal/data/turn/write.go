@@ -25,6 +25,7 @@ type write struct {
 	isBehindTurn bool
 	// deadline is set when the write becomes active.
 	deadline time.Time
+	timeout  time.Duration
 }
 
 // Write describes what one commit writes directly into one folder.
@@ -62,7 +63,7 @@ func (t *Table) BeginWrite(w Write) (result Registration) {
 	}
 	own := p.writes[writeID{q, w.Key}]
 	if own == nil {
-		own = &write{writeID: writeID{q, strings.Clone(w.Key)}}
+		own = &write{writeID: writeID{q, strings.Clone(w.Key)}, timeout: max(minWriteTimeout, 2*w.MaxWait)}
 		p.writes[own.writeID] = own
 		if q.overtakeCount += min(len(q.waiters), 1); q.holder != nil || q.overtakeCount > maxOvertakeCount {
 			own.isBehindTurn, q.blockedWrites = true, append(q.blockedWrites, own)
@@ -105,7 +106,7 @@ func (p *partition) endWrite(own *write, version keyspace.Version) {
 
 func (p *partition) activateWrite(own *write) {
 	own.queue.activeWriteCount++
-	own.deadline = p.scheduleExpiry(writeTimeout)
+	own.deadline = p.scheduleExpiry(own.timeout)
 }
 
 // releaseWrites activates the blocked writes of a queue without a holder.
