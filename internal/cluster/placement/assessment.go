@@ -256,7 +256,7 @@ func (p *planner) assessSets(a *Assessment, sets []*replicaSet, noun string) (co
 	}
 	switch {
 	case misplacedCount > 0 && misplacedCount == counts.DegradedCount:
-		a.addProblem("%d of %d %s have copies that share a host or a zone, and %d are being moved; wait for the moves, or add nodes elsewhere", misplacedCount, len(sets), noun, repairingCount)
+		a.addProblem("%d of %d %s have copies that share a host or a zone, or are all on voters, and %d are being moved; wait for the moves, or add nodes elsewhere", misplacedCount, len(sets), noun, repairingCount)
 	case repairingCount > 0:
 		a.addProblem("%d of %d %s lack a copy, and %d are being repaired; wait for the repair", counts.DegradedCount, len(sets), noun, repairingCount)
 	case counts.DegradedCount > 0:

@@ -70,12 +70,18 @@ func (p *planner) improveSpread(set *replicaSet) (isStarted bool) {
 
 // findSpreadMove returns a member of set and a node that shares fewer failure domains with the others, or nil twice.
 func (set *replicaSet) findSpreadMove() (source, target *member) {
-	source = set.findWorstMember(set.members)
-	kept := subtractItems(set.members, source)
-	if target, _ = set.chooseTarget(kept); target == nil || set.countConflicts(target, kept) >= set.countConflicts(source, kept) {
-		return nil, nil
+	sources := []*member{set.findWorstMember(set.members)}
+	if set.pool.lacksWitness(set.members) {
+		// The zone of the worst member may have only voters.
+		sources = append(sources, set.members...)
 	}
-	return source, target
+	for _, source = range sources {
+		kept := subtractItems(set.members, source)
+		if target, _ = set.chooseTarget(kept); target != nil && set.countConflicts(target, kept) < set.countConflicts(source, kept) {
+			return source, target
+		}
+	}
+	return nil, nil
 }
 
 // offloadNode starts the move of one of sets, from source to one of targets, that lowers the variance
@@ -107,6 +113,10 @@ func (set *replicaSet) canReplaceMember(source, target *member) bool {
 		combination := getCombination(set.members)
 		return (counts[combination] > 1 || counts[combination-hashNodeID(source.Id, 0)+hashNodeID(target.Id, 0)] == 0) &&
 			set.pool.isWellSpread(append(subtractItems(set.members, source), target))
+	}
+	if set.pool.needsWitnesses && (source.isDesiredVoter() || target.isDesiredVoter()) {
+		kept := subtractItems(set.members, source)
+		return set.countConflicts(target, kept) <= set.countConflicts(source, kept)
 	}
 	// The cost that target has beside source is not one of the set after the move.
 	targetConflicts := set.countConflicts(target, set.members) - countConflicts(target, []*member{source})

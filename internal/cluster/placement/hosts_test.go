@@ -35,15 +35,15 @@ func (m *model) requireHosts(expected string) {
 
 func TestNodesWithOneBootIDStayOneHostThroughAReboot(t *testing.T) {
 	m := newAddressModel(t, 3, "a")
-	m.requireHosts("node0 node0 node0")
+	m.requireHosts("host-0 host-0 host-0")
 	m.setBootIDs("bba")
 	m.nodes[3].isRunning, m.nodes[3].health.Silence = false, modelRepairDelay
 	m.runSteps(3)
-	m.requireHosts("node0 node0 node0")
+	m.requireHosts("host-0 host-0 host-0")
 	m.setBootIDs("bbb")
 	m.nodes[3].isRunning = true
 	m.settle()
-	m.requireHosts("node0 node0 node0")
+	m.requireHosts("host-0 host-0 host-0")
 	if notices := fmt.Sprint(m.requireHealthy().Notices); m.input.Map.HostTolerance != 0 || !strings.Contains(notices, "all nodes run on host") {
 		t.Errorf("got host tolerance %d and notices %s, expected 0 and the notice of a single host", m.input.Map.HostTolerance, notices)
 	}
@@ -54,7 +54,7 @@ func TestStoredHostsFollowTheReportedBootIDs(t *testing.T) {
 	for _, step := range []struct {
 		bootIDs, expectedHosts string
 		expectedTolerance      uint32
-	}{{"aab", "node0 node0 node2", 0}, {"cde", "node0 node1 node2", 1}, {"fff", "node0 node0 node0", 1}} {
+	}{{"aab", "host-0 host-0 host-2", 0}, {"cde", "host-0 host-1 host-2", 1}, {"fff", "host-0 host-0 host-0", 1}} {
 		m.setBootIDs(step.bootIDs)
 		m.settle()
 		m.requireHosts(step.expectedHosts)
@@ -68,7 +68,7 @@ func TestCopiesSpreadOverInferredHosts(t *testing.T) {
 	m := newAddressModel(t, 6, "")
 	m.setBootIDs("aabbcc")
 	m.runSteps(1)
-	if m.requireHosts("node0 node0 node2 node2 node4 node4"); m.input.Map.HostTolerance != 0 {
+	if m.requireHosts("host-0 host-0 host-2 host-2 host-4 host-4"); m.input.Map.HostTolerance != 0 {
 		t.Errorf("the host tolerance is %d before the moves, expected 0", m.input.Map.HostTolerance)
 	}
 	m.settle()
@@ -81,14 +81,14 @@ func TestNamedHostsIgnoreBootIDs(t *testing.T) {
 	m := newModel(t, 1, 3, 1, nil)
 	m.setBootIDs("aaa")
 	m.settle()
-	m.requireHosts("node0 node1 node2")
+	m.requireHosts("host-0 host-1 host-2")
 }
 
 func TestJoiningNodeTakesTheHostOfItsBootID(t *testing.T) {
 	m := newAddressModel(t, 3, "a")
-	m.setMap(AdmitNode(m.input.Map, InferJoiningHost(m.input, &topologypb.Node{Address: "node3:7400", Host: "node3", DiskId: "new", BootId: "a"})))
-	m.requireHosts("node0 node0 node0 node0")
-	if host := GetDeclaredHost(m.input.Map.Nodes[3]); host != "node3" {
-		t.Errorf("the declared host is %q, expected node3", host)
+	m.setMap(AdmitNode(m.input.Map, InferJoiningHost(m.input, &topologypb.Node{Address: "host-3:7400", Host: "host-3", DiskId: "new", BootId: "a"})))
+	m.requireHosts("host-0 host-0 host-0 host-0")
+	if host := GetDeclaredHost(m.input.Map.Nodes[3]); host != "host-3" {
+		t.Errorf("the declared host is %q, expected host-3", host)
 	}
 }

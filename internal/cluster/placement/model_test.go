@@ -93,7 +93,7 @@ func newModelWithLayout(t rapid.TB, seed uint64, nodeCount, zoneCount int, fault
 }
 
 func (m *model) describeNewNode() *topologypb.Node {
-	name := fmt.Sprint("node", m.diskCount)
+	name := fmt.Sprint("host-", m.diskCount)
 	m.diskCount++
 	return &topologypb.Node{Address: name, Host: name, DiskId: name, Zone: fmt.Sprint("zone", m.diskCount%m.zoneCount)}
 }

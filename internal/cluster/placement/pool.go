@@ -37,6 +37,8 @@ type pool struct {
 	// A well spread set is on memberHostCount hosts and in memberZoneCount zones, and any baseQuorum of its members
 	// are on spreadHostCount hosts and in spreadZoneCount zones.
 	memberHostCount, memberZoneCount, baseQuorum, spreadHostCount, spreadZoneCount int
+	// needsWitnesses means that a well spread set also has a member that is no voter.
+	needsWitnesses bool
 	// maxMoveCount and maxSourceCount apply to each node, and totalTargetCount is the sum of targetCounts.
 	maxMoveCount, maxSourceCount, totalTargetCount int
 	// These are by member index. loads is the weight that a node has once all moves have finished.
@@ -54,6 +56,8 @@ func (p *planner) createPools() {
 	p.shardPool, p.chunkPool = p.newPool(isStorage, copyCount, maxShardMovesPerNode), p.newPool(isStorage, copyCount, maxGroupMovesPerNode)
 	p.stripePool = p.newPool(isStorage, copyCount, maxStripeMovesPerNode)
 	p.stripePool.loads, p.stripePool.maxSourceCount = p.shardPool.loads, stripeSourceMoveFactor*maxStripeMovesPerNode
+	p.shardPool.needsWitnesses = p.targetTolerance > 0 && p.shardPool.canProvideWitnesses()
+	p.stripePool.needsWitnesses = p.shardPool.needsWitnesses
 	if p.storageCount <= MaxSmallClusterNodes && int(p.targetTolerance) >= (p.storageCount-1)/2 {
 		// Every combination has an open group, so the writes are even without a separate balance.
 		p.chunkPool.combinationCounts, p.sealedPool = map[uint64]int{}, p.chunkPool
@@ -103,7 +107,7 @@ func (p *planner) newPool(hasRole func(*member) bool, copyCount, maxMoveCount in
 func (pl *pool) isWellSpread(members []*member) bool {
 	hosts, zones := countByDomain(members, getHost), countByDomain(members, getZone)
 	return len(hosts) >= pl.memberHostCount && hosts.countSpanned(pl.baseQuorum) >= pl.spreadHostCount &&
-		len(zones) >= pl.memberZoneCount && zones.countSpanned(pl.baseQuorum) >= pl.spreadZoneCount
+		len(zones) >= pl.memberZoneCount && zones.countSpanned(pl.baseQuorum) >= pl.spreadZoneCount && !pl.lacksWitness(members)
 }
 
 func (pl *pool) hasCandidate(m *member) bool { return pl.isCandidate[m.index] }

@@ -124,9 +124,10 @@ func (set *replicaSet) canStoreChunks() bool {
 		set.hasWriteQuorum(func(m *member) bool { return m.IsUp && m.acceptsData() || m.isStarting })
 }
 
-// countConflicts is the function of that name, plus the cost of the avoided zone.
+// countConflicts is the function of that name, plus the costs of the avoided zone and of a missing witness.
 func (set *replicaSet) countConflicts(m *member, members []*member) int {
-	return countConflicts(m, members) + set.avoidedZoneCost*convertBool(m.zone == set.avoidedZone)
+	return countConflicts(m, members) + set.avoidedZoneCost*convertBool(m.zone == set.avoidedZone) +
+		missingWitnessCost*convertBool(set.pool.excludesWitness(m, members))
 }
 
 // isServedBy reports whether m is up and, for a shard, has its data. The held ranges alone do not prove

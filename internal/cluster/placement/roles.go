@@ -69,13 +69,13 @@ func (p *planner) computeTargetTolerance() uint32 {
 func (p *planner) assignRoles() {
 	p.assignVoters()
 	c, voterCount := p.capacity, 2*int(p.targetTolerance)+1
-	nonVoters := filterItems(p.members, func(m *member) bool { return canTakeRole(m.Node, RoleStorage) && (!m.IsVoter || m.IsLeavingVoter) })
+	nonVoters := filterItems(p.members, func(m *member) bool { return canTakeRole(m.Node, RoleStorage) && !m.isDesiredVoter() })
 	isSeparated := c.nodeCount >= minSeparatedRoleNodes && c.storageCount >= minStorageNodesPerVoter*voterCount &&
 		countHosts(nonVoters) >= min(max(3, voterCount), len(c.storageHosts))
 	isDeclaredGateway := func(m *member) bool { return m.DeclaredRole == RoleGateway && !m.IsDraining }
 	hasDeclaredGateways := slices.ContainsFunc(p.members, func(m *member) bool { return isDeclaredGateway(m) && !m.isFailed })
 	for _, m := range p.members {
-		isVoter := m.IsVoter && !m.IsLeavingVoter && !m.IsDraining
+		isVoter := m.isDesiredVoter() && !m.IsDraining
 		m.IsStorage = canTakeRole(m.Node, RoleStorage) && (!isSeparated || !isVoter)
 		m.IsCommitGateway = isDeclaredGateway(m) ||
 			!hasDeclaredGateways && (isVoter || c.nodeCount <= MaxSmallClusterNodes && canTakeRole(m.Node, RoleGateway))
@@ -89,7 +89,7 @@ func (p *planner) assignVoters() {
 		if m.IsLeavingVoter && !slices.Contains(p.RaftVoters, m.Id) && !slices.Contains(p.RaftLearners, m.Id) {
 			m.IsVoter, m.IsLeavingVoter = false, false
 		}
-		if m.IsVoter && !m.IsLeavingVoter {
+		if m.isDesiredVoter() {
 			voters = append(voters, m)
 		}
 	}

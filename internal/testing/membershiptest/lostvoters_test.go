@@ -57,6 +57,7 @@ func TestReturnFromAPowerLossWithLostVoters(t *testing.T) {
 		"2 of 5 empty, storage nodes":         {options: newFiveVoterOptions(), emptied: []int{0, 1}},
 		"1 of 5 empty, dead storage node":     {options: newFiveVoterOptions(), emptied: []int{0}, dead: []int{5}},
 		"1 of 3 empty, storage nodes":         {options: newSeparatedOptions(6), emptied: []int{0}},
+		"1 of 3 empty, 6 nodes without roles": {options: testcluster.Options{NodeCount: 6, Init: quire.InitOptions{FaultTolerance: new(1)}}, emptied: []int{0}},
 		"1 of 3 empty":                        {options: testcluster.Options{NodeCount: 3}, emptied: []int{0}, needsResume: true},
 		"1 of 5 dead":                         {options: testcluster.Options{NodeCount: 5}, dead: []int{0}, needsResume: true},
 		"1 of 5 empty, 1 dead, storage nodes": {options: newFiveVoterOptions(), emptied: []int{0}, dead: []int{1}, needsResume: true},
