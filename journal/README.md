@@ -429,5 +429,6 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - [A running node committed beside a new `follow-history` file](bug-running-node-ignores-choice-file.md)
 - [A voter that another history had removed was told to empty its directory](bug-removed-voter-told-to-empty.md)
 - [The forced removal of a node with unreadable data recorded no loss](bug-forced-removal-of-unreadable-data.md)
+- [A new blob group on a dead node blocked its removal](bug-new-group-on-a-dead-node.md)
 - [A retirement before its rotation reported success](bug-retire-before-rotation.md)
 - [A change of the voters stayed pending after a staggered host outage](bug-vote-moves-to-stopping-node.md)

@@ -28,6 +28,19 @@ check on 13 processes found this whenever it emptied a voter, although the fault
 With three nodes, the disks after "A is lost, B restarted, C lagged" equal those after "A and B committed, A is lost, B was reverted". So the operator states that B is current.
 That statement replaces only steps 1 and 3. It changes no cluster id and skips no version, so a voter that was merely down returns as an ordinary follower. It also lets a dormant voter count where a quorum needs it.
 
+## Shards that were only on voters
+
+Below 20 nodes without roles, voters hold shards too. With f = 1 some shard often had exactly the three voters as replicas, so step 3 failed, and nine nodes needed the operator.
+
+| Option | Verdict |
+|---|---|
+| Exempt such a shard | Rejected: a commit that wrote only there has no witness, so an old image beside the empty disk would lose it |
+| Separate the roles in smaller clusters | Rejected: nine nodes would lose a third of their storage |
+| Place no shard on voters alone | Chosen. The rule and its model are unchanged |
+
+It applies while the other nodes can take one replica of each shard at an even load: from five nodes with f = 1. Hosts and zones go first. After a change of the voters, or in the map of an earlier release,
+such a shard counts as misplaced, and the cluster is not healthy until it has moved.
+
 ## What it gives up
 
 With empty and old disks of f+1 in sum, 0.4.0 always waited. Now the commits that no answering node has stored can be lost: those of the last journal sync interval after a power loss,

@@ -1,6 +1,7 @@
 package blob
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,7 +36,7 @@ func (h *Holder) compareGroup(ctx context.Context, group *topologypb.BlobGroup, 
 	defer cancel()
 	h.mutex.Lock()
 	state.cancelComparison = cancel
-	damageCount, wasVerified := state.damageCount, state.verificationID != 0
+	damageCount, wasVerified := state.damageCount, h.getSourceVerificationID(group.Id) != 0
 	hasNewDamage := damageCount != state.repairedCount
 	h.mutex.Unlock()
 	var sources comparisonSources
@@ -87,7 +88,11 @@ func (h *Holder) compareGroup(ctx context.Context, group *topologypb.BlobGroup, 
 	state.unreadableItemCount = unreadable.itemCount
 	if sources.isSufficient(group) && len(errs) == 0 {
 		state.isCompared, state.comparedEpoch, state.isCopying, state.repairedCount = true, group.Epoch, false, damageCount
-		state.setVerified(sources.isProof(group) && !needsHandoff && state.damageCount == damageCount && unreadable.itemCount == 0 && sendErr == nil)
+		if sources.isProof(group) && !needsHandoff && state.damageCount == damageCount && unreadable.itemCount == 0 && sendErr == nil {
+			state.verificationID = cmp.Or(h.getSourceVerificationID(group.Id), generateVerificationID())
+		} else {
+			state.verificationID = 0
+		}
 	}
 	if state.mayHaveUnsentItems.Load() || state.verificationID == 0 && sources.unreadableCount+unreadable.itemCount > 0 {
 		errs = append(errs, fmt.Errorf("%d members have unreadable data, and this node has %d unreadable items", sources.unreadableCount, unreadable.itemCount))

@@ -10,7 +10,8 @@
 //   - Any len(members)-write_quorum+1 members have every acknowledged item between them, and so has a
 //     required member. A joining node copies such inventories at its own epoch before it reports the group.
 //   - That holds only for members that have lost nothing. A member is unverified from its start and from
-//     any damage, until it has compared with that many verified members, or with all members.
+//     any damage, until it has compared with that many verified members, or with all members. It counts
+//     as a verified source of a group that is newer than both.
 //   - Every read verifies a checksum. A damaged copy is fetched again and never sent. It is kept until
 //     then, because the error may be transient. One holder's "missing" is never final.
 //   - An item is deleted only by a sweep, by the bundle floor, or when its holder has left the group

@@ -48,7 +48,8 @@ type Holder struct {
 	// chunks is nil during a rebuild of its index, and after Close.
 	chunks *chunkStore
 	// groups has the groups in which the node is a member or joining, or has data to delete.
-	groups map[uint64]*groupState
+	groups    map[uint64]*groupState
+	newGroups newGroupTracker
 	// bundleRequestTime is that of the last request for small bundles, or nil.
 	bundleRequestTime atomic.Pointer[time.Time]
 }
@@ -57,8 +58,9 @@ type Holder struct {
 func OpenHolder(env environment.Environment, directory string) (*Holder, error) {
 	h := &Holder{
 		env: env, directory: directory, metrics: newHolderMetrics(env.Metrics), tasks: lifetime.NewGroup(), cache: newBatchCache(),
-		indexDamaged: lifetime.NewSignal(), scrubRequested: lifetime.NewSignal(), compactionRequested: lifetime.NewSignal(),
-		rereadRequested: lifetime.NewSignal(), unindexedQuorumLock: make(chan struct{}, 1), groups: map[uint64]*groupState{},
+		indexDamaged: lifetime.NewSignal(), scrubRequested: lifetime.NewSignal(), newGroups: newGroupTracker{invalidated: lifetime.NewSignal()},
+		compactionRequested: lifetime.NewSignal(),
+		rereadRequested:     lifetime.NewSignal(), unindexedQuorumLock: make(chan struct{}, 1), groups: map[uint64]*groupState{},
 		chunkAdmission: newDiskQueues(env.GetMemoryBytes(), chunkWriteMemoryDivisor), batchAdmission: newDiskQueues(env.GetMemoryBytes(), batchWriteMemoryDivisor),
 		servedBatches: newLargeBatchBudget(env.GetMemoryBytes()), fetchedBatches: newLargeBatchBudget(env.GetMemoryBytes()),
 	}

@@ -104,10 +104,13 @@ func (h *Holder) FillReport(report *topologypb.NodeReport) {
 func (h *Holder) requestComparison(groupID uint64, isDamaged bool) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
+	if isDamaged {
+		h.newGroups.invalidateIDs()
+	}
 	if state := h.groups[groupID]; state != nil {
 		if isDamaged {
 			state.damageCount++
-			state.setVerified(false)
+			state.verificationID = 0
 			state.audit = groupAudit{}
 		}
 		state.wake.Send()

@@ -52,13 +52,14 @@ func (s comparisonSources) isProof(group *topologypb.BlobGroup) bool {
 	return intersectsEveryQuorum(group, s.verifiedIDs) || len(s.comparedIDs)+s.removedCount == len(group.Members) && hasReadableCopies
 }
 
-// setVerified keeps the verification id while the inventory stays verified. The caller holds Holder.mutex.
-func (s *groupState) setVerified(isVerified bool) {
-	if !isVerified {
-		s.verificationID = 0
-	} else if s.verificationID == 0 {
-		s.verificationID = rand.Uint64() | 1
+func generateVerificationID() uint64 { return rand.Uint64() | 1 }
+
+// getSourceVerificationID returns an id that lasts while the node is known to have lost no item of the group, or 0. The caller holds h.mutex.
+func (h *Holder) getSourceVerificationID(groupID uint64) uint64 {
+	if state := h.groups[groupID]; state != nil && state.verificationID != 0 {
+		return state.verificationID
 	}
+	return h.getNewGroupVerificationID(groupID)
 }
 
 func (h *Holder) handleGetVerification(ctx context.Context, request *blobpb.GetVerificationRequest) (*blobpb.GetVerificationResponse, error) {
@@ -70,9 +71,7 @@ func (h *Holder) handleGetVerification(ctx context.Context, request *blobpb.GetV
 	response.UnindexedQuorum = h.unindexedQuorum.Load()
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if state := h.groups[request.GroupId]; state != nil {
-		response.VerificationId = state.verificationID
-	}
+	response.VerificationId = h.getSourceVerificationID(request.GroupId)
 	return response, nil
 }
 

@@ -45,6 +45,12 @@ func (c *Client) ReadVersion(ctx context.Context) (keyspace.Version, error) {
 	return ReadRound{round, c.leader}.WaitForVersion(ctx)
 }
 
+// ReadNextBlobGroupID returns an id above those of all blob groups that were created before the call.
+func (c *Client) ReadNextBlobGroupID(ctx context.Context) (uint64, error) {
+	position, err := CallLeader(ctx, c, false, c.readPosition)
+	return position.GetNextBlobGroupId(), err
+}
+
 // BeginReadVersion is ReadVersion for a caller that has other work to do meanwhile.
 func (c *Client) BeginReadVersion() ReadRound {
 	round, _ := c.rounds.SubmitItem(c.tasks, struct{}{}, 0, c.GetSpacing(c.getRoundInterval()), c.fetchVersion)

@@ -136,6 +136,7 @@ func (s *Server) readPosition(ctx context.Context, request *sequencerpb.ReadPosi
 	}
 	position := s.buildPosition(s.machine.GetVersion(), request.SummaryAfter)
 	position.Term, position.Voters = status.Term, status.Voters
+	position.NextBlobGroupId = s.machine.GetMap().GetNextBlobGroupId()
 	return position, nil
 }
 

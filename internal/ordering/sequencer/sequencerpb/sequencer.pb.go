@@ -430,10 +430,12 @@ type Position struct {
 	// ClusterMap.restore_fence_epoch at version or later.
 	RestoreFenceEpoch uint64 `protobuf:"varint,70,opt,name=restore_fence_epoch,json=restoreFenceEpoch,proto3" json:"restore_fence_epoch,omitempty"`
 	// Watermarks.quota_version at version or later.
-	QuotaVersion  uint64      `protobuf:"varint,91,opt,name=quota_version,json=quotaVersion,proto3" json:"quota_version,omitempty"`
-	LeaderTime    *LeaderTime `protobuf:"bytes,9,opt,name=leader_time,json=leaderTime,proto3" json:"leader_time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	QuotaVersion uint64      `protobuf:"varint,91,opt,name=quota_version,json=quotaVersion,proto3" json:"quota_version,omitempty"`
+	LeaderTime   *LeaderTime `protobuf:"bytes,9,opt,name=leader_time,json=leaderTime,proto3" json:"leader_time,omitempty"`
+	// ClusterMap.next_blob_group_id. Only a read sets it.
+	NextBlobGroupId uint64 `protobuf:"varint,100,opt,name=next_blob_group_id,json=nextBlobGroupId,proto3" json:"next_blob_group_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Position) Reset() {
@@ -555,6 +557,13 @@ func (x *Position) GetLeaderTime() *LeaderTime {
 		return x.LeaderTime
 	}
 	return nil
+}
+
+func (x *Position) GetNextBlobGroupId() uint64 {
+	if x != nil {
+		return x.NextBlobGroupId
+	}
+	return 0
 }
 
 // Outcome mirrors certifier.Outcome.
@@ -970,7 +979,7 @@ const file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDesc = "" 
 	"LeaderTime\x12\x19\n" +
 	"\bclock_id\x18\x01 \x01(\x06R\aclockId\x12\x1d\n" +
 	"\n" +
-	"elapsed_ms\x18\x02 \x01(\x03R\telapsedMs\"\xd4\x03\n" +
+	"elapsed_ms\x18\x02 \x01(\x03R\telapsedMs\"\x81\x04\n" +
 	"\bPosition\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1e\n" +
 	"\vlog_time_ms\x18\x02 \x01(\x04R\tlogTimeMs\x12#\n" +
@@ -987,7 +996,8 @@ const file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDesc = "" 
 	"\x13restore_fence_epoch\x18F \x01(\x04R\x11restoreFenceEpoch\x12#\n" +
 	"\rquota_version\x18[ \x01(\x04R\fquotaVersion\x12E\n" +
 	"\vleader_time\x18\t \x01(\v2$.quire.internal.sequencer.LeaderTimeR\n" +
-	"leaderTime\"\x88\x02\n" +
+	"leaderTime\x12+\n" +
+	"\x12next_blob_group_id\x18d \x01(\x04R\x0fnextBlobGroupId\"\x88\x02\n" +
 	"\aOutcome\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\rR\x06status\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +

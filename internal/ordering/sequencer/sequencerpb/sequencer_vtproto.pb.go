@@ -180,6 +180,7 @@ func (m *Position) CloneVT() *Position {
 	r.RestoreFenceEpoch = m.RestoreFenceEpoch
 	r.QuotaVersion = m.QuotaVersion
 	r.LeaderTime = m.LeaderTime.CloneVT()
+	r.NextBlobGroupId = m.NextBlobGroupId
 	if rhs := m.Summary; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -749,6 +750,13 @@ func (m *Position) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NextBlobGroupId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextBlobGroupId))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.QuotaVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QuotaVersion))
@@ -1384,6 +1392,9 @@ func (m *Position) SizeVT() (n int) {
 	}
 	if m.QuotaVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.QuotaVersion))
+	}
+	if m.NextBlobGroupId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.NextBlobGroupId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2821,6 +2832,25 @@ func (m *Position) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.QuotaVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextBlobGroupId", wireType)
+			}
+			m.NextBlobGroupId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NextBlobGroupId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4904,6 +4934,25 @@ func (m *Position) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.QuotaVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextBlobGroupId", wireType)
+			}
+			m.NextBlobGroupId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NextBlobGroupId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
