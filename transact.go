@@ -38,6 +38,8 @@ const (
 	// maxTransitExpiryCount allows one attempt with embedded bodies, one that uploads them, and one
 	// with only their handles. No later request would be smaller.
 	maxTransitExpiryCount = 3
+	// After maxQueuedAttemptCount attempts, the waits for leases count toward the retry timeout.
+	maxQueuedAttemptCount = 16
 )
 
 // Transact runs function in a transaction and commits it. After a conflict, or when the snapshot has
@@ -62,6 +64,7 @@ func (c *Client) runTransaction(ctx context.Context, run *transaction, options [
 	defer c.transactions.Release(ticket)
 	defer run.releaseRetrySlot()
 	defer func() { run.bodies.releaseUploads() }()
+	defer func() { err = run.explainExpiredLease(ctx, err) }()
 	settings := applyOptions(options)
 	if settings.limitsRetries {
 		run.retryTimeout = c.timeout
@@ -87,10 +90,12 @@ type transaction struct {
 	// conflict, which may be nil, and attemptDuration describe the previous attempt.
 	conflict        *conflict
 	attemptDuration time.Duration
+	// conflictWorkDuration is the workDuration of the latest conflict, also after an attempt without one.
+	conflictWorkDuration time.Duration
 	// lease is the request of the latest range lease, or nil.
 	lease *quirev1.TakeTurnRequest
 	// retryTimeout, unless it is 0, ends the retries that long after the first one began.
-	// The waits for leases do not count.
+	// The waits for leases do not count before maxQueuedAttemptCount.
 	retryTimeout time.Duration
 	// retrySlot is a ticket of Client.retries, or the zero value.
 	retrySlot admission.Ticket
@@ -103,6 +108,7 @@ type transaction struct {
 func (t *transaction) runAttempts(ctx context.Context) (Result, error) {
 	backoff := minConflictBackoff
 	var retryStartTime time.Time
+	var leaseWait time.Duration
 	for {
 		result, isRetryable, err := t.runAttempt(ctx)
 		if isRetryable && isOverloadError(err) {
@@ -120,7 +126,10 @@ func (t *transaction) runAttempts(ctx context.Context) (Result, error) {
 			failure.Message = fmt.Sprintf("%s (%d commit requests arrived too late over a slow link; use smaller transactions)", failure.Message, t.transitExpiryCount)
 			return Result{}, failure
 		}
-		if t.attemptCount > 1 && t.retryTimeout > 0 && time.Since(retryStartTime) > t.retryTimeout {
+		if t.attemptCount >= maxQueuedAttemptCount {
+			leaseWait = 0
+		}
+		if t.attemptCount > 1 && t.retryTimeout > 0 && time.Since(retryStartTime)-leaseWait > t.retryTimeout {
 			failure := convertError(err)
 			failure.Message = fmt.Sprintf("%s (none of %d attempts committed within the timeout of %v)", failure.Message, t.attemptCount, t.retryTimeout)
 			return Result{}, failure
@@ -130,14 +139,14 @@ func (t *transaction) runAttempts(ctx context.Context) (Result, error) {
 			t.nextSnapshot = 0
 		} else if t.attemptCount > immediateRetryCount || t.conflict != nil && t.conflict.isLikelyAgain {
 			if waitStartTime := time.Now(); t.takeLease(ctx) {
-				retryStartTime = retryStartTime.Add(time.Since(waitStartTime))
+				leaseWait += time.Since(waitStartTime)
 			} else {
 				lifetime.Sleep(ctx, rand.N(backoff))
 				t.nextSnapshot, backoff = 0, min(2*backoff, maxConflictBackoff)
 			}
 		}
 		if t.attemptCount == 1 {
-			retryStartTime = time.Now()
+			retryStartTime, leaseWait = time.Now(), 0
 		}
 		if ctx.Err() != nil {
 			failure := convertError(err)
@@ -146,6 +155,21 @@ func (t *transaction) runAttempts(ctx context.Context) (Result, error) {
 			return Result{}, failure
 		}
 	}
+}
+
+// explainExpiredLease extends the error that ends the retries, if the latest conflicting attempt was too slow for a lease.
+func (t *transaction) explainExpiredLease(ctx context.Context, err error) error {
+	if err == nil || t.conflictWorkDuration <= rangelease.MaxHold || !errors.Is(err, ErrConflict) && !errors.Is(err, ctx.Err()) {
+		return err
+	}
+	explanation := fmt.Sprintf("an attempt of %v conflicted with another writer, and a range lease lasts at most %v; shorten the function or pause the writers",
+		t.conflictWorkDuration.Round(time.Millisecond), rangelease.MaxHold)
+	if failure, isOwn := err.(*Error); isOwn { //nolint:errorlint // A wrapper of the function must stay in the chain.
+		extended := *failure
+		extended.Message = fmt.Sprintf("%s (%s)", failure.Message, explanation)
+		return &extended
+	}
+	return fmt.Errorf("%w (%s)", err, explanation)
 }
 
 // waitAfterOverload reports whether a refused step should be repeated. Without a deadline, Config.Timeout has bounded it.
@@ -218,6 +242,7 @@ func (t *transaction) runAttempt(ctx context.Context) (result Result, isRetryabl
 	t.bodies, t.gateway, t.nextSnapshot, t.turnTicket = tx.bodies, tx.session.gateway, 0, 0
 	if t.conflict, t.attemptDuration = nil, time.Since(startTime)-uploadDuration; errors.Is(err, ErrConflict) {
 		t.conflict = describeConflict(tx, functionEndTime.Sub(startTime))
+		t.conflictWorkDuration = t.conflict.workDuration
 	}
 	if functionErr != nil {
 		isRetryable = tx.session.isTooOld && errors.Is(functionErr, ErrSnapshotTooOld) || tx.session.isOverloaded && isOverloadError(functionErr)

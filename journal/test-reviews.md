@@ -424,3 +424,18 @@ follow an API, or only add cases. No seed, timeout, bound or workload size of a 
 | An emptied cluster may have 48 shards and 96 stripes, instead of exactly 16 shards | Looser, as the design requires. It still demands merges |
 | `TestShardsSplitAndMoveWhileLeadersDie` counts stripes, and has a partition limit of 800, not 2,000 | As strict: the tenant still splits at 200 objects |
 | A writer follows a turn instead of waiting for it; the model's write quorum has a required member; other split points of indexes | They follow intended changes, and stay exact |
+
+### What was restored
+
+| Assertion | Test | Result |
+|---|---|---|
+| Total index memory | `TestCurrentAndReplacedPagesTakeAtMostHalfOfAFullHeap` | Held |
+| Memory of all leases, and of one principal's | `leasememory_test.go` | A repeated request added up to 512 KB of writes without a charge. The largest request is now charged |
+| 16 attempts of a queued move | `TestQueuedAttemptsOfAMoveAreBounded` | Waits for leases never counted toward the timeout, so the attempts had no bound. They count again from the 16th |
+| The error of a function that outlasts its lease | `TestErrorOfTransactionAboveTheLongestLeaseNamesTheCause` | The explanation had left with the locks, and is back |
+| An oversized cached read | `TestOversizedResultIsNotCachedAndEvictsNothing` | It evicted the other results, and then itself. It is now skipped |
+| Moves to one node, which had risen from 4 shards to 128 stripes | `checkIncomingBytes`, in every step of the model | With shards of 1 MiB a node copied 16 MiB at once. The bound is again the bytes of two shards |
+| The token limit; the key of an old token | `tokenregistry/service_test.go` | Held. They call the service over the peer RPC, with a prefilled table instead of 200,000 commits |
+| Gaps of the feed's stream | `recordFilter` | The model had accepted any gap that a cursor claimed. It now computes their bound, and has the smallest windows again. Held |
+| Crash cases of the log; a slow commit on a new connection | Each mode runs in full | Held |
+| Five files that could use the wall clock | `TestNoDecisionUsesTheWallClock` | Only seven named declarations may, which report stored times or choose a phase |

@@ -128,8 +128,11 @@ func (c *spanCache[Key, Result]) finishLoad(key Key, load *sharedLoad[Result]) {
 	}
 }
 
-// offerResult stores the result of key in span unless a newer one is stored, and then evicts down to maxBytes.
+// offerResult stores the result of key in span unless it exceeds maxBytes or a newer one is stored, and then evicts down to maxBytes.
 func (c *spanCache[Key, Result]) offerResult(key Key, span versionSpan, result Result, byteCount, maxBytes int) {
+	if byteCount += cachedResultOverheadBytes; byteCount > maxBytes {
+		return
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.elements == nil {
@@ -141,7 +144,6 @@ func (c *spanCache[Key, Result]) offerResult(key Key, span versionSpan, result R
 		c.elements[key] = element
 	}
 	if cached := element.Value.(*cachedResult[Key, Result]); span.last >= cached.span.last {
-		byteCount += cachedResultOverheadBytes
 		c.byteCount += byteCount - cached.byteCount
 		cached.span, cached.result, cached.byteCount = span, result, byteCount
 	}

@@ -51,7 +51,8 @@ func (pl *pool) selectTargets(nodes []*member) (targets []*member) {
 }
 
 func (pl *pool) canTakeOptionalMove(m *member) bool {
-	return m.IsUp && m.acceptsData() && pl.targetCounts[m.index] < pl.maxMoveCount/2
+	return m.IsUp && m.acceptsData() && pl.targetCounts[m.index] < pl.maxMoveCount/2 &&
+		(pl.incomingBytes == nil || pl.incomingBytes[m.index] < pl.maxIncomingBytes)
 }
 
 // improveSpread starts a move that takes a member of set out of a shared failure domain.

@@ -26,6 +26,7 @@ func (m *model) checkStep(previous Input) {
 		m.t.Fatalf("the planner's map is refused: %v: %v", err, next)
 	}
 	m.checkShards()
+	m.checkIncomingBytes()
 	m.checkStripeReplicas(before)
 	m.checkGroups(before)
 	checkTiling(m, next.IndexPartitions, (*topologypb.IndexPartition).GetRange)
@@ -77,6 +78,24 @@ func (m *model) checkShards() {
 		survivors := filterItems(shard.Replicas, func(id topology.NodeID) bool { return !m.nodes[id].isDestroyed })
 		if len(survivors) == 0 || !isEvery(survivors, func(id topology.NodeID) bool { return m.nodes[id].held.CoversSet(ranges) }) {
 			m.t.Fatalf("shard %v is lost, or has a replica without its data", shard)
+		}
+	}
+}
+
+// checkIncomingBytes requires that transient shards bring no node more bytes at once than the optional moves of whole shards could.
+// The largest is exempt, since a folder may exceed any limit.
+func (m *model) checkIncomingBytes() {
+	totalBytes, largestBytes := map[topology.NodeID]uint64{}, map[topology.NodeID]uint64{}
+	for _, shard := range m.input.Map.Shards {
+		for _, id := range shard.Joining {
+			if !isPermanent(shard) {
+				totalBytes[id], largestBytes[id] = totalBytes[id]+shard.InheritedBytes, max(largestBytes[id], shard.InheritedBytes)
+			}
+		}
+	}
+	for id, byteCount := range totalBytes {
+		if maxBytes := maxShardMovesPerNode/2*m.input.Map.Settings.MaxShardBytes + largestBytes[id]; byteCount > maxBytes {
+			m.t.Fatalf("node %d copies %d bytes of transient shards at once, expected at most %d", id, byteCount, maxBytes)
 		}
 	}
 }

@@ -49,3 +49,11 @@ func TestOverdueHeartbeatCancelsNoMove(t *testing.T) {
 		t.Errorf("group %v has become %v, expected the same move", moving, group)
 	}
 }
+
+func TestLargeStripesMoveFewAtOnce(t *testing.T) {
+	m := newModel(t, 1, 6, 3, new(uint32(1)))
+	m.input.Map.Settings.MaxShardBytes = 1 << 20
+	m.setFolders("tenant", 300, 1<<19)
+	m.settle()
+	m.checkBalance("shard bytes", m.sumShardBytes())
+}

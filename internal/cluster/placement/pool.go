@@ -44,6 +44,9 @@ type pool struct {
 	// These are by member index. loads is the weight that a node has once all moves have finished.
 	loads                      []float64
 	targetCounts, sourceCounts []int
+	// incomingBytes, by member index, is set only for transient shards. A node takes no further one at maxIncomingBytes.
+	incomingBytes    []int64
+	maxIncomingBytes int64
 	// combinationCounts is set if the pool should have a set on every well spread combination of its nodes.
 	// It counts the sets by getCombination.
 	combinationCounts map[uint64]int
@@ -56,6 +59,7 @@ func (p *planner) createPools() {
 	p.shardPool, p.chunkPool = p.newPool(isStorage, copyCount, maxShardMovesPerNode), p.newPool(isStorage, copyCount, maxGroupMovesPerNode)
 	p.stripePool = p.newPool(isStorage, copyCount, maxStripeMovesPerNode)
 	p.stripePool.loads, p.stripePool.maxSourceCount = p.shardPool.loads, stripeSourceMoveFactor*maxStripeMovesPerNode
+	p.stripePool.incomingBytes, p.stripePool.maxIncomingBytes = make([]int64, len(p.members)+1), int64(maxShardMovesPerNode/2*getSettings(p.next).MaxShardBytes)
 	p.shardPool.needsWitnesses = p.targetTolerance > 0 && p.shardPool.canProvideWitnesses()
 	p.stripePool.needsWitnesses = p.shardPool.needsWitnesses
 	if p.storageCount <= MaxSmallClusterNodes && int(p.targetTolerance) >= (p.storageCount-1)/2 {

@@ -93,6 +93,9 @@ func (p *planner) accountSet(set *replicaSet, sign int) {
 	for _, m := range set.joining {
 		pl.targetCounts[m.index] += sign
 		pl.totalTargetCount += sign
+		if pl.incomingBytes != nil {
+			pl.incomingBytes[m.index] += int64(sign) * int64(set.shard.InheritedBytes)
+		}
 	}
 	for _, m := range set.members {
 		pl.sourceCounts[m.index] += sign * len(set.joining)

@@ -141,9 +141,13 @@ func (p *planner) dissolveSurplusShards(sizes shardSizes) {
 			return cmp.Or(convertBool(a.isReserved)-convertBool(b.isReserved), countJoining(a)-countJoining(b))
 		})
 		joining := subtractItems(destination.members, set.members...)
-		if len(joining) == 0 || isEvery(joining, p.shardPool.canTakeOptionalMove) && p.startMove(set, joining, subtractItems(set.members, destination.members...)) {
+		if len(joining) == 0 || isEvery(joining, p.shardPool.canTakeOptionalMove) && isEvery(joining, p.stripePool.canTakeOptionalMove) &&
+			p.startMove(set, joining, subtractItems(set.members, destination.members...)) {
 			set.shard.DestinationId, set.shard.InheritedBytes = destination.id, sizes.byteCounts[set.id]
 			set.isReserved, destination.isReserved = true, true
+			for _, m := range joining {
+				p.stripePool.incomingBytes[m.index] += int64(set.shard.InheritedBytes)
+			}
 		}
 	}
 }

@@ -377,6 +377,11 @@ func TestPartialNameDeletesOfAnotherTenantRefuseNoCommit(t *testing.T) {
 
 // "acme/tmp-" and "acme/team/" have the same tombstone scope.
 func TestSlowCommitIsRefusedOnlyByDeletesOfItsOwnPrefixes(t *testing.T) {
+	t.Run("new connection", func(t *testing.T) { checkSlowCommitBesideDeletes(t, false) })
+	t.Run("open connection", func(t *testing.T) { checkSlowCommitBesideDeletes(t, true) })
+}
+
+func checkSlowCommitBesideDeletes(t *testing.T, hasOpenConnection bool) {
 	for _, delay := range []time.Duration{1100 * time.Millisecond, 1400 * time.Millisecond, 1700 * time.Millisecond, time.Hour} {
 		runWithCluster(t, testcluster.Options{NodeCount: 3}, func(f *fixture) {
 			f.root = f.cluster.Connect(1, 2)
@@ -384,8 +389,9 @@ func TestSlowCommitIsRefusedOnlyByDeletesOfItsOwnPrefixes(t *testing.T) {
 			time.Sleep(5 * time.Second)
 			f.cluster.Restart(0)
 			f.cluster.WaitUntilHealthy(time.Minute)
-			// A dial over the slow link would shorten delay to less than the stall threshold.
-			f.expectStatus(http.StatusOK, http.MethodGet, objects+"acme/a", "")
+			if hasOpenConnection {
+				f.expectStatus(http.StatusOK, http.MethodGet, objects+"acme/a", "")
+			}
 			f.cluster.Network.SetSendDelay(f.cluster.GetAddress(0), 200*time.Millisecond)
 			statuses := make(chan int, 1)
 			go func() {
@@ -406,7 +412,7 @@ func TestSlowCommitIsRefusedOnlyByDeletesOfItsOwnPrefixes(t *testing.T) {
 				}
 			}
 			if _, err := f.root.Stat(f.Context(), "acme/team/a"); isDeleted {
-				f.expectError("the read after the delete", err, quire.ErrNotFound)
+				f.expectError(fmt.Sprint("the read after the delete at ", delay), err, quire.ErrNotFound)
 			} else if status := <-statuses; status != http.StatusOK {
 				f.Errorf("the status during unrelated deletes is %d, expected 200", status)
 			}

@@ -19,6 +19,12 @@ type modelReader struct {
 	cursor cursor
 	ranges keyspace.RangeSet
 	after  keyspace.Version
+	// filter and readTime are those of the last read. The filter has gained no key since widenedGeneration.
+	filter            keyspace.RangeSet
+	readTime          time.Time
+	widenedGeneration uint64
+	// maxGapEnd is the last version that frames may have covered without some key of filter.
+	maxGapEnd keyspace.Version
 }
 
 // streamModel connects relays and subscriptions by a network that loses, repeats and reorders messages.
@@ -51,7 +57,7 @@ func newStreamModel(t *testing.T, seed uint64) *streamModel {
 		m.relays[index] = newRelay()
 	}
 	for id := range m.streams {
-		m.streams[id] = &subscription{nodeID: topology.NodeID(id), id: 1, maxWindowBytes: 200 << m.random.IntN(8)}
+		m.streams[id] = &subscription{nodeID: topology.NodeID(id), id: 1, maxWindowBytes: 100 << m.random.IntN(9)}
 		for index := range modelReaderCount {
 			m.readers = append(m.readers, &modelReader{stream: m.streams[id], cursor: cursor{isDeferred: index > 0}, ranges: m.drawRanges()})
 		}
@@ -140,7 +146,32 @@ func (m *streamModel) sendFrames(r *relay) {
 	}
 	for _, outgoing := range frames {
 		compressEntries(outgoing.frame)
-		m.deliveries = append(m.deliveries, func() { m.streams[outgoing.nodeID].receiveFrame(outgoing.frame) })
+		m.deliveries = append(m.deliveries, func() { m.deliverFrame(m.streams[outgoing.nodeID], outgoing.frame) })
+	}
+}
+
+func (m *streamModel) deliverFrame(stream *subscription, frame *feedpb.Frame) {
+	if !stream.receiveFrame(frame) {
+		return
+	}
+	for _, reader := range m.readers {
+		if reader.stream == stream && frame.Generation < reader.widenedGeneration {
+			reader.maxGapEnd = max(reader.maxGapEnd, frame.Through)
+		}
+	}
+}
+
+// recordFilter follows moveCursor. Only a new, expired or wider filter may miss commits of the window.
+func (m *streamModel) recordFilter(reader *modelReader, wasRegistered bool) {
+	if !wasRegistered && m.now.Sub(reader.readTime) <= subscriptionTimeout {
+		m.t.Fatalf("seed %d: a cursor was removed %v after its read", m.seed, m.now.Sub(reader.readTime))
+	}
+	if !wasRegistered || !reader.filter.CoversSet(reader.ranges) {
+		reader.widenedGeneration, reader.maxGapEnd = reader.stream.generation, reader.stream.through
+	}
+	reader.filter, reader.readTime = reader.ranges, m.now
+	if reader.cursor.start > reader.maxGapEnd {
+		m.t.Fatalf("seed %d: a cursor has a gap through version %d, expected at most %d", m.seed, reader.cursor.start, reader.maxGapEnd)
 	}
 }
 
@@ -154,13 +185,15 @@ func (m *streamModel) readPage(reader *modelReader, stepCount int) {
 	if !reader.cursor.isDeferred {
 		read.AwaitedVersion, read.PromptRanges = m.server.version*m.random.Uint64N(2), m.drawRanges()[:m.random.IntN(2)]
 	}
+	wasRegistered := slices.Contains(reader.stream.cursors, &reader.cursor)
 	if request := reader.stream.moveCursor(&reader.cursor, read, source, m.now); request != nil {
 		m.sendRequest(source.relayID, request)
 	}
+	m.recordFilter(reader, wasRegistered)
 	for range stepCount {
 		m.runStep(reader)
 	}
-	page, err := reader.stream.selectFrames(&reader.cursor, m.random.IntN(600)).decodePage()
+	page, err := reader.stream.selectFrames(&reader.cursor, m.random.IntN(300<<(m.seed%2))).decodePage()
 	if err != nil || page.Through < read.After || page.Through > m.server.version {
 		m.t.Fatalf("seed %d: the page after %d ends at %d with error %v", m.seed, read.After, page.Through, err)
 	}
@@ -239,6 +272,10 @@ func (m *streamModel) injectFault(relayIndex int, reader *modelReader) {
 // checkConvergence ends all faults, and requires that the stream alone then keeps every reader current.
 func (m *streamModel) checkConvergence() {
 	const healingRoundCount, roundCount = 6, 9
+	for _, stream := range m.streams {
+		// The stream alone suffices only if one frame fits in the window.
+		stream.maxWindowBytes = max(stream.maxWindowBytes, 200)
+	}
 	for round := range roundCount {
 		m.now = m.now.Add(keepaliveInterval)
 		m.publishCommit()

@@ -17,6 +17,8 @@ import (
 const (
 	// A lease is charged leaseBytes, which covers its waiting call, and twice its request.
 	leaseBytes = 16 << 10
+	// leaseBytes also covers a growth of maxUnchargedBytes, so that a full table refuses no small extension.
+	maxUnchargedBytes = leaseBytes / 4
 	// Leases take the node's memory divided by leaseMemoryDivisor. maxLeaseTableBytes also bounds the time of one event.
 	leaseMemoryDivisor = 8
 	maxLeaseTableBytes = 4096 * leaseBytes
@@ -42,8 +44,9 @@ type leaseTable struct {
 
 // leaseWait is shared by the calls that wait for one grant.
 type leaseWait struct {
-	reservation admission.Ticket
-	isGuarded   bool
+	reservation   admission.Ticket
+	reservedBytes int64
+	isGuarded     bool
 	// done is closed when the lease is granted or has ended. The fields below are set only by a grant.
 	done chan struct{}
 	// waitForVersion returns a version that includes the records before the grant. It is equal within a group.
@@ -66,16 +69,21 @@ func (t *leaseTable) addRequest(message *sequencerpb.LeaseRequest) *leaseWait {
 	if message.IsRenewal && (wait != nil || len(request.Protected) == 0 || t.queue.HasEnded(request.ID)) {
 		return wait
 	}
-	if wait == nil {
-		reservation, err := t.memory.TryAdmit(admission.NewClassFlow(message.Principal, ""), int64(leaseBytes+2*message.SizeVT()))
+	// A repeated request may add writes, so the largest one is charged.
+	if byteCount := int64(leaseBytes + 2*message.SizeVT()); wait == nil || byteCount > wait.reservedBytes+maxUnchargedBytes {
+		reservation, err := t.memory.TryAdmit(admission.NewClassFlow(message.Principal, ""), byteCount)
 		if err != nil {
 			return nil
 		}
-		wait = &leaseWait{reservation: reservation, isGuarded: request.IsGuarded, done: make(chan struct{})}
+		if wait == nil {
+			wait = &leaseWait{isGuarded: request.IsGuarded, done: make(chan struct{})}
+		}
+		t.memory.Release(wait.reservation)
+		wait.reservation, wait.reservedBytes = reservation, byteCount
 	}
 	isNewWait := t.queue.AddRequest(request, time.Now().Add(leasePollTimeout))
 	if isNewWait && wait.waitForVersion != nil {
-		wait = &leaseWait{reservation: wait.reservation, isGuarded: wait.isGuarded, done: make(chan struct{})}
+		wait = &leaseWait{reservation: wait.reservation, reservedBytes: wait.reservedBytes, isGuarded: wait.isGuarded, done: make(chan struct{})}
 	}
 	if t.waits[request.ID] = wait; isNewWait {
 		t.advanceQueue()

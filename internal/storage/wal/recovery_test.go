@@ -67,9 +67,15 @@ func (m *crashModel) reopen(memory *vfs.MemFS) {
 }
 
 func TestCrashAtAnyPointReplaysAPrefixWithEverySyncedRecord(t *testing.T) {
+	for _, defersHeaders := range []bool{false, true} {
+		t.Run(fmt.Sprint("defersHeaders=", defersHeaders), func(t *testing.T) { checkCrashAtAnyPoint(t, defersHeaders) })
+	}
+}
+
+func checkCrashAtAnyPoint(t *testing.T, defersHeaders bool) {
 	rapid.Check(t, func(t *rapid.T) {
 		m := &crashModel{t: t, random: rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))}
-		m.defersHeaders = rapid.Bool().Draw(t, "defersHeaders")
+		m.defersHeaders = defersHeaders
 		m.reopen(vfs.NewCrashableMem())
 		sequence := 0
 		appendRecord := func(t *rapid.T) {

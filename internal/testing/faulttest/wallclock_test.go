@@ -21,13 +21,15 @@ import (
 
 const modulePath = "github.com/palisade-docs/quire"
 
-// allowedWallClockUses maps each file that may use wall-clock time to its purpose.
+// allowedWallClockUses maps each file, or FILE:DECLARATION, that may use wall-clock time to its purpose.
 var allowedWallClockUses = map[string]string{
-	"retention.go": "reports a commit time",
-	"tokens.go":    "reports the commit time of an expiry",
-	"internal/tools/s3gateway/versionindex.go":   "keeps the change time of a promoted version",
-	"internal/tools/s3gateway/versionlist.go":    "reports the change time",
-	"internal/tools/s3gateway/versionread.go":    "reports the time of a delete marker",
+	"retention.go":           "reports a commit time",
+	"tokens.go:convertToken": "reports the commit time of an expiry",
+	"internal/tools/s3gateway/versionindex.go:formatPromotion":   "keeps the change time of a promoted version",
+	"internal/tools/s3gateway/versionindex.go:newObjectVersion":  "keeps the change time of a promoted version",
+	"internal/tools/s3gateway/versionlist.go:readCurrentObjects": "reports the change time",
+	"internal/tools/s3gateway/versionlist.go:writeVersion":       "reports the change time",
+	"internal/tools/s3gateway/versionread.go:findReadVersion":    "reports the time of a delete marker",
 	"objectversions.go":                          "sends and reports commit times",
 	"internal/data/retention/table.go":           "formats a commit time",
 	"internal/gateway/historyservice/service.go": "reports the change time",
@@ -44,7 +46,7 @@ var allowedWallClockUses = map[string]string{
 	"write.go":                                   "sends a stated write time",
 	"internal/rpc/auth/clusterkey.go":            "makes certificates valid from 1970 through 9999",
 	"internal/base/clock/clock.go":               "ends leases early after a suspend",
-	"internal/base/lifetime/tick.go":             "chooses the phase of periodic work, once at the start",
+	"internal/base/lifetime/tick.go:tickEpoch":   "chooses the phase of periodic work, once at the start",
 	"internal/gateway/read.go":                   "reports the write time",
 	"internal/gateway/writes.go":                 "accepts a stated write time",
 	"internal/gateway/changetime.go":             "sets the write time and the change time",
@@ -82,6 +84,24 @@ func isWallClockUse(used types.Object) bool {
 	}
 	return slices.Contains([]string{"time.Date", "time.Parse", "time.ParseInLocation", "(io/fs.FileInfo).ModTime"}, name) ||
 		strings.HasPrefix(name, "time.Unix") || strings.Contains(name, "timestamppb.") || used.Name() == "GetWriteTimeMs" || used.Name() == "GetChangeTimeMs"
+}
+
+// findDeclarationName returns the name of the top-level function or variable at position.
+func findDeclarationName(files []*ast.File, position token.Pos) string {
+	for _, file := range files {
+		for node := range ast.Preorder(file) {
+			if position < node.Pos() || position >= node.End() {
+				continue
+			}
+			switch node := node.(type) {
+			case *ast.FuncDecl:
+				return node.Name.Name
+			case *ast.ValueSpec:
+				return node.Names[0].Name
+			}
+		}
+	}
+	return ""
 }
 
 // A process cannot step its wall clock. Timers and the differences of time.Now values use the
@@ -124,6 +144,9 @@ func TestNoDecisionUsesTheWallClock(t *testing.T) {
 			name := path.Join(directory, filepath.Base(position.Filename))
 			if strings.HasSuffix(name, ".pb.go") || !isWallClockUse(used) {
 				continue
+			}
+			if allowedWallClockUses[name] == "" {
+				name += ":" + findDeclarationName(files, identifier.Pos())
 			}
 			if delete(unusedFiles, name); allowedWallClockUses[name] == "" {
 				t.Errorf("%s:%d: %s depends on the wall clock; use durations or log time", name, position.Line, used.Name())
