@@ -41,6 +41,7 @@ func (n *Node) recoverStorage(env environment.Environment) (holder *blob.Holder,
 	if err = openers.Wait(); err == nil {
 		env.Logger.Info("recovered the stored data", "blob_duration", holderDuration.Round(time.Millisecond),
 			"shard_duration", replicaDuration.Round(time.Millisecond), "applied_version", replica.GetAppliedVersion())
+		replica.ShareBundleLog(holder.GetBundleLog())
 		return holder, replica, nil
 	}
 	if replica != nil {
@@ -53,5 +54,8 @@ func (n *Node) recoverStorage(env environment.Environment) (holder *blob.Holder,
 }
 
 func (n *Node) getShardOptions() shard.Options {
-	return shard.Options{JournalMaxBytes: min(changejournal.DefaultMaxBytes, int64(n.disk.GetUsage().TotalBytes/journalsPerDisk)), HistoryID: n.getHistoryID()}
+	return shard.Options{
+		JournalMaxBytes: min(changejournal.DefaultMaxBytes, int64(n.disk.GetUsage().TotalBytes/journalsPerDisk)), HistoryID: n.getHistoryID(),
+		BundleLogDirectory: blob.GetBundleLogDirectory(n.config.FS, n.getPath(blobDirectory)),
+	}
 }

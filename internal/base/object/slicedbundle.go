@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
+	"math/bits"
 	"sync"
 
 	"github.com/palisade-docs/quire/internal/base/codec"
@@ -233,4 +234,17 @@ func OpenBundle(content []byte, hash BundleHash, ranges keyspace.RangeSet) (bund
 		bundle = slicer.joinSlices(mask)
 	}
 	return bundle, bundle != nil
+}
+
+// OpenWholeBundle is OpenBundle for all keys, for a caller that verifies hash itself. bundle is nil if content omits a slice.
+func OpenWholeBundle(content []byte) (bundle []byte, hash BundleHash) {
+	if !IsSliced(content) {
+		return content, sha256.Sum256(content)
+	}
+	slicer := slicerPool.Get().(*Slicer)
+	defer slicer.returnToPool()
+	if slicer.SetBundle(content); len(slicer.slices) == 0 || bits.OnesCount64(uint64(slicer.presentMask)) < len(slicer.slices) {
+		return nil, hash
+	}
+	return slicer.joinSlices(slicer.presentMask), slicer.computeHash()
 }

@@ -65,7 +65,7 @@ func OpenHolder(env environment.Environment, directory string) (*Holder, error) 
 		servedBatches: newLargeBatchBudget(env.GetMemoryBytes()), fetchedBatches: newLargeBatchBudget(env.GetMemoryBytes()),
 	}
 	var err error
-	h.batches, err = openBatchStore(env, env.FS.PathJoin(directory, "batches"), h.handleItemDamage, func(segment uint64, err error) {
+	h.batches, err = openBatchStore(env, GetBundleLogDirectory(env.FS, directory), h.handleItemDamage, func(segment uint64, err error) {
 		env.Logger.Error("bundle log segment is damaged; copying its batches from other members", "segment", segment, "error", err)
 	})
 	if err != nil {

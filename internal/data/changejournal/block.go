@@ -14,7 +14,7 @@ import (
 )
 
 // Blocks of format version 1 have no Position and no Huffman coding. Version 3 added the filter, 4 the
-// times and fields of commits, and 5 the omission of ranges.
+// times and fields of commits, and 5 the omission of ranges and of bundles.
 const blockFormatVersion = 5
 
 // Block holds every commit in (After, Through] that writes into Ranges, restricted to Ranges.
@@ -26,7 +26,11 @@ type Block struct {
 	Position topology.CommitPosition
 	// Bundles is nil, or has for each commit nil or the encoding of its mutations, to save that work.
 	Bundles [][]byte
+	// BundleRefs is nil, or has for each commit the reference to its whole bundle.
+	BundleRefs []object.BundleRef
 
+	// references locates those of Bundles that are empty.
+	references referenceList
 	// filter aliases the record from which the block was decoded.
 	filter prefixFilter
 	// omitsRanges is set if the record lacks Ranges, which are those of the previous block in its segment.
@@ -65,14 +69,14 @@ func (e *blockEncoder) encode(block Block) (header, body []byte) {
 		body = block.Bundles[last]
 		e.plain = appendCommits(e.plain[:0], block.Commits, append(block.Bundles[:last:last], []byte{}))
 		e.filter = e.filterBuilder.buildFilter(block.Commits, len(e.plain)+len(body))
-		header = append(codec.AppendBytes(header, e.filter), compressionNone)
+		header = append(block.references.appendTo(codec.AppendBytes(header, e.filter)), compressionNone)
 		// plain ends with the length of the empty bundle.
 		e.header = binary.LittleEndian.AppendUint32(append(header, e.plain[:len(e.plain)-4]...), uint32(len(body)))
 		return e.header, body
 	}
 	e.plain = appendCommits(e.plain[:0], block.Commits, block.Bundles)
-	e.filter = e.filterBuilder.buildFilter(block.Commits, len(e.plain))
-	e.header, body = e.compressor.compressBody(codec.AppendBytes(header, e.filter), e.plain)
+	e.filter = e.filterBuilder.buildFilter(block.Commits, len(e.plain)+block.references.omittedBytes)
+	e.header, body = e.compressor.compressBody(block.references.appendTo(codec.AppendBytes(header, e.filter)), e.plain)
 	return e.header, body
 }
 
@@ -111,7 +115,11 @@ var errDecodeLimit = errors.New("the decoded journal block would exceed maxBytes
 
 // decodeBodyWithLimit is decodeBody, but returns errDecodeLimit instead of allocating more than maxBytes.
 func decodeBodyWithLimit(body []byte, maxBytes int) ([]object.Commit, error) {
-	plain, err := decompressBody(body, maxBytes)
+	decompress := decompressBody
+	if len(body) > 0 && body[0] == bodyWithBatches {
+		body, decompress = body[1:], restoreBundles
+	}
+	plain, err := decompress(body, maxBytes)
 	if err != nil {
 		return nil, err
 	}

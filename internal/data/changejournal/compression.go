@@ -18,6 +18,9 @@ const (
 	compressionNone = iota
 	compressionS2
 	compressionS2Huffman
+	// See references.go. A bodyWithBatches is never stored.
+	bodyWithReferences
+	bodyWithBatches
 )
 
 // compressor reuses its buffers between blocks.

@@ -4,6 +4,8 @@
 // Append only adds to memory. Flush encodes the pending commits as compressed blocks and writes
 // them to a wal.Log, so none of that work is on the path from a commit to its first read.
 //
+// A block may refer to the bundles in the node's bundle log instead of repeating them; see sharing.go.
+//
 // Each block has a filter of its key prefixes, so Read decodes few blocks that do not write into its
 // range. A Subscription waits for a range, and only a commit in that range wakes it.
 //

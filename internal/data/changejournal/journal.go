@@ -45,6 +45,10 @@ type Config struct {
 	MemoryBytes int
 	// Observed, unless it is nil, is stored with each block, and restored by Open.
 	Observed *topology.PositionTracker
+	// BundleLogDirectory has the bundle log to which blocks may refer.
+	BundleLogDirectory string
+	// MinSharingBytes is the size of the commits between two syncs from which they do. The default is defaultMinSharingBytes.
+	MinSharingBytes int
 }
 
 // storedBlock locates a written block. It may have commits above through, which later blocks repeat.
@@ -58,6 +62,7 @@ type storedBlock struct {
 type commitDetail struct {
 	byteCount int
 	bundle    []byte
+	ref       object.BundleRef
 }
 
 // Journal is one node's change journal. The caller serializes calls of Append, calls of Flush and
@@ -68,9 +73,12 @@ type Journal struct {
 	log      *wal.Log
 	encoder  blockEncoder
 	notifier notifier
+	shared   *sharedSegments
 	// These describe the last block that Flush wrote.
 	lastWrittenRanges  keyspace.RangeSet
 	lastWrittenSegment uint64
+	// unsyncedBytes is the size of the commits that Flush has written since the last Sync.
+	unsyncedBytes int
 	// decodeSlots bounds the processors and the memory of concurrent reads of stored blocks.
 	decodeSlots chan struct{}
 	// largeBlockSlot admits one of those reads whose block is a large allocation.
@@ -130,11 +138,12 @@ func Open(config Config, replayAfter keyspace.Version, replay func(Block) error)
 	if config.MemoryBytes == 0 {
 		config.MemoryBytes = heapsize.LimitCacheBytes(defaultMemoryBytes)
 	}
+	config.MinSharingBytes = cmp.Or(config.MinSharingBytes, defaultMinSharingBytes)
 	if config.Observed == nil {
 		config.Observed = new(topology.PositionTracker)
 	}
 	j := &Journal{config: config, decodeSlots: make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/4)), largeBlockSlot: make(chan struct{}, 1)}
-	j.notifier.signal = lifetime.NewSignal()
+	j.notifier.signal, j.shared = lifetime.NewSignal(), &sharedSegments{segments: map[uint64]sharedSegment{}}
 	j.resetIndex(0)
 	var err error
 	j.log, err = wal.Open(wal.Options{
@@ -225,9 +234,14 @@ func (j *Journal) GetEvictedThrough() keyspace.Version {
 	return j.evictedThrough
 }
 
+// listSegments returns the segments with sizes that include the pinned segments of the bundle log.
+func (j *Journal) listSegments() []wal.SegmentInfo {
+	return j.shared.addSharedBytes(j.log.ListSegments())
+}
+
 // GetDiskBytes returns the size of the written blocks.
 func (j *Journal) GetDiskBytes() (byteCount int64) {
-	for _, segment := range j.log.ListSegments() {
+	for _, segment := range j.listSegments() {
 		byteCount += segment.Bytes
 	}
 	return byteCount
@@ -235,7 +249,7 @@ func (j *Journal) GetDiskBytes() (byteCount int64) {
 
 // GetBytesAbove returns the size of the segments that have a block above version.
 func (j *Journal) GetBytesAbove(version keyspace.Version) (byteCount int64) {
-	segments := j.log.ListSegments()
+	segments := j.listSegments()
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
 	for _, segment := range segments {
@@ -283,6 +297,9 @@ func (j *Journal) Append(block Block) error {
 		if j.details = append(j.details, commitDetail{byteCount: byteCount}); block.Bundles != nil {
 			j.details[len(j.details)-1].bundle = block.Bundles[index]
 		}
+		if block.BundleRefs != nil {
+			j.details[len(j.details)-1].ref = block.BundleRefs[index]
+		}
 	}
 	j.pending[len(j.pending)-1].Through = block.Through
 	j.recent = append(j.recent, block.Commits...)
@@ -294,50 +311,6 @@ func (j *Journal) Append(block Block) error {
 func (j *Journal) openBlock(after keyspace.Version, ranges keyspace.RangeSet) {
 	j.pending = append(j.pending, Block{After: after, Ranges: ranges})
 	j.openBlockBytes = 0
-}
-
-// Flush writes the blocks appended so far, without a sync. It may be called again after an error.
-func (j *Journal) Flush() error {
-	j.mutex.Lock()
-	blocks, recent, details := slices.Clone(j.pending), j.recent, j.details
-	j.mutex.Unlock()
-	var bundles [][]byte
-	for _, block := range blocks {
-		_, recent = SplitCommits(recent, block.After)
-		details = details[len(details)-len(recent):]
-		block.Commits, recent = SplitCommits(recent, block.Through)
-		byteCount := 0
-		for _, detail := range details[:len(block.Commits)] {
-			bundles, byteCount = append(bundles, detail.bundle), byteCount+detail.byteCount
-		}
-		block.Bundles, bundles = bundles, bundles[:0]
-		block.Position = j.config.Observed.GetPosition()
-		position, err := j.writeBlock(block)
-		if err != nil {
-			return err
-		}
-		block.filter = j.encoder.filter
-		j.markWritten(block, position, byteCount)
-	}
-	if cap(j.encoder.plain) > 4*blockBytes {
-		j.encoder = blockEncoder{}
-	}
-	return nil
-}
-
-// writeBlock states the ranges of block only if they have changed, or it is the first of its segment.
-func (j *Journal) writeBlock(block Block) (wal.Position, error) {
-	block.omitsRanges = block.Ranges.IsEqual(j.lastWrittenRanges)
-	header, body := j.encoder.encode(block)
-	if block.omitsRanges && !j.log.WouldAppendTo(j.lastWrittenSegment, len(header)+len(body)) {
-		block.omitsRanges = false
-		header, body = j.encoder.encode(block)
-	}
-	position, err := j.log.Append(header, body)
-	if j.lastWrittenSegment = 0; err == nil {
-		j.lastWrittenRanges, j.lastWrittenSegment = block.Ranges, position.Segment
-	}
-	return position, err
 }
 
 func (j *Journal) markWritten(block Block, position wal.Position, byteCount int) {
@@ -370,17 +343,6 @@ func (j *Journal) evictRecent() {
 	}
 }
 
-// Sync makes every earlier Append durable, and returns the version through which the journal is.
-func (j *Journal) Sync() (keyspace.Version, error) {
-	if err := j.Flush(); err != nil {
-		return 0, err
-	}
-	j.mutex.Lock()
-	through := j.writtenThrough
-	j.mutex.Unlock()
-	return through, j.log.Sync()
-}
-
 // Err returns the error after which the journal accepts no more writes, or nil.
 func (j *Journal) Err() error { return j.log.Err() }
 
@@ -388,7 +350,7 @@ func (j *Journal) Err() error { return j.log.Err() }
 // It removes no segment that has a block above checkpointVersion, and none before IndexOlderSegments.
 func (j *Journal) Trim(floor, checkpointVersion keyspace.Version) error {
 	j.rereadDamagedBlock()
-	segments, totalBytes := j.log.ListSegments(), j.GetDiskBytes()
+	segments, totalBytes := j.listSegments(), j.GetDiskBytes()
 	j.mutex.Lock()
 	if j.hasOlderSegments {
 		j.mutex.Unlock()
@@ -416,10 +378,10 @@ func (j *Journal) Trim(floor, checkpointVersion keyspace.Version) error {
 	j.stored = j.stored[j.findStoredAfter(j.oldest):]
 	j.evictRecent()
 	j.mutex.Unlock()
-	if removedCount == 0 {
-		return nil
+	if err := j.log.RemoveSegmentsBefore(segments[removedCount].Number); err != nil {
+		return err
 	}
-	return j.log.RemoveSegmentsBefore(segments[removedCount].Number)
+	return j.shared.unpinUnused(segments[removedCount].Number)
 }
 
 // findStoredAfter returns the index of the first stored block that ends above version.
@@ -460,4 +422,4 @@ func (j *Journal) ResumeAfter(version keyspace.Version) error {
 }
 
 // Close writes and syncs the pending blocks.
-func (j *Journal) Close() error { return errors.Join(j.Flush(), j.log.Close()) }
+func (j *Journal) Close() error { return errors.Join(j.writePending(0), j.log.Close()) }

@@ -105,6 +105,9 @@ func (j *Journal) readBlock(block storedBlock, ranges keyspace.RangeSet) ([]obje
 		return nil, err
 	}
 	_, body, err := decodeHeader(record)
+	if err == nil {
+		body, err = j.loadBatches(body)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -27,7 +27,12 @@ func (j *Journal) replaySegments(replayAfter keyspace.Version, replay func(Block
 			break
 		}
 	}
-	queue := replayQueue{replay: replay}
+	queue := replayQueue{replay: replay, onDamage: func(err error) {
+		if j.segmentDamage == nil {
+			j.config.Logger.Error("change journal block is damaged", "error", err)
+			j.segmentDamage = err
+		}
+	}}
 	defer queue.waitForDecoders()
 	err := j.indexSegments(segments, func(block Block, body []byte) error {
 		if block.Through <= replayAfter {
@@ -35,10 +40,13 @@ func (j *Journal) replaySegments(replayAfter keyspace.Version, replay func(Block
 		}
 		return queue.addBlock(block, body)
 	})
-	if err != nil {
-		return err
+	if err == nil {
+		err = queue.replayRemaining()
 	}
-	return queue.replayRemaining()
+	if j.segmentDamage != nil {
+		j.retainedThrough = j.through
+	}
+	return err
 }
 
 // readSegmentStart returns After of the first block of a segment, unless the segment is empty or
@@ -66,6 +74,12 @@ func (j *Journal) indexSegments(segments []wal.SegmentInfo, visit func(block Blo
 			}
 			block.Ranges = ranges
 			j.config.Observed.Observe(block.Position)
+			batches, _ := splitReferences(body)
+			j.shared.addReferences(batches, segment.Number)
+			// Damage to a shared batch is damage to this segment.
+			if body, err = j.loadBatches(body); err != nil {
+				return err
+			}
 			if !j.truncateIndex(block.After) {
 				j.resetIndex(block.After)
 			}
@@ -82,9 +96,6 @@ func (j *Journal) indexSegments(segments []wal.SegmentInfo, visit func(block Blo
 		} else if err != nil {
 			return err
 		}
-	}
-	if j.segmentDamage != nil {
-		j.retainedThrough = j.through
 	}
 	return nil
 }
@@ -122,7 +133,7 @@ func (j *Journal) prependOlderSegments(ctx context.Context) error {
 	firstSegment, through := j.firstSegment, j.olderThrough
 	j.mutex.Unlock()
 	segments := slices.DeleteFunc(j.log.ListSegments(), func(segment wal.SegmentInfo) bool { return segment.Number >= firstSegment })
-	older := &Journal{config: j.config, log: j.log}
+	older := &Journal{config: j.config, log: j.log, shared: j.shared}
 	older.resetIndex(0)
 	if err := older.indexSegments(segments, func(Block, []byte) error { return ctx.Err() }); err != nil {
 		return fmt.Errorf("index change journal %s: %w", j.config.Directory, err)

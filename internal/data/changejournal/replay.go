@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/palisade-docs/quire/internal/base/heapsize"
+	"github.com/palisade-docs/quire/internal/storage/wal"
 )
 
 // These bound the blocks that are decoded ahead of the one that is being replayed.
@@ -20,7 +21,9 @@ const (
 // replayQueue decodes blocks concurrently, and passes them to replay in order on the caller's goroutine.
 type replayQueue struct {
 	replay func(Block) error
-	items  []*replayItem
+	// onDamage is called instead of replay for a block whose shared bundles have other hashes.
+	onDamage func(error)
+	items    []*replayItem
 	// byteCount is the size of the encoded bodies of items.
 	byteCount int
 }
@@ -52,7 +55,10 @@ func (q *replayQueue) replayOldest() error {
 	if item.decoder.Wait(); errors.Is(item.err, errDecodeLimit) {
 		item.block.Commits, item.err = decodeBody(item.body)
 	}
-	if item.err != nil {
+	if errors.Is(item.err, wal.ErrCorrupt) {
+		q.onDamage(item.err)
+		return nil
+	} else if item.err != nil {
 		return item.err
 	}
 	return q.replay(item.block)

@@ -2,6 +2,9 @@ package changejournal
 
 // RetireFiles makes the commits so far leave the disk when Trim drops them. It is serialized with Flush and Sync.
 func (j *Journal) RetireFiles() error {
+	if bundleLog := j.shared.getBundleLog(); bundleLog != nil {
+		j.shared.excludeSegmentsBelow(getActiveSegment(bundleLog.ListSegments()) + 1)
+	}
 	if err := j.log.RetireFiles(); err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/data/changejournal"
 	"github.com/palisade-docs/quire/internal/ordering/feed"
@@ -62,6 +63,12 @@ func (r *Replica) loadPart(ctx context.Context, block changejournal.Block, refer
 		bundles = append(bundles, reference.Content)
 	}
 	part.block.Commits, part.block.Bundles, part.err = decodeCommits(references[:len(bundles)], bundles, r.getFeedRanges(block.Ranges))
+	if len(part.block.Commits) == len(bundles) && block.Ranges.Covers(keyspace.FullRange) {
+		part.block.BundleRefs = make([]object.BundleRef, len(bundles))
+		for index := range bundles {
+			part.block.BundleRefs[index] = references[index].Bundle
+		}
+	}
 	// The page must not retain the bundles that have been applied.
 	clear(references[:len(bundles)])
 	part.pending = references[len(bundles):]

@@ -150,7 +150,7 @@ func (r *Replica) openStore(directory string) (store.Store, *shardpb.Checkpoint,
 func (r *Replica) replayJournal(held keyspace.RangeSet, applied keyspace.Version) (keyspace.Version, error) {
 	config := changejournal.Config{
 		FS: r.env.FS, Directory: r.getPath(journalDirectory), Logger: r.env.Logger, MaxBytes: r.options.JournalMaxBytes,
-		Observed: r.env.View.Observed,
+		Observed: r.env.View.Observed, BundleLogDirectory: r.options.BundleLogDirectory,
 	}
 	var batch []object.Commit
 	batchBytes := 0

@@ -56,6 +56,8 @@ type Options struct {
 	MinDeferredBytes int64
 	// HistoryID is that of durable.Quarantine.
 	HistoryID uint64
+	// BundleLogDirectory is that of changejournal.Config.
+	BundleLogDirectory string
 }
 
 // rangeState is an immutable description of what the store contains.
@@ -186,6 +188,11 @@ func openReplica(env environment.Environment, directory string, options Options)
 		return nil, errors.Join(fmt.Errorf("open shard replica %s: %w", directory, err), r.closeFiles())
 	}
 	return r, nil
+}
+
+// ShareBundleLog lets the change journal refer to bundleLog, which must stay open until Close returns.
+func (r *Replica) ShareBundleLog(bundleLog changejournal.BundleLog) {
+	r.journal.ShareBundleLog(bundleLog)
 }
 
 // Start registers the replica's RPCs and starts following feed.

@@ -15,7 +15,8 @@ const (
 	// SegmentOverheadBytes is the size of a segment without records.
 	SegmentOverheadBytes = segmentHeaderBytes
 	// RecordOverheadBytes is the disk space that a record takes besides its payload.
-	RecordOverheadBytes = 16
+	RecordOverheadBytes   = 16
+	payloadChecksumOffset = 8
 	// MaxRecordBytes bounds the payload of one record.
 	MaxRecordBytes = 128 << 20
 )
@@ -84,7 +85,7 @@ type recordHeader struct {
 func (h recordHeader) put(buffer []byte, seed, offset uint32) {
 	binary.LittleEndian.PutUint32(buffer, h.length)
 	binary.LittleEndian.PutUint32(buffer[4:], h.syncedLength)
-	binary.LittleEndian.PutUint32(buffer[8:], h.payloadChecksum)
+	binary.LittleEndian.PutUint32(buffer[payloadChecksumOffset:], h.payloadChecksum)
 	binary.LittleEndian.PutUint32(buffer[12:], codec.UpdateChecksum(seed+offset, buffer[:12]))
 }
 
@@ -93,7 +94,7 @@ func decodeRecordHeader(buffer []byte, seed, offset uint32) (header recordHeader
 	header = recordHeader{
 		length:          binary.LittleEndian.Uint32(buffer),
 		syncedLength:    binary.LittleEndian.Uint32(buffer[4:]),
-		payloadChecksum: binary.LittleEndian.Uint32(buffer[8:]),
+		payloadChecksum: binary.LittleEndian.Uint32(buffer[payloadChecksumOffset:]),
 	}
 	return header, header.syncedLength >= segmentHeaderBytes && header.syncedLength <= offset && header.length <= MaxRecordBytes &&
 		binary.LittleEndian.Uint32(buffer[12:]) == codec.UpdateChecksum(seed+offset, buffer[:12])

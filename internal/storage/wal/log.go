@@ -107,7 +107,7 @@ type Log struct {
 	writebackOffset uint32
 	isActiveSealed  bool
 
-	// recoveryLock is a semaphore that excludes the removal of a file from a repeated recovery.
+	// recoveryLock is a semaphore that serializes the removals of files and repeated recoveries.
 	recoveryLock chan struct{}
 
 	mutex sync.Mutex
@@ -118,6 +118,7 @@ type Log struct {
 	// openSegments have an open file, least recently opened first.
 	openSegments []*segment
 	sparePaths   []string
+	pins         map[uint64]segmentPin
 	// The segments through lastRetiredSegment are not recycled.
 	lastRetiredSegment uint64
 	// syncedLength is the durable length of the active segment.

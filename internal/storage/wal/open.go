@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"path"
 	"slices"
 	"strconv"
 	"strings"
@@ -25,7 +26,7 @@ func Open(options Options, replay func(position Position, payload []byte) error)
 	if replay == nil {
 		replay = func(Position, []byte) error { return nil }
 	}
-	l := &Log{options: options, appendLock: make(chan struct{}, 1), recoveryLock: make(chan struct{}, 1)}
+	l := &Log{options: options, appendLock: make(chan struct{}, 1), recoveryLock: make(chan struct{}, 1), pins: map[uint64]segmentPin{}}
 	l.syncFinished.L = &l.mutex
 	numbers, err := l.listFiles()
 	if err != nil {
@@ -43,6 +44,9 @@ func Open(options Options, replay func(position Position, payload []byte) error)
 		}
 		nextNumber = max(nextNumber, number+1)
 	}
+	for number := range l.pins {
+		nextNumber = max(nextNumber, number+1)
+	}
 	if err := l.startSegment(nextNumber); err != nil {
 		return nil, err
 	}
@@ -58,7 +62,7 @@ func Open(options Options, replay func(position Position, payload []byte) error)
 // IsSegmentFile reports whether path, in the directory of a log, is a segment.
 func IsSegmentFile(path string) bool { return strings.HasSuffix(path, segmentSuffix) }
 
-// listFiles collects the spare files and returns the segment numbers in ascending order.
+// listFiles collects the spare files and the pins, and returns the segment numbers in ascending order.
 func (l *Log) listFiles() ([]uint64, error) {
 	fs, directory := l.options.FS, l.options.Directory
 	if err := durable.MakeDirectory(fs, directory); err != nil {
@@ -75,14 +79,21 @@ func (l *Log) listFiles() ([]uint64, error) {
 	slices.Sort(names)
 	var numbers []uint64
 	for _, name := range names {
-		if strings.HasSuffix(name, spareSuffix) {
+		suffix := path.Ext(name)
+		number, err := strconv.ParseUint(strings.TrimSuffix(name, suffix), 10, 64)
+		switch {
+		case suffix == spareSuffix:
 			l.sparePaths = append(l.sparePaths, fs.PathJoin(directory, name))
-		} else if digits, isSegment := strings.CutSuffix(name, segmentSuffix); isSegment {
-			number, err := strconv.ParseUint(digits, 10, 64)
-			if err != nil {
-				return nil, fmt.Errorf("segment file name %q: %w", name, err)
-			}
+		case suffix != segmentSuffix && suffix != pinSuffix:
+		case err != nil:
+			return nil, fmt.Errorf("segment file name %q: %w", name, err)
+		case suffix == segmentSuffix:
 			numbers = append(numbers, number)
+		default:
+			l.pins[number] = segmentPin{}
+			if info, err := fs.Stat(fs.PathJoin(directory, name)); err == nil {
+				l.pins[number] = segmentPin{fileBytes: info.Size(), isRecyclable: true}
+			}
 		}
 	}
 	slices.Sort(numbers)

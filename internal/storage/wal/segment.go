@@ -46,8 +46,10 @@ type segment struct {
 }
 
 func (l *Log) getPath(number uint64, suffix string) string {
-	return l.options.FS.PathJoin(l.options.Directory, fmt.Sprintf("%012d%s", number, suffix))
+	return l.options.FS.PathJoin(l.options.Directory, getFileName(number, suffix))
 }
+
+func getFileName(number uint64, suffix string) string { return fmt.Sprintf("%012d%s", number, suffix) }
 
 // startSegment makes a new segment active. The file gets its name only after its header is durable,
 // so an invalid header always means damage.
@@ -225,22 +227,45 @@ func (l *Log) removeSegments(start, end uint64) error {
 		target := l.segments[index]
 		target.isRemoved = true
 		l.segments = slices.Delete(l.segments, index, index+1)
-		isRecycled := l.options.Recycle && target.headerErr == nil && target.replacedHeaderErr == nil && !target.hasDamagedRecord &&
-			target.header.number > l.lastRetiredSegment && len(l.sparePaths) < maxSpareCount && int(target.length) <= 2*l.options.SegmentBytes
+		isRecyclable := target.headerErr == nil && target.replacedHeaderErr == nil && !target.hasDamagedRecord && int(target.length) <= 2*l.options.SegmentBytes
+		removed := segmentPin{fileBytes: int64(target.length), isRecyclable: isRecyclable}
 		files := l.detachIdleFiles()
 		l.mutex.Unlock()
 		closeFiles(files)
-		if err := l.removeFile(target.header.number, isRecycled); err != nil {
+		if err := l.removeSegmentFile(target.header.number, removed); err != nil {
 			return l.fail(fmt.Errorf("remove segment %d in %s: %w", target.header.number, l.options.Directory, err))
 		}
 	}
 }
 
-// removeFile makes the removal durable before the file can be overwritten under another number.
-func (l *Log) removeFile(number uint64, isRecycled bool) error {
+// needsSpare reports whether the file of a segment should be reused. The caller holds l.mutex.
+func (l *Log) needsSpare(number uint64) bool {
+	return l.options.Recycle && number > l.lastRetiredSegment && len(l.sparePaths) < maxSpareCount
+}
+
+// removeSegmentFile removes or recycles the file of a segment, or renames it over its pin, which removed then describes.
+func (l *Log) removeSegmentFile(number uint64, removed segmentPin) error {
 	l.recoveryLock <- struct{}{}
 	defer func() { <-l.recoveryLock }()
-	path, sparePath := l.getPath(number, segmentSuffix), l.getPath(number, spareSuffix)
+	l.mutex.Lock()
+	_, isPinned := l.pins[number]
+	if isPinned {
+		l.pins[number] = removed
+	}
+	isRecycled := removed.isRecyclable && l.needsSpare(number)
+	l.mutex.Unlock()
+	if !isPinned {
+		return l.removeFile(number, segmentSuffix, isRecycled)
+	}
+	if err := l.options.FS.Rename(l.getPath(number, segmentSuffix), l.getPath(number, pinSuffix)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return durable.SyncDirectory(l.options.FS, l.options.Directory)
+}
+
+// removeFile makes the removal durable before the file can be overwritten under another number. The caller holds l.recoveryLock.
+func (l *Log) removeFile(number uint64, suffix string, isRecycled bool) error {
+	path, sparePath := l.getPath(number, suffix), l.getPath(number, spareSuffix)
 	if isRecycled {
 		// A spare much smaller than a segment would displace one that has allocated blocks.
 		info, err := l.options.FS.Stat(path)

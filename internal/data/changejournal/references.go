@@ -1,0 +1,161 @@
+package changejournal
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/palisade-docs/quire/internal/base/codec"
+	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/data/blob"
+	"github.com/palisade-docs/quire/internal/storage/wal"
+)
+
+// A body of kind bodyWithReferences omits the bundles that the node's bundle log has. It is:
+//
+//	batches       count; each is the segment, offset and length of a record of the bundle log
+//	memory bytes  of those batches when they are decoded
+//	checksum      CRC-32C of the hashes of the omitted bundles
+//	locations     byte count; for each commit 0, or the number of its batch from 1 and its index there
+//	skeleton      a body of another kind, in which the omitted bundles are empty
+//
+// loadBatches turns it into a bodyWithBatches, which has the records in place of their positions.
+
+// referenceList is the part of a bodyWithReferences before its skeleton.
+type referenceList struct {
+	batches     []wal.Position
+	memoryBytes int
+	checksum    uint32
+	locations   []byte
+	// omittedBytes is the size of the omitted bundles. It is not stored.
+	omittedBytes int
+}
+
+// appendTo appends nothing if the list has no batch.
+func (l *referenceList) appendTo(buffer []byte) []byte {
+	if len(l.batches) == 0 {
+		return buffer
+	}
+	buffer = binary.AppendUvarint(append(buffer, bodyWithReferences), uint64(len(l.batches)))
+	for _, position := range l.batches {
+		for _, field := range []uint64{position.Segment, uint64(position.Offset), uint64(position.Length)} {
+			buffer = binary.AppendUvarint(buffer, field)
+		}
+	}
+	buffer = binary.LittleEndian.AppendUint32(binary.AppendUvarint(buffer, uint64(l.memoryBytes)), l.checksum)
+	return codec.AppendBytes(buffer, l.locations)
+}
+
+// splitReferences returns the batches to which body refers, and the rest of body. There are none unless it is a
+// well-formed bodyWithReferences.
+func splitReferences(body []byte) (batches []wal.Position, rest []byte) {
+	reader := codec.NewReader(body)
+	if reader.ReadUint8() != bodyWithReferences {
+		return nil, body
+	}
+	for range reader.ReadCount() {
+		batches = append(batches, wal.Position{Segment: reader.ReadUvarint(), Offset: uint32(reader.ReadUvarint()), Length: uint32(reader.ReadUvarint())})
+	}
+	if reader.Err() != nil {
+		return nil, body
+	}
+	return batches, reader.GetRemaining()
+}
+
+// loadBatches returns a stored body as an input of decodeBody.
+func (j *Journal) loadBatches(body []byte) ([]byte, error) {
+	batches, rest := splitReferences(body)
+	if len(batches) == 0 {
+		return body, nil
+	}
+	capacity := len(body) + wal.RecordOverheadBytes
+	for _, position := range batches {
+		capacity += int(position.Length)
+	}
+	reader := wal.PinnedReader{FS: j.config.FS, Directory: j.config.BundleLogDirectory}
+	defer reader.Close()
+	loaded := binary.AppendUvarint(append(make([]byte, 0, capacity), bodyWithBatches), uint64(len(batches)))
+	for _, position := range batches {
+		var err error
+		if loaded, err = reader.AppendPayload(binary.AppendUvarint(loaded, uint64(position.Length)), position); err != nil {
+			j.shared.suspects.Store(position.Segment, nil)
+			return nil, fmt.Errorf("bundle log %s: %w", reader.Directory, err)
+		}
+	}
+	return append(loaded, rest...), nil
+}
+
+// restoreBundles is decompressBody for the part of a bodyWithBatches after its kind.
+func restoreBundles(encoded []byte, maxBytes int) ([]byte, error) {
+	reader := codec.NewReader(encoded)
+	records := make([][]byte, reader.ReadCount())
+	for index := range records {
+		records[index] = reader.ReadBytes()
+	}
+	memoryBytes, expectedChecksum, locations := reader.ReadUvarint(), reader.ReadUint32(), reader.ReadBytes()
+	if reader.Err() != nil {
+		return nil, reader.Err()
+	} else if memoryBytes > uint64(maxBytes) {
+		return nil, errDecodeLimit
+	}
+	skeleton, err := decompressBody(reader.GetRemaining(), maxBytes)
+	if err != nil {
+		return nil, err
+	}
+	bundles, err := findBundles(records, locations, expectedChecksum)
+	if err != nil {
+		// The records have valid checksums, so the bundle log is not the one of this journal.
+		return nil, fmt.Errorf("the bundle log lacks the bundles of a journal block: %w: %w", err, wal.ErrCorrupt)
+	}
+	return insertBundles(skeleton, bundles)
+}
+
+// findBundles returns the bundle for each of locations, or nil if the skeleton has it.
+func findBundles(records [][]byte, locations []byte, expectedChecksum uint32) (bundles [][]byte, err error) {
+	finders := make([]func(uint32) []byte, len(records))
+	for index, record := range records {
+		if finders[index], err = blob.OpenBatchRecord(record); err != nil {
+			return nil, err
+		}
+	}
+	var hashes []byte
+	for reader := codec.NewReader(locations); len(reader.GetRemaining()) > 0; {
+		batchNumber := reader.ReadUvarint()
+		if reader.Err() != nil || batchNumber > uint64(len(finders)) {
+			return nil, codec.ErrMalformed
+		} else if batchNumber == 0 {
+			bundles = append(bundles, nil)
+			continue
+		}
+		bundle, hash := object.OpenWholeBundle(finders[batchNumber-1](uint32(reader.ReadUvarint())))
+		if bundle == nil {
+			return nil, errors.New("a bundle is missing or incomplete")
+		}
+		bundles, hashes = append(bundles, bundle), append(hashes, hash[:]...)
+	}
+	if checksum := codec.ComputeChecksum(hashes); checksum != expectedChecksum {
+		return nil, fmt.Errorf("their hashes have checksum %08x, expected %08x", checksum, expectedChecksum)
+	}
+	return bundles, nil
+}
+
+// insertBundles returns skeleton, a result of AppendCommits, with each of bundles appended to the bundle of its commit.
+func insertBundles(skeleton []byte, bundles [][]byte) ([]byte, error) {
+	capacity := len(skeleton)
+	for _, bundle := range bundles {
+		capacity += len(bundle)
+	}
+	plain, reader := make([]byte, 0, capacity), codec.NewReader(skeleton)
+	reader.ReadFixed(len(timedCommitsPrefix))
+	reader.SkipUvarint()
+	reader.SkipUvarint()
+	for _, bundle := range bundles {
+		reader.SkipUvarint()
+		reader.SkipUvarint()
+		plain = append(plain, skeleton[:len(skeleton)-len(reader.GetRemaining())]...)
+		inline := reader.ReadFixed(int(reader.ReadUint32()))
+		plain = append(append(binary.LittleEndian.AppendUint32(plain, uint32(len(inline)+len(bundle))), inline...), bundle...)
+		skeleton = reader.GetRemaining()
+	}
+	return plain, reader.Finish()
+}
