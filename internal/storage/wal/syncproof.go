@@ -17,7 +17,7 @@ func (l *Log) openSyncProof() (vfs.File, error) {
 // deferHeader reports whether the proof file now has the synced length of active, whose header then needs no write.
 // The caller has set l.isSyncing.
 func (l *Log) deferHeader(active *segment, previousLength, length uint32) bool {
-	if l.syncProof == nil || previousLength/maxDeferredHeaderBytes != length/maxDeferredHeaderBytes {
+	if l.syncProof == nil || previousLength/maxDeferredHeaderBytes != length/maxDeferredHeaderBytes || l.options.NeedsHeader != nil && l.options.NeedsHeader() {
 		return false
 	}
 	header := active.header

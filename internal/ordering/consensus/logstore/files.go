@@ -40,6 +40,8 @@ type Files struct {
 	pendingMarker *consensuspb.TailMarker
 	// isSoleCopy is set if the node may commit an entry by itself.
 	isSoleCopy atomic.Bool
+	// endsWithState is set if the last record has no entry. No tail marker proves its sync, so the segment's header must.
+	endsWithState atomic.Bool
 	// retainedDamage is set while metadata names the copy of a damaged log, and the metadata file does not.
 	retainedDamage atomic.Pointer[error]
 	// repairBound is newer than that of metadata while isRepairBoundPending.

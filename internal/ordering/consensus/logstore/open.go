@@ -114,6 +114,7 @@ func Open(options Options) (*Store, error) {
 		FS: options.FS, Directory: options.FS.PathJoin(options.Directory, "log"), SegmentBytes: options.SegmentBytes,
 		Recycle: true, ReplayFrom: r.metadata.StartSegment, OnDamage: r.noteSegmentDamage, Salvage: true, OnSkippedRecord: r.noteSkippedRecord,
 		IsSoleCopy: files.isSoleCopy.Load, HeaderCopyPath: options.FS.PathJoin(options.Directory, "headers"), OnHeaderReplaced: r.noteReplacedHeader,
+		DeferHeaders: true, NeedsHeader: files.endsWithState.Load,
 	}, func(position wal.Position, payload []byte) error {
 		if isNew {
 			r.noteDamage(fmt.Errorf("%s is missing", files.metadataPath))

@@ -14,8 +14,9 @@ import (
 // before a tail marker in another file names it. A marker that is synced concurrently with its batch has a copy
 // of that batch, from which Open completes the log. Any other is synced afterward, so a log that ends before it is damaged.
 
-// maxCopiedBytes bounds the records in a marker.
-const maxCopiedBytes = 256 << 10
+// maxCopiedBytes bounds the records in a marker. Larger batches come from a rate at which disk bandwidth is scarcer than
+// the time of a second sync. See journal/disk-bytes.md.
+const maxCopiedBytes = 16 << 10
 
 // buildTailMarker returns the marker after the appended writes, or nil if they change only the hard state. It copies
 // their entries if those are small, and only extend a log that ended at previous, which may be nil.
@@ -28,9 +29,7 @@ func buildTailMarker(previous *consensuspb.Position, writes []Write) *consensusp
 		}
 		for i, entry := range write.Entries {
 			copiedBytes += len(entry.Data) + wal.RecordOverheadBytes
-			if isCopied = isCopied && entry.GetIndex() == last.Index+1 && copiedBytes <= maxCopiedBytes; isCopied {
-				marker.Records = append(marker.Records, append(appendRecordHeader(nil, newEntryRecord(entry, write.State)), entry.Data...))
-			}
+			isCopied = isCopied && entry.GetIndex() == last.Index+1 && copiedBytes <= maxCopiedBytes
 			last.Term, last.Index, marker.Segment, marker.Offset = entry.GetTerm(), entry.GetIndex(), write.positions[i].Segment, write.positions[i].Offset
 		}
 	}
@@ -38,7 +37,13 @@ func buildTailMarker(previous *consensuspb.Position, writes []Write) *consensusp
 		return nil
 	}
 	if !isCopied {
-		marker.PreviousEntry, marker.Records = nil, nil
+		marker.PreviousEntry = nil
+		return marker
+	}
+	for _, write := range writes {
+		for _, entry := range write.Entries {
+			marker.Records = append(marker.Records, append(appendRecordHeader(nil, newEntryRecord(entry, write.State)), entry.Data...))
+		}
 	}
 	return marker
 }
@@ -46,6 +51,7 @@ func buildTailMarker(previous *consensuspb.Position, writes []Write) *consensusp
 // syncWrites makes the appended writes and their marker durable.
 func (f *Files) syncWrites(writes []Write) error {
 	marker := buildTailMarker(f.tail.lastEntry, writes)
+	f.endsWithState.Store(len(writes[len(writes)-1].Entries) == 0)
 	if len(marker.GetRecords()) > 0 {
 		markerErr := make(chan error, 1)
 		go func() { markerErr <- f.tail.writeMarker(marker) }()
