@@ -1,9 +1,11 @@
-// Package huffman codes S2 blocks. S2 leaves the literals as they are, which are most of its output.
+// Package huffman codes blocks that are mostly literals, such as log records and the output of S2.
 package huffman
 
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
+	"sync"
 
 	"github.com/klauspost/compress/huff0"
 
@@ -31,16 +33,22 @@ func (e *Encoder) EncodeBlock(header, block []byte) (extendedHeader, rest []byte
 	return header, nil
 }
 
-// DecodeBlock returns the block whose coding is encoded.
-func DecodeBlock(encoded []byte) ([]byte, error) {
+var decoderPool = sync.Pool{New: func() any { return new(huff0.Scratch) }}
+
+// AppendDecodedBlock appends the block whose coding is encoded to buffer.
+func AppendDecodedBlock(buffer, encoded []byte) ([]byte, error) {
 	reader := codec.NewReader(encoded)
 	length := reader.ReadUvarint()
 	if length < MinBytes || length > MaxBytes {
 		return nil, fmt.Errorf("length %d of the Huffman coding is outside %d to %d", length, MinBytes, MaxBytes)
 	}
-	table, streams, err := huff0.ReadTable(reader.GetRemaining(), nil)
+	scratch := decoderPool.Get().(*huff0.Scratch)
+	defer decoderPool.Put(scratch)
+	table, streams, err := huff0.ReadTable(reader.GetRemaining(), scratch)
 	if err != nil {
 		return nil, err
 	}
-	return table.Decoder().Decompress4X(make([]byte, 0, length), streams)
+	buffer = slices.Grow(buffer, int(length))
+	block, err := table.Decoder().Decompress4X(buffer[len(buffer):][:0:length], streams)
+	return append(buffer, block...), err
 }

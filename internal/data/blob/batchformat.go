@@ -134,7 +134,7 @@ func decompressBatch(batch []byte) ([]byte, error) {
 	block := batch[batchHeaderBytes:]
 	if batch[1] == compressionS2Huffman {
 		_, lengthBytes := binary.Uvarint(block)
-		block, err = huffman.DecodeBlock(block[lengthBytes:])
+		block, err = huffman.AppendDecodedBlock(nil, block[lengthBytes:])
 		if blockLength, _ := s2.DecodedLen(block); err != nil || blockLength != length {
 			return nil, fmt.Errorf("batch of %d decompressed bytes has an invalid Huffman coding: %w", length, codec.ErrMalformed)
 		}

@@ -52,7 +52,7 @@ func decompressBody(body []byte, maxBytes int) (plain []byte, err error) {
 	case compressionS2:
 		plain, err = decodeS2(rest, maxBytes)
 	case compressionS2Huffman:
-		if rest, err = huffman.DecodeBlock(rest); err == nil {
+		if rest, err = huffman.AppendDecodedBlock(nil, rest); err == nil {
 			plain, err = decodeS2(rest, maxBytes)
 		}
 	default:

@@ -106,6 +106,8 @@ type BundleLocation struct {
 type Batch struct {
 	Records   []EncodedRecord
 	Locations []BundleLocation
+	// plainEntry is the decompressed entry, which Records alias.
+	plainEntry []byte
 }
 
 // GetBundleRef returns the bundle of the record at index.
@@ -113,13 +115,13 @@ func (b *Batch) GetBundleRef(index uint32) object.BundleRef {
 	return object.BundleRef{Batch: b.Locations[index].Batch, Index: b.Locations[index].Index, Hash: b.Records[index].GetBundleHash()}
 }
 
-// DecodeEntry splits an entry of records into records that alias entry. It fails for any other entry.
+// DecodeEntry splits an entry of records into records that may alias entry. It fails for any other entry.
 func DecodeEntry(entry []byte) (Batch, error) {
+	entry, err := decompressEntry(entry)
+	if err != nil {
+		return Batch{}, err
+	}
 	_, kind, payload := splitEntry(entry)
-	return decodeBatch(kind, payload)
-}
-
-func decodeBatch(kind uint8, payload []byte) (Batch, error) {
 	visitPayload := visitRecords
 	if kind == bodyKindSingleBatch {
 		visitPayload = visitSingleBatch
@@ -130,8 +132,8 @@ func decodeBatch(kind uint8, payload []byte) (Batch, error) {
 	if err := visitPayload(payload, func(BundleLocation, EncodedRecord) { recordCount++ }); err != nil {
 		return Batch{}, fmt.Errorf("batch of %d bytes: %w", len(payload), err)
 	}
-	batch := Batch{Records: make([]EncodedRecord, 0, recordCount), Locations: make([]BundleLocation, 0, recordCount)}
-	err := visitPayload(payload, func(location BundleLocation, record EncodedRecord) {
+	batch := Batch{Records: make([]EncodedRecord, 0, recordCount), Locations: make([]BundleLocation, 0, recordCount), plainEntry: entry}
+	err = visitPayload(payload, func(location BundleLocation, record EncodedRecord) {
 		batch.Records, batch.Locations = append(batch.Records, record), append(batch.Locations, location)
 	})
 	return batch, err

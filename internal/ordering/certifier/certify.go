@@ -18,13 +18,8 @@ const (
 )
 
 // applyBatch decides the records in order, and returns their outcomes and the indexes of those that
-// committed. entry is the encoding of batch.
-func (m *Machine) applyBatch(batch Batch, entry []byte) ([]Outcome, []uint32, error) {
-	var decoded []decodedRecord
-	if prepared := m.preparer.takeEntry(m.state.Watermarks.LogIndex, entry); prepared != nil {
-		defer prepared.release()
-		decoded = prepared.records
-	}
+// committed. decoded has any number of leading records.
+func (m *Machine) applyBatch(batch Batch, decoded []decodedRecord) ([]Outcome, []uint32, error) {
 	outcomes, committed := make([]Outcome, len(batch.Records)), make([]uint32, 0, len(batch.Records))
 	for index := 0; index < len(outcomes); {
 		if len(decoded) == 0 {
@@ -38,7 +33,7 @@ func (m *Machine) applyBatch(batch Batch, entry []byte) ([]Outcome, []uint32, er
 			if index > 0 && batch.Records[index].isChained() {
 				m.linkRecord(&records[position], &outcomes[index-1])
 			}
-			if err := m.applyRecord(&records[position], entry[0], index, outcome); err != nil {
+			if err := m.applyRecord(&records[position], batch.plainEntry[0], index, outcome); err != nil {
 				return nil, nil, err
 			}
 			if outcome.Status == StatusCommitted && !outcome.IsDuplicate {

@@ -24,9 +24,10 @@ const (
 	legacyEntryFormatVersion = 1
 
 	// bodyKindSingleBatch was written through release 0.4.0.
-	bodyKindSingleBatch = 1
-	bodyKindCommand     = 2
-	bodyKindRecords     = 3
+	bodyKindSingleBatch  = 1
+	bodyKindCommand      = 2
+	bodyKindRecords      = 3
+	bodyKindCodedRecords = 4
 	// maxElapsedMs caps the increment of one entry, so that a paused leader expires nothing.
 	maxElapsedMs = 2000
 )

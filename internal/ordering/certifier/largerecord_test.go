@@ -210,7 +210,7 @@ func TestSerialCheckOfALargeReadSetFollowsTheNewerWrites(t *testing.T) {
 		voter.applyNext(shape.encodeNewerWrites())
 		body = voter.precheckBatch(body)
 		voter.commitWrite("tenant/folder/123456.d")
-		batch, err := decodeBatch(body[0], body[1:])
+		batch, err := DecodeEntry(StampEntry(EntryTime{}, body))
 		requireNoError(t, err)
 		var record decodedRecord
 		record.decode(batch.Records[0])

@@ -192,10 +192,16 @@ func (m *Machine) applyEntry(index uint64, entry []byte) (*Result, error) {
 	var committed []uint32
 	if kind == bodyKindCommand {
 		result.Err = m.state.applyCommand(payload)
-	} else if batch, err := DecodeEntry(entry); err != nil {
-		result.Err = errcode.New(errcode.InvalidArgument, "entry %d: %v", index, err)
-	} else if result.Outcomes, committed, err = m.applyBatch(batch, entry); err != nil {
-		return nil, err
+	} else {
+		prepared := m.preparer.takeEntry(index, entry)
+		defer prepared.release()
+		var err error
+		if prepared.err != nil {
+			result.Err = errcode.New(errcode.InvalidArgument, "entry %d: %v", index, prepared.err)
+		} else if result.Outcomes, committed, err = m.applyBatch(prepared.batch, prepared.records); err != nil {
+			return nil, err
+		}
+		entry = prepared.batch.plainEntry
 	}
 	result.Version = marks.Version
 	if index == m.recovered.index && (marks.Version != m.recovered.version || len(m.verdicts.replay) > 0) {

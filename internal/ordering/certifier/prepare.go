@@ -11,7 +11,7 @@ import (
 const (
 	// minPreparedEntryBytes is about 48 folder transactions. A gateway sends such entries above
 	// 50,000 commits/s; smaller ones are not worth the wakeup of a thread. See journal/conflict-history.md.
-	minPreparedEntryBytes = 20 << 10
+	minPreparedEntryBytes = 16 << 10
 	maxPreparedEntryCount = 32
 	// A preparation ends after maxPreparedRecordCount records or maxPreparedKeyBytes of keys.
 	maxPreparedRecordCount = 512
@@ -24,9 +24,12 @@ const (
 type preparedEntry struct {
 	index uint64
 	entry []byte
-	// decoding is done once records is set.
+	// decoding is done once the following fields are set.
 	decoding sync.WaitGroup
-	records  []decodedRecord
+	// batch and err are the results of DecodeEntry.
+	batch   Batch
+	err     error
+	records []decodedRecord
 }
 
 var preparedEntryPool = sync.Pool{New: func() any { return new(preparedEntry) }}
@@ -62,13 +65,13 @@ func (m *Machine) Prepare(index uint64, entry []byte) {
 
 func (e *preparedEntry) decodeRecords() {
 	defer e.decoding.Done()
-	// Apply reports a malformed entry.
-	batch, _ := DecodeEntry(e.entry)
-	recordCount := min(len(batch.Records), maxPreparedRecordCount)
-	e.records = decodeRecords(slices.Grow(e.records[:0], recordCount)[:recordCount], batch.Records, maxPreparedKeyBytes)
+	e.batch, e.err = DecodeEntry(e.entry)
+	recordCount := min(len(e.batch.Records), maxPreparedRecordCount)
+	e.records = decodeRecords(slices.Grow(e.records[:0], recordCount)[:recordCount], e.batch.Records, maxPreparedKeyBytes)
 }
 
-// takeEntry returns the preparation of entry, or nil. It drops those of earlier and replaced entries.
+// takeEntry returns the preparation of entry, which has no records unless Prepare began it. It drops those of earlier
+// and replaced entries.
 func (p *preparer) takeEntry(index uint64, entry []byte) *preparedEntry {
 	var taken *preparedEntry
 	p.mutex.Lock()
@@ -79,13 +82,15 @@ func (p *preparer) takeEntry(index uint64, entry []byte) *preparedEntry {
 		p.entries[0], p.entries = nil, p.entries[1:]
 	}
 	p.mutex.Unlock()
-	if taken != nil {
-		taken.decoding.Wait()
+	if taken == nil {
+		taken = preparedEntryPool.Get().(*preparedEntry)
+		taken.batch, taken.err = DecodeEntry(entry)
 	}
+	taken.decoding.Wait()
 	return taken
 }
 
 func (e *preparedEntry) release() {
-	e.entry = nil
+	e.entry, e.batch, e.records = nil, Batch{}, e.records[:0]
 	preparedEntryPool.Put(e)
 }

@@ -1,6 +1,7 @@
 package certifier
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"reflect"
@@ -33,4 +34,36 @@ func TestPrepareChangesNoResult(t *testing.T) {
 			t.Fatalf("entry %d has another result after Prepare", index)
 		}
 	}
+}
+
+func compressEntry(entry []byte) []byte {
+	entryTime, _, payload := splitEntry(entry)
+	return StampEntry(entryTime, CompressBody(entry[len(entry)-len(payload)-1:]))
+}
+
+func TestCompressionChangesNoResult(t *testing.T) {
+	subject, control, random := newTestVoter(t, nil), newTestVoter(t, nil), rand.New(rand.NewPCG(3, 4))
+	for range 20 {
+		index, entry := control.GetWatermarks().LogIndex+1, generateLargeEntry(random, control.GetVersion())
+		compressed := compressEntry(entry)
+		if plain, err := decompressEntry(compressed); err != nil || !bytes.Equal(plain, entry) || len(compressed) >= len(entry) {
+			t.Fatalf("an entry of %d bytes was compressed to %d and decompressed to %d; error: %v", len(entry), len(compressed), len(plain), err)
+		}
+		if random.IntN(2) > 0 {
+			subject.Prepare(index, compressed)
+		}
+		if !reflect.DeepEqual(subject.applyAt(index, compressed), control.applyAt(index, entry)) {
+			t.Fatalf("entry %d has another result after CompressBody", index)
+		}
+	}
+}
+
+func FuzzDecodeCompressedEntry(f *testing.F) {
+	f.Add(compressEntry(generateLargeEntry(rand.New(rand.NewPCG(5, 6)), 1)))
+	f.Fuzz(func(t *testing.T, entry []byte) {
+		first, firstErr := DecodeEntry(entry)
+		if second, secondErr := DecodeEntry(entry); (firstErr == nil) != (secondErr == nil) || !reflect.DeepEqual(first, second) {
+			t.Errorf("two decodings of one entry differ; errors: %v and %v", firstErr, secondErr)
+		}
+	})
 }

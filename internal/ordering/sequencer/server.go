@@ -87,6 +87,7 @@ func (s *Server) propose(ctx context.Context, request *sequencerpb.ProposeReques
 
 // appendEntry stamps body, and returns its result once this voter has applied it.
 func (s *Server) appendEntry(ctx context.Context, body []byte) (*certifier.Result, error) {
+	body = certifier.CompressBody(body)
 	entryTime := certifier.EntryTime{WallTimeMs: s.voters.readEntryTimeMs(ctx, s.log.IsLeader()), ElapsedMs: s.takeElapsedMs()}
 	applied, err := s.log.Propose(ctx, certifier.StampEntry(entryTime, body))
 	if err != nil {
