@@ -120,7 +120,10 @@ func newBatchReader(batch []byte) (batchReader, error) {
 }
 
 // decompressBatch inverts compressBatch.
-func decompressBatch(batch []byte) ([]byte, error) {
+func decompressBatch(batch []byte) ([]byte, error) { return decompressBatchInto(nil, batch) }
+
+// decompressBatchInto is decompressBatch that uses the capacity of buffer if that suffices.
+func decompressBatchInto(buffer, batch []byte) ([]byte, error) {
 	if len(batch) < batchHeaderBytes || batch[0] != batchFormatVersion || batch[1] > compressionS2Huffman {
 		return nil, fmt.Errorf("batch of %d bytes is not of format version %d: %w", len(batch), batchFormatVersion, codec.ErrMalformed)
 	}
@@ -133,14 +136,19 @@ func decompressBatch(batch []byte) ([]byte, error) {
 	}
 	block := batch[batchHeaderBytes:]
 	if batch[1] == compressionS2Huffman {
+		scratch := compressionBufferPool.Get().(*[compressionBufferBytes]byte)
+		defer compressionBufferPool.Put(scratch)
 		_, lengthBytes := binary.Uvarint(block)
-		block, err = huffman.AppendDecodedBlock(nil, block[lengthBytes:])
+		block, err = huffman.AppendDecodedBlock(scratch[:0], block[lengthBytes:])
 		if blockLength, _ := s2.DecodedLen(block); err != nil || blockLength != length {
 			return nil, fmt.Errorf("batch of %d decompressed bytes has an invalid Huffman coding: %w", length, codec.ErrMalformed)
 		}
 	}
-	heapsize.PrepareAllocation(length)
-	plain := newBatchBuffer(length)[:batchHeaderBytes+length]
+	if cap(buffer) < batchHeaderBytes+length {
+		heapsize.PrepareAllocation(length)
+		buffer = newBatchBuffer(length)
+	}
+	plain := append(buffer[:0], batchFormatVersion, compressionNone)[:batchHeaderBytes+length]
 	if _, err := s2.Decode(plain[batchHeaderBytes:], block); err != nil {
 		return nil, fmt.Errorf("decompress batch: %w", err)
 	}

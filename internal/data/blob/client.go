@@ -144,7 +144,7 @@ func (c *Client) PutBatch(ctx context.Context, batch Batch) (object.BatchRef, er
 	}
 	batchID := c.lastSequence.Add(1)
 	if c.local != nil {
-		c.local.cache.insertBatch(batchID, encoded)
+		c.local.cacheWholeBatch(batchID, encoded)
 	}
 	items := []*blobpb.Item{newItem(itemID{batch.NewestSnapshot, batchID}, compressStoredBatch(encoded))}
 	lane := &c.bundleLane

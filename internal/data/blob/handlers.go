@@ -96,7 +96,7 @@ func (h *Holder) handlePut(ctx context.Context, request *blobpb.PutRequest) (*bl
 	for _, item := range request.Items {
 		byteCount += len(item.Data)
 		if isBatch {
-			h.cache.insertBatch(item.Sequence, item.Data)
+			h.cacheWholeBatch(item.Sequence, item.Data)
 		}
 	}
 	if group := waitForGroup(ctx, h.env.View, request.GroupId, request.GroupEpoch); !h.isMemberAt(group, request.GroupEpoch) || topology.IsGroupFenced(group) {

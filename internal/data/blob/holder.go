@@ -28,6 +28,7 @@ type Holder struct {
 	metrics   holderMetrics
 	tasks     *lifetime.Group
 	cache     *batchCache
+	opened    openedBatches
 	batches   *batchStore
 
 	chunkAdmission, batchAdmission *diskQueues
@@ -85,6 +86,12 @@ func OpenHolder(env environment.Environment, directory string) (*Holder, error) 
 	h.tasks.Start(h.scrubPeriodically)
 	h.tasks.Start(h.runRereads)
 	return h, nil
+}
+
+// cacheWholeBatch is called for a batch that is about to be stored.
+func (h *Holder) cacheWholeBatch(batchID uint64, batch []byte) {
+	h.cache.insertBatch(batchID, batch)
+	h.opened.startOpening(h.tasks, batchID, batch)
 }
 
 // Close stops maintenance, waits for running operations and closes the files.

@@ -97,12 +97,16 @@ func (r bundleRun) fillFromBatch(reader batchReader, err error) (isComplete bool
 // found all that it looked for.
 func (h *Holder) findBundles(refs []object.BundleRef, ranges keyspace.RangeSet, bundles [][]byte, remainingBytes *atomic.Int64) (isComplete bool) {
 	var incompleteRuns []bundleRun
+	h.opened.isEnabled.Store(ranges.Covers(keyspace.FullRange))
 	for start, end := 0, 0; start < len(refs) && (start == 0 || remainingBytes.Load() > 0); start = end {
 		batchRef := refs[start].Batch
 		for end < len(refs) && refs[end].Batch == batchRef {
 			end++
 		}
 		run := bundleRun{refs[start:end], ranges, bundles[start:end], remainingBytes}
+		if h.opened.fillRun(run) {
+			continue
+		}
 		cached, _ := h.cache.findBatch(batchRef.BatchID)
 		if start > 0 && getDecompressedBytes(cached) > maxUnreservedBatchBytes {
 			break
