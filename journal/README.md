@@ -32,6 +32,8 @@ Figures here are history, taken at the commit that added them. The current ones 
 - [Bundles travel with the feed](feed-relay.md)
 - [One pushed stream for each node](feed-stream.md), and [slices of bundles](bundle-slices.md)
 - [Costs of applying a commit](apply-costs.md)
+- [A journal that refers to the bundle log](shared-bundles.md)
+- [Disk bytes of a commit](disk-bytes.md)
 - [When a hot tenant saturates its replicas](hot-replicas.md)
 - [One client's latency](commit-latency.md)
 - [The third sync](deferred-syncs.md)

@@ -37,7 +37,7 @@ func (j *Journal) writePending(postponableBytes int) error {
 	blocks, recent, details, pendingBytes := slices.Clone(j.pending), j.recent, j.details, j.pendingBytes
 	j.mutex.Unlock()
 	bundleLog := j.shared.getBundleLog()
-	isSharing := j.unsyncedBytes+pendingBytes >= j.config.MinSharingBytes && bundleLog != nil && bundleLog.IsShareable()
+	isShareable, isBusy := bundleLog != nil && bundleLog.IsShareable(), j.unsyncedBytes+pendingBytes >= j.config.MinSharingBytes
 	var bundles [][]byte
 	for _, block := range blocks {
 		_, recent = SplitCommits(recent, block.After)
@@ -49,11 +49,13 @@ func (j *Journal) writePending(postponableBytes int) error {
 		}
 		block.Bundles, bundles = bundles, bundles[:0]
 		// With fewer keys, the pinned segments would be larger than the blocks.
-		if isSharing && block.Ranges.Covers(keyspace.FullRange) {
-			if pendingBytes < postponableBytes && !j.shared.hasAllBatches(blockDetails) {
+		if isShareable && block.Ranges.Covers(keyspace.FullRange) {
+			if pendingBytes < postponableBytes && (!isBusy || !j.shared.hasAllBatches(blockDetails)) {
 				break
 			}
-			block.references = j.shared.omitBundles(blockDetails, block.Bundles)
+			if isBusy {
+				block.references = j.shared.omitBundles(blockDetails, block.Bundles)
+			}
 		}
 		block.Position = j.config.Observed.GetPosition()
 		position, err := j.writeBlock(block)

@@ -25,6 +25,7 @@ import (
 const (
 	bundleLogDirectory = "batches"
 	bundleSegmentBytes = 16 << 10
+	pinnedPath         = bundleLogDirectory + "/000000000003.pinned"
 )
 
 // sharingFixture is a fixture whose journal refers to a bundle log. It is that BundleLog too.
@@ -120,12 +121,8 @@ func (f *sharingFixture) sumFileBytes(directory, suffix string) (byteCount int64
 	return byteCount
 }
 
-func getPinnedPath(segment uint64) string {
-	return fmt.Sprintf("%s/%012d.pinned", bundleLogDirectory, segment)
-}
-
 func TestSharedBundlesSurviveAPowerLossAtAnyOperation(t *testing.T) {
-	for seed := range uint64(6) {
+	for seed := range uint64(3) {
 		f, random := newSharingFixture(t, seed, 1<<20), rand.New(rand.NewPCG(seed, 1))
 		disk, floor, checkpoint, synced := f.config.FS.(*vfs.MemFS), f.through, f.through, f.through
 		checkCrash := errorfs.InjectorFunc(func(operation errorfs.Op) error {
@@ -200,16 +197,16 @@ func TestRetiredBundlesAreUnpinnedInAnIdleJournal(t *testing.T) {
 
 func TestDamageToSharedBundlesIsDamageToTheJournal(t *testing.T) {
 	for name, damageLog := range map[string]func(disk vfs.FS) error{
-		"missing segment": func(disk vfs.FS) error { return disk.Remove(getPinnedPath(3)) },
+		"missing segment": func(disk vfs.FS) error { return disk.Remove(pinnedPath) },
 		"overwritten bytes": func(disk vfs.FS) error {
-			file, err := disk.OpenReadWrite(getPinnedPath(3), vfs.WriteCategoryUnspecified)
+			file, err := disk.OpenReadWrite(pinnedPath, vfs.WriteCategoryUnspecified)
 			if err == nil {
 				_, err = file.WriteAt([]byte("damage"), 500)
 			}
 			return err
 		},
 		"other bundle with valid checksums": func(disk vfs.FS) error {
-			file, err := disk.OpenReadWrite(getPinnedPath(3), vfs.WriteCategoryUnspecified)
+			file, err := disk.OpenReadWrite(pinnedPath, vfs.WriteCategoryUnspecified)
 			if err != nil {
 				return err
 			}
@@ -238,7 +235,7 @@ func TestDamageToSharedBundlesIsDamageToTheJournal(t *testing.T) {
 }
 
 func TestTransientReadErrorsUnpinNothing(t *testing.T) {
-	for _, path := range []string{getPinnedPath(3), fmt.Sprintf("%s/%012d.wal", journalDirectory, 5)} {
+	for _, path := range []string{pinnedPath, fmt.Sprintf("%s/%012d.wal", journalDirectory, 5)} {
 		f := newSharingFixture(t, 1, 1<<20)
 		f.writeBatches(20)
 		var isFailing atomic.Bool

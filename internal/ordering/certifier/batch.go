@@ -106,8 +106,6 @@ type BundleLocation struct {
 type Batch struct {
 	Records   []EncodedRecord
 	Locations []BundleLocation
-	// plainEntry is the decompressed entry, which Records alias.
-	plainEntry []byte
 }
 
 // GetBundleRef returns the bundle of the record at index.
@@ -132,7 +130,7 @@ func DecodeEntry(entry []byte) (Batch, error) {
 	if err := visitPayload(payload, func(BundleLocation, EncodedRecord) { recordCount++ }); err != nil {
 		return Batch{}, fmt.Errorf("batch of %d bytes: %w", len(payload), err)
 	}
-	batch := Batch{Records: make([]EncodedRecord, 0, recordCount), Locations: make([]BundleLocation, 0, recordCount), plainEntry: entry}
+	batch := Batch{Records: make([]EncodedRecord, 0, recordCount), Locations: make([]BundleLocation, 0, recordCount)}
 	err = visitPayload(payload, func(location BundleLocation, record EncodedRecord) {
 		batch.Records, batch.Locations = append(batch.Records, record), append(batch.Locations, location)
 	})

@@ -19,7 +19,7 @@ const (
 
 // applyBatch decides the records in order, and returns their outcomes and the indexes of those that
 // committed. decoded has any number of leading records.
-func (m *Machine) applyBatch(batch Batch, decoded []decodedRecord) ([]Outcome, []uint32, error) {
+func (m *Machine) applyBatch(batch Batch, decoded []decodedRecord, entryFormat byte) ([]Outcome, []uint32, error) {
 	outcomes, committed := make([]Outcome, len(batch.Records)), make([]uint32, 0, len(batch.Records))
 	for index := 0; index < len(outcomes); {
 		if len(decoded) == 0 {
@@ -33,7 +33,7 @@ func (m *Machine) applyBatch(batch Batch, decoded []decodedRecord) ([]Outcome, [
 			if index > 0 && batch.Records[index].isChained() {
 				m.linkRecord(&records[position], &outcomes[index-1])
 			}
-			if err := m.applyRecord(&records[position], batch.plainEntry[0], index, outcome); err != nil {
+			if err := m.applyRecord(&records[position], entryFormat, index, outcome); err != nil {
 				return nil, nil, err
 			}
 			if outcome.Status == StatusCommitted && !outcome.IsDuplicate {

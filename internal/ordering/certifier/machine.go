@@ -198,10 +198,10 @@ func (m *Machine) applyEntry(index uint64, entry []byte) (*Result, error) {
 		var err error
 		if prepared.err != nil {
 			result.Err = errcode.New(errcode.InvalidArgument, "entry %d: %v", index, prepared.err)
-		} else if result.Outcomes, committed, err = m.applyBatch(prepared.batch, prepared.records); err != nil {
+		} else if result.Outcomes, committed, err = m.applyBatch(prepared.batch, prepared.records, entry[0]); err != nil {
 			return nil, err
 		}
-		entry = prepared.batch.plainEntry
+		entry = prepared.plainEntry
 	}
 	result.Version = marks.Version
 	if index == m.recovered.index && (marks.Version != m.recovered.version || len(m.verdicts.replay) > 0) {

@@ -26,10 +26,11 @@ type preparedEntry struct {
 	entry []byte
 	// decoding is done once the following fields are set.
 	decoding sync.WaitGroup
-	// batch and err are the results of DecodeEntry.
-	batch   Batch
-	err     error
-	records []decodedRecord
+	// batch aliases plainEntry, the decompressed entry. err is set if that is malformed.
+	plainEntry []byte
+	batch      Batch
+	err        error
+	records    []decodedRecord
 }
 
 var preparedEntryPool = sync.Pool{New: func() any { return new(preparedEntry) }}
@@ -63,9 +64,15 @@ func (m *Machine) Prepare(index uint64, entry []byte) {
 	}
 }
 
+func (e *preparedEntry) splitRecords(entry []byte) {
+	if e.plainEntry, e.err = decompressEntry(entry); e.err == nil {
+		e.batch, e.err = DecodeEntry(e.plainEntry)
+	}
+}
+
 func (e *preparedEntry) decodeRecords() {
 	defer e.decoding.Done()
-	e.batch, e.err = DecodeEntry(e.entry)
+	e.splitRecords(e.entry)
 	recordCount := min(len(e.batch.Records), maxPreparedRecordCount)
 	e.records = decodeRecords(slices.Grow(e.records[:0], recordCount)[:recordCount], e.batch.Records, maxPreparedKeyBytes)
 }
@@ -84,13 +91,13 @@ func (p *preparer) takeEntry(index uint64, entry []byte) *preparedEntry {
 	p.mutex.Unlock()
 	if taken == nil {
 		taken = preparedEntryPool.Get().(*preparedEntry)
-		taken.batch, taken.err = DecodeEntry(entry)
+		taken.splitRecords(entry)
 	}
 	taken.decoding.Wait()
 	return taken
 }
 
 func (e *preparedEntry) release() {
-	e.entry, e.batch, e.records = nil, Batch{}, e.records[:0]
+	e.entry, e.plainEntry, e.batch, e.records = nil, nil, Batch{}, e.records[:0]
 	preparedEntryPool.Put(e)
 }

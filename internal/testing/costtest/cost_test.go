@@ -5,7 +5,6 @@ import (
 	"path"
 	"runtime"
 	"slices"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -31,12 +30,15 @@ const (
 	minDelay = 700 * time.Microsecond
 )
 
-// readCounters returns the totals "messages", "bytes", "syncs" and "allocations", and the messages and
-// bytes of each method.
-func readCounters(syncCount *atomic.Int64) map[string]float64 {
+// readCounters returns the totals "messages", "bytes", "syncs", "log bytes", "journal bytes" and "allocations", and the
+// messages and bytes of each method.
+func readCounters(disks *diskCounters) map[string]float64 {
 	var memory runtime.MemStats
 	runtime.ReadMemStats(&memory)
-	counters := map[string]float64{"syncs": float64(syncCount.Load()), "allocations": float64(memory.Mallocs)}
+	counters := map[string]float64{
+		"syncs": float64(disks.syncCount.Load()), "allocations": float64(memory.Mallocs),
+		"log bytes": float64(disks.logBytes.Load()), "journal bytes": float64(disks.journalBytes.Load()),
+	}
 	for _, traffic := range transport.GetTraffic().Messages {
 		counters[traffic.Method] += float64(traffic.MessageCount)
 		counters[traffic.Method+" bytes"] += float64(traffic.ByteCount)
@@ -48,10 +50,10 @@ func readCounters(syncCount *atomic.Int64) map[string]float64 {
 
 // measureCosts returns the increase of readCounters for each commit of the standard workload, the client's part included.
 func measureCosts(t *testing.T, roles []string, faultTolerance int) map[string]float64 {
-	var syncCount atomic.Int64
+	var disks diskCounters
 	countSync := errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if extension := path.Ext(operation.Path); operation.Kind == errorfs.OpFileSyncData && (extension == ".wal" || extension == ".spare") {
-			syncCount.Add(1)
+			disks.syncCount.Add(1)
 			time.Sleep(minDelay)
 		}
 		return nil
@@ -59,7 +61,7 @@ func measureCosts(t *testing.T, roles []string, faultTolerance int) map[string]f
 	cluster := testcluster.Start(t, testcluster.Options{
 		NodeCount: len(roles), Seed: 1, Init: quire.InitOptions{FaultTolerance: &faultTolerance}, LogLevel: slog.LevelError,
 		ConfigureNode: func(index int, config *node.Config) {
-			config.Role, config.FS = roles[index], errorfs.Wrap(vfs.NewMem(), countSync)
+			config.Role, config.FS = roles[index], errorfs.Wrap(countingFS{vfs.NewMem(), &disks}, countSync)
 		},
 	})
 	cluster.Network.SetDelay(minDelay, minDelay)
@@ -73,9 +75,9 @@ func measureCosts(t *testing.T, roles []string, faultTolerance int) map[string]f
 	costs := make(chan map[string]float64, 1)
 	go func() {
 		time.Sleep(warmup + countedDuration/2)
-		before := readCounters(&syncCount)
+		before := readCounters(&disks)
 		time.Sleep(countedDuration)
-		after := readCounters(&syncCount)
+		after := readCounters(&disks)
 		for name := range after {
 			after[name] = (after[name] - before[name]) / commitsPerSecond / countedDuration.Seconds()
 		}
@@ -100,14 +102,15 @@ func TestCommitCostsStayBounded(t *testing.T) {
 		limits         map[string]float64
 	}{
 		"three nodes": {make([]string, 3), 1, map[string]float64{
-			"messages": 15, "bytes": 17_000, "syncs": 2.7, readMethod: 2.4, "gateway.EndCommit": 0.1,
-			"allocations": 620,
+			"messages": 9, "bytes": 12_000, "syncs": 1, readMethod: 2.4, "gateway.EndCommit": 0.1,
+			"allocations": 500, "log bytes": 7000, "journal bytes": 400,
 		}},
 		"separate roles": {
 			slices.Concat(slices.Repeat([]string{placement.RoleVoter}, 5), slices.Repeat([]string{placement.RoleGateway}, 4), slices.Repeat([]string{placement.RoleStorage}, 9)),
 			2, map[string]float64{
 				"messages": 26, "bytes": 27_000, "syncs": 4.6, readMethod: 2.4, "gateway.EndCommit": 0.1, "sequencer.ReadPosition": 1.1, "consensus.Raft.v1": 4.8,
 				"allocations": 1050, "feed.Frame bytes": 5000, "blob.Push bytes": 3600, "feed.Subscribe bytes": 150,
+				"log bytes": 17_500, "journal bytes": 3200,
 			},
 		},
 	} {
