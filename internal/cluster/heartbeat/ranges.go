@@ -1,9 +1,7 @@
 package heartbeat
 
 import (
-	"bytes"
 	"math/rand/v2"
-	"slices"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/cluster/heartbeat/heartbeatpb"
@@ -11,33 +9,46 @@ import (
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 )
 
-// reportedRanges is the part of a report that grows with the stripes. A voter receives it once for each change.
+// reportedRanges is the part of a report that grows with the stripes. A voter receives only its changes. It is
+// immutable, and the zero value is the base that every voter knows.
 type reportedRanges struct {
 	id                uint64
-	held, journalGaps []*topologypb.KeyRange
-	// decodedHeld is set only on a voter.
-	decodedHeld keyspace.RangeSet
+	held, journalGaps keyspace.RangeSet
 }
 
-// buildRequests returns the heartbeat for report with and without its ranges.
-func (r *reportedRanges) buildRequests(report *topologypb.NodeReport, logIndex uint64) (full, short *heartbeatpb.BeatRequest) {
-	isEqual := func(a, b *topologypb.KeyRange) bool {
-		return bytes.Equal(a.Start, b.Start) && bytes.Equal(a.End, b.End)
-	}
-	if r.id == 0 || !slices.EqualFunc(r.held, report.HeldRanges, isEqual) || !slices.EqualFunc(r.journalGaps, report.JournalGapRanges, isEqual) {
-		*r = reportedRanges{id: rand.Uint64() | 1, held: report.HeldRanges, journalGaps: report.JournalGapRanges}
-	}
+// extractRanges removes the ranges from report and returns them, with the id of r if they are equal.
+func (r reportedRanges) extractRanges(report *topologypb.NodeReport) reportedRanges {
+	next := reportedRanges{rand.Uint64() | 1, topology.DecodeRangeSet(report.HeldRanges), topology.DecodeRangeSet(report.JournalGapRanges)}
 	report.HeldRanges, report.JournalGapRanges = nil, nil
-	short = &heartbeatpb.BeatRequest{Report: report.CloneVT(), LogIndex: logIndex, RangesId: r.id, OmitsRanges: true}
-	report.HeldRanges, report.JournalGapRanges = r.held, r.journalGaps
-	return &heartbeatpb.BeatRequest{Report: report, LogIndex: logIndex, RangesId: r.id}, short
+	if next.held.IsEqual(r.held) && next.journalGaps.IsEqual(r.journalGaps) {
+		return r
+	}
+	return next
 }
 
-// completeReport records the ranges of report, a copy of that of request, or restores those that it omits.
-func (r *reportedRanges) completeReport(request *heartbeatpb.BeatRequest, report *topologypb.NodeReport) (isComplete bool) {
-	if !request.OmitsRanges {
-		*r = reportedRanges{request.RangesId, report.HeldRanges, report.JournalGapRanges, topology.DecodeRangeSet(report.HeldRanges)}
+// encodeUpdate returns the update that turns base into r.
+func (r reportedRanges) encodeUpdate(base reportedRanges) *heartbeatpb.RangesUpdate {
+	return &heartbeatpb.RangesUpdate{
+		Id: r.id, BaseId: base.id, ToggledHeld: topology.EncodeRangeSet(toggleRanges(base.held, r.held)),
+		ToggledJournalGaps: topology.EncodeRangeSet(toggleRanges(base.journalGaps, r.journalGaps)),
 	}
-	report.HeldRanges, report.JournalGapRanges = r.held, r.journalGaps
-	return r.id == request.RangesId
+}
+
+// applyUpdate reverses encodeUpdate, unless the base of update is neither r nor the zero value.
+func (r reportedRanges) applyUpdate(update *heartbeatpb.RangesUpdate) (next reportedRanges, hasBase bool) {
+	if update.GetBaseId() == 0 {
+		r = reportedRanges{}
+	}
+	return reportedRanges{
+		id: update.GetId(), held: toggleRanges(r.held, topology.DecodeRangeSet(update.GetToggledHeld())),
+		journalGaps: toggleRanges(r.journalGaps, topology.DecodeRangeSet(update.GetToggledJournalGaps())),
+	}, r.id == update.GetBaseId()
+}
+
+// toggleRanges returns the symmetric difference of base and toggled.
+func toggleRanges(base, toggled keyspace.RangeSet) keyspace.RangeSet {
+	if len(toggled) == 0 {
+		return base
+	}
+	return base.Subtract(toggled).Union(toggled.Subtract(base))
 }

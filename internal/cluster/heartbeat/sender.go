@@ -55,8 +55,8 @@ type Sender struct {
 	// busyVoters have a heartbeat in flight, and get no second one.
 	busyVoters                         map[topology.NodeID]bool
 	leaderHeardAt, followersReportedAt time.Time
-	// confirmedRangesIDs has the BeatRequest.RangesId of the last heartbeat to each voter, if that accepted it.
-	confirmedRangesIDs map[topology.NodeID]uint64
+	// confirmedRanges has the ranges of the last heartbeat to each voter, if that accepted it.
+	confirmedRanges map[topology.NodeID]reportedRanges
 	// firstLeaderEpoch is the map epoch of the first leader that answered, or 0.
 	firstLeaderEpoch uint64
 }
@@ -65,7 +65,7 @@ type Sender struct {
 func StartSender(env environment.Environment, fillReport func(*topologypb.NodeReport), saveMap func(*topologypb.ClusterMap, topology.CommitPosition) error) *Sender {
 	s := &Sender{
 		env: env, routingEnv: env.WithRoutingView(), fillReport: fillReport, saveMap: saveMap, tasks: lifetime.NewGroup(), meter: newSignalMeter(),
-		routingFetchSlot: make(chan struct{}, 1), confirmedRangesIDs: map[topology.NodeID]uint64{},
+		routingFetchSlot: make(chan struct{}, 1), confirmedRanges: map[topology.NodeID]reportedRanges{},
 		mapFetchSlot: make(chan struct{}, 1), mapSaveSlot: make(chan struct{}, 1), busyVoters: map[topology.NodeID]bool{}, leaderHeardAt: time.Now(),
 	}
 	serveMaps(env.Server, getMapMethod, func() *topologypb.ClusterMap { return env.View.GetState().Map.ClusterMap }, env.View.Observed.GetPosition)
@@ -126,18 +126,16 @@ func (s *Sender) sendRound() (memberCount int) {
 	} else {
 		s.shardsReportedAt = time.Now()
 	}
-	full, short := s.ranges.buildRequests(report, state.Watermarks.LogIndex)
+	ranges := s.ranges.extractRanges(report)
+	s.ranges = ranges
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, voter := range s.chooseRecipients(state) {
 		if !s.busyVoters[voter] {
 			s.busyVoters[voter] = true
-			request := full
-			if s.confirmedRangesIDs[voter] == short.RangesId {
-				request = short
-			}
-			s.tasks.Start(func(ctx context.Context) { s.sendBeat(ctx, voter, request) })
+			request := &heartbeatpb.BeatRequest{Report: report, LogIndex: state.Watermarks.LogIndex, Ranges: ranges.encodeUpdate(s.confirmedRanges[voter])}
+			s.tasks.Start(func(ctx context.Context) { s.sendBeat(ctx, voter, request, ranges) })
 		}
 	}
 	if time.Since(s.leaderHeardAt) > silenceLimit {
@@ -174,7 +172,7 @@ func (s *Sender) updateIncarnation(mapEpoch uint64) uint64 {
 	return s.incarnation.Load()
 }
 
-func (s *Sender) sendBeat(ctx context.Context, voter topology.NodeID, request *heartbeatpb.BeatRequest) {
+func (s *Sender) sendBeat(ctx context.Context, voter topology.NodeID, request *heartbeatpb.BeatRequest, ranges reportedRanges) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	start := time.Now()
@@ -185,10 +183,10 @@ func (s *Sender) sendBeat(ctx context.Context, voter topology.NodeID, request *h
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	delete(s.busyVoters, voter)
-	if delete(s.confirmedRangesIDs, voter); err != nil {
+	if delete(s.confirmedRanges, voter); err != nil {
 		return
 	} else if !response.NeedsRanges {
-		s.confirmedRangesIDs[voter] = request.RangesId
+		s.confirmedRanges[voter] = ranges
 	}
 	s.env.View.Observed.Observe(topology.DecodeCommitPosition(response.Position))
 	if response.MapEpoch > s.env.View.GetState().Map.Epoch {

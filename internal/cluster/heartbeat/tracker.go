@@ -60,7 +60,7 @@ func GetAppliedPosition(state ReplicatedState, log Log) topology.CommitPosition 
 type Observation struct {
 	// Report is the latest one, or nil.
 	Report *topologypb.NodeReport
-	// HeldRanges is Report.HeldRanges, decoded.
+	// HeldRanges replaces Report.HeldRanges.
 	HeldRanges keyspace.RangeSet
 	// Silence is the time since that report, or else since the voter learned of the member.
 	Silence time.Duration
@@ -139,8 +139,9 @@ func (t *Tracker) receiveBeat(_ context.Context, request *heartbeatpb.BeatReques
 	}
 	t.mutex.Lock()
 	report.Shards = cmp.Or(report.Shards, t.beats[report.NodeId].report.GetShards())
-	ranges := t.beats[report.NodeId].ranges
-	if response.NeedsRanges = !ranges.completeReport(request, report); !response.NeedsRanges {
+	ranges, hasBase := t.beats[report.NodeId].ranges.applyUpdate(request.Ranges)
+	if response.NeedsRanges = !hasBase; hasBase {
+		report.JournalGapRanges = topology.EncodeRangeSet(ranges.journalGaps)
 		beat := lastBeat{report: report, at: time.Now(), arrivalVersion: response.Position.GetVersion(), ranges: ranges, startTime: time.Now()}
 		if previous := t.beats[report.NodeId]; previous.report != nil && previous.report.Incarnation == report.Incarnation {
 			beat.startTime = previous.startTime
@@ -167,7 +168,7 @@ func (t *Tracker) observeMember(id topology.NodeID, now time.Time) Observation {
 		beat.at = now
 		t.beats[id] = beat
 	}
-	observation := Observation{Report: beat.report, HeldRanges: beat.ranges.decodedHeld, Silence: now.Sub(beat.at), ArrivalVersion: beat.arrivalVersion, SlowEvidence: t.verdict.Load().FindEvidence(id)}
+	observation := Observation{Report: beat.report, HeldRanges: beat.ranges.held, Silence: now.Sub(beat.at), ArrivalVersion: beat.arrivalVersion, SlowEvidence: t.verdict.Load().FindEvidence(id)}
 	if beat.report != nil {
 		observation.Uptime = now.Sub(beat.startTime)
 	}

@@ -20,7 +20,7 @@ type NodeHealth struct {
 	Report *topologypb.NodeReport
 	// ArrivalVersion is the version that the leader had applied when Report arrived.
 	ArrivalVersion keyspace.Version
-	// HeldRanges is Report.HeldRanges, decoded.
+	// HeldRanges replaces Report.HeldRanges.
 	HeldRanges keyspace.RangeSet
 	// heldShards is set by a CoverageCache. It has, by shard id, stripes that HeldRanges covers.
 	heldShards map[uint64]keyspace.RangeSet

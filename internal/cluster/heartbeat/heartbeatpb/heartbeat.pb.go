@@ -27,10 +27,8 @@ type BeatRequest struct {
 	Report *topologypb.NodeReport `protobuf:"bytes,1,opt,name=report,proto3" json:"report,omitempty"`
 	// The index of the sender's watermarks.
 	LogIndex uint64 `protobuf:"varint,2,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
-	// Random, and replaced whenever held_ranges or journal_gap_ranges of the report change.
-	RangesId uint64 `protobuf:"fixed64,30,opt,name=ranges_id,json=rangesId,proto3" json:"ranges_id,omitempty"`
-	// The report lacks those two fields, because the voter has confirmed ranges_id.
-	OmitsRanges   bool `protobuf:"varint,31,opt,name=omits_ranges,json=omitsRanges,proto3" json:"omits_ranges,omitempty"`
+	// This replaces held_ranges and journal_gap_ranges of the report.
+	Ranges        *RangesUpdate `protobuf:"bytes,32,opt,name=ranges,proto3" json:"ranges,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -79,23 +77,87 @@ func (x *BeatRequest) GetLogIndex() uint64 {
 	return 0
 }
 
-func (x *BeatRequest) GetRangesId() uint64 {
+func (x *BeatRequest) GetRanges() *RangesUpdate {
 	if x != nil {
-		return x.RangesId
+		return x.Ranges
+	}
+	return nil
+}
+
+type RangesUpdate struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random, and replaced whenever the ranges change.
+	Id uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The id that the voter has confirmed, or 0 for empty ranges.
+	BaseId uint64 `protobuf:"fixed64,2,opt,name=base_id,json=baseId,proto3" json:"base_id,omitempty"`
+	// The symmetric differences from the ranges of base_id.
+	ToggledHeld        []*topologypb.KeyRange `protobuf:"bytes,3,rep,name=toggled_held,json=toggledHeld,proto3" json:"toggled_held,omitempty"`
+	ToggledJournalGaps []*topologypb.KeyRange `protobuf:"bytes,4,rep,name=toggled_journal_gaps,json=toggledJournalGaps,proto3" json:"toggled_journal_gaps,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *RangesUpdate) Reset() {
+	*x = RangesUpdate{}
+	mi := &file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RangesUpdate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RangesUpdate) ProtoMessage() {}
+
+func (x *RangesUpdate) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RangesUpdate.ProtoReflect.Descriptor instead.
+func (*RangesUpdate) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *RangesUpdate) GetId() uint64 {
+	if x != nil {
+		return x.Id
 	}
 	return 0
 }
 
-func (x *BeatRequest) GetOmitsRanges() bool {
+func (x *RangesUpdate) GetBaseId() uint64 {
 	if x != nil {
-		return x.OmitsRanges
+		return x.BaseId
 	}
-	return false
+	return 0
+}
+
+func (x *RangesUpdate) GetToggledHeld() []*topologypb.KeyRange {
+	if x != nil {
+		return x.ToggledHeld
+	}
+	return nil
+}
+
+func (x *RangesUpdate) GetToggledJournalGaps() []*topologypb.KeyRange {
+	if x != nil {
+		return x.ToggledJournalGaps
+	}
+	return nil
 }
 
 type BeatResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The voter does not know the omitted ranges, and has ignored the report.
+	// The voter does not know RangesUpdate.base_id, and has ignored the report.
 	NeedsRanges bool `protobuf:"varint,30,opt,name=needs_ranges,json=needsRanges,proto3" json:"needs_ranges,omitempty"`
 	// The sender fetches a newer map with GetMap.
 	MapEpoch uint64 `protobuf:"varint,1,opt,name=map_epoch,json=mapEpoch,proto3" json:"map_epoch,omitempty"`
@@ -123,7 +185,7 @@ type BeatResponse struct {
 
 func (x *BeatResponse) Reset() {
 	*x = BeatResponse{}
-	mi := &file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[1]
+	mi := &file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -135,7 +197,7 @@ func (x *BeatResponse) String() string {
 func (*BeatResponse) ProtoMessage() {}
 
 func (x *BeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[1]
+	mi := &file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -148,7 +210,7 @@ func (x *BeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeatResponse.ProtoReflect.Descriptor instead.
 func (*BeatResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_rawDescGZIP(), []int{1}
+	return file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *BeatResponse) GetNeedsRanges() bool {
@@ -245,7 +307,7 @@ type MemoryLimit struct {
 
 func (x *MemoryLimit) Reset() {
 	*x = MemoryLimit{}
-	mi := &file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[2]
+	mi := &file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -257,7 +319,7 @@ func (x *MemoryLimit) String() string {
 func (*MemoryLimit) ProtoMessage() {}
 
 func (x *MemoryLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[2]
+	mi := &file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -270,7 +332,7 @@ func (x *MemoryLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemoryLimit.ProtoReflect.Descriptor instead.
 func (*MemoryLimit) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_rawDescGZIP(), []int{2}
+	return file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *MemoryLimit) GetNodeId() uint64 {
@@ -296,7 +358,7 @@ type GetMapRequest struct {
 
 func (x *GetMapRequest) Reset() {
 	*x = GetMapRequest{}
-	mi := &file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[3]
+	mi := &file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -308,7 +370,7 @@ func (x *GetMapRequest) String() string {
 func (*GetMapRequest) ProtoMessage() {}
 
 func (x *GetMapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[3]
+	mi := &file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -321,7 +383,7 @@ func (x *GetMapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMapRequest.ProtoReflect.Descriptor instead.
 func (*GetMapRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_rawDescGZIP(), []int{3}
+	return file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GetMapRequest) GetKnownEpoch() uint64 {
@@ -345,7 +407,7 @@ type GetMapResponse struct {
 
 func (x *GetMapResponse) Reset() {
 	*x = GetMapResponse{}
-	mi := &file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[4]
+	mi := &file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -357,7 +419,7 @@ func (x *GetMapResponse) String() string {
 func (*GetMapResponse) ProtoMessage() {}
 
 func (x *GetMapResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[4]
+	mi := &file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -370,7 +432,7 @@ func (x *GetMapResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMapResponse.ProtoReflect.Descriptor instead.
 func (*GetMapResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_rawDescGZIP(), []int{4}
+	return file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GetMapResponse) GetMap() *topologypb.ClusterMap {
@@ -402,7 +464,7 @@ type GetIncarnationRequest struct {
 
 func (x *GetIncarnationRequest) Reset() {
 	*x = GetIncarnationRequest{}
-	mi := &file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[5]
+	mi := &file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -414,7 +476,7 @@ func (x *GetIncarnationRequest) String() string {
 func (*GetIncarnationRequest) ProtoMessage() {}
 
 func (x *GetIncarnationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[5]
+	mi := &file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -427,7 +489,7 @@ func (x *GetIncarnationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetIncarnationRequest.ProtoReflect.Descriptor instead.
 func (*GetIncarnationRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_rawDescGZIP(), []int{5}
+	return file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_rawDescGZIP(), []int{6}
 }
 
 type GetIncarnationResponse struct {
@@ -441,7 +503,7 @@ type GetIncarnationResponse struct {
 
 func (x *GetIncarnationResponse) Reset() {
 	*x = GetIncarnationResponse{}
-	mi := &file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[6]
+	mi := &file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -453,7 +515,7 @@ func (x *GetIncarnationResponse) String() string {
 func (*GetIncarnationResponse) ProtoMessage() {}
 
 func (x *GetIncarnationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[6]
+	mi := &file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -466,7 +528,7 @@ func (x *GetIncarnationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetIncarnationResponse.ProtoReflect.Descriptor instead.
 func (*GetIncarnationResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_rawDescGZIP(), []int{6}
+	return file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetIncarnationResponse) GetIncarnation() uint64 {
@@ -490,9 +552,13 @@ const file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_rawDesc = "" +
 	"6internal/cluster/heartbeat/heartbeatpb/heartbeat.proto\x12\x18quire.internal.heartbeat\x1a3internal/cluster/topology/topologypb/topology.proto\"\xa7\x01\n" +
 	"\vBeatRequest\x12;\n" +
 	"\x06report\x18\x01 \x01(\v2#.quire.internal.topology.NodeReportR\x06report\x12\x1b\n" +
-	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\x12\x1b\n" +
-	"\tranges_id\x18\x1e \x01(\x06R\brangesId\x12!\n" +
-	"\fomits_ranges\x18\x1f \x01(\bR\vomitsRanges\"\xb6\x05\n" +
+	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\x12>\n" +
+	"\x06ranges\x18  \x01(\v2&.quire.internal.heartbeat.RangesUpdateR\x06ranges\"\xd2\x01\n" +
+	"\fRangesUpdate\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x17\n" +
+	"\abase_id\x18\x02 \x01(\x06R\x06baseId\x12D\n" +
+	"\ftoggled_held\x18\x03 \x03(\v2!.quire.internal.topology.KeyRangeR\vtoggledHeld\x12S\n" +
+	"\x14toggled_journal_gaps\x18\x04 \x03(\v2!.quire.internal.topology.KeyRangeR\x12toggledJournalGaps\"\xb6\x05\n" +
 	"\fBeatResponse\x12!\n" +
 	"\fneeds_ranges\x18\x1e \x01(\bR\vneedsRanges\x12\x1b\n" +
 	"\tmap_epoch\x18\x01 \x01(\x04R\bmapEpoch\x12C\n" +
@@ -545,37 +611,42 @@ func file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_rawDescGZIP() [
 	return file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_rawDescData
 }
 
-var file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_goTypes = []any{
 	(*BeatRequest)(nil),               // 0: quire.internal.heartbeat.BeatRequest
-	(*BeatResponse)(nil),              // 1: quire.internal.heartbeat.BeatResponse
-	(*MemoryLimit)(nil),               // 2: quire.internal.heartbeat.MemoryLimit
-	(*GetMapRequest)(nil),             // 3: quire.internal.heartbeat.GetMapRequest
-	(*GetMapResponse)(nil),            // 4: quire.internal.heartbeat.GetMapResponse
-	(*GetIncarnationRequest)(nil),     // 5: quire.internal.heartbeat.GetIncarnationRequest
-	(*GetIncarnationResponse)(nil),    // 6: quire.internal.heartbeat.GetIncarnationResponse
-	nil,                               // 7: quire.internal.heartbeat.BeatResponse.FullNodesEntry
-	(*topologypb.NodeReport)(nil),     // 8: quire.internal.topology.NodeReport
-	(*topologypb.Watermarks)(nil),     // 9: quire.internal.topology.Watermarks
-	(*topologypb.CommitPosition)(nil), // 10: quire.internal.topology.CommitPosition
-	(*topologypb.ClusterMap)(nil),     // 11: quire.internal.topology.ClusterMap
-	(*topologypb.MapEdits)(nil),       // 12: quire.internal.topology.MapEdits
+	(*RangesUpdate)(nil),              // 1: quire.internal.heartbeat.RangesUpdate
+	(*BeatResponse)(nil),              // 2: quire.internal.heartbeat.BeatResponse
+	(*MemoryLimit)(nil),               // 3: quire.internal.heartbeat.MemoryLimit
+	(*GetMapRequest)(nil),             // 4: quire.internal.heartbeat.GetMapRequest
+	(*GetMapResponse)(nil),            // 5: quire.internal.heartbeat.GetMapResponse
+	(*GetIncarnationRequest)(nil),     // 6: quire.internal.heartbeat.GetIncarnationRequest
+	(*GetIncarnationResponse)(nil),    // 7: quire.internal.heartbeat.GetIncarnationResponse
+	nil,                               // 8: quire.internal.heartbeat.BeatResponse.FullNodesEntry
+	(*topologypb.NodeReport)(nil),     // 9: quire.internal.topology.NodeReport
+	(*topologypb.KeyRange)(nil),       // 10: quire.internal.topology.KeyRange
+	(*topologypb.Watermarks)(nil),     // 11: quire.internal.topology.Watermarks
+	(*topologypb.CommitPosition)(nil), // 12: quire.internal.topology.CommitPosition
+	(*topologypb.ClusterMap)(nil),     // 13: quire.internal.topology.ClusterMap
+	(*topologypb.MapEdits)(nil),       // 14: quire.internal.topology.MapEdits
 }
 var file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_depIdxs = []int32{
-	8,  // 0: quire.internal.heartbeat.BeatRequest.report:type_name -> quire.internal.topology.NodeReport
-	9,  // 1: quire.internal.heartbeat.BeatResponse.watermarks:type_name -> quire.internal.topology.Watermarks
-	10, // 2: quire.internal.heartbeat.BeatResponse.position:type_name -> quire.internal.topology.CommitPosition
-	7,  // 3: quire.internal.heartbeat.BeatResponse.full_nodes:type_name -> quire.internal.heartbeat.BeatResponse.FullNodesEntry
-	2,  // 4: quire.internal.heartbeat.BeatResponse.smallest_voter:type_name -> quire.internal.heartbeat.MemoryLimit
-	2,  // 5: quire.internal.heartbeat.BeatResponse.smallest_storage_node:type_name -> quire.internal.heartbeat.MemoryLimit
-	11, // 6: quire.internal.heartbeat.GetMapResponse.map:type_name -> quire.internal.topology.ClusterMap
-	12, // 7: quire.internal.heartbeat.GetMapResponse.edits:type_name -> quire.internal.topology.MapEdits
-	10, // 8: quire.internal.heartbeat.GetMapResponse.position:type_name -> quire.internal.topology.CommitPosition
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	9,  // 0: quire.internal.heartbeat.BeatRequest.report:type_name -> quire.internal.topology.NodeReport
+	1,  // 1: quire.internal.heartbeat.BeatRequest.ranges:type_name -> quire.internal.heartbeat.RangesUpdate
+	10, // 2: quire.internal.heartbeat.RangesUpdate.toggled_held:type_name -> quire.internal.topology.KeyRange
+	10, // 3: quire.internal.heartbeat.RangesUpdate.toggled_journal_gaps:type_name -> quire.internal.topology.KeyRange
+	11, // 4: quire.internal.heartbeat.BeatResponse.watermarks:type_name -> quire.internal.topology.Watermarks
+	12, // 5: quire.internal.heartbeat.BeatResponse.position:type_name -> quire.internal.topology.CommitPosition
+	8,  // 6: quire.internal.heartbeat.BeatResponse.full_nodes:type_name -> quire.internal.heartbeat.BeatResponse.FullNodesEntry
+	3,  // 7: quire.internal.heartbeat.BeatResponse.smallest_voter:type_name -> quire.internal.heartbeat.MemoryLimit
+	3,  // 8: quire.internal.heartbeat.BeatResponse.smallest_storage_node:type_name -> quire.internal.heartbeat.MemoryLimit
+	13, // 9: quire.internal.heartbeat.GetMapResponse.map:type_name -> quire.internal.topology.ClusterMap
+	14, // 10: quire.internal.heartbeat.GetMapResponse.edits:type_name -> quire.internal.topology.MapEdits
+	12, // 11: quire.internal.heartbeat.GetMapResponse.position:type_name -> quire.internal.topology.CommitPosition
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_init() }
@@ -589,7 +660,7 @@ func file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_rawDesc), len(file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
