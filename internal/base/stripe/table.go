@@ -67,7 +67,7 @@ func (t Table) EncodeSegments() (segments [][]byte) {
 	var buffer []byte
 	previousEnd := ""
 	for index, current := range t {
-		buffer, previousEnd = binary.AppendUvarint(codec.AppendKey(buffer, previousEnd, current.End), current.ShardID), current.End
+		buffer, previousEnd = appendStripe(buffer, previousEnd, current), current.End
 		if index == len(t)-1 || codec.ComputeChecksum([]byte(current.End))%meanSegmentStripeCount == 0 {
 			segments, buffer, previousEnd = append(segments, slices.Clone(buffer)), buffer[:0], ""
 		}
@@ -75,9 +75,22 @@ func (t Table) EncodeSegments() (segments [][]byte) {
 	return segments
 }
 
+func appendStripe(buffer []byte, previousEnd string, current Stripe) []byte {
+	return binary.AppendUvarint(codec.AppendKey(buffer, previousEnd, current.End), current.ShardID)
+}
+
 // DecodeSegments reverses EncodeSegments. It returns codec.ErrMalformed unless the stripes cover the key space.
 func DecodeSegments(segments [][]byte) (Table, error) {
-	var table Table
+	table, err := decodeStripes(segments)
+	if err != nil || len(table) == 0 || table[len(table)-1].End != keyspace.MaxBound {
+		return nil, codec.ErrMalformed
+	}
+	return table, nil
+}
+
+// decodeStripes is DecodeSegments for any subsequence of the segments.
+func decodeStripes(segments [][]byte) (Table, error) {
+	table := make(Table, 0, len(segments)*meanSegmentStripeCount*9/8)
 	var key []byte
 	previousEnd := ""
 	for _, segment := range segments {
@@ -95,9 +108,6 @@ func DecodeSegments(segments [][]byte) (Table, error) {
 			}
 			table, previousEnd = append(table, next), next.End
 		}
-	}
-	if previousEnd != keyspace.MaxBound {
-		return nil, codec.ErrMalformed
 	}
 	return table, nil
 }

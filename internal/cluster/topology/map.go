@@ -2,6 +2,7 @@ package topology
 
 import (
 	"sort"
+	"sync/atomic"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
@@ -19,6 +20,8 @@ type Map struct {
 	nodesByID    map[NodeID]*topologypb.Node
 	groupsByID   map[uint64]*topologypb.BlobGroup
 	gatewayCount int
+	// lastAssignment caches GetAssignedRanges, which a node calls with its own id.
+	lastAssignment *atomic.Pointer[assignment]
 	// recoveryDigest is set by a View.
 	recoveryDigest uint64
 }
@@ -26,8 +29,8 @@ type Map struct {
 // NewMap indexes message.
 func NewMap(message *topologypb.ClusterMap) *Map {
 	m := &Map{
-		ClusterMap: message,
 		ReadOwners: newReadOwners(message.Nodes),
+		ClusterMap: message, lastAssignment: new(atomic.Pointer[assignment]),
 		stripes:    newStripeIndex(message),
 		shardsByID: make(map[uint64]*topologypb.Shard, len(message.Shards)),
 		nodesByID:  make(map[NodeID]*topologypb.Node, len(message.Nodes)),

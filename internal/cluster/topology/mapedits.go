@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 
+	"github.com/palisade-docs/quire/internal/base/stripe"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 )
 
@@ -23,6 +25,13 @@ func DiffMaps(base, next *topologypb.ClusterMap) (*topologypb.ClusterMap, *topol
 	difference.BlobGroups, edits.BlobGroups = diffLists(base.BlobGroups, next.BlobGroups)
 	difference.IndexPartitions, edits.IndexPartitions = diffLists(base.IndexPartitions, next.IndexPartitions)
 	difference.StripeSegments, edits.StripeSegments = diffLists(base.StripeSegments, next.StripeSegments)
+	replaced, added := listReplacedSegments(base, edits), listSegmentBytes(difference.StripeSegments)
+	// Segments with other boundaries than those of EncodeSegments are sent whole.
+	if patch, err := stripe.DiffSegments(replaced, added); err == nil {
+		if restored, err := stripe.PatchSegments(replaced, patch); err == nil && slices.EqualFunc(wrapSegments(restored), difference.StripeSegments, areEqual) {
+			difference.StripeSegments, edits.StripePatch = nil, patch
+		}
+	}
 	return difference, edits
 }
 
@@ -32,7 +41,11 @@ func ApplyMapEdits(base, difference *topologypb.ClusterMap, edits *topologypb.Ma
 		return difference, nil
 	}
 	next := difference.CloneVT()
-	var failures [5]error
+	var failures [6]error
+	if len(edits.StripePatch) > 0 {
+		added, err := stripe.PatchSegments(listReplacedSegments(base, edits), edits.StripePatch)
+		next.StripeSegments, failures[5] = wrapSegments(added), err
+	}
 	next.Nodes, failures[0] = applyListEdits(base.Nodes, next.Nodes, edits.Nodes)
 	next.Shards, failures[1] = applyListEdits(base.Shards, next.Shards, edits.Shards)
 	next.BlobGroups, failures[2] = applyListEdits(base.BlobGroups, next.BlobGroups, edits.BlobGroups)
@@ -42,6 +55,16 @@ func ApplyMapEdits(base, difference *topologypb.ClusterMap, edits *topologypb.Ma
 		return nil, fmt.Errorf("edit the map of epoch %d: %w", base.Epoch, err)
 	}
 	return next, nil
+}
+
+// listReplacedSegments returns the stripe segments of base that edits do not copy.
+func listReplacedSegments(base *topologypb.ClusterMap, edits *topologypb.MapEdits) [][]byte {
+	segments := listSegmentBytes(base.StripeSegments)
+	for steps := edits.StripeSegments; len(steps) >= 3; steps = steps[3:] {
+		copied := segments[min(int(steps[1]), len(segments)):]
+		clear(copied[:min(int(steps[2]), len(copied))])
+	}
+	return slices.DeleteFunc(segments, func(segment []byte) bool { return segment == nil })
 }
 
 func diffLists[Element listElement](base, next []Element) (added []Element, edits []uint32) {

@@ -1,11 +1,15 @@
 package topology
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
 	"pgregory.net/rapid"
 
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/stripe"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 )
 
@@ -48,6 +52,38 @@ func TestMapEditsGrowWithTheChangeOnly(t *testing.T) {
 	if difference, edits := DiffMaps(base, next); difference.SizeVT()+edits.SizeVT() > 64 {
 		t.Errorf("one changed shard gives %v and %v, expected at most 64 bytes", difference, edits)
 	}
+}
+
+func TestMapEditsGrowWithTheChangedStripesOnly(t *testing.T) {
+	var table stripe.Table
+	for index := range 2000 {
+		table = append(table, stripe.Stripe{End: fmt.Sprintf("tenant/%06d/", index), ShardID: uint64(index % 100)})
+	}
+	table = append(table, stripe.Stripe{End: keyspace.MaxBound})
+	base := &topologypb.ClusterMap{}
+	SetStripes(base, table)
+	rapid.Check(t, func(t *rapid.T) {
+		changed, next := slices.Clone(table), &topologypb.ClusterMap{}
+		indexes := slices.Sorted(slices.Values(rapid.SliceOfNDistinct(rapid.IntRange(0, 1999), 0, 100, rapid.ID).Draw(t, "indexes")))
+		for _, index := range slices.Backward(indexes) {
+			switch rapid.IntRange(0, 2).Draw(t, "change") {
+			case 0:
+				changed = slices.Delete(changed, index, index+1)
+			case 1:
+				changed = slices.Insert(changed, index+1, stripe.Stripe{End: changed[index].End + "a/"})
+			default:
+				changed[index].ShardID++
+			}
+		}
+		SetStripes(next, changed)
+		difference, edits := DiffMaps(base, next)
+		if restored, err := ApplyMapEdits(base, difference, edits); err != nil || !proto.Equal(restored, next) {
+			t.Fatalf("the restored map differs, with error %v", err)
+		}
+		if byteCount, maxBytes := difference.SizeVT()+edits.SizeVT(), 32+48*len(indexes); byteCount > maxBytes {
+			t.Fatalf("%d changed stripes take %d bytes, expected at most %d", len(indexes), byteCount, maxBytes)
+		}
+	})
 }
 
 func FuzzApplyMapEdits(f *testing.F) {

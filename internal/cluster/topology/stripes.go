@@ -44,15 +44,15 @@ func (m *Map) PackStripes(prefix string) PackedStripes {
 
 func packStripes(table stripe.Table, prefix string) PackedStripes {
 	table = table.Clip(keyspace.NewPrefixRange(prefix))
-	packed := PackedStripes{Segments: encodeSegments(table), HasShard: map[uint64]bool{}}
+	packed := PackedStripes{Segments: wrapSegments(table.EncodeSegments()), HasShard: map[uint64]bool{}}
 	for _, current := range table {
 		packed.HasShard[current.ShardID] = true
 	}
 	return packed
 }
 
-func encodeSegments(table stripe.Table) (segments []*topologypb.StripeSegment) {
-	for _, segment := range table.EncodeSegments() {
+func wrapSegments(encoded [][]byte) (segments []*topologypb.StripeSegment) {
+	for _, segment := range encoded {
 		segments = append(segments, &topologypb.StripeSegment{Id: stripe.GetSegmentID(segment), Stripes: segment})
 	}
 	return segments
@@ -67,17 +67,21 @@ func DecodeStripes(message *topologypb.ClusterMap) (table stripe.Table) {
 		}
 		return table
 	}
-	segments := make([][]byte, len(message.StripeSegments))
-	for index, segment := range message.StripeSegments {
-		segments[index] = segment.Stripes
-	}
-	table, _ = stripe.DecodeSegments(segments) // No map is proposed without a table.
+	table, _ = stripe.DecodeSegments(listSegmentBytes(message.StripeSegments)) // No map is proposed without a table.
 	return table
+}
+
+func listSegmentBytes(segments []*topologypb.StripeSegment) [][]byte {
+	encoded := make([][]byte, len(segments))
+	for index, segment := range segments {
+		encoded[index] = segment.Stripes
+	}
+	return encoded
 }
 
 // SetStripes stores table in message.
 func SetStripes(message *topologypb.ClusterMap, table stripe.Table) {
-	message.StripeSegments = encodeSegments(table)
+	message.StripeSegments = wrapSegments(table.EncodeSegments())
 	for _, shard := range message.Shards {
 		shard.Range = nil
 	}
@@ -120,13 +124,23 @@ func (m *Map) GetShardRanges(id uint64) keyspace.RangeSet { return m.stripes.get
 
 // GetAssignedRanges returns the stripes of the shards in which the node is a replica or is joining.
 func (m *Map) GetAssignedRanges(id NodeID) keyspace.RangeSet {
+	if cached := m.lastAssignment.Load(); cached != nil && cached.nodeID == id {
+		return cached.ranges
+	}
 	var ranges []keyspace.Range
 	for _, shard := range m.Shards {
 		if slices.Contains(shard.Replicas, id) || slices.Contains(shard.Joining, id) {
 			ranges = append(ranges, m.GetShardRanges(shard.Id)...)
 		}
 	}
-	return keyspace.NewRangeSet(ranges...)
+	computed := &assignment{id, keyspace.NewRangeSet(ranges...)}
+	m.lastAssignment.Store(computed)
+	return computed.ranges
+}
+
+type assignment struct {
+	nodeID NodeID
+	ranges keyspace.RangeSet
 }
 
 // ShardPart is the part of some ranges that lies in one shard.

@@ -942,8 +942,10 @@ type MapEdits struct {
 	BlobGroups      []uint32               `protobuf:"varint,3,rep,packed,name=blob_groups,json=blobGroups,proto3" json:"blob_groups,omitempty"`
 	IndexPartitions []uint32               `protobuf:"varint,4,rep,packed,name=index_partitions,json=indexPartitions,proto3" json:"index_partitions,omitempty"`
 	StripeSegments  []uint32               `protobuf:"varint,5,rep,packed,name=stripe_segments,json=stripeSegments,proto3" json:"stripe_segments,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// If set, this replaces the new stripe segments. It is a patch of the previous ones that are not copied; see stripe.DiffSegments.
+	StripePatch   []byte `protobuf:"bytes,6,opt,name=stripe_patch,json=stripePatch,proto3" json:"stripe_patch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MapEdits) Reset() {
@@ -1007,6 +1009,13 @@ func (x *MapEdits) GetIndexPartitions() []uint32 {
 func (x *MapEdits) GetStripeSegments() []uint32 {
 	if x != nil {
 		return x.StripeSegments
+	}
+	return nil
+}
+
+func (x *MapEdits) GetStripePatch() []byte {
+	if x != nil {
+		return x.StripePatch
 	}
 	return nil
 }
@@ -3824,14 +3833,15 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\rClientLineage\x125\n" +
 	"\x03map\x18\x01 \x01(\v2#.quire.internal.topology.ClusterMapR\x03map\x12!\n" +
 	"\fvoter_digest\x18\x02 \x01(\x06R\vvoterDigest\x12\x17\n" +
-	"\agap_ids\x18\x03 \x03(\x06R\x06gapIds\"\xad\x01\n" +
+	"\agap_ids\x18\x03 \x03(\x06R\x06gapIds\"\xd0\x01\n" +
 	"\bMapEdits\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\rR\x05nodes\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\rR\x06shards\x12\x1f\n" +
 	"\vblob_groups\x18\x03 \x03(\rR\n" +
 	"blobGroups\x12)\n" +
 	"\x10index_partitions\x18\x04 \x03(\rR\x0findexPartitions\x12'\n" +
-	"\x0fstripe_segments\x18\x05 \x03(\rR\x0estripeSegments\"\xe0\x04\n" +
+	"\x0fstripe_segments\x18\x05 \x03(\rR\x0estripeSegments\x12!\n" +
+	"\fstripe_patch\x18\x06 \x01(\fR\vstripePatch\"\xe0\x04\n" +
 	"\vAccessToken\x12\"\n" +
 	"\raccess_key_id\x18\x01 \x01(\tR\vaccessKeyId\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x16\n" +
