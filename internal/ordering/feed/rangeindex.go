@@ -9,6 +9,7 @@ import (
 // route is one filter of a subscriber.
 type route struct {
 	subscriber *subscriber
+	// ranges is empty for one of fullRoutes.
 	ranges     keyspace.RangeSet
 	filterMask uint64
 	isDeferred bool
@@ -27,22 +28,31 @@ type rangeIndex struct {
 	rangeCount int
 }
 
-func (r *rangeIndex) addRoute(added *route) {
-	if added.ranges.Covers(keyspace.FullRange) {
-		r.fullRoutes = append(r.fullRoutes, added)
-		return
+// setRanges gives changed the keys in ranges. It searches only for the ranges that differ from its previous ones.
+func (r *rangeIndex) setRanges(changed *route, ranges keyspace.RangeSet) {
+	deleteRoute := func(routes []*route) []*route {
+		return slices.DeleteFunc(routes, func(other *route) bool { return other == changed })
 	}
+	if r.fullRoutes = deleteRoute(r.fullRoutes); ranges.Covers(keyspace.FullRange) {
+		r.fullRoutes, ranges = append(r.fullRoutes, changed), nil
+	}
+	added, removed := ranges.Subtract(changed.ranges), changed.ranges.Subtract(ranges)
 	var missingBounds []string
-	for _, keyRange := range added.ranges {
+	for _, keyRange := range slices.Concat(added, removed) {
 		for _, bound := range [...]string{keyRange.Start, keyRange.End} {
 			if _, isFound := slices.BinarySearch(r.bounds, bound); !isFound {
 				missingBounds = append(missingBounds, bound)
 			}
 		}
 	}
-	r.insertBounds(missingBounds)
-	r.rangeCount += len(added.ranges)
-	r.updateSegments(added.ranges, func(routes []*route) []*route { return append(routes, added) })
+	slices.Sort(missingBounds)
+	r.insertBounds(slices.Compact(missingBounds))
+	r.updateSegments(removed, deleteRoute)
+	r.updateSegments(added, func(routes []*route) []*route { return append(routes, changed) })
+	// The ranges need two bounds each at most.
+	if r.rangeCount, changed.ranges = r.rangeCount+len(ranges)-len(changed.ranges), ranges; len(r.bounds) > 4*r.rangeCount {
+		r.mergeEqualSegments()
+	}
 }
 
 // insertBounds splits the segments at newBounds, which ascend.
@@ -57,21 +67,6 @@ func (r *rangeIndex) insertBounds(newBounds []string) {
 		if index > 0 {
 			r.segments[index+lowerCount] = slices.Clone(r.segments[index-1])
 		}
-	}
-}
-
-func (r *rangeIndex) removeRoute(removed *route) {
-	deleteRoute := func(routes []*route) []*route {
-		return slices.DeleteFunc(routes, func(other *route) bool { return other == removed })
-	}
-	if removed.ranges.Covers(keyspace.FullRange) {
-		r.fullRoutes = deleteRoute(r.fullRoutes)
-		return
-	}
-	r.updateSegments(removed.ranges, deleteRoute)
-	// The remaining ranges need two bounds each at most.
-	if r.rangeCount -= len(removed.ranges); len(r.bounds) > 4*r.rangeCount {
-		r.mergeEqualSegments()
 	}
 }
 

@@ -19,12 +19,12 @@ func TestRangeIndexFindsExactlyTheOverlappingRoutes(t *testing.T) {
 		var index rangeIndex
 		var routes []*route
 		for range 30 {
-			if position := rapid.IntRange(0, 5).Draw(t, "position"); position < len(routes) {
-				index.removeRoute(routes[position])
+			position := min(rapid.IntRange(0, 5).Draw(t, "position"), len(routes))
+			if position == len(routes) {
+				routes = append(routes, &route{})
+			}
+			if index.setRanges(routes[position], keyspace.NewRangeSet(rapid.SliceOfN(rangeGenerator, 0, 4).Draw(t, "ranges")...)); len(routes[position].ranges) == 0 {
 				routes = slices.Delete(routes, position, position+1)
-			} else {
-				routes = append(routes, &route{ranges: keyspace.NewRangeSet(rapid.SliceOfN(rangeGenerator, 0, 4).Draw(t, "ranges")...)})
-				index.addRoute(routes[len(routes)-1])
 			}
 			span := rangeGenerator.Draw(t, "span")
 			found := slices.Concat(index.findSegments(span)...)

@@ -109,22 +109,24 @@ func (r *relay) handleRequest(request *feedpb.SubscribeRequest, now time.Time) {
 
 // replaceFilters requires that the pending frame of s is empty. It makes that frame due, as a confirmation.
 func (r *relay) replaceFilters(s *subscriber, request *feedpb.SubscribeRequest) {
-	previousRoutes := s.routes
-	*s = subscriber{id: s.id, generation: request.Generation, needsBundles: request.NeedsBundles, after: s.after}
-	for index, filter := range request.Filters {
-		added := &route{subscriber: s, ranges: topology.DecodeRangeSet(filter.Ranges), filterMask: getFilterMask(index), isDeferred: filter.IsDeferred}
-		r.index.addRoute(added)
-		s.routes = append(s.routes, added)
+	*s = subscriber{id: s.id, generation: request.Generation, routes: s.routes, needsBundles: request.NeedsBundles, after: s.after}
+	for index := len(s.routes); index < len(request.Filters); index++ {
+		s.routes = append(s.routes, &route{subscriber: s, filterMask: getFilterMask(index)})
 	}
-	for _, route := range previousRoutes {
-		r.index.removeRoute(route)
+	for index, route := range s.routes {
+		var filter *feedpb.Filter
+		if index < len(request.Filters) {
+			filter = request.Filters[index]
+		}
+		route.isDeferred = filter.GetIsDeferred()
+		r.index.setRanges(route, topology.DecodeRangeSet(filter.GetRanges()))
 	}
 }
 
 func (r *relay) removeSubscriber(id topology.NodeID) {
 	if s := r.subscribers[id]; s != nil {
 		for _, route := range s.routes {
-			r.index.removeRoute(route)
+			r.index.setRanges(route, nil)
 		}
 		delete(r.subscribers, id)
 	}
