@@ -26,6 +26,8 @@ const (
 	loadBatchManifestBytes = 128 << 10
 	// foldersPerLoadTask consecutive folders are the unit of work of a loader and of a part.
 	foldersPerLoadTask = 16
+	// labelLoadOrder differs from the labels of package namespace.
+	labelLoadOrder = 1 << 32
 
 	maxAttemptCount = 10
 	attemptTimeout  = time.Minute
@@ -86,8 +88,10 @@ func Load(ctx context.Context, backend Backend, options LoadOptions) (*LoadRepor
 	var writtenCount atomic.Int64
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(options.Concurrency)
-	stride := options.Part.Count * foldersPerLoadTask
-	for first := options.Part.Index * foldersPerLoadTask; first < report.FolderCount && groupCtx.Err() == nil; first += stride {
+	// In the order of the folders, all parts would write into one tenant, which begins on one shard and one index builder.
+	tasks := distribution.NewRandom(options.Parameters.Seed, labelLoadOrder).Perm((report.FolderCount + foldersPerLoadTask - 1) / foldersPerLoadTask)
+	for index := options.Part.Index; index < len(tasks) && groupCtx.Err() == nil; index += options.Part.Count {
+		first := tasks[index] * foldersPerLoadTask
 		group.Go(func() error {
 			loader := folderLoader{backend: backend, namespace: generated}
 			noteCount, err := loader.loadFolders(groupCtx, first, min(first+foldersPerLoadTask, report.FolderCount))

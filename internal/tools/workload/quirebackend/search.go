@@ -11,7 +11,9 @@ import (
 )
 
 const (
-	indexPollInterval = 200 * time.Millisecond
+	// A status call visits every builder and stripe, and every generator polls.
+	minPollInterval          = 200 * time.Millisecond
+	pollIntervalPerPartition = 5 * time.Millisecond
 	// partitionQuietDuration exceeds the time from the end of a load to the controller's first change of
 	// the index partitions: up to 4 s in which reports still show growth, a heartbeat and a pass.
 	partitionQuietDuration = 6 * time.Second
@@ -57,8 +59,12 @@ func (b *Backend) WaitForIndexes(ctx context.Context) error {
 		if err != nil || !slices.ContainsFunc(status.Partitions, isBehind) {
 			return err
 		}
-		lifetime.Sleep(ctx, indexPollInterval)
+		lifetime.Sleep(ctx, getPollInterval(status.Partitions))
 	}
+}
+
+func getPollInterval(partitions []quire.IndexPartitionStatus) time.Duration {
+	return max(minPollInterval, time.Duration(len(partitions))*pollIntervalPerPartition)
 }
 
 // WaitForRebalancing implements workload.Rebalancer. It returns when every reachable index partition
@@ -68,7 +74,7 @@ func (b *Backend) WaitForRebalancing(ctx context.Context) error {
 		return previous.ID == current.ID && previous.Builder == current.Builder && (current.State == "following" || current.State == "unreachable")
 	}
 	var previous []quire.IndexPartitionStatus
-	for changedAt := time.Now(); time.Since(changedAt) < partitionQuietDuration; lifetime.Sleep(ctx, indexPollInterval) {
+	for changedAt := time.Now(); time.Since(changedAt) < partitionQuietDuration; lifetime.Sleep(ctx, getPollInterval(previous)) {
 		status, err := b.client.GetIndexStatus(ctx)
 		if err != nil {
 			return err
