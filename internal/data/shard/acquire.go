@@ -251,7 +251,9 @@ func (c *reconciler) holdImportedKeys(ctx context.Context, t *transfer, end stri
 		if err := c.raiseFloors(t.floors.Restrict(imported)); err != nil {
 			return err
 		}
-		c.updateRanges(func(next *rangeState) { next.held = next.held.Union(imported) })
+		c.updateRanges(func(next *rangeState) {
+			next.held, next.importSources = next.held.Union(imported), next.importSources.Set(imported[0], t.source)
+		})
 		if c.retentions.HasRules() {
 			c.sweeper.importedRanges = c.sweeper.importedRanges.Union(imported)
 		}

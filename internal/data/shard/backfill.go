@@ -8,12 +8,10 @@ import (
 	"math"
 	"slices"
 	"syscall"
-	"time"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
-	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/data/changejournal"
 	"github.com/palisade-docs/quire/internal/data/shard/versionmap"
 	"github.com/palisade-docs/quire/internal/storage/durable"
@@ -23,11 +21,9 @@ import (
 // is a further journal with the earlier retained commits of some ranges, copied from a peer. The store
 // never depends on a backfill, so a range is held before its backfill exists.
 
-const (
-	backfillDirectory = "backfills"
-	// maxBackfillDelay bounds the delay between attempts at a gap that no peer has filled.
-	maxBackfillDelay = time.Minute
-)
+const backfillDirectory = "backfills"
+
+var allKeys = keyspace.RangeSet{keyspace.FullRange}
 
 type backfill struct {
 	*changejournal.Journal
@@ -35,7 +31,8 @@ type backfill struct {
 	ranges keyspace.RangeSet
 }
 
-func (b backfill) getStart() keyspace.Version { return b.GetStart(b.ranges) }
+// getStart needs only one range, since every block has all of them.
+func (b backfill) getStart() keyspace.Version { return b.GetStart(b.ranges[:1]) }
 
 // backfillState is immutable. After recovery, only runBackfills replaces it.
 type backfillState struct {
@@ -59,6 +56,7 @@ type backfillLayer struct {
 }
 
 func buildBackfillLayers(backfills []backfill) (layers []backfillLayer) {
+	// The ranges of a layer are sorted and disjoint, and may touch.
 	var layerRanges []keyspace.RangeSet
 	for _, b := range backfills {
 		index := len(layers)
@@ -68,7 +66,11 @@ func buildBackfillLayers(backfills []backfill) (layers []backfillLayer) {
 		if index == len(layers) {
 			layers, layerRanges = append(layers, backfillLayer{}), append(layerRanges, nil)
 		}
-		layers[index].backfills, layerRanges[index] = append(layers[index].backfills, b), layerRanges[index].Union(b.ranges)
+		layers[index].backfills = append(layers[index].backfills, b)
+		for _, keyRange := range b.ranges {
+			position, _ := slices.BinarySearchFunc(layerRanges[index], keyRange, func(a, b keyspace.Range) int { return cmp.Compare(a.Start, b.Start) })
+			layerRanges[index] = slices.Insert(layerRanges[index], position, keyRange)
+		}
 	}
 	for index, layer := range layers {
 		sets := make([]keyspace.RangeSet, len(layer.backfills))
@@ -98,28 +100,24 @@ func (r *Replica) getJournalFloor() keyspace.Version {
 	return max(keyspace.InitialVersion, r.env.View.GetState().Watermarks.JournalFloor, r.journal.GetEvictedThrough(), r.backfills.Load().evictedThrough)
 }
 
-// getJournalStarts maps each key to the version after which the journal and the backfills have all its commits.
-func (r *Replica) getJournalStarts() versionmap.Map {
-	starts := r.journal.GetStarts()
+// getJournalStarts maps each key of ranges to the version after which the journal and the backfills have all its commits.
+func (r *Replica) getJournalStarts(ranges keyspace.RangeSet) versionmap.Map {
+	starts := r.journal.GetStarts().Restrict(ranges)
 	for _, layer := range r.backfills.Load().layers {
-		oldest, through := make([]keyspace.Version, len(layer.backfills)), make([]keyspace.Version, len(layer.backfills))
-		for index, b := range layer.backfills {
-			oldest[index], through[index] = b.getStart(), b.GetThrough()
-		}
-		starts = starts.Combine(layer.numbers, func(start, number keyspace.Version) keyspace.Version {
-			if number == 0 || start > through[number-1] {
+		starts = starts.Combine(layer.numbers.Restrict(ranges), func(start, number keyspace.Version) keyspace.Version {
+			if number == 0 || start > layer.backfills[number-1].GetThrough() {
 				return start
 			}
-			return min(start, oldest[number-1])
+			return min(start, layer.backfills[number-1].getStart())
 		})
 	}
 	return starts
 }
 
 // getJournalGaps is getJournalStarts for the held keys that lack commits above the floor, and 0 for the others.
-func (r *Replica) getJournalGaps() versionmap.Map {
+func (r *Replica) getJournalGaps(ranges keyspace.RangeSet) versionmap.Map {
 	floor := r.getJournalFloor()
-	return r.getJournalStarts().Restrict(r.ranges.Load().held).Update(keyspace.RangeSet{keyspace.FullRange}, func(start keyspace.Version) keyspace.Version {
+	return r.getJournalStarts(ranges).Restrict(ranges.Intersect(r.ranges.Load().held)).Update(allKeys, func(start keyspace.Version) keyspace.Version {
 		// The journal does not follow a range that was released meanwhile.
 		if start <= floor || start == math.MaxUint64 {
 			return 0
@@ -173,34 +171,6 @@ func (r *Replica) removeBackfill(b backfill) error {
 	return errors.Join(b.Close(), r.env.FS.RemoveAll(b.path))
 }
 
-// runBackfills fills new gaps at once, retries the others with a growing delay, and trims the backfills.
-func (r *Replica) runBackfills(ctx context.Context) error {
-	var retryDelay time.Duration
-	var retryTime time.Time
-	var unfilledGaps versionmap.Map
-	for ; ctx.Err() == nil; r.backfillSignal.WaitWithTimeout(ctx, maintenanceInterval) {
-		if err := r.trimBackfills(); err != nil {
-			return err
-		}
-		gaps := r.getJournalGaps()
-		if !gaps.Equal(unfilledGaps) {
-			retryDelay = 0
-		} else if time.Now().Before(retryTime) {
-			continue
-		}
-		exhausted, err := r.fillGaps(ctx, gaps)
-		if err != nil {
-			return err
-		}
-		// A gap that appeared during the attempt is still new.
-		unfilledGaps = r.getJournalGaps().Combine(gaps, func(a, b keyspace.Version) keyspace.Version { return min(a, b) })
-		r.updateBackfills(func(next *backfillState) { next.lostGaps = unfilledGaps.Restrict(exhausted) })
-		retryDelay = min(max(2*retryDelay, maintenanceInterval), maxBackfillDelay)
-		retryTime = time.Now().Add(retryDelay)
-	}
-	return nil
-}
-
 // trimBackfills drops the commits through the floor, and the oldest backfills beyond getMaxBackfillBytes.
 func (r *Replica) trimBackfills() error {
 	floor, remainingBytes := r.getJournalFloor(), r.getMaxBackfillBytes()
@@ -222,75 +192,9 @@ func (r *Replica) trimBackfills() error {
 	return nil
 }
 
-// fillGaps asks the other members for the commits that are missing, first those that have all of them. It returns the ranges
-// for which every other member has supplied all that it has, and only errors of local storage.
-func (r *Replica) fillGaps(ctx context.Context, gaps versionmap.Map) (exhausted keyspace.RangeSet, err error) {
-	c := &reconciler{Replica: r, clusterMap: r.env.View.GetState().Map}
-	remaining := gaps.GetNonzeroRanges()
-	if exhausted = remaining; len(remaining) == 0 {
-		return nil, nil
-	}
-	copyRanges := func(source topology.NodeID, ranges keyspace.RangeSet) error {
-		if ranges = ranges.Intersect(remaining); len(ranges) == 0 {
-			return nil
-		}
-		err := r.copyBackfill(ctx, source, ranges, gaps.GetMaxOfSet(ranges))
-		if failure, isSourceError := errors.AsType[sourceError](err); isSourceError {
-			r.env.Logger.Debug("journal backfill failed", "source", source, "ranges", ranges, "error", failure.error)
-			exhausted = exhausted.Subtract(ranges)
-			return nil
-		}
-		err = cmp.Or(err, r.trimBackfills())
-		gaps = r.getJournalGaps()
-		remaining = remaining.Intersect(gaps.GetNonzeroRanges())
-		return err
-	}
-	var answers []*probe
-	for _, id := range c.listBackfillSources(remaining) {
-		if len(remaining) == 0 {
-			break
-		}
-		for _, answer := range c.sendProbes(ctx, []*probe{{peerID: id, asked: remaining}}, 0) {
-			answers = append(answers, answer)
-			if err := copyRanges(id, answer.held.Subtract(answer.journalGaps.GetNonzeroRanges())); err != nil {
-				return nil, err
-			}
-		}
-	}
-	for _, answer := range answers {
-		// A copy starts at the highest gap of its ranges at the source.
-		for partial := answer.journalGaps.GetNonzeroRanges().Intersect(remaining); len(partial) > 0; {
-			lower := partial.Intersect(answer.journalGaps.GetRangesBelow(answer.journalGaps.GetMaxOfSet(partial)))
-			if err := copyRanges(answer.peerID, partial.Subtract(lower)); err != nil {
-				return nil, err
-			}
-			partial = lower
-		}
-	}
-	if slices.ContainsFunc(c.clusterMap.Nodes, func(node *topologypb.Node) bool {
-		return node.Id != r.env.NodeID && !slices.ContainsFunc(answers, func(answer *probe) bool { return answer.peerID == node.Id })
-	}) {
-		return nil, nil
-	}
-	return exhausted, nil
-}
-
-// listBackfillSources returns the other reachable members, those of the shards of ranges first.
-func (c *reconciler) listBackfillSources(ranges keyspace.RangeSet) (ids []topology.NodeID) {
-	for _, part := range c.clusterMap.SplitByShard(ranges) {
-		ids = append(ids, c.listCandidates(part.Shard, false)...)
-	}
-	isListed := map[topology.NodeID]bool{}
-	return slices.DeleteFunc(append(ids, c.listCandidates(&topologypb.Shard{}, true)...), func(id topology.NodeID) (isRepeated bool) {
-		isRepeated, isListed[id] = isListed[id], true
-		return isRepeated
-	})
-}
-
 // copyBackfill stores the commits of ranges through the given version, from the oldest that source retains.
-func (r *Replica) copyBackfill(ctx context.Context, source topology.NodeID, ranges keyspace.RangeSet, through keyspace.Version) error {
-	var b backfill
-	var err error
+// b has no Journal if there are none to copy.
+func (r *Replica) copyBackfill(ctx context.Context, source topology.NodeID, ranges keyspace.RangeSet, through keyspace.Version) (b backfill, err error) {
 	for after := r.getJournalFloor(); after < through && err == nil; {
 		options := ChangeOptions{AwaitedVersion: through, MaxWait: versionTimeout, MaxBytes: r.options.TransferPageBytes}
 		page, callErr := callReadChanges(ctx, r.env.Peers.GetPeer(source), ranges, after, options)
@@ -304,7 +208,7 @@ func (r *Replica) copyBackfill(ctx context.Context, source topology.NodeID, rang
 		}
 		if b.Journal == nil {
 			if b, err = r.openBackfill(rand.Text()); err != nil {
-				return err
+				return backfill{}, err
 			}
 		}
 		block := changejournal.Block{After: after, Through: min(page.Through, through), Ranges: ranges}
@@ -312,20 +216,17 @@ func (r *Replica) copyBackfill(ctx context.Context, source topology.NodeID, rang
 		after, err = block.Through, r.appendToBackfill(ctx, b, block)
 	}
 	if b.Journal == nil {
-		return err
+		return b, err
 	}
 	if err == nil {
 		_, err = b.Sync()
 	}
 	if err != nil || b.GetThrough() != through {
-		return cmp.Or(r.removeBackfill(b), err)
+		return backfill{}, cmp.Or(r.removeBackfill(b), err)
 	}
 	b.ranges = ranges
 	b.ReleaseBuffers()
-	r.updateBackfills(func(next *backfillState) {
-		next.backfills, next.evictedThrough = append(next.backfills, b), max(next.evictedThrough, b.GetEvictedThrough())
-	})
-	return nil
+	return b, nil
 }
 
 // appendToBackfill writes block at the rate of background work. After a gap, b restarts with block.
@@ -361,7 +262,7 @@ func (r *Replica) readJournals(ctx context.Context, ranges keyspace.RangeSet, af
 	state, floor := r.backfills.Load(), r.getJournalFloor()
 	// This precedes the computation of start, which a successful reread lowers.
 	isUnreadable := r.hasUnreadableCommits(state, after)
-	start := min(r.getJournalStarts().GetMaxOfSet(ranges), errcode.From(err).OldestVersion)
+	start := min(r.getJournalStarts(ranges).GetMaxOfSet(ranges), errcode.From(err).OldestVersion)
 	if after < floor || !isUnreadable && after < min(start, state.lostGaps.GetMaxOfSet(ranges)) {
 		return page, changejournal.NewTruncatedError(ranges, after, max(start, floor))
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/data/shard/store/storetest"
+	"github.com/palisade-docs/quire/internal/rpc/transport"
 )
 
 // checkChanges compares all changes above after, read through one router, with the model.
@@ -54,6 +55,30 @@ func TestJournalMovesWithItsRanges(t *testing.T) {
 				names, err := env.FS.List(path.Join(replicaDirectory, backfillDirectory))
 				return err == nil && len(names) == 0
 			})
+		}
+	})
+}
+
+func countSentProbes() (count uint64) {
+	for _, traffic := range transport.GetTraffic().Messages {
+		if traffic.Method == "shard.Probe" && traffic.Kind == "reply" {
+			count += traffic.MessageCount
+		}
+	}
+	return count
+}
+
+func TestBackfillAsksTheSourceOfItsImportFirst(t *testing.T) {
+	const nodeCount = 20
+	runCluster(t, nodeCount, []shardSpec{newShard("", nodeCount)}, func(t *testing.T, c *testCluster) {
+		c.fillAndTruncate(50)
+		previousCount := countSentProbes()
+		c.setShards(newShard("", 1))
+		c.waitUntilConverged()
+		c.checkChanges(1, keyspace.InitialVersion)
+		// The map no longer names the source, so the import itself asks every member.
+		if count := countSentProbes() - previousCount; count >= 2*(nodeCount-1) {
+			t.Errorf("the move took %d probes, expected only one search of the %d members", count, nodeCount)
 		}
 	})
 }

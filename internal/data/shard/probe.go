@@ -119,7 +119,7 @@ func (r *Replica) handleProbe(ctx context.Context, request *shardpb.ProbeRequest
 		response.HeldRanges = topology.EncodeRangeSet(held)
 		response.AssignedRanges = topology.EncodeRangeSet(held.Intersect(r.env.View.GetState().Map.GetAssignedRanges(r.env.NodeID)))
 		response.Floor = r.ranges.Load().floors.GetMaxOfSet(held)
-		response.JournalGaps = r.getJournalGaps().Restrict(held).Append(nil)
+		response.JournalGaps = r.getJournalGaps(held).Append(nil)
 		if request.NeedsRetentions {
 			response.Retentions = r.retentions.Encode()
 		}

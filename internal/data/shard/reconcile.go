@@ -169,7 +169,7 @@ func (c *reconciler) releaseSurplusRanges(ctx context.Context) error {
 
 // getRetainedStarts maps each key to the version after which the replica can supply its journal entries.
 func (c *reconciler) getRetainedStarts() versionmap.Map {
-	return c.getJournalStarts().Raise(versionmap.New(c.getJournalFloor()))
+	return c.getJournalStarts(allKeys).Raise(versionmap.New(c.getJournalFloor()))
 }
 
 // findFillableGaps returns the keys whose gap at a peer ends above their start here, and at or below maxEnd.
@@ -210,7 +210,9 @@ func (c *reconciler) dropUnheldRanges(ctx context.Context) error {
 
 // stopTrackingUnheld reduces the tracked ranges to the held ones. The caller holds writeLock.
 func (c *reconciler) stopTrackingUnheld() {
-	c.updateRanges(func(next *rangeState) { next.tracked, next.floors = next.held, next.floors.Restrict(next.held) })
+	c.updateRanges(func(next *rangeState) {
+		next.tracked, next.floors, next.importSources = next.held, next.floors.Restrict(next.held), next.importSources.Restrict(next.held)
+	})
 	c.progress.interruptPoll()
 }
 

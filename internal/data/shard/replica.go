@@ -66,6 +66,8 @@ type rangeState struct {
 	held, tracked keyspace.RangeSet
 	// floors are at or above the store's floors before the store reclaims anything.
 	floors versionmap.Map
+	// importSources has, in place of a version, the id of the node from which this process imported each key.
+	importSources versionmap.Map
 	// dropCount rises whenever held loses a range.
 	dropCount uint64
 }
@@ -264,7 +266,7 @@ func (r *Replica) FillReport(report *topologypb.NodeReport) {
 	held = held.Subtract(r.getDamagedRanges())
 	report.HeldRanges, report.Shards = topology.EncodeRangeSet(held), r.shardReports.Load()
 	report.SurplusRangeCount = r.surplusRangeCount.Load()
-	report.JournalGapRanges = topology.EncodeRangeSet(r.getJournalGaps().GetNonzeroRanges().Subtract(r.backfills.Load().lostGaps.GetNonzeroRanges()))
+	report.JournalGapRanges = topology.EncodeRangeSet(r.getJournalGaps(allKeys).GetNonzeroRanges().Subtract(r.backfills.Load().lostGaps.GetNonzeroRanges()))
 	// Like a write that waits for space, this must not hold the log back.
 	report.IsDiskStalled = r.isWaitingForSpace.Load()
 	report.IsReplicaStuck = r.isStuck.Load() && len(held) > 0

@@ -134,7 +134,35 @@ func (m Map) Update(ranges keyspace.RangeSet, change func(keyspace.Version) keys
 
 // Restrict returns m with 0 assigned to every key outside ranges.
 func (m Map) Restrict(ranges keyspace.RangeSet) Map {
-	return m.Combine(newMask(ranges), func(version, isSelected keyspace.Version) keyspace.Version { return version * isSelected })
+	var restricted Map
+	var previous keyspace.Version
+	addStep := func(next step) {
+		if next.version != previous && next.start < keyspace.MaxBound {
+			restricted.steps, restricted.highest, previous = append(restricted.steps, next), max(restricted.highest, next.version), next.version
+		}
+	}
+	for _, keyRange := range ranges {
+		index := m.countStepsThrough(keyRange.Start)
+		if index > 0 {
+			addStep(step{keyRange.Start, m.steps[index-1].version})
+		}
+		for ; index < len(m.steps) && m.steps[index].start < keyRange.End; index++ {
+			addStep(m.steps[index])
+		}
+		addStep(step{start: keyRange.End})
+	}
+	return restricted
+}
+
+// GroupRanges returns the keys of each version but 0.
+func (m Map) GroupRanges() map[keyspace.Version]keyspace.RangeSet {
+	groups := map[keyspace.Version]keyspace.RangeSet{}
+	for index, next := range m.steps {
+		if next.version != 0 {
+			groups[next.version] = append(groups[next.version], keyspace.Range{Start: next.start, End: getFirstStart(m.steps[index+1:])})
+		}
+	}
+	return groups
 }
 
 // newMask returns an argument of Combine that is 1 in ranges.

@@ -39,6 +39,14 @@ func TestMapMatchesModel(t *testing.T) {
 					t.Fatalf("map %v differs from model %v at key %q", subject, model, key)
 				}
 			}
+			selected := keyspace.NewRangeSet(keyRange, keyspace.Range{Start: "b", End: "c"})
+			cleared := subject.Update(keyspace.RangeSet{keyspace.FullRange}.Subtract(selected), func(keyspace.Version) keyspace.Version { return 0 })
+			if restricted := subject.Restrict(selected); !restricted.Equal(cleared) || restricted.highest != cleared.highest {
+				t.Fatalf("Restrict(%v) of %v is %v, expected %v", selected, subject, restricted, cleared)
+			}
+			if expected := subject.GetRangesBelow(2).Subtract(subject.GetRangesBelow(1)); !subject.GroupRanges()[1].IsEqual(expected) {
+				t.Fatalf("GroupRanges returned %v, expected %v for version 1", subject.GroupRanges(), expected)
+			}
 			if decoded, err := Decode(subject.Append(nil)); err != nil || !decoded.Equal(subject) {
 				t.Fatalf("round trip of %v returned %v; error: %v", subject, decoded, err)
 			}
