@@ -16,6 +16,10 @@ import (
 var (
 	fleetStorageNodeCount = flag.Int("fleet-storage-nodes", 0, "run TestSimulatedFleetTraffic with this many storage nodes")
 	fleetCommitRate       = flag.Float64("fleet-rate", 4000, "commits per second in TestSimulatedFleetTraffic")
+	fleetGatewayCount     = flag.Int("fleet-gateways", 3, "gateways in TestSimulatedFleetTraffic")
+	fleetFaultTolerance   = flag.Int("fleet-fault-tolerance", 1, "fault tolerance in TestSimulatedFleetTraffic")
+	fleetOneWayDelay      = flag.Duration("fleet-delay", 600*time.Microsecond, "least one-way delay in TestSimulatedFleetTraffic")
+	fleetVoterRelayRate   = flag.Int("fleet-voter-relay-bytes", 0, "node.Config.MaxVoterRelayBytesPerSecond in TestSimulatedFleetTraffic")
 	fleetObjectCount      = flag.Int("fleet-objects", 300_000, "objects in TestSimulatedFleetTraffic")
 )
 
@@ -39,9 +43,13 @@ func TestSimulatedFleetTraffic(t *testing.T) {
 		t.Skip("needs -fleet-storage-nodes")
 	}
 	const warmup, measuredDuration = 2 * time.Second, 3 * time.Second
-	hardware := simulatedHardware{minOneWayDelay: 600 * time.Microsecond, minSyncDelay: time.Millisecond, roles: slices.Concat(
-		slices.Repeat([]string{placement.RoleVoter}, 3), slices.Repeat([]string{placement.RoleGateway}, 3), slices.Repeat([]string{placement.RoleStorage}, *fleetStorageNodeCount),
-	)}
+	hardware := simulatedHardware{
+		minOneWayDelay: *fleetOneWayDelay, minSyncDelay: time.Millisecond, faultTolerance: *fleetFaultTolerance, maxVoterRelayBytesPerSecond: *fleetVoterRelayRate,
+		roles: slices.Concat(
+			slices.Repeat([]string{placement.RoleVoter}, 2**fleetFaultTolerance+1), slices.Repeat([]string{placement.RoleGateway}, *fleetGatewayCount),
+			slices.Repeat([]string{placement.RoleStorage}, *fleetStorageNodeCount),
+		),
+	}
 	synctest.Test(t, func(t *testing.T) {
 		measured := make(chan map[string]transport.MessageTraffic, 1)
 		report := runSimulatedWorkload(t, hardware, *fleetObjectCount, func(options *workload.RunOptions) {

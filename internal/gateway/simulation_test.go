@@ -33,6 +33,8 @@ type simulatedHardware struct {
 	// roles has one element for each node.
 	roles                        []string
 	minOneWayDelay, minSyncDelay time.Duration
+	// faultTolerance is 1 unless it is set. maxVoterRelayBytesPerSecond is that of node.Config.
+	faultTolerance, maxVoterRelayBytesPerSecond int
 }
 
 var (
@@ -57,8 +59,9 @@ func runSimulatedWorkload(t *testing.T, hardware simulatedHardware, objectCount 
 		return nil
 	})
 	cluster := testcluster.Start(t, testcluster.Options{
-		NodeCount: len(hardware.roles), Seed: *simulationSeed, Init: quire.InitOptions{FaultTolerance: new(1)}, LogLevel: slog.LevelError,
+		NodeCount: len(hardware.roles), Seed: *simulationSeed, Init: quire.InitOptions{FaultTolerance: new(max(1, hardware.faultTolerance))}, LogLevel: slog.LevelError,
 		ConfigureNode: func(index int, config *node.Config) {
+			config.MaxVoterRelayBytesPerSecond = hardware.maxVoterRelayBytesPerSecond
 			// The default disk can lose power, and therefore copies a whole file at each sync.
 			config.Role, config.FS = hardware.roles[index], errorfs.Wrap(vfs.NewMem(), delaySync)
 		},

@@ -52,6 +52,8 @@ type Config struct {
 	Support release.Support
 	// IsBusy replaces heartbeat.Sender.IsBusy, if set.
 	IsBusy func() bool
+	// MaxVoterRelayBytesPerSecond replaces slicerelay.DefaultMaxVoterBytesPerSecond, if set.
+	MaxVoterRelayBytesPerSecond int
 	// PlanNextMap replaces placement.PlanNextMap, if set.
 	PlanNextMap func(placement.Input) *topologypb.ClusterMap
 }

@@ -24,10 +24,11 @@ const (
 // SliceMask has bit i set if it selects slice i.
 type SliceMask uint64
 
-// Recipient is a node that applies or relays some slices of a bundle.
+// Recipient is a node that applies or indexes some slices of a bundle.
 type Recipient struct {
-	NodeID uint64
-	Slices SliceMask
+	// ReaderID is that node, and NodeID the one to push to: the voter whose feed it follows.
+	NodeID, ReaderID uint64
+	Slices           SliceMask
 }
 
 // Slice is the input for one slice of a bundle.
@@ -247,4 +248,20 @@ func OpenWholeBundle(content []byte) (bundle []byte, hash BundleHash) {
 		return nil, hash
 	}
 	return slicer.joinSlices(slicer.presentMask), slicer.computeHash()
+}
+
+// OpenBundleCopy is OpenBundle with a result that does not retain the message around content. It returns nil if
+// content is empty or not valid.
+func OpenBundleCopy(content []byte, hash BundleHash, ranges keyspace.RangeSet) []byte {
+	if len(content) == 0 {
+		return nil
+	}
+	switch bundle, isValid := OpenBundle(content, hash, ranges); {
+	case !isValid:
+		return nil
+	case IsSliced(content):
+		return bundle
+	default:
+		return bytes.Clone(bundle)
+	}
 }

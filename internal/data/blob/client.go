@@ -18,6 +18,7 @@ import (
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/data/blob/blobpb"
+	"github.com/palisade-docs/quire/internal/data/slicerelay"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
 )
 
@@ -37,6 +38,9 @@ type repairHint struct {
 
 // Client writes and reads items in any blob group. It is safe for concurrent use.
 type Client struct {
+	// SliceRelay may be set before the first call.
+	SliceRelay *slicerelay.Service
+
 	env     environment.Environment
 	local   *Holder
 	metrics clientMetrics
@@ -152,11 +156,7 @@ func (c *Client) PutBatch(ctx context.Context, batch Batch) (object.BatchRef, er
 		lane = &c.bulkLane
 	}
 	groupID, err := c.writeItems(ctx, lane, blobpb.Kind_KIND_BATCH, items, batch.PutBytes, func(group *topologypb.BlobGroup) {
-		if c.local.wasRecentlyAskedForBundles() && len(encoded) <= maxBundleLaneBytes {
-			c.pushWholeBatch(batchID, batch, items[0].Data, group.Members)
-		} else {
-			c.pushBundles(batchID, batch, len(encoded), group.Members)
-		}
+		c.distributeBatch(batchID, batch, len(encoded), items[0].Data, group.Members)
 	})
 	if err != nil {
 		return object.BatchRef{}, err

@@ -20,6 +20,17 @@ func (h *Holder) wasRecentlyAskedForBundles() bool {
 	return h != nil && h.bundleRequestTime.Load() != nil && time.Since(*h.bundleRequestTime.Load()) < wholePushDuration
 }
 
+// distributeBatch sends the slices of batch toward their readers. stored is its compressed encoding.
+func (c *Client) distributeBatch(batchID uint64, batch Batch, batchBytes int, stored []byte, holders []topology.NodeID) {
+	switch {
+	case c.SliceRelay.TrySendBatch(batchID, batch.Bundles, batch.Recipients, time.Duration(c.bundleLane.meanLatency.Load())):
+	case c.local.wasRecentlyAskedForBundles() && batchBytes <= maxBundleLaneBytes:
+		c.pushWholeBatch(batchID, batch, stored, holders)
+	default:
+		c.pushBundles(batchID, batch, batchBytes, holders)
+	}
+}
+
 // pushWholeBatch sends encoded to the recipients of any bundle of batch.
 func (c *Client) pushWholeBatch(batchID uint64, batch Batch, encoded []byte, holders []topology.NodeID) {
 	servedIDs := append(slices.Clone(holders), c.env.NodeID)
@@ -37,9 +48,15 @@ func (c *Client) pushBundles(batchID uint64, batch Batch, batchBytes int, holder
 	var slicer object.Slicer
 	for index, recipients := range batch.Recipients[:min(len(batch.Recipients), len(batch.Bundles))] {
 		isParsed := false
-		for _, recipient := range recipients {
-			if recipient.NodeID == c.env.NodeID || slices.Contains(holders, recipient.NodeID) {
+		for position, recipient := range recipients {
+			hasSameNode := func(other object.Recipient) bool { return other.NodeID == recipient.NodeID }
+			if recipient.NodeID == c.env.NodeID || slices.Contains(holders, recipient.NodeID) || slices.ContainsFunc(recipients[:position], hasSameNode) {
 				continue
+			}
+			for _, other := range recipients[position+1:] {
+				if hasSameNode(other) {
+					recipient.Slices |= other.Slices
+				}
 			}
 			if !isParsed {
 				slicer.SetBundle(batch.Bundles[index])

@@ -28,7 +28,7 @@ const (
 )
 
 // GetBundles returns the bundles in the order of refs, as object.OpenBundle does for ranges. It tries the local
-// cache, the local log, and then the holders. The results are shared, and must not be modified.
+// caches, the local log, and then the holders. The results are shared, and must not be modified.
 //
 // It starts no read once it has maxBytes, and reads large bundles from one group at most. It reads a large
 // batch only for the first bundle. The bundles that it omits are nil. It never omits the first.
@@ -36,8 +36,9 @@ func (c *Client) GetBundles(ctx context.Context, refs []object.BundleRef, ranges
 	startTime := time.Now()
 	bundles := make([][]byte, len(refs))
 	var remainingBytes atomic.Int64
-	remainingBytes.Store(int64(maxBytes))
-	if c.local == nil || !c.local.findBundles(refs, ranges, bundles, &remainingBytes) {
+	relayedBytes, isComplete := c.SliceRelay.FindBundles(refs, ranges, bundles, maxBytes)
+	remainingBytes.Store(int64(maxBytes - relayedBytes))
+	if !isComplete && (c.local == nil || relayedBytes > 0 || !c.local.findBundles(refs, ranges, bundles, &remainingBytes)) {
 		if err := c.fetchBundles(ctx, refs, ranges, bundles, &remainingBytes, true); err != nil {
 			return nil, err
 		}
@@ -50,8 +51,9 @@ func (c *Client) GetBundles(ctx context.Context, refs []object.BundleRef, ranges
 func (c *Client) TryGetBundles(ctx context.Context, refs []object.BundleRef, ranges keyspace.RangeSet, maxBytes int) [][]byte {
 	bundles := make([][]byte, len(refs))
 	var remainingBytes atomic.Int64
-	remainingBytes.Store(int64(maxBytes))
-	if c.fetchBundles(ctx, refs, ranges, bundles, &remainingBytes, false) != nil {
+	relayedBytes, isComplete := c.SliceRelay.FindBundles(refs, ranges, bundles, maxBytes)
+	remainingBytes.Store(int64(maxBytes - relayedBytes))
+	if !isComplete && c.fetchBundles(ctx, refs, ranges, bundles, &remainingBytes, false) != nil {
 		return nil
 	}
 	return bundles

@@ -2,7 +2,6 @@ package feed
 
 import (
 	"context"
-	"slices"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
@@ -45,16 +44,6 @@ func attachBundles(ctx context.Context, response *feedpb.FetchResponse, ranges k
 // openContents replaces each Content with the result of object.OpenBundle, or with nil if it is not valid.
 func openContents(commits []Commit, ranges keyspace.RangeSet) {
 	for index, commit := range commits {
-		if commits[index].Content = nil; len(commit.Content) == 0 {
-			continue
-		}
-		switch bundle, isValid := object.OpenBundle(commit.Content, commit.Bundle.Hash, ranges); {
-		case !isValid:
-		case object.IsSliced(commit.Content):
-			commits[index].Content = bundle
-		default:
-			// The copy keeps a retained commit from retaining the whole message.
-			commits[index].Content = slices.Clone(bundle)
-		}
+		commits[index].Content = object.OpenBundleCopy(commit.Content, commit.Bundle.Hash, ranges)
 	}
 }

@@ -15,7 +15,7 @@ const maxSlicedBundleBytes = keyspace.MaxBundleBytes / 2
 // BundleEncoder encodes the bundles of a gateway. The zero value is ready, and is safe for concurrent use.
 type BundleEncoder struct{ relays relayCache }
 
-// EncodeBundle returns the bundle of mutations, and the relays of the nodes that will apply or index it. It has a slice
+// EncodeBundle returns the bundle of mutations, and the nodes that will apply or index it. It has a slice
 // for each intersection of a stripe and an index partition, unless all those nodes need all of it.
 func (e *BundleEncoder) EncodeBundle(state *topology.State, mutations []object.Mutation, fields codec.Fields) (bundle []byte, recipients []object.Recipient) {
 	// cutSlices is repeated only if there are too many intersections, and then joins adjacent ones.
@@ -36,7 +36,7 @@ func (e *BundleEncoder) cutSlices(
 	bundleSlices []object.Slice, state *topology.State, mutations []object.Mutation, joinedCount int,
 ) (_ []object.Slice, recipients []object.Recipient, isUniform bool) {
 	relays := e.relays.getRelays(state)
-	recipients, isUniform = make([]object.Recipient, 0, len(relays.voters)), true
+	recipients, isUniform = make([]object.Recipient, 0, min(len(state.Map.Nodes), 8)), true
 	readerIDs, previousIDs := make([]topology.NodeID, 0, 8), make([]topology.NodeID, 0, 8)
 	for start, end, count := 0, 0, 0; end < len(mutations); readerIDs, previousIDs, count = previousIDs[:0], readerIDs, count+1 {
 		var limits keyspace.Range
@@ -51,7 +51,7 @@ func (e *BundleEncoder) cutSlices(
 		index := len(bundleSlices) - 1
 		bundleSlices[index].Limits.End, bundleSlices[index].Mutations = limits.End, mutations[start:end]
 		for _, id := range readerIDs {
-			recipients = addRecipient(recipients, relays.FindRelay(id), 1<<index)
+			recipients = addRecipient(recipients, relays, id, 1<<index)
 		}
 	}
 	return bundleSlices, recipients, isUniform
@@ -79,14 +79,14 @@ func appendReaders(ids []topology.NodeID, clusterMap *topology.Map, key string) 
 	return slices.Compact(ids), limits
 }
 
-func addRecipient(recipients []object.Recipient, id topology.NodeID, mask object.SliceMask) []object.Recipient {
+func addRecipient(recipients []object.Recipient, relays Relays, id topology.NodeID, mask object.SliceMask) []object.Recipient {
 	for index := range recipients {
-		if recipients[index].NodeID == id {
+		if recipients[index].ReaderID == id {
 			recipients[index].Slices |= mask
 			return recipients
 		}
 	}
-	return append(recipients, object.Recipient{NodeID: id, Slices: mask})
+	return append(recipients, object.Recipient{NodeID: relays.FindRelay(id), ReaderID: id, Slices: mask})
 }
 
 // estimateBundleBytes is an upper bound for a bundle without fields or slices.

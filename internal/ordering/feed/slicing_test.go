@@ -47,7 +47,7 @@ func TestRelayOfEachReaderReceivesItsSlices(t *testing.T) {
 		for id, ranges := range rangesByReader {
 			var pushed []byte
 			for _, recipient := range recipients {
-				if recipient.NodeID == NewRelays(state).FindRelay(id) {
+				if recipient.ReaderID == id && recipient.NodeID == NewRelays(state).FindRelay(id) {
 					pushed = slicer.SelectSlices(recipient.Slices)
 				}
 			}
