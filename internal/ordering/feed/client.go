@@ -23,6 +23,10 @@ const (
 	// A fetch also asks the next voter after urgentHedgeDelay, or after catchUpHedgeDelay if it only fills a gap for which nothing waits.
 	urgentHedgeDelay  = 50 * time.Millisecond
 	catchUpHedgeDelay = time.Second
+	// A timeout causes fetches, and often a new subscription, which congested voters answer late again. So after
+	// timeoutBurstCount timeouts, a reader's further ones are timeoutSpacing apart.
+	timeoutBurstCount = 4
+	timeoutSpacing    = 400 * time.Millisecond
 	// maxWindowBytes bounds the frames that a node retains for its slowest reader.
 	maxWindowBytes = 32 << 20
 )
@@ -60,6 +64,12 @@ type reader struct {
 	// frameDeadline is the deadline of the frame that closes awaitedFrame.
 	awaitedFrame  chan struct{}
 	frameDeadline time.Time
+	// nextTimeoutTime is the earliest frameDeadline of a relay that is not yet silent.
+	nextTimeoutTime time.Time
+}
+
+func (r *reader) recordTimeout(now time.Time) {
+	r.nextTimeoutTime = now.Add(max(r.nextTimeoutTime.Sub(now), -(timeoutBurstCount-1)*timeoutSpacing) + timeoutSpacing)
 }
 
 // Client drives the subscription of a node. The shard replica reads it with ReadPage, and other readers through a Tail.
@@ -189,8 +199,12 @@ func (c *Client) waitForFrame(ctx context.Context, own *reader, request Request)
 	if c.frameArrived == nil {
 		c.frameArrived = make(chan struct{})
 	}
+	timeout := c.getFrameTimeout(own, request)
+	if !c.isSilent {
+		timeout = max(timeout, time.Until(own.nextTimeoutTime))
+	}
 	// A repeated wait for the same frame must not postpone its deadline.
-	if deadline := time.Now().Add(c.getFrameTimeout(own, request)); own.awaitedFrame != c.frameArrived || deadline.Before(own.frameDeadline) {
+	if deadline := time.Now().Add(timeout); own.awaitedFrame != c.frameArrived || deadline.Before(own.frameDeadline) {
 		own.awaitedFrame, own.frameDeadline = c.frameArrived, deadline
 	}
 	timer := time.NewTimer(time.Until(own.frameDeadline))
@@ -204,6 +218,9 @@ func (c *Client) waitForFrame(ctx context.Context, own *reader, request Request)
 	}
 	c.mutex.Lock()
 	if own.awaitedFrame == c.frameArrived && !time.Now().Before(own.frameDeadline) {
+		if !c.isSilent {
+			own.recordTimeout(time.Now())
+		}
 		c.isSilent, own.awaitedFrame = true, nil
 		return false
 	}
@@ -212,9 +229,11 @@ func (c *Client) waitForFrame(ctx context.Context, own *reader, request Request)
 
 func (c *Client) getFrameTimeout(own *reader, request Request) time.Duration {
 	switch {
-	case c.isSilent && (request.isAwaiting() || own.isDeferred):
-		// The other sources of these readers wait for a commit, so they need no pause.
+	case c.isSilent && request.isAwaiting():
+		// The fetch waits for that version, so it needs no pause.
 		return 0
+	case c.isSilent && own.isDeferred:
+		return progressInterval
 	case request.isAwaiting():
 		return awaitedTimeout
 	case len(request.PromptRanges) > 0:

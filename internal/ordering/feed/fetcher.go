@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
@@ -24,9 +25,10 @@ const (
 
 // fetcher reads from any voter what the stream has not delivered, and so finds out which relay to follow.
 type fetcher struct {
-	env    environment.Environment
-	relays relayCache
-	hedges transport.HedgePolicy
+	env        environment.Environment
+	relays     relayCache
+	lastRanges atomic.Pointer[namedRanges]
+	hedges     transport.HedgePolicy
 
 	mutex               sync.Mutex
 	substitute          topology.NodeID
@@ -55,10 +57,10 @@ func (f *fetcher) recordCurrentProbe() {
 // fetchPage asks the node's relay, and a further voter after each failure or hedgeDelay. It does not verify Content.
 func (f *fetcher) fetchPage(ctx context.Context, read Request, hedgeDelay time.Duration) (Page, error) {
 	state, after := f.env.View.GetState(), read.After
-	voters := f.orderVoters(state)
+	voters, ranges := f.orderVoters(state), f.nameRanges(read.Ranges)
 	request := &feedpb.FetchRequest{
 		// The next version serves every waiter, since the page ends at the voter's newest.
-		Ranges: topology.EncodeRangeSet(read.Ranges), After: after, AwaitedVersion: min(read.AwaitedVersion, after+1),
+		After: after, AwaitedVersion: min(read.AwaitedVersion, after+1),
 		NeedsBundles: voters[0] != f.env.NodeID,
 	}
 	type answer struct {
@@ -66,8 +68,7 @@ func (f *fetcher) fetchPage(ctx context.Context, read Request, hedgeDelay time.D
 		voterIndex int
 	}
 	result, err := transport.HedgeWithPolicy(ctx, &f.hedges, len(voters), hedgeDelay, func(ctx context.Context, index int) (answer, error) {
-		defer f.env.Peers.GetPeer(voters[index]).WatchSilence(ctx, nil).Stop()
-		response, err := fetchMethod.Call(ctx, f.env.Peers.GetPeer(voters[index]), request)
+		response, err := f.callVoter(ctx, voters[index], request, ranges)
 		if err == nil && response.Through <= after && after < state.Watermarks.Version {
 			err = errcode.New(errcode.Unavailable, "voter %d has not reached version %d", voters[index], state.Watermarks.Version)
 		}

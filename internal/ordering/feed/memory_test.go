@@ -30,7 +30,7 @@ func sumRetainedSpanBytes(server *Server) (byteCount int) {
 
 func countCommitsOfKey(t *testing.T, server *Server, log testLog, key string, after keyspace.Version) int {
 	ranges := topology.EncodeRangeSet(keyspace.NewRangeSet(keyspace.NewPrefixRange(key)))
-	response, err := server.poll(t.Context(), &feedpb.FetchRequest{Ranges: ranges, After: after, AwaitedVersion: after + 1}, log)
+	response, err := server.poll(t.Context(), &feedpb.FetchRequest{Ranges: ranges, After: after, AwaitedVersion: after + 1}, topology.DecodeRangeSet(ranges), log)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -32,14 +32,14 @@ func TestLaggingPollsShareBoundedReloads(t *testing.T) {
 
 	abandoned, cancel := context.WithCancel(t.Context())
 	cancel()
-	if _, err := server.poll(abandoned, request, log); err == nil || log.readCount != 0 {
+	if _, err := server.poll(abandoned, request, topology.DecodeRangeSet(ranges), log); err == nil || log.readCount != 0 {
 		t.Errorf("an abandoned poll returned %v after %d reads, expected an error and no read", err, log.readCount)
 	}
-	if response, err := server.poll(t.Context(), request, log); err != nil || response.Through != keyspace.InitialVersion+maxPageReloads {
+	if response, err := server.poll(t.Context(), request, topology.DecodeRangeSet(ranges), log); err != nil || response.Through != keyspace.InitialVersion+maxPageReloads {
 		t.Errorf("the first poll returned %v and %v, expected a page of %d entries", response, err, maxPageReloads)
 	}
 	for range 10 {
-		if _, err := server.poll(t.Context(), request, log); err != nil {
+		if _, err := server.poll(t.Context(), request, topology.DecodeRangeSet(ranges), log); err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -10,7 +10,6 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/heapsize"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
-	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/ordering/certifier"
 	"github.com/palisade-docs/quire/internal/ordering/feed/feedpb"
 	"github.com/palisade-docs/quire/internal/ordering/recency"
@@ -169,21 +168,25 @@ func (s *Server) SummarizeWrites(after, through keyspace.Version) (summary []byt
 
 // Serve answers fetches on server, and reads entries that have left memory from log.
 func (s *Server) Serve(server *transport.Server, log Log, findBundles BundleCache) {
+	var registry rangeRegistry
 	fetchMethod.Handle(server, func(ctx context.Context, request *feedpb.FetchRequest) (*feedpb.FetchResponse, error) {
-		response, err := s.poll(ctx, request, log)
+		ranges, isKnown := registry.resolveRanges(request)
+		if !isKnown {
+			return &feedpb.FetchResponse{NeedsRanges: true}, nil
+		}
+		response, err := s.poll(ctx, request, ranges, log)
 		// A voter that is behind the caller repeats the caller's version, of which it knows nothing.
 		if err == nil && response.Through > request.After {
 			response.Term, response.LogIndex = log.GetCommitPosition()
 		}
 		if err == nil && request.NeedsBundles {
-			err = attachBundles(ctx, response, topology.DecodeRangeSet(request.Ranges), findBundles)
+			err = attachBundles(ctx, response, ranges, findBundles)
 		}
 		return response, err
 	})
 }
 
-func (s *Server) poll(ctx context.Context, request *feedpb.FetchRequest, log EntryReader) (*feedpb.FetchResponse, error) {
-	ranges := topology.DecodeRangeSet(request.Ranges)
+func (s *Server) poll(ctx context.Context, request *feedpb.FetchRequest, ranges keyspace.RangeSet, log EntryReader) (*feedpb.FetchResponse, error) {
 	response := &feedpb.FetchResponse{Through: request.After}
 	timeout := time.After(fetchTimeout)
 	for {

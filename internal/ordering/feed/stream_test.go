@@ -261,8 +261,11 @@ func TestTailContinuesAcrossAChangeOfRelay(t *testing.T) {
 		if !isAvailable || len(page.Commits) != 1 || string(page.Commits[0].Content) != heldBundle {
 			t.Errorf("the tail returned %+v and %v, expected commit 2 with its bundle", page, isAvailable)
 		}
-		if page, isAvailable := f.client.NewTail().ReadPage(t.Context(), subscribedRanges, 1, maxAttachedBytes); isAvailable {
-			t.Errorf("a new tail returned %+v from below the stream", page)
+		for _, conflictFloor := range []uint64{1, 2} {
+			f.cluster.SetWatermarks(&topologypb.Watermarks{LogIndex: 100 + conflictFloor, Version: 2, ConflictFloor: conflictFloor})
+			if page, isAvailable := f.client.NewTail().ReadPage(t.Context(), subscribedRanges, 1, maxAttachedBytes); isAvailable != (conflictFloor == 1) || isAvailable && len(page.Commits) != 1 {
+				t.Errorf("at conflict floor %d, a new tail returned %+v and %v from below the stream", conflictFloor, page, isAvailable)
+			}
 		}
 	})
 }

@@ -63,6 +63,8 @@ type subscription struct {
 	start, through keyspace.Version
 	windowBytes    int
 
+	// filterInterval is the time after which unconfirmed filters are sent again. It grows, since they are large.
+	filterInterval time.Duration
 	// isIdle is set if the next frame may take keepaliveInterval.
 	isIdle bool
 
@@ -113,7 +115,7 @@ func (s *subscription) updateFilters(own *cursor, ranges keyspace.RangeSet, now 
 		s.cursors = append(s.cursors, own)
 	}
 	if isChanged || isNew || !own.ranges.IsEqual(ranges) {
-		s.generation, s.filterTime = s.generation+1, time.Time{}
+		s.generation, s.filterInterval = s.generation+1, 0
 		if isNew || len(ranges.Subtract(own.ranges)) > 0 {
 			own.generation, own.start = s.generation, s.through
 		}
@@ -131,7 +133,7 @@ func (s *subscription) moveCursor(own *cursor, read Request, source streamSource
 	s.updateFilters(own, read.Ranges, now)
 	s.trimWindow()
 
-	needsFilters := s.confirmedGeneration != s.generation && now.Sub(s.filterTime) >= progressInterval
+	needsFilters := s.confirmedGeneration != s.generation && now.Sub(s.filterTime) >= s.filterInterval
 	isDue := needsFilters || now.Sub(s.requestTime) >= renewalInterval || s.unrenewedBytes >= renewalBytes || read.IsEager && !s.isEager ||
 		read.AwaitedVersion > max(s.through, read.After, s.awaitedVersion) || len(read.PromptRanges.Subtract(s.promptRanges)) > 0
 	if !isDue {
@@ -146,7 +148,7 @@ func (s *subscription) moveCursor(own *cursor, read Request, source streamSource
 		NodeId: s.nodeID, SubscriptionId: s.id, AwaitedVersion: s.awaitedVersion, PromptRanges: topology.EncodeRangeSet(s.promptRanges), IsEager: s.isEager,
 	}
 	if needsFilters {
-		s.filterTime = now
+		s.filterTime, s.filterInterval = now, min(max(progressInterval, 4*s.filterInterval), renewalInterval)
 		s.setFilters(request)
 	}
 	return request

@@ -8,8 +8,12 @@ import (
 	"github.com/palisade-docs/quire/internal/base/object"
 )
 
-// repairTimeout bounds each call by which a Tail completes the stream.
-const repairTimeout = 500 * time.Millisecond
+const (
+	// repairTimeout bounds each call by which a Tail completes the stream.
+	repairTimeout = 2 * time.Second
+	// maxFetchedLag is the number of commits from which a reader that has not followed the stream needs its other source.
+	maxFetchedLag = 100_000
+)
 
 // BundleSource is blob.Client.TryGetBundles.
 type BundleSource func(ctx context.Context, refs []object.BundleRef, ranges keyspace.RangeSet, maxBytes int) [][]byte
@@ -26,15 +30,16 @@ type Tail struct {
 
 // NewTail returns a Tail for one goroutine.
 func (c *Client) NewTail() *Tail {
-	return &Tail{client: c, reader: reader{cursor: cursor{isDeferred: true}}}
+	return &Tail{client: c, reader: reader{cursor: cursor{isDeferred: true}}, historyID: c.env.View.GetState().Map.GetIndexDropID()}
 }
 
 // ReadPage returns about maxBytes at most of the commits above after that write into ranges. It waits like Client.ReadPage.
 func (t *Tail) ReadPage(ctx context.Context, ranges keyspace.RangeSet, after keyspace.Version, maxBytes int) (page Page, isAvailable bool) {
 	request, state := Request{Ranges: ranges, After: after}, t.client.env.View.GetState()
-	wasReading := after == t.through && t.historyID == state.Map.GetIndexDropID() && time.Since(t.reader.readTime) < subscriptionTimeout
+	wasReading := after == t.through && time.Since(t.reader.readTime) < subscriptionTimeout
+	isRecent := after >= state.Watermarks.ConflictFloor && after+maxFetchedLag >= state.Watermarks.Version
 	page, result := t.client.readStream(ctx, &t.reader, request, maxBytes)
-	if isAvailable = result == resultPage; !isAvailable && wasReading {
+	if isAvailable = result == resultPage; !isAvailable && (wasReading || isRecent) {
 		page, isAvailable = t.fetchPage(ctx, request, result)
 	}
 	if !isAvailable {
@@ -48,8 +53,10 @@ func (t *Tail) ReadPage(ctx context.Context, ranges keyspace.RangeSet, after key
 func (t *Tail) fetchPage(ctx context.Context, request Request, result streamResult) (page Page, isAvailable bool) {
 	ctx, cancel := context.WithTimeout(ctx, repairTimeout)
 	defer cancel()
-	page, err := t.client.fetcher.fetchPage(ctx, request, getHedgeDelay(request, result))
-	return t.client.finishPage(page, request), err == nil && page.Through > request.After && t.historyID == t.client.env.View.GetState().Map.GetIndexDropID()
+	page, err := t.client.fetcher.fetchPage(ctx, request, max(getHedgeDelay(request, result), overdueTimeout))
+	// An empty page must follow a wait, as a failure of the stream does.
+	isAvailable = err == nil && (page.Through > request.After || result == resultFailure)
+	return t.client.finishPage(page, request), isAvailable && t.historyID == t.client.env.View.GetState().Map.GetIndexDropID()
 }
 
 func (t *Tail) fetchMissingBundles(ctx context.Context, commits []Commit, ranges keyspace.RangeSet, maxBytes int) {

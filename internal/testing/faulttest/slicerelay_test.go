@@ -3,7 +3,6 @@ package faulttest
 import (
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/palisade-docs/quire/internal/cluster/placement"
 	"github.com/palisade-docs/quire/internal/node"

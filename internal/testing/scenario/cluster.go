@@ -43,7 +43,7 @@ func StartCluster(t *testing.T, diskBytes int64, options testcluster.Options) *C
 		config.FS = c.GetDisk(index).mount(config.FS)
 		config.Logger = slog.New(slog.NewMultiHandler(config.Logger.Handler(), slog.NewTextHandler(c.GetLog(index), &slog.HandlerOptions{Level: slog.LevelWarn})))
 	}
-	if options.NodeCount > 9 {
+	if options.NodeCount > 9 && options.Init.FaultTolerance == nil {
 		options.Init.FaultTolerance = new(2)
 	}
 	options.HasInitialGap = true

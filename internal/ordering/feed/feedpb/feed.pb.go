@@ -29,8 +29,11 @@ type FetchRequest struct {
 	// If above `after`, the voter delays an empty page until it has decided this version, or a timeout.
 	AwaitedVersion uint64 `protobuf:"varint,3,opt,name=awaited_version,json=awaitedVersion,proto3" json:"awaited_version,omitempty"`
 	NeedsBundles   bool   `protobuf:"varint,5,opt,name=needs_bundles,json=needsBundles,proto3" json:"needs_bundles,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Unless ranges_id is 0, the voter retains ranges under these two, and a request without ranges refers to them.
+	NodeId        uint64 `protobuf:"varint,6,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	RangesId      uint64 `protobuf:"fixed64,7,opt,name=ranges_id,json=rangesId,proto3" json:"ranges_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FetchRequest) Reset() {
@@ -91,6 +94,20 @@ func (x *FetchRequest) GetNeedsBundles() bool {
 	return false
 }
 
+func (x *FetchRequest) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *FetchRequest) GetRangesId() uint64 {
+	if x != nil {
+		return x.RangesId
+	}
+	return 0
+}
+
 type FetchResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Packed; see appendCommit.
@@ -102,7 +119,9 @@ type FetchResponse struct {
 	Term     uint64 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
 	LogIndex uint64 `protobuf:"varint,5,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
 	// The unverified bundles of the first commits. One that the voter lacks is empty.
-	Bundles       [][]byte `protobuf:"bytes,6,rep,name=bundles,proto3" json:"bundles,omitempty"`
+	Bundles [][]byte `protobuf:"bytes,6,rep,name=bundles,proto3" json:"bundles,omitempty"`
+	// The voter does not know ranges_id. No other field is set.
+	NeedsRanges   bool `protobuf:"varint,7,opt,name=needs_ranges,json=needsRanges,proto3" json:"needs_ranges,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -177,6 +196,13 @@ func (x *FetchResponse) GetBundles() [][]byte {
 		return x.Bundles
 	}
 	return nil
+}
+
+func (x *FetchResponse) GetNeedsRanges() bool {
+	if x != nil {
+		return x.NeedsRanges
+	}
+	return false
 }
 
 // Filter selects the commits for one reader of a subscription.
@@ -482,19 +508,22 @@ var File_internal_ordering_feed_feedpb_feed_proto protoreflect.FileDescriptor
 
 const file_internal_ordering_feed_feedpb_feed_proto_rawDesc = "" +
 	"\n" +
-	"(internal/ordering/feed/feedpb/feed.proto\x12\x13quire.internal.feed\x1a3internal/cluster/topology/topologypb/topology.proto\"\xad\x01\n" +
+	"(internal/ordering/feed/feedpb/feed.proto\x12\x13quire.internal.feed\x1a3internal/cluster/topology/topologypb/topology.proto\"\xe3\x01\n" +
 	"\fFetchRequest\x129\n" +
 	"\x06ranges\x18\x01 \x03(\v2!.quire.internal.topology.KeyRangeR\x06ranges\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12'\n" +
 	"\x0fawaited_version\x18\x03 \x01(\x04R\x0eawaitedVersion\x12#\n" +
-	"\rneeds_bundles\x18\x05 \x01(\bR\fneedsBundles\"\xb1\x01\n" +
+	"\rneeds_bundles\x18\x05 \x01(\bR\fneedsBundles\x12\x17\n" +
+	"\anode_id\x18\x06 \x01(\x04R\x06nodeId\x12\x1b\n" +
+	"\tranges_id\x18\a \x01(\x06R\brangesId\"\xd4\x01\n" +
 	"\rFetchResponse\x12\x18\n" +
 	"\acommits\x18\x01 \x01(\fR\acommits\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x12!\n" +
 	"\fis_truncated\x18\x03 \x01(\bR\visTruncated\x12\x12\n" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x1b\n" +
 	"\tlog_index\x18\x05 \x01(\x04R\blogIndex\x12\x18\n" +
-	"\abundles\x18\x06 \x03(\fR\abundles\"d\n" +
+	"\abundles\x18\x06 \x03(\fR\abundles\x12!\n" +
+	"\fneeds_ranges\x18\a \x01(\bR\vneedsRanges\"d\n" +
 	"\x06Filter\x129\n" +
 	"\x06ranges\x18\x01 \x03(\v2!.quire.internal.topology.KeyRangeR\x06ranges\x12\x1f\n" +
 	"\vis_deferred\x18\x02 \x01(\bR\n" +
