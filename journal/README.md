@@ -30,7 +30,7 @@ Figures here are history, taken at the commit that added them. The current ones 
 - [The new commit path on 59 machines](medium-cluster.md)
 - [A spare bundle holder](spare-bundle-holder.md)
 - [Bundles travel with the feed](feed-relay.md)
-- [One pushed stream for each node](feed-stream.md), and [slices of bundles](bundle-slices.md)
+- [One pushed stream for each node](feed-stream.md), [slices of bundles](bundle-slices.md), and [their relays on gateways](slice-relays.md)
 - [Costs of applying a commit](apply-costs.md)
 - [A journal that refers to the bundle log](shared-bundles.md)
 - [Disk bytes of a commit](disk-bytes.md)
@@ -108,7 +108,7 @@ Figures here are history, taken at the commit that added them. The current ones 
 - [Growth moves stored bytes](byte-balance.md)
 - [Replacing the cluster key without downtime](key-rotation.md)
 - [Placement and repair](placement.md)
-- [Stripes: a tenant is spread before it is hot](stripes.md)
+- [Stripes: a tenant is spread before it is hot](stripes.md), and [what a bulk load costs on hundreds of nodes](control-traffic.md)
 - [Detecting a node that is slow but alive](slow-nodes.md)
 - [When every node is slow](uniform-slowness.md)
 - [Full, stalled and damaged disks](disk-faults.md)

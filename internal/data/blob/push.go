@@ -97,18 +97,23 @@ func (h *Holder) FindCachedBundles(refs []object.BundleRef) [][]byte {
 		h.cache.relayLimitBytes.Store(min(h.env.GetMemoryBytes()/relayMemoryDivisor, maxRelayCacheBytes))
 	}
 	bundles := make([][]byte, len(refs))
-	var reader batchReader
-	retainedBytes := 0
+	// The leader interleaves the records of several batches, and a new reader would scan its batch from the start.
+	readers, retainedBytes := map[uint64]*batchReader{}, 0
+	var reader *batchReader
 	for index, ref := range refs {
 		if index == 0 || ref.Batch != refs[index-1].Batch {
-			if retainedBytes += len(reader.body); retainedBytes >= maxRelayedBatchBytes {
+			reader = readers[ref.Batch.BatchID]
+		}
+		if reader == nil {
+			if retainedBytes >= maxRelayedBatchBytes {
 				break
 			}
 			// The reader of an absent or malformed batch finds nothing.
-			reader = batchReader{}
+			reader = &batchReader{}
 			if batch, _ := h.cache.findBatch(ref.Batch.BatchID); batch != nil {
-				reader, _ = h.cache.openBatch(ref.Batch.BatchID, batch)
+				*reader, _ = h.cache.openBatch(ref.Batch.BatchID, batch)
 			}
+			readers[ref.Batch.BatchID], retainedBytes = reader, retainedBytes+len(reader.body)
 		}
 		bundles[index] = reader.findBundle(ref.Index)
 	}

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/palisade-docs/quire/internal/base/heapsize"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/cluster/environment"
@@ -95,7 +97,7 @@ type Client struct {
 // NewClient returns the only Client of the node of env.
 func NewClient(env environment.Environment, tryGetBundles BundleSource) *Client {
 	c := &Client{
-		env: env, fetcher: fetcher{env: env}, tryGetBundles: tryGetBundles,
+		env: env, fetcher: fetcher{env: env, substitutionLimiter: rate.NewLimiter(rate.Every(substitutionSpacing), substitutionBurstCount)}, tryGetBundles: tryGetBundles,
 		// The random id excludes the frames for an earlier process. Its increments cannot reach 0.
 		subscription: subscription{nodeID: env.NodeID, id: rand.Uint64() >> 1, maxWindowBytes: heapsize.LimitCacheBytes(maxWindowBytes)},
 	}

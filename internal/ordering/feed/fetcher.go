@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/cluster/environment"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
@@ -21,6 +23,10 @@ const (
 	// substitution, or repeatedProbeCount if it began within substituteDuration of the previous one.
 	currentProbeCount  = 3
 	repeatedProbeCount = 12
+	// Each change of relay sends all of the node's ranges, and empties its window. If all voters are congested, the
+	// fastest is a random one, so the changes are limited.
+	substitutionBurstCount = 3
+	substitutionSpacing    = 2 * time.Second
 )
 
 // fetcher reads from any voter what the stream has not delivered, and so finds out which relay to follow.
@@ -34,11 +40,15 @@ type fetcher struct {
 	substitute          topology.NodeID
 	substituteUntil     time.Time
 	remainingProbeCount int
+	substitutionLimiter *rate.Limiter
 }
 
 func (f *fetcher) beginSubstitution(id topology.NodeID) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	if !f.substitutionLimiter.Allow() {
+		return
+	}
 	if f.remainingProbeCount = currentProbeCount; time.Now().Before(f.substituteUntil) {
 		f.remainingProbeCount = repeatedProbeCount
 	}

@@ -16,7 +16,7 @@ func TestReplicasAdvanceWithoutTheirSliceRelay(t *testing.T) {
 	options := scenario.Options{NodeCount: len(roles), Seed: 1, FaultTolerance: new(1), IsLight: true, ConfigureNode: func(index int, config *node.Config) {
 		config.Role, config.MaxVoterRelayBytesPerSecond = roles[index], 1
 	}}
-	scenario.Run(t, options, func(t *testing.T, f *scenario.Fixture) {
+	scenario.Run(t, options, func(_ *testing.T, f *scenario.Fixture) {
 		client, storageNodes := f.ConnectClient(relay+1), []int{7, 8, 9, 10}
 		countBundles := func() (relayedCount, fetchedCount float64) {
 			return f.SumMetric("quire_slicerelay_bundles_total", storageNodes...), f.SumMetric("quire_blob_fetched_bundles_total", storageNodes...)

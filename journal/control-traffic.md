@@ -1,0 +1,41 @@
+# What a bulk load costs on hundreds of nodes
+
+**Question.** [Stripes](stripes.md) had run on 59 machines. What grows with the nodes or the stripes, and would stop a load of 60 million objects on 300?
+
+Two clusters of processes on one machine answered it. Both had f = 2, `--max-shard-bytes 1048576` and partitions of about 50,000 objects, so that a few million objects
+make as many stripes for each node as 60 million do. One had 282 nodes for 50 s. The other had 105 on five cores that other work also used. That starved it, which showed a collapse.
+
+## Costs of change
+
+| Cause | Change | Before | After |
+|---|---|---|---|
+| A node's held ranges change with every heartbeat, and went whole to five voters | The symmetric difference from what that voter has confirmed | 4.4 KB per heartbeat | 0.42 KB |
+| Most stripe segments change each second, so a difference was most of the map, also in the log | A patch of the replaced segments' stripes | 18.8 KB per fetch; 111 KB on 282 nodes | 5.5 KB |
+| A new replica looked for its range's journal on all members, one after another, since the map no longer names the old replicas. Those kept the range, and probed, meanwhile | It asks the source of its import, four at a time. Searches of all members are rare | 5.7 probes per export; 9.1 on 282 nodes | 4.3 |
+| Each probe sorted the node's stripes and visited its backfills, under the lock that commits need: 19% of the CPU on 282 nodes | A cache, and work for the asked ranges only | | |
+| A relay searched its index for every range of a node at each change: 13% of a voter's CPU, on the routing goroutine | Only for the ranges that differ | | |
+| `quire-bench load` wrote the tenants in order, so all generators began on one shard and one builder | A random order of its tasks. The largest tenant then gets 9% of the writes | Largest stripe 1.5 MB after 94 s; 23 MB on 282 nodes | 0.1 MB after 115 s |
+
+Figures are from one run each of 400 s on 105 nodes, with all changes together. Neither run finished its load: the old one made 4,975 of the commits, and the new one 4,589
+at a higher load average. So they compare counts, and not speed.
+
+## A congested feed multiplied its own load
+
+A frame that was 50 ms late made a replica fetch from all five voters, each time with all its ranges. The fastest became its relay, and got those ranges again every 50 ms.
+Builders gave up after 500 ms, and polled the journals of every node. In 10 s near the end of the old run, that was 70% of the bytes, and almost nothing committed.
+
+| Change | Before | After |
+|---|---|---|
+| A voter retains a node's ranges under an id | 2,918 MB of fetch requests | 394 MB |
+| A builder within the conflict window asks a voter, also after a split, and waits 2 s for it | 1,767,000 journal reads | 43,000 |
+| After four timeouts, further ones are 400 ms apart. Filters are repeated with a backoff | 2,250 MB of subscriptions | 1,111 MB |
+| | 164,000 fetches | 254,000 |
+
+The last two rows led to two more limits: the hedge delay follows the duration of the last fetch, and after three changes of relay a node makes one in 2 s.
+A single failure is handled as fast as before.
+
+## Left as it is
+
+- Every node writes the whole map twice at each change. The controller already limits that to 2 MiB of map a second, and a steady cluster changes a few times a minute.
+- A builder's round calls at most about 110 of 265 holders, three times a second, whatever the rate. By arithmetic that is an eighth of a core on each node. On 59 machines at 44,000/s it was 0.12 messages per commit.
+- A collection cycle makes one sweep task for each million chunks, and each calls every node once: 16,000 calls for 60 million objects.
