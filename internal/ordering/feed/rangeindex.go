@@ -75,7 +75,7 @@ func (r *rangeIndex) mergeEqualSegments() {
 	var segments [][]*route
 	var previous []*route
 	for index, routes := range r.segments {
-		if !slices.Equal(routes, previous) {
+		if len(routes) != len(previous) || slices.ContainsFunc(routes, func(next *route) bool { return !slices.Contains(previous, next) }) {
 			bounds, segments, previous = append(bounds, r.bounds[index]), append(segments, routes), routes
 		}
 	}
