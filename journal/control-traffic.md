@@ -31,7 +31,7 @@ Builders gave up after 500 ms, and polled the journals of every node. In 10 s ne
 | After four timeouts, further ones are 400 ms apart. Filters are repeated with a backoff | 2,250 MB of subscriptions | 1,111 MB |
 | | 164,000 fetches | 254,000 |
 
-The last two rows led to two more limits: the hedge delay follows the duration of the last fetch, and after three changes of relay a node makes one in 2 s.
+The last two rows led to one more limit: after three changes of relay, a node makes one in 2 s. [Hedge delays](uniform-slowness.md) also follow the latency now.
 A single failure is handled as fast as before.
 
 ## Left as it is
