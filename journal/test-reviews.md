@@ -437,5 +437,6 @@ follow an API, or only add cases. No seed, timeout, bound or workload size of a 
 | Moves to one node, which had risen from 4 shards to 128 stripes | `checkIncomingBytes`, in every step of the model | With shards of 1 MiB a node copied 16 MiB at once. The bound is again the bytes of two shards |
 | The token limit; the key of an old token | `tokenregistry/service_test.go` | Held. They call the service over the peer RPC, with a prefilled table instead of 200,000 commits |
 | Gaps of the feed's stream | `recordFilter` | The model had accepted any gap that a cursor claimed. It now computes their bound, and has the smallest windows again. Held |
-| Crash cases of the log; a slow commit on a new connection | Each mode runs in full | Held |
-| Five files that could use the wall clock | `TestNoDecisionUsesTheWallClock` | Only seven named declarations may, which report stored times or choose a phase |
+| Crash cases of the log | Each mode runs in full | Held |
+| A slow commit on a new connection | Both kinds of connection run | With the former timing it failed 5 of 20 runs: the delay included the dial, so the delete came within the stall threshold, where either order is allowed. It now counts from the request |
+| Five files that could use the wall clock | `TestNoDecisionUsesTheWallClock` | Only named declarations may, which report stored times or choose a phase |

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptrace"
 	"strings"
 	"sync"
 	"testing"
@@ -393,10 +394,14 @@ func checkSlowCommitBesideDeletes(t *testing.T, hasOpenConnection bool) {
 				f.expectStatus(http.StatusOK, http.MethodGet, objects+"acme/a", "")
 			}
 			f.cluster.Network.SetSendDelay(f.cluster.GetAddress(0), 200*time.Millisecond)
-			statuses := make(chan int, 1)
+			statuses, connected := make(chan int, 1), make(chan struct{})
+			request := f.newWriteRequest(http.MethodPost, `{"writes": [{"put": {"key": "acme/team/a"}}, {"put": {"key": "acme/team/b"}}]}`)
+			trace := &httptrace.ClientTrace{WroteHeaders: sync.OnceFunc(func() { close(connected) })}
 			go func() {
-				statuses <- f.sendRequest(f.newWriteRequest(http.MethodPost, `{"writes": [{"put": {"key": "acme/team/a"}}, {"put": {"key": "acme/team/b"}}]}`)).status
+				statuses <- f.sendRequest(request.WithContext(httptrace.WithClientTrace(request.Context(), trace))).status
 			}()
+			// The stall threshold counts from the request's arrival, which follows the dial over the slow link.
+			<-connected
 			isDeleted, deleteTime := false, time.Now().Add(delay)
 			for ; len(statuses) == 0; time.Sleep(30 * time.Millisecond) {
 				// A transaction that has its snapshot takes no lease.
