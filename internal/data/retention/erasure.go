@@ -2,6 +2,7 @@ package retention
 
 import (
 	"cmp"
+	"hash/crc32"
 	"slices"
 	"strings"
 	"sync"
@@ -55,6 +56,28 @@ type erasureSet struct {
 	countByVersion map[keyspace.Version]int
 	bytesByTenant  map[string]uint64
 	memoryBytes    atomic.Uint64
+	// changeCount counts the additions and removals, and tenantChangeCounts the same by a hash of the tenant.
+	changeCount        atomic.Uint64
+	tenantChangeCounts [1024]atomic.Uint64
+}
+
+func (s *erasureSet) getTenantChangeCount(key string) *atomic.Uint64 {
+	// The name of an erasure has only the start of a long key.
+	const maxHashedBytes = 64
+	return &s.tenantChangeCounts[crc32.ChecksumIEEE([]byte(getTenant(key[:min(len(key), maxHashedBytes)])))%uint32(len(s.tenantChangeCounts))]
+}
+
+func (s *erasureSet) recordChange(erasure keyspace.Erasure) {
+	s.changeCount.Add(1)
+	s.getTenantChangeCount(erasure.Name).Add(1)
+}
+
+// countChanges returns a number that rises with each erasure in keyRange.
+func (s *erasureSet) countChanges(keyRange keyspace.Range) uint64 {
+	if keyspace.NewPrefixRange(getTenant(keyRange.Start) + "/").Covers(keyRange) {
+		return s.getTenantChangeCount(keyRange.Start).Load()
+	}
+	return s.changeCount.Load()
 }
 
 func (s *erasureSet) addErasure(erasure keyspace.Erasure, commitTimeMs uint64) {
@@ -71,6 +94,7 @@ func (s *erasureSet) addErasure(erasure keyspace.Erasure, commitTimeMs uint64) {
 	s.countByVersion[erasure.Version]++
 	s.bytesByTenant[getTenant(erasure.Name)] += CountErasureBytes(erasure.Name)
 	s.memoryBytes.Add(CountErasureBytes(erasure.Name))
+	s.recordChange(erasure)
 }
 
 func (s *erasureSet) removeErasures(shouldRemove func(keyspace.Erasure, erasureState) bool) {
@@ -81,6 +105,7 @@ func (s *erasureSet) removeErasures(shouldRemove func(keyspace.Erasure, erasureS
 			continue
 		}
 		delete(s.states, erasure)
+		s.recordChange(erasure)
 		if s.countByVersion[erasure.Version]--; s.countByVersion[erasure.Version] == 0 {
 			delete(s.countByVersion, erasure.Version)
 		}

@@ -111,7 +111,7 @@ func (m *model) applyRandomCommit() {
 }
 
 func encodeVersionDescriptor(version keyspace.Version) []byte {
-	return (&object.Descriptor{WriteTimeMs: version}).Append(nil)
+	return (&object.Descriptor{Size: version, WriteTimeMs: version}).Append(nil)
 }
 
 func (m *model) sweepRows() {
