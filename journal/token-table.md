@@ -42,4 +42,6 @@ Two clusters of three processes, probed alternately on a machine with a load ave
 
 `BenchmarkCreateAndRevoke` took 150 us at 100 tokens and 143 us at 100,000. 64 clients created 100,000 in 29 and 40 s, and listing them took 0.5 s.
 
-Open: each certifier checkpoint writes the whole table, in the background. A file of its own, written only after a change, would end that.
+Each certifier checkpoint at first wrote the whole table: 8.6 MB and 30 ms of encoding for 100,000 tokens, every 5 s under load, beside the Raft log (`BenchmarkTokenCheckpoint`).
+A file that is rewritten after each change would gain nothing where tokens expire all the time. So a checkpoint stores its difference to a file, which is replaced once that
+exceeds 1/32 of the rows. An unchanged table now costs a file name, and 14 ms in the background to walk it. Snapshots still carry the whole table.

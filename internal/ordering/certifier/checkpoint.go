@@ -105,6 +105,9 @@ type checkpointer struct {
 	// mutex guards latest. The runs that latest names exist while it is held.
 	mutex  sync.Mutex
 	latest *certifierpb.Checkpoint
+
+	// Only the writer of a checkpoint uses tokenFile.
+	tokenFile tokenFile
 }
 
 func newCheckpointer(config Config, outcomes *outcomestore.Store, metrics *metrics, fail func(error)) *checkpointer {
@@ -136,11 +139,27 @@ func (c *checkpointer) start(chosen candidate, table *outcomestore.Table, checkp
 // commit makes checkpoint with runs the durable state.
 func (c *checkpointer) commit(index uint64, checkpoint *certifierpb.Checkpoint, runs []*certifierpb.OutcomeRun) error {
 	checkpoint.OutcomeRuns = runs
-	if err := writeCheckpointFile(c.config, checkpoint); err != nil {
+	if err := c.writeFiles(checkpoint); err != nil {
 		return err
 	}
 	c.publish(index, checkpoint)
 	return nil
+}
+
+// writeFiles modifies checkpoint until it returns.
+func (c *checkpointer) writeFiles(checkpoint *certifierpb.Checkpoint) (err error) {
+	previousName := c.tokenFile.name
+	if tokens := checkpoint.Tokens; tokens != nil {
+		defer func() { checkpoint.Tokens, checkpoint.TokenDelta = tokens, nil }()
+		if checkpoint.TokenDelta, err = c.tokenFile.storeTable(c.config, tokens); err != nil {
+			return err
+		}
+		checkpoint.Tokens = nil
+	}
+	if err := writeCheckpointFile(c.config, checkpoint); err != nil || c.tokenFile.name == previousName {
+		return err
+	}
+	return c.tokenFile.removeOtherFiles(c.config)
 }
 
 func (c *checkpointer) publish(index uint64, checkpoint *certifierpb.Checkpoint) {

@@ -90,6 +90,10 @@ func Open(config Config) (*Machine, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open certifier in %s: %w", config.Directory, err)
 	}
+	storedTokens, err := loadTokenFile(config, checkpoint)
+	if err != nil {
+		return nil, fmt.Errorf("open certifier in %s: %w", config.Directory, err)
+	}
 	outcomes, err := outcomestore.Open(config.FS, config.Directory, checkpoint.OutcomeRuns, getOutcomeFloors(checkpoint))
 	if err != nil {
 		return nil, fmt.Errorf("open certifier in %s: %w", config.Directory, err)
@@ -97,6 +101,7 @@ func Open(config Config) (*Machine, error) {
 	m := &Machine{config: config, metrics: newMetrics(config.Metrics), outcomes: outcomes, tasks: lifetime.NewGroup()}
 	m.preparer.tasks, m.bulkSlot, m.deferredSignal = m.tasks, semaphore.NewWeighted(1), lifetime.NewSignal()
 	m.checkpointer = newCheckpointer(config, outcomes, m.metrics, m.fail)
+	m.checkpointer.tokenFile = storedTokens
 	m.checkpointer.publish(message.Watermarks.LogIndex, checkpoint)
 	m.resetState(checkpoint, message)
 	m.tasks.Start(func(ctx context.Context) {

@@ -11,7 +11,11 @@ import (
 
 // VerifyDirectory reads every file of the closed state in directory, and returns the log index of its checkpoint.
 func VerifyDirectory(fileSystem vfs.FS, directory string) (checkpointIndex uint64, err error) {
-	checkpoint, message, err := loadCheckpoint(Config{FS: fileSystem, Directory: directory})
+	config := Config{FS: fileSystem, Directory: directory}
+	checkpoint, message, err := loadCheckpoint(config)
+	if err == nil {
+		_, err = loadTokenFile(config, checkpoint)
+	}
 	if err != nil {
 		return 0, err
 	}

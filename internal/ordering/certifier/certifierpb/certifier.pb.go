@@ -1056,7 +1056,9 @@ type Checkpoint struct {
 	// The pins at the checkpoint index, sorted by id.
 	Pins []*topologypb.Pin `protobuf:"bytes,8,rep,name=pins,proto3" json:"pins,omitempty"`
 	// The tokens at the checkpoint index.
-	Tokens        *topologypb.TokenTable `protobuf:"bytes,20,opt,name=tokens,proto3" json:"tokens,omitempty"`
+	Tokens *topologypb.TokenTable `protobuf:"bytes,20,opt,name=tokens,proto3" json:"tokens,omitempty"`
+	// Replaces tokens in the checkpoint file, but not in a snapshot.
+	TokenDelta    *TokenDelta `protobuf:"bytes,21,opt,name=token_delta,json=tokenDelta,proto3" json:"token_delta,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1150,6 +1152,13 @@ func (x *Checkpoint) GetPins() []*topologypb.Pin {
 func (x *Checkpoint) GetTokens() *topologypb.TokenTable {
 	if x != nil {
 		return x.Tokens
+	}
+	return nil
+}
+
+func (x *Checkpoint) GetTokenDelta() *TokenDelta {
+	if x != nil {
+		return x.TokenDelta
 	}
 	return nil
 }
@@ -1285,6 +1294,70 @@ func (x *OutcomeRun) GetMaxSnapshot() uint64 {
 	return 0
 }
 
+// TokenDelta is a token table as the difference to the rows in a file.
+type TokenDelta struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty if there is no file.
+	FileName string `protobuf:"bytes,1,opt,name=file_name,json=fileName,proto3" json:"file_name,omitempty"`
+	// The ascending indexes of the file's rows that the table lacks.
+	RemovedIndexes []uint32 `protobuf:"varint,2,rep,packed,name=removed_indexes,json=removedIndexes,proto3" json:"removed_indexes,omitempty"`
+	// The revisions of the table, and the rows that follow those of the file.
+	Appended      *topologypb.TokenTable `protobuf:"bytes,3,opt,name=appended,proto3" json:"appended,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TokenDelta) Reset() {
+	*x = TokenDelta{}
+	mi := &file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TokenDelta) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TokenDelta) ProtoMessage() {}
+
+func (x *TokenDelta) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TokenDelta.ProtoReflect.Descriptor instead.
+func (*TokenDelta) Descriptor() ([]byte, []int) {
+	return file_internal_ordering_certifier_certifierpb_certifier_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *TokenDelta) GetFileName() string {
+	if x != nil {
+		return x.FileName
+	}
+	return ""
+}
+
+func (x *TokenDelta) GetRemovedIndexes() []uint32 {
+	if x != nil {
+		return x.RemovedIndexes
+	}
+	return nil
+}
+
+func (x *TokenDelta) GetAppended() *topologypb.TokenTable {
+	if x != nil {
+		return x.Appended
+	}
+	return nil
+}
+
 var File_internal_ordering_certifier_certifierpb_certifier_proto protoreflect.FileDescriptor
 
 const file_internal_ordering_certifier_certifierpb_certifier_proto_rawDesc = "" +
@@ -1365,7 +1438,7 @@ const file_internal_ordering_certifier_certifierpb_certifier_proto_rawDesc = "" 
 	"\aversion\x18\x03 \x01(\x04R\aversion\"W\n" +
 	"\x14BundleFloorCandidate\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12%\n" +
-	"\x0econflict_floor\x18\x02 \x01(\x04R\rconflictFloor\"\x91\x03\n" +
+	"\x0econflict_floor\x18\x02 \x01(\x04R\rconflictFloor\"\xd8\x03\n" +
 	"\n" +
 	"Checkpoint\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\fR\x05state\x12#\n" +
@@ -1376,7 +1449,9 @@ const file_internal_ordering_certifier_certifierpb_certifier_proto_rawDesc = "" 
 	"\foutcome_runs\x18\x06 \x03(\v2$.quire.internal.certifier.OutcomeRunR\voutcomeRuns\x12&\n" +
 	"\x0fchosen_id_floor\x18\a \x01(\x04R\rchosenIdFloor\x120\n" +
 	"\x04pins\x18\b \x03(\v2\x1c.quire.internal.topology.PinR\x04pins\x12;\n" +
-	"\x06tokens\x18\x14 \x01(\v2#.quire.internal.topology.TokenTableR\x06tokens\"\x85\x03\n" +
+	"\x06tokens\x18\x14 \x01(\v2#.quire.internal.topology.TokenTableR\x06tokens\x12E\n" +
+	"\vtoken_delta\x18\x15 \x01(\v2$.quire.internal.certifier.TokenDeltaR\n" +
+	"tokenDelta\"\x85\x03\n" +
 	"\n" +
 	"OutcomeRun\x12\x1f\n" +
 	"\vfile_number\x18\x01 \x01(\x04R\n" +
@@ -1394,7 +1469,12 @@ const file_internal_ordering_certifier_certifierpb_certifier_proto_rawDesc = "" 
 	"maxVersion\x12!\n" +
 	"\fmin_snapshot\x18\n" +
 	" \x01(\x04R\vminSnapshot\x12!\n" +
-	"\fmax_snapshot\x18\v \x01(\x04R\vmaxSnapshotBHZFgithub.com/palisade-docs/quire/internal/ordering/certifier/certifierpbb\x06proto3"
+	"\fmax_snapshot\x18\v \x01(\x04R\vmaxSnapshot\"\x93\x01\n" +
+	"\n" +
+	"TokenDelta\x12\x1b\n" +
+	"\tfile_name\x18\x01 \x01(\tR\bfileName\x12'\n" +
+	"\x0fremoved_indexes\x18\x02 \x03(\rR\x0eremovedIndexes\x12?\n" +
+	"\bappended\x18\x03 \x01(\v2#.quire.internal.topology.TokenTableR\bappendedBHZFgithub.com/palisade-docs/quire/internal/ordering/certifier/certifierpbb\x06proto3"
 
 var (
 	file_internal_ordering_certifier_certifierpb_certifier_proto_rawDescOnce sync.Once
@@ -1408,7 +1488,7 @@ func file_internal_ordering_certifier_certifierpb_certifier_proto_rawDescGZIP() 
 	return file_internal_ordering_certifier_certifierpb_certifier_proto_rawDescData
 }
 
-var file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_ordering_certifier_certifierpb_certifier_proto_goTypes = []any{
 	(*Command)(nil),                // 0: quire.internal.certifier.Command
 	(*Tick)(nil),                   // 1: quire.internal.certifier.Tick
@@ -1426,13 +1506,14 @@ var file_internal_ordering_certifier_certifierpb_certifier_proto_goTypes = []any
 	(*BundleFloorCandidate)(nil),   // 13: quire.internal.certifier.BundleFloorCandidate
 	(*Checkpoint)(nil),             // 14: quire.internal.certifier.Checkpoint
 	(*OutcomeRun)(nil),             // 15: quire.internal.certifier.OutcomeRun
-	(*topologypb.TokenChange)(nil), // 16: quire.internal.topology.TokenChange
-	(*topologypb.ClusterMap)(nil),  // 17: quire.internal.topology.ClusterMap
-	(*topologypb.MapEdits)(nil),    // 18: quire.internal.topology.MapEdits
-	(*topologypb.KeyRange)(nil),    // 19: quire.internal.topology.KeyRange
-	(*topologypb.Watermarks)(nil),  // 20: quire.internal.topology.Watermarks
-	(*topologypb.Pin)(nil),         // 21: quire.internal.topology.Pin
-	(*topologypb.TokenTable)(nil),  // 22: quire.internal.topology.TokenTable
+	(*TokenDelta)(nil),             // 16: quire.internal.certifier.TokenDelta
+	(*topologypb.TokenChange)(nil), // 17: quire.internal.topology.TokenChange
+	(*topologypb.ClusterMap)(nil),  // 18: quire.internal.topology.ClusterMap
+	(*topologypb.MapEdits)(nil),    // 19: quire.internal.topology.MapEdits
+	(*topologypb.KeyRange)(nil),    // 20: quire.internal.topology.KeyRange
+	(*topologypb.Watermarks)(nil),  // 21: quire.internal.topology.Watermarks
+	(*topologypb.Pin)(nil),         // 22: quire.internal.topology.Pin
+	(*topologypb.TokenTable)(nil),  // 23: quire.internal.topology.TokenTable
 }
 var file_internal_ordering_certifier_certifierpb_certifier_proto_depIdxs = []int32{
 	1,  // 0: quire.internal.certifier.Command.tick:type_name -> quire.internal.certifier.Tick
@@ -1442,12 +1523,12 @@ var file_internal_ordering_certifier_certifierpb_certifier_proto_depIdxs = []int
 	6,  // 4: quire.internal.certifier.Command.remove_pin:type_name -> quire.internal.certifier.RemovePin
 	7,  // 5: quire.internal.certifier.Command.hold_lease:type_name -> quire.internal.certifier.HoldLease
 	4,  // 6: quire.internal.certifier.Command.raise_conflict_floor:type_name -> quire.internal.certifier.RaiseConflictFloor
-	16, // 7: quire.internal.certifier.Command.change_tokens:type_name -> quire.internal.topology.TokenChange
-	17, // 8: quire.internal.certifier.SetMap.map:type_name -> quire.internal.topology.ClusterMap
-	18, // 9: quire.internal.certifier.SetMap.edits:type_name -> quire.internal.topology.MapEdits
-	19, // 10: quire.internal.certifier.SetPin.range:type_name -> quire.internal.topology.KeyRange
-	20, // 11: quire.internal.certifier.State.watermarks:type_name -> quire.internal.topology.Watermarks
-	17, // 12: quire.internal.certifier.State.map:type_name -> quire.internal.topology.ClusterMap
+	17, // 7: quire.internal.certifier.Command.change_tokens:type_name -> quire.internal.topology.TokenChange
+	18, // 8: quire.internal.certifier.SetMap.map:type_name -> quire.internal.topology.ClusterMap
+	19, // 9: quire.internal.certifier.SetMap.edits:type_name -> quire.internal.topology.MapEdits
+	20, // 10: quire.internal.certifier.SetPin.range:type_name -> quire.internal.topology.KeyRange
+	21, // 11: quire.internal.certifier.State.watermarks:type_name -> quire.internal.topology.Watermarks
+	18, // 12: quire.internal.certifier.State.map:type_name -> quire.internal.topology.ClusterMap
 	10, // 13: quire.internal.certifier.State.lease_holds:type_name -> quire.internal.certifier.LeaseHold
 	11, // 14: quire.internal.certifier.State.key_window:type_name -> quire.internal.certifier.Window
 	11, // 15: quire.internal.certifier.State.conflict_window:type_name -> quire.internal.certifier.Window
@@ -1455,18 +1536,20 @@ var file_internal_ordering_certifier_certifierpb_certifier_proto_depIdxs = []int
 	11, // 17: quire.internal.certifier.State.outcome_window:type_name -> quire.internal.certifier.Window
 	11, // 18: quire.internal.certifier.State.journal_window:type_name -> quire.internal.certifier.Window
 	13, // 19: quire.internal.certifier.State.bundle_floor_candidates:type_name -> quire.internal.certifier.BundleFloorCandidate
-	21, // 20: quire.internal.certifier.State.next_pin_summary:type_name -> quire.internal.topology.Pin
-	21, // 21: quire.internal.certifier.State.pin_sweep_cursor:type_name -> quire.internal.topology.Pin
+	22, // 20: quire.internal.certifier.State.next_pin_summary:type_name -> quire.internal.topology.Pin
+	22, // 21: quire.internal.certifier.State.pin_sweep_cursor:type_name -> quire.internal.topology.Pin
 	9,  // 22: quire.internal.certifier.State.clock_spans:type_name -> quire.internal.certifier.ClockSpan
 	12, // 23: quire.internal.certifier.Window.samples:type_name -> quire.internal.certifier.WindowSample
 	15, // 24: quire.internal.certifier.Checkpoint.outcome_runs:type_name -> quire.internal.certifier.OutcomeRun
-	21, // 25: quire.internal.certifier.Checkpoint.pins:type_name -> quire.internal.topology.Pin
-	22, // 26: quire.internal.certifier.Checkpoint.tokens:type_name -> quire.internal.topology.TokenTable
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	22, // 25: quire.internal.certifier.Checkpoint.pins:type_name -> quire.internal.topology.Pin
+	23, // 26: quire.internal.certifier.Checkpoint.tokens:type_name -> quire.internal.topology.TokenTable
+	16, // 27: quire.internal.certifier.Checkpoint.token_delta:type_name -> quire.internal.certifier.TokenDelta
+	23, // 28: quire.internal.certifier.TokenDelta.appended:type_name -> quire.internal.topology.TokenTable
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_internal_ordering_certifier_certifierpb_certifier_proto_init() }
@@ -1490,7 +1573,7 @@ func file_internal_ordering_certifier_certifierpb_certifier_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ordering_certifier_certifierpb_certifier_proto_rawDesc), len(file_internal_ordering_certifier_certifierpb_certifier_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
