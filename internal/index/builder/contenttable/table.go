@@ -53,6 +53,8 @@ func computeMask(input []byte) ContentID {
 	return ContentID(digest[:])
 }
 
+func (id ContentID) hasLostFlag() bool { return id[len(id)-1]&lostFlag != 0 }
+
 // applyMask returns the XOR of id and mask, without lostFlag.
 func (id ContentID) applyMask(mask ContentID) ContentID {
 	for index := range id {
@@ -86,6 +88,8 @@ type Entry struct {
 
 // Table is a hash table of entries, keyed by Content.
 type Table struct {
+	// hasLostEntries is set once the table has had an id with lostFlag. Until then, their lookups probe no slot.
+	hasLostEntries bool
 	// slots has a power-of-two length and is at most three quarters full.
 	slots []Entry
 	count int
@@ -132,6 +136,9 @@ func (t *Table) PrefetchEntries(contents []ContentID) {
 
 // FindEntry returns the entry of content, or nil. The pointer is valid until the table changes.
 func (t *Table) FindEntry(content ContentID) *Entry {
+	if !t.hasLostEntries && content.hasLostFlag() {
+		return nil
+	}
 	if slot := t.findSlot(content); slot.Document != 0 {
 		return slot
 	}
@@ -140,6 +147,7 @@ func (t *Table) FindEntry(content ContentID) *Entry {
 
 // InsertEntry adds entry, whose Content is absent and whose Document is not 0.
 func (t *Table) InsertEntry(entry Entry) {
+	t.hasLostEntries = t.hasLostEntries || entry.Content.hasLostFlag()
 	if t.count++; 4*t.count > 3*len(t.slots) {
 		t.resize(t.count)
 	}
