@@ -139,6 +139,38 @@ func TestQuotaOvershootIsBounded(t *testing.T) {
 	}
 }
 
+// Every gateway measures an empty prefix, and writes again once another has filled it. No commits overlap, so only the 1% applies.
+func TestStaleGatewaysExceedAQuotaByAtMostOnePercent(t *testing.T) {
+	const nodeCount, maxBytes, objectBytes = 5, 100_000, 10
+	runWithCluster(t, testcluster.Options{NodeCount: nodeCount}, func(f *fixture) {
+		f.setQuota(quire.Quota{Prefix: "t/", MaxBytes: new(int64(maxBytes))})
+		objectCount := 0
+		putObject := func(nodeIndex, byteCount int) (isCommitted bool) {
+			objectCount++
+			request := f.newRequest(http.MethodPut, fmt.Sprint("/v1/objects/t/", objectCount), strings.NewReader(strings.Repeat("x", byteCount)))
+			request.URL.Host = f.cluster.GetAddress(nodeIndex)
+			response := f.sendRequest(request)
+			if response.status != http.StatusOK && response.status != http.StatusInsufficientStorage {
+				f.Fatalf("a put returned %s, expected a commit or quota_exceeded", response.body)
+			}
+			return response.status == http.StatusOK
+		}
+		for nodeIndex := range nodeCount {
+			putObject(nodeIndex, 1)
+		}
+		putObject(0, maxBytes-nodeCount)
+		for nodeIndex := 0; nodeIndex < nodeCount && objectCount < 500; {
+			if !putObject(nodeIndex, objectBytes) {
+				nodeIndex++
+			}
+		}
+		usage := f.getUsage("t/", 0)
+		if f.Logf("the gateways admitted %d bytes", usage.Bytes); usage.Bytes < maxBytes || usage.Bytes > maxBytes+maxBytes/100 {
+			f.Errorf("expected %d bytes, or up to 1%% more", maxBytes)
+		}
+	})
+}
+
 func TestOverwriteDuringARenameDoesNotExceedTheQuota(t *testing.T) {
 	runWithCluster(t, testcluster.Options{NodeCount: 3}, func(f *fixture) {
 		f.setQuota(quire.Quota{Prefix: "t/", MaxBytes: new(int64(1))})
