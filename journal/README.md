@@ -74,6 +74,7 @@ Figures here are history, taken at the commit that added them. The current ones 
 - [Writing chunks and bundle batches](blob-write-path.md)
 - [Bulk writes beside commits](bulk-writes.md)
 - [Uploads as unary calls](uploads.md)
+- [Resumable uploads](resumable-uploads.md)
 - [Repair and collection of blobs](blob-healing.md)
 - [Repair from nodes that may have lost data](repair-sources.md)
 - [Ordering garbage collection against commits](leases.md)
@@ -121,6 +122,8 @@ Figures here are history, taken at the commit that added them. The current ones 
 - [Access control and plain HTTP](access-control.md)
 - [Tokens leave the cluster map](token-table.md)
 - [Usage and quotas](quotas.md)
+- [Search filters](search-filters.md)
+- [The image and the StatefulSet](kubernetes.md)
 - [Moves and deletes of any size](batched-trees.md)
 
 ## Clients and tools

@@ -15,7 +15,17 @@ The folder transaction may pay at most 3%.
 
 A sum also has the lowest version at which a read sees exactly its entries. Older versions and the two edge pages use the ordinary scan.
 The price: the first call after a restart reads the prefix's pages, and each call walks their directory entries.
-`history_bytes` still scans the rows, since their expiry depends on the time, purges and erasures. Sums in the index of each run would be the next step.
+
+`history_bytes` at first scanned the rows, since their expiry depends on the time, purges and erasures.
+
+| Option | Verdict |
+|---|---|
+| Sums in the index of each run | A row can be in two runs. Blocks are in key order, so every block of the oldest run straddles the horizon |
+| A cached sum, corrected by scans of the new and of the expired versions | The second scan reads the whole oldest run, which is most of the history |
+| A cached sum for each 131,072 rows under the same rules, with a list of the oldest 1/64 | Chosen: 0.4 bytes for each row. The rows are read again when that list has expired |
+
+The comparison with a scan found a negative sum: an erasure invalidated the cache when it was added, but not when it was forgotten.
+With 2,000,000 rows on three processes, three calls through any node took 450, 287 and 29 ms. Each replica has its own cache.
 
 ## Enforcement
 
@@ -40,6 +50,7 @@ that is behind reads the change journal, or all quotas. A cluster that never had
 
 Three processes on a busy machine set 100,000 quotas in 40 s, took a first put under each in 20 s, and refused 5,000 of 5,000 second puts.
 `ListUsage` of all took 2 s. In `TestQuotaOvershootIsBounded`, twelve writers on three nodes passed a limit of 30,000 bytes by 120, and four on one node by 0.
+There the commits in flight outweigh the 1%. `TestStaleGatewaysExceedAQuotaByAtMostOnePercent` has none, and makes four of five gateways spend a stale share: 0.76%.
 `quire usage` of 5,000,000 objects on one process took 70 ms, and then 27 ms.
 
 With a quota on each of 26 tenants and 3,000 folder transactions a second, the checks and sums took 0.9% of the samples in the three nodes' CPU profiles.
