@@ -9,4 +9,4 @@
 
 No container engine was available. `scripts/check-deployment.sh` runs the Dockerfile's `RUN` lines, and then the pod's arguments, environment and probes, as its user in a read-only root
 and its own network namespace. It restarts each pod and empties one volume. The manifest also passed an API server of Kubernetes 1.34 with the restricted policy.
-Not run: the base image, `COPY`, scheduling, cluster DNS, volume provisioning, seccomp, cgroup limits and evictions.
+BuildKit's parser and its instruction checks accept the Dockerfile. Not run: hadolint, kubeconform, kube-linter, the base image, `COPY`, scheduling, cluster DNS, volume provisioning, seccomp, cgroup limits and evictions.

@@ -76,7 +76,7 @@ func TestEveryTextFieldOfAnObjectRequestIsReviewed(t *testing.T) {
 		UnpinSnapshotRequest.pin_id Put.upload_handle ReadBodyRequest.upload_handle UploadPartRequest.previous_part
 		FinishUploadRequest.parts RenewUploadRequest.handle_or_part TakeTurnRequest.lease`)
 	content := strings.Fields(`Put.body Put.content_type Put.expected_sha256 UploadPartRequest.data UploadPartRequest.sha256_state
-		FinishUploadRequest.expected_sha256 Attributes.content_type GetEndpointsRequest.lineage`)
+		FinishUploadRequest.expected_sha256 Attributes.content_type SearchFilter.content_types GetEndpointsRequest.lineage`)
 	refusedForAPrefix := []string{
 		"ExportHistoryRequest.start", "ImportHistoryRequest.page",
 		"ExportOutcomesRequest.cursor", "ImportOutcomesRequest.page", "GetRestoreFenceRequest.prefix", "SetRestoreFenceRequest.prefix", "SetRestoreFenceRequest.source",

@@ -39,9 +39,19 @@ func drawRequest(random *rand.Rand) *quirev1.SearchRequest {
 	return request
 }
 
-// Partitions advance at different versions, also between the pages of an answer.
-func TestAnswersEqualSourceScan(t *testing.T) {
-	for seed := range uint64(12) {
+func TestAnswersEqualSourceScan(t *testing.T) { checkRandomSearches(t, 12, drawRequest) }
+
+func TestFilteredAndSortedAnswersEqualSourceScan(t *testing.T) {
+	checkRandomSearches(t, 9, func(random *rand.Rand) *quirev1.SearchRequest {
+		request := drawRequest(random)
+		request.Filter, request.Order = drawFilter(random), quirev1.SearchOrder(random.IntN(3))
+		return request
+	})
+}
+
+// checkRandomSearches advances the partitions at different versions, also between the pages of an answer.
+func checkRandomSearches(t *testing.T, seedCount uint64, drawRequest func(*rand.Rand) *quirev1.SearchRequest) {
+	for seed := range seedCount {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				random := rand.New(rand.NewPCG(seed, 0))
@@ -57,11 +67,8 @@ func TestAnswersEqualSourceScan(t *testing.T) {
 						f.commitWrites(drawWrites(random))
 						advanceRandomPartition()
 					}
-					for requestIndex := range 7 {
+					for range 4 {
 						request := drawRequest(random)
-						if requestIndex >= 4 {
-							request.Filter, request.Order = drawFilter(random), quirev1.SearchOrder(random.IntN(3))
-						}
 						p, _ := newPlan(request)
 						expectedVersion := f.getVersion()
 						for _, partition := range f.partitions {
