@@ -3,6 +3,7 @@ package s3gateway
 import (
 	"context"
 	"errors"
+	"iter"
 	"maps"
 	"strconv"
 	"strings"
@@ -74,11 +75,25 @@ func parseStateKey(key, directory string) (scope, id string, isMatch bool) {
 	return scope, id, isMatch && id != "" && len(id) <= maxUploadIDBytes
 }
 
+// scanHiddenKeys omits the audit log, which may have millions of records.
+func scanHiddenKeys(ctx context.Context, root *quire.Client) iter.Seq2[quire.ListItem, error] {
+	return func(yield func(quire.ListItem, error) bool) {
+		for item, err := range root.Scan(ctx, keyspace.HiddenPrefix, quire.Recursive()) {
+			if strings.HasPrefix(item.Key, keyspace.ActionPrefix) {
+				root.Scan(ctx, keyspace.HiddenPrefix, quire.Recursive(), quire.StartingAt(getPrefixEnd(keyspace.ActionPrefix)))(yield)
+				return
+			} else if !yield(item, err) {
+				return
+			}
+		}
+	}
+}
+
 // examineHiddenUploads also visits the stamps of ordinary uploads, whose records a native write may
 // have removed.
 func (p expiryPass) examineHiddenUploads(ctx context.Context) error {
 	var receiptKeys []string
-	for item, err := range p.server.callers.root.Scan(ctx, keyspace.HiddenPrefix, quire.Recursive()) {
+	for item, err := range scanHiddenKeys(ctx, p.server.callers.root) {
 		if err != nil {
 			return err
 		}

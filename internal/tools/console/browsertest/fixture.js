@@ -59,7 +59,7 @@ export class Workspace {
     return execFileSync(this.#binary, commandArguments, { ...this.#processOptions, input, encoding: "utf8", stdio: "pipe" });
   }
 
-  /** Returns a function that returns the standard output so far. @param {string[]} commandArguments */
+  /** Returns a function that returns the standard output so far, and has the method killProcess. @param {string[]} commandArguments */
   startCommand(commandArguments) {
     const child = spawn(this.#binary, commandArguments, { ...this.#processOptions, stdio: ["ignore", "pipe", "ignore"] });
     const exit = once(child, "exit");
@@ -69,7 +69,7 @@ export class Workspace {
     });
     let output = "";
     child.stdout.on("data", (data) => (output += data));
-    return () => output;
+    return Object.assign(() => output, { killProcess: () => child.kill("SIGKILL") });
   }
 
   /** @param {string} name */

@@ -95,7 +95,7 @@ export class NodeList {
       createElement("span", { className: `badge ${getSeverity(node)}`, title: node.slow_reason ?? "" }, getStateLabel(node)),
       createElement("span", { title: `Host ${node.host ?? "unknown"}` }, node.endpoint),
       (node.roles ?? []).map((role) => (role === "voter" && node.id === leader ? "leader" : role)).join(", "),
-      ...(node.state === "unknown" ? ["–", "–"] : [formatCount(node.shard_count), createLag(node)]),
+      ...(node.state === "unknown" ? ["–", "–"] : [formatCount(node.shard_count), node.state === "down" ? "–" : createLag(node)]),
       ...formatMeasurements(node, this.#loads.get(node.id)),
     ]);
     const focusedId = document.activeElement?.closest(".node")?.id;
