@@ -145,6 +145,10 @@ func parseTimeMs(key string) uint64 {
 
 // ListAdminActions returns one page of the records.
 func (l *ActionLog) ListAdminActions(ctx context.Context, request *quirev1.ListAdminActionsRequest) (*quirev1.ListAdminActionsResponse, error) {
+	principal, err := auth.ParsePrincipalFilter(request.Principal)
+	if err != nil {
+		return nil, err
+	}
 	start := max(formatTimeBound(request.FromTimeMs), keyspace.ActionPrefix+string(request.Start))
 	read, err := l.gateway.Read(ctx, &quirev1.ReadRequest{Lists: []*quirev1.List{{Prefix: keyspace.ActionPrefix, Recursive: true, Start: []byte(start)}}})
 	if err != nil {
@@ -156,7 +160,7 @@ func (l *ActionLog) ListAdminActions(ctx context.Context, request *quirev1.ListA
 		if request.ToTimeMs != 0 && timeMs > request.ToTimeMs {
 			response.NextStart = nil
 			break
-		} else if request.Principal == "" || auth.GetPrincipalName(request.Principal) == metadata[principalName] {
+		} else if principal == "" || principal == metadata[principalName] {
 			response.Actions = append(response.Actions, &quirev1.AdminAction{
 				TimeMs: timeMs, Principal: metadata[principalName], Method: metadata[methodName], Request: metadata[requestName], Result: metadata[resultName],
 			})

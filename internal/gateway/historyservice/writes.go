@@ -13,12 +13,16 @@ import (
 
 // ListWrites returns one page of the audit log of a prefix.
 func (s *Service) ListWrites(ctx context.Context, request *quirev1.ListWritesRequest) (*quirev1.ListWritesResponse, error) {
+	principal, err := auth.ParsePrincipalFilter(request.Principal)
+	if err != nil {
+		return nil, err
+	}
 	through, err := s.chooseWritesEnd(ctx, request)
 	if err != nil {
 		return nil, err
 	}
 	response, keyRange := &quirev1.ListWritesResponse{Through: through}, keyspace.NewPrefixRange(request.Prefix)
-	scan := &retentionpb.WriteScan{After: request.After, SkipThrough: request.SkipThrough, Principal: auth.GetPrincipalName(request.Principal)}
+	scan := &retentionpb.WriteScan{After: request.After, SkipThrough: request.SkipThrough, Principal: principal}
 	if start := string(request.Start); start >= keyRange.Start {
 		keyRange.Start, scan.StartAfter = start, request.StartAfter
 	}

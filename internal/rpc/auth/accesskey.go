@@ -7,6 +7,8 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"strings"
+
+	"github.com/palisade-docs/quire/internal/base/errcode"
 )
 
 // An access key id is "QK" and 18 base32 digits, which has the length that S3 tools expect. A
@@ -34,6 +36,14 @@ func GenerateReplacementID(replacedID string) string {
 // GetPrincipalName returns the name that a token shares with all of its replacements.
 func GetPrincipalName(accessKeyID string) string {
 	return accessKeyID[:min(len(accessKeyID), accessKeyIDLength)]
+}
+
+// ParsePrincipalFilter returns the name of the principal that text selects, or "" for all.
+func ParsePrincipalFilter(text string) (string, error) {
+	if text != "" && text != Root.Name && !IsAccessKeyID(text) {
+		return "", errcode.New(errcode.InvalidArgument, `principal is neither "root" nor an access key id`)
+	}
+	return GetPrincipalName(text), nil
 }
 
 // IsAccessKeyID reports whether text has the form of an access key id, and so is not a secret.

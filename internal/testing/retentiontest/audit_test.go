@@ -64,6 +64,7 @@ func TestAuditLogHasEachWriteInCommitOrder(t *testing.T) {
 		f.requireLines(requireValue(f.listAuditedWrites(f.client, quire.WriteFilter{After: first, Through: moved})), "root create b/secret", "root create a/m b/secret", "root delete b/secret")
 		f.requireError(getError(f.listAuditedWrites(tenant, quire.WriteFilter{})), quire.ErrPermissionDenied, "prefix")
 		f.requireError(getError(f.listAuditedWrites(tenant, quire.WriteFilter{Prefix: "a/", After: early})), quire.ErrSnapshotTooOld, "outside the retention")
+		f.requireError(getError(f.listAuditedWrites(tenant, quire.WriteFilter{Prefix: "a/", Principal: "ann"})), quire.ErrInvalidArgument, "access key id")
 		requireValue(f.client.Purge(ctx, "a/m"))
 		f.requireLines(listWrites(quire.WriteFilter{Prefix: "a/"}), id+" overwrite a/z", id+" create a/b a/z", id+" delete a/z")
 		f.requireError(getError(f.listAuditedWrites(tenant, quire.WriteFilter{Prefix: "a/", After: first})), quire.ErrSnapshotTooOld, "purge")
