@@ -2,6 +2,7 @@
 # Measures retained history on fresh clusters on this machine, and prints JSON lines. It needs curl and jq.
 #
 #   scripts/benchmark-history.sh compare "capacity --duration 30s"   # alternates without and with retentions, ROUNDS (3) times
+#   scripts/benchmark-history.sh rates   # each of RATES for STEP_SECONDS (12) on one cluster, first without and then with retentions
 #   scripts/benchmark-history.sh scale   # memory, reads, a revert and a following backup at VERSIONS (10000000) versions
 #
 # NODES (3), OBJECTS (2000000), PORT (7400) and, for scale, RATE (5000) change the setting.
@@ -16,7 +17,7 @@ costs='{committed_per_second, p99_ms, server_cpu_us_per_commit, disk_bytes_per_c
 list_tenants() { bin/quire ls --json | jq -r '.prefixes[]'; }
 
 retain_all_tenants() {
-  list_tenants | xargs -d '\n' -P 4 -I{} bin/quire retention set {} 30d >/dev/null
+  list_tenants | xargs -d '\n' -P 16 -I{} bin/quire retention set {} 30d >/dev/null
 }
 
 compare_costs() {
@@ -30,6 +31,21 @@ compare_costs() {
         jq -c "{has_retention: $has_retention} + if .trials then {capacity_per_second, audit_ok} else $costs end"
     ); done
   done
+}
+
+# compare_rates ends each half at the first rate with a failure. Its last line has the highest rates with a p99 within 25 ms.
+compare_rates() {
+  local has_retention offered_rate
+  for has_retention in false true; do
+    if "$has_retention"; then retain_all_tenants; fi
+    for offered_rate in ${RATES:-18500 21300 24500 28200 32400}; do
+      { bin/quire-bench run --rate "$offered_rate" --warmup 2s --duration "${STEP_SECONDS:-12}s" --operation-timeout 2s --seed "$RANDOM" --json || true; } |
+        jq -c "{has_retention: $has_retention, offered_per_second: $offered_rate, failed_count} + $costs" | tee -a "$directory/rates.json"
+      jq -se 'last.failed_count == 0' "$directory/rates.json" >/dev/null || break
+    done
+  done
+  jq -sc 'group_by(.has_retention) | map({has_retention: first.has_retention,
+    capacity_per_second: (map(select(.p99_ms <= 25 and .failed_count == 0 and .audit_ok).offered_per_second) | max)})' "$directory/rates.json"
 }
 
 run_commits() { bin/quire-bench run --rate "$rate" --duration "$1s" --seed "$RANDOM" --json | jq -c "$costs"; }
@@ -53,14 +69,16 @@ time_calls() {
 
 # fill_history sets middle_time.
 fill_history() {
-  local step step_seconds=$((${VERSIONS:-10000000} / versions_per_commit / rate / 4 + 1))
-  for step in 1 2 3 4; do
+  local version_count=0 target_count=${VERSIONS:-10000000} step_seconds
+  step_seconds=$((target_count / versions_per_commit / rate / 4 + 1))
+  while ((version_count < target_count)); do
+    if ((version_count <= target_count * 5 / 8)); then middle_time=$(format_time); fi
     run_commits "$step_seconds" >"$directory/step.json"
-    jq -c ". + {added_versions: (.committed_per_second * $step_seconds * $versions_per_commit | round),
+    version_count=$(jq ".committed_per_second * $step_seconds * $versions_per_commit + $version_count | round" "$directory/step.json")
+    jq -c ". + {version_count: $version_count,
       resident_bytes: $(read_metric "$QUIRE_ENDPOINT" process_resident_memory_bytes),
       history_memory_bytes: $(read_metric "$QUIRE_ENDPOINT" quire_shard_history_memory_bytes),
       history_disk_bytes: $(read_metric "$QUIRE_ENDPOINT" quire_shard_history_disk_bytes)}" "$directory/step.json"
-    if [ "$step" = 2 ]; then middle_time=$(format_time); fi
   done
 }
 
@@ -77,6 +95,12 @@ time_reads() {
     time_calls "version of the largest tenant at a time" HistoryService/ResolveTime
   seq 100 | jq -c --arg prefix "$tenant" --arg after "$recent_version" '{$prefix, $after}' |
     time_calls "its changes in the last 100 commits" HistoryService/ListChanges
+}
+
+time_audit_log() {
+  local start_seconds
+  start_seconds=$(jq -n now)
+  bin/quire audit "$tenant" | wc -l | jq -c "{name: \"audit log of the largest tenant\", write_count: ., seconds: (now - $start_seconds)}"
 }
 
 time_following_backup() {
@@ -107,17 +131,22 @@ time_revert() {
 
 case ${1:-} in
 compare) compare_costs "${2:?expected the arguments of quire-bench}" ;;
+rates)
+  start_cluster "${NODES:-3}" "${OBJECTS:-2000000}"
+  compare_rates
+  ;;
 scale)
   start_cluster "${NODES:-3}" "${OBJECTS:-2000000}" --read-window 30s
   retain_all_tenants
   fill_history
   time_reads
+  time_audit_log
   time_following_backup
   time_revert "revert into another prefix" --into reverted/
   time_revert "revert in place"
   ;;
 *)
-  echo "usage: $0 compare ARGUMENTS | scale" >&2
+  echo "usage: $0 compare ARGUMENTS | rates | scale" >&2
   exit 2
   ;;
 esac

@@ -24,7 +24,9 @@ const (
 func (r Reader) RunQuery(keyRange keyspace.Range, query *retentionpb.Query) (result *retentionpb.Result, err error) {
 	switch kind := query.Kind.(type) {
 	case *retentionpb.Query_EventLimit:
-		result, err = r.listEvents(keyRange.Start, query.Through, max(int(kind.EventLimit), 1))
+		if result, err = r.findMovedObject(keyRange.Start, query.Through); result == nil && err == nil {
+			result, err = r.listEvents(keyRange.Start, query.Through, max(int(kind.EventLimit), 1))
+		}
 	case *retentionpb.Query_ChangesAfter:
 		result, err = r.listChanges(keyRange, kind.ChangesAfter, query.Through)
 		if err == nil {
@@ -137,6 +139,27 @@ func updateChange(change *retentionpb.Event, next *row) {
 	if next.flags&(flagDelete|flagMove) != 0 {
 		change.MovedFrom, change.MoveVersion = next.getMoveSource(change.Key), next.version
 	}
+}
+
+// findMovedObject is listEvents with a limit of 1, for an object that the next commit removed, and that was created at key or
+// moved there. Otherwise it returns nil. It reads two runs of the store instead of all, for each step along an object's moves.
+func (r Reader) findMovedObject(key string, through keyspace.Version) (result *retentionpb.Result, err error) {
+	var removed row
+	err = r.visitRows(store.RowSelection{Range: GetKeyRange(key), After: through, Through: min(through+1, r.AppliedVersion)}, func(_ string, next *row) string {
+		removed.flags, removed.previous = next.flags, object.Entry{Version: next.previous.Version, Descriptor: slices.Clone(object.GetHeader(next.previous.Descriptor))}
+		return ""
+	})
+	if err != nil || !removed.previous.Exists() || removed.flags&flagPreviousErased != 0 {
+		return nil, err
+	}
+	err = r.visitRows(store.RowSelection{Range: GetKeyRange(key), After: removed.previous.Version - 1, Through: removed.previous.Version}, func(_ string, first *row) string {
+		if event := first.buildEvent(key); !event.WasPresent && !r.hasExpired(event) {
+			event.Header = removed.previous.Descriptor
+			result = &retentionpb.Result{Events: []*retentionpb.Event{event}, Version: first.version - 1}
+		}
+		return ""
+	})
+	return result, err
 }
 
 // listEvents returns the newest retained writes of key at or below through. The last page ends with the write

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/klauspost/compress/s2"
+
 	"github.com/palisade-docs/quire/internal/base/codec"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
@@ -14,7 +16,15 @@ import (
 
 // A run is a sequence of sections and then its root, which has their summaries. A section is its blocks, their
 // summaries and its timeline. In a block, each row is a prefix-compressed key, the difference to the previous
-// version in zigzag encoding, and a length-prefixed value.
+// version in zigzag encoding, and a length-prefixed value. In a file, each block is compressed with S2.
+
+// The rows of one commit are mostly neighbors, so a search of recentVersionCount entries keeps most duplicates out of a timeline.
+const recentVersionCount = 16
+
+type versionTime struct {
+	version keyspace.Version
+	timeMs  uint64
+}
 
 // builder encodes the ascending rows of one run.
 type builder struct {
@@ -29,8 +39,10 @@ type builder struct {
 	blockOffset, sectionOffset uint64
 	blockCount                 int
 	blockSummaries             []byte
-	// timesMs has the time of each version in the section. It is nil for a run without timelines.
-	timesMs         map[keyspace.Version]uint64
+	// isFile adds timelines and compression. timeline has the versions of the section's rows, in their order.
+	isFile          bool
+	timeline        []versionTime
+	compressed      []byte
 	previousKey     []byte
 	previousVersion keyspace.Version
 }
@@ -47,8 +59,8 @@ func (b *builder) addRow(row object.Entry) (isBlockFinished bool) {
 	if row.Version != b.previousVersion {
 		timeMs := getRowTime(row.Descriptor)
 		b.block.addBounds(&summary{minVersion: row.Version, maxVersion: row.Version, minTimeMs: timeMs, maxTimeMs: timeMs})
-		if b.timesMs != nil {
-			b.timesMs[row.Version] = timeMs
+		if b.isFile && !slices.Contains(b.timeline[max(len(b.timeline)-recentVersionCount, 0):], versionTime{row.Version, timeMs}) {
+			b.timeline = append(b.timeline, versionTime{row.Version, timeMs})
 		}
 	}
 	b.previousKey, b.previousVersion = append(b.previousKey[:0], row.Key...), row.Version
@@ -65,7 +77,12 @@ func (b *builder) finishBlock() {
 	if b.previousVersion == 0 {
 		return
 	}
-	content := b.output[b.blockOffset-b.writtenBytes:]
+	start := b.blockOffset - b.writtenBytes
+	if b.isFile {
+		b.compressed = s2.Encode(b.compressed[:cap(b.compressed)], b.output[start:])
+		b.output = append(b.output[:start], b.compressed...)
+	}
+	content := b.output[start:]
 	b.block.lastKey, b.block.content = viewAsString(b.previousKey), extent{b.blockOffset, uint64(len(content)), codec.ComputeChecksum(content)}
 	if b.blockCount == 0 {
 		b.section, b.sectionOffset = summary{firstKey: b.block.firstKey}, b.blockOffset
@@ -79,10 +96,9 @@ func (b *builder) finishSection() {
 		return
 	}
 	b.section.lastKey, b.section.content = string(b.previousKey), b.appendBytes(b.blockSummaries)
-	timeline := b.appendBytes(appendTimeline(b.blockSummaries[:0], b.timesMs))
+	timeline := b.appendBytes(appendTimeline(b.blockSummaries[:0], b.timeline))
 	b.sections = append(b.sections, section{summary: b.section, timeline: timeline, byteCount: b.getOffset() - b.sectionOffset})
-	b.blockSummaries, b.blockCount = b.blockSummaries[:0], 0
-	clear(b.timesMs)
+	b.blockSummaries, b.blockCount, b.timeline = b.blockSummaries[:0], 0, b.timeline[:0]
 }
 
 func (b *builder) appendBytes(data []byte) extent {
@@ -92,17 +108,12 @@ func (b *builder) appendBytes(data []byte) extent {
 }
 
 // appendTimeline encodes the differences between consecutive versions and between their times.
-func appendTimeline(buffer []byte, timesMs map[keyspace.Version]uint64) []byte {
-	versions := make([]keyspace.Version, 0, len(timesMs))
-	for version := range timesMs {
-		versions = append(versions, version)
-	}
-	slices.Sort(versions)
-	var previousVersion, previousTimeMs uint64
-	for _, version := range versions {
-		timeMs := timesMs[version]
-		buffer = binary.AppendVarint(binary.AppendUvarint(buffer, version-previousVersion), int64(timeMs-previousTimeMs))
-		previousVersion, previousTimeMs = version, timeMs
+func appendTimeline(buffer []byte, timeline []versionTime) []byte {
+	slices.SortFunc(timeline, func(a, b versionTime) int { return cmp.Compare(a.version, b.version) })
+	var previous versionTime
+	for _, next := range slices.Compact(timeline) {
+		buffer = binary.AppendVarint(binary.AppendUvarint(buffer, next.version-previous.version), int64(next.timeMs-previous.timeMs))
+		previous = next
 	}
 	return buffer
 }

@@ -13,7 +13,7 @@ import (
 )
 
 // formatVersion is the first byte of a list of runs, and also covers their files.
-const formatVersion = 1
+const formatVersion = 2
 
 // Checkpoint is the state of a Store at one instant. One goroutine uses it at a time, and ends with Release.
 type Checkpoint struct {
@@ -24,7 +24,11 @@ type Checkpoint struct {
 // OpenCheckpoint does no I/O.
 func (s *Store) OpenCheckpoint() *Checkpoint {
 	s.hasChanged.Store(false)
-	return &Checkpoint{store: s, snapshot: s.acquireAllRows()}
+	opened := &Checkpoint{store: s, snapshot: s.acquireAllRows()}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	opened.snapshot.isCheckpoint = true
+	return opened
 }
 
 // NeedsCheckpoint reports whether a checkpoint could free space although no row was added.
@@ -33,6 +37,10 @@ func (s *Store) NeedsCheckpoint() bool { return s.hasChanged.Load() }
 // WriteRuns syncs the rows to files, and returns the argument of Open that restores them. The caller syncs the
 // directory. The call may be repeated, also after ENOSPC.
 func (c *Checkpoint) WriteRuns(ctx context.Context) (encodedRuns []byte, err error) {
+	if err := c.store.flushLock.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer c.store.flushLock.Release(1)
 	if err := c.store.mergeRuns(ctx, c.snapshot, filterRuns(c.snapshot.runs, isInMemory), true); err != nil || len(c.snapshot.runs) == 0 {
 		return nil, err
 	}

@@ -8,10 +8,12 @@ import (
 	"math"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/data/shard/store"
 )
@@ -20,6 +22,10 @@ const (
 	fileSuffix = ".rows"
 	// Each writebackBytes of a file start a writeback and wait for the previous one, so that no sync of a log queues behind a burst.
 	writebackBytes = 256 << 10
+	// Beyond unpacedBytes, a file grows by pacedBytesPerMs plus the size of the rows that arrive meanwhile. All replicas merge
+	// at about the same time, and at full speed they would saturate the disks that commits wait for.
+	unpacedBytes    = 8 << 20
+	pacedBytesPerMs = 32 << 10
 )
 
 var allRows = store.RowSelection{Range: keyspace.FullRange, Through: math.MaxUint64}
@@ -67,11 +73,16 @@ func (s *Store) writeFileRun(ctx context.Context, inputs []maskedRun) (output *r
 }
 
 func (s *Store) fillFile(ctx context.Context, output *run, inputs []maskedRun) error {
-	encoder := builder{options: &s.options, timesMs: map[keyspace.Version]uint64{}}
+	encoder := builder{options: &s.options, isFile: true}
+	startTime, startAddedBytes := time.Now(), s.addedBytes.Load()
 	writeOutput := func() error {
 		_, err := output.file.WriteAt(encoder.output, int64(encoder.writtenBytes))
 		if encoder.writtenBytes, encoder.output = encoder.getOffset(), encoder.output[:0]; err == nil {
 			_, err = output.file.SyncTo(int64(encoder.writtenBytes))
+		}
+		pacedBytes := int64(encoder.writtenBytes) - unpacedBytes - (s.addedBytes.Load() - startAddedBytes)
+		if delay := time.Duration(pacedBytes/pacedBytesPerMs)*time.Millisecond - time.Since(startTime); delay > 0 {
+			lifetime.Sleep(ctx, delay)
 		}
 		return cmp.Or(err, ctx.Err())
 	}

@@ -19,6 +19,9 @@ const (
 	maxFileDivisor = 8
 	// A file is rewritten once 1/erasedDivisor of it is erased.
 	erasedDivisor = 3
+	// For busyDuration after a flush, files are merged only above maxBusyFileCount. Wider merges rewrite each row fewer times.
+	busyDuration     = time.Minute
+	maxBusyFileCount = 48
 
 	noSpaceRetryDelay = 10 * time.Second
 	damageRetryDelay  = 10 * time.Minute
@@ -60,6 +63,9 @@ func (s *Store) mergeMemoryRuns(ctx context.Context) error {
 	defer s.flushLock.Release(1)
 	byteCount := s.GetMemoryBytes()
 	isFlush := byteCount >= s.options.FlushBytes && s.config.Disk.HasRoomForEviction() && s.config.Disk.HasRoomForCopy(byteCount)
+	if isFlush {
+		s.lastFlushTime.Store(new(time.Now()))
+	}
 	source := s.acquireSnapshot(func(runs []maskedRun) []maskedRun {
 		if runs = filterRuns(runs, isInMemory); isFlush {
 			return runs
@@ -108,7 +114,9 @@ func (s *Store) acquireNextMerge() *snapshot {
 		}
 	}
 	maxBytes := max(maxFileBytes, sumBytes(files)/maxFileDivisor)
-	if s.config.Disk.GetUsage().TotalBytes > 0 {
+	if flushTime := s.lastFlushTime.Load(); flushTime != nil && time.Since(*flushTime) < busyDuration && len(files) <= maxBusyFileCount {
+		maxBytes = 0
+	} else if s.config.Disk.GetUsage().TotalBytes > 0 {
 		freeBytes, reservedBytes := s.config.Disk.EstimateSpace()
 		maxBytes = min(maxBytes, (freeBytes-reservedBytes)/2)
 	}

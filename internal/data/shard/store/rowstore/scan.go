@@ -5,6 +5,8 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/klauspost/compress/s2"
+
 	"github.com/palisade-docs/quire/internal/base/codec"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
@@ -24,8 +26,8 @@ type cursor struct {
 	// isBlockSelected is set if the rows of the block need no check.
 	isBlockSelected bool
 	// row is the current row. It aliases the buffers.
-	row                                   object.Entry
-	keyBuffer, sectionBuffer, blockBuffer []byte
+	row                                                     object.Entry
+	keyBuffer, sectionBuffer, blockBuffer, compressedBuffer []byte
 }
 
 var cursors = sync.Pool{New: func() any { return new(cursor) }}
@@ -37,7 +39,7 @@ func acquireCursor(source maskedRun, selection *store.RowSelection, guard *disk.
 }
 
 func releaseCursor(c *cursor) {
-	*c = cursor{keyBuffer: c.keyBuffer, sectionBuffer: c.sectionBuffer, blockBuffer: c.blockBuffer}
+	*c = cursor{keyBuffer: c.keyBuffer, sectionBuffer: c.sectionBuffer, blockBuffer: c.blockBuffer, compressedBuffer: c.compressedBuffer}
 	cursors.Put(c)
 }
 
@@ -107,7 +109,14 @@ func (c *cursor) loadSection(next *section) error {
 
 func (c *cursor) loadBlock(block *summary, isSelected bool) error {
 	c.isBlockSelected, c.row.Version = isSelected, 0
-	return c.loadContent(&c.rows, block.content, &c.blockBuffer)
+	if err := c.loadContent(&c.rows, block.content, &c.compressedBuffer); err != nil || isInMemory(c.source) {
+		return err
+	}
+	decoded, err := s2.Decode(c.blockBuffer, c.rows.GetRemaining())
+	if c.blockBuffer, c.rows = decoded, codec.NewReader(decoded); err != nil {
+		c.rows.Fail()
+	}
+	return c.checkDecoding()
 }
 
 func (c *cursor) loadContent(reader *codec.Reader, source extent, buffer *[]byte) error {

@@ -12,6 +12,8 @@ type snapshot struct {
 	// laterErasures are those that followed the snapshot. Store.mutex guards them.
 	laterErasures versionmap.Map
 	isClosed      bool
+	// isCheckpoint lets a flush of some of runs replace them, under Store.flushLock.
+	isCheckpoint bool
 }
 
 // acquireSnapshot calls selectRuns under mutex.
@@ -66,7 +68,15 @@ func (s *Store) readRuns(read func([]maskedRun) error) error {
 	return read(current.runs)
 }
 
-// replaceRuns replaces inputs by output, which may be nil, in source. It does the same in the store if that still has all of them.
+// hasRuns reports whether s has each of runs with the same mask.
+func (s *snapshot) hasRuns(runs []maskedRun) bool {
+	return len(filterRuns(s.runs, func(own maskedRun) bool {
+		return slices.ContainsFunc(runs, func(other maskedRun) bool { return other.run == own.run && other.erased.Equal(own.erased) })
+	})) == len(runs)
+}
+
+// replaceRuns replaces inputs by output, which may be nil, in source. It does the same in the store, and after a flush in
+// each checkpoint, if that has all of them.
 func (s *Store) replaceRuns(source *snapshot, inputs []maskedRun, output *run) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -86,7 +96,11 @@ func (s *Store) replaceRuns(source *snapshot, inputs []maskedRun, output *run) {
 		s.files[output] = true
 		s.filesSignal.Send()
 	}
-	source.runs = replaceInputs(source.runs, versionmap.Map{})
+	for open := range s.snapshots {
+		if open == source || open.isCheckpoint && isInMemory(inputs[0]) && open.hasRuns(inputs) {
+			open.runs = replaceInputs(open.runs, versionmap.Map{})
+		}
+	}
 	if len(filterRuns(s.runs, isInput)) < len(inputs) {
 		return
 	}

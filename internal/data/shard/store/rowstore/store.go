@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sync/semaphore"
@@ -20,7 +21,7 @@ import (
 
 const (
 	// A buffer is full at 1/buffersPerFlush of Options.FlushBytes, which bounds the sort that a read may wait for.
-	buffersPerFlush = 16
+	buffersPerFlush = 32
 	// Above maxBacklogFactor times Options.FlushBytes in memory, AddRows waits for a flush.
 	maxBacklogFactor = 3
 )
@@ -42,6 +43,10 @@ type Store struct {
 	// memoryBytes counts buffer and the runs in memory.
 	memoryBytes atomic.Int64
 	lastNumber  atomic.Uint64
+	// addedBytes counts all rows since Open.
+	addedBytes atomic.Int64
+	// lastFlushTime is when the rows in memory last reached Options.FlushBytes, or nil.
+	lastFlushTime atomic.Pointer[time.Time]
 	// hasChanged is set if an erasure or a merge of files has followed the start of the last checkpoint.
 	hasChanged atomic.Bool
 
@@ -56,7 +61,7 @@ type Store struct {
 	snapshots map[*snapshot]bool
 	isClosed  bool
 
-	// flushLock keeps AddRows from repeating a flush in progress.
+	// flushLock covers each merge of runs in memory, so that AddRows and checkpoints repeat no flush in progress.
 	flushLock                 *semaphore.Weighted
 	memorySignal, filesSignal lifetime.Signal
 	tasks                     *lifetime.Group
@@ -64,7 +69,7 @@ type Store struct {
 
 // Open opens the runs of a result of Checkpoint.WriteRuns, or none if that is empty, in the existing config.Directory.
 func Open(config store.Config, options Options, encodedRuns []byte) (*Store, error) {
-	options.FlushBytes = cmp.Or(options.FlushBytes, min(heapsize.GetMemoryLimit()/128, 32<<20))
+	options.FlushBytes = cmp.Or(options.FlushBytes, min(heapsize.GetMemoryLimit()/128, 128<<20))
 	options.BlockBytes, options.SectionBlockCount = cmp.Or(options.BlockBytes, 8<<10), cmp.Or(options.SectionBlockCount, 64)
 	config.FS = disk.DisableSpaceWaits(config.FS)
 	s := &Store{
@@ -118,6 +123,7 @@ func (s *Store) fillBuffer(rows []object.Entry) []object.Entry {
 	for ; len(rows) > 0 && len(s.buffer.data) <= maxBytes; rows = rows[1:] {
 		s.buffer.addRow(rows[0])
 	}
+	s.addedBytes.Add(int64(len(s.buffer.data) - initialBytes))
 	if s.addMemoryBytes(int64(len(s.buffer.data) - initialBytes)); len(s.buffer.data) > maxBytes {
 		s.sealBufferLocked()
 	}

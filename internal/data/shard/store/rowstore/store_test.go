@@ -113,9 +113,12 @@ func (f *fixture) addCommits(commitCount, folderCount int, afterCommit func()) (
 	for index := range keys {
 		keys[index] = fmt.Sprintf("tenant%d/folder%05d/note%02d.txt", index/50%4, index/50, index%50)
 	}
+	randomBytes := make([]byte, 1<<20)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(randomBytes)
 	for version := range uint64(commitCount) {
-		value, firstIndexes := append(binary.AppendUvarint(nil, version+1), make([]byte, 100)...), [...]int{f.random.IntN(len(keys) - 7), f.random.IntN(len(keys) - 7)}
+		firstIndexes := [...]int{f.random.IntN(len(keys) - 7), f.random.IntN(len(keys) - 7)}
 		for index := range rows {
+			value := append(binary.AppendUvarint(rows[index].Descriptor[:0], version+1), randomBytes[f.random.IntN(len(randomBytes)-100):][:100]...)
 			rows[index] = object.Entry{Key: keys[firstIndexes[index/7]+index%7], Version: version + 1, Descriptor: value}
 			byteCount += int64(store.GetEntryBytes(rows[index]))
 		}
@@ -243,7 +246,12 @@ func TestCostsDoNotGrowWithTheHistory(t *testing.T) {
 		f := newFixture(t, vfs.Default, Options{FlushBytes: 1 << 20})
 		rowBytes := f.addCommits(commitCount, 400, synctest.Wait)
 		f.finishCheckpoint(f.OpenCheckpoint())
-		if synctest.Wait(); f.fs.writtenBytes.Load() > 3*rowBytes || f.sumFileBytes() > rowBytes {
+		if synctest.Wait(); f.fs.writtenBytes.Load() > rowBytes {
+			t.Errorf("%d bytes of rows caused %d bytes of writes while they arrived", rowBytes, f.fs.writtenBytes.Load())
+		}
+		time.Sleep(2 * busyDuration)
+		f.finishCheckpoint(f.OpenCheckpoint())
+		if synctest.Wait(); f.fs.writtenBytes.Load() > 2*rowBytes || f.sumFileBytes() > rowBytes {
 			t.Errorf("%d bytes of rows caused %d bytes of writes and take %d", rowBytes, f.fs.writtenBytes.Load(), f.sumFileBytes())
 		}
 		tenant := keyspace.NewPrefixRange("tenant1/")
@@ -262,6 +270,26 @@ func TestCostsDoNotGrowWithTheHistory(t *testing.T) {
 		f.finishCheckpoint(f.OpenCheckpoint())
 		if synctest.Wait(); f.sumFileBytes() > rowBytes/6 {
 			t.Errorf("a tenth of %d bytes takes %d", rowBytes, f.sumFileBytes())
+		}
+	})
+}
+
+func TestCheckpointSharesAPacedFlush(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, vfs.NewMem(), Options{FlushBytes: 2 * unpacedBytes})
+		rowBytes := f.addCommits(10_500, 400, synctest.Wait)
+		if writtenBytes := f.fs.writtenBytes.Load(); writtenBytes < unpacedBytes || len(f.listRuns(isInFile)) > 0 {
+			t.Fatalf("the flush wrote %d bytes without a delay, expected an unfinished file of over %d", writtenBytes, unpacedBytes)
+		}
+		if f.finishCheckpoint(f.OpenCheckpoint()); f.fs.writtenBytes.Load() > rowBytes {
+			t.Errorf("%d bytes of rows caused %d bytes of writes", rowBytes, f.fs.writtenBytes.Load())
+		}
+		expectedCount, err := f.countRows(allRows)
+		f.requireNoError(err)
+		f.Close()
+		f.openStore(f.config, f.options)
+		if rowCount, err := f.countRows(allRows); err != nil || rowCount != expectedCount {
+			t.Errorf("the checkpoint has %d rows (error %v), expected %d", rowCount, err, expectedCount)
 		}
 	})
 }
