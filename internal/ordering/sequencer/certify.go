@@ -35,7 +35,6 @@ type entryPart struct {
 }
 
 func (s *Server) certify(ctx context.Context, request *sequencerpb.ProposeRequest) (response *sequencerpb.ProposeResponse, err error) {
-	s.arrivals.waitForPredecessors(ctx, request.Order)
 	if err := s.checkMembership(); err != nil {
 		return nil, err
 	}
@@ -57,8 +56,10 @@ func (s *Server) certify(ctx context.Context, request *sequencerpb.ProposeReques
 
 // certifyPart adds part to the next entry, and returns its decisions.
 func (s *Server) certifyPart(ctx context.Context, part *entryPart, request *sequencerpb.ProposeRequest) (*sequencerpb.ProposeResponse, error) {
-	entry, _ := s.entries.SubmitItem(s.tasks, part, len(part.body), pacing.Spacing{Interval: entryInterval}, s.appendParts)
-	s.arrivals.recordArrivals(request.Order.GetTickets())
+	var entry *pacing.Round[*entryPart, keyspace.Version]
+	s.arrivals.submitInOrder(ctx, request.Order, func() {
+		entry, _ = s.entries.SubmitItem(s.tasks, part, len(part.body), pacing.Spacing{Interval: entryInterval}, s.appendParts)
+	})
 	if !entry.WaitUntilDone(ctx) {
 		return nil, errcode.New(errcode.OutcomeUnknown, "the proposal was accepted but not yet applied: %v", ctx.Err())
 	}
