@@ -166,7 +166,7 @@ func (b *batcher) openBatch(firstItemBytes int) *commitBatch {
 	b.storingCount.Add(1)
 	go func() {
 		defer close(batch.done)
-		previous.WaitForNext(b.getSpacing(), &b.duration)
+		previous.WaitForNext(b.getSpacing(), &b.duration, nil)
 		b.runBatch(batch, firstItemBytes)
 	}()
 	return batch

@@ -11,9 +11,9 @@ import (
 // A leader that is a commit gateway takes all transactions while its processors and its link have room, because one
 // stream of batches and read rounds costs less than one for each gateway. See journal/primary-gateway.md.
 const (
-	maxPrimaryUtilization = 0.65
+	maxPrimaryUtilization = 0.8
 	// maxSpreadUtilization is what a leader may use before it becomes the primary, which multiplies its load by 1.6.
-	maxSpreadUtilization = 0.4
+	maxSpreadUtilization = 0.5
 	// A link that has never had a round trip below maxIdleRoundTripMs costs much for each packet.
 	maxIdleRoundTripMs = 0.5
 	// One that has had none below maxLoadedRoundTripMs in the last second has a standing queue.

@@ -15,10 +15,10 @@ func TestPrimaryNeedsSpareProcessorsAndAFastLink(t *testing.T) {
 		isExpected               bool
 	}{
 		{0, 0.1, 2, false},
-		{0, 0.6, 0.2, true},
-		{0, 0.6, 2, true},
-		{time.Second, 0.7, 0.2, false},
-		{spreadDuration - 1, 0.45, 0.2, false},
+		{0, 0.75, 0.2, true},
+		{0, 0.75, 2, true},
+		{time.Second, 0.85, 0.2, false},
+		{spreadDuration - 1, 0.55, 0.2, false},
 		{spreadDuration - 1, 0.1, 0.2, false},
 		{1, 0.1, 0.2, true},
 		{time.Second, 0.1, 8, false},

@@ -29,24 +29,22 @@ type Batch struct {
 	Done      <-chan struct{}
 }
 
-// WaitForNext returns when the batch after b may start.
-func (b Batch) WaitForNext(spacing Spacing, duration *MeanDuration) {
+// WaitForNext returns when the batch after b may start. Once filled is closed, that is at the end of b at the latest.
+func (b Batch) WaitForNext(spacing Spacing, duration *MeanDuration, filled <-chan struct{}) {
 	spacing.SavesCPU = spacing.SavesCPU && b.Size < minAmortizedSize
 	remaining := duration.StretchInterval(spacing) - time.Since(b.StartedAt)
 	if remaining <= 0 {
 		return
 	}
-	if b.Size >= minBusySize || spacing.SavesCPU && b.Size > 1 {
-		time.Sleep(remaining)
-		return
-	}
-	select {
-	case <-b.Done:
-		return
-	default:
-	}
 	timer := time.NewTimer(remaining)
 	defer timer.Stop()
+	if b.Size >= minBusySize || spacing.SavesCPU && b.Size > 1 {
+		select {
+		case <-filled:
+		case <-timer.C:
+			return
+		}
+	}
 	select {
 	case <-b.Done:
 	case <-timer.C:

@@ -1,6 +1,7 @@
 package pacing
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -21,7 +22,7 @@ func TestWaitForNext(t *testing.T) {
 			done := make(chan struct{})
 			defer time.AfterFunc(test.duration, func() { close(done) }).Stop()
 			batch := Batch{StartedAt: time.Now(), Size: test.size, Done: done}
-			batch.WaitForNext(Spacing{Interval: interval}, new(MeanDuration))
+			batch.WaitForNext(Spacing{Interval: interval}, new(MeanDuration), nil)
 			if wait := time.Since(batch.StartedAt); wait != test.expectedWait {
 				t.Errorf("after a batch of %d that took %v the wait was %v, expected %v", test.size, test.duration, wait, test.expectedWait)
 			}
@@ -45,9 +46,31 @@ func TestSavingCPUDelaysAllButALoneCaller(t *testing.T) {
 		close(done)
 		for size, expected := range map[int]time.Duration{1: 0, 2: 2 * time.Millisecond, minAmortizedSize: time.Millisecond} {
 			batch := Batch{StartedAt: time.Now(), Size: size, Done: done}
-			if batch.WaitForNext(Spacing{Interval: time.Millisecond, SavesCPU: true}, new(MeanDuration)); time.Since(batch.StartedAt) != expected {
+			if batch.WaitForNext(Spacing{Interval: time.Millisecond, SavesCPU: true}, new(MeanDuration), nil); time.Since(batch.StartedAt) != expected {
 				t.Errorf("a batch of size %d delayed the next by %v, expected %v", size, time.Since(batch.StartedAt), expected)
 			}
 		}
 	})
+}
+
+func TestFilledRoundStartsEarly(t *testing.T) {
+	const interval, earlyInterval = 10 * time.Millisecond, 2 * time.Millisecond
+	for itemCount, expected := range map[int]time.Duration{minEarlySize - 1: interval, minEarlySize: earlyInterval} {
+		synctest.Test(t, func(t *testing.T) {
+			queue := Queue[int, time.Time]{EarlyInterval: earlyInterval}
+			runRound := func() time.Time {
+				var round *Round[int, time.Time]
+				for item := range itemCount {
+					round, _ = queue.AddItem(item, 0)
+				}
+				queue.RunRound(t.Context(), round, Spacing{Interval: interval}, func(context.Context, []int) (time.Time, error) { return time.Now(), nil })
+				return round.result
+			}
+			firstTime := runRound()
+			time.Sleep(earlyInterval)
+			if spacing := runRound().Sub(firstTime); spacing != expected {
+				t.Errorf("rounds of %d items are %v apart, expected %v", itemCount, spacing, expected)
+			}
+		})
+	}
 }

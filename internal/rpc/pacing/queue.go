@@ -8,6 +8,9 @@ import (
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 )
 
+// minEarlySize is the number of items from which a round is worth more than the wait for its interval.
+const minEarlySize = 12
+
 // Queue collects the items of concurrent callers into paced rounds. A round starts after all of its items were
 // added. The zero value has no bound on the weight of a round or on the rounds that run at once.
 type Queue[Item, Result any] struct {
@@ -15,6 +18,8 @@ type Queue[Item, Result any] struct {
 	MaxWeight int
 	// Slots, unless it is nil, bounds the running rounds by its capacity. A round grows while it waits for a slot.
 	Slots chan struct{}
+	// EarlyInterval, unless it is 0, replaces the interval before a round of minEarlySize items, once the previous round has ended.
+	EarlyInterval time.Duration
 
 	duration MeanDuration
 
@@ -28,6 +33,9 @@ type Round[Item, Result any] struct {
 	items    []Item
 	weight   int
 	previous Batch
+	// filled is closed, and isFilled set, once the round may start early.
+	filled   chan struct{}
+	isFilled bool
 	// result and err are set when done is closed.
 	done   chan struct{}
 	result Result
@@ -39,17 +47,21 @@ func (q *Queue[Item, Result]) AddItem(item Item, weight int) (round *Round[Item,
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.open == nil || q.MaxWeight > 0 && q.open.weight+weight > q.MaxWeight {
-		q.open = &Round[Item, Result]{items: make([]Item, 0, q.latest.Size+1), previous: q.latest, done: make(chan struct{})}
+		q.open = &Round[Item, Result]{items: make([]Item, 0, q.latest.Size+1), previous: q.latest, filled: make(chan struct{}), done: make(chan struct{})}
 	}
 	round = q.open
 	round.items, round.weight = append(round.items, item), round.weight+weight
+	if !round.isFilled && q.EarlyInterval > 0 && len(round.items) >= minEarlySize && time.Since(round.previous.StartedAt) >= q.EarlyInterval {
+		round.isFilled = true
+		close(round.filled)
+	}
 	return round, len(round.items) - 1
 }
 
 // RunRound waits until round is due, and sets its result to that of operation.
 func (q *Queue[Item, Result]) RunRound(ctx context.Context, round *Round[Item, Result], spacing Spacing, operation func(context.Context, []Item) (Result, error)) {
 	defer close(round.done)
-	round.previous.WaitForNext(spacing, &q.duration)
+	round.previous.WaitForNext(spacing, &q.duration, round.filled)
 	if q.Slots != nil {
 		q.Slots <- struct{}{}
 		defer func() { <-q.Slots }()
