@@ -12,6 +12,7 @@ const (
 	ScenarioOldSnapshots = "old-snapshots"
 	ScenarioHotFolder    = "hot-folder"
 	ScenarioHotTenant    = "hot-tenant"
+	ScenarioNeighbor     = "neighbor"
 	ScenarioOverload     = "overload"
 )
 
@@ -59,6 +60,9 @@ type RunOptions struct {
 	SnapshotAge      time.Duration
 	HotFolderRate    float64
 	OverloadDuration time.Duration
+	Neighbor         NeighborSchedule
+	// IsNeighborExternal states that another process follows Neighbor.
+	IsNeighborExternal bool
 
 	// Sleep waits for up to 2 ms before an arrival: SleepPrecisely, or time.Sleep on a simulated clock.
 	Sleep func(time.Duration)
@@ -70,6 +74,7 @@ func GetDefaultRunOptions() RunOptions {
 		Mix: MixTransactions, Seed: 1, Skew: Skew{Exponent: 0.8, FolderRateCap: 10, HotTenantShare: 0.25},
 		Duration: time.Minute, OperationTimeout: 10 * time.Second, MaxInFlight: 8192, Part: Part{Count: 1},
 		LargeBodyBytes: 50_000_000, SnapshotAge: 10 * time.Second, HotFolderRate: 1000, OverloadDuration: 30 * time.Second,
+		Neighbor:     NeighborSchedule{Kinds: NeighborKinds[:len(NeighborKinds)-1], Period: 20 * time.Second},
 		AuditTimeout: 5 * time.Minute, Sleep: SleepPrecisely,
 	}
 }
@@ -125,13 +130,18 @@ func (o RunOptions) validateScenario() error {
 		if o.Rate == 0 || o.Skew.FolderRateCap == 0 {
 			return fmt.Errorf("scenario %s needs a rate and a folder rate cap; got %g and %g", o.Scenario, o.Rate, o.Skew.FolderRateCap)
 		}
+	case ScenarioNeighbor:
+		if minDuration := o.Neighbor.Period * time.Duration(len(o.Neighbor.Kinds)); o.Rate == 0 || o.Duration < minDuration {
+			return fmt.Errorf("scenario %s needs a rate and a duration of at least %v, a period for each kind; got %g and %v", o.Scenario, minDuration, o.Rate, o.Duration)
+		}
+		return o.Neighbor.Validate()
 	case ScenarioOverload:
 		if o.Rate == 0 || o.OverloadDuration < time.Second || o.Duration < o.OverloadDuration+minRecoveryWindow {
 			return fmt.Errorf("scenario %s needs a rate, an overload duration of at least 1s, and a duration %v longer than that; got %g, %v and %v",
 				o.Scenario, minRecoveryWindow, o.Rate, o.OverloadDuration, o.Duration)
 		}
 	default:
-		return fmt.Errorf("scenario %q is not %s, %s, %s, %s or %s", o.Scenario, ScenarioLargeBodies, ScenarioOldSnapshots, ScenarioHotFolder, ScenarioHotTenant, ScenarioOverload)
+		return fmt.Errorf("scenario %q is not %s, %s, %s, %s, %s or %s", o.Scenario, ScenarioLargeBodies, ScenarioOldSnapshots, ScenarioHotFolder, ScenarioHotTenant, ScenarioNeighbor, ScenarioOverload)
 	}
 	return nil
 }

@@ -112,6 +112,7 @@ type Report struct {
 	OldSnapshots *OldSnapshotsReport        `json:"old_snapshots,omitempty"`
 	HotFolder    *HotFolderReport           `json:"hot_folder,omitempty"`
 	Overload     *OverloadReport            `json:"overload,omitempty"`
+	Neighbor     NeighborReport             `json:"neighbor,omitempty"`
 	Timeline     []TimelineSecond           `json:"timeline,omitempty"`
 
 	seconds []*statistics

@@ -205,6 +205,8 @@ func (r *runner) newScenario() (scenario, error) {
 		return newHotFolder(r)
 	case ScenarioHotTenant:
 		return newHotTenant(r)
+	case ScenarioNeighbor:
+		return newNeighborScenario(r), nil
 	case ScenarioOverload:
 		return newOverload(r), nil
 	}

@@ -54,7 +54,7 @@ func (i *invocation) newRunCommand() *cobra.Command {
 // registerWorkloadFlags adds the flags that run and capacity share, with the defaults in options.
 func registerWorkloadFlags(flags *pflag.FlagSet, options *workload.RunOptions) {
 	flags.StringVar(&options.Mix, "mix", options.Mix, "transactions or peak")
-	flags.StringVar(&options.Scenario, "scenario", "", "large-bodies, old-snapshots, hot-folder, hot-tenant or overload")
+	flags.StringVar(&options.Scenario, "scenario", "", "large-bodies, old-snapshots, hot-folder, hot-tenant, neighbor or overload")
 	flags.StringVar(&options.Tree, "tree", "", "move the files of the imported tree under `PREFIX` instead of the loaded namespace; this rearranges and renames them")
 	flags.Uint64Var(&options.Seed, "seed", options.Seed, "seed of the traffic")
 	flags.DurationVar(&options.Duration, "duration", options.Duration, "length of the measured interval")
@@ -74,6 +74,8 @@ func registerWorkloadFlags(flags *pflag.FlagSet, options *workload.RunOptions) {
 		return nil
 	})
 	flags.BoolVar(&options.IncludesTimeline, "timeline", false, "also report each second")
+	registerNeighborFlags(flags, &options.Neighbor)
+	flags.BoolVar(&options.IsNeighborExternal, "external-neighbor", false, "neighbor: the neighbor command runs it, with the same kinds and period")
 	flags.Int64Var(&options.LargeBodyBytes, "large-body-size", options.LargeBodyBytes, "large-bodies: `BYTES` per large body")
 	flags.DurationVar(&options.SnapshotAge, "snapshot-age", options.SnapshotAge, "old-snapshots: age of the old snapshots")
 	flags.Float64Var(&options.HotFolderRate, "hot-folder-rate", options.HotFolderRate, "hot-folder: transactions per second offered to the folder")

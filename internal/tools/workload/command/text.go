@@ -49,6 +49,7 @@ func printSummary(output io.Writer, report *workload.Report) {
 	}
 	fmt.Fprintf(table, "sustained\t%t\n", report.IsSustained)
 	table.Flush()
+	printNeighborReport(output, report.Neighbor)
 	if report.IsFolderRateCapExceeded {
 		fmt.Fprintf(output, "warning: the namespace has too few folders to keep each at %g transactions/s\n", report.FolderRateCap)
 	}

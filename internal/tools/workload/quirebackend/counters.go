@@ -27,18 +27,22 @@ var counterKindsByMetric = map[string]workload.CounterKind{
 // MonitoredBackend is a Backend that also reads the /metrics of the nodes, over TCP.
 type MonitoredBackend struct {
 	*Backend
-	scheme, token string
+	config        quire.Config
+	neighborSize  neighborSize
+	scheme        string
 	httpTransport *http.Transport
 }
 
 var _ interface {
 	workload.AddressSource
 	workload.CounterProvider
+	workload.NeighborSource
 } = (*MonitoredBackend)(nil)
 
 // NewMonitored returns a backend on client, which was connected with config.
 func NewMonitored(client *quire.Client, config quire.Config) (backend *MonitoredBackend, err error) {
-	backend = &MonitoredBackend{Backend: New(client), scheme: "http", token: config.Token, httpTransport: &http.Transport{DisableKeepAlives: true}}
+	backend = &MonitoredBackend{Backend: New(client), scheme: "http", config: config, httpTransport: &http.Transport{DisableKeepAlives: true}}
+	backend.neighborSize = neighborSize{noteCount: 20_000, mediaBytes: 50_000_000}
 	if config.CACertificate != nil {
 		backend.scheme = "https"
 		backend.httpTransport.TLSClientConfig, err = auth.NewClientTLS(config.CACertificate)
@@ -101,8 +105,8 @@ func (b *MonitoredBackend) scrapeNode(ctx context.Context, address string) (map[
 	if err != nil {
 		return nil, err
 	}
-	if b.token != "" {
-		request.Header.Set("Authorization", "Bearer "+b.token)
+	if b.config.Token != "" {
+		request.Header.Set("Authorization", "Bearer "+b.config.Token)
 	}
 	response, err := b.httpTransport.RoundTrip(request)
 	if err != nil {
