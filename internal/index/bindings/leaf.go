@@ -25,6 +25,7 @@ const (
 	// nodeBytes is the allocation size of a node, and separatorBytes a leaf's typical cost in its parent.
 	nodeBytes      = 256
 	separatorBytes = 96
+	signatureBytes = 8
 )
 
 // Totals are the number and the summed size of objects.
@@ -55,6 +56,8 @@ type page struct {
 	// attributes, the version as a varint, and the size as a varint if that of the record is largeSize.
 	data    []byte
 	records []record
+	// nameSignatures has an element for the capacity of records, which is 0 until a query sets it. Access is atomic.
+	nameSignatures []uint64
 	// filter covers data[:filteredBytes].
 	filter        *gramFilter
 	filteredBytes int
@@ -77,7 +80,7 @@ func (n *node) getEntry(slot int) Entry {
 }
 
 func (p *page) getMemoryBytes() int64 {
-	return int64(nodeBytes + separatorBytes + cap(p.data) + cap(p.records)*int(unsafe.Sizeof(record{})) + int(unsafe.Sizeof(gramFilter{})))
+	return int64(nodeBytes + separatorBytes + cap(p.data) + cap(p.nameSignatures)*signatureBytes + cap(p.records)*int(unsafe.Sizeof(record{})) + int(unsafe.Sizeof(gramFilter{})))
 }
 
 func (p *page) getText(offset uint16) []byte {

@@ -1,6 +1,7 @@
 package bindings
 
 import (
+	"sync/atomic"
 	"unsafe"
 
 	"github.com/palisade-docs/quire/internal/index/glob"
@@ -124,4 +125,12 @@ func prefetchFilters(leaves []*node, requirements []glob.Requirement) (sum uint6
 		}
 	}
 	return sum
+}
+
+func prefetchSignatures(leaves []*node) {
+	for _, leaf := range leaves {
+		for index := 0; index < len(leaf.records); index += cacheLineBytes / signatureBytes {
+			atomic.LoadUint64(&leaf.nameSignatures[index])
+		}
+	}
 }

@@ -17,12 +17,17 @@ type Probe struct {
 	lastMatch string
 }
 
+// BindsAnyDocument reports whether a key of p.Range binds one of documents at the last version of s.
+func (p *Probe) BindsAnyDocument(s *Set, documents *roaring.Bitmap) bool {
+	start := max(p.lastMatch, p.Range.Start)
+	return p.hasDocument(s.root, keyspace.Range{Start: start, End: p.Range.End}, documents) ||
+		p.hasDocument(s.root, keyspace.Range{Start: p.Range.Start, End: start}, documents)
+}
+
 // FindUnboundVersion returns a version from which, through the end of the interval of s, no key of p.Range binds
 // one of documents. isFound is false if a key binds one at that end. documents does not contain 0.
 func (p *Probe) FindUnboundVersion(s *Set, documents *roaring.Bitmap) (version uint64, isFound bool) {
-	start := max(p.lastMatch, p.Range.Start)
-	if p.hasDocument(s.root, keyspace.Range{Start: start, End: p.Range.End}, documents) ||
-		p.hasDocument(s.root, keyspace.Range{Start: p.Range.Start, End: start}, documents) {
+	if p.BindsAnyDocument(s, documents) {
 		return 0, false
 	}
 	version = s.from

@@ -1,9 +1,7 @@
 package bindings
 
 import (
-	"bytes"
 	"context"
-	"slices"
 	"sync"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
@@ -126,31 +124,6 @@ func (v *View) VisitEntries(startKey string, visit func(Entry) bool) {
 		}
 		return true
 	})
-}
-
-// VisitNames visits entries in key order, with the part of each key after the last "/". It may omit an ASCII
-// name that contains none of literals, which are lower-case words, in any case.
-// It returns ctx.Err() if ctx ends first.
-func (v *View) VisitNames(ctx context.Context, literals [][]byte, visit func(entry Entry, name []byte)) (err error) {
-	var lowered []byte
-	visitSlots := func(leaf *node, start, end int) bool {
-		mayContainLiteral := slices.ContainsFunc(literals, leaf.filter.mayContain)
-		if mayContainLiteral {
-			lowered = appendLowered(lowered[:0], leaf.data)
-			mayContainLiteral = slices.ContainsFunc(literals, func(literal []byte) bool { return bytes.Contains(lowered, literal) })
-		}
-		for slot := start; slot < end; slot++ {
-			if mayContainLiteral || !leaf.filter.hasASCIIName(leaf.slots[slot]) {
-				entry := leaf.getEntry(slot)
-				visit(entry, entry.getName())
-			}
-		}
-		err = ctx.Err()
-		return err == nil
-	}
-	requirements := []glob.Requirement{literals}
-	v.visitLeaves("", leafVisitor{prefetchLeaves: func(leaves []*node) { prefetchFilters(leaves, requirements) }, visitSlots: visitSlots})
-	return err
 }
 
 // VisitMatches is VisitEntries for the keys that match pattern. It skips the leaves that lack one

@@ -50,14 +50,14 @@ func (c *Catalog) Acquire(selector Selector, version uint64) *Generation {
 func selectGeneration(generations []*Generation, probe *bindings.Probe, version uint64) (best *Generation) {
 	for _, g := range generations {
 		// A generation that ends at version answers without replaying changes.
-		isPreferred := version == 0 || g.Through == version
-		if !isPreferred && (best != nil || !g.Covers(version)) {
-			continue
-		}
-		if interval, isFound := g.findInterval(probe); isFound && isPreferred {
-			return g
-		} else if isFound && interval.From <= version {
-			best = g
+		if version == 0 || g.Through == version {
+			if !g.isPartial() || !probe.BindsAnyDocument(g.Bindings, g.Pending) {
+				return g
+			}
+		} else if best == nil && g.Covers(version) {
+			if interval, isFound := g.findInterval(probe); isFound && interval.From <= version {
+				best = g
+			}
 		}
 	}
 	return best
@@ -120,13 +120,20 @@ func (c *Catalog) WaitForCoverage(ctx context.Context, selector Selector, minVer
 // computeCoverage takes a result of listGenerations. It may omit versions of partial generations, but never the newest one.
 func computeCoverage(generations []*Generation, probe *bindings.Probe) Coverage {
 	var intervals []Interval
+	for _, g := range generations {
+		if !g.isPartial() {
+			intervals = append(intervals, Interval{From: g.From, Through: g.Through})
+		}
+	}
+	complete, hasNewest := NewCoverage(slices.Clone(intervals)), false
 	probe.VisitedCount = 0
 	for index, g := range generations {
-		if g.isPartial() && len(intervals) > 0 && index >= minProbedCount && probe.VisitedCount >= maxProbedKeyCount {
-			continue
-		}
-		if interval, isFound := g.findInterval(probe); isFound {
-			intervals = append(intervals, interval)
+		if slices.ContainsFunc(complete, func(covered Interval) bool { return covered.From <= g.From && g.Through <= covered.Through }) {
+			hasNewest = true
+		} else if !hasNewest || index < minProbedCount || probe.VisitedCount < maxProbedKeyCount {
+			if interval, isFound := g.findInterval(probe); isFound {
+				intervals, hasNewest = append(intervals, interval), true
+			}
 		}
 	}
 	return NewCoverage(intervals)

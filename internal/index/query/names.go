@@ -26,7 +26,8 @@ type nameMatches struct {
 
 func findNameMatches(ctx context.Context, view *bindings.View, segments []*segment.Segment, query *textquery.Query) (found nameMatches, err error) {
 	matcher, documents := query.NewNameMatcher(), roaring.New()
-	err = view.VisitNames(ctx, matcher.GetLiterals(), func(entry bindings.Entry, name []byte) {
+	filter := bindings.NameFilter{Literals: matcher.GetLiterals(), Masks: matcher.ListMasks(), ComputeSignature: matcher.ComputeSignature}
+	err = view.VisitNames(ctx, filter, func(entry bindings.Entry, name []byte) {
 		if clauses := matcher.FindClauses(name); clauses != 0 {
 			found.entries = append(found.entries, namedEntry{entry, clauses})
 			documents.Add(entry.GetDocument())

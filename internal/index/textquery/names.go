@@ -3,6 +3,7 @@ package textquery
 import (
 	"bytes"
 	"context"
+	"hash/maphash"
 	"math/bits"
 	"slices"
 
@@ -14,6 +15,11 @@ import (
 
 // maxLiteralBytes keeps the digest of an abbreviated term out of a literal.
 const maxLiteralBytes = 32
+
+// signaturePrefixBytes is the length from which a signature excludes names for a prefix clause.
+const signaturePrefixBytes = 4
+
+var signatureSeed = maphash.MakeSeed()
 
 // ClauseSet has one bit for each clause of a query, in the order of listClauses.
 type ClauseSet uint64
@@ -41,6 +47,41 @@ func (q *Query) NewNameMatcher() *NameMatcher {
 
 // GetLiterals returns byte strings of which every name with a clause contains one, after folding.
 func (m *NameMatcher) GetLiterals() [][]byte { return m.literals }
+
+// computeTermMask returns the bits of term in a signature. With isPrefix, they are those of every term that starts with it.
+func computeTermMask(term []byte, isPrefix bool) (mask uint64) {
+	if len(term) >= signaturePrefixBytes {
+		hash := maphash.Bytes(signatureSeed, term[:signaturePrefixBytes])
+		mask = 1<<(hash%64) | 1<<(hash>>6%64)
+	}
+	if !isPrefix {
+		hash := maphash.Bytes(signatureSeed, term)
+		mask |= 1<<(hash>>12%64) | 1<<(hash>>18%64)
+	}
+	return mask
+}
+
+// ComputeSignature returns a Bloom filter of the terms of name, which is not 0.
+func (m *NameMatcher) ComputeSignature(name []byte) (signature uint64) {
+	m.tokenizer.TokenizeBytes(name, "", func(batch *analysis.Batch) bool {
+		for _, token := range batch.Tokens {
+			signature |= computeTermMask(batch.GetTerm(token), false)
+		}
+		return true
+	})
+	return max(signature, 1)
+}
+
+// ListMasks returns, for each clause, bits that the signature of every name with the clause has.
+func (m *NameMatcher) ListMasks() []uint64 {
+	masks := make([]uint64, len(m.clauses))
+	for clauseIndex, c := range m.clauses {
+		for termIndex, term := range c.terms {
+			masks[clauseIndex] |= computeTermMask([]byte(term), c.isPrefix && termIndex == len(c.terms)-1)
+		}
+	}
+	return masks
+}
 
 // FindClauses returns the clauses that occur in name.
 func (m *NameMatcher) FindClauses(name []byte) (found ClauseSet) {
