@@ -1,4 +1,5 @@
-// Package processor keeps the index work of a node on half of its processors.
+// Package processor keeps the index work of a node on half of its processors, and on a sixth while requests
+// need the rest.
 //
 // The Go scheduler has no priorities. While every processor runs a long task, a request waits for a
 // preemption, and nothing polls the network. So builders and searches compute only under a Lease.

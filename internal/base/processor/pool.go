@@ -2,33 +2,59 @@ package processor
 
 import (
 	"io"
+	"runtime/metrics"
 	"time"
 )
 
 const (
-	// timeSlice is how long a task runs before Acquire lets the waiting tasks go first.
+	// Acquire lets requests go first after each stepDuration, and the waiting tasks after timeSlice.
+	stepDuration  = time.Millisecond
 	timeSlice     = 10 * time.Millisecond
 	leaseDuration = 25 * time.Millisecond
+	// While goroutines wait for a processor, a slot stays unused for up to maxYieldFactor times its last use.
+	maxYieldFactor = 2
 )
 
 // Pool grants leases in order of arrival. A nil Pool sets no limit.
 type Pool struct {
-	slots chan struct{}
+	// freeSlots holds, for each free slot, the time until which it yields to other goroutines.
+	freeSlots   chan time.Time
+	isSaturated func() bool
 }
 
 // NewPool returns the Pool of a node that has processorCount processors.
 func NewPool(processorCount int) *Pool {
-	return &Pool{slots: make(chan struct{}, max(1, processorCount/2))}
+	p := &Pool{freeSlots: make(chan time.Time, max(1, processorCount/2)), isSaturated: isRuntimeSaturated}
+	for range cap(p.freeSlots) {
+		p.freeSlots <- time.Time{}
+	}
+	return p
 }
 
-func (p *Pool) releaseSlot() { <-p.slots }
+// isRuntimeSaturated reports whether more goroutines can run than the process has processors.
+func isRuntimeSaturated() bool {
+	samples := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}, {Name: "/sched/goroutines/running:goroutines"}, {Name: "/sched/gomaxprocs:threads"}}
+	metrics.Read(samples)
+	return samples[0].Value.Uint64()+samples[1].Value.Uint64() > samples[2].Value.Uint64()
+}
+
+func (p *Pool) yieldUntil(yieldEndTime time.Time) {
+	for time.Now().Before(yieldEndTime) && p.isSaturated() {
+		time.Sleep(min(stepDuration, time.Until(yieldEndTime)))
+	}
+}
+
+func (p *Pool) releaseSlot(usedDuration time.Duration) {
+	p.freeSlots <- time.Now().Add(maxYieldFactor * usedDuration)
+}
 
 // Lease is one goroutine's claim on a processor.
 type Lease struct {
 	pool *Pool
 	// expiryTimer is nil before Acquire and after Release.
 	expiryTimer *time.Timer
-	startTime   time.Time
+	// startTime is that of the current step, and sliceEndTime the end of the time slice.
+	startTime, sliceEndTime time.Time
 }
 
 // NewLease returns a Lease that is not held.
@@ -36,18 +62,23 @@ func (p *Pool) NewLease() *Lease { return &Lease{pool: p} }
 
 // Acquire waits for a processor, unless the current time slice continues. A long task calls it between its steps.
 func (l *Lease) Acquire() {
-	if l.pool == nil || l.expiryTimer != nil && time.Since(l.startTime) < timeSlice {
+	if l.pool == nil || l.expiryTimer != nil && time.Since(l.startTime) < stepDuration {
 		return
 	}
-	l.Release()
-	l.pool.slots <- struct{}{}
-	l.expiryTimer, l.startTime = time.AfterFunc(leaseDuration, l.pool.releaseSlot), time.Now()
+	if now := time.Now(); l.expiryTimer != nil && now.Before(l.sliceEndTime) && l.expiryTimer.Stop() {
+		l.pool.yieldUntil(now.Add(maxYieldFactor * now.Sub(l.startTime)))
+	} else {
+		l.Release()
+		l.pool.yieldUntil(<-l.pool.freeSlots)
+		l.sliceEndTime = time.Now().Add(timeSlice)
+	}
+	l.expiryTimer, l.startTime = time.AfterFunc(leaseDuration, func() { l.pool.releaseSlot(leaseDuration) }), time.Now()
 }
 
 // Release has no effect on a lease that is not held or has expired.
 func (l *Lease) Release() {
 	if l.expiryTimer != nil && l.expiryTimer.Stop() {
-		l.pool.releaseSlot()
+		l.pool.releaseSlot(time.Since(l.startTime))
 	}
 	l.expiryTimer = nil
 }

@@ -50,7 +50,7 @@ var logBufferPool = sync.Pool{New: func() any { return new([]byte) }}
 
 // applyAndLog applies changes and returns their log. One pass does both, so that each key is loaded
 // into the cache once.
-func (e *editor) applyAndLog(changes []Change) redoLog {
+func (e *editor) applyAndLog(changes []Change, beginStep func()) redoLog {
 	if len(changes) == 0 {
 		return nil
 	}
@@ -61,6 +61,7 @@ func (e *editor) applyAndLog(changes []Change) redoLog {
 	buffer, previousKey := slices.Grow((*pooled)[:0], typicalChangeBytes*len(changes)), ""
 	for index := range changes {
 		if index%prefetchedKeyCount == 0 {
+			beginStep()
 			group := changes[index:min(index+prefetchedKeyCount, len(changes))]
 			prefetchKeys(group)
 			prefetchPaths(e.root, group)

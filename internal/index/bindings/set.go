@@ -95,13 +95,18 @@ func (l *Loader) Finish() *Set {
 // Apply may be called more than once on one Set. Later calls start a lineage that copies each page
 // on its first put.
 func (s *Set) Apply(changes []Change, through uint64) *Set {
+	return s.ApplyInSteps(changes, through, func() {})
+}
+
+// ApplyInSteps is Apply that calls beginStep before every few changes, so that the caller can yield its processor.
+func (s *Set) ApplyInSteps(changes []Change, through uint64, beginStep func()) *Set {
 	s.checkVersionOrder(changes, through)
 	next := &Set{from: s.through, through: through, baseRoot: s.root, lineageID: s.inheritLineage()}
 	if len(s.log) == 0 {
 		next.from = s.from
 	}
 	treeEditor := newEditor(s.root, next.lineageID)
-	if next.log = treeEditor.applyAndLog(changes); len(next.log) >= nodeBytes {
+	if next.log = treeEditor.applyAndLog(changes, beginStep); len(next.log) >= nodeBytes {
 		trackAllocation(&next.log[0], int64(cap(next.log)))
 	}
 	next.root = treeEditor.root

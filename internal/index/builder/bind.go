@@ -65,12 +65,15 @@ func (b *changeBinder) getTypeTraits(descriptor *object.Descriptor) typeTraits {
 
 // bindCommits appends the changes of commits, and queues the bodies that the lineage has not seen.
 // It also returns changeBinder.replacements, which a scan does not need, since that binds every key again.
-func (l *lineage) bindCommits(changes []bindings.Change, commits []object.Commit) ([]bindings.Change, map[uint32]uint32, error) {
+func (l *lineage) bindCommits(changes []bindings.Change, commits []object.Commit, beginStep func()) ([]bindings.Change, map[uint32]uint32, error) {
 	l.mutex.Lock()
 	binder := changeBinder{lineage: l, isQueueing: l.getSegmentMemoryBytesLocked() <= maxSegmentMemoryBytes, changes: changes}
 	l.mutex.Unlock()
 	for _, commit := range commits {
 		for _, mutation := range commit.Mutations {
+			if len(binder.changes)%bindGroupCount == 0 {
+				beginStep()
+			}
 			binder.addChange(mutation.Key, commit.Version, mutation.Descriptor)
 		}
 	}

@@ -128,7 +128,7 @@ func (l *lineage) applyPageInParts(ctx context.Context, buffer []bindings.Change
 		set := l.getCheckpoint().Bindings
 		part, err := l.fitPageToHeap(ctx, set, page)
 		if err == nil {
-			l.host.config.Processors.RunTask(func() { buffer, err = l.applyPage(buffer, set, part) })
+			buffer, err = l.applyPage(buffer, set, part)
 		}
 		if page.Commits = page.Commits[len(part.Commits):]; err != nil || len(page.Commits) == 0 {
 			return buffer, err
@@ -138,12 +138,13 @@ func (l *lineage) applyPageInParts(ctx context.Context, buffer []bindings.Change
 
 // applyPage publishes the successor of set.
 func (l *lineage) applyPage(buffer []bindings.Change, set *bindings.Set, page shard.Changes) ([]bindings.Change, error) {
-	startTime := time.Now()
-	changes, replacements, err := l.bindCommits(buffer, page.Commits)
+	startTime, lease := time.Now(), l.host.config.Processors.NewLease()
+	defer lease.Release()
+	changes, replacements, err := l.bindCommits(buffer, page.Commits, lease.Acquire)
 	if err != nil {
 		return nil, err
 	}
-	set = set.Apply(changes, page.Through).ReplaceDocuments(replacements)
+	set = set.ApplyInSteps(changes, page.Through, lease.Acquire).ReplaceDocuments(replacements)
 	l.host.growthMutex.Lock()
 	set = l.compactNearLimit(set)
 	l.mutex.Lock()

@@ -168,7 +168,7 @@ func (s *snapshotScan) spoolJournal(ctx context.Context) error {
 			return err
 		}
 		previousCount := len(s.spool)
-		if s.spool, _, err = s.lineage.bindCommits(s.spool, page.Commits); err != nil {
+		if s.spool, _, err = s.lineage.bindCommits(s.spool, page.Commits, func() {}); err != nil {
 			return err
 		}
 		for index := previousCount; index < len(s.spool); index++ {
