@@ -190,7 +190,8 @@ func (g *Gateway) listWithinReservation(ctx context.Context, shards shardReader,
 	return shards.listPage(ctx, snapshot, options)
 }
 
-func getFirstWrittenKey(request *quirev1.CommitRequest) string {
+// GetFirstWrittenKey returns the destination of the first write of request, or "".
+func GetFirstWrittenKey(request *quirev1.CommitRequest) string {
 	if len(request.Writes) == 0 {
 		return ""
 	}
@@ -207,7 +208,7 @@ func (g *Gateway) admitCommit(ctx context.Context, request *quirev1.CommitReques
 	if err := g.config.Sequencer.CheckNodeMajority(ctx); err != nil {
 		return tickets, err
 	}
-	principalName, key := getPrincipalName(ctx), getFirstWrittenKey(request)
+	principalName, key := getPrincipalName(ctx), GetFirstWrittenKey(request)
 	flow := admission.NewFlow(principalName, key)
 	operationFlow, cost := flow, 1+len(request.Reads)+len(request.Writes)+requestBytes/bytesPerOperation
 	if cost > maxSmallWriteCount {

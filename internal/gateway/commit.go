@@ -9,8 +9,12 @@ import (
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/data/turn"
 	"github.com/palisade-docs/quire/internal/ordering/certifier"
+	"github.com/palisade-docs/quire/internal/rpc/admission"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
+
+// mutationCost is the processor time of one written key, on its replicas and its index builder.
+const mutationCost = 10 * time.Microsecond
 
 // Commit decides a transaction.
 func (g *Gateway) Commit(ctx context.Context, request *quirev1.CommitRequest) (*quirev1.CommitResponse, error) {
@@ -141,6 +145,7 @@ func (g *Gateway) certifyRequest(ctx context.Context, request *quirev1.CommitReq
 	}
 	mutations, err := g.planCommit(ctx, attempt, writes)
 	defer attempt.quotas.FinishCommit()
+	admission.AddCost(ctx, time.Duration(len(mutations))*mutationCost)
 	if err == nil {
 		err = restoreTransferTimes(request.Writes, mutations)
 	}

@@ -24,13 +24,16 @@ const (
 // isSmallCommit reports whether the work of a request is bounded by its size, and that size is small.
 func isSmallCommit(request *quirev1.CommitRequest, requestBytes int) bool {
 	return requestBytes <= maxSmallCommitBytes && len(request.Writes) <= maxSmallWriteCount &&
-		!slices.ContainsFunc(request.Writes, func(w *quirev1.Write) bool {
-			return w.GetDelete().GetRecursive() || w.GetMove().GetRecursive() || w.GetCopy().GetRecursive()
-		}) &&
+		!slices.ContainsFunc(request.Writes, IsRecursiveWrite) &&
 		!slices.ContainsFunc(request.Reads, func(read *quirev1.ReadDependency) bool {
 			_, isListing := read.GetTarget().(*quirev1.ReadDependency_Listing)
 			return isListing
 		})
+}
+
+// IsRecursiveWrite reports whether w covers all keys under a prefix.
+func IsRecursiveWrite(w *quirev1.Write) bool {
+	return w.GetDelete().GetRecursive() || w.GetMove().GetRecursive() || w.GetCopy().GetRecursive()
 }
 
 // checkPrepareDeadline refuses a commit whose ctx has ended before its record was sent.

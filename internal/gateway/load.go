@@ -20,7 +20,7 @@ func (g *Gateway) RecordLoad(ctx context.Context, startTime time.Time, request, 
 	hasFailed := err != nil && isServiceFailure(ctx, err, latency)
 	switch request := request.(type) {
 	case *quirev1.CommitRequest:
-		kind, key = statistics.KindCommit, getFirstWrittenKey(request)
+		kind, key = statistics.KindCommit, GetFirstWrittenKey(request)
 	case *quirev1.ReadRequest:
 		key = api.GetFirstKey(request)
 	case *quirev1.ReadBodyRequest:

@@ -70,6 +70,7 @@ type Server struct {
 	memory *admission.Queue
 	// codecs divides the processors between large gRPC and JSON messages. Their memory bounds the waiters.
 	codecs    *admission.Queue
+	scheduler *admission.Scheduler
 	endpoints map[string]*endpoint
 	tasks     *lifetime.Group
 }
@@ -91,14 +92,16 @@ func (s *Server) SetSupport(getSupport func() release.Support) { s.framed.SetSup
 func NewServer(config Config) *Server {
 	s := &Server{
 		framed: transport.NewServer(config.Logger), mux: http.NewServeMux(), endpoints: map[string]*endpoint{}, tasks: lifetime.NewGroup(), longPolls: lifetime.NewGroup(),
-		memory: newMemoryQueue("request bytes", config.MemoryBytes/requestMemoryDivisor, maxRequestDelay),
-		codecs: &admission.Queue{Name: "codec slots", Capacity: admission.ComputeSlotCapacity(int64(max(1, runtime.GOMAXPROCS(0)/2)))},
+		memory:    newMemoryQueue("request bytes", config.MemoryBytes/requestMemoryDivisor, maxRequestDelay),
+		scheduler: admission.NewScheduler(runtime.GOMAXPROCS(0)),
+		codecs:    &admission.Queue{Name: "codec slots", Capacity: admission.ComputeSlotCapacity(int64(max(1, runtime.GOMAXPROCS(0)/2)))},
 	}
 	s.objects = objectServer{
 		getBackend: s.getBackend, memory: s.memory, streamWindowBytes: int64(s.GetStreamWindowBytes()),
 		buffers: newMemoryQueue("transfer bytes", config.MemoryBytes/transferMemoryDivisor, maxTransferDelay),
 	}
 	admissionmetrics.RegisterQueues(config.Metrics, s.memory, s.codecs, s.objects.buffers)
+	admissionmetrics.RegisterScheduler(config.Metrics, s.scheduler)
 	s.framed.SetAdmission(s.admitFramedCall)
 	s.mux.Handle(transport.ClientPath, s.framed)
 	s.mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
@@ -191,7 +194,7 @@ func handleMethod[Request, Response any, RequestPointer transport.MessagePointer
 	s *Server, method transport.Method[Request, Response, RequestPointer, ResponsePointer],
 	handler func(context.Context, *Request) (*Response, error),
 ) handlerFunc[Request, Response] {
-	handler = guardHandler(s, method.GetName(), auditHandler(s, method.GetName(), fenceHandler(s, handler)))
+	handler = guardHandler(s, method.GetName(), scheduleHandler(s, method.GetName(), auditHandler(s, method.GetName(), fenceHandler(s, handler))))
 	method.Handle(s.framed, handler)
 	added := newEndpoint(method.GetName(), newMessageShape(any(new(Request)).(proto.Message).ProtoReflect().Descriptor()))
 	s.endpoints[added.name] = added

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -21,6 +22,8 @@ type Reservation struct {
 	flow       Flow
 	ticket     Ticket
 	isReleased bool
+	// addedCost is a time.Duration.
+	addedCost atomic.Int64
 }
 
 type reservationKey struct{}
@@ -101,6 +104,21 @@ func ReserveAllocatedMemory(ctx context.Context, byteCount int64) error {
 		return r.Grow(ctx, byteCount)
 	}
 	return nil
+}
+
+// AddCost records work of the request of ctx that its messages do not show, for the Scheduler.
+func AddCost(ctx context.Context, cost time.Duration) {
+	if r, _ := ctx.Value(reservationKey{}).(*Reservation); r != nil {
+		r.addedCost.Add(int64(cost))
+	}
+}
+
+// TakeCost returns and resets the sum of AddCost.
+func TakeCost(ctx context.Context) time.Duration {
+	if r, _ := ctx.Value(reservationKey{}).(*Reservation); r != nil {
+		return time.Duration(r.addedCost.Swap(0))
+	}
+	return 0
 }
 
 // GetMaxRequestMemory returns the size above which the reservation of ctx fails with TooLarge.

@@ -17,11 +17,20 @@ func RegisterQueues(registerer prometheus.Registerer, queues ...*admission.Queue
 		factory.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "quire_admission_utilization", Help: "Fraction of a queue's capacity that admitted work holds.", ConstLabels: labels,
 		}, func() float64 { return float64(queue.GetUsage().HeldCost) / float64(queue.Capacity) })
-		factory.NewGaugeFunc(prometheus.GaugeOpts{
-			Name: "quire_admission_waiters", Help: "Requests that wait for admission.", ConstLabels: labels,
-		}, func() float64 { return float64(queue.GetUsage().WaiterCount) })
-		factory.NewCounterFunc(prometheus.CounterOpts{
-			Name: "quire_admission_refusals_total", Help: "Requests for capacity that a queue refused.", ConstLabels: labels,
-		}, func() float64 { return float64(queue.GetUsage().RefusalCount) })
+		registerWaiters(factory, labels, queue.GetUsage)
 	}
+}
+
+// RegisterScheduler registers the metrics of scheduler as those of the queue "scheduler".
+func RegisterScheduler(registerer prometheus.Registerer, scheduler *admission.Scheduler) {
+	registerWaiters(promauto.With(registerer), prometheus.Labels{"queue": "scheduler"}, scheduler.GetUsage)
+}
+
+func registerWaiters(factory promauto.Factory, labels prometheus.Labels, getUsage func() admission.Usage) {
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "quire_admission_waiters", Help: "Requests that wait for admission.", ConstLabels: labels,
+	}, func() float64 { return float64(getUsage().WaiterCount) })
+	factory.NewCounterFunc(prometheus.CounterOpts{
+		Name: "quire_admission_refusals_total", Help: "Requests for capacity that a queue refused.", ConstLabels: labels,
+	}, func() float64 { return float64(getUsage().RefusalCount) })
 }
