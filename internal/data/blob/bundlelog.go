@@ -28,7 +28,7 @@ func (l BundleLog) IsShareable() bool {
 	return !mayHoldSoleCopy(l.store.env) && disk.GetSpaceLevel(l.store.env.Disk.GetUsage()) == disk.SpaceAvailable
 }
 
-// LocateBatch returns the synced record of a batch, and the memory that OpenBatchRecord needs for it, the record included.
+// LocateBatch returns the synced record of a batch, and the memory that a StoredBatch needs for it, the record included.
 func (l BundleLog) LocateBatch(ref object.BatchRef) (position wal.Position, memoryBytes int, isStored bool) {
 	l.store.mutex.Lock()
 	defer l.store.mutex.Unlock()
@@ -36,12 +36,39 @@ func (l BundleLog) LocateBatch(ref object.BatchRef) (position wal.Position, memo
 	return entry.position, int(entry.position.Length) + int(entry.decompressedBytes), isStored
 }
 
-// OpenBatchRecord decodes a record of the bundle log. findBundle returns nil for an index that the batch lacks.
-func OpenBatchRecord(record []byte) (findBundle func(index uint32) []byte, err error) {
-	_, item, err := decodeRecord(record)
-	if err != nil {
-		return nil, err
+// StoredBatch decodes a record of the bundle log on first use.
+type StoredBatch struct {
+	Record  []byte
+	scratch *[compressionBufferBytes]byte
+	reader  batchReader
+}
+
+// FindBundle returns nil if the record is malformed or lacks index. The result is valid until Release.
+func (b *StoredBatch) FindBundle(index uint32) []byte {
+	if b.Record != nil {
+		b.openRecord()
 	}
-	reader, err := newBatchReader(item.Data)
-	return reader.findBundle, err
+	return b.reader.findBundle(index)
+}
+
+// openRecord leaves the reader without bundles after an error.
+func (b *StoredBatch) openRecord() {
+	_, item, _ := decodeRecord(b.Record)
+	b.Record = nil
+	var buffer []byte
+	// A block may refer to a hundred small batches.
+	if getDecompressedBytes(item.GetData()) >= compressionBufferBytes/8 {
+		b.scratch = compressionBufferPool.Get().(*[compressionBufferBytes]byte)
+		buffer = b.scratch[:0]
+	}
+	plain, _ := decompressBatchInto(buffer, item.GetData())
+	b.reader, _ = newBatchReader(plain)
+}
+
+// Release ends the use of the results of FindBundle.
+func (b *StoredBatch) Release() {
+	if b.scratch != nil {
+		compressionBufferPool.Put(b.scratch)
+	}
+	b.scratch, b.reader = nil, batchReader{}
 }

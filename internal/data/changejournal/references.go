@@ -14,7 +14,6 @@ import (
 // A body of kind bodyWithReferences omits the bundles that the node's bundle log has. It is:
 //
 //	batches       count; each is the segment, offset and length of a record of the bundle log
-//	memory bytes  of those batches when they are decoded
 //	checksum      CRC-32C of the hashes of the omitted bundles
 //	locations     byte count; for each commit 0, or the number of its batch from 1 and its index there
 //	skeleton      a body of another kind, in which the omitted bundles are empty
@@ -23,10 +22,9 @@ import (
 
 // referenceList is the part of a bodyWithReferences before its skeleton.
 type referenceList struct {
-	batches     []wal.Position
-	memoryBytes int
-	checksum    uint32
-	locations   []byte
+	batches   []wal.Position
+	checksum  uint32
+	locations []byte
 	// omittedBytes is the size of the omitted bundles. It is not stored.
 	omittedBytes int
 }
@@ -42,7 +40,7 @@ func (l *referenceList) appendTo(buffer []byte) []byte {
 			buffer = binary.AppendUvarint(buffer, field)
 		}
 	}
-	buffer = binary.LittleEndian.AppendUint32(binary.AppendUvarint(buffer, uint64(l.memoryBytes)), l.checksum)
+	buffer = binary.LittleEndian.AppendUint32(buffer, l.checksum)
 	return codec.AppendBytes(buffer, l.locations)
 }
 
@@ -85,24 +83,28 @@ func (j *Journal) loadBatches(body []byte) ([]byte, error) {
 	return append(loaded, rest...), nil
 }
 
-// restoreBundles is decompressBody for the part of a bodyWithBatches after its kind.
+// restoreBundles is decompressBody for the part of a bodyWithBatches after its kind. The batches take up to
+// maxSharedBlockBytes beyond maxBytes, until it returns.
 func restoreBundles(encoded []byte, maxBytes int) ([]byte, error) {
 	reader := codec.NewReader(encoded)
-	records := make([][]byte, reader.ReadCount())
-	for index := range records {
-		records[index] = reader.ReadBytes()
+	batches := make([]blob.StoredBatch, reader.ReadCount())
+	for index := range batches {
+		batches[index].Record = reader.ReadBytes()
 	}
-	memoryBytes, expectedChecksum, locations := reader.ReadUvarint(), reader.ReadUint32(), reader.ReadBytes()
+	defer func() {
+		for index := range batches {
+			batches[index].Release()
+		}
+	}()
+	expectedChecksum, locations := reader.ReadUint32(), reader.ReadBytes()
 	if reader.Err() != nil {
 		return nil, reader.Err()
-	} else if memoryBytes > uint64(maxBytes) {
-		return nil, errDecodeLimit
 	}
 	skeleton, err := decompressBody(reader.GetRemaining(), maxBytes)
 	if err != nil {
 		return nil, err
 	}
-	bundles, err := findBundles(records, locations, expectedChecksum)
+	bundles, err := findBundles(batches, locations, expectedChecksum)
 	if err != nil {
 		// The records have valid checksums, so the bundle log is not the one of this journal.
 		return nil, fmt.Errorf("the bundle log lacks the bundles of a journal block: %w: %w", err, wal.ErrCorrupt)
@@ -111,23 +113,17 @@ func restoreBundles(encoded []byte, maxBytes int) ([]byte, error) {
 }
 
 // findBundles returns the bundle for each of locations, or nil if the skeleton has it.
-func findBundles(records [][]byte, locations []byte, expectedChecksum uint32) (bundles [][]byte, err error) {
-	finders := make([]func(uint32) []byte, len(records))
-	for index, record := range records {
-		if finders[index], err = blob.OpenBatchRecord(record); err != nil {
-			return nil, err
-		}
-	}
+func findBundles(batches []blob.StoredBatch, locations []byte, expectedChecksum uint32) (bundles [][]byte, err error) {
 	var hashes []byte
 	for reader := codec.NewReader(locations); len(reader.GetRemaining()) > 0; {
 		batchNumber := reader.ReadUvarint()
-		if reader.Err() != nil || batchNumber > uint64(len(finders)) {
+		if reader.Err() != nil || batchNumber > uint64(len(batches)) {
 			return nil, codec.ErrMalformed
 		} else if batchNumber == 0 {
 			bundles = append(bundles, nil)
 			continue
 		}
-		bundle, hash := object.OpenWholeBundle(finders[batchNumber-1](uint32(reader.ReadUvarint())))
+		bundle, hash := object.OpenWholeBundle(batches[batchNumber-1].FindBundle(uint32(reader.ReadUvarint())))
 		if bundle == nil {
 			return nil, errors.New("a bundle is missing or incomplete")
 		}

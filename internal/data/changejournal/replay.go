@@ -2,6 +2,7 @@ package changejournal
 
 import (
 	"errors"
+	"runtime"
 	"slices"
 	"sync"
 
@@ -39,6 +40,10 @@ type replayItem struct {
 func (q *replayQueue) addBlock(block Block, body []byte) error {
 	heapsize.PrepareAllocation(len(body))
 	item := &replayItem{block: block, body: slices.Clone(body)}
+	// This bounds the running decoders, whose buffers may exceed maxDecodeAheadBytes.
+	if index := len(q.items) - 2*runtime.GOMAXPROCS(0); index >= 0 {
+		q.items[index].decoder.Wait()
+	}
 	item.decoder.Go(func() { item.block.Commits, item.err = decodeBodyWithLimit(item.body, maxDecodeAheadBytes) })
 	q.items, q.byteCount = append(q.items, item), q.byteCount+len(body)
 	for len(q.items) > maxReplayQueueLength || q.byteCount > maxReplayQueueBytes {

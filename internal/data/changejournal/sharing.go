@@ -124,15 +124,15 @@ func (s *sharedSegments) hasAllBatches(commits []commitDetail) bool {
 // omitBundles empties those bundles of commits that the bundle log has, and returns the references to them. The
 // caller calls endReservations.
 func (s *sharedSegments) omitBundles(commits []commitDetail, bundles [][]byte) (list referenceList) {
-	bundleLog, batchNumbers := s.getBundleLog(), map[object.BatchRef]int{}
+	bundleLog, batchNumbers, remainingBytes := s.getBundleLog(), map[object.BatchRef]int{}, maxSharedBlockBytes
 	list.locations = make([]byte, 0, 3*len(commits))
 	for index := range commits {
 		ref := &commits[index].ref
 		batchNumber, isKnown := batchNumbers[ref.Batch]
 		if !isKnown {
 			position, memoryBytes, isStored := bundleLog.LocateBatch(ref.Batch)
-			if isStored && memoryBytes <= min(maxSharedBatchBytes, maxSharedBlockBytes-list.memoryBytes) && s.reserveSegment(position.Segment) {
-				list.batches, list.memoryBytes = append(list.batches, position), list.memoryBytes+memoryBytes
+			if isStored && memoryBytes <= min(maxSharedBatchBytes, remainingBytes) && s.reserveSegment(position.Segment) {
+				list.batches, remainingBytes = append(list.batches, position), remainingBytes-memoryBytes
 				batchNumber = len(list.batches)
 			}
 			batchNumbers[ref.Batch] = batchNumber

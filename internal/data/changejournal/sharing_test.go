@@ -42,7 +42,7 @@ func (f *sharingFixture) LocateBatch(ref object.BatchRef) (wal.Position, int, bo
 	return position, int(position.Length), isStored
 }
 
-func newSharingFixture(t *testing.T, seed uint64, maxBytes int64) *sharingFixture {
+func newSharingFixture(t testing.TB, seed uint64, maxBytes int64) *sharingFixture {
 	config := Config{MaxBytes: maxBytes, MemoryBytes: 1, MinSharingBytes: 1, BundleLogDirectory: bundleLogDirectory}
 	f := &sharingFixture{fixture: newFixture(t, seed, config), positions: map[object.BatchRef]wal.Position{}}
 	f.openBundleLog()
@@ -255,4 +255,22 @@ func TestTransientReadErrorsUnpinNothing(t *testing.T) {
 			t.Errorf("replayed %d commits after EIO from %s, expected %d", len(replayed), path, len(f.model.Commits))
 		}
 	}
+}
+
+func FuzzRestoreBundles(fuzzer *testing.F) {
+	f := newSharingFixture(fuzzer, 1, 1<<20)
+	f.appendBatch(false)
+	f.writeBatches(1)
+	record, readErr := f.journal.log.Read(f.journal.stored[0].position)
+	_, body, decodeErr := decodeHeader(record)
+	body, loadErr := f.journal.loadBatches(body)
+	f.requireNoError(errors.Join(readErr, decodeErr, loadErr))
+	fuzzer.Add(body)
+	fuzzer.Fuzz(func(t *testing.T, body []byte) {
+		if commits, err := decodeBody(body); err == nil {
+			if decoded, err := DecodeCommits(AppendCommits(nil, commits)); err != nil || !storetest.AreCommitsEqual(decoded, commits) {
+				t.Errorf("round trip of %+v returned %+v; error: %v", commits, decoded, err)
+			}
+		}
+	})
 }
