@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Times single operations through the CLI and plain HTTP against the empty local cluster at
+# Times listings, imports and searches through the CLI and plain HTTP against the empty local cluster at
 # QUIRE_ENDPOINT, at a usual size and at ten times it. It prints the median of several runs in ms.
 set -euo pipefail
 endpoint=${QUIRE_ENDPOINT:-127.0.0.1:7400}
@@ -20,16 +20,6 @@ time_command() {
 call_json() {
   curl --fail-with-body --silent -H 'Content-Type: application/json' "http://$endpoint/quire.v1.$1" -d "$2"
 }
-
-for size in 2000 20000 30000000 300000000; do
-  head -c "$size" /dev/urandom >"$directory/body"
-  run_count=$((size > 1000000 ? 3 : 9))
-  time_command "CLI put $size bytes" $run_count quire put "sizes/$size" "$directory/body"
-  time_command "CLI get $size bytes" $run_count quire get "sizes/$size"
-  time_command "HTTP put $size bytes" $run_count curl --fail --silent -T "$directory/body" "http://$endpoint/v1/objects/sizes/$size"
-  time_command "HTTP get $size bytes" $run_count curl --fail --silent "http://$endpoint/v1/objects/sizes/$size"
-done
-time_command "CLI stat" 9 quire stat sizes/2000
 
 for count in 10 10000 100000; do
   mkdir "$directory/$count"

@@ -2,6 +2,7 @@ package publicapi
 
 import (
 	"connectrpc.com/connect"
+	"github.com/klauspost/compress/gzip"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 )
@@ -24,5 +25,11 @@ func getHandlerOptions() []connect.HandlerOption {
 		connect.WithCodec(jsonCodec{"json; charset=utf-8"}),
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(convertCallErrors)),
 		connect.WithCompressMinBytes(minCodecBytes),
+		connect.WithCompression("gzip", func() connect.Decompressor { return new(gzip.Reader) }, newGzipCompressor),
 	}
+}
+
+func newGzipCompressor() connect.Compressor {
+	compressor, _ := gzip.NewWriterLevel(nil, gzip.BestSpeed) // The level is valid.
+	return compressor
 }

@@ -105,6 +105,11 @@ func newRPCHandler[Request, Response any, ResponsePointer transport.MessagePoint
 		defer call.releaseCodecSlot()
 		emptied := request.WithContext(context.WithValue(admitted, rpcCallKey{}, call))
 		emptied.Body = body.getEmptyMessage()
+		if method.name == api.ReadBody.GetName() {
+			// Most libraries accept gzip by default, which would limit a download to the speed of one compressor.
+			emptied.Header.Del("Accept-Encoding")
+			emptied.Header.Del("Grpc-Accept-Encoding")
+		}
 		call.presetErrorCode()
 		protocols.ServeHTTP(call, emptied)
 	}
