@@ -123,7 +123,7 @@ func (t *sessionTurn) addSealedSources(writes []*quirev1.Write) {
 	// The gateway reads a source that has no sealed descriptor.
 	_ = object.VisitDescriptors(t.listing.PackedEntries, t.listing.SealedTails, func(key, header, sealedTail []byte, hasTail bool) {
 		if transfer := transfers[string(key)]; transfer != nil && hasTail {
-			transfer.SealedSource = slices.Concat(header, sealedTail)
+			transfer.SealedSource = slices.Concat(header, sealedTail, t.listing.SealSuffix)
 		}
 	})
 }

@@ -158,7 +158,7 @@ func TestAlteredSealedSourceIsRefused(t *testing.T) {
 			// Only a forwarded read has seals here.
 			_ = object.VisitDescriptors(response.Lists[0].PackedEntries, response.Lists[0].SealedTails, func(key, header, tail []byte, _ bool) {
 				if string(key) == "a/1" {
-					sealed = slices.Concat(header, tail)
+					sealed = slices.Concat(header, tail, response.Lists[0].SealSuffix)
 				}
 			})
 		}

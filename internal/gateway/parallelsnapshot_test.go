@@ -105,7 +105,7 @@ func TestSealFromBeforeAnOverwriteMovesTheNewBody(t *testing.T) {
 		}
 		transfer := &quirev1.Transfer{From: "a/source", To: "b/destination"}
 		err = object.VisitDescriptors(listing.Lists[0].PackedEntries, listing.Lists[0].SealedTails, func(_, header, tail []byte, _ bool) {
-			transfer.SealedSource = slices.Concat(header, tail)
+			transfer.SealedSource = slices.Concat(header, tail, listing.Lists[0].SealSuffix)
 		})
 		if err != nil || len(listing.Lists[0].SealedTails) == 0 {
 			f.Fatalf("the listing has no sealed descriptor (error %v)", err)

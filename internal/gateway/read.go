@@ -114,6 +114,7 @@ func (g *Gateway) readMetered(ctx context.Context, memory *memoryMeter, request 
 		}
 		if response.Lists[index], err = encodePage(memory, request.Lists[index], page); err == nil && isSealed {
 			response.Lists[index].SealedTails, err = g.sealer.sealTails(snapshot, page)
+			response.Lists[index].SealSuffix = encodeSealSuffix(snapshot)
 		}
 		return err
 	})

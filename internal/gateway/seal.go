@@ -18,10 +18,10 @@ import (
 	"github.com/palisade-docs/quire/internal/rpc/auth"
 )
 
-// A seal is the low bits of its version and a keyed hash. A forger gets one guess for each request.
+// A seal is a keyed hash and a suffix, the low bits of its version. A forger gets one guess for each request.
 const (
-	sealVersionBytes = 4
-	sealBytes        = sealVersionBytes + 8
+	sealHashBytes = 8
+	sealBytes     = sealHashBytes + 4
 )
 
 // descriptorSealer authenticates the statement that a key had a descriptor at a version, so that a
@@ -62,18 +62,21 @@ func computeSeal[Key string | []byte](s sealKey, snapshot keyspace.Version, key 
 	return siphash.Hash(s.key0, s.key1, append(append(message, header...), tail...))
 }
 
-// sealTails returns the tails of page, each followed by the seal of its entry.
+func encodeSealSuffix(snapshot keyspace.Version) []byte {
+	return binary.LittleEndian.AppendUint32(nil, uint32(snapshot))
+}
+
+// sealTails returns the tails of page, each followed by the seal of its entry without the suffix.
 func (s *descriptorSealer) sealTails(snapshot keyspace.Version, page shard.Page) ([]byte, error) {
 	entryCount, _ := object.MeasureListing(page.PackedEntries)
-	sealed := make([]byte, 0, len(page.Tails)+entryCount*(sealBytes+1))
+	sealed := make([]byte, 0, len(page.Tails)+entryCount*(sealHashBytes+1))
 	activeKey := s.getKeys()[0]
 	err := object.VisitDescriptors(page.PackedEntries, page.Tails, func(key, header, tail []byte, hasTail bool) {
 		if !hasTail {
 			sealed = append(sealed, 0)
 			return
 		}
-		sealed = append(binary.AppendUvarint(sealed, uint64(len(tail)+sealBytes+1)), tail...)
-		sealed = binary.LittleEndian.AppendUint32(sealed, uint32(snapshot))
+		sealed = append(binary.AppendUvarint(sealed, uint64(len(tail)+sealHashBytes+1)), tail...)
 		sealed = binary.LittleEndian.AppendUint64(sealed, computeSeal(activeKey, snapshot, key, header, tail))
 	})
 	return sealed, err
@@ -104,9 +107,9 @@ func (s *descriptorSealer) openSeal(snapshot keyspace.Version, key string, seale
 	if length <= 0 {
 		return nil, 0
 	}
-	version = snapshot - uint64(uint32(snapshot)-binary.LittleEndian.Uint32(sealed[length:]))
+	version = snapshot - uint64(uint32(snapshot)-binary.LittleEndian.Uint32(sealed[length+sealHashBytes:]))
 	isSealedBy := func(candidate sealKey) bool {
-		return binary.LittleEndian.Uint64(sealed[length+sealVersionBytes:]) == computeSeal(candidate, version, key, sealed[:length], nil)
+		return binary.LittleEndian.Uint64(sealed[length:]) == computeSeal(candidate, version, key, sealed[:length], nil)
 	}
 	if version > snapshot || !slices.ContainsFunc(s.getKeys(), isSealedBy) {
 		return nil, 0

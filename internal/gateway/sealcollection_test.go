@@ -52,7 +52,7 @@ func (f *separatedFixture) prepareSealedMove(source, destination string) (sendMo
 	transfer := &quirev1.Transfer{From: source, To: destination, Overwrite: true}
 	err = object.VisitDescriptors(listing.Lists[0].PackedEntries, listing.Lists[0].SealedTails, func(key, header, tail []byte, hasTail bool) {
 		if string(key) == source && hasTail {
-			transfer.SealedSource = slices.Concat(header, tail)
+			transfer.SealedSource = slices.Concat(header, tail, listing.Lists[0].SealSuffix)
 		}
 	})
 	if err != nil || transfer.SealedSource == nil {

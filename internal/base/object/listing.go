@@ -14,8 +14,9 @@ import (
 
 // A packed listing is a format version, the entry count and the total key length, and then each
 // entry's prefix-compressed key, version and descriptor header. It is half the size of the same
-// entries as messages, and needs no allocation per entry on either side.
-const listingFormatVersion = 2
+// entries as messages, and needs no allocation per entry on either side. A version is a zigzag
+// difference from the previous one, or from 0 if the key shares no prefix.
+const listingFormatVersion = 3
 
 // maxPooledPackerBytes bounds the buffer of a pooled ListingPacker.
 const maxPooledPackerBytes = 1 << 20
@@ -42,12 +43,23 @@ func readListingHeader(reader *codec.Reader) listingHeader {
 	return listingHeader{entryCount, int(min(reader.ReadUvarint(), uint64(entryCount)*keyspace.MaxKeyBytes))}
 }
 
+// readKeyAndVersion reads the start of an entry, and overwrites previousKey.
+func readKeyAndVersion(reader *codec.Reader, previousKey []byte, previousVersion keyspace.Version) ([]byte, keyspace.Version) {
+	if encoded := reader.GetRemaining(); len(encoded) > 0 && encoded[0] == 0 {
+		previousVersion = 0
+	}
+	key := reader.ReadKey(previousKey)
+	zigzag := reader.ReadUvarint()
+	return key, previousVersion + (zigzag>>1 ^ -(zigzag & 1))
+}
+
 // ListingPacker encodes entries, without their inline bodies and chunk references.
 type ListingPacker struct {
-	header      listingHeader
-	entries     []byte
-	previousKey []byte
-	err         error
+	header          listingHeader
+	entries         []byte
+	previousKey     []byte
+	previousVersion keyspace.Version
+	err             error
 }
 
 // NewListingPacker returns an empty packer, on which the caller calls Finish once.
@@ -66,7 +78,11 @@ func (p *ListingPacker) AddEntry(entry Entry) {
 	sharedLength := keyspace.GetCommonPrefixLength(p.previousKey, entry.Key)
 	p.previousKey = append(p.previousKey[:sharedLength], entry.Key[sharedLength:]...)
 	packed := codec.AppendBytes(binary.AppendUvarint(p.entries, uint64(sharedLength)), entry.Key[sharedLength:])
-	p.entries = append(binary.AppendUvarint(packed, entry.Version), entry.Descriptor[:len(entry.Descriptor)-len(reader.GetRemaining())]...)
+	if sharedLength == 0 {
+		p.previousVersion = 0
+	}
+	p.entries = append(binary.AppendVarint(packed, int64(entry.Version-p.previousVersion)), entry.Descriptor[:len(entry.Descriptor)-len(reader.GetRemaining())]...)
+	p.previousVersion = entry.Version
 	p.header.entryCount++
 	p.header.keyBytes += len(entry.Key)
 }
@@ -118,9 +134,10 @@ func UnpackListing[Item any](packed []byte, convert func(key string, version key
 	var keyBuffer [keyspace.MaxKeyBytes + 1]byte
 	key := keyBuffer[:0]
 	var header Descriptor
+	var version keyspace.Version
 	for index := range items {
-		key = reader.ReadKey(key)
-		offset, version := keys.Len(), reader.ReadUvarint()
+		key, version = readKeyAndVersion(&reader, key, version)
+		offset := keys.Len()
 		keys.Write(key)
 		if _, err := header.readHeader(&reader); err != nil {
 			return nil, err

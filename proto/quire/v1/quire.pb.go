@@ -464,7 +464,7 @@ type List struct {
 	// A page may end earlier for size.
 	Limit uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
 	// Return packed_entries instead of entries. The Go client sets it.
-	Packed        bool `protobuf:"varint,9,opt,name=packed,proto3" json:"packed,omitempty"`
+	Packed        bool `protobuf:"varint,10,opt,name=packed,proto3" json:"packed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -730,7 +730,9 @@ type ListResult struct {
 	// The entries in the Go client's compact, versioned form. Empty if there are none.
 	PackedEntries []byte `protobuf:"bytes,4,opt,name=packed_entries,json=packedEntries,proto3" json:"packed_entries,omitempty"`
 	// With a turn, what the Go client needs besides packed_entries for Transfer.sealed_source.
-	SealedTails   []byte `protobuf:"bytes,5,opt,name=sealed_tails,json=sealedTails,proto3" json:"sealed_tails,omitempty"`
+	SealedTails []byte `protobuf:"bytes,5,opt,name=sealed_tails,json=sealedTails,proto3" json:"sealed_tails,omitempty"`
+	// The common end of those sources.
+	SealSuffix    []byte `protobuf:"bytes,6,opt,name=seal_suffix,json=sealSuffix,proto3" json:"seal_suffix,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -796,6 +798,13 @@ func (x *ListResult) GetPackedEntries() []byte {
 func (x *ListResult) GetSealedTails() []byte {
 	if x != nil {
 		return x.SealedTails
+	}
+	return nil
+}
+
+func (x *ListResult) GetSealSuffix() []byte {
+	if x != nil {
+		return x.SealSuffix
 	}
 	return nil
 }
@@ -5989,13 +5998,15 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\tread_only\x18P \x01(\bR\breadOnly\"4\n" +
 	"\x03Get\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1b\n" +
-	"\twith_body\x18\x02 \x01(\bR\bwithBody\"\x86\x01\n" +
+	"\twith_body\x18\x02 \x01(\bR\bwithBody\"\x8c\x01\n" +
 	"\x04List\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x1c\n" +
 	"\trecursive\x18\x02 \x01(\bR\trecursive\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\fR\x05start\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x16\n" +
-	"\x06packed\x18\t \x01(\bR\x06packedJ\x04\b\x05\x10\x06\"\x9b\x03\n" +
+	"\x06packed\x18\n" +
+	" \x01(\bR\x06packedJ\x04\b\x05\x10\x06J\x04\b\t\x10\n" +
+	"\"\x9b\x03\n" +
 	"\fReadResponse\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12'\n" +
 	"\x04gets\x18\x02 \x03(\v2\x13.quire.v1.GetResultR\x04gets\x12*\n" +
@@ -6014,7 +6025,7 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\x0eread_window_ms\x18\x0f \x01(\x04R\freadWindowMs\"M\n" +
 	"\tGetResult\x12,\n" +
 	"\x06object\x18\x01 \x01(\v2\x14.quire.v1.ObjectInfoR\x06object\x12\x12\n" +
-	"\x04body\x18\x02 \x01(\fR\x04body\"\xd8\x01\n" +
+	"\x04body\x18\x02 \x01(\fR\x04body\"\xf9\x01\n" +
 	"\n" +
 	"ListResult\x12.\n" +
 	"\aentries\x18\x01 \x03(\v2\x14.quire.v1.ObjectInfoR\aentries\x121\n" +
@@ -6022,7 +6033,9 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\n" +
 	"next_start\x18\x03 \x01(\fR\tnextStart\x12%\n" +
 	"\x0epacked_entries\x18\x04 \x01(\fR\rpackedEntries\x12!\n" +
-	"\fsealed_tails\x18\x05 \x01(\fR\vsealedTails\"?\n" +
+	"\fsealed_tails\x18\x05 \x01(\fR\vsealedTails\x12\x1f\n" +
+	"\vseal_suffix\x18\x06 \x01(\fR\n" +
+	"sealSuffix\"?\n" +
 	"\vChildPrefix\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x18\n" +
 	"\awitness\x18\x02 \x01(\tR\awitness\"\xbd\x01\n" +

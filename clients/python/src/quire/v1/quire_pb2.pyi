@@ -138,18 +138,20 @@ class GetResult(_message.Message):
     def __init__(self, object: _Optional[_Union[ObjectInfo, _Mapping]] = ..., body: _Optional[bytes] = ...) -> None: ...
 
 class ListResult(_message.Message):
-    __slots__ = ("entries", "prefixes", "next_start", "packed_entries", "sealed_tails")
+    __slots__ = ("entries", "prefixes", "next_start", "packed_entries", "sealed_tails", "seal_suffix")
     ENTRIES_FIELD_NUMBER: _ClassVar[int]
     PREFIXES_FIELD_NUMBER: _ClassVar[int]
     NEXT_START_FIELD_NUMBER: _ClassVar[int]
     PACKED_ENTRIES_FIELD_NUMBER: _ClassVar[int]
     SEALED_TAILS_FIELD_NUMBER: _ClassVar[int]
+    SEAL_SUFFIX_FIELD_NUMBER: _ClassVar[int]
     entries: _containers.RepeatedCompositeFieldContainer[ObjectInfo]
     prefixes: _containers.RepeatedCompositeFieldContainer[ChildPrefix]
     next_start: bytes
     packed_entries: bytes
     sealed_tails: bytes
-    def __init__(self, entries: _Optional[_Iterable[_Union[ObjectInfo, _Mapping]]] = ..., prefixes: _Optional[_Iterable[_Union[ChildPrefix, _Mapping]]] = ..., next_start: _Optional[bytes] = ..., packed_entries: _Optional[bytes] = ..., sealed_tails: _Optional[bytes] = ...) -> None: ...
+    seal_suffix: bytes
+    def __init__(self, entries: _Optional[_Iterable[_Union[ObjectInfo, _Mapping]]] = ..., prefixes: _Optional[_Iterable[_Union[ChildPrefix, _Mapping]]] = ..., next_start: _Optional[bytes] = ..., packed_entries: _Optional[bytes] = ..., sealed_tails: _Optional[bytes] = ..., seal_suffix: _Optional[bytes] = ...) -> None: ...
 
 class ChildPrefix(_message.Message):
     __slots__ = ("prefix", "witness")
