@@ -67,6 +67,23 @@ var allowedWallClockUses = map[string]string{
 	"internal/tools/s3gateway/repeatedtimes.go":  "evaluates date conditions",
 	"repeatedtimes.go":                           "reports repeated times",
 	"internal/cluster/statistics/history.go":     "labels samples for display",
+
+	"audit.go:ListAdminActions":                         "sends and reports commit times",
+	"audit.go:loadWrites":                               "sends and reports commit times",
+	"internal/index/bindings/encoding.go:appendBinding": "encodes the write time",
+	"internal/index/bindings/encoding.go:readBinding":   "encodes the write time",
+	"internal/index/bindings/leaf.go:appendEntry":       "encodes the write time",
+	"internal/index/bindings/leaf.go:decodeBinding":     "encodes the write time",
+	"internal/index/builder/bind.go:addChange":          "indexes the write time",
+	"internal/index/builder/restore.go:bindEntry":       "indexes the write time",
+	"internal/index/query/coordinator.go:buildResponse": "reports the write time",
+	"internal/index/query/entryfilter.go:evaluateEntry": "compares the write time with a stated one",
+	"internal/index/query/order.go:addMatch":            "orders hits by their write time",
+	"internal/index/query/order.go:newHit":              "orders hits by their write time",
+	"internal/index/query/order.go:newHitCollector":     "orders hits by their write time",
+	"internal/index/query/order.go:selectBestHits":      "orders hits by their write time",
+	"search.go:convertSearchResponse":                   "reports the write time",
+	"searchfilter.go:roundUpToUnixMs":                   "sends a stated time",
 }
 
 // monotonicMethods are the methods of time.Time that use and keep its monotonic reading.
