@@ -22,7 +22,7 @@ const (
 	// The interval grows with the member count between these bounds, which caps a voter's load.
 	minInterval       = 200 * time.Millisecond
 	maxInterval       = 500 * time.Millisecond
-	intervalPerMember = 2 * time.Millisecond
+	intervalPerMember = 3 * time.Millisecond
 	callTimeout       = 2 * time.Second
 	// shardReportInterval is the period of the heartbeats that carry NodeReport.Shards.
 	shardReportInterval = time.Second
@@ -150,12 +150,12 @@ func (s *Sender) sendRound() (memberCount int) {
 }
 
 // chooseRecipients returns the voters of one round. Followers need reports only to take over, so in a large cluster they get one
-// about every maxInterval while the leader answers. It requires the mutex.
+// every maxInterval or second round while the leader answers. It requires the mutex.
 func (s *Sender) chooseRecipients(state *topology.State) []topology.NodeID {
 	voters, interval := state.Map.GetVoterIDs(), getInterval(len(state.Map.Nodes))
 	isOneOfMany := len(state.Map.Nodes) > 3*len(voters) && !slices.Contains(voters, s.env.NodeID)
 	hasLeader := slices.Contains(voters, state.LeaderID) && time.Since(s.leaderHeardAt) < interval*3/2
-	if isOneOfMany && hasLeader && time.Since(s.followersReportedAt) < maxInterval-interval/4 {
+	if isOneOfMany && hasLeader && time.Since(s.followersReportedAt) < max(maxInterval, 2*interval)-interval/4 {
 		return []topology.NodeID{state.LeaderID}
 	}
 	s.followersReportedAt = time.Now()
