@@ -55,7 +55,7 @@ func decodeEntries(buffer []byte) iter.Seq[entry] {
 }
 
 func encodeMessage(entries []byte, maxDelay time.Duration) *slicerelaypb.Slices {
-	return &slicerelaypb.Slices{Entries: s2.Encode(nil, entries), MaxDelayUs: uint32(min(maxDelay, maxRelayDelay).Microseconds())}
+	return &slicerelaypb.Slices{Entries: s2.Encode(nil, entries), MaxDelayUs: uint32(min(maxDelay, maxArrivalTimeout).Microseconds())}
 }
 
 // decodeMessage returns no entries if they are malformed or too large.
@@ -63,5 +63,5 @@ func decodeMessage(message *slicerelaypb.Slices) (entries []byte, maxDelay time.
 	if length, _ := s2.DecodedLen(message.Entries); length <= maxEntriesBytes {
 		entries, _ = s2.Decode(nil, message.Entries)
 	}
-	return entries, min(time.Duration(message.MaxDelayUs)*time.Microsecond, maxRelayDelay)
+	return entries, min(time.Duration(message.MaxDelayUs)*time.Microsecond, maxArrivalTimeout)
 }

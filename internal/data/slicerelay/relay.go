@@ -9,8 +9,9 @@ import (
 )
 
 const (
-	// maxRelayDelay bounds Slices.MaxDelayUs.
-	maxRelayDelay = 10 * time.Millisecond
+	// These bound Slices.MaxDelayUs at a reader and at a relay.
+	maxArrivalTimeout = 40 * time.Millisecond
+	maxRelayDelay     = 10 * time.Millisecond
 	// A relay sends at once when it has fullRelayBytes, and drops what arrives at maxRelayBytes.
 	fullRelayBytes = 1 << 20
 	maxRelayBytes  = 32 << 20
@@ -63,7 +64,7 @@ func (r *relay) addEntries(entries []byte, maxDelay time.Duration, now time.Time
 			}
 		}
 	}
-	if r.maxDelay = max(r.maxDelay, maxDelay); r.byteCount >= fullRelayBytes {
+	if r.maxDelay, maxDelay = max(r.maxDelay, maxDelay), min(maxDelay, maxRelayDelay); r.byteCount >= fullRelayBytes {
 		maxDelay = 0
 	}
 	if isEarlier = isEarlier || now.Add(maxDelay).Before(r.dueTime); isEarlier {
