@@ -34,8 +34,17 @@ Builders gave up after 500 ms, and polled the journals of every node. In 10 s ne
 The last two rows led to one more limit: after three changes of relay, a node makes one in 2 s. [Hedge delays](uniform-slowness.md) also follow the latency now.
 A single failure is handled as fast as before.
 
+## 300 simulated nodes
+
+After these changes, 5 voters, 30 gateways and 265 storage nodes with hops of 3 to 6 ms loaded 600,000 objects in 21 s. Stripes had a sixth and partitions a hundredth of their default size.
+Moves and indexes had settled 7 s later. In one run, the single generator then reached 13,900 of 25,000 offered commits/s, with a clean audit. The servers sent about 10.4 messages per commit:
+2.1 to fetch moved bodies, 1.5 for registrations, 1.3 for the feed and 0.5 for heartbeats. The same cluster as processes got 4 cores of a busy machine, paused for 10 s at a time and loaded almost nothing.
+
+Heartbeats then became rarer above 66 nodes: 3 ms for each member instead of 2, and followers get every second one. By arithmetic that saves 0.12 messages per commit at 104 nodes and 8,000/s, and 40% on 300.
+
 ## Left as it is
 
+- A placement pass at 50,000 stripes takes 11 ms without a change, and about 0.2 s during a load, in `BenchmarkBulkLoad`.
 - Every node writes the whole map twice at each change. The controller already limits that to 2 MiB of map a second, and a steady cluster changes a few times a minute.
 - A builder's round calls at most about 110 of 265 holders, three times a second, whatever the rate. By arithmetic that is an eighth of a core on each node. On 59 machines at 44,000/s it was 0.12 messages per commit.
 - A collection cycle makes one sweep task for each million chunks, and each calls every node once: 16,000 calls for 60 million objects.

@@ -12,7 +12,7 @@ A hot folder's next transaction waits until its home has applied the previous on
 | The leader sends its decisions to relays that own ranges or nodes | No further hop. But a relay must know every commit to vouch for a frame, so each needs about 130 bytes per commit from the leader, or entries from followers before they are committed. A second protocol on which correctness depends |
 | Gateways push to the readers | 30 gateways and 265 nodes leave nothing to batch: about 4 messages per commit at 100,000/s |
 | Fewer bytes | A slice is names, hashes and a manifest, and four readers need it. That is 3.9 of the 4.6 KB; see [slices](bundle-slices.md) |
-| **Slices travel before the decision, through other gateways** | Kept. The decision takes three round trips from the batch's start, and the slice two hops and a wait of at most one round trip |
+| **Slices travel before the decision, through other gateways** | Kept. The decision takes three round trips from the batch's start, and the slice two hops and a wait of at most one round trip or 10 ms |
 
 The sender names each slice's readers, so a relay has no subscription, no index and no view of the log. It only joins the slices of all gateways into one message for each
 node. The voters' frames are unchanged, and carry no bundle because the voters have none. A reader takes it from its cache, waits one round trip for a missing one, and then asks a holder.
