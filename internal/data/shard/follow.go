@@ -27,6 +27,8 @@ const (
 	// for the first block of a page, and by maxApplyCommitCount for all.
 	minApplyCommitCount = 96
 	maxApplyCommitCount = 512
+	// minConcurrentObserveCount commits repay a goroutine in observeCommits.
+	minConcurrentObserveCount = 32
 	// typicalMutationCount sizes the buffer of decoded mutations.
 	typicalMutationCount = 13
 	// maxPendingJournalBytes bounds the commits that are applied and not yet written to the journal.
@@ -41,6 +43,7 @@ type sourceError struct{ error }
 
 // followFeed applies commits until ctx ends or a local write fails.
 func (r *Replica) followFeed(ctx context.Context) error {
+	defer r.turnObserver.Wait()
 	var stalledDuration time.Duration
 	for retryDelay := minRetryDelay; ctx.Err() == nil; {
 		startTime := time.Now()
@@ -265,7 +268,7 @@ func (r *Replica) applyBlock(ctx context.Context, block changejournal.Block) err
 		r.progressSignal.Send()
 		return nil
 	}
-	r.Turns.ObserveCommits(block.Commits)
+	r.observeCommits(block.Commits)
 	r.history.lastCommitTime.Store(&startTime)
 	byteCount := 0
 	for _, commit := range block.Commits {
@@ -281,4 +284,13 @@ func (r *Replica) applyBlock(ctx context.Context, block changejournal.Block) err
 	r.metrics.appliedCommits.Add(float64(len(block.Commits)))
 	r.metrics.applySeconds.Observe(time.Since(startTime).Seconds())
 	return nil
+}
+
+// observeCommits passes commits to the turn table in order. For a large block, that overlaps the load of the next one.
+func (r *Replica) observeCommits(commits []object.Commit) {
+	if r.turnObserver.Wait(); len(commits) < minConcurrentObserveCount {
+		r.Turns.ObserveCommits(commits)
+		return
+	}
+	r.turnObserver.Go(func() { r.Turns.ObserveCommits(commits) })
 }

@@ -133,6 +133,8 @@ type Replica struct {
 	fullDiskPutBytes atomic.Int64
 	// journalSyncs has the goroutines of waitForJournalSync.
 	journalSyncs sync.WaitGroup
+	// turnObserver has the goroutine of observeCommits. It belongs to followFeed.
+	turnObserver sync.WaitGroup
 	// stallCount rises whenever detectStalls fails the long polls.
 	stallCount atomic.Uint64
 	// isDamaged is set from the detection of corruption in the store until its repair or reset. damage is
