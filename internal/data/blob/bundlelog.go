@@ -28,7 +28,7 @@ func (l BundleLog) IsShareable() bool {
 	return !mayHoldSoleCopy(l.store.env) && disk.GetSpaceLevel(l.store.env.Disk.GetUsage()) == disk.SpaceAvailable
 }
 
-// LocateBatch returns the synced record of a batch, and the memory that a StoredBatch needs for it, the record included.
+// LocateBatch returns the synced record of a batch, and the memory that OpenBatchRecord needs for it, the record included.
 func (l BundleLog) LocateBatch(ref object.BatchRef) (position wal.Position, memoryBytes int, isStored bool) {
 	l.store.mutex.Lock()
 	defer l.store.mutex.Unlock()
@@ -36,39 +36,8 @@ func (l BundleLog) LocateBatch(ref object.BatchRef) (position wal.Position, memo
 	return entry.position, int(entry.position.Length) + int(entry.decompressedBytes), isStored
 }
 
-// StoredBatch decodes a record of the bundle log on first use.
-type StoredBatch struct {
-	Record  []byte
-	scratch *[compressionBufferBytes]byte
-	reader  batchReader
-}
-
-// FindBundle returns nil if the record is malformed or lacks index. The result is valid until Release.
-func (b *StoredBatch) FindBundle(index uint32) []byte {
-	if b.Record != nil {
-		b.openRecord()
-	}
-	return b.reader.findBundle(index)
-}
-
-// openRecord leaves the reader without bundles after an error.
-func (b *StoredBatch) openRecord() {
-	_, item, _ := decodeRecord(b.Record)
-	b.Record = nil
-	var buffer []byte
-	// A block may refer to a hundred small batches.
-	if getDecompressedBytes(item.GetData()) >= compressionBufferBytes/8 {
-		b.scratch = compressionBufferPool.Get().(*[compressionBufferBytes]byte)
-		buffer = b.scratch[:0]
-	}
-	plain, _ := decompressBatchInto(buffer, item.GetData())
-	b.reader, _ = newBatchReader(plain)
-}
-
-// Release ends the use of the results of FindBundle.
-func (b *StoredBatch) Release() {
-	if b.scratch != nil {
-		compressionBufferPool.Put(b.scratch)
-	}
-	b.scratch, b.reader = nil, batchReader{}
+// OpenBatchRecord returns the bundles in a record of the bundle log by index, or none if it is malformed.
+func OpenBatchRecord(record []byte) []OpenedBundle {
+	_, item, _ := decodeRecord(record)
+	return openBundles(item.GetData())
 }

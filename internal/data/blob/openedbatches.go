@@ -19,15 +19,15 @@ const (
 	maxOpenedBatchCount = 32
 )
 
-// openedBundle is a result of object.OpenWholeBundle. It retains no other bundle.
-type openedBundle struct {
-	bundle []byte
-	hash   object.BundleHash
+// OpenedBundle is a result of object.OpenWholeBundle. It retains no other bundle.
+type OpenedBundle struct {
+	Bundle []byte
+	Hash   object.BundleHash
 }
 
 type openedBatch struct {
 	batchID    uint64
-	getBundles func() []openedBundle
+	getBundles func() []OpenedBundle
 }
 
 // openedBatches decompresses and hashes the latest batches while they are synced and certified, for a replica of all keys.
@@ -45,7 +45,7 @@ func (o *openedBatches) startOpening(tasks *lifetime.Group, batchID uint64, batc
 	if byteCount := max(len(batch), int(getDecompressedBytes(batch))); byteCount < minOpenedBatchBytes || byteCount > maxOpenedBatchBytes || !o.isEnabled.Load() || o.findBatch(batchID) != nil {
 		return
 	}
-	getBundles := sync.OnceValue(func() []openedBundle { return openBundles(batch) })
+	getBundles := sync.OnceValue(func() []OpenedBundle { return openBundles(batch) })
 	o.mutex.Lock()
 	if o.batches = append(o.batches, openedBatch{batchID, getBundles}); len(o.batches) > maxOpenedBatchCount {
 		o.batches = slices.Delete(o.batches, 0, 1)
@@ -54,7 +54,7 @@ func (o *openedBatches) startOpening(tasks *lifetime.Group, batchID uint64, batc
 	tasks.Start(func(context.Context) { getBundles() })
 }
 
-func (o *openedBatches) findBatch(batchID uint64) func() []openedBundle {
+func (o *openedBatches) findBatch(batchID uint64) func() []OpenedBundle {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	for _, batch := range slices.Backward(o.batches) {
@@ -66,7 +66,7 @@ func (o *openedBatches) findBatch(batchID uint64) func() []openedBundle {
 }
 
 // openBundles returns the bundles of batch up to the first that it lacks.
-func openBundles(batch []byte) []openedBundle {
+func openBundles(batch []byte) []OpenedBundle {
 	scratch := compressionBufferPool.Get().(*[compressionBufferBytes]byte)
 	defer compressionBufferPool.Put(scratch)
 	plain, err := decompressBatchInto(scratch[:0], batch)
@@ -74,13 +74,13 @@ func openBundles(batch []byte) []openedBundle {
 		return nil
 	}
 	reader, _ := newBatchReader(plain)
-	bundles := make([]openedBundle, 0, len(plain)>>10)
+	bundles := make([]OpenedBundle, 0, len(plain)>>10)
 	for content := reader.findBundle(0); content != nil; content = reader.findBundle(uint32(len(bundles))) {
 		if !object.IsSliced(content) {
 			content = bytes.Clone(content)
 		}
 		bundle, hash := object.OpenWholeBundle(content)
-		bundles = append(bundles, openedBundle{bundle, hash})
+		bundles = append(bundles, OpenedBundle{bundle, hash})
 	}
 	return bundles
 }
@@ -93,11 +93,11 @@ func (o *openedBatches) fillRun(run bundleRun) (isComplete bool) {
 	}
 	opened, foundBytes := getBundles(), 0
 	for index, ref := range run.refs {
-		if int(ref.Index) >= len(opened) || opened[ref.Index].bundle == nil || opened[ref.Index].hash != ref.Hash {
+		if int(ref.Index) >= len(opened) || opened[ref.Index].Bundle == nil || opened[ref.Index].Hash != ref.Hash {
 			clear(run.bundles)
 			return false
 		}
-		run.bundles[index] = opened[ref.Index].bundle
+		run.bundles[index] = opened[ref.Index].Bundle
 		foundBytes += len(run.bundles[index])
 	}
 	run.remainingBytes.Add(-int64(foundBytes))

@@ -31,6 +31,8 @@ type Block struct {
 
 	// references locates those of Bundles that are empty.
 	references referenceList
+	// batches are set for a block that awaits its replay.
+	batches []loadedBatch
 	// filter aliases the record from which the block was decoded.
 	filter prefixFilter
 	// omitsRanges is set if the record lacks Ranges, which are those of the previous block in its segment.
@@ -106,20 +108,21 @@ func decodeHeader(record []byte) (block Block, body []byte, err error) {
 	return block, reader.GetRemaining(), reader.Err()
 }
 
-// decodeBody returns commits that may alias body.
-func decodeBody(body []byte) ([]object.Commit, error) {
-	return decodeBodyWithLimit(body, math.MaxInt)
+// decodeBody returns commits that may alias body. batches are those to which it refers.
+func decodeBody(body []byte, batches ...loadedBatch) ([]object.Commit, error) {
+	return decodeBodyWithLimit(body, batches, math.MaxInt)
 }
 
 var errDecodeLimit = errors.New("the decoded journal block would exceed maxBytes")
 
 // decodeBodyWithLimit is decodeBody, but returns errDecodeLimit instead of allocating more than maxBytes.
-func decodeBodyWithLimit(body []byte, maxBytes int) ([]object.Commit, error) {
-	decompress := decompressBody
-	if len(body) > 0 && body[0] == bodyWithBatches {
-		body, decompress = body[1:], restoreBundles
+func decodeBodyWithLimit(body []byte, batches []loadedBatch, maxBytes int) (_ []object.Commit, err error) {
+	var plain []byte
+	if len(batches) > 0 {
+		plain, err = restoreBundles(body, batches, maxBytes)
+	} else {
+		plain, err = decompressBody(body, maxBytes)
 	}
-	plain, err := decompress(body, maxBytes)
 	if err != nil {
 		return nil, err
 	}

@@ -18,9 +18,8 @@ const (
 	compressionNone = iota
 	compressionS2
 	compressionS2Huffman
-	// See references.go. A bodyWithBatches is never stored.
+	// See references.go.
 	bodyWithReferences
-	bodyWithBatches
 )
 
 // compressor reuses its buffers between blocks.

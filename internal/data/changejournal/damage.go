@@ -71,7 +71,7 @@ func (j *Journal) rereadDamagedBlock() {
 		return
 	}
 	damaged.readTime = time.Now()
-	_, err := j.readBlock(damaged.storedBlock, nil)
+	_, err := j.readBlock(&batchLoader{journal: j}, damaged.storedBlock, nil)
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
 	if err == nil && j.damaged == damaged {

@@ -39,7 +39,7 @@ func (j *Journal) Read(ranges keyspace.RangeSet, after keyspace.Version, maxByte
 	if len(stored) > 0 {
 		prefixLists = listSetPrefixes(ranges)
 	}
-	readCount := 0
+	readCount, loader := 0, batchLoader{journal: j}
 	for _, block := range stored {
 		var commits []object.Commit
 		switch {
@@ -54,7 +54,7 @@ func (j *Journal) Read(ranges keyspace.RangeSet, after keyspace.Version, maxByte
 			return builder.page, nil
 		default:
 			readCount++
-			if commits, err = j.readBlock(block, ranges); err != nil {
+			if commits, err = j.readBlock(&loader, block, ranges); err != nil {
 				return Page{}, j.handleReadError(err, block, ranges, after)
 			}
 		}
@@ -92,7 +92,7 @@ func NewTruncatedError(ranges keyspace.RangeSet, after, oldest keyspace.Version)
 }
 
 // readBlock returns the commits of block, restricted to ranges.
-func (j *Journal) readBlock(block storedBlock, ranges keyspace.RangeSet) ([]object.Commit, error) {
+func (j *Journal) readBlock(loader *batchLoader, block storedBlock, ranges keyspace.RangeSet) ([]object.Commit, error) {
 	j.decodeSlots <- struct{}{}
 	defer func() { <-j.decodeSlots }()
 	if length := int(block.position.Length); heapsize.IsLargeAllocation(length) {
@@ -105,13 +105,14 @@ func (j *Journal) readBlock(block storedBlock, ranges keyspace.RangeSet) ([]obje
 		return nil, err
 	}
 	_, body, err := decodeHeader(record)
-	if err == nil {
-		body, err = j.loadBatches(body)
-	}
 	if err != nil {
 		return nil, err
 	}
-	commits, err := decodeBody(body)
+	batches, err := loader.loadBatches(body)
+	if err != nil {
+		return nil, err
+	}
+	commits, err := decodeBody(body, batches...)
 	if err != nil {
 		return nil, err
 	}

@@ -64,6 +64,7 @@ func (j *Journal) readSegmentStart(segment uint64) (start keyspace.Version, isKn
 func (j *Journal) indexSegments(segments []wal.SegmentInfo, visit func(block Block, body []byte) error) error {
 	for _, segment := range segments {
 		var ranges keyspace.RangeSet
+		loader := batchLoader{journal: j}
 		err := j.log.ScanSegment(segment.Number, func(position wal.Position, record []byte) error {
 			block, body, err := decodeHeader(record)
 			if err != nil {
@@ -77,7 +78,7 @@ func (j *Journal) indexSegments(segments []wal.SegmentInfo, visit func(block Blo
 			batches, _ := splitReferences(body)
 			j.shared.addReferences(batches, segment.Number)
 			// Damage to a shared batch is damage to this segment.
-			if body, err = j.loadBatches(body); err != nil {
+			if block.batches, err = loader.loadBatches(body); err != nil {
 				return err
 			}
 			if !j.truncateIndex(block.After) {

@@ -4,9 +4,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
+	"sync"
 
 	"github.com/palisade-docs/quire/internal/base/codec"
-	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/data/blob"
 	"github.com/palisade-docs/quire/internal/storage/wal"
 )
@@ -17,8 +18,6 @@ import (
 //	checksum      CRC-32C of the hashes of the omitted bundles
 //	locations     byte count; for each commit 0, or the number of its batch from 1 and its index there
 //	skeleton      a body of another kind, in which the omitted bundles are empty
-//
-// loadBatches turns it into a bodyWithBatches, which has the records in place of their positions.
 
 // referenceList is the part of a bodyWithReferences before its skeleton.
 type referenceList struct {
@@ -60,42 +59,44 @@ func splitReferences(body []byte) (batches []wal.Position, rest []byte) {
 	return batches, reader.GetRemaining()
 }
 
-// loadBatches returns a stored body as an input of decodeBody.
-func (j *Journal) loadBatches(body []byte) ([]byte, error) {
-	batches, rest := splitReferences(body)
-	if len(batches) == 0 {
-		return body, nil
-	}
-	capacity := len(body) + wal.RecordOverheadBytes
-	for _, position := range batches {
-		capacity += int(position.Length)
-	}
-	reader := wal.PinnedReader{FS: j.config.FS, Directory: j.config.BundleLogDirectory}
-	defer reader.Close()
-	loaded := binary.AppendUvarint(append(make([]byte, 0, capacity), bodyWithBatches), uint64(len(batches)))
-	for _, position := range batches {
-		var err error
-		if loaded, err = reader.AppendPayload(binary.AppendUvarint(loaded, uint64(position.Length)), position); err != nil {
-			j.shared.suspects.Store(position.Segment, nil)
-			return nil, fmt.Errorf("bundle log %s: %w", reader.Directory, err)
-		}
-	}
-	return append(loaded, rest...), nil
+// loadedBatch is a record of the bundle log with a valid checksum.
+type loadedBatch struct {
+	position   wal.Position
+	getBundles func() []blob.OpenedBundle
 }
 
-// restoreBundles is decompressBody for the part of a bodyWithBatches after its kind. The batches take up to
-// maxSharedBlockBytes beyond maxBytes, until it returns.
-func restoreBundles(encoded []byte, maxBytes int) ([]byte, error) {
-	reader := codec.NewReader(encoded)
-	batches := make([]blob.StoredBatch, reader.ReadCount())
-	for index := range batches {
-		batches[index].Record = reader.ReadBytes()
-	}
-	defer func() {
-		for index := range batches {
-			batches[index].Release()
+// batchLoader reads the batches of consecutive blocks. Most batches span two blocks, which share one decoding.
+type batchLoader struct {
+	journal  *Journal
+	previous []loadedBatch
+}
+
+// loadBatches returns the batches to which body refers.
+func (l *batchLoader) loadBatches(body []byte) ([]loadedBatch, error) {
+	positions, _ := splitReferences(body)
+	reader := wal.PinnedReader{FS: l.journal.config.FS, Directory: l.journal.config.BundleLogDirectory}
+	defer reader.Close()
+	var batches []loadedBatch
+	for _, position := range positions {
+		if index := slices.IndexFunc(l.previous, func(batch loadedBatch) bool { return batch.position == position }); index >= 0 {
+			batches = append(batches, l.previous[index])
+			continue
 		}
-	}()
+		record, err := reader.ReadPayload(position)
+		if err != nil {
+			l.journal.shared.suspects.Store(position.Segment, nil)
+			return nil, fmt.Errorf("bundle log %s: %w", reader.Directory, err)
+		}
+		batches = append(batches, loadedBatch{position, sync.OnceValue(func() []blob.OpenedBundle { return blob.OpenBatchRecord(record) })})
+	}
+	l.previous = batches
+	return batches, nil
+}
+
+// restoreBundles is decompressBody for a bodyWithReferences. Its batches take up to maxSharedBlockBytes beyond maxBytes.
+func restoreBundles(body []byte, batches []loadedBatch, maxBytes int) ([]byte, error) {
+	_, body = splitReferences(body)
+	reader := codec.NewReader(body)
 	expectedChecksum, locations := reader.ReadUint32(), reader.ReadBytes()
 	if reader.Err() != nil {
 		return nil, reader.Err()
@@ -113,7 +114,7 @@ func restoreBundles(encoded []byte, maxBytes int) ([]byte, error) {
 }
 
 // findBundles returns the bundle for each of locations, or nil if the skeleton has it.
-func findBundles(batches []blob.StoredBatch, locations []byte, expectedChecksum uint32) (bundles [][]byte, err error) {
+func findBundles(batches []loadedBatch, locations []byte, expectedChecksum uint32) (bundles [][]byte, err error) {
 	var hashes []byte
 	for reader := codec.NewReader(locations); len(reader.GetRemaining()) > 0; {
 		batchNumber := reader.ReadUvarint()
@@ -123,11 +124,11 @@ func findBundles(batches []blob.StoredBatch, locations []byte, expectedChecksum 
 			bundles = append(bundles, nil)
 			continue
 		}
-		bundle, hash := object.OpenWholeBundle(batches[batchNumber-1].FindBundle(uint32(reader.ReadUvarint())))
-		if bundle == nil {
+		opened, index := batches[batchNumber-1].getBundles(), reader.ReadUvarint()
+		if index >= uint64(len(opened)) || opened[index].Bundle == nil {
 			return nil, errors.New("a bundle is missing or incomplete")
 		}
-		bundles, hashes = append(bundles, bundle), append(hashes, hash[:]...)
+		bundles, hashes = append(bundles, opened[index].Bundle), append(hashes, opened[index].Hash[:]...)
 	}
 	if checksum := codec.ComputeChecksum(hashes); checksum != expectedChecksum {
 		return nil, fmt.Errorf("their hashes have checksum %08x, expected %08x", checksum, expectedChecksum)

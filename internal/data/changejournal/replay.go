@@ -25,27 +25,35 @@ type replayQueue struct {
 	// onDamage is called instead of replay for a block whose shared bundles have other hashes.
 	onDamage func(error)
 	items    []*replayItem
-	// byteCount is the size of the encoded bodies of items.
+	// byteCount is the size of the encoded bodies and batches of items.
 	byteCount int
 }
 
 type replayItem struct {
-	block   Block
-	body    []byte
-	err     error
-	decoder sync.WaitGroup
+	block     Block
+	body      []byte
+	byteCount int
+	err       error
+	decoder   sync.WaitGroup
 }
 
 // addBlock starts to decode a copy of body, the commits of block.
 func (q *replayQueue) addBlock(block Block, body []byte) error {
 	heapsize.PrepareAllocation(len(body))
-	item := &replayItem{block: block, body: slices.Clone(body)}
+	item := &replayItem{block: block, body: slices.Clone(body), byteCount: len(body)}
+	for _, batch := range block.batches {
+		item.byteCount += int(batch.position.Length)
+	}
 	// This bounds the running decoders, whose buffers may exceed maxDecodeAheadBytes.
 	if index := len(q.items) - 2*runtime.GOMAXPROCS(0); index >= 0 {
 		q.items[index].decoder.Wait()
 	}
-	item.decoder.Go(func() { item.block.Commits, item.err = decodeBodyWithLimit(item.body, maxDecodeAheadBytes) })
-	q.items, q.byteCount = append(q.items, item), q.byteCount+len(body)
+	item.decoder.Go(func() {
+		if item.block.Commits, item.err = decodeBodyWithLimit(item.body, block.batches, maxDecodeAheadBytes); item.err == nil {
+			item.block.batches = nil
+		}
+	})
+	q.items, q.byteCount = append(q.items, item), q.byteCount+item.byteCount
 	for len(q.items) > maxReplayQueueLength || q.byteCount > maxReplayQueueBytes {
 		if err := q.replayOldest(); err != nil {
 			return err
@@ -56,9 +64,9 @@ func (q *replayQueue) addBlock(block Block, body []byte) error {
 
 func (q *replayQueue) replayOldest() error {
 	item := q.items[0]
-	q.items, q.byteCount = slices.Delete(q.items, 0, 1), q.byteCount-len(item.body)
+	q.items, q.byteCount = slices.Delete(q.items, 0, 1), q.byteCount-item.byteCount
 	if item.decoder.Wait(); errors.Is(item.err, errDecodeLimit) {
-		item.block.Commits, item.err = decodeBody(item.body)
+		item.block.Commits, item.err = decodeBody(item.body, item.block.batches...)
 	}
 	if errors.Is(item.err, wal.ErrCorrupt) {
 		q.onDamage(item.err)

@@ -263,11 +263,11 @@ func FuzzRestoreBundles(fuzzer *testing.F) {
 	f.writeBatches(1)
 	record, readErr := f.journal.log.Read(f.journal.stored[0].position)
 	_, body, decodeErr := decodeHeader(record)
-	body, loadErr := f.journal.loadBatches(body)
+	batches, loadErr := (&batchLoader{journal: f.journal}).loadBatches(body)
 	f.requireNoError(errors.Join(readErr, decodeErr, loadErr))
 	fuzzer.Add(body)
 	fuzzer.Fuzz(func(t *testing.T, body []byte) {
-		if commits, err := decodeBody(body); err == nil {
+		if commits, err := decodeBody(body, batches...); err == nil {
 			if decoded, err := DecodeCommits(AppendCommits(nil, commits)); err != nil || !storetest.AreCommitsEqual(decoded, commits) {
 				t.Errorf("round trip of %+v returned %+v; error: %v", commits, decoded, err)
 			}

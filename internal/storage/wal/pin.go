@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -89,17 +88,16 @@ type PinnedReader struct {
 	segment uint64
 }
 
-// AppendPayload appends the payload at position to buffer. It verifies the payload's checksum, but not that the file is
+// ReadPayload returns the payload at position. It verifies the payload's checksum, but not that the file is
 // still that of the segment, so the caller must authenticate the content. A missing file is ErrCorrupt.
-func (r *PinnedReader) AppendPayload(buffer []byte, position Position) ([]byte, error) {
+func (r *PinnedReader) ReadPayload(position Position) ([]byte, error) {
 	if position.Length > MaxRecordBytes {
 		return nil, newRecordError(position.Segment, position.Offset)
 	}
 	if err := r.openSegment(position.Segment); err != nil {
 		return nil, err
 	}
-	buffer = slices.Grow(buffer, RecordOverheadBytes+int(position.Length))
-	record := buffer[len(buffer):][:RecordOverheadBytes+position.Length]
+	record := make([]byte, RecordOverheadBytes+position.Length)
 	byteCount, err := r.file.ReadAt(record, int64(position.Offset))
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, fmt.Errorf("read segment %d at offset %d: %w", position.Segment, position.Offset, durable.ClassifyReadError(err, ErrCorrupt))
@@ -108,7 +106,7 @@ func (r *PinnedReader) AppendPayload(buffer []byte, position Position) ([]byte, 
 	if byteCount < len(record) || binary.LittleEndian.Uint32(record[payloadChecksumOffset:]) != codec.ComputeChecksum(payload) {
 		return nil, newRecordError(position.Segment, position.Offset)
 	}
-	return append(buffer, payload...), nil
+	return payload, nil
 }
 
 func (r *PinnedReader) openSegment(number uint64) error {
