@@ -19,6 +19,8 @@ const (
 	maxDiscoveryInterval = 30 * time.Second
 	minProbeInterval     = time.Second
 	maxProbeInterval     = 2 * time.Second
+	// reportedDiscoveryInterval applies while a commit gateway is reported as down or slow. No call would notice its recovery.
+	reportedDiscoveryInterval = 4 * time.Second
 	// repeatedFailoverWindow is the time after a failover in which the next one counts as a repetition.
 	repeatedFailoverWindow = 5 * time.Second
 	probeTimeout           = time.Second

@@ -145,11 +145,15 @@ func (r *Router) runDiscovery(ctx context.Context, shouldDiscover bool) {
 	// A node that has just started does not know the leader yet.
 	r.requestRefresh()
 	for lifetime.Sleep(ctx, minDiscoveryInterval) {
+		interval := maxDiscoveryInterval
+		if slices.ContainsFunc(r.list.Load().all, func(target *Gateway) bool { return target.getRank() == rankReportedCommitGateway }) {
+			interval = reportedDiscoveryInterval
+		}
 		select {
 		case <-ctx.Done():
 			return
 		case <-r.refreshRequests:
-		case <-time.After(lifetime.AddJitter(maxDiscoveryInterval)):
+		case <-time.After(lifetime.AddJitter(interval)):
 		}
 		if response, err := r.fetchEndpoints(ctx); err == nil {
 			if r.SetLineage(response.Lineage); shouldDiscover {

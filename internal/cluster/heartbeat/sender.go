@@ -142,7 +142,7 @@ func (s *Sender) sendRound() (memberCount int) {
 		// The voters of this node's map may all have been replaced, and any member may know that.
 		// The old leader's opinion of who is down or slow has expired too.
 		s.env.View.SetDownNodes(nil)
-		s.env.View.SetSlowNodes(nil)
+		s.env.View.SetSlowNodes(nil, nil)
 		s.env.View.SetLeader(state.LeaderID, 0)
 		s.startMapFetch(getMapMethod, state.Map.Nodes[rand.IntN(len(state.Map.Nodes))].Id)
 	}
@@ -197,8 +197,8 @@ func (s *Sender) sendBeat(ctx context.Context, voter topology.NodeID, request *h
 	}
 	if response.IsLeader {
 		s.leaderHeardAt, s.firstLeaderEpoch = time.Now(), cmp.Or(s.firstLeaderEpoch, response.MapEpoch)
+		s.env.View.SetSlowNodes(response.SlowNodes, response.CatchingUpNodes)
 		s.env.View.SetDownNodes(response.DownNodes)
-		s.env.View.SetSlowNodes(response.SlowNodes)
 		levels := make(map[topology.NodeID]disk.SpaceLevel, len(response.FullNodes))
 		for id, level := range response.FullNodes {
 			levels[id] = disk.SpaceLevel(level)

@@ -83,7 +83,8 @@ type lastBeat struct {
 	arrivalVersion uint64
 	ranges         reportedRanges
 	// startTime is the arrival of the first report with the incarnation of report.
-	startTime time.Time
+	startTime             time.Time
+	isVoter, isCatchingUp bool
 }
 
 // Tracker is a voter's side of the heartbeats.
@@ -102,6 +103,7 @@ type Tracker struct {
 	// The liveness of the members, as of countedAt.
 	countedAt            time.Time
 	downNodes            []topology.NodeID
+	catchingUpNodes      []topology.NodeID
 	fullNodes            map[topology.NodeID]uint32
 	memoryLimits         topology.MemoryLimits
 	upCount, memberCount int
@@ -146,12 +148,15 @@ func (t *Tracker) receiveBeat(_ context.Context, request *heartbeatpb.BeatReques
 		if previous := t.beats[report.NodeId]; previous.report != nil && previous.report.Incarnation == report.Incarnation {
 			beat.startTime = previous.startTime
 		}
+		beat.isVoter = t.env.View.GetState().Map.FindNode(report.NodeId).GetIsVoter()
+		beat.isCatchingUp = beat.checkCatchingUp(t.beats[report.NodeId])
 		t.beats[report.NodeId] = beat
 	}
 	if response.IsLeader {
 		t.countLiveness()
 		response.DownNodes, response.FullNodes, response.PrimaryId = t.downNodes, t.fullNodes, t.choosePrimary()
 		response.HomePenalties = t.balanceHomes(report)
+		response.CatchingUpNodes = t.catchingUpNodes
 		response.SmallestVoter, response.SmallestStorageNode = encodeMemoryLimit(t.memoryLimits.Voter), encodeMemoryLimit(t.memoryLimits.StorageNode)
 	}
 	t.mutex.Unlock()
@@ -192,10 +197,12 @@ func (t *Tracker) countLiveness() {
 	}
 	t.countedAt, t.downNodes, t.upCount, t.memberCount = now, nil, 0, len(members)
 	t.fullNodes, t.undialableCount, t.lastingDownCount, t.prolongedDownCount = map[topology.NodeID]uint32{}, 0, 0, 0
-	t.memoryLimits = t.findMemoryLimits(members)
+	t.memoryLimits, t.catchingUpNodes = t.findMemoryLimits(members), nil
 	for _, member := range members {
 		if observation := t.observeMember(member.Id, now); observation.IsUp() {
-			t.upCount++
+			if t.upCount++; t.beats[member.Id].isCatchingUp && len(t.catchingUpNodes) < len(members)/2 {
+				t.catchingUpNodes = append(t.catchingUpNodes, member.Id)
+			}
 			usage := vfs.DiskUsage{AvailBytes: observation.Report.DiskFreeBytes, TotalBytes: observation.Report.DiskTotalBytes}
 			if level := disk.GetSpaceLevel(usage); level != disk.SpaceAvailable {
 				t.fullNodes[member.Id] = uint32(level)

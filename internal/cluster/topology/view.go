@@ -23,6 +23,8 @@ type State struct {
 	// SlowNodes are the members that are up and much slower than their peers, in ascending order.
 	// They are a hint for routing too.
 	SlowNodes []NodeID
+	// CatchingUpNodes have returned from an absence, and still lack commits.
+	CatchingUpNodes []NodeID
 	// LeaderID is the last leader that answered a heartbeat, or 0. It is a hint for routing too.
 	LeaderID NodeID
 	// PrimaryID is the commit gateway that should get all transactions, and is the home of all folders that it
@@ -44,10 +46,10 @@ func (s *State) IsDown(id NodeID) bool {
 	return isListed || s.Map.FindNode(id) == nil
 }
 
-// IsSlow reports whether the leader has marked the node as slow. A slow node still answers correctly.
+// IsSlow reports whether the leader has marked the node as slow or catching up. Such a node still answers correctly.
 func (s *State) IsSlow(id NodeID) bool {
 	_, isListed := slices.BinarySearch(s.SlowNodes, id)
-	return isListed
+	return isListed || slices.Contains(s.CatchingUpNodes, id)
 }
 
 // GetReadFloor returns the oldest version that must stay readable somewhere in r.
@@ -126,11 +128,11 @@ func (v *View) SetDownNodes(ids []NodeID) {
 	})
 }
 
-// SetSlowNodes publishes ids, which are in ascending order.
-func (v *View) SetSlowNodes(ids []NodeID) {
+// SetSlowNodes publishes slowIDs, which are in ascending order, and catchingUpIDs.
+func (v *View) SetSlowNodes(slowIDs, catchingUpIDs []NodeID) {
 	v.update(func(state *State) bool {
-		isDifferent := !slices.Equal(ids, state.SlowNodes)
-		state.SlowNodes = ids
+		isDifferent := !slices.Equal(slowIDs, state.SlowNodes) || !slices.Equal(catchingUpIDs, state.CatchingUpNodes)
+		state.SlowNodes, state.CatchingUpNodes = slowIDs, catchingUpIDs
 		return isDifferent
 	})
 }

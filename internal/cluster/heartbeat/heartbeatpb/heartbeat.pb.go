@@ -171,7 +171,8 @@ type BeatResponse struct {
 	// Set by the leader: the disk.SpaceLevel of each member that is short of space.
 	FullNodes map[uint64]uint32 `protobuf:"bytes,10,rep,name=full_nodes,json=fullNodes,proto3" json:"full_nodes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Set by the leader.
-	SlowNodes []uint64 `protobuf:"varint,11,rep,packed,name=slow_nodes,json=slowNodes,proto3" json:"slow_nodes,omitempty"`
+	SlowNodes       []uint64 `protobuf:"varint,11,rep,packed,name=slow_nodes,json=slowNodes,proto3" json:"slow_nodes,omitempty"`
+	CatchingUpNodes []uint64 `protobuf:"varint,40,rep,packed,name=catching_up_nodes,json=catchingUpNodes,proto3" json:"catching_up_nodes,omitempty"`
 	// Set by the leader. See topology.State.PrimaryID.
 	PrimaryId uint64 `protobuf:"varint,12,opt,name=primary_id,json=primaryId,proto3" json:"primary_id,omitempty"`
 	// Set by the leader. See homebalance.Penalties.
@@ -265,6 +266,13 @@ func (x *BeatResponse) GetFullNodes() map[uint64]uint32 {
 func (x *BeatResponse) GetSlowNodes() []uint64 {
 	if x != nil {
 		return x.SlowNodes
+	}
+	return nil
+}
+
+func (x *BeatResponse) GetCatchingUpNodes() []uint64 {
+	if x != nil {
+		return x.CatchingUpNodes
 	}
 	return nil
 }
@@ -558,7 +566,7 @@ const file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x17\n" +
 	"\abase_id\x18\x02 \x01(\x06R\x06baseId\x12D\n" +
 	"\ftoggled_held\x18\x03 \x03(\v2!.quire.internal.topology.KeyRangeR\vtoggledHeld\x12S\n" +
-	"\x14toggled_journal_gaps\x18\x04 \x03(\v2!.quire.internal.topology.KeyRangeR\x12toggledJournalGaps\"\xb6\x05\n" +
+	"\x14toggled_journal_gaps\x18\x04 \x03(\v2!.quire.internal.topology.KeyRangeR\x12toggledJournalGaps\"\xe2\x05\n" +
 	"\fBeatResponse\x12!\n" +
 	"\fneeds_ranges\x18\x1e \x01(\bR\vneedsRanges\x12\x1b\n" +
 	"\tmap_epoch\x18\x01 \x01(\x04R\bmapEpoch\x12C\n" +
@@ -573,7 +581,8 @@ const file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_rawDesc = "" +
 	"full_nodes\x18\n" +
 	" \x03(\v25.quire.internal.heartbeat.BeatResponse.FullNodesEntryR\tfullNodes\x12\x1d\n" +
 	"\n" +
-	"slow_nodes\x18\v \x03(\x04R\tslowNodes\x12\x1d\n" +
+	"slow_nodes\x18\v \x03(\x04R\tslowNodes\x12*\n" +
+	"\x11catching_up_nodes\x18( \x03(\x04R\x0fcatchingUpNodes\x12\x1d\n" +
 	"\n" +
 	"primary_id\x18\f \x01(\x04R\tprimaryId\x12%\n" +
 	"\x0ehome_penalties\x18\r \x03(\x04R\rhomePenalties\x12L\n" +
