@@ -115,9 +115,8 @@ func (c *cluster) killNodes() (err error) {
 	return err
 }
 
-func (c *cluster) restartNodes(ctx context.Context, downtime time.Duration) error {
+func (c *cluster) restartNodes() error {
 	err := c.killNodes()
-	lifetime.Sleep(ctx, downtime)
 	for _, node := range c.servers {
 		err = errors.Join(err, node.startProcess())
 	}
@@ -158,8 +157,10 @@ func (c *cluster) findServer(status *quire.ClusterStatus, role string) *server {
 			roles = []string{"leader"}
 		} else if slices.Contains(roles, "voter") {
 			roles = []string{"follower"}
+		} else if node.ShardCount > 0 && node.IndexPartitionCount > 0 {
+			roles = append(roles, "storage")
 		}
-		if slices.Contains(roles, role) && (role != "storage" || node.IndexPartitionCount > 0) {
+		if slices.Contains(roles, role) {
 			return c.servers[slices.IndexFunc(c.servers, func(candidate *server) bool { return candidate.endpoint == node.Endpoint })]
 		}
 	}

@@ -13,9 +13,8 @@ import (
 )
 
 const (
-	faultDuration  = 10 * time.Second
-	longAbsence    = 5 * time.Minute
-	outageDuration = 5 * time.Second
+	faultDuration = 10 * time.Second
+	longAbsence   = 5 * time.Minute
 	// stutterInterval is the length of each stop, and of the run between two.
 	stutterInterval = 50 * time.Millisecond
 	// restartDuration is the time that the load allows for each node of a rolling restart.
@@ -128,8 +127,8 @@ func (t *trial) measureDetection(ctx context.Context) {
 	lifetime.Sleep(ctx, time.Until(endTime))
 }
 
-func (t *trial) restartAll(ctx context.Context) error {
-	return t.cluster.restartNodes(ctx, outageDuration)
+func (t *trial) restartAll(context.Context) error {
+	return t.cluster.restartNodes()
 }
 
 func (t *trial) restartEach(ctx context.Context) error {

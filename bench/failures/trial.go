@@ -42,7 +42,7 @@ func (t *trial) prepareCluster(ctx context.Context) (isApplicable bool, err erro
 		for _, node := range t.cluster.servers {
 			node.interceptsSyncs = t.scenario.interceptsSyncs
 		}
-		if err := t.cluster.restartNodes(ctx, 0); err != nil {
+		if err := t.cluster.restartNodes(); err != nil {
 			return false, err
 		}
 		if status, err = t.cluster.waitUntilHealthy(ctx); err != nil {

@@ -50,10 +50,14 @@ func (n *Node) handOverIndexes() {
 	ctx, cancel := context.WithTimeout(n.failure, indexHandoverTimeout)
 	defer cancel()
 	canTakeOver := func(id topology.NodeID) bool { return n.heartbeats.CanTakeOver(ctx, id) }
-	for hasWaited := false; ; hasWaited = true {
-		successorIDs := listIndexSuccessors(view.GetState().Map, n.config.AdvertiseAddress)
-		if len(successorIDs) == 0 && hasWaited {
-			lifetime.Sleep(ctx, mapSpreadDelay)
+	// A coordinator whose map has the successors asks them if this node fails, so the last map need not spread.
+	var spreadEndTime time.Time
+	for {
+		successorIDs, isBuilder := listIndexSuccessors(view.GetState().Map, n.config.AdvertiseAddress)
+		if isBuilder {
+			spreadEndTime = time.Now().Add(mapSpreadDelay)
+		} else if len(successorIDs) == 0 {
+			lifetime.Sleep(ctx, time.Until(spreadEndTime))
 		}
 		if !n.heartbeats.HasHeardLeader() || !slices.ContainsFunc(successorIDs, canTakeOver) || !lifetime.Sleep(ctx, indexPollInterval) {
 			return
@@ -61,19 +65,20 @@ func (n *Node) handOverIndexes() {
 	}
 }
 
-// listIndexSuccessors returns the next builders of the partitions that the node at address serves.
-func listIndexSuccessors(clusterMap *topology.Map, address string) (ids []topology.NodeID) {
+// listIndexSuccessors returns the next builders of the partitions that the node at address serves, and whether
+// the handover of any has yet to begin.
+func listIndexSuccessors(clusterMap *topology.Map, address string) (ids []topology.NodeID, isBuilder bool) {
 	isLocal := func(partition *topologypb.IndexPartition) bool {
 		return clusterMap.FindNode(partition.Builder).GetAddress() == address
 	}
 	for _, partition := range clusterMap.IndexPartitions {
 		if isLocal(partition) {
-			ids = append(ids, partition.Standby)
+			ids, isBuilder = append(ids, partition.Standby), true
 		} else if slices.ContainsFunc(partition.Predecessors, isLocal) {
 			ids = append(ids, partition.Builder)
 		}
 	}
-	return ids
+	return ids, isBuilder
 }
 
 func (n *Node) handOverLeadership() {

@@ -60,8 +60,8 @@ type Controller struct {
 	nextPlanTime time.Time
 	lag          lagMonitor
 	coverage     placement.CoverageCache
-	// hasSuspect belongs to waitForNextPass.
-	hasSuspect bool
+	// departures belongs to waitForNextPass.
+	departures departureCounts
 }
 
 // Start registers the controller's calls and starts its passes.
@@ -102,30 +102,6 @@ func (c *Controller) runPasses(ctx context.Context) {
 		}
 		cancel()
 	}
-}
-
-// waitForNextPass returns after passInterval, or once a required member has exited. It returns false if ctx has ended.
-func (c *Controller) waitForNextPass(ctx context.Context) bool {
-	for range passInterval / suspicionPollInterval {
-		if !lifetime.SleepUntilTick(ctx, suspicionPollInterval) {
-			return false
-		}
-		hadSuspect := c.hasSuspect
-		if c.hasSuspect = c.config.Log.IsLeader() && c.isAnyMemberSuspected(); c.hasSuspect && !hadSuspect {
-			break
-		}
-	}
-	return true
-}
-
-func (c *Controller) isAnyMemberSuspected() bool {
-	clusterMap := c.config.Machine.GetMap()
-	for id, observation := range c.config.Heartbeats.ObserveMembers(clusterMap) {
-		if c.hasRequiredMemberExited(clusterMap, id, observation) {
-			return true
-		}
-	}
-	return false
 }
 
 // Close stops the passes.
@@ -180,6 +156,7 @@ func (c *Controller) readInput(ctx context.Context) (placement.Input, error) {
 			IsUp: observation.IsUp(), Silence: observation.Silence, Report: observation.Report, ArrivalVersion: observation.ArrivalVersion,
 			HeldRanges: observation.HeldRanges, SlowEvidence: observation.SlowEvidence, IsUndialable: observation.IsUndialable,
 			HasExited: c.hasRequiredMemberExited(input.Map, id, observation), Uptime: observation.Uptime,
+			HasBuilderExited: c.hasBuilderExited(input.Map, id, observation),
 		}
 	}
 	return c.coverage.AnnotateInput(input), nil

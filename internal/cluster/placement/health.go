@@ -33,6 +33,8 @@ type NodeHealth struct {
 	IsUndialable bool
 	// HasExited means that a required member still counts as up, but is silent and its port is closed.
 	HasExited bool
+	// HasBuilderExited is the same for the builder of an index partition.
+	HasBuilderExited bool
 	// isStalled is set instead of IsUp during a removal. Such a member still counts toward the majority of nodes.
 	isStalled bool
 }

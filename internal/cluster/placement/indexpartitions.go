@@ -65,7 +65,7 @@ type indexPlanner struct {
 
 func (p *planner) planIndexPartitions() {
 	ip := &indexPlanner{
-		planner: p, builders: filterItems(p.shardPool.candidates, func(m *member) bool { return m.isDependable() && !m.Report.GetIsStopping() }),
+		planner: p, builders: filterItems(p.shardPool.candidates, func(m *member) bool { return m.isDependable() && !m.isDeparting() }),
 		objectCounts: make([]uint64, len(p.members)+1), standbyCounts: make([]int, len(p.members)+1),
 	}
 	if len(ip.builders) == 0 {
@@ -171,19 +171,21 @@ func (p *indexPlanner) setBuilder(partition *partitionState, builder *member) {
 	partition.builder, partition.isCurrent, partition.splitKey = builder, false, nil
 }
 
+func (m *member) isDeparting() bool { return m.Report.GetIsStopping() || m.HasBuilderExited }
+
 // replaceBuilders moves the partitions of nodes that are down, are stopping or no longer store data.
 func (p *indexPlanner) replaceBuilders() {
 	for _, partition := range p.partitions {
 		// A stalled builder would never release the predecessors.
 		isBlocked := partition.builder.Report.GetIsDiskStalled() && len(partition.Predecessors) > 0
-		if builder := partition.builder; p.shardPool.hasCandidate(builder) && builder.Silence < builderFailoverDelay && !isBlocked && !builder.Report.GetIsStopping() {
+		if builder := partition.builder; p.shardPool.hasCandidate(builder) && builder.Silence < builderFailoverDelay && !isBlocked && !builder.isDeparting() {
 			continue
 		}
 		successor := p.getMember(partition.Standby)
 		if !slices.Contains(p.builders, successor) {
 			successor = slices.MinFunc(p.builders, p.compareLoads)
 		}
-		if partition.builder.IsUp && len(partition.Predecessors) == 0 {
+		if partition.builder.IsUp && !partition.builder.HasBuilderExited && len(partition.Predecessors) == 0 {
 			p.handOverPartition(partition, successor)
 		} else {
 			p.setBuilder(partition, successor)

@@ -25,6 +25,8 @@ const (
 	callTimeout = queueTimeout + evaluationTimeout + time.Second
 	// catchUpWaitMs is how long lagging partitions get to reach a version that the others cover.
 	catchUpWaitMs = 1000
+	// silenceCheckDelay is the silence after which a call to a builder that is reported down ends.
+	silenceCheckDelay = 500 * time.Millisecond
 )
 
 // search is the state of one page's calls.
@@ -228,11 +230,23 @@ const (
 	maxUnreservedHitBytes = 64 << 10
 )
 
-func (s *search) callPart(ctx context.Context, target *part, step querypb.Step) (err error) {
+// cancelOnceDown lets the caller retry at the next builder. The connection to a silent one fails seconds after the failover.
+func (s *search) cancelOnceDown(ctx context.Context, builder topology.NodeID, cancel context.CancelFunc) {
+	defer cancel()
+	for state := s.env.View.GetState(); !state.IsDown(builder) || s.env.Peers.GetPeer(builder).HasReceivedWithin(silenceCheckDelay); state = s.env.View.GetState() {
+		select {
+		case <-state.Superseded:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (s *search) callPart(parent context.Context, target *part, step querypb.Step) (err error) {
 	request := &querypb.PartitionRequest{
 		PartitionId: target.partitionID, Range: topology.EncodeRange(target.keyRange), Step: step, Glob: s.plan.glob, Text: s.plan.text,
 		Version: s.state.Version, Limit: uint32(target.limit), After: s.state.LastHit, Statistics: s.state.Statistics,
-		PrincipalName: getPrincipalName(ctx), SearchStart: []byte(s.plan.keyRange.Start),
+		PrincipalName: getPrincipalName(parent), SearchStart: []byte(s.plan.keyRange.Start),
 		HasOtherPartitions: len(s.parts) > 1, IsLaterPage: s.plan.token != nil, Filter: s.plan.filter, Order: s.plan.order,
 	}
 	timeout := callTimeout
@@ -245,8 +259,9 @@ func (s *search) callPart(ctx context.Context, target *part, step querypb.Step) 
 	} else if request.IsLaterPage {
 		timeout += restoreTimeout
 	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := context.WithTimeout(parent, timeout)
 	defer cancel()
+	defer time.AfterFunc(silenceCheckDelay, func() { s.cancelOnceDown(ctx, target.builder, cancel) }).Stop()
 	if target.response, err = partitionMethod.Call(ctx, s.env.Peers.GetPeer(target.builder), request); err == nil {
 		byteCount := measureHits(target.response.Hits)
 		if byteCount <= maxUnreservedHitBytes {
@@ -271,7 +286,7 @@ func (s *search) callPart(ctx context.Context, target *part, step querypb.Step) 
 		if cause.Code == errcode.SnapshotTooOld {
 			s.hasLostVersion.Store(true)
 		}
-		if target.isPredecessor && !errors.Is(ctx.Err(), context.Canceled) {
+		if target.isPredecessor && !errors.Is(parent.Err(), context.Canceled) {
 			s.hasPredecessorFailed.Store(true)
 		}
 		return errcode.New(errcode.IndexUnavailable, "%s: %s", target, cause.Message)

@@ -11,6 +11,9 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/cluster/placement"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
+	"github.com/palisade-docs/quire/internal/node"
 	"github.com/palisade-docs/quire/internal/testing/chaos"
 	"github.com/palisade-docs/quire/internal/testing/history"
 	"github.com/palisade-docs/quire/internal/testing/scenario"
@@ -32,6 +35,8 @@ type scenarioOptions struct {
 	seed             uint64
 	thinkTime        time.Duration
 	journalRetention time.Duration
+	// planNextMap is node.Config.PlanNextMap.
+	planNextMap func(placement.Input) *topologypb.ClusterMap
 }
 
 // fixture is a simulated cluster under recorded load.
@@ -52,8 +57,12 @@ func runScenario(t *testing.T, options scenarioOptions, run func(*fixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		nodeCount := cmp.Or(options.nodeCount, 3)
 		cluster := &simulatedCluster{replyDelays: make([]atomic.Int64, nodeCount)}
+		configureNode := func(index int, config *node.Config) {
+			cluster.delayReplies(index, config)
+			config.PlanNextMap = options.planNextMap
+		}
 		started := scenario.StartFixture(t, scenario.Options{
-			NodeCount: nodeCount, Seed: options.seed, ConfigureNode: cluster.delayReplies, ThinkTime: cmp.Or(options.thinkTime, 60*time.Millisecond),
+			NodeCount: nodeCount, Seed: options.seed, ConfigureNode: configureNode, ThinkTime: cmp.Or(options.thinkTime, 60*time.Millisecond),
 			JournalRetention: cmp.Or(options.journalRetention, shortRetention), OutcomeRetention: outcomeRetention,
 		})
 		cluster.Cluster = started.Cluster

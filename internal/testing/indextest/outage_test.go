@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/cluster/placement"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/testing/chaos"
 )
 
@@ -128,6 +130,16 @@ func (f *fixture) waitForRecovery(formerBuilder int) (builder int) {
 	return builder
 }
 
+// planWithoutFailover leaves the partitions of a killed builder where they are.
+func planWithoutFailover(input placement.Input) *topologypb.ClusterMap {
+	for _, health := range input.Health {
+		if !health.IsUp || health.HasBuilderExited {
+			return input.Map
+		}
+	}
+	return placement.PlanNextMap(input)
+}
+
 func TestRecoveryPaths(t *testing.T) {
 	t.Parallel()
 	for _, test := range []struct {
@@ -140,7 +152,7 @@ func TestRecoveryPaths(t *testing.T) {
 		{"rebuild", func(builder, standby int) []int { return []int{standby, builder} }},
 	} {
 		t.Run(test.expectedRecovery, func(t *testing.T) {
-			runScenario(t, scenarioOptions{thinkTime: 150 * time.Millisecond}, func(f *fixture) {
+			runScenario(t, scenarioOptions{thinkTime: 150 * time.Millisecond, planNextMap: planWithoutFailover}, func(f *fixture) {
 				builder, version := f.beginOutage()
 				for _, index := range test.getLossNodes(builder, f.getNodeIndex(f.getPartition(notePrefix).Standby)) {
 					f.requireNoError(chaos.DeleteIndexFiles(f.cluster, index, 100, rand.New(rand.NewPCG(0, 0))))
