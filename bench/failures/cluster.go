@@ -149,8 +149,8 @@ func (c *cluster) measureWait(ctx context.Context, target *server, timeout time.
 	return nil
 }
 
-// findServer returns the leader, a follower, or a node without a vote that has role. It returns nil if there is none.
-func (c *cluster) findServer(status *quire.ClusterStatus, role string) *server {
+// listServers returns the leader, the followers, or the nodes without a vote that have role.
+func (c *cluster) listServers(status *quire.ClusterStatus, role string) (servers []*server) {
 	for _, node := range status.Nodes {
 		roles := node.Roles
 		if node.ID == status.Leader {
@@ -161,10 +161,10 @@ func (c *cluster) findServer(status *quire.ClusterStatus, role string) *server {
 			roles = append(roles, "storage")
 		}
 		if slices.Contains(roles, role) {
-			return c.servers[slices.IndexFunc(c.servers, func(candidate *server) bool { return candidate.endpoint == node.Endpoint })]
+			servers = append(servers, c.servers[slices.IndexFunc(c.servers, func(candidate *server) bool { return candidate.endpoint == node.Endpoint })])
 		}
 	}
-	return nil
+	return servers
 }
 
 // waitUntilReady polls /readyz. The status alone may still describe the previous process of node.

@@ -158,7 +158,7 @@ func (s *settings) listTrials(running *cluster) (trials []*trial) {
 		roles := s.roles
 		if !slices.Contains(s.scenarioNames, selected.name) {
 			continue
-		} else if selected.isClusterWide {
+		} else if selected.targetCount == 0 {
 			roles = []string{""}
 		}
 		for _, role := range roles {

@@ -28,8 +28,8 @@ type scenario struct {
 	limitMs float64
 	// The load allows duration, plus durationPerNode for each node, for inject.
 	duration, durationPerNode time.Duration
-	// isClusterWide means that the scenario has no target.
-	isClusterWide bool
+	// targetCount is the number of nodes of one role that fail, or 0 for a scenario of the whole cluster.
+	targetCount int
 	// isSlowness requires the status to name the target, and the p99 to recover during the fault.
 	isSlowness      bool
 	interceptsSyncs bool
@@ -37,17 +37,18 @@ type scenario struct {
 }
 
 var scenarios = []scenario{
-	{name: "kill", limitMs: 1000, duration: faultDuration, inject: (*trial).killTarget},
-	{name: "pause", limitMs: 1000, duration: faultDuration, inject: (*trial).pauseTarget},
-	{name: "isolate", limitMs: 1000, duration: faultDuration, inject: (*trial).isolateTarget},
-	{name: "slow-network", isSlowness: true, duration: faultDuration, inject: (*trial).delayNetwork},
-	{name: "stutter", isSlowness: true, duration: faultDuration, inject: (*trial).stutterTarget},
-	{name: "slow-disk", isSlowness: true, interceptsSyncs: true, duration: faultDuration, inject: (*trial).delaySyncs},
-	{name: "restart-all", isClusterWide: true, limitMs: 10_000, duration: faultDuration, inject: (*trial).restartAll},
-	{name: "rolling-restart", isClusterWide: true, limitMs: 300, durationPerNode: restartDuration, inject: (*trial).restartEach},
-	{name: "rolling-upgrade", isClusterWide: true, limitMs: 300, durationPerNode: restartDuration, inject: (*trial).upgradeEach},
-	{name: "rotate-key", isClusterWide: true, limitMs: 300, duration: faultDuration, inject: (*trial).rotateKey},
-	{name: "long-absence", limitMs: 1000, duration: longAbsence, inject: (*trial).killTarget},
+	{name: "kill", targetCount: 1, limitMs: 1000, duration: faultDuration, inject: (*trial).killTarget},
+	{name: "pause", targetCount: 1, limitMs: 1000, duration: faultDuration, inject: (*trial).pauseTarget},
+	{name: "isolate", targetCount: 1, limitMs: 1000, duration: faultDuration, inject: (*trial).isolateTarget},
+	{name: "kill-and-pause", targetCount: 2, limitMs: 1000, duration: faultDuration, inject: (*trial).killAndPauseTargets},
+	{name: "slow-network", targetCount: 1, isSlowness: true, duration: faultDuration, inject: (*trial).delayNetwork},
+	{name: "stutter", targetCount: 1, isSlowness: true, duration: faultDuration, inject: (*trial).stutterTarget},
+	{name: "slow-disk", targetCount: 1, isSlowness: true, interceptsSyncs: true, duration: faultDuration, inject: (*trial).delaySyncs},
+	{name: "restart-all", limitMs: 10_000, duration: faultDuration, inject: (*trial).restartAll},
+	{name: "rolling-restart", limitMs: 300, durationPerNode: restartDuration, inject: (*trial).restartEach},
+	{name: "rolling-upgrade", limitMs: 300, durationPerNode: restartDuration, inject: (*trial).upgradeEach},
+	{name: "rotate-key", limitMs: 300, duration: faultDuration, inject: (*trial).rotateKey},
+	{name: "long-absence", targetCount: 1, limitMs: 1000, duration: longAbsence, inject: (*trial).killTarget},
 }
 
 func (t *trial) killTarget(ctx context.Context) error {
@@ -62,6 +63,15 @@ func (t *trial) pauseTarget(ctx context.Context) error {
 		return err
 	}
 	return t.measureCatchUp(ctx, func() error { return t.target.process.Signal(syscall.SIGCONT) })
+}
+
+func (t *trial) killAndPauseTargets(ctx context.Context) error {
+	if err := errors.Join(t.secondTarget.process.Signal(syscall.SIGSTOP), t.target.stopProcess(syscall.SIGKILL)); err != nil {
+		return err
+	}
+	return t.measureCatchUp(ctx, func() error {
+		return errors.Join(t.secondTarget.process.Signal(syscall.SIGCONT), t.target.startProcess())
+	})
 }
 
 func (t *trial) isolateTarget(ctx context.Context) error {

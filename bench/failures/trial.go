@@ -5,6 +5,7 @@ package main
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -26,15 +27,15 @@ type trial struct {
 	scenario   *scenario
 	load       workload.RunOptions
 	nextBinary string
-	// target is nil if scenario.isClusterWide.
-	target *server
-	result result
+	// These are set as far as scenario.targetCount requires.
+	target, secondTarget *server
+	result               result
 }
 
 // prepareCluster chooses the target, and reports whether the trial applies to the cluster.
 func (t *trial) prepareCluster(ctx context.Context) (isApplicable bool, err error) {
 	status, err := t.cluster.waitUntilHealthy(ctx)
-	if err != nil || !t.scenario.isClusterWide && t.cluster.findServer(status, t.result.Role) == nil {
+	if err != nil || t.scenario.targetCount > min(status.FaultTolerance, len(t.cluster.listServers(status, t.result.Role))) {
 		return false, err
 	}
 	// The voters would take a series of slow nodes for noise, and the mark of one outlasts its trial.
@@ -49,8 +50,10 @@ func (t *trial) prepareCluster(ctx context.Context) (isApplicable bool, err erro
 			return false, err
 		}
 	}
-	t.cluster.hadSlowNode, t.target = t.scenario.isSlowness, t.cluster.findServer(status, t.result.Role)
-	return true, nil
+	candidates := t.cluster.listServers(status, t.result.Role)
+	padded := slices.Concat(candidates, []*server{nil, nil})
+	t.cluster.hadSlowNode, t.target, t.secondTarget = t.scenario.isSlowness, padded[0], padded[1]
+	return len(candidates) >= t.scenario.targetCount, nil
 }
 
 func (t *trial) runLoad(ctx context.Context) error {
