@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strings"
 	"syscall"
@@ -72,8 +71,10 @@ func (c *cluster) startNodes(ctx context.Context, binary, directory string, role
 		added := &server{index: index, endpoint: endpoint, namespace: namespace, logFile: logFile, binary: binary, arguments: []string{
 			"server", "--data-dir", filepath.Join(directory, name), "--listen", endpoint, "--host", name, "--zone", fmt.Sprint("zone-", index%3), "--role", role,
 			"--join", strings.Join(config.Endpoints[:min(len(roles), maxSeedCount)], ","), "--cluster-key", c.keyPath,
-			"--max-procs", fmt.Sprint(max(2, 2*runtime.NumCPU()/len(roles))),
 		}}
+		if err := added.assignCores(len(roles)); err != nil {
+			return err
+		}
 		if err := added.startProcess(); err != nil {
 			return err
 		}

@@ -38,6 +38,7 @@ type settings struct {
 	binary, nextBinary, directory string
 	nodeCount, objectCount        int
 	hasSeparateRoles, isJSON      bool
+	longAbsence                   time.Duration
 	scenarioNames, roles          []string
 	load                          workload.RunOptions
 }
@@ -77,6 +78,7 @@ func parseSettings(arguments []string) (*settings, error) {
 	flags.StringVar(&s.load.Mix, "mix", s.load.Mix, "transactions or peak")
 	flags.Float64Var(&s.load.Rate, "rate", 0, "folder transactions per second (default: 70% of the measured capacity)")
 	flags.DurationVar(&s.load.Duration, "capacity-duration", 3*time.Minute, "time for which the capacity must be sustained")
+	flags.DurationVar(&s.longAbsence, "long-absence", longAbsence, "absence in the scenario of that name")
 	flags.StringSliceVar(&s.scenarioNames, "scenarios", allNames, "scenarios to run")
 	flags.StringSliceVar(&s.roles, "targets", targetRoles, "roles of the failing node; those without a node are skipped")
 	flags.BoolVar(&s.isJSON, "json", false, "print one JSON object for each trial, with its timeline")
@@ -92,6 +94,8 @@ func parseSettings(arguments []string) (*settings, error) {
 		return nil, fmt.Errorf("unexpected arguments %q", flags.Args())
 	case s.nodeCount < minNodeCount || s.nodeCount > maxNodeCount:
 		return nil, fmt.Errorf("--nodes %d is outside %d to %d", s.nodeCount, minNodeCount, maxNodeCount)
+	case s.longAbsence < faultDuration:
+		return nil, fmt.Errorf("--long-absence %v is below %v", s.longAbsence, faultDuration)
 	case !isSubset(s.scenarioNames, allNames):
 		return nil, fmt.Errorf("--scenarios is %q, expected some of %q", s.scenarioNames, allNames)
 	case !isSubset(s.roles, targetRoles):
@@ -160,6 +164,9 @@ func (s *settings) listTrials(running *cluster) (trials []*trial) {
 			continue
 		} else if selected.targetCount == 0 {
 			roles = []string{""}
+		}
+		if selected.duration == longAbsence {
+			selected.duration = s.longAbsence
 		}
 		for _, role := range roles {
 			added := &trial{cluster: running, scenario: &selected, load: s.load, nextBinary: cmp.Or(s.nextBinary, s.binary), result: result{Scenario: selected.name, Role: role}}

@@ -21,6 +21,7 @@ type server struct {
 	namespace *os.File
 	logFile   *os.File
 	binary    string
+	cores     unix.CPUSet
 	arguments []string
 	// isSyncDelayed affects a process that was started while interceptsSyncs was set.
 	interceptsSyncs bool
@@ -30,6 +31,26 @@ type server struct {
 	exited  chan struct{}
 }
 
+// assignCores gives the node an equal share of the cores, so that its catch-up takes none from the others. The
+// generator counts as one more node. Without a core for each, all share all cores.
+func (s *server) assignCores(nodeCount int) error {
+	if err := unix.SchedGetaffinity(0, &s.cores); err != nil {
+		return fmt.Errorf("read the CPU affinity: %w", err)
+	}
+	coreCount := s.cores.Count()
+	shareCount := coreCount / (nodeCount + 1)
+	for core, rank := 0, 0; shareCount > 0 && rank < coreCount; core++ {
+		if s.cores.IsSet(core) {
+			if rank/shareCount != s.index {
+				s.cores.Clear(core)
+			}
+			rank++
+		}
+	}
+	s.arguments = append(s.arguments, "--max-procs", fmt.Sprint(max(2, shareCount)))
+	return nil
+}
+
 func (s *server) startProcess() error {
 	command := exec.Command(s.binary, s.arguments...)
 	command.Stdout, command.Stderr = s.logFile, s.logFile
@@ -37,9 +58,9 @@ func (s *server) startProcess() error {
 	started, exited := make(chan error), make(chan struct{})
 	go func() {
 		defer close(exited)
-		// The child inherits the namespace and the filter of this thread, and is killed when the thread exits.
+		// The child inherits the namespace, the cores and the filter of this thread, and is killed when the thread exits.
 		runtime.LockOSThread()
-		err := unix.Setns(int(s.namespace.Fd()), unix.CLONE_NEWNET)
+		err := errors.Join(unix.Setns(int(s.namespace.Fd()), unix.CLONE_NEWNET), unix.SchedSetaffinity(0, &s.cores))
 		if err == nil && s.interceptsSyncs {
 			err = interceptSyncs(&s.isSyncDelayed)
 		}
