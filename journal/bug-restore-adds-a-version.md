@@ -16,6 +16,7 @@ stored no versions, so the next restore guessed the number of every object witho
 History now identifies a value by that field, and each move, copy or revert drops it. An export states the version of each retained
 object. The restore row, the guesses and the match by body are deleted. `stat` still shows the restore's commit, which conditions use.
 An S3 get looks the id up only in a bucket from before a version jump, and below the lowest version that it knows a client to have written.
+The console compared the two numbers, and so refused to restore a version. It now compares the other attributes, with the change time.
 
 Two neighbors were fixed with it:
 

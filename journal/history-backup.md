@@ -24,7 +24,7 @@ versions that belong to it. Reads accept those, and still refuse the old cluster
 
 A restored object has a new version, so a read at an old one would miss it. One more row, at the backup's version plus one, has its
 value. A first design put that row at the object's new version. A time would then have resolved to the middle of the restore, and
-a repeated commit would have left two rows with overlapping values.
+a repeated commit would have left two rows with overlapping values. A [descriptor field](bug-restore-adds-a-version.md) has since replaced that row.
 
 The import begins by dropping all rows and suspending their expiry. Without the first, a cluster that restores its own backup would
 mix two histories. Without the second, a sweep would erase the rows of a restore that was killed before it had lowered the horizons.

@@ -91,6 +91,22 @@ test("the console shows and restores retained history", testOptions, async (suit
     await page.getByRole("alert").getByText("outside the token's prefix").waitFor();
   });
 
+  await suite.test("opens and restores versions in a cluster that was restored from a backup", async (t) => {
+    for (const text of ["first", "second"]) await commitWrites(createPut("acme/backed-up", text));
+    runClient(["backup", "backup"]);
+    const getRestoredOutput = workspace.startCommand(["dev", "--nodes", "1", "--dir", "restored", "--port", "0"]);
+    await waitUntil(() => getRestoredOutput().includes("accepts commits"), "the second cluster has started");
+    const restoredUrl = getRestoredOutput().match(/Console: (\S+)/)?.[1] ?? assert.fail(`no URL in ${getRestoredOutput()}`);
+    workspace.runCommand(["restore", "backup", "--endpoint", new URL(restoredUrl).host]);
+    const page = await openPage(t, `${restoredUrl}#objects?prefix=acme/&key=acme/backed-up`);
+    const items = page.getByRole("region", { name: "Versions" }).getByRole("listitem");
+    await restoreItem(items.filter({ hasText: "5 B" }));
+    await items.filter({ hasText: "current" }).filter({ hasText: "5 B" }).or(page.getByRole("alert")).waitFor();
+    assert.equal(await items.count(), 3);
+    await items.filter({ hasText: "6 B" }).getByRole("link").click();
+    await page.locator("pre").getByText("second").waitFor();
+  });
+
   await suite.test("names the command that sets a missing retention", async (t) => {
     const page = await openPage(t, `${consoleUrl}#objects?prefix=other/&show=deleted`);
     assert.equal(await page.locator(".notice code").textContent(), "quire retention set PREFIX 30d");

@@ -1,6 +1,6 @@
 // Calls to the node that served the page.
 
-/** @import { ObjectReference, Responses } from "../types.js" */
+/** @import { ObjectInfo, ObjectReference, Responses } from "../types.js" */
 
 const tokenStorageKey = "quire-token";
 const callTimeoutMs = 15_000;
@@ -84,16 +84,26 @@ export async function pollMethod(method, signal, onResponse, onError) {
 }
 
 /**
+ * After the restore of a backup, a current object has a higher version than its entry in the history.
+ * @param {ObjectInfo | undefined} first @param {ObjectInfo | undefined} second
+ */
+function isSameWrite(first, second) {
+  return JSON.stringify({ ...first, version: "" }) === JSON.stringify({ ...second, version: "" });
+}
+
+/**
  * Reads the first length bytes of exactly the referenced version. It tries the latest snapshot first,
  * because an unchanged object stays readable after reference.snapshot has left the read window.
  * @param {ObjectReference} reference @param {number} length @param {AbortSignal} signal
  */
 export async function readObject({ key, version, snapshot }, length, signal) {
   const readSnapshots = version && snapshot ? [undefined, snapshot] : [snapshot || undefined];
+  let latestObject;
   for (const readSnapshot of readSnapshots) {
     try {
       const response = await callMethod("StoreService/ReadBody", { key, length, snapshot: readSnapshot }, signal);
-      if (!version || response.object.version === version) return { ...response, isLatest: !readSnapshot };
+      if (!readSnapshot) latestObject = response.object;
+      if (!version || response.object.version === version) return { ...response, isLatest: isSameWrite(response.object, latestObject) };
     } catch (error) {
       if (!version || !(error instanceof ApiError) || !["not_found", "snapshot_too_old"].includes(error.code)) throw error;
     }
@@ -121,12 +131,12 @@ export async function downloadObject(reference, signal) {
 }
 
 /**
- * Commits the object of source under key, unless the version of key differs from expectedVersion, which is undefined for an absent key.
- * @param {Required<ObjectReference>} source @param {string} key @param {string | undefined} expectedVersion @param {AbortSignal} signal
+ * Commits the object of source under key, unless key's object differs from expectedObject, which is undefined for an absent key.
+ * @param {Required<ObjectReference>} source @param {string} key @param {ObjectInfo | undefined} expectedObject @param {AbortSignal} signal
  */
-export async function restoreObject(source, key, expectedVersion, signal) {
+export async function restoreObject(source, key, expectedObject, signal) {
   const { snapshot, gets: [{ object }] } = await callMethod("StoreService/Read", { gets: [{ key }] }, signal);
-  if (object?.version !== expectedVersion) throw new ApiError("conflict", `“${key}” has changed since this list was loaded. Reload the page.`);
+  if (!isSameWrite(object, expectedObject)) throw new ApiError("conflict", `“${key}” has changed since this list was loaded. Reload the page.`);
   const copy = { from: source.key, to: key, overwrite: true, past: { version: source.snapshot } };
   const { outcome } = await callMethod("StoreService/Commit", { snapshot, reads: [{ key }], writes: [{ copy }] }, signal).catch((error) => {
     throw error.code === "unreachable" ? new ApiError("outcome_unknown", `${error.message} The restore may have committed. Reload the page.`) : error;

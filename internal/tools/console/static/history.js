@@ -41,15 +41,6 @@ async function loadRetentionNotice(prefix, signal) {
   return createMessageList("notice", [`${coverage}. To keep replaced and deleted objects, run \`quire retention set PREFIX 30d\``]);
 }
 
-/**
- * Refers to entry by the last snapshot that had it, because its own version may precede the retention.
- * @param {ObjectVersion} entry @param {ObjectVersion[]} entries newest first
- */
-function getVersionReference({ object: { key, version } }, entries) {
-  const successor = entries.findLast((other) => BigInt(other.object.version) > BigInt(version) && [other.object.key, other.moved_from].includes(key));
-  return { key, version, snapshot: successor ? getPrecedingVersion(successor) : version };
-}
-
 /** @param {ObjectVersion} entry */
 function getPrecedingVersion(entry) {
   return String(BigInt(entry.object.version) - 1n);
@@ -78,11 +69,11 @@ export function createVersionsCard(key, createLink, onRestore, signal) {
     const summary = [formatTime(entry.time_ms), !entry.deleted && formatBytes(object.size), principal && `by ${principal}`].filter(Boolean).join(", ");
     const attributes = [summary, object.key !== key && `As ${object.key}`, movedFrom && `Moved from ${movedFrom}`];
     if (entry.deleted) return createHistoryItem(label, attributes, createSpan("badge warning", "deleted or moved"));
-    const reference = getVersionReference(entry, entries);
+    const reference = { key: object.key, version: object.version, snapshot: object.version };
     const [newest] = entries;
     if (entry === newest) return createHistoryItem(createLink(reference, label), attributes, createSpan("badge good", "current"));
     const control = createRestoreControl(newest.deleted ? "Restore this version?" : "Replace the current version?", async () => {
-      await restoreObject(reference, key, newest.deleted ? undefined : newest.object.version, signal);
+      await restoreObject(reference, key, newest.deleted ? undefined : newest.object, signal);
       onRestore();
     });
     return createHistoryItem(createLink(reference, label), attributes, control);
