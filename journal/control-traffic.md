@@ -37,7 +37,7 @@ A single failure is handled as fast as before.
 ## 300 simulated nodes
 
 After these changes, 5 voters, 30 gateways and 265 storage nodes with hops of 3 to 6 ms loaded 600,000 objects in 21 s. Stripes had a sixth and partitions a hundredth of their default size.
-Moves and indexes had settled 7 s later. In one run, the single generator then reached 13,900 of 25,000 offered commits/s, with a clean audit. The servers sent about 10.4 messages per commit:
+Moves and indexes had settled 7 s later. In one run, the single generator then reached 13,900 of 25,000 offered commits/s, with a clean audit; what limited it was not isolated. The servers sent about 10.4 messages per commit:
 2.1 to fetch moved bodies, 1.5 for registrations, 1.3 for the feed and 0.5 for heartbeats. The same cluster as processes got 4 cores of a busy machine, paused for 10 s at a time and loaded almost nothing.
 
 Heartbeats then became rarer above 66 nodes: 3 ms for each member instead of 2, and followers get every second one. By arithmetic that saves 0.12 messages per commit at 104 nodes and 8,000/s, and 40% on 300.

@@ -38,3 +38,19 @@ three more goroutines, and the feed and the tail marker changed too. The causes 
 
 At commit daf1d197 no run failed, and the [figures](../docs/performance.md#one-machine) grow 1.29 to 1.33 times in messages and 1.35 to 1.39 times in CPU. Followers of a large cluster now get
 about every second heartbeat; that was not measured alone. What still grows is registrations, which share a call only while homes are few, and feed frames. One client's p50 is back at 2.5 ms.
+
+## The floor of this design
+
+With rarer heartbeats, `TestSimulatedFleetTraffic` with the same roles and rate gave 7.19 and 9.30 server messages per commit, in one run each: a growth of 1.29 against the 1.25 required.
+
+| Per commit | 12 nodes | 96 nodes |
+|---|---|---|
+| Frames and demands | 0.36 | 1.11 |
+| Registrations | 1.24 | 1.84 |
+| Proposals | 0.47 | 0.67 |
+| Heartbeats and probes | 0.07 | 0.27 |
+| Moved bodies | 0.04 | 0.21 |
+| Statistics and pongs | 0.04 | 0.24 |
+
+A longer frame interval was not taken: [40 ms saved 0.1](feed-stream.md), and each further demand makes a transaction wait for a round trip. Frames, heartbeats and statistics depend on
+time and not on commits. On 59 machines at 81,000/s, the servers sent 4.3 messages per commit.

@@ -36,4 +36,6 @@ So the relays cost 0.56 messages and 0.5 KB, and are used only when the bundles 
 five voters. They need two dedicated gateways for each follower, or they would only move the limit. Above that, a third of the gateways relay.
 With 30 gateways at 100,000/s, each of ten sends 44 MB/s, and a follower 7 MB/s of frames. That is arithmetic; it has not run on separate machines.
 
-**What still does not grow.** Every follower still finds the readers of every commit, on one goroutine.
+**What still does not grow.** Every follower still finds the readers of every commit, on one goroutine. With six gateways, and so without these relays, that took 68% of a core at 81,000/s.
+A quarter of it scanned pushed batches for single bundles, so a push is now indexed when it arrives. The gain has not been measured. In those runs the pushes took 3.8 KB and not 2.9:
+probably some fetch in every 3 s keeps gateways pushing whole batches.

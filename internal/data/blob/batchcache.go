@@ -24,6 +24,8 @@ const (
 type batchCache struct {
 	mutex   sync.Mutex
 	batches map[uint64][]byte
+	// positions has the index of each batch that was pushed.
+	positions map[uint64][]bundlePosition
 	// insertionOrder has the ids of batches, oldest first.
 	insertionOrder []uint64
 	insertionTimes []time.Time
@@ -34,10 +36,16 @@ type batchCache struct {
 	inserted chan struct{}
 }
 
-func newBatchCache() *batchCache { return &batchCache{batches: map[uint64][]byte{}} }
+func newBatchCache() *batchCache {
+	return &batchCache{batches: map[uint64][]byte{}, positions: map[uint64][]bundlePosition{}}
+}
 
 // insertBatch keeps the first batch that it gets for an id.
 func (c *batchCache) insertBatch(batchID uint64, batch []byte) {
+	c.insertIndexedBatch(batchID, batch, nil)
+}
+
+func (c *batchCache) insertIndexedBatch(batchID uint64, batch []byte, positions []bundlePosition) {
 	if len(batch) > maxCachedBatchBytes {
 		return
 	}
@@ -46,13 +54,18 @@ func (c *batchCache) insertBatch(batchID uint64, batch []byte) {
 	if _, exists := c.batches[batchID]; exists {
 		return
 	}
-	c.batches[batchID] = batch
+	c.batches[batchID], c.positions[batchID] = batch, positions
 	c.insertionOrder, c.insertionTimes = append(c.insertionOrder, batchID), append(c.insertionTimes, time.Now())
-	c.addBytes(len(batch) + cacheEntryBytes)
+	c.addBytes(c.getEntryBytes(batchID))
 	if c.inserted != nil {
 		close(c.inserted)
 		c.inserted = nil
 	}
+}
+
+func (c *batchCache) getEntryBytes(batchID uint64) int {
+	const positionBytes = 8
+	return len(c.batches[batchID]) + positionBytes*cap(c.positions[batchID]) + cacheEntryBytes
 }
 
 // addBytes evicts the oldest batches above the limit. The caller holds the mutex.
@@ -60,7 +73,8 @@ func (c *batchCache) addBytes(byteCount int) {
 	c.byteCount += byteCount
 	for c.byteCount > batchCacheBytes && (c.byteCount > int(c.relayLimitBytes.Load()) || time.Since(c.insertionTimes[0]) > maxRelayAge) {
 		oldestID := c.insertionOrder[0]
-		c.byteCount -= len(c.batches[oldestID]) + cacheEntryBytes
+		c.byteCount -= c.getEntryBytes(oldestID)
+		delete(c.positions, oldestID)
 		delete(c.batches, oldestID)
 		c.insertionOrder, c.insertionTimes = c.insertionOrder[1:], c.insertionTimes[1:]
 	}
@@ -73,15 +87,16 @@ func (c *batchCache) openBatch(batchID uint64, batch []byte) (batchReader, error
 	if err != nil {
 		return batchReader{}, err
 	}
-	if &plain[0] != &batch[0] && len(plain) <= maxCachedBatchBytes {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		if cached := c.batches[batchID]; len(cached) > 0 && &cached[0] == &batch[0] {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	reader, err := newBatchReader(plain)
+	if cached := c.batches[batchID]; len(cached) > 0 && &cached[0] == &batch[0] {
+		if reader.positions = c.positions[batchID]; &plain[0] != &batch[0] && len(plain) <= maxCachedBatchBytes {
 			c.batches[batchID] = plain
 			c.addBytes(len(plain) - len(batch))
 		}
 	}
-	return newBatchReader(plain)
+	return reader, err
 }
 
 // findBatch returns the batch, or nil and a channel that the next insertion closes.

@@ -44,3 +44,18 @@ func FuzzDecompressStoredBatch(f *testing.F) {
 		}
 	})
 }
+
+func TestIndexedBatchHasOnlyItsBundles(t *testing.T) {
+	batch := appendBundle(appendBundle(newBatchBuffer(0), 2, []byte("two")), 300, []byte("last"))
+	cache, unindexed := newBatchCache(), batchReader{body: batch[batchHeaderBytes:]}
+	cache.insertIndexedBatch(1, batch, unindexed.listPositions())
+	reader, err := cache.openBatch(1, batch)
+	if err != nil || len(reader.positions) != 2 {
+		t.Fatalf("the reader has positions %v and error %v, expected 2 positions", reader.positions, err)
+	}
+	for index, expected := range map[uint32]string{0: "", 2: "two", 3: "", 300: "last", 301: ""} {
+		if actual := reader.findBundle(index); string(actual) != expected {
+			t.Errorf("bundle %d is %q, expected %q", index, actual, expected)
+		}
+	}
+}

@@ -1,8 +1,10 @@
 package blob
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/klauspost/compress/s2"
@@ -109,6 +111,20 @@ type batchReader struct {
 	remaining []byte
 	// nextIndex is above the index of every bundle before remaining.
 	nextIndex uint64
+	// positions is nil, or the result of listPositions.
+	positions []bundlePosition
+}
+
+// bundlePosition has the offset of a bundle's pair in the body of its batch.
+type bundlePosition struct{ index, offset uint32 }
+
+// listPositions returns an index of the bundles. Without one, findBundle has a cache miss for each bundle that it skips.
+func (r *batchReader) listPositions() (positions []bundlePosition) {
+	for reader := codec.NewReader(r.body); len(reader.GetRemaining()) > 0; reader.ReadBytes() {
+		offset := len(r.body) - len(reader.GetRemaining())
+		positions = append(positions, bundlePosition{uint32(reader.ReadUvarint()), uint32(offset)})
+	}
+	return positions
 }
 
 func newBatchReader(batch []byte) (batchReader, error) {
@@ -157,7 +173,13 @@ func decompressBatchInto(buffer, batch []byte) ([]byte, error) {
 
 // findBundle returns the bundle with the given index, which aliases the batch, or nil.
 func (r *batchReader) findBundle(index uint32) []byte {
-	if uint64(index) < r.nextIndex {
+	if r.positions != nil {
+		number, isFound := slices.BinarySearchFunc(r.positions, index, func(position bundlePosition, index uint32) int { return cmp.Compare(position.index, index) })
+		if !isFound {
+			return nil
+		}
+		r.remaining = r.body[r.positions[number].offset:]
+	} else if uint64(index) < r.nextIndex {
 		r.remaining, r.nextIndex = r.body, 0
 	}
 	for len(r.remaining) > 0 {

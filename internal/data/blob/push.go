@@ -83,7 +83,8 @@ func (h *Holder) handlePush(request *blobpb.PushRequest) {
 		return
 	}
 	if batch, err := decompressBatch(request.Batch); err == nil {
-		h.cache.insertBatch(request.BatchId, batch)
+		reader := batchReader{body: batch[batchHeaderBytes:]}
+		h.cache.insertIndexedBatch(request.BatchId, batch, reader.listPositions())
 	}
 }
 
