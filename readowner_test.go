@@ -77,3 +77,61 @@ func TestCachedReadsIncludeEveryAcknowledgedCommit(t *testing.T) {
 		}
 	})
 }
+
+func TestEachStorageNodeGetsItsLookupsFromOneGateway(t *testing.T) {
+	roles := slices.Concat(slices.Repeat([]string{placement.RoleVoter}, 3), slices.Repeat([]string{placement.RoleGateway}, 2), slices.Repeat([]string{placement.RoleStorage}, 6))
+	options := testcluster.Options{
+		NodeCount: len(roles), Init: quire.InitOptions{FaultTolerance: new(1)},
+		ConfigureNode: func(index int, config *node.Config) { config.Role = roles[index] },
+	}
+	runWithCluster(t, options, func(t *testing.T, cluster *testcluster.Cluster, client *quire.Client) {
+		readFolders := func(prefix string, folderCount int) {
+			for index := range folderCount {
+				_, err := client.List(t.Context(), fmt.Sprint(prefix, index, "/"))
+				requireNoError(t, err)
+			}
+		}
+		// The client fetches the locations after 1,024 reads.
+		readFolders("warmup", 1100)
+		time.Sleep(2 * time.Second)
+		var lookupCount atomic.Int64
+		indexes := map[string]int{}
+		for index := range roles {
+			indexes[cluster.GetAddress(index)] = index
+		}
+		cluster.Network.SetTap(func(from, to string, _ uint64, data []byte) {
+			if roles[indexes[to]] == placement.RoleStorage && strings.Contains(string(data), "measured") {
+				// The gateways have the indexes 3 and 4, and own the storage nodes from 5 in turn.
+				if lookupCount.Add(1); indexes[from]%2 != indexes[to]%2 {
+					t.Errorf("the node at index %d got a lookup from that at index %d, which does not own it", indexes[to], indexes[from])
+				}
+			}
+		})
+		readFolders("measured", 50)
+		cluster.Network.SetTap(nil)
+		requireEqual(t, "lookups", lookupCount.Load(), 50)
+	})
+}
+
+func TestBatchedReadsIncludeEveryAcknowledgedCommit(t *testing.T) {
+	runWithCluster(t, testcluster.Options{NodeCount: 3}, func(t *testing.T, cluster *testcluster.Cluster, writer *quire.Client) {
+		cluster.Network.SetDelay(time.Millisecond, time.Millisecond)
+		reader := cluster.Connect()
+		var acknowledged atomic.Uint64
+		acknowledged.Store(putText(t, writer, "folder/key", "").Version)
+		var readers sync.WaitGroup
+		defer readers.Wait()
+		for index := range 2000 {
+			readers.Go(func() {
+				time.Sleep(time.Duration(index) * 200 * time.Microsecond)
+				expected := acknowledged.Load()
+				if info, err := reader.Stat(t.Context(), "folder/key"); err != nil || info.Version < expected {
+					t.Errorf("Stat returned version %d and error %v after version %d was acknowledged", info.Version, err, expected)
+				}
+			})
+		}
+		for range 30 {
+			acknowledged.Store(putText(t, writer, "folder/key", "").Version)
+		}
+	})
+}
