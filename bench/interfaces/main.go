@@ -16,6 +16,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/tools/devcluster"
 )
 
@@ -25,6 +26,8 @@ const (
 	clusterDirectoryName = "cluster"
 	// Each round has one transfer of the large object, and smallRunCount of the small one.
 	smallRunCount = 40
+	// Over S3, the get of an object below minObjectAge is slower.
+	minObjectAge = 2500 * time.Millisecond
 )
 
 var (
@@ -119,23 +122,30 @@ func measureStore(ctx context.Context, kind storeKind, directory string, bodies 
 		return err
 	}
 	defer store.Close()
-	for index, runCount := range []int{smallRunCount, 1} {
-		for run := range runCount {
-			key, startTime := fmt.Sprint(index, "-", run), time.Now()
-			if err := store.putObject(ctx, key, bodies[index]); err != nil {
-				return err
+	timeOperation := func(column int, operation func(key string, body sampleBody) error) error {
+		for index, runCount := range []int{smallRunCount, 1} {
+			for run := range runCount {
+				startTime := time.Now()
+				if err := operation(fmt.Sprint(index, "-", run), bodies[index]); err != nil {
+					return err
+				}
+				samples[2*index+column] = append(samples[2*index+column], time.Since(startTime).Seconds())
 			}
-			putDuration, verifier := time.Since(startTime), &bodyVerifier{remaining: bodies[index].data}
-			if err := store.getObject(ctx, key, verifier); err != nil {
-				return err
-			} else if len(verifier.remaining) > 0 {
-				return fmt.Errorf("the body of key %q lacks its last %d bytes", key, len(verifier.remaining))
-			}
-			samples[2*index] = append(samples[2*index], putDuration.Seconds())
-			samples[2*index+1] = append(samples[2*index+1], (time.Since(startTime) - putDuration).Seconds())
 		}
+		return nil
 	}
-	return nil
+	if err := timeOperation(0, func(key string, body sampleBody) error { return store.putObject(ctx, key, body) }); err != nil {
+		return err
+	}
+	lifetime.Sleep(ctx, minObjectAge)
+	return timeOperation(1, func(key string, body sampleBody) error {
+		verifier := &bodyVerifier{remaining: body.data}
+		err := store.getObject(ctx, key, verifier)
+		if err == nil && len(verifier.remaining) > 0 {
+			return fmt.Errorf("the body of key %q lacks its last %d bytes", key, len(verifier.remaining))
+		}
+		return err
+	})
 }
 
 // bodyVerifier accepts only the bytes of remaining.
