@@ -14,6 +14,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
+	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
 const (
@@ -340,7 +341,8 @@ func (c *call[Request, Response]) endAttempt(target *Gateway, response *Response
 	}
 	code := errcode.From(err).Code
 	if code == errcode.Overloaded {
-		target.overloadTime.Store(new(time.Now()))
+		read, _ := any(c.request).(*quirev1.ReadRequest)
+		target.recordOverload(read.GetReadOnly())
 	}
 	isUnknown := hasUnknownEffect(err)
 	c.options.HasUnknownEffect = c.options.HasUnknownEffect || isUnknown

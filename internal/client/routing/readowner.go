@@ -38,7 +38,7 @@ func (c *readCounter) countRead(folder string) int {
 func (r *Router) PickReadGateway(folder string) *Gateway {
 	list := r.list.Load()
 	if list.hasRemoteReads && folder != "" && r.reads.countRead(folder)*len(list.preferred)*hotFolderDivisor <= readWindowLength {
-		if owner := r.findReadOwner(folder); owner != nil && !owner.hasRecentOverload() {
+		if owner := r.findReadOwner(folder); owner != nil && !isRecentOverload(owner.readOverloadTime.Load()) {
 			return owner
 		}
 	}
