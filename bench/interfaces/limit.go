@@ -13,10 +13,10 @@ import (
 )
 
 // limitStore does the least that a store could: a put syncs one file for each node, and a get
-// sends the last body through an open loopback connection.
+// sends the body from memory through an open loopback connection.
 type limitStore struct {
 	sender, receiver net.Conn
-	body             sampleBody
+	bodies           map[string][]byte
 }
 
 func openLimitStore(ctx context.Context, _ string) (objectStore, error) {
@@ -25,7 +25,7 @@ func openLimitStore(ctx context.Context, _ string) (objectStore, error) {
 		return nil, err
 	}
 	defer listener.Close()
-	store := &limitStore{}
+	store := &limitStore{bodies: map[string][]byte{}}
 	if store.sender, err = new(net.Dialer).DialContext(ctx, "tcp", listener.Addr().String()); err == nil {
 		store.receiver, err = listener.Accept()
 	}
@@ -47,17 +47,17 @@ func (s *limitStore) putObject(_ context.Context, key string, body sampleBody) e
 			return errors.Join(err, file.Sync(), file.Close())
 		})
 	}
-	s.body = body
+	s.bodies[key] = body.data
 	return writers.Wait()
 }
 
-func (s *limitStore) getObject(_ context.Context, _ string, destination io.Writer) error {
+func (s *limitStore) getObject(_ context.Context, key string, destination io.Writer) error {
 	var sender errgroup.Group
 	sender.Go(func() error {
-		_, err := s.sender.Write(s.body.data)
+		_, err := s.sender.Write(s.bodies[key])
 		return err
 	})
-	if _, err := io.CopyN(destination, s.receiver, int64(len(s.body.data))); err != nil {
+	if _, err := io.CopyN(destination, s.receiver, int64(len(s.bodies[key]))); err != nil {
 		return err
 	}
 	return sender.Wait()
