@@ -12,6 +12,7 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/palisade-docs/quire/internal/index/documentset"
 	"github.com/palisade-docs/quire/internal/index/segment"
 	"github.com/palisade-docs/quire/internal/index/textquery"
 )
@@ -25,10 +26,11 @@ type quireEngine struct {
 	writer    *segment.Writer
 	segments  []*segment.Segment
 	documents *roaring.Bitmap
+	scope     *documentset.Set
 }
 
 func openQuire(directory string) (engine, error) {
-	e := &quireEngine{directory: directory, writer: segment.NewWriter(), documents: roaring.New()}
+	e := &quireEngine{directory: directory, writer: segment.NewWriter(), documents: roaring.New(), scope: documentset.NewSet(0)}
 	e.writer.SetSpill(vfs.Default, directory)
 	return e, nil
 }
@@ -55,6 +57,7 @@ func (e *quireEngine) addBatch(firstID int, bodies [][]byte) error {
 	}
 	defer s.Release()
 	e.documents.Or(s.GetDocuments())
+	e.scope.AddIDs(s.GetIDs(), func(uint32) {})
 	err = e.addSegment(func(path string) (*segment.Segment, error) {
 		if err := s.WriteFile(vfs.Default, path); err != nil {
 			return nil, err
@@ -99,7 +102,7 @@ func (e *quireEngine) searchText(query textQuery) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	matches, err := parsed.Evaluate(context.Background(), e.segments, textquery.Scope{Documents: e.documents})
+	matches, err := parsed.Evaluate(context.Background(), e.segments, textquery.Scope{Documents: e.scope})
 	if err != nil {
 		return 0, err
 	}
@@ -117,7 +120,7 @@ func (e *quireEngine) searchText(query textQuery) (uint64, error) {
 		}
 		best[index].id, best[index].score = id, score
 	})
-	return matches.Documents.GetCardinality(), nil
+	return matches.Count, nil
 }
 
 func (e *quireEngine) Close() error {

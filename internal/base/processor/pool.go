@@ -31,6 +31,14 @@ func NewPool(processorCount int) *Pool {
 	return p
 }
 
+// NewSibling returns a Pool with as many slots as p, for tasks that must not wait for those of p.
+func (p *Pool) NewSibling() *Pool {
+	if p == nil {
+		return nil
+	}
+	return NewPool(2 * cap(p.freeSlots))
+}
+
 // isRuntimeSaturated reports whether more goroutines can run than the process has processors.
 func isRuntimeSaturated() bool {
 	samples := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}, {Name: "/sched/goroutines/running:goroutines"}, {Name: "/sched/gomaxprocs:threads"}}

@@ -6,6 +6,7 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/index/documentset"
 )
 
 const (
@@ -17,16 +18,26 @@ const (
 
 // DocumentSet is the multiset of the documents that are bound to some keys.
 type DocumentSet struct {
-	Documents *roaring.Bitmap
+	Documents *documentset.Set
 	// ExtraCounts holds the number of keys beyond the first, for the documents that have any.
 	ExtraCounts map[uint32]uint32
 }
 
 // GetDocuments returns the documents of the keys in the view. The caller must not modify them.
 func (v *View) GetDocuments() DocumentSet {
-	v.documentsOnce.Do(func() { v.documents = buildDocumentSet(v.listDocuments()) })
+	v.documentsOnce.Do(func() {
+		v.documents = DocumentSet{Documents: documentset.NewSet(v.totals.Count), ExtraCounts: map[uint32]uint32{}}
+		var buffer [maxSlotCount]uint32
+		v.visitRecords("", func(leaf *node, start, end int) bool {
+			v.documents.Documents.AddIDs(Span{leaf, start, end}.listTextDocuments(&buffer), func(id uint32) { v.documents.ExtraCounts[id]++ })
+			return true
+		})
+	})
 	return v.documents
 }
+
+// BuildDocumentBitmap returns the documents of the keys in the view, for set operations.
+func (v *View) BuildDocumentBitmap() *roaring.Bitmap { return buildBitmap(v.listDocuments()) }
 
 func (v *View) listDocuments() []uint32 {
 	documents := make([]uint32, 0, sumTotals(v.root, keyspace.FullRange, v.keyRange).Count)
@@ -43,12 +54,12 @@ func (v *View) listDocuments() []uint32 {
 	return documents
 }
 
-// buildDocumentSet reorders documents. A long list is first distributed by roaring container, so
+// buildBitmap reorders documents. A long list is first distributed by roaring container, so
 // that the cost is linear however the ids are spread.
-func buildDocumentSet(documents []uint32) DocumentSet {
-	set := DocumentSet{Documents: roaring.New(), ExtraCounts: map[uint32]uint32{}}
+func buildBitmap(documents []uint32) *roaring.Bitmap {
+	set := roaring.New()
 	if len(documents) < minDenseCount {
-		set.addSparse(documents)
+		addSparse(set, documents)
 		return set
 	}
 	offsets := make([]uint32, slices.Max(documents)>>containerBits+2)
@@ -66,35 +77,26 @@ func buildDocumentSet(documents []uint32) DocumentSet {
 	start := uint32(0)
 	for _, end := range offsets[:len(offsets)-1] {
 		if end-start >= minDenseCount {
-			set.addDense(distributed[start:end])
+			addDense(set, distributed[start:end])
 		} else if end > start {
-			set.addSparse(distributed[start:end])
+			addSparse(set, distributed[start:end])
 		}
 		start = end
 	}
 	return set
 }
 
-func (s DocumentSet) addSparse(documents []uint32) {
+func addSparse(set *roaring.Bitmap, documents []uint32) {
 	slices.Sort(documents)
-	for index := 1; index < len(documents); index++ {
-		if documents[index] == documents[index-1] {
-			s.ExtraCounts[documents[index]]++
-		}
-	}
-	s.Documents.AddMany(documents)
+	set.AddMany(documents)
 }
 
 // addDense adds documents that all belong to one container.
-func (s DocumentSet) addDense(documents []uint32) {
+func addDense(set *roaring.Bitmap, documents []uint32) {
 	var words [1 << containerBits / 64]uint64
 	for _, document := range documents {
-		word, bit := &words[uint16(document)/64], uint64(1)<<(document%64)
-		if *word&bit != 0 {
-			s.ExtraCounts[document]++
-		}
-		*word |= bit
+		words[uint16(document)/64] |= 1 << (document % 64)
 	}
 	containerStart := documents[0] >> containerBits << containerBits
-	s.Documents.Or(roaring.AddOffset(roaring.FromDense(words[:], true), containerStart))
+	set.Or(roaring.AddOffset(roaring.FromDense(words[:], true), containerStart))
 }

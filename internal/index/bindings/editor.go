@@ -1,6 +1,7 @@
 package bindings
 
 import (
+	"math"
 	"slices"
 	"sync/atomic"
 
@@ -24,6 +25,8 @@ type editor struct {
 	leafRange keyspace.Range
 	// allocatedBytes is the memory of the new nodes and pages, and grownBytes the change of the tree's size.
 	allocatedBytes, grownBytes int64
+	// isReplay is set if the tree serves only one View, so that a repack is not worth its cost.
+	isReplay bool
 }
 
 type pathStep struct {
@@ -124,13 +127,16 @@ func (n *node) canAppend(lineageID uint64, entryCount, byteCount int) bool {
 func (e *editor) putBinding(binding *Binding) {
 	leaf := e.seekLeaf(binding.Key)
 	entryBytes := len(binding.Key) + len(binding.Attributes) + maxEntryOverheadBytes
-	if !leaf.canAppend(e.lineageID, 1, entryBytes) {
+	if !leaf.canAppend(e.lineageID, 1, entryBytes) && !e.forkPage(entryBytes) {
 		e.repackLeaf(entryBytes)
 		leaf = e.seekLeaf(binding.Key)
 	}
 	slot, isFound := leaf.findSlot(binding.Key)
 	directory, name := splitKey(binding.Key)
 	leaf.appendEntry(leaf.internDirectory(slot, directory), name, binding)
+	if leaf.isFork {
+		leaf.privateRecordCount++
+	}
 	if isFound {
 		e.addTotals(0, binding.Size-leaf.getEntry(slot).GetSize())
 	} else {
@@ -138,6 +144,19 @@ func (e *editor) putBinding(binding *Binding) {
 		e.addTotals(1, binding.Size)
 	}
 	leaf.slots[slot] = uint8(len(leaf.records) - 1)
+}
+
+// forkPage copies the leaf's page for a replay, with room for an entry of entryBytes. Unlike a repack, it keeps the
+// filter and the name index. It returns false if the page has reached a limit of its format.
+func (e *editor) forkPage(entryBytes int) bool {
+	leaf := e.leaf
+	byteCount, recordCount := len(leaf.data)+minSpareRecordCount*entryBytes, len(leaf.records)+minSpareRecordCount
+	if !e.isReplay || leaf.totals.Count == maxSlotCount || byteCount > math.MaxUint16 || recordCount > math.MaxUint8 {
+		return false
+	}
+	leaf.data, leaf.records = append(make([]byte, 0, byteCount), leaf.data...), append(make([]record, 0, recordCount), leaf.records...)
+	leaf.lineageID, leaf.isFork = e.lineageID, true
+	return true
 }
 
 // internDirectory returns the offset of directory, and appends it unless a neighbor of slot has it.
@@ -162,7 +181,7 @@ func (e *editor) deleteKey(key string) {
 	switch {
 	case leaf.totals.Count == 0 && e.root.totals.Count > 0:
 		e.removeLeaf()
-	case 2*int(leaf.totals.Count) < len(leaf.records):
+	case 2*int(leaf.totals.Count) < len(leaf.records) && !e.isReplay:
 		e.repackLeaf(maxEntryOverheadBytes)
 	}
 }

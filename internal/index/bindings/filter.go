@@ -75,9 +75,11 @@ func isASCII(text []byte) bool {
 	return union&0x8080808080808080 == 0
 }
 
-// hasASCIIName reports whether the filter covers the record with recordIndex, and its name is ASCII.
-func (f *gramFilter) hasASCIIName(recordIndex uint8) bool {
-	return int(recordIndex) < f.recordCount && f.nonASCIIRecords[recordIndex/64]>>(recordIndex%64)&1 == 0
+// removeASCIINames removes the records that the filter covers and whose names are ASCII.
+func (f *gramFilter) removeASCIINames(records *recordSet) {
+	for index, word := range f.nonASCIIRecords {
+		records[index] &= word | ^uint64(0)<<max(f.recordCount-64*index, 0)
+	}
 }
 
 func (f *gramFilter) mayContain(literal []byte) bool {

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 	"strings"
+	"sync/atomic"
 	"unsafe"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
@@ -25,7 +26,6 @@ const (
 	// nodeBytes is the allocation size of a node, and separatorBytes a leaf's typical cost in its parent.
 	nodeBytes      = 256
 	separatorBytes = 96
-	signatureBytes = 8
 )
 
 // Totals are the number and the summed size of objects.
@@ -56,8 +56,11 @@ type page struct {
 	// attributes, the version as a varint, and the size as a varint if that of the record is largeSize.
 	data    []byte
 	records []record
-	// nameSignatures has an element for the capacity of records, which is 0 until a query sets it. Access is atomic.
-	nameSignatures []uint64
+	// names is shared by all copies and forks of the page. It never holds nil.
+	names *atomic.Pointer[nameIndex]
+	// isFork is set if a replay has copied the page. It has then appended privateRecordCount records, which names must not describe.
+	isFork             bool
+	privateRecordCount uint8
 	// filter covers data[:filteredBytes].
 	filter        *gramFilter
 	filteredBytes int
@@ -80,7 +83,7 @@ func (n *node) getEntry(slot int) Entry {
 }
 
 func (p *page) getMemoryBytes() int64 {
-	return int64(nodeBytes + separatorBytes + cap(p.data) + cap(p.nameSignatures)*signatureBytes + cap(p.records)*int(unsafe.Sizeof(record{})) + int(unsafe.Sizeof(gramFilter{})))
+	return int64(nodeBytes + separatorBytes + cap(p.data) + cap(p.records)*int(unsafe.Sizeof(record{})) + int(unsafe.Sizeof(gramFilter{})))
 }
 
 func (p *page) getText(offset uint16) []byte {

@@ -4,66 +4,115 @@ import (
 	"bytes"
 	"context"
 	"slices"
-	"sync/atomic"
-
-	"github.com/palisade-docs/quire/internal/index/glob"
 )
 
-// maxComputedSignatureCount bounds what one query spends on the signatures that later ones reuse.
-const maxComputedSignatureCount = 1 << 15
+const (
+	// maxIndexedNameCount bounds what one query spends on the name indexes that later ones reuse.
+	maxIndexedNameCount = 1 << 14
+	// maxLookupTermCount is the number of terms of a phrase that select the names to verify.
+	maxLookupTermCount = 4
+)
 
-// NameFilter describes the names that a text query may match. It has a literal and a mask for each clause.
-type NameFilter struct {
-	// Literals are lower-case words. An ASCII name with the clause contains its literal, in any case.
-	Literals [][]byte
-	// Masks have the bits that the signature of every name with the clause has.
-	Masks []uint64
-	// ComputeSignature is the same function in every call, and never returns 0. Pages cache its results.
-	ComputeSignature func(name []byte) uint64
+// NameClause is terms at consecutive positions. With IsPrefix, the last matches every term that starts with it.
+type NameClause struct {
+	Terms    []string
+	IsPrefix bool
 }
 
-func (f *NameFilter) matchSignature(signature uint64) bool {
-	for _, mask := range f.Masks {
-		if signature&mask == mask {
-			return true
+// isExact reports whether the postings alone decide the clause.
+func (c NameClause) isExact() bool { return len(c.Terms) == 1 && len(c.Terms[0]) <= postingTermBytes }
+
+// NameQuery describes the at most 64 clauses of a text query.
+type NameQuery struct {
+	Clauses []NameClause
+	// Literals are lower-case words. An ASCII name with a clause contains one of them, in any case.
+	Literals [][]byte
+	// FindClauses returns a bit for each clause that occurs in name. It decides what the name indexes cannot.
+	FindClauses func(name []byte) uint64
+}
+
+// NameMatch is a key whose name, which is the part after the last "/", has clauses of a NameQuery.
+type NameMatch struct {
+	// Rank is the number of lower keys in the view.
+	Rank, Document uint32
+	Clauses        uint64
+}
+
+type nameSearch struct {
+	NameQuery
+	lookup  nameLookup
+	matches []NameMatch
+	// nextRank is that of the first key of the next span.
+	nextRank int
+	// clauseRecords, slots and lowered are scratch space.
+	clauseRecords []recordSet
+	slots         [256]uint8
+	lowered       []byte
+}
+
+// FindNames returns the keys whose names have a clause of query, in key order. It returns ctx.Err() if ctx ends first.
+func (v *View) FindNames(ctx context.Context, query NameQuery) (matches []NameMatch, err error) {
+	search := &nameSearch{NameQuery: query, clauseRecords: make([]recordSet, len(query.Clauses))}
+	search.lookup.indexer.remainingCount = maxIndexedNameCount
+	for _, clause := range query.Clauses {
+		for index, term := range clause.Terms[:min(len(clause.Terms), maxLookupTermCount)] {
+			search.lookup.ranges = append(search.lookup.ranges, newPostingRange(term, clause.IsPrefix && index == len(clause.Terms)-1))
 		}
 	}
-	return false
-}
-
-// VisitNames visits entries in key order, with the part of each key after the last "/". It may omit
-// the names that filter excludes. It returns ctx.Err() if ctx ends first.
-func (v *View) VisitNames(ctx context.Context, filter NameFilter, visit func(entry Entry, name []byte)) (err error) {
-	var lowered []byte
-	computedCount, hasEmptyMask := 0, slices.Contains(filter.Masks, 0)
-	visitSlots := func(leaf *node, start, end int) bool {
-		mayContainLiteral := slices.ContainsFunc(filter.Literals, leaf.filter.mayContain)
-		if mayContainLiteral && (hasEmptyMask || computedCount == maxComputedSignatureCount) {
-			lowered = appendLowered(lowered[:0], leaf.data)
-			mayContainLiteral = slices.ContainsFunc(filter.Literals, func(literal []byte) bool { return bytes.Contains(lowered, literal) })
-		}
-		for slot := start; slot < end; slot++ {
-			index := leaf.slots[slot]
-			signature := atomic.LoadUint64(&leaf.nameSignatures[index])
-			if signature != 0 && !filter.matchSignature(signature) || !mayContainLiteral && leaf.filter.hasASCIIName(index) {
-				continue
-			}
-			entry := leaf.getEntry(slot)
-			if signature == 0 && computedCount < maxComputedSignatureCount {
-				signature, computedCount = filter.ComputeSignature(entry.getName()), computedCount+1
-				if atomic.StoreUint64(&leaf.nameSignatures[index], signature); !filter.matchSignature(signature) {
-					continue
-				}
-			}
-			visit(entry, entry.getName())
-		}
+	search.lookup.visitSpans(v, "", func(span Span, batchIndex int) bool {
+		search.appendMatches(span, batchIndex)
+		search.nextRank += span.end - span.start
 		err = ctx.Err()
 		return err == nil
+	})
+	return search.matches, err
+}
+
+func (s *nameSearch) appendMatches(span Span, batchIndex int) {
+	leaf := span.leaf
+	unverified := s.lookup.findUnindexedRecords(batchIndex, leaf)
+	if s.lookup.indexes[batchIndex] == emptyNameIndex && !s.mayContainLiteral(leaf) {
+		leaf.filter.removeASCIINames(&unverified)
 	}
-	requirements := []glob.Requirement{filter.Literals}
-	v.visitLeaves("", leafVisitor{visitSlots: visitSlots, prefetchLeaves: func(leaves []*node) {
-		prefetchFilters(leaves, requirements)
-		prefetchSignatures(leaves)
-	}})
-	return err
+	candidates, rangeIndex := unverified, 0
+	for clauseIndex, clause := range s.Clauses {
+		records, termCount := &s.clauseRecords[clauseIndex], min(len(clause.Terms), maxLookupTermCount)
+		*records = s.lookup.findRecords(batchIndex, rangeIndex)
+		for termIndex := 1; termIndex < termCount; termIndex++ {
+			termRecords := s.lookup.findRecords(batchIndex, rangeIndex+termIndex)
+			records.intersectWith(&termRecords)
+		}
+		rangeIndex += termCount
+		if candidates.uniteWith(records); !clause.isExact() {
+			unverified.uniteWith(records)
+		}
+	}
+	if candidates.isEmpty() {
+		return
+	}
+	slots := candidates.selectSlots(&s.slots, span)
+	if len(s.matches)+len(slots) > cap(s.matches) {
+		s.matches = slices.Grow(s.matches, len(s.matches)+len(slots))
+	}
+	for _, slot := range slots {
+		recordIndex, clauses := leaf.slots[slot], uint64(0)
+		if unverified.contains(recordIndex) {
+			clauses = s.FindClauses(leaf.getEntry(int(slot)).getName())
+		} else {
+			for clauseIndex := range s.clauseRecords {
+				clauses |= s.clauseRecords[clauseIndex][recordIndex/64] >> (recordIndex % 64) & 1 << (clauseIndex % 64)
+			}
+		}
+		if clauses != 0 {
+			s.matches = append(s.matches, NameMatch{Rank: uint32(s.nextRank + int(slot) - span.start), Document: leaf.records[recordIndex].document, Clauses: clauses})
+		}
+	}
+}
+
+func (s *nameSearch) mayContainLiteral(leaf *node) bool {
+	if !slices.ContainsFunc(s.Literals, leaf.filter.mayContain) {
+		return false
+	}
+	s.lowered = appendLowered(s.lowered[:0], leaf.data)
+	return slices.ContainsFunc(s.Literals, func(literal []byte) bool { return bytes.Contains(s.lowered, literal) })
 }

@@ -8,7 +8,9 @@ import (
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 )
 
-func TestVisitNamesOmitsOnlyASCIINamesWithoutLiterals(t *testing.T) {
+func TestWithoutMemoryOnlyASCIINamesWithoutLiteralsAreOmitted(t *testing.T) {
+	nameIndexBytes.Add(getNameIndexByteLimit())
+	defer nameIndexBytes.Add(-getNameIndexByteLimit())
 	const keyCount = 20 * maxPackedCount
 	loader := NewLoader(1)
 	for index := range keyCount {
@@ -21,26 +23,36 @@ func TestVisitNamesOmitsOnlyASCIINamesWithoutLiterals(t *testing.T) {
 	// The first put repacks its page, and the second is appended after the filter was built.
 	set := loader.Finish().Apply([]Change{{Binding: Binding{Key: "1500/a", Version: 2}}, {Binding: Binding{Key: "1500/forecast", Version: 2}}}, 2)
 	var names []string
-	filter := NameFilter{Literals: [][]byte{[]byte("forecast")}, Masks: []uint64{0}, ComputeSignature: func([]byte) uint64 { return 1 }}
-	err := set.GetView(2, keyspace.FullRange).VisitNames(t.Context(), filter, func(_ Entry, name []byte) { names = append(names, string(name)) })
-	if err != nil || len(names) > keyCount/4 {
-		t.Errorf("%d of %d names were visited, with error %v; expected the filters to omit most", len(names), keyCount, err)
+	query := NameQuery{Clauses: []NameClause{{Terms: []string{"forecast"}}}, Literals: [][]byte{[]byte("forecast")}, FindClauses: func(name []byte) uint64 {
+		names = append(names, string(name))
+		return 0
+	}}
+	_, err := set.GetView(2, keyspace.FullRange).FindNames(t.Context(), query)
+	if err != nil || len(names) > keyCount/4 || !slices.Contains(names, "note") {
+		t.Errorf("%d of %d names were verified, with error %v; expected a few whole pages", len(names), keyCount, err)
 	}
 	for _, expected := range []string{"Q3 FOREcast", "Förecast", "forecast"} {
 		if !slices.Contains(names, expected) {
-			t.Errorf("the name %q was not visited", expected)
+			t.Errorf("the name %q was not verified", expected)
 		}
 	}
 }
 
-func TestSignaturesAreComputedOnceAndSurviveRepacks(t *testing.T) {
+func TestOnlyNamesThatAReplayAddsAreVerified(t *testing.T) {
 	const roundCount, putsPerRound = 20, 50
-	computedCount := 0
-	filter := NameFilter{Literals: [][]byte{[]byte("ö")}, Masks: []uint64{1 << 7}, ComputeSignature: func(name []byte) uint64 {
-		computedCount++
-		return 1 << (name[len(name)-1] - '0')
+	verifiedCount := 0
+	query := NameQuery{Clauses: []NameClause{{Terms: []string{"o7"}}}, FindClauses: func([]byte) uint64 {
+		verifiedCount++
+		return 0
 	}}
 	set := NewLoader(1).Finish()
+	checkVersion := func(version uint64, expectedCount, expectedVerifiedCount int) {
+		t.Helper()
+		matches, err := set.GetView(version, keyspace.FullRange).FindNames(t.Context(), query)
+		if err != nil || len(matches) != expectedCount || verifiedCount != expectedVerifiedCount {
+			t.Fatalf("%d names matched and %d were verified, with error %v; expected %d and %d", len(matches), verifiedCount, err, expectedCount, expectedVerifiedCount)
+		}
+	}
 	for round := range roundCount {
 		var changes []Change
 		version := uint64(round + 2)
@@ -48,14 +60,9 @@ func TestSignaturesAreComputedOnceAndSurviveRepacks(t *testing.T) {
 			changes = append(changes, Change{Binding: Binding{Key: fmt.Sprintf("%02d/%02d-ö%d", index, roundCount-round, (index+round)%10), Version: version}})
 		}
 		set = set.Apply(changes, version)
-		visitedCount, keyCount := 0, (round+1)*putsPerRound
-		err := set.GetView(version, keyspace.FullRange).VisitNames(t.Context(), filter, func(_ Entry, name []byte) {
-			if visitedCount++; name[len(name)-1] != '7' {
-				t.Errorf("the name %q was visited, although its signature lacks the mask", name)
-			}
-		})
-		if err != nil || visitedCount != keyCount/10 || computedCount != keyCount {
-			t.Fatalf("of %d names, %d were visited and %d signatures computed, with error %v; expected a tenth and all", keyCount, visitedCount, computedCount, err)
-		}
+		checkVersion(version, (round+1)*putsPerRound/10, 0)
 	}
+	set = set.Apply([]Change{{Binding: Binding{Key: "25/a", Version: 100}}, {Binding: Binding{Key: "25/o7", Version: 101}}}, 101)
+	checkVersion(101, roundCount*putsPerRound/10+1, 0)
+	checkVersion(100, roundCount*putsPerRound/10, 1)
 }

@@ -49,7 +49,6 @@ func (p *packer) internDirectory(directory string) uint16 {
 func (p *packer) addBinding(binding *Binding) {
 	directory, name := splitKey(binding.Key)
 	p.scratch.appendEntry(p.internDirectory(directory), name, binding)
-	p.scratch.nameSignatures = append(p.scratch.nameSignatures, 0)
 	p.objectBytes += binding.Size
 }
 
@@ -61,7 +60,6 @@ func (p *packer) addLeaf(leaf *node) {
 		moved.nameOffset, moved.directoryOffset = uint16(len(p.scratch.data)), directoryOffset
 		p.scratch.records = append(p.scratch.records, moved)
 		p.scratch.data = append(p.scratch.data, entry.getEncoding()...)
-		p.scratch.nameSignatures = append(p.scratch.nameSignatures, atomic.LoadUint64(&leaf.nameSignatures[leaf.slots[slot]]))
 		p.objectBytes += entry.GetSize()
 	}
 }
@@ -86,9 +84,8 @@ func (p *packer) finishLeaf() {
 		records: append(slices.Grow([]record(nil), len(records)+spareRecordCount), records...),
 		filter:  newGramFilter(&p.scratch), filteredBytes: len(data), lineageID: p.lineageID,
 	}}
-	leaf.nameSignatures = slices.Grow([]uint64(nil), cap(leaf.records))[:cap(leaf.records)]
-	copy(leaf.nameSignatures, p.scratch.nameSignatures)
-	p.scratch.nameSignatures = p.scratch.nameSignatures[:0]
+	leaf.names = new(atomic.Pointer[nameIndex])
+	leaf.names.Store(emptyNameIndex)
 	for index := range records {
 		leaf.slots[index] = uint8(index)
 	}

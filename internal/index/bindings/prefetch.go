@@ -1,7 +1,6 @@
 package bindings
 
 import (
-	"sync/atomic"
 	"unsafe"
 
 	"github.com/palisade-docs/quire/internal/index/glob"
@@ -95,10 +94,16 @@ func prefetchPaths(root *node, changes []Change) (sum uint32) {
 }
 
 //go:noinline
-func prefetchRecords(leaves []*node) (sum uint32) {
+func prefetchNodes(leaves []*node) (sum uint32) {
 	for _, leaf := range leaves {
 		sum += uint32(leaf.totals.Count) + uint32(leaf.slots[0]) + uint32(leaf.slots[maxSlotCount/2]) + uint32(leaf.slots[maxSlotCount-1])
 	}
+	return sum
+}
+
+//go:noinline
+func prefetchRecords(leaves []*node) (sum uint32) {
+	sum = prefetchNodes(leaves)
 	for _, leaf := range leaves {
 		for index := 0; index < len(leaf.records); index += recordsPerCacheLine {
 			sum += leaf.records[index].document
@@ -125,12 +130,4 @@ func prefetchFilters(leaves []*node, requirements []glob.Requirement) (sum uint6
 		}
 	}
 	return sum
-}
-
-func prefetchSignatures(leaves []*node) {
-	for _, leaf := range leaves {
-		for index := 0; index < len(leaf.records); index += cacheLineBytes / signatureBytes {
-			atomic.LoadUint64(&leaf.nameSignatures[index])
-		}
-	}
 }

@@ -23,7 +23,7 @@ func TestProbeMatchesAScanOfEachVersion(t *testing.T) {
 		documents := roaring.BitmapOf(1+random.Uint32N(11), 1+random.Uint32N(11))
 		expected, _ := set.GetInterval()
 		for version := expected; version <= through; version++ {
-			if set.GetView(version, probe.Range).GetDocuments().Documents.Intersects(documents) {
+			if set.GetView(version, probe.Range).BuildDocumentBitmap().Intersects(documents) {
 				expected = version + 1
 			}
 		}

@@ -211,7 +211,7 @@ func (s *Set) CollectDocuments() *roaring.Bitmap {
 			documents = append(documents, change.Document)
 		}
 	})
-	return buildDocumentSet(documents).Documents
+	return buildBitmap(documents)
 }
 
 // GetView returns the state of keyRange at version. It panics if version is outside the interval.
@@ -229,6 +229,7 @@ func (s *Set) GetView(version uint64, keyRange keyspace.Range) *View {
 	isReplayed := version < s.through && len(s.log) > 0
 	if isReplayed {
 		treeEditor := newEditor(s.baseRoot, lastID.Add(1))
+		treeEditor.isReplay = true
 		s.log.visitChanges(version, func(change *Change) {
 			if keyRange.Contains(change.Key) {
 				treeEditor.applyChange(change)

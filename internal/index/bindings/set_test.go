@@ -111,10 +111,12 @@ func checkView(t *testing.T, set *Set, version uint64, keyRange keyspace.Range, 
 		t.Fatalf("totals at version %d are %v; expected %v", version, view.GetTotals(), totals)
 	}
 	actualCounts := map[uint32]uint32{}
-	for _, document := range view.GetDocuments().Documents.ToArray() {
-		actualCounts[document] = 1 + view.GetDocuments().ExtraCounts[document]
+	for _, document := range view.BuildDocumentBitmap().ToArray() {
+		if view.GetDocuments().Documents.Contains(document) {
+			actualCounts[document] = 1 + view.GetDocuments().ExtraCounts[document]
+		}
 	}
-	if !maps.Equal(actualCounts, keyCounts) {
+	if view.GetDocuments().Documents.GetCount() != uint64(len(keyCounts)) || !maps.Equal(actualCounts, keyCounts) {
 		t.Fatalf("key counts of the documents at version %d differ", version)
 	}
 	text := []string{"**/*.pdf", "**/*127-report*", "a/**/{77,1003}*", "**/report/1?/", "*/*/x"}[version%5]

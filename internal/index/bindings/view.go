@@ -1,18 +1,13 @@
 package bindings
 
 import (
-	"context"
 	"sync"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
-	"github.com/palisade-docs/quire/internal/index/glob"
 )
 
-const (
-	// minCachedCount is the number of keys from which a View is worth caching for its DocumentSet.
-	minCachedCount        = 20_000
-	slotsPerDeadlineCheck = 8
-)
+// minCachedCount is the number of keys from which a View is worth caching for its DocumentSet.
+const minCachedCount = 20_000
 
 // View is the state of one key range at one version. It is immutable and safe for concurrent use.
 type View struct {
@@ -124,40 +119,4 @@ func (v *View) VisitEntries(startKey string, visit func(Entry) bool) {
 		}
 		return true
 	})
-}
-
-// VisitMatches is VisitEntries for the keys that match pattern. It skips the leaves that lack one
-// of the pattern's literals. It returns ctx.Err() if ctx ends first.
-func (v *View) VisitMatches(ctx context.Context, startKey string, pattern *glob.Pattern, visit func(Entry) bool) (err error) {
-	matcher := pattern.NewMatcher()
-	visitSlots := func(leaf *node, start, end int) bool {
-		if err = ctx.Err(); err != nil {
-			return false
-		}
-		if !leaf.maySatisfy(pattern.GetRequirements()) {
-			return true
-		}
-		leaf.prefetchContents()
-		directoryOffset, canMatch := -1, false
-		for slot := start; slot < end; slot++ {
-			// The largest patterns take tens of milliseconds for one long key.
-			if slot%slotsPerDeadlineCheck == 0 {
-				if err = ctx.Err(); err != nil {
-					return false
-				}
-			}
-			entry := leaf.getEntry(slot)
-			if int(entry.record.directoryOffset) != directoryOffset {
-				directoryOffset, canMatch = int(entry.record.directoryOffset), matcher.SetDirectory(entry.getDirectory())
-			}
-			if canMatch && matcher.MatchName(entry.getName()) && !visit(entry) {
-				return false
-			}
-		}
-		return true
-	}
-	v.visitLeaves(startKey, leafVisitor{
-		prefetchLeaves: func(leaves []*node) { prefetchFilters(leaves, pattern.GetRequirements()) }, visitSlots: visitSlots,
-	})
-	return err
 }

@@ -36,7 +36,7 @@ func (l *lineage) cancelUnboundJobsIfDue() {
 	if !isDue {
 		return
 	}
-	bound := newest.Bindings.GetView(newest.Through, keyspace.FullRange).GetDocuments().Documents
+	bound := newest.Bindings.GetView(newest.Through, keyspace.FullRange).BuildDocumentBitmap()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, queue := range d.queues {

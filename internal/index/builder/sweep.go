@@ -40,7 +40,7 @@ func (b *sweepBase) isCaptured() bool { return b.Bindings != nil || b.bound != n
 // getBoundDocuments returns the documents that have a key at b.Through.
 func (b *sweepBase) getBoundDocuments() *roaring.Bitmap {
 	if b.bound == nil {
-		b.bound = b.Bindings.GetView(b.Through, keyspace.FullRange).GetDocuments().Documents
+		b.bound = b.Bindings.GetView(b.Through, keyspace.FullRange).BuildDocumentBitmap()
 	}
 	return b.bound
 }

@@ -25,6 +25,8 @@ type sequence struct {
 	braceRequirements []Requirement
 	// endsWithSegmentStar is set if the last wildcard is "*" or "**" at the start of a segment.
 	endsWithSegmentStar bool
+	// namePrefix starts the part of every match after its last "/".
+	namePrefix string
 }
 
 func (p *parser) newSyntaxError(offset int, problem string) error {
@@ -43,7 +45,11 @@ func (p *parser) consumePrefix(prefix string) bool {
 func (p *parser) parseSequence(braceDepth int, isSegmentStart bool) (sequence, error) {
 	var parsed sequence
 	var expression, literal strings.Builder
+	isLiteralAtSegmentStart := isSegmentStart
 	finishLiteral := func() {
+		if index := strings.LastIndexByte(literal.String(), '/'); index >= 0 || isLiteralAtSegmentStart {
+			parsed.namePrefix = literal.String()[index+1:]
+		}
 		parsed.literals = append(parsed.literals, literal.String())
 		expression.WriteString(regexp.QuoteMeta(literal.String()))
 		literal.Reset()
@@ -80,6 +86,10 @@ func (p *parser) parseSequence(braceDepth int, isSegmentStart bool) (sequence, e
 			finishLiteral()
 			expression.WriteString(element)
 			parsed.endsWithSegmentStar = isSegmentStar && !isSegmentStart
+			// Only "*", "?" and classes translate to a class, and no class matches "/".
+			if isLiteralAtSegmentStart = isSegmentStart; element[0] != '[' {
+				parsed.namePrefix = ""
+			}
 		}
 	}
 	finishLiteral()

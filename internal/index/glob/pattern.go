@@ -22,6 +22,7 @@ const (
 type Pattern struct {
 	// prefix and suffix are the literal text at the two ends of every match.
 	prefix, suffix string
+	namePrefix     string
 	isExact        bool
 	// isNameUnconstrained is set if a name only has to end with suffix, as in "**/*.pdf".
 	isNameUnconstrained bool
@@ -61,7 +62,7 @@ func Compile(text string) (*Pattern, error) {
 	}
 	pattern := &Pattern{
 		prefix: parsed.literals[0], suffix: parsed.literals[len(parsed.literals)-1], isExact: len(parsed.literals) == 1,
-		requirements: parsed.braceRequirements, program: program, canEndInName: findNameInstructions(program),
+		namePrefix: parsed.namePrefix, requirements: parsed.braceRequirements, program: program, canEndInName: findNameInstructions(program),
 		getRegexp: sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile("^" + expression + "$") }),
 	}
 	pattern.isNameUnconstrained = parsed.endsWithSegmentStar && !strings.Contains(pattern.suffix, "/")
@@ -106,6 +107,9 @@ func (p *Pattern) GetRange() keyspace.Range {
 	}
 	return keyspace.NewPrefixRange(p.prefix)
 }
+
+// GetNamePrefix returns text, possibly empty, that follows the last "/" of every matching key, or starts a key without one.
+func (p *Pattern) GetNamePrefix() string { return p.namePrefix }
 
 // GetRequirements returns conditions that every matching key satisfies. They omit the literal
 // prefix, which GetRange accounts for.

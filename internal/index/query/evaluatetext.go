@@ -16,10 +16,8 @@ import (
 
 // textMatches is the result of a text query in one partition, before ranking. It is immutable.
 type textMatches struct {
-	// views divide the scope, and matches and names have an element for each.
-	views      []*bindings.View
-	matches    []*textquery.Matches
-	names      []nameMatches
+	// parts divide the scope in key order.
+	parts      []viewMatches
 	statistics textquery.Statistics
 }
 
@@ -53,20 +51,17 @@ func (s *server) evaluateText(ctx context.Context, g *generation.Generation, e *
 }
 
 func findMatches(ctx context.Context, view *bindings.View, workerCount int, segments []*segment.Segment, parsed *textquery.Query) (*textMatches, error) {
-	found := &textMatches{views: view.Split(workerCount), matches: make([]*textquery.Matches, workerCount), names: make([]nameMatches, workerCount)}
-	err := runInParallel(len(found.views), workerCount, func(index int) (err error) {
-		documents := found.views[index].GetDocuments()
-		found.matches[index], err = parsed.Evaluate(ctx, segments, textquery.Scope{Documents: documents.Documents, ExtraCounts: documents.ExtraCounts})
-		if err == nil {
-			found.names[index], err = findNameMatches(ctx, found.views[index], segments, parsed)
-		}
+	views := view.Split(workerCount)
+	found := &textMatches{parts: make([]viewMatches, len(views))}
+	err := runInParallel(len(views), workerCount, func(index int) (err error) {
+		found.parts[index], err = findViewMatches(ctx, views[index], segments, parsed)
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	for _, matches := range found.matches {
-		found.statistics.Add(matches.Statistics)
+	for _, part := range found.parts {
+		found.statistics.Add(part.bodies.Statistics)
 	}
 	found.statistics.AddSkipped(string(extraction.NotText), view.GetTotals().Count-found.statistics.CountAllObjects())
 	return found, nil
@@ -82,21 +77,11 @@ func (m *textMatches) rankMatches(ctx context.Context, e *evaluation) error {
 		}
 		statistics = decodeStatistics(request.Statistics)
 	}
-	return collectHits(request, e.response, len(m.views), e.workerCount, func(index int, collector *hitCollector) error {
-		matches := m.matches[index]
-		if matches.Documents.IsEmpty() && len(m.names[index].entries) == 0 {
-			return nil
-		}
-		scorer := newEntryScorer(statistics, matches, m.names[index])
+	return collectHits(request, e.response, len(m.parts), e.workerCount, func(index int, collector *hitCollector) error {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		m.views[index].VisitEntries("", func(entry bindings.Entry) bool {
-			if score, isMatch := scorer.scoreEntry(entry); isMatch && e.matchEntry(entry) {
-				collector.addMatch(entry, score)
-			}
-			return true
-		})
+		m.parts[index].collectMatches(statistics, &e.entryFilter, collector)
 		return nil
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/processor"
 	"github.com/palisade-docs/quire/internal/index/attributes"
 	"github.com/palisade-docs/quire/internal/index/bindings"
 	"github.com/palisade-docs/quire/internal/index/generation"
@@ -23,22 +24,20 @@ type evaluation struct {
 	response    *querypb.PartitionResponse
 	view        *bindings.View
 	workerCount int
+	processors  *processor.Pool
 }
 
-// evaluateRequest fills response, whose version g covers.
-func (s *server) evaluateRequest(
-	ctx context.Context, selector generation.Selector, g *generation.Generation, request *querypb.PartitionRequest, response *querypb.PartitionResponse,
-) error {
+// evaluateRequest fills e.response, whose version g covers.
+func (s *server) evaluateRequest(ctx context.Context, selector generation.Selector, g *generation.Generation, e *evaluation) (err error) {
+	request := e.request
 	if request.Limit == 0 && request.After != nil {
 		return nil // The request only renews the lease.
 	}
-	filter, err := attributes.NewFilter(request.Filter)
-	e := &evaluation{request: request, response: response, workerCount: 1, entryFilter: entryFilter{filter: filter}}
-	if err == nil && filter.HasMetadata() {
+	if e.filter, err = attributes.NewFilter(request.Filter); err == nil && e.filter.HasMetadata() {
 		err = s.verifyMetadata(ctx, selector, g, e)
 	}
 	if err == nil {
-		s.processors.RunTask(func() { err = s.runEvaluation(ctx, selector, g, e) })
+		e.processors.RunTask(func() { err = s.runEvaluation(ctx, selector, g, e) })
 	}
 	return err
 }
@@ -47,7 +46,7 @@ func (s *server) evaluateRequest(
 func (s *server) verifyMetadata(ctx context.Context, selector generation.Selector, g *generation.Generation, e *evaluation) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, evaluationTimeout)
 	defer cancel()
-	s.processors.RunTask(func() {
+	e.processors.RunTask(func() {
 		e.view = g.Bindings.GetView(e.response.Version, selector.Range)
 		err = e.collectUnverifiedEntries(ctx, e.view, e.request.Glob)
 	})
@@ -72,7 +71,7 @@ func (s *server) runEvaluation(ctx context.Context, selector generation.Selector
 	}
 	if needsFullScan(e.request) {
 		ticket := s.acquireExtraWorkers(getRequestFlow(e.request), e.view)
-		defer s.workers.Release(ticket)
+		defer s.scanLane.workers.Release(ticket)
 		e.workerCount += int(ticket.GetCost() / admission.SlotCost)
 	}
 	earlierReadDuration := segment.SumSlowReadDurations(g.Segments)

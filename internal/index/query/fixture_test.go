@@ -18,6 +18,7 @@ import (
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/index/bindings"
+	"github.com/palisade-docs/quire/internal/index/documentset"
 	"github.com/palisade-docs/quire/internal/index/generation"
 	"github.com/palisade-docs/quire/internal/index/glob"
 	"github.com/palisade-docs/quire/internal/index/segment"
@@ -85,7 +86,7 @@ func newFixture(t *testing.T, bounds ...string) *fixture {
 		if index == 0 {
 			// The first node evaluates even small scopes in parallel, whatever the number of cores.
 			parallel := newServer(nil, catalog)
-			parallel.workers, parallel.minKeysPerWorker, parallel.maxWorkersPerEvaluation = newSlotQueue(nil, "search workers", 8, queueTimeout), 1, maxWorkersPerEvaluation
+			parallel.scanLane.workers, parallel.minKeysPerWorker, parallel.maxWorkersPerEvaluation = newSlotQueue(nil, "search workers", 8, queueTimeout), 1, maxWorkersPerEvaluation
 			parallel.objects = f
 			partitionMethod.Handle(env.Server, parallel.handleRequest)
 		} else {
@@ -230,7 +231,7 @@ func (f *fixture) scanQuery(request *quirev1.SearchRequest, version uint64) (hit
 	if err != nil {
 		f.t.Fatal(err)
 	}
-	matches, err := parsed.Evaluate(f.t.Context(), []*segment.Segment{reference}, textquery.Scope{Documents: reference.GetDocuments()})
+	matches, err := parsed.Evaluate(f.t.Context(), []*segment.Segment{reference}, textquery.Scope{Documents: documentset.BuildSet(reference.GetIDs()...)})
 	if err != nil {
 		f.t.Fatal(err)
 	}

@@ -21,7 +21,7 @@ const (
 func (s *server) acquireExtraWorkers(flow admission.Flow, view *bindings.View) (ticket admission.Ticket) {
 	usefulCount := int(min(view.GetTotals().Count/s.minKeysPerWorker, uint64(s.maxWorkersPerEvaluation)))
 	for range usefulCount - 1 {
-		if s.workers.TryGrow(&ticket, flow, admission.SlotCost) != nil {
+		if s.scanLane.workers.TryGrow(&ticket, flow, admission.SlotCost) != nil {
 			break
 		}
 	}

@@ -263,7 +263,7 @@ func TestEvaluationsAreBounded(t *testing.T) {
 		}
 		request.SearchStart = []byte("b/")
 		for range getWorkerCount() {
-			_, _ = s.workers.TryAdmit(getRequestFlow(request), admission.SlotCost)
+			_, _ = s.shortLane.workers.TryAdmit(getRequestFlow(request), admission.SlotCost)
 		}
 		if _, err := s.handleRequest(t.Context(), request); !errcode.Has(err, errcode.Overloaded) {
 			t.Fatalf("a request without a free worker returned %v; expected overloaded", err)
@@ -343,5 +343,25 @@ func TestTimeoutOnAStalledDiskIsNotAttributedToTheQuery(t *testing.T) {
 		partition.publishFrom(2)
 		isStalled.Store(true)
 		f.checkRefusal(newTextRequest(`"lost red"`), errcode.IndexUnavailable, "disk")
+	})
+}
+
+func TestShortSearchesDoNotWaitForScans(t *testing.T) {
+	runWithTwoPartitions(t, func(t *testing.T, f *fixture) {
+		s := newServer(nil, f.partitions[0].catalog)
+		request := &querypb.PartitionRequest{PartitionId: 1, Range: topology.EncodeRange(keyspace.NewPrefixRange("a/")), Limit: 1}
+		for range getWorkerCount() {
+			_, _ = s.scanLane.workers.TryAdmit(getRequestFlow(request), admission.SlotCost)
+		}
+		for _, test := range []struct {
+			text             string
+			minKeysPerWorker uint64
+			isRefused        bool
+		}{{"", 1, false}, {"red", defaultMinKeysPerWorker, false}, {"red", 1, true}} {
+			request.Text, s.minKeysPerWorker = test.text, test.minKeysPerWorker
+			if _, err := s.handleRequest(t.Context(), request); errcode.Has(err, errcode.Overloaded) != test.isRefused || err != nil && !test.isRefused {
+				t.Errorf("%+v: the request returned %v while scans held their workers", test, err)
+			}
+		}
 	})
 }

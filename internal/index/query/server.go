@@ -35,11 +35,18 @@ const (
 
 var partitionMethod = transport.NewMethod[querypb.PartitionRequest, querypb.PartitionResponse]("query.Partition", transport.LaneRead).AsRepeatable()
 
+// lane bounds the evaluations of one cost class. They wait neither for the other class nor for index builders.
+type lane struct {
+	workers    *admission.Queue
+	processors *processor.Pool
+}
+
 type server struct {
-	catalog          *generation.Catalog
-	objects          ObjectSource
-	pending, workers *admission.Queue
-	processors       *processor.Pool
+	catalog *generation.Catalog
+	objects ObjectSource
+	pending *admission.Queue
+	// Requests that scan at least minKeysPerWorker keys run in scanLane, and the others in shortLane.
+	scanLane, shortLane lane
 	// matchBytes bounds the memory of the running text queries.
 	matchBytes        admission.OrderedQueue
 	evaluationSeconds *prometheus.HistogramVec
@@ -52,7 +59,7 @@ type server struct {
 // Serve registers the handler that answers coordinators from catalog. objects has the metadata that is too large for it.
 func Serve(env environment.Environment, catalog *generation.Catalog, objects ObjectSource) {
 	s := newServer(env.Metrics, catalog)
-	s.processors, s.objects = env.Processors, objects
+	s.objects, s.scanLane.processors, s.shortLane.processors = objects, env.Processors.NewSibling(), env.Processors.NewSibling()
 	partitionMethod.Handle(env.Server, s.handleRequest)
 }
 
@@ -61,7 +68,9 @@ func newServer(registerer prometheus.Registerer, catalog *generation.Catalog) *s
 	admissionmetrics.RegisterQueues(registerer, matchBytes)
 	return &server{
 		catalog: catalog, matchBytes: admission.NewOrderedQueue(matchBytes),
-		pending: newSlotQueue(registerer, "pending searches", maxPendingRequests, 0), workers: newSlotQueue(registerer, "search workers", getWorkerCount(), queueTimeout),
+		pending:          newSlotQueue(registerer, "pending searches", maxPendingRequests, 0),
+		scanLane:         lane{workers: newSlotQueue(registerer, "search workers", getWorkerCount(), queueTimeout)},
+		shortLane:        lane{workers: newSlotQueue(registerer, "short search workers", getWorkerCount(), queueTimeout)},
 		minKeysPerWorker: defaultMinKeysPerWorker, maxWorkersPerEvaluation: min(maxWorkersPerEvaluation, getWorkerCount()/2),
 		evaluationSeconds: promauto.With(registerer).NewHistogramVec(prometheus.HistogramOpts{
 			Name: "quire_query_evaluation_seconds", Help: "Time to evaluate a query in one partition.", Buckets: latencyBuckets,
@@ -102,17 +111,18 @@ func (s *server) handleRequest(ctx context.Context, request *querypb.PartitionRe
 		return nil, err
 	}
 	defer g.Release()
-	workerTicket, err := s.workers.WaitForAdmission(ctx, flow, admission.SlotCost)
+	selected := s.selectLane(g, selector, request)
+	workerTicket, err := selected.workers.WaitForAdmission(ctx, flow, admission.SlotCost)
 	if err != nil {
 		return nil, err
 	}
-	defer s.workers.Release(workerTicket)
+	defer selected.workers.Release(workerTicket)
 	if request.Version == 0 {
 		if response.Version = g.Through; g.Through < request.MinVersion {
 			return nil, newLagError(selector, g.Through, request)
 		}
 	}
-	if err := s.evaluateRequest(ctx, selector, g, request, response); err != nil {
+	if err := s.evaluateRequest(ctx, selector, g, &evaluation{request: request, response: response, workerCount: 1, processors: selected.processors}); err != nil {
 		return nil, err
 	}
 	if request.IsLaterPage {
@@ -121,6 +131,13 @@ func (s *server) handleRequest(ctx context.Context, request *querypb.PartitionRe
 		s.catalog.Lease(selector, g, generation.PriorityFirstPage)
 	}
 	return response, nil
+}
+
+func (s *server) selectLane(g *generation.Generation, selector generation.Selector, request *querypb.PartitionRequest) lane {
+	if needsFullScan(request) && g.Bindings.CountKeysBelow(selector.Range.End)-g.Bindings.CountKeysBelow(selector.Range.Start) >= s.minKeysPerWorker {
+		return s.scanLane
+	}
+	return s.shortLane
 }
 
 // acquireGeneration restores the version of a later page if the catalog has evicted it.

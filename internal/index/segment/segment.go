@@ -17,6 +17,7 @@ type Segment struct {
 	ids         []uint32
 	tokenCounts []uint32
 	documents   *roaring.Bitmap
+	idGroups    []idGroup
 	tokenCount  uint64
 	// largeOrdinals lists the documents that PlanMerge weighs individually.
 	largeOrdinals []uint32
@@ -57,6 +58,7 @@ type dictionaryBlock struct {
 func (s *Segment) initialize() {
 	s.documents = roaring.BitmapOf(s.ids...)
 	s.documents.RunOptimize()
+	s.idGroups = groupIDs(s.ids)
 	for _, count := range s.tokenCounts {
 		s.tokenCount += uint64(count)
 	}
@@ -92,7 +94,7 @@ func (s *Segment) GetByteCount() int64 {
 
 // GetMemoryBytes estimates the heap memory that the segment retains.
 func (s *Segment) GetMemoryBytes() int64 {
-	return int64(len(s.body) + len(s.firstTerms) + 24*len(s.blocks) + 9*len(s.ids) + 4*len(s.pageChecksums))
+	return int64(len(s.body) + len(s.firstTerms) + 24*len(s.blocks) + 9*len(s.ids) + 16*len(s.idGroups) + 4*len(s.pageChecksums))
 }
 
 // IsInMemory reports whether the segment has no file. It is false for the result of a Writer that

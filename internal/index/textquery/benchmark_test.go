@@ -9,6 +9,7 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/palisade-docs/quire/internal/index/documentset"
 	"github.com/palisade-docs/quire/internal/index/segment"
 )
 
@@ -42,11 +43,12 @@ func BenchmarkScope(b *testing.B) {
 	requireNoError(b, err)
 	defer s.Release()
 	for name, documents := range map[string]*roaring.Bitmap{"contiguous": contiguous, "scattered": scattered, "most": most, "all": s.GetDocuments()} {
+		scope := Scope{Documents: documentset.BuildSet(documents.ToArray()...)}
 		for _, text := range []string{"w1", "w9000", `"w1 w2"`} {
 			b.Run(name+"/"+text, func(b *testing.B) {
 				query := parseQuery(b, text)
 				for b.Loop() {
-					matches, err := query.Evaluate(b.Context(), []*segment.Segment{s}, Scope{Documents: documents})
+					matches, err := query.Evaluate(b.Context(), []*segment.Segment{s}, scope)
 					requireNoError(b, err)
 					matches.VisitScores(matches.Statistics, func(uint32, float64) {})
 				}

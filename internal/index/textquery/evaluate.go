@@ -4,22 +4,24 @@ import (
 	"cmp"
 	"context"
 	"math"
-	"math/bits"
 	"slices"
 	"sync"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/index/documentset"
 	"github.com/palisade-docs/quire/internal/index/segment"
 )
 
 // Scope is the set of text objects that a query searches.
 type Scope struct {
 	// Documents holds the documents that are bound to a key in scope.
-	Documents *roaring.Bitmap
+	Documents *documentset.Set
 	// ExtraCounts holds, for a document with several keys in scope, their number minus one.
 	ExtraCounts map[uint32]uint32
+	// NamedDocuments lists the members of Documents that are bound to a key with a clause in its name.
+	NamedDocuments []uint32
 }
 
 // evaluator evaluates one query, a segment at a time. Its buffers are reused between queries.
@@ -36,7 +38,9 @@ type evaluator struct {
 	inScope, repeated ordinalSet
 	// isUniform is set if every document of the segment is exactly one object in scope.
 	isUniform bool
-	// candidates is a superset of the matches. Sets returned by evaluateNode are exact within it.
+	// named holds the documents of Matches.named.
+	named ordinalSet
+	// candidates is a superset of the matches and of named. Sets returned by evaluateNode are exact within it.
 	candidates ordinalSet
 	// encodedHits holds the result of encodeHits for each scoring clause.
 	encodedHits [][]byte
@@ -60,35 +64,40 @@ var evaluatorPool = sync.Pool{New: func() any { return &evaluator{foundTerms: ma
 // segment.ErrCorrupt. Only ctx bounds the work.
 func (q *Query) Evaluate(ctx context.Context, segments []*segment.Segment, scope Scope) (*Matches, error) {
 	if scope.Documents == nil {
-		scope.Documents = roaring.New()
+		scope.Documents = documentset.NewSet(0)
 	}
 	clauseCount := len(q.scoringClauses)
-	matches := &Matches{Documents: roaring.New(), skipped: roaring.New(), Statistics: Statistics{ObjectFrequencies: make([]uint64, clauseCount)}}
+	matches := &Matches{query: q, scope: scope.Documents, skipped: roaring.New(), Statistics: Statistics{ObjectFrequencies: make([]uint64, clauseCount)}}
+	// A name with the only clause decides without the body, which has a score only if it matches too.
+	if len(scope.NamedDocuments) > 0 && clauseCount+len(q.negatedClauses) > 1 {
+		matches.named = scope.Documents.BuildSubset(scope.NamedDocuments)
+		matches.bodyClauses = make([]ClauseSet, matches.named.GetCount())
+	}
 	e := evaluatorPool.Get().(*evaluator)
 	defer e.release()
 	e.ctx, e.scope, e.matches, e.uncheckedWork, e.err = ctx, scope, matches, 0, ctx.Err()
 	e.encodedHits = slices.Grow(e.encodedHits[:0], clauseCount)[:clauseCount]
-	repeatedIDs := roaring.New()
+	var repeatedIDs []uint32
 	for id, count := range scope.ExtraCounts {
 		if count > 0 && scope.Documents.Contains(id) {
-			repeatedIDs.Add(id)
+			repeatedIDs = append(repeatedIDs, id)
 		}
 	}
-	var coveredCount uint64
+	repeated, coveredCount := documentset.BuildSet(repeatedIDs...), uint64(0)
 	for _, s := range segments {
-		if count := s.GetDocuments().AndCardinality(scope.Documents); count > 0 && e.err == nil {
-			coveredCount += count
-			e.startSegment(s)
-			e.selectScope(int(count), repeatedIDs)
+		e.startSegment(s)
+		e.inScope = e.newSet()
+		if count := s.SelectOrdinals(scope.Documents, e.inScope); count > 0 && e.err == nil {
+			coveredCount += uint64(count)
+			e.countScope(count, repeated)
 			e.removeSkippedDocuments()
-			e.evaluateRoot(q.root)
-			e.collectMatches()
+			e.collectMatches(e.evaluateRoot(q.root))
 		}
 	}
 	if e.err != nil {
 		return nil, e.err
 	}
-	if expectedCount := scope.Documents.GetCardinality(); coveredCount != expectedCount {
+	if expectedCount := scope.Documents.GetCount(); coveredCount != expectedCount {
 		return nil, errcode.New(errcode.IndexUnavailable, "the text segments hold %d documents of the scope, expected %d", coveredCount, expectedCount)
 	}
 	return matches, nil
@@ -125,39 +134,31 @@ func (e *evaluator) newSet() ordinalSet {
 	return e.setBuffer[start:]
 }
 
-// selectScope sets inScope and repeated, and adds the segment's objects to the statistics. It visits
+// countScope sets repeated and isUniform, and adds the segment's objects to the statistics. It visits
 // the documents in scope or those outside it, whichever are fewer.
-func (e *evaluator) selectScope(scopeCount int, repeatedIDs *roaring.Bitmap) {
+func (e *evaluator) countScope(scopeCount int, repeated *documentset.Set) {
 	s, statistics := e.segment, &e.matches.Statistics
-	ids, tokenCounts, inScope := s.GetIDs(), s.GetTokenCounts(), e.newSet()
+	ids, tokenCounts := s.GetIDs(), s.GetTokenCounts()
 	statistics.ObjectCount += uint64(scopeCount)
 	if 2*scopeCount <= len(ids) {
-		s.VisitOrdinals(roaring.And(s.GetDocuments(), e.scope.Documents), func(ordinal uint32) {
-			inScope.add(ordinal)
-			statistics.TokenCount += uint64(tokenCounts[ordinal])
-		})
+		statistics.TokenCount += e.inScope.sumValues(tokenCounts)
 	} else {
-		inScope.fill(len(ids))
-		statistics.TokenCount += s.GetTotalTokenCount()
-		if scopeCount < len(ids) {
-			s.VisitOrdinals(roaring.AndNot(s.GetDocuments(), e.scope.Documents), func(ordinal uint32) {
-				inScope.remove(ordinal)
-				statistics.TokenCount -= uint64(tokenCounts[ordinal])
-			})
+		outside := e.newSet()
+		outside.fill(len(ids))
+		outside.subtractSet(e.inScope)
+		statistics.TokenCount += s.GetTotalTokenCount() - outside.sumValues(tokenCounts)
+	}
+	if repeated.GetCount() > 0 {
+		if ordinals := e.newSet(); s.SelectOrdinals(repeated, ordinals) > 0 {
+			e.repeated = ordinals
 		}
 	}
-	if s.GetDocuments().Intersects(repeatedIDs) {
-		e.repeated = e.newSet()
-		s.VisitOrdinals(roaring.And(s.GetDocuments(), repeatedIDs), func(ordinal uint32) {
-			e.repeated.add(ordinal)
-			extraCount := uint64(e.scope.ExtraCounts[ids[ordinal]])
-			statistics.ObjectCount += extraCount
-			statistics.TokenCount += extraCount * uint64(tokenCounts[ordinal])
-		})
+	for ordinal := range e.repeated.iterateOrdinals() {
+		extraCount := uint64(e.scope.ExtraCounts[ids[ordinal]])
+		statistics.ObjectCount += extraCount
+		statistics.TokenCount += extraCount * uint64(tokenCounts[ordinal])
 	}
-	e.inScope, e.isUniform = inScope, scopeCount == len(ids) && e.repeated == nil
-	e.candidates = e.newSet()
-	copy(e.candidates, inScope)
+	e.isUniform = scopeCount == len(ids) && e.repeated == nil
 }
 
 // removeSkippedDocuments moves the segment's skipped documents from the scope to SkippedCounts. A partial
@@ -167,7 +168,7 @@ func (e *evaluator) removeSkippedDocuments() {
 	documentsByReason, err := s.GetSkippedDocuments()
 	e.recordError(err)
 	for reason, documents := range documentsByReason {
-		skipped := roaring.And(documents, e.scope.Documents)
+		skipped := e.intersectWithScope(documents)
 		var objectCount uint64
 		for id := range roaring.Values(skipped) {
 			objectCount += 1 + uint64(e.scope.ExtraCounts[id])
@@ -176,21 +177,47 @@ func (e *evaluator) removeSkippedDocuments() {
 			continue
 		}
 		e.matches.skipped.Or(skipped)
-		s.VisitOrdinals(skipped, func(ordinal uint32) {
-			e.inScope.remove(ordinal)
-			e.candidates.remove(ordinal)
-		})
+		s.VisitOrdinals(skipped, e.inScope.remove)
 		statistics.ObjectCount -= objectCount
 		statistics.TokenCount -= objectCount // A skipped document has one token.
 	}
 }
 
-// evaluateRoot reduces candidates to the matches. Only the operands of a top-level AND narrow the
-// candidates of later ones: a clause under an OR adds to a score even if its own branch fails.
-func (e *evaluator) evaluateRoot(root *node) {
+// intersectWithScope takes documents of the segment. It visits them or the scope, whichever are fewer.
+func (e *evaluator) intersectWithScope(documents *roaring.Bitmap) *roaring.Bitmap {
+	scope, common := e.scope.Documents, roaring.New()
+	if documents.GetCardinality() <= scope.GetCount() {
+		for id := range roaring.Values(documents) {
+			if scope.Contains(id) {
+				common.Add(id)
+			}
+		}
+		return common
+	}
+	for number, members := range scope.IterateGroups() {
+		for offset := range (ordinalSet{members}).iterateOrdinals() {
+			if id := number*documentset.GroupSize + offset; documents.Contains(id) {
+				common.Add(id)
+			}
+		}
+	}
+	return common
+}
+
+// evaluateRoot sets named, and returns the documents whose bodies match. Only the operands of a top-level AND
+// narrow the candidates of later ones: a clause under an OR adds to a score even if its own branch fails.
+func (e *evaluator) evaluateRoot(root *node) ordinalSet {
+	matched := e.newSet()
+	e.named, e.candidates = e.newSet(), e.newSet()
+	copy(matched, e.inScope)
+	copy(e.candidates, e.inScope)
+	if e.matches.named != nil {
+		e.segment.SelectOrdinals(&e.matches.named.Set, e.named)
+		e.named.intersectWith(e.inScope)
+	}
 	if root.operator != operatorAnd {
-		e.candidates.intersectWith(e.evaluateNode(root))
-		return
+		matched.intersectWith(e.evaluateNode(root))
+		return matched
 	}
 	type operand struct {
 		node          *node
@@ -206,13 +233,32 @@ func (e *evaluator) evaluateRoot(root *node) {
 	}
 	slices.SortStableFunc(operands, func(a, b operand) int { return cmp.Compare(a.documentCount, b.documentCount) })
 	for _, operand := range operands {
-		e.candidates.intersectWith(e.evaluateNode(operand.node))
+		matched.intersectWith(e.evaluateNode(operand.node))
+		copy(e.candidates, matched)
+		e.candidates.uniteWith(e.named)
+	}
+	return matched
+}
+
+// recordBodyClause adds c to the bodyClauses of the named documents in found.
+func (e *evaluator) recordBodyClause(c *clause, found ordinalSet) {
+	m, ids, named := e.matches, e.segment.GetIDs(), e.newSet()
+	copy(named, e.named)
+	named.intersectWith(found)
+	bit := m.query.getClauseBit(c)
+	for ordinal := range named.iterateOrdinals() {
+		index, _ := m.named.FindIndex(ids[ordinal])
+		m.bodyClauses[index] |= bit
 	}
 }
 
 func (e *evaluator) evaluateNode(n *node) ordinalSet {
 	if n.operator == operatorClause {
-		return e.evaluateClause(n.clause)
+		found := e.evaluateClause(n.clause)
+		if e.matches.named != nil {
+			e.recordBodyClause(n.clause, found)
+		}
+		return found
 	}
 	result := e.evaluateNode(n.children[0])
 	if n.operator == operatorNot {
@@ -228,29 +274,27 @@ func (e *evaluator) evaluateNode(n *node) ordinalSet {
 	return result
 }
 
-// collectMatches appends the candidates and their hits to the result.
-func (e *evaluator) collectMatches() {
-	candidates, matchCount := e.candidates, 0
-	for _, word := range candidates {
-		matchCount += bits.OnesCount64(word)
-	}
-	if matchCount == 0 {
-		return
-	}
-	part := segmentMatches{ordinals: make([]uint32, 0, matchCount), ids: make([]uint32, 0, matchCount), tokenCounts: make([]uint32, 0, matchCount)}
-	ids, tokenCounts := e.segment.GetIDs(), e.segment.GetTokenCounts()
-	for index, word := range candidates {
-		for ; word != 0; word &= word - 1 {
-			ordinal := index*64 + bits.TrailingZeros64(word)
-			part.ordinals = append(part.ordinals, uint32(ordinal))
-			part.ids, part.tokenCounts = append(part.ids, ids[ordinal]), append(part.tokenCounts, tokenCounts[ordinal])
+// collectMatches appends matched, the other named documents, and their hits to the result.
+func (e *evaluator) collectMatches(matched ordinalSet) {
+	e.named.subtractSet(matched)
+	var encodedHits [][]byte
+	for index, documents := range []ordinalSet{matched, e.named} {
+		ordinals := documents.listOrdinals()
+		if len(ordinals) == 0 {
+			continue
+		}
+		for _, encoded := range e.encodedHits[len(encodedHits):] {
+			encodedHits = append(encodedHits, slices.Clone(encoded))
+		}
+		ids, segmentIDs := make([]uint32, len(ordinals)), e.segment.GetIDs()
+		for offset, ordinal := range ordinals {
+			ids[offset] = segmentIDs[ordinal]
+		}
+		part := segmentMatches{isMatch: index == 0, ordinals: ordinals, ids: ids, tokenCounts: e.segment.GetTokenCounts(), encodedHits: encodedHits}
+		if e.matches.parts = append(e.matches.parts, part); part.isMatch {
+			e.matches.Count += uint64(len(ids))
 		}
 	}
-	for _, encoded := range e.encodedHits {
-		part.encodedHits = append(part.encodedHits, slices.Clone(encoded))
-	}
-	e.matches.parts = append(e.matches.parts, part)
-	e.matches.Documents.AddMany(part.ids)
 }
 
 func (e *evaluator) recordError(err error) {

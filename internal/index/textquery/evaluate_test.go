@@ -75,7 +75,7 @@ func (c *corpus) buildSegments(t failer, random *rand.Rand, keep *roaring.Bitmap
 }
 
 // computeScores applies the textbook BM25 formula to the objects in scope.
-func (c *corpus) computeScores(query *Query, scope Scope) map[uint32]float64 {
+func (c *corpus) computeScores(query *Query, scope bitmapScope) map[uint32]float64 {
 	var objectCount, tokenCount float64
 	objectFrequencies, frequencies := make([]float64, len(query.scoringClauses)), map[uint32][]float64{}
 	for _, id := range scope.Documents.ToArray() {
@@ -108,11 +108,11 @@ func (c *corpus) computeScores(query *Query, scope Scope) map[uint32]float64 {
 }
 
 // searchPartitions evaluates the query once per scope and scores with the summed statistics.
-func searchPartitions(t failer, query *Query, segments []*segment.Segment, scopes ...Scope) map[uint32]float64 {
+func searchPartitions(t failer, query *Query, segments []*segment.Segment, scopes ...bitmapScope) map[uint32]float64 {
 	var total Statistics
 	var results []*Matches
 	for _, scope := range scopes {
-		matches, err := query.Evaluate(context.Background(), segments, scope)
+		matches, err := query.evaluateBitmap(context.Background(), segments, scope)
 		requireNoError(t, err)
 		total.Add(matches.Statistics)
 		results = append(results, matches)
@@ -121,15 +121,15 @@ func searchPartitions(t failer, query *Query, segments []*segment.Segment, scope
 	for _, matches := range results {
 		var visited []uint32
 		matches.VisitScores(total, func(id uint32, score float64) { scores[id], visited = score, append(visited, id) })
-		if slices.Sort(visited); !slices.Equal(visited, matches.Documents.ToArray()) {
-			t.Fatalf("VisitScores visited %v, expected %v", visited, matches.Documents)
+		if slices.Sort(visited); uint64(len(visited)) != matches.Count || len(slices.Compact(visited)) != len(visited) {
+			t.Fatalf("VisitScores visited %v, expected %d distinct documents", visited, matches.Count)
 		}
 	}
 	return scores
 }
 
 // checkQuery compares one layout with brute force, and the other, in two partitions, bit for bit.
-func (c *corpus) checkQuery(t failer, text string, scope Scope, segments, otherSegments []*segment.Segment) int {
+func (c *corpus) checkQuery(t failer, text string, scope bitmapScope, segments, otherSegments []*segment.Segment) int {
 	query := parseQuery(t, text)
 	actual, expected := searchPartitions(t, query, segments, scope), c.computeScores(query, scope)
 	if !maps.EqualFunc(actual, expected, func(a, b float64) bool { return math.Abs(a-b) <= 1e-9*b }) {
@@ -137,7 +137,7 @@ func (c *corpus) checkQuery(t failer, text string, scope Scope, segments, otherS
 	}
 	lower := scope.Documents.Clone()
 	lower.RemoveRange(uint64(len(c.bodies)/3), math.MaxUint32)
-	partitions := []Scope{{lower, scope.ExtraCounts}, {roaring.AndNot(scope.Documents, lower), scope.ExtraCounts}}
+	partitions := []bitmapScope{{lower, scope.ExtraCounts}, {roaring.AndNot(scope.Documents, lower), scope.ExtraCounts}}
 	if !maps.Equal(searchPartitions(t, query, otherSegments, partitions...), actual) {
 		t.Fatalf("query %q: the scores depend on segments or partitions", text)
 	}
@@ -166,8 +166,8 @@ func (c *corpus) generateQuery(random *rand.Rand, depth int) string {
 	return `"` + string(phrase) + `"` + suffix
 }
 
-func (c *corpus) generateScope(random *rand.Rand) Scope {
-	scope := Scope{Documents: roaring.New(), ExtraCounts: map[uint32]uint32{}}
+func (c *corpus) generateScope(random *rand.Rand) bitmapScope {
+	scope := bitmapScope{Documents: roaring.New(), ExtraCounts: map[uint32]uint32{}}
 	percent, hasCopies := []int{1, 30, 90, 100, 100}[random.IntN(5)], random.IntN(3) == 0
 	for id := uint32(1); int(id) <= len(c.bodies); id++ {
 		if random.IntN(100) < percent {
@@ -224,14 +224,14 @@ func TestRealTextEqualsBruteForce(t *testing.T) {
 	t.Logf("%d documents, %d queries, %d matches", len(c.bodies), queryCount, matchCount)
 }
 
-func buildNumberedSegment(t failer) ([]*segment.Segment, Scope) {
+func buildNumberedSegment(t failer) ([]*segment.Segment, bitmapScope) {
 	writer := segment.NewWriter()
 	for id := uint32(1); id <= 1000; id++ {
 		writer.AddBytes(id, fmt.Appendf(nil, "a a a n%d", id), "")
 	}
 	s, err := writer.Finish()
 	requireNoError(t, err)
-	return []*segment.Segment{s}, Scope{Documents: s.GetDocuments()}
+	return []*segment.Segment{s}, bitmapScope{Documents: s.GetDocuments()}
 }
 
 // expiringContext reports an exceeded deadline from the second call of Err.
@@ -251,7 +251,7 @@ func TestEvaluateStopsAtTheDeadline(t *testing.T) {
 	segments, scope := buildNumberedSegment(t)
 	for _, text := range []string{"n* ", `"a n"* `, `"a a" `, "a "} {
 		query, ctx := parseQuery(t, strings.Repeat(text, MaxClauses)), &expiringContext{Context: t.Context()}
-		if _, err := query.Evaluate(ctx, segments, scope); !errors.Is(err, context.DeadlineExceeded) || ctx.checkCount != 2 {
+		if _, err := query.evaluateBitmap(ctx, segments, scope); !errors.Is(err, context.DeadlineExceeded) || ctx.checkCount != 2 {
 			t.Errorf("query %q: error %v after %d checks, expected context.DeadlineExceeded after 2", text, err, ctx.checkCount)
 		}
 		if matchCount := len(searchPartitions(t, query, segments, scope)); matchCount != 1000 {
@@ -263,12 +263,12 @@ func TestEvaluateStopsAtTheDeadline(t *testing.T) {
 func TestEvaluateRefusesPartialAnswers(t *testing.T) {
 	segments, scope := buildNumberedSegment(t)
 	query := parseQuery(t, "NOT a")
-	if _, err := query.Evaluate(t.Context(), segments, Scope{Documents: roaring.BitmapOf(1, 1001)}); !errcode.Has(err, errcode.IndexUnavailable) {
+	if _, err := query.evaluateBitmap(t.Context(), segments, bitmapScope{Documents: roaring.BitmapOf(1, 1001)}); !errcode.Has(err, errcode.IndexUnavailable) {
 		t.Errorf("document in no segment: error %v, expected index_unavailable", err)
 	}
 	canceled, cancel := context.WithCancel(t.Context())
 	cancel()
-	if _, err := query.Evaluate(canceled, segments, scope); !errors.Is(err, context.Canceled) {
+	if _, err := query.evaluateBitmap(canceled, segments, scope); !errors.Is(err, context.Canceled) {
 		t.Errorf("error %v, expected context.Canceled", err)
 	}
 	fs := vfs.NewMem()
@@ -280,7 +280,7 @@ func TestEvaluateRefusesPartialAnswers(t *testing.T) {
 	damaged, err := segment.Open(fs, "segment")
 	requireNoError(t, err)
 	defer damaged.Release()
-	if _, err := query.Evaluate(t.Context(), []*segment.Segment{damaged}, scope); !errors.Is(err, segment.ErrCorrupt) {
+	if _, err := query.evaluateBitmap(t.Context(), []*segment.Segment{damaged}, scope); !errors.Is(err, segment.ErrCorrupt) {
 		t.Errorf("error %v, expected ErrCorrupt", err)
 	}
 }

@@ -1,6 +1,9 @@
 package textquery
 
-import "math/bits"
+import (
+	"iter"
+	"math/bits"
+)
 
 // ordinalSet is a dense set of the document ordinals of one segment.
 type ordinalSet []uint64
@@ -46,4 +49,47 @@ func (s ordinalSet) complementWithin(universe ordinalSet) {
 	for index, word := range universe {
 		s[index] = word &^ s[index]
 	}
+}
+
+func (s ordinalSet) subtractSet(other ordinalSet) {
+	for index, word := range other {
+		s[index] &^= word
+	}
+}
+
+// iterateOrdinals yields the members in ascending order.
+func (s ordinalSet) iterateOrdinals() iter.Seq[uint32] {
+	return func(yield func(uint32) bool) {
+		for index, word := range s {
+			for ; word != 0; word &= word - 1 {
+				if !yield(uint32(index*64 + bits.TrailingZeros64(word))) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (s ordinalSet) listOrdinals() []uint32 {
+	count := 0
+	for _, word := range s {
+		count += bits.OnesCount64(word)
+	}
+	if count == 0 {
+		return nil
+	}
+	ordinals, index := make([]uint32, count), 0
+	for ordinal := range s.iterateOrdinals() {
+		ordinals[index] = ordinal
+		index++
+	}
+	return ordinals
+}
+
+// sumValues returns the sum of the members' values, which are indexed by ordinal.
+func (s ordinalSet) sumValues(values []uint32) (sum uint64) {
+	for ordinal := range s.iterateOrdinals() {
+		sum += uint64(values[ordinal])
+	}
+	return sum
 }

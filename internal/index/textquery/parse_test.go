@@ -66,7 +66,7 @@ func FuzzParse(f *testing.F) {
 	f.Add(`"a b"* NOT (c`)
 	f.Fuzz(func(t *testing.T, text string) {
 		if _, err := Parse(text); err == nil {
-			c.checkQuery(t, text, Scope{Documents: roaring.BitmapOf(1, 2, 3, 4)}, segments, segments)
+			c.checkQuery(t, text, bitmapScope{Documents: roaring.BitmapOf(1, 2, 3, 4)}, segments, segments)
 		} else if !errcode.Has(err, errcode.InvalidArgument) && !errcode.Has(err, errcode.TooLarge) {
 			t.Fatalf("Parse(%q): unexpected error %v", text, err)
 		}

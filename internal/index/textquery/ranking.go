@@ -5,6 +5,7 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2"
 
+	"github.com/palisade-docs/quire/internal/index/documentset"
 	"github.com/palisade-docs/quire/internal/index/segment"
 )
 
@@ -68,61 +69,74 @@ func (s *Statistics) Add(other Statistics) {
 	}
 }
 
-// Matches is the result of Evaluate. It does not refer to the segments.
+// Matches is the result of Evaluate. It stays valid after the segments are released.
 type Matches struct {
-	Documents  *roaring.Bitmap
+	// Count is the number of documents whose bodies match.
+	Count      uint64
 	Statistics Statistics
 
+	query *Query
+	scope *documentset.Set
 	parts []segmentMatches
 	// skipped holds the documents in scope whose text is not indexed.
 	skipped *roaring.Bitmap
+	// named holds Scope.NamedDocuments, and bodyClauses the clauses in the body of each. It is nil if no body is needed.
+	named       *documentset.Subset
+	bodyClauses []ClauseSet
 }
 
-// segmentMatches holds the matches in one segment.
+// segmentMatches holds documents of one segment: those that match, or the named ones that do not.
 type segmentMatches struct {
-	// ordinals is ascending, and ids and tokenCounts are parallel to it.
+	isMatch bool
+	// ordinals is ascending, and ids is parallel to it. tokenCounts is indexed by ordinal.
 	ordinals, ids, tokenCounts []uint32
-	// encodedHits holds the hits of each scoring clause in a superset of the matches.
+	// encodedHits holds the hits of each scoring clause in a superset of the documents.
 	encodedHits [][]byte
 }
 
-// VisitScores calls visit once for each match, in no particular order. total is the sum of the
+// VisitScores calls visit once for each body that matches, in no particular order. total is the sum of the
 // Statistics of all partitions in scope. It is safe for concurrent use.
 func (m *Matches) VisitScores(total Statistics, visit func(document uint32, score float64)) {
+	for _, part := range m.parts {
+		if part.isMatch {
+			part.visitScores(total, func(ids []uint32, scores []float64) {
+				for index, id := range ids {
+					visit(id, scores[index])
+				}
+			})
+		}
+	}
+}
+
+// visitScores visits the documents in batches.
+func (m *segmentMatches) visitScores(total Statistics, visit func(ids []uint32, scores []float64)) {
+	const batchCount = 512
 	objectCount := float64(total.ObjectCount)
 	lengthWeight := frequencySaturation * lengthNormalization * objectCount / float64(max(1, total.TokenCount))
-	weights := make([]float64, len(m.Statistics.ObjectFrequencies))
-	for index := range min(len(weights), len(total.ObjectFrequencies)) {
-		weights[index] = (frequencySaturation + 1) * total.computeInverseFrequency(index)
+	decoders := make([]hitDecoder, min(len(m.encodedHits), len(total.ObjectFrequencies)))
+	for clauseIndex := range decoders {
+		decoders[clauseIndex].encoded = m.encodedHits[clauseIndex]
+		decoders[clauseIndex].decodeHit()
 	}
-	decoders := make([]hitDecoder, len(weights))
-	var scores [512]float64
-	for _, part := range m.parts {
-		for clauseIndex, encoded := range part.encodedHits {
-			decoders[clauseIndex] = hitDecoder{encoded: encoded}
-			decoders[clauseIndex].decodeHit()
-		}
-		for start := 0; start < len(part.ids); start += len(scores) {
-			end := min(start+len(scores), len(part.ids))
-			for clauseIndex := range decoders {
-				decoder, index := &decoders[clauseIndex], start
-				for ; decoder.ordinal <= part.ordinals[end-1]; decoder.decodeHit() {
-					for part.ordinals[index] < decoder.ordinal {
-						index++
-					}
-					if part.ordinals[index] != decoder.ordinal {
-						continue
-					}
-					frequency := float64(decoder.frequency)
-					// The conversion forbids a fused multiply-add, whose rounding differs by architecture.
-					lengthTerm := float64(lengthWeight * float64(part.tokenCounts[index]))
-					scores[index-start] += weights[clauseIndex] * frequency / (frequency + frequencySaturation*(1-lengthNormalization) + lengthTerm)
+	scores := make([]float64, min(batchCount, len(m.ids)))
+	for start := 0; start < len(m.ids); start += batchCount {
+		ordinals := m.ordinals[start:min(start+batchCount, len(m.ids))]
+		for clauseIndex := range decoders {
+			weight := (frequencySaturation + 1) * total.computeInverseFrequency(clauseIndex)
+			for decoder, index := &decoders[clauseIndex], 0; decoder.ordinal <= ordinals[len(ordinals)-1]; decoder.decodeHit() {
+				for ordinals[index] < decoder.ordinal {
+					index++
 				}
+				if ordinals[index] != decoder.ordinal {
+					continue
+				}
+				frequency := float64(decoder.frequency)
+				// The conversion forbids a fused multiply-add, whose rounding differs by architecture.
+				lengthTerm := float64(lengthWeight * float64(m.tokenCounts[decoder.ordinal]))
+				scores[index] += weight * frequency / (frequency + frequencySaturation*(1-lengthNormalization) + lengthTerm)
 			}
-			for index, id := range part.ids[start:end] {
-				visit(id, scores[index])
-			}
-			clear(scores[:end-start])
 		}
+		visit(m.ids[start:][:len(ordinals)], scores)
+		clear(scores)
 	}
 }

@@ -1,6 +1,7 @@
 package textquery
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2"
 
+	"github.com/palisade-docs/quire/internal/index/documentset"
 	"github.com/palisade-docs/quire/internal/index/segment"
 )
 
@@ -26,7 +28,7 @@ func buildSegment(t failer, documentCount uint32, getBody func(id uint32) string
 func TestTermsOutsideTheScopeChangeNoAnswer(t *testing.T) {
 	const documentCount = 120_003
 	bodiesInScope := map[uint32]string{1: "paid invoice", 60_000: "inventory of paid invoices", documentCount: "paid"}
-	scope := Scope{Documents: roaring.BitmapOf(1, 60_000, documentCount)}
+	scope := bitmapScope{Documents: roaring.BitmapOf(1, 60_000, documentCount)}
 	isolated := buildSegment(t, documentCount, func(id uint32) string { return bodiesInScope[id] })
 	shared := buildSegment(t, documentCount, func(id uint32) string {
 		if body, isInScope := bodiesInScope[id]; isInScope {
@@ -48,7 +50,7 @@ func TestTermsOutsideTheScopeChangeNoAnswer(t *testing.T) {
 // The deadline of expiringContext is an amount of work, which one document in scope does not reach.
 func TestTermsOutsideTheScopeDoNotTimeOutAPrefix(t *testing.T) {
 	segments := buildSegment(t, 100_000, func(id uint32) string { return fmt.Sprint("inv", id) })
-	if _, err := parseQuery(t, "inv*").Evaluate(&expiringContext{Context: t.Context()}, segments, Scope{Documents: roaring.BitmapOf(1)}); err != nil {
+	if _, err := parseQuery(t, "inv*").evaluateBitmap(&expiringContext{Context: t.Context()}, segments, bitmapScope{Documents: roaring.BitmapOf(1)}); err != nil {
 		t.Errorf("a prefix query over one document failed: %v", err)
 	}
 }
@@ -57,7 +59,7 @@ func TestTermsOutsideTheScopeDoNotTimeOutAPrefix(t *testing.T) {
 func TestRandomTermsOutsideTheScopeDoNotTimeOutAPrefix(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	segments := buildSegment(t, 100_000, func(uint32) string { return fmt.Sprint("inv", random.Uint64()) })
-	if _, err := parseQuery(t, "inv*").Evaluate(&expiringContext{Context: t.Context()}, segments, Scope{Documents: roaring.BitmapOf(1)}); err != nil {
+	if _, err := parseQuery(t, "inv*").evaluateBitmap(&expiringContext{Context: t.Context()}, segments, bitmapScope{Documents: roaring.BitmapOf(1)}); err != nil {
 		t.Errorf("a prefix query over one document failed: %v", err)
 	}
 }
@@ -69,8 +71,8 @@ func TestPartitionBoundariesChangeNoAnswer(t *testing.T) {
 	query, lower, upper := parseQuery(t, strings.Repeat("a ", MaxClauses)), roaring.New(), roaring.New()
 	lower.AddRange(1, documentCount/2)
 	upper.AddRange(documentCount/2, documentCount+1)
-	expected := searchPartitions(t, query, segments, Scope{Documents: lower}, Scope{Documents: upper})
-	actual := searchPartitions(t, query, segments, Scope{Documents: roaring.Or(lower, upper)})
+	expected := searchPartitions(t, query, segments, bitmapScope{Documents: lower}, bitmapScope{Documents: upper})
+	actual := searchPartitions(t, query, segments, bitmapScope{Documents: roaring.Or(lower, upper)})
 	if len(expected) != documentCount || !maps.Equal(actual, expected) {
 		t.Errorf("the %d scores of one partition differ from the %d of two, expected %d equal scores", len(actual), len(expected), documentCount)
 	}
@@ -84,8 +86,18 @@ func BenchmarkPrefixOutsideScope(b *testing.B) {
 		b.Run(text, func(b *testing.B) {
 			query := parseQuery(b, text)
 			for b.Loop() {
-				searchPartitions(b, query, segments, Scope{Documents: roaring.BitmapOf(documentCount / 2)})
+				searchPartitions(b, query, segments, bitmapScope{Documents: roaring.BitmapOf(documentCount / 2)})
 			}
 		})
 	}
+}
+
+// bitmapScope is a Scope that supports set operations.
+type bitmapScope struct {
+	Documents   *roaring.Bitmap
+	ExtraCounts map[uint32]uint32
+}
+
+func (q *Query) evaluateBitmap(ctx context.Context, segments []*segment.Segment, scope bitmapScope) (*Matches, error) {
+	return q.Evaluate(ctx, segments, Scope{Documents: documentset.BuildSet(scope.Documents.ToArray()...), ExtraCounts: scope.ExtraCounts})
 }

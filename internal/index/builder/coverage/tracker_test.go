@@ -31,7 +31,7 @@ type simulation struct {
 }
 
 func collectBound(set *bindings.Set, version uint64) *roaring.Bitmap {
-	return set.GetView(version, keyspace.FullRange).GetDocuments().Documents
+	return set.GetView(version, keyspace.FullRange).BuildDocumentBitmap()
 }
 
 func (s *simulation) bindChange(t *rapid.T) {

@@ -1,0 +1,99 @@
+package textquery
+
+import (
+	"math/bits"
+
+	"github.com/palisade-docs/quire/internal/index/documentset"
+)
+
+// Scorer decides and scores the objects in the scope of a Matches. It belongs to one goroutine.
+type Scorer struct {
+	matches *Matches
+	// matched holds the documents whose bodies match, and scored also the other named ones that have a score.
+	matched, scored *documentset.Subset
+	scores          []float64
+	// nameWeights has, for each scoring clause, the score of one occurrence in a body of mean length.
+	nameWeights []float64
+	// decisions caches matchClauseSet. The empty set, which is the zero value, is never looked up.
+	decisions [61]struct {
+		clauses ClauseSet
+		isMatch bool
+	}
+
+	indexBuffer [256]uint8
+	scoreBuffer [256]float64
+}
+
+// NewScorer returns a Scorer. total is the sum of the Statistics of all partitions in scope.
+func (m *Matches) NewScorer(total Statistics) *Scorer {
+	var matchedIDs, scoredIDs [][]uint32
+	for _, part := range m.parts {
+		if scoredIDs = append(scoredIDs, part.ids); part.isMatch {
+			matchedIDs = append(matchedIDs, part.ids)
+		}
+	}
+	s := &Scorer{matches: m, matched: m.scope.BuildSubset(matchedIDs...)}
+	if s.scored = s.matched; len(scoredIDs) > len(matchedIDs) {
+		s.scored = m.scope.BuildSubset(scoredIDs...)
+	}
+	s.scores = make([]float64, s.scored.GetCount())
+	for _, part := range m.parts {
+		part.visitScores(total, func(ids []uint32, scores []float64) {
+			for offset, id := range ids {
+				index, _ := s.scored.FindIndex(id)
+				s.scores[index] = scores[offset]
+			}
+		})
+	}
+	for index := range total.ObjectFrequencies {
+		s.nameWeights = append(s.nameWeights, total.computeInverseFrequency(index))
+	}
+	return s
+}
+
+// ScoreBodies takes the documents of at most 256 objects. It returns the ascending indexes and the scores of those
+// that match if their names have no clause. The results are valid until the next call.
+func (s *Scorer) ScoreBodies(documents []uint32) (indexes []uint8, scores []float64) {
+	indexes = s.matched.SelectMembers(&s.indexBuffer, documents)
+	scores = s.scoreBuffer[:len(indexes)]
+	for offset, index := range indexes {
+		scoreIndex, _ := s.scored.FindIndex(documents[index])
+		scores[offset] = s.scores[scoreIndex]
+	}
+	return indexes, scores
+}
+
+// ScoreNamed decides an object that has nameClauses, which is not empty, in its name. document is one of
+// Scope.NamedDocuments, or 0 if the body is not text. A clause holds if it occurs in the name or in the body.
+// An object without indexed text needs a clause in its name that is not negated.
+func (s *Scorer) ScoreNamed(document uint32, nameClauses ClauseSet) (score float64, isMatch bool) {
+	m, clauses := s.matches, nameClauses
+	if bits.TrailingZeros64(uint64(nameClauses)) >= len(m.query.scoringClauses) && (document == 0 || m.skipped.Contains(document)) {
+		return 0, false
+	}
+	if document != 0 && m.named != nil {
+		index, _ := m.named.FindIndex(document)
+		clauses |= m.bodyClauses[index]
+	}
+	if !s.matchClauseSet(clauses) {
+		return 0, false
+	}
+	for index, weight := range s.nameWeights {
+		if nameClauses>>index&1 != 0 {
+			score += weight
+		}
+	}
+	if index, isFound := s.scored.FindIndex(document); isFound {
+		score += s.scores[index]
+	}
+	return score, true
+}
+
+func (s *Scorer) matchClauseSet(clauses ClauseSet) bool {
+	decision, query := &s.decisions[clauses%ClauseSet(len(s.decisions))], s.matches.query
+	if decision.clauses != clauses {
+		decision.clauses = clauses
+		decision.isMatch = query.root.matchClauses(func(c *clause) bool { return clauses&query.getClauseBit(c) != 0 })
+	}
+	return decision.isMatch
+}
