@@ -111,7 +111,7 @@ func (n *Node) startVoter(env environment.Environment, initialMap *topologypb.Cl
 	}()
 	machine, err := n.openCertifier(certifier.Config{
 		FS: env.FS, Directory: n.getPath(voterDirectory, certifierDirectory), InitialMap: initialMap, Listener: feedServer,
-		Logger: env.Logger, Metrics: env.Metrics, MemoryBytes: env.GetMemoryBytes(), OnFatal: env.OnFatal,
+		NodeID: env.NodeID, Logger: env.Logger, Metrics: env.Metrics, MemoryBytes: env.GetMemoryBytes(), OnFatal: env.OnFatal,
 		GetSmallestVoter: func() topology.MemoryLimit { return env.View.GetState().MemoryLimits.Voter },
 	})
 	if err != nil {

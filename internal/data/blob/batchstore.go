@@ -10,6 +10,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/heapsize"
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/cluster/environment"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/data/blob/blobpb"
 	"github.com/palisade-docs/quire/internal/storage/disk"
 	"github.com/palisade-docs/quire/internal/storage/wal"
@@ -60,8 +61,10 @@ func openBatchStore(env environment.Environment, directory string, onDamage func
 		env: env, onDamage: onDamage, openTime: time.Now(), damaged: map[object.BatchRef]batchEntry{},
 		entries: map[object.BatchRef]batchEntry{}, buckets: map[bucketKey]*batchBucket{}, newestSnapshots: map[uint64]uint64{},
 	}
+	// With one size, the members of a group would rotate at the same batch.
+	segmentBytes := batchSegmentBytes - topology.GetNodePhase(env.NodeID, batchSegmentBytes/16)
 	options := wal.Options{
-		FS: env.FS, Directory: directory, SegmentBytes: batchSegmentBytes, Recycle: true, Salvage: true, DeferHeaders: true,
+		FS: env.FS, Directory: directory, SegmentBytes: segmentBytes, Recycle: true, Salvage: true, DeferHeaders: true,
 		IsSoleCopy: func() bool { return mayHoldSoleCopy(env) },
 		OnDamage: func(segment uint64, err error) {
 			s.unindexed.addSegment(segment, err)

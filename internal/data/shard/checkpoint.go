@@ -127,9 +127,7 @@ func (r *Replica) isCheckpointDue() bool {
 // getCheckpointDelay returns the time from a checkpoint at lastUptime to the next, from half to all of checkpointInterval.
 // Within two checkpoints it reaches a phase that depends on nodeID, so that nodes that start together do not write together.
 func getCheckpointDelay(nodeID topology.NodeID, lastUptime time.Duration) time.Duration {
-	// Multiples of the golden ratio spread any number of consecutive ids.
-	const phaseStep = checkpointInterval * 618 / 1000
-	phase := time.Duration(nodeID%1000) * phaseStep
+	phase := topology.GetNodePhase(nodeID, checkpointInterval)
 	delay := (checkpointInterval + phase - lastUptime%checkpointInterval) % checkpointInterval
 	if delay < checkpointInterval/2 {
 		return (checkpointInterval + delay) / 2

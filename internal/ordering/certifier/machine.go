@@ -31,6 +31,8 @@ var ErrCorrupt = durable.ErrCorrupt
 type Config struct {
 	FS        vfs.FS
 	Directory string
+	// NodeID selects the phase of the checkpoints, so that their writes do not delay the log syncs of all voters at once.
+	NodeID topology.NodeID
 	// InitialMap is the map at log index 1, so it must be the cluster's first map on every voter,
 	// also on one that joins later. It is ignored once Directory holds a checkpoint.
 	InitialMap *topologypb.ClusterMap

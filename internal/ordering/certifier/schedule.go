@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/palisade-docs/quire/internal/cluster/tokentable"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/ordering/certifier/certifierpb"
 	"github.com/palisade-docs/quire/internal/ordering/certifier/pintable"
@@ -68,7 +69,8 @@ func (s *checkpointSchedule) findEligibleCandidate(marks *topologypb.Watermarks)
 // scheduleCheckpoint runs after each entry. It does no I/O and never waits.
 func (m *Machine) scheduleCheckpoint() {
 	schedule, marks := &m.schedule, m.state.Watermarks
-	isIntervalOver := marks.LogTimeMs-schedule.lastCandidateTimeMs >= checkpointIntervalMs
+	phaseMs := topology.GetNodePhase[uint64](m.config.NodeID, checkpointIntervalMs)
+	isIntervalOver := (marks.LogTimeMs+phaseMs)/checkpointIntervalMs > (schedule.lastCandidateTimeMs+phaseMs)/checkpointIntervalMs
 	unflushedCount := m.outcomes.GetUnfrozenCount()
 	if !isIntervalOver && (unflushedCount < maxUnflushedOutcomeCount || m.checkpointer.isBusy()) {
 		return

@@ -15,7 +15,7 @@ import (
 const (
 	writeBufferBytes = 64 << 10
 	// writebackBytes spreads the writeback of a large run, so that it delays no log sync for long.
-	writebackBytes = 1 << 20
+	writebackBytes = 256 << 10
 )
 
 // runWriter encodes ascending items into a run file. output keeps the first write error.

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/ordering/consensus/consensuspb"
 	"github.com/palisade-docs/quire/internal/storage/durable"
 	"github.com/palisade-docs/quire/internal/storage/wal"
@@ -95,7 +96,8 @@ type replayer struct {
 // or fails with ErrUnrepairable if the node is the only voter.
 func Open(options Options) (*Store, error) {
 	if options.SegmentBytes == 0 {
-		options.SegmentBytes = defaultSegmentBytes
+		// With one size, all voters would wait for the syncs of a rotation at the same entry.
+		options.SegmentBytes = defaultSegmentBytes - topology.GetNodePhase(options.NodeID, defaultSegmentBytes/16)
 	}
 	files := &Files{
 		fs: options.FS, metadataPath: options.FS.PathJoin(options.Directory, "metadata"), metadataLock: make(chan struct{}, 1),
