@@ -36,11 +36,21 @@ records. Holders compare inventories at each start, so that copy is repaired eit
 **Checkpoints** of nodes that were loaded together began together each minute. Each node now moves to a phase that depends on its id, and so do the persists of each index partition. Checkpoint steps were paced
 already. On 59 machines 39 disks stalled within 30 s, but during an overload and when all index partitions were due to be persisted, so the cause is not established.
 
+## The serial loop
+
+At 33,000/s a replica of all keys had its apply loop 70% busy. In profiles of three nodes, per commit and node:
+
+| Change | µs that leave the loop | Cost |
+|---|---|---|
+| A holder decompresses and hashes a batch of 16 KiB or more while that is synced and certified | 4.7 | A goroutine for each batch. Pages of over 96 commits overlapped this work already |
+| For 32 commits or more, the turn table observes a block beside the load of the next | 2.0 to 3.8 | A goroutine for each block |
+
+The machine was too busy to show an effect on latency or capacity. The journal now [refers to the bundle log](shared-bundles.md), which this entry had rejected.
+
 ## Not built
 
 | Option | Reason |
 |---|---|
-| A journal that refers to the bundle log: 2.6 KB and about 30 µs | It works only where each replica is also a holder. The bundle log would keep 10 minutes, and recycle no file until then. One damaged sector would take a node's batch and its write-ahead log together |
 | Bundles compressed once by the gateway, and journaled as they are | Saves 23 µs, and adds 0.9 KB on disk: 1,058 bytes each, against 966 in a batch and 859 in a block |
 | No Huffman coding | Saves 9 µs, and adds 0.26 KB |
 | Filters from the encoded bundles | At most 4 µs |

@@ -87,3 +87,26 @@ entries. It applies from 20 KB per entry, about 50,000 commits/s through one gat
 On an idle machine, alternating, `BenchmarkLog` with 8 entries in flight decided 109,973, 148,347 and 147,422 records/s without it,
 and 158,332, 162,762 and 152,947 with it: 7% at the median, for about 10% more CPU. It stays. With 32 entries in flight, one longer
 run was slower than with 8 (69,539 against 115,506), so more depth does not help. The aim of 300,000 is missed.
+
+## Later attempts
+
+On separate machines at about 85,000 commits/s, `Apply` kept a voter's core 37% busy. Its profile is cache misses, some on records that another core has decoded.
+Seconds of CPU under `Apply` in a whole run of `BenchmarkApply`, three simultaneous pairs on a busy machine:
+
+| Change | 2 million objects: before; after | 60 million | Verdict |
+|---|---|---|---|
+| Prefetch the next record's decoded keys, and each folder's newest chunk | 7.6, 6.7, 6.5; 8.3, 7.3, 7.2 | 8.9, 9.5, 9.6; 10.0, 9.3, 9.9 | Dropped |
+| All pages of the history in huge pages, never freed | 6.3, 6.9, 6.7; 7.4, 6.6, 6.3 | 9.1, 8.3, 9.5; 9.6, 9.4, 10.3 | Dropped |
+
+**Wrong guess:** that address translation costs a third here, as in the page store. A record still takes 4 to 6 µs, so 300,000 records/s need a second thread.
+
+## Old snapshots in a cluster
+
+Two clusters of three nodes ran at the same time on the same four cores, with 200,000 objects and 96 clients each. In one, a tenth of the
+transactions began at a 10 s old snapshot. The clusters changed roles in each run. In sequence, the difference had been 2 to 24%, and so had that between equal runs.
+
+| Commits/s, fresh | 1,612 | 1,635 | 1,606 | 2,040 |
+|---|---|---|---|---|
+| With old snapshots | 1,507 | 1,565 | 1,500 | 1,902 |
+
+That is 4 to 7% fewer. Of all attempts, 2 to 4% more aborted, and none of the 4,438 aborts at old snapshots lacked a conflict.

@@ -104,6 +104,7 @@ Together they save about 25 µs of 700 under load, which these runs cannot resol
    on this machine. At 0.10 a commit that is still up to 290 µs. It is also all of the padding on disk, and nearly all of the cost of everyday load.
 2. **Cold memory.** The rest is flat. System calls have 14% and allocation 8 to 12%; apart from copying, no other function has over 3%. The store takes twice its
    benchmark, on three replicas. [Huge pages](heap.md) for the heap gave 3%.
-3. **The journal** compresses and writes what the bundle log already holds: 40 µs and about 2.5 KB.
+3. **The journal** compressed and wrote what the bundle log already held: 40 µs and about 2.5 KB. It now [refers to that log](shared-bundles.md), at half the CPU.
+   With [coded entries and smaller markers](disk-bytes.md), a commit writes 5.8 to 6.8 KB at 0.02 batches, where the floor has fallen to 5.5.
 
 The floor is barely below the target of 225 to 250 µs, so the target needs all three.

@@ -40,6 +40,15 @@ A shared commit takes 31 bytes on each node, 26 of them its filter. The rest was
 which the deferring holder had not synced yet. A count showed that the first flush after each sync came too early to know the rate.
 Such a flush now waits; [the totals](disk-bytes.md) include that.
 
+The price is paid by a replay or a watch of stored blocks. In µs of CPU to read and decode one commit, four passes each:
+
+| Inline | Shared, at first | Shared, with one decoding of a batch for consecutive blocks |
+|---|---|---|
+| 6.3 to 8.1 | 14.5 to 18.2 | 11.6 to 15.3 |
+
+With all three nodes killed under load on four shared cores, replicas recovered in 2.0 to 5.2 s, against 2.3 to 5.2 s before; the
+second restart of each run took 3.4 to 4.0 s against 2.5 s. The audits passed.
+
 ## Checks
 
 `TestSharedBundlesSurviveAPowerLossAtAnyOperation` crashes before random file operations of appends, pins, removals and trims. The disk, fault and
