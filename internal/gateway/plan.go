@@ -245,6 +245,13 @@ func (p *planner) findState(key string) *keyState {
 	return &p.states[index]
 }
 
+// reserveStates allocates for addedCount keys at once if they outnumber the present ones.
+func (p *planner) reserveStates(addedCount int) {
+	if addedCount > len(p.states) {
+		p.states = slices.Grow(p.states, addedCount)
+	}
+}
+
 // findIndex returns the index of key in states, and does not retain key.
 func (p *planner) findIndex(key string) (index int, isKnown bool) {
 	if p.indexByKey != nil {
@@ -316,6 +323,7 @@ func (p *planner) applyRecursiveWrite(ctx context.Context, w write) error {
 		return err
 	}
 	if w.kind == writeDelete {
+		p.reserveStates(len(sources))
 		for _, source := range sources {
 			p.writeKey(source.key, value{})
 		}
@@ -329,6 +337,11 @@ func (p *planner) applyRecursiveWrite(ctx context.Context, w write) error {
 		if destinations[index], err = p.internKey(w.getDestination(source.key)); err != nil {
 			return err
 		}
+	}
+	if w.kind == writeMove {
+		p.reserveStates(2 * len(sources))
+	} else {
+		p.reserveStates(len(sources))
 	}
 	if !w.isOverwrite {
 		if err := p.loadKeys(ctx, destinations); err != nil {

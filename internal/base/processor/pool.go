@@ -105,10 +105,16 @@ func (w releasingWriter) Write(data []byte) (int, error) {
 	return w.destination.Write(data)
 }
 
-// RunTask runs a short task under a lease.
+// RunTask runs a request under a lease. It does not yield to other requests.
 func (p *Pool) RunTask(task func()) {
-	lease := p.NewLease()
-	lease.Acquire()
-	defer lease.Release()
+	if p != nil {
+		<-p.freeSlots
+		expiryTimer := time.AfterFunc(leaseDuration, func() { p.releaseSlot(0) })
+		defer func() {
+			if expiryTimer.Stop() {
+				p.releaseSlot(0)
+			}
+		}()
+	}
 	task()
 }

@@ -200,6 +200,7 @@ func (h *Holder) handleFetchChunks(ctx context.Context, request *blobpb.FetchChu
 	response := &blobpb.FetchChunksResponse{}
 	return response, h.useInventory(blobpb.Kind_KIND_CHUNK, func(store inventory) error {
 		for index, byteCount := 0, 0; index < len(ids) && byteCount < maxBulkResponseBytes; index++ {
+			lease.Acquire()
 			item, err := store.readItem(request.GroupIds[index], ids[index])
 			if err != nil {
 				return err

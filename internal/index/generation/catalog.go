@@ -23,6 +23,8 @@ type Catalog struct {
 	restoreSlots chan struct{}
 	// retainedByteLimit is the part of the memory bound that is independent of the indexes' size.
 	retainedByteLimit int64
+	// uncheckedBytes is the memory that publications may supersede before enforceRetention visits every entry again.
+	uncheckedBytes int64
 	// expiryTimer is set while there are superseded generations.
 	expiryTimer *time.Timer
 	expiryCalls sync.WaitGroup
@@ -110,10 +112,14 @@ func (c *Catalog) Publish(partitionID uint64, kind Kind, g *Generation) {
 		for _, earlier := range history[:index] {
 			if earlier.isCurrent() && (earlier.generation.isPartial() || !g.isPartial()) {
 				earlier.supersededAt = time.Now()
+				c.uncheckedBytes -= earlier.getUnsharedBytes(g)
 			}
 		}
 		c.histories[key] = slices.Insert(history, index, added)
 		c.wakeWaiters()
+		if c.uncheckedBytes > 0 && c.expiryTimer != nil {
+			return replaced
+		}
 		return append(replaced, c.enforceRetention()...)
 	})
 }

@@ -133,9 +133,11 @@ func (c *Catalog) enforceRetention() (removed []*entry) {
 		})
 		hasSuperseded = hasSuperseded || len(c.histories[key]) > 1
 	}
-	for c.exceedsMemoryBound() {
+	availableBytes := c.computeAvailableBytes()
+	for ; availableBytes < 0; availableBytes = c.computeAvailableBytes() {
 		removed = append(removed, c.evictEntry(now))
 	}
+	c.uncheckedBytes = availableBytes / 4
 	if hasSuperseded && c.expiryTimer == nil {
 		c.expiryCalls.Add(1)
 		c.expiryTimer = time.AfterFunc(expiryInterval, func() {
@@ -149,7 +151,7 @@ func (c *Catalog) enforceRetention() (removed []*entry) {
 	return removed
 }
 
-func (c *Catalog) exceedsMemoryBound() bool {
+func (c *Catalog) computeAvailableBytes() int64 {
 	availableBytes := c.retainedByteLimit
 	for _, history := range c.histories {
 		successor := history[len(history)-1].generation
@@ -164,7 +166,7 @@ func (c *Catalog) exceedsMemoryBound() bool {
 			}
 		}
 	}
-	return availableBytes < 0
+	return availableBytes
 }
 
 // EvictSupersededHalf releases the half of the superseded generations with the lowest priority, and reports whether there were any.
