@@ -75,7 +75,7 @@ func (n *Node) runMember(ctx context.Context) error {
 		NodeID: identity.NodeId, FS: n.config.FS, Disk: n.disk, View: view, Peers: topology.NewPeers(view, pool), Server: n.peerServer,
 		Logger: n.config.Logger.With("node", identity.NodeId), Metrics: n.registry, MemoryBytes: n.config.MemoryBytes,
 		Background: throttle.NewAdaptiveLimiter(minBackgroundRate, maxBackgroundRate), OnFatal: n.recordError, Clock: n.config.Clock,
-		Processors: processor.NewPool(runtime.GOMAXPROCS(0)),
+		Processors: processor.NewPool(runtime.GOMAXPROCS(0)), Scheduler: n.public.GetScheduler(),
 	}
 	fence := n.member.NewFence(env, pool)
 	n.discovery = n.member.NewDiscovery(env)

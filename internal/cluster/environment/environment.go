@@ -13,6 +13,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/heapsize"
 	"github.com/palisade-docs/quire/internal/base/processor"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/rpc/admission"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
 	"github.com/palisade-docs/quire/internal/storage/disk"
 	"github.com/palisade-docs/quire/internal/storage/throttle"
@@ -34,6 +35,8 @@ type Environment struct {
 	Background *throttle.Limiter
 	// Processors bounds the processors of index work. It may be nil.
 	Processors *processor.Pool
+	// Scheduler limits the principals that slow the others. It may be nil.
+	Scheduler *admission.Scheduler
 	// OnFatal reports a failure after which the node must stop. It does not block.
 	OnFatal func(error)
 	// Clock may be nil.

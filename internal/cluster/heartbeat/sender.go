@@ -128,6 +128,7 @@ func (s *Sender) sendRound() (memberCount int) {
 	}
 	ranges := s.ranges.extractRanges(report)
 	s.ranges = ranges
+	protectedLoad := s.buildProtectedLoad()
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -135,6 +136,7 @@ func (s *Sender) sendRound() (memberCount int) {
 		if !s.busyVoters[voter] {
 			s.busyVoters[voter] = true
 			request := &heartbeatpb.BeatRequest{Report: report, LogIndex: state.Watermarks.LogIndex, Ranges: ranges.encodeUpdate(s.confirmedRanges[voter])}
+			request.ProtectedLoad = protectedLoad
 			s.tasks.Start(func(ctx context.Context) { s.sendBeat(ctx, voter, request, ranges) })
 		}
 	}
@@ -204,6 +206,9 @@ func (s *Sender) sendBeat(ctx context.Context, voter topology.NodeID, request *h
 			levels[id] = disk.SpaceLevel(level)
 		}
 		s.env.View.SetFullNodes(levels)
+		if s.env.Scheduler != nil {
+			s.env.Scheduler.SetReferenceReport(response.ReferenceLoad.GetReport())
+		}
 		s.env.View.SetMemoryLimits(topology.MemoryLimits{Voter: decodeMemoryLimit(response.SmallestVoter), StorageNode: decodeMemoryLimit(response.SmallestStorageNode)})
 		s.env.View.SetLeader(voter, response.PrimaryId)
 		s.env.View.SetHomePenalties(response.HomePenalties)

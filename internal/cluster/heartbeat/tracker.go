@@ -94,10 +94,11 @@ type Tracker struct {
 	log   Log
 	maps  *mapServer
 
-	mutex   sync.Mutex
-	beats   map[topology.NodeID]lastBeat
-	primary primaryPolicy
-	homes   homebalance.Policy
+	mutex     sync.Mutex
+	beats     map[topology.NodeID]lastBeat
+	primary   primaryPolicy
+	reference referenceLoad
+	homes     homebalance.Policy
 	// probeFailures has each member's consecutive failures in ProbeMembers.
 	probeFailures map[topology.NodeID]failureSpan
 	// The liveness of the members, as of countedAt.
@@ -157,6 +158,7 @@ func (t *Tracker) receiveBeat(_ context.Context, request *heartbeatpb.BeatReques
 		response.DownNodes, response.FullNodes, response.PrimaryId = t.downNodes, t.fullNodes, t.choosePrimary()
 		response.HomePenalties = t.balanceHomes(report)
 		response.CatchingUpNodes = t.catchingUpNodes
+		response.ReferenceLoad = t.reference.exchangeLoad(report.NodeId, request.ProtectedLoad, time.Now())
 		response.SmallestVoter, response.SmallestStorageNode = encodeMemoryLimit(t.memoryLimits.Voter), encodeMemoryLimit(t.memoryLimits.StorageNode)
 	}
 	t.mutex.Unlock()

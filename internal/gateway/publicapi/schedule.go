@@ -38,6 +38,9 @@ const (
 
 type sizedMessage interface{ SizeVT() int }
 
+// GetScheduler returns the scheduler of the calls.
+func (s *Server) GetScheduler() *admission.Scheduler { return s.scheduler }
+
 // scheduleHandler puts handler behind the scheduler, if its method is one that a tenant's token may call.
 func scheduleHandler[Request, Response any](s *Server, methodName string, handler handlerFunc[Request, Response]) handlerFunc[Request, Response] {
 	if getRule(methodName).rights&(auth.RightRead|auth.RightWrite) == 0 {

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"hash/fnv"
 	"hash/maphash"
 	"strings"
 
@@ -22,7 +23,10 @@ func NewFlow(principalName, key string) Flow {
 
 // NewClassFlow returns the flow of a class of requests whose keys are unknown.
 func NewClassFlow(principalName, className string) Flow {
-	return Flow{principal: maphash.String(flowSeed, principalName), prefix: maphash.String(flowSeed, className)}
+	// All nodes must agree on the hash of a principal, whose name no caller chooses.
+	principalHash := fnv.New64a()
+	principalHash.Write([]byte(principalName))
+	return Flow{principal: principalHash.Sum64(), prefix: maphash.String(flowSeed, className)}
 }
 
 // getKey combines the two hashes asymmetrically.

@@ -53,11 +53,13 @@ type Request struct {
 // principals. It delays a principal whose load has grown for as long as that slows the small requests of
 // the others more than it adds to the node's work. A principal that is alone is never delayed.
 type Scheduler struct {
-	mutex       sync.Mutex
-	table       shareTable
-	buckets     map[shareKey]*bucket
-	periodStart time.Time
-	usage       Usage
+	mutex         sync.Mutex
+	table         shareTable
+	buckets       map[shareKey]*bucket
+	periodStart   time.Time
+	reference     []shareSample
+	referenceTime time.Time
+	usage         Usage
 }
 
 // bucket is the token bucket that enforces the limit of a share.
@@ -215,9 +217,10 @@ func (s *Scheduler) finishPeriodsIfDue(now time.Time) {
 		return
 	}
 	// The periods after the first had no request, and only age the averages.
-	periodCount := min(int(elapsed/schedulerPeriod), restartPeriodCount)
-	for ; periodCount > 0 && len(s.buckets) > 0; periodCount-- {
-		s.table.finishPeriod((schedulerPeriod + elapsed%schedulerPeriod).Seconds())
+	periodCount := min(1+int(elapsed/time.Second), restartPeriodCount)
+	s.addReferenceLoad(now)
+	for range periodCount {
+		s.table.finishPeriod(elapsed.Seconds() / float64(periodCount))
 		for key, b := range s.buckets {
 			if b.meanRate < idleRate && b.runningCount+b.waiterCount == 0 {
 				delete(s.buckets, key)

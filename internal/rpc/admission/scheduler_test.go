@@ -20,9 +20,10 @@ const (
 
 // modelNode is a Scheduler in front of one processor, which serves requests in order of arrival.
 type modelNode struct {
-	ctx       context.Context
-	scheduler *Scheduler
-	tasks     sync.WaitGroup
+	ctx context.Context
+	// The flood calls floodScheduler, which may be that of another node.
+	scheduler, floodScheduler *Scheduler
+	tasks                     sync.WaitGroup
 
 	mutex    sync.Mutex
 	idleTime time.Time
@@ -44,6 +45,7 @@ func testModelNode(t *testing.T, test func(*testing.T, *modelNode)) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		n := &modelNode{ctx: ctx, scheduler: NewScheduler(1), results: map[string]*modelResult{}}
+		n.floodScheduler = n.scheduler
 		defer n.tasks.Wait()
 		defer cancel()
 		test(t, n)
@@ -51,15 +53,18 @@ func testModelNode(t *testing.T, test func(*testing.T, *modelNode)) {
 }
 
 func (n *modelNode) serveRequest(loadName string, request Request, cost time.Duration) {
-	startTime := time.Now()
-	grant, err := n.scheduler.StartRequest(n.ctx, request)
+	startTime, scheduler := time.Now(), n.scheduler
+	if loadName == "flood" {
+		scheduler = n.floodScheduler
+	}
+	grant, err := scheduler.StartRequest(n.ctx, request)
 	if err == nil {
 		n.mutex.Lock()
 		delay := max(time.Until(n.idleTime), 0) + cost
 		n.idleTime = time.Now().Add(delay)
 		n.mutex.Unlock()
 		time.Sleep(delay + modelRoundTrip)
-		n.scheduler.FinishRequest(grant, time.Since(grant.StartTime), cost)
+		scheduler.FinishRequest(grant, time.Since(grant.StartTime), cost)
 	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
@@ -95,6 +100,17 @@ func (n *modelNode) startFlood(request Request, callerCount int) {
 	}
 }
 
+func (n *modelNode) addFloodNode() {
+	n.floodScheduler = NewScheduler(1)
+	n.tasks.Go(func() {
+		for ; n.ctx.Err() == nil; time.Sleep(schedulerPeriod) {
+			_, report := n.scheduler.BuildReport()
+			n.floodScheduler.BuildReport()
+			n.floodScheduler.SetReferenceReport(report)
+		}
+	})
+}
+
 // measureLoads returns the results of the next duration, by load.
 func (n *modelNode) measureLoads(duration time.Duration) map[string]*modelResult {
 	time.Sleep(duration)
@@ -115,19 +131,23 @@ func TestFloodTakesOnlySpareCapacity(t *testing.T) {
 		baseline = n.measureLoads(10 * time.Second)["application"].getP99()
 	})
 	for name, test := range map[string]struct {
-		request      Request
-		isFloodFirst bool
+		request                     Request
+		isFloodFirst, isAtOtherNode bool
 		// maxFactor bounds the growth of the p99, which is 35 without the Scheduler.
 		maxFactor int
 	}{
 		"small requests":               {request: Request{Flow: NewFlow("greedy", "")}, maxFactor: 2},
 		"flood that came first":        {request: Request{Flow: NewFlow("greedy", "")}, isFloodFirst: true, maxFactor: 6},
+		"flood at another node":        {request: Request{Flow: NewFlow("greedy", "")}, isAtOtherNode: true, maxFactor: 4},
 		"continuations":                {request: Request{Flow: NewFlow("greedy", ""), IsContinuation: true}, maxFactor: 6},
 		"bulk work of the same caller": {request: Request{Flow: NewFlow("application", ""), Class: ClassBulk}, maxFactor: 2},
 		"bulk work that came first":    {request: Request{Flow: NewFlow("greedy", ""), Class: ClassBulk}, isFloodFirst: true, maxFactor: 6},
 	} {
 		testModelNode(t, func(_ *testing.T, n *modelNode) {
 			starts := []func(){func() { n.startOpenLoop("application", 100, 0.7, true) }, func() { n.startFlood(test.request, 100) }}
+			if test.isAtOtherNode {
+				n.addFloodNode()
+			}
 			if test.isFloodFirst {
 				slices.Reverse(starts)
 			}

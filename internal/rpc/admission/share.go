@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"math"
 	"math/bits"
 	"time"
@@ -8,13 +9,13 @@ import (
 
 // Rates are costs per second, so 1 is the work of one processor. See journal/neighbors.md.
 const (
-	// A share is limited only for others that make minProtectedRequestRate small requests a second,
+	// A share is limited only for others that make minProtectedRequestRate reads and commits a second,
 	// and do at least 1/protectedRateDivisor of its work.
 	minProtectedRequestRate = 50
 	protectedRateDivisor    = 4
 	// A limit is at least the others' rate divided by floorRateDivisor, and the processors divided by floorProcessorDivisor.
 	floorRateDivisor      = 8
-	floorProcessorDivisor = 32
+	floorProcessorDivisor = 64
 	// The others' latency may grow by baseSlowdown, or in proportion to the node's work. For bulk
 	// work it may grow by maxBulkSlowdown at most.
 	baseSlowdown    = 1.2
@@ -50,6 +51,8 @@ type periodUsage struct {
 	// tenantMask has a bit for the hash of each top-level prefix.
 	tenantMask uint64
 	isDelayed  bool
+	// remote is the share's load at the reference node.
+	remote shareSample
 }
 
 // share is the state of the rate control for the bulk or the small requests of one principal.
@@ -62,8 +65,12 @@ type share struct {
 	// maxGrowth bounds the next factor of limit.
 	maxGrowth, previousMargin float64
 
-	// rate is that of the last period.
-	rate                                                     float64
+	// local describes the last period, and total adds the load at the reference node.
+	local, total shareSample
+	// baselines are the mean latencies while no share is delayed, or 0.
+	baselines     [ClassOther]float64
+	meanLocalRate float64
+
 	meanRate, meanRequestRate, meanTurnRate, meanTenantCount float64
 	// These count down in periods.
 	delayedCountdown, restartCountdown int
@@ -77,21 +84,20 @@ type shareKey struct {
 func (s *share) isProtected() bool { return !s.isBulk && s.delayedCountdown == 0 }
 
 // protectedLoad sums shares that are neither bulk nor delayed.
-type protectedLoad struct{ rate, requestRate, tenantCount float64 }
+type protectedLoad struct{ rate, localRate, requestRate, tenantCount float64 }
 
 func (l *protectedLoad) addShare(s *share, weight float64) {
 	l.rate += weight * s.meanRate
+	l.localRate += weight * s.meanLocalRate
 	l.requestRate += weight * s.meanRequestRate
 	l.tenantCount += weight * s.meanTenantCount
 }
 
 // shareTable sets the limits of the shares. It has no clock and no lock.
 type shareTable struct {
-	processorCount int
-	shares         map[shareKey]*share
-	protected      protectedLoad
-	// baselines are the mean latencies of the protected shares without a delayed one, or 0.
-	baselines       [ClassBulk]float64
+	processorCount  int
+	shares          map[shareKey]*share
+	protected       protectedLoad
 	slowPeriodCount int
 }
 
@@ -122,78 +128,84 @@ func (t *shareTable) computeFloor(s *share, others protectedLoad) float64 {
 	if s.isBulk {
 		floor *= 2
 	}
-	return max(floor, others.rate/floorRateDivisor)
+	return max(floor, others.localRate/floorRateDivisor)
 }
 
 func updateMean(mean *float64, sample float64) { *mean += (sample - *mean) / meanPeriodCount }
 
 // finishPeriod sets the limits from the usage of a period of the given length, and resets that usage.
 func (t *shareTable) finishPeriod(seconds float64) {
-	var latencies [ClassBulk]latencySum
 	delayedRate, isAboveFloor := 0.0, false
 	var protected protectedLoad
 	for _, s := range t.shares {
-		if s.delayedCountdown = max(s.delayedCountdown-1, 0); s.usage.isDelayed {
-			s.delayedCountdown = meanPeriodCount
-		}
-		requestCount := 0
-		for class, sum := range s.usage.latencies {
-			if requestCount += sum.count; s.isProtected() {
-				latencies[class].seconds += sum.seconds
-				latencies[class].count += sum.count
-			}
-		}
-		s.rate = s.usage.cost.Seconds() / seconds
-		updateMean(&s.meanRate, s.rate)
-		updateMean(&s.meanRequestRate, float64(requestCount)/seconds)
-		updateMean(&s.meanTurnRate, float64(s.usage.turnCount)/seconds)
-		tenantCount := float64(bits.OnesCount64(s.usage.tenantMask))
-		updateMean(&s.meanTenantCount, tenantCount)
-		if s.meanTenantCount = max(s.meanTenantCount, tenantCount); s.isProtected() {
+		if s.updateMeans(seconds); s.isProtected() {
 			protected.addShare(s, 1)
 		} else if s.delayedCountdown > 0 {
-			delayedRate += min(s.limit, max(s.meanRate, s.rate))
+			delayedRate += min(s.limit, s.getRecentRate())
 			isAboveFloor = isAboveFloor || s.limit > baseSlowdown*t.computeFloor(s, t.protected)
 		}
 	}
 	t.protected = protected
-	slowdown := t.measureSlowdown(latencies, delayedRate > 0, isAboveFloor)
+	slowdown := t.measureSlowdown(delayedRate > 0, isAboveFloor)
 	for _, s := range t.shares {
 		t.adjustLimit(s, slowdown, delayedRate)
 		s.usage = periodUsage{}
 	}
 }
 
-// measureSlowdown returns the ratio of latencies to their baselines, and then updates those.
-func (t *shareTable) measureSlowdown(latencies [ClassBulk]latencySum, hasDelayedShare, isAboveFloor bool) float64 {
-	var total latencySum
-	baselineSeconds := 0.0
-	for class, sum := range latencies {
-		if sum.seconds == 0 {
-			continue
-		}
-		mean, baseline := sum.seconds/float64(sum.count), &t.baselines[class]
-		if *baseline == 0 {
-			*baseline = mean
-		}
-		total.seconds, total.count = total.seconds+sum.seconds, total.count+sum.count
-		baselineSeconds += *baseline * float64(sum.count)
-		switch {
-		case !hasDelayedShare || mean < *baseline:
-			updateMean(baseline, mean)
-			*baseline = min(*baseline, headroomFactor*mean)
-		case !isAboveFloor:
-			// The others have become slower by themselves.
-			updateMean(baseline, min(mean, *baseline*baseSlowdown))
+func (s *share) getRecentRate() float64 { return max(s.meanLocalRate, float64(s.local.Rate)) }
+
+func (s *share) updateMeans(seconds float64) {
+	if s.delayedCountdown = max(s.delayedCountdown-1, 0); s.usage.isDelayed {
+		s.delayedCountdown = meanPeriodCount
+	}
+	s.local = shareSample{
+		Principal: s.principal, Rate: float32(s.usage.cost.Seconds() / seconds), TurnRate: float32(float64(s.usage.turnCount) / seconds),
+		TenantCount: float32(bits.OnesCount64(s.usage.tenantMask)),
+	}
+	for class, sum := range s.usage.latencies {
+		s.local.RequestRates[class], s.local.Concurrencies[class] = float32(float64(sum.count)/seconds), float32(sum.seconds/seconds)
+	}
+	s.total = s.local
+	s.total.addSample(s.usage.remote)
+	updateMean(&s.meanLocalRate, float64(s.local.Rate))
+	updateMean(&s.meanRate, float64(s.total.Rate))
+	updateMean(&s.meanRequestRate, float64(s.total.RequestRates[ClassRead]+s.total.RequestRates[ClassCommit]))
+	updateMean(&s.meanTurnRate, float64(s.total.TurnRate))
+	tenantCount := float64(max(s.local.TenantCount, s.usage.remote.TenantCount))
+	updateMean(&s.meanTenantCount, tenantCount)
+	s.meanTenantCount = max(s.meanTenantCount, tenantCount)
+}
+
+// measureSlowdown returns the ratio of the protected latencies to their baselines, and then updates those.
+func (t *shareTable) measureSlowdown(hasDelayedShare, isAboveFloor bool) float64 {
+	var requestRate, concurrency, baselineConcurrency float64
+	for _, s := range t.shares {
+		for class := range ClassOther {
+			if !s.isProtected() || s.total.Concurrencies[class] == 0 {
+				continue
+			}
+			rate := float64(s.total.RequestRates[class])
+			mean, baseline := float64(s.total.Concurrencies[class])/rate, &s.baselines[class]
+			*baseline = cmp.Or(*baseline, mean)
+			requestRate, concurrency, baselineConcurrency = requestRate+rate, concurrency+rate*mean, baselineConcurrency+rate**baseline
+			switch {
+			case !hasDelayedShare || mean < *baseline:
+				updateMean(baseline, mean)
+				*baseline = min(*baseline, headroomFactor*mean)
+			case !isAboveFloor:
+				// The share has become slower by itself.
+				updateMean(baseline, min(mean, *baseline*baseSlowdown))
+			}
 		}
 	}
-	if t.slowPeriodCount++; total.seconds <= slowLatency.Seconds()*float64(total.count) {
+	if t.slowPeriodCount++; concurrency <= slowLatency.Seconds()*requestRate {
 		t.slowPeriodCount = 0
 	}
-	if baselineSeconds == 0 {
+	if baselineConcurrency == 0 {
 		return 1
 	}
-	return total.seconds / baselineSeconds
+	return concurrency / baselineConcurrency
 }
 
 func (t *shareTable) adjustLimit(s *share, slowdown, delayedRate float64) {
@@ -222,13 +234,13 @@ func (s *share) scaleLimit(margin float64) {
 	s.maxGrowth = min(s.maxGrowth+growthStep, headroomFactor)
 	switch {
 	case margin >= 1:
-		s.limit = min(s.limit*min(margin*margin*margin, s.maxGrowth), max(s.limit, 2*headroomFactor*s.rate))
+		s.limit = min(s.limit*min(margin*margin*margin, s.maxGrowth), max(s.limit, 2*headroomFactor*float64(s.local.Rate)))
 	case s.previousMargin == 0 || minLimitFactor*margin < s.previousMargin:
 		// Otherwise the queues are draining already.
 		if !s.usage.isDelayed {
-			s.limit = min(s.limit, max(s.rate, s.meanRate)/minLimitFactor)
+			s.limit = min(s.limit, s.getRecentRate()/minLimitFactor)
 		}
-		s.limit, s.maxGrowth = s.limit*max(math.Sqrt(margin), minLimitFactor), 1
+		s.limit, s.maxGrowth = s.limit*max(math.Sqrt(margin), minLimitFactor), max(1, baseSlowdown*margin)
 	}
 	s.previousMargin = margin
 }

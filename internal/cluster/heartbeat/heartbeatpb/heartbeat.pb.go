@@ -28,7 +28,8 @@ type BeatRequest struct {
 	// The index of the sender's watermarks.
 	LogIndex uint64 `protobuf:"varint,2,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
 	// This replaces held_ranges and journal_gap_ranges of the report.
-	Ranges        *RangesUpdate `protobuf:"bytes,32,opt,name=ranges,proto3" json:"ranges,omitempty"`
+	Ranges        *RangesUpdate  `protobuf:"bytes,32,opt,name=ranges,proto3" json:"ranges,omitempty"`
+	ProtectedLoad *ProtectedLoad `protobuf:"bytes,50,opt,name=protected_load,json=protectedLoad,proto3" json:"protected_load,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -84,6 +85,66 @@ func (x *BeatRequest) GetRanges() *RangesUpdate {
 	return nil
 }
 
+func (x *BeatRequest) GetProtectedLoad() *ProtectedLoad {
+	if x != nil {
+		return x.ProtectedLoad
+	}
+	return nil
+}
+
+// ProtectedLoad is a result of admission.Scheduler.BuildReport.
+type ProtectedLoad struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Weight        uint32                 `protobuf:"varint,1,opt,name=weight,proto3" json:"weight,omitempty"`
+	Report        []byte                 `protobuf:"bytes,2,opt,name=report,proto3" json:"report,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProtectedLoad) Reset() {
+	*x = ProtectedLoad{}
+	mi := &file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProtectedLoad) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProtectedLoad) ProtoMessage() {}
+
+func (x *ProtectedLoad) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProtectedLoad.ProtoReflect.Descriptor instead.
+func (*ProtectedLoad) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ProtectedLoad) GetWeight() uint32 {
+	if x != nil {
+		return x.Weight
+	}
+	return 0
+}
+
+func (x *ProtectedLoad) GetReport() []byte {
+	if x != nil {
+		return x.Report
+	}
+	return nil
+}
+
 type RangesUpdate struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Random, and replaced whenever the ranges change.
@@ -99,7 +160,7 @@ type RangesUpdate struct {
 
 func (x *RangesUpdate) Reset() {
 	*x = RangesUpdate{}
-	mi := &file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[1]
+	mi := &file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -111,7 +172,7 @@ func (x *RangesUpdate) String() string {
 func (*RangesUpdate) ProtoMessage() {}
 
 func (x *RangesUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[1]
+	mi := &file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -124,7 +185,7 @@ func (x *RangesUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangesUpdate.ProtoReflect.Descriptor instead.
 func (*RangesUpdate) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_rawDescGZIP(), []int{1}
+	return file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *RangesUpdate) GetId() uint64 {
@@ -159,6 +220,8 @@ type BeatResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The voter does not know RangesUpdate.base_id, and has ignored the report.
 	NeedsRanges bool `protobuf:"varint,30,opt,name=needs_ranges,json=needsRanges,proto3" json:"needs_ranges,omitempty"`
+	// Set by the leader: that of the node with the highest weight, unless that is the sender.
+	ReferenceLoad *ProtectedLoad `protobuf:"bytes,50,opt,name=reference_load,json=referenceLoad,proto3" json:"reference_load,omitempty"`
 	// The sender fetches a newer map with GetMap.
 	MapEpoch uint64 `protobuf:"varint,1,opt,name=map_epoch,json=mapEpoch,proto3" json:"map_epoch,omitempty"`
 	// Set if newer than the sender's.
@@ -186,7 +249,7 @@ type BeatResponse struct {
 
 func (x *BeatResponse) Reset() {
 	*x = BeatResponse{}
-	mi := &file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[2]
+	mi := &file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -198,7 +261,7 @@ func (x *BeatResponse) String() string {
 func (*BeatResponse) ProtoMessage() {}
 
 func (x *BeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[2]
+	mi := &file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -211,7 +274,7 @@ func (x *BeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeatResponse.ProtoReflect.Descriptor instead.
 func (*BeatResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_rawDescGZIP(), []int{2}
+	return file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *BeatResponse) GetNeedsRanges() bool {
@@ -219,6 +282,13 @@ func (x *BeatResponse) GetNeedsRanges() bool {
 		return x.NeedsRanges
 	}
 	return false
+}
+
+func (x *BeatResponse) GetReferenceLoad() *ProtectedLoad {
+	if x != nil {
+		return x.ReferenceLoad
+	}
+	return nil
 }
 
 func (x *BeatResponse) GetMapEpoch() uint64 {
@@ -315,7 +385,7 @@ type MemoryLimit struct {
 
 func (x *MemoryLimit) Reset() {
 	*x = MemoryLimit{}
-	mi := &file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[3]
+	mi := &file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -327,7 +397,7 @@ func (x *MemoryLimit) String() string {
 func (*MemoryLimit) ProtoMessage() {}
 
 func (x *MemoryLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[3]
+	mi := &file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -340,7 +410,7 @@ func (x *MemoryLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemoryLimit.ProtoReflect.Descriptor instead.
 func (*MemoryLimit) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_rawDescGZIP(), []int{3}
+	return file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *MemoryLimit) GetNodeId() uint64 {
@@ -366,7 +436,7 @@ type GetMapRequest struct {
 
 func (x *GetMapRequest) Reset() {
 	*x = GetMapRequest{}
-	mi := &file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[4]
+	mi := &file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -378,7 +448,7 @@ func (x *GetMapRequest) String() string {
 func (*GetMapRequest) ProtoMessage() {}
 
 func (x *GetMapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[4]
+	mi := &file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -391,7 +461,7 @@ func (x *GetMapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMapRequest.ProtoReflect.Descriptor instead.
 func (*GetMapRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_rawDescGZIP(), []int{4}
+	return file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GetMapRequest) GetKnownEpoch() uint64 {
@@ -415,7 +485,7 @@ type GetMapResponse struct {
 
 func (x *GetMapResponse) Reset() {
 	*x = GetMapResponse{}
-	mi := &file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[5]
+	mi := &file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -427,7 +497,7 @@ func (x *GetMapResponse) String() string {
 func (*GetMapResponse) ProtoMessage() {}
 
 func (x *GetMapResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[5]
+	mi := &file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -440,7 +510,7 @@ func (x *GetMapResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMapResponse.ProtoReflect.Descriptor instead.
 func (*GetMapResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_rawDescGZIP(), []int{5}
+	return file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GetMapResponse) GetMap() *topologypb.ClusterMap {
@@ -472,7 +542,7 @@ type GetIncarnationRequest struct {
 
 func (x *GetIncarnationRequest) Reset() {
 	*x = GetIncarnationRequest{}
-	mi := &file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[6]
+	mi := &file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -484,7 +554,7 @@ func (x *GetIncarnationRequest) String() string {
 func (*GetIncarnationRequest) ProtoMessage() {}
 
 func (x *GetIncarnationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[6]
+	mi := &file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -497,7 +567,7 @@ func (x *GetIncarnationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetIncarnationRequest.ProtoReflect.Descriptor instead.
 func (*GetIncarnationRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_rawDescGZIP(), []int{6}
+	return file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_rawDescGZIP(), []int{7}
 }
 
 type GetIncarnationResponse struct {
@@ -511,7 +581,7 @@ type GetIncarnationResponse struct {
 
 func (x *GetIncarnationResponse) Reset() {
 	*x = GetIncarnationResponse{}
-	mi := &file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[7]
+	mi := &file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -523,7 +593,7 @@ func (x *GetIncarnationResponse) String() string {
 func (*GetIncarnationResponse) ProtoMessage() {}
 
 func (x *GetIncarnationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[7]
+	mi := &file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -536,7 +606,7 @@ func (x *GetIncarnationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetIncarnationResponse.ProtoReflect.Descriptor instead.
 func (*GetIncarnationResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_rawDescGZIP(), []int{7}
+	return file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetIncarnationResponse) GetIncarnation() uint64 {
@@ -557,18 +627,23 @@ var File_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto protoreflect.Fil
 
 const file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_rawDesc = "" +
 	"\n" +
-	"6internal/cluster/heartbeat/heartbeatpb/heartbeat.proto\x12\x18quire.internal.heartbeat\x1a3internal/cluster/topology/topologypb/topology.proto\"\xa7\x01\n" +
+	"6internal/cluster/heartbeat/heartbeatpb/heartbeat.proto\x12\x18quire.internal.heartbeat\x1a3internal/cluster/topology/topologypb/topology.proto\"\xf7\x01\n" +
 	"\vBeatRequest\x12;\n" +
 	"\x06report\x18\x01 \x01(\v2#.quire.internal.topology.NodeReportR\x06report\x12\x1b\n" +
 	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\x12>\n" +
-	"\x06ranges\x18  \x01(\v2&.quire.internal.heartbeat.RangesUpdateR\x06ranges\"\xd2\x01\n" +
+	"\x06ranges\x18  \x01(\v2&.quire.internal.heartbeat.RangesUpdateR\x06ranges\x12N\n" +
+	"\x0eprotected_load\x182 \x01(\v2'.quire.internal.heartbeat.ProtectedLoadR\rprotectedLoad\"?\n" +
+	"\rProtectedLoad\x12\x16\n" +
+	"\x06weight\x18\x01 \x01(\rR\x06weight\x12\x16\n" +
+	"\x06report\x18\x02 \x01(\fR\x06report\"\xd2\x01\n" +
 	"\fRangesUpdate\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x17\n" +
 	"\abase_id\x18\x02 \x01(\x06R\x06baseId\x12D\n" +
 	"\ftoggled_held\x18\x03 \x03(\v2!.quire.internal.topology.KeyRangeR\vtoggledHeld\x12S\n" +
-	"\x14toggled_journal_gaps\x18\x04 \x03(\v2!.quire.internal.topology.KeyRangeR\x12toggledJournalGaps\"\xe2\x05\n" +
+	"\x14toggled_journal_gaps\x18\x04 \x03(\v2!.quire.internal.topology.KeyRangeR\x12toggledJournalGaps\"\xb2\x06\n" +
 	"\fBeatResponse\x12!\n" +
-	"\fneeds_ranges\x18\x1e \x01(\bR\vneedsRanges\x12\x1b\n" +
+	"\fneeds_ranges\x18\x1e \x01(\bR\vneedsRanges\x12N\n" +
+	"\x0ereference_load\x182 \x01(\v2'.quire.internal.heartbeat.ProtectedLoadR\rreferenceLoad\x12\x1b\n" +
 	"\tmap_epoch\x18\x01 \x01(\x04R\bmapEpoch\x12C\n" +
 	"\n" +
 	"watermarks\x18\x02 \x01(\v2#.quire.internal.topology.WatermarksR\n" +
@@ -620,42 +695,45 @@ func file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_rawDescGZIP() [
 	return file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_rawDescData
 }
 
-var file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_goTypes = []any{
 	(*BeatRequest)(nil),               // 0: quire.internal.heartbeat.BeatRequest
-	(*RangesUpdate)(nil),              // 1: quire.internal.heartbeat.RangesUpdate
-	(*BeatResponse)(nil),              // 2: quire.internal.heartbeat.BeatResponse
-	(*MemoryLimit)(nil),               // 3: quire.internal.heartbeat.MemoryLimit
-	(*GetMapRequest)(nil),             // 4: quire.internal.heartbeat.GetMapRequest
-	(*GetMapResponse)(nil),            // 5: quire.internal.heartbeat.GetMapResponse
-	(*GetIncarnationRequest)(nil),     // 6: quire.internal.heartbeat.GetIncarnationRequest
-	(*GetIncarnationResponse)(nil),    // 7: quire.internal.heartbeat.GetIncarnationResponse
-	nil,                               // 8: quire.internal.heartbeat.BeatResponse.FullNodesEntry
-	(*topologypb.NodeReport)(nil),     // 9: quire.internal.topology.NodeReport
-	(*topologypb.KeyRange)(nil),       // 10: quire.internal.topology.KeyRange
-	(*topologypb.Watermarks)(nil),     // 11: quire.internal.topology.Watermarks
-	(*topologypb.CommitPosition)(nil), // 12: quire.internal.topology.CommitPosition
-	(*topologypb.ClusterMap)(nil),     // 13: quire.internal.topology.ClusterMap
-	(*topologypb.MapEdits)(nil),       // 14: quire.internal.topology.MapEdits
+	(*ProtectedLoad)(nil),             // 1: quire.internal.heartbeat.ProtectedLoad
+	(*RangesUpdate)(nil),              // 2: quire.internal.heartbeat.RangesUpdate
+	(*BeatResponse)(nil),              // 3: quire.internal.heartbeat.BeatResponse
+	(*MemoryLimit)(nil),               // 4: quire.internal.heartbeat.MemoryLimit
+	(*GetMapRequest)(nil),             // 5: quire.internal.heartbeat.GetMapRequest
+	(*GetMapResponse)(nil),            // 6: quire.internal.heartbeat.GetMapResponse
+	(*GetIncarnationRequest)(nil),     // 7: quire.internal.heartbeat.GetIncarnationRequest
+	(*GetIncarnationResponse)(nil),    // 8: quire.internal.heartbeat.GetIncarnationResponse
+	nil,                               // 9: quire.internal.heartbeat.BeatResponse.FullNodesEntry
+	(*topologypb.NodeReport)(nil),     // 10: quire.internal.topology.NodeReport
+	(*topologypb.KeyRange)(nil),       // 11: quire.internal.topology.KeyRange
+	(*topologypb.Watermarks)(nil),     // 12: quire.internal.topology.Watermarks
+	(*topologypb.CommitPosition)(nil), // 13: quire.internal.topology.CommitPosition
+	(*topologypb.ClusterMap)(nil),     // 14: quire.internal.topology.ClusterMap
+	(*topologypb.MapEdits)(nil),       // 15: quire.internal.topology.MapEdits
 }
 var file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_depIdxs = []int32{
-	9,  // 0: quire.internal.heartbeat.BeatRequest.report:type_name -> quire.internal.topology.NodeReport
-	1,  // 1: quire.internal.heartbeat.BeatRequest.ranges:type_name -> quire.internal.heartbeat.RangesUpdate
-	10, // 2: quire.internal.heartbeat.RangesUpdate.toggled_held:type_name -> quire.internal.topology.KeyRange
-	10, // 3: quire.internal.heartbeat.RangesUpdate.toggled_journal_gaps:type_name -> quire.internal.topology.KeyRange
-	11, // 4: quire.internal.heartbeat.BeatResponse.watermarks:type_name -> quire.internal.topology.Watermarks
-	12, // 5: quire.internal.heartbeat.BeatResponse.position:type_name -> quire.internal.topology.CommitPosition
-	8,  // 6: quire.internal.heartbeat.BeatResponse.full_nodes:type_name -> quire.internal.heartbeat.BeatResponse.FullNodesEntry
-	3,  // 7: quire.internal.heartbeat.BeatResponse.smallest_voter:type_name -> quire.internal.heartbeat.MemoryLimit
-	3,  // 8: quire.internal.heartbeat.BeatResponse.smallest_storage_node:type_name -> quire.internal.heartbeat.MemoryLimit
-	13, // 9: quire.internal.heartbeat.GetMapResponse.map:type_name -> quire.internal.topology.ClusterMap
-	14, // 10: quire.internal.heartbeat.GetMapResponse.edits:type_name -> quire.internal.topology.MapEdits
-	12, // 11: quire.internal.heartbeat.GetMapResponse.position:type_name -> quire.internal.topology.CommitPosition
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	10, // 0: quire.internal.heartbeat.BeatRequest.report:type_name -> quire.internal.topology.NodeReport
+	2,  // 1: quire.internal.heartbeat.BeatRequest.ranges:type_name -> quire.internal.heartbeat.RangesUpdate
+	1,  // 2: quire.internal.heartbeat.BeatRequest.protected_load:type_name -> quire.internal.heartbeat.ProtectedLoad
+	11, // 3: quire.internal.heartbeat.RangesUpdate.toggled_held:type_name -> quire.internal.topology.KeyRange
+	11, // 4: quire.internal.heartbeat.RangesUpdate.toggled_journal_gaps:type_name -> quire.internal.topology.KeyRange
+	1,  // 5: quire.internal.heartbeat.BeatResponse.reference_load:type_name -> quire.internal.heartbeat.ProtectedLoad
+	12, // 6: quire.internal.heartbeat.BeatResponse.watermarks:type_name -> quire.internal.topology.Watermarks
+	13, // 7: quire.internal.heartbeat.BeatResponse.position:type_name -> quire.internal.topology.CommitPosition
+	9,  // 8: quire.internal.heartbeat.BeatResponse.full_nodes:type_name -> quire.internal.heartbeat.BeatResponse.FullNodesEntry
+	4,  // 9: quire.internal.heartbeat.BeatResponse.smallest_voter:type_name -> quire.internal.heartbeat.MemoryLimit
+	4,  // 10: quire.internal.heartbeat.BeatResponse.smallest_storage_node:type_name -> quire.internal.heartbeat.MemoryLimit
+	14, // 11: quire.internal.heartbeat.GetMapResponse.map:type_name -> quire.internal.topology.ClusterMap
+	15, // 12: quire.internal.heartbeat.GetMapResponse.edits:type_name -> quire.internal.topology.MapEdits
+	13, // 13: quire.internal.heartbeat.GetMapResponse.position:type_name -> quire.internal.topology.CommitPosition
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_init() }
@@ -669,7 +747,7 @@ func file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_rawDesc), len(file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
