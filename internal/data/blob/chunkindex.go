@@ -1,12 +1,14 @@
 package blob
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
 	"math"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -184,6 +186,34 @@ func (x *chunkIndex) findEntry(groupID uint64, id itemID) (chunkEntry, error) {
 	defer closer.Close()
 	entry, err := decodeChunkEntry(key, value)
 	return entry, x.checkError(err)
+}
+
+// findEntries is findEntry for many chunks. One iterator seeks them in key order, so they share its open tables
+// and blocks. It calls beginStep before each seek.
+func (x *chunkIndex) findEntries(groupIDs []uint64, ids []itemID, beginStep func()) ([]chunkEntry, error) {
+	entries, order := make([]chunkEntry, len(ids)), make([]int, len(ids))
+	for index := range order {
+		order[index] = index
+	}
+	slices.SortFunc(order, func(a, b int) int {
+		return cmp.Or(cmp.Compare(groupIDs[a], groupIDs[b]), compareItemIDs(ids[a], ids[b]))
+	})
+	iterator, err := x.database.NewIter(nil)
+	if err != nil {
+		return nil, x.checkError(err)
+	}
+	var key []byte
+	for _, index := range order {
+		beginStep()
+		if key = appendChunkKey(key[:0], groupIDs[index], ids[index]); iterator.SeekPrefixGE(key) {
+			entries[index], err = decodeChunkEntry(key, iterator.Value())
+		}
+		// The next seek would clear the iterator's error.
+		if err = cmp.Or(iterator.Error(), err); err != nil {
+			break
+		}
+	}
+	return entries, x.checkError(errors.Join(err, iterator.Close()))
 }
 
 // scanGroup visits the rows of a group in [start, end), until visit returns false.

@@ -150,13 +150,18 @@ func (s *chunkStore) writeChunks(getGroupID func(index int) uint64, items []*blo
 }
 
 func (s *chunkStore) readItem(groupID uint64, id itemID) (*blobpb.Item, error) {
+	entry, err := s.index.findEntry(groupID, id)
+	if err != nil {
+		return nil, err
+	}
+	return s.readEntry(entry)
+}
+
+// readEntry returns the chunk of a row that may be outdated, or nil.
+func (s *chunkStore) readEntry(entry chunkEntry) (*blobpb.Item, error) {
 	// A second read needs a concurrent relocation or rewrite of this chunk.
-	for failedPosition := (wal.Position{}); ; {
-		entry, err := s.index.findEntry(groupID, id)
-		if err != nil || entry.isTombstone() || entry.position == failedPosition {
-			return nil, err
-		}
-		item, err := readItemAt(s.packs, entry.position, groupID, id)
+	for failedPosition := (wal.Position{}); !entry.isTombstone() && entry.position != failedPosition; {
+		item, err := readItemAt(s.packs, entry.position, entry.groupID, entry.id)
 		if err == nil && entry.isDamaged {
 			_, err = s.setDamaged(entry, false)
 		}
@@ -167,7 +172,11 @@ func (s *chunkStore) readItem(groupID uint64, id itemID) (*blobpb.Item, error) {
 			return nil, err
 		}
 		failedPosition = entry.position
+		if entry, err = s.index.findEntry(entry.groupID, entry.id); err != nil {
+			return nil, err
+		}
 	}
+	return nil, nil
 }
 
 func (s *chunkStore) getDigests(groupID uint64) ([]*blobpb.Digest, error) {

@@ -198,10 +198,14 @@ func (h *Holder) handleFetchChunks(ctx context.Context, request *blobpb.FetchChu
 	}
 	defer h.chunkAdmission.reads.Release(ticket)
 	response := &blobpb.FetchChunksResponse{}
-	return response, h.useInventory(blobpb.Kind_KIND_CHUNK, func(store inventory) error {
+	return response, h.useChunks(func(store *chunkStore) error {
+		entries, err := store.index.findEntries(request.GroupIds, ids, lease.Acquire)
+		if err != nil {
+			return err
+		}
 		for index, byteCount := 0, 0; index < len(ids) && byteCount < maxBulkResponseBytes; index++ {
 			lease.Acquire()
-			item, err := store.readItem(request.GroupIds[index], ids[index])
+			item, err := store.readEntry(entries[index])
 			if err != nil {
 				return err
 			}
