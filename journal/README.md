@@ -112,6 +112,7 @@ Figures here are history, taken at the commit that added them. The current ones 
 - [Stripes: a tenant is spread before it is hot](stripes.md), and [what a bulk load costs on hundreds of nodes](control-traffic.md)
 - [Detecting a node that is slow but alive](slow-nodes.md)
 - [When every node is slow](uniform-slowness.md)
+- [Failure scenarios on real processes](failure-scenarios.md)
 - [Full, stalled and damaged disks](disk-faults.md)
 - [Failed syncs and unreadable sectors](device-errors.md)
 - [RPC transport](transport.md)

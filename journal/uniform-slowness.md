@@ -27,6 +27,8 @@ but the second together; they were not measured apart. The simulation charges no
 | Forwarded reads | 0.31, 0.26, 0.31 | 0.07, 0.12, 0.06 |
 | p50 in ms | 435, 503, 413 | 400, 341, 436 |
 
+With mock gateways that all take 0.3 s plus an exponential 0.4 s, 1,000 reads sent 1,500 to 1,537 requests before. A test now allows 1,050.
+
 **Cost.** Amid noise, a real pause is suspected later, and a third slow node within ten minutes is marked after up to 20 s. A second slow leader waits for the budget.
 
 **Rejected on paper.** A cap on the number of suspected peers: an isolated node must suspect all voters to refuse its turns.

@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -47,7 +48,7 @@ func (s *server) assignCores(nodeCount int) error {
 			rank++
 		}
 	}
-	s.arguments = append(s.arguments, "--max-procs", fmt.Sprint(max(2, shareCount)))
+	s.arguments = append(s.arguments, "--max-procs", fmt.Sprint(cmp.Or(shareCount, 2)))
 	return nil
 }
 

@@ -156,7 +156,7 @@ func (c *Controller) readInput(ctx context.Context) (placement.Input, error) {
 			IsUp: observation.IsUp(), Silence: observation.Silence, Report: observation.Report, ArrivalVersion: observation.ArrivalVersion,
 			HeldRanges: observation.HeldRanges, SlowEvidence: observation.SlowEvidence, IsUndialable: observation.IsUndialable,
 			HasExited: c.hasRequiredMemberExited(input.Map, id, observation), Uptime: observation.Uptime,
-			HasBuilderExited: c.hasBuilderExited(input.Map, id, observation),
+			HasBuilderExited: c.hasBuilderExited(input.Map, id, observation), IsCatchingUp: observation.IsCatchingUp,
 		}
 	}
 	return c.coverage.AnnotateInput(input), nil

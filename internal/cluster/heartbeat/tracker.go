@@ -70,6 +70,8 @@ type Observation struct {
 	SlowEvidence *outlier.Evidence
 	// IsUndialable means that the member reports, and that Silence comes from the failures of ProbeMembers.
 	IsUndialable bool
+	// IsCatchingUp means that the member has returned from an absence, and still lacks commits.
+	IsCatchingUp bool
 	// Uptime is the time for which the voter has had reports of the member's current process.
 	Uptime time.Duration
 }
@@ -177,7 +179,7 @@ func (t *Tracker) observeMember(id topology.NodeID, now time.Time) Observation {
 	}
 	observation := Observation{Report: beat.report, HeldRanges: beat.ranges.held, Silence: now.Sub(beat.at), ArrivalVersion: beat.arrivalVersion, SlowEvidence: t.verdict.Load().FindEvidence(id)}
 	if beat.report != nil {
-		observation.Uptime = now.Sub(beat.startTime)
+		observation.Uptime, observation.IsCatchingUp = now.Sub(beat.startTime), beat.isCatchingUp
 	}
 	if span := t.probeFailures[id]; span.count >= maxProbeFailureCount {
 		observation.IsUndialable = observation.IsUp()

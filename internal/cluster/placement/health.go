@@ -35,6 +35,8 @@ type NodeHealth struct {
 	HasExited bool
 	// HasBuilderExited is the same for the builder of an index partition.
 	HasBuilderExited bool
+	// IsCatchingUp means that the member has returned from an absence, and still lacks commits.
+	IsCatchingUp bool
 	// isStalled is set instead of IsUp during a removal. Such a member still counts toward the majority of nodes.
 	isStalled bool
 }

@@ -53,7 +53,8 @@ type indexPlanner struct {
 	*planner
 	partitions []*partitionState
 	// builders are the storage nodes that are up, are not stopping, and whose disks are not stalled.
-	builders []*member
+	builders             []*member
+	hasCatchingUpBuilder bool
 	// objectCounts and standbyCounts are by member index.
 	objectCounts  []uint64
 	standbyCounts []int
@@ -71,6 +72,7 @@ func (p *planner) planIndexPartitions() {
 	if len(ip.builders) == 0 {
 		return
 	}
+	ip.hasCatchingUpBuilder = slices.ContainsFunc(ip.builders, func(m *member) bool { return m.IsCatchingUp })
 	ip.collectPartitions()
 	ip.replaceBuilders()
 	ip.resizePartitions()
@@ -130,6 +132,10 @@ func (p *indexPlanner) getMeanCount() float64 {
 
 // canRebalance reports whether partition may be split or moved for balance now.
 func (p *indexPlanner) canRebalance(partition *partitionState) bool {
+	if p.hasCatchingUpBuilder {
+		// It would read journals and bodies from the nodes that already do its work and serve its catch-up.
+		return false
+	}
 	excessCount := float64(p.objectCounts[partition.builder.index]) - p.getMeanCount()
 	return partition.isCurrent && p.addedCount <= p.totalCount/indexGrowthDivisor || excessCount > float64(p.maxCount/urgentExcessDivisor)
 }

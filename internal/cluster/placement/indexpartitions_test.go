@@ -45,6 +45,17 @@ func TestIndexPartitionSplitsOnlyIfNeeded(t *testing.T) {
 	}
 }
 
+func TestIndexesAreNotBalancedWhileANodeCatchesUp(t *testing.T) {
+	input := newIndexInput(t, 200_000, 10_000, 10_000)
+	id := input.Map.IndexPartitions[2].Builder
+	health := input.Health[id]
+	health.IsCatchingUp = true
+	input.Health[id] = health
+	if actual := len(PlanNextMap(input).IndexPartitions); actual != 3 {
+		t.Errorf("the map has %d partitions, expected 3", actual)
+	}
+}
+
 func TestSmallTopLevelFolderIsNotSplitForBalance(t *testing.T) {
 	for _, test := range []struct {
 		splitKey      string
