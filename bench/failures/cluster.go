@@ -154,11 +154,12 @@ func (c *cluster) measureWait(ctx context.Context, target *server, timeout time.
 func (c *cluster) listServers(status *quire.ClusterStatus, role string) (servers []*server) {
 	for _, node := range status.Nodes {
 		roles := node.Roles
-		if node.ID == status.Leader {
+		switch {
+		case node.ID == status.Leader:
 			roles = []string{"leader"}
-		} else if slices.Contains(roles, "voter") {
+		case slices.Contains(roles, "voter"):
 			roles = []string{"follower"}
-		} else if node.ShardCount > 0 && node.IndexPartitionCount > 0 {
+		case node.ShardCount > 0 && node.IndexPartitionCount > 0:
 			roles = append(roles, "storage")
 		}
 		if slices.Contains(roles, role) {
