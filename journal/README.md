@@ -68,6 +68,8 @@ Figures here are history, taken at the commit that added them. The current ones 
 - [Range transfer](range-transfer.md)
 - [Reads through a gateway, or directly from replicas](direct-reads.md)
 - [One read path: the gateway that owns the folder](read-owners.md)
+- [Batches of reads, by storage node and by read round](read-batches.md)
+- [Downloads over gRPC and JSON were compressed](interface-speeds.md)
 
 ## Blobs
 
