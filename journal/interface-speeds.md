@@ -13,4 +13,4 @@ shrink was not built: base64 always shrinks, and the client would still have to 
 
 What remains is that these callers send one call at a time, and JSON's encoding. Plain HTTP is the interface for large bodies.
 
-A first version of the benchmark read each object directly after its put. That took 4.9 ms over S3 against 0.85 ms over HTTP, so it now reads older objects.
+A small get takes 4.9 ms over S3 against 0.85 ms over HTTP. The guess that only new objects are slow was wrong: at an age of 2.5 s it took 4.2 ms. The cause is unknown.

@@ -16,7 +16,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/tools/devcluster"
 )
 
@@ -26,8 +25,6 @@ const (
 	clusterDirectoryName = "cluster"
 	// Each round has one transfer of the large object, and smallRunCount of the small one.
 	smallRunCount = 40
-	// Over S3, the get of an object below minObjectAge is slower.
-	minObjectAge = 2500 * time.Millisecond
 )
 
 var (
@@ -137,7 +134,6 @@ func measureStore(ctx context.Context, kind storeKind, directory string, bodies 
 	if err := timeOperation(0, func(key string, body sampleBody) error { return store.putObject(ctx, key, body) }); err != nil {
 		return err
 	}
-	lifetime.Sleep(ctx, minObjectAge)
 	return timeOperation(1, func(key string, body sampleBody) error {
 		verifier := &bodyVerifier{remaining: body.data}
 		err := store.getObject(ctx, key, verifier)
