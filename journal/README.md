@@ -83,6 +83,7 @@ Figures here are history, taken at the commit that added them. The current ones 
 - [Collecting chunks](garbage-collection.md)
 - [Retained history](retained-history.md)
 - [Sorted runs for history](history-runs.md)
+- [Fewer disk writes for history](history-writes.md)
 - [The audit log](audit-log.md)
 - [History in backups](history-backup.md)
 
