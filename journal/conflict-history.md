@@ -110,3 +110,12 @@ transactions began at a 10 s old snapshot. The clusters changed roles in each ru
 | With old snapshots | 1,507 | 1,565 | 1,500 | 1,902 |
 
 That is 4 to 7% fewer. Of all attempts, 2 to 4% more aborted, and none of the 4,438 aborts at old snapshots lacked a conflict.
+
+## A voter's memory, and coded entries
+
+The harness of `BenchmarkLog`, with one voter and a memory limit of 32 GiB, decided 25,000 records/s on 60 million objects for 40 minutes. The live heap stayed
+between 1,110 and 1,402 MiB, of which the generator had 248. The resident peak was 2.58 GiB after one minute and 2.67 GiB at the end. The harness has no
+relay caches and no controller.
+
+With three voters on four shared cores, 2 million objects and 8 batches in flight, `BenchmarkLog` decided 52,043, 52,847 and 44,193 records/s with
+[coded entries](disk-bytes.md), and alternately 42,776, 48,596 and 56,662 without. Coding and decoding were 6.5% of the CPU. Those cores were the limit, so the rates are no capacity.
