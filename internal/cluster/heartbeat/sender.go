@@ -40,6 +40,7 @@ type Sender struct {
 	saveMap    func(*topologypb.ClusterMap, topology.CommitPosition) error
 	tasks      *lifetime.Group
 	meter      *signalMeter
+	maps       *mapServer
 	// mapFetchSlot admits one fetch from a member at a time, and mapSaveSlot one call of saveMap.
 	// routingFetchSlot replaces mapFetchSlot while the disk is stalled.
 	mapFetchSlot, mapSaveSlot, routingFetchSlot chan struct{}
@@ -68,7 +69,7 @@ func StartSender(env environment.Environment, fillReport func(*topologypb.NodeRe
 		routingFetchSlot: make(chan struct{}, 1), confirmedRanges: map[topology.NodeID]reportedRanges{},
 		mapFetchSlot: make(chan struct{}, 1), mapSaveSlot: make(chan struct{}, 1), busyVoters: map[topology.NodeID]bool{}, leaderHeardAt: time.Now(),
 	}
-	serveMaps(env.Server, getMapMethod, func() *topologypb.ClusterMap { return env.View.GetState().Map.ClusterMap }, env.View.Observed.GetPosition)
+	s.maps = serveMaps(env.Server, getMapMethod, func() *topologypb.ClusterMap { return env.View.GetState().Map.ClusterMap }, env.View.Observed.GetPosition)
 	getIncarnationMethod.HandleInline(env.Server, func(context.Context, *heartbeatpb.GetIncarnationRequest) (*heartbeatpb.GetIncarnationResponse, error) {
 		return &heartbeatpb.GetIncarnationResponse{Incarnation: s.incarnation.Load(), IsStopping: s.isStopping.Load()}, nil
 	})
@@ -271,6 +272,8 @@ func (s *Sender) fetchMap(ctx context.Context, method mapMethod, source *transpo
 	}
 	indexed := known.IndexSuccessor(next)
 	indexed.GetStripes() // Otherwise a commit would wait for the decoding.
+	// A peer that learns of the new epoch from this node then gets a difference.
+	s.maps.refreshMap()
 	view.SetMap(indexed)
 }
 

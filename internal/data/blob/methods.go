@@ -31,5 +31,5 @@ var (
 	handOffMethod         = transport.NewMethod[blobpb.HandOffRequest, blobpb.HandOffResponse]("blob.HandOff", transport.LaneBulk)
 	compareMethod         = transport.NewMethod[blobpb.CompareRequest, blobpb.Empty]("blob.Compare", transport.LaneBulk)
 	findMissingMethod     = transport.NewMethod[blobpb.FetchRequest, blobpb.FindMissingResponse]("blob.FindMissing", transport.LaneBundle)
-	sweepMethod           = transport.NewMethod[blobpb.SweepRequest, blobpb.Empty]("blob.Sweep", transport.LaneBulk)
+	sweepMethod           = transport.NewMethod[blobpb.SweepRequest, blobpb.Empty]("blob.Sweep.v2", transport.LaneBulk)
 )

@@ -103,7 +103,11 @@ func (s *chunkStore) sweepRange(ctx context.Context, groupID, leaseFloor uint64,
 
 func (h *Holder) handleSweep(ctx context.Context, request *blobpb.SweepRequest) (*blobpb.Empty, error) {
 	bounds, boundsErr := decodeItemIDs(request.Bounds)
-	liveIDs, err := decodeItemIDs(request.LiveIds)
+	chunkIDs, err := object.DecodeChunkIDs(request.LiveIds)
+	liveIDs := make([]itemID, len(chunkIDs))
+	for index, id := range chunkIDs {
+		liveIDs[index] = convertChunkID(id)
+	}
 	if boundsErr != nil || err != nil || len(bounds) != 2 || !slices.IsSortedFunc(liveIDs, compareItemIDs) {
 		return nil, errcode.New(errcode.InvalidArgument, "sweep of blob group %d needs two bounds and live ids in ascending order", request.GroupId)
 	}
@@ -152,6 +156,9 @@ func (c *Client) SweepAndAudit(ctx context.Context, groupID, leaseFloor, auditFl
 	if !slices.IsSortedFunc(liveIDs, CompareChunkIDs) {
 		return errcode.New(errcode.InvalidArgument, "live ids of blob group %d are not in ascending order", groupID)
 	}
+	if clusterMap := c.env.View.GetState().Map; groupID < clusterMap.NextBlobGroupId && clusterMap.FindBlobGroup(groupID) == nil {
+		return nil // The group was retired after the cycle began.
+	}
 	holders, err := c.listHolders(ctx, groupID)
 	if err != nil {
 		return err
@@ -184,9 +191,7 @@ func (c *Client) sweepHolder(ctx context.Context, holder, groupID, leaseFloor, a
 			page, end = liveIDs[:sweepPageIDs], convertChunkID(liveIDs[sweepPageIDs])
 		}
 		request := &blobpb.SweepRequest{GroupId: groupID, LeaseFloor: leaseFloor, AuditFloor: auditFloor, HeldEpochs: heldEpochs, Bounds: appendItemIDs(nil, start, end)}
-		for _, id := range page {
-			request.LiveIds = appendItemIDs(request.LiveIds, convertChunkID(id))
-		}
+		request.LiveIds = object.EncodeChunkIDs(page)
 		callContext, cancel := context.WithTimeout(ctx, sweepCallTimeout)
 		_, err := sweepMethod.Call(callContext, c.env.Peers.GetPeer(holder), request)
 		if cancel(); err != nil {

@@ -194,3 +194,14 @@ func TestSweepDeletesChunkThatIsRelocatedMeanwhile(t *testing.T) {
 		}
 	})
 }
+
+func TestSweepSkipsOnlyARetiredGroup(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 3, newGroup(1, 3, 1, 2, 3), newGroup(2, 3, 1, 2, 3))
+		next := f.clusterMap.CloneVT()
+		next.Epoch, next.BlobGroups = next.Epoch+1, next.BlobGroups[:1]
+		f.SetMap(next)
+		requireNoError(t, f.clients[1].Sweep(t.Context(), 2, 100, nil))
+		requireCode(t, f.clients[1].Sweep(t.Context(), 3, 100, nil), errcode.Unavailable)
+	})
+}

@@ -25,7 +25,7 @@ var (
 	hintMethod    = transport.NewMethod[collectorpb.HintRequest, collectorpb.Empty]("collector.Hint", transport.LaneCommit)
 	markMethod    = transport.NewMethod[collectorpb.MarkRequest, collectorpb.MarkResponse]("collector.Mark", transport.LaneBulk)
 	sweepMethod   = transport.NewMethod[collectorpb.SweepRequest, collectorpb.SweepResponse]("collector.Sweep", transport.LaneBulk)
-	fetchMethod   = transport.NewMethod[collectorpb.FetchRequest, collectorpb.FetchResponse]("collector.Fetch", transport.LaneBulk)
+	fetchMethod   = transport.NewMethod[collectorpb.FetchRequest, collectorpb.FetchResponse]("collector.Fetch.v2", transport.LaneBulk)
 	releaseMethod = transport.NewMethod[collectorpb.ReleaseRequest, collectorpb.Empty]("collector.Release", transport.LaneBulk)
 )
 

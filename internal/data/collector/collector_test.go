@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
-	"slices"
 	"testing"
 	"time"
 
@@ -35,10 +34,12 @@ func TestFetchReturnsEachIDOnceAcrossPages(t *testing.T) {
 			t.Fatal(err)
 		}
 		for _, group := range response.Groups {
-			for parts := range slices.Chunk(group.IdParts, 2) {
-				fetched[group.GroupId] = append(fetched[group.GroupId], object.ChunkID{LeaseEpoch: parts[0], Sequence: parts[1]})
-				request.Offset++
+			ids, err := object.DecodeChunkIDs(group.Ids)
+			if err != nil {
+				t.Fatal(err)
 			}
+			fetched[group.GroupId] = append(fetched[group.GroupId], ids...)
+			request.Offset += uint64(len(ids))
 		}
 		isLast = response.IsLast
 	}

@@ -98,11 +98,7 @@ func (s *markStore) handleFetch(_ context.Context, request *collectorpb.FetchReq
 			continue
 		}
 		ids = ids[:min(len(ids), capacity)]
-		group := &collectorpb.GroupMarks{GroupId: groupID, IdParts: make([]uint64, 0, 2*len(ids))}
-		for _, id := range ids {
-			group.IdParts = append(group.IdParts, id.LeaseEpoch, id.Sequence)
-		}
-		response.Groups = append(response.Groups, group)
+		response.Groups = append(response.Groups, &collectorpb.GroupMarks{GroupId: groupID, Ids: object.EncodeChunkIDs(ids)})
 		if capacity -= len(ids); capacity == 0 {
 			return response, nil
 		}

@@ -17,6 +17,7 @@ import (
 
 const (
 	maxParallelCalls = 8
+	decodedIDBytes   = 16
 	fetchTimeout     = 30 * time.Second
 )
 
@@ -31,11 +32,11 @@ func (c *Collector) handleSweep(ctx context.Context, request *collectorpb.SweepR
 	fetchers.SetLimit(maxParallelCalls)
 	for _, task := range request.Tasks {
 		fetchers.Go(func() error {
-			return c.fetchMarks(fetchContext, request, task, func(group *collectorpb.GroupMarks) {
+			return c.fetchMarks(fetchContext, request, task, func(groupID uint64, ids []object.ChunkID) {
 				mutex.Lock()
 				defer mutex.Unlock()
-				for parts := group.IdParts; len(parts) >= 2; parts = parts[2:] {
-					live.addID(group.GroupId, object.ChunkID{LeaseEpoch: parts[0], Sequence: parts[1]})
+				for _, id := range ids {
+					live.addID(groupID, id)
 				}
 			})
 		})
@@ -63,7 +64,7 @@ func (c *Collector) handleSweep(ctx context.Context, request *collectorpb.SweepR
 	return response, sweepers.Wait()
 }
 
-func (c *Collector) fetchMarks(ctx context.Context, sweep *collectorpb.SweepRequest, task *collectorpb.MarkTask, visit func(*collectorpb.GroupMarks)) error {
+func (c *Collector) fetchMarks(ctx context.Context, sweep *collectorpb.SweepRequest, task *collectorpb.MarkTask, visit func(groupID uint64, ids []object.ChunkID)) error {
 	for offset := uint64(0); ; {
 		callContext, cancel := context.WithTimeout(ctx, fetchTimeout)
 		response, err := fetchMethod.Call(callContext, c.config.Peers.GetPeer(task.NodeId), &collectorpb.FetchRequest{
@@ -73,11 +74,16 @@ func (c *Collector) fetchMarks(ctx context.Context, sweep *collectorpb.SweepRequ
 		if err != nil {
 			return fmt.Errorf("fetch the marks of node %d: %w", task.NodeId, err)
 		}
+		pageOffset := offset
 		for _, group := range response.Groups {
-			visit(group)
-			offset += uint64(len(group.IdParts) / 2)
+			ids, err := object.DecodeChunkIDs(group.Ids)
+			if err != nil {
+				return fmt.Errorf("decode the marks of node %d: %w", task.NodeId, err)
+			}
+			visit(group.GroupId, ids)
+			offset += uint64(len(ids))
 		}
-		if err := c.config.Background.WaitForBytes(ctx, response.SizeVT()); err != nil || response.IsLast {
+		if err := c.config.Background.WaitForBytes(ctx, int(offset-pageOffset)*decodedIDBytes); err != nil || response.IsLast {
 			return err
 		}
 	}

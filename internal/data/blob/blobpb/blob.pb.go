@@ -1310,7 +1310,7 @@ type SweepRequest struct {
 	LeaseFloor uint64                 `protobuf:"varint,2,opt,name=lease_floor,json=leaseFloor,proto3" json:"lease_floor,omitempty"`
 	// Two encoded ids: start and end.
 	Bounds []byte `protobuf:"bytes,3,opt,name=bounds,proto3" json:"bounds,omitempty"`
-	// Encoded ids in ascending order.
+	// Ids in ascending order; see object.EncodeChunkIDs.
 	LiveIds []byte `protobuf:"bytes,4,opt,name=live_ids,json=liveIds,proto3" json:"live_ids,omitempty"`
 	// A topology.EpochSet whose chunks all stay.
 	HeldEpochs []uint64 `protobuf:"varint,5,rep,packed,name=held_epochs,json=heldEpochs,proto3" json:"held_epochs,omitempty"`

@@ -482,8 +482,8 @@ func (x *FetchRequest) GetOffset() uint64 {
 type GroupMarks struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	GroupId uint64                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
-	// The lease epoch and the sequence of each chunk.
-	IdParts       []uint64 `protobuf:"fixed64,2,rep,packed,name=id_parts,json=idParts,proto3" json:"id_parts,omitempty"`
+	// See object.EncodeChunkIDs.
+	Ids           []byte `protobuf:"bytes,2,opt,name=ids,proto3" json:"ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -525,9 +525,9 @@ func (x *GroupMarks) GetGroupId() uint64 {
 	return 0
 }
 
-func (x *GroupMarks) GetIdParts() []uint64 {
+func (x *GroupMarks) GetIds() []byte {
 	if x != nil {
-		return x.IdParts
+		return x.Ids
 	}
 	return nil
 }
@@ -706,11 +706,11 @@ const file_internal_data_collector_collectorpb_collector_proto_rawDesc = "" +
 	"\n" +
 	"task_index\x18\x02 \x01(\rR\ttaskIndex\x12\x1b\n" +
 	"\tgroup_ids\x18\x03 \x03(\x04R\bgroupIds\x12\x16\n" +
-	"\x06offset\x18\x04 \x01(\x04R\x06offset\"B\n" +
+	"\x06offset\x18\x04 \x01(\x04R\x06offset\"9\n" +
 	"\n" +
 	"GroupMarks\x12\x19\n" +
-	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12\x19\n" +
-	"\bid_parts\x18\x02 \x03(\x06R\aidParts\"f\n" +
+	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12\x10\n" +
+	"\x03ids\x18\x02 \x01(\fR\x03ids\"f\n" +
 	"\rFetchResponse\x12<\n" +
 	"\x06groups\x18\x01 \x03(\v2$.quire.internal.collector.GroupMarksR\x06groups\x12\x17\n" +
 	"\ais_last\x18\x02 \x01(\bR\x06isLast\"+\n" +
