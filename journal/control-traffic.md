@@ -46,5 +46,15 @@ Heartbeats then became rarer above 66 nodes: 3 ms for each member instead of 2, 
 
 - A placement pass at 50,000 stripes takes 11 ms without a change, and about 0.2 s during a load, in `BenchmarkBulkLoad`.
 - Every node writes the whole map twice at each change. The controller already limits that to 2 MiB of map a second, and a steady cluster changes a few times a minute.
-- A builder's round calls at most about 110 of 265 holders, three times a second, whatever the rate. By arithmetic that is an eighth of a core on each node. On 59 machines at 44,000/s it was 0.12 messages per commit.
-- A collection cycle makes one sweep task for each million chunks, and each calls every node once: 16,000 calls for 60 million objects.
+
+## On 300 machines
+
+60 million objects loaded in 99 s, and moves and indexes had settled 74 s later, with 55,206 stripes. Voters peaked at 3.0 GiB. **Two estimates were wrong.**
+
+| Estimate | Result | Change |
+|---|---|---|
+| A collection is cheap, since it makes only 16,000 calls | Its id lists took 3.9 GB within 15 s, or 10 KB per commit. One cycle failed and was repeated, because a blob group had been retired since it began | Ids are sent as differences: 2 bytes instead of 16 where they are consecutive. A retired group is skipped |
+| Builders' fetches of moved bodies share calls, with about 265 blob groups | There were 1,200 groups, and 0.9 to 1.3 messages per commit | None. Rounds of 600 ms would save an estimated 30%, and the index lag already misses its target. The next step is a [relay for those fetches](index-cost-in-a-fleet.md), on storage nodes |
+
+Twelve times a second, a node also fetched a whole map from a peer. The probable cause is that a member kept a base for differences only when it was asked. It now keeps each map that it replaces.
+None of these changes has run on machines.

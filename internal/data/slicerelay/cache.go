@@ -20,7 +20,7 @@ type cache struct {
 
 type cachedMessage struct {
 	entries     []byte
-	maxDelay    time.Duration
+	roundTrip   time.Duration
 	arrivalTime time.Time
 }
 
@@ -49,7 +49,7 @@ func (c *cache) evictMessages(now time.Time) {
 // getArrivalTimeout returns how long to wait for a missing entry: as long as a fetch would take, while relays are in use.
 func (c *cache) getArrivalTimeout(now time.Time) time.Duration {
 	if last := len(c.messages) - 1; last >= 0 && now.Sub(c.messages[last].arrivalTime) < time.Second {
-		return c.messages[last].maxDelay
+		return c.messages[last].roundTrip
 	}
 	return 0
 }

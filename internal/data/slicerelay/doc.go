@@ -9,5 +9,5 @@
 // Invariants:
 //   - All state is disposable. A reader uses a bundle only if the record's hash proves it, and otherwise asks a holder.
 //   - Senders name the readers, so no two nodes need to agree on a relay or on whether to use one.
-//   - A slice leaves when its batch does, and waits for one round trip at most. Its decision takes three, so it arrives first.
+//   - A slice leaves when its batch does, and arrives within three round trips. Its frame takes three and a half.
 package slicerelay

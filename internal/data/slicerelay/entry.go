@@ -54,14 +54,14 @@ func decodeEntries(buffer []byte) iter.Seq[entry] {
 	}
 }
 
-func encodeMessage(entries []byte, maxDelay time.Duration) *slicerelaypb.Slices {
-	return &slicerelaypb.Slices{Entries: s2.Encode(nil, entries), MaxDelayUs: uint32(min(maxDelay, maxArrivalTimeout).Microseconds())}
+func encodeMessage(entries []byte, roundTrip time.Duration) *slicerelaypb.Slices {
+	return &slicerelaypb.Slices{Entries: s2.Encode(nil, entries), RoundTripUs: uint32(min(roundTrip, maxArrivalTimeout).Microseconds())}
 }
 
 // decodeMessage returns no entries if they are malformed or too large.
-func decodeMessage(message *slicerelaypb.Slices) (entries []byte, maxDelay time.Duration) {
+func decodeMessage(message *slicerelaypb.Slices) (entries []byte, roundTrip time.Duration) {
 	if length, _ := s2.DecodedLen(message.Entries); length <= maxEntriesBytes {
 		entries, _ = s2.Decode(nil, message.Entries)
 	}
-	return entries, min(time.Duration(message.MaxDelayUs)*time.Microsecond, maxArrivalTimeout)
+	return entries, min(time.Duration(message.RoundTripUs)*time.Microsecond, maxArrivalTimeout)
 }

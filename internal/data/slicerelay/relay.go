@@ -9,11 +9,15 @@ import (
 )
 
 const (
-	// These bound Slices.MaxDelayUs at a reader and at a relay.
+	// These bound the waits at a reader and at a relay.
 	maxArrivalTimeout = 40 * time.Millisecond
-	maxRelayDelay     = 10 * time.Millisecond
+	maxRelayDelay     = 20 * time.Millisecond
+	// A relay holds an entry for relayDelayFactor times Slices.RoundTripUs.
+	relayDelayFactor = 2
+	// Batches above maxBatchBytes are not relayed.
+	maxBatchBytes = 1 << 20
 	// A relay sends at once when it has fullRelayBytes, and drops what arrives at maxRelayBytes.
-	fullRelayBytes = 1 << 20
+	fullRelayBytes = 2 << 20
 	maxRelayBytes  = 32 << 20
 )
 
@@ -36,7 +40,7 @@ func (b buffersByNode) addEntry(id topology.NodeID, added entry) (byteCount int)
 }
 
 func releaseBuffer(buffer *[]byte) {
-	if *buffer = (*buffer)[:0]; cap(*buffer) <= fullRelayBytes {
+	if *buffer = (*buffer)[:0]; cap(*buffer) <= maxBatchBytes {
 		bufferPool.Put(buffer)
 	}
 }
@@ -45,13 +49,13 @@ func releaseBuffer(buffer *[]byte) {
 type relay struct {
 	buffers   buffersByNode
 	byteCount int
-	// dueTime is the earliest deadline of the entries, and maxDelay the longest of their delays.
-	dueTime  time.Time
-	maxDelay time.Duration
+	// dueTime is the earliest deadline of the entries, and roundTrip the longest of their round trips.
+	dueTime   time.Time
+	roundTrip time.Duration
 }
 
 // addEntries reports whether dueTime has become earlier.
-func (r *relay) addEntries(entries []byte, maxDelay time.Duration, now time.Time) (isEarlier bool) {
+func (r *relay) addEntries(entries []byte, roundTrip time.Duration, now time.Time) (isEarlier bool) {
 	if isEarlier = r.buffers == nil; isEarlier {
 		r.buffers = buffersByNode{}
 	}
@@ -64,11 +68,12 @@ func (r *relay) addEntries(entries []byte, maxDelay time.Duration, now time.Time
 			}
 		}
 	}
-	if r.maxDelay, maxDelay = max(r.maxDelay, maxDelay), min(maxDelay, maxRelayDelay); r.byteCount >= fullRelayBytes {
-		maxDelay = 0
+	delay := min(relayDelayFactor*roundTrip, maxRelayDelay)
+	if r.roundTrip = max(r.roundTrip, roundTrip); r.byteCount >= fullRelayBytes {
+		delay = 0
 	}
-	if isEarlier = isEarlier || now.Add(maxDelay).Before(r.dueTime); isEarlier {
-		r.dueTime = now.Add(maxDelay)
+	if isEarlier = isEarlier || now.Add(delay).Before(r.dueTime); isEarlier {
+		r.dueTime = now.Add(delay)
 	}
 	return isEarlier
 }

@@ -66,7 +66,7 @@ func (s *Service) TrySendBatch(batchID uint64, bundles [][]byte, recipients [][]
 	for _, bundle := range bundles {
 		byteCount += len(bundle)
 	}
-	if s == nil || byteCount > fullRelayBytes {
+	if s == nil || byteCount > maxBatchBytes {
 		return false
 	}
 	s.policyMutex.Lock()
@@ -82,18 +82,18 @@ func (s *Service) TrySendBatch(batchID uint64, bundles [][]byte, recipients [][]
 }
 
 // sendBuffers ignores errors, since a reader fetches what it lacks.
-func (s *Service) sendBuffers(send func(*transport.Peer, *slicerelaypb.Slices) error, buffers buffersByNode, maxDelay time.Duration) {
+func (s *Service) sendBuffers(send func(*transport.Peer, *slicerelaypb.Slices) error, buffers buffersByNode, roundTrip time.Duration) {
 	for id, buffer := range buffers {
-		_ = send(s.env.Peers.GetPeer(id), encodeMessage(*buffer, maxDelay))
+		_ = send(s.env.Peers.GetPeer(id), encodeMessage(*buffer, roundTrip))
 		releaseBuffer(buffer)
 	}
 }
 
 func (s *Service) handleForward(message *slicerelaypb.Slices) {
-	entries, maxDelay := decodeMessage(message)
+	entries, roundTrip := decodeMessage(message)
 	s.relayMutex.Lock()
 	defer s.relayMutex.Unlock()
-	if s.relay.addEntries(entries, maxDelay, time.Now()) {
+	if s.relay.addEntries(entries, roundTrip, time.Now()) {
 		s.relayTimer.Reset(time.Until(s.relay.dueTime))
 	}
 }
@@ -109,15 +109,15 @@ func (s *Service) runRelay(ctx context.Context) {
 		due := s.relay
 		s.relay = relay{}
 		s.relayMutex.Unlock()
-		s.sendBuffers(deliverMethod.Send, due.buffers, due.maxDelay)
+		s.sendBuffers(deliverMethod.Send, due.buffers, due.roundTrip)
 	}
 }
 
 func (s *Service) handleDeliver(message *slicerelaypb.Slices) {
-	entries, maxDelay := decodeMessage(message)
+	entries, roundTrip := decodeMessage(message)
 	s.cacheMutex.Lock()
 	defer s.cacheMutex.Unlock()
-	if s.cache.addMessage(cachedMessage{entries, maxDelay, time.Now()}); s.delivered != nil {
+	if s.cache.addMessage(cachedMessage{entries, roundTrip, time.Now()}); s.delivered != nil {
 		close(s.delivered)
 		s.delivered = nil
 	}

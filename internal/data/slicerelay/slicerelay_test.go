@@ -35,8 +35,8 @@ func TestEachReaderReceivesExactlyItsSlicesFromOneUsableRelay(t *testing.T) {
 		findRelay := assignRelays([]topology.NodeID{1, 2, 3, 4}, func(id topology.NodeID) bool { return id != failedID })
 		for relayID, forwarded := range splitBatch(7, bundles, recipients, findRelay) {
 			var subject relay
-			entries, maxDelay := decodeMessage(encodeMessage(*forwarded, time.Millisecond))
-			subject.addEntries(entries, maxDelay, time.Time{})
+			entries, roundTrip := decodeMessage(encodeMessage(*forwarded, time.Millisecond))
+			subject.addEntries(entries, roundTrip, time.Time{})
 			for id, delivered := range subject.buffers {
 				if caches[id] != nil || relayID == failedID {
 					t.Fatalf("relay %d has failed, or is the second of reader %d", relayID, id)
@@ -60,12 +60,12 @@ func TestEachReaderReceivesExactlyItsSlicesFromOneUsableRelay(t *testing.T) {
 func TestRelayIsDueAtTheEarliestDeadlineOrWhenFull(t *testing.T) {
 	var subject relay
 	for _, step := range []struct {
-		contentBytes            int
-		maxDelay, expectedDelay time.Duration
-		isEarlier               bool
-	}{{1, 5, 5, true}, {1, 9, 5, false}, {1, 2, 2, true}, {fullRelayBytes, 9, 0, true}} {
+		contentBytes             int
+		roundTrip, expectedDelay time.Duration
+		isEarlier                bool
+	}{{1, 5, 10, true}, {1, 9, 10, false}, {1, 2, 4, true}, {fullRelayBytes, 9, 0, true}} {
 		entries := appendEntry(nil, entry{content: make([]byte, step.contentBytes), readers: []object.Recipient{{ReaderID: 1}}})
-		if isEarlier := subject.addEntries(entries, step.maxDelay, time.Time{}); isEarlier != step.isEarlier || subject.dueTime.Sub(time.Time{}) != step.expectedDelay {
+		if isEarlier := subject.addEntries(entries, step.roundTrip, time.Time{}); isEarlier != step.isEarlier || subject.dueTime.Sub(time.Time{}) != step.expectedDelay {
 			t.Errorf("step %+v gives due time %v and isEarlier %v", step, subject.dueTime, isEarlier)
 		}
 	}

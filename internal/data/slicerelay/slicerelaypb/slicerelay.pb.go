@@ -26,8 +26,8 @@ type Slices struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An S2 block; see appendEntry.
 	Entries []byte `protobuf:"bytes,1,opt,name=entries,proto3" json:"entries,omitempty"`
-	// How long a relay may hold the entries, and a reader should wait for a missing one.
-	MaxDelayUs    uint32 `protobuf:"varint,2,opt,name=max_delay_us,json=maxDelayUs,proto3" json:"max_delay_us,omitempty"`
+	// The time to store a batch, by which relays and readers limit their waits.
+	RoundTripUs   uint32 `protobuf:"varint,2,opt,name=round_trip_us,json=roundTripUs,proto3" json:"round_trip_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -69,9 +69,9 @@ func (x *Slices) GetEntries() []byte {
 	return nil
 }
 
-func (x *Slices) GetMaxDelayUs() uint32 {
+func (x *Slices) GetRoundTripUs() uint32 {
 	if x != nil {
-		return x.MaxDelayUs
+		return x.RoundTripUs
 	}
 	return 0
 }
@@ -116,11 +116,10 @@ var File_internal_data_slicerelay_slicerelaypb_slicerelay_proto protoreflect.Fil
 
 const file_internal_data_slicerelay_slicerelaypb_slicerelay_proto_rawDesc = "" +
 	"\n" +
-	"6internal/data/slicerelay/slicerelaypb/slicerelay.proto\x12\x19quire.internal.slicerelay\"D\n" +
+	"6internal/data/slicerelay/slicerelaypb/slicerelay.proto\x12\x19quire.internal.slicerelay\"F\n" +
 	"\x06Slices\x12\x18\n" +
-	"\aentries\x18\x01 \x01(\fR\aentries\x12 \n" +
-	"\fmax_delay_us\x18\x02 \x01(\rR\n" +
-	"maxDelayUs\"\a\n" +
+	"\aentries\x18\x01 \x01(\fR\aentries\x12\"\n" +
+	"\rround_trip_us\x18\x02 \x01(\rR\vroundTripUs\"\a\n" +
 	"\x05EmptyBFZDgithub.com/palisade-docs/quire/internal/data/slicerelay/slicerelaypbb\x06proto3"
 
 var (

@@ -24,7 +24,7 @@ func (m *Slices) CloneVT() *Slices {
 		return (*Slices)(nil)
 	}
 	r := new(Slices)
-	r.MaxDelayUs = m.MaxDelayUs
+	r.RoundTripUs = m.RoundTripUs
 	if rhs := m.Entries; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -87,8 +87,8 @@ func (m *Slices) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.MaxDelayUs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxDelayUs))
+	if m.RoundTripUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RoundTripUs))
 		i--
 		dAtA[i] = 0x10
 	}
@@ -145,8 +145,8 @@ func (m *Slices) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.MaxDelayUs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxDelayUs))
+	if m.RoundTripUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RoundTripUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -227,9 +227,9 @@ func (m *Slices) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MaxDelayUs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RoundTripUs", wireType)
 			}
-			m.MaxDelayUs = 0
+			m.RoundTripUs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -239,7 +239,7 @@ func (m *Slices) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.MaxDelayUs |= uint32(b&0x7F) << shift
+				m.RoundTripUs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -379,9 +379,9 @@ func (m *Slices) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MaxDelayUs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RoundTripUs", wireType)
 			}
-			m.MaxDelayUs = 0
+			m.RoundTripUs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -391,7 +391,7 @@ func (m *Slices) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.MaxDelayUs |= uint32(b&0x7F) << shift
+				m.RoundTripUs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
