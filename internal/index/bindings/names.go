@@ -8,7 +8,7 @@ import (
 
 const (
 	// maxIndexedNameCount bounds what one query spends on the name indexes that later ones reuse.
-	maxIndexedNameCount = 1 << 14
+	maxIndexedNameCount = 1 << 17
 	// maxLookupTermCount is the number of terms of a phrase that select the names to verify.
 	maxLookupTermCount = 4
 )

@@ -1,6 +1,8 @@
 package generation
 
 import (
+	"sync/atomic"
+
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
@@ -41,6 +43,17 @@ type Generation struct {
 	Pending *roaring.Bitmap
 	// HasRemovedDocuments is set if Pending may have documents that an earlier generation of Bindings has indexed.
 	HasRemovedDocuments bool
+
+	// lastProbe is the last result of findInterval that visited at least minCachedProbeCount keys and changes.
+	lastProbe atomic.Pointer[probeResult]
+}
+
+const minCachedProbeCount = 2000
+
+type probeResult struct {
+	keyRange keyspace.Range
+	interval Interval
+	isFound  bool
 }
 
 func (g *Generation) isPartial() bool { return g.Pending != nil }
@@ -50,8 +63,16 @@ func (g *Generation) findInterval(probe *bindings.Probe) (interval Interval, isF
 	if !g.isPartial() {
 		return Interval{From: g.From, Through: g.Through}, true
 	}
+	if last := g.lastProbe.Load(); last != nil && last.keyRange == probe.Range {
+		return last.interval, last.isFound
+	}
+	earlierCount := probe.VisitedCount
 	from, isFound := probe.FindUnboundVersion(g.Bindings, g.Pending)
-	return Interval{From: max(from, g.From), Through: g.Through}, isFound
+	interval = Interval{From: max(from, g.From), Through: g.Through}
+	if probe.VisitedCount-earlierCount >= minCachedProbeCount {
+		g.lastProbe.Store(&probeResult{keyRange: probe.Range, interval: interval, isFound: isFound})
+	}
+	return interval, isFound
 }
 
 // canReplace reports whether earlier is a partial generation of the same state, to which g has added documents.

@@ -19,6 +19,7 @@ const (
 // Callers probe the result outside the mutex, since that takes time in proportion to the range.
 func (c *Catalog) listGenerations(selector Selector) (generations []*Generation, published <-chan struct{}) {
 	c.mutex.Lock()
+	generations = make([]*Generation, 0, len(c.histories[selector.getHistoryKey()]))
 	for _, candidate := range slices.Backward(c.histories[selector.getHistoryKey()]) {
 		if candidate.generation.Range.Covers(selector.Range) && !candidate.generation.LostRanges.Overlaps(selector.Range) {
 			generations = append(generations, candidate.generation)
@@ -128,7 +129,7 @@ func computeCoverage(generations []*Generation, probe *bindings.Probe) Coverage 
 	complete, hasNewest := NewCoverage(slices.Clone(intervals)), false
 	probe.VisitedCount = 0
 	for index, g := range generations {
-		if slices.ContainsFunc(complete, func(covered Interval) bool { return covered.From <= g.From && g.Through <= covered.Through }) {
+		if !g.isPartial() || slices.ContainsFunc(complete, func(covered Interval) bool { return covered.From <= g.From && g.Through <= covered.Through }) {
 			hasNewest = true
 		} else if !hasNewest || index < minProbedCount || probe.VisitedCount < maxProbedKeyCount {
 			if interval, isFound := g.findInterval(probe); isFound {
