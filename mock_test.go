@@ -76,6 +76,8 @@ func startMockCluster(t testingT, gatewayCount int) *mockCluster {
 		api.Commit.Handle(server, wrapHandler(m, index, "Commit", m.commitRequest))
 		api.TakeTurn.Handle(server, wrapHandler(m, index, "TakeTurn",
 			newFixedHandler[quirev1.TakeTurnRequest](&quirev1.TakeTurnResponse{Snapshot: mockSnapshot})))
+		api.Search.Handle(server, wrapHandler(m, index, "Search",
+			newFixedHandler[quirev1.SearchRequest](&quirev1.SearchResponse{})))
 		api.GetOutcome.Handle(server, wrapHandler(m, index, "GetOutcome", m.getOutcome))
 		api.ResolveOutcome.Handle(server, wrapHandler(m, index, "ResolveOutcome", m.resolveOutcome))
 		api.UploadPart.Handle(server, wrapHandler(m, index, "UploadPart",

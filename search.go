@@ -23,6 +23,8 @@ const (
 	// searchHedgeDelay is longer than that of a read, because a search may be costly to repeat.
 	searchHedgeDelay = time.Second
 	searchRetryDelay = 60 * time.Millisecond
+	// minSearchOverloadBackoff is the first wait after an index partition has refused a search. Each retry runs in all partitions.
+	minSearchOverloadBackoff = 500 * time.Millisecond
 )
 
 // Query selects objects for Search. MatchPath, MatchPrefix and MatchText return one.
@@ -158,6 +160,7 @@ func (c *Client) searchPage(ctx context.Context, query Query, settings searchOpt
 	if settings.maxWait == 0 && settings.minVersion == 0 {
 		settings.maxWait = defaultSearchWait
 	}
+	overloadBackoff := minSearchOverloadBackoff
 	for deadline := time.Now().Add(settings.maxWait); ; {
 		wait := searchPollWait
 		if settings.maxWait != 0 {
@@ -167,6 +170,14 @@ func (c *Client) searchPage(ctx context.Context, query Query, settings searchOpt
 		response, err := sendRequest(ctx, c, options, api.Search.Call, buildSearchRequest(query, settings, wait))
 		if err == nil {
 			return convertSearchResponse(response), nil
+		}
+		// The backoffs sum to less than Config.Timeout.
+		if options.IsOverloadLasting && 2*overloadBackoff <= c.timeout {
+			if !lifetime.Sleep(ctx, lifetime.AddJitter(overloadBackoff)) {
+				return nil, convertCallError(ctx, errors.Join(err, ctx.Err()))
+			}
+			overloadBackoff *= 2
+			continue
 		}
 		if !errors.Is(err, ErrIndexUnavailable) || settings.maxWait != 0 && time.Until(deadline) < time.Millisecond {
 			return nil, err

@@ -101,6 +101,7 @@ Figures here are history, taken at the commit that added them. The current ones 
 - [Slow bodies and other tenants](deferred-documents.md)
 - [Words as people type them, and file names](typed-words.md)
 - [Search queries: one version across partitions and pages](search-queries.md)
+- [The cost of searching a large tenant](search-cost.md)
 - [Search limits that ignore other tenants](scope-independence.md)
 
 ## Nodes and cluster

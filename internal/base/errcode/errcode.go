@@ -62,6 +62,7 @@ type Error struct {
 	// the Unavailable error of a shard replica that has not copied its journal. Otherwise it is 0.
 	OldestVersion uint64
 	// IsLasting marks an Unavailable or OutcomeUnknown whose cause has outlasted any election, so a retry is unlikely to help.
+	// On Overloaded, it means that every other gateway would refuse too.
 	IsLasting bool
 	// IsRecent qualifies IsLasting: the outage is shorter than MaxRecentOutage.
 	IsRecent bool

@@ -66,6 +66,8 @@ type Options struct {
 	HasUnknownEffect bool
 	// IsCongested is set by Call if it timed out at nodes that are reachable and report no lasting outage.
 	IsCongested bool
+	// IsOverloadLasting is set by Call if it ended without a retry at an overload that no other gateway would avoid.
+	IsOverloadLasting bool
 	// TransferTime is set by Call to the time for which the bandwidth of a link delayed it.
 	TransferTime time.Duration
 }
@@ -158,6 +160,7 @@ func Call[Request, Response any](ctx context.Context, router *Router, options *O
 
 	options.HasUnknownEffect, options.TransferTime = c.options.HasUnknownEffect, c.transferTime
 	if c.response == nil {
+		options.IsOverloadLasting = errcode.Has(c.finalErr, errcode.Overloaded)
 		options.IsCongested = ctx.Err() == nil && c.isCongested()
 		return nil, c.buildError(ctx)
 	}
@@ -340,7 +343,8 @@ func (c *call[Request, Response]) endAttempt(target *Gateway, response *Response
 		return true
 	}
 	code := errcode.From(err).Code
-	if code == errcode.Overloaded {
+	isGatewayOverloaded := code == errcode.Overloaded && !errcode.From(err).IsLasting
+	if isGatewayOverloaded {
 		read, _ := any(c.request).(*quirev1.ReadRequest)
 		target.recordOverload(read.GetReadOnly())
 	}
@@ -359,7 +363,7 @@ func (c *call[Request, Response]) endAttempt(target *Gateway, response *Response
 	if c.options.IsCostly && errors.Is(err, transport.ErrNoReply) {
 		c.lossCount++
 	}
-	if c.lossCount < maxCostlyLossCount && (code == errcode.Unavailable || code == errcode.Overloaded || isUnknown && c.options.IsDecision) {
+	if c.lossCount < maxCostlyLossCount && (code == errcode.Unavailable || isGatewayOverloaded || isUnknown && c.options.IsDecision) {
 		c.router.requestRefresh()
 		return false
 	}

@@ -279,7 +279,7 @@ func (s *search) callPart(parent context.Context, target *part, step querypb.Ste
 	case cause.Code == errcode.InvalidArgument || cause.Code == errcode.TooLarge:
 		return cause
 	case cause.Code == errcode.Overloaded:
-		return errcode.New(errcode.Overloaded, "%s: %s", target, cause.Message)
+		return &errcode.Error{Code: errcode.Overloaded, IsLasting: true, Message: fmt.Sprintf("%s: %s", target, cause.Message)}
 	case cause.Code == errcode.SnapshotTooOld && request.IsLaterPage:
 		return errcode.New(errcode.SnapshotTooOld, "%s no longer has version %d of page_token; start the search again", target, request.Version)
 	default:
