@@ -18,9 +18,11 @@ import (
 // small factor, since the scheduler follows latencies. See journal/neighbors.md.
 const (
 	callCost = 30 * time.Microsecond
-	// logEntryCost is that of a commit or a pin, and itemCost that of each further read of a call.
-	logEntryCost = 50 * time.Microsecond
-	itemCost     = 5 * time.Microsecond
+	// Commits share log entries, and pins do not.
+	commitCost   = 50 * time.Microsecond
+	logEntryCost = 300 * time.Microsecond
+	// itemCost is that of each read of a call.
+	itemCost = 5 * time.Microsecond
 	// putCost is that of storing and tokenizing a small body.
 	putCost    = 25 * time.Microsecond
 	searchCost = time.Millisecond
@@ -71,7 +73,9 @@ func classifyRequest(principalName string, message any, requestBytes int) admiss
 		if len(message.Writes) > maxSmallWriteCount || slices.ContainsFunc(message.Writes, gateway.IsRecursiveWrite) {
 			request.Class = admission.ClassBulk
 		}
-		request.HasTurn, request.IsContinuation = message.TurnTicket != 0, message.TurnTicket != 0
+		// A member of a group that arrived after the others would be refused for a newer write, and be sent again.
+		request.HasTurn = message.TurnTicket != 0
+		request.IsContinuation = request.HasTurn || message.GuardGroup != 0 || message.WriteGroup != nil
 	case *quirev1.ReadBodyRequest:
 		if key = message.Key; message.Length == 0 || message.Length > maxSmallCallBytes {
 			request.Class, request.IsCostlyToRepeat = admission.ClassBulk, message.Offset > 0
@@ -100,7 +104,7 @@ func estimateCost(message any, requestBytes, responseBytes int, latency time.Dur
 	case *quirev1.ReadBodyRequest:
 		byteCost = bodyByteCost
 	case *quirev1.CommitRequest:
-		cost += logEntryCost + time.Duration(len(message.Reads))*itemCost
+		cost += commitCost + time.Duration(len(message.Reads))*itemCost
 		for _, write := range message.Writes {
 			if write.GetPut() != nil {
 				cost += putCost

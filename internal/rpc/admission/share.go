@@ -16,10 +16,11 @@ const (
 	// A limit is at least the others' rate divided by floorRateDivisor, and the processors divided by floorProcessorDivisor.
 	floorRateDivisor      = 8
 	floorProcessorDivisor = 64
-	// The others' latency may grow by baseSlowdown, or in proportion to the node's work. For bulk
-	// work it may grow by maxBulkSlowdown at most.
-	baseSlowdown    = 1.2
-	maxBulkSlowdown = 1.3
+	// The others' latency may grow by baseSlowdown, or in proportion to the node's work. Bulk work
+	// lengthens the tail more, so it counts divided by bulkCreditDivisor, and up to maxBulkSlowdown.
+	baseSlowdown      = 1.2
+	maxBulkSlowdown   = 2
+	bulkCreditDivisor = 8
 	// A limit falls to minLimitFactor of itself at most. After that, its growth per period rises by growthStep.
 	minLimitFactor = 0.7
 	growthStep     = 0.03
@@ -219,7 +220,7 @@ func (t *shareTable) adjustLimit(s *share, slowdown, delayedRate float64) {
 	case s.isLimited && s.delayedCountdown > 0:
 		allowedSlowdown := max(baseSlowdown, 1+delayedRate/others.rate)
 		if s.isBulk {
-			allowedSlowdown = min(allowedSlowdown, maxBulkSlowdown)
+			allowedSlowdown = min(baseSlowdown+delayedRate/others.rate/bulkCreditDivisor, maxBulkSlowdown)
 		}
 		s.scaleLimit(allowedSlowdown / slowdown)
 	case s.delayedCountdown == 0:
