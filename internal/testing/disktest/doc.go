@@ -2,5 +2,5 @@
 // or full. It has no other code.
 //
 // Each test runs on package scenario, under recorded load, and ends by checking the history.
-// docs/testing.md lists the tests.
+// docs/testing.md describes how to run them.
 package disktest

@@ -2,5 +2,5 @@
 //
 // Each test runs under the randomized load of package chaos, and ends by checking the history.
 // All but the test of a suspended process run inside testing/synctest, on internal/testing/testcluster.
-// docs/testing.md lists the tests and their flags.
+// docs/testing.md describes how to run and replay them.
 package faulttest

@@ -1,0 +1,161 @@
+# Mechanisms and constants of release 0.5.0
+
+[Architecture](../docs/architecture.md) is the overview. This entry has the steps and thresholds that a user does not need,
+as they were in release 0.5.0. The code has the current values.
+
+## Roles
+
+| Role | State | Count |
+|---|---|---|
+| Voter | Raft log, conflict history, outcomes, cluster map, tokens | 2f+1 |
+| Gateway | None that must survive | Every node. Clients prefer a few for commits, so that batches stay large; only the leader, if it is one of them and has spare processors and a fast link |
+| Shard replica | Versioned map from key to descriptor for its key ranges; change journal | max(3, f+1) per shard |
+| Blob holder | Append-only packs of chunks; a short-lived log of bundle batches | max(3, f+1) per group |
+| Index builder | Disposable path, prefix and text [indexes](../docs/indexes.md) of a key range; a standby keeps a copy of their files | 1 per partition |
+| Controller | None; it runs on the leader and proposes map changes | 1 |
+
+## Terms
+
+| Term | Meaning |
+|---|---|
+| Folder | A key's prefix through its last `/`. |
+| Stripe, shard | A stripe is a small key range, cut between folders. A shard is a set of stripes with common replicas, and the unit of moves and repairs. |
+| Version | A counter. The empty store is version 1, and each commit takes the next. It [jumps](../docs/backup.md#versions-of-another-history) at `cluster init`, at a restore and at a forced recovery. |
+| Descriptor | The value of a key: size, SHA-256, content type, metadata, and chunk references or a small inline body. A move transfers the descriptor and touches no chunk. |
+| Bundle | One transaction's keys and descriptors, and its principal. It has a slice for each stripe and index partition that it writes into. Its hash covers the range and digest of every slice, so a reader can verify a part. |
+| Record | What the log holds for a transaction: id, snapshot, read keys and ranges, write keys and the bundle's hash. |
+| Log time | A clock that only leaders advance, by bounded increments in log entries. All windows use it, so neither a stepped wall clock nor an outage expires anything. |
+| Commit time | The Unix time of a log entry: the leader's if a majority of the voters confirms it, and otherwise theirs. It never decreases. |
+| Watermarks | Floors that the certifier derives from the log: for conflicts, reads, outcomes, the feed, bundles, upload leases and journals. |
+
+## A commit
+
+1. The gateway resolves moves and copies at the snapshot, and adds their sources and destinations to the read set.
+   If the replicas are other nodes, it takes the sources from descriptors that a replica sealed in the transaction's [turn](../docs/architecture.md#hot-folders), and
+   checks during step 3 that the destinations are absent.
+2. It stores new bodies as chunks. A body stays inline if it has at most 64 bytes, or at most 32 KiB when the
+   transaction also read its key (a manifest), up to 256 KiB per transaction.
+3. It joins the bundle to a batch, writes the batch to a blob group and waits for f+1 synced copies. With f+2 or more dedicated
+   gateways, that group has a spare member. A lone commit leaves at once; under load, commits share batches. Each slice is also
+   pushed, unsynced, toward its replicas and index builders: through their voters, or through other gateways once that would overload the voters.
+4. It proposes the records that are ready. Each names its batch, so one that had to wait joins a later proposal. The leader merges
+   the proposals of all gateways into shared log entries. It refuses a record that arrives over 4.8 s after the change time of its
+   objects; a large commit then gets a new one.
+5. Every voter certifies the entry. A transaction aborts if a key that it read, or a key in a range that it read, was
+   written after its snapshot. The outcome is stored under the transaction's id, and the gateway returns it.
+
+A busy leader of five or more voters sends entries to half of its followers, which forward them to the others.
+
+Certification is serial, so large records do most of their work beside it. The leader checks a record of over 64 reads before it
+proposes it, and voters check it only against the commits since then. Over 2,048 writes enter the conflict history in the background.
+
+HTTP and S3 writes depend on their key, so that a late one aborts. Those of one kind that queue for one key form a write group:
+consecutive records of one entry, of which each commits if the previous one has.
+
+A listing with a delimiter depends on its direct children, on the gaps between its child prefixes, and on one witness
+key under each child prefix. Writes deeper in an existing subtree do not conflict with it.
+
+With f = 1, two of the three syncs decide steps 3 and 4. So while batches are less than 5 ms apart, one holder and one
+voter defer their syncs, and cover 5 ms of batches with each. Their acknowledgements count like any other. If one of
+them completes a quorum, the member that it overtook defers from then on, so a stalled node delays commits by about 5 ms, once.
+
+## A read
+
+A fresh snapshot comes from a Raft read round that began after the request arrived; waiting requests share it.
+The gateway then asks any replica of the shard, its own first. A replica answers at V once it has applied every commit
+through V in that range. A voter pushes those commits and their slices to each node in one stream of frames. The replica checks the
+hashes, and fetches what a frame lacks from a voter or a holder. Its change journal is its only write-ahead log, and is synced off the commit path.
+Frames are spaced unless a read or a turn waits, or the node has all keys and gets transactions. Once 128 reads wait for it, the next of
+them for over 250 ms, it refuses further ones with `overloaded`. While commits arrive, reads of its stored journal get 1/24 of each core.
+
+Old versions are written as they arise while they take less than 32 MiB. Above that they stay in memory, and are written only
+when they exceed their budget or the disk's unreserved space, or are 150 s old. On a full disk only the budget applies. A checkpoint then writes the latest
+versions, and takes effect when the read window has passed it. After a restart, the replay of the journal rebuilds the old ones.
+
+The leader tells the commit gateways which folders each log entry wrote. A gateway uses that to read a folder at the version of its last
+write, and to answer repeated reads of an unchanged folder from a cache of at most 64 MiB. A second cache of that size holds
+popular bodies. Concurrent misses share one load. Over a slow network, connections space their writes so that reads share packets.
+
+The first read of a folder transaction goes to a replica, which answers at the version that it has applied. Meanwhile a commit
+gateway takes the snapshot, in one call for many transactions. The answer stands if nothing under its folders was written between
+the two versions. Otherwise the replica reads again, at a snapshot of its own.
+Dedicated gateways divide the storage nodes among them, and other reads go to the owner of their folder's home. The excess of a hot folder rotates over all gateways.
+
+## Hot folders
+
+Turns and range leases order contending transactions beforehand. Both are advisory: a lost one costs a retry.
+
+**Turns** serve first attempts. Each folder has a home among its replicas.
+
+- If the first read of `Transact` lists a whole folder, the home answers once it has applied the previous holder's commit and the commits in flight.
+- A commit registers at the homes of the folders that it writes into. The leader briefly holds it for the commits of their holders.
+- A transaction whose turn would come after its deadline gets `overloaded`. A folder that its holders only read gives no turns.
+
+**Range leases** serve a transaction that has lost a conflict. They wait in one queue at the leader, which appends no other record that writes into a held lease.
+
+- A lease covers what the lost attempt read and wrote. A recursive write without a snapshot takes one at once.
+- The client or gateway renews it while the transaction runs. It ends with the commit, after a missed renewal, or after 30 s.
+- A blocked write joins the same queue, and goes before the next slow transaction. After a long lease, other writers get an eighth of its time.
+- The Go client waits for as long as its context allows. Another `Commit` gets `overloaded` after 2 s, and keeps its position if it is resent at once with its id.
+- Writers that wait for the same keys without reading them are granted together, and may replace each other's writes.
+
+## Reclamation
+
+| Data | Kept until |
+|---|---|
+| Log entries | They have left the conflict window, and every shard is durable past them on f+1 replicas |
+| Bundles | No record can still name them, and the same |
+| Old versions | The read window has passed and no pin covers them |
+| [History](../docs/history.md) rows: one for each write under a retention, with the replaced descriptor, in sorted runs of the shard store | No retention needs them or they are purged, and every revert that may have read them is below the read floor |
+| Outcomes of generated ids | The outcome retention has passed. Those of other ids are permanent |
+| Change journals | The journal retention has passed, or they reach 4 GiB or an eighth of the disk; and the store's checkpoint covers them. A deferred checkpoint may retain twice that size |
+| Chunks | The leases of the uploads that began in their second have ended, and no retained or pinned version references them |
+| Blob groups | The cluster no longer needs them, and they have been sealed and are empty on every member |
+| A former member's copy of a blob group | A write quorum of the members has confirmed each of its items |
+| Space in the shard store | Two thirds of a file are garbage; 15%, with less than twice the [reserve](../docs/architecture.md#disks) free; 3%, on a full disk |
+| Space in packs | A third of the pack is garbage; a tenth, two read windows after the last sweep; 3%, on a nearly full disk |
+
+Only voters hold the pins. Other nodes receive a summary of at most 256 ranges, which may also cover the keys between pins.
+
+A replica that lags by more than 1,000,000 commits, or by the read window while its disk is stalled, stops holding the log back, and copies its ranges from a peer at four times
+the background rate.
+
+The leader collects chunks in cycles. A cycle takes a version and the expired upload leases from one log position, and pins that
+version. One replica of each shard lists the chunks of every version that it retains through it. Each blob group's lists
+are then merged on one node, which has the group's holders delete the rest. A cycle that misses a shard deletes nothing.
+
+Gateways report uploads, deletes and overwrites, and a cycle runs when a floor passes such a report, or a pin that
+kept garbage ends. Moves cause no scan. Nor do rewrites of inline bodies, up to 50 a second at a gateway; more cause one in four read windows. Cycles are at least a quarter of the read window
+apart, and one runs every 6 hours regardless. A scanning node needs 16 bytes of memory for each chunk that it finds.
+
+## Disks
+
+All of a node's file I/O passes through `internal/storage/disk`.
+
+| State | Behavior |
+|---|---|
+| Less than the reserve is free (a tenth, at most 1 GiB), after the unwritten pages of the shard store | The node takes no chunks. If most voters, or most replicas of a written shard, are in this state, only deletes commit, with the marker of an S3 bucket that they empty; other writes get `no_space` |
+| The same, for the shard store | Deletes and small puts copy no page: the directory stores a patch of it, and old versions refer to the stored page. Checkpoints compact as many files as fit, and each frees the space for the next |
+| Less than half of the reserve would stay free | The node takes no bundle batch that puts over 4 KiB. The copy of a range pauses, and after 35 s drops its unfinished part. Index files of over 64 KiB are not written, so an index continues in memory up to its budget. Its retries do not take a disk below the reserve |
+| Three copies of the deleted keys, and a margin, would not fit | The node takes no bundle batch of over 4 KiB of deletes |
+| Less than about half of the reserve, at most 128 MiB, is free with the ballast | The shard store keeps dirty pages and old versions in memory. The replica applies no puts above three times the budget of pages, and nothing above twice that of old versions, until they expire. In a full minority it applies at most 1 MiB of further puts. After 10 s of that, the disk counts as stalled |
+| Nearly nothing is free | The node shrinks its `ballast` file (8 to 64 MiB) as writes need the space, so that deletes and compaction work even if another program filled the disk |
+| Less than 2 MiB is free, with the ballast | The node takes no bundles, and a majority of such nodes refuses deletes too |
+| A write finds no space | It waits, so the disk counts as stalled. A checkpoint retries each second, and old versions expire meanwhile |
+| Full, and the log has dropped commits that the replica could not store | The replica empties its store once peers have all of it, and copies its ranges again |
+| Stalled | After 0.5 s the node's gateway reads from other nodes, also for the reads that were waiting, and routes by maps that it has not yet stored. After 2 s a leader hands over. Writers avoid it at once |
+| A sync fails | The node writes nothing more, and stops. Its next start rewrites each log above the last proven sync. Only for an index file the node continues, and writes that file again |
+| A file is damaged or unreadable | The node logs an error and copies the data from peers. It keeps the data, and reads it again, until another copy is known. A blob file that returns EIO and hides item ids stays until a collection, or the bundle floor, shows that the node lacks nothing. A voter restarts in place and recovers from the leader. Without one, it takes damaged entries or a checkpoint from any voter. It keeps two copies of its log's metadata and segment headers. A replica also copies the retained journal entries that it lacks |
+
+After each sync, a log writes its synced length into the segment's header, so damage to its last records differs from a torn tail.
+The next sync makes that header durable. The bundle and Raft logs do so every 256 KiB, and meanwhile write the length to an unsynced file.
+A sole copy (f = 0) syncs it before it acknowledges. A voter syncs a copy of each small batch to a second file,
+concurrently with its log. For any other batch it syncs the last entry's position there afterward.
+
+On a busy node that holds all keys and is not their sole copy, the change journal refers to the bundle log instead of repeating it.
+Those segments stay as `blob/batches/*.pinned`, count toward the journal's size, and are repaired like the journal.
+
+While a node serves commits, it writes chunks to the device 256 KiB at a time, so that log syncs wait for little of them.
+
+A small commit gets its answer within 4.8 s. Any other fails with `unavailable` unless it is ready for the log within a minute. Background work runs at 8 to 256 MiB/s. Its rate halves every 200 ms while
+commits or syncs take 25% longer than they do without it.
