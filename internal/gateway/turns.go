@@ -81,6 +81,14 @@ func (g *Gateway) readInTurn(ctx context.Context, request *quirev1.ReadRequest) 
 		// A commit gateway also gets the commit, and then reads the sources from its replica.
 		return g.readAtHome(ctx, request, !state.Map.FindNode(home).GetIsCommitGateway())
 	}
+	if request.MinSnapshot != 0 && !state.Map.FindNode(g.config.NodeID).GetIsCommitGateway() && g.config.Shards.IsLocalCurrent(request.Lists[0].Prefix) {
+		// The client has chosen this replica under home penalties, which only gateways know, or by old locations.
+		response, err := g.readAtHome(ctx, request, true)
+		if err == nil {
+			response.IsForwarded = true
+		}
+		return response, err
+	}
 	response, err := g.readBesideSnapshot(ctx, home, request)
 	if errcode.Has(err, errcode.Overloaded) {
 		return nil, err

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/palisade-docs/quire/internal/cluster/heartbeat"
 	"github.com/palisade-docs/quire/internal/cluster/placement"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
@@ -104,7 +103,7 @@ func (c *Controller) probeMembers(ctx context.Context, input placement.Input) (u
 	}
 	var calls sync.WaitGroup
 	calls.Go(func() { unreadyIDs = c.config.Log.ListUnreadyVoters(ctx, voterIDs) })
-	outdatedIDs = heartbeat.ListOutdatedReports(ctx, c.config.Peers, reports)
+	outdatedIDs = c.config.Heartbeats.ListOutdatedReports(ctx, reports)
 	calls.Wait()
 	return unreadyIDs, outdatedIDs
 }

@@ -26,26 +26,22 @@ type failureSpan struct {
 
 // ProbeMembers makes a leader call each member that sends heartbeats, since those do not prove that its port is open.
 func (t *Tracker) ProbeMembers(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	startTime, failures := time.Now(), map[topology.NodeID]failureSpan{}
-	var calls sync.WaitGroup
+	startTime := time.Now()
+	var ids []topology.NodeID
 	for _, member := range t.env.View.GetState().Map.Nodes {
-		if member.Id == t.env.NodeID || !t.log.IsLeader() || !t.hasReportedSince(member.Id, startTime.Add(-silenceLimit)) {
-			continue
+		if member.Id != t.env.NodeID && t.log.IsLeader() && t.hasReportedSince(member.Id, startTime.Add(-silenceLimit)) {
+			ids = append(ids, member.Id)
 		}
-		calls.Go(func() {
-			if t.probeMember(ctx, member.Id) != nil {
-				t.mutex.Lock()
-				defer t.mutex.Unlock()
-				previous := t.probeFailures[member.Id]
-				failures[member.Id] = failureSpan{startTime: cmp.Or(previous.startTime, startTime), count: previous.count + 1}
-			}
-		})
 	}
-	calls.Wait()
+	answers, failures := t.callMembers(ctx, ids, callTimeout), map[topology.NodeID]failureSpan{}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	for _, id := range ids {
+		if _, hasAnswered := answers[id]; !hasAnswered {
+			previous := t.probeFailures[id]
+			failures[id] = failureSpan{startTime: cmp.Or(previous.startTime, startTime), count: previous.count + 1}
+		}
+	}
 	t.probeFailures = failures
 }
 

@@ -212,7 +212,6 @@ func (s *Sender) sendBeat(ctx context.Context, voter topology.NodeID, request *h
 		}
 		s.env.View.SetMemoryLimits(topology.MemoryLimits{Voter: decodeMemoryLimit(response.SmallestVoter), StorageNode: decodeMemoryLimit(response.SmallestStorageNode)})
 		s.env.View.SetLeader(voter, response.PrimaryId)
-		s.env.View.SetHomePenalties(response.HomePenalties)
 	}
 }
 

@@ -18,6 +18,7 @@ import (
 	"github.com/palisade-docs/quire/internal/cluster/outlier"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
+	"github.com/palisade-docs/quire/internal/rpc/pacing"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
 	"github.com/palisade-docs/quire/internal/storage/disk"
 )
@@ -116,6 +117,9 @@ type Tracker struct {
 	// prolongedDownCount for errcode.MaxRecentOutage.
 	lastingDownCount, prolongedDownCount int
 
+	// incarnationRounds run one at a time.
+	incarnationRounds pacing.Queue[[]*topologypb.NodeReport, map[topology.NodeID]uint64]
+
 	// verdict is a copy of the leader's on a follower.
 	verdict atomic.Pointer[outlier.Verdict]
 	// verdictMutex serializes updateVerdict, and guards verdictTime.
@@ -126,6 +130,7 @@ type Tracker struct {
 // NewTracker registers the voter's heartbeat calls.
 func NewTracker(env environment.Environment, state ReplicatedState, log Log) *Tracker {
 	tracker := &Tracker{env: env, state: state, log: log, beats: map[topology.NodeID]lastBeat{}}
+	tracker.incarnationRounds.Slots = make(chan struct{}, 1)
 	tracker.verdict.Store(&outlier.Verdict{})
 	tracker.maps = serveMaps(env.Server, getLogMapMethod, state.GetMap, func() topology.CommitPosition { return GetAppliedPosition(state, log) })
 	beatMethod.Handle(env.Server, tracker.receiveBeat)
@@ -158,7 +163,7 @@ func (t *Tracker) receiveBeat(_ context.Context, request *heartbeatpb.BeatReques
 	if response.IsLeader {
 		t.countLiveness()
 		response.DownNodes, response.FullNodes, response.PrimaryId = t.downNodes, t.fullNodes, t.choosePrimary()
-		response.HomePenalties = t.balanceHomes(report)
+		t.balanceHomes(report)
 		response.CatchingUpNodes = t.catchingUpNodes
 		response.ReferenceLoad = t.reference.exchangeLoad(report.NodeId, request.ProtectedLoad, time.Now())
 		response.SmallestVoter, response.SmallestStorageNode = encodeMemoryLimit(t.memoryLimits.Voter), encodeMemoryLimit(t.memoryLimits.StorageNode)

@@ -1,7 +1,7 @@
 // Package homebalance moves the homes of folders off the storage nodes that answer more slowly than their peers.
 //
 // Every replica can be a folder's home, so this shifts load within a second and copies nothing. Gateways measure their
-// registrations with a Meter, the leader's Policy turns the reports into Penalties, and heartbeats distribute those.
+// registrations with a Meter, the leader's Policy turns the reports into Penalties, and snapshots carry those to gateways and clients.
 // See journal/home-penalties.md.
 //
 // Invariants:

@@ -148,11 +148,12 @@ func (v *View) SetLeader(leaderID, primaryID NodeID) {
 
 // SetHomePenalties publishes penalties.
 func (v *View) SetHomePenalties(penalties homebalance.Penalties) {
-	v.update(func(state *State) bool {
-		isDifferent := !slices.Equal(penalties, state.HomePenalties)
-		state.HomePenalties = penalties
-		return isDifferent
-	})
+	if !slices.Equal(penalties, v.GetState().HomePenalties) {
+		v.update(func(state *State) bool {
+			state.HomePenalties = penalties
+			return true
+		})
+	}
 }
 
 // SetFullNodes publishes levels, which the caller must not modify afterward.

@@ -17,6 +17,8 @@ const (
 	commitInterval    = 20 * time.Millisecond
 	progressInterval  = 50 * time.Millisecond
 	keepaliveInterval = time.Second
+	// commitInterval grows to subscriberInterval for each subscriber, up to progressInterval, which bounds a voter's packets.
+	subscriberInterval = time.Millisecond
 	// A frame leaves up to timerSlack early, so that frames share wakeups.
 	timerSlack = 2 * time.Millisecond
 	// A frame is due at once with fullFrameCommitCount commits that are not deferred, or with fullFrameBytes.
@@ -219,16 +221,16 @@ func (s *subscriber) beginFrame(after keyspace.Version) {
 	s.after, s.pendingEntries, s.pendingCommitCount, s.pendingSpans, s.isPrompted = after, nil, 0, s.pendingSpans[:0], false
 }
 
-// getFrameInterval returns the time from the last frame to the pending one, which ends at version.
-func (s *subscriber) getFrameInterval(version keyspace.Version) time.Duration {
-	isAdvancing := version > s.after
+// getFrameInterval returns the time from the last frame to the pending one of s.
+func (r *relay) getFrameInterval(s *subscriber) time.Duration {
+	isAdvancing := r.version > s.after
 	switch {
 	case isAdvancing && s.awaitedVersion > s.after,
 		s.isPrompted || s.pendingCommitCount > 0 && s.isEager,
 		s.pendingCommitCount >= fullFrameCommitCount || len(s.pendingEntries) >= fullFrameBytes:
 		return 0
 	case s.pendingCommitCount > 0:
-		return commitInterval
+		return min(max(commitInterval, time.Duration(len(r.subscribers))*subscriberInterval), progressInterval)
 	case isAdvancing || s.wasAdvancing:
 		return progressInterval
 	default:
@@ -244,10 +246,10 @@ func (r *relay) takeFrames(now time.Time) (frames []outgoingFrame, nextDelay tim
 			r.removeSubscriber(id)
 			continue
 		}
-		if now.Sub(s.frameTime) >= s.getFrameInterval(r.version)-timerSlack {
+		if now.Sub(s.frameTime) >= r.getFrameInterval(s)-timerSlack {
 			frames = append(frames, outgoingFrame{id, s.finishFrame(r.version, now)})
 		}
-		nextDelay = min(nextDelay, s.getFrameInterval(r.version)-now.Sub(s.frameTime))
+		nextDelay = min(nextDelay, r.getFrameInterval(s)-now.Sub(s.frameTime))
 	}
 	return frames, nextDelay
 }

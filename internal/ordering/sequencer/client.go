@@ -225,6 +225,7 @@ func (c *Client) hasFrequentRounds() bool {
 
 func (c *Client) applySummary(position *sequencerpb.Position) {
 	if c.isCommitGateway() {
+		c.leader.view.SetHomePenalties(position.GetHomePenalties())
 		c.RecentWrites.ApplySummary(recency.Summary{
 			After: position.GetSummaryAfter(), Through: position.GetVersion(), LastGapEnd: position.GetLastGapEnd(),
 			Seed: recency.Seed(position.GetSummarySeed()), Entries: position.GetSummary(),

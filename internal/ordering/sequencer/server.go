@@ -148,6 +148,9 @@ func (s *Server) buildPosition(version, summaryAfter uint64) *sequencerpb.Positi
 	position.RestoreFenceEpoch = s.machine.GetMap().GetRestoreFenceEpoch()
 	position.QuotaVersion = marks.QuotaVersion
 	position.SummarySeed = uint64(s.feed.SummarySeed)
+	if summaryAfter != 0 {
+		position.HomePenalties = s.voters.view.GetState().HomePenalties
+	}
 	if summaryAfter != 0 && summaryAfter < version {
 		position.Summary, position.SummaryAfter = s.feed.SummarizeWrites(summaryAfter, version)
 	}

@@ -238,8 +238,6 @@ type BeatResponse struct {
 	CatchingUpNodes []uint64 `protobuf:"varint,40,rep,packed,name=catching_up_nodes,json=catchingUpNodes,proto3" json:"catching_up_nodes,omitempty"`
 	// Set by the leader. See topology.State.PrimaryID.
 	PrimaryId uint64 `protobuf:"varint,12,opt,name=primary_id,json=primaryId,proto3" json:"primary_id,omitempty"`
-	// Set by the leader. See homebalance.Penalties.
-	HomePenalties []uint64 `protobuf:"varint,13,rep,packed,name=home_penalties,json=homePenalties,proto3" json:"home_penalties,omitempty"`
 	// Set by the leader. See topology.MemoryLimits.
 	SmallestVoter       *MemoryLimit `protobuf:"bytes,20,opt,name=smallest_voter,json=smallestVoter,proto3" json:"smallest_voter,omitempty"`
 	SmallestStorageNode *MemoryLimit `protobuf:"bytes,21,opt,name=smallest_storage_node,json=smallestStorageNode,proto3" json:"smallest_storage_node,omitempty"`
@@ -352,13 +350,6 @@ func (x *BeatResponse) GetPrimaryId() uint64 {
 		return x.PrimaryId
 	}
 	return 0
-}
-
-func (x *BeatResponse) GetHomePenalties() []uint64 {
-	if x != nil {
-		return x.HomePenalties
-	}
-	return nil
 }
 
 func (x *BeatResponse) GetSmallestVoter() *MemoryLimit {
@@ -640,7 +631,7 @@ const file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x17\n" +
 	"\abase_id\x18\x02 \x01(\x06R\x06baseId\x12D\n" +
 	"\ftoggled_held\x18\x03 \x03(\v2!.quire.internal.topology.KeyRangeR\vtoggledHeld\x12S\n" +
-	"\x14toggled_journal_gaps\x18\x04 \x03(\v2!.quire.internal.topology.KeyRangeR\x12toggledJournalGaps\"\xb2\x06\n" +
+	"\x14toggled_journal_gaps\x18\x04 \x03(\v2!.quire.internal.topology.KeyRangeR\x12toggledJournalGaps\"\x8b\x06\n" +
 	"\fBeatResponse\x12!\n" +
 	"\fneeds_ranges\x18\x1e \x01(\bR\vneedsRanges\x12N\n" +
 	"\x0ereference_load\x182 \x01(\v2'.quire.internal.heartbeat.ProtectedLoadR\rreferenceLoad\x12\x1b\n" +
@@ -659,8 +650,7 @@ const file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_rawDesc = "" +
 	"slow_nodes\x18\v \x03(\x04R\tslowNodes\x12*\n" +
 	"\x11catching_up_nodes\x18( \x03(\x04R\x0fcatchingUpNodes\x12\x1d\n" +
 	"\n" +
-	"primary_id\x18\f \x01(\x04R\tprimaryId\x12%\n" +
-	"\x0ehome_penalties\x18\r \x03(\x04R\rhomePenalties\x12L\n" +
+	"primary_id\x18\f \x01(\x04R\tprimaryId\x12L\n" +
 	"\x0esmallest_voter\x18\x14 \x01(\v2%.quire.internal.heartbeat.MemoryLimitR\rsmallestVoter\x12Y\n" +
 	"\x15smallest_storage_node\x18\x15 \x01(\v2%.quire.internal.heartbeat.MemoryLimitR\x13smallestStorageNode\x1a<\n" +
 	"\x0eFullNodesEntry\x12\x10\n" +

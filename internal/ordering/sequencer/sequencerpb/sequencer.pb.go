@@ -434,8 +434,10 @@ type Position struct {
 	LeaderTime   *LeaderTime `protobuf:"bytes,9,opt,name=leader_time,json=leaderTime,proto3" json:"leader_time,omitempty"`
 	// ClusterMap.next_blob_group_id. Only a read sets it.
 	NextBlobGroupId uint64 `protobuf:"varint,100,opt,name=next_blob_group_id,json=nextBlobGroupId,proto3" json:"next_blob_group_id,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set with a summary, so that all commit gateways change at once. See homebalance.Penalties.
+	HomePenalties []uint64 `protobuf:"varint,60,rep,packed,name=home_penalties,json=homePenalties,proto3" json:"home_penalties,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Position) Reset() {
@@ -564,6 +566,13 @@ func (x *Position) GetNextBlobGroupId() uint64 {
 		return x.NextBlobGroupId
 	}
 	return 0
+}
+
+func (x *Position) GetHomePenalties() []uint64 {
+	if x != nil {
+		return x.HomePenalties
+	}
+	return nil
 }
 
 // Outcome mirrors certifier.Outcome.
@@ -979,7 +988,7 @@ const file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDesc = "" 
 	"LeaderTime\x12\x19\n" +
 	"\bclock_id\x18\x01 \x01(\x06R\aclockId\x12\x1d\n" +
 	"\n" +
-	"elapsed_ms\x18\x02 \x01(\x03R\telapsedMs\"\x81\x04\n" +
+	"elapsed_ms\x18\x02 \x01(\x03R\telapsedMs\"\xa8\x04\n" +
 	"\bPosition\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1e\n" +
 	"\vlog_time_ms\x18\x02 \x01(\x04R\tlogTimeMs\x12#\n" +
@@ -997,7 +1006,8 @@ const file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDesc = "" 
 	"\rquota_version\x18[ \x01(\x04R\fquotaVersion\x12E\n" +
 	"\vleader_time\x18\t \x01(\v2$.quire.internal.sequencer.LeaderTimeR\n" +
 	"leaderTime\x12+\n" +
-	"\x12next_blob_group_id\x18d \x01(\x04R\x0fnextBlobGroupId\"\x88\x02\n" +
+	"\x12next_blob_group_id\x18d \x01(\x04R\x0fnextBlobGroupId\x12%\n" +
+	"\x0ehome_penalties\x18< \x03(\x04R\rhomePenalties\"\x88\x02\n" +
 	"\aOutcome\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\rR\x06status\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
