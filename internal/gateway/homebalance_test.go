@@ -23,7 +23,7 @@ func TestTransactionsLeaveAHomeThatIsTooFastForASlowMark(t *testing.T) {
 			NodeCount: len(roles), Init: quire.InitOptions{FaultTolerance: new(1)},
 			ConfigureNode: func(index int, config *node.Config) { config.Role = roles[index] },
 		})
-		client, addresses := cluster.Connect(), cluster.GetAddresses()
+		client, addresses := cluster.Connect(), cluster.GetClientConfig().Endpoints
 		slowAddress := addresses[len(addresses)-1]
 		var replyCount atomic.Int64
 		cluster.Network.SetTap(func(from, to string, _ uint64, _ []byte) {
