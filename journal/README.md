@@ -44,6 +44,7 @@ Figures here are history, taken at the commit that added them. The current ones 
 - [Hot folders: a turn before the first snapshot](hot-folders.md)
 - [Overload and hot folders](overload.md)
 - [One admission mechanism](admission.md)
+- [Busy neighbors](neighbors.md)
 - [Manifests inline or by reference](inline-limits.md)
 
 ## Log and certifier
