@@ -446,3 +446,4 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - [A new blob group on a dead node blocked its removal](bug-new-group-on-a-dead-node.md)
 - [A retirement before its rotation reported success](bug-retire-before-rotation.md)
 - [A change of the voters stayed pending after a staggered host outage](bug-vote-moves-to-stopping-node.md)
+- [Forked processes of a Python client read each other's responses](bug-python-client-after-fork.md)

@@ -1,6 +1,7 @@
 """Reads at one version."""
 
 import hashlib
+import os
 import secrets
 import time
 from collections.abc import Iterator
@@ -41,6 +42,7 @@ class Snapshot:
     def __init__(self, router: Router, version: int = 0) -> None:
         self._router = router
         self._version = version
+        self._creator_pid = os.getpid()
 
     @property
     def version(self) -> int:
@@ -87,6 +89,10 @@ class Snapshot:
         """Transaction overrides this hook."""
 
     def _send_read(self, request: pb.ReadRequest) -> pb.ReadResponse:
+        if not self._version and os.getpid() != self._creator_pid:
+            # Each process would select a different version.
+            message = "the snapshot had no version at the fork; read before the fork, or call get_snapshot after it"
+            raise QuireError("invalid_argument", message)
         request.snapshot = self._version
         response = self._router.send_request(request, pb.ReadResponse)
         self._version = self._version or response.snapshot

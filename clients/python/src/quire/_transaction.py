@@ -1,5 +1,6 @@
 """The read set and the buffered writes of one attempt."""
 
+import os
 from collections.abc import Mapping
 
 from quire._errors import QuireError
@@ -66,8 +67,13 @@ class Transaction(Snapshot):
     def _check_active(self) -> None:
         if self._is_finished:
             raise QuireError("invalid_argument", "the transaction was used after its function had returned")
+        if os.getpid() != self._creator_pid:
+            # The commit of the parent would omit the reads and writes of this process.
+            message = f"the transaction of process {self._creator_pid} was used in forked process {os.getpid()}"
+            raise QuireError("invalid_argument", message)
 
     def _finish_request(self) -> pb.CommitRequest:
+        self._check_active()
         self._is_finished = True
         return pb.CommitRequest(snapshot=self._version, reads=self._reads.values(), writes=self._writes)
 

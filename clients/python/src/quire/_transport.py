@@ -1,5 +1,6 @@
 """Single unary calls of the Connect protocol."""
 
+import os
 import re
 import ssl
 from typing import TypeVar
@@ -27,36 +28,55 @@ class NoReplyError(QuireError):
     """A request that may have reached a node got no valid response."""
 
 
+def create_pool(token: str, ca_certificate: str | None) -> httpx.Client:
+    tls_context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    tls_context.minimum_version = ssl.TLSVersion.TLSv1_3
+    if ca_certificate is not None:
+        try:
+            tls_context.load_verify_locations(cadata=ca_certificate)
+        except (ssl.SSLError, TypeError, ValueError) as error:
+            raise QuireError("invalid_argument", f"ca_certificate is not PEM text: {error}") from error
+    headers = {"Content-Type": CONTENT_TYPE, "Connect-Protocol-Version": "1", "Accept-Encoding": "identity"}
+    if token:
+        headers["Authorization"] = f"Bearer {token}"
+    # Each watch occupies a connection, so a connection limit would block commits.
+    limits = httpx.Limits(max_connections=None, keepalive_expiry=30)
+    return httpx.Client(headers=headers, verify=tls_context, limits=limits, trust_env=False)
+
+
 class Transport:
-    """A connection pool with credentials."""
+    """Credentials, and one connection pool per process."""
 
     def __init__(self, token: str, ca_certificate: str | None) -> None:
-        token = token.strip()
-        if not re.fullmatch(r"[!-~]*", token):
+        self._token = token.strip()
+        if not re.fullmatch(r"[!-~]*", self._token):
             raise QuireError("invalid_argument", "token has a character outside printable ASCII")
-        tls_context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-        tls_context.minimum_version = ssl.TLSVersion.TLSv1_3
-        if ca_certificate is not None:
-            try:
-                tls_context.load_verify_locations(cadata=ca_certificate)
-            except (ssl.SSLError, TypeError, ValueError) as error:
-                raise QuireError("invalid_argument", f"ca_certificate is not PEM text: {error}") from error
+        self._ca_certificate = ca_certificate
         self._scheme = "http" if ca_certificate is None else "https"
-        headers = {"Content-Type": CONTENT_TYPE, "Connect-Protocol-Version": "1", "Accept-Encoding": "identity"}
-        if token:
-            headers["Authorization"] = f"Bearer {token}"
-        # Each watch occupies a connection, so a connection limit would block commits.
-        limits = httpx.Limits(max_connections=None, keepalive_expiry=30)
-        self._http = httpx.Client(headers=headers, verify=tls_context, limits=limits, trust_env=False)
+        # A forked process neither uses nor closes an inherited pool: the parent reads from its sockets, and its locks
+        # may have been held at the fork. The reference prevents finalizers from closing reused file descriptors.
+        self._pools_by_pid = {os.getpid(): create_pool(self._token, ca_certificate)}
+        self._is_closed = False
 
     def close(self) -> None:
-        self._http.close()
+        self._is_closed = True
+        if pool := self._pools_by_pid.get(os.getpid()):
+            pool.close()
+
+    def _get_pool(self) -> httpx.Client:
+        if self._is_closed:
+            raise RuntimeError("the client is closed")
+        pid = os.getpid()
+        if pid not in self._pools_by_pid:
+            # setdefault is atomic. A lock could be inherited in the locked state.
+            self._pools_by_pid.setdefault(pid, create_pool(self._token, self._ca_certificate))
+        return self._pools_by_pid[pid]
 
     def send_request(
         self, address: str, request: Message, response_type: type[Response], timeout: float, lineage: str = ""
     ) -> Response:
         try:
-            response = self._http.post(
+            response = self._get_pool().post(
                 f"{self._scheme}://{address}{PATHS_BY_REQUEST_TYPE[request.DESCRIPTOR.full_name]}",
                 content=request.SerializeToString(),
                 headers={"Quire-Lineage": lineage} if lineage else None,
