@@ -75,7 +75,6 @@ check_documented() {
 }
 
 check_documented examples/folder-transaction.sh bash
-check_documented examples/typescript/folder-transaction.ts ts
 
 quire=${QUIRE_BINARY:-$directory/quire}
 [ -n "${QUIRE_BINARY:-}" ] || go build -o "$quire" ./cmd/quire

@@ -10,7 +10,7 @@ Figures here are history, taken at the commit that added them. The current ones 
 - [Limits that no fix removes](inherent-limits.md)
 - [Mechanisms and constants of release 0.5.0](mechanisms.md)
 - [Which test confirms which promise](test-coverage.md)
-- [Measurements of the S3 gateway and text search before release 0.5.0](interface-measurements.md)
+- [Measurements of the S3 gateway, text search and history](interface-measurements.md)
 - [Baseline](baseline.md)
 - [Roofline of the folder transaction](roofline.md), and [that of the first releases](roofline-first-releases.md)
 - [300 nodes and 60 million objects](fleet.md)

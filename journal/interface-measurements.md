@@ -1,4 +1,6 @@
-# Measurements of the S3 gateway and text search before release 0.5.0
+# Measurements of the S3 gateway, text search and history
+
+The figures of the S3 gateway and of text search precede release 0.5.0.
 
 ## S3 gateway
 
@@ -82,3 +84,19 @@ In one segment of a million documents (`go test ./internal/index/textquery -run 
 | 1,000 scattered documents | 1.2 ms | 0.06 ms | 2.1 ms |
 | 90% of the documents | 23 ms | 1.8 ms | 68 ms |
 | All documents | 22 ms | 0.10 ms | 64 ms |
+
+## History, in release 0.5.0
+
+`NODES=1 OBJECTS=640000 LOAD_FLAGS="--object-size 256" scripts/benchmark-history.sh scale`, one run on three cores of a busy machine, with the files in memory.
+It builds 10.3 million versions from folder transactions, and then times 500 reads of each kind over HTTP.
+
+| Quantity | Target | Result |
+|---|---|---|
+| Resident memory at 2.5, 4.7, 6.8 and 10.3 million versions | Flat | 3.4, 3.3, 3.5 and 2.8 GB, of which history has at most 0.13 |
+| A file's versions, p50 and p99 | 50 ms | 4.3 and 13 ms; the slowest 80 |
+| An old listing of a folder | 50 ms | 3.3 and 8.5 ms; the slowest 19 |
+| A batched revert of 102,000 files | 30 s | 1.7 s |
+| The audit log of 1.5 million writes; a first backup | | 24 s; 248 s |
+| Lag of a following backup | 10 s at 5,000 commits/s | At most 1.7 s at the 2,900/s of this run. At most 1.4 s at 4,940/s, for 20 s with 200,000 objects, encrypted to a local MinIO |
+| History in a node's CPU profile, at 4,000/s with 100,000 objects | | 5.5% with a retention on every tenant; 0.04% without one |
+| Capacity, by `scripts/benchmark-history.sh rates` | Within 15% | Not measured |
