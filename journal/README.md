@@ -15,7 +15,7 @@ Figures here are history, taken at the commit that added them. The current ones 
 - [Roofline of the folder transaction](roofline.md), and [that of the first releases](roofline-first-releases.md)
 - [300 nodes and 60 million objects](fleet.md)
 - [PostgreSQL and etcd as peers](peers.md)
-- [The benchmark's generator](workload.md)
+- [The benchmark's generator](workload.md), and [its distributions and report fields](benchmark-reference.md)
 - [Measuring on separate machines, and where a commit's packets go](measuring-clusters.md)
 
 ## Commit path

@@ -100,3 +100,29 @@ It builds 10.3 million versions from folder transactions, and then times 500 rea
 | Lag of a following backup | 10 s at 5,000 commits/s | At most 1.7 s at the 2,900/s of this run. At most 1.4 s at 4,940/s, for 20 s with 200,000 objects, encrypted to a local MinIO |
 | History in a node's CPU profile, at 4,000/s with 100,000 objects | | 5.5% with a retention on every tenant; 0.04% without one |
 | Capacity, by `scripts/benchmark-history.sh rates` | Within 15% | Not measured |
+
+## The text index, in release 0.5.0
+
+These figures cover the text index library alone, without the cluster. They were taken on a shared, busy 32-core
+AMD EPYC VM with `GOMAXPROCS=2`.
+
+```sh
+cd bench/peers && go run ./bleve -megabytes 60 CORPUS_DIRECTORY
+```
+
+The corpus is a 63 MB sample of Debian's `linux-doc-6.1` and the German, Russian, Japanese and Chinese manual pages.
+Times are CPU time, as the median of three alternating rounds, with the range of the ratio in parentheses. Indexing includes
+synced files and merges. Queries return the top 10 and an exact total. bleve 2.6.3 indexes one field with positions and stores no text.
+
+| | Whole files: Quire | bleve | Ratio | 2 KB pieces: Quire | bleve | Ratio |
+|---|---|---|---|---|---|---|
+| Indexing, µs per 2 KB | 57 | 904 | 15.9 (14.4-17.5) | 59 | 686 | 12.0 (11.0-13.6) |
+| Index, MB | 25 | 116 | 4.7 | 28 | 120 | 4.2 |
+| Word, µs | 162 | 206 | 1.3 (1.1-1.6) | 260 | 555 | 2.1 (1.3-2.4) |
+| `AND`, µs | 173 | 261 | 1.8 (1.3-2.3) | 255 | 431 | 1.6 (1.6-2.3) |
+| `OR`, µs | 314 | 728 | 2.3 (1.4-2.9) | 521 | 1,235 | 2.4 (1.7-3.7) |
+| Phrase, µs | 421 | 7,397 | 17.6 (13.4-21.8) | 481 | 5,347 | 11.1 (8.6-13.8) |
+| Prefix, µs | 259 | 2,022 | 7.5 (7.4-9.2) | 323 | 2,859 | 8.7 (6.9-13.0) |
+
+The machine was a busy 2.8 GHz Xeon VM. Only 27% of the totals are equal, and the tokenizers differ: bleve's does not split at `_`, fold `ß` or normalize.
+The lead in word and `AND` queries shrinks on smaller indexes, where the file reads per segment dominate.

@@ -159,3 +159,76 @@ While a node serves commits, it writes chunks to the device 256 KiB at a time, s
 
 A small commit gets its answer within 4.8 s. Any other fails with `unavailable` unless it is ready for the log within a minute. Background work runs at 8 to 256 MiB/s. Its rate halves every 200 ms while
 commits or syncs take 25% longer than they do without it.
+
+## Admission queues
+
+| Queue | Holds | Capacity |
+|---|---|---|
+| `request_bytes` | Calls, at 16 KiB or more each | A quarter of the memory, from 64 MiB to 4 GiB |
+| `transfer_bytes` | Bodies of `/v1/objects` and `/v1/uploads` | A tenth, within the same bounds: about 20 large downloads per flow and GiB |
+| `search_bytes` | Text queries, at 67 to 256 bytes per object in scope | A quarter; half of that for one query |
+| `turn_call_bytes` | Calls that wait for a [turn](../docs/architecture.md#hot-folders) | An eighth; further ones run without one |
+| `request_slots`, `remote_read_slots`, `turn_slots`, `lease_slots` | Recent reads, commits, turns and lease changes | Fixed; 64 turns for each processor |
+| `commit_operations` | Reads and writes of commits | 131,072 |
+| `large_page_slots`, `codec_slots` | Large listings; large or compressed messages | Half of the processors per flow |
+| `search_workers` | Evaluations | A quarter of the processors per flow, at least 2 |
+
+## Memory budgets
+
+| Use | Bound | Past it |
+|---|---|---|
+| Applying one commit | A quarter of the smallest storage node's memory: 16 MB of keys and descriptors for 512 MiB. For a voter without storage, only keys count | `too_large`, with the node's id |
+| [Index keys](../docs/indexes.md#memory) | Half; a quarter if the heap is full | `index_unavailable` |
+| Conflict history (`quire_certifier_history_bytes`) | A sixth of the smallest voter's, at least 32 MiB | Snapshots get `snapshot_too_old` sooner |
+| Descriptor cache; old versions | A sixteenth each, at most 8 GiB | They go to disk |
+| Writes that wait for a slow disk | A sixteenth | Other nodes take them, and indexing pauses |
+| Messages between nodes | A share for each traffic class | They wait or are refused |
+| Journal replay on a full disk | Half | The node stops until it has more space or memory |
+
+A smaller node that joins later may have to apply larger commits, one at a time. Unless `GOMEMLIMIT` is set, a node collects garbage to keep its heap within nine sixteenths.
+
+## Partitions and generations
+
+The key space is divided into **partitions**. Each has a **builder**, which follows the commits and answers queries, and a **standby** on another host, which copies its files.
+The builder publishes immutable path and text **generations**, each exact at every version from `from` through `through`. Path generations never wait for text.
+
+- A move or copy inside a partition tokenizes nothing, unless it replaces the content type.
+- A body that is not indexed yet delays only the text searches whose scope holds it. Slow bodies queue by top-level prefix, and no prefix takes all workers.
+  Beyond 256 such prefixes in a partition, further ones share queues.
+- An unreadable body is retried until it is readable, overwritten or deleted. Answers for its scope are older or refused meanwhile, never partial.
+- After a `cluster remove --accept-data-loss` that may lose bodies, all indexes are rebuilt. A lost body counts as `damaged` until its key is overwritten,
+  and later pages of an affected search get `snapshot_too_old`. A search whose scope overlaps a lost shard gets `index_unavailable`.
+
+## Splits, merges and moves
+
+A partition splits above `--max-index-partition-objects`, or earlier for balance, and small ones merge. A top-level prefix with up to a quarter of that size is not split for balance.
+The old partition answers until its successors, which have new ids, have caught up. The partitions of a node that has exited or is down go to their standbys, and refuse queries until loaded.
+
+## Index files
+
+`DATA_DIRECTORY/index/dropD-partitionP-lineageL/` holds one generation. After a drop, `index/*.discarded` files shrink gradually.
+
+| File | Content |
+|---|---|
+| `MANIFEST` | Range, version, and each file's size and CRC-32C |
+| `*.bindings` | Keys with their attributes and document ids |
+| `*.content` | Content ids (SHA-256 and charset) with document ids |
+| `*.segment` | Inverted index of some documents |
+
+Any of them may be deleted at any time: the builder replaces missing and damaged files. If it cannot write, it continues in memory,
+and the text generation stops at 288 MiB of unwritten segments.
+
+## Index recovery
+
+Each partition takes the first path that works.
+
+| `last_recovery` | When | Work |
+|---|---|---|
+| `journal` | Its files are intact | Read the change journal from their version |
+| `standby` | They are not, or the builder is new | Copy them from another node first |
+| `comparison` | The journal has a gap or is longer than a scan, or the range has grown | Scan the keys, and tokenize unknown content |
+| `rebuild` | There is no generation | Scan the keys, and tokenize everything |
+
+A scan converges even if it outlasts the journal retention. A restart repeats an unfinished scan, but keeps persisted tokenizing. Both share the node's background rate limit.
+While the cluster is busy, a rebuild indexes up to 1,000 objects a second for each core.
+After about 3.2 billion bodies, a partition rebuilds itself online.

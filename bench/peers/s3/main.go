@@ -1,6 +1,6 @@
 // Command s3 times puts, gets and listings through the AWS SDK, against quire-s3 on three nodes and
 // against MinIO on three drives. It starts both on loopback, alternates between them, checks every
-// answer, and deletes their data. docs/s3.md has the results.
+// answer, and deletes their data. journal/interface-measurements.md has the results.
 //
 //	cd bench/peers && go run ./s3
 package main
