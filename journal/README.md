@@ -447,3 +447,4 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - [A retirement before its rotation reported success](bug-retire-before-rotation.md)
 - [A change of the voters stayed pending after a staggered host outage](bug-vote-moves-to-stopping-node.md)
 - [Forked processes of a Python client read each other's responses](bug-python-client-after-fork.md)
+- [The TypeScript client removed a leading U+FEFF from keys](bug-typescript-client-drops-byte-order-mark.md)

@@ -39,8 +39,8 @@ echo "-- TypeScript"
   npm ci --ignore-scripts
   npm pack --pack-destination "$work_directory"
   npm run lint
-  # The installations get the locked version of the one dependency that has a range.
-  protobuf=@bufbuild/protobuf@$(jq -r .version node_modules/@bufbuild/protobuf/package.json)
+  # The installations get the lowest allowed version of the one dependency that has a range.
+  protobuf=@bufbuild/protobuf@$(jq -r '.dependencies["@bufbuild/protobuf"] | ltrimstr("^")' package.json)
   npm install --prefix "$work_directory/typescript-package" "$protobuf" "$work_directory"/*.tgz
   cp dist/conformance-driver.js "$work_directory/typescript-package/driver.mjs"
 

@@ -46,6 +46,7 @@ func TestConformance(t *testing.T) {
 		{
 			"ReadsAndWrites": testReadsAndWrites, "Refusals": testRefusals, "Conflicts": testConflicts, "OwnWrites": testOwnWrites,
 			"IdempotencyKey": testIdempotencyKey, "LargeBodies": testLargeBodies, "PagedResponses": testPagedResponses, "Search": testSearch,
+			"LeadingByteOrderMark": testLeadingByteOrderMark,
 		},
 		{"Credentials": testCredentials, "LostResponse": testLostResponse, "UnresponsiveNode": testUnresponsiveNode},
 		{"UnknownOutcome": testUnknownOutcome, "ResumedUpload": testResumedUpload},
@@ -73,6 +74,14 @@ func testReadsAndWrites(t *testing.T, s scenario) {
 	if read.ID != "" || read.Version < commit.Version {
 		t.Fatalf("a read after version %d has id %q and version %d", commit.Version, read.ID, read.Version)
 	}
+}
+
+// testLeadingByteOrderMark covers UTF-8 decoders that remove a leading U+FEFF by default.
+func testLeadingByteOrderMark(t *testing.T, s scenario) {
+	s.prefix = "\ufeff" + s.prefix
+	d := connectDriver(t, s.language, s.config)
+	d.runCommand(s.newTransaction("put ~/a 1", "put ~/d/b 2"))
+	requireValues(t, d.runCommand(s.newTransaction("list ~/")), s.expandKeys("~/a", "~/d/")...)
 }
 
 func testRefusals(t *testing.T, s scenario) {
