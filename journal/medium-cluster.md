@@ -39,7 +39,7 @@ With such hops a folder at the workload's cap is near its serial limit, and that
 ## Leases turned congestion into collapse
 
 In congestion, turns expire and transactions abort. Each then took a range lease, which blocked the moves into its folder, whose own turns then expired. About 800 leases a second
-came with up to 24,000 lease calls at the leader. **Why each lease blocks so many records was not found**, and the simulation, which charges no CPU, does not reproduce it.
+came with up to 24,000 lease calls at the leader. The cause was [found later](congestion-collapse.md).
 
 Two guesses failed: six retries in the folder's turn before a lease, and bounding the queue's time under the leader's mutex. Both are kept. The first covered only conflicts that name
 the listed folder. What worked: a fast function whose attempt outlasted its turn retries in the turn, whatever the conflict. Slow functions still take leases, and many of them could probably

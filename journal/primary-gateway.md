@@ -23,7 +23,7 @@ Three machines with 8 cores, 2 million objects, R 1.4 to 2.2 ms, in the order sp
 | 1,200 clients, commits/s | 21,847, 18,294 | 12,908 | 15,001, 13,862 |
 
 So each placement wins in one setting. On separate machines the leader stopped at half of its processors, presumably at the limit of its tunnel, with 135 MB/s. On one
-machine it was still ahead at that utilization. **Utilization alone therefore cannot choose.** The leader is the primary while it uses under 65% of its processors, if it has ever seen
+machine it was still ahead at that utilization. **Utilization alone therefore cannot choose.** The leader is the primary while it uses under 65% of its processors (later 80%), if it has ever seen
 a heartbeat round trip under 0.5 ms, and one under 5 ms in the last second. A saturated link should fail the last test through its standing queue; no fast network between
 machines was available to confirm that. The first version demanded 0.5 ms in every second. Under load the scheduler alone exceeds that, and the choice kept changing.
 
@@ -56,3 +56,19 @@ from 25,228, 29,853 and 32,982 to 27,002, 31,363 and 34,194/s. But in the two qu
 
 **Narrowed afterwards.** At 20,000/s the long spacing gave a p50 of 12.0 to 12.6 ms and a p99 of 28 to 42, above the limit of 25. It now applies only after a batch of under 16. On another
 machine that gave 11.0 to 14.2 and 26 to 40 ms, at 553 to 599 µs instead of 486 to 519. Release 0.4.0 was slower there too (p50 13.5 to 19.6 against 8.4 and 10.6 ms), so the effect is not isolated.
+
+## Shorter waits
+
+Three changes were switched at run time on one idle machine, in three series of 4 s runs. The host starved the first series, in which no variant held 26,000/s. The other two:
+
+| At 26,000/s | Log entries/s | Snapshot ms | p50 ms | p99 ms |
+|---|---|---|---|---|
+| A held record whose predecessor has arrived starts an entry | 502, 552 | 2.0, 1.7 | 15.1, 11.9 | 53, 51 |
+| **It waits up to 1 ms for the next proposal** | 417, 429 | 1.5, 1.5 | 11.1, 10.5 | 30, 44 |
+| **Also, a read round starts once it has 12 callers** | 416, 431 | 1.1, 1.0 | 10.6, 9.7 | 26, 21 |
+| Also, batches 1.2 ms apart; 5 to 11% more CPU, not kept | 602, 569 | 1.0, 1.1 | 9.7, 11.2 | 47, 39 |
+
+With 768 clients, a leader that stayed the primary committed 31,189, 34,225 and 38,562/s, against 28,381, 26,344 and 25,658/s under the limit of 65%. Steal was higher in the latter runs. The limit is now 80%.
+
+**What sets the p99 now.** Halving the disk's bytes left the syncs at about 2 ms. In a quiet run at 28,000/s, over half of the episodes of slow batches coincided with the leader's garbage collection: 30 to 45 ms
+every 5 s, in which it allocated at a third of its usual rate. It allocates about 39 KB per commit, and no call site has over a tenth of that.

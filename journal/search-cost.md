@@ -25,7 +25,7 @@ Each change replaced one phase, so its own gain is that phase's time in one prof
 | The scope is a hash table of 64-id groups, converted to ordinals a group at a time | Scope in segments | 3.1 | 0.9 |
 | Matches are subsets of that table, probed a leaf at a time without branches | Ranking | 15.2 | 6.2 |
 | A view at an inner version copies pages instead of repacking them | Replay | 0.70 | 0.38 |
-| The scope is derived from that of the previous search, by the leaves that differ | Listing documents | 2.5 | 0.3 |
+| The scope is derived from that of the previous search, by the leaves that differ. A prototype that is not in the code, since its fault tests had not run | Listing documents | 2.5 | 0.3 |
 
 Name indexes cost an estimated 60 bytes for each searched key, where signatures cost 8 for every key. Beyond a sixteenth of the memory, names are scanned.
 
