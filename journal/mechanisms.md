@@ -232,3 +232,28 @@ Each partition takes the first path that works.
 A scan converges even if it outlasts the journal retention. A restart repeats an unfinished scan, but keeps persisted tokenizing. Both share the node's background rate limit.
 While the cluster is busy, a rebuild indexes up to 1,000 objects a second for each core.
 After about 3.2 billion bodies, a partition rebuilds itself online.
+
+## Connections
+
+| Limit | Beyond it |
+|---|---|
+| Without a credential: 25% of the open-file limit, or 3% once connections take 70% | The oldest is closed |
+| One token: 8/9 of what others leave of 70% | `overloaded` |
+| All connections: 75%; 80% | New clients get `unavailable`; every new connection is closed |
+| A receiver takes 32 KiB a minute | A slower HTTP response ends |
+| Unread HTTP/2 responses: 1/8 of the memory, or 1/32 without a credential; four times that in a burst | The largest holder is closed |
+| 4,096 calls on one HTTP/2 connection | Use another |
+
+## Causes of a partial text
+
+| Format | Causes of `partial` |
+|---|---|
+| Any | Undecodable bytes or U+FFFD; mixed encodings; an undeclared encoding other than UTF-8, unless the text is spelled like Western European Windows-1252 |
+| Office, OpenDocument, RTF | Any text that is not read: an unknown part or element, an OLE object, a WMF or EMF picture with text, non-English month names, a fraction or scientific format |
+| PDF | A scanned page; a word without Unicode values; text in a stamp, button or signature; Arabic or Hebrew vowel marks; an attachment; an XFA form; damage |
+| HTML | A frame with `srcdoc` |
+| Mail | A damaged or encrypted part; an attachment that is an archive or not `indexed` |
+
+## The scheduler trace
+
+On a Linux machine that has been up for 25 days, a node logs a plain `SCHED` line at its start and every 25 days; see `internal/base/scheduler`.
