@@ -1,6 +1,7 @@
 package changejournal
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"syscall"
@@ -88,7 +89,15 @@ func (j *Journal) RereadSegments(ctx context.Context) {
 	if unreadable == nil || !isNeeded || time.Since(unreadable.readTime) < unreadable.rereadDelay {
 		return
 	}
-	err := j.log.ScanSegment(unreadable.number, func(wal.Position, []byte) error { return ctx.Err() })
+	// EIO may have come from the bundle log.
+	loader := batchLoader{journal: j}
+	err := j.log.ScanSegment(unreadable.number, func(_ wal.Position, record []byte) error {
+		_, body, err := decodeHeader(record)
+		if err == nil {
+			_, err = loader.loadBatches(body)
+		}
+		return cmp.Or(ctx.Err(), err)
+	})
 	unreadable.readTime, unreadable.rereadDelay = time.Now(), min(2*unreadable.rereadDelay, maxSegmentRereadDelay)
 	if err == nil || errors.Is(err, wal.ErrCorrupt) && !errors.Is(err, syscall.EIO) {
 		if err := j.prependOlderSegments(ctx); err != nil && ctx.Err() == nil {

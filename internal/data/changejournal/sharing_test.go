@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -255,6 +257,38 @@ func TestTransientReadErrorsUnpinNothing(t *testing.T) {
 			t.Errorf("replayed %d commits after EIO from %s, expected %d", len(replayed), path, len(f.model.Commits))
 		}
 	}
+}
+
+func TestUnreadablePinnedSegmentIsIndexedOnlyOnceItIsReadable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newSharingFixture(t, 1, 1<<20)
+		f.writeBatches(20)
+		isFailing, otherReadCount := true, 0
+		f.reopenOn(errorfs.Wrap(f.config.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			switch {
+			case operation.Kind != errorfs.OpFileReadAt || !strings.HasSuffix(operation.Path, ".pinned"):
+			case operation.Path != pinnedPath:
+				otherReadCount++
+			case isFailing:
+				return syscall.EIO
+			}
+			return nil
+		})), f.through)
+		otherReadCount = 0
+		for range 10 {
+			time.Sleep(rereadInterval)
+			f.journal.RereadSegments(t.Context())
+		}
+		if otherReadCount > 0 {
+			t.Errorf("RereadSegments read other segments %d times while %s returned EIO, expected 0", otherReadCount, pinnedPath)
+		}
+		isFailing = false
+		time.Sleep(maxSegmentRereadDelay)
+		f.journal.RereadSegments(t.Context())
+		if oldest := f.checkRead(keyspace.FullRange, keyspace.InitialVersion, math.MaxInt); oldest != 0 {
+			t.Errorf("the commits through version %d are unreadable after the last EIO", oldest)
+		}
+	})
 }
 
 func FuzzRestoreBundles(fuzzer *testing.F) {
