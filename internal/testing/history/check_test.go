@@ -29,6 +29,11 @@ func TestDoctoredHistoryFails(t *testing.T) {
 	}{
 		{"two commits have one version", RuleUniqueVersion, "keyed", func(_ *script, o operations) { o["keyed"].Outcome.Version = 5 }},
 		{"a version is skipped", RuleDenseVersions, "move", func(s *script, _ operations) { s.removeOperation("nested") }},
+		{"a version follows an audit record", RuleDenseVersions, "final", func(_ *script, o operations) { o["final"].Snapshot, o["final"].ActionVersions = 8, []uint64{7} }},
+		{"a version precedes an audit record", RuleDenseVersions, "final", func(_ *script, o operations) { o["final"].Snapshot, o["final"].ActionVersions = 8, []uint64{8} }},
+		{"an audit record has the version of a commit", RuleUniqueVersion, "nested", func(_ *script, o operations) {
+			o["final"].ActionVersions = []uint64{o["nested"].Outcome.Version}
+		}},
 		{"a version follows the last commit", RuleDenseVersions, "final", func(_ *script, o operations) { o["final"].Snapshot = 7 }},
 		{"a version precedes a version gap", RuleDenseVersions, "final", func(s *script, o operations) {
 			s.versionGaps, o["final"].Snapshot = []VersionGap{{LastShared: 7, LastAssigned: 7, End: 100}}, 100
@@ -164,6 +169,9 @@ func TestLegalVariationPasses(t *testing.T) {
 		"other clients take versions": func(s *script) { s.header.IsExclusive, s.byName["final"].Snapshot = false, 9 },
 		"the conflicting commit is acknowledged after the abort": func(s *script) {
 			s.byName["move"].End = s.byName["abort"].End + 1
+		},
+		"an audit record takes a version": func(s *script) {
+			s.byName["final"].Snapshot, s.byName["final"].ActionVersions = 7, []uint64{7}
 		},
 		"a concurrent snapshot lacks a commit": func(s *script) {
 			s.byName["snapshot"].Start, s.byName["snapshot"].Snapshot = s.byName["keyed"].Start, 5

@@ -22,6 +22,8 @@ func (c *checker) replayCommits() {
 		version := report.Outcome.Version
 		if version <= previous.Outcome.Version {
 			c.addViolation(RuleUniqueVersion, report, "id %q committed at version %d, but line %d has version %d", report.ID, version, previous.line, previous.Outcome.Version)
+		} else if slices.Contains(c.actionVersions, version) {
+			c.addViolation(RuleUniqueVersion, report, "id %q committed at version %d, which is that of an audit record", report.ID, version)
 		}
 		c.checkGap(report, previous.Outcome.Version, version-1)
 		previous = report
