@@ -30,6 +30,8 @@ versions bounds the transfer at four times the writes. Windows of a fixed width 
 The rule table of the public API decides which methods are recorded, so a new administrative method is covered without a change.
 A record before the call was rejected: a recovery or a revocation would then wait for a cluster that cannot commit. The price is that a
 node that dies between the two loses the record; its caller has then had no answer, unless commits were stalled for over 1 s.
+`TestKnownIssueCrashAfterAdministrativeCallLosesItsRecord` shows that. A record before the call with a bounded wait would only narrow the window, and
+would need a second commit for the result, and a version for each refused call. Only the first option closes it.
 
 Each record takes a version. So nothing is recorded before the first retention, and a cluster that uses no history counts versions as
 before. The history checker showed this at once: it reported three versions without a transaction, one for each drain. It now reads the records' versions.

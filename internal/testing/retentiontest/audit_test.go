@@ -1,6 +1,7 @@
 package retentiontest
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/rpc/api"
+	"github.com/palisade-docs/quire/internal/testing/knownissue"
 )
 
 func (f *fixture) connectWithOptions(options quire.TokenOptions) (client *quire.Client, accessKeyID string) {
@@ -96,5 +98,31 @@ func TestAuditLogHasAdministrativeCallsFromTheFirstRetention(t *testing.T) {
 		f.requireLines(requireValue(f.listActions(admin, quire.ActionFilter{})), retention, creation, retention, purge)
 		f.requireLines(requireValue(f.listActions(admin, quire.ActionFilter{To: middleTime})), retention, creation)
 		f.requireLines(requireValue(f.listActions(admin, quire.ActionFilter{From: middleTime, Principal: "root"})), purge)
+	})
+}
+
+func TestKnownIssueCrashAfterAdministrativeCallLosesItsRecord(t *testing.T) {
+	knownissue.ExpectFailure(t, "the audit log is")
+	runFixture(t, 3, func(f *fixture) {
+		f.setRetention("a/", time.Hour)
+		leader := f.cluster.FindLeader()
+		follower := (leader + 1) % 3
+		caller, observer := f.cluster.Connect(follower), f.cluster.Connect(leader)
+		// The delay separates the commit of the call from that of its record.
+		f.cluster.Network.SetSendDelay(f.cluster.GetAddress(follower), 20*time.Millisecond)
+		ctx, cancel := context.WithTimeout(f.Context(), 5*time.Second)
+		defer cancel()
+		go func() { _, _ = caller.SetRetention(ctx, "b/", time.Hour) }()
+		for len(requireValue(observer.ListRetentions(ctx, ""))) < 2 {
+			time.Sleep(time.Millisecond)
+		}
+		f.cluster.Kill(follower)
+		cancel()
+		f.cluster.Network.SetSendDelay(f.cluster.GetAddress(follower), 0)
+		f.cluster.Restart(follower)
+		f.cluster.WaitUntilHealthy(time.Minute)
+		if lines := requireValue(f.listActions(observer, quire.ActionFilter{})); len(lines) != 2 {
+			f.Errorf("the audit log is %q, expected a record for each of 2 retentions", lines)
+		}
 	})
 }
