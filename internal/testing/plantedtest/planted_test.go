@@ -209,6 +209,7 @@ func (d defect) writeOverlay(t *testing.T) string {
 func TestPlantedDefectsAreCaught(t *testing.T) {
 	for _, d := range defects {
 		t.Run(d.name, func(t *testing.T) {
+			t.Parallel()
 			overlayPath := d.writeOverlay(t)
 			if !*isEnabled {
 				return
