@@ -31,6 +31,11 @@ Figures here are history, taken at the commit that added them. The current ones 
 - [A busy leader sends entries through followers](log-fan-out.md)
 - [Snapshots through the fastest peers](fastest-peers.md)
 - [The new commit path on 59 machines](medium-cluster.md)
+- [Why a hop takes 10 ms, and 59 quiet machines](slow-hops.md)
+- [The new commit path on 300 machines](full-cluster.md)
+- [Why congestion became collapse](congestion-collapse.md)
+- [Homes move off congested nodes](home-penalties.md)
+- Figures of release 0.2.0 on [one machine](figures-0.2.0.md) and on [300](fleet-figures-0.2.0.md)
 - [A spare bundle holder](spare-bundle-holder.md)
 - [Bundles travel with the feed](feed-relay.md)
 - [One pushed stream for each node](feed-stream.md), [slices of bundles](bundle-slices.md), and [their relays on gateways](slice-relays.md)

@@ -18,7 +18,7 @@ Two changes followed, not measured alone: builders fetch many bodies in one call
 
 ## Throughput
 
-[The results page](../docs/fleet-performance.md) has the set-up, the load and the last figures.
+[The results page](fleet-figures-0.2.0.md) has the set-up, the load and the last figures.
 
 | Step | Offered/s | Committed/s | p50 ms | p99 ms | Failed |
 |---|---|---|---|---|---|

@@ -7,7 +7,7 @@ hottest folders get 10 transactions/s and as many inbound moves. On 300 machines
 2.7 s and transactions timed out ([fleet.md](fleet.md)). The first turns ([overload.md](overload.md)) began after three
 aborts and held back only the writers of the same gateway. On one machine 2 to 5% of the attempts aborted, so p99 was a
 second attempt, and the folder of `quire-bench run --scenario hot-folder` reached 67% of its serial limit, against a
-[target](../docs/performance.md#scenarios) of 70%.
+[target](figures-0.2.0.md#scenarios) of 70%.
 
 ## Options
 

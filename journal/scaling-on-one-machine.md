@@ -36,7 +36,7 @@ three more goroutines, and the feed and the tail marker changed too. The causes 
 
 ## With stripes, slices and tenants in one partition
 
-At commit daf1d197 no run failed, and the [figures](../docs/performance.md#one-machine) grow 1.29 to 1.33 times in messages and 1.35 to 1.39 times in CPU. Followers of a large cluster now get
+At commit daf1d197 no run failed, and the figures grow 1.29 to 1.33 times in messages and 1.35 to 1.39 times in CPU. Followers of a large cluster now get
 about every second heartbeat; that was not measured alone. What still grows is registrations, which share a call only while homes are few, and feed frames. One client's p50 is back at 2.5 ms.
 
 ## The floor of this design

@@ -1,6 +1,6 @@
 # Performance on 300 machines
 
-These figures were taken shortly before release 0.2.0. The current read and commit path has run on [up to 59 nodes](performance.md).
+These figures were taken shortly before release 0.2.0. [Later runs](full-cluster.md) used another commit path.
 
 With 60 million objects and all indexes, 300 nodes commit 25,000 to 34,000 folder transactions/s in short runs, and the
 `peak` mix at 15,000/s. **They do not sustain `peak` at 25,000/s**, and the p99 target of 25 ms is missed at every rate.
@@ -11,7 +11,7 @@ Nothing was lost through a cut-off zone and a power loss on every node.
 Separate virtual machines in three zones, f = 2, TLS: 5 voters and 34 gateways with 8 cores, 261 storage nodes with
 2 cores, and 20 load generators with 8. Notes have 256 bytes. A round trip takes at least 2 ms, through tunnels that use
 the machines' own cores and saturate near 45,000 packets/s. Up to two storage nodes were down during the runs, and others
-had stalling disks. Each figure is one run. [The journal](../journal/fleet.md) has their order.
+had stalling disks. Each figure is one run. [The journal](fleet.md) has their order.
 
 ```sh
 quire-bench load --objects 60000000 --object-size 256 --concurrency 20 --part I/20
@@ -30,11 +30,11 @@ quire-chaos record --prefix history/ --duration 125s --think-time 30ms          
 | No tenant stalls over 1 s when one node fails | Not shown | The leader's loss left no second without commits, but hot tenants had timeouts even without a failure |
 | Index lag p99 ≤ 1 s, search p99 ≤ 50 ms, under 0.1% refused | Missed | At `peak` 15,000/s, lag p99 was 5.6 s and 5% of the searches were refused, by builders whose workers were busy |
 | Rebuild in 15 minutes, commit p99 ≤ 1.5x | Time met, p99 missed | At 25,000/s, 459 of 461 partitions were rebuilt in 42 s. The per-second p99 rose from about 0.13 s to as much as 7.8 s for 25 s |
-| Storage node under 2 GiB, voter under 4 GiB, flat for an hour | Met under traffic for 25 minutes; missed during the load | At most 1.8 and 3.4 GiB in the samples. During the load, storage nodes reached 2.1 GiB, and one with a stalled disk ran out of its 8 GiB. Its memory has [new bounds](../journal/disk-faults.md), untested at this size |
+| Storage node under 2 GiB, voter under 4 GiB, flat for an hour | Met under traffic for 25 minutes; missed during the load | At most 1.8 and 3.4 GiB in the samples. During the load, storage nodes reached 2.1 GiB, and one with a stalled disk ran out of its 8 GiB. Its memory has [new bounds](disk-faults.md), untested at this size |
 
 ## Throughput and latency
 
-![Latency against rate](images/fleet-latency.svg)
+![Latency against rate](../docs/images/fleet-latency.svg)
 
 | Mix | Offered/s | Committed/s | p50 ms | p99 ms | Failed |
 |---|---|---|---|---|---|
@@ -53,11 +53,11 @@ put and 6.7 s to get and hash. The load took 111 s, and the indexes were complet
 gateways used 45 cores and the storage nodes 70.
 
 Runs vary widely. In some 30-second intervals about a sixth of the transactions time out, and the intervals match the
-redrawing of the hot tenants. [Saturated replicas](../journal/hot-replicas.md) cause the same on 59 nodes.
+redrawing of the hot tenants. [Saturated replicas](hot-replicas.md) cause the same on 59 nodes.
 
 ## Failures
 
-![Failure timeline](images/fleet-failures.svg)
+![Failure timeline](../docs/images/fleet-failures.svg)
 
 | Event at 15,000/s | Effect |
 |---|---|
