@@ -69,8 +69,26 @@ Three further alternating runs on the three nodes, with the final build. The thi
 | Large commits that missed their deadline of 10 s, of about 20 | 0 / 0 / 0 | 12 / 0 / 13 |
 | p99 during `index drop` at 1,800/s, relative to the seconds before | 1.0 / 0.4 / 2.0 | 1.0 / 0.9 / 0.3 |
 
-So large bodies miss the aim of 1.5 times, and now pay heavily on small, noisy nodes. Next: a higher floor for bulk work on a node with idle processors,
-no hedges of delayed parts, and smaller steps than a part of 4 MiB.
+So large bodies miss the aim of 1.5 times, and paid heavily on small, noisy nodes.
+
+## A floor for transfers
+
+Parts of 4 MiB slow a light load by more than the allowed factor, so their limit fell toward its floor, 4 MB/s on two processors, though the node had capacity.
+Parts and body reads now have their own share. Its floor is a fraction of the idle processors: all of them, less four times the protected work.
+Large and recursive commits keep the low floor, since their ordered apply cannot use idle processors. In the model, the p99 of a part fell from 5 s to under 0.3 s.
+
+Three nodes as above, with 20,000 notes and `large-bodies` at 200/s. Three runs of 10 s with about 26 large commits, then one of 25 s with about 41.
+Only the first two rows alternated, and the machine's load varied, so the p99s are rough.
+
+| Fraction | Large commits that timed out | Their p50, s | The others' p99, ms |
+|---|---|---|---|
+| 0, as before | 0 / 5 / 0; 9 | 4.1 / 5.6 / 4.9; 5.3 | 185 / 114 / 66; 59 |
+| 1 | 0 / 0 / 0 | 0.7 / 1.1 / 0.8 | 255 / 246 / 282, as without the scheduler |
+| **0.5, chosen** | 0 / 0 / 0; 0 | 1.2 / 0.8 / 1.5; 0.9 | 67 / 64 / 104; 87 |
+
+Beside `downloads` at 1,800/s, two alternating runs were inconclusive: p99 186 / 38 ms with this floor, and 20 / 84 without.
+The floor ignores disks, links and other programs on the same cores. An upload above it, about 30 MB/s for each idle processor, can still be delayed.
+Not tried: no hedges of delayed parts, and smaller parts.
 
 ## Index work
 

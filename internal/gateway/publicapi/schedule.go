@@ -78,8 +78,10 @@ func classifyRequest(principalName string, message any, requestBytes int) admiss
 		request.IsContinuation = request.HasTurn || message.GuardGroup != 0 || message.WriteGroup != nil
 	case *quirev1.ReadBodyRequest:
 		if key = message.Key; message.Length == 0 || message.Length > maxSmallCallBytes {
-			request.Class, request.IsCostlyToRepeat = admission.ClassBulk, message.Offset > 0
+			request.Class, request.IsTransfer, request.IsCostlyToRepeat = admission.ClassBulk, true, message.Offset > 0
 		}
+	case *quirev1.UploadPartRequest:
+		request.IsTransfer = requestBytes > maxSmallCallBytes
 	case *quirev1.SearchRequest:
 		key = cmp.Or(message.Scope, message.GetPrefix(), message.GetPath())
 	case *quirev1.TakeTurnRequest:

@@ -1,6 +1,7 @@
 package publicapi
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/palisade-docs/quire/internal/rpc/admission"
@@ -24,6 +25,23 @@ func TestClassifyRequest(t *testing.T) {
 	} {
 		if request := classifyRequest("", test.message, test.message.SizeVT()); request.Class != test.class || request.IsContinuation != test.isContinuation {
 			t.Errorf("%s is classified as %+v, expected class %d and IsContinuation %t", name, request, test.class, test.isContinuation)
+		}
+	}
+}
+
+func TestOnlyLargePartsAndBodyReadsAreTransfers(t *testing.T) {
+	for name, test := range map[string]struct {
+		message    sizedMessage
+		isTransfer bool
+	}{
+		"large part":   {&quirev1.UploadPartRequest{Data: make([]byte, maxSmallCallBytes)}, true},
+		"small part":   {&quirev1.UploadPartRequest{Data: make([]byte, 1)}, false},
+		"whole body":   {&quirev1.ReadBodyRequest{}, true},
+		"small range":  {&quirev1.ReadBodyRequest{Length: 1}, false},
+		"large commit": {&quirev1.CommitRequest{Writes: slices.Repeat([]*quirev1.Write{{}}, maxSmallCallBytes)}, false},
+	} {
+		if request := classifyRequest("", test.message, test.message.SizeVT()); request.IsTransfer != test.isTransfer {
+			t.Errorf("%s has IsTransfer %t, expected %t", name, request.IsTransfer, test.isTransfer)
 		}
 	}
 }

@@ -47,6 +47,9 @@ type Request struct {
 	IsContinuation bool
 	// IsCostlyToRepeat admits the request after the longest delay, instead of refusing it.
 	IsCostlyToRepeat bool
+	// IsTransfer marks a ClassBulk request that only moves body bytes. Unlike the ordered apply of a
+	// large commit, that work can run on idle processors.
+	IsTransfer bool
 }
 
 // Scheduler divides the work that a node's requests cause, on all nodes and of every resource, between
@@ -106,7 +109,7 @@ func (s *Scheduler) StartRequest(ctx context.Context, request Request) (Grant, e
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.finishPeriodsIfDue(now)
-	b := s.findOrAddBucket(shareKey{principal: request.Flow.principal, isBulk: request.Class == ClassBulk})
+	b := s.findOrAddBucket(shareKey{principal: request.Flow.principal, isBulk: request.Class == ClassBulk, isTransfer: request.IsTransfer})
 	if b.computeDelay(now, request) > 0 || b.waiterCount > 0 && !request.IsContinuation {
 		if err := s.waitForBalance(ctx, b, request); err != nil {
 			return Grant{}, err

@@ -142,6 +142,7 @@ func TestFloodTakesOnlySpareCapacity(t *testing.T) {
 		"continuations":                {request: Request{Flow: NewFlow("greedy", ""), IsContinuation: true}, maxFactor: 6},
 		"bulk work of the same caller": {request: Request{Flow: NewFlow("application", ""), Class: ClassBulk}, maxFactor: 2},
 		"bulk work that came first":    {request: Request{Flow: NewFlow("greedy", ""), Class: ClassBulk}, isFloodFirst: true, maxFactor: 6},
+		"transfers":                    {request: Request{Flow: NewFlow("greedy", ""), Class: ClassBulk, IsTransfer: true}, maxFactor: 2},
 	} {
 		testModelNode(t, func(_ *testing.T, n *modelNode) {
 			starts := []func(){func() { n.startOpenLoop("application", 100, 0.7, true) }, func() { n.startFlood(test.request, 100) }}
@@ -216,5 +217,40 @@ func TestOnlyRepeatableRequestsAreRefused(t *testing.T) {
 				t.Errorf("with IsCostlyToRepeat %t, %d requests were refused", isCostlyToRepeat, flood.refusalCount)
 			}
 		})
+	}
+}
+
+func TestTransferThatFitsIdleProcessorsKeepsItsRate(t *testing.T) {
+	// A part has the cost of 4 MiB, and the parts use 30% of the processor.
+	const partCost, partInterval = 60 * time.Millisecond, 200 * time.Millisecond
+	testModelNode(t, func(t *testing.T, n *modelNode) {
+		n.startOpenLoop("application", 100, 0.07, true)
+		n.measureLoads(5 * time.Second)
+		request := Request{Flow: NewFlow("application", ""), Class: ClassBulk, MinCost: partCost, IsCostlyToRepeat: true, IsTransfer: true}
+		n.tasks.Go(func() {
+			for ; n.ctx.Err() == nil; time.Sleep(partInterval) {
+				n.tasks.Go(func() { n.serveRequest("transfer", request, partCost) })
+			}
+		})
+		if p99 := n.measureLoads(20 * time.Second)["transfer"].getP99(); p99 > 5*partCost {
+			t.Errorf("the p99 of the parts is %v, expected at most %v", p99, 5*partCost)
+		}
+	})
+}
+
+func TestOnlyTransfersDivideIdleProcessors(t *testing.T) {
+	table := shareTable{processorCount: 16, shares: map[shareKey]*share{}}
+	for principal := range uint64(5) {
+		table.addShare(&share{shareKey: shareKey{principal: principal, isBulk: true, isTransfer: principal > 0}, usage: periodUsage{isDelayed: true}})
+	}
+	table.finishPeriod(schedulerPeriod.Seconds())
+	for key, s := range table.shares {
+		expectedFloor := 0.5
+		if key.isTransfer {
+			expectedFloor = 2
+		}
+		if floor := table.computeFloor(s, table.sumOthers(s)); floor != expectedFloor {
+			t.Errorf("the floor of %+v is %g, expected %g", key, floor, expectedFloor)
+		}
 	}
 }

@@ -16,6 +16,10 @@ const (
 	// A limit is at least the others' rate divided by floorRateDivisor, and the processors divided by floorProcessorDivisor.
 	floorRateDivisor      = 8
 	floorProcessorDivisor = 64
+	// The processors beyond reservedRateFactor times the protected rate count as idle. That allows for costs of twice their
+	// estimates, at a utilization of 50%. The floors of the delayed transfer shares add up to idleTransferFraction of them.
+	reservedRateFactor   = 4
+	idleTransferFraction = 0.5
 	// The others' latency may grow by baseSlowdown, or in proportion to the node's work. Bulk work
 	// lengthens the tail more, so it counts divided by bulkCreditDivisor, and up to maxBulkSlowdown.
 	baseSlowdown      = 1.2
@@ -78,8 +82,8 @@ type share struct {
 }
 
 type shareKey struct {
-	principal uint64
-	isBulk    bool
+	principal          uint64
+	isBulk, isTransfer bool
 }
 
 func (s *share) isProtected() bool { return !s.isBulk && s.delayedCountdown == 0 }
@@ -96,10 +100,11 @@ func (l *protectedLoad) addShare(s *share, weight float64) {
 
 // shareTable sets the limits of the shares. It has no clock and no lock.
 type shareTable struct {
-	processorCount  int
-	shares          map[shareKey]*share
-	protected       protectedLoad
-	slowPeriodCount int
+	processorCount       int
+	shares               map[shareKey]*share
+	protected            protectedLoad
+	slowPeriodCount      int
+	delayedTransferCount int
 }
 
 func (t *shareTable) addShare(added *share) {
@@ -129,6 +134,10 @@ func (t *shareTable) computeFloor(s *share, others protectedLoad) float64 {
 	if s.isBulk {
 		floor *= 2
 	}
+	if s.isTransfer {
+		idleProcessors := float64(t.processorCount) - reservedRateFactor*t.protected.rate
+		floor = max(floor, idleTransferFraction*idleProcessors/float64(max(t.delayedTransferCount, 1)))
+	}
 	return max(floor, others.localRate/floorRateDivisor)
 }
 
@@ -138,15 +147,19 @@ func updateMean(mean *float64, sample float64) { *mean += (sample - *mean) / mea
 func (t *shareTable) finishPeriod(seconds float64) {
 	delayedRate, isAboveFloor := 0.0, false
 	var protected protectedLoad
+	delayedTransferCount := 0
 	for _, s := range t.shares {
 		if s.updateMeans(seconds); s.isProtected() {
 			protected.addShare(s, 1)
 		} else if s.delayedCountdown > 0 {
 			delayedRate += min(s.limit, s.getRecentRate())
 			isAboveFloor = isAboveFloor || s.limit > baseSlowdown*t.computeFloor(s, t.protected)
+			if s.isTransfer {
+				delayedTransferCount++
+			}
 		}
 	}
-	t.protected = protected
+	t.protected, t.delayedTransferCount = protected, delayedTransferCount
 	slowdown := t.measureSlowdown(delayedRate > 0, isAboveFloor)
 	for _, s := range t.shares {
 		t.adjustLimit(s, slowdown, delayedRate)
