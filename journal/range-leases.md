@@ -73,3 +73,9 @@ Outside `ordering`, the code is 940 lines shorter. The queue, its driver and the
 - A commit without an id that takes over 1 s, by any cause, still gets 503 if its key was written meanwhile. With round trips of 104 ms, contended ones were granted after up to 0.94 s.
 - A waiter whose caller has vanished is still granted, and blocks its keys until its term ends.
 - Each event walks the queue, which is therefore bounded at about 4,000 leases.
+
+## A canceled commit kept its lease
+
+`TestCommitsResumeWithMinorityKilled` sometimes saw no commit for 1.3 to 1.7 s. In one history, a recursive delete had been canceled after 1 ms just before; the other had a canceled commit too.
+The gateway kept such a lease for a resend, and a release could also overtake its request. Now the gateway releases it, and the leader ends a lease whose first call is canceled.
+`TestCanceledRecursiveWriteLeavesNoLease` showed a delay of 1.6 s before. The fault test failed too rarely to confirm that this was its only cause.

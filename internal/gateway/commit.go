@@ -33,7 +33,7 @@ func (g *Gateway) Commit(ctx context.Context, request *quirev1.CommitRequest) (*
 	}
 	response, err := g.decideRequest(ctx, request, attempt)
 	g.endOwnTurn(attempt)
-	g.endRangeLease(attempt, request, response, err)
+	g.endRangeLease(ctx, attempt, request, response, err)
 	if err == nil {
 		response.IsNodeSlow, response.PrimaryNodeId = g.isMarkedSlow(), g.config.View.GetState().PrimaryID
 	}

@@ -43,14 +43,15 @@ func (g *Gateway) holdRangeLease(attempt *commitAttempt, ticket turn.Ticket) {
 	})
 }
 
-// endRangeLease releases the lease of attempt, unless a resend of request will use it.
-func (g *Gateway) endRangeLease(attempt *commitAttempt, request *quirev1.CommitRequest, response *quirev1.CommitResponse, err error) {
+// endRangeLease releases the lease of attempt, unless a resend of request will use it. A caller that has canceled ctx sends none.
+func (g *Gateway) endRangeLease(ctx context.Context, attempt *commitAttempt, request *quirev1.CommitRequest, response *quirev1.CommitResponse, err error) {
 	if attempt.lease.ticket == 0 {
 		return
 	}
 	attempt.lease.renewals.Stop()
 	isResent := err == nil && response.Outcome == nil || errcode.Has(err, errcode.Overloaded) || errcode.Has(err, errcode.Unavailable) && request.Id != ""
-	if !isResent {
+	// A caller that waits in the queue also cancels the slower of two hedged calls.
+	if !isResent || ctx.Err() != nil && request.TurnHoldMs == 0 {
 		g.config.Sequencer.ReleaseLease(uint64(attempt.lease.ticket))
 	}
 }

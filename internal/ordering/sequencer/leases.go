@@ -52,7 +52,16 @@ func (s *Server) serveLeaseRequest(ctx context.Context, request *sequencerpb.Lea
 	if !s.log.IsLeader() {
 		return nil, errcode.New(errcode.NotLeader, "this voter is not the leader")
 	}
-	id, wait := rangelease.ID(request.Id), s.leases.addRequest(request)
+	id := rangelease.ID(request.Id)
+	if !request.IsRenewal && !s.leases.hasLease(id) {
+		// The release of a canceled request may have overtaken it.
+		defer func() {
+			if ctx.Err() != nil {
+				s.leases.endLease(id)
+			}
+		}()
+	}
+	wait := s.leases.addRequest(request)
 	response := &sequencerpb.LeaseResponse{IsRefused: wait == nil}
 	needsSnapshot := !request.IsRenewal && rangelease.Kind(request.Kind) != rangelease.KindRecord
 	if needsSnapshot {

@@ -91,6 +91,12 @@ func (t *leaseTable) addRequest(message *sequencerpb.LeaseRequest) *leaseWait {
 	return wait
 }
 
+func (t *leaseTable) hasLease(id rangelease.ID) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.waits[id] != nil
+}
+
 func (t *leaseTable) renewLease(id rangelease.ID) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
