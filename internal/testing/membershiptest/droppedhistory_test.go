@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/node"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
@@ -202,6 +203,10 @@ func TestTokenRevocationSurvivesARecoveryThatDropsIt(t *testing.T) {
 	t.Run("without a leader", func(t *testing.T) { runRecoveryAfterRevocation(t, 0, false) })
 }
 
+// sleepPastTick keeps an idle leader's tick entry from falling between a disk image and an immediate power loss.
+// A follower would then have applied an entry that the image lacks, and need a leader to rejoin.
+func sleepPastTick() { time.Sleep(lifetime.GetTimeUntilTick(time.Second) + 20*time.Millisecond) }
+
 // Without crashDelay, the follower has the revocation only in its log.
 func runRecoveryAfterRevocation(t *testing.T, crashDelay time.Duration, hasLeader bool) {
 	runCluster(t, testcluster.Options{NodeCount: 3}, func(t *testing.T, f *fixture) {
@@ -217,6 +222,7 @@ func runRecoveryAfterRevocation(t *testing.T, crashDelay time.Duration, hasLeade
 		time.Sleep(3 * time.Second)
 		f.CutPower(lagging)
 		time.Sleep(3 * time.Second)
+		sleepPastTick()
 		image := f.CopyDisk(leader)
 		f.requireNoError(f.Connect(leader).RevokeToken(t.Context(), revoked.AccessKeyID))
 		time.Sleep(crashDelay)
@@ -276,6 +282,7 @@ func runRecoveryAfterUnappliedCommit(t *testing.T, hasLeader bool) {
 		time.Sleep(3 * time.Second)
 		f.CutPower(lagging)
 		time.Sleep(3 * time.Second)
+		sleepPastTick()
 		image, secondImage, laggingImage := f.CopyDisk(leader), f.CopyDisk(leader), f.CopyDisk(lagging)
 		f.requireNoError(f.putObject(f.Connect(leader)))
 		f.CutPower(indexes...)
