@@ -453,3 +453,4 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - [A change of the voters stayed pending after a staggered host outage](bug-vote-moves-to-stopping-node.md)
 - [Forked processes of a Python client read each other's responses](bug-python-client-after-fork.md)
 - [The TypeScript client removed a leading U+FEFF from keys](bug-typescript-client-drops-byte-order-mark.md)
+- [A stalled S3 copy of a version got 400](bug-stalled-copy-of-a-version.md)

@@ -67,7 +67,7 @@ func (r *request) commitWithFallback(function, fallback transactionFunc) (commit
 		ungroupedCtx, cancel = context.WithTimeout(r.ctx, transactionTimeout)
 		defer cancel()
 	}
-	for {
+	for hasAdvanced := false; ; {
 		result, err := r.client.Transact(ctx, func(tx *quire.Tx) error {
 			if err := function(ctx, tx); err != nil || r.guard == nil {
 				return err
@@ -80,9 +80,10 @@ func (r *request) commitWithFallback(function, fallback transactionFunc) (commit
 			continue
 		}
 		if errors.Is(err, errStalled) {
-			result, err = r.commitAtKnownVersion(ctx, function)
+			result, err = r.commitAtKnownVersion(ctx, function, hasAdvanced)
 		}
 		if errors.Is(err, errStalled) && r.advanceKnownVersion(ctx) {
+			hasAdvanced = true
 			continue
 		}
 		if err == nil {
@@ -147,7 +148,8 @@ func (r *request) checkAttempt(ctx context.Context, tx *quire.Tx) error {
 }
 
 // commitAtKnownVersion makes one attempt, which aborts if its keys were written since the request stalled.
-func (r *request) commitAtKnownVersion(ctx context.Context, function transactionFunc) (quire.Result, error) {
+// Without hasAdvanced the known version may precede the request, so a refusal at that snapshot is no answer to it.
+func (r *request) commitAtKnownVersion(ctx context.Context, function transactionFunc, hasAdvanced bool) (quire.Result, error) {
 	tx := r.client.Begin(quire.AtSnapshot(r.guard.GetKnownVersion()))
 	defer tx.Rollback()
 	if function(ctx, tx) != nil {
@@ -155,10 +157,18 @@ func (r *request) commitAtKnownVersion(ctx context.Context, function transaction
 	}
 	result, err := tx.Commit(ctx)
 	// Without writes nothing has validated the reads.
-	if err == nil && result.ID == "" || errors.Is(err, quire.ErrAborted) || errors.Is(err, quire.ErrSnapshotTooOld) {
+	if err == nil && result.ID == "" || errors.Is(err, quire.ErrAborted) || errors.Is(err, quire.ErrSnapshotTooOld) || !hasAdvanced && mayDependOnSnapshot(err) {
 		return quire.Result{}, errStalled
 	}
 	return result, err
+}
+
+// mayDependOnSnapshot reports whether err is a refusal that a commit of the same writes may not get at a later snapshot.
+func mayDependOnSnapshot(err error) bool {
+	cause, isClientError := errors.AsType[*quire.Error](err)
+	return isClientError && slices.Contains([]quire.Code{
+		quire.CodeInvalidArgument, quire.CodeNotFound, quire.CodeAlreadyExists, quire.CodePreconditionFailed, quire.CodePermissionDenied, quire.CodeTooLarge, quire.CodeQuotaExceeded,
+	}, cause.Code)
 }
 
 // advanceKnownVersion reports whether the change journal shows no write of r.writtenKeys after the known version,

@@ -302,3 +302,33 @@ func commitKeyDeletion(t *testing.T, client *quire.Client, key string) quire.Ver
 	}
 	return result.Version
 }
+
+func TestStalledCopyOfAVersionAboveTheKnownVersionIsNotInvalid(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, client := t.Context(), testcluster.Start(t, testcluster.Options{NodeCount: 1}).Connect()
+		for _, test := range []struct {
+			isOvertaken   bool
+			versionOffset quire.Version
+			expected      error
+		}{{false, 0, nil}, {true, 0, errStalled}, {false, 1 << 20, quire.ErrInvalidArgument}} {
+			r := &request{ctx: ctx, server: &Server{callers: &callerCache{root: client}}, client: client, writtenKeys: []string{"acme/key"}}
+			r.guard = latewrite.NewGuard(nil, time.Second, time.Now(), commitKeyDeletion(t, client, "acme/key"))
+			source, err := client.Put(ctx, "acme/source", nil)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if time.Sleep(2 * time.Second); test.isOvertaken {
+				commitKeyDeletion(t, client, "acme/key")
+			}
+			if err := r.runTransaction(func(_ context.Context, tx *quire.Tx) error {
+				// As in a busy cluster, the known version never reaches the snapshot of an attempt.
+				commitKeyDeletion(t, client, "acme/unrelated")
+				tx.DependOnDestination("acme/key")
+				tx.CopyVersion("acme/source", source.Version+test.versionOffset, "acme/key", quire.Overwrite())
+				return nil
+			}); !errors.Is(err, test.expected) {
+				t.Errorf("%+v: the copy returned %v", test, err)
+			}
+		}
+	})
+}
