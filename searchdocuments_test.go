@@ -114,13 +114,16 @@ func TestEncodedTextIsFoundOrPartial(t *testing.T) {
 			{`{"city": "in\nZ\u00fcrich"}`, quire.TextIndexed},
 			{"[" + streamedPrefix + `"Z\u00fcrich"]`, quire.TextIndexed},
 			{streamedPrefix + `Z&#252;rich`, quire.TextIndexed},
-			{"city;Z\xfcrich\r\n", quire.TextIndexed},
-			{streamedPrefix + "Z\xfcrich", quire.TextIndexed},
-			{"<html>Z\xfcrich", quire.TextIndexed},
+			{"city;Z\xfcrich\r\n", quire.TextPartial},
+			{streamedPrefix + "Z\xfcrich", quire.TextPartial},
+			{"<html><meta charset=windows-1252>Z\xfcrich", quire.TextIndexed},
+			{"<html>Z\xfcrich<!-- unclosed", quire.TextPartial},
+			{"<html>Z\xfcrich<a href=", quire.TextPartial},
+			{"<html>Z\xfcrich", quire.TextPartial},
 			{"Zurich \xe4\xee\xe3\xee\xe2\xee\xf0", quire.TextPartial},              // Windows-1251
 			{streamedPrefix + "Zurich \x93\x8c\x8b\x9e\x81\x42", quire.TextPartial}, // Shift JIS
 			{"BEGIN:VCALENDAR\r\nSUMMARY:" + streamedPrefix + "Z\xc3\r\n \xbcrich", quire.TextIndexed},
-			{"BEGIN:VCARD\r\nFN;CHARSET=ISO-8859-1;QUOTED-PRINTABLE:Z=FCrich", quire.TextIndexed},
+			{"BEGIN:VCARD\r\nFN;CHARSET=ISO-8859-1;QUOTED-PRINTABLE:Z=FCrich", quire.TextPartial},
 			{"BEGIN:VCARD\r\nFN;CHARSET=ISO-8859-2;QUOTED-PRINTABLE:Z=FCrich", quire.TextPartial},
 			{"Zurich Kova\xe8", quire.TextPartial},         // Windows-1250
 			{"Zurich \x1b$BEl5~\x1b(B", quire.TextPartial}, // ISO-2022-JP

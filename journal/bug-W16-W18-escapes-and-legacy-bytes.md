@@ -24,7 +24,7 @@ and the byte FC of a CSV file split `Zürich` in two.
 `ß“` and `é »` are valid UTF-8 by accident, so they are read as Windows-1252 if all earlier non-ASCII bytes were.
 
 Every decoder signals a failure with U+FFFD, and the segment writer marks any document with that character `partial`, whatever its format.
-The fallback signals one for an undefined byte, for a mixture of both encodings, and for four non-ASCII letters in a row, as in Cyrillic, Greek or CJK text.
+The fallback always signals one, since its code page is a guess.
 
 ## Further cases
 
@@ -35,15 +35,15 @@ A second model-made test found six more `indexed` files without a hit.
 | A word across a folded iCalendar line; a quoted-printable vCard | `contentLineDecoder`, in place and before the charset, since a fold may split a character |
 | `&amp;uuml;` in a feed; `\xC3\xBC` in a log | The second reading decodes them, and also `\303\274`, `%C3%BC` and `=C3=BC` |
 | ISO-2022-JP, which is valid ASCII | Its escape sequence makes the file `partial` |
-| Mac Roman; also short Windows-1250 and Windows-1254 text | `spellingCheck` makes the file `partial` |
+| Mac Roman; also short Windows-1250 and Windows-1254 text | The file is `partial`; see below |
 
 | Option for other Latin code pages | Result |
 |---|---|
-| Every file with a legacy byte is `partial` | Rejected: exact, but it flags each Western CSV export |
+| Every file with a legacy byte is `partial` | Chosen, after a first rejection. It is exact, but also flags each Western CSV export without a `charset`, whose words are all found |
 | Index a reading for each code page | Rejected: up to seven readings, and `è` would match `c` |
-| Flag characters that are rare or misplaced in Western text | Chosen. It changes only the status |
+| Flag characters that are rare or misplaced in Western text | Built and removed |
 
-The check errs both ways. Icelandic, and French with `è` but no `à`, are needlessly `partial`. The Mac Roman `María` has the bytes of the Windows-1252 `Mar’a`,
-and is `indexed` if the file has no other accent: the README lists that.
+The spelling check erred both ways. Icelandic, and French with `è` but no `à`, were needlessly `partial`. The Mac Roman `María` has the bytes of the Windows-1252 `Mar’a`,
+and was `indexed` without a hit if the file had no other accent.
 
-**Tests.** `TestPlainTextIsDecoded`, `FuzzStreamedPlainTextEqualsBufferedText`, `TestOnlyWindows1252CountsAsDecodedWithoutACharset` and `TestEncodedTextIsFoundOrPartial`.
+**Tests.** `TestPlainTextIsDecoded`, `FuzzStreamedPlainTextEqualsBufferedText`, `TestOnlyUTF8CountsAsDecodedWithoutACharset` and `TestEncodedTextIsFoundOrPartial`.

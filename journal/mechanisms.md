@@ -248,7 +248,7 @@ After about 3.2 billion bodies, a partition rebuilds itself online.
 
 | Format | Causes of `partial` |
 |---|---|
-| Any | Undecodable bytes or U+FFFD; mixed encodings; an undeclared encoding other than UTF-8, unless the text is spelled like Western European Windows-1252 |
+| Any | Undecodable bytes or U+FFFD; mixed encodings; an undeclared encoding other than UTF-8 |
 | Office, OpenDocument, RTF | Any text that is not read: an unknown part or element, an OLE object, a WMF or EMF picture with text, non-English month names, a fraction or scientific format |
 | PDF | A scanned page; a word without Unicode values; text in a stamp, button or signature; Arabic or Hebrew vowel marks; an attachment; an XFA form; damage |
 | HTML | A frame with `srcdoc` |

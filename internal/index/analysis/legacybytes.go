@@ -12,11 +12,10 @@ import (
 // closingPunctuation holds the Windows-1252 quotation marks, the ellipsis and the non-breaking space.
 var closingPunctuation = []byte("\x85\x91\x92\x93\x94\xa0\xab\xbb")
 
-// legacyByteDecoder copies valid UTF-8 and decodes every other byte as Windows-1252. It appends U+FFFD if
-// the input may be neither of the two encodings throughout; see Batch.HasUndecodedText.
+// legacyByteDecoder copies valid UTF-8 and decodes every other byte as Windows-1252. After such a byte it appends
+// U+FFFD to the text, because the author may have used another code page; see Batch.HasUndecodedText.
 type legacyByteDecoder struct {
 	hasLegacyByte, hasMultibyteRune bool
-	spelling                        spellingCheck
 }
 
 func (d *legacyByteDecoder) Reset() { *d = legacyByteDecoder{} }
@@ -28,7 +27,6 @@ func (d *legacyByteDecoder) Transform(output, input []byte, isAtEOF bool) (outpu
 		}
 		if value := input[inputCount]; value < utf8.RuneSelf {
 			output[outputCount] = value
-			d.spelling.addASCII(value)
 			outputCount, inputCount = outputCount+1, inputCount+1
 			continue
 		}
@@ -38,7 +36,7 @@ func (d *legacyByteDecoder) Transform(output, input []byte, isAtEOF bool) (outpu
 		character, byteCount := d.decodeRune(input[inputCount:])
 		outputCount, inputCount = outputCount+utf8.EncodeRune(output[outputCount:], character), inputCount+byteCount
 	}
-	if isAtEOF && d.hasLegacyByte && (d.hasMultibyteRune || !d.spelling.isWestern()) {
+	if isAtEOF && d.hasLegacyByte {
 		if len(output)-outputCount < utf8.UTFMax {
 			return outputCount, inputCount, transform.ErrShortDst
 		}
@@ -54,9 +52,8 @@ func (d *legacyByteDecoder) decodeRune(input []byte) (character rune, byteCount 
 		d.hasMultibyteRune = true
 		return character, byteCount
 	}
-	character, d.hasLegacyByte = charmap.Windows1252.DecodeByte(input[0]), true
-	d.spelling.addNonASCII(character)
-	return character, 1
+	d.hasLegacyByte = true
+	return charmap.Windows1252.DecodeByte(input[0]), 1
 }
 
 // isLegacyWordEnd reports whether a valid UTF-8 sequence is also a Windows-1252 letter before punctuation, as in "ß“".

@@ -117,9 +117,18 @@ func (e *extractor) writeVisibleText(tokenizer *html.Tokenizer, allowsCDATA bool
 				e.writeBreak()
 			}
 		default:
+			e.writeDecoderMark(tokenizer.Raw())
 		}
 	}
+	e.writeDecoderMark(tokenizer.Raw())
 	return isHidden, hasAmbiguousSection
+}
+
+// writeDecoderMark keeps the final U+FFFD of analysis.NewDecodingReader, if an unclosed tag or comment has it in its source.
+func (e *extractor) writeDecoderMark(source []byte) {
+	if mark := []byte("\ufffd"); bytes.HasSuffix(source, mark) {
+		e.writeBytes(mark)
+	}
 }
 
 // findMetaCharset returns the charset that a meta element declares, or "". The function for this in

@@ -3,6 +3,7 @@ package textquery
 import (
 	"io"
 	"math/bits"
+	"strings"
 	"unicode"
 	"unicode/utf8"
 
@@ -127,10 +128,12 @@ func renderSnippet(batch *analysis.Batch, spans []span) Snippet {
 		anchor = spans[0].start
 	}
 	start, end := findExcerpt(batch, anchor)
+	// The decoder appends U+FFFD to a text whose code page it has guessed.
+	excerpt := strings.TrimSuffix(string(batch.Text[start:end]), "\ufffd")
 	var text []byte
 	var highlights [][2]int
 	isSpacePending, highlightEnd := false, -1
-	for index, character := range string(batch.Text[start:end]) {
+	for index, character := range excerpt {
 		if unicode.IsSpace(character) || unicode.IsControl(character) {
 			isSpacePending = len(text) > 0
 			continue

@@ -28,7 +28,8 @@ func markSnippet(t *testing.T, snippet Snippet) string {
 func TestBuildSnippet(t *testing.T) {
 	filler := strings.Repeat("0123456789abcdef0123456789abcdef0123456789 ", 10)
 	for _, test := range []struct{ query, body, expected string }{
-		{"strasse NOT die", "\n Die\x00\r\nStraße.\ufffd", "Die [Straße].\ufffd"},
+		{"strasse NOT die", "\n Die\x00\r\nStraße\ufffd.", "Die [Straße]\ufffd."},
+		{"zurich", "in Z\xfcrich\r\n", "in [Zürich]"},
 		{`"a b" "b c" d*`, "a\n b c, delta a", "[a b c], [delta] a"},
 		{"東 京", "この東京都", "この[東京]都"},
 		{"b", "\xff\xfea\x00 \x00B\x00", "a [B]"},
