@@ -160,12 +160,8 @@ func (c *Client) openSession(context.Context) (*session, error) {
 
 // resolveVersions implements freshness.SendFunc.
 func (c *Client) resolveVersions(ctx context.Context, request *quirev1.ResolveVersionsRequest) (response *quirev1.ResolveVersionsResponse, _ *routing.Gateway, err error) {
-	options := routing.Options{Gateway: c.router.PickSnapshotGateway()}
-	first := options.Gateway
-	first.SnapshotLatency.MeasureCall(func() bool {
-		response, err = sendRequest(ctx, c, &options, api.ResolveVersions.Call, request)
-		return err == nil && options.Gateway == first
-	})
+	options := routing.Options{Gateway: c.router.PickSnapshotGateway(), Kind: routing.KindSnapshot}
+	response, err = sendRequest(ctx, c, &options, api.ResolveVersions.Call, request)
 	if err == nil {
 		c.router.SetHomePenalties(response.HomePenalties)
 	}

@@ -76,7 +76,7 @@ func (t *Tx) prepareRequest(ctx context.Context) error {
 		return err
 	}
 	t.session.turn.addSealedSources(request.Writes)
-	t.session.gateway = t.session.client.router.PickTransactionGateway(t.session.gateway)
+	t.session.gateway = t.session.client.router.PickTransactionGateway(t.session.gateway, routing.KindCommit)
 	if request.WriteGroup = api.GetWriteGroup(ctx, request.Snapshot); request.WriteGroup != nil {
 		t.session.gateway = t.session.client.router.PickGroupGateway(t.session.gateway, request.WriteGroup.Id)
 	} else if !request.DependsOnWrites {
@@ -132,6 +132,8 @@ func (t *Tx) sendRequest(ctx context.Context) error {
 		options.HedgeDelay, method = routing.BulkHedgeDelay, api.CommitBulk
 	case slices.ContainsFunc(t.writes, func(next write) bool { return next.isRecursive }):
 		options.HedgeDelay = routing.BulkHedgeDelay
+	default:
+		options.Kind = routing.KindCommit
 	}
 	requestTime := time.Now()
 	response, err := sendRequest(ctx, t.session.client, &options, method.Call, t.request)

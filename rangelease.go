@@ -67,7 +67,7 @@ func (t *transaction) takeLease(ctx context.Context) bool {
 // waitForLease repeats request until its turn has begun, and also returns the gateway that answered.
 func (c *Client) waitForLease(ctx context.Context, gateway *routing.Gateway, request *quirev1.TakeTurnRequest) (*quirev1.TakeTurnResponse, *routing.Gateway, error) {
 	request.TurnId = rand.Uint32() | 1
-	options := routing.Options{Gateway: c.router.PickCommitGateway(gateway), ServerWait: turn.MaxPollWait, HedgeDelay: routing.TransferHedgeDelay}
+	options := routing.Options{Gateway: c.router.PickCommitGateway(gateway, routing.KindCommit), ServerWait: turn.MaxPollWait, HedgeDelay: routing.TransferHedgeDelay}
 	for {
 		if response, err := sendRequest(ctx, c, &options, api.TakeTurn.Call, request); !response.GetIsPending() {
 			return response, options.Gateway, err

@@ -45,11 +45,11 @@ func (s *session) sendRead(ctx context.Context, request *quirev1.ReadRequest) (*
 	request.Snapshot, request.IgnoresRestore = s.version, s.client.ignoresRestores.Load()
 	request.ReadOnly = s.reads == nil
 	if s.reads != nil {
-		s.gateway = s.client.router.PickTransactionGateway(s.gateway)
+		s.gateway = s.client.router.PickTransactionGateway(s.gateway, routing.KindRead)
 	} else if s.gateway == nil {
 		s.gateway = s.client.router.PickReadGateway(keyspace.GetFolder(api.GetFirstKey(request)))
 	}
-	options, requestTime := routing.Options{Gateway: s.gateway}, time.Now()
+	options, requestTime := routing.Options{Gateway: s.gateway, Kind: routing.KindRead}, time.Now()
 	response, err := s.sendReadInTurn(ctx, &options, request)
 	if err != nil {
 		return nil, s.noteReadError(err)

@@ -50,7 +50,7 @@ func (s *session) sendReadInTurn(ctx context.Context, options *routing.Options, 
 	if deadline, isSet := ctx.Deadline(); isSet {
 		request.TimeoutMs = uint32(min(max(time.Until(deadline).Milliseconds(), 1), math.MaxUint32))
 	}
-	options.Gateway, options.IsForHome = s.client.router.PickHome(request.Lists[0].Prefix), true
+	options.Gateway, options.IsForHome, options.Kind = s.client.router.PickHome(request.Lists[0].Prefix), true, routing.KindUnmeasured
 	readAtHome := s.pollHome
 	if options.Gateway.IsOtherMember() {
 		readAtHome = s.readBesideSnapshot

@@ -32,6 +32,7 @@ Figures here are history, taken at the commit that added them. The current ones 
 - [Snapshots through the fastest peers](fastest-peers.md)
 - [The new commit path on 59 machines](medium-cluster.md)
 - [Why a hop takes 10 ms, and 59 quiet machines](slow-hops.md)
+- [Calls leave a gateway that is slow but answers](slow-gateways.md)
 - [The new commit path on 300 machines](full-cluster.md)
 - [Why congestion became collapse](congestion-collapse.md)
 - [Homes move off congested nodes](home-penalties.md)

@@ -14,7 +14,6 @@ import (
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
-	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
 const (
@@ -48,6 +47,8 @@ const (
 type Options struct {
 	// Gateway receives the first attempt if it is usable. Call sets it to the one that answered.
 	Gateway *Gateway
+	// Kind selects the latency estimate of the first gateway that the call updates.
+	Kind CallKind
 	// HedgeDelay is the wait for the first hedge. 0 means defaultHedgeDelay. It grows while all nodes are slow.
 	HedgeDelay time.Duration
 	// ServerWait is how long the request lets the gateway wait. It counts toward neither the timeout
@@ -150,7 +151,7 @@ func Call[Request, Response any](ctx context.Context, router *Router, options *O
 	c.timer = time.AfterFunc(min(c.getCheckInterval(now), router.timeout), c.checkProgress)
 	c.mutex.Unlock()
 
-	c.runAttempts(first)
+	c.measureAttempts(first, options.Kind)
 
 	c.mutex.Lock()
 	c.cancel()
@@ -345,8 +346,7 @@ func (c *call[Request, Response]) endAttempt(target *Gateway, response *Response
 	code := errcode.From(err).Code
 	isGatewayOverloaded := code == errcode.Overloaded && !errcode.From(err).IsLasting
 	if isGatewayOverloaded {
-		read, _ := any(c.request).(*quirev1.ReadRequest)
-		target.recordOverload(read.GetReadOnly())
+		target.overloadTime.Store(new(time.Now()))
 	}
 	isUnknown := hasUnknownEffect(err)
 	c.options.HasUnknownEffect = c.options.HasUnknownEffect || isUnknown

@@ -60,9 +60,6 @@ const (
 
 // Gateway is one address that serves the public API.
 type Gateway struct {
-	// SnapshotLatency is for the callers of PickSnapshotGateway to measure.
-	SnapshotLatency pacing.Latency
-
 	address        string
 	peer           *transport.Peer
 	discoveredRank atomic.Int32
@@ -77,24 +74,15 @@ type Gateway struct {
 	budget       retryBudget
 	// overloadTime is the time of the last overloaded reply, or nil.
 	overloadTime atomic.Pointer[time.Time]
-	// readOverloadTime is that of a read-only read. A refused search or commit says nothing about the gateway's reads.
-	readOverloadTime atomic.Pointer[time.Time]
+	latencies    [callKindCount]pacing.Latency
 	// lostTrialTime is when a trial at another gateway last overtook a transfer, or nil.
 	lostTrialTime atomic.Pointer[time.Time]
 	// isAdvertised is set if the address is known to be that of one member.
 	isAdvertised atomic.Bool
 }
 
-func (g *Gateway) recordOverload(isRead bool) {
-	now := new(time.Now())
-	if g.overloadTime.Store(now); isRead {
-		g.readOverloadTime.Store(now)
-	}
-}
-
-func (g *Gateway) hasRecentOverload() bool { return isRecentOverload(g.overloadTime.Load()) }
-
-func isRecentOverload(overloadTime *time.Time) bool {
+func (g *Gateway) hasRecentOverload() bool {
+	overloadTime := g.overloadTime.Load()
 	return overloadTime != nil && time.Since(*overloadTime) < overloadDuration
 }
 

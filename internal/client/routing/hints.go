@@ -37,9 +37,9 @@ func (r *Router) getPrimary() *Gateway {
 }
 
 // PickTransactionGateway is PickCommitGateway for the calls of a transaction, which prefer the primary.
-func (r *Router) PickTransactionGateway(current *Gateway) *Gateway {
+func (r *Router) PickTransactionGateway(current *Gateway, kind CallKind) *Gateway {
 	if primary := r.getPrimary(); primary != nil {
 		return primary
 	}
-	return r.PickCommitGateway(current)
+	return r.PickCommitGateway(current, kind)
 }

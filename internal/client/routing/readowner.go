@@ -22,27 +22,27 @@ type readCounter struct {
 	folderCounts [readWindowLength]atomic.Int32
 }
 
-// countRead returns the reads of folder in the current window, including this one.
-func (c *readCounter) countRead(folder string) int {
+// countRead returns the reads of the folder with folderHash in the current window, including this one.
+func (c *readCounter) countRead(folderHash uint64) int {
 	if c.totalCount.Add(1)%readWindowLength == 0 {
 		for index := range c.folderCounts {
 			c.folderCounts[index].Store(0)
 		}
 	}
-	return int(c.folderCounts[xxhash.Sum64String(folder)%readWindowLength].Add(1))
+	return int(c.folderCounts[folderHash%readWindowLength].Add(1))
 }
 
 // PickReadGateway returns the gateway for a read of folder outside a transaction, or nil. Where gateways read from
 // other nodes, that is the folder's owner, so that their caches hold different results. The excess of a hot
 // folder, and all reads of a small cluster, rotate over the gateways. See journal/read-owners.md.
 func (r *Router) PickReadGateway(folder string) *Gateway {
-	list := r.list.Load()
-	if list.hasRemoteReads && folder != "" && r.reads.countRead(folder)*len(list.preferred)*hotFolderDivisor <= readWindowLength {
-		if owner := r.findReadOwner(folder); owner != nil && !isRecentOverload(owner.readOverloadTime.Load()) {
-			return owner
+	list, folderHash := r.list.Load(), xxhash.Sum64String(folder)
+	if list.hasRemoteReads && folder != "" && r.reads.countRead(folderHash)*len(list.preferred)*hotFolderDivisor <= readWindowLength {
+		if owner := r.findReadOwner(folder); owner != nil {
+			return r.bypassSlowGateway(owner, KindRead, folderHash)
 		}
 	}
-	return r.PickCommitGateway(nil)
+	return r.PickCommitGateway(nil, KindRead)
 }
 
 // findReadOwner returns the owner of folder's home, or else findOwner. Only a client with many reads fetches

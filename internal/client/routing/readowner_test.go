@@ -16,9 +16,9 @@ import (
 )
 
 // refuseFirstAttempt runs a call whose first attempt, at target, gets overloaded.
-func refuseFirstAttempt[Request any](t *testing.T, router *Router, target *Gateway, request *Request) {
+func refuseFirstAttempt[Request any](t *testing.T, router *Router, target *Gateway, kind CallKind, request *Request) {
 	var attemptCount atomic.Int32
-	if _, err := Call(t.Context(), router, &Options{Gateway: target}, func(context.Context, *transport.Peer, *Request) (*struct{}, error) {
+	if _, err := Call(t.Context(), router, &Options{Gateway: target, Kind: kind}, func(context.Context, *transport.Peer, *Request) (*struct{}, error) {
 		if attemptCount.Add(1) == 1 {
 			return nil, errcode.New(errcode.Overloaded, "the queue is full")
 		}
@@ -40,15 +40,13 @@ func TestOnlyRefusedReadsMoveAFolderFromItsOwner(t *testing.T) {
 		}
 		router.setEndpoints(endpoints)
 		owner := router.PickReadGateway("folder/")
-		isRotating := func() bool {
-			first := router.PickReadGateway("folder/")
-			time.Sleep(readSliceDuration)
-			return first != owner || router.PickReadGateway("folder/") != owner
+		for _, gateway := range router.list.Load().preferred {
+			gateway.latencies[KindRead].MeasureCall(func() bool { return lifetime.Sleep(t.Context(), time.Microsecond) })
 		}
-		if refuseFirstAttempt(t, router, owner, &quirev1.SearchRequest{}); isRotating() {
-			t.Error("the reads rotate after a refused search")
+		if refuseFirstAttempt(t, router, owner, KindUnmeasured, &quirev1.SearchRequest{}); router.PickReadGateway("folder/") != owner {
+			t.Error("the reads left the owner after a refused search")
 		}
-		if refuseFirstAttempt(t, router, owner, &quirev1.ReadRequest{ReadOnly: true}); !isRotating() {
+		if refuseFirstAttempt(t, router, owner, KindRead, &quirev1.ReadRequest{}); router.PickReadGateway("folder/") == owner {
 			t.Error("the reads stay at the owner after a refused read")
 		}
 	})

@@ -102,8 +102,8 @@ func (r *Router) IsClosed() bool { return r.tasks.GetContext().Err() != nil }
 
 // PickCommitGateway returns current if that is a commit gateway. Otherwise the calls that begin within
 // one readSliceDuration get the same one, where they share packets, a read round and a batch. The slices
-// rotate over the commit gateways.
-func (r *Router) PickCommitGateway(current *Gateway) *Gateway {
+// rotate over the commit gateways that are not slow for kind.
+func (r *Router) PickCommitGateway(current *Gateway, kind CallKind) *Gateway {
 	if current != nil && current.discoveredRank.Load() == rankCommitGateway {
 		return current
 	}
@@ -111,18 +111,19 @@ func (r *Router) PickCommitGateway(current *Gateway) *Gateway {
 	if len(preferred) == 0 {
 		return r.pickFirst(nil)
 	}
-	return preferred[uint64(time.Since(r.readSliceOrigin)/readSliceDuration)%uint64(len(preferred))]
+	sliceNumber, gatewayCount := uint64(time.Since(r.readSliceOrigin)/readSliceDuration), uint64(len(preferred))
+	return r.bypassSlowGateway(preferred[sliceNumber%gatewayCount], kind, sliceNumber/gatewayCount)
 }
 
 // PickSnapshotGateway is PickTransactionGateway, unless a random other commit gateway is clearly faster. It is never nil.
 // Comparing only two keeps all clients from choosing the same one.
 func (r *Router) PickSnapshotGateway() *Gateway {
-	first, preferred := r.pickFirst(r.PickTransactionGateway(nil)), r.list.Load().preferred
+	first, preferred := r.pickFirst(r.PickTransactionGateway(nil, KindSnapshot)), r.list.Load().preferred
 	if len(preferred) == 0 || first == r.getPrimary() {
 		return first
 	}
 	second, now := preferred[rand.IntN(len(preferred))], time.Now()
-	if second.IsUsable() && 5*second.SnapshotLatency.GetEstimate(now) < 4*first.SnapshotLatency.GetEstimate(now) {
+	if second.IsUsable() && 5*second.latencies[KindSnapshot].GetEstimate(now) < 4*first.latencies[KindSnapshot].GetEstimate(now) {
 		return second
 	}
 	return first
