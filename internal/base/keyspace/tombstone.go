@@ -31,11 +31,6 @@ func FormatPrefixTombstone(prefix string) string {
 	return PrefixTombstonePrefix + strings.ToValidUTF8(prefix[:min(len(prefix), MaxKeyBytes-len(PrefixTombstonePrefix))], "")
 }
 
-// FormatFolderTombstone returns the tombstone of the folder of key, or of the deepest ancestor that fits MaxKeyBytes.
-func FormatFolderTombstone(key string) string {
-	return FolderTombstonePrefix + GetFolder(key[:min(len(key), MaxKeyBytes-len(FolderTombstonePrefix))])
-}
-
 // TruncateTombstoneScope returns the longest part of prefix whose folder tombstone fits MaxKeyBytes.
 func TruncateTombstoneScope(prefix string) string {
 	return strings.ToValidUTF8(prefix[:min(len(prefix), MaxKeyBytes-len(FolderTombstonePrefix))], "")
