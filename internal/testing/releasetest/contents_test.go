@@ -1,0 +1,149 @@
+package releasetest
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/palisade-docs/quire"
+)
+
+const (
+	// loadPrefix has the keys that are written while the earlier release stops.
+	loadPrefix    = "load/"
+	searchWord    = "budget"
+	idempotentKey = "acme/idempotent"
+	chosenRequest = `{"id": "chosen", "writes": [{"op": "move", "from": "acme/draft", "to": "acme/final"},
+		{"op": "copy", "from": "tree/large", "to": "zoë/large copy"}, {"op": "delete", "key": "tree/00/", "recursive": true}]}`
+)
+
+// attributes maps each key to the JSON fields of its ObjectInfo.
+type attributes map[string]map[string]any
+
+// contents is what an earlier release acknowledged.
+type contents struct {
+	release                               string
+	bodies, loadBodies                    map[string][]byte
+	attributes                            attributes
+	storeToken, tenantToken, revokedToken quire.Token
+	// chosenVersion is the version of chosenRequest, and idempotentOutput the output of idempotentwrite.
+	chosenVersion    quire.Version
+	idempotentOutput string
+	s3               s3Contents
+}
+
+func generateBody(seed byte, size int) []byte {
+	body := make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{seed}).Read(body)
+	return body
+}
+
+// generateTree returns empty, inline, single-chunk and multi-chunk bodies under "tree/".
+func generateTree() map[string][]byte {
+	bodies := map[string][]byte{"tree/empty": {}, "tree/large": generateBody(3, 9<<20)}
+	for index := range 1500 {
+		key := fmt.Sprintf("tree/%02d/%s %d", index%20, strings.Repeat("résumé ", index%20), index)
+		switch index % 3 {
+		case 0:
+			bodies[key] = fmt.Appendf(nil, "%s %d", searchWord, index)
+		case 1:
+			bodies[key] = []byte(strings.Repeat(fmt.Sprintf("word%d ", index), index/3) + searchWord)
+		default:
+			bodies[key] = generateBody(byte(index), index*index/100)
+		}
+	}
+	return bodies
+}
+
+func listAttributes(c *cluster, index int) attributes {
+	all := attributes{}
+	for start := ""; ; {
+		encoded, err := c.sendHTTP(index, http.MethodPost, "/quire.v1.StoreService/Read", fmt.Sprintf(`{"lists": [{"recursive": true, "limit": 10000, "start": %q}]}`, start))
+		requireNoError(c.t, err)
+		page := decodeJSON[struct {
+			Lists []struct {
+				Entries   []map[string]any
+				NextStart string `json:"next_start"`
+			}
+		}](c.t, encoded).Lists[0]
+		for _, entry := range page.Entries {
+			all[entry["key"].(string)] = entry
+		}
+		if start = page.NextStart; start == "" {
+			return all
+		}
+	}
+}
+
+// writeContents initializes c, fills it, and leaves an updated backup in the subdirectory "backup".
+func writeContents(c *cluster) *contents {
+	c.startNodes()
+	c.runCLI("cluster", "init", "--timeout", "1m", "--max-shard-bytes", "65536", "--max-index-partition-objects", "500", "--read-window", "10m")
+	c.waitUntilBalanced(1)
+	createToken := func(arguments ...string) quire.Token {
+		return decodeJSON[quire.Token](c.t, c.runCLI(append([]string{"token", "create", "--json"}, arguments...)...))
+	}
+	written := &contents{
+		release: c.release, bodies: generateTree(),
+		storeToken: createToken(), tenantToken: createToken("--prefix", "acme/"), revokedToken: createToken("--read-only"),
+	}
+	for key, body := range written.bodies {
+		c.writeFile(key, body)
+	}
+	c.runCLI("import", "tree", "tree/")
+	c.writeFile("draft", []byte("first draft"))
+	c.runCLI("put", "acme/draft", "draft", "--metadata", "owner=Zoë", "--content-type", "text/markdown")
+	c.runCLI("backup", "backup")
+	c.writeFile("request.json", []byte(chosenRequest))
+	written.chosenVersion = decodeJSON[quire.Result](c.t, c.runCLI("txn", "request.json", "--json")).Version
+	maps.DeleteFunc(written.bodies, func(key string, _ []byte) bool { return strings.HasPrefix(key, "tree/00/") })
+	written.idempotentOutput = string(c.runProgram(c.release, "idempotentwrite", written.tenantToken.Secret, idempotentKey))
+	maps.Copy(written.bodies, map[string][]byte{"acme/final": c.readFile("draft"), "zoë/large copy": written.bodies["tree/large"], idempotentKey: []byte("line\n")})
+	written.s3 = writeS3Contents(c, written.storeToken)
+	c.t.Logf("release %s has %d shards", c.release, c.waitUntilBalanced(4).ShardCount)
+	c.runCLI("token", "revoke", written.revokedToken.AccessKeyID)
+	c.runCLI("backup", "backup", "--replace")
+	written.attributes = listAttributes(c, 0)
+	return written
+}
+
+// stopUnderLoad stops all nodes with signal while each receives puts, and returns the acknowledged bodies.
+func stopUnderLoad(c *cluster, signal syscall.Signal) map[string][]byte {
+	var mutex sync.Mutex
+	var writers sync.WaitGroup
+	var isStopped atomic.Bool
+	bodies := map[string][]byte{}
+	for index := range c.roles {
+		writers.Go(func() {
+			for sequence := 0; !isStopped.Load(); sequence++ {
+				key := fmt.Sprintf("%s%d/%d", loadPrefix, index, sequence)
+				body := strings.Repeat(key+" ", 1+sequence%2*500)
+				if _, err := c.sendHTTP(index, http.MethodPut, "/v1/objects/"+key, body); err != nil {
+					time.Sleep(100 * time.Millisecond)
+					continue
+				}
+				mutex.Lock()
+				bodies[key] = []byte(body)
+				mutex.Unlock()
+			}
+		})
+	}
+	defer writers.Wait()
+	defer isStopped.Store(true)
+	waitUntilNoError(c.t, func() error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if len(bodies) < 50 {
+			return fmt.Errorf("only %d puts have committed", len(bodies))
+		}
+		return nil
+	})
+	c.stopNodes(signal)
+	return bodies
+}
