@@ -176,3 +176,10 @@ func newUnknownEffectError(effect string, cause error) error {
 	failure.Code, failure.Message = CodeOutcomeUnknown, effect+": "+failure.Message
 	return failure
 }
+
+// ConfirmTokens states that ListTokens returns no token whose revocation a forced recovery has dropped. The tokens that
+// precede a recovery fail with ErrUnavailable until this call, or until every member has rejoined.
+func (c *Client) ConfirmTokens(ctx context.Context) error {
+	_, err := invokeChange(ctx, c, api.ConfirmTokens.Call, &quirev1.ConfirmTokensRequest{})
+	return err
+}

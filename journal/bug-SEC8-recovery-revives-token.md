@@ -15,8 +15,22 @@ A token of an earlier release has none, and counts if its principal is among the
 | Only the list of former principals | Rejected. It would also revoke a replacement that was created after the recovery |
 | Read only the stored and the applied map | Built. It passed in the simulation and failed on real processes: a leader that was killed right after its reply had the revocation only in its log. The node now also reads the last map there |
 
-A revocation that got `outcome_unknown` can therefore take effect when its node returns. Until a node that knows of it starts, a revoked token works, since no reachable disk says otherwise. The command now says so.
+A revocation that got `outcome_unknown` can therefore take effect when its node returns.
+
+## Until that node starts
+
+No reachable disk tells a revoked token from a valid one. That was first taken for an inherent limit, but the cluster can refuse both.
+The recovery's version gap lists the members, and each older token gets `unavailable` while that list is not empty. The leader removes a member
+whose heartbeat shows that it has committed its revocations. `quire token confirm` empties the list. New tokens and root work throughout.
+
+| Option | Result |
+|---|---|
+| Always wait for the operator | Rejected on paper. If all members return, a revocation is lost only with more than f old or damaged disks, as without a recovery |
+| End the wait when the member is removed | Rejected on paper. An empty disk at its address removes it, without any check of the tokens |
+| Answer `unauthenticated` | Rejected on paper. Clients treat that as final, and most suspended tokens are valid |
+
+The cost is that tenants stay down after a recovery with a dead member, until one more command. A suspended token can still scrape `/metrics`, as during an outage.
 
 ## Evidence
 
-`TestTokenRevocationSurvivesARecoveryThatDropsIt` and `TestListRevokedTokens`. In a model-made script with three processes, the token got 200 from each node before the fix, and gets 401.
+`TestTokenRevocationSurvivesARecoveryThatDropsIt`, `TestRecoverySuspendsTokensUntilEveryMemberHasRejoined`, `TestRecoveryWithALostMemberSuspendsTokensUntilTheyAreConfirmed` and `TestListRevokedTokens`. In a model-made script with three processes, the token got 200 from each node before the fix, and gets 401.

@@ -22,6 +22,5 @@ Each has two runs with the same disks and messages, of which one must be served.
 | [f+1 empty disks and old images](lost-voters.md) after a power loss | f empty disks, and a commit that was never sent. Waiting in both leaves a cluster down inside the fault model |
 | [Later voters that were named as stopped](bug-L22-recovery-beside-later-voters.md) | Those voters are destroyed; for them, the others are |
 | [An image from before a one-node cluster grew](bug-L24-image-from-before-growth.md) | A restart of a cluster that never grew |
-| [A dropped revocation](bug-SEC8-recovery-revives-token.md), until a node that saw it starts | A token that was never revoked |
 | [A gRPC reply above 4 MiB to a call without a size](bug-H11-large-watch-events-and-grpc-replies.md#calls-without-a-size) | A client with a higher limit, which takes a shorter reply for the whole |
 | [A lost tail marker](bug-L20-damaged-tail-marker.md) on one of three voters that all restart | That voter has also lost its last batch, and the batch's other holder runs on an old image. That exceeds f, so this wait is a choice, like the one for an empty disk |

@@ -82,13 +82,17 @@ func Start(config Config) *Controller {
 	retireKeysMethod.Handle(config.Server, c.retireKeys)
 	setRestoreFenceMethod.Handle(config.Server, c.setRestoreFence)
 	describeVoterMethod.Handle(config.Server, c.describeVoter)
-	tokenregistry.Leader{ReadTable: c.readTokens, ApplyChange: c.changeTokens, GetWatermarks: config.Machine.GetWatermarks}.Serve(config.Server)
+	tokenregistry.Leader{ReadTable: c.readTokens, ApplyChange: c.changeTokens, GetWatermarks: config.Machine.GetWatermarks, GetSuspensionEnd: c.getSuspensionEnd}.Serve(config.Server)
+	confirmTokensMethod.Handle(config.Server, c.confirmTokens)
 	findMajorityMethod.Handle(config.Server, c.findMajority)
 	c.tasks.Start(c.serveMarkRequests)
 	c.tasks.Start(c.runHandovers)
 	c.tasks.StartPeriodic(heartbeat.ProbeInterval, config.Heartbeats.ProbeMembers)
 	c.tasks.Start(c.runPasses)
-	c.tasks.StartPeriodic(confirmationInterval, c.confirmRetainedCommits)
+	c.tasks.StartPeriodic(confirmationInterval, func(ctx context.Context) {
+		c.removeSettledMembers(ctx)
+		c.confirmRetainedCommits(ctx)
+	})
 	return c
 }
 

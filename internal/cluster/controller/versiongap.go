@@ -78,6 +78,7 @@ func (c *Controller) recordRecoveryGaps(ctx context.Context) error {
 			if gap.Id != initialGapID {
 				gap.TermEnds, gap.NextNodeId = topology.ListTermEnds(input.Watermarks), input.Map.NextNodeId
 				gap.HasUnconfirmedCommits = input.Watermarks.Version > gap.LastShared
+				gap.AwaitedNodeIds = c.listRevocationHolders(input.Map)
 			}
 			err = c.proposeMap(ctx, input.Map, appendVersionGap(input, gap, gap.LastShared))
 		}

@@ -97,7 +97,11 @@ func (d *Discovery) FillReport(report *topologypb.NodeReport) {
 	d.hasLeaderMap.Store(report.Incarnation != 0)
 	report.BootId = d.member.config.Node.BootId
 	report.FencedAddresses = d.member.fencedContacts.listAddresses()
-	for _, seed := range d.member.getIdentity().UnusedSeeds {
+	identity := d.member.getIdentity()
+	if len(identity.PendingRevocations) == 0 {
+		report.SettledRecoveryDigest = sumRecoveryIDs(&membershippb.Recoveries{Recoveries: identity.Recoveries})
+	}
+	for _, seed := range identity.UnusedSeeds {
 		report.UnusedSeeds = append(report.UnusedSeeds, d.member.resolveSeed(seed))
 	}
 	clusterMap := d.env.View.GetState().Map

@@ -96,6 +96,7 @@ var rules = map[string]rule{
 	api.RotateKey.GetName():      {rights: auth.RightRoot},
 	api.LookupToken.GetName():    {rights: auth.RightRoot},
 	api.RevokeToken.GetName():    {rights: auth.RightRoot},
+	api.ConfirmTokens.GetName():  {rights: auth.RightRoot},
 }
 
 func getRule(methodName string) rule {

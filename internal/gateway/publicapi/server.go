@@ -160,6 +160,7 @@ func NewServer(config Config) *Server {
 	routeMethod(s, api.ListTokens, (*Backend).ListTokens)
 	routeMethod(s, api.LookupToken, (*Backend).LookupToken)
 	routeMethod(s, api.RevokeToken, (*Backend).RevokeToken)
+	routeMethod(s, api.ConfirmTokens, (*Backend).ConfirmTokens)
 	return s
 }
 

@@ -31,6 +31,8 @@ type Leader struct {
 	// ApplyChange commits change, and returns a table that has it.
 	ApplyChange   func(ctx context.Context, change *topologypb.TokenChange) (*tokentable.Table, error)
 	GetWatermarks func() *topologypb.Watermarks
+	// GetSuspensionEnd returns the value of FetchResponse.SuspensionEndRevision.
+	GetSuspensionEnd func() uint64
 }
 
 // Serve registers the leader's calls.
@@ -72,7 +74,7 @@ func (l Leader) fetchChanges(ctx context.Context, request *tokenregistrypb.Fetch
 		return nil, err
 	}
 	marks := l.GetWatermarks()
-	response := &tokenregistrypb.FetchResponse{Next: request.CloneVT(), CommitTimeMs: marks.CommitTimeMs}
+	response := &tokenregistrypb.FetchResponse{Next: request.CloneVT(), CommitTimeMs: marks.CommitTimeMs, SuspensionEndRevision: l.GetSuspensionEnd()}
 	if request.LastGapEnd != marks.LastGapEnd || !table.HasChangesSince(max(request.AfterRevision, request.ResetRevision)) {
 		response.IsReset, response.Next = true, &tokenregistrypb.FetchRequest{LastGapEnd: marks.LastGapEnd, ResetRevision: table.GetRevision()}
 	}

@@ -31,8 +31,17 @@ const (
 // confirmation describes the last complete refresh. It is immutable.
 type confirmation struct {
 	// confirmedAt is a time at which the leader had no newer table, or zero.
-	confirmedAt  clock.Instant
-	commitTimeMs uint64
+	confirmedAt           clock.Instant
+	commitTimeMs          uint64
+	suspensionEndRevision uint64
+}
+
+// checkSuspension returns Unavailable if a forced recovery may have dropped the revocation of token.
+func (c *confirmation) checkSuspension(token *topologypb.AccessToken) error {
+	if token.CreationRevision >= c.suspensionEndRevision {
+		return nil
+	}
+	return errcode.New(errcode.Unavailable, "token %s is suspended after a forced recovery, until every member has rejoined or root runs `quire token confirm`", token.AccessKeyId)
 }
 
 // hasExpired also covers the tokens that the table, which expires a bounded number in each log entry, still has.
@@ -145,8 +154,9 @@ func (r *Registry) findKnownEntry(accessKeyID string) *entry {
 }
 
 func (r *Registry) findEntry(ctx context.Context, accessKeyID string) (*entry, error) {
-	age := r.clock.GetAge(r.confirmation.Load().confirmedAt)
-	if found := r.findKnownEntry(accessKeyID); found != nil && age < maxTableAge {
+	confirmed := r.confirmation.Load()
+	age := r.clock.GetAge(confirmed.confirmedAt)
+	if found := r.findKnownEntry(accessKeyID); found != nil && age < maxTableAge && confirmed.checkSuspension(found.token.Load()) == nil {
 		if age >= refreshAge && !r.isRefreshing.Load() {
 			r.requestRefresh()
 		}
@@ -156,7 +166,7 @@ func (r *Registry) findEntry(ctx context.Context, accessKeyID string) (*entry, e
 		return nil, err
 	}
 	if found := r.findKnownEntry(accessKeyID); found != nil {
-		return found, nil
+		return found, r.confirmation.Load().checkSuspension(found.token.Load())
 	}
 	return nil, tokentable.NewRevokedError(accessKeyID)
 }
@@ -244,7 +254,7 @@ func (r *Registry) fetchChanges(ctx context.Context) (hasMore bool, err error) {
 		r.flushSignal.Send()
 	}
 	if hasMore = len(page.Tokens) == maxPageTokenCount; !hasMore {
-		r.confirmation.Store(&confirmation{confirmedAt: requestedAt, commitTimeMs: page.CommitTimeMs})
+		r.confirmation.Store(&confirmation{confirmedAt: requestedAt, commitTimeMs: page.CommitTimeMs, suspensionEndRevision: page.SuspensionEndRevision})
 	}
 	return hasMore, nil
 }

@@ -102,6 +102,10 @@ func (r *Registry) LookupToken(ctx context.Context, request *quirev1.LookupToken
 	if found == nil || !hasAcceptedKey(found.token.Load(), r.listFingerprints()) {
 		return nil, newNotFoundError(request.AccessKeyId)
 	}
+	// An S3 gateway takes the response as proof that the token is valid.
+	if err := r.confirmation.Load().checkSuspension(found.token.Load()); err != nil {
+		return nil, err
+	}
 	return &quirev1.LookupTokenResponse{Token: r.describeWithSecret(found.token.Load())}, nil
 }
 

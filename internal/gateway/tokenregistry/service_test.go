@@ -45,7 +45,8 @@ func startLeader(t *testing.T, tokens ...*topologypb.AccessToken) (environment.E
 			table, err = table.ApplyChange(change, clusterMap, 0)
 			return table, err
 		},
-		GetWatermarks: func() *topologypb.Watermarks { return &topologypb.Watermarks{} },
+		GetSuspensionEnd: func() uint64 { return 0 },
+		GetWatermarks:    func() *topologypb.Watermarks { return &topologypb.Watermarks{} },
 	}.Serve(environments[1].Server)
 	client := sequencer.NewClient(environments[2])
 	t.Cleanup(client.Close)

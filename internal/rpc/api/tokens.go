@@ -9,8 +9,9 @@ const tokenService = "quire.v1.TokenService/"
 
 // The methods of TokenService.
 var (
-	CreateToken = transport.NewMethod[quirev1.CreateTokenRequest, quirev1.CreateTokenResponse](tokenService+"CreateToken", transport.LaneRead)
-	ListTokens  = transport.NewMethod[quirev1.ListTokensRequest, quirev1.ListTokensResponse](tokenService+"ListTokens", transport.LaneRead)
-	LookupToken = transport.NewMethod[quirev1.LookupTokenRequest, quirev1.LookupTokenResponse](tokenService+"LookupToken", transport.LaneRead)
-	RevokeToken = transport.NewMethod[quirev1.RevokeTokenRequest, quirev1.RevokeTokenResponse](tokenService+"RevokeToken", transport.LaneRead)
+	CreateToken   = transport.NewMethod[quirev1.CreateTokenRequest, quirev1.CreateTokenResponse](tokenService+"CreateToken", transport.LaneRead)
+	ListTokens    = transport.NewMethod[quirev1.ListTokensRequest, quirev1.ListTokensResponse](tokenService+"ListTokens", transport.LaneRead)
+	LookupToken   = transport.NewMethod[quirev1.LookupTokenRequest, quirev1.LookupTokenResponse](tokenService+"LookupToken", transport.LaneRead)
+	RevokeToken   = transport.NewMethod[quirev1.RevokeTokenRequest, quirev1.RevokeTokenResponse](tokenService+"RevokeToken", transport.LaneRead)
+	ConfirmTokens = transport.NewMethod[quirev1.ConfirmTokensRequest, quirev1.ConfirmTokensResponse](tokenService+"ConfirmTokens", transport.LaneRead)
 )

@@ -7,7 +7,6 @@ import (
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/testing/knownissue"
-	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
 func TestKnownIssueEmptyDiskAndOldImageLoseACommitThatNoReplicaHasSynced(t *testing.T) {
@@ -63,27 +62,6 @@ func TestKnownIssueImageFromBeforeGrowthServesANewClient(t *testing.T) {
 	runIsolatedImageFromBeforeGrowth(t, func(f *fixture, _ *string) {
 		if f.putObject(f.Connect(0)) == nil {
 			f.t.Error("the image of node 0 committed in a second history")
-		}
-	})
-}
-
-func TestKnownIssueRevokedTokenIsValidUntilANodeWithTheRevocationStarts(t *testing.T) {
-	knownissue.ExpectFailure(t, "the revoked token is valid")
-	runCluster(t, testcluster.Options{NodeCount: 3}, func(t *testing.T, f *fixture) {
-		token, err := f.Connect().CreateToken(t.Context(), quire.TokenOptions{})
-		f.requireNoError(err)
-		time.Sleep(3 * time.Second)
-		f.CutPower(laggingIndex)
-		time.Sleep(3 * time.Second)
-		image := f.CopyDisk(revertedIndex)
-		f.requireNoError(f.Connect(holderIndex).RevokeToken(t.Context(), token.AccessKeyID))
-		f.recoverFromImage(image)
-		f.requireCommit(f.Connect(laggingIndex))
-		config := f.GetClientConfig(laggingIndex)
-		config.Token = token.Secret
-		if client, err := quire.Connect(t.Context(), config); err == nil {
-			client.Close()
-			t.Error("the revoked token is valid, expected unauthenticated")
 		}
 	})
 }

@@ -43,7 +43,7 @@ Nodes that do not answer may still commit behind a partition. Make sure that eac
 			"Acknowledged commits after that index are dropped. There can be some only if a reachable voter\n"+
 			"runs on an older copy of its disk, or on a damaged one. If a missing voter can return, start it instead.\n"+
 			"A stopped node rejoins when it starts, and moves such commits to its subdirectory dropped-history-*.\n"+
-			"A token whose revocation is dropped works again until a node that saw the revocation starts. Check `quire token list`.\n"+
+			"A revocation may be dropped too, so all tokens are suspended until every member has rejoined, or you run `quire token confirm`.\n"+
 			"All indexes are rebuilt.\n",
 			escapeMessage(describeVoters(plan)), plan.MissingVoters, plan.RetainedLogIndex)
 		if !*isConfirmed && !inv.askForConfirmation(ctx) {

@@ -18,7 +18,7 @@ import (
 
 func (inv *invocation) newTokenCommand() *cobra.Command {
 	return inv.newParentCommand("token", "Create, list or revoke access tokens",
-		inv.newTokenCreateCommand(), inv.newTokenListCommand(), inv.newTokenRevokeCommand())
+		inv.newTokenCreateCommand(), inv.newTokenListCommand(), inv.newTokenRevokeCommand(), inv.newTokenConfirmCommand())
 }
 
 func (inv *invocation) newTokenCreateCommand() *cobra.Command {
@@ -169,6 +169,23 @@ func (inv *invocation) newTokenRevokeCommand() *cobra.Command {
 			return &annotatedError{error: err, hint: "`quire token list` shows the tokens that are valid."}
 		}
 		return inv.printResult(map[string]string{"access_key_id": args[0]}, "Revoked %s", args[0])
+	})
+	return command
+}
+
+func (inv *invocation) newTokenConfirmCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "confirm", Short: "Accept the tokens that a forced recovery has suspended", Args: expectArguments(),
+		Long: `Accept the tokens that a forced recovery has suspended.
+
+"quire cluster recover" may drop a revocation, so the older tokens are suspended until every member has rejoined.
+If one will not, first revoke each token in "quire token list" that was revoked before the recovery.`,
+	}
+	inv.setClientAction(command, func(ctx context.Context, client *quire.Client, _ []string) error {
+		if err := client.ConfirmTokens(ctx); err != nil {
+			return addRepeatHint(err)
+		}
+		return inv.printResult(struct{}{}, "No token is suspended.")
 	})
 	return command
 }

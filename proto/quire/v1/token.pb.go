@@ -548,6 +548,78 @@ func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
 	return file_proto_quire_v1_token_proto_rawDescGZIP(), []int{8}
 }
 
+type ConfirmTokensRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmTokensRequest) Reset() {
+	*x = ConfirmTokensRequest{}
+	mi := &file_proto_quire_v1_token_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmTokensRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmTokensRequest) ProtoMessage() {}
+
+func (x *ConfirmTokensRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_quire_v1_token_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmTokensRequest.ProtoReflect.Descriptor instead.
+func (*ConfirmTokensRequest) Descriptor() ([]byte, []int) {
+	return file_proto_quire_v1_token_proto_rawDescGZIP(), []int{9}
+}
+
+type ConfirmTokensResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmTokensResponse) Reset() {
+	*x = ConfirmTokensResponse{}
+	mi := &file_proto_quire_v1_token_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmTokensResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmTokensResponse) ProtoMessage() {}
+
+func (x *ConfirmTokensResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_quire_v1_token_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmTokensResponse.ProtoReflect.Descriptor instead.
+func (*ConfirmTokensResponse) Descriptor() ([]byte, []int) {
+	return file_proto_quire_v1_token_proto_rawDescGZIP(), []int{10}
+}
+
 var File_proto_quire_v1_token_proto protoreflect.FileDescriptor
 
 const file_proto_quire_v1_token_proto_rawDesc = "" +
@@ -586,13 +658,16 @@ const file_proto_quire_v1_token_proto_rawDesc = "" +
 	"\x05token\x18\x01 \x01(\v2\x0f.quire.v1.TokenR\x05token\"8\n" +
 	"\x12RevokeTokenRequest\x12\"\n" +
 	"\raccess_key_id\x18\x01 \x01(\tR\vaccessKeyId\"\x15\n" +
-	"\x13RevokeTokenResponse2\xbb\x02\n" +
+	"\x13RevokeTokenResponse\"\x16\n" +
+	"\x14ConfirmTokensRequest\"\x17\n" +
+	"\x15ConfirmTokensResponse2\x8d\x03\n" +
 	"\fTokenService\x12J\n" +
 	"\vCreateToken\x12\x1c.quire.v1.CreateTokenRequest\x1a\x1d.quire.v1.CreateTokenResponse\x12G\n" +
 	"\n" +
 	"ListTokens\x12\x1b.quire.v1.ListTokensRequest\x1a\x1c.quire.v1.ListTokensResponse\x12J\n" +
 	"\vLookupToken\x12\x1c.quire.v1.LookupTokenRequest\x1a\x1d.quire.v1.LookupTokenResponse\x12J\n" +
-	"\vRevokeToken\x12\x1c.quire.v1.RevokeTokenRequest\x1a\x1d.quire.v1.RevokeTokenResponseB7Z5github.com/palisade-docs/quire/proto/quire/v1;quirev1b\x06proto3"
+	"\vRevokeToken\x12\x1c.quire.v1.RevokeTokenRequest\x1a\x1d.quire.v1.RevokeTokenResponse\x12P\n" +
+	"\rConfirmTokens\x12\x1e.quire.v1.ConfirmTokensRequest\x1a\x1f.quire.v1.ConfirmTokensResponseB7Z5github.com/palisade-docs/quire/proto/quire/v1;quirev1b\x06proto3"
 
 var (
 	file_proto_quire_v1_token_proto_rawDescOnce sync.Once
@@ -606,35 +681,39 @@ func file_proto_quire_v1_token_proto_rawDescGZIP() []byte {
 	return file_proto_quire_v1_token_proto_rawDescData
 }
 
-var file_proto_quire_v1_token_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_proto_quire_v1_token_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_proto_quire_v1_token_proto_goTypes = []any{
-	(*Token)(nil),               // 0: quire.v1.Token
-	(*CreateTokenRequest)(nil),  // 1: quire.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil), // 2: quire.v1.CreateTokenResponse
-	(*ListTokensRequest)(nil),   // 3: quire.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),  // 4: quire.v1.ListTokensResponse
-	(*LookupTokenRequest)(nil),  // 5: quire.v1.LookupTokenRequest
-	(*LookupTokenResponse)(nil), // 6: quire.v1.LookupTokenResponse
-	(*RevokeTokenRequest)(nil),  // 7: quire.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil), // 8: quire.v1.RevokeTokenResponse
+	(*Token)(nil),                 // 0: quire.v1.Token
+	(*CreateTokenRequest)(nil),    // 1: quire.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),   // 2: quire.v1.CreateTokenResponse
+	(*ListTokensRequest)(nil),     // 3: quire.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),    // 4: quire.v1.ListTokensResponse
+	(*LookupTokenRequest)(nil),    // 5: quire.v1.LookupTokenRequest
+	(*LookupTokenResponse)(nil),   // 6: quire.v1.LookupTokenResponse
+	(*RevokeTokenRequest)(nil),    // 7: quire.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),   // 8: quire.v1.RevokeTokenResponse
+	(*ConfirmTokensRequest)(nil),  // 9: quire.v1.ConfirmTokensRequest
+	(*ConfirmTokensResponse)(nil), // 10: quire.v1.ConfirmTokensResponse
 }
 var file_proto_quire_v1_token_proto_depIdxs = []int32{
-	0, // 0: quire.v1.CreateTokenResponse.token:type_name -> quire.v1.Token
-	0, // 1: quire.v1.ListTokensResponse.tokens:type_name -> quire.v1.Token
-	0, // 2: quire.v1.LookupTokenResponse.token:type_name -> quire.v1.Token
-	1, // 3: quire.v1.TokenService.CreateToken:input_type -> quire.v1.CreateTokenRequest
-	3, // 4: quire.v1.TokenService.ListTokens:input_type -> quire.v1.ListTokensRequest
-	5, // 5: quire.v1.TokenService.LookupToken:input_type -> quire.v1.LookupTokenRequest
-	7, // 6: quire.v1.TokenService.RevokeToken:input_type -> quire.v1.RevokeTokenRequest
-	2, // 7: quire.v1.TokenService.CreateToken:output_type -> quire.v1.CreateTokenResponse
-	4, // 8: quire.v1.TokenService.ListTokens:output_type -> quire.v1.ListTokensResponse
-	6, // 9: quire.v1.TokenService.LookupToken:output_type -> quire.v1.LookupTokenResponse
-	8, // 10: quire.v1.TokenService.RevokeToken:output_type -> quire.v1.RevokeTokenResponse
-	7, // [7:11] is the sub-list for method output_type
-	3, // [3:7] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	0,  // 0: quire.v1.CreateTokenResponse.token:type_name -> quire.v1.Token
+	0,  // 1: quire.v1.ListTokensResponse.tokens:type_name -> quire.v1.Token
+	0,  // 2: quire.v1.LookupTokenResponse.token:type_name -> quire.v1.Token
+	1,  // 3: quire.v1.TokenService.CreateToken:input_type -> quire.v1.CreateTokenRequest
+	3,  // 4: quire.v1.TokenService.ListTokens:input_type -> quire.v1.ListTokensRequest
+	5,  // 5: quire.v1.TokenService.LookupToken:input_type -> quire.v1.LookupTokenRequest
+	7,  // 6: quire.v1.TokenService.RevokeToken:input_type -> quire.v1.RevokeTokenRequest
+	9,  // 7: quire.v1.TokenService.ConfirmTokens:input_type -> quire.v1.ConfirmTokensRequest
+	2,  // 8: quire.v1.TokenService.CreateToken:output_type -> quire.v1.CreateTokenResponse
+	4,  // 9: quire.v1.TokenService.ListTokens:output_type -> quire.v1.ListTokensResponse
+	6,  // 10: quire.v1.TokenService.LookupToken:output_type -> quire.v1.LookupTokenResponse
+	8,  // 11: quire.v1.TokenService.RevokeToken:output_type -> quire.v1.RevokeTokenResponse
+	10, // 12: quire.v1.TokenService.ConfirmTokens:output_type -> quire.v1.ConfirmTokensResponse
+	8,  // [8:13] is the sub-list for method output_type
+	3,  // [3:8] is the sub-list for method input_type
+	3,  // [3:3] is the sub-list for extension type_name
+	3,  // [3:3] is the sub-list for extension extendee
+	0,  // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_proto_quire_v1_token_proto_init() }
@@ -648,7 +727,7 @@ func file_proto_quire_v1_token_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_quire_v1_token_proto_rawDesc), len(file_proto_quire_v1_token_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

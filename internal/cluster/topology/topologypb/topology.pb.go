@@ -505,9 +505,12 @@ type VersionGap struct {
 	// The ascending versions of those commits whose bundles are lost, and that no replica has applied. They count as aborted.
 	DiscardedVersions []uint64 `protobuf:"varint,10,rep,packed,name=discarded_versions,json=discardedVersions,proto3" json:"discarded_versions,omitempty"`
 	// The epoch of the first map with the gap. It is 0 for a gap of a release that did not record this.
-	MapEpoch      uint64 `protobuf:"varint,30,opt,name=map_epoch,json=mapEpoch,proto3" json:"map_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MapEpoch uint64 `protobuf:"varint,30,opt,name=map_epoch,json=mapEpoch,proto3" json:"map_epoch,omitempty"`
+	// For a recovery of a cluster with tokens: the members that may still know a dropped revocation. While there is one,
+	// every token from before the gap is suspended.
+	AwaitedNodeIds []uint64 `protobuf:"varint,31,rep,packed,name=awaited_node_ids,json=awaitedNodeIds,proto3" json:"awaited_node_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *VersionGap) Reset() {
@@ -615,6 +618,13 @@ func (x *VersionGap) GetMapEpoch() uint64 {
 		return x.MapEpoch
 	}
 	return 0
+}
+
+func (x *VersionGap) GetAwaitedNodeIds() []uint64 {
+	if x != nil {
+		return x.AwaitedNodeIds
+	}
+	return nil
 }
 
 // TermEnd states that the entries which produced the versions through version are a prefix of the log of
@@ -2818,8 +2828,10 @@ type NodeReport struct {
 	BootId string `protobuf:"bytes,170,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
 	// The directories in which the node keeps what forced recoveries dropped.
 	DroppedHistoryPaths []string `protobuf:"bytes,140,rep,name=dropped_history_paths,json=droppedHistoryPaths,proto3" json:"dropped_history_paths,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The digest of the node's forced recoveries, once their history has committed every revocation that the node knows, and otherwise 0.
+	SettledRecoveryDigest uint64 `protobuf:"fixed64,141,opt,name=settled_recovery_digest,json=settledRecoveryDigest,proto3" json:"settled_recovery_digest,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
@@ -3179,6 +3191,13 @@ func (x *NodeReport) GetDroppedHistoryPaths() []string {
 		return x.DroppedHistoryPaths
 	}
 	return nil
+}
+
+func (x *NodeReport) GetSettledRecoveryDigest() uint64 {
+	if x != nil {
+		return x.SettledRecoveryDigest
+	}
+	return 0
 }
 
 // NodeSignals describes a node's speed in about the last second.
@@ -3796,7 +3815,7 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\fprevious_key\x18\x99\x01 \x01(\x06R\vpreviousKey\x12\"\n" +
 	"\fretired_keys\x18\x9a\x01 \x03(\x06R\vretiredKeys\x12)\n" +
 	"\x10key_policy_epoch\x18\x9b\x01 \x01(\x04R\x0ekeyPolicyEpochB\x19\n" +
-	"\x17_stated_fault_tolerance\"\x99\x03\n" +
+	"\x17_stated_fault_tolerance\"\xc3\x03\n" +
 	"\n" +
 	"VersionGap\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1f\n" +
@@ -3812,7 +3831,8 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\x17has_unconfirmed_commits\x18\t \x01(\bR\x15hasUnconfirmedCommits\x12-\n" +
 	"\x12discarded_versions\x18\n" +
 	" \x03(\x04R\x11discardedVersions\x12\x1b\n" +
-	"\tmap_epoch\x18\x1e \x01(\x04R\bmapEpoch\"7\n" +
+	"\tmap_epoch\x18\x1e \x01(\x04R\bmapEpoch\x12(\n" +
+	"\x10awaited_node_ids\x18\x1f \x03(\x04R\x0eawaitedNodeIds\"7\n" +
 	"\aTermEnd\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"\\\n" +
@@ -4012,7 +4032,7 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
 	"\tmap_epoch\x18\x02 \x01(\x04R\bmapEpoch\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1b\n" +
-	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\"\x91\x12\n" +
+	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\"\xca\x12\n" +
 	"\n" +
 	"NodeReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1b\n" +
@@ -4068,7 +4088,8 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\funused_seeds\x18n \x03(\tR\vunusedSeeds\x12)\n" +
 	"\x10fenced_addresses\x18p \x03(\tR\x0ffencedAddresses\x12\x18\n" +
 	"\aboot_id\x18\xaa\x01 \x01(\tR\x06bootId\x123\n" +
-	"\x15dropped_history_paths\x18\x8c\x01 \x03(\tR\x13droppedHistoryPaths\x1a=\n" +
+	"\x15dropped_history_paths\x18\x8c\x01 \x03(\tR\x13droppedHistoryPaths\x127\n" +
+	"\x17settled_recovery_digest\x18\x8d\x01 \x01(\x06R\x15settledRecoveryDigest\x1a=\n" +
 	"\x0fGroupBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xfa\x01\n" +

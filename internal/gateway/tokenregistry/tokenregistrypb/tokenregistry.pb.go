@@ -91,10 +91,12 @@ type FetchResponse struct {
 	// A page that is not full has every change from before the request.
 	Tokens []*topologypb.AccessToken `protobuf:"bytes,2,rep,name=tokens,proto3" json:"tokens,omitempty"`
 	// The requested changes are unknown, so this is the first page of the whole table.
-	IsReset       bool   `protobuf:"varint,3,opt,name=is_reset,json=isReset,proto3" json:"is_reset,omitempty"`
-	CommitTimeMs  uint64 `protobuf:"varint,4,opt,name=commit_time_ms,json=commitTimeMs,proto3" json:"commit_time_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsReset      bool   `protobuf:"varint,3,opt,name=is_reset,json=isReset,proto3" json:"is_reset,omitempty"`
+	CommitTimeMs uint64 `protobuf:"varint,4,opt,name=commit_time_ms,json=commitTimeMs,proto3" json:"commit_time_ms,omitempty"`
+	// A token whose creation_revision is below this is suspended.
+	SuspensionEndRevision uint64 `protobuf:"varint,20,opt,name=suspension_end_revision,json=suspensionEndRevision,proto3" json:"suspension_end_revision,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *FetchResponse) Reset() {
@@ -151,6 +153,13 @@ func (x *FetchResponse) GetIsReset() bool {
 func (x *FetchResponse) GetCommitTimeMs() uint64 {
 	if x != nil {
 		return x.CommitTimeMs
+	}
+	return 0
+}
+
+func (x *FetchResponse) GetSuspensionEndRevision() uint64 {
+	if x != nil {
+		return x.SuspensionEndRevision
 	}
 	return 0
 }
@@ -262,12 +271,13 @@ const file_internal_gateway_tokenregistry_tokenregistrypb_tokenregistry_proto_ra
 	"\x0eafter_revision\x18\x01 \x01(\x04R\rafterRevision\x12%\n" +
 	"\x0ereset_revision\x18\x02 \x01(\x04R\rresetRevision\x12 \n" +
 	"\flast_gap_end\x18\x03 \x01(\x04R\n" +
-	"lastGapEnd\"\xce\x01\n" +
+	"lastGapEnd\"\x86\x02\n" +
 	"\rFetchResponse\x12>\n" +
 	"\x04next\x18\x01 \x01(\v2*.quire.internal.tokenregistry.FetchRequestR\x04next\x12<\n" +
 	"\x06tokens\x18\x02 \x03(\v2$.quire.internal.topology.AccessTokenR\x06tokens\x12\x19\n" +
 	"\bis_reset\x18\x03 \x01(\bR\aisReset\x12$\n" +
-	"\x0ecommit_time_ms\x18\x04 \x01(\x04R\fcommitTimeMs\"y\n" +
+	"\x0ecommit_time_ms\x18\x04 \x01(\x04R\fcommitTimeMs\x126\n" +
+	"\x17suspension_end_revision\x18\x14 \x01(\x04R\x15suspensionEndRevision\"y\n" +
 	"\vListRequest\x12%\n" +
 	"\x0eafter_revision\x18\x01 \x01(\x04R\rafterRevision\x12.\n" +
 	"\x10principal_cursor\x18\x02 \x01(\fH\x00R\x0fprincipalCursor\x88\x01\x01B\x13\n" +

@@ -47,6 +47,7 @@ func (m *FetchResponse) CloneVT() *FetchResponse {
 	r.Next = m.Next.CloneVT()
 	r.IsReset = m.IsReset
 	r.CommitTimeMs = m.CommitTimeMs
+	r.SuspensionEndRevision = m.SuspensionEndRevision
 	if rhs := m.Tokens; rhs != nil {
 		tmpContainer := make([]*topologypb.AccessToken, len(rhs))
 		for k, v := range rhs {
@@ -199,6 +200,13 @@ func (m *FetchResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SuspensionEndRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SuspensionEndRevision))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.CommitTimeMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitTimeMs))
@@ -400,6 +408,9 @@ func (m *FetchResponse) SizeVT() (n int) {
 	}
 	if m.CommitTimeMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommitTimeMs))
+	}
+	if m.SuspensionEndRevision != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SuspensionEndRevision))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -694,6 +705,25 @@ func (m *FetchResponse) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CommitTimeMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SuspensionEndRevision", wireType)
+			}
+			m.SuspensionEndRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SuspensionEndRevision |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1167,6 +1197,25 @@ func (m *FetchResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CommitTimeMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SuspensionEndRevision", wireType)
+			}
+			m.SuspensionEndRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SuspensionEndRevision |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -45,6 +45,9 @@ const (
 	// TokenServiceRevokeTokenProcedure is the fully-qualified name of the TokenService's RevokeToken
 	// RPC.
 	TokenServiceRevokeTokenProcedure = "/quire.v1.TokenService/RevokeToken"
+	// TokenServiceConfirmTokensProcedure is the fully-qualified name of the TokenService's
+	// ConfirmTokens RPC.
+	TokenServiceConfirmTokensProcedure = "/quire.v1.TokenService/ConfirmTokens"
 )
 
 // TokenServiceClient is a client for the quire.v1.TokenService service.
@@ -57,6 +60,8 @@ type TokenServiceClient interface {
 	LookupToken(context.Context, *v1.LookupTokenRequest) (*v1.LookupTokenResponse, error)
 	// RevokeToken deletes a token, or returns not_found.
 	RevokeToken(context.Context, *v1.RevokeTokenRequest) (*v1.RevokeTokenResponse, error)
+	// ConfirmTokens ends the suspension of the tokens that precede a forced recovery.
+	ConfirmTokens(context.Context, *v1.ConfirmTokensRequest) (*v1.ConfirmTokensResponse, error)
 }
 
 // NewTokenServiceClient constructs a client for the quire.v1.TokenService service. By default, it
@@ -94,15 +99,22 @@ func NewTokenServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(tokenServiceMethods.ByName("RevokeToken")),
 			connect.WithClientOptions(opts...),
 		),
+		confirmTokens: connect.NewClient[v1.ConfirmTokensRequest, v1.ConfirmTokensResponse](
+			httpClient,
+			baseURL+TokenServiceConfirmTokensProcedure,
+			connect.WithSchema(tokenServiceMethods.ByName("ConfirmTokens")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // tokenServiceClient implements TokenServiceClient.
 type tokenServiceClient struct {
-	createToken *connect.Client[v1.CreateTokenRequest, v1.CreateTokenResponse]
-	listTokens  *connect.Client[v1.ListTokensRequest, v1.ListTokensResponse]
-	lookupToken *connect.Client[v1.LookupTokenRequest, v1.LookupTokenResponse]
-	revokeToken *connect.Client[v1.RevokeTokenRequest, v1.RevokeTokenResponse]
+	createToken   *connect.Client[v1.CreateTokenRequest, v1.CreateTokenResponse]
+	listTokens    *connect.Client[v1.ListTokensRequest, v1.ListTokensResponse]
+	lookupToken   *connect.Client[v1.LookupTokenRequest, v1.LookupTokenResponse]
+	revokeToken   *connect.Client[v1.RevokeTokenRequest, v1.RevokeTokenResponse]
+	confirmTokens *connect.Client[v1.ConfirmTokensRequest, v1.ConfirmTokensResponse]
 }
 
 // CreateToken calls quire.v1.TokenService.CreateToken.
@@ -141,6 +153,15 @@ func (c *tokenServiceClient) RevokeToken(ctx context.Context, req *v1.RevokeToke
 	return nil, err
 }
 
+// ConfirmTokens calls quire.v1.TokenService.ConfirmTokens.
+func (c *tokenServiceClient) ConfirmTokens(ctx context.Context, req *v1.ConfirmTokensRequest) (*v1.ConfirmTokensResponse, error) {
+	response, err := c.confirmTokens.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // TokenServiceHandler is an implementation of the quire.v1.TokenService service.
 type TokenServiceHandler interface {
 	// CreateToken returns a token that every node accepts at once.
@@ -151,6 +172,8 @@ type TokenServiceHandler interface {
 	LookupToken(context.Context, *v1.LookupTokenRequest) (*v1.LookupTokenResponse, error)
 	// RevokeToken deletes a token, or returns not_found.
 	RevokeToken(context.Context, *v1.RevokeTokenRequest) (*v1.RevokeTokenResponse, error)
+	// ConfirmTokens ends the suspension of the tokens that precede a forced recovery.
+	ConfirmTokens(context.Context, *v1.ConfirmTokensRequest) (*v1.ConfirmTokensResponse, error)
 }
 
 // NewTokenServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -184,6 +207,12 @@ func NewTokenServiceHandler(svc TokenServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(tokenServiceMethods.ByName("RevokeToken")),
 		connect.WithHandlerOptions(opts...),
 	)
+	tokenServiceConfirmTokensHandler := connect.NewUnaryHandlerSimple(
+		TokenServiceConfirmTokensProcedure,
+		svc.ConfirmTokens,
+		connect.WithSchema(tokenServiceMethods.ByName("ConfirmTokens")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/quire.v1.TokenService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case TokenServiceCreateTokenProcedure:
@@ -194,6 +223,8 @@ func NewTokenServiceHandler(svc TokenServiceHandler, opts ...connect.HandlerOpti
 			tokenServiceLookupTokenHandler.ServeHTTP(w, r)
 		case TokenServiceRevokeTokenProcedure:
 			tokenServiceRevokeTokenHandler.ServeHTTP(w, r)
+		case TokenServiceConfirmTokensProcedure:
+			tokenServiceConfirmTokensHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -217,4 +248,8 @@ func (UnimplementedTokenServiceHandler) LookupToken(context.Context, *v1.LookupT
 
 func (UnimplementedTokenServiceHandler) RevokeToken(context.Context, *v1.RevokeTokenRequest) (*v1.RevokeTokenResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quire.v1.TokenService.RevokeToken is not implemented"))
+}
+
+func (UnimplementedTokenServiceHandler) ConfirmTokens(context.Context, *v1.ConfirmTokensRequest) (*v1.ConfirmTokensResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quire.v1.TokenService.ConfirmTokens is not implemented"))
 }
