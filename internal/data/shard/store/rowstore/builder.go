@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"slices"
 	"strings"
-	"sync"
 
 	"github.com/klauspost/compress/s2"
 
@@ -122,47 +121,4 @@ func appendTimeline(buffer []byte, timeline []versionTime) []byte {
 func readDifference(reader *codec.Reader) uint64 {
 	zigzag := reader.ReadUvarint()
 	return zigzag>>1 ^ -(zigzag & 1)
-}
-
-// rowBuffer has rows in the order of their arrival.
-type rowBuffer struct {
-	options *Options
-	data    []byte
-	rows    []bufferedRow
-}
-
-// bufferedRow has offsets in rowBuffer.data.
-type bufferedRow struct {
-	keyOffset, valueOffset, endOffset uint32
-	version                           keyspace.Version
-}
-
-var rowBuffers = sync.Pool{New: func() any { return new(rowBuffer) }}
-
-func (b *rowBuffer) addRow(row object.Entry) {
-	keyOffset := len(b.data)
-	b.data = append(append(b.data, row.Key...), row.Descriptor...)
-	b.rows = append(b.rows, bufferedRow{uint32(keyOffset), uint32(keyOffset + len(row.Key)), uint32(len(b.data)), row.Version})
-}
-
-func (b *rowBuffer) getKey(row bufferedRow) string {
-	return viewAsString(b.data[row.keyOffset:row.valueOffset])
-}
-
-// buildRun returns b to rowBuffers.
-func (b *rowBuffer) buildRun() (data []byte, sections []section) {
-	slices.SortFunc(b.rows, func(first, second bufferedRow) int {
-		if order := strings.Compare(b.getKey(first), b.getKey(second)); order != 0 {
-			return order
-		}
-		return cmp.Or(cmp.Compare(first.version, second.version), cmp.Compare(second.keyOffset, first.keyOffset))
-	})
-	encoder := builder{options: b.options, output: make([]byte, 0, len(b.data))}
-	for _, row := range b.rows {
-		encoder.addRow(object.Entry{Key: b.getKey(row), Version: row.version, Descriptor: b.data[row.valueOffset:row.endOffset]})
-	}
-	encoder.finishSection()
-	*b = rowBuffer{data: b.data[:0], rows: b.rows[:0]}
-	rowBuffers.Put(b)
-	return encoder.output, encoder.sections
 }

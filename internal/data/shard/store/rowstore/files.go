@@ -26,6 +26,9 @@ const (
 	// at about the same time, and at full speed they would saturate the disks that commits wait for.
 	unpacedBytes    = 8 << 20
 	pacedBytesPerMs = 32 << 10
+	// The writebacks of a file that is behind the arriving rows grow up to maxWritebackBytes, so that the latency of
+	// the disk does not limit its rate.
+	maxWritebackBytes = 16 << 20
 )
 
 var allRows = store.RowSelection{Range: keyspace.FullRange, Through: math.MaxUint64}
@@ -75,20 +78,26 @@ func (s *Store) writeFileRun(ctx context.Context, inputs []maskedRun) (output *r
 func (s *Store) fillFile(ctx context.Context, output *run, inputs []maskedRun) error {
 	encoder := builder{options: &s.options, isFile: true}
 	startTime, startAddedBytes := time.Now(), s.addedBytes.Load()
+	stepBytes := writebackBytes
 	writeOutput := func() error {
 		_, err := output.file.WriteAt(encoder.output, int64(encoder.writtenBytes))
 		if encoder.writtenBytes, encoder.output = encoder.getOffset(), encoder.output[:0]; err == nil {
 			_, err = output.file.SyncTo(int64(encoder.writtenBytes))
 		}
-		pacedBytes := int64(encoder.writtenBytes) - unpacedBytes - (s.addedBytes.Load() - startAddedBytes)
-		if delay := time.Duration(pacedBytes/pacedBytesPerMs)*time.Millisecond - time.Since(startTime); delay > 0 {
+		leadBytes := int64(encoder.writtenBytes) - (s.addedBytes.Load() - startAddedBytes)
+		if isInMemory(inputs[0]) && s.GetMemoryBytes() > s.getMaxMemoryBytes()-s.options.FlushBytes/2 {
+			// AddRows waits for this file, or will soon.
+			leadBytes = -maxWritebackBytes
+		}
+		stepBytes = int(min(max(-leadBytes, writebackBytes), maxWritebackBytes))
+		if delay := time.Duration((leadBytes-unpacedBytes)/pacedBytesPerMs)*time.Millisecond - time.Since(startTime); delay > 0 {
 			lifetime.Sleep(ctx, delay)
 		}
 		return cmp.Or(err, ctx.Err())
 	}
 	var writeErr error
 	err := scanRuns(inputs, allRows, nil, func(row object.Entry) string {
-		if encoder.addRow(row) && len(encoder.output) >= writebackBytes {
+		if encoder.addRow(row) && len(encoder.output) >= stepBytes {
 			if writeErr = writeOutput(); writeErr != nil {
 				return keyspace.MaxBound
 			}

@@ -43,12 +43,19 @@ func chooseMerge(runs []maskedRun, maxBytes int64) (chosen []maskedRun) {
 	return chosen
 }
 
-func (s *Store) runMemoryMerges(ctx context.Context) {
-	for s.memorySignal.Wait(ctx) {
+// runSorts continues during a flush, so that AddRows alternates between two buffers and allocates nothing.
+func (s *Store) runSorts(ctx context.Context) {
+	for s.sortSignal.Wait(ctx) {
 		for _, next := range s.listRuns(isInMemory) {
 			next.getSections()
 		}
-		if err := s.mergeMemoryRuns(ctx); err != nil && ctx.Err() == nil {
+		s.memorySignal.Send()
+	}
+}
+
+func (s *Store) runMemoryMerges(ctx context.Context) {
+	for s.memorySignal.Wait(ctx) {
+		if err := s.mergeMemoryRuns(ctx, 0); err != nil && ctx.Err() == nil {
 			s.config.OnFatal(err)
 			return
 		}
@@ -56,12 +63,16 @@ func (s *Store) runMemoryMerges(ctx context.Context) {
 }
 
 // mergeMemoryRuns flushes the runs in memory if that is due, and otherwise merges the small ones that reads have sealed.
-func (s *Store) mergeMemoryRuns(ctx context.Context) error {
+// It does nothing if the flush before it has left fewer than minMemoryBytes.
+func (s *Store) mergeMemoryRuns(ctx context.Context, minMemoryBytes int64) error {
 	if err := s.flushLock.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer s.flushLock.Release(1)
 	byteCount := s.GetMemoryBytes()
+	if byteCount < minMemoryBytes {
+		return nil
+	}
 	isFlush := byteCount >= s.options.FlushBytes && s.config.Disk.HasRoomForEviction() && s.config.Disk.HasRoomForCopy(byteCount)
 	if isFlush {
 		s.lastFlushTime.Store(new(time.Now()))

@@ -49,6 +49,8 @@ type Store struct {
 	lastFlushTime atomic.Pointer[time.Time]
 	// hasChanged is set if an erasure or a merge of files has followed the start of the last checkpoint.
 	hasChanged atomic.Bool
+	// spareBuffer is empty or nil.
+	spareBuffer atomic.Pointer[rowBuffer]
 
 	// mutex guards the fields in this block.
 	mutex sync.Mutex
@@ -62,9 +64,9 @@ type Store struct {
 	isClosed  bool
 
 	// flushLock covers each merge of runs in memory, so that AddRows and checkpoints repeat no flush in progress.
-	flushLock                 *semaphore.Weighted
-	memorySignal, filesSignal lifetime.Signal
-	tasks                     *lifetime.Group
+	flushLock                             *semaphore.Weighted
+	sortSignal, memorySignal, filesSignal lifetime.Signal
+	tasks                                 *lifetime.Group
 }
 
 // Open opens the runs of a result of Checkpoint.WriteRuns, or none if that is empty, in the existing config.Directory.
@@ -74,12 +76,13 @@ func Open(config store.Config, options Options, encodedRuns []byte) (*Store, err
 	config.FS = disk.DisableSpaceWaits(config.FS)
 	s := &Store{
 		config: config, options: options, files: map[*run]bool{}, snapshots: map[*snapshot]bool{}, flushLock: semaphore.NewWeighted(1),
-		memorySignal: lifetime.NewSignal(), filesSignal: lifetime.NewSignal(), tasks: lifetime.NewGroup(),
+		sortSignal: lifetime.NewSignal(), memorySignal: lifetime.NewSignal(), filesSignal: lifetime.NewSignal(), tasks: lifetime.NewGroup(),
 	}
 	if err := s.loadRuns(encodedRuns); err != nil {
 		s.Close()
 		return nil, err
 	}
+	s.tasks.Start(s.runSorts)
 	s.tasks.Start(s.runMemoryMerges)
 	s.tasks.Start(s.runFileMerges)
 	s.tasks.Start(s.runScrubs)
@@ -102,8 +105,8 @@ func (s *Store) Close() {
 // AddRows implements store.Rows. On a full disk, the memory budget is exceeded.
 func (s *Store) AddRows(rows []object.Entry) error {
 	for len(rows) > 0 {
-		if rows = s.fillBuffer(rows); s.GetMemoryBytes() > maxBacklogFactor*s.options.FlushBytes {
-			if err := s.mergeMemoryRuns(s.tasks.GetContext()); err != nil {
+		if rows = s.fillBuffer(rows); s.GetMemoryBytes() > s.getMaxMemoryBytes() {
+			if err := s.mergeMemoryRuns(s.tasks.GetContext(), s.getMaxMemoryBytes()); err != nil {
 				return err
 			}
 		}
@@ -111,15 +114,16 @@ func (s *Store) AddRows(rows []object.Entry) error {
 	return nil
 }
 
+func (s *Store) getMaxMemoryBytes() int64 { return maxBacklogFactor * s.options.FlushBytes }
+
 // fillBuffer returns the rows that did not fit.
 func (s *Store) fillBuffer(rows []object.Entry) []object.Entry {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.buffer == nil {
-		s.buffer = rowBuffers.Get().(*rowBuffer)
-		s.buffer.options = &s.options
+		s.buffer = cmp.Or(s.spareBuffer.Swap(nil), &rowBuffer{store: s})
 	}
-	initialBytes, maxBytes := len(s.buffer.data), int(s.options.FlushBytes/buffersPerFlush)
+	initialBytes, maxBytes := len(s.buffer.data), int(min(s.options.FlushBytes/buffersPerFlush, maxBufferBytes))
 	for ; len(rows) > 0 && len(s.buffer.data) <= maxBytes; rows = rows[1:] {
 		s.buffer.addRow(rows[0])
 	}
@@ -133,7 +137,7 @@ func (s *Store) fillBuffer(rows []object.Entry) []object.Entry {
 func (s *Store) sealBufferLocked() {
 	if s.buffer != nil {
 		s.runs, s.buffer = append(s.runs, maskedRun{run: &run{unsorted: s.buffer, byteCount: int64(len(s.buffer.data)), referenceCount: 1}}), nil
-		s.memorySignal.Send()
+		s.sortSignal.Send()
 	}
 }
 

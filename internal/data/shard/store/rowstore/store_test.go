@@ -28,6 +28,7 @@ import (
 type countingFS struct {
 	vfs.FS
 	writtenBytes, readBytes atomic.Int64
+	writebackDelay          time.Duration
 }
 
 type countingFile struct {
@@ -48,6 +49,11 @@ func (f countingFile) WriteAt(data []byte, offset int64) (int, error) {
 func (f countingFile) ReadAt(data []byte, offset int64) (int, error) {
 	f.fs.readBytes.Add(int64(len(data)))
 	return f.File.ReadAt(data, offset)
+}
+
+func (f countingFile) SyncTo(length int64) (bool, error) {
+	time.Sleep(f.fs.writebackDelay)
+	return f.File.SyncTo(length)
 }
 
 type fixture struct {
@@ -292,6 +298,39 @@ func TestCheckpointSharesAPacedFlush(t *testing.T) {
 			t.Errorf("the checkpoint has %d rows (error %v), expected %d", rowCount, err, expectedCount)
 		}
 	})
+}
+
+// The rows arrive at 28 MB/s, as from 16,000 folder transactions per second.
+func TestSlowWritebacksDoNotBlockAddRows(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const commitCount, commitInterval = 48_000, time.Second / 16_000
+		f := newFixture(t, vfs.NewMem(), Options{FlushBytes: 2 * unpacedBytes})
+		f.fs.writebackDelay = 30 * time.Millisecond
+		startTime := time.Now()
+		f.addCommits(commitCount, 400, func() { time.Sleep(commitInterval) })
+		if blockedDuration := time.Since(startTime) - commitCount*commitInterval; blockedDuration > 0 {
+			t.Errorf("AddRows blocked for %v, expected 0s", blockedDuration)
+		}
+	})
+}
+
+func TestSortRowsMatchesCompareRows(t *testing.T) {
+	random, parts := rand.New(rand.NewPCG(1, 0)), []string{"a", "\x00", "\x00\x00\x00\x00\x00\x00", "\xff", "long folder name/"}
+	for rowCount := range 300 {
+		var buffer rowBuffer
+		for index := range uint64(rowCount) {
+			var key strings.Builder
+			for range 1 + random.IntN(5) {
+				key.WriteString(parts[random.IntN(len(parts))])
+			}
+			buffer.addRow(object.Entry{Key: key.String(), Version: 1 + random.Uint64N(3)})
+			buffer.sortKeys = append(buffer.sortKeys, index)
+		}
+		expected := slices.SortedFunc(slices.Values(buffer.sortKeys), buffer.compareRows)
+		if buffer.sortRows(buffer.sortKeys, 0); !slices.EqualFunc(buffer.sortKeys, expected, func(sortKey, index uint64) bool { return sortKey&rowIndexMask == index }) {
+			t.Fatalf("%d rows have the sort keys %x, expected the indexes %x", rowCount, buffer.sortKeys, expected)
+		}
+	}
 }
 
 func TestScrubReportsDamageUntilItEndsOrIsErased(t *testing.T) {
