@@ -1,35 +1,63 @@
 package quire
 
 import (
+	"cmp"
+	"container/list"
 	"context"
 	"errors"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
+
+	"github.com/RaduBerinde/btreemap"
+
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 )
 
-// maxUnresolvedCount is the size of unresolvedCommits above which each commit resolves the oldest.
+// maxUnresolvedCount is the size of unresolvedCommits above which each commit resolves one of the oldest.
 const maxUnresolvedCount = 1024
 
 // unresolvedCommit is a call of Transact that has returned ErrOutcomeUnknown.
 type unresolvedCommit struct {
 	id       string
 	snapshot Version
+	sequence uint64
 	// keys is sorted, and none is a prefix of another.
 	keys []string
+	// element is in unresolvedCommits.unclaimed, or nil. It and isResolved need that struct's mutex.
+	element    *list.Element
+	isResolved bool
 }
 
-// unresolvedCommits holds those of one client, oldest first. Nobody can resend them, but their requests may
-// still be in flight, and would then undo a newer write of the same client.
+type unresolvedKey struct {
+	key      string
+	sequence uint64
+}
+
+func compareUnresolvedKeys(a, b unresolvedKey) int {
+	return cmp.Or(strings.Compare(a.key, b.key), cmp.Compare(a.sequence, b.sequence))
+}
+
+// unresolvedCommits holds those of one client. Nobody can resend them, but their requests may still be in flight, and
+// would then undo a newer write of the same client. A stall leaves thousands, so the cost of a commit must not grow
+// with their number. See journal/bug-unresolved-commits-collapse.md.
 type unresolvedCommits struct {
-	mutex   sync.RWMutex
-	commits []unresolvedCommit
+	hasCommits atomic.Bool
+
+	mutex        sync.RWMutex
+	lastSequence uint64
+	byKey        *btreemap.BTreeMap[unresolvedKey, *unresolvedCommit]
+	// unclaimed has the commits that no call is resolving, oldest first.
+	unclaimed list.List
 }
 
-func (u *unresolvedCommits) addCommit(tx *Tx) {
-	var keys []string
-	for index := range tx.writes {
-		switch w := &tx.writes[index]; w.kind {
+// listWrittenKeys returns keys that count as prefixes, as they are in a recursive write. A key that the transaction has
+// read counts too: a recursive delete does not write it if it is absent.
+func listWrittenKeys(writes []write) []string {
+	var keys, shortestKeys []string
+	for index := range writes {
+		switch w := &writes[index]; w.kind {
 		case writeCopy:
 			keys = append(keys, w.destination)
 		case writeMove:
@@ -39,47 +67,142 @@ func (u *unresolvedCommits) addCommit(tx *Tx) {
 		}
 	}
 	slices.Sort(keys)
-	added := unresolvedCommit{id: tx.id, snapshot: tx.session.version}
+	for index, key := range keys {
+		if index == 0 || !strings.HasPrefix(key, shortestKeys[len(shortestKeys)-1]) {
+			shortestKeys = append(shortestKeys, key)
+		}
+	}
+	return shortestKeys
+}
+
+func (u *unresolvedCommits) addCommit(tx *Tx) {
+	added := &unresolvedCommit{id: tx.id, snapshot: tx.session.version, keys: listWrittenKeys(tx.writes)}
+	if len(added.keys) == 0 {
+		return
+	}
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if u.byKey == nil {
+		u.byKey = btreemap.New[unresolvedKey, *unresolvedCommit](16, compareUnresolvedKeys)
+	}
+	u.lastSequence++
+	added.sequence, added.element = u.lastSequence, u.unclaimed.PushBack(added)
+	for _, key := range added.keys {
+		u.byKey.ReplaceOrInsert(unresolvedKey{key, added.sequence}, added)
+	}
+	u.hasCommits.Store(true)
+}
+
+// visitOverlapsLocked visits the commit of each key that starts with key, or that key starts with, while visit returns true.
+func (u *unresolvedCommits) visitOverlapsLocked(key string, visit func(*unresolvedCommit) bool) (isComplete bool) {
+	for next, commit := range u.byKey.Ascend(btreemap.GE(unresolvedKey{key: key}), btreemap.Max[unresolvedKey]()) {
+		if !strings.HasPrefix(next.key, key) {
+			break
+		} else if !visit(commit) {
+			return false
+		}
+	}
+	// Every prefix of key that is below a predecessor of key is also a prefix of that predecessor.
+	for bound, hasMore := (unresolvedKey{key: key}), true; hasMore; {
+		hasMore = false
+		for next, commit := range u.byKey.Descend(btreemap.LT(bound), btreemap.Min[unresolvedKey]()) {
+			if length := keyspace.GetCommonPrefixLength(next.key, key); length < len(next.key) {
+				bound, hasMore = unresolvedKey{key[:length], u.lastSequence + 1}, true
+				break
+			} else if !visit(commit) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// findOverlappingLocked may return a commit several times. One search for the common prefix decides most calls.
+func (u *unresolvedCommits) findOverlappingLocked(writes []write) (found []*unresolvedCommit) {
+	keys := make([]string, 0, 16)
+	for index := range writes {
+		w := &writes[index]
+		if keys = append(keys, w.key); w.kind == writeMove || w.kind == writeCopy {
+			keys = append(keys, w.destination)
+		}
+	}
+	if len(keys) == 0 {
+		return nil
+	}
+	commonPrefix := keys[0][:keyspace.GetCommonPrefixLength(slices.Min(keys), slices.Max(keys))]
+	if u.visitOverlapsLocked(commonPrefix, func(*unresolvedCommit) bool { return false }) {
+		return nil
+	}
 	for _, key := range keys {
-		// A key that tx has read counts too: a recursive delete does not write it if it is absent.
-		if !added.overlapsKey(key) {
-			added.keys = append(added.keys, key)
-		}
-	}
-	if len(added.keys) > 0 {
-		u.mutex.Lock()
-		defer u.mutex.Unlock()
-		u.commits = append(u.commits, added)
-	}
-}
-
-// overlapsKey treats key and the nearest of c.keys as prefixes, as they are in a recursive write.
-func (c *unresolvedCommit) overlapsKey(key string) bool {
-	index, _ := slices.BinarySearch(c.keys, key)
-	return index < len(c.keys) && strings.HasPrefix(c.keys[index], key) || index > 0 && strings.HasPrefix(key, c.keys[index-1])
-}
-
-func (c *unresolvedCommit) overlapsWrite(w write) bool {
-	return c.overlapsKey(w.key) || (w.kind == writeMove || w.kind == writeCopy) && c.overlapsKey(w.destination)
-}
-
-func (u *unresolvedCommits) findOverlappingCommits(writes []write) (found []unresolvedCommit) {
-	u.mutex.RLock()
-	defer u.mutex.RUnlock()
-	for index, commit := range u.commits {
-		if index == 0 && len(u.commits) > maxUnresolvedCount || slices.ContainsFunc(writes, commit.overlapsWrite) {
+		u.visitOverlapsLocked(key, func(commit *unresolvedCommit) bool {
 			found = append(found, commit)
-		}
+			return true
+		})
 	}
 	return found
+}
+
+// claimCommits returns the commits that overlap writes, oldest first, or else one that exceeds maxUnresolvedCount.
+func (u *unresolvedCommits) claimCommits(writes []write) []*unresolvedCommit {
+	if !u.hasCommits.Load() {
+		return nil
+	}
+	u.mutex.RLock()
+	found, unclaimedCount := u.findOverlappingLocked(writes), u.unclaimed.Len()
+	u.mutex.RUnlock()
+	if len(found) == 0 && unclaimedCount <= maxUnresolvedCount {
+		return nil
+	}
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if len(found) == 0 && u.unclaimed.Len() > maxUnresolvedCount {
+		found = append(found, u.unclaimed.Front().Value.(*unresolvedCommit))
+	}
+	slices.SortFunc(found, func(a, b *unresolvedCommit) int { return cmp.Compare(a.sequence, b.sequence) })
+	found = slices.Compact(found)
+	for _, commit := range found {
+		u.claimCommitLocked(commit)
+	}
+	return found
+}
+
+func (u *unresolvedCommits) claimCommitLocked(commit *unresolvedCommit) {
+	if commit.element != nil {
+		u.unclaimed.Remove(commit.element)
+		commit.element = nil
+	}
+}
+
+// releaseCommits takes results of claimCommits that the caller could not resolve.
+func (u *unresolvedCommits) releaseCommits(commits []*unresolvedCommit) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	for _, commit := range slices.Backward(commits) {
+		if commit.element == nil && !commit.isResolved {
+			commit.element = u.unclaimed.PushFront(commit)
+		}
+	}
+}
+
+func (u *unresolvedCommits) removeCommit(commit *unresolvedCommit) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	u.claimCommitLocked(commit)
+	commit.isResolved = true
+	for _, key := range commit.keys {
+		u.byKey.Delete(unresolvedKey{key, commit.sequence})
+	}
+	u.hasCommits.Store(u.byKey.Len() > 0)
 }
 
 // resolveEarlierCommits decides every unresolved commit that could undo one of writes.
 func (c *Client) resolveEarlierCommits(ctx context.Context, writes []write) error {
 	u := &c.unresolved
-	for _, earlier := range u.findOverlappingCommits(writes) {
+	claimed := u.claimCommits(writes)
+	for index, earlier := range claimed {
 		id := earlier.id
 		if _, err := c.ResolveOutcome(ctx, id, earlier.snapshot); err != nil && !errors.Is(err, ErrOutcomeExpired) && !errors.Is(err, ErrSnapshotTooOld) && !errors.Is(err, ErrInvalidArgument) {
+			u.releaseCommits(claimed[index:])
 			failure := convertError(err)
 			if failure.ID, failure.Snapshot = "", 0; failure.Code == CodeOutcomeUnknown {
 				failure.Code = CodeUnavailable
@@ -87,9 +210,7 @@ func (c *Client) resolveEarlierCommits(ctx context.Context, writes []write) erro
 			failure.Message = "nothing was sent, because the earlier transaction " + id + " of the same keys could not be resolved: " + failure.Message
 			return failure
 		}
-		u.mutex.Lock()
-		u.commits = slices.DeleteFunc(u.commits, func(commit unresolvedCommit) bool { return commit.id == id })
-		u.mutex.Unlock()
+		u.removeCommit(earlier)
 	}
 	return nil
 }

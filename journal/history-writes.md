@@ -46,8 +46,24 @@ One node on three cores of a shared machine, at a load average of 40 to 330. Old
 
 Without a retention the node wrote 4.9 KB per commit with 100,000 objects. Compression and larger sorts take the CPU time that the merges saved.
 
+## Flushes that fall behind
+
+A file grew by 256 KiB for each round trip to the disk. At a latency of 30 ms that is 9 MB/s, against 28 MB/s of rows from 16,000 commits/s. At three
+times the flush size, the apply loop waited for the flush and then ran the next one itself, paced. In simulated time it was blocked for 3.5 s during 3 s of
+rows (`TestSlowWritebacksDoNotBlockAddRows`).
+
+| Change | Gain by itself |
+|---|---|
+| The apply loop flushes only if the memory is still above the limit | Blocked for 2.9 s |
+| Then, a writeback is as large as the file's lag behind the arriving rows, and near the limit nothing is paced | Never blocked |
+| Rows are sorted as integers of five key bytes, group by group | The sort took 3.9% of a follower's CPU profile at 5,000 commits/s, and takes 2.0%. All history fell from 15.7% to 12.5% |
+| Sorts continue during a flush, and hand their buffer back | Not measured alone. Growing buffers had been 0.1% of the profile, in the apply loop |
+
+What remains is the merge into a file (5.1%, of which compression is 1.5%), encoding the sorted rows (2.1%) and the apply loop (2.2%).
+
 ## Wrong guesses
 
+- A lasting collapse was blamed on these flushes. It was [in the Go client](bug-unresolved-commits-collapse.md).
 - Several runs slowed down as their history grew, and one committed a third of its rate. That one had met a full disk. With the files in memory
   and a steadier machine, 4,000/s held for 110 s with a retention, and the run without one had the failures.
 - The first backup of 10 million versions takes 248 s, and the reads of old bodies were suspected. The node is then below one core;
