@@ -69,13 +69,6 @@ check_example() (
   echo "$tenant: ok"
 )
 
-# check_documented FILE LANGUAGE requires docs/http.md to show FILE in a code block.
-check_documented() {
-  awk -v fence="\`\`\`$2" '$0 == "```" { is_inside = 0 } is_inside { print } $0 == fence { is_inside = 1 }' docs/http.md | diff - "$1"
-}
-
-check_documented examples/folder-transaction.sh bash
-
 quire=${QUIRE_BINARY:-$directory/quire}
 [ -n "${QUIRE_BINARY:-}" ] || go build -o "$quire" ./cmd/quire
 # The copy keeps node_modules, which may contain Go files, out of the Go module.

@@ -2,7 +2,16 @@
 
 One file for each design decision and each [bug](#bugs): the problem, the options with their numbers, what failed, and the choice.
 Figures here are history, taken at the commit that added them. The current ones are in
-[docs/performance.md](../docs/performance.md). Start with [research.md](research.md) and [baseline.md](baseline.md).
+[docs/performance.md](../docs/performance.md).
+
+| To learn | Read, in this order |
+|---|---|
+| Why Quire has this design | [Research](research.md), [baseline](baseline.md), [limits that no fix removes](inherent-limits.md) |
+| What bounds its speed | [Roofline](roofline.md), [peers](peers.md), [59 machines](slow-hops.md), [300 machines](full-cluster.md) |
+| How it handles contention and overload | [Hot folders](hot-folders.md), [range leases](range-leases.md), [congestion collapse](congestion-collapse.md) |
+| How it survives old and lost disks | [Voter recovery](voter-recovery.md), [old configurations](old-configurations.md), [lost voters](lost-voters.md) |
+| Why a search equals a scan | [Index builder](index-builder.md), [search queries](search-queries.md) |
+| How it is checked | [History checker](history-checker.md), [promise check](promise-check.md), [upgrade check](upgrade-check.md) |
 
 ## Overview
 
@@ -170,6 +179,7 @@ Figures here are history, taken at the commit that added them. The current ones 
 - [Wrong results that were only documented](documented-caveats.md)
 - [Independent check of the promises](promise-check.md)
 - [Reviews of changed tests and rules](test-reviews.md)
+- [Upgrades from the real binaries of each release](upgrade-check.md)
 
 ## Bugs
 

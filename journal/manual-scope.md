@@ -17,6 +17,10 @@ Limits, formats, promises and procedures stayed. Flags whose `--help` says every
 The HTTP page shrank least, because `examples/run.sh` requires it to show both example programs. Metric names without their common prefix
 were shorter, but a search for a name from a dashboard no longer found the monitoring page, so its names are whole.
 
+A later pass replaced the HTTP page's copy of the shell example with a six-line transaction, and moved the remaining thresholds and the exact rule for old
+disk images to [Mechanisms](mechanisms.md). It also rewrote sentences that an earlier pass had shortened until only their author understood them.
+Running every shell block of the manual found one error: two `aws s3api` examples named no endpoint.
+
 ## Reasons that left the manual
 
 | Rule | Reason |

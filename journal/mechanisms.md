@@ -112,7 +112,7 @@ Turns and range leases order contending transactions beforehand. Both are adviso
 | Chunks | The leases of the uploads that began in their second have ended, and no retained or pinned version references them |
 | Blob groups | The cluster no longer needs them, and they have been sealed and are empty on every member |
 | A former member's copy of a blob group | A write quorum of the members has confirmed each of its items |
-| Space in the shard store | Two thirds of a file are garbage; 15%, with less than twice the [reserve](../docs/architecture.md#disks) free; 3%, on a full disk |
+| Space in the shard store | Two thirds of a file are garbage; 15%, with less than twice the [reserve](#disks) free; 3%, on a full disk |
 | Space in packs | A third of the pack is garbage; a tenth, two read windows after the last sweep; 3%, on a nearly full disk |
 
 Only voters hold the pins. Other nodes receive a summary of at most 256 ranges, which may also cover the keys between pins.
@@ -257,3 +257,57 @@ After about 3.2 billion bodies, a partition rebuilds itself online.
 ## The scheduler trace
 
 On a Linux machine that has been up for 25 days, a node logs a plain `SCHED` line at its start and every 25 days; see `internal/base/scheduler`.
+
+## Detection of old images
+
+An old disk image may name voters that have since changed. So a voter that finds no leader after a start does not vote until:
+
+- every voter in the newest log and the newest cluster map that it finds has answered, unless it is [dormant or lost](../docs/operations.md#no-leader);
+- every seed (`--join`) that its map does not know as a present or removed member has answered. A sole voter also waits
+  for the seeds that are members, unless they are draining. Up to two seeds that it listed under a leader before they joined are exempt,
+  if all of three or more voters answer;
+- it has tried its other seeds once, and has listened for 1 s. A leader dials each absent member within that time, unless over 16 are down.
+
+An old image goes undetected only if all of these hold:
+
+1. Every voter that the image names is on an old image, or missed all later changes of the voters.
+   For an image of a one-node or two-node cluster, that is the node alone.
+2. No seed for which those voters wait has a newer map. That is so if they have no seeds. A sole voter must have one
+   before its cluster [grows](../docs/operations.md#adding-nodes).
+3. No other node with a newer map reaches them in that second: the network is partitioned, the other nodes are down, or
+   the cluster has removed them.
+4. The client has not seen the later voters. Go clients and S3 gateways learn of them within a minute; other callers can send [`Quire-Lineage`](../docs/http.md).
+
+To rule it out, list the current voters in every node's `--join`, at addresses that no removed member had, and list a new node only once it has joined. Otherwise those
+voters elect a leader, which serves old data and accepts commits. At its first contact with a node of the original history,
+each node that followed this leader stops, and [refuses to start](../docs/operations.md#a-node-has-diverged). Their commits are not
+merged. A single node that has changed nothing [moves its files aside](../docs/operations.md#dropped-commits) and joins as a new member instead. That check covers the last 64 restarts without a leader of each history. If both histories began with a restart on the
+same map, the one that has admitted fewer nodes stops, and then the one with the lower map epoch.
+
+A revert to a machine snapshot that includes memory looks like a suspend. A node detects it if its monotonic clock or its
+wall clock has advanced by over 5 s when it resumes. Its voter then recovers, and its blob holder compares every group again.
+If the clocks are restored too, the voter finds them behind another voter's before it votes or acknowledges, and the blob holder
+catches up at its next comparison, within 3 minutes. A revert by less than 6 s can go undetected, and the voter may then forget a commit
+that only it and a failed leader had.
+
+## Further thresholds
+
+| Subject | Rule |
+|---|---|
+| Fencing by `cluster recover` | A node serves a stated version only within 5 s, by both its monotonic and its wall clock, of reaching a majority of the voters. The recovery waits that long |
+| Large transactions | The leader decides one at a time of those with over 2,048 reads or writes, or writes to over 4,096 folders. Each waits up to 1 s, and then gets `overloaded` |
+| Reads that wait for a lagging replica | At most 128, once the next has waited for 250 ms; then `overloaded` |
+| Pins | Those of HTTP downloads, indexing and collection have no limit |
+| Change journal | A moved or repaired replica copies up to half of its size limit. Within the retention, `journal_truncated` needs every replica to report it, for its byte limit or because no member has the changes |
+| Commit deadlines | A small commit gets its answer within 4.8 s. Any other gets `unavailable` unless it is ready for the log within a minute |
+| Zones | With two zones, no write is only in the smaller while the other has a storage node up. With more, if only two have storage nodes up and the single one of either falls silent, commits wait for about 3 s |
+| Slow nodes | A mark takes about 2 s, or 20 s if others were recently as slow. Marked and down nodes are at most half of the voters, commit gateways or a shard's replicas |
+| Search pages | Each page leases its version for 60 s. Leases end early once they hold 256 MiB plus the size of the node's path indexes |
+| Restoring a searched version | One partition gets 5 s, 64 MiB to tokenize, and keys of an eighth of the memory; then `snapshot_too_old`, or `index_unavailable` while its bodies are being indexed. A node runs 2 such restores |
+| Index builders | While the cluster is busy, a rebuild indexes up to 1,000 objects a second per core. One that cannot write continues in memory, up to 288 MiB of text index |
+| Tokenizer | Words split about every 64 KiB, and a phrase across that boundary is not highlighted. A word of over 128 bytes is abbreviated so that it matches only itself |
+| Extraction | Alternative readings, such as a second encoding, get 64 MiB more; then the file is `partial`. All number formats may take 1 MiB. A PDF gets 10 billion loop iterations, and 1 GiB to decrypt |
+| Node connections | A node closes those that read under 32 KiB a minute, or whose unread responses exceed an eighth of its memory. An HTTP/2 connection carries 4,096 calls |
+| S3 connections | 12 per MiB of `--buffer-mib`, at least 3,276, and at most 80% of the open-file limit |
+| S3 dates | The last 6 s before a restored backup count as shared, provided that the backup host's clock was within a second of the voters' |
+| Watches | One poll waits at most 30 s. A node without a quorum answers `unavailable` within 5 s. Resuming is cheapest for a prefix that ends with a slash or colon |
