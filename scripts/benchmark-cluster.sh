@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Benchmarks Quire or PostgreSQL on the hosts of a file, by running benchmark-host.sh on all of them
-# over ssh. docs/benchmark.md describes the hosts file, the phases and the variables.
+# over ssh. docs/benchmark.md describes the hosts file, and bench/README.md the phases and variables.
 #
 #   scripts/benchmark-cluster.sh hosts.txt all "--rate 10000 --duration 3m" "--clients 600"
 #   scripts/benchmark-cluster.sh hosts.txt PHASE [ARGUMENT...]

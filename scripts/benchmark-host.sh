@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Runs one phase of a cluster benchmark on one host. Run it on all hosts at once, as
 # benchmark-cluster.sh does: each acts by its role, and waits for the others where it must.
-# docs/benchmark.md describes the hosts file, the phases and the variables.
+# docs/benchmark.md describes the hosts file, and bench/README.md the phases and variables.
 #
 #   scripts/benchmark-host.sh HOSTS_FILE THIS_HOST PHASE [ARGUMENT...]
 set -euo pipefail
@@ -251,5 +251,5 @@ case $phase in
   save) validate_name "$@" && copy_data "$data_directory" "$data_directory-$1" ;;
   restore) validate_name "$@" && copy_data "$data_directory-$1" "$data_directory" ;;
   erase) stop_host && rm -rf "$data_directory" ;;
-  *) exit_with_error "unknown phase '$phase'; see docs/benchmark.md" ;;
+  *) exit_with_error "unknown phase '$phase'; see bench/README.md" ;;
 esac
