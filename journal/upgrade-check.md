@@ -15,11 +15,12 @@ S3 gateway, and no earlier client runs against them. Release 0.5.0 converts shar
 ## Method
 
 The check is model-made. Each of four releases writes to three nodes, and to three voters, a gateway and four storage nodes. It stops under load, by SIGTERM or
-SIGKILL, which gives 16 scenarios. The data has 1,500 objects of up to 9 MiB in 4 to 8 shards, tokens, a chosen id, an idempotency key, buckets, an unfinished multipart upload and an updated backup.
+SIGKILL, which gives 16 scenarios. With SIGKILL, one node dies earlier and lags. The data has 1,900 objects of up to 9 MiB in at least 28 shards, which the new release merges to 18 or 24. It also has tokens, a chosen id, an idempotency key, buckets, an unfinished multipart upload and an updated backup.
 
 The new release is killed ten times, after rising random delays from 20 ms to 5 s. The check then compares every listed field and body, an old version, the change journal,
 tokens and searches. It resends both transactions with the earlier and the new programs, and completes the multipart upload. Bodies are read after a garbage collection,
 since a collector that misread old descriptors would delete live chunks only then. Any logged error fails it, because repair from peers would hide a rejected file.
+Last, it checks usage, deletes and reverts the old objects under a retention, and replaces a node's disk. Each backup is restored into a new cluster.
 
 ## Results
 

@@ -120,6 +120,23 @@ func checkPast(c *cluster, client *quire.Client, written *contents) {
 	}
 }
 
+// checkNewFeatures applies usage and history to the objects of the earlier release. It leaves every body as it was.
+func checkNewFeatures(c *cluster, client *quire.Client, written *contents) {
+	var objectCount, byteCount int64
+	for key, body := range written.bodies {
+		if strings.HasPrefix(key, "tree/") {
+			objectCount, byteCount = objectCount+1, byteCount+int64(len(body))
+		}
+	}
+	if usage, err := client.GetUsage(c.t.Context(), "tree/", 0); err != nil || usage.ObjectCount != objectCount || usage.Bytes != byteCount {
+		c.t.Errorf("the usage is %+v with error %v, expected %d objects and %d bytes", usage, err, objectCount, byteCount)
+	}
+	version, err := client.SetRetention(c.t.Context(), "tree/", time.Hour)
+	requireNoError(c.t, err)
+	c.runCLI("rm", "tree", "--recursive")
+	c.runCLI("revert", "tree", "--recursive", "--at", fmt.Sprint(version))
+}
+
 // collectGarbage ends the upload leases of the earlier release, and waits for a collection cycle, which must spare every live chunk.
 func collectGarbage(c *cluster) {
 	c.runCLI("cluster", "configure", "--conflict-window", "3s", "--read-window", "3s", "--upload-lease", "3s")

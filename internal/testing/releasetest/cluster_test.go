@@ -19,7 +19,7 @@ import (
 	"github.com/palisade-docs/quire"
 )
 
-const waitTimeout = 90 * time.Second
+const waitTimeout = 120 * time.Second
 
 func requireNoError(t *testing.T, err error) {
 	t.Helper()

@@ -97,6 +97,13 @@ func writeContents(c *cluster) *contents {
 		c.writeFile(key, body)
 	}
 	c.runCLI("import", "tree", "tree/")
+	// The metadata makes more shards than the current release keeps.
+	var puts []string
+	for index := range 400 {
+		puts = append(puts, fmt.Sprintf(`{"op": "put", "key": "metadata/%d/a", "text": "", "metadata": {"note": "%x"}}`, index, generateBody(byte(index), 4000)))
+	}
+	c.writeFile("request.json", []byte(`{"writes": [`+strings.Join(puts, ",")+`]}`))
+	c.runCLI("txn", "request.json")
 	c.writeFile("draft", []byte("first draft"))
 	c.runCLI("put", "acme/draft", "draft", "--metadata", "owner=Zoë", "--content-type", "text/markdown")
 	c.runCLI("backup", "backup")
@@ -106,7 +113,7 @@ func writeContents(c *cluster) *contents {
 	written.idempotentOutput = string(c.runProgram(c.release, "idempotentwrite", written.tenantToken.Secret, idempotentKey))
 	maps.Copy(written.bodies, map[string][]byte{"acme/final": c.readFile("draft"), "zoë/large copy": written.bodies["tree/large"], idempotentKey: []byte("line\n")})
 	written.s3 = writeS3Contents(c, written.storeToken)
-	c.t.Logf("release %s has %d shards", c.release, c.waitUntilBalanced(4).ShardCount)
+	c.t.Logf("release %s has %d shards", c.release, c.waitUntilBalanced(28).ShardCount)
 	c.runCLI("token", "revoke", written.revokedToken.AccessKeyID)
 	c.runCLI("backup", "backup", "--replace")
 	written.attributes = listAttributes(c, 0)
@@ -136,14 +143,24 @@ func stopUnderLoad(c *cluster, signal syscall.Signal) map[string][]byte {
 	}
 	defer writers.Wait()
 	defer isStopped.Store(true)
-	waitUntilNoError(c.t, func() error {
-		mutex.Lock()
-		defer mutex.Unlock()
-		if len(bodies) < 50 {
-			return fmt.Errorf("only %d puts have committed", len(bodies))
-		}
-		return nil
-	})
+	waitForPuts := func(putCount int) {
+		waitUntilNoError(c.t, func() error {
+			mutex.Lock()
+			defer mutex.Unlock()
+			if len(bodies) < putCount {
+				return fmt.Errorf("%d puts have committed, expected %d", len(bodies), putCount)
+			}
+			return nil
+		})
+	}
+	if waitForPuts(20); signal == syscall.SIGKILL {
+		// This node must fetch commits of the earlier release from nodes of the current one.
+		c.stopNodes(signal, len(c.roles)-1)
+	}
+	mutex.Lock()
+	putCount := len(bodies)
+	mutex.Unlock()
+	waitForPuts(putCount + 30)
 	c.stopNodes(signal)
 	return bodies
 }

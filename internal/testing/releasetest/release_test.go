@@ -2,8 +2,10 @@ package releasetest
 
 import (
 	"flag"
+	"fmt"
 	"math"
 	"math/rand/v2"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -127,6 +129,27 @@ func checkUpgradedCluster(c *cluster, written *contents) {
 	requireNoError(c.t, os.CopyFS(filepath.Join(c.directory, "data/backup"), os.DirFS(filepath.Join(c.directory, "backup"))))
 	c.runCLI("backup", "data/backup", "--replace")
 	c.runCLI("backup", "data/backup", "--verify")
+	checkNewFeatures(c, client, written)
+	checkReplacedNode(c, written)
+}
+
+// checkReplacedNode empties the last node, so that repair copies the files of the earlier release, and reads through it.
+func checkReplacedNode(c *cluster, written *contents) {
+	index := len(c.roles) - 1
+	c.stopNodes(syscall.SIGKILL, index)
+	requireNoError(c.t, os.RemoveAll(filepath.Join(c.directory, fmt.Sprint("data/node-", index))))
+	c.startNodes()
+	waitUntilNoError(c.t, func() error {
+		_, err := c.sendHTTP(index, http.MethodGet, "/readyz", "")
+		return err
+	})
+	c.t.Logf("the current release has %d shards", c.waitUntilBalanced(1).ShardCount)
+	config := c.config
+	config.Endpoints, config.DisableDiscovery = config.Endpoints[index:], true
+	client, err := quire.Connect(c.t.Context(), config)
+	requireNoError(c.t, err)
+	defer client.Close()
+	checkBodies(c, client, written.bodies)
 }
 
 func checkRestore(c *cluster, written *contents) {
