@@ -23,3 +23,11 @@ That node's preserved identity also kept the request to rejoin, so a start on th
 
 **Tests.** `TestVoterPreservesAnAcknowledgedCommitThatIsOnlyInItsLog` reads the object from the copy. `TestTokenRevocationSurvivesARecoveryThatDropsIt` has a case
 without a leader, with a restart after the adoption. See also `TestForkWithUnappliedChangesIsNotIdle`. The three scripts of the report pass.
+
+## A voter that has applied a dropped entry
+
+Such a voter must rewind, even for a tick, whose watermarks may have reclaimed data. It rewinds only on a leader's word, since a recovery that has not taken effect must instead be revoked in its favor.
+If a recovered voter restarts before this one is dormant, each waits for the other until `cluster resume`, which loses nothing (`TestVoterWithADroppedTickEntryNeedsALeaderToRejoin`).
+
+A rewind without a leader would not help: it deletes the log, and three voters also wait beside an empty disk. Counting the fenced voter as an answer with an empty log may be safe once the map has the
+recovery's version gap. It was not built, because the voter model has no forced recoveries with which to check it.

@@ -204,7 +204,7 @@ func TestTokenRevocationSurvivesARecoveryThatDropsIt(t *testing.T) {
 }
 
 // sleepPastTick keeps an idle leader's tick entry from falling between a disk image and an immediate power loss.
-// A follower would then have applied an entry that the image lacks, and need a leader to rejoin.
+// A follower would then have applied an entry that the image lacks, as in TestVoterWithADroppedTickEntryNeedsALeaderToRejoin.
 func sleepPastTick() { time.Sleep(lifetime.GetTimeUntilTick(time.Second) + 20*time.Millisecond) }
 
 // Without crashDelay, the follower has the revocation only in its log.
@@ -302,6 +302,31 @@ func runRecoveryAfterUnappliedCommit(t *testing.T, hasLeader bool) {
 		f.ReplaceDisk(leader, secondImage)
 		f.ReplaceDisk(lagging, laggingImage)
 		f.restartNodes(indexes...)
+		f.waitUntilSettled(3)
+		f.requireObjects()
+	})
+}
+
+// Only a leader proves that the recovery has taken effect, and the restarted voter waits for the follower.
+func TestVoterWithADroppedTickEntryNeedsALeaderToRejoin(t *testing.T) {
+	runCluster(t, testcluster.Options{NodeCount: 3}, func(_ *testing.T, f *fixture) {
+		indexes := f.listLeaderFirst()
+		leader, follower, lagging := indexes[0], indexes[1], indexes[2]
+		time.Sleep(3 * time.Second)
+		f.CutPower(lagging)
+		time.Sleep(10 * time.Second)
+		image := f.CopyDisk(leader)
+		time.Sleep(5 * time.Second)
+		f.CutPower(indexes...)
+		f.ReplaceDisk(leader, image)
+		f.restartNodes(leader, lagging)
+		f.forceRecovery(lagging)
+		f.requireCommit(f.Connect(lagging))
+		f.CutPower(leader)
+		time.Sleep(4 * time.Second)
+		f.restartNodes(follower, leader)
+		f.requireNoLeader(leader, "cluster resume")
+		f.requireNoError(f.resumeCluster(leader))
 		f.waitUntilSettled(3)
 		f.requireObjects()
 	})
