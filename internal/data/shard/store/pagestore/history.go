@@ -34,6 +34,9 @@ type segment struct {
 	// referencedFiles have the sources of the old values. It belongs to the writer until the segment is
 	// sealed, and then needs the store's ioLock.
 	referencedFiles fileNumbers
+	// sourceBytes maps each of those files to the size of the sources in it. It is nil until the segment
+	// has been filtered, or if its sources cannot move. It needs the store's ioLock.
+	sourceBytes map[uint32]int64
 
 	shortcutTable shortcutTable
 }

@@ -35,6 +35,9 @@ func (s *Store) Reclaim(keyspace.Version) (hasMore bool, err error) {
 	if hasMore, err = s.reclaimHistory(); hasMore || err != nil {
 		return hasMore, err
 	}
+	if hasMore, err = s.relocateSources(); hasMore || err != nil {
+		return hasMore, err
+	}
 	if hasMore, err = s.mergeSmallPages(); hasMore || err != nil {
 		return hasMore, err
 	}
@@ -82,41 +85,44 @@ func needsFiltering(target *segment, floors versionmap.Map) bool {
 	})
 }
 
-// filterSegment rewrites target without the records that no read needs, if those are most of it.
+// readRetainedRecords returns the content of target without the records that no read needs.
 // They are zeroed, which keeps the addresses of the others and takes almost no space when compressed.
-func (s *Store) filterSegment(target *segment, floors versionmap.Map) (isGarbage bool, err error) {
-	records, err := s.readSegment(target)
-	if err != nil {
-		return false, err
+func (s *Store) readRetainedRecords(target *segment, floors versionmap.Map) (records []byte, retainedBytes, removedBytes int, err error) {
+	if records, err = s.readSegment(target); err != nil {
+		return nil, 0, 0, err
 	}
 	var reader recordReader
-	var referencedFiles fileNumbers
-	retainedBytes, removedBytes := 0, 0
 	for rest := records; len(rest) > 0; {
 		record := getRecord(rest)
 		reader.openRecord(record)
 		first, isFound := reader.readValue()
 		if err := reader.getError(); err != nil {
-			return false, err
+			return nil, 0, 0, err
 		}
 		if isFound && reader.version > floors.GetMin(reader.envelope.getRange(first.key)) {
 			retainedBytes += len(record)
-			for value := first; isFound && len(target.referencedFiles) > 0; value, isFound = reader.readValue() {
-				referencedFiles.addNumber(value.source.file)
-			}
 		} else if isFound {
 			removedBytes += len(record)
 			clear(record[recordLengthBytes:])
 		}
 		rest = rest[len(record):]
 	}
-	unreferencedBytes := int64(len(target.referencedFiles)-len(referencedFiles)) * int64(s.options.FileBytes)
+	return records, retainedBytes, removedBytes, nil
+}
+
+// filterSegment rewrites target without the records that no read needs, if those are most of it.
+func (s *Store) filterSegment(target *segment, floors versionmap.Map) (isGarbage bool, err error) {
+	records, retainedBytes, removedBytes, err := s.readRetainedRecords(target, floors)
+	if err != nil {
+		return false, err
+	}
+	if len(target.referencedFiles) > 0 {
+		target.sourceBytes = measureSources(records)
+	}
+	unreferencedBytes := int64(len(target.referencedFiles)-len(target.sourceBytes)) * int64(s.options.FileBytes)
 	// A write that waits for space would hold ioLock, which the removal of other segments needs.
 	if retainedBytes > 0 && (removedBytes >= retainedBytes || unreferencedBytes > 0) && s.config.Disk.HasRoomForCopy(int64(retainedBytes)) {
-		if err = s.rewriteSegment(target, records); err == nil {
-			target.referencedFiles = referencedFiles
-			s.garbageBytes.Add(unreferencedBytes)
-		}
+		err = s.replaceRecords(target, records)
 	}
 	target.retainedRanges = floors.GetRangesBelow(target.maxVersion)
 	return retainedBytes == 0, ignoreNoSpace(err)

@@ -90,7 +90,7 @@ func (b *recordBuilder) addValue(value oldValue) {
 	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, b.version-value.end), value.end-value.start)
 	b.buffer, b.previousKey = codec.AppendBytes(buffer, value.descriptor), value.key
 	if value.source.file != 0 {
-		b.buffer, b.referencedFile = appendLocation(b.buffer, value.source), value.source.file
+		b.buffer, b.referencedFile = appendSource(b.buffer, value.source), value.source.file
 	}
 	b.minStart, b.maxEnd = min(b.minStart, value.start), max(b.maxEnd, value.end)
 }
@@ -121,6 +121,8 @@ type recordReader struct {
 	previous link
 	envelope envelope
 	key      []byte
+	// encodedSource is the part of the record with the source of the last value that has one.
+	encodedSource []byte
 }
 
 func (r *recordReader) openRecord(record []byte) {
@@ -143,7 +145,9 @@ func (r *recordReader) readValue() (value oldValue, isFound bool) {
 	value.key, value.end = viewAsString(r.key), r.version-r.reader.ReadUvarint()
 	value.start = value.end - r.reader.ReadUvarint()
 	if value.descriptor = r.reader.ReadBytes(); len(value.descriptor) == 0 && value.start < value.end {
+		remaining := r.reader.GetRemaining()
 		value.source = readLocation(&r.reader)
+		r.encodedSource = remaining[:len(remaining)-len(r.reader.GetRemaining())]
 	}
 	return value, r.reader.Err() == nil
 }

@@ -8,7 +8,7 @@ import (
 )
 
 // On a full disk, an old value refers to the stored page that has its descriptor. The file of that page is
-// retained as long as the record.
+// retained as long as the record, or until relocateSources has copied the page.
 
 // fileNumbers is a set in ascending order.
 type fileNumbers []uint32
@@ -42,16 +42,17 @@ func (f *fileSet) isReferencedSince(number uint32, epoch uint64) bool {
 // visitRecord calls visit for each value in the record at current, and returns the link to its
 // predecessor. The value is valid during the call. A race with reclamation may repeat values.
 func (r *chainReader) visitRecord(s *Store, current link, visit func(oldValue)) (link, error) {
-	for isRetry := false; ; isRetry = true {
+	for failed := (location{}); ; {
 		previous, err := r.visitInlineValues(s, current, visit)
 		references := r.references
 		if r.references = nil; err != nil || len(references) == 0 {
 			return previous, err
 		}
-		// If the file has been released, the second attempt finds the record removed.
-		if err := r.visitReferences(s, references, visit); err == nil || isRetry {
+		// If the file has been released, the next attempt finds the record removed, or its source relocated.
+		if err := r.visitReferences(s, references, visit); err == nil || references[0].source == failed {
 			return previous, err
 		}
+		failed = references[0].source
 	}
 }
 
