@@ -69,7 +69,8 @@ Outside `ordering`, the code is 940 lines shorter. The queue, its driver and the
 ## What remains
 
 - Write groups and the key queues of each process stay. S3 and conditional HTTP writes read their key, which no guard group allows. The first record of a write group now validates the
-  reads of all, so copies of different sources share one. Hundreds of writes of alternating kinds still run one at a time.
+  reads of all, ranges included, so unconditional S3 puts, copies and deletes share one (`TestBurstOfAlternatingPutsCopiesAndDeletesThroughSeveralGatewaysCommits`).
+  A write whose effect depends on its predecessor still runs alone: one with a condition, or one that adds or removes a bucket's marker. A lease would not help, since the wait for it must count as a stall too.
 - A commit without an id that takes over 1 s, by any cause, still gets 503 if its key was written meanwhile. With round trips of 104 ms, contended ones were granted after up to 0.94 s.
 - A waiter whose caller has vanished is still granted, and blocks its keys until its term ends.
 - Each event walks the queue, which is therefore bounded at about 4,000 leases.

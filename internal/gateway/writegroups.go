@@ -108,7 +108,7 @@ func (g *writeGroup) selectFollowers(leader *groupMember) []*groupMember {
 		member := g.members[endIndex]
 		record := &member.attempt.record
 		if byteCount += len(member.item.record) + len(member.item.bundle); byteCount > maxBatchBytes || len(member.attempt.planner.uncheckedKeys) > 0 ||
-			record.Snapshot != first.Snapshot || !slices.Equal(listOverwrittenReads(record), listOverwrittenReads(first)) || !slices.Equal(record.ReadRanges, first.ReadRanges) ||
+			record.Snapshot != first.Snapshot || !slices.Equal(listOverwrittenReads(record), listOverwrittenReads(first)) ||
 			!slices.Equal(record.WriteKeys, first.WriteKeys) || !certifier.EncodedRecord(member.item.record).MarkChained() {
 			break
 		}
@@ -128,6 +128,7 @@ func listOverwrittenReads(record *certifier.Record) []string {
 func (item *batchItem) addFollowers(record *certifier.Record, followers []*groupMember) {
 	for _, follower := range followers {
 		item.followers, record.ReadKeys = append(item.followers, follower.item), append(record.ReadKeys, follower.attempt.record.ReadKeys...)
+		record.ReadRanges = keyspace.RangeSet(record.ReadRanges).Union(follower.attempt.record.ReadRanges)
 	}
 	if len(followers) > 0 {
 		record.ReadKeys = sortDistinct(record.ReadKeys)

@@ -144,7 +144,6 @@ func (r *request) commitDeletes(deleteKeys func(ctx context.Context, tx *quire.T
 	}
 	// A request with a group class deletes its key unconditionally.
 	if r.groupClass == "" || witnessKey != r.getObjectKey() {
-		r.restrictGroupClass("with witness " + witnessKey)
 		var witnessVersion quire.Version
 		_, err = r.commitWithFallback(func(ctx context.Context, tx *quire.Tx) error {
 			if err := deleteKeys(ctx, tx); err != nil {

@@ -59,8 +59,12 @@ func (r *request) copyObject() error {
 		return err
 	}
 	if r.queueWrite(); target.conditions == (conditions{}) && sourceKey != target.key && sourceVersion == nil {
+		target.setGroupClass(unconditionalClass)
 		// With its source, these parameters decide whether the copy fails without a commit, for which its group would wait.
-		target.setGroupClass(fmt.Sprintf("copy %v %q %q", r.parseConditions(copySourceHeader+"-"), replacement.contentType, r.getHeader("X-Amz-Checksum-Algorithm")))
+		sourceConditions, algorithm := r.parseConditions(copySourceHeader+"-"), r.getHeader("X-Amz-Checksum-Algorithm")
+		if sourceConditions != (conditions{}) || replacement.contentType != "" || algorithm != "" {
+			r.restrictGroupClass(fmt.Sprintf("copy %v %q %q", sourceConditions, replacement.contentType, algorithm))
+		}
 	}
 	var source quire.ObjectInfo
 	version, err := r.commitTransaction(func(ctx context.Context, tx *quire.Tx) (err error) {

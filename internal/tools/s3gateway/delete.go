@@ -31,7 +31,7 @@ func (r *request) deleteObject() error {
 		if config, err := r.server.bucketConfigs.getConfig(r.ctx, r.server.callers.root, r.bucket, 0); err != nil {
 			return err
 		} else if !config.Versioning.isSuspended() {
-			r.groupClass = "delete"
+			r.groupClass = unconditionalClass
 		}
 	}
 	objects := []deletedObject{object}

@@ -20,6 +20,9 @@ import (
 // transactionTimeout bounds the retries after conflicts.
 const transactionTimeout = 30 * time.Second
 
+// unconditionalClass is the group class of the puts, copies and deletes whose effect does not depend on the state of their key.
+const unconditionalClass = "unconditional"
+
 var errStalled = newError(http.StatusServiceUnavailable, "ServiceUnavailable", "The write was delayed, and a newer one may have overtaken it. Send it again.")
 
 // transactionFunc must read each key that it replaces or deletes, so that a commit that arrives after a newer write aborts.
@@ -121,7 +124,7 @@ func (r *request) queueWrite() {
 	r.writtenKeys, r.isQueued = []string{r.getObjectKey()}, true
 }
 
-// restrictGroupClass separates the request from those without qualifier, whose transactions have other reads.
+// restrictGroupClass separates the request from those without qualifier, whose commits could change its effect.
 func (r *request) restrictGroupClass(qualifier string) {
 	if r.groupClass != "" {
 		r.groupClass += " " + qualifier

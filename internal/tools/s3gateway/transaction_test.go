@@ -2,12 +2,14 @@ package s3gateway
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -15,9 +17,11 @@ import (
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/rpc/api"
 	"github.com/palisade-docs/quire/internal/rpc/latewrite"
 	"github.com/palisade-docs/quire/internal/testing/knownissue"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
+	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
 func TestStalledWriteOutlastsTheConflictWindow(t *testing.T) {
@@ -217,14 +221,41 @@ func TestBurstOfCopiesOfDifferentSourcesThroughSeveralGatewaysCommits(t *testing
 	checkBurst(t, copyFromSource)
 }
 
-func TestKnownIssueBurstOfAlternatingCopiesAndDeletesThroughSeveralGateways(t *testing.T) {
+func TestBurstOfAlternatingCopiesAndDeletesThroughSeveralGatewaysCommits(t *testing.T) {
+	checkAlternatingBurst(t, deleteKey, copyFromSource)
+}
+
+func TestBurstOfAlternatingPutsCopiesAndDeletesThroughSeveralGatewaysCommits(t *testing.T) {
+	checkAlternatingBurst(t, putEmptyBody, deleteKey, copyFromSource)
+}
+
+func TestKnownIssueBurstThatAlternatelyEmptiesAndFillsABucket(t *testing.T) {
 	knownissue.ExpectFailure(t, "ServiceUnavailable")
+	var isCreated atomic.Bool
 	checkBurst(t, func(r *request, index int) error {
-		// A delete and a copy make different reads before they queue.
-		if time.Sleep(time.Duration(index) * 2 * time.Millisecond); index%2 == 0 {
+		if r.bucket = "single"; !isCreated.Swap(true) {
+			_, err := r.client.Put(r.ctx, "single/key", nil)
+			return err
+		}
+		if time.Sleep(time.Duration(100+2*index) * time.Millisecond); index%2 == 0 {
 			return r.deleteObject()
 		}
 		return copyFromSource(r, index)
+	})
+}
+
+func deleteKey(r *request, _ int) error { return r.deleteObject() }
+
+func putEmptyBody(r *request, _ int) error {
+	r.head.Request().Header.Set(payloadHashHeader, fmt.Sprintf("%x", sha256.Sum256(nil)))
+	return r.putObject()
+}
+
+func checkAlternatingBurst(t *testing.T, writes ...func(r *request, index int) error) {
+	checkBurst(t, func(r *request, index int) error {
+		// The kinds make different reads before they queue.
+		time.Sleep(time.Duration(index) * 2 * time.Millisecond)
+		return writes[index%len(writes)](r, index)
 	})
 }
 
@@ -329,6 +360,32 @@ func TestStalledCopyOfAVersionAboveTheKnownVersionIsNotInvalid(t *testing.T) {
 			}); !errors.Is(err, test.expected) {
 				t.Errorf("%+v: the copy returned %v", test, err)
 			}
+		}
+	})
+}
+
+func TestWriteGroupValidatesTheReadRangesOfEachMember(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client := testcluster.Start(t, testcluster.Options{NodeCount: 1}).Connect()
+		for writtenKey, expected := range map[string]error{"other/key": nil, "read/key": quire.ErrAborted} {
+			snapshot := commitKeyDeletion(t, client, "acme/key")
+			commitKeyDeletion(t, client, writtenKey)
+			var members sync.WaitGroup
+			for index := range uint32(2) {
+				tx := client.Begin(quire.AtSnapshot(snapshot))
+				if tx.Delete("acme/key"); index == 1 {
+					tx.DependOnPrefix("read/")
+				}
+				ctx := api.WithWriteGroupSource(t.Context(), func(quire.Version) *quirev1.WriteGroup {
+					return &quirev1.WriteGroup{Id: snapshot, Index: index, Size: 2}
+				})
+				members.Go(func() {
+					if _, err := tx.Commit(ctx); !errors.Is(err, expected) {
+						t.Errorf("after a write of %q, member %d returned %v, expected %v", writtenKey, index, err, expected)
+					}
+				})
+			}
+			members.Wait()
 		}
 	})
 }

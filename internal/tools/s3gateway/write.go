@@ -139,8 +139,11 @@ func (r *request) putObject() error {
 		}
 	}
 	r.queueWrite()
-	if target.conditions == (conditions{}) || target.conditions == (conditions{ifMatch: "*"}) {
-		target.setGroupClass("put " + target.conditions.ifMatch)
+	switch target.conditions {
+	case conditions{}:
+		target.setGroupClass(unconditionalClass)
+	case conditions{ifMatch: "*"}:
+		target.setGroupClass("put of an existing key")
 	}
 	err = r.commitPayload(source, target.key, stored, func(ctx context.Context, tx *quire.Tx) error {
 		return target.prepareWrite(ctx, tx, stored.metadata)
