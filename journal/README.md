@@ -121,6 +121,7 @@ Figures here are history, taken at the commit that added them. The current ones 
 - [Words as people type them, and file names](typed-words.md)
 - [Search queries: one version across partitions and pages](search-queries.md)
 - [The cost of searching a large tenant](search-cost.md)
+- [Tables for scopes that are searched often](search-tables.md)
 - [Search limits that ignore other tenants](scope-independence.md)
 
 ## Nodes and cluster
@@ -417,6 +418,7 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - [A rebuild with 400,000 top-level prefixes exhausted memory](bug-search-5-queue-for-each-tenant.md)
 - [A tenant with pending documents did not advance behind an older backlog](bug-search-6-tenant-behind-older-backlog.md)
 - [Fixes of the extraction missed other text](bug-search-extraction-regressions.md)
+- [A metadata filter lost matches beside another search](bug-metadata-filter-loses-matches.md)
 - [A refused run of `restore` let `backup --keep` remove the version of another run](bug-second-restore-releases-hold.md)
 - [An interrupted initialization left no leader](bug-shards-1-interrupted-init.md)
 - [A token with the prefix `/` reached other tenants' date records](bug-slash-token-reads-hidden-records.md)

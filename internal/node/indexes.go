@@ -23,7 +23,7 @@ func (n *Node) startIndexes(
 ) (*builder.Host, error) {
 	catalog := generation.NewCatalog()
 	n.deferClose(catalog.Close)
-	query.Serve(env, catalog, shards)
+	n.deferClose(query.Serve(env, catalog, shards))
 	env.FS = disk.DisposableFS{Guard: n.disk}
 	host, err := builder.Open(builder.Config{
 		Environment: env, Directory: n.getPath(indexDirectory), Catalog: catalog, Shards: shards, Feed: feedClient, Blobs: blobs, Sequencer: leader, Extractor: extractor,

@@ -7,7 +7,8 @@
 // repacked when it is full or half dead, and then gets a new 4-gram filter for glob queries.
 //
 // A Set holds the trees at both ends of its interval and a redo log of the changes between them.
-// A View at an inner version replays the part of the log in its key range.
+// A View at an inner version replays the part of the log in its key range. An Overlay adds a
+// columnar index to a View that is searched often.
 //
 // Invariants:
 //   - A node is modified only by the editor that created it, before any reader can reach it.

@@ -27,13 +27,17 @@ type DocumentSet struct {
 func (v *View) GetDocuments() DocumentSet {
 	v.documentsOnce.Do(func() {
 		v.documents = DocumentSet{Documents: documentset.NewSet(v.totals.Count), ExtraCounts: map[uint32]uint32{}}
-		var buffer [maxSlotCount]uint32
-		v.visitRecords("", func(leaf *node, start, end int) bool {
-			v.documents.Documents.AddIDs(Span{leaf, start, end}.listTextDocuments(&buffer), func(id uint32) { v.documents.ExtraCounts[id]++ })
-			return true
-		})
+		v.documents.addDocuments(v)
 	})
 	return v.documents
+}
+
+func (s DocumentSet) addDocuments(view *View) {
+	var buffer [maxSlotCount]uint32
+	view.visitRecords("", func(leaf *node, start, end int) bool {
+		s.Documents.AddIDs(Span{leaf, start, end}.listTextDocuments(&buffer), func(id uint32) { s.ExtraCounts[id]++ })
+		return true
+	})
 }
 
 // BuildDocumentBitmap returns the documents of the keys in the view, for set operations.

@@ -193,9 +193,10 @@ func (e Entry) GetAttributes() []byte {
 }
 
 // GetBinding returns the binding with a newly allocated key. Its Attributes keep the page reachable.
-func (e Entry) GetBinding() Binding {
-	return e.decodeBinding(string(e.getDirectory()) + string(e.getName()))
-}
+func (e Entry) GetBinding() Binding { return e.decodeBinding(e.GetKey()) }
+
+// GetKey returns a newly allocated key.
+func (e Entry) GetKey() string { return string(e.getDirectory()) + string(e.getName()) }
 
 // CompareKey compares the entry's key with key, as strings.Compare does.
 func (e Entry) CompareKey(key string) int {

@@ -22,6 +22,14 @@ type NameClause struct {
 // isExact reports whether the postings alone decide the clause.
 func (c NameClause) isExact() bool { return len(c.Terms) == 1 && len(c.Terms[0]) <= postingTermBytes }
 
+// appendRanges appends posting ranges in each of which a name with the clause has a posting.
+func (c NameClause) appendRanges(ranges []postingRange) []postingRange {
+	for index, term := range c.Terms[:min(len(c.Terms), maxLookupTermCount)] {
+		ranges = append(ranges, newPostingRange(term, c.IsPrefix && index == len(c.Terms)-1))
+	}
+	return ranges
+}
+
 // NameQuery describes the at most 64 clauses of a text query.
 type NameQuery struct {
 	Clauses []NameClause
@@ -55,9 +63,7 @@ func (v *View) FindNames(ctx context.Context, query NameQuery) (matches []NameMa
 	search := &nameSearch{NameQuery: query, clauseRecords: make([]recordSet, len(query.Clauses))}
 	search.lookup.indexer.remainingCount = maxIndexedNameCount
 	for _, clause := range query.Clauses {
-		for index, term := range clause.Terms[:min(len(clause.Terms), maxLookupTermCount)] {
-			search.lookup.ranges = append(search.lookup.ranges, newPostingRange(term, clause.IsPrefix && index == len(clause.Terms)-1))
-		}
+		search.lookup.ranges = clause.appendRanges(search.lookup.ranges)
 	}
 	search.lookup.visitSpans(v, "", func(span Span, batchIndex int) bool {
 		search.appendMatches(span, batchIndex)

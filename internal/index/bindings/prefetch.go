@@ -131,3 +131,12 @@ func prefetchFilters(leaves []*node, requirements []glob.Requirement) (sum uint6
 	}
 	return sum
 }
+
+//go:noinline
+func prefetchEntries(entries []Entry) (sum byte) {
+	for _, entry := range entries {
+		data := entry.page.data
+		sum += data[entry.record.directoryOffset] + data[entry.record.nameOffset] + data[min(int(entry.record.nameOffset)+cacheLineBytes/2, len(data)-1)]
+	}
+	return sum
+}

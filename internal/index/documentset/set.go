@@ -3,6 +3,7 @@ package documentset
 import (
 	"iter"
 	"math/bits"
+	"slices"
 )
 
 // GroupSize is the number of consecutive ids in a group. The group number of an id is id / GroupSize.
@@ -86,6 +87,18 @@ func (s *Set) addGroup(groupNumber uint32) {
 		s.slots, s.members = slots, members
 	}
 	s.slots[s.slots.findSlot(groupNumber)] = groupNumber + 1
+}
+
+// Clone returns a copy that shares no memory with s.
+func (s *Set) Clone() *Set {
+	return &Set{slots: slices.Clone(s.slots), members: slices.Clone(s.members), groupCount: s.groupCount, count: s.count}
+}
+
+// RemoveID removes id if it is a member. Its group remains.
+func (s *Set) RemoveID(id uint32) {
+	members := &s.members[s.slots.findSlot(id/GroupSize)]
+	s.count -= *members >> (id % GroupSize) & 1
+	*members &^= 1 << (id % GroupSize)
 }
 
 // GetCount returns the number of ids.

@@ -10,14 +10,25 @@ type Subset struct {
 	firstIndexes []uint32
 }
 
-// BuildSubset returns the Subset of the ids in lists, which may repeat. Each must be a member of s.
+// BuildSubset returns the Subset of the members of s that are in lists.
 func (s *Set) BuildSubset(lists ...[]uint32) *Subset {
-	slots, members, firstIndexes := s.slots, make([]uint64, len(s.slots)), make([]uint32, len(s.slots))
+	slots, members := s.slots, make([]uint64, len(s.slots))
 	for _, ids := range lists {
 		for _, id := range ids {
 			members[slots.findSlot(id/GroupSize)] |= 1 << (id % GroupSize)
 		}
 	}
+	for slot, word := range s.members {
+		members[slot] &= word
+	}
+	return s.newSubset(members)
+}
+
+// NumberMembers returns the Subset of all members. s must not be modified afterwards.
+func (s *Set) NumberMembers() *Subset { return s.newSubset(s.members) }
+
+func (s *Set) newSubset(members []uint64) *Subset {
+	slots, firstIndexes := s.slots, make([]uint32, len(s.slots))
 	count := 0
 	for slot, word := range members {
 		firstIndexes[slot] = uint32(count)

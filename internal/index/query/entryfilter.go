@@ -21,7 +21,8 @@ type entryFilter struct {
 	filter *attributes.Filter
 	// unverifiedEntries have only a signature of their metadata in the index, which does not exclude a match.
 	unverifiedEntries []bindings.Entry
-	verifiedMatches   map[bindings.Entry]bool
+	// verifiedMatches is by key, since two views of one version can have different entries.
+	verifiedMatches map[string]bool
 }
 
 func (f *entryFilter) evaluateEntry(entry bindings.Entry) attributes.Result {
@@ -34,7 +35,7 @@ func (f *entryFilter) matchEntry(entry bindings.Entry) bool {
 		return true
 	}
 	result := f.evaluateEntry(entry)
-	return result == attributes.Match || result == attributes.Unverified && f.verifiedMatches[entry]
+	return result == attributes.Match || result == attributes.Unverified && f.verifiedMatches[entry.GetKey()]
 }
 
 func (f *entryFilter) collectUnverifiedEntries(ctx context.Context, view *bindings.View, globText string) error {
@@ -56,15 +57,15 @@ func (f *entryFilter) collectUnverifiedEntries(ctx context.Context, view *bindin
 
 // verifyEntries reads the descriptors of the unverified entries at version.
 func (f *entryFilter) verifyEntries(ctx context.Context, objects ObjectSource, version uint64) error {
-	f.verifiedMatches = make(map[bindings.Entry]bool, len(f.unverifiedEntries))
+	f.verifiedMatches = make(map[string]bool, len(f.unverifiedEntries))
 	for batch := range slices.Chunk(f.unverifiedEntries, verifiedBatchCount) {
 		keys := make([]string, len(batch))
 		for index, entry := range batch {
-			keys[index] = entry.GetBinding().Key
+			keys[index] = entry.GetKey()
 		}
 		stored, err := objects.GetMetered(ctx, version, keys, func(int) error { return nil })
 		for index := 0; index < len(stored) && err == nil; index++ {
-			f.verifiedMatches[batch[index]], err = f.filter.MatchDescriptor(stored[index].Descriptor)
+			f.verifiedMatches[keys[index]], err = f.filter.MatchDescriptor(stored[index].Descriptor)
 		}
 		if errcode.Has(err, errcode.SnapshotTooOld) {
 			return err

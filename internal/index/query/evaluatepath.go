@@ -37,6 +37,16 @@ func newPathVisitor(ctx context.Context, globText string) (pathVisitor, error) {
 	}, err
 }
 
+// findSelectivePattern returns the request's glob if the table of e.overlay should answer it, and otherwise nil.
+func (e *evaluation) findSelectivePattern() *glob.Pattern {
+	if e.overlay != nil {
+		if pattern, err := glob.Compile(e.request.Glob); err == nil && e.overlay.IsSelective(pattern) {
+			return pattern
+		}
+	}
+	return nil
+}
+
 // evaluatePath answers a glob or a prefix query.
 func (e *evaluation) evaluatePath(ctx context.Context) error {
 	request, response := e.request, e.response
@@ -46,13 +56,24 @@ func (e *evaluation) evaluatePath(ctx context.Context) error {
 	}
 	if needsFullScan(request) {
 		views := e.view.Split(e.workerCount)
+		pattern := e.findSelectivePattern()
+		if pattern != nil {
+			views = []*bindings.View{e.overlay.GetAddedView()}
+		}
 		return collectHits(request, response, len(views), e.workerCount, func(index int, collector *hitCollector) error {
-			return visitPaths(views[index], "", func(entry bindings.Entry) bool {
+			addMatch := func(entry bindings.Entry) bool {
 				if e.matchEntry(entry) {
 					collector.addMatch(entry, 0)
 				}
 				return true
-			})
+			}
+			if pattern != nil {
+				if err := e.overlay.VisitRowMatches(ctx, pattern, addMatch); err != nil {
+					return err
+				}
+				collector.endSequence()
+			}
+			return visitPaths(views[index], "", addMatch)
 		})
 	}
 	startKey := ""

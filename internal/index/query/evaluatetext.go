@@ -2,10 +2,8 @@ package query
 
 import (
 	"context"
-	"weak"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
-	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/index/bindings"
 	"github.com/palisade-docs/quire/internal/index/extraction"
 	"github.com/palisade-docs/quire/internal/index/generation"
@@ -16,7 +14,8 @@ import (
 
 // textMatches is the result of a text query in one partition, before ranking. It is immutable.
 type textMatches struct {
-	// parts divide the scope in key order.
+	view *bindings.View
+	// parts divide view in key order.
 	parts      []viewMatches
 	statistics textquery.Statistics
 }
@@ -32,29 +31,28 @@ func (s *server) evaluateText(ctx context.Context, g *generation.Generation, e *
 		return err
 	}
 	defer s.matchBytes.Release(ticket)
-	key := matchKey{set: weak.Make(g.Bindings), keyRange: topology.DecodeRange(request.Range), version: response.Version, text: request.Text}
-	// The first step of every search reads the segments, so that a repeated search detects their damage.
-	var found *textMatches
-	if request.Step != querypb.Step_STEP_STATISTICS {
-		found = s.matches.getMatches(key)
-	}
+	found := e.matches
 	if found == nil {
-		if found, err = findMatches(ctx, view, e.workerCount, g.Segments, parsed); err != nil {
+		if found, err = e.findMatches(ctx, g.Segments, parsed); err != nil {
 			return err
 		}
 	}
 	if response.Statistics = encodeStatistics(found.statistics); request.Step == querypb.Step_STEP_STATISTICS {
-		s.matches.putMatches(key, found)
+		s.matches.putMatches(newMatchKey(g, e), found)
 		return nil
 	}
 	return found.rankMatches(ctx, e)
 }
 
-func findMatches(ctx context.Context, view *bindings.View, workerCount int, segments []*segment.Segment, parsed *textquery.Query) (*textMatches, error) {
+func (e *evaluation) findMatches(ctx context.Context, segments []*segment.Segment, parsed *textquery.Query) (*textMatches, error) {
+	view, workerCount := e.view, e.workerCount
+	if e.overlay != nil {
+		workerCount = 1
+	}
 	views := view.Split(workerCount)
-	found := &textMatches{parts: make([]viewMatches, len(views))}
+	found := &textMatches{view: view, parts: make([]viewMatches, len(views))}
 	err := runInParallel(len(views), workerCount, func(index int) (err error) {
-		found.parts[index], err = findViewMatches(ctx, views[index], segments, parsed)
+		found.parts[index], err = findViewMatches(ctx, views[index], e.overlay, segments, parsed)
 		return err
 	})
 	if err != nil {

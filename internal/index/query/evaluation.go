@@ -20,9 +20,13 @@ import (
 // evaluation is the state of one request in one partition.
 type evaluation struct {
 	entryFilter
-	request     *querypb.PartitionRequest
-	response    *querypb.PartitionResponse
-	view        *bindings.View
+	request  *querypb.PartitionRequest
+	response *querypb.PartitionResponse
+	view     *bindings.View
+	// overlay represents view, or is nil.
+	overlay *bindings.Overlay
+	// matches is the result of an earlier step of the search, or nil.
+	matches     *textMatches
 	workerCount int
 	processors  *processor.Pool
 }
@@ -62,13 +66,30 @@ func newEvaluationTimeoutError() error {
 	return errcode.New(errcode.TooLarge, "the query ran for more than %v; narrow its scope or make it more specific", evaluationTimeout)
 }
 
+// prepareView sets e.view, and e.matches or e.overlay if either is available.
+func (s *server) prepareView(selector generation.Selector, g *generation.Generation, e *evaluation) {
+	request := e.request
+	// The first step of every search reads the segments, so that a repeated search detects their damage.
+	if request.Text != "" && request.Step != querypb.Step_STEP_STATISTICS {
+		if e.matches = s.matches.getMatches(newMatchKey(g, e)); e.matches != nil {
+			e.view = e.matches.view
+			return
+		}
+	}
+	if e.view == nil {
+		e.view = g.Bindings.GetView(e.response.Version, selector.Range)
+	}
+	// The old version of a later page would be costly to derive, and so would the next current one.
+	if (request.Text != "" || request.Glob != "") && !request.IsLaterPage && e.view.GetTotals().Count >= s.minKeysPerWorker {
+		e.overlay = s.tables.findOverlay(selector, e.view)
+	}
+}
+
 func (s *server) runEvaluation(ctx context.Context, selector generation.Selector, g *generation.Generation, e *evaluation) (err error) {
 	defer prometheus.NewTimer(s.evaluationSeconds.WithLabelValues(selector.Kind.String())).ObserveDuration()
 	ctx, cancel := context.WithTimeout(ctx, evaluationTimeout)
 	defer cancel()
-	if e.view == nil {
-		e.view = g.Bindings.GetView(e.response.Version, selector.Range)
-	}
+	s.prepareView(selector, g, e)
 	if needsFullScan(e.request) {
 		ticket := s.acquireExtraWorkers(getRequestFlow(e.request), e.view)
 		defer s.scanLane.workers.Release(ticket)

@@ -18,6 +18,7 @@ import (
 	"github.com/palisade-docs/quire/internal/index/bindings"
 	"github.com/palisade-docs/quire/internal/index/generation"
 	"github.com/palisade-docs/quire/internal/index/query/querypb"
+	"github.com/palisade-docs/quire/internal/index/segment"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
@@ -152,4 +153,37 @@ func TestLargeMetadataHasBoundedMemoryAndIsNeverAssumedToMatch(t *testing.T) {
 			}
 		}
 	})
+}
+
+// constantSource has one descriptor under every key.
+type constantSource object.Descriptor
+
+func (s *constantSource) GetMetered(_ context.Context, _ uint64, keys []string, _ func(int) error) ([]object.Entry, error) {
+	return slices.Repeat([]object.Entry{{Descriptor: (*object.Descriptor)(s).Append(nil)}}, len(keys)), nil
+}
+
+func TestLargeMetadataMatchesAfterAnotherSearchBetweenTheSteps(t *testing.T) {
+	descriptor, writer := object.Descriptor{Metadata: map[string]string{"owner": "ann", "comment": strings.Repeat("x", 8000)}}, segment.NewWriter()
+	writer.AddBytes(1, []byte("red"), textContentType)
+	finished, err := writer.Finish()
+	if err != nil {
+		t.Fatal(err)
+	}
+	put := bindings.Binding{Key: "a", Version: 2, Document: 1, Attributes: encodeAttributes(t, descriptor)}
+	set, catalog := bindings.NewLoader(1).Finish().Apply([]bindings.Change{{Binding: put}}, 4), generation.NewCatalog()
+	defer catalog.Close()
+	catalog.Publish(1, generation.KindText, &generation.Generation{Range: keyspace.FullRange, From: 1, Through: 4, Bindings: set, Segments: []*segment.Segment{finished}})
+	s := newServer(nil, catalog)
+	s.objects = (*constantSource)(&descriptor)
+	var response *querypb.PartitionResponse
+	for _, request := range []*querypb.PartitionRequest{{Version: 2, Step: querypb.Step_STEP_STATISTICS}, {Version: 3}, {Version: 2}} {
+		request.PartitionId, request.Range, request.Text, request.Limit = 1, topology.EncodeRange(keyspace.FullRange), "red", 1
+		request.Filter = &quirev1.SearchFilter{Metadata: map[string]string{"owner": "ann"}}
+		if response, err = s.handleRequest(t.Context(), request); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if response.Total != 1 {
+		t.Errorf("the search has %d matches, expected 1", response.Total)
+	}
 }

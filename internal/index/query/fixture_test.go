@@ -13,6 +13,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/cluster/environment/environmenttest"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
@@ -86,11 +87,12 @@ func newFixture(t *testing.T, bounds ...string) *fixture {
 		if index == 0 {
 			// The first node evaluates even small scopes in parallel, whatever the number of cores.
 			parallel := newServer(nil, catalog)
+			enableTables(t, parallel)
 			parallel.scanLane.workers, parallel.minKeysPerWorker, parallel.maxWorkersPerEvaluation = newSlotQueue(nil, "search workers", 8, queueTimeout), 1, maxWorkersPerEvaluation
 			parallel.objects = f
 			partitionMethod.Handle(env.Server, parallel.handleRequest)
 		} else {
-			Serve(env, catalog, f)
+			t.Cleanup(Serve(env, catalog, f))
 		}
 		f.coordinators = append(f.coordinators, NewCoordinator(env, f, f, nil, f.checkVersion))
 	}
@@ -296,4 +298,10 @@ func newPrefixRequest(prefix string) *quirev1.SearchRequest {
 
 func newTextRequest(text string) *quirev1.SearchRequest {
 	return &quirev1.SearchRequest{Query: &quirev1.SearchRequest_Text{Text: text}}
+}
+
+// enableTables makes s build a table at the first scan of a scope.
+func enableTables(t testing.TB, s *server) {
+	s.tables.tasks, s.tables.scansPerTable = lifetime.NewGroup(), 1
+	t.Cleanup(s.tables.tasks.Stop)
 }

@@ -5,7 +5,9 @@ import (
 	"weak"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/index/bindings"
+	"github.com/palisade-docs/quire/internal/index/generation"
 )
 
 const matchCacheSlotCount = 64
@@ -16,6 +18,10 @@ type matchKey struct {
 	keyRange keyspace.Range
 	version  uint64
 	text     string
+}
+
+func newMatchKey(g *generation.Generation, e *evaluation) matchKey {
+	return matchKey{set: weak.Make(g.Bindings), keyRange: topology.DecodeRange(e.request.Range), version: e.response.Version, text: e.request.Text}
 }
 
 // matchCache passes the matches from the statistics step of a search over several partitions to its

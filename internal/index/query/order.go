@@ -39,39 +39,67 @@ type rankedEntry struct {
 	keyOrder    uint64
 }
 
-// hitCollector counts the matches of a request, which it receives in key order, and selects those of the page.
+// hitCollector counts the matches of a request, and selects those of the page. It receives them in sequences, within each of
+// which keyOrder ascends with the key.
 type hitCollector struct {
 	request           *querypb.PartitionRequest
 	total, totalBytes uint64
-	entries           []rankedEntry
-	// threshold is a rank that request.Limit earlier entries reach. A later key must exceed it.
-	threshold float64
+	// hits are the best of each ended sequence, and entries those of the current one.
+	hits    []*querypb.Hit
+	entries []rankedEntry
+	// threshold and thresholdKeyOrder are those of the last among request.Limit entries. A further entry must precede it.
+	threshold         float64
+	thresholdKeyOrder uint64
 	// afterRank is the rank of the previous page's last hit.
 	afterRank float64
 }
 
 func newHitCollector(request *querypb.PartitionRequest) *hitCollector {
-	collector := &hitCollector{request: request, threshold: math.Inf(-1), afterRank: math.Inf(1)}
+	collector := &hitCollector{request: request, afterRank: math.Inf(1)}
 	if after := request.After; after != nil {
 		collector.afterRank = computeRank(request.Order, after.Score, after.WriteTimeMs)
 	}
-	if request.Limit == 0 {
-		collector.threshold = math.Inf(1)
-	}
+	collector.endSequence()
 	return collector
 }
 
+// addMatch takes the matches of a sequence in key order.
 func (c *hitCollector) addMatch(entry bindings.Entry, score float64) {
+	if c.countMatch(entry.GetSize(), score, math.MaxUint64) {
+		c.rankMatch(entry, score, c.total)
+	}
+}
+
+// countMatch reports whether the match may be on the page. The caller then passes it to rankMatch.
+func (c *hitCollector) countMatch(size uint64, score float64, keyOrder uint64) bool {
 	c.total++
-	c.totalBytes += entry.GetSize()
+	c.totalBytes += size
+	return c.request.Order != defaultOrder || c.precedesThreshold(score, keyOrder)
+}
+
+func (c *hitCollector) precedesThreshold(rank float64, keyOrder uint64) bool {
+	return rank > c.threshold || rank == c.threshold && keyOrder < c.thresholdKeyOrder
+}
+
+func (c *hitCollector) rankMatch(entry bindings.Entry, score float64, keyOrder uint64) {
 	rank := score
 	if c.request.Order != defaultOrder { // The time is in page data, which the default order does not load.
 		rank = computeRank(c.request.Order, score, entry.GetWriteTimeMs())
 	}
-	if rank > c.threshold && (rank < c.afterRank || rank == c.afterRank && entry.CompareKey(c.request.After.GetKey()) > 0) {
-		if c.entries = append(c.entries, rankedEntry{entry: entry, score: score, rank: rank, keyOrder: c.total}); len(c.entries) >= 2*int(c.request.Limit) {
+	if c.precedesThreshold(rank, keyOrder) && (rank < c.afterRank || rank == c.afterRank && entry.CompareKey(c.request.After.GetKey()) > 0) {
+		if c.entries = append(c.entries, rankedEntry{entry: entry, score: score, rank: rank, keyOrder: keyOrder}); len(c.entries) >= 2*int(c.request.Limit) {
 			c.truncateEntries()
 		}
+	}
+}
+
+func (c *hitCollector) endSequence() {
+	c.truncateEntries()
+	for _, ranked := range c.entries {
+		c.hits = append(c.hits, newHit(ranked.entry, ranked.score))
+	}
+	if c.entries, c.threshold = c.entries[:0], math.Inf(-1); c.request.Limit == 0 {
+		c.threshold = math.Inf(1)
 	}
 }
 
@@ -80,7 +108,7 @@ func (c *hitCollector) truncateEntries() {
 		return cmp.Or(cmp.Compare(b.rank, a.rank), cmp.Compare(a.keyOrder, b.keyOrder))
 	})
 	if limit := int(c.request.Limit); limit > 0 && len(c.entries) >= limit {
-		c.entries, c.threshold = c.entries[:limit], c.entries[limit-1].rank
+		c.entries, c.threshold, c.thresholdKeyOrder = c.entries[:limit], c.entries[limit-1].rank, c.entries[limit-1].keyOrder
 	}
 }
 
@@ -91,7 +119,7 @@ func collectHits(
 	collectors := make([]*hitCollector, partCount)
 	err := runInParallel(partCount, workerCount, func(index int) error {
 		collectors[index] = newHitCollector(request)
-		defer collectors[index].truncateEntries()
+		defer collectors[index].endSequence()
 		return addMatches(index, collectors[index])
 	})
 	if err != nil {
@@ -100,9 +128,7 @@ func collectHits(
 	for _, collector := range collectors {
 		response.Total += collector.total
 		response.TotalBytes += collector.totalBytes
-		for _, ranked := range collector.entries {
-			response.Hits = append(response.Hits, newHit(ranked.entry, ranked.score))
-		}
+		response.Hits = append(response.Hits, collector.hits...)
 	}
 	response.Hits = selectBestHits(response.Hits, request.Order, int(request.Limit))
 	return nil

@@ -95,12 +95,12 @@ func (p *peakPartition) applyRound() {
 	p.set = p.set.Apply(changes, p.version)
 }
 
-// drawRequests returns the calls of one search at an inner version of the last round.
-func (p *peakPartition) drawRequests(kind string) (requests []*querypb.PartitionRequest) {
+// drawRequests returns the calls of one search at version.
+func (p *peakPartition) drawRequests(kind string, version uint64) (requests []*querypb.PartitionRequest) {
 	sequence := distribution.Sequence(p.random.Uint64())
 	drawWord := func() string { return string(p.names.Vocabulary.AppendWord(nil, &sequence)) }
 	request := &querypb.PartitionRequest{
-		PartitionId: 1, Range: topology.EncodeRange(keyspace.FullRange), Step: querypb.Step_STEP_HITS, Limit: 20, Version: p.version - p.random.Uint64N(peakRoundCommitCount),
+		PartitionId: 1, Range: topology.EncodeRange(keyspace.FullRange), Step: querypb.Step_STEP_HITS, Limit: 20, Version: version,
 	}
 	switch kind {
 	case "path":
@@ -121,6 +121,7 @@ func BenchmarkPeakSearch(b *testing.B) {
 	p, catalog := newPeakPartition(b), generation.NewCatalog()
 	defer catalog.Close()
 	s, searchCount, checksum := newServer(nil, catalog), 0, crc32.NewIEEE()
+	enableTables(b, s)
 	runSearch := func(b *testing.B, kind string) (duration time.Duration) {
 		if searchCount++; searchCount%searchesPerRound == 1 {
 			p.applyRound()
@@ -131,7 +132,9 @@ func BenchmarkPeakSearch(b *testing.B) {
 				})
 			}
 		}
-		for _, request := range p.drawRequests(kind) {
+		// The common version of all partitions advances through the last round of this one.
+		lag := peakRoundCommitCount * (searchesPerRound - 1 - (searchCount-1)%searchesPerRound) / searchesPerRound
+		for _, request := range p.drawRequests(kind, p.version-uint64(lag)) {
 			start := time.Now()
 			response, err := s.handleRequest(b.Context(), request)
 			duration += time.Since(start)
@@ -146,6 +149,7 @@ func BenchmarkPeakSearch(b *testing.B) {
 	for range warmupCount {
 		runSearch(b, "text")
 	}
+	time.Sleep(3 * time.Second) // The table is built in the background.
 	durations := map[string][]time.Duration{}
 	for b.Loop() {
 		for _, kind := range []string{"text", "path", "prefix"} {

@@ -189,7 +189,7 @@ func drawReferenceSearch(random *rand.Rand, state map[string]referenceObject) (*
 func TestPartitionAnswersEqualUnindexedEvaluation(t *testing.T) {
 	const roundCount, commitsPerRound, searchesPerRound = 8, 3, 25
 	for seed := range uint64(6) {
-		random, s := rand.New(rand.NewPCG(seed, 2)), newServer(nil, nil)
+		random, s, overlays := rand.New(rand.NewPCG(seed, 2)), newServer(nil, nil), overlayHistory{}
 		bodies, segments := drawReferenceBodies(t, random)
 		states, sets := []map[string]referenceObject{nil, {}}, []*bindings.Set{bindings.NewLoader(1).Finish()}
 		for round := range roundCount {
@@ -207,17 +207,38 @@ func TestPartitionAnswersEqualUnindexedEvaluation(t *testing.T) {
 				from, through := g.Bindings.GetInterval()
 				version := from + random.Uint64N(through-from+1)
 				request, expected := drawReferenceSearch(random, states[version])
-				e := &evaluation{request: request, response: &querypb.PartitionResponse{}, workerCount: 1, view: g.Bindings.GetView(version, topology.DecodeRange(request.Range))}
-				var err error
-				if request.Text == "" {
-					err = e.evaluatePath(t.Context())
-				} else {
-					err = s.evaluateText(t.Context(), g, e)
-				}
-				if e.response.Statistics = nil; err != nil || !proto.Equal(e.response, expected) {
-					t.Fatalf("seed %d: {%v} at version %d returned %d matches {%.600v} and error %v; expected %d {%.600v}", seed, request, version, e.response.Total, e.response, err, expected.Total, expected)
+				view := g.Bindings.GetView(version, topology.DecodeRange(request.Range))
+				for _, overlay := range []*bindings.Overlay{nil, overlays.drawOverlay(random, topology.DecodeRange(request.Range), view)} {
+					e := &evaluation{request: request, response: &querypb.PartitionResponse{}, workerCount: 1, view: view, overlay: overlay}
+					var err error
+					if request.Text == "" {
+						err = e.evaluatePath(t.Context())
+					} else {
+						err = s.evaluateText(t.Context(), g, e)
+					}
+					if e.response.Statistics = nil; err != nil || !proto.Equal(e.response, expected) {
+						t.Fatalf("seed %d, overlay %t: {%v} at version %d returned %d matches {%.600v} and error %v; expected %d {%.600v}",
+							seed, overlay != nil, request, version, e.response.Total, e.response, err, expected.Total, expected)
+					}
 				}
 			}
 		}
 	}
+}
+
+// overlayHistory has the earlier overlays of each key range.
+type overlayHistory map[keyspace.Range][]*bindings.Overlay
+
+// drawOverlay derives an overlay of view from a recent one, and sometimes rebuilds its table.
+func (h overlayHistory) drawOverlay(random *rand.Rand, keyRange keyspace.Range, view *bindings.View) (overlay *bindings.Overlay) {
+	if earlier := h[keyRange]; len(earlier) > 0 {
+		overlay = earlier[max(0, len(earlier)-drawElement(random, 1, 1, 1, 3))].DeriveOverlay(view)
+	}
+	if overlay == nil {
+		overlay = view.BuildTable(func() {})
+	} else if random.IntN(12) == 0 {
+		overlay = overlay.RebuildTable(func() {})
+	}
+	h[keyRange] = append(h[keyRange], overlay)
+	return overlay
 }

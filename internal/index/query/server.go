@@ -10,6 +10,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/heapsize"
+	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/base/processor"
 	"github.com/palisade-docs/quire/internal/cluster/environment"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
@@ -51,16 +52,20 @@ type server struct {
 	matchBytes        admission.OrderedQueue
 	evaluationSeconds *prometheus.HistogramVec
 	matches           matchCache
+	tables            tableCache
 	// These bound the workers of one evaluation.
 	minKeysPerWorker        uint64
 	maxWorkersPerEvaluation int64
 }
 
 // Serve registers the handler that answers coordinators from catalog. objects has the metadata that is too large for it.
-func Serve(env environment.Environment, catalog *generation.Catalog, objects ObjectSource) {
+// stop ends the background work.
+func Serve(env environment.Environment, catalog *generation.Catalog, objects ObjectSource) (stop func()) {
 	s := newServer(env.Metrics, catalog)
 	s.objects, s.scanLane.processors, s.shortLane.processors = objects, env.Processors.NewSibling(), env.Processors.NewSibling()
+	s.tables.tasks, s.tables.processors = lifetime.NewGroup(), env.Processors
 	partitionMethod.Handle(env.Server, s.handleRequest)
+	return s.tables.tasks.Stop
 }
 
 func newServer(registerer prometheus.Registerer, catalog *generation.Catalog) *server {
@@ -68,6 +73,7 @@ func newServer(registerer prometheus.Registerer, catalog *generation.Catalog) *s
 	admissionmetrics.RegisterQueues(registerer, matchBytes)
 	return &server{
 		catalog: catalog, matchBytes: admission.NewOrderedQueue(matchBytes),
+		tables:           tableCache{scansPerTable: defaultScansPerTable, scopes: map[scopeKey]*tableScope{}},
 		pending:          newSlotQueue(registerer, "pending searches", maxPendingRequests, 0),
 		scanLane:         lane{workers: newSlotQueue(registerer, "search workers", getWorkerCount(), queueTimeout)},
 		shortLane:        lane{workers: newSlotQueue(registerer, "short search workers", getWorkerCount(), queueTimeout)},

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"math/bits"
 	"slices"
 	"sync"
 
@@ -20,8 +21,9 @@ type Scope struct {
 	Documents *documentset.Set
 	// ExtraCounts holds, for a document with several keys in scope, their number minus one.
 	ExtraCounts map[uint32]uint32
-	// NamedDocuments lists the members of Documents that are bound to a key with a clause in its name.
-	NamedDocuments []uint32
+	// NamedDocuments is empty, or lists for each bit of a ClauseSet the members of Documents that are bound to a key
+	// with that clause in its name.
+	NamedDocuments [][]uint32
 }
 
 // evaluator evaluates one query, a segment at a time. Its buffers are reused between queries.
@@ -38,8 +40,10 @@ type evaluator struct {
 	inScope, repeated ordinalSet
 	// isUniform is set if every document of the segment is exactly one object in scope.
 	isUniform bool
-	// named holds the documents of Matches.named.
+	// named holds the documents of Matches.named that may match.
 	named ordinalSet
+	// namedByClause caches the sets of Scope.NamedDocuments.
+	namedByClause map[*clause]*documentset.Subset
 	// candidates is a superset of the matches and of named. Sets returned by evaluateNode are exact within it.
 	candidates ordinalSet
 	// encodedHits holds the result of encodeHits for each scoring clause.
@@ -57,7 +61,9 @@ type evaluator struct {
 	expansionHits []hit
 }
 
-var evaluatorPool = sync.Pool{New: func() any { return &evaluator{foundTerms: map[string]segment.TermInfo{}} }}
+var evaluatorPool = sync.Pool{New: func() any {
+	return &evaluator{foundTerms: map[string]segment.TermInfo{}, namedByClause: map[*clause]*documentset.Subset{}}
+}}
 
 // Evaluate returns the documents in scope that match. Each document in scope must be in exactly one
 // segment, or the result is errcode.IndexUnavailable. A query that reads a damaged file fails with
@@ -67,10 +73,9 @@ func (q *Query) Evaluate(ctx context.Context, segments []*segment.Segment, scope
 		scope.Documents = documentset.NewSet(0)
 	}
 	clauseCount := len(q.scoringClauses)
-	matches := &Matches{query: q, scope: scope.Documents, skipped: roaring.New(), Statistics: Statistics{ObjectFrequencies: make([]uint64, clauseCount)}}
-	// A name with the only clause decides without the body, which has a score only if it matches too.
-	if len(scope.NamedDocuments) > 0 && clauseCount+len(q.negatedClauses) > 1 {
-		matches.named = scope.Documents.BuildSubset(scope.NamedDocuments)
+	matches := &Matches{query: q, skipped: roaring.New(), Statistics: Statistics{ObjectFrequencies: make([]uint64, clauseCount)}}
+	if slices.ContainsFunc(scope.NamedDocuments, func(documents []uint32) bool { return len(documents) > 0 }) && q.NeedsNamedDocuments() {
+		matches.named = scope.Documents.BuildSubset(scope.NamedDocuments...)
 		matches.bodyClauses = make([]ClauseSet, matches.named.GetCount())
 	}
 	e := evaluatorPool.Get().(*evaluator)
@@ -103,8 +108,13 @@ func (q *Query) Evaluate(ctx context.Context, segments []*segment.Segment, scope
 	return matches, nil
 }
 
+// NeedsNamedDocuments reports whether Evaluate reads Scope.NamedDocuments. A name with the only clause decides without
+// the body, which has a score only if it matches too.
+func (q *Query) NeedsNamedDocuments() bool { return len(q.scoringClauses)+len(q.negatedClauses) > 1 }
+
 func (e *evaluator) release() {
 	e.startSegment(nil)
+	clear(e.namedByClause)
 	e.ctx, e.scope, e.matches = nil, Scope{}, nil
 	evaluatorPool.Put(e)
 }
@@ -233,11 +243,26 @@ func (e *evaluator) evaluateRoot(root *node) ordinalSet {
 	}
 	slices.SortStableFunc(operands, func(a, b operand) int { return cmp.Compare(a.documentCount, b.documentCount) })
 	for _, operand := range operands {
-		matched.intersectWith(e.evaluateNode(operand.node))
+		found := e.evaluateNode(operand.node)
+		if matched.intersectWith(found); e.matches.named != nil && operand.node.clause != nil {
+			e.restrictNamed(operand.node.clause, found)
+		}
 		copy(e.candidates, matched)
 		e.candidates.uniteWith(e.named)
 	}
 	return matched
+}
+
+// restrictNamed removes the documents that have the required clause c neither in a name nor, according to found, in the body.
+func (e *evaluator) restrictNamed(c *clause, found ordinalSet) {
+	if e.namedByClause[c] == nil {
+		clauseIndex := bits.TrailingZeros64(uint64(e.matches.query.getClauseBit(c)))
+		e.namedByClause[c] = e.scope.Documents.BuildSubset(e.scope.NamedDocuments[clauseIndex])
+	}
+	allowed := e.newSet()
+	copy(allowed, found)
+	e.segment.SelectOrdinals(&e.namedByClause[c].Set, allowed)
+	e.named.intersectWith(allowed)
 }
 
 // recordBodyClause adds c to the bodyClauses of the named documents in found.

@@ -79,6 +79,6 @@ func (n *node) matchClauses(hasClause func(*clause) bool) bool {
 
 // EstimateMemoryBytes returns the memory of evaluating and ranking q if all of objectCount objects match.
 func (q *Query) EstimateMemoryBytes(objectCount uint64) int64 {
-	const bytesPerMatch, bytesPerClauseHit = 64, 3
+	const bytesPerMatch, bytesPerClauseHit = 64, 7
 	return int64(objectCount) * int64(bytesPerMatch+bytesPerClauseHit*len(q.scoringClauses))
 }

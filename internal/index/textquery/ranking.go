@@ -76,11 +76,10 @@ type Matches struct {
 	Statistics Statistics
 
 	query *Query
-	scope *documentset.Set
 	parts []segmentMatches
 	// skipped holds the documents in scope whose text is not indexed.
 	skipped *roaring.Bitmap
-	// named holds Scope.NamedDocuments, and bodyClauses the clauses in the body of each. It is nil if no body is needed.
+	// named holds Scope.NamedDocuments, and bodyClauses the clauses in the body of each that may match. It is nil if no body is needed.
 	named       *documentset.Subset
 	bodyClauses []ClauseSet
 }

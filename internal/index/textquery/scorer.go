@@ -1,6 +1,7 @@
 package textquery
 
 import (
+	"math"
 	"math/bits"
 
 	"github.com/palisade-docs/quire/internal/index/documentset"
@@ -24,29 +25,37 @@ type Scorer struct {
 	scoreBuffer [256]float64
 }
 
-// NewScorer returns a Scorer. total is the sum of the Statistics of all partitions in scope.
-func (m *Matches) NewScorer(total Statistics) *Scorer {
+// BodyVisitor receives documents with the scores of their bodies. Unless isMatch, they can match only through a name.
+type BodyVisitor func(scorer *Scorer, documents []uint32, scores []float64, isMatch bool)
+
+// NewScorer returns a Scorer that stores the scores of documents, which is a subset of the scope. total is the sum of the
+// Statistics of all partitions in scope. visit, unless nil, receives each scored document of the scope once.
+func (m *Matches) NewScorer(total Statistics, documents *documentset.Set, visit BodyVisitor) *Scorer {
 	var matchedIDs, scoredIDs [][]uint32
 	for _, part := range m.parts {
 		if scoredIDs = append(scoredIDs, part.ids); part.isMatch {
 			matchedIDs = append(matchedIDs, part.ids)
 		}
 	}
-	s := &Scorer{matches: m, matched: m.scope.BuildSubset(matchedIDs...)}
+	s := &Scorer{matches: m, matched: documents.BuildSubset(matchedIDs...)}
 	if s.scored = s.matched; len(scoredIDs) > len(matchedIDs) {
-		s.scored = m.scope.BuildSubset(scoredIDs...)
+		s.scored = documents.BuildSubset(scoredIDs...)
+	}
+	for index := range total.ObjectFrequencies {
+		s.nameWeights = append(s.nameWeights, total.computeInverseFrequency(index))
 	}
 	s.scores = make([]float64, s.scored.GetCount())
 	for _, part := range m.parts {
 		part.visitScores(total, func(ids []uint32, scores []float64) {
 			for offset, id := range ids {
-				index, _ := s.scored.FindIndex(id)
-				s.scores[index] = scores[offset]
+				if index, isFound := s.scored.FindIndex(id); isFound {
+					s.scores[index] = scores[offset]
+				}
+			}
+			if visit != nil {
+				visit(s, ids, scores, part.isMatch)
 			}
 		})
-	}
-	for index := range total.ObjectFrequencies {
-		s.nameWeights = append(s.nameWeights, total.computeInverseFrequency(index))
 	}
 	return s
 }
@@ -63,10 +72,10 @@ func (s *Scorer) ScoreBodies(documents []uint32) (indexes []uint8, scores []floa
 	return indexes, scores
 }
 
-// ScoreNamed decides an object that has nameClauses, which is not empty, in its name. document is one of
+// ScoreName decides an object that has nameClauses, which is not empty, in its name, and scores that name. document is one of
 // Scope.NamedDocuments, or 0 if the body is not text. A clause holds if it occurs in the name or in the body.
 // An object without indexed text needs a clause in its name that is not negated.
-func (s *Scorer) ScoreNamed(document uint32, nameClauses ClauseSet) (score float64, isMatch bool) {
+func (s *Scorer) ScoreName(document uint32, nameClauses ClauseSet) (score float64, isMatch bool) {
 	m, clauses := s.matches, nameClauses
 	if bits.TrailingZeros64(uint64(nameClauses)) >= len(m.query.scoringClauses) && (document == 0 || m.skipped.Contains(document)) {
 		return 0, false
@@ -83,10 +92,27 @@ func (s *Scorer) ScoreNamed(document uint32, nameClauses ClauseSet) (score float
 			score += weight
 		}
 	}
-	if index, isFound := s.scored.FindIndex(document); isFound {
-		score += s.scores[index]
-	}
 	return score, true
+}
+
+// ComputeBodyScoreLimit returns a score below which a matching body, with any name, is a match that scores under threshold.
+func (s *Scorer) ComputeBodyScoreLimit(threshold float64) float64 {
+	const roundingMargin = 1e-9
+	if len(s.matches.query.negatedClauses) > 0 {
+		return math.Inf(-1)
+	}
+	for _, weight := range s.nameWeights {
+		threshold -= max(weight, 0)
+	}
+	return threshold - roundingMargin
+}
+
+// GetBodyScore returns the stored score that adds to the result of ScoreName.
+func (s *Scorer) GetBodyScore(document uint32) float64 {
+	if index, isFound := s.scored.FindIndex(document); isFound {
+		return s.scores[index]
+	}
+	return 0
 }
 
 func (s *Scorer) matchClauseSet(clauses ClauseSet) bool {
