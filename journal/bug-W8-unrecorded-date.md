@@ -32,5 +32,6 @@ made a restored object fail its own date; only an upgrade and a restore do that 
 forward step of all clocks, the samples are the ones that are wrong. So a local step discards them, and the next commit waits one round trip for new ones
 (`TestUnrecordedDateOfAFastClockHidesNoWrite`).
 
-**Limit.** A step during the stop for the upgrade to 0.5.0 needs the gateway's own record. The log of 0.4.0 has no wall time, and without it that cluster equals one whose clock
-never stepped. Only a scan of every object's change time before the first commit could bound the earlier dates, and it would miss the deleted objects.
+**A step during the stop for the upgrade to 0.5.0** was first left open, since the log of 0.4.0 has no wall time. A scan of every object's change time would miss the deleted objects.
+But the log's files have modification times. Each voter stores the latest with its migrated identity, and the first leader commits its own with the restart mark, before any transaction.
+The first span then ends there (`TestClockStepDuringAnUpgradeRepeatsTimes`). A copy of the data directory after the step, without its file times, erases that evidence.

@@ -130,7 +130,7 @@ func (n *Node) openDirectoryAndServe() error {
 	n.peerServer = transport.NewServer(config.Logger)
 	n.peerServer.SetPeerMemory(memoryBytes)
 	n.member, err = membership.Open(membership.Config{
-		FS: config.FS, Directory: config.DataDirectory, Seeds: config.Seeds, Server: n.peerServer, Pool: n.newPool(), Logger: config.Logger,
+		FS: config.FS, Directory: config.DataDirectory, VoterDirectory: n.getPath(voterDirectory), Seeds: config.Seeds, Server: n.peerServer, Pool: n.newPool(), Logger: config.Logger,
 		Node:    &topologypb.Node{Address: config.AdvertiseAddress, Host: config.Host, Zone: config.Zone, DeclaredRole: config.Role, BootId: config.BootID},
 		Support: config.Support, GetAppliedMap: n.getAppliedMap, GetAppliedVersion: n.getAppliedVersion, ReadUnappliedLog: n.readUnappliedLog, OnFatal: n.recordError,
 	})

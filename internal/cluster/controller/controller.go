@@ -46,6 +46,8 @@ type Config struct {
 	VerifyAddress func(context.Context, *topologypb.Node) error
 	// ResolveSeeds is that of membership.Member.
 	ResolveSeeds func() []string
+	// LegacyEndMs is that of membership.Member.
+	LegacyEndMs uint64
 	// PlanNextMap defaults to placement.PlanNextMap.
 	PlanNextMap func(placement.Input) *topologypb.ClusterMap
 }

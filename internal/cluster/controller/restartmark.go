@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 
@@ -67,6 +68,7 @@ func (c *Controller) markRestart(ctx context.Context) error {
 	}
 	next := current.CloneVT()
 	next.Epoch++
+	next.LegacyEndMs = cmp.Or(next.LegacyEndMs, c.config.LegacyEndMs)
 	topology.AppendRestartMark(next, rand.Uint64(), c.config.Log.GetStatus().Term, c.config.Machine.GetVersion())
 	return c.proposeMap(ctx, current, next)
 }

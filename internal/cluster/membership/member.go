@@ -51,6 +51,8 @@ type Config struct {
 	Logger *slog.Logger
 	// GetAppliedMap returns the map that the node's voter has applied, or nil.
 	GetAppliedMap func() *topologypb.ClusterMap
+	// VoterDirectory is the path of the voter's files.
+	VoterDirectory string
 	// ReadUnappliedLog returns the zero value if the node has no voter.
 	ReadUnappliedLog func() (UnappliedLog, error)
 	// GetAppliedVersion returns the newest version of that voter, or 0.
@@ -104,6 +106,9 @@ func Open(config Config) (*Member, error) {
 				return nil, err
 			}
 			m.config.Node.DiskId = node.DiskId
+		}
+		if m.directoryVersion.Load() <= uint32(release.Legacy.Max) {
+			identity.LegacyEndMs = findLastWriteMs(config.FS, config.VoterDirectory)
 		}
 		if err := m.repairIdentity(identity); err != nil {
 			return nil, err
@@ -242,7 +247,7 @@ func (m *Member) updateIdentity(change func(*membershippb.Identity)) error {
 		ForcedRecoveryIds: previous.ForcedRecoveryIds, RevokedRecoveryIds: previous.RevokedRecoveryIds, DiscardedRecoveryIds: previous.DiscardedRecoveryIds,
 		TermEnds: previous.TermEnds, DroppedHolderAddresses: previous.DroppedHolderAddresses, SeedAddresses: previous.SeedAddresses, UnusedSeeds: previous.UnusedSeeds,
 		HasRaftLog: previous.HasRaftLog, RejoinAddress: previous.RejoinAddress, HistoryCopy: previous.HistoryCopy, PendingRevocations: previous.PendingRevocations,
-		PendingRetiredKeys: previous.PendingRetiredKeys, IsDiscarded: previous.IsDiscarded,
+		PendingRetiredKeys: previous.PendingRetiredKeys, IsDiscarded: previous.IsDiscarded, LegacyEndMs: previous.LegacyEndMs,
 	}
 	change(next)
 	if err := m.persistIdentity(next); err != nil {

@@ -30,6 +30,9 @@ func (s *state) recordWallTime(wallTimeMs, previousVersion uint64) (isChanged bo
 		}
 	}
 	version, last := s.Watermarks.Version, s.ClockSpans[len(s.ClockSpans)-1]
+	if last.FirstMs == 0 && last.LastMs != 0 {
+		last.LastMs = max(last.LastMs, s.Map.GetLegacyEndMs())
+	}
 	switch {
 	case last.LastMs == 0:
 		last.LastMs, last.LastVersion = wallTimeMs, version

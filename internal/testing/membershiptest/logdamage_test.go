@@ -264,6 +264,11 @@ func TestKnownIssueDamagedVoterWithTheLongestLogLeavesNoLeader(t *testing.T) {
 	checkRestartWithDamagedLongestLog(t, func(f *fixture, leader int) { f.removeRaftFiles(leader, "metadata", "metadata.copy") })
 }
 
+func TestKnownIssueVoterWithoutTailMarkersLeavesNoLeader(t *testing.T) {
+	knownissue.ExpectFailure(t, "may have had entries that no other voter has")
+	checkRestartWithDamagedLongestLog(t, func(f *fixture, leader int) { f.removeRaftFiles((leader+1)%3, "../log.tail0", "../log.tail1") })
+}
+
 func (f *fixture) removeRaftFiles(index int, names ...string) {
 	for _, name := range names {
 		f.requireNoError(f.GetFS(index).Remove(path.Join(testcluster.DataDirectory, "voter/log", name)))

@@ -33,6 +33,7 @@ func (m *Identity) CloneVT() *Identity {
 	r.RejoinAddress = m.RejoinAddress
 	r.HistoryCopy = m.HistoryCopy.CloneVT()
 	r.IsDiscarded = m.IsDiscarded
+	r.LegacyEndMs = m.LegacyEndMs
 	if rhs := m.InitialMap; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *topologypb.ClusterMap }); ok {
 			r.InitialMap = vtpb.CloneVT()
@@ -456,6 +457,13 @@ func (m *Identity) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LegacyEndMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LegacyEndMs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.IsDiscarded {
 		i--
@@ -1613,6 +1621,9 @@ func (m *Identity) SizeVT() (n int) {
 	if m.IsDiscarded {
 		n += 3
 	}
+	if m.LegacyEndMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LegacyEndMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2743,6 +2754,25 @@ func (m *Identity) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDiscarded = bool(v != 0)
+		case 35:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LegacyEndMs", wireType)
+			}
+			m.LegacyEndMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LegacyEndMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5304,6 +5334,25 @@ func (m *Identity) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsDiscarded = bool(v != 0)
+		case 35:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LegacyEndMs", wireType)
+			}
+			m.LegacyEndMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LegacyEndMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -171,6 +171,8 @@ type ClusterMap struct {
 	FormerTokens []*AccessToken `protobuf:"bytes,45,rep,name=former_tokens,json=formerTokens,proto3" json:"former_tokens,omitempty"`
 	// The latest restarts of the voters without a leader, oldest first.
 	RestartMarks []*RestartMark `protobuf:"bytes,60,rep,name=restart_marks,json=restartMarks,proto3" json:"restart_marks,omitempty"`
+	// A bound on the change times that releases before 0.5.0 have assigned, in Unix time, or 0. It precedes the first later commit.
+	LegacyEndMs uint64 `protobuf:"varint,69,opt,name=legacy_end_ms,json=legacyEndMs,proto3" json:"legacy_end_ms,omitempty"`
 	// The addresses of the latest members that an operator has removed, oldest first.
 	RetiredAddresses []string `protobuf:"bytes,61,rep,name=retired_addresses,json=retiredAddresses,proto3" json:"retired_addresses,omitempty"`
 	// Ascending by lease epoch. Those that are enforced may be dropped, except the last.
@@ -387,6 +389,13 @@ func (x *ClusterMap) GetRestartMarks() []*RestartMark {
 		return x.RestartMarks
 	}
 	return nil
+}
+
+func (x *ClusterMap) GetLegacyEndMs() uint64 {
+	if x != nil {
+		return x.LegacyEndMs
+	}
+	return 0
 }
 
 func (x *ClusterMap) GetRetiredAddresses() []string {
@@ -3771,7 +3780,7 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"3internal/cluster/topology/topologypb/topology.proto\x12\x17quire.internal.topology\"2\n" +
 	"\bKeyRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\"\x9d\x0f\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"\xc1\x0f\n" +
 	"\n" +
 	"ClusterMap\x12\x1d\n" +
 	"\n" +
@@ -3800,7 +3809,8 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\x13has_migrated_tokens\x18. \x01(\bR\x11hasMigratedTokens\x12I\n" +
 	"\raccess_tokens\x18( \x03(\v2$.quire.internal.topology.AccessTokenR\faccessTokens\x12I\n" +
 	"\rformer_tokens\x18- \x03(\v2$.quire.internal.topology.AccessTokenR\fformerTokens\x12I\n" +
-	"\rrestart_marks\x18< \x03(\v2$.quire.internal.topology.RestartMarkR\frestartMarks\x12+\n" +
+	"\rrestart_marks\x18< \x03(\v2$.quire.internal.topology.RestartMarkR\frestartMarks\x12\"\n" +
+	"\rlegacy_end_ms\x18E \x01(\x04R\vlegacyEndMs\x12+\n" +
 	"\x11retired_addresses\x18= \x03(\tR\x10retiredAddresses\x12I\n" +
 	"\rupload_checks\x18? \x03(\v2$.quire.internal.topology.UploadCheckR\fuploadChecks\x12F\n" +
 	"\fversion_gaps\x18P \x03(\v2#.quire.internal.topology.VersionGapR\vversionGaps\x12M\n" +

@@ -67,6 +67,7 @@ func (m *ClusterMap) CloneVT() *ClusterMap {
 	r.IndexDropCount = m.IndexDropCount
 	r.IndexRebuildCount = m.IndexRebuildCount
 	r.HasMigratedTokens = m.HasMigratedTokens
+	r.LegacyEndMs = m.LegacyEndMs
 	r.OutcomeImport = m.OutcomeImport.CloneVT()
 	r.NeedsInitialGap = m.NeedsInitialGap
 	r.RestoreFenceEpoch = m.RestoreFenceEpoch
@@ -1445,6 +1446,13 @@ func (m *ClusterMap) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0x82
 		}
+	}
+	if m.LegacyEndMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LegacyEndMs))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xa8
 	}
 	if len(m.UploadChecks) > 0 {
 		for iNdEx := len(m.UploadChecks) - 1; iNdEx >= 0; iNdEx-- {
@@ -4866,6 +4874,9 @@ func (m *ClusterMap) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.LegacyEndMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LegacyEndMs))
+	}
 	if len(m.VersionGaps) > 0 {
 		for _, e := range m.VersionGaps {
 			l = e.SizeVT()
@@ -6925,6 +6936,25 @@ func (m *ClusterMap) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 69:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LegacyEndMs", wireType)
+			}
+			m.LegacyEndMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LegacyEndMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 80:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field VersionGaps", wireType)
@@ -16061,6 +16091,25 @@ func (m *ClusterMap) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 69:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LegacyEndMs", wireType)
+			}
+			m.LegacyEndMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LegacyEndMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 80:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field VersionGaps", wireType)
