@@ -18,10 +18,9 @@ const (
 	ballastPerProcessor = 32 << 20
 	maxBallastBytes     = 1 << 30
 
-	// The target rises from minPercent to maxPercent so that collections are targetInterval apart,
+	// The target rises from minPercent so that collections are targetInterval apart,
 	// while the garbage stays within 1/memoryDivisor of the memory limit.
 	minPercent     = 100
-	maxPercent     = 400
 	percentStep    = 50
 	targetInterval = 10 * time.Second
 	memoryDivisor  = 16
@@ -110,9 +109,9 @@ func (t *tuner) updatePercent(allocatedBytes, liveBytes uint64) (isChanged bool)
 	t.neededBytes += (float64(allocatedBytes-t.allocatedBytes)*float64(targetInterval/tuningInterval) - t.neededBytes) / 4
 	t.allocatedBytes = allocatedBytes
 	garbageBytes := min(t.neededBytes, float64(t.memoryLimit/memoryDivisor))
-	percent := int(max(minPercent, min(100*garbageBytes/float64(max(liveBytes, 1)), maxPercent)))
+	percent := int(max(minPercent, 100*garbageBytes/float64(max(liveBytes, ballastPerProcessor))))
 	// The step exceeds the rounding, so that a steady load causes no changes.
-	if percent < t.percent || percent >= min(t.percent+percentStep*3/2, maxPercent) {
+	if percent < t.percent || percent >= t.percent+percentStep*3/2 {
 		percent, t.percent = t.percent, percent-percent%percentStep
 		return percent != t.percent
 	}

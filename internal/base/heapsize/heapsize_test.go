@@ -15,7 +15,7 @@ func TestPercentFollowsTheAllocationRateWithinItsLimits(t *testing.T) {
 	}{
 		{128 << 30, 10 << 20, minPercent},
 		{128 << 30, 260 << 20, 250},
-		{128 << 30, 4 << 30, maxPercent},
+		{128 << 30, 4 << 30, 800},
 		{32 << 30, 4 << 30, 200},
 		{8 << 30, 4 << 30, minPercent},
 	} {

@@ -45,8 +45,8 @@ func runStat(ctx context.Context, w *worker, file int) result {
 }
 
 func runList(ctx context.Context, w *worker, folder int) result {
-	var err error
-	w.entryBuffer, err = w.backend.List(ctx, w.layout.folders[folder].prefix, w.entryBuffer[:0])
+	entries, err := w.backend.List(ctx, w.layout.folders[folder].prefix, w.entryBuffer)
+	w.recycleEntries(entries)
 	return result{err: err}
 }
 

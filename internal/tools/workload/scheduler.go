@@ -2,11 +2,9 @@ package workload
 
 import (
 	"context"
-	"errors"
 	"math"
 	"math/rand/v2"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/lifetime"
@@ -20,9 +18,9 @@ const (
 	closedLoopErrorDelay = 10 * time.Millisecond
 	// initialClientRate is the assumed rate of a closed-loop client until one is measured.
 	initialClientRate = 500
+	// maxRecycledEntryCount bounds what the garbage collector scans for each worker.
+	maxRecycledEntryCount = 256
 )
-
-var errQueueFull = errors.New("dropped: the generator's in-flight limit and queue are full")
 
 // arrival is one scheduled operation.
 type arrival struct {
@@ -45,6 +43,14 @@ func (r *runner) newWorker() *worker {
 	return &worker{runner: r, random: distribution.NewRandom(partSeed, r.workerCount.Add(1))}
 }
 
+// recycleEntries keeps the capacity of entries for the next listing. Their keys would keep a whole response reachable.
+func (w *worker) recycleEntries(entries []Entry) {
+	if cap(entries) <= maxRecycledEntryCount {
+		w.entryBuffer = entries[:0]
+	}
+	clear(w.entryBuffer[:min(len(entries), cap(w.entryBuffer))])
+}
+
 // executeArrival runs next until its timeout, which counts from the scheduled time.
 func (w *worker) executeArrival(next arrival) result {
 	// The run's context is no parent: registering each operation there would contend on its mutex.
@@ -57,46 +63,6 @@ func (w *worker) executeArrival(next arrival) result {
 	w.recorder.recordResult(next, w.getElapsed(), outcome)
 	cancel()
 	return outcome
-}
-
-// workerPool starts workers on demand, up to a limit, and queues the arrivals beyond it.
-// One goroutine calls its methods.
-type workerPool struct {
-	runner *runner
-	queue  chan arrival
-	// unfinishedCount counts the arrivals that are queued or running.
-	unfinishedCount             atomic.Int64
-	workerCount, maxWorkerCount int
-	workers                     sync.WaitGroup
-}
-
-func (r *runner) newWorkerPool(maxWorkerCount, queueLength int) *workerPool {
-	return &workerPool{runner: r, queue: make(chan arrival, maxWorkerCount+queueLength), maxWorkerCount: maxWorkerCount}
-}
-
-// submitArrival never blocks, so a slow store cannot delay the schedule.
-func (p *workerPool) submitArrival(next arrival) {
-	if p.unfinishedCount.Load() >= int64(cap(p.queue)) {
-		p.runner.recorder.recordResult(next, next.scheduledAt, result{err: errQueueFull})
-		return
-	}
-	if p.unfinishedCount.Add(1) > int64(p.workerCount) && p.workerCount < p.maxWorkerCount {
-		p.workerCount++
-		w := p.runner.newWorker()
-		p.workers.Go(func() {
-			for queued := range p.queue {
-				w.executeArrival(queued)
-				p.unfinishedCount.Add(-1)
-			}
-		})
-	}
-	p.queue <- next
-}
-
-// drain waits for every submitted arrival.
-func (p *workerPool) drain() {
-	close(p.queue)
-	p.workers.Wait()
 }
 
 func (r *runner) getElapsed() time.Duration { return time.Since(r.start) }

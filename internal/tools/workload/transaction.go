@@ -82,9 +82,10 @@ func (r *runner) isDepleted(folder int) bool {
 
 // commit runs the transaction on the backend.
 func (m *folderMove) commit(ctx context.Context) (uint64, error) {
-	m.request.EntryBuffer = m.worker.entryBuffer[:0]
+	m.request.EntryBuffer = m.worker.entryBuffer
 	version, err := m.worker.backend.TransactFolder(ctx, &m.request)
-	m.worker.entryBuffer, m.request.EntryBuffer = m.request.EntryBuffer, nil
+	m.worker.recycleEntries(m.request.EntryBuffer)
+	m.request.EntryBuffer = nil
 	if err == nil {
 		m.worker.commitCount.Add(1)
 		m.worker.offerCommit(version, m.source)
