@@ -125,14 +125,14 @@ type ActionFilter struct {
 	Principal string
 }
 
-// AdminAction is an administrative call that may have had an effect.
+// AdminAction is an administrative call that its principal was allowed to make.
 type AdminAction struct {
 	Time      time.Time `json:"time"`
 	Principal string    `json:"principal"`
 	// Method names the RPC, and Request is its message in JSON, truncated to 7 KiB.
 	Method  string `json:"method"`
 	Request string `json:"request"`
-	// Result is "ok", the access key id of a created token, or the code of an error after which the effect is unknown.
+	// Result is "ok", the access key id of a created token, or an error code. It is "outcome_unknown" until the call has returned.
 	Result string `json:"result"`
 }
 

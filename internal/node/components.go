@@ -41,6 +41,8 @@ const (
 	shardDirectory = "shard"
 	// tokenDirectory outlasts a rewind, since a revocation holds in every history.
 	tokenDirectory = "tokens"
+	// actionDirectory outlasts a rewind too, since it has the audit record of the recovery.
+	actionDirectory = "actions"
 )
 
 // Bounds of the rate of background work, in bytes per second.
@@ -214,7 +216,7 @@ func (n *Node) startComponents(env environment.Environment, fence *membership.Fe
 	n.public.SetBackend(&publicapi.Backend{
 		Gateway: commitGateway, Client: controllerClient, Registry: tokens, Aggregator: aggregator, NodeID: env.NodeID, View: routingEnv.View,
 		Service:      historyservice.New(commitGateway, shards, routingEnv.View),
-		ActionLog:    actionlog.New(commitGateway, shards, routingEnv.View, env.Logger),
+		ActionLog:    actionlog.New(commitGateway, shards, routingEnv.View, actionlog.NewSpool(env.FS, env.Disk, n.getPath(actionDirectory), env.Logger), env.Logger),
 		UsageService: usageservice.New(commitGateway, shards),
 		Searcher:     query.NewCoordinator(routingEnv, shards, blobs, extractor, commitGateway.ChooseSnapshot), IndexAdmin: builder.NewAdmin(env),
 	})

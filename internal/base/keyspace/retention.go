@@ -23,6 +23,9 @@ const (
 // ActionPrefix starts the records of administrative calls. See package actionlog.
 const ActionPrefix = HiddenPrefix + "/actions/"
 
+// ActionIntentName names the metadata of such a record that has the version of the intent that it replaced.
+const ActionIntentName = "intent-version"
+
 // RetentionRange has the keys whose commits every shard replica receives.
 var RetentionRange = NewPrefixRange(retentionPrefix)
 

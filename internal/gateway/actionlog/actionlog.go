@@ -2,17 +2,16 @@ package actionlog
 
 import (
 	"context"
-	"crypto/rand"
-	"fmt"
+	"errors"
 	"log/slog"
-	"strconv"
 	"strings"
+	"sync"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
-	"github.com/palisade-docs/quire/internal/data/retention/retentionpb"
 	"github.com/palisade-docs/quire/internal/data/shard"
 	"github.com/palisade-docs/quire/internal/gateway"
 	"github.com/palisade-docs/quire/internal/rpc/auth"
@@ -20,127 +19,125 @@ import (
 )
 
 const (
-	retentionMs     = 400 * 24 * 60 * 60 * 1000
+	// A record that has not committed after recordTimeout goes to the spool.
 	recordTimeout   = time.Second
 	attemptTimeout  = 10 * time.Second
 	retryDelay      = time.Second
-	maxQueuedCount  = 4096
 	maxBatchCount   = 128
 	maxRequestBytes = keyspace.MaxMetadataBytes - 1024
 )
 
-// The names of a record's metadata.
-const principalName, methodName, requestName, resultName = "principal", "method", "request", "result"
+// errUnused reports that the cluster has neither a retention nor a record.
+var errUnused = errors.New("the audit log has not begun")
 
 // ActionLog is safe for concurrent use.
 type ActionLog struct {
 	gateway *gateway.Gateway
 	shards  *shard.Router
 	view    *topology.View
+	spool   *Spool
 	logger  *slog.Logger
-	queue   chan *pendingAction
+	queue   chan queuedRecord
 }
 
-type pendingAction struct {
-	*quirev1.AdminAction
-	// key is empty before the first commit.
-	key      string
-	finished chan struct{}
+type queuedRecord struct {
+	record
+	outcome chan error
 }
 
 // New returns an ActionLog, which commits nothing outside RunCommits.
-func New(commitGateway *gateway.Gateway, shards *shard.Router, view *topology.View, logger *slog.Logger) *ActionLog {
-	return &ActionLog{gateway: commitGateway, shards: shards, view: view, logger: logger, queue: make(chan *pendingAction, maxQueuedCount)}
+func New(commitGateway *gateway.Gateway, shards *shard.Router, view *topology.View, spool *Spool, logger *slog.Logger) *ActionLog {
+	return &ActionLog{gateway: commitGateway, shards: shards, view: view, spool: spool, logger: logger, queue: make(chan queuedRecord, maxBatchCount)}
 }
 
-// RecordAction sets the time and the principal of action. If its commit takes over recordTimeout, the node's log gets it too.
-func (l *ActionLog) RecordAction(ctx context.Context, action *quirev1.AdminAction) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), recordTimeout)
+// RunAction makes the intent of a call durable, calls run, and records its result. After an error, it has not called run.
+func (l *ActionLog) RunAction(ctx context.Context, method, request string, startsLog bool, run func() (result string)) error {
+	intentContext, cancel := context.WithTimeout(ctx, recordTimeout)
 	defer cancel()
 	principal, _ := auth.GetPrincipal(ctx)
-	action.TimeMs, action.Principal = l.gateway.GetWallTimeMs(ctx), principal.Name
-	action.Request = strings.ToValidUTF8(action.Request[:min(len(action.Request), maxRequestBytes)], "")
-	pending := &pendingAction{AdminAction: action, finished: make(chan struct{})}
-	select {
-	case l.queue <- pending:
-	case <-ctx.Done():
+	intent := record{
+		key: &recordKey{timeMs: l.gateway.GetWallTimeMs(intentContext)}, Principal: principal.Name, Method: method, StartsLog: startsLog,
+		Request: strings.ToValidUTF8(request[:min(len(request), maxRequestBytes)], ""), Result: intentResult,
 	}
-	select {
-	case <-pending.finished:
-	case <-ctx.Done():
-		l.logger.Info("the audit log has not yet stored an administrative call", "principal", action.Principal, "method", action.Method, "request", action.Request, "result", action.Result)
+	isSpooled, err := l.storeRecord(intentContext, intent)
+	if errors.Is(err, errUnused) {
+		run()
+		return nil
+	} else if err != nil {
+		return errcode.New(errcode.Unavailable, "%s has not run, because neither the cluster nor this node can store its audit record: %v", method, err)
 	}
+	final := intent
+	if final.Result = run(); final.Result == intentResult {
+		return nil
+	}
+	switch {
+	case !isSpooled:
+		resultContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), recordTimeout)
+		defer cancel()
+		_, err = l.storeRecord(resultContext, final)
+	case final.Result != string(errcode.Unavailable) || l.spool.removeRecord(intent) != nil:
+		// Clients repeat a call for as long as it is unavailable, so those attempts leave the spool instead.
+		err = l.spool.addRecord(final)
+	}
+	if err != nil {
+		l.logger.Warn("the audit log lacks the result of an administrative call", "method", method, "result", final.Result, "error", err)
+	}
+	return nil
 }
 
-// RunCommits commits the recorded actions until ctx ends.
+// storeRecord commits next before ctx ends, or else adds it to the spool.
+func (l *ActionLog) storeRecord(ctx context.Context, next record) (isSpooled bool, err error) {
+	queued := queuedRecord{next, make(chan error, 1)}
+	select {
+	case l.queue <- queued:
+	case <-ctx.Done():
+	}
+	select {
+	case err := <-queued.outcome:
+		if err == nil || errors.Is(err, errUnused) {
+			return false, err
+		}
+	case <-ctx.Done():
+	}
+	next.key.assignOnce(l.view.GetState().Watermarks.GetVersion())
+	return true, l.spool.addRecord(next)
+}
+
+// RunCommits commits the queued and the spooled records until ctx ends.
 func (l *ActionLog) RunCommits(ctx context.Context) {
+	var replay sync.WaitGroup
+	defer replay.Wait()
+	replay.Go(func() { l.replaySpool(ctx) })
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case first := <-l.queue:
-			batch := []*pendingAction{first}
+			batch, outcomes := []record{first.record}, []chan error{first.outcome}
 			for len(l.queue) > 0 && len(batch) < maxBatchCount {
-				batch = append(batch, <-l.queue)
+				next := <-l.queue
+				batch, outcomes = append(batch, next.record), append(outcomes, next.outcome)
 			}
-			for l.commitBatch(ctx, batch) != nil {
-				if !lifetime.Sleep(ctx, retryDelay) {
-					return
-				}
-			}
-			for _, pending := range batch {
-				close(pending.finished)
+			err := l.commitBatch(ctx, batch)
+			for _, outcome := range outcomes {
+				outcome <- err
 			}
 		}
 	}
 }
 
-// commitBatch also deletes up to twice as many expired records.
-func (l *ActionLog) commitBatch(ctx context.Context, batch []*pendingAction) error {
-	ctx, cancel := context.WithTimeout(auth.WithPrincipal(ctx, auth.Root), attemptTimeout)
-	defer cancel()
-	read := &quirev1.ReadRequest{Lists: []*quirev1.List{{Prefix: keyspace.ActionPrefix, Recursive: true, Limit: uint32(2 * len(batch))}}}
-	if batch[0].key != "" {
-		read.Gets = []*quirev1.Get{{Key: batch[0].key}}
-	}
-	oldest, err := l.gateway.Read(ctx, read)
-	if err != nil || len(oldest.Gets) > 0 && oldest.Gets[0].Object != nil {
-		return err
-	} else if len(oldest.Lists[0].Entries) == 0 {
-		if table, err := l.shards.ListRetentions(ctx, &retentionpb.RulesRequest{Through: oldest.Snapshot, Limit: 1}); len(table.GetRules()) == 0 {
-			return err
+func (l *ActionLog) replaySpool(ctx context.Context) {
+	for ctx.Err() == nil {
+		if err := l.spool.drainRecords(func(batch []record) error {
+			if err := l.commitBatch(ctx, batch); !errors.Is(err, errUnused) {
+				return err
+			}
+			return nil
+		}); err == nil {
+			l.spool.addedSignal.Wait(ctx)
 		}
+		lifetime.Sleep(ctx, retryDelay)
 	}
-	request, marks := &quirev1.CommitRequest{Snapshot: oldest.Snapshot, IgnoresRestore: true}, l.view.GetState().Watermarks
-	for _, record := range oldest.Lists[0].Entries {
-		if parseTimeMs(record.Key) < topology.TimeJumps(marks.TimeJumps).SubtractDuration(marks.CommitTimeMs, retentionMs) {
-			request.Writes = append(request.Writes, &quirev1.Write{Operation: &quirev1.Write_Delete{Delete: &quirev1.Delete{Key: record.Key}}})
-		}
-	}
-	for index, pending := range batch {
-		if pending.key == "" {
-			pending.key = fmt.Sprintf("%s-%016d-%03d-%.8s", formatTimeBound(pending.TimeMs), oldest.Snapshot, index, rand.Text())
-		}
-		metadata := map[string]string{principalName: pending.Principal, methodName: pending.Method, requestName: pending.Request, resultName: pending.Result}
-		request.Writes = append(request.Writes, &quirev1.Write{Operation: &quirev1.Write_Put{Put: &quirev1.Put{Key: pending.key, Metadata: metadata}}})
-	}
-	request.Reads = []*quirev1.ReadDependency{{Target: &quirev1.ReadDependency_Key{Key: batch[0].key}}}
-	response, err := l.gateway.Commit(ctx, request)
-	if err == nil && !response.GetOutcome().GetCommitted() {
-		return fmt.Errorf("the commit of %d actions was aborted: %s", len(batch), response.GetOutcome().GetReason())
-	}
-	return err
-}
-
-// formatTimeBound returns the common prefix of the keys of the records with timeMs.
-func formatTimeBound(timeMs uint64) string {
-	return fmt.Sprintf("%s%020d", keyspace.ActionPrefix, timeMs)
-}
-
-func parseTimeMs(key string) uint64 {
-	digits, _, _ := strings.Cut(key[len(keyspace.ActionPrefix):], "-")
-	timeMs, _ := strconv.ParseUint(digits, 10, 64)
-	return timeMs
 }
 
 // ListAdminActions returns one page of the records.

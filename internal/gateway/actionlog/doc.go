@@ -2,7 +2,7 @@
 // See journal/audit-log.md.
 //
 // Invariants:
-//   - A call never fails because of its record, and waits for it for at most recordTimeout.
-//   - Nothing is committed while the cluster has neither a retention nor a record.
-//   - A batch commits at most once: its keys are fixed before the first attempt, and each attempt depends on one's absence.
+//   - A call runs only after its intent is committed or, if the cluster cannot commit it, synced to the node's Spool.
+//   - The call's result replaces its intent, and never the reverse: each commit depends on the keys that it writes.
+//   - Until a call asks for a retention, nothing is committed to a cluster that has neither a retention nor a record.
 package actionlog

@@ -17,30 +17,42 @@ import (
 // unauditedMethods need the right admin or root, and either change nothing or precede the cluster.
 var unauditedMethods = []string{api.InitCluster.GetName(), api.ListTokens.GetName(), api.LookupToken.GetName(), api.ListAdminActions.GetName()}
 
-// auditHandler records each call of an administrative method that may have had an effect.
+// auditHandler records each call of an administrative method before it runs.
 func auditHandler[Request, Response any](s *Server, methodName string, handler handlerFunc[Request, Response]) handlerFunc[Request, Response] {
 	isAdministrative := getRule(methodName).rights&(auth.RightAdmin|auth.RightRoot) != 0 || methodName == api.SetRestoreFence.GetName()
 	if !isAdministrative || slices.Contains(unauditedMethods, methodName) {
 		return handler
 	}
 	return func(ctx context.Context, request *Request) (*Response, error) {
-		response, err := handler(ctx, request)
-		action := &quirev1.AdminAction{Method: path.Base(methodName), Result: "ok"}
+		backend, err := s.getBackend()
 		if err != nil {
-			code := errcode.From(err).Code
-			if action.Result = string(code); code != errcode.OutcomeUnknown && ctx.Err() == nil {
-				return response, err
-			}
-		} else if created, isToken := any(response).(*quirev1.CreateTokenResponse); isToken {
-			action.Result = created.Token.AccessKeyId
+			return nil, err
+		} else if isQuery(request) {
+			return handler(ctx, request)
 		}
-		if backend := s.backend.Load(); backend != nil && !isQuery(request) {
-			encoded, _ := json.Marshal(request) // No administrative request has a secret, or a value that JSON cannot encode.
-			action.Request = string(encoded)
-			backend.RecordAction(ctx, action)
+		encoded, _ := json.Marshal(request) // No administrative request has a secret, or a value that JSON cannot encode.
+		retention, _ := any(request).(*quirev1.SetRetentionRequest)
+		var response *Response
+		if refusal := backend.RunAction(ctx, path.Base(methodName), string(encoded), retention.GetDurationMs() > 0, func() string {
+			response, err = handler(ctx, request)
+			return describeResult(ctx, response, err)
+		}); refusal != nil {
+			return nil, refusal
 		}
 		return response, err
 	}
+}
+
+// describeResult returns AdminAction.Result.
+func describeResult(ctx context.Context, response any, err error) string {
+	if err != nil && ctx.Err() != nil {
+		return string(errcode.OutcomeUnknown)
+	} else if err != nil {
+		return string(errcode.From(err).Code)
+	} else if created, isToken := response.(*quirev1.CreateTokenResponse); isToken {
+		return created.Token.AccessKeyId
+	}
+	return "ok"
 }
 
 // isQuery reports whether request is the form of its method that changes nothing.

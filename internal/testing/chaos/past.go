@@ -3,6 +3,7 @@ package chaos
 import (
 	"context"
 	"iter"
+	"strconv"
 	"time"
 
 	"github.com/palisade-docs/quire"
@@ -62,6 +63,9 @@ func (c *Client) listActionVersions(ctx context.Context) (versions []uint64, err
 			return nil, err
 		}
 		versions = append(versions, record.Version)
+		if intentVersion, err := strconv.ParseUint(record.Metadata[keyspace.ActionIntentName], 10, 64); err == nil {
+			versions = append(versions, intentVersion)
+		}
 	}
 	return versions, nil
 }

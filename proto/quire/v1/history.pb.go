@@ -1639,7 +1639,7 @@ func (x *ListAdminActionsRequest) GetStart() []byte {
 	return nil
 }
 
-// AdminAction is an administrative call that may have had an effect.
+// AdminAction is an administrative call that its principal was allowed to make.
 type AdminAction struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	TimeMs    uint64                 `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
@@ -1647,7 +1647,7 @@ type AdminAction struct {
 	// The name of the RPC, and its request in JSON, truncated to 7 KiB.
 	Method  string `protobuf:"bytes,3,opt,name=method,proto3" json:"method,omitempty"`
 	Request string `protobuf:"bytes,4,opt,name=request,proto3" json:"request,omitempty"`
-	// "ok", the access key id of a created token, or the code of an error after which the effect is unknown.
+	// "ok", the access key id of a created token, or an error code. It is "outcome_unknown" until the call has returned.
 	Result        string `protobuf:"bytes,5,opt,name=result,proto3" json:"result,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
