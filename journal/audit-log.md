@@ -25,13 +25,21 @@ versions bounds the transfer at four times the writes. Windows of a fixed width 
 |---|---|
 | In the Raft command of each call | Atomic, but tokens, the map, indexes and retentions take four different paths, and voters hold all their state in memory |
 | Rows of one hidden key, under a permanent retention | Any retention makes every replica look up each written key |
-| One empty hidden object for each call, committed after it | Chosen. Backups already save such records |
+| One empty hidden object for each call | Chosen. Backups already save such records |
 
 The rule table of the public API decides which methods are recorded, so a new administrative method is covered without a change.
-A record before the call was rejected: a recovery or a revocation would then wait for a cluster that cannot commit. The price is that a
-node that dies between the two loses the record; its caller has then had no answer, unless commits were stalled for over 1 s.
-`TestKnownIssueCrashAfterAdministrativeCallLosesItsRecord` shows that. A record before the call with a bounded wait would only narrow the window, and
-would need a second commit for the result, and a version for each refused call. Only the first option closes it.
 
-Each record takes a version. So nothing is recorded before the first retention, and a cluster that uses no history counts versions as
+At first the record followed the call, so a node that died between the two lost it, and the call kept its effect.
+
+| Option | Against |
+|---|---|
+| The record in each call's Raft command | Recoveries have no such command |
+| An intent that must commit first | A recovery, or a revocation on full disks, would never run |
+| An intent only on the node's disk | Destroying that node loses it |
+| An intent that commits first, or after 1 s is synced to the node's disk | Chosen. Two commits for each call, and 1 s more without a leader |
+
+The result replaces the intent, so a crash leaves `outcome_unknown`, and refused calls are listed too. A node that can store the intent nowhere refuses the call, and
+the client tries another. A record is now lost only with the disk of a node that took the call while nothing could commit, or with the commits that a forced recovery drops.
+
+Each record takes two versions. So nothing is recorded before the first retention, and a cluster that uses no history counts versions as
 before. The history checker showed this at once: it reported three versions without a transaction, one for each drain. It now reads the records' versions.

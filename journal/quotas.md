@@ -20,12 +20,17 @@ The price: the first call after a restart reads the prefix's pages, and each cal
 
 | Option | Verdict |
 |---|---|
-| Sums in the index of each run | A row can be in two runs. Blocks are in key order, so every block of the oldest run straddles the horizon |
+| Sums in the index of each run | At first rejected. A row can be in two runs. Blocks are in key order, so every block of the oldest run straddles the horizon |
 | A cached sum, corrected by scans of the new and of the expired versions | The second scan reads the whole oldest run, which is most of the history |
-| A cached sum for each 131,072 rows under the same rules, with a list of the oldest 1/64 | Chosen: 0.4 bytes for each row. The rows are read again when that list has expired |
+| A cached sum for each 131,072 rows under the same rules, with a list of the oldest 1/64 | Built first: 0.4 bytes for each row. It scanned after each restart, transfer or erasure, and when that list had expired |
+| Sums for each block and section, and for each version in a section's timeline | Chosen. It needs no cache |
 
 The comparison with a scan found a negative sum: an erasure invalidated the cache when it was added, but not when it was forgotten.
-With 2,000,000 rows on three processes, three calls through any node took 450, 287 and 29 ms. Each replica has its own cache.
+With 2,000,000 rows on three processes, three calls through any node took 450, 287 and 29 ms. Each replica had its own cache.
+
+Both objections to stored sums had an answer. The [timeline](history-runs.md) of a section that straddles the horizon gives its sum in one small read. A row
+in two runs is subtracted by a join, which the runs' version bounds limit to rewritten and transferred rows. Rows are still read in the sections at a
+prefix's two ends, and for the keys with a pending erasure of an S3 version; above 1,024 of those, also between them, until a sweep has stored them.
 
 ## Enforcement
 

@@ -2,7 +2,6 @@ package retention
 
 import (
 	"cmp"
-	"hash/crc32"
 	"slices"
 	"strings"
 	"sync"
@@ -56,28 +55,25 @@ type erasureSet struct {
 	countByVersion map[keyspace.Version]int
 	bytesByTenant  map[string]uint64
 	memoryBytes    atomic.Uint64
-	// changeCount counts the additions and removals, and tenantChangeCounts the same by a hash of the tenant.
-	changeCount        atomic.Uint64
-	tenantChangeCounts [1024]atomic.Uint64
 }
 
-func (s *erasureSet) getTenantChangeCount(key string) *atomic.Uint64 {
+// listRanges returns the keys of the erasures that overlap keyRange.
+func (s *erasureSet) listRanges(keyRange keyspace.Range) keyspace.RangeSet {
 	// The name of an erasure has only the start of a long key.
-	const maxHashedBytes = 64
-	return &s.tenantChangeCounts[crc32.ChecksumIEEE([]byte(getTenant(key[:min(len(key), maxHashedBytes)])))%uint32(len(s.tenantChangeCounts))]
-}
-
-func (s *erasureSet) recordChange(erasure keyspace.Erasure) {
-	s.changeCount.Add(1)
-	s.getTenantChangeCount(erasure.Name).Add(1)
-}
-
-// countChanges returns a number that rises with each erasure in keyRange.
-func (s *erasureSet) countChanges(keyRange keyspace.Range) uint64 {
-	if keyspace.NewPrefixRange(getTenant(keyRange.Start) + "/").Covers(keyRange) {
-		return s.getTenantChangeCount(keyRange.Start).Load()
+	const maxTenantBytes = 64
+	var ranges []keyspace.Range
+	s.mutex.RLock()
+	if tenant := getTenant(keyRange.Start); len(tenant) < maxTenantBytes && s.bytesByTenant[tenant] == 0 && keyspace.NewPrefixRange(tenant+"/").Covers(keyRange) {
+		s.mutex.RUnlock()
+		return nil
 	}
-	return s.changeCount.Load()
+	for erasure := range s.states {
+		if erased := erasure.GetRange(); erased.Overlaps(keyRange) {
+			ranges = append(ranges, erased)
+		}
+	}
+	s.mutex.RUnlock()
+	return keyspace.NewRangeSet(ranges...)
 }
 
 func (s *erasureSet) addErasure(erasure keyspace.Erasure, commitTimeMs uint64) {
@@ -94,7 +90,6 @@ func (s *erasureSet) addErasure(erasure keyspace.Erasure, commitTimeMs uint64) {
 	s.countByVersion[erasure.Version]++
 	s.bytesByTenant[getTenant(erasure.Name)] += CountErasureBytes(erasure.Name)
 	s.memoryBytes.Add(CountErasureBytes(erasure.Name))
-	s.recordChange(erasure)
 }
 
 func (s *erasureSet) removeErasures(shouldRemove func(keyspace.Erasure, erasureState) bool) {
@@ -105,7 +100,6 @@ func (s *erasureSet) removeErasures(shouldRemove func(keyspace.Erasure, erasureS
 			continue
 		}
 		delete(s.states, erasure)
-		s.recordChange(erasure)
 		if s.countByVersion[erasure.Version]--; s.countByVersion[erasure.Version] == 0 {
 			delete(s.countByVersion, erasure.Version)
 		}

@@ -51,7 +51,7 @@ func newModel(t *testing.T, seed uint64) *model {
 
 func (m *model) openStore(fs vfs.FS, onCorruption func(error)) {
 	opened, err := pagestore.Options{PageBytes: 512}.Open(store.Config{
-		FS: fs, Directory: "store", Logger: slog.Default(), NewRowEncoder: m.table.NewRowEncoder, OnCorruption: onCorruption,
+		FS: fs, Directory: "store", Logger: slog.Default(), NewRowEncoder: m.table.NewRowEncoder, GetRowWeight: GetRetainedBytes, OnCorruption: onCorruption,
 	})
 	m.requireNoError(err)
 	m.store = opened.(store.RowStore)

@@ -1,7 +1,7 @@
 package retention
 
 import (
-	"cmp"
+	"sort"
 	"strings"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
@@ -9,32 +9,51 @@ import (
 	"github.com/palisade-docs/quire/internal/data/shard/store"
 )
 
-// segmentCostRowCount is the cost of one segment without a scanned row, in rows.
-const segmentCostRowCount = 128
+const (
+	// maxSummedSpanCount ends a call of SumHistoryBytes.
+	maxSummedSpanCount = 256
+	// Reading the rows between more than maxErasedRangeCount pending erasures is cheaper than a sum for each gap.
+	maxErasedRangeCount = 1024
+)
+
+// GetRetainedBytes is the store.Config.GetRowWeight of a replica. A malformed row counts as 0.
+func GetRetainedBytes(entry object.Entry) uint64 {
+	decoded, _ := decodeRow(entry)
+	return decoded.getRetainedBytes()
+}
+
+func (r *row) getRetainedBytes() uint64 {
+	if r.flags&flagPreviousErased != 0 {
+		return 0
+	}
+	return uint64(object.GetUsage(r.previous.Descriptor).Bytes)
+}
 
 // SumHistoryBytes sums the sizes of the retained values that writes at or below through have replaced. Unless
-// nextStart is "", the sum covers only the keys below it. It reads only the rows that cache does not describe.
-// dropCount must change before rows are removed or replaced other than by a sweep or an import.
-func (r Reader) SumHistoryBytes(cache *SumCache, dropCount uint64, keyRange keyspace.Range, through keyspace.Version) (byteCount int64, nextStart string, err error) {
-	lastImport := r.Table.GetImport()
-	if lastImport.GetIsInProgress() || lastImport.GetLastStepVersion() > r.AppliedVersion {
-		cache = &SumCache{}
+// nextStart is "", the sum covers only the keys below it. The store's sums do not reflect the pending erasures, so it
+// reads the rows of their keys.
+func (r Reader) SumHistoryBytes(keyRange keyspace.Range, through keyspace.Version) (byteCount int64, nextStart string, err error) {
+	erasedRanges := r.Table.erasures.listRanges(keyRange)
+	if count := len(erasedRanges); count > maxErasedRangeCount {
+		erasedRanges = keyspace.RangeSet{{Start: erasedRanges[0].Start, End: erasedRanges[count-1].End}}
 	}
-	s := summation{
-		Reader: r, cache: cache, through: through, maxRowCount: cmp.Or(cache.segmentRowCount, maxQueryRowCount),
-		epoch: sumEpoch{dropCount: dropCount, importVersion: lastImport.GetLastStepVersion()},
-	}
-	for ; !keyRange.IsEmpty(); s.rowCount += segmentCostRowCount {
-		if s.rowCount >= s.maxRowCount {
+	for spanCount, rowBudget := 0, maxQueryRowCount; !keyRange.IsEmpty(); spanCount++ {
+		if spanCount == maxSummedSpanCount || rowBudget <= 0 {
 			return byteCount, keyRange.Start, nil
 		}
-		span, segmentBytes := r.Table.findUniformSpan(keyRange), int64(0)
-		if covered, coverageErr := r.Table.findCoverage(span, r.NowMs); coverageErr != nil {
-			keyRange.Start = span.End
-		} else if segmentBytes, keyRange.Start, err = s.sumFirstSegment(span, covered.Horizon); err != nil {
+		span, hasErasures := cutAtRangeBound(r.Table.findUniformSpan(keyRange), erasedRanges)
+		var spanBytes uint64
+		switch covered, coverageErr := r.Table.findCoverage(span, r.NowMs); {
+		case coverageErr != nil:
+		case hasErasures:
+			spanBytes, span.End, err = r.scanRetainedBytes(store.RowSelection{Range: span, After: covered.Version, Through: through}, covered.Horizon, &rowBudget)
+		default:
+			spanBytes, err = r.Rows.SumWeights(span, covered.Version, through, covered.TimeMs)
+		}
+		if err != nil {
 			return 0, "", err
 		}
-		byteCount += segmentBytes
+		byteCount, keyRange.Start = byteCount+int64(spanBytes), span.End
 	}
 	return byteCount, "", nil
 }
@@ -54,73 +73,32 @@ func (t *Table) findUniformSpan(keyRange keyspace.Range) keyspace.Range {
 	return keyRange
 }
 
-// summation is the state of one call of SumHistoryBytes.
-type summation struct {
-	Reader
-	cache                 *SumCache
-	epoch                 sumEpoch
-	through               keyspace.Version
-	rowCount, maxRowCount int
+// cutAtRangeBound returns the longest start of span that is inside ranges, or outside them.
+func cutAtRangeBound(span keyspace.Range, ranges keyspace.RangeSet) (start keyspace.Range, isInside bool) {
+	index := sort.Search(len(ranges), func(index int) bool { return ranges[index].End > span.Start })
+	if index == len(ranges) {
+		return span, false
+	} else if ranges[index].Start > span.Start {
+		return keyspace.Range{Start: span.Start, End: min(span.End, ranges[index].Start)}, false
+	}
+	return span.Intersect(ranges[index]), true
 }
 
-// sumFirstSegment sums the keys of span below end.
-func (s *summation) sumFirstSegment(span keyspace.Range, horizon Horizon) (byteCount int64, end string, err error) {
-	s.epoch.erasureCount = s.Table.erasures.countChanges(span)
-	sum := s.cache.getSum(span)
-	if sum.epoch == s.epoch && sum.through != 0 {
-		if byteCount, isExact, err := s.updateSum(span, sum, horizon); isExact || err != nil {
-			return byteCount, sum.end, err
-		}
-	}
-	previousEnd := cmp.Or(sum.end, span.End)
-	sizes, end, err := s.collectSizes(store.RowSelection{Range: keyspace.Range{Start: span.Start, End: previousEnd}, Through: s.through}, horizon)
-	if err != nil {
-		return 0, "", err
-	}
-	if end < previousEnd {
-		// The following segments keep their bounds, and thus their sums.
-		s.cache.putSum(keyspace.Range{Start: end, End: span.End}, segmentSum{end: previousEnd})
-	}
-	sum = newSegmentSum(sizes)
-	sum.end, sum.epoch, sum.through, sum.horizon = end, s.epoch, s.through, horizon
-	s.cache.putSum(span, sum)
-	return sumRetainedSizes(sizes, horizon), end, nil
-}
-
-// updateSum corrects sum by the rows between its version and s.through.
-func (s *summation) updateSum(span keyspace.Range, sum segmentSum, horizon Horizon) (byteCount int64, isExact bool, err error) {
-	var sizes []rowSize
-	if sum.through != s.through {
-		selection := store.RowSelection{Range: keyspace.Range{Start: span.Start, End: sum.end}, After: min(sum.through, s.through), Through: max(sum.through, s.through)}
-		var end string
-		if sizes, end, err = s.collectSizes(selection, sum.horizon); err != nil || end < sum.end {
-			return 0, false, err
-		}
-	}
-	if sum.through < s.through {
-		sum.addRecentRows(sizes)
-		sum.through, sizes = s.through, nil
-		s.cache.putSum(span, sum)
-	}
-	byteCount, isExact = sum.computeRetainedBytes(horizon)
-	return byteCount - sumRetainedSizes(sizes, horizon), isExact, nil
-}
-
-// collectSizes returns the selected rows below end that horizon retains and that have bytes.
-func (s *summation) collectSizes(selection store.RowSelection, horizon Horizon) (sizes []rowSize, end string, err error) {
-	end, maxRowCount := selection.Range.End, s.rowCount+s.maxRowCount
+// scanRetainedBytes sums the keys below end. It stops after the key that uses up *rowBudget.
+func (r Reader) scanRetainedBytes(selection store.RowSelection, horizon Horizon, rowBudget *int) (byteCount uint64, end string, err error) {
+	end = selection.Range.End
 	var lastKey string
-	err = s.visitRows(selection, func(key string, next *row) string {
-		if s.rowCount++; s.rowCount == maxRowCount {
+	err = r.visitRows(selection, func(key string, next *row) string {
+		if *rowBudget--; *rowBudget == 0 {
 			lastKey = strings.Clone(key)
-		} else if s.rowCount > maxRowCount && key != lastKey {
+		} else if *rowBudget < 0 && key != lastKey {
 			end = strings.Clone(key)
 			return keyspace.MaxBound
 		}
-		if byteCount := object.GetUsage(next.previous.Descriptor).Bytes; byteCount > 0 && horizon.retainsRow(next) && next.flags&flagPreviousErased == 0 {
-			sizes = append(sizes, rowSize{version: next.version, timeMs: next.timeMs, byteCount: byteCount})
+		if horizon.retainsRow(next) {
+			byteCount += next.getRetainedBytes()
 		}
 		return ""
 	})
-	return sizes, end, err
+	return byteCount, end, err
 }

@@ -32,7 +32,6 @@ type historyServer struct {
 	replica *Replica
 	// lastSample is the newest sample, and appliedSample the newest whose version the replica has applied. Both may be nil.
 	lastSample, appliedSample atomic.Pointer[logSample]
-	sums                      retention.SumCache
 }
 
 // logSample is a position of the log, and when the node first saw it.

@@ -17,6 +17,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/data/changejournal"
+	"github.com/palisade-docs/quire/internal/data/retention"
 	"github.com/palisade-docs/quire/internal/data/shard/shardpb"
 	"github.com/palisade-docs/quire/internal/data/shard/store"
 	"github.com/palisade-docs/quire/internal/data/shard/versionmap"
@@ -126,7 +127,7 @@ func (r *Replica) waitForOlderChanges(ctx context.Context) bool {
 // openStore also returns the metadata of the last checkpoint, which is all zero for a new store.
 func (r *Replica) openStore(directory string) (store.Store, *shardpb.Checkpoint, error) {
 	opened, err := r.options.OpenStore(store.Config{
-		FS: r.env.FS, Disk: r.env.Disk, Directory: directory, Logger: r.env.Logger, NewRowEncoder: r.retentions.NewRowEncoder,
+		FS: r.env.FS, Disk: r.env.Disk, Directory: directory, Logger: r.env.Logger, NewRowEncoder: r.retentions.NewRowEncoder, GetRowWeight: retention.GetRetainedBytes,
 		OnCorruption: r.reportCorruption, OnFatal: r.env.OnFatal, MinDeferredBytes: r.options.MinDeferredBytes,
 	})
 	if err != nil {

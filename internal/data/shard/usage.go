@@ -88,9 +88,8 @@ func (r *Replica) handleSumUsage(ctx context.Context, request *shardpb.UsageRequ
 	if !request.IsHistory {
 		usage, nextStart, err = r.sumObjects(request.Version, held)
 	} else if r.retentions.HasRules() {
-		dropCount := r.ranges.Load().dropCount
 		err = r.retained.readRange(held, func(reader retention.Reader) (err error) {
-			usage.Bytes, nextStart, err = reader.SumHistoryBytes(&r.retained.sums, dropCount, held, request.Version)
+			usage.Bytes, nextStart, err = reader.SumHistoryBytes(held, request.Version)
 			return err
 		})
 	}

@@ -28,6 +28,8 @@ type Rows interface {
 	ScanRows(selection RowSelection, visit Visitor) error
 	// FindFirstVersion returns the lowest version of the rows of keyRange whose time is above timeMs, or math.MaxUint64.
 	FindFirstVersion(keyRange keyspace.Range, timeMs uint64) (keyspace.Version, error)
+	// SumWeights sums Config.GetRowWeight over the rows of keyRange with a version in (after, through] and a time of at least minTimeMs.
+	SumWeights(keyRange keyspace.Range, after, through keyspace.Version, minTimeMs uint64) (uint64, error)
 	// EstimateRows is Reader.EstimateRange for rows. It reads no file.
 	EstimateRows(keyRange keyspace.Range) (byteCount uint64, splitKey string)
 	// MeasureUsage returns the memory of the rows and their indexes, and the size of their files.

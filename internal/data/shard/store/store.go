@@ -30,6 +30,8 @@ type Config struct {
 	MinDeferredBytes int64
 	// NewRowEncoder, if set, is called by a RowStore once for each of its goroutines.
 	NewRowEncoder func() RowEncoder
+	// GetRowWeight may be nil. Files store sums of its results, so it must be the same at each start.
+	GetRowWeight func(row object.Entry) uint64
 	// OnCorruption reports damage that background work found. It must not block.
 	OnCorruption func(error)
 	// OnFatal reports a background write or sync that failed.

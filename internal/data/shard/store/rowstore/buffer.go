@@ -98,10 +98,13 @@ func (b *rowBuffer) buildRun() (data []byte, sections []section) {
 		b.sortKeys = append(b.sortKeys, uint64(index))
 	}
 	b.sortRows(b.sortKeys, 0)
-	encoder := builder{options: &b.store.options, output: make([]byte, 0, len(b.data))}
+	encoder := builder{store: b.store, output: make([]byte, 0, len(b.data))}
+	var last object.Entry
 	for _, sortKey := range b.sortKeys {
-		row := &b.rows[sortKey&rowIndexMask]
-		encoder.addRow(object.Entry{Key: b.getKey(sortKey), Version: row.version, Descriptor: b.data[row.valueOffset:row.endOffset]})
+		if row, key := &b.rows[sortKey&rowIndexMask], b.getKey(sortKey); row.version != last.Version || key != last.Key {
+			last = object.Entry{Key: key, Version: row.version, Descriptor: b.data[row.valueOffset:row.endOffset]}
+			encoder.addRow(last)
+		}
 	}
 	encoder.finishSection()
 	b.data, b.rows, b.sortKeys = b.data[:0], b.rows[:0], b.sortKeys[:0]

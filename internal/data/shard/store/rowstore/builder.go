@@ -1,9 +1,7 @@
 package rowstore
 
 import (
-	"cmp"
 	"encoding/binary"
-	"slices"
 	"strings"
 
 	"github.com/klauspost/compress/s2"
@@ -17,17 +15,9 @@ import (
 // summaries and its timeline. In a block, each row is a prefix-compressed key, the difference to the previous
 // version in zigzag encoding, and a length-prefixed value. In a file, each block is compressed with S2.
 
-// The rows of one commit are mostly neighbors, so a search of recentVersionCount entries keeps most duplicates out of a timeline.
-const recentVersionCount = 16
-
-type versionTime struct {
-	version keyspace.Version
-	timeMs  uint64
-}
-
 // builder encodes the ascending rows of one run.
 type builder struct {
-	options *Options
+	store *Store
 	// output has the bytes from offset writtenBytes on.
 	output       []byte
 	writtenBytes uint64
@@ -38,9 +28,9 @@ type builder struct {
 	blockOffset, sectionOffset uint64
 	blockCount                 int
 	blockSummaries             []byte
-	// isFile adds timelines and compression. timeline has the versions of the section's rows, in their order.
+	// isFile adds timelines and compression.
 	isFile          bool
-	timeline        []versionTime
+	timeline        timelineBuilder
 	compressed      []byte
 	previousKey     []byte
 	previousVersion keyspace.Version
@@ -58,15 +48,19 @@ func (b *builder) addRow(row object.Entry) (isBlockFinished bool) {
 	if row.Version != b.previousVersion {
 		timeMs := getRowTime(row.Descriptor)
 		b.block.addBounds(&summary{minVersion: row.Version, maxVersion: row.Version, minTimeMs: timeMs, maxTimeMs: timeMs})
-		if b.isFile && !slices.Contains(b.timeline[max(len(b.timeline)-recentVersionCount, 0):], versionTime{row.Version, timeMs}) {
-			b.timeline = append(b.timeline, versionTime{row.Version, timeMs})
+		if b.isFile {
+			b.timeline.selectVersion(row.Version, timeMs)
 		}
 	}
+	weight := b.store.config.GetRowWeight(row)
+	if b.block.weight += weight; b.isFile {
+		b.timeline.points[b.timeline.selectedIndex].weight += weight
+	}
 	b.previousKey, b.previousVersion = append(b.previousKey[:0], row.Key...), row.Version
-	if b.getOffset()-b.blockOffset < uint64(b.options.BlockBytes) {
+	if b.getOffset()-b.blockOffset < uint64(b.store.options.BlockBytes) {
 		return false
 	}
-	if b.finishBlock(); b.blockCount == b.options.SectionBlockCount {
+	if b.finishBlock(); b.blockCount == b.store.options.SectionBlockCount {
 		b.finishSection()
 	}
 	return true
@@ -87,6 +81,7 @@ func (b *builder) finishBlock() {
 		b.section, b.sectionOffset = summary{firstKey: b.block.firstKey}, b.blockOffset
 	}
 	b.section.addBounds(&b.block)
+	b.section.weight += b.block.weight
 	b.blockSummaries, b.blockCount, b.previousVersion = appendSummary(b.blockSummaries, &b.block), b.blockCount+1, 0
 }
 
@@ -95,26 +90,15 @@ func (b *builder) finishSection() {
 		return
 	}
 	b.section.lastKey, b.section.content = string(b.previousKey), b.appendBytes(b.blockSummaries)
-	timeline := b.appendBytes(appendTimeline(b.blockSummaries[:0], b.timeline))
+	timeline := b.appendBytes(b.timeline.finishTimeline(b.blockSummaries[:0]))
 	b.sections = append(b.sections, section{summary: b.section, timeline: timeline, byteCount: b.getOffset() - b.sectionOffset})
-	b.blockSummaries, b.blockCount, b.timeline = b.blockSummaries[:0], 0, b.timeline[:0]
+	b.blockSummaries, b.blockCount = b.blockSummaries[:0], 0
 }
 
 func (b *builder) appendBytes(data []byte) extent {
 	appended := extent{b.getOffset(), uint64(len(data)), codec.ComputeChecksum(data)}
 	b.output = append(b.output, data...)
 	return appended
-}
-
-// appendTimeline encodes the differences between consecutive versions and between their times.
-func appendTimeline(buffer []byte, timeline []versionTime) []byte {
-	slices.SortFunc(timeline, func(a, b versionTime) int { return cmp.Compare(a.version, b.version) })
-	var previous versionTime
-	for _, next := range slices.Compact(timeline) {
-		buffer = binary.AppendVarint(binary.AppendUvarint(buffer, next.version-previous.version), int64(next.timeMs-previous.timeMs))
-		previous = next
-	}
-	return buffer
 }
 
 // readDifference reads a value of binary.AppendVarint, in two's complement.

@@ -13,7 +13,7 @@ import (
 )
 
 // formatVersion is the first byte of a list of runs, and also covers their files.
-const formatVersion = 2
+const formatVersion = 3
 
 // Checkpoint is the state of a Store at one instant. One goroutine uses it at a time, and ends with Release.
 type Checkpoint struct {

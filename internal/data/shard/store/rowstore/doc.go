@@ -2,7 +2,8 @@
 //
 // New rows are appended to a buffer, which is sorted into a run in memory. Those runs are merged into a file, and
 // consecutive files into larger ones, so each run covers about one interval of versions. A run has two levels of
-// summaries, which bound the keys, versions and times below them. An erasure is a mask on each run until that is rewritten.
+// summaries, which bound the keys, versions and times below them, and sum their weights. An erasure is a mask on each
+// run until that is rewritten.
 //
 // The package has no manifest: its owner stores the result of Checkpoint.WriteRuns, and passes it to Open.
 //

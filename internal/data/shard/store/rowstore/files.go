@@ -52,7 +52,7 @@ func (s *Store) listFileNumbers() (numbers []uint64, err error) {
 
 // writeMemoryRun returns nil if inputs have no row.
 func (s *Store) writeMemoryRun(_ context.Context, inputs []maskedRun) (*run, error) {
-	encoder := builder{options: &s.options, output: make([]byte, 0, sumBytes(inputs))}
+	encoder := builder{store: s, output: make([]byte, 0, sumBytes(inputs))}
 	err := scanRuns(inputs, allRows, nil, func(row object.Entry) string {
 		encoder.addRow(row)
 		return ""
@@ -76,7 +76,7 @@ func (s *Store) writeFileRun(ctx context.Context, inputs []maskedRun) (output *r
 }
 
 func (s *Store) fillFile(ctx context.Context, output *run, inputs []maskedRun) error {
-	encoder := builder{options: &s.options, isFile: true}
+	encoder := builder{store: s, isFile: true}
 	startTime, startAddedBytes := time.Now(), s.addedBytes.Load()
 	stepBytes := writebackBytes
 	writeOutput := func() error {

@@ -5,7 +5,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/palisade-docs/quire/internal/base/codec"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/data/shard/store"
 )
@@ -77,10 +76,9 @@ func (t timeSearch) searchTimeline(next *section) (isDecided bool, err error) {
 		return false, nil
 	}
 	encoded, err := t.source.readBytes(t.guard, next.timeline, &t.sectionBuffer)
-	var version, timeMs uint64
-	for reader := codec.NewReader(encoded); len(reader.GetRemaining()) > 0; {
-		if version, timeMs = version+reader.ReadUvarint(), timeMs+readDifference(&reader); timeMs > t.timeMs {
-			return t.acceptVersion(&next.summary, version), nil
+	for point := range decodeTimeline(encoded) {
+		if point.timeMs > t.timeMs {
+			return t.acceptVersion(&next.summary, point.version), nil
 		}
 	}
 	return false, err

@@ -73,6 +73,9 @@ type Store struct {
 func Open(config store.Config, options Options, encodedRuns []byte) (*Store, error) {
 	options.FlushBytes = cmp.Or(options.FlushBytes, min(heapsize.GetMemoryLimit()/128, 128<<20))
 	options.BlockBytes, options.SectionBlockCount = cmp.Or(options.BlockBytes, 8<<10), cmp.Or(options.SectionBlockCount, 64)
+	if config.GetRowWeight == nil {
+		config.GetRowWeight = func(object.Entry) uint64 { return 0 }
+	}
 	config.FS = disk.DisableSpaceWaits(config.FS)
 	s := &Store{
 		config: config, options: options, files: map[*run]bool{}, snapshots: map[*snapshot]bool{}, flushLock: semaphore.NewWeighted(1),

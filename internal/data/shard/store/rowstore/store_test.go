@@ -68,6 +68,7 @@ type fixture struct {
 func newFixture(t testing.TB, fs vfs.FS, options Options) *fixture {
 	f := &fixture{TB: t, fs: &countingFS{FS: fs}, random: rand.New(rand.NewPCG(1, 0))}
 	config := store.Config{FS: f.fs, Directory: t.TempDir(), OnFatal: func(err error) { t.Error(err) }, OnCorruption: func(err error) { f.damage.Store(&err) }}
+	config.GetRowWeight = func(row object.Entry) uint64 { return uint64(row.Descriptor[len(row.Descriptor)-2]) }
 	f.requireNoError(fs.MkdirAll(config.Directory, 0o700))
 	f.openStore(config, options)
 	t.Cleanup(func() { f.Close() })
@@ -215,6 +216,19 @@ func (m *model) checkReads(selection store.RowSelection) {
 	}
 }
 
+func (m *model) checkSum(keyRange keyspace.Range) {
+	after, through, minTimeMs := m.chooseVersion()/m.chooseVersion(), 2*m.chooseVersion(), m.chooseVersion()/6
+	var expected uint64
+	for id, value := range m.rows {
+		if keyRange.Contains(id.key) && id.version > after && id.version <= through && id.version/3 >= minTimeMs {
+			expected += uint64(value[len(value)-2])
+		}
+	}
+	if actual, err := m.SumWeights(keyRange, after, through, minTimeMs); err != nil || actual != expected {
+		m.Fatalf("%v in (%d, %d] from time %d has the weight %d (error %v), expected %d", keyRange, after, through, minTimeMs, actual, err, expected)
+	}
+}
+
 func (m *model) runSteps() {
 	durableRows, capturedRows, checkpoint := maps.Clone(m.rows), maps.Clone(m.rows), m.OpenCheckpoint()
 	for range 1000 {
@@ -234,6 +248,7 @@ func (m *model) runSteps() {
 		}
 		if m.random.IntN(4) == 0 {
 			m.checkReads(store.RowSelection{Range: m.chooseRange(), After: m.chooseVersion() / 2, Through: 2 * m.chooseVersion(), StartAfter: m.chooseVersion()})
+			m.checkSum(m.chooseRange())
 		}
 	}
 }
@@ -267,6 +282,10 @@ func TestCostsDoNotGrowWithTheHistory(t *testing.T) {
 		rowCount, err := f.countRows(store.RowSelection{Range: tenant, After: commitCount - 20, Through: commitCount})
 		if readBytes := f.fs.readBytes.Load(); err != nil || rowCount == 0 || version > commitCount || readBytes > rowBytes/32 {
 			t.Errorf("version %d and %d recent rows took %d bytes of reads (error %v), expected at most %d", version, rowCount, readBytes, err, rowBytes/32)
+		}
+		f.fs.readBytes.Store(0)
+		if weight, err := f.SumWeights(tenant, 0, commitCount*3/4, commitCount/4); err != nil || weight == 0 || f.fs.readBytes.Load() > rowBytes/32 {
+			t.Errorf("the weight %d took %d bytes of reads (error %v), expected at most %d", weight, f.fs.readBytes.Load(), err, rowBytes/32)
 		}
 		if byteCount, splitKey := f.EstimateRows(tenant); int64(byteCount) < rowBytes/8 || int64(byteCount) > rowBytes/3 || !tenant.Contains(splitKey) {
 			t.Errorf("a quarter of %d bytes is estimated at %d, with the split key %q", rowBytes, byteCount, splitKey)

@@ -29,7 +29,9 @@ type summary struct {
 	firstKey, lastKey      string
 	minVersion, maxVersion keyspace.Version
 	minTimeMs, maxTimeMs   uint64
-	content                extent
+	// weight sums store.Config.GetRowWeight.
+	weight  uint64
+	content extent
 }
 
 // addBounds widens the versions and times of s to those of other. No row has version 0.
@@ -43,7 +45,7 @@ func (s *summary) addBounds(other *summary) {
 
 func appendSummary(buffer []byte, s *summary) []byte {
 	buffer = codec.AppendBytes(codec.AppendBytes(buffer, s.firstKey), s.lastKey)
-	for _, value := range [...]uint64{s.minVersion, s.maxVersion - s.minVersion, s.minTimeMs, s.maxTimeMs - s.minTimeMs} {
+	for _, value := range [...]uint64{s.minVersion, s.maxVersion - s.minVersion, s.minTimeMs, s.maxTimeMs - s.minTimeMs, s.weight} {
 		buffer = binary.AppendUvarint(buffer, value)
 	}
 	return appendExtent(buffer, s.content)
@@ -53,7 +55,7 @@ func appendSummary(buffer []byte, s *summary) []byte {
 func readSummary(reader *codec.Reader) summary {
 	s := summary{firstKey: viewAsString(reader.ReadBytes()), lastKey: viewAsString(reader.ReadBytes()), minVersion: reader.ReadUvarint()}
 	s.maxVersion, s.minTimeMs = s.minVersion+reader.ReadUvarint(), reader.ReadUvarint()
-	s.maxTimeMs, s.content = s.minTimeMs+reader.ReadUvarint(), readExtent(reader)
+	s.maxTimeMs, s.weight, s.content = s.minTimeMs+reader.ReadUvarint(), reader.ReadUvarint(), readExtent(reader)
 	return s
 }
 
@@ -81,7 +83,7 @@ func (s *summary) matchRows(selection *store.RowSelection, erased versionmap.Map
 // section is the part of a run's index that stays in memory.
 type section struct {
 	summary
-	// timeline has the distinct versions of the rows in ascending order, each with its time. A run in memory has none.
+	// timeline has the distinct versions of the rows in ascending order, each with its time and weight. A run in memory has none.
 	timeline  extent
 	byteCount uint64
 }
