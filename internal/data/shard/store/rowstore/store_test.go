@@ -217,7 +217,7 @@ func (m *model) checkReads(selection store.RowSelection) {
 }
 
 func (m *model) checkSum(keyRange keyspace.Range) {
-	after, through, minTimeMs := m.chooseVersion()/m.chooseVersion(), 2*m.chooseVersion(), m.chooseVersion()/6
+	after, through, minTimeMs := m.chooseVersion()>>m.random.IntN(10), 2*m.chooseVersion(), m.chooseVersion()/6
 	var expected uint64
 	for id, value := range m.rows {
 		if keyRange.Contains(id.key) && id.version > after && id.version <= through && id.version/3 >= minTimeMs {
