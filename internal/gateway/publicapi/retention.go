@@ -75,7 +75,7 @@ func (s scope) confineVersions(request *quirev1.ListVersionsRequest) error {
 }
 
 // checkRetentionWrites keeps a token that can overwrite objects from erasing their history too, and from changing
-// quotas, and an administrator from changing the audit log. A restore writes all three from its backup.
+// quotas, and an administrator from changing or bypassing the audit log. A restore writes all three from its backup.
 func (b *Backend) checkRetentionWrites(ctx context.Context, writes []*quirev1.Write) error {
 	var rights auth.Rights
 	for _, write := range writes {
@@ -103,10 +103,9 @@ func getHiddenWriteRights(write *quirev1.Write) (rights auth.Rights) {
 	for _, name := range [...]string{write.GetPut().GetKey(), write.GetDelete().GetKey(), write.GetMove().GetFrom(), write.GetMove().GetTo(), write.GetCopy().GetTo()} {
 		if !keyspace.IsHidden(name) {
 			continue
-		} else if written := keyspace.NewPrefixRange(name); written.Overlaps(keyspace.NewPrefixRange(keyspace.ActionPrefix)) {
+		} else if written := keyspace.NewPrefixRange(name); written.Overlaps(keyspace.NewPrefixRange(keyspace.ActionPrefix)) ||
+			written.Overlaps(keyspace.RetentionRange) || written.Overlaps(keyspace.QuotaRange) {
 			rights |= auth.RightRoot
-		} else if written.Overlaps(keyspace.RetentionRange) || written.Overlaps(keyspace.QuotaRange) {
-			rights |= auth.RightAdmin
 		}
 	}
 	return rights

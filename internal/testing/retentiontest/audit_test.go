@@ -91,6 +91,7 @@ func TestAuditLogHasAdministrativeCallsFromTheFirstRetention(t *testing.T) {
 		time.Sleep(time.Minute)
 		requireValue(f.client.Purge(ctx, ""))
 		f.requireError(getError(admin.DeletePrefix(ctx, keyspace.ActionPrefix)), quire.ErrPermissionDenied, "root")
+		f.requireError(getError(admin.Delete(ctx, keyspace.PurgePrefix+"a/")), quire.ErrPermissionDenied, "root")
 		f.requireError(getError(f.listActions(service, quire.ActionFilter{})), quire.ErrPermissionDenied, "admin")
 
 		retention, creation, purge := adminID+" SetRetention ok", "root CreateToken "+serviceID, "root PurgeHistory ok"
