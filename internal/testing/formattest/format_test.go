@@ -63,8 +63,10 @@ func newBackupOptions(t *testing.T, disk vfs.FS) backup.Options {
 }
 
 // writeContents leaves the first commit in checkpoints, and the second in the logs only. It returns the size of
-// the cluster's initial version gap.
+// the cluster's initial version gap, plus the number of earlier commits.
 func writeContents(t *testing.T, client *quire.Client) quire.Version {
+	_, err := client.CreateToken(t.Context(), quire.TokenOptions{Prefix: "acme/", TTL: retentionDuration})
+	requireNoError(t, err)
 	tx := client.Begin()
 	tx.Put("acme/inbox/note.txt", note, quire.WithMetadata(metadata))
 	tx.Put("acme/inbox.manifest", []byte("1 file"))
@@ -74,8 +76,6 @@ func writeContents(t *testing.T, client *quire.Client) quire.Version {
 	requireNoError(t, err)
 	versionOffset := result.Version - firstVersion
 	_, err = client.ResolveOutcome(t.Context(), "resolved", versionOffset+firstVersion)
-	requireNoError(t, err)
-	_, err = client.CreateToken(t.Context(), quire.TokenOptions{Prefix: "acme/"})
 	requireNoError(t, err)
 	time.Sleep(3 * time.Minute)
 
@@ -96,12 +96,14 @@ func TestWriteArchive(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := testcluster.Start(t, testcluster.Options{NodeCount: nodeCount, HasInitialGap: true})
 		client := cluster.Connect()
+		writeRetainedContents(t, cluster.Connect(), writer)
 		versionOffset := writeContents(t, client)
 		requireNoError(t, writer.SetComment(fmt.Sprint(versionOffset)))
 		writeExtendedContents(t, client, versionOffset)
 		backupFS := vfs.NewMem()
-		_, err := backup.Create(t.Context(), client, newBackupOptions(t, backupFS))
+		summary, err := backup.Create(t.Context(), client, newBackupOptions(t, backupFS))
 		requireNoError(t, err)
+		writeEntry(t, writer, finalVersionName, fmt.Append(nil, summary.Version))
 		archiveDirectory(t, writer, backupFS, "/backup", backupDirectory)
 		// One node stops gracefully and two lose power, so that both kinds of directory are kept.
 		cluster.Stop(0)
@@ -178,6 +180,15 @@ func TestEveryReleaseOpens(t *testing.T) {
 		// The archive's comment is the size of its initial version gap, which releases through 0.3.0 lack.
 		versionOffset, err := strconv.ParseUint(cmp.Or(archive.Comment, "0"), 10, 64)
 		requireNoError(t, err)
+		finalVersion := readFinalVersion(t, archive)
+		hasRetainedContents := finalVersion > 0
+		if hasRetainedContents {
+			t.Run(filepath.Base(archivePath)+"/followed", func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					checkFollowedBackup(t, testcluster.Start(t, testcluster.Options{NodeCount: 1}).Connect(), archive)
+				})
+			})
+		}
 		t.Run(filepath.Base(archivePath)+"/data", func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				cluster := testcluster.Start(t, testcluster.Options{NodeCount: nodeCount, ConfigureNode: func(_ int, config *node.Config) { failOnErrorLog(t, config) }})
@@ -195,6 +206,10 @@ func TestEveryReleaseOpens(t *testing.T) {
 				if filepath.Base(archivePath) != basicArchiveName {
 					checkExtendedContents(t, cluster.Connect(), versionOffset)
 					expectedVersion = versionOffset + lastExtendedVersion
+				}
+				if hasRetainedContents {
+					checkRetainedContents(t, cluster.Connect())
+					expectedVersion = finalVersion
 				}
 				checkHistory(t, cluster.Connect(), versionOffset, expectedVersion)
 			})
@@ -215,6 +230,9 @@ func TestEveryReleaseOpens(t *testing.T) {
 					t.Errorf("the restore warned about missing outcomes: %t, expected %t", hasWarning, isWarningExpected)
 				}
 				checkObjects(t, client)
+				if hasRetainedContents {
+					checkRetainedContents(t, client)
+				}
 			})
 		})
 	}
