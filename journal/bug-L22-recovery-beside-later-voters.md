@@ -47,3 +47,5 @@ waits for the collection, and reads the dropped bodies from the preserved direct
 The reproduction scripts that run the command were refused; copies that expect the refusal and then name the stopped nodes pass.
 
 Scripts need the new flag. The hard links keep the packs' space in use until the operator deletes the directory, for which the status has a notice.
+
+The copy of `recovery-stops-node-without-dropped-commit` also takes its image later, because an exit now changes the map at once.

@@ -13,14 +13,24 @@ quorum of voters commits safely, since no other side can.
 
 **An S3 ETag covers only the body,** because S3 clients compare it with the MD5 of their file.
 
-## Known issues that no rule prevents
+## The boundary of the fault model
 
-Each has two runs with the same disks and messages, of which one must be served.
+Each case has a twin inside the fault model, with the same disks, flags and messages at every node that must decide. Quire promises service in the twin, so no rule refuses the case.
+`internal/testing/membershiptest/faultmodel_test.go` shows each as an expected failure.
 
-| Case | The run that it equals |
+**[f+1 empty disks and old images](lost-voters.md).** Of three voters, A and B commit a transaction while C lags, and the power fails before any other node has synced the decision. A returns empty, and B on an image from before the entry.
+In the twin, the gateway stored the same bundle, but the power failed before the proposal left it. A returns empty, and B's current disk equals that image. That is f faults, so the cluster must return by itself.
+Syncing the decision at one more node before the acknowledgement would separate the two. That is a larger f, with the same boundary one disk later.
+
+**[Running nodes that were named as stopped](bug-L22-recovery-beside-later-voters.md).** The recovered nodes run on images from before a change of the voters, and the later voters run behind a partition.
+For the recovered nodes, the twin has those voters destroyed and the operator's statement true, so the recovery must proceed. For the later voters, the twin has the others stopped, so a majority must commit.
+
+**[An image from before a one-node cluster grew](bug-L24-image-from-before-growth.md).** It has its old command line, no member reaches it, and its client has never seen the grown cluster.
+The twin is a restart of a cluster that never grew. Nothing that the growth writes can be in the image.
+
+## Known issues with such a twin
+
+| Case | Its twin |
 |---|---|
-| [f+1 empty disks and old images](lost-voters.md) after a power loss | f empty disks, and a commit that was never sent. Waiting in both leaves a cluster down inside the fault model |
-| [Later voters that were named as stopped](bug-L22-recovery-beside-later-voters.md) | Those voters are destroyed; for them, the others are |
-| [An image from before a one-node cluster grew](bug-L24-image-from-before-growth.md) | A restart of a cluster that never grew |
 | [A gRPC reply above 4 MiB to a call without a size](bug-H11-large-watch-events-and-grpc-replies.md#calls-without-a-size) | A client with a higher limit, which takes a shorter reply for the whole |
 | [A lost tail marker](bug-L20-damaged-tail-marker.md) on one of three voters that all restart | That voter has also lost its last batch, and the batch's other holder runs on an old image. That exceeds f, so this wait is a choice, like the one for an empty disk |
