@@ -1,6 +1,7 @@
 package blob
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"sync"
@@ -12,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/data/blob/blobpb"
 )
@@ -264,4 +266,25 @@ func TestBundleFloorRemovesOnlyGarbageSegments(t *testing.T) {
 		f.startNode(1, f.cutPower(0, 1)[1])
 		f.requireBatches(1, batches[1], batches[4])
 	})
+}
+
+// Scrub reads every copy on this node, and fetches again the damaged ones. It returns
+// before those fetches end. A holder also scrubs by itself, daily and at a lower rate.
+func (h *Holder) Scrub(ctx context.Context) error {
+	return h.scrubFrom(ctx, scrubCursor{}, nil, func(scrubCursor) {})
+}
+
+// Sweep deletes this node's chunks of the group that have a lease epoch below leaseFloor and are not
+// live, and compacts sparse packs. isLive must be true for every such chunk that any readable
+// version references.
+func (h *Holder) Sweep(ctx context.Context, groupID, leaseFloor uint64, isLive func(object.ChunkID) bool) error {
+	err := h.sweepRange(ctx, groupID, leaseFloor, itemID{}, maxItemID, func(id itemID) bool {
+		return isLive(object.ChunkID{LeaseEpoch: id.epoch, Sequence: id.sequence})
+	})
+	if err != nil {
+		return err
+	}
+	ctx, cancel := h.limitToLifetime(ctx)
+	defer cancel()
+	return h.useChunks(func(chunks *chunkStore) error { return chunks.compactPacks(ctx, maxLivePercent) })
 }

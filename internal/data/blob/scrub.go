@@ -29,12 +29,6 @@ type scrubCursor struct {
 	bucket  uint64
 }
 
-// Scrub reads every copy on this node, and fetches again the damaged ones. It returns
-// before those fetches end. A holder also scrubs by itself, daily and at a lower rate.
-func (h *Holder) Scrub(ctx context.Context) error {
-	return h.scrubFrom(ctx, scrubCursor{}, nil, func(scrubCursor) {})
-}
-
 func (h *Holder) scrubPeriodically(ctx context.Context) {
 	path := h.env.FS.PathJoin(h.directory, "scrub-cursor")
 	// Without a readable cursor, the scrub starts from the beginning.

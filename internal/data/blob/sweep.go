@@ -24,21 +24,6 @@ const (
 	sweepPageIDs     = 1 << 16
 )
 
-// Sweep deletes this node's chunks of the group that have a lease epoch below leaseFloor and are not
-// live, and compacts sparse packs. isLive must be true for every such chunk that any readable
-// version references.
-func (h *Holder) Sweep(ctx context.Context, groupID, leaseFloor uint64, isLive func(object.ChunkID) bool) error {
-	err := h.sweepRange(ctx, groupID, leaseFloor, itemID{}, maxItemID, func(id itemID) bool {
-		return isLive(object.ChunkID{LeaseEpoch: id.epoch, Sequence: id.sequence})
-	})
-	if err != nil {
-		return err
-	}
-	ctx, cancel := h.limitToLifetime(ctx)
-	defer cancel()
-	return h.useChunks(func(chunks *chunkStore) error { return chunks.compactPacks(ctx, maxLivePercent) })
-}
-
 // sweepRange sweeps the ids in [start, end).
 func (h *Holder) sweepRange(ctx context.Context, groupID, leaseFloor uint64, start, end itemID, isLive func(itemID) bool) error {
 	ctx, cancel := h.limitToLifetime(ctx)
@@ -145,7 +130,7 @@ func (e *PartialSweepError) Error() string {
 	return fmt.Sprintf("sweep blob group %d on nodes %v: %v", e.GroupID, e.Holders, e.Cause)
 }
 
-// Sweep is Holder.Sweep on every member and joining node of the group, except that they compact in
+// Sweep deletes the chunks below leaseFloor that liveIDs lacks, on every member and joining node of the group. They compact in
 // the background. liveIDs is sorted by CompareChunkIDs. The chunks of heldEpochs, a topology.EpochSet, stay too.
 func (c *Client) Sweep(ctx context.Context, groupID, leaseFloor uint64, liveIDs []object.ChunkID, heldEpochs ...uint64) error {
 	return c.SweepAndAudit(ctx, groupID, leaseFloor, 0, liveIDs, heldEpochs)

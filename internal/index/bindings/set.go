@@ -12,9 +12,6 @@ import (
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 )
 
-// ContentID identifies a text body together with everything else that affects its tokenization.
-type ContentID [16]byte
-
 // Binding is the indexed state of one key.
 type Binding struct {
 	Key string
