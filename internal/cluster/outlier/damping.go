@@ -1,6 +1,7 @@
 package outlier
 
 import (
+	"slices"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/cluster/topology"
@@ -14,6 +15,8 @@ const (
 	maxConfirmationDelay = 20 * time.Second
 	// Evidence exceeds the noise if it is noiseFactor times as strong, or as long, as that against the peers.
 	noiseFactor = 2
+	// urgentNoiseWindow is the age up to which an episode can delay an urgent mark. Rarer episodes cause too few marks to matter.
+	urgentNoiseWindow = time.Minute
 	// These scores are syncs of about 120 ms, and pauses for 30% of the time.
 	urgentDiskScore  = 10
 	urgentPauseScore = 1.5
@@ -73,18 +76,23 @@ func (t episodeTable) addEvidence(evidence map[topology.NodeID]Evidence, input I
 }
 
 // isConfirmed reports whether the current episode of node differs from the ended episodes of other nodes.
-// One such episode may have been a fault, so it takes two to delay an urgent mark.
 func (t episodeTable) isConfirmed(node *topologypb.Node, evidence Evidence, now time.Time) bool {
-	var similarCount int
-	var longestDuration time.Duration
+	var durations []time.Duration
 	for key, other := range t {
-		if key.nodeID != node.Id && other.hasEnded && (!isUrgent(node, evidence) || key.cause == evidence.Cause && noiseFactor*other.urgentScore >= evidence.score) {
-			similarCount, longestDuration = similarCount+1, max(longestDuration, other.lastTime.Sub(other.startTime))
+		isSimilar := key.cause == evidence.Cause && noiseFactor*other.urgentScore >= evidence.score && now.Sub(other.lastTime) < urgentNoiseWindow
+		if key.nodeID != node.Id && other.hasEnded && (isSimilar || !isUrgent(node, evidence)) {
+			durations = append(durations, other.lastTime.Sub(other.startTime))
 		}
 	}
-	if isUrgent(node, evidence) && similarCount < 2 {
+	slices.Sort(durations)
+	noiseIndex := len(durations) - 1
+	if isUrgent(node, evidence) {
+		// The longest episode may have been a fault.
+		noiseIndex--
+	}
+	if noiseIndex < 0 {
 		return true
 	}
-	delay := min(time.Duration(similarCount)*confirmationStep, noiseFactor*longestDuration, maxConfirmationDelay)
+	delay := min(time.Duration(len(durations))*confirmationStep, noiseFactor*durations[noiseIndex], maxConfirmationDelay)
 	return now.Sub(t[episodeKey{node.Id, evidence.Cause}].startTime) >= delay
 }

@@ -91,3 +91,27 @@ func TestNoiseOfAllVotersOutlastsALeaderChange(t *testing.T) {
 		t.Error("pauses of over twice the fraction of the peers caused no immediate mark")
 	}
 }
+
+func TestEarlierFaultsDoNotDelayAnUrgentMark(t *testing.T) {
+	for name, test := range map[string]struct{ firstSeconds, secondSeconds, gapSeconds int }{
+		"two faults within minutes":   {10, 10, 30},
+		"one fault and a short burst": {10, 1, 1},
+	} {
+		verdict, now := Verdict{}, time.Unix(0, 0)
+		delayNodes := func(seconds int, ids ...topology.NodeID) {
+			for range seconds {
+				input := newInput(59, 5, 1)
+				input.Now = now
+				addSendDelay(input, 40, ids...)
+				verdict, now = ComputeVerdict(verdict, input), now.Add(time.Second)
+			}
+		}
+		delayNodes(test.firstSeconds, 20)
+		delayNodes(test.gapSeconds)
+		delayNodes(test.secondSeconds, 21)
+		delayNodes(test.gapSeconds)
+		if delayNodes(1, 1); verdict.FindEvidence(1) == nil {
+			t.Errorf("%s: SlowNodes is %v, expected it to include voter 1 at once", name, verdict.SlowNodes)
+		}
+	}
+}
