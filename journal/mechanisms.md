@@ -301,7 +301,7 @@ that only it and a failed leader had.
 | Change journal | A moved or repaired replica copies up to half of its size limit. Within the retention, `journal_truncated` needs every replica to report it, for its byte limit or because no member has the changes |
 | Commit deadlines | A small commit gets its answer within 4.8 s. Any other gets `unavailable` unless it is ready for the log within a minute |
 | Zones | With two zones, no write is only in the smaller while the other has a storage node up. With more, if only two have storage nodes up and the single one of either falls silent, commits wait for about 3 s |
-| Slow nodes | A mark takes about 2 s, or 20 s if others were recently as slow. Marked and down nodes are at most half of the voters, commit gateways or a shard's replicas |
+| Slow nodes | A mark takes about 2 s, or up to 20 s if two others were as slow in the last minute. Marked and down nodes are at most half of the voters, commit gateways or a shard's replicas |
 | Search pages | Each page leases its version for 60 s. Leases end early once they hold 256 MiB plus the size of the node's path indexes |
 | Restoring a searched version | One partition gets 5 s, 64 MiB to tokenize, and keys of an eighth of the memory; then `snapshot_too_old`, or `index_unavailable` while its bodies are being indexed. A node runs 2 such restores |
 | Index builders | While the cluster is busy, a rebuild indexes up to 1,000 objects a second per core. One that cannot write continues in memory, up to 288 MiB of text index |

@@ -1,9 +1,20 @@
 package heartbeat
 
+import (
+	"slices"
+
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
+)
+
 // checkCatchingUp reports whether the member that sent b after previous has returned from an absence or a restart, and
-// has since lacked more than one heartbeat interval of commits. Other lag is no reason to avoid a member, since that
-// would move the load that causes it.
-func (b lastBeat) checkCatchingUp(previous lastBeat) bool {
+// has since lacked more than one heartbeat interval of commits, or a shard that it must copy again. Other lag is no
+// reason to avoid a member, since that would move the load that causes it.
+func (b lastBeat) checkCatchingUp(previous lastBeat, clusterMap *topology.Map) bool {
+	if len(b.ranges.held) == 0 && b.lacksShard(clusterMap) {
+		// A replica also discards its store without an absence, after damage or a stall.
+		return true
+	}
 	gap := b.at.Sub(previous.at)
 	hasReturned := gap >= silenceLimit || previous.report != nil && previous.report.Incarnation != b.report.Incarnation
 	requiredVersion := b.arrivalVersion
@@ -11,6 +22,13 @@ func (b lastBeat) checkCatchingUp(previous lastBeat) bool {
 		requiredVersion = previous.arrivalVersion
 	}
 	isReplicaBehind := len(b.ranges.held) > 0 && b.report.AppliedVersion < requiredVersion
-	isVoterBehind := b.isVoter && b.report.VoterVersion < requiredVersion
-	return (hasReturned || previous.isCatchingUp) && (isReplicaBehind || isVoterBehind)
+	isVoterBehind := clusterMap.FindNode(b.report.NodeId).GetIsVoter() && b.report.VoterVersion < requiredVersion
+	return (hasReturned || previous.isCatchingUp) && (isReplicaBehind || isVoterBehind || b.lacksShard(clusterMap))
+}
+
+// lacksShard reports whether clusterMap lists the member as a replica of a shard that it does not hold.
+func (b lastBeat) lacksShard(clusterMap *topology.Map) bool {
+	return slices.ContainsFunc(clusterMap.Shards, func(shard *topologypb.Shard) bool {
+		return slices.Contains(shard.Replicas, b.report.NodeId) && !b.ranges.held.CoversSet(clusterMap.GetShardRanges(shard.Id))
+	})
 }

@@ -86,8 +86,8 @@ type lastBeat struct {
 	arrivalVersion uint64
 	ranges         reportedRanges
 	// startTime is the arrival of the first report with the incarnation of report.
-	startTime             time.Time
-	isVoter, isCatchingUp bool
+	startTime    time.Time
+	isCatchingUp bool
 }
 
 // Tracker is a voter's side of the heartbeats.
@@ -156,8 +156,7 @@ func (t *Tracker) receiveBeat(_ context.Context, request *heartbeatpb.BeatReques
 		if previous := t.beats[report.NodeId]; previous.report != nil && previous.report.Incarnation == report.Incarnation {
 			beat.startTime = previous.startTime
 		}
-		beat.isVoter = t.env.View.GetState().Map.FindNode(report.NodeId).GetIsVoter()
-		beat.isCatchingUp = beat.checkCatchingUp(t.beats[report.NodeId])
+		beat.isCatchingUp = beat.checkCatchingUp(t.beats[report.NodeId], t.env.View.GetState().Map)
 		t.beats[report.NodeId] = beat
 	}
 	if response.IsLeader {
