@@ -297,3 +297,32 @@ func TestEvictionWritesNothingUntilAFullDiskHasSpace(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyHistoryThatGrowsQuicklyStaysUnwritten(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const minDeferredBytes = 256 << 10
+		subject := openStore(t, func(config store.Config) (store.Store, error) {
+			config.MinDeferredBytes = minDeferredBytes
+			return Options{SegmentBytes: 16 << 10, HistoryDelay: time.Hour}.Open(config)
+		}, vfs.NewMem(), "store").(*Store)
+		defer subject.Close()
+		workload := newFolderWorkload(t, 200, subject.Apply)
+		applyMoves := func(batchCount int, interval time.Duration) (unwrittenBytes int64) {
+			for range batchCount {
+				requireNoError(t, subject.Apply(workload.drawMoves(4)))
+				time.Sleep(interval)
+			}
+			return subject.GetUnwrittenBytes()
+		}
+		fastBytes := applyMoves(400, time.Millisecond)
+		if fastBytes < 2*minDeferredBytes {
+			t.Errorf("%d bytes are unwritten after fast growth, expected at least %d", fastBytes, 2*minDeferredBytes)
+		}
+		if byteCount := applyMoves(20, time.Second); byteCount < fastBytes/2 {
+			t.Errorf("%d of %d bytes are unwritten after 20 slow batches, expected no burst of writes", byteCount, fastBytes)
+		}
+		if byteCount := applyMoves(600, time.Second); byteCount != 0 {
+			t.Errorf("%d bytes are unwritten after lasting slow growth, expected 0", byteCount)
+		}
+	})
+}

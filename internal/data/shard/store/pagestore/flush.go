@@ -10,8 +10,14 @@ import (
 	"github.com/palisade-docs/quire/internal/storage/disk"
 )
 
-// batchBytes is the size at which a batch of pages is written.
-const batchBytes = 512 << 10
+const (
+	// batchBytes is the size at which a batch of pages is written.
+	batchBytes = 512 << 10
+	// History that takes slowGrowthDuration to grow by MinDeferredBytes is written, maxEarlyWriteCount segments for each
+	// signal. Deferring it would save the disk little, and triple the replay. See journal/failures-at-peak.md.
+	slowGrowthDuration = 6 * time.Second
+	maxEarlyWriteCount = 2
+)
 
 // runFlusher writes old history and evicts what exceeds the memory budgets. After a lack of
 // space, the next signal repeats the attempt.
@@ -24,8 +30,8 @@ func (s *Store) runFlusher(ctx context.Context) {
 		}
 		s.history.buffers.prepareBuffer()
 		var err error
-		for hasMore := true; hasMore && err == nil && ctx.Err() == nil; {
-			hasMore, err = s.flushStep()
+		for stepCount, hasMore := 0, true; hasMore && err == nil && ctx.Err() == nil; stepCount++ {
+			hasMore, err = s.flushStep(stepCount < maxEarlyWriteCount && s.isHistoryGrowthSlow())
 		}
 		if ignoreNoSpace(err) != nil {
 			s.config.OnFatal(err)
@@ -55,7 +61,7 @@ func (s *Store) checkCacheOverflow() bool {
 func (s *Store) limitMemory() (err error) {
 	maxHistoryBytes := s.options.HistoryBytes + s.options.HistoryBytes/8 + 2*int64(s.options.SegmentBytes)
 	for hasMore := true; hasMore && err == nil && (s.checkCacheOverflow() || s.history.memoryBytes.Load() > maxHistoryBytes); {
-		hasMore, err = s.flushStep()
+		hasMore, err = s.flushStep(false)
 	}
 	return ignoreNoSpace(err)
 }
@@ -78,8 +84,17 @@ func (s *Store) IsMemoryExhausted() (forPuts, forDeletes bool) {
 	return true, forDeletes
 }
 
-// flushStep writes at most one segment and one batch of pages.
-func (s *Store) flushStep() (hasMore bool, err error) {
+func (s *Store) isHistoryGrowthSlow() bool {
+	sealedNumber, segmentCount := s.history.sealedNumber.Load(), uint64(s.config.MinDeferredBytes)/uint64(s.options.SegmentBytes)
+	if segmentCount == 0 || segmentCount >= sealedNumber {
+		return false
+	}
+	earlier := s.history.findSegment(sealedNumber - segmentCount)
+	return earlier != nil && time.Since(earlier.sealTime) >= slowGrowthDuration
+}
+
+// flushStep writes at most one segment and one batch of pages. With shouldWriteEarly, that segment need not be old.
+func (s *Store) flushStep(shouldWriteEarly bool) (hasMore bool, err error) {
 	s.ioLock.acquire()
 	defer s.ioLock.release()
 	for _, next := range s.history.listSegments(s.history.evictedNumber, s.history.writtenNumber) {
@@ -90,7 +105,7 @@ func (s *Store) flushStep() (hasMore bool, err error) {
 		s.history.evictedNumber = next.number
 	}
 	if next := s.history.findUnwritten(s.history.sealedNumber.Load()); next != nil {
-		if hasMore = s.history.memoryBytes.Load() > s.options.HistoryBytes && s.config.Disk.HasRoomForEviction() || s.isWriteDue(next); hasMore {
+		if hasMore = s.history.memoryBytes.Load() > s.options.HistoryBytes && s.config.Disk.HasRoomForEviction() || s.isWriteDue(next, shouldWriteEarly); hasMore {
 			if err := s.writeNextSegment(next); err != nil {
 				return false, err
 			}
@@ -104,7 +119,7 @@ func (s *Store) flushStep() (hasMore bool, err error) {
 }
 
 // isWriteDue reports whether sealed must be written although it fits into memory.
-func (s *Store) isWriteDue(sealed *segment) bool {
+func (s *Store) isWriteDue(sealed *segment, shouldWriteEarly bool) bool {
 	memoryBytes, usage := s.history.memoryBytes.Load(), s.config.Disk.GetUsage()
 	// The history of deletes is as large as what they remove, so on a full disk it expires in memory.
 	if disk.GetSpaceLevel(usage) != disk.SpaceAvailable {
@@ -113,7 +128,7 @@ func (s *Store) isWriteDue(sealed *segment) bool {
 	// A checkpoint may need all unwritten history at any time, and must not take that space from the
 	// disk's reserve: the drop of a range, which frees a full disk, waits for a checkpoint.
 	needsReserve := usage.TotalBytes > 0 && usage.AvailBytes < disk.GetReservedBytes(usage)+uint64(memoryBytes)
-	isDue := needsReserve || memoryBytes < s.config.MinDeferredBytes || time.Since(sealed.sealTime) >= s.options.HistoryDelay
+	isDue := shouldWriteEarly || needsReserve || memoryBytes < s.config.MinDeferredBytes || time.Since(sealed.sealTime) >= s.options.HistoryDelay
 	// A replay can fill the disk between two polls of usage, so the space is measured again.
 	return isDue && s.config.Disk.HasRoomForCopy(s.config.Disk.GetPendingBytes()+int64(disk.GetReservedBytes(usage)*3/4))
 }

@@ -73,7 +73,7 @@ func (s *Store) reclaimHistory() (hasMore bool, err error) {
 		s.hasGarbage.Store(true)
 	}
 	// Without commits, nothing else would wake the flusher.
-	if next := s.history.findUnwritten(s.history.sealedNumber.Load()); next != nil && s.isWriteDue(next) {
+	if next := s.history.findUnwritten(s.history.sealedNumber.Load()); next != nil && s.isWriteDue(next, false) {
 		s.flushSignal.Send()
 	}
 	return hasMore, err
