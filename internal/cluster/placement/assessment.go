@@ -246,7 +246,7 @@ func (p *planner) assessSets(a *Assessment, sets []*replicaSet, noun string) (co
 		misplacedCount += convertBool(isDegraded && margin >= 0 && p.hasAllCopies(set))
 		counts.MovingCount += convertBool(set.isMoving())
 		counts.DegradedCount += convertBool(isDegraded)
-		repairingCount += convertBool(isDegraded && set.isMoving())
+		repairingCount += convertBool(isDegraded && (set.isMoving() || margin >= 0 && set.isReseeding()))
 		if counts.UnavailableCount += convertBool(margin < 0); margin < 0 && firstUnavailable == "" {
 			firstUnavailable = set.describeUnavailability()
 		}

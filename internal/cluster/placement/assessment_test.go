@@ -23,3 +23,17 @@ func TestRepairIsAnnouncedOnlyWithADestination(t *testing.T) {
 		}
 	}
 }
+
+func TestReseedingCountsAsARepair(t *testing.T) {
+	m := newModel(t, 1, 3, 1, nil)
+	m.settle()
+	for _, isCatchingUp := range []bool{false, true} {
+		health := m.input.Health[3]
+		health.HeldRanges, health.heldShards, health.IsCatchingUp = nil, nil, isCatchingUp
+		m.input.Health[3] = health
+		problems := strings.Join(AssessRedundancy(m.input).Problems, "\n")
+		if !strings.Contains(problems, "lack a copy") || strings.Contains(problems, "wait for the repair") != isCatchingUp {
+			t.Errorf("the problems are %q with IsCatchingUp=%t, expected a repair only if it is true", problems, isCatchingUp)
+		}
+	}
+}

@@ -111,6 +111,11 @@ func (set *replicaSet) isMoving() bool {
 	return set.shard.GetMoveEpoch() != 0 || set.group.GetMoveEpoch() != 0
 }
 
+// isReseeding reports whether a member that lacks the data of set is copying it again.
+func (set *replicaSet) isReseeding() bool {
+	return slices.ContainsFunc(set.members, func(m *member) bool { return m.IsUp && m.IsCatchingUp && m.acceptsData() && !set.isServedBy(m) })
+}
+
 // getFinalMembers returns the members after the move in progress. The caller must not modify them.
 func (set *replicaSet) getFinalMembers() []*member {
 	if len(set.joining) == 0 && len(set.leaving) == 0 {
