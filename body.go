@@ -6,6 +6,7 @@ import (
 	"errors"
 	"hash"
 	"io"
+	"sync"
 	"sync/atomic"
 
 	"github.com/palisade-docs/quire/internal/base/codec"
@@ -47,7 +48,9 @@ type BodyReader struct {
 	progress              *atomic.Uint64
 	// digest is nil unless the whole body is fetched.
 	digest hash.Hash
-	unread []byte
+	// hashing adds the current piece to digest while the caller reads it.
+	hashing sync.WaitGroup
+	unread  []byte
 	// err is returned after unread. It is io.EOF once the last piece has arrived.
 	err error
 }
@@ -154,12 +157,14 @@ func (r *BodyReader) takePiece() ([]byte, error) {
 	}
 	r.pieces[0], r.pieces = nil, r.pieces[1:]
 	r.prefetchPieces()
-	if r.digest != nil {
+	switch r.hashing.Wait(); {
+	case r.digest == nil:
+	case len(r.pieces) > 0:
+		r.hashing.Go(func() { r.digest.Write(piece.data) })
+	default:
 		r.digest.Write(piece.data)
-		if len(r.pieces) == 0 {
-			if err := verifyBodyDigest(&r.Info, [sha256.Size]byte(r.digest.Sum(nil))); err != nil {
-				return nil, err
-			}
+		if err := verifyBodyDigest(&r.Info, [sha256.Size]byte(r.digest.Sum(nil))); err != nil {
+			return nil, err
 		}
 	}
 	return piece.data, nil
@@ -172,6 +177,7 @@ func (r *BodyReader) stopFetching(err error) {
 	for _, piece := range r.pieces {
 		<-piece.done
 	}
+	r.hashing.Wait()
 	r.pin.releaseReference()
 	r.pieces, r.pin, r.err = nil, nil, err
 }

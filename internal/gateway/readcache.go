@@ -18,6 +18,8 @@ const (
 	// No result takes more than 1/minCachedResultCount of a cache, or 1/minSharedResultCount if concurrent reads loaded it.
 	minCachedResultCount = 32
 	minSharedResultCount = 8
+	// readCache.partlyReadChunks has the size of a cache divided by partlyReadDivisor.
+	partlyReadDivisor = 2
 	// cachedEntryOverheadBytes is charged for each entry and witness besides its key and descriptor.
 	cachedEntryOverheadBytes = 64
 )
@@ -27,6 +29,8 @@ const (
 type readCache struct {
 	pages  spanCache[shard.ListOptions, shard.Page]
 	chunks spanCache[object.ChunkRef, []byte]
+	// partlyReadChunks has large chunks in which a read has ended, since the next one of a download continues there.
+	partlyReadChunks spanCache[object.ChunkRef, []byte]
 }
 
 // offerPage copies whatever may alias a request's frame or a page of the local store, which the cache would otherwise retain.
@@ -67,12 +71,38 @@ func measurePage(page shard.Page) (byteCount int) {
 
 // readBodyRange is blob.Client.ReadBody with cached chunks. Its result must not be modified.
 func (g *Gateway) readBodyRange(ctx context.Context, descriptor *object.Descriptor, offset, length uint64) ([]byte, error) {
-	return blob.AssembleBody(ctx, descriptor, offset, length, g.getCachedChunk)
+	partlyRead := &g.shards.cache.partlyReadChunks
+	return blob.AssembleBody(ctx, descriptor, offset, length, func(ctx context.Context, ref object.ChunkRef) ([]byte, error) {
+		if fitsInCache(int(ref.Size), false) {
+			return g.getCachedChunk(ctx, ref)
+		}
+		if data, isFound := partlyRead.findResult(ref, allVersions); isFound {
+			return data, nil
+		}
+		data, err := g.getCachedChunk(ctx, ref)
+		if err == nil && isWithinChunk(descriptor, offset+length, ref) {
+			partlyRead.offerResult(ref, allVersions, data, len(data), getMaxCacheBytes()/partlyReadDivisor)
+		}
+		return data, err
+	})
 }
 
+// isWithinChunk reports whether the bytes of a body before and at offset are both in the chunk with ref.
+func isWithinChunk(descriptor *object.Descriptor, offset uint64, ref object.ChunkRef) bool {
+	for _, chunk := range descriptor.Chunks {
+		if offset < uint64(chunk.Size) {
+			return offset > 0 && chunk == ref
+		}
+		offset -= uint64(chunk.Size)
+	}
+	return false
+}
+
+// allVersions is the span of a chunk. It never changes, and its reference includes its checksum.
+var allVersions = versionSpan{0, math.MaxUint64}
+
 func (g *Gateway) getCachedChunk(ctx context.Context, ref object.ChunkRef) ([]byte, error) {
-	// A chunk never changes, and its reference includes its checksum.
-	chunks, allVersions := &g.shards.cache.chunks, versionSpan{0, math.MaxUint64}
+	chunks := &g.shards.cache.chunks
 	return chunks.findOrLoadResult(ctx, ref, allVersions, func() ([]byte, error) { return g.config.Blobs.GetChunk(ctx, ref) }, func(data []byte, isShared bool) {
 		if fitsInCache(len(data), isShared) {
 			chunks.offerResult(ref, allVersions, slices.Clone(data), len(data), getMaxCacheBytes())
