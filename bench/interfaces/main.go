@@ -76,7 +76,7 @@ func runBenchmark(ctx context.Context) error {
 		}
 		bodies = append(bodies, body)
 	}
-	fmt.Println("| Interface | Small put, ms | Small get, ms | Large put, MB/s | Large get, MB/s |\n|---|---|---|---|---|")
+	fmt.Println("| Interface | Small put, ms | Small get, ms | Repeated, ms | Large put, MB/s | Large get, MB/s | Repeated, MB/s |\n|---|---|---|---|---|---|---|")
 	selected := slices.DeleteFunc(slices.Clone(storeKinds), func(kind storeKind) bool { return !pattern.MatchString(kind.name) })
 	samples := make([]durationSamples, len(selected))
 	for range *roundCount {
@@ -92,8 +92,8 @@ func runBenchmark(ctx context.Context) error {
 	return nil
 }
 
-// durationSamples has the seconds of the small puts, small gets, large puts and large gets.
-type durationSamples [4][]float64
+// durationSamples has the seconds of the puts, first gets and repeated gets of small objects, and then those of large ones.
+type durationSamples [6][]float64
 
 func (s *durationSamples) printRow(name string) {
 	var medians [len(s)]float64
@@ -103,7 +103,8 @@ func (s *durationSamples) printRow(name string) {
 		}
 	}
 	megabytes := float64(*largeBytes) / 1e6
-	fmt.Printf("| %s | %.2f | %.2f | %.0f | %.0f |\n", name, 1000*medians[0], 1000*medians[1], megabytes/medians[2], megabytes/medians[3])
+	fmt.Printf("| %s | %.2f | %.2f | %.2f | %.0f | %.0f | %.0f |\n",
+		name, 1000*medians[0], 1000*medians[1], 1000*medians[2], megabytes/medians[3], megabytes/medians[4], megabytes/medians[5])
 }
 
 // measureStore uses a new cluster in directory, so that the disk holds one large object at a time.
@@ -126,7 +127,7 @@ func measureStore(ctx context.Context, kind storeKind, directory string, bodies 
 				if err := operation(fmt.Sprint(index, "-", run), bodies[index]); err != nil {
 					return err
 				}
-				samples[2*index+column] = append(samples[2*index+column], time.Since(startTime).Seconds())
+				samples[3*index+column] = append(samples[3*index+column], time.Since(startTime).Seconds())
 			}
 		}
 		return nil
@@ -134,14 +135,18 @@ func measureStore(ctx context.Context, kind storeKind, directory string, bodies 
 	if err := timeOperation(0, func(key string, body sampleBody) error { return store.putObject(ctx, key, body) }); err != nil {
 		return err
 	}
-	return timeOperation(1, func(key string, body sampleBody) error {
+	verifyGet := func(key string, body sampleBody) error {
 		verifier := &bodyVerifier{remaining: body.data}
 		err := store.getObject(ctx, key, verifier)
 		if err == nil && len(verifier.remaining) > 0 {
 			return fmt.Errorf("the body of key %q lacks its last %d bytes", key, len(verifier.remaining))
 		}
 		return err
-	})
+	}
+	if err := timeOperation(1, verifyGet); err != nil {
+		return err
+	}
+	return timeOperation(2, verifyGet)
 }
 
 // bodyVerifier accepts only the bytes of remaining.

@@ -265,19 +265,23 @@ func (g *Gateway) getObjects(ctx context.Context, memory *memoryMeter, snapshot 
 		return nil, err
 	}
 	results := make([]*quirev1.GetResult, len(gets))
-	descriptors := make([]object.Descriptor, len(gets))
+	storage := make([]struct {
+		result     quirev1.GetResult
+		info       objectInfo
+		descriptor object.Descriptor
+	}, len(gets))
 	var chunkedIndexes []int
 	attachedBytes := uint64(0)
 	for index, entry := range entries {
-		results[index] = &quirev1.GetResult{}
+		results[index] = &storage[index].result
 		if !entry.Exists() {
 			continue
 		}
-		descriptor := &descriptors[index]
+		descriptor := &storage[index].descriptor
 		if err := memory.decodeHeader(descriptor, entry.Descriptor); err != nil {
 			return nil, err
 		}
-		results[index].Object = new(objectInfo).fill(entry, descriptor)
+		results[index].Object = storage[index].info.fill(entry, descriptor)
 		if gets[index].WithBody && descriptor.Size <= maxAttachedBodyBytes && attachedBytes+descriptor.Size <= maxAttachedBytes {
 			if err := memory.decodeBody(descriptor, entry.Descriptor); err != nil {
 				return nil, err
@@ -293,9 +297,12 @@ func (g *Gateway) getObjects(ctx context.Context, memory *memoryMeter, snapshot 
 	if err := reserveMemory(ctx, keys[0], admission.EstimateResponseMemory(ctx, int(attachedBytes))); err != nil {
 		return nil, err
 	}
+	if len(chunkedIndexes) == 0 {
+		return results, nil
+	}
 	return results, runTasks(ctx, len(chunkedIndexes), true, func(ctx context.Context, position int) (err error) {
 		index := chunkedIndexes[position]
-		results[index].Body, err = g.readBodyRange(ctx, &descriptors[index], 0, descriptors[index].Size)
+		results[index].Body, err = g.readBodyRange(ctx, &storage[index].descriptor, 0, storage[index].descriptor.Size)
 		return addKeyToBodyError(err, keys[index])
 	})
 }

@@ -3,7 +3,11 @@ package disk
 import (
 	"context"
 	"errors"
+	"time"
 )
+
+// readerLifetime is how long a goroutine of RunRead accepts further reads.
+const readerLifetime = time.Second
 
 // ErrStalled reports a read that was abandoned because the disk stalled.
 var ErrStalled = errors.New("the disk is stalled")
@@ -19,7 +23,7 @@ func RunRead[T any](g *Guard, read func() (T, error)) (T, error) {
 	var zero, value T
 	var err error
 	stalled, finished := *g.nextStall.Load(), make(chan struct{})
-	if g.IsStalled() || !g.tasks.Start(func(context.Context) {
+	if g.IsStalled() || !g.startRead(func() {
 		value, err = read()
 		close(finished)
 	}) {
@@ -31,4 +35,25 @@ func RunRead[T any](g *Guard, read func() (T, error)) (T, error) {
 	case <-stalled:
 		return zero, ErrStalled
 	}
+}
+
+// startRead returns false after Stop. It reuses goroutines, since growing a new stack costs as much as a cached read.
+func (g *Guard) startRead(read func()) bool {
+	select {
+	case g.reads <- read:
+		return true
+	default:
+	}
+	return g.tasks.Start(func(ctx context.Context) {
+		ctx, cancel := context.WithTimeout(ctx, readerLifetime)
+		defer cancel()
+		for next := read; ; {
+			next()
+			select {
+			case next = <-g.reads:
+			case <-ctx.Done():
+				return
+			}
+		}
+	})
 }

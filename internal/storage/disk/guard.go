@@ -35,6 +35,8 @@ type Guard struct {
 	vfs.FS
 	config Config
 	tasks  *lifetime.Group
+	// reads is received by the idle goroutines of RunRead.
+	reads chan func()
 
 	usage        atomic.Pointer[vfs.DiskUsage]
 	writtenBytes atomic.Int64
@@ -68,7 +70,7 @@ type Guard struct {
 
 // NewGuard wraps config.FS. The caller must call Stop.
 func NewGuard(config Config) *Guard {
-	g := &Guard{FS: config.FS, config: config, tasks: lifetime.NewGroup(), ballastLock: make(chan struct{}, 1)}
+	g := &Guard{FS: config.FS, config: config, tasks: lifetime.NewGroup(), reads: make(chan func()), ballastLock: make(chan struct{}, 1)}
 	g.usage.Store(&vfs.DiskUsage{})
 	g.nextStall.Store(new(make(chan struct{})))
 	return g
