@@ -74,7 +74,7 @@ versions, and takes effect when the read window has passed it. After a restart, 
 
 The leader tells the commit gateways which folders each log entry wrote. A gateway uses that to read a folder at the version of its last
 write, and to answer repeated reads of an unchanged folder from a cache of at most 64 MiB. A second cache of that size holds
-popular bodies. Concurrent misses share one load. Over a slow network, connections space their writes so that reads share packets.
+popular bodies, and a third of half that size holds partly read chunks. Concurrent misses share one load. Over a slow network, connections space their writes so that reads share packets.
 
 The first read of a folder transaction goes to a replica, which answers at the version that it has applied. Meanwhile a commit
 gateway takes the snapshot, in one call for many transactions. The answer stands if nothing under its folders was written between

@@ -60,3 +60,9 @@ Not built: times as differences (3 bytes, but seals need the header whole), and 
 
 - A batch that had waited 50 ms for a round let its calls begin a second one. Without a leader, refusals then took 5.4 s instead of 5. Batches now form only after a recent round.
 - A write anywhere below a folder outdates its cached reads. A hot file at the top of a busy tenant therefore costs up to two lookups for each read round of each gateway.
+
+## Stacks of chunk reads
+
+A read of a local chunk runs on another goroutine, so that its caller can leave a stalled disk. Each new goroutine grew its stack inside Pebble, and they are now reused for a second.
+In one profile each of `peak` at 1,500/s, stack copies fell from 2.4 to 0.7% of the nodes' CPU. With one allocation for a get's result, a simulated commit with its reads makes about 20 fewer of 1,045 allocations, the client's included.
+Per commit, that profile has 220 µs in batches of reads, 90 in searches and 43 in lookups of chunks. No site makes over 4% of the allocations.
