@@ -23,4 +23,5 @@ The estimate includes the time since an unanswered call, and expires after a sec
 | It serves half of its share | 234 | 7–17 | 245 | 3–12 |
 | Paused for 100 ms of every 200 | 60–63 | 2–8 | 61–70 | 3–8 |
 
-**Cost.** A diverted read misses the cache once, and shares no packet to its storage node. An owner also looks slow if its storage nodes are. Neither cost was measured.
+**Cost.** A diverted read misses the cache once, and shares no packet to its storage node. An owner also looks slow if its storage nodes are.
+Among healthy gateways nothing changes: `TestSimulatedPeakTraffic` had 3.75 socket writes to and from storage nodes per commit, and 3.73 without the rule, in one run each. Noisy hosts were not measured.
