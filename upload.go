@@ -15,6 +15,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/contenttype"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/processor"
 	"github.com/palisade-docs/quire/internal/client/routing"
 	"github.com/palisade-docs/quire/internal/rpc/api"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
@@ -196,7 +197,7 @@ func (u *uploader) preparePart(data []byte) func(context.Context) error {
 		// The marshaling of a SHA-256 state cannot fail.
 		request.Sha256State, _ = u.digest.(encoding.BinaryMarshaler).MarshalBinary()
 	}
-	u.digest.Write(data)
+	processor.HashInSteps(u.digest, data)
 	part.prefixDigest = u.digest.Sum(nil)
 	if response := u.checkpoint.reusePart(part.prefixDigest); response != nil {
 		u.completePart(part, part == first, response)
@@ -273,11 +274,13 @@ func verifyExpectedDigest(digest [sha256.Size]byte, expected []byte) error {
 // readUpTo appends to buffer until it has limit bytes or body ends. Only io.EOF ends a body:
 // io.ReadFull would confuse it with the io.ErrUnexpectedEOF of a truncated source.
 func readUpTo(body io.Reader, buffer []byte, limit int) (data []byte, isEnd bool, err error) {
+	var steps processor.ByteCounter
 	for emptyReadCount := 0; len(buffer) < limit; {
 		if len(buffer) == cap(buffer) {
 			buffer = append(make([]byte, 0, min(max(bufferGrowthFactor*len(buffer), minBufferBytes), limit)), buffer...)
 		}
-		count, err := body.Read(buffer[len(buffer):min(cap(buffer), limit)])
+		count, err := body.Read(buffer[len(buffer):min(cap(buffer), limit, len(buffer)+processor.StepBytes)])
+		steps.AddBytes(count)
 		buffer = buffer[:len(buffer)+count]
 		if count > 0 {
 			emptyReadCount = 0

@@ -13,6 +13,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/contenttype"
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/processor"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/gateway/gatewaypb"
 	"github.com/palisade-docs/quire/internal/gateway/writedigest"
@@ -86,7 +87,7 @@ func (g *Gateway) UploadPart(ctx context.Context, request *quirev1.UploadPartReq
 	defer release()
 	err = runTasks(ctx, 2, len(request.Data) > maxInlineBodyBytes, func(ctx context.Context, index int) (err error) {
 		if index == 0 {
-			digest.Write(request.Data)
+			processor.HashInSteps(digest, request.Data)
 			part.EndState, err = digest.MarshalBinary()
 			return err
 		}

@@ -2,7 +2,6 @@ package processor
 
 import (
 	"io"
-	"runtime/metrics"
 	"time"
 )
 
@@ -40,11 +39,7 @@ func (p *Pool) NewSibling() *Pool {
 }
 
 // isRuntimeSaturated reports whether more goroutines can run than the process has processors.
-func isRuntimeSaturated() bool {
-	samples := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}, {Name: "/sched/goroutines/running:goroutines"}, {Name: "/sched/gomaxprocs:threads"}}
-	metrics.Read(samples)
-	return samples[0].Value.Uint64()+samples[1].Value.Uint64() > samples[2].Value.Uint64()
-}
+func isRuntimeSaturated() bool { return countIdleProcessors() < 0 }
 
 func (p *Pool) yieldUntil(yieldEndTime time.Time) {
 	for time.Now().Before(yieldEndTime) && p.isSaturated() {

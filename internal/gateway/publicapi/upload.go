@@ -13,6 +13,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/base/processor"
 	"github.com/palisade-docs/quire/internal/rpc/api"
 	"github.com/palisade-docs/quire/internal/rpc/auth"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
@@ -96,7 +97,7 @@ func startHashing(digest hash.Hash, data []byte, isLastPart bool) <-chan struct{
 	go func() {
 		defer close(isHashed)
 		if !isLastPart {
-			digest.Write(data)
+			processor.HashInSteps(digest, data)
 		}
 	}()
 	return isHashed

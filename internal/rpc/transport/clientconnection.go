@@ -128,6 +128,7 @@ func (c *clientConnection) getServerClusterID() string {
 
 func (c *clientConnection) readReplies(socket net.Conn) error {
 	reader := newFrameReader(newDirectReader(socket), c.recordReceive)
+	reader.isBulk = c.queue.lane == LaneBulk
 	reader.onPayloadRead = c.addReplyTime
 	for {
 		reply, err := reader.readFrame()

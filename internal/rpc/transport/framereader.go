@@ -6,6 +6,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/codec"
 	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/processor"
 )
 
 const (
@@ -17,6 +18,8 @@ const (
 // and borrows a large one only after a read that filled its buffer, when more data is likely.
 type frameReader struct {
 	source io.Reader
+	// isBulk makes the reader yield its processor within a large payload.
+	isBulk bool
 	// onReceive runs after each read of source that returned bytes.
 	onReceive func()
 	// onPayloadRead, if set, follows onReceive if the reader was waiting for the rest of a payload.
@@ -75,10 +78,21 @@ func (r *frameReader) readHeader() (header receivedHeader, err error) {
 
 func (r *frameReader) readBody(header receivedHeader) (frame, error) {
 	payload := make([]byte, header.payloadBytes)
-	if err := r.readPayload(payload); err != nil {
-		return frame{}, err
+	stepBytes, checksum := len(payload), uint32(0)
+	if r.isBulk {
+		stepBytes = processor.StepBytes
 	}
-	if codec.ComputeChecksum(payload) != header.payloadChecksum {
+	for offset := 0; offset < len(payload); offset += stepBytes {
+		if len(payload) > stepBytes {
+			processor.Yield()
+		}
+		step := payload[offset:min(offset+stepBytes, len(payload))]
+		if err := r.readPayload(step); err != nil {
+			return frame{}, err
+		}
+		checksum = codec.UpdateChecksum(checksum, step)
+	}
+	if checksum != header.payloadChecksum {
 		return frame{}, errcode.New(errcode.ChecksumMismatch, "frame payload of %d bytes does not match its checksum", len(payload))
 	}
 	return frame{frameHeader: header.frameHeader, payload: payload}, nil

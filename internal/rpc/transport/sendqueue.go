@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/processor"
 )
 
 const (
@@ -330,6 +331,9 @@ func (q *sendQueue) writeBatch() error {
 		q.mutex.Lock()
 		q.releaseBytesLocked(byteCount)
 		q.mutex.Unlock()
+		if q.lane == LaneBulk && byteCount >= processor.StepBytes {
+			processor.Yield()
+		}
 	}
 	return nil
 }

@@ -101,7 +101,7 @@ func (c *serverConnection) close() {
 // readRequests returns an *errcode.Error for a protocol violation, or the error of the socket.
 func (c *serverConnection) readRequests(source io.Reader) error {
 	reader := newFrameReader(source, c.handleReceive)
-	reader.onPayloadRead = c.handlePayloadRead
+	reader.onPayloadRead, reader.isBulk = c.handlePayloadRead, c.queue.lane == LaneBulk
 	// oneWayContext ends when the connection does.
 	oneWayContext, cancel := context.WithCancel(c.valueContext)
 	defer cancel()

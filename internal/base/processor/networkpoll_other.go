@@ -1,0 +1,5 @@
+//go:build !linux
+
+package processor
+
+func waitForNetworkPoll() (hasWaited bool) { return false }
