@@ -10,6 +10,7 @@ import (
 	"math/bits"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/processor"
 )
 
 // ErrMalformed reports input that is truncated or violates its format.
@@ -26,6 +27,18 @@ func ComputeChecksum(data []byte) uint32 { return crc32.Checksum(data, castagnol
 // UpdateChecksum returns the CRC-32C of the bytes summed in checksum followed by data.
 func UpdateChecksum(checksum uint32, data []byte) uint32 {
 	return crc32.Update(checksum, castagnoliTable, data)
+}
+
+// UpdateChecksumInSteps is UpdateChecksum with calls of processor.Yield, if data exceeds a batch of small commits.
+func UpdateChecksumInSteps(checksum uint32, data []byte) uint32 {
+	const maxBatchBytes = 1 << 20
+	if len(data) <= maxBatchBytes {
+		return UpdateChecksum(checksum, data)
+	}
+	for step := range processor.SplitIntoSteps(data) {
+		checksum = UpdateChecksum(checksum, step)
+	}
+	return checksum
 }
 
 // AppendBytes appends value with a varint length before it.

@@ -10,6 +10,7 @@ import (
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/data/blob/blobpb"
+	"github.com/palisade-docs/quire/internal/rpc/transport"
 	"github.com/palisade-docs/quire/internal/storage/throttle"
 )
 
@@ -96,6 +97,7 @@ func (h *Holder) handlePut(ctx context.Context, request *blobpb.PutRequest) (*bl
 	for _, item := range request.Items {
 		byteCount += len(item.Data)
 		if isBatch {
+			transport.RetainRequest(ctx) // The cache and a deferred write alias item.Data.
 			h.cacheWholeBatch(item.Sequence, item.Data)
 		}
 	}

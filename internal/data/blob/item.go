@@ -12,7 +12,6 @@ import (
 	"github.com/palisade-docs/quire/internal/base/codec"
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/object"
-	"github.com/palisade-docs/quire/internal/base/processor"
 	"github.com/palisade-docs/quire/internal/data/blob/blobpb"
 	"github.com/palisade-docs/quire/internal/storage/wal"
 )
@@ -87,23 +86,13 @@ func decodeItemIDs(encoded []byte) ([]itemID, error) {
 	return ids, nil
 }
 
-func computeChecksumInSteps(data []byte) (checksum uint32) {
-	if len(data) <= maxBundleLaneBytes {
-		return codec.ComputeChecksum(data) // Small commits may wait for it.
-	}
-	for step := range processor.SplitIntoSteps(data) {
-		checksum = codec.UpdateChecksum(checksum, step)
-	}
-	return checksum
-}
-
 func newItem(id itemID, data []byte) *blobpb.Item {
-	return &blobpb.Item{Epoch: id.epoch, Sequence: id.sequence, Checksum: computeChecksumInSteps(data), Data: data}
+	return &blobpb.Item{Epoch: id.epoch, Sequence: id.sequence, Checksum: codec.UpdateChecksumInSteps(0, data), Data: data}
 }
 
 func verifyItems(items []*blobpb.Item) error {
 	for _, item := range items {
-		if checksum := computeChecksumInSteps(item.Data); checksum != item.Checksum {
+		if checksum := codec.UpdateChecksumInSteps(0, item.Data); checksum != item.Checksum {
 			return errcode.New(errcode.ChecksumMismatch, "item %v has checksum %08x, expected %08x", getItemID(item), checksum, item.Checksum)
 		}
 	}

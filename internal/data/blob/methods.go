@@ -18,7 +18,7 @@ type putMethod = transport.Method[blobpb.PutRequest, blobpb.PutResponse, *blobpb
 
 var (
 	putSmallMethod        = transport.NewMethod[blobpb.PutRequest, blobpb.PutResponse]("blob.Put", transport.LaneBundle)
-	putBulkMethod         = transport.NewMethod[blobpb.PutRequest, blobpb.PutResponse]("blob.PutBulk", transport.LaneBulk)
+	putBulkMethod         = transport.NewMethod[blobpb.PutRequest, blobpb.PutResponse]("blob.PutBulk", transport.LaneBulk).WithPooledRequest()
 	pushMethod            = transport.NewMethod[blobpb.PushRequest, blobpb.Empty]("blob.Push", transport.LaneBundle)
 	getSmallBundlesMethod = transport.NewMethod[blobpb.GetBundlesRequest, blobpb.GetBundlesResponse]("blob.GetBundles", transport.LaneBundle).AsRepeatable()
 	getBulkBundlesMethod  = transport.NewMethod[blobpb.GetBundlesRequest, blobpb.GetBundlesResponse]("blob.GetBundlesBulk", transport.LaneBulk)

@@ -10,6 +10,7 @@ import (
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/data/blob/blobpb"
+	"github.com/palisade-docs/quire/internal/rpc/transport"
 )
 
 const (
@@ -31,6 +32,8 @@ type attempt struct {
 	startTime time.Time
 	calls     []memberCall
 	cancel    context.CancelFunc
+	// releaseItems follows the last call. The items may alias the pooled request of the writer's caller.
+	releaseItems func()
 	// runningCount and isAcknowledged are guarded by the lane's mutex.
 	runningCount   int
 	isAcknowledged bool
@@ -117,7 +120,7 @@ func (w *write) run(ctx context.Context, beforeSend func(*topologypb.BlobGroup))
 				if beforeSend != nil && len(w.attempts) == 0 {
 					beforeSend(group)
 				}
-				w.startAttempt(group)
+				w.startAttempt(group, transport.RetainRequest(ctx))
 				timer.Reset(hedgeDelay)
 			case len(w.runningIDs) == 0 && errcode.Has(w.lastErr, errcode.NoSpace):
 				return nil, w.lastErr
@@ -161,13 +164,16 @@ func (w *write) chooseGroup(mayUseAnyGroup bool) *topologypb.BlobGroup {
 	return group
 }
 
-func (w *write) startAttempt(group *topologypb.BlobGroup) {
+func (w *write) startAttempt(group *topologypb.BlobGroup, releaseItems func()) {
 	if len(w.runningIDs) > 0 {
 		w.client.metrics.hedgedWrites.Inc()
 	}
 	// The calls outlive the caller's context, so that the slowest members get their copies too.
 	ctx, cancel := context.WithTimeout(w.client.tasks.GetContext(), callTimeout)
-	current := &attempt{group: group, startTime: time.Now(), calls: make([]memberCall, len(group.Members)), cancel: cancel, runningCount: len(group.Members)}
+	current := &attempt{
+		group: group, startTime: time.Now(), calls: make([]memberCall, len(group.Members)),
+		cancel: cancel, releaseItems: releaseItems, runningCount: len(group.Members),
+	}
 	w.attempts, w.runningIDs = append(w.attempts, current), append(w.runningIDs, group.Id)
 	members, immediateCount := group.Members, len(group.Members)
 	if w.lane == &w.client.bundleLane && len(w.attempts) == 1 {
@@ -225,6 +231,7 @@ func (w *write) runCall(ctx context.Context, call *memberCall) {
 	w.lane.mutex.Unlock()
 	if isLast {
 		call.attempt.cancel()
+		call.attempt.releaseItems()
 	}
 	if err != nil && isAcknowledged {
 		w.client.addHint(call.nodeID, request.GroupId)

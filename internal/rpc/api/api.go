@@ -20,7 +20,7 @@ const (
 var (
 	Read            = transport.NewMethod[quirev1.ReadRequest, quirev1.ReadResponse](storeService+"Read", transport.LaneRead)
 	ReadBody        = transport.NewMethod[quirev1.ReadBodyRequest, quirev1.ReadBodyResponse](storeService+"ReadBody", transport.LaneBulk)
-	UploadPart      = transport.NewMethod[quirev1.UploadPartRequest, quirev1.UploadPartResponse](storeService+"UploadPart", transport.LaneBulk)
+	UploadPart      = transport.NewMethod[quirev1.UploadPartRequest, quirev1.UploadPartResponse](storeService+"UploadPart", transport.LaneBulk).WithPooledRequest()
 	FinishUpload    = transport.NewMethod[quirev1.FinishUploadRequest, quirev1.FinishUploadResponse](storeService+"FinishUpload", transport.LaneRead)
 	RenewUpload     = transport.NewMethod[quirev1.RenewUploadRequest, quirev1.RenewUploadResponse](storeService+"RenewUpload", transport.LaneCommit)
 	Commit          = transport.NewMethod[quirev1.CommitRequest, quirev1.CommitResponse](storeService+"Commit", transport.LaneCommit)

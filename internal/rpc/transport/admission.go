@@ -86,7 +86,8 @@ func (c *serverConnection) readRequest(parent context.Context, reader *frameRead
 		c.refuseRequest(kind, header.frameHeader, err)
 		return reader.discardPayload(header)
 	}
-	request, err := reader.readBody(header)
+	payload, pooled := handler.allocatePayload(header.payloadBytes)
+	request, err := reader.readBody(header, payload)
 	switch {
 	case err != nil:
 		cancel()
@@ -94,7 +95,7 @@ func (c *serverConnection) readRequest(parent context.Context, reader *frameRead
 	case header.kind == kindOneWay:
 		c.dispatchOneWay(ctx, cancel, handler, request)
 	default:
-		err = c.dispatchCall(ctx, cancel, handler, request)
+		err = c.dispatchCall(ctx, cancel, handler, request, pooled)
 	}
 	return err
 }

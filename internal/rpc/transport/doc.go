@@ -10,7 +10,7 @@
 //     means that the effect is unknown. The package never resends a request.
 //   - A remote Call returns when its context ends, and Send never blocks, in every socket state.
 //   - Queued bytes per connection, and running handlers per connection and per lane, are bounded.
-//   - A decoded message aliases a buffer that is never reused, so it may be retained. A local call
+//   - A decoded message aliases a buffer that is never reused, except WithPooledRequest. A local call
 //     passes pointers, so nobody modifies a request or a response after handing it over.
 //   - An idle connection has one goroutine on each side, one 4 KiB buffer and no periodic timer.
 //

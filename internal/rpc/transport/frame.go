@@ -78,15 +78,19 @@ func (p rawPayload) SizeVT() int { return len(p) }
 func (p rawPayload) MarshalToSizedBufferVT(buffer []byte) (int, error) { return copy(buffer, p), nil }
 
 // encodeFrame fills destination, whose length must be frameHeaderBytes + message.SizeVT().
-func encodeFrame(destination []byte, header frameHeader, message encoder) error {
+func encodeFrame(destination []byte, header frameHeader, message encoder, lane Lane) error {
 	payload := destination[frameHeaderBytes:]
 	if length, err := message.MarshalToSizedBufferVT(payload); err != nil {
 		return errcode.New(errcode.Internal, "encode %T: %v", message, err)
 	} else if length != len(payload) {
 		return errcode.New(errcode.Internal, "%T changed from %d to %d bytes during encoding", message, len(payload), length)
 	}
+	updateChecksum := codec.UpdateChecksum
+	if lane == LaneBulk {
+		updateChecksum = codec.UpdateChecksumInSteps
+	}
 	binary.LittleEndian.PutUint32(destination[0:], uint32(len(payload)))
-	binary.LittleEndian.PutUint32(destination[4:], codec.ComputeChecksum(payload))
+	binary.LittleEndian.PutUint32(destination[4:], updateChecksum(0, payload))
 	binary.LittleEndian.PutUint64(destination[8:], header.callID<<8|uint64(header.kind))
 	binary.LittleEndian.PutUint32(destination[16:], header.methodID)
 	binary.LittleEndian.PutUint32(destination[headerChecksumOffset:], codec.ComputeChecksum(destination[:headerChecksumOffset]))

@@ -15,7 +15,7 @@ import (
 
 func buildFrame(header frameHeader, payload []byte) []byte {
 	encoded := make([]byte, frameHeaderBytes+len(payload))
-	if err := encodeFrame(encoded, header, rawPayload(payload)); err != nil {
+	if err := encodeFrame(encoded, header, rawPayload(payload), LaneBulk); err != nil {
 		panic(err)
 	}
 	return encoded

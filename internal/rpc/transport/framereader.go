@@ -51,7 +51,7 @@ func (r *frameReader) readFrame() (frame, error) {
 	if err != nil {
 		return frame{}, err
 	}
-	return r.readBody(header)
+	return r.readBody(header, make([]byte, header.payloadBytes))
 }
 
 // receivedHeader describes a payload that has not been read.
@@ -76,8 +76,8 @@ func (r *frameReader) readHeader() (header receivedHeader, err error) {
 	return header, err
 }
 
-func (r *frameReader) readBody(header receivedHeader) (frame, error) {
-	payload := make([]byte, header.payloadBytes)
+// readBody fills payload, whose length must be header.payloadBytes.
+func (r *frameReader) readBody(header receivedHeader, payload []byte) (frame, error) {
 	stepBytes, checksum := len(payload), uint32(0)
 	if r.isBulk {
 		stepBytes = processor.StepBytes

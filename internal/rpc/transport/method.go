@@ -48,6 +48,7 @@ type methodInfo struct {
 	isRepeatable         bool
 	hasResponseAdmission bool
 	hasOptionalPayload   bool
+	hasPooledRequest     bool
 }
 
 // Method is one RPC: its name, its lane and its message types.

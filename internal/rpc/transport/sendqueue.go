@@ -185,7 +185,7 @@ func (q *sendQueue) appendSmallLocked(header frameHeader, message encoder, frame
 	}
 	tail := q.pending[last]
 	extended := tail.data[:len(tail.data)+frameBytes]
-	if err := encodeFrame(extended[len(tail.data):], header, message); err != nil {
+	if err := encodeFrame(extended[len(tail.data):], header, message, q.lane); err != nil {
 		return err
 	}
 	tail.data = extended
@@ -199,7 +199,7 @@ func (q *sendQueue) appendLargeLocked(header frameHeader, message encoder, frame
 	q.mutex.Unlock()
 	encoded := acquireBuffer(frameBytes)
 	encoded.data = encoded.data[:frameBytes]
-	err := encodeFrame(encoded.data, header, message)
+	err := encodeFrame(encoded.data, header, message, q.lane)
 	q.mutex.Lock()
 	if err == nil && q.isClosed {
 		err = errConnectionClosed

@@ -14,6 +14,8 @@ type serverCall struct {
 	handler *registration
 	id      uint64
 	payload []byte
+	// pooled is nil unless payload is reused after the call.
+	pooled *pooledRequest
 	// request is nil until payload is decoded.
 	request Message
 	// startTime is the result of writePacer.beginCall.
@@ -39,14 +41,14 @@ func (c *serverCall) invokeHandler(ctx context.Context) (Message, error) {
 
 // dispatchCall starts or refuses a call. It returns an error only if the connection must close.
 // It takes over ctx, which may be an AdmittedCall.
-func (c *serverConnection) dispatchCall(ctx context.Context, cancel context.CancelFunc, handler *registration, request frame) error {
+func (c *serverConnection) dispatchCall(ctx context.Context, cancel context.CancelFunc, handler *registration, request frame, pooled *pooledRequest) error {
 	callCount, err := c.addCall(request.callID, cancel)
 	if err != nil {
 		cancel()
 		releaseAdmission(ctx)
 		return err
 	}
-	call := &serverCall{ctx: ctx, handler: handler, id: request.callID, payload: request.payload, startTime: c.queue.pacer.beginCall()}
+	call := &serverCall{ctx: ctx, handler: handler, id: request.callID, payload: request.payload, pooled: pooled, startTime: c.queue.pacer.beginCall()}
 	switch {
 	case handler.isLongPoll:
 		err = c.startLongPoll(call)
@@ -87,6 +89,10 @@ func (c *serverConnection) runCall(call *serverCall, isBatched bool) {
 	if admitted != nil {
 		defer c.queue.releaseWhenWritten(admitted)
 		err = admitted.AdmitDecoding(call.payload)
+	}
+	if call.pooled != nil {
+		defer call.pooled.releaseReference()
+		ctx = context.WithValue(ctx, pooledRequestKey{}, call.pooled)
 	}
 	if err == nil && (handler.isRepeatable || handler.hasOptionalPayload) && c.responseBudget != nil {
 		reservation := &responseReservation{budget: c.responseBudget}

@@ -150,11 +150,15 @@ func (l *Log) AppendRecords(records [][][]byte) ([]Position, error) {
 }
 
 func (l *Log) appendRecords(records [][][]byte, headers []recordHeader, positions []Position) error {
+	updateChecksum := codec.UpdateChecksum
+	if l.options.ShouldPace != nil {
+		updateChecksum = codec.UpdateChecksumInSteps
+	}
 	for index, parts := range records {
 		length := 0
 		for _, part := range parts {
 			length += len(part)
-			headers[index].payloadChecksum = codec.UpdateChecksum(headers[index].payloadChecksum, part)
+			headers[index].payloadChecksum = updateChecksum(headers[index].payloadChecksum, part)
 		}
 		if length > MaxRecordBytes {
 			return fmt.Errorf("record of %d bytes exceeds the limit of %d", length, MaxRecordBytes)
