@@ -12,6 +12,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/codec"
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/processor"
 	"github.com/palisade-docs/quire/internal/client/routing"
 	"github.com/palisade-docs/quire/internal/rpc/api"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
@@ -160,9 +161,9 @@ func (r *BodyReader) takePiece() ([]byte, error) {
 	switch r.hashing.Wait(); {
 	case r.digest == nil:
 	case len(r.pieces) > 0:
-		r.hashing.Go(func() { r.digest.Write(piece.data) })
+		r.hashing.Go(func() { processor.HashInSteps(r.digest, piece.data) })
 	default:
-		r.digest.Write(piece.data)
+		processor.HashInSteps(r.digest, piece.data)
 		if err := verifyBodyDigest(&r.Info, [sha256.Size]byte(r.digest.Sum(nil))); err != nil {
 			return nil, err
 		}

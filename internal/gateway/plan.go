@@ -9,6 +9,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/base/processor"
 	"github.com/palisade-docs/quire/internal/data/shard"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
@@ -234,6 +235,7 @@ func (p *planner) findState(key string) *keyState {
 	index, isKnown := p.findIndex(key)
 	if !isKnown {
 		index = len(p.states)
+		processor.YieldPeriodically(index, 2*maxSmallWriteCount+1)
 		p.states = append(p.states, keyState{key: key})
 		if p.indexByKey == nil && index == typicalKeyCount {
 			p.indexByKey = make(map[string]int, cap(p.states))

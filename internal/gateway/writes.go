@@ -10,6 +10,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/base/processor"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
@@ -63,6 +64,7 @@ func (g *Gateway) parseWrites(ctx context.Context, messages []*quirev1.Write) ([
 	writes := make([]write, len(messages))
 	recursiveCount := 0
 	for index, message := range messages {
+		processor.YieldPeriodically(index, maxSmallWriteCount+1)
 		var err error
 		if writes[index], err = g.parseWrite(ctx, message); err == nil && writes[index].past != nil {
 			err = validateRevert(writes[index], len(messages))

@@ -69,6 +69,7 @@ func (l *Lease) Acquire() {
 		return
 	}
 	if now := time.Now(); l.expiryTimer != nil && now.Before(l.sliceEndTime) && l.expiryTimer.Stop() {
+		Yield()
 		l.pool.yieldUntil(now.Add(maxYieldFactor * now.Sub(l.startTime)))
 	} else {
 		l.Release()

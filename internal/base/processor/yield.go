@@ -58,3 +58,10 @@ func (c *ByteCounter) AddBytes(byteCount int) {
 		Yield()
 	}
 }
+
+// YieldPeriodically calls Yield after each interval iterations of a loop, whose index starts at 0.
+func YieldPeriodically(index, interval int) {
+	if index%interval == interval-1 {
+		Yield()
+	}
+}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/palisade-docs/quire/internal/base/processor"
 	"github.com/palisade-docs/quire/internal/index/analysis"
 )
 
@@ -170,14 +171,18 @@ func (w *Writer) invertTokens(sorted []termSlot) {
 		termEnds[term.number], offset = offset, offset+termEnds[term.number]
 	}
 	tokens := w.tokens
+	var steps processor.ByteCounter
 	for ordinal, count := range w.tokenCounts {
 		for index, number := range tokens[:count] {
 			occurrences[termEnds[number]] = occurrence{uint32(ordinal), uint32(index) + 1}
 			termEnds[number]++
 		}
 		tokens = tokens[count:]
+		steps.AddBytes(int(count) * occurrenceBytes)
 	}
 }
+
+const occurrenceBytes = 8
 
 // prefetchTerms loads what encodeBuffer reads by term number. The loads of different terms are
 // independent, so their cache misses overlap.
@@ -197,6 +202,7 @@ func (w *Writer) encodeBuffer(output MergeOutput) (*Segment, error) {
 	}
 	w.invertTokens(sorted)
 	var start uint32
+	var steps processor.ByteCounter
 	for index, term := range sorted {
 		if index%prefetchedTermCount == 0 {
 			w.prefetchTerms(sorted[index:min(index+prefetchedTermCount, len(sorted))])
@@ -216,6 +222,7 @@ func (w *Writer) encodeBuffer(output MergeOutput) (*Segment, error) {
 			e.body, occurrences = body, occurrences[count:]
 		}
 		e.finishTerm(w.terms.getTerm(term.number))
+		steps.AddBytes(int(end-start) * occurrenceBytes)
 		start = end
 	}
 	s, err := e.finish(slices.Clone(w.ids), slices.Clone(w.tokenCounts))

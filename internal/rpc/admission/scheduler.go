@@ -71,12 +71,16 @@ type bucket struct {
 	// balance is the unspent cost at refillTime. A request may start unless it is negative.
 	balance    time.Duration
 	refillTime time.Time
+	// lastStartTime is when the latest request started.
+	lastStartTime time.Time
 	// meanCost is charged at the start of a request, since most costs are known only at its end.
 	meanCost time.Duration
 	maxDelay time.Duration
 	// head is held by the first waiter. The others wait for it in order of arrival.
 	head                      chan struct{}
 	waiterCount, runningCount int
+	// costlyWaiterCount counts the waiters with IsCostlyToRepeat.
+	costlyWaiterCount int
 }
 
 // Grant is a started request. Its owner passes it to FinishRequest once.
@@ -116,7 +120,7 @@ func (s *Scheduler) StartRequest(ctx context.Context, request Request) (Grant, e
 		}
 		now = time.Now()
 	}
-	b.runningCount++
+	b.runningCount, b.lastStartTime = b.runningCount+1, now
 	chargedCost := max(b.meanCost, request.MinCost)
 	b.balance -= chargedCost
 	b.usage.tenantMask |= 1 << (request.Flow.prefix % 64)
@@ -179,6 +183,10 @@ func (s *Scheduler) waitForBalance(ctx context.Context, b *bucket, request Reque
 	b.waiterCount++
 	s.usage.WaiterCount++
 	defer func() { b.waiterCount, s.usage.WaiterCount = b.waiterCount-1, s.usage.WaiterCount-1 }()
+	if request.IsCostlyToRepeat {
+		b.costlyWaiterCount++
+		defer func() { b.costlyWaiterCount-- }()
+	}
 	timer, deadline, isFirst := time.NewTimer(b.maxDelay), time.Now().Add(b.maxDelay), false
 	defer timer.Stop()
 	s.mutex.Unlock()
@@ -197,6 +205,10 @@ func (s *Scheduler) waitForBalance(ctx context.Context, b *bucket, request Reque
 		b.usage.isDelayed = true
 		s.finishPeriodsIfDue(now)
 		delay := min(b.computeDelay(now, request), deadline.Sub(now))
+		if request.IsCostlyToRepeat {
+			// Waiters that arrived together would otherwise all start at their deadline, and stall the others for the sum of their costs.
+			delay = min(delay, b.maxDelay/time.Duration(b.costlyWaiterCount)-now.Sub(b.lastStartTime))
+		}
 		if delay <= 0 {
 			return nil
 		}

@@ -64,7 +64,7 @@ func (n *modelNode) serveRequest(loadName string, request Request, cost time.Dur
 		n.idleTime = time.Now().Add(delay)
 		n.mutex.Unlock()
 		time.Sleep(delay + modelRoundTrip)
-		scheduler.FinishRequest(grant, time.Since(grant.StartTime), cost)
+		scheduler.FinishRequest(grant, time.Since(grant.StartTime), max(cost, request.MinCost))
 	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
@@ -253,4 +253,33 @@ func TestOnlyTransfersDivideIdleProcessors(t *testing.T) {
 			t.Errorf("the floor of %+v is %g, expected %g", key, floor, expectedFloor)
 		}
 	}
+}
+
+// startLargeCommits runs a closed loop of commits that each occupy the processor for applyDuration.
+func (n *modelNode) startLargeCommits(callerCount int, applyDuration time.Duration) {
+	const estimatedCost = 800 * time.Millisecond // That of 20,000 puts.
+	request := Request{Flow: NewFlow("greedy", ""), Class: ClassBulk, MinCost: estimatedCost, IsCostlyToRepeat: true}
+	for range callerCount {
+		n.tasks.Go(func() {
+			for n.ctx.Err() == nil {
+				n.serveRequest("flood", request, applyDuration)
+			}
+		})
+	}
+}
+
+func TestDelayedLargeCommitsDoNotStartTogether(t *testing.T) {
+	const callerCount, applyDuration = 4, 50 * time.Millisecond
+	testModelNode(t, func(t *testing.T, n *modelNode) {
+		n.startOpenLoop("application", 100, 0.3, true)
+		n.measureLoads(3 * time.Second)
+		n.startLargeCommits(callerCount, applyDuration)
+		results := n.measureLoads(4 * maxBulkDelay)
+		if latency := slices.Max(results["application"].latencies); latency > applyDuration*3/2 {
+			t.Errorf("a small request took %v, expected at most %v", latency, applyDuration*3/2)
+		}
+		if latency := slices.Max(results["flood"].latencies); latency > maxBulkDelay+2*applyDuration {
+			t.Errorf("a large commit took %v, expected a delay of at most %v", latency, maxBulkDelay)
+		}
+	})
 }

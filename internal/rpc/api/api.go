@@ -18,8 +18,9 @@ const (
 
 // The methods of StoreService.
 var (
-	Read            = transport.NewMethod[quirev1.ReadRequest, quirev1.ReadResponse](storeService+"Read", transport.LaneRead)
-	ReadBody        = transport.NewMethod[quirev1.ReadBodyRequest, quirev1.ReadBodyResponse](storeService+"ReadBody", transport.LaneBulk)
+	Read     = transport.NewMethod[quirev1.ReadRequest, quirev1.ReadResponse](storeService+"Read", transport.LaneRead)
+	ReadBody = transport.NewMethod[quirev1.ReadBodyRequest, quirev1.ReadBodyResponse](storeService+"ReadBody", transport.LaneBulk)
+	// The handler of UploadPart must not retain its request; see transport.RetainRequest.
 	UploadPart      = transport.NewMethod[quirev1.UploadPartRequest, quirev1.UploadPartResponse](storeService+"UploadPart", transport.LaneBulk).WithPooledRequest()
 	FinishUpload    = transport.NewMethod[quirev1.FinishUploadRequest, quirev1.FinishUploadResponse](storeService+"FinishUpload", transport.LaneRead)
 	RenewUpload     = transport.NewMethod[quirev1.RenewUploadRequest, quirev1.RenewUploadResponse](storeService+"RenewUpload", transport.LaneCommit)
