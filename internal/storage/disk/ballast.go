@@ -23,6 +23,11 @@ const (
 	minBallastStepBytes = 4 << 10
 )
 
+// TruncatingFS is a simulated file system that shrinks the ballast in one step, as os.Truncate does.
+type TruncatingFS interface {
+	Truncate(path string, byteCount int64) error
+}
+
 func (g *Guard) getBallastPath() string { return g.PathJoin(g.config.Directory, BallastFileName) }
 
 func (g *Guard) measureBallast() int64 {
@@ -67,6 +72,9 @@ func (g *Guard) adjustBallast(usage vfs.DiskUsage) {
 // resizeBallast makes byteCount both the size and the allocation of the file. The caller holds ballastLock.
 func (g *Guard) resizeBallast(byteCount int64) error {
 	path, currentBytes := g.getBallastPath(), g.measureBallast()
+	if fs, canTruncate := g.FS.(TruncatingFS); canTruncate && byteCount < currentBytes {
+		return fs.Truncate(path, byteCount)
+	}
 	file, err := g.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
