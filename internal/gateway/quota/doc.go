@@ -4,7 +4,7 @@
 // Invariants:
 //   - A commit is refused only if, at one fresh version, it would raise a usage above its limit.
 //   - Between two of its measurements of a usage, a gateway admits at most its share of 1% of the limit, besides
-//     the commits that it has checked against the measurement. The shares of all nodes sum to 1.
+//     the commits that it has checked against the measurement. The shares of any node's peers sum to at most 1.
 //   - The usage therefore exceeds a limit by at most 1%, plus the commits that other gateways had in flight
 //     during the last successful check.
 package quota

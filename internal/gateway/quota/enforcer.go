@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// overshootFraction of a limit is the sum of the shares of all nodes.
+	// overshootFraction of a limit bounds the sum of the shares of all nodes but any one.
 	overshootFraction = 0.01
 	maxJournalWait    = time.Second
 	// retryDelay is about the duration of the commits in flight that a check waits for.
@@ -98,12 +98,14 @@ func (e *Enforcer) updateQuotas(ctx context.Context) error {
 	return e.table.updateQuotas(ctx, e.GetQuotaVersion(), e.view.GetState().Watermarks.GetLastGapEnd(), e.leader.ReadVersion)
 }
 
-// getShareFraction divides half of overshootFraction among all nodes, and half among the commit gateways.
+// getShareFraction divides half of overshootFraction among all nodes, and half among the commit gateways. The node
+// with the newest measurement cannot overshoot, so one node counts in neither half.
 func (e *Enforcer) getShareFraction() float64 {
 	clusterMap := e.view.GetState().Map
-	fraction := overshootFraction / 2 / float64(len(clusterMap.Nodes))
+	otherNodeCount := max(1, len(clusterMap.Nodes)-1)
+	fraction := overshootFraction / 2 / float64(otherNodeCount)
 	if clusterMap.FindNode(e.nodeID).GetIsCommitGateway() {
-		fraction += overshootFraction / 2 / float64(max(1, clusterMap.GetCommitGatewayCount()))
+		fraction += overshootFraction / 2 / float64(min(max(1, clusterMap.GetCommitGatewayCount()), otherNodeCount))
 	}
 	return fraction
 }

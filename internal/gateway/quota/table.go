@@ -23,6 +23,8 @@ type table struct {
 
 	mutex    sync.RWMutex
 	accounts map[string]*account
+	// maxPrefixBytes bounds the keys of accounts.
+	maxPrefixBytes int
 	// The table has the changes through version, of the history that lastGapEnd identifies.
 	version, lastGapEnd keyspace.Version
 }
@@ -129,6 +131,7 @@ func (t *table) setQuotaLocked(key string, descriptor []byte) (prefix string) {
 	}
 	if t.accounts[prefix] == nil {
 		t.accounts[prefix] = &account{prefix: prefix, measurementSlot: make(chan struct{}, 1)}
+		t.maxPrefixBytes = max(t.maxPrefixBytes, len(prefix))
 	}
 	t.accounts[prefix].setLimits(getLimits(quota))
 	return prefix
@@ -147,7 +150,7 @@ func (t *table) estimateGrowth(writes []Write) (growths map[*account]object.Usag
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 	for _, write := range writes {
-		for prefix := keyspace.GetFolder(write.Key); write.Usage.ObjectCount > 0; prefix = keyspace.GetFolder(prefix[:len(prefix)-1]) {
+		for prefix := keyspace.GetFolder(write.Key[:min(len(write.Key), t.maxPrefixBytes)]); write.Usage.ObjectCount > 0; prefix = keyspace.GetFolder(prefix[:len(prefix)-1]) {
 			// The certifier checks the source of a move, so a move within a prefix cannot raise its usage.
 			if write.MovedFrom != "" && keyspace.MatchesPrefix(write.MovedFrom, prefix) {
 				break

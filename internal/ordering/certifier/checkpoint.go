@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/cluster/tokentable"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/ordering/certifier/certifierpb"
 	"github.com/palisade-docs/quire/internal/ordering/certifier/outcomestore"
 	"github.com/palisade-docs/quire/internal/ordering/certifier/pintable"
@@ -106,8 +108,11 @@ type checkpointer struct {
 	mutex  sync.Mutex
 	latest *certifierpb.Checkpoint
 
-	// Only the writer of a checkpoint uses tokenFile.
+	// Only the writer of a checkpoint uses the following fields.
 	tokenFile tokenFile
+	// encodedTokens is the result of encodedTable.Encode, which walks the whole table.
+	encodedTable  *tokentable.Table
+	encodedTokens *topologypb.TokenTable
 }
 
 func newCheckpointer(config Config, outcomes *outcomestore.Store, metrics *metrics, fail func(error)) *checkpointer {
@@ -123,7 +128,10 @@ func (c *checkpointer) start(chosen candidate, table *outcomestore.Table, checkp
 	c.isWriting.Store(true)
 	c.waitGroup.Go(func() {
 		startTime := time.Now()
-		checkpoint.Pins, checkpoint.Tokens = encodePins(chosen.pins), chosen.tokens.Encode()
+		if c.encodedTable != chosen.tokens {
+			c.encodedTable, c.encodedTokens = chosen.tokens, chosen.tokens.Encode()
+		}
+		checkpoint.Pins, checkpoint.Tokens = encodePins(chosen.pins), c.encodedTokens
 		err := c.outcomes.Flush(c.ctx, table, getOutcomeFloors(checkpoint), func(runs []*certifierpb.OutcomeRun) error {
 			return c.commit(chosen.index, checkpoint, runs)
 		})

@@ -1,6 +1,9 @@
 package pagestore
 
 import (
+	"sort"
+	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
@@ -15,36 +18,61 @@ type pageUsage struct {
 	revision uint64
 	// minVersion is the lowest version at which a read sees exactly these entries.
 	minVersion keyspace.Version
+	// edges has the last sums of a start of the page, and of any other part.
+	edges [2]atomic.Pointer[partUsage]
 }
 
-// SumUsage implements store.UsageReader. It visits the entries only of the two edge pages, and of the pages that
-// were written after version or since their last sum.
+type partUsage struct {
+	object.Usage
+	keyRange keyspace.Range
+}
+
+// SumUsage implements store.UsageReader. It visits the entries only of the pages that were written after version or
+// since their last sum, and of an edge page whose last sum was for other bounds.
 func (s *Store) SumUsage(version keyspace.Version, keyRange keyspace.Range, deadline time.Time) (total object.Usage, nextStart string, err error) {
-	var pages []*page
 	var buffer []byte
 	for keyRange = keyRange.Intersect(keyspace.FullRange); !keyRange.IsEmpty(); {
-		if len(pages) == 0 {
-			pages = s.directory.findPages(keyRange.Start)
-		}
-		var sum *pageUsage
-		part, isCached := keyRange.Intersect(pages[0].keyRange), false
-		if part == pages[0].keyRange {
-			if sum, isCached, err = s.getPageUsage(pages[0], &buffer); err != nil {
+		pages := s.directory.findPages(keyRange.Start)
+		pages = pages[:sort.Search(len(pages), func(index int) bool { return pages[index].keyRange.Start >= keyRange.End })]
+		for index, p := range pages {
+			part := p.keyRange
+			if index == 0 || index == len(pages)-1 {
+				part = part.Intersect(keyRange)
+			}
+			usage, isCached, err := s.sumPart(p, part, version, &buffer)
+			if err != nil {
 				return total, "", err
 			}
-		}
-		if sum == nil || sum.minVersion > version {
-			sum, isCached = &pageUsage{}, false
-			if sum.Usage, _, err = store.ScanUsage(s, version, part, time.Time{}); err != nil {
-				return total, "", err
+			total, keyRange.Start = total.Add(usage), part.End
+			if !isCached && !deadline.IsZero() && time.Now().After(deadline) && !keyRange.IsEmpty() {
+				return total, keyRange.Start, nil
 			}
-		}
-		total, keyRange.Start, pages = total.Add(sum.Usage), part.End, pages[1:]
-		if !isCached && !deadline.IsZero() && !keyRange.IsEmpty() && time.Now().After(deadline) {
-			return total, keyRange.Start, nil
 		}
 	}
 	return total, "", nil
+}
+
+func (s *Store) sumPart(p *page, part keyspace.Range, version keyspace.Version, buffer *[]byte) (usage object.Usage, isCached bool, err error) {
+	sum, isCached, err := s.getPageUsage(p, buffer)
+	if err != nil {
+		return usage, false, err
+	} else if sum == nil || sum.minVersion > version {
+		usage, _, err = store.ScanUsage(s, version, part, time.Time{})
+		return usage, false, err
+	} else if part == p.keyRange {
+		return sum.Usage, isCached, nil
+	}
+	edge := &sum.edges[1]
+	if part.Start == p.keyRange.Start {
+		edge = &sum.edges[0]
+	}
+	if cached := edge.Load(); cached != nil && cached.keyRange == part {
+		return cached.Usage, true, nil
+	}
+	if usage, _, err = store.ScanUsage(s, version, part, time.Time{}); err == nil {
+		edge.Store(&partUsage{usage, keyspace.Range{Start: strings.Clone(part.Start), End: strings.Clone(part.End)}})
+	}
+	return usage, false, err
 }
 
 // getPageUsage returns nil if p is retired or in repair.
@@ -66,6 +94,7 @@ func (s *Store) getPageUsage(p *page, buffer *[]byte) (sum *pageUsage, isCached 
 
 func sumPage(data []byte, revision uint64, headVersion keyspace.Version) *pageUsage {
 	sum := &pageUsage{revision: revision, minVersion: headVersion}
+	prefetchSlice(data)
 	for entries := entry(data); len(entries) > 0; entries = entries[entries.getSize():] {
 		sum.Usage, sum.minVersion = sum.Add(object.GetUsage(entries.getDescriptor())), max(sum.minVersion, entries.getVersion())
 	}

@@ -37,10 +37,14 @@ func checkRandomHistory(parent *testing.T, t *rapid.T, open store.OpenFunc) {
 	defer func() { _, _ = h.subject.Close(), h.source.Close() }()
 	h.writeCheckpoint()
 	actions := []func(){h.applyCommits, h.applyCommits, h.applyCommits, h.raiseFloors, h.reclaim, h.writeCheckpoint, h.crash, h.reimportRange}
+	// Repeated sums of one range use what the store has cached for its bounds.
+	summedRange := h.generator.DrawRange()
 	for _, index := range rapid.SliceOfN(rapid.IntRange(0, len(actions)-1), 8, 20).Draw(t, "actions") {
 		actions[index]()
 		for range 3 {
 			h.checkReads()
+			version := h.generator.DrawVersion(h.subject.GetFloors().GetMax(summedRange), h.applied)
+			h.checkUsage(version, summedRange, h.model.List(version, summedRange))
 		}
 	}
 	h.reclaim()
