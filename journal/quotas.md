@@ -61,3 +61,16 @@ There the commits in flight outweigh the 1%. `TestStaleGatewaysExceedAQuotaByAtM
 With a quota on each of 26 tenants and 3,000 folder transactions a second, the checks and sums took 0.9% of the samples in the three nodes' CPU profiles.
 That omits the read rounds that they cause. Three alternating runs resolved nothing, since the machine's load average rose above 100: a commit took
 1,409, 1,236 and 5,325 us of CPU without quotas, and 1,175, 1,392 and 6,435 us with them. Many nodes have smaller shares, and were not measured.
+
+Limits at twice the usage cost more, since each overwrite of a manifest is charged as a new object and uses up a small share. These are the samples of three
+nodes' profiles at 4,000 commits/s, with 150 tenants and a token among 100,000, in one run each on a busy machine:
+
+| Change, cumulative | Quotas, µs per commit | Share of that run's CPU time |
+|---|---|---|
+| None | 56 | 5.3% |
+| Cached sums of edge pages, no key comparison for inner pages, and a prefetch | 33 | 3.3% |
+| Shares of 1% over the other nodes instead of all, and no lookup of prefixes longer than any quota | 24 | 1.3%, of twice the total |
+| The same with limits far above the usage | 8 | 0.4% |
+
+The larger shares let four stale gateways of five pass a limit by 0.96%. Tokens took 0.5 to 0.6%, after checkpoints stopped walking an unchanged table, which had taken another 0.5%.
+With stored sums, the first `usage` of 2,000,000 history rows after a restart took 73 ms, and the next 52 ms.

@@ -54,12 +54,13 @@ func (s *Store) SumUsage(version keyspace.Version, keyRange keyspace.Range, dead
 
 func (s *Store) sumPart(p *page, part keyspace.Range, version keyspace.Version, buffer *[]byte) (usage object.Usage, isCached bool, err error) {
 	sum, isCached, err := s.getPageUsage(p, buffer)
-	if err != nil {
+	switch {
+	case err != nil:
 		return usage, false, err
-	} else if sum == nil || sum.minVersion > version {
+	case sum == nil || sum.minVersion > version:
 		usage, _, err = store.ScanUsage(s, version, part, time.Time{})
 		return usage, false, err
-	} else if part == p.keyRange {
+	case part == p.keyRange:
 		return sum.Usage, isCached, nil
 	}
 	edge := &sum.edges[1]
