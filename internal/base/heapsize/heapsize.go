@@ -14,16 +14,19 @@ import (
 )
 
 const (
-	// ballastPerProcessor follows the processor count because the allocation rate does.
-	ballastPerProcessor = 32 << 20
-	maxBallastBytes     = 1 << 30
-
 	// The target rises from minPercent so that collections are targetInterval apart,
 	// while the garbage stays within 1/memoryDivisor of the memory limit.
 	minPercent     = 100
 	percentStep    = 50
 	targetInterval = 10 * time.Second
 	memoryDivisor  = 16
+	// A collection starts markingHeadroom before the target is reached, if an interval allocates at least
+	// minEarlyCollectionBytes and a cycle lasts at least minEarlyIntervalCount intervals.
+	markingHeadroom         = 500 * time.Millisecond
+	minEarlyCollectionBytes = 8 << 20
+	minEarlyIntervalCount   = 4
+	// hugePageBytesPerProcessor is what a busy processor allocates in targetInterval.
+	hugePageBytesPerProcessor = 768 << 20
 	// Near heapLimitSixteenths of the memory limit, the runtime collects earlier than the target and returns
 	// free pages. The rest is for the shard store, whose buffers are outside the heap, and for the kernel.
 	heapLimitSixteenths = 9
@@ -38,9 +41,6 @@ const (
 // headroomIntervalCount is the number of those intervals that remain.
 var headroomIntervalCount atomic.Int32
 
-// ballast has no pointers and is never written, so it is neither scanned nor resident.
-var ballast []byte
-
 // StartTuning adjusts the heap of this process until stop is called. It does nothing if GOMEMLIMIT is
 // set, and only sets the runtime's soft limit if GOGC is.
 func StartTuning() (stop func()) { return StartTuningWithLimit(GetMemoryLimit()) }
@@ -52,39 +52,49 @@ func StartTuningWithLimit(memoryLimit int64) (stop func()) {
 	}
 	setsPercent := os.Getenv("GOGC") == ""
 	if setsPercent {
-		ballast = make([]byte, computeBallastBytes(memoryLimit, runtime.GOMAXPROCS(0)))
+		allocateBallast(computeBallastBytes(memoryLimit, runtime.GOMAXPROCS(0)))
+		adviseHugePages(min(int64(runtime.GOMAXPROCS(0))*hugePageBytesPerProcessor, memoryLimit/memoryDivisor*3/2))
 	}
-	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}}
-	metrics.Read(samples)
-	state := tuner{memoryLimit: memoryLimit, allocatedBytes: samples[0].Value.Uint64(), percent: minPercent}
-	softLimit := computeSoftLimit(memoryLimit, 0, int64(len(ballast)))
+	state := tuner{memoryLimit: memoryLimit, allocatedBytes: readHeapSample().allocatedBytes, percent: minPercent}
+	softLimit := computeSoftLimit(memoryLimit, 0, getBallastBytes())
 	debug.SetMemoryLimit(softLimit)
 	// A sample includes what was allocated during its collection, so only a lasting growth raises the limit.
 	var recentLiveBytes [10]int64
 	tasks := lifetime.NewGroup()
-	tasks.StartPeriodic(tuningInterval, func(context.Context) {
-		metrics.Read(samples)
-		if setsPercent && state.updatePercent(samples[0].Value.Uint64(), samples[1].Value.Uint64()) {
-			debug.SetGCPercent(state.percent)
-		}
+	tasks.StartPeriodic(tuningInterval, func(ctx context.Context) {
+		sample := readHeapSample()
 		copy(recentLiveBytes[1:], recentLiveBytes[:])
-		recentLiveBytes[0] = int64(samples[1].Value.Uint64())
+		recentLiveBytes[0] = int64(sample.liveBytes)
 		availableBytes := memoryLimit
 		if headroomIntervalCount.Load() > 0 {
 			headroomIntervalCount.Add(-1)
 			availableBytes -= memoryLimit / headroomDivisor
 		}
-		if next := computeSoftLimit(availableBytes, slices.Min(recentLiveBytes[:]), int64(len(ballast))); next != softLimit {
+		if next := computeSoftLimit(availableBytes, slices.Min(recentLiveBytes[:]), getBallastBytes()); next != softLimit {
 			softLimit = next
 			debug.SetMemoryLimit(softLimit)
+		}
+		delay, isDue := state.planCollection(sample)
+		switch {
+		case !setsPercent:
+		case state.updatePercent(sample.allocatedBytes, sample.liveBytes):
+			debug.SetGCPercent(state.percent)
+		case isDue && lifetime.Sleep(ctx, delay):
+			runtime.GC()
 		}
 	})
 	return tasks.Stop
 }
 
-// computeBallastBytes follows memoryLimit too, because each byte of ballast permits one of garbage.
-func computeBallastBytes(memoryLimit int64, processorCount int) int64 {
-	return min(int64(processorCount)*ballastPerProcessor, maxBallastBytes, memoryLimit/memoryDivisor)
+// heapSample has the runtime's heap metrics. allocatedBytes is cumulative, and liveBytes dates from the last collection.
+type heapSample struct {
+	allocatedBytes, liveBytes, objectBytes, goalBytes uint64
+}
+
+func readHeapSample() heapSample {
+	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/goal:bytes"}}
+	metrics.Read(samples)
+	return heapSample{samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64(), samples[3].Value.Uint64()}
 }
 
 // computeSoftLimit returns the runtime's soft limit. Like liveBytes it includes the ballast, which is
@@ -116,6 +126,19 @@ func (t *tuner) updatePercent(allocatedBytes, liveBytes uint64) (isChanged bool)
 		return percent != t.percent
 	}
 	return false
+}
+
+// planCollection precedes updatePercent. It reports whether a collection should start within this interval, so that it has
+// markingHeadroom. The runtime starts later, and makes requests mark whenever that turns out to be too late.
+func (t *tuner) planCollection(sample heapSample) (delay time.Duration, isDue bool) {
+	intervalBytes := sample.allocatedBytes - t.allocatedBytes
+	if intervalBytes < minEarlyCollectionBytes || sample.goalBytes < sample.liveBytes+minEarlyIntervalCount*intervalBytes {
+		return 0, false
+	}
+	intervalCount := (float64(sample.goalBytes) - float64(sample.objectBytes)) / float64(intervalBytes)
+	delay = time.Duration(min(intervalCount, 2)*float64(tuningInterval)) - markingHeadroom
+	// With less than half of the headroom, the runtime's own collection may be running.
+	return max(delay, 0), delay < tuningInterval && delay > -markingHeadroom/2
 }
 
 // IsLargeAllocation reports whether byteCount exceeds 1/memoryDivisor of the memory limit.

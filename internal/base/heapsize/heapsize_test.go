@@ -2,6 +2,7 @@ package heapsize
 
 import (
 	"testing"
+	"time"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 )
@@ -65,6 +66,28 @@ func TestMemoryLimitIsTheLowestThatIsReported(t *testing.T) {
 	} {
 		if limit := chooseMemoryLimit(providers[0], providers[1]); limit != expectedLimit {
 			t.Errorf("the limit is %d, expected %d", limit, expectedLimit)
+		}
+	}
+}
+
+func TestCollectionStartsBeforeTheTargetOfALongCycle(t *testing.T) {
+	for _, test := range []struct {
+		intervalMiB, objectMiB uint64
+		expectedDelay          time.Duration
+		expectedIsDue          bool
+	}{
+		{1000, 7000, 0, false},
+		{1000, 8000, 500 * time.Millisecond, true},
+		{1000, 8600, 0, true},
+		{1000, 8900, 0, false},
+		{4000, 5000, 0, false},
+		{1, 8999, 0, false},
+		{0, 9000, 0, false},
+	} {
+		var state tuner
+		delay, isDue := state.planCollection(heapSample{allocatedBytes: test.intervalMiB << 20, liveBytes: 1000 << 20, objectBytes: test.objectMiB << 20, goalBytes: 9000 << 20})
+		if isDue != test.expectedIsDue || isDue && delay != test.expectedDelay {
+			t.Errorf("%+v: delay is %v and isDue is %t", test, delay, isDue)
 		}
 	}
 }

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package heapsize
+
+func adviseHugePages(int64) {}
