@@ -32,8 +32,8 @@ func FuzzDecompressStoredBatch(f *testing.F) {
 		text = strconv.AppendUint(text, index*index*0x9e3779b97f4a7c15, 10)
 	}
 	plain := encodeBatch([][]byte{text})
-	stored := compressStoredBatch(plain)
-	if actual, err := decompressBatch(stored); err != nil || stored[1] != compressionS2Huffman || !bytes.Equal(actual, plain) {
+	stored := compressBatch(plain)
+	if actual, err := decompressBatch(stored); err != nil || stored[1] != compressionS2 || !bytes.Equal(actual, plain) {
 		f.Fatalf("a batch with compression %d has %d bytes and error %v, expected %d bytes", stored[1], len(actual), err, len(plain))
 	}
 	f.Add(stored)

@@ -11,7 +11,6 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/codec"
 	"github.com/palisade-docs/quire/internal/base/heapsize"
-	"github.com/palisade-docs/quire/internal/base/huffman"
 	"github.com/palisade-docs/quire/internal/storage/wal"
 )
 
@@ -23,8 +22,6 @@ const (
 
 	compressionNone = 0
 	compressionS2   = 1
-	// compressionS2Huffman is the decompressed length, as an S2 block has it, and the Huffman coding of that block.
-	compressionS2Huffman = 2
 
 	// minCompressedBatchBytes admits a single folder transaction, which shrinks by 30%
 	// (journal/blob-write-path.md).
@@ -73,29 +70,6 @@ func compressBatch(batch []byte) []byte {
 	return append([]byte{batchFormatVersion, compressionS2}, body...)
 }
 
-// storedBatchEncoder has the buffers of compressStoredBatch.
-type storedBatchEncoder struct {
-	block   []byte
-	huffman huffman.Encoder
-}
-
-var storedBatchEncoderPool = sync.Pool{New: func() any { return new(storedBatchEncoder) }}
-
-// compressStoredBatch is compressBatch with more effort for the batches of a high commit rate, at which disks are the limit.
-func compressStoredBatch(batch []byte) []byte {
-	if len(batch) < 2*huffman.MinBytes || len(batch) > huffman.MaxBytes {
-		return compressBatch(batch)
-	}
-	encoder, body := storedBatchEncoderPool.Get().(*storedBatchEncoder), batch[batchHeaderBytes:]
-	defer storedBatchEncoderPool.Put(encoder)
-	encoder.block = s2.EncodeBetter(encoder.block[:cap(encoder.block)], body)
-	header, rest := encoder.huffman.EncodeBlock(binary.AppendUvarint([]byte{batchFormatVersion, compressionS2Huffman}, uint64(len(body))), encoder.block)
-	if rest == nil {
-		return compressBatch(batch)
-	}
-	return append(header, rest...)
-}
-
 // getDecompressedBytes returns what newBatchReader allocates for batch.
 func getDecompressedBytes(batch []byte) uint32 {
 	if len(batch) < batchHeaderBytes || batch[1] == compressionNone {
@@ -140,7 +114,7 @@ func decompressBatch(batch []byte) ([]byte, error) { return decompressBatchInto(
 
 // decompressBatchInto is decompressBatch that uses the capacity of buffer if that suffices.
 func decompressBatchInto(buffer, batch []byte) ([]byte, error) {
-	if len(batch) < batchHeaderBytes || batch[0] != batchFormatVersion || batch[1] > compressionS2Huffman {
+	if len(batch) < batchHeaderBytes || batch[0] != batchFormatVersion || batch[1] > compressionS2 {
 		return nil, fmt.Errorf("batch of %d bytes is not of format version %d: %w", len(batch), batchFormatVersion, codec.ErrMalformed)
 	}
 	if batch[1] == compressionNone {
@@ -150,22 +124,12 @@ func decompressBatchInto(buffer, batch []byte) ([]byte, error) {
 	if err != nil || length > maxBatchBytes {
 		return nil, fmt.Errorf("compressed batch has an invalid length %d: %w", length, codec.ErrMalformed)
 	}
-	block := batch[batchHeaderBytes:]
-	if batch[1] == compressionS2Huffman {
-		scratch := compressionBufferPool.Get().(*[compressionBufferBytes]byte)
-		defer compressionBufferPool.Put(scratch)
-		_, lengthBytes := binary.Uvarint(block)
-		block, err = huffman.AppendDecodedBlock(scratch[:0], block[lengthBytes:])
-		if blockLength, _ := s2.DecodedLen(block); err != nil || blockLength != length {
-			return nil, fmt.Errorf("batch of %d decompressed bytes has an invalid Huffman coding: %w", length, codec.ErrMalformed)
-		}
-	}
 	if cap(buffer) < batchHeaderBytes+length {
 		heapsize.PrepareAllocation(length)
 		buffer = newBatchBuffer(length)
 	}
 	plain := append(buffer[:0], batchFormatVersion, compressionNone)[:batchHeaderBytes+length]
-	if _, err := s2.Decode(plain[batchHeaderBytes:], block); err != nil {
+	if _, err := s2.Decode(plain[batchHeaderBytes:], batch[batchHeaderBytes:]); err != nil {
 		return nil, fmt.Errorf("decompress batch: %w", err)
 	}
 	return plain, nil

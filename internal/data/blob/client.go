@@ -150,7 +150,7 @@ func (c *Client) PutBatch(ctx context.Context, batch Batch) (object.BatchRef, er
 	if c.local != nil {
 		c.local.cacheWholeBatch(batchID, encoded)
 	}
-	items := []*blobpb.Item{newItem(itemID{batch.NewestSnapshot, batchID}, compressStoredBatch(encoded))}
+	items := []*blobpb.Item{newItem(itemID{batch.NewestSnapshot, batchID}, compressBatch(encoded))}
 	lane := &c.bundleLane
 	if len(items[0].Data) > maxBundleLaneBytes {
 		lane = &c.bulkLane

@@ -7,7 +7,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/palisade-docs/quire/internal/base/huffman"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/base/object"
 )
@@ -15,7 +14,7 @@ import (
 const (
 	// Batches of minOpenedBatchBytes, about 11 folder transactions, repay a goroutine.
 	minOpenedBatchBytes = 16 << 10
-	maxOpenedBatchBytes = huffman.MaxBytes
+	maxOpenedBatchBytes = compressionBufferBytes - batchHeaderBytes
 	maxOpenedBatchCount = 32
 )
 

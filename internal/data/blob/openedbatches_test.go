@@ -48,7 +48,7 @@ func TestOpenedBatchesReturnOnlyVerifiedBundles(t *testing.T) {
 		case 3:
 			bundles = bundles[:30]
 		}
-		opened.startOpening(tasks, batchID, compressStoredBatch(encodeBatch(bundles)))
+		opened.startOpening(tasks, batchID, compressBatch(encodeBatch(bundles)))
 		if isComplete := opened.fillRun(run); isComplete != (batchID%4 == 0) || isComplete != (run.bundles[0] != nil) {
 			t.Fatalf("fillRun returned %v for batch %d, with a first bundle of %d bytes", isComplete, batchID, len(run.bundles[0]))
 		} else if !isComplete {

@@ -72,7 +72,7 @@ func NewClient(env environment.Environment) *Client {
 	tasks.StartPeriodic(time.Second, func(context.Context) { leader.getStallDuration() })
 	return &Client{
 		nodeID: env.NodeID, clock: env.Clock, leader: leader, tasks: tasks,
-		rounds: pacing.Queue[struct{}, keyspace.Version]{Slots: make(chan struct{}, maxRunningRounds), EarlyInterval: roundInterval / 2}, proposedBytes: semaphore.NewWeighted(maxProposedBytes),
+		rounds: pacing.Queue[struct{}, keyspace.Version]{Slots: make(chan struct{}, maxRunningRounds), EarlyInterval: roundInterval / 4}, proposedBytes: semaphore.NewWeighted(maxProposedBytes),
 	}
 }
 

@@ -9,7 +9,7 @@ import (
 )
 
 // minEarlySize is the number of items from which a round is worth more than the wait for its interval.
-const minEarlySize = 12
+const minEarlySize = 6
 
 // Queue collects the items of concurrent callers into paced rounds. A round starts after all of its items were
 // added. The zero value has no bound on the weight of a round or on the rounds that run at once.

@@ -16,7 +16,7 @@ import (
 
 // maxCopiedBytes bounds the records in a marker. Larger batches come from a rate at which disk bandwidth is scarcer than
 // the time of a second sync. See journal/disk-bytes.md.
-const maxCopiedBytes = 16 << 10
+const maxCopiedBytes = 64 << 10
 
 // buildTailMarker returns the marker after the appended writes, or nil if they change only the hard state. It copies
 // their entries if those are small, and only extend a log that ended at previous, which may be nil.
