@@ -39,3 +39,27 @@ if its first page was used before. Without the change, none of 360 starts exceed
 **Profile-guided optimization.** A server built with `-pgo` and the merged profiles of three nodes took 509, 478 and 513 µs
 per commit at 10,000/s, against 496, 454 and 492 without. The profile is flat and its cost is in cache misses and the kernel, which
 inlining does not reach. The build also took 5 minutes of CPU. No profile is committed.
+
+## Requests marked the heap
+
+**Problem.** At 28,000/s with 2 million objects, most seconds had a p99 of 16 to 20 ms, and whole runs 59 to 104. The p99 of each second, beside each node's count of
+collections, showed two causes. All runs used an otherwise idle 32-core virtual machine, whose host sometimes withheld CPU.
+
+| Change, in order | p99 ms of the seconds in which the leader collected | Of the run |
+|---|---|---|
+| None | 84, 136; every second one without a collection had 50 to 75 | 59, 104 |
+| The generator's workers drop their listings. It had marked 350 to 850 MB every 2 s | 56 to 86; 30 to 77 once the heap had stopped growing | 48, 54 |
+| A ballast that counts as marking work, as stacks | 22 to 45; 82 to 97 while the heap grew | |
+| Also, a cycle starts 0.6 s before the target | 16 to 40; 127 while it grew | 54, 30, with both kinds of cycle |
+
+**Wrong guess:** that marking merely took a quarter of the processors. `gctrace` showed over half of it in assists. A goroutine's first allocation in a cycle costs
+64 KiB of scanning, unless background workers have left credit. That is 1 ms in this heap, and 400 requests in flight owe all of its 25 MB. So every request stopped, however early
+the cycle began. The runtime credits scanned bytes and not time, so a ballast with one pointer at the end of each 128 KiB pays those debts for nothing. On six cores, the assists of a cycle fell from 146 to 339 ms of CPU to 12 to 49.
+
+**Not kept: the ballast as stacks.** Roots are scanned first, so their credit comes sooner: assists took 35 to 65 ms, against 75 to 95 for the heap ballast in a later run. But the runtime
+sizes new stacks by the mean of the scanned ones, and every goroutine then started with 4 MiB. Only a test showed that. A global array would also have applied to the CLI.
+
+**Huge pages, again.** The worst seconds were those in which the heap first grew. Goroutine stacks are never zeroed, so the region of the failed attempt above is now borrowed as stacks.
+Its gain was not timed alone. The limit of 400% is gone, and a large live heap may have three times as much garbage: on three machines with 32 GiB, a cycle of 390 ms had run every 5.5 s.
+
+**Not built:** pools for a commit's buffers. The leader allocates 43 KB per commit at 500 sites, and the safe ones total 6 KB.

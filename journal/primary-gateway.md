@@ -72,3 +72,19 @@ With 768 clients, a leader that stayed the primary committed 31,189, 34,225 and 
 
 **What sets the p99 now.** Halving the disk's bytes left the syncs at about 2 ms. In a quiet run at 28,000/s, over half of the episodes of slow batches coincided with the leader's garbage collection: 30 to 45 ms
 every 5 s, in which it allocated at a third of its usual rate. It allocates about 39 KB per commit, and no call site has over a tenth of that.
+
+## Shorter waits, again
+
+At 28,000/s, a scratch build changed its variant every second. These are medians of about seven seconds without a [collection](heap.md) at the leader, in two runs. The host withheld more CPU from the first.
+
+| Variant | p50 ms | p99 ms | Server CPU µs |
+|---|---|---|---|
+| None | 11.8, 10.3 | 24.3, 20.0 | 530, 534 |
+| The tail marker copies up to 64 KiB instead of 16, so the log's two syncs overlap | 11.2, 9.0 | 21.9, 18.2 | 541, 529 |
+| Bundles use plain S2, without its better search and Huffman coding | 9.9, 9.4 | 20.1, 19.2 | 518, 534 |
+| A read round starts with 6 callers instead of 12 | 12.0, 9.9 | 23.3, 18.6 | 528, 521 |
+| **All three, kept** | 9.2, 8.9 | 18.3, 18.7 | 510, 513 |
+| Batches 1.2 ms apart | 13.4, 9.8 | 26.2, 19.6 | 519, 549 |
+| All four | 9.7, 8.6 | 19.8, 18.0 | 535, 545 |
+
+The first two give back some of the [saved disk bytes](disk-bytes.md). The disk's bandwidth had stopped being the limit.

@@ -20,6 +20,9 @@ const (
 	percentStep    = 50
 	targetInterval = 10 * time.Second
 	memoryDivisor  = 16
+	// A large live heap takes long to mark. It may have largeHeapFactor times as much garbage, within 1/largeHeapDivisor of the limit.
+	largeHeapFactor  = 3
+	largeHeapDivisor = 6
 	// A collection starts markingHeadroom before the target is reached, if an interval allocates at least
 	// minEarlyCollectionBytes and a cycle lasts at least minEarlyIntervalCount intervals.
 	markingHeadroom         = 500 * time.Millisecond
@@ -74,13 +77,17 @@ func StartTuningWithLimit(memoryLimit int64) (stop func()) {
 			softLimit = next
 			debug.SetMemoryLimit(softLimit)
 		}
-		delay, isDue := state.planCollection(sample)
+		intervalBytes := sample.allocatedBytes - state.allocatedBytes
+		delay, isDue := planCollection(sample, intervalBytes)
 		switch {
 		case !setsPercent:
 		case state.updatePercent(sample.allocatedBytes, sample.liveBytes):
 			debug.SetGCPercent(state.percent)
 		case isDue && lifetime.Sleep(ctx, delay):
-			runtime.GC()
+			// Nearer to the target, the runtime's own collection may have begun.
+			if latest := readHeapSample(); latest.liveBytes == sample.liveBytes && latest.objectBytes+intervalBytes/4 < latest.goalBytes {
+				runtime.GC()
+			}
 		}
 	})
 	return tasks.Stop
@@ -118,7 +125,7 @@ type tuner struct {
 func (t *tuner) updatePercent(allocatedBytes, liveBytes uint64) (isChanged bool) {
 	t.neededBytes += (float64(allocatedBytes-t.allocatedBytes)*float64(targetInterval/tuningInterval) - t.neededBytes) / 4
 	t.allocatedBytes = allocatedBytes
-	garbageBytes := min(t.neededBytes, float64(t.memoryLimit/memoryDivisor))
+	garbageBytes := min(t.neededBytes, float64(max(t.memoryLimit/memoryDivisor, min(largeHeapFactor*int64(liveBytes), t.memoryLimit/largeHeapDivisor))))
 	percent := int(max(minPercent, 100*garbageBytes/float64(max(liveBytes, ballastPerProcessor))))
 	// The step exceeds the rounding, so that a steady load causes no changes.
 	if percent < t.percent || percent >= t.percent+percentStep*3/2 {
@@ -128,17 +135,15 @@ func (t *tuner) updatePercent(allocatedBytes, liveBytes uint64) (isChanged bool)
 	return false
 }
 
-// planCollection precedes updatePercent. It reports whether a collection should start within this interval, so that it has
+// planCollection reports whether a collection should start within this interval, so that it has
 // markingHeadroom. The runtime starts later, and makes requests mark whenever that turns out to be too late.
-func (t *tuner) planCollection(sample heapSample) (delay time.Duration, isDue bool) {
-	intervalBytes := sample.allocatedBytes - t.allocatedBytes
+func planCollection(sample heapSample, intervalBytes uint64) (delay time.Duration, isDue bool) {
 	if intervalBytes < minEarlyCollectionBytes || sample.goalBytes < sample.liveBytes+minEarlyIntervalCount*intervalBytes {
 		return 0, false
 	}
 	intervalCount := (float64(sample.goalBytes) - float64(sample.objectBytes)) / float64(intervalBytes)
 	delay = time.Duration(min(intervalCount, 2)*float64(tuningInterval)) - markingHeadroom
-	// With less than half of the headroom, the runtime's own collection may be running.
-	return max(delay, 0), delay < tuningInterval && delay > -markingHeadroom/2
+	return max(delay, 0), delay < tuningInterval
 }
 
 // IsLargeAllocation reports whether byteCount exceeds 1/memoryDivisor of the memory limit.

@@ -17,7 +17,7 @@ func TestPercentFollowsTheAllocationRateWithinItsLimits(t *testing.T) {
 		{128 << 30, 10 << 20, minPercent},
 		{128 << 30, 260 << 20, 250},
 		{128 << 30, 4 << 30, 800},
-		{32 << 30, 4 << 30, 200},
+		{32 << 30, 4 << 30, 300},
 		{8 << 30, 4 << 30, minPercent},
 	} {
 		state := tuner{memoryLimit: test.memoryLimit, percent: minPercent}
@@ -79,13 +79,11 @@ func TestCollectionStartsBeforeTheTargetOfALongCycle(t *testing.T) {
 		{1000, 7000, 0, false},
 		{1000, 8000, 500 * time.Millisecond, true},
 		{1000, 8600, 0, true},
-		{1000, 8900, 0, false},
 		{4000, 5000, 0, false},
 		{1, 8999, 0, false},
 		{0, 9000, 0, false},
 	} {
-		var state tuner
-		delay, isDue := state.planCollection(heapSample{allocatedBytes: test.intervalMiB << 20, liveBytes: 1000 << 20, objectBytes: test.objectMiB << 20, goalBytes: 9000 << 20})
+		delay, isDue := planCollection(heapSample{liveBytes: 1000 << 20, objectBytes: test.objectMiB << 20, goalBytes: 9000 << 20}, test.intervalMiB<<20)
 		if isDue != test.expectedIsDue || isDue && delay != test.expectedDelay {
 			t.Errorf("%+v: delay is %v and isDue is %t", test, delay, isDue)
 		}

@@ -29,7 +29,7 @@ func TestCachedBatchIsDecompressedOnceAndCountedInFull(t *testing.T) {
 func FuzzDecompressStoredBatch(f *testing.F) {
 	var text []byte
 	for index := range uint64(3000) {
-		text = strconv.AppendUint(text, index*index*0x9e3779b97f4a7c15, 10)
+		text = strconv.AppendUint(text, index*index%100*0x9e3779b97f4a7c15, 10)
 	}
 	plain := encodeBatch([][]byte{text})
 	stored := compressBatch(plain)

@@ -58,7 +58,7 @@ func TestFilledRoundStartsEarly(t *testing.T) {
 	for itemCount, expected := range map[int]time.Duration{minEarlySize - 1: interval, minEarlySize: earlyInterval} {
 		synctest.Test(t, func(t *testing.T) {
 			queue := Queue[int, time.Time]{EarlyInterval: earlyInterval}
-			runRound := func() time.Time {
+			runRound := func(itemCount int) time.Time {
 				var round *Round[int, time.Time]
 				for item := range itemCount {
 					round, _ = queue.AddItem(item, 0)
@@ -66,9 +66,9 @@ func TestFilledRoundStartsEarly(t *testing.T) {
 				queue.RunRound(t.Context(), round, Spacing{Interval: interval}, func(context.Context, []int) (time.Time, error) { return time.Now(), nil })
 				return round.result
 			}
-			firstTime := runRound()
+			firstTime := runRound(minBusySize)
 			time.Sleep(earlyInterval)
-			if spacing := runRound().Sub(firstTime); spacing != expected {
+			if spacing := runRound(itemCount).Sub(firstTime); spacing != expected {
 				t.Errorf("rounds of %d items are %v apart, expected %v", itemCount, spacing, expected)
 			}
 		})
