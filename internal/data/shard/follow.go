@@ -264,8 +264,8 @@ func (r *Replica) applyBlock(ctx context.Context, block changejournal.Block) err
 	if err != nil {
 		return err
 	}
+	r.appendSignal.Send()
 	if len(block.Commits) == 0 {
-		r.progressSignal.Send()
 		return nil
 	}
 	r.observeCommits(block.Commits)
@@ -280,7 +280,6 @@ func (r *Replica) applyBlock(ctx context.Context, block changejournal.Block) err
 	if total := r.appendedBytes.Add(int64(byteCount)); total%journalFlushBytes < int64(byteCount) {
 		r.flushSignal.Send()
 	}
-	r.commitSignal.Send()
 	r.metrics.appliedCommits.Add(float64(len(block.Commits)))
 	r.metrics.applySeconds.Observe(time.Since(startTime).Seconds())
 	return nil

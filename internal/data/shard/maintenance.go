@@ -13,10 +13,10 @@ import (
 )
 
 const (
-	// commitSyncDelay and progressSyncDelay are the times from an applied commit, and from progress
-	// without a commit, to the journal sync that makes it durable.
-	commitSyncDelay   = 150 * time.Millisecond
-	progressSyncDelay = time.Second
+	// The journal is synced maxSyncDelay after an append, or flushSyncDelay after a flush if that is earlier.
+	// No commit waits for it: the log and the bundles are kept until then. See journal/fixed-node-costs.md.
+	maxSyncDelay   = time.Second
+	flushSyncDelay = 150 * time.Millisecond
 	// journalFlushBytes, by changejournal.GetCommitBytes, are about 170 KB of folder transactions on disk.
 	journalFlushBytes = 512 << 10
 
@@ -26,17 +26,11 @@ const (
 // runJournalSyncs makes the journal durable shortly after each append.
 func (r *Replica) runJournalSyncs(ctx context.Context) error {
 	for {
-		select {
-		case <-r.commitSignal:
-		case <-r.progressSignal:
-			r.commitSignal.WaitWithTimeout(ctx, progressSyncDelay-commitSyncDelay)
-		case <-ctx.Done():
-		}
-		if err := r.flushJournalUntil(ctx, time.Now().Add(commitSyncDelay)); err != nil {
+		r.appendSignal.Wait(ctx)
+		if err := r.flushUntilSyncIsDue(ctx); err != nil {
 			return err
 		}
-		r.commitSignal.Clear()
-		r.progressSignal.Clear()
+		r.appendSignal.Clear()
 		startTime := time.Now()
 		if err := r.syncJournal(ctx); err != nil {
 			return err
@@ -45,10 +39,12 @@ func (r *Replica) runJournalSyncs(ctx context.Context) error {
 	}
 }
 
-// flushJournalUntil writes each journalFlushBytes of commits as they arrive. Written all at once
+// flushUntilSyncIsDue writes each journalFlushBytes of commits as they arrive. Written all at once
 // before the sync, they would occupy the disk for milliseconds, and delay the syncs of commits.
-func (r *Replica) flushJournalUntil(ctx context.Context, deadline time.Time) error {
+func (r *Replica) flushUntilSyncIsDue(ctx context.Context) error {
+	deadline := time.Now().Add(maxSyncDelay)
 	for time.Now().Before(deadline) && r.flushSignal.WaitWithTimeout(ctx, time.Until(deadline)) {
+		deadline = time.Now().Add(min(time.Until(deadline), flushSyncDelay))
 		err := r.journalLock.run(ctx, func() error {
 			// The next sync repeats a write that failed for lack of space.
 			_ = r.journal.Flush()
@@ -67,7 +63,7 @@ func (r *Replica) syncJournal(ctx context.Context) error {
 	return r.journalLock.run(ctx, func() error {
 		through, err := r.journal.Sync()
 		if err != nil {
-			r.progressSignal.Send()
+			r.appendSignal.Send()
 			return r.journal.Err()
 		}
 		// Until the first checkpoint, the journal may end above the recovered version.

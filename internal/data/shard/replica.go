@@ -153,7 +153,7 @@ type Replica struct {
 	surplusRangeCount atomic.Uint64
 	shardReports      atomic.Pointer[topologypb.ShardReports]
 
-	commitSignal, progressSignal, flushSignal, reconcileSignal, backfillSignal, damageScanSignal lifetime.Signal
+	appendSignal, flushSignal, reconcileSignal, backfillSignal, damageScanSignal lifetime.Signal
 }
 
 // RecoverReplica restores the replica in directory to its last durable version. The caller then calls Start or Close.
@@ -181,7 +181,7 @@ func openReplica(env environment.Environment, directory string, options Options)
 		openTime: time.Now(),
 		env:      env, options: options, directory: directory, tasks: lifetime.NewGroup(),
 		checkpointLock: newLock(), journalLock: newLock(), trimLock: newLock(), writeLock: newLock(),
-		commitSignal: lifetime.NewSignal(), progressSignal: lifetime.NewSignal(), reconcileSignal: lifetime.NewSignal(), backfillSignal: lifetime.NewSignal(),
+		appendSignal: lifetime.NewSignal(), reconcileSignal: lifetime.NewSignal(), backfillSignal: lifetime.NewSignal(),
 		flushSignal: lifetime.NewSignal(), damageScanSignal: lifetime.NewSignal(), leases: map[topology.NodeID]lease{}, olderChangesRecovered: make(chan struct{}),
 	}
 	r.backfills.Store(&backfillState{})
