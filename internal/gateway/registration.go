@@ -212,6 +212,10 @@ func (g *Gateway) beginWrite(ctx context.Context, request *gatewaypb.BeginWriteR
 			break
 		}
 	}
+	// The absence check may have applied the predecessor's commit. A record behind a turn needs a proposal of its own.
+	if result.Predecessor != 0 && !g.config.Turns.HasTurn(result.Predecessor) {
+		response.Predecessor, response.PredecessorTimeoutUs = 0, 0
+	}
 	return response, nil
 }
 

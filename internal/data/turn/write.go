@@ -81,6 +81,13 @@ func (t *Table) BeginWrite(w Write) (result Registration) {
 	return result
 }
 
+// HasTurn reports whether the turn of ticket is granted or waiting.
+func (t *Table) HasTurn(ticket Ticket) bool {
+	p := t.lockPartition(uint64(ticket))
+	defer p.mutex.Unlock()
+	return p.turns[ticket] != nil
+}
+
 // EndWrite ends the registration with Write.Key key. version is 0 or includes its commit.
 func (t *Table) EndWrite(key string, version keyspace.Version) {
 	name := keyspace.GetFolder(key)
