@@ -15,6 +15,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/cluster/environment"
 	"github.com/palisade-docs/quire/internal/cluster/statistics/statisticspb"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/rpc/auth"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
@@ -63,8 +64,19 @@ func Start(env environment.Environment, recorder *Recorder) *Aggregator {
 // Close stops reporting.
 func (a *Aggregator) Close() { a.tasks.Stop() }
 
+// chooseRecipients returns all voters for a report that adds to the history of rates. Loads alone are kept for
+// seconds and come from every storage node, so a node that is no voter sends them only to the leader.
+func (a *Aggregator) chooseRecipients(report *statisticspb.Report) []topology.NodeID {
+	state := a.env.View.GetState()
+	voters := state.Map.GetVoterIDs()
+	if hasOutcomes(report) || slices.Contains(voters, a.env.NodeID) || !slices.Contains(voters, state.LeaderID) {
+		return voters
+	}
+	return []topology.NodeID{state.LeaderID}
+}
+
 func (a *Aggregator) sendReport(report *statisticspb.Report) {
-	for _, voter := range a.env.View.GetState().Map.GetVoterIDs() {
+	for _, voter := range a.chooseRecipients(report) {
 		a.tasks.Start(func(ctx context.Context) {
 			ctx, cancel := context.WithTimeout(ctx, callTimeout)
 			defer cancel()
@@ -91,8 +103,8 @@ func (a *Aggregator) buildResponse() *quirev1.GetStatisticsResponse {
 	return a.history.buildResponse(a.startTime, time.Since(a.startTime))
 }
 
-// GetStatistics returns the history of the reachable voter that has counted the most requests,
-// without the names that the caller may not read.
+// GetStatistics returns the history of the reachable voter that has counted the most requests, and the
+// leader's loads, without the names that the caller may not read.
 func (a *Aggregator) GetStatistics(ctx context.Context, request *quirev1.GetStatisticsRequest) (*quirev1.GetStatisticsResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
@@ -118,6 +130,10 @@ func (a *Aggregator) GetStatistics(ctx context.Context, request *quirev1.GetStat
 	}
 	if best == nil {
 		return nil, errcode.New(errcode.Unavailable, "none of the voters %v answered within %v", voters, callTimeout)
+	}
+	if index := slices.Index(voters, state.LeaderID); index >= 0 && responses[index] != nil {
+		leader := responses[index]
+		best.LoadWindowMs, best.Tenants, best.Folders, best.Nodes = leader.LoadWindowMs, leader.Tenants, leader.Folders, leader.Nodes
 	}
 	hideNames(ctx, best)
 	return best, nil

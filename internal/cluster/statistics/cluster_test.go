@@ -90,6 +90,25 @@ func TestHistorySumsGatewaysAndOutlivesTheLeader(t *testing.T) {
 	})
 }
 
+func TestLoadIncludesNodesThatOnlyServeReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const nodeCount = 5
+		cluster := testcluster.Start(t, testcluster.Options{NodeCount: nodeCount, Seed: 1, Init: quire.InitOptions{FaultTolerance: new(1)}})
+		time.Sleep(2 * time.Second)
+		for nodeIndex := range nodeCount {
+			if _, err := cluster.Connect(nodeIndex).Stat(t.Context(), "acme/absent"); !errors.Is(err, quire.ErrNotFound) {
+				t.Fatalf("Stat returned %v, expected not_found", err)
+			}
+		}
+		time.Sleep(4 * time.Second)
+		for nodeIndex := range nodeCount {
+			if nodes := getStatistics(t, cluster, nodeIndex, "").Nodes; len(nodes) != nodeCount {
+				t.Errorf("node index %d returned the loads %v, expected %d nodes", nodeIndex, nodes, nodeCount)
+			}
+		}
+	})
+}
+
 func scrapeLeader(t *testing.T, cluster *testcluster.Cluster, options quire.TokenOptions) string {
 	t.Helper()
 	token, err := cluster.Connect().CreateToken(t.Context(), options)

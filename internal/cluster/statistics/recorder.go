@@ -65,8 +65,13 @@ func (r *Recorder) takeReport(duration time.Duration) *statisticspb.Report {
 	for _, name := range conflicts.listTopNames(maxReportedNameCount) {
 		report.ConflictCounts[name] = *conflicts.counts[name]
 	}
-	if report.ErrorCount+report.FailedReadCount == 0 && report.TotalLoad == nil && len(report.LatencyCounts) == 0 && len(report.ConflictCounts) == 0 {
+	if report.TotalLoad == nil && !hasOutcomes(report) {
 		return nil
 	}
 	return report
+}
+
+// hasOutcomes reports whether report counts a commit, an abort or a failure.
+func hasOutcomes(report *statisticspb.Report) bool {
+	return report.ErrorCount+report.FailedReadCount > 0 || len(report.LatencyCounts)+len(report.ConflictCounts) > 0
 }
