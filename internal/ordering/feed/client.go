@@ -164,7 +164,7 @@ func (c *Client) finishPage(page Page, request Request) Page {
 // readStream returns the buffered frames above request.After, or else waits for one frame.
 func (c *Client) readStream(ctx context.Context, own *reader, request Request, maxBytes int) (Page, streamResult) {
 	state := c.env.View.GetState()
-	source := streamSource{relayID: c.fetcher.orderVoters(state)[0], historyID: state.Map.GetIndexDropID()}
+	source := streamSource{relayID: c.fetcher.chooseRelay(state), historyID: state.Map.GetIndexDropID()}
 	c.mutex.Lock()
 	c.updateSubscription(own, request, source)
 	stream := &c.subscription

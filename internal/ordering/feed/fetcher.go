@@ -102,18 +102,35 @@ func (f *fetcher) fetchPage(ctx context.Context, read Request, hedgeDelay time.D
 	return Page{Commits: commits, Through: result.Through}, err
 }
 
+// getAssignedRelay returns the node's own relay or its substitute.
+func (f *fetcher) getAssignedRelay(relays Relays) topology.NodeID {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if slices.Contains(relays.voters, f.substitute) && time.Now().Before(f.substituteUntil) {
+		return f.substitute
+	}
+	return relays.FindRelay(f.env.NodeID)
+}
+
+func (f *fetcher) isPreferred(id topology.NodeID) bool {
+	return id == f.env.NodeID || f.env.Peers.IsPreferred(id)
+}
+
+// chooseRelay returns the first element of orderVoters. It runs for each frame, so it sorts only after a failure.
+func (f *fetcher) chooseRelay(state *topology.State) topology.NodeID {
+	if id := f.getAssignedRelay(f.relays.getRelays(state)); f.isPreferred(id) {
+		return id
+	}
+	return f.orderVoters(state)[0]
+}
+
 // orderVoters returns the voters in the order in which to ask them.
 func (f *fetcher) orderVoters(state *topology.State) []topology.NodeID {
 	relays := f.relays.getRelays(state)
-	f.mutex.Lock()
-	chosen := relays.FindRelay(f.env.NodeID)
-	if time.Now().Before(f.substituteUntil) && slices.Contains(relays.voters, f.substitute) {
-		chosen = f.substitute
-	}
-	f.mutex.Unlock()
+	chosen := f.getAssignedRelay(relays)
 	getRank := func(id topology.NodeID) int {
 		switch {
-		case id != f.env.NodeID && !f.env.Peers.IsPreferred(id):
+		case !f.isPreferred(id):
 			return 2
 		case id != chosen && !slices.Contains(relays.followers, id):
 			// Gateways push no bundles to it.

@@ -15,8 +15,8 @@ import (
 
 var (
 	fetchMethod     = transport.NewMethod[feedpb.FetchRequest, feedpb.FetchResponse]("feed.Fetch", transport.LaneBundle).WithOptionalPayload()
-	subscribeMethod = transport.NewMethod[feedpb.SubscribeRequest, feedpb.Empty]("feed.Subscribe", transport.LaneBundle)
-	frameMethod     = transport.NewMethod[feedpb.Frame, feedpb.Empty]("feed.Frame", transport.LaneBundle)
+	subscribeMethod = transport.NewMethod[feedpb.SubscribeRequest, feedpb.Empty]("feed.Subscribe", transport.LaneBundle).WithReceiverTimeout()
+	frameMethod     = transport.NewMethod[feedpb.Frame, feedpb.Empty]("feed.Frame", transport.LaneBundle).WithReceiverTimeout()
 )
 
 // minCommitBytes is the size of an encoded commit whose varints have one byte each.

@@ -18,7 +18,7 @@ const (
 	progressInterval  = 50 * time.Millisecond
 	keepaliveInterval = time.Second
 	// commitInterval grows to subscriberInterval for each subscriber, up to progressInterval, which bounds a voter's packets.
-	subscriberInterval = time.Millisecond
+	subscriberInterval = 2 * time.Millisecond
 	// A frame leaves up to timerSlack early, so that frames share wakeups.
 	timerSlack = 2 * time.Millisecond
 	// A frame is due at once with fullFrameCommitCount commits that are not deferred, or with fullFrameBytes.

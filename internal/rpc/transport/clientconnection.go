@@ -266,10 +266,8 @@ func (o *outgoingCall) waitForReply(ctx context.Context) (frame, error) {
 }
 
 // sendOneWay queues a one-way request, also while the connection is dialing.
-func (c *clientConnection) sendOneWay(methodID uint32, request encoder, requestBytes int) error {
-	c.mutex.Lock()
-	c.expectBytesLocked()
-	c.mutex.Unlock()
+func (c *clientConnection) sendOneWay(method methodInfo, request encoder, requestBytes int) error {
+	c.expectBytesForSend(method)
 	if err := c.queue.checkOneWayLimit(); err != nil {
 		return err
 	}
@@ -277,7 +275,7 @@ func (c *clientConnection) sendOneWay(methodID uint32, request encoder, requestB
 	if time.Since(c.creationTime)-time.Duration(c.lastSendTime.Load()) < sendBurstInterval {
 		mode = flushAsync
 	}
-	err := c.queue.enqueue(frameHeader{kind: kindOneWay, methodID: methodID}, request, requestBytes, overflowFail, mode)
+	err := c.queue.enqueue(frameHeader{kind: kindOneWay, methodID: method.id}, request, requestBytes, overflowFail, mode)
 	c.lastSendTime.Store(int64(time.Since(c.creationTime)))
 	return err
 }

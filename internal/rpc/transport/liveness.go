@@ -24,6 +24,8 @@ const (
 	// any connection that sends nothing for serverReadTimeout.
 	keepaliveTickCount = 240
 	serverReadTimeout  = 5 * time.Minute
+	// uncheckedSendDuration after a receive, a method WithReceiverTimeout expects bytes like any other.
+	uncheckedSendDuration = 2 * time.Second
 )
 
 var (
@@ -53,6 +55,23 @@ func (c *clientConnection) addWaitingCalls(difference int) {
 	if c.liveness.waitingCallCount += difference; difference > 0 {
 		c.expectBytesLocked()
 	}
+}
+
+// WithReceiverTimeout marks a one-way method whose protocol detects a loss by a timeout of its own. Its connection then
+// needs one ping in uncheckedSendDuration instead of a pong in each tick, and finds a silent peer that much later.
+func (m Method[Request, Response, RequestPointer, ResponsePointer]) WithReceiverTimeout() Method[Request, Response, RequestPointer, ResponsePointer] {
+	m.info.hasReceiverTimeout = true
+	return m
+}
+
+func (c *clientConnection) expectBytesForSend(method methodInfo) {
+	receiveTime := time.Duration(c.lastReceiveTime.Load())
+	if method.hasReceiverTimeout && receiveTime != 0 && time.Since(c.creationTime)-receiveTime < uncheckedSendDuration {
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.expectBytesLocked()
 }
 
 // expectBytesLocked records that the peer must show a sign of life.

@@ -73,6 +73,37 @@ func TestSendDetectsASilentPeerAndProbingEnds(t *testing.T) {
 	})
 }
 
+func TestSendWithReceiverTimeoutNeedsFewPongsAndDetectsASilentPeer(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const sendInterval, duration = 50 * time.Millisecond, 20 * time.Second
+		method := echoMethod.WithReceiverTimeout()
+		method.HandleInOrder(f.server, func(*testMessage) {})
+		sendFor := func(duration time.Duration) {
+			for range duration / sendInterval {
+				requireNoError(t, method.Send(f.peer, nil))
+				time.Sleep(sendInterval)
+			}
+		}
+		countPongs := func() (count uint64) {
+			for _, traffic := range GetTraffic().Messages {
+				if traffic.Method == "transport.Ping" && traffic.Kind == "reply" {
+					count += traffic.MessageCount
+				}
+			}
+			return count
+		}
+		initialCount := countPongs()
+		sendFor(duration)
+		if count, maxCount := countPongs()-initialCount, uint64(1+duration/uncheckedSendDuration); count == 0 || count > maxCount || !f.peer.IsHealthy() {
+			t.Fatalf("got %d pongs and IsHealthy = %t, expected 1 to %d and true", count, f.peer.IsHealthy(), maxCount)
+		}
+		f.setPartitioned(true)
+		if sendFor(uncheckedSendDuration + (unhealthyTickCount+1)*tickInterval); f.peer.IsHealthy() {
+			t.Fatal("the partitioned peer is still healthy")
+		}
+	})
+}
+
 func TestCanceledCallStillDetectsASilentPeer(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		requireNoError(t, callEcho(t.Context(), f.peer, nil))

@@ -47,6 +47,7 @@ type methodInfo struct {
 
 	isRepeatable         bool
 	hasResponseAdmission bool
+	hasReceiverTimeout   bool
 	hasOptionalPayload   bool
 	hasPooledRequest     bool
 }

@@ -135,7 +135,7 @@ func (p *Peer) send(method methodInfo, request encoder) error {
 		return newTooLargeError(method.name+" request", requestBytes)
 	}
 	err := p.useConnection(method.lane, func(connection *clientConnection) error {
-		return connection.sendOneWay(method.id, request, requestBytes)
+		return connection.sendOneWay(method, request, requestBytes)
 	})
 	if err != nil {
 		return newNotSentError(method.name, p.target, err)

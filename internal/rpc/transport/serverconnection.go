@@ -165,6 +165,9 @@ func (c *serverConnection) extendReadDeadline(now time.Time) {
 
 // dispatchOneWay runs or drops a one-way request. It takes over ctx, which may be an AdmittedCall.
 func (c *serverConnection) dispatchOneWay(ctx context.Context, cancel context.CancelFunc, handler *registration, request frame) {
+	if handler.hasReceiverTimeout {
+		c.unansweredSince = time.Time{}
+	}
 	var err error
 	if payload := request.payload; handler.isInline {
 		err = handler.runOneWay(ctx, payload)
