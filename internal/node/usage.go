@@ -2,6 +2,8 @@ package node
 
 import (
 	"sync"
+	"syscall"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -27,15 +29,17 @@ func (n *Node) fillResourceUsage(report *topologypb.NodeReport) {
 		// A node on a simulated network shares its process with others.
 		return
 	}
-	process, err := findOwnProcess()
-	if err != nil {
-		return
+	// This runs for each heartbeat. /proc/self/stat and io have the same values, and cost more to read.
+	var used syscall.Rusage
+	if syscall.Getrusage(syscall.RUSAGE_SELF, &used) == nil {
+		report.CpuSeconds = time.Duration(used.Utime.Nano() + used.Stime.Nano()).Seconds()
 	}
-	if status, err := process.Stat(); err == nil {
-		report.CpuSeconds, report.ResidentBytes = status.CPUTime(), uint64(status.ResidentMemory())
-	}
-	if counters, err := process.IO(); err == nil {
-		report.DiskWriteBytes = counters.WriteBytes
+	if process, err := findOwnProcess(); err == nil {
+		const linuxBlockBytes = 512
+		report.DiskWriteBytes = uint64(used.Oublock) * linuxBlockBytes
+		if pages, err := process.Statm(); err == nil {
+			report.ResidentBytes = pages.ResidentBytes()
+		}
 	}
 }
 
