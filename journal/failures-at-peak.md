@@ -4,3 +4,5 @@
 collapse, and can a node catch up beside such a load? One machine saturates near 8,000/s with these roles, so it cannot say. The test uses 59 machines at 30,000/s and three at 12,000/s.
 
 **Second question.** Do the three fixes below end the failures at a slow leader, at a restart of all nodes and after a long absence?
+
+**Third question.** Three nodes at 12,000/s make 14 MB/s of history each. Does writing it shorten their restart enough, and what does it cost a disk that also has the log?

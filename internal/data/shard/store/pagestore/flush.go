@@ -15,7 +15,7 @@ const (
 	batchBytes = 512 << 10
 	// History that takes slowGrowthDuration to grow by MinDeferredBytes is written, maxEarlyWriteCount segments for each
 	// signal. Deferring it would save the disk little, and triple the replay. See journal/failures-at-peak.md.
-	slowGrowthDuration = 6 * time.Second
+	slowGrowthDuration = 2 * time.Second
 	maxEarlyWriteCount = 2
 )
 
