@@ -137,6 +137,7 @@ Figures here are history, taken at the commit that added them. The current ones 
 - [Detecting a node that is slow but alive](slow-nodes.md)
 - [When every node is slow](uniform-slowness.md)
 - [Failure scenarios on real processes](failure-scenarios.md)
+- [Failures at real rates, on separate machines](failures-at-peak.md)
 - [Full, stalled and damaged disks](disk-faults.md)
 - [Failed syncs and unreadable sectors](device-errors.md)
 - [RPC transport](transport.md)

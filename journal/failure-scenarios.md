@@ -8,7 +8,7 @@
 A seccomp filter holds its syncs. A TCP proxy was rejected: it costs CPU without a fault, hides refused connections, and cannot tell TLS callers apart. The kernel had no netem.
 
 The machine was shared, at load averages of 25 to 700 on 32 cores, and the host withheld up to a fifth of the five cores used. The capacity search ended at 385/s, although
-1,000/s had met the limit a minute earlier. So the runs use fixed rates. Each figure is one run; [the manual](../docs/failures.md) has the last ones. Its dedicated followers and gateways ran before the changes to searches below.
+1,000/s had met the limit a minute earlier. So the runs use fixed rates. Each figure is one run; the last ones are at the end. Their dedicated followers and gateways ran before the changes to searches below.
 
 ## A return was worse than a failure
 
@@ -50,3 +50,27 @@ A client with discovery retries through such a refusal. One that is confined to 
 - A paused leader stops commits for about 0.4 s. Where transactions were slow anyway, the slowest then took 1.3 to 1.8 s.
 - Forty nodes without roles, under `peak` at 400/s on five cores, failed nothing with two followers or two storage nodes killed and paused at once. The thousands of failures at 1,500/s were
   not reproduced, and their cause is still unknown. There the five voters are also the only gateways, so [congestion](uniform-slowness.md) is the guess.
+
+## Results on one machine
+
+One run each, with 200,000 objects on a RAM disk and five cores of a busy, shared machine. Its noise hid the capacity, so the rates are fixed; the p99 without a fault was mostly 20 to 70 ms.
+The cells are the slowest transaction in ms, by the role of the failed node. Bold figures miss their target. Every audit passed.
+
+| Scenario | Three nodes, 700/s: leader, follower | 14 nodes, 800/s: leader, follower, gateway, storage |
+|---|---|---|
+| `kill` | 213, 219 | 162, 42, 57, 116 |
+| `pause` | 360, 305 | 483, 119, 157, 164 |
+| `isolate` | 504, 463 | 457, 96, 229, 399 |
+| `long-absence` | **2,048** for the leader, which caught up in 25 s | Not run |
+| `restart-all` | **160 transactions failed**; commits resumed after 6.0 s | 6,423; commits resumed after 3.8 s |
+| `rolling-restart`, `rolling-upgrade`, `rotate-key` | 246, 231, 119 | Not run, **332**, 148 |
+
+After 10 s, nodes caught up within 2.4 s; in another run, one needed **5.1 s** to replay its journal. The status named each slow node within 2 s. The p99 after 3 s, as a multiple of the earlier one:
+
+| Scenario | Three nodes | 14 nodes |
+|---|---|---|
+| `slow-network` | 1.1, **2.1** | 1.4, 1.2, 1.2, 0.9 |
+| `stutter` | 1.0, **2.0** | 0.9, **3.0**, 0.4, 0.9 |
+| `slow-disk` | **1.8**, 1.3 | 1.2, 1.0, 0.9, 0.9 |
+
+Searches in the partitions of a paused or cut-off node wait for about 2 s, and then for the standby to load them. After a crash they wait only for the load.

@@ -68,7 +68,7 @@ hashes, and fetches what a frame lacks from a voter or a holder. Its change jour
 Frames are spaced unless a read or a turn waits, or the node has all keys and gets transactions. Once 128 reads wait for it, the next of
 them for over 250 ms, it refuses further ones with `overloaded`. While commits arrive, reads of its stored journal get 1/24 of each core.
 
-Old versions are written as they arise while they take less than 32 MiB. Above that they stay in memory, and are written only
+Old versions are written as they arise while they take less than 32 MiB, or grow by less than 16 MiB/s. Otherwise they stay in memory, and are written only
 when they exceed their budget or the disk's unreserved space, or are 150 s old. On a full disk only the budget applies. A checkpoint then writes the latest
 versions, and takes effect when the read window has passed it. After a restart, the replay of the journal rebuilds the old ones.
 
