@@ -432,6 +432,8 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - [A sweep skipped a chunk that a compaction had just relocated](bug-sweep-skips-relocated-chunk.md)
 - [An unreadable journal counted as truncated](bug-unreadable-journal-counts-as-truncated.md)
 - [A stall ended a busy Go client's commits for good](bug-unresolved-commits-collapse.md)
+- [A node that caught up called a past time future](bug-past-time-called-future.md)
+- [A new object inherited the history of a moved one](bug-new-object-inherits-origin.md)
 - [No storage node rejoined after a recovery from the image of a replaced voter](bug-third-1-recovery-strands-storage-nodes.md)
 - [A recovery discarded an acknowledged commit that its log retained](bug-third-2-acknowledged-retained-commit-is-discarded.md)
 - [Transfers stayed on a node with a slow link](bug-transfers-1-no-hedge-at-one-slow-node.md)

@@ -29,6 +29,14 @@ type changeTime struct {
 	appendDeadline time.Time
 }
 
+// ReadLogTime returns the log time of a read round that began after the call.
+func (g *Gateway) ReadLogTime(ctx context.Context) (time.Duration, error) {
+	if _, err := g.config.Sequencer.ReadVersion(ctx); err != nil {
+		return 0, err
+	}
+	return g.config.Sequencer.GetLogTime(ctx)
+}
+
 // GetWallTimeMs returns the Unix time that a commit would give its objects.
 func (g *Gateway) GetWallTimeMs(ctx context.Context) uint64 {
 	return g.config.Sequencer.GetWallTimeMs(ctx)

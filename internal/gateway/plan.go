@@ -131,10 +131,8 @@ func (g *Gateway) planCommit(ctx context.Context, attempt *commitAttempt, writes
 	mutations := make([]object.Mutation, len(written))
 	for index, state := range written {
 		mutations[index] = object.Mutation{Key: state.key, Descriptor: state.getDescriptor()}
-		if state.exists() {
-			attempt.moves.AddKey(state.key, state.movedFrom)
-		}
 	}
+	encodeMoves(&attempt.moves, written)
 	return mutations, nil
 }
 

@@ -96,7 +96,7 @@ func findWatchedSource(moves object.Moves, mutation object.Mutation, prefix stri
 	if !isMove || mutation.IsDelete() {
 		return ""
 	}
-	if source := sourcePrefix + mutation.Key[destinationPrefixBytes:]; keyspace.MatchesPrefix(source, prefix) {
+	if source := sourcePrefix + mutation.Key[destinationPrefixBytes:]; source != mutation.Key && keyspace.MatchesPrefix(source, prefix) {
 		return source
 	}
 	return ""

@@ -11,7 +11,7 @@ import (
 // The value of TagMoves is a step function over the keys that get a value, so it holds for any subset of them, and
 // the move of a whole folder is one step. A step is the shortest bound that separates it from the previous key, and
 // then 0 for keys that no move wrote. Otherwise it has 1 plus the length of the destinations' prefix, and the
-// sources' prefix that this one replaces.
+// sources' prefix that this one replaces. A key is its own source if it gets a new object after a move took its old one.
 
 // moveStep describes the keys from start to the start of the next step.
 type moveStep struct {
@@ -86,7 +86,7 @@ func (c Commit) DecodeMoves(moves Moves) Moves {
 }
 
 // FindSource reports whether a move wrote key, to which the commit gives a value. Its source is then sourcePrefix
-// followed by key[destinationPrefixBytes:].
+// followed by key[destinationPrefixBytes:]. That may be key itself, as TagMoves describes.
 func (m Moves) FindSource(key string) (sourcePrefix string, destinationPrefixBytes int, isMove bool) {
 	count := sort.Search(len(m), func(index int) bool { return m[index].start > key })
 	if count == 0 {

@@ -88,8 +88,13 @@ func (r *row) hasValueAt(version keyspace.Version) bool {
 	return r.previous.Exists() && r.previous.Version <= version && version < r.version
 }
 
+// isRecreation reports whether the commit moved the previous object away, and gave key a new one.
+func (r *row) isRecreation(key string) bool {
+	return r.flags&flagMove != 0 && string(r.sourcePrefix) == key[:r.destinationPrefixBytes]
+}
+
 func (r *row) getMoveSource(key string) string {
-	if r.flags&flagMove == 0 {
+	if r.flags&flagMove == 0 || r.isRecreation(key) {
 		return ""
 	}
 	return string(r.sourcePrefix) + key[r.destinationPrefixBytes:]
@@ -98,7 +103,8 @@ func (r *row) getMoveSource(key string) string {
 func (r *row) buildEvent(key string) *retentionpb.Event {
 	return &retentionpb.Event{
 		Key: key, Version: r.version, TimeMs: r.timeMs, Principal: string(r.principal),
-		IsDelete: r.flags&flagDelete != 0, MovedFrom: r.getMoveSource(key), WasPresent: r.previous.Exists(), IsErased: r.flags&flagErased != 0,
+		IsDelete: r.flags&flagDelete != 0, MovedFrom: r.getMoveSource(key), WasPresent: r.previous.Exists() && !r.isRecreation(key),
+		IsErased: r.flags&flagErased != 0,
 	}
 }
 

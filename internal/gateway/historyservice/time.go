@@ -72,13 +72,22 @@ func (s *Service) findUnfencedVersion(ctx context.Context, keyRange keyspace.Ran
 func (s *Service) waitForCommitTime(ctx context.Context, timeMs uint64) (keyspace.Version, error) {
 	ctx, cancel := context.WithTimeout(ctx, commitTimeTimeout)
 	defer cancel()
-	for first, state := s.view.GetState().Watermarks, s.view.GetState(); ; state = s.view.GetState() {
+	var freshLogTime *time.Duration
+	for state := s.view.GetState(); ; state = s.view.GetState() {
 		marks := state.Watermarks
 		if marks.CommitTimeMs > timeMs {
 			return marks.Version, nil
 		}
-		// Only watermarks that arrived during the call are known to be recent.
-		if marks.LogIndex > first.LogIndex && marks.CommitTimeMs > 0 && timeMs-marks.CommitTimeMs > maxFutureMs {
+		// A node that catches up gets old watermarks, so only a read round tells whether they are recent.
+		isAhead := marks.CommitTimeMs > 0 && timeMs-marks.CommitTimeMs > maxFutureMs
+		if isAhead && freshLogTime == nil {
+			logTime, err := s.gateway.ReadLogTime(ctx)
+			if err != nil {
+				return 0, err
+			}
+			freshLogTime = &logTime
+		}
+		if isAhead && marks.LogTimeMs > uint64(freshLogTime.Milliseconds()) {
 			return 0, errcode.New(errcode.InvalidArgument, "time %s is in the future: the cluster's time is %s", retention.FormatTime(timeMs), retention.FormatTime(marks.CommitTimeMs))
 		}
 		select {

@@ -135,6 +135,11 @@ func (r *historyReplay) addLogEvents(owner segment, content *segmentContent) (er
 	for _, commit := range r.point.selectCommits(content) {
 		timeMs := encodeTime(commit.Time)
 		r.addVersion(commit.Version, timeMs)
+		// A key that gets a new object after a move took its old one is its own source.
+		moveSources := map[string]string{}
+		for _, change := range commit.Changes {
+			moveSources[change.MovedFrom] = change.MovedFrom
+		}
 		for _, change := range commit.Changes {
 			header := encodeHeader(change.Object)
 			if keyspace.IsHidden(change.Key) {
@@ -142,7 +147,7 @@ func (r *historyReplay) addLogEvents(owner segment, content *segmentContent) (er
 				continue
 			}
 			var moves object.MoveEncoder
-			moves.AddKey(change.Key, change.MovedFrom)
+			moves.AddKey(change.Key, cmp.Or(change.MovedFrom, moveSources[change.Key]))
 			fields := codec.AppendField(codec.AppendField(nil, object.TagPrincipal, commit.Principal), object.TagMoves, moves.Encoded)
 			err = cmp.Or(err, r.setEvent(change.Key, commit.Version, append(codec.AppendBytes(binary.AppendUvarint(nil, timeMs), fields), header...)))
 		}

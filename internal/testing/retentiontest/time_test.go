@@ -1,0 +1,30 @@
+package retentiontest
+
+import (
+	"testing"
+	"time"
+
+	"github.com/palisade-docs/quire"
+)
+
+func TestNodeWithOldWatermarksRefusesOnlyFutureTimes(t *testing.T) {
+	runFixture(t, 3, func(f *fixture) {
+		f.setRetention("a/", time.Hour)
+		version, leader := f.putText("a/key", ""), f.cluster.FindLeader()
+		follower := (leader + 1) % 3
+		caller := f.cluster.Connect(follower)
+		f.client = f.cluster.Connect(leader)
+		// The delay separates the entries that were in flight from those that the follower has to ask for.
+		f.cluster.Network.SetSendDelay(f.cluster.GetAddress(follower), 50*time.Millisecond)
+		f.cluster.Partition([]int{follower}, []int{leader, (leader + 2) % 3})
+		for range 40 {
+			f.putText("other", "")
+			time.Sleep(100 * time.Millisecond)
+		}
+		time.AfterFunc(100*time.Millisecond, f.cluster.Heal)
+		if resolved, err := caller.ResolveTime(f.Context(), "a/", time.Now()); err != nil || resolved < version {
+			f.Fatalf("the current time has version %d (error %v), expected at least %d", resolved, err, version)
+		}
+		f.requireError(getError(caller.ResolveTime(f.Context(), "a/", time.Now().Add(time.Minute))), quire.ErrInvalidArgument, "future")
+	})
+}
