@@ -29,10 +29,10 @@ func TestKnownIssueTransfersSlowALightLoad(t *testing.T) {
 	})
 }
 
-// The allowed slowdown grows with the work that the flood adds.
+// Below 1/protectedProcessorDivisor of the processors, the allowed slowdown grows with the work that the flood adds.
 func TestKnownIssueFloodSlowsALightLoad(t *testing.T) {
 	knownissue.ExpectFailure(t, slowdownMessage)
-	requireSlowdownWithin(t, 2, 0.2, func(n *modelNode) {
+	requireSlowdownWithin(t, 2, 0.1, func(n *modelNode) {
 		n.startFlood(Request{Flow: NewFlow("greedy", ""), Class: ClassCommit}, 100)
 	})
 }

@@ -283,3 +283,16 @@ func TestDelayedLargeCommitsDoNotStartTogether(t *testing.T) {
 		}
 	})
 }
+
+func TestFloodWithOverestimatedCostIsLimited(t *testing.T) {
+	const maxP99 = 50 * time.Millisecond
+	testModelNode(t, func(t *testing.T, n *modelNode) {
+		n.startFlood(Request{Flow: NewFlow("greedy", ""), Class: ClassOther, MinCost: 10 * modelRequestCost}, 100)
+		n.measureLoads(3 * time.Second)
+		n.startOpenLoop("application", 100, 0.5, true)
+		n.measureLoads(10 * time.Second)
+		if p99 := n.measureLoads(10 * time.Second)["application"].getP99(); p99 > maxP99 {
+			t.Errorf("the others' p99 is %v, expected at most %v", p99, maxP99)
+		}
+	})
+}

@@ -10,9 +10,10 @@ import (
 // Rates are costs per second, so 1 is the work of one processor. See journal/neighbors.md.
 const (
 	// A share is limited only for others that make minProtectedRequestRate reads and commits a second,
-	// and do at least 1/protectedRateDivisor of its work.
-	minProtectedRequestRate = 50
-	protectedRateDivisor    = 4
+	// and do at least 1/protectedRateDivisor of its work or use 1/protectedProcessorDivisor of the processors.
+	minProtectedRequestRate   = 50
+	protectedRateDivisor      = 4
+	protectedProcessorDivisor = 8
 	// A limit is at least the others' rate divided by floorRateDivisor, and the processors divided by floorProcessorDivisor.
 	floorRateDivisor      = 8
 	floorProcessorDivisor = 64
@@ -25,6 +26,8 @@ const (
 	baseSlowdown      = 1.2
 	maxBulkSlowdown   = 2
 	bulkCreditDivisor = 8
+	// A share of few tenants slows a substantial load by at most this factor, however high its estimated cost.
+	maxSubstantialSlowdown = 1.4
 	// A limit falls to minLimitFactor of itself at most. After that, its growth per period rises by growthStep.
 	minLimitFactor = 0.7
 	growthStep     = 0.03
@@ -111,7 +114,7 @@ func (t *shareTable) addShare(added *share) {
 	t.shares[added.shareKey] = added
 	others := t.sumOthers(added)
 	added.maxGrowth = headroomFactor
-	added.limit, added.isLimited = t.computeFloor(added, others), mayLimit(added, others)
+	added.limit, added.isLimited = t.computeFloor(added, others), t.mayLimit(added, others)
 }
 
 // sumOthers returns the load to which s yields. That includes its principal's small requests if those are
@@ -124,9 +127,14 @@ func (t *shareTable) sumOthers(s *share) protectedLoad {
 	return others
 }
 
-func mayLimit(s *share, others protectedLoad) bool {
+func (t *shareTable) isSubstantialLoad(load protectedLoad) bool {
+	return protectedProcessorDivisor*load.rate >= float64(t.processorCount)
+}
+
+func (t *shareTable) mayLimit(s *share, others protectedLoad) bool {
+	hasProtectedLoad := protectedRateDivisor*others.rate >= s.meanRate || t.isSubstantialLoad(others)
 	return others.requestRate >= minProtectedRequestRate &&
-		(s.isBulk || protectedRateDivisor*others.rate >= s.meanRate && s.meanTenantCount < tenantCountFactor*others.tenantCount)
+		(s.isBulk || hasProtectedLoad && s.meanTenantCount < tenantCountFactor*others.tenantCount)
 }
 
 func (t *shareTable) computeFloor(s *share, others protectedLoad) float64 {
@@ -224,7 +232,7 @@ func (t *shareTable) measureSlowdown(hasDelayedShare, isAboveFloor bool) float64
 
 func (t *shareTable) adjustLimit(s *share, slowdown, delayedRate float64) {
 	others := t.sumOthers(s)
-	s.isLimited, s.restartCountdown = mayLimit(s, others), max(s.restartCountdown-1, 0)
+	s.isLimited, s.restartCountdown = t.mayLimit(s, others), max(s.restartCountdown-1, 0)
 	hasFewTenants := s.isBulk || tenantCountFactor*s.meanTenantCount <= others.tenantCount
 	switch {
 	case s.isLimited && hasFewTenants && t.slowPeriodCount >= meanPeriodCount/2 && s.restartCountdown == 0:
@@ -234,6 +242,8 @@ func (t *shareTable) adjustLimit(s *share, slowdown, delayedRate float64) {
 		allowedSlowdown := max(baseSlowdown, 1+delayedRate/others.rate)
 		if s.isBulk {
 			allowedSlowdown = min(baseSlowdown+delayedRate/others.rate/bulkCreditDivisor, maxBulkSlowdown)
+		} else if hasFewTenants && t.isSubstantialLoad(others) {
+			allowedSlowdown = min(allowedSlowdown, maxSubstantialSlowdown)
 		}
 		s.scaleLimit(allowedSlowdown / slowdown)
 	case s.delayedCountdown == 0:
