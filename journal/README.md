@@ -142,6 +142,7 @@ Figures here are history, taken at the commit that added them. The current ones 
 - [Failed syncs and unreadable sectors](device-errors.md)
 - [RPC transport](transport.md)
 - [The fixed cost of a message, a batch and an idle second](wake-ups.md)
+- [What a storage node costs whatever its load](fixed-node-costs.md)
 - [BBR and p99](congestion-control.md)
 - [The Go heap](heap.md)
 - [Allocations and their bounds](allocation-audit.md)

@@ -111,6 +111,7 @@ func TestCommitCostsStayBounded(t *testing.T) {
 				"messages": 26, "bytes": 27_000, "syncs": 4.6, readMethod: 2.4, "gateway.EndCommit": 0.1, "sequencer.ReadPosition": 1.1, "consensus.Raft.v1": 4.8,
 				"allocations": 1050, "feed.Frame bytes": 5000, "blob.Push bytes": 3600, "feed.Subscribe bytes": 150,
 				"log bytes": 17_500, "journal bytes": 3200,
+				"statistics.Report": 0.045,
 			},
 		},
 	} {
@@ -121,7 +122,7 @@ func TestCommitCostsStayBounded(t *testing.T) {
 					t.Fatalf("counted %.2f commit messages per expected commit, expected about 2", costs[commitMethod])
 				}
 				for counter, limit := range layout.limits {
-					t.Logf("%s: %.2f per commit", counter, costs[counter])
+					t.Logf("%s: %.3f per commit", counter, costs[counter])
 					if costs[counter] > limit {
 						t.Errorf("%s exceeds its limit of %v per commit", counter, limit)
 					}
