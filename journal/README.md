@@ -60,6 +60,7 @@ Figures here are history, taken at the commit that added them. The current ones 
 - [Overload and hot folders](overload.md)
 - [One admission mechanism](admission.md)
 - [Busy neighbors](neighbors.md)
+- [What a small commit waits for beside bulk work](bulk-yielding.md)
 - [Manifests inline or by reference](inline-limits.md)
 
 ## Log and certifier
