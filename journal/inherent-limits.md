@@ -28,6 +28,16 @@ For the recovered nodes, the twin has those voters destroyed and the operator's 
 **[An image from before a one-node cluster grew](bug-L24-image-from-before-growth.md).** It has its old command line, no member reaches it, and its client has never seen the grown cluster.
 The twin is a restart of a cluster that never grew. Nothing that the growth writes can be in the image.
 
+### Model-made review
+
+A reviewer that wrote neither the code nor these arguments checked them against the tests' scenarios and the linked entries, by reading. None of the three is a preventable bug within the fault model.
+
+| Case | Verdict | Can a node stop with its data intact? |
+|---|---|---|
+| f+1 disks | The twin holds, but only because the voters must return by themselves beside f empty disks. 0.4.0 waited instead, so this loss is the cost of that availability. The argument omits the size of the loss: all commits since the replicas' last journal sync. That interval has grown from 150 ms to 1 s at low rates, and is a choice | The voters already wait if an answering node has a later commit. Otherwise no node has evidence |
+| Named as stopped | It holds, and needs a false statement by the operator. A lease does not help, since the later voters are a quorum and renew it themselves | Not before contact. At contact the later voters stop with their files. The bodies that a storage node may then reclaim are preventable at a cost, and remain a known issue |
+| Image from before the growth | The twin holds. But one old disk and a partition do not exceed f, so this is a stated exception to the fault model, not an excess of faults. Only a witness outside the image, or an operator's step at each restart of a single node, would prevent it | Not before contact. At contact it stops and keeps its commits |
+
 ## Known issues with such a twin
 
 | Case | Its twin |
