@@ -182,6 +182,7 @@ Figures here are history, taken at the commit that added them. The current ones 
 - [Checking searches and watches](index-checking.md)
 - [Wrong results that were only documented](documented-caveats.md)
 - [Independent check of the promises](promise-check.md)
+- [Check of release 0.5.0 against its promises](release-check.md)
 - [Reviews of changed tests and rules](test-reviews.md)
 - [Upgrades from the real binaries of each release](upgrade-check.md)
 
