@@ -63,3 +63,25 @@ sizes new stacks by the mean of the scanned ones, and every goroutine then start
 Its gain was not timed alone. The limit of 400% is gone, and a large live heap may have three times as much garbage: on three machines with 32 GiB, a cycle of 390 ms had run every 5.5 s.
 
 **Not built:** pools for a commit's buffers. The leader allocates 43 KB per commit at 500 sites, and the safe ones total 6 KB.
+
+### Result
+
+Three alternating runs with 768 clients and 2 million objects. The host withheld CPU from the first of each series.
+
+| Build | Commits/s | p99 ms | Server CPU µs |
+|---|---|---|---|
+| 33ecdb1f, with these changes and [shorter waits](primary-gateway.md#shorter-waits-again) | 33,579, 43,880, 44,546 | 55, 36, 34 | 486, 422, 425 |
+| 2259992, the first baseline, with its own generator | 14,451, 18,216, 18,771 | 255, 163, 156 | 1,381, 1,209, 1,160 |
+| PostgreSQL, 128 clients | 18,001, 19,243, 17,640 | 14, 13, 14 | 863, 863, 917 |
+| f424fbf, on another machine of that kind | 28,458, 32,915, 33,074 | 74, 66, 68 | 679, 626, 626 |
+
+The first loaded step of those runs, 8 s at 20,000/s, had a p99 of 661, 25 and 37 ms, worse than the 30,000/s after it. So a growing heap probably still costs something.
+
+| Run of 3 minutes | Seconds of CPU that the host withheld | p50, p99 ms | Failed |
+|---|---|---|---|
+| 30,000/s, before the larger garbage of large heaps | 895 | 3,484, timeout | 547,458 |
+| 30,000/s, after the machine's memory had been touched once | 11 | 8.2, 22.2 | 0 |
+| 26,000/s there, with a retention on every tenant | 340 | 15.7, 3,244 | 0 |
+
+The last run cannot separate the retention from its host. On these hosts 30,000/s is two thirds to nine tenths of the closed-loop rate, so a little steal starts a backlog.
+Pairs of 8 s on baf29123, without and with retentions, committed 28,558 and 28,432, 39,307 and 33,794, and 38,848 and 36,136/s.
