@@ -194,3 +194,17 @@ func TestServerDropsAnUnreachableCaller(t *testing.T) {
 		}
 	})
 }
+
+func TestPingBehindSendsWithReceiverTimeoutKeepsThePeerHealthy(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const sendInterval, sendCount = 100 * time.Millisecond, 60
+		method, request := echoMethod.WithReceiverTimeout(), &testMessage{Data: make([]byte, burstReadBufferBytes)}
+		method.HandleInOrder(f.server, func(*testMessage) { time.Sleep(2 * sendInterval) })
+		for index := range sendCount {
+			requireNoError(t, method.Send(f.peer, request))
+			if time.Sleep(sendInterval); !f.peer.IsHealthy() {
+				t.Fatalf("IsHealthy is false after %d sends to a peer that is reading, expected true", index+1)
+			}
+		}
+	})
+}

@@ -41,6 +41,7 @@ type serverConnection struct {
 	// Owned by the reader goroutine.
 	lastFrameCount   uint64    // the queue's frame count at the last receive
 	unansweredSince  time.Time // the first receive after the last queued frame
+	isPongDeferred   bool      // the last request was of a method WithReceiverTimeout
 	deadlineSetTime  time.Time
 	hasReportedDrops bool
 	openBatch        *callBatch // the latest batch, or nil
@@ -112,6 +113,7 @@ func (c *serverConnection) readRequests(source io.Reader) error {
 		}
 		switch {
 		case header.kind == kindRequest:
+			c.isPongDeferred = false
 			err = c.readRequest(c.valueContext, reader, header)
 		case header.kind == kindOneWay:
 			err = c.readRequest(oneWayContext, reader, header)
@@ -132,10 +134,13 @@ func (c *serverConnection) readRequests(source io.Reader) error {
 // pongs, and tells the caller that a slow transfer is progressing.
 func (c *serverConnection) handleReceive() {
 	frameCount := c.queue.waitForRoom()
-	now := time.Now()
+	now, pongDelay := time.Now(), tickInterval
+	if c.isPongDeferred {
+		pongDelay = uncheckedSendDuration
+	}
 	if frameCount != c.lastFrameCount || c.unansweredSince.IsZero() {
 		c.lastFrameCount, c.unansweredSince = frameCount, now
-	} else if now.Sub(c.unansweredSince) >= tickInterval {
+	} else if now.Sub(c.unansweredSince) >= pongDelay {
 		c.queue.enqueueControl(kindPong, 0)
 		c.lastFrameCount, c.unansweredSince = frameCount+1, now
 	}
@@ -165,9 +170,7 @@ func (c *serverConnection) extendReadDeadline(now time.Time) {
 
 // dispatchOneWay runs or drops a one-way request. It takes over ctx, which may be an AdmittedCall.
 func (c *serverConnection) dispatchOneWay(ctx context.Context, cancel context.CancelFunc, handler *registration, request frame) {
-	if handler.hasReceiverTimeout {
-		c.unansweredSince = time.Time{}
-	}
+	c.isPongDeferred = handler.hasReceiverTimeout
 	var err error
 	if payload := request.payload; handler.isInline {
 		err = handler.runOneWay(ctx, payload)
