@@ -42,3 +42,11 @@ func TestKnownIssueLargeCommitsStallOthers(t *testing.T) {
 	knownissue.ExpectFailure(t, slowdownMessage)
 	requireSlowdownWithin(t, 2, 0.7, func(n *modelNode) { n.startLargeCommits(4, 30*time.Millisecond) })
 }
+
+// A utilization of 0.2 exceeds 1/protectedProcessorDivisor. The measurement includes the start of the flood.
+func TestKnownIssueFloodSlowsASubstantialLoad(t *testing.T) {
+	knownissue.ExpectFailure(t, slowdownMessage)
+	requireSlowdownWithin(t, 2, 0.2, func(n *modelNode) {
+		n.startFlood(Request{Flow: NewFlow("greedy", ""), Class: ClassCommit}, 100)
+	})
+}
