@@ -68,6 +68,8 @@ var allowedWallClockUses = map[string]string{
 	"repeatedtimes.go":                           "reports repeated times",
 	"internal/cluster/statistics/history.go":     "labels samples for display",
 
+	"internal/cluster/membership/legacyend.go:findLastWriteMs": "bounds the change times of an earlier release, for date conditions",
+
 	"audit.go:ListAdminActions":                         "sends and reports commit times",
 	"audit.go:loadWrites":                               "sends and reports commit times",
 	"internal/index/bindings/encoding.go:appendBinding": "encodes the write time",
@@ -78,7 +80,7 @@ var allowedWallClockUses = map[string]string{
 	"internal/index/builder/restore.go:bindEntry":       "indexes the write time",
 	"internal/index/query/coordinator.go:buildResponse": "reports the write time",
 	"internal/index/query/entryfilter.go:evaluateEntry": "compares the write time with a stated one",
-	"internal/index/query/order.go:addMatch":            "orders hits by their write time",
+	"internal/index/query/order.go:rankMatch":           "orders hits by their write time",
 	"internal/index/query/order.go:newHit":              "orders hits by their write time",
 	"internal/index/query/order.go:newHitCollector":     "orders hits by their write time",
 	"internal/index/query/order.go:selectBestHits":      "orders hits by their write time",
