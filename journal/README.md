@@ -43,6 +43,7 @@ Figures here are history, taken at the commit that added them. The current ones 
 - [Why a hop takes 10 ms, and 59 quiet machines](slow-hops.md)
 - [Calls leave a gateway that is slow but answers](slow-gateways.md)
 - [The new commit path on 300 machines](full-cluster.md)
+- [Capacity of 0.5.0 on separate machines](release-clusters.md)
 - [Why congestion became collapse](congestion-collapse.md)
 - [Homes move off congested nodes](home-penalties.md)
 - Figures of release 0.2.0 on [one machine](figures-0.2.0.md) and on [300](fleet-figures-0.2.0.md)
