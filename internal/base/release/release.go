@@ -25,11 +25,13 @@ const (
 	// BaseClusterVersion is that of release 0.5.0: extensible fields, and commit times in log entries.
 	// Earlier releases have directory formats 1 to 4, and serve with no other release.
 	BaseClusterVersion ClusterVersion = 5
+	// ClusterVersion6 is that of release 0.6.0.
+	ClusterVersion6 ClusterVersion = 6
 )
 
 const (
 	oldestClusterVersion = BaseClusterVersion
-	latestClusterVersion = BaseClusterVersion
+	latestClusterVersion = ClusterVersion6
 )
 
 // Support is a release, and the inclusive range of cluster versions at which a node of it can serve.
