@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"math"
 
 	"github.com/palisade-docs/quire/internal/base/codec"
 	"github.com/palisade-docs/quire/internal/base/heapsize"
@@ -37,6 +36,8 @@ type Block struct {
 	filter prefixFilter
 	// omitsRanges is set if the record lacks Ranges, which are those of the previous block in its segment.
 	omitsRanges bool
+	// hasZeroAfter is set if the record has After 0. See boundsRepairer.
+	hasZeroAfter bool
 }
 
 // blockEncoder reuses its buffers between blocks.
@@ -82,7 +83,7 @@ func (e *blockEncoder) encode(block Block) (header, body []byte) {
 	return e.header, body
 }
 
-// decodeHeader returns a block without its commits, and the input of decodeBody.
+// decodeHeader returns a block without its commits, and the input of decodeBodyWithLimit.
 func decodeHeader(record []byte) (block Block, body []byte, err error) {
 	reader := codec.NewReader(record)
 	version := reader.ReadUint8()
@@ -90,7 +91,7 @@ func decodeHeader(record []byte) (block Block, body []byte, err error) {
 		return Block{}, nil, fmt.Errorf("journal block has format version %d, expected 1 to %d", version, blockFormatVersion)
 	}
 	block.After = reader.ReadUvarint()
-	block.Through = block.After + reader.ReadUvarint()
+	block.Through, block.hasZeroAfter = block.After+reader.ReadUvarint(), block.After == 0
 	if version >= 2 {
 		block.Position = topology.CommitPosition{Version: reader.ReadUvarint(), MapEpoch: reader.ReadUvarint(), Term: reader.ReadUvarint(), LogIndex: reader.ReadUvarint()}
 	}
@@ -108,14 +109,10 @@ func decodeHeader(record []byte) (block Block, body []byte, err error) {
 	return block, reader.GetRemaining(), reader.Err()
 }
 
-// decodeBody returns commits that may alias body. batches are those to which it refers.
-func decodeBody(body []byte, batches ...loadedBatch) ([]object.Commit, error) {
-	return decodeBodyWithLimit(body, batches, math.MaxInt)
-}
-
 var errDecodeLimit = errors.New("the decoded journal block would exceed maxBytes")
 
-// decodeBodyWithLimit is decodeBody, but returns errDecodeLimit instead of allocating more than maxBytes.
+// decodeBodyWithLimit returns commits that may alias body, or errDecodeLimit instead of allocating more than maxBytes.
+// batches are those to which body refers.
 func decodeBodyWithLimit(body []byte, batches []loadedBatch, maxBytes int) (_ []object.Commit, err error) {
 	var plain []byte
 	if len(batches) > 0 {

@@ -12,6 +12,7 @@
 // Invariants:
 //   - A block holds every commit in (after, through] that writes into the block's ranges, and only
 //     the mutations in those ranges. A commit is never split between blocks.
+//   - The bounds and commits of a block are validated when it is appended, written and read.
 //   - Read returns every commit of the requested range in (after, Through], or JournalTruncated. The
 //     journal knows from which version it has each key, also across range changes, gaps and damage.
 //   - Trim never removes a block above the version that the store needs for its recovery.

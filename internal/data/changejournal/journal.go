@@ -282,6 +282,9 @@ func (j *Journal) Append(block Block) error {
 	if block.After != j.through {
 		return fmt.Errorf("journal block starts after version %d, expected %d", block.After, j.through)
 	}
+	if err := validateBlock(block); err != nil {
+		return err
+	}
 	if len(j.pending) == 0 || !block.Ranges.IsEqual(j.pending[len(j.pending)-1].Ranges) {
 		j.openBlock(block.After, block.Ranges)
 	}
@@ -309,7 +312,7 @@ func (j *Journal) Append(block Block) error {
 }
 
 func (j *Journal) openBlock(after keyspace.Version, ranges keyspace.RangeSet) {
-	j.pending = append(j.pending, Block{After: after, Ranges: ranges})
+	j.pending = append(j.pending, Block{After: after, Through: after, Ranges: ranges})
 	j.openBlockBytes = 0
 }
 

@@ -288,3 +288,7 @@ func BenchmarkEncodeBlock(b *testing.B) {
 	b.ReportMetric(float64(len(body))/commitCount, "compressed-B/commit")
 	b.ReportMetric(float64(len(encoder.filter))/commitCount, "filter-B/commit")
 }
+
+func decodeBody(body []byte, batches ...loadedBatch) ([]object.Commit, error) {
+	return decodeBodyWithLimit(body, batches, math.MaxInt)
+}

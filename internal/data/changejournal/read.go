@@ -1,6 +1,7 @@
 package changejournal
 
 import (
+	"math"
 	"slices"
 	"sort"
 
@@ -104,15 +105,14 @@ func (j *Journal) readBlock(loader *batchLoader, block storedBlock, ranges keysp
 	if err != nil {
 		return nil, err
 	}
-	_, body, err := decodeHeader(record)
+	header, body, err := decodeHeader(record)
 	if err != nil {
 		return nil, err
 	}
-	batches, err := loader.loadBatches(body)
-	if err != nil {
+	if header.batches, err = loader.loadBatches(body); err != nil {
 		return nil, err
 	}
-	commits, err := decodeBody(body, batches...)
+	commits, err := decodeValidCommits(header, body, math.MaxInt)
 	if err != nil {
 		return nil, err
 	}

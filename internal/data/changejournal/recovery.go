@@ -34,7 +34,12 @@ func (j *Journal) replaySegments(replayAfter keyspace.Version, replay func(Block
 		}
 	}}
 	defer queue.waitForDecoders()
-	err := j.indexSegments(segments, func(block Block, body []byte) error {
+	var repairer boundsRepairer
+	if !j.hasOlderSegments && replayAfter > keyspace.InitialVersion {
+		// Trim has removed the predecessor of the oldest block only after a checkpoint that includes it.
+		repairer.knownAfter = replayAfter
+	}
+	err := j.indexSegments(segments, repairer, func(block Block, body []byte) error {
 		if block.Through <= replayAfter {
 			return nil
 		}
@@ -50,24 +55,27 @@ func (j *Journal) replaySegments(replayAfter keyspace.Version, replay func(Block
 }
 
 // readSegmentStart returns After of the first block of a segment, unless the segment is empty or
-// that block is unreadable. indexSegments reports the latter.
+// that block is unreadable or has After 0.
 func (j *Journal) readSegmentStart(segment uint64) (start keyspace.Version, isKnown bool) {
 	_ = j.log.ScanSegment(segment, func(_ wal.Position, record []byte) error {
 		block, _, err := decodeHeader(record)
-		start, isKnown = block.After, err == nil
+		start, isKnown = block.After, err == nil && !block.hasZeroAfter
 		return errStopScan
 	})
 	return start, isKnown
 }
 
 // indexSegments adds the intact blocks of segments to a journal that is not in use, and visits each.
-func (j *Journal) indexSegments(segments []wal.SegmentInfo, visit func(block Block, body []byte) error) error {
+func (j *Journal) indexSegments(segments []wal.SegmentInfo, repairer boundsRepairer, visit func(block Block, body []byte) error) error {
 	for _, segment := range segments {
 		var ranges keyspace.RangeSet
 		loader := batchLoader{journal: j}
 		err := j.log.ScanSegment(segment.Number, func(position wal.Position, record []byte) error {
 			block, body, err := decodeHeader(record)
 			if err != nil {
+				return err
+			}
+			if err := repairer.repairBounds(&block, hasCommits(body)); err != nil {
 				return err
 			}
 			if !block.omitsRanges {
@@ -91,6 +99,7 @@ func (j *Journal) indexSegments(segments []wal.SegmentInfo, visit func(block Blo
 		})
 		if errors.Is(err, wal.ErrCorrupt) {
 			j.config.Logger.Error("change journal segment is damaged", "segment", segment.Number, "error", err)
+			repairer = boundsRepairer{}
 			if j.segmentDamage, j.unreadable = err, nil; errors.Is(err, syscall.EIO) {
 				j.unreadable = &unreadableSegment{number: segment.Number, rereadDelay: rereadInterval, readTime: time.Now()}
 			}
@@ -136,7 +145,7 @@ func (j *Journal) prependOlderSegments(ctx context.Context) error {
 	segments := slices.DeleteFunc(j.log.ListSegments(), func(segment wal.SegmentInfo) bool { return segment.Number >= firstSegment })
 	older := &Journal{config: j.config, log: j.log, shared: j.shared}
 	older.resetIndex(0)
-	if err := older.indexSegments(segments, func(Block, []byte) error { return ctx.Err() }); err != nil {
+	if err := older.indexSegments(segments, boundsRepairer{}, func(Block, []byte) error { return ctx.Err() }); err != nil {
 		return fmt.Errorf("index change journal %s: %w", j.config.Directory, err)
 	}
 	j.mutex.Lock()

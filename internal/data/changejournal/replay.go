@@ -2,6 +2,7 @@ package changejournal
 
 import (
 	"errors"
+	"math"
 	"runtime"
 	"slices"
 	"sync"
@@ -22,7 +23,7 @@ const (
 // replayQueue decodes blocks concurrently, and passes them to replay in order on the caller's goroutine.
 type replayQueue struct {
 	replay func(Block) error
-	// onDamage is called instead of replay for a block whose shared bundles have other hashes.
+	// onDamage is called instead of replay for a block that is invalid, or whose shared bundles have other hashes.
 	onDamage func(error)
 	items    []*replayItem
 	// byteCount is the size of the encoded bodies and batches of items.
@@ -49,7 +50,7 @@ func (q *replayQueue) addBlock(block Block, body []byte) error {
 		q.items[index].decoder.Wait()
 	}
 	item.decoder.Go(func() {
-		if item.block.Commits, item.err = decodeBodyWithLimit(item.body, block.batches, maxDecodeAheadBytes); item.err == nil {
+		if item.block.Commits, item.err = decodeValidCommits(block, item.body, maxDecodeAheadBytes); item.err == nil {
 			item.block.batches = nil
 		}
 	})
@@ -66,7 +67,7 @@ func (q *replayQueue) replayOldest() error {
 	item := q.items[0]
 	q.items, q.byteCount = slices.Delete(q.items, 0, 1), q.byteCount-item.byteCount
 	if item.decoder.Wait(); errors.Is(item.err, errDecodeLimit) {
-		item.block.Commits, item.err = decodeBody(item.body, item.block.batches...)
+		item.block.Commits, item.err = decodeValidCommits(item.block, item.body, math.MaxInt)
 	}
 	if errors.Is(item.err, wal.ErrCorrupt) {
 		q.onDamage(item.err)

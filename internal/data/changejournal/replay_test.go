@@ -22,7 +22,7 @@ func TestReplayBoundsDecodedBytes(t *testing.T) {
 				replayed = append(replayed, block.Commits...)
 				return nil
 			}}
-			for version := range uint64(2 * blockCount) {
+			for version := uint64(2); version < 2*blockCount+2; version++ {
 				commit := object.Commit{Version: version + 1, Mutations: mutations}
 				if version%2 == 0 {
 					commit.Mutations = []object.Mutation{{Key: "small", Descriptor: []byte{1}}}

@@ -91,23 +91,23 @@ func TestScheduleRunsOnlyWhenGarbageMayExist(t *testing.T) {
 	}
 }
 
-func TestShardsAreSpreadOverTheirReplicas(t *testing.T) {
+func TestEveryUsableReplicaScansItsShards(t *testing.T) {
 	const nodeCount, shardCount = 300, 3000
 	var shards []topology.ShardPart
 	for id := range uint64(shardCount) {
-		shard := &topologypb.Shard{Id: id, Replicas: []uint64{id % nodeCount, (id*7 + 1) % nodeCount, (id*13 + 2) % nodeCount}}
+		shard := &topologypb.Shard{Id: id, Replicas: []uint64{id % nodeCount, (id + 7) % nodeCount, (id + 13) % nodeCount}}
 		shards = append(shards, topology.ShardPart{Shard: shard, Ranges: keyspace.RangeSet{keyspace.NewPrefixRange(fmt.Sprint(id, "/"))}})
 	}
-	assigned, err := assignShards(shards, func(id topology.NodeID) bool { return id != 5 })
-	if err != nil || len(assigned[5]) > 0 {
-		t.Fatalf("the unusable node has %d shards, and the error is %v", len(assigned[5]), err)
+	assigned, err := new(scanCoverage).assignShards(shards, func(id topology.NodeID) bool { return id != 5 })
+	if err != nil || len(assigned[5]) > 0 || len(assigned) != nodeCount-1 {
+		t.Fatalf("%d nodes scan, the unusable node has %d shards, and the error is %v", len(assigned), len(assigned[5]), err)
 	}
 	for id, nodeShards := range assigned {
-		if len(nodeShards) > 2*shardCount/nodeCount {
+		if len(nodeShards) != 3*shardCount/nodeCount {
 			t.Errorf("node %d scans %d of %d shards", id, len(nodeShards), shardCount)
 		}
 	}
-	if _, err := assignShards(shards, func(id topology.NodeID) bool { return id > 2 }); err == nil {
-		t.Error("a shard without a usable replica was assigned")
+	if _, err := new(scanCoverage).assignShards(shards, func(id topology.NodeID) bool { return id != 0 && id != 7 }); err == nil {
+		t.Error("a shard with one usable replica of three was assigned")
 	}
 }

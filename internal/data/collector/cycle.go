@@ -23,7 +23,7 @@ import (
 const (
 	pinTTL           = time.Minute
 	pinRenewInterval = pinTTL / 4
-	cycleTimeout     = time.Hour
+	cycleTimeout     = 3 * time.Hour
 	// idsPerSweepTask is the mean number of marked ids that one sweep task holds in memory.
 	idsPerSweepTask = 1 << 20
 )
@@ -95,33 +95,67 @@ func (c *cycle) runPinned(ctx context.Context, scan func(context.Context) error)
 	return err
 }
 
-// assignShards gives each part to the usable replica that has the fewest stripes so far.
-func assignShards(parts []topology.ShardPart, isUsable func(topology.NodeID) bool) (map[topology.NodeID]keyspace.RangeSet, error) {
-	assigned, stripeCounts := map[topology.NodeID]keyspace.RangeSet{}, map[topology.NodeID]int{}
+// scanCoverage records which nodes have scanned each key.
+type scanCoverage struct {
+	byNode map[topology.NodeID]keyspace.RangeSet
+	// once and twice are the keys that at least one and at least two nodes have scanned.
+	once, twice keyspace.RangeSet
+}
+
+func (s *scanCoverage) addScan(id topology.NodeID, ranges keyspace.RangeSet) {
+	if s.byNode == nil {
+		s.byNode = map[topology.NodeID]keyspace.RangeSet{}
+	}
+	s.twice = s.twice.Union(s.once.Intersect(ranges.Subtract(s.byNode[id])))
+	s.once, s.byNode[id] = s.once.Union(ranges), s.byNode[id].Union(ranges)
+}
+
+// assignShards gives the keys that lack two scans to each usable replica that has not scanned them. One scan
+// suffices for a shard with one replica. The result is empty once no scan is missing.
+func (s *scanCoverage) assignShards(parts []topology.ShardPart, isUsable func(topology.NodeID) bool) (map[topology.NodeID]keyspace.RangeSet, error) {
+	assigned := map[topology.NodeID]keyspace.RangeSet{}
 	for _, part := range parts {
-		usable := slices.DeleteFunc(slices.Clone(part.Shard.Replicas), func(id topology.NodeID) bool { return !isUsable(id) })
-		if len(usable) == 0 {
-			return nil, fmt.Errorf("none of the replicas %v of shard %d can scan it", part.Shard.Replicas, part.Shard.Id)
+		covered, requiredCount := s.twice, 2
+		if len(part.Shard.Replicas) == 1 {
+			covered, requiredCount = s.once, 1
 		}
-		id := slices.MinFunc(usable, func(a, b topology.NodeID) int { return stripeCounts[a] - stripeCounts[b] })
-		assigned[id], stripeCounts[id] = assigned[id].Union(part.Ranges), stripeCounts[id]+len(part.Ranges)
+		missing := part.Ranges.Subtract(covered)
+		if len(missing) == 0 {
+			continue
+		}
+		if len(missing.Subtract(s.once)) == 0 {
+			requiredCount--
+		}
+		for _, id := range part.Shard.Replicas {
+			if ranges := missing.Subtract(s.byNode[id]); len(ranges) > 0 && isUsable(id) {
+				assigned[id] = assigned[id].Union(ranges)
+				requiredCount--
+			}
+		}
+		if requiredCount > 0 {
+			return nil, fmt.Errorf("too few of the replicas %v of shard %d can scan it: %d more are required", part.Shard.Replicas, part.Shard.Id, requiredCount)
+		}
 	}
 	return assigned, nil
 }
 
-// markShards has each key scanned. The ranges of a node that fails, and stripes that move meanwhile, go to
-// their replicas in the latest map. In a growing cluster, some stripe moves during every scan.
+// markShards has each key scanned by all its usable replicas, and fails unless at least two succeed. Stripes that move
+// meanwhile go to their replicas in the latest map. In a growing cluster, some stripe moves during every scan.
 func (c *cycle) markShards(ctx context.Context) error {
 	var mutex sync.Mutex
 	var lastErr error
-	hasFailed, remaining := map[topology.NodeID]bool{}, keyspace.RangeSet{keyspace.FullRange}
-	for taskCount := uint32(0); len(remaining) > 0; {
+	var coverage scanCoverage
+	hasFailed := map[topology.NodeID]bool{}
+	for taskCount := uint32(0); ; {
 		clusterMap := c.config.View.GetState().Map
-		assigned, err := assignShards(clusterMap.SplitByShard(remaining), func(id topology.NodeID) bool { return !hasFailed[id] && c.config.Peers.IsHealthy(id) })
+		parts := clusterMap.SplitByShard(keyspace.RangeSet{keyspace.FullRange}.Subtract(coverage.twice))
+		assigned, err := coverage.assignShards(parts, func(id topology.NodeID) bool { return !hasFailed[id] && c.config.Peers.IsHealthy(id) })
 		if err != nil {
 			return errors.Join(err, lastErr)
 		}
-		remaining = nil
+		if len(assigned) == 0 {
+			return nil
+		}
 		var calls sync.WaitGroup
 		for id, ranges := range assigned {
 			request := &collectorpb.MarkRequest{
@@ -137,10 +171,10 @@ func (c *cycle) markShards(ctx context.Context) error {
 				mutex.Lock()
 				defer mutex.Unlock()
 				if err != nil {
-					hasFailed[id], lastErr, remaining = true, fmt.Errorf("node %d: %w", id, err), remaining.Union(ranges)
+					hasFailed[id], lastErr = true, fmt.Errorf("node %d: %w", id, err)
 					return
 				}
-				remaining = remaining.Union(topology.DecodeRangeSet(response.MissedRanges))
+				coverage.addScan(id, ranges.Subtract(topology.DecodeRangeSet(response.MissedRanges)))
 				c.markTasks = append(c.markTasks, &collectorpb.MarkTask{NodeId: id, TaskIndex: request.TaskIndex})
 				c.idCount += response.IdCount
 				c.result.maxScannedBytes = max(c.result.maxScannedBytes, response.ScannedBytes)
@@ -148,7 +182,6 @@ func (c *cycle) markShards(ctx context.Context) error {
 		}
 		calls.Wait()
 	}
-	return nil
 }
 
 // sweepGroups divides the blob groups into as few tasks as memory allows, because each task calls

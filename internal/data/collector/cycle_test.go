@@ -5,6 +5,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/stripe"
 	"github.com/palisade-docs/quire/internal/cluster/environment/environmenttest"
@@ -38,6 +39,30 @@ func TestMarkingFollowsAStripeThatMovesDuringTheScan(t *testing.T) {
 			c := &cycle{Collector: &Collector{config: Config{Environment: cluster.Environments[1]}}, marks: &topologypb.Watermarks{}}
 			if err := c.markShards(t.Context()); (err == nil) != isMoved || rescanned.IsEqual(upper) != isMoved {
 				t.Errorf("with isMoved %t, node 2 scanned %v and the error is %v", isMoved, rescanned, err)
+			}
+		})
+	}
+}
+
+func TestMarkingFailsWithTheScanOfOneReplica(t *testing.T) {
+	for failingCount := range uint64(3) {
+		synctest.Test(t, func(t *testing.T) {
+			clusterMap := &topologypb.ClusterMap{
+				Epoch: 1, Nodes: []*topologypb.Node{{Id: 1}, {Id: 2}, {Id: 3}}, Shards: []*topologypb.Shard{{Id: 1, Replicas: []uint64{1, 2, 3}}},
+			}
+			topology.SetStripes(clusterMap, stripe.Table{{End: keyspace.MaxBound, ShardID: 1}})
+			cluster := environmenttest.NewCluster(t, clusterMap)
+			for id, env := range cluster.Environments {
+				markMethod.Handle(env.Server, func(context.Context, *collectorpb.MarkRequest) (*collectorpb.MarkResponse, error) {
+					if id <= failingCount {
+						return nil, errcode.New(errcode.Unavailable, "injected failure")
+					}
+					return &collectorpb.MarkResponse{}, nil
+				})
+			}
+			c := &cycle{Collector: &Collector{config: Config{Environment: cluster.Environments[1]}}, marks: &topologypb.Watermarks{}}
+			if err := c.markShards(t.Context()); (err != nil) != (failingCount == 2) || len(c.markTasks) != int(3-failingCount) {
+				t.Errorf("with %d failing replicas, %d have marks and the error is %v", failingCount, len(c.markTasks), err)
 			}
 		})
 	}

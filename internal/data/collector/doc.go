@@ -1,7 +1,7 @@
 // Package collector deletes the chunks that no readable version references.
 //
 // The leader runs one cycle at a time (cycle.go), when hints from the gateways say that there may be
-// garbage (hints.go, schedule.go). One replica of each shard marks the chunks that it references
+// garbage (hints.go, schedule.go). Every reachable replica of each shard marks the chunks that it references
 // (marks.go). Then each blob group's marks are gathered on one node, which sweeps the group's holders
 // (sweep.go). The leader handles no chunk id, and nothing here is stored. After a purge, each node also
 // rewrites its files that have garbage (erasure.go).
@@ -13,5 +13,7 @@
 //     retains. A replica's floors never pass those of the log, so that includes every pinned version.
 //   - A scan fails if a floor passes S. The cycle pins S so that it can finish, and so that no revert's pin expires meanwhile.
 //   - A group is swept only with the complete marks of ranges that cover the key space.
+//   - A chunk stays if any replica marks it. Unless a shard has one replica, at least two have scanned each of its keys,
+//     so a replica that wrongly lacks a descriptor deletes nothing.
 //   - Hints decide when a cycle runs, never what it deletes.
 package collector

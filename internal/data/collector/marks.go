@@ -17,7 +17,7 @@ import (
 const (
 	// watermarksTimeout bounds the wait for watermarks that the leader already has.
 	watermarksTimeout = 2 * time.Second
-	// maxScanStall is the duration of a disk stall after which another replica takes over a scan.
+	// maxScanStall is the duration of a disk stall after which a scan fails.
 	maxScanStall = 10 * time.Second
 	idsPerPage   = 1 << 16
 	// minDeduplicatedCount is the length from which a list of ids is deduplicated before it grows.
