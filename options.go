@@ -83,7 +83,7 @@ func RestoreAttributes(info ObjectInfo) PutOption {
 
 func getChangeTimeMs(info ObjectInfo) uint64 { return uint64(max(info.ChangeTime.UnixMilli(), 0)) }
 
-// TransferOption modifies a move or a copy. DeletePrefix accepts AllowPartialName and AllowWholeStore.
+// TransferOption modifies a move or a copy. DeletePrefix and Purge accept AllowPartialName and AllowWholeStore.
 type TransferOption func(*transferOptions)
 
 type transferOptions struct {
@@ -99,14 +99,14 @@ func RestoreChangeTime(info ObjectInfo) TransferOption {
 	return func(options *transferOptions) { options.changeTimeMs = getChangeTimeMs(info) }
 }
 
-// AllowPartialName lets DeletePrefix, MovePrefix and CopyPrefix take prefixes that do not end with "/".
+// AllowPartialName lets DeletePrefix, MovePrefix, CopyPrefix and Purge take prefixes that do not end with "/".
 // The prefix "t1" then also matches "t10/a".
 func AllowPartialName() TransferOption {
 	return func(options *transferOptions) { options.scope.AllowsPartialName = true }
 }
 
-// AllowWholeStore lets DeletePrefix, MovePrefix and CopyPrefix take the empty source prefix, which
-// matches every object.
+// AllowWholeStore lets DeletePrefix, MovePrefix, CopyPrefix and Purge take the empty prefix, which
+// matches every object. As a destination, it is the root of the store.
 func AllowWholeStore() TransferOption {
 	return func(options *transferOptions) { options.scope.AllowsWholeStore = true }
 }

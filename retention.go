@@ -48,12 +48,20 @@ func (c *Client) SetRetention(ctx context.Context, prefix string, duration time.
 
 // Purge erases the history under prefix: every deleted or replaced object, and who wrote what. Current objects and
 // the retention stay. Earlier states of prefix, and listings that include it, become unreadable. It needs the right admin.
-func (c *Client) Purge(ctx context.Context, prefix string) (Version, error) {
+//
+// prefix ends with "/", unless AllowPartialName or AllowWholeStore is given. If it has no object, its unfinished S3 uploads are deleted too.
+func (c *Client) Purge(ctx context.Context, prefix string, options ...TransferOption) (Version, error) {
+	scope := applyOptions(options).scope
+	if err := scope.ValidatePrefix("prefix of a purge", prefix); err != nil {
+		return 0, convertError(err)
+	}
 	snapshot, err := c.readRetentionSnapshot(ctx, prefix)
 	if err != nil {
 		return 0, err
 	}
-	response, err := invokeChange(ctx, c, api.PurgeHistory.Call, &quirev1.PurgeHistoryRequest{Prefix: &prefix, Snapshot: snapshot})
+	response, err := invokeChange(ctx, c, api.PurgeHistory.Call, &quirev1.PurgeHistoryRequest{
+		Prefix: &prefix, Snapshot: snapshot, AllowPartialName: scope.AllowsPartialName, AllowWholeStore: scope.AllowsWholeStore,
+	})
 	return response.GetVersion(), err
 }
 

@@ -79,8 +79,16 @@ func TestShareLink(t *testing.T) {
 		}
 		expectStatus(link, http.StatusOK)
 		expectStatus("/tenant/other", http.StatusNotFound)
-		expectStatus("/shares/9/../../tenant/other", http.StatusNotFound)
+		expectStatus("/tenant/.shares/9/../../other", http.StatusNotFound)
 		time.Sleep(3 * time.Second)
+		expectStatus(link, http.StatusNotFound)
+
+		putText(t, client, "tenant/other", "shared")
+		link, err = CreateShareLink(t.Context(), client, "tenant/other", time.Hour)
+		requireNoError(t, err)
+		expectStatus(link, http.StatusOK)
+		_, err = client.DeletePrefix(t.Context(), "tenant/")
+		requireNoError(t, err)
 		expectStatus(link, http.StatusNotFound)
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/url"
 	"path"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -16,21 +17,25 @@ import (
 	"github.com/palisade-docs/quire"
 )
 
-const sharePrefix = "shares/"
+const shareDirectory = ".shares/"
 
-// CreateShareLink copies the object at key, without its body, to shares/EXPIRY/RANDOM/NAME, and returns that key as
-// a URL path. The link keeps this content if key changes. Deleting the copy revokes it.
+// sharePattern captures the expiry in the key of a shared copy.
+var sharePattern = regexp.MustCompile(`^[^/]+/` + regexp.QuoteMeta(shareDirectory) + `([^/]+)/[A-Z2-7]{26,}/[^/]+$`)
+
+// CreateShareLink copies the object at key, without its body, to TENANT/.shares/EXPIRY/RANDOM/NAME, and returns that key as
+// a URL path. The link keeps this content if key changes. Deleting the copy, or the tenant, revokes it.
 func CreateShareLink(ctx context.Context, client *quire.Client, key string, lifetime time.Duration) (urlPath string, err error) {
-	directory := sharePrefix + time.Now().Add(lifetime).UTC().Format(keyTimeLayout) + "/" + rand.Text() + "/"
-	_, err = client.Copy(ctx, key, directory+path.Base(key))
-	return "/" + directory + url.PathEscape(path.Base(key)), err
+	tenant, _, _ := strings.Cut(key, "/")
+	copyKey := tenant + "/" + shareDirectory + time.Now().Add(lifetime).UTC().Format(keyTimeLayout) + "/" + rand.Text() + "/" + path.Base(key)
+	_, err = client.Copy(ctx, key, copyKey)
+	return (&url.URL{Path: "/" + copyKey}).EscapedPath(), err
 }
 
-// NewShareHandler serves the links without authentication. client needs only a read-only token for "shares/".
+// NewShareHandler serves the links without authentication. client needs a read-only token for the tenants.
 func NewShareHandler(client *quire.Client) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
 		key := strings.TrimPrefix(request.URL.Path, "/")
-		if !strings.HasPrefix(key, sharePrefix) || key < sharePrefix+time.Now().UTC().Format(keyTimeLayout) {
+		if match := sharePattern.FindStringSubmatch(key); match == nil || match[1] < time.Now().UTC().Format(keyTimeLayout) {
 			http.NotFound(writer, request)
 			return
 		}

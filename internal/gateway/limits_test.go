@@ -30,6 +30,7 @@ func TestRecursiveWritesNeedFolders(t *testing.T) {
 			"allow_whole_store": {
 				newDelete(&quirev1.Delete{Recursive: true}), newDelete(&quirev1.Delete{Recursive: true, AllowPartialName: true}),
 				newMove(&quirev1.Transfer{To: "x/", Recursive: true}), newCopy(&quirev1.Transfer{To: "x/", Recursive: true}),
+				newMove(&quirev1.Transfer{From: "t1/", Recursive: true}), newCopy(&quirev1.Transfer{From: "t1/", Recursive: true}),
 			},
 			"allow_partial_name": {
 				newDelete(&quirev1.Delete{Key: "t1", Recursive: true, AllowWholeStore: true}),
@@ -47,7 +48,7 @@ func TestRecursiveWritesNeedFolders(t *testing.T) {
 			}
 		}
 		f.expectContents("t1/a=1 t10/a=2 u=3")
-		f.commitWrites(newCopy(&quirev1.Transfer{From: "t1/", Recursive: true}), newDelete(&quirev1.Delete{Key: "t1", Recursive: true, AllowPartialName: true}))
+		f.commitWrites(newCopy(&quirev1.Transfer{From: "t1/", Recursive: true, AllowWholeStore: true}), newDelete(&quirev1.Delete{Key: "t1", Recursive: true, AllowPartialName: true}))
 		f.expectContents("a=1 u=3")
 		f.commitWrites(newDelete(&quirev1.Delete{Recursive: true, AllowWholeStore: true}))
 		f.expectContents("")

@@ -32,5 +32,18 @@ const (
 	S3StampsDirectory  = S3Directory + "age/"
 )
 
+// S3ReceiptsDirectory holds the results of completed uploads.
+const S3ReceiptsDirectory = S3Directory + "done/"
+
+// ParseS3UploadScope returns the part of key before S3Directory, if key belongs to an upload or its receipt.
+func ParseS3UploadScope(key string) (scope string, isUploadState bool) {
+	for _, directory := range [...]string{S3UploadsDirectory, S3PartsDirectory, S3StampsDirectory, S3ReceiptsDirectory} {
+		if index := strings.LastIndex(key, directory); index >= 0 {
+			return key[:index], true
+		}
+	}
+	return "", false
+}
+
 // S3MetadataPrefix starts the metadata names that the S3 gateway sets itself.
 const S3MetadataPrefix = "s3:"

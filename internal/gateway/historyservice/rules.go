@@ -1,6 +1,7 @@
 package historyservice
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -86,11 +87,24 @@ func (s *Service) SetRetention(ctx context.Context, request *quirev1.SetRetentio
 	}
 }
 
-// PurgeHistory commits the hidden key of a purge.
+// PurgeHistory erases the history under a prefix, and then the uploads that its deletion has left.
 func (s *Service) PurgeHistory(ctx context.Context, request *quirev1.PurgeHistoryRequest) (*quirev1.PurgeHistoryResponse, error) {
-	if err := validateRulePrefix(request.Prefix); err != nil {
+	scope := keyspace.RecursiveScope{AllowsPartialName: request.AllowPartialName, AllowsWholeStore: request.AllowWholeStore}
+	if err := cmp.Or(validateRulePrefix(request.Prefix), scope.ValidatePrefix("prefix of a purge", request.GetPrefix())); err != nil {
 		return nil, err
 	}
+	response, err := s.commitPurge(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.deleteOrphanedUploads(ctx, request.GetPrefix()); err != nil {
+		return nil, errcode.New(errcode.OutcomeUnknown, "the history is purged, but unfinished S3 uploads may remain, so purge again: %s", errcode.From(err).Message)
+	}
+	return response, nil
+}
+
+// commitPurge commits the hidden key of a purge.
+func (s *Service) commitPurge(ctx context.Context, request *quirev1.PurgeHistoryRequest) (*quirev1.PurgeHistoryResponse, error) {
 	snapshot, err := s.gateway.ChooseSnapshot(ctx, request.Snapshot)
 	if err != nil {
 		return nil, err

@@ -66,7 +66,7 @@ func TestAuditLogHasEachWriteInCommitOrder(t *testing.T) {
 		f.requireError(getError(f.listAuditedWrites(tenant, quire.WriteFilter{})), quire.ErrPermissionDenied, "prefix")
 		f.requireError(getError(f.listAuditedWrites(tenant, quire.WriteFilter{Prefix: "a/", After: early})), quire.ErrSnapshotTooOld, "outside the retention")
 		f.requireError(getError(f.listAuditedWrites(tenant, quire.WriteFilter{Prefix: "a/", Principal: "ann"})), quire.ErrInvalidArgument, "access key id")
-		requireValue(f.client.Purge(ctx, "a/m"))
+		requireValue(f.client.Purge(ctx, "a/m", quire.AllowPartialName()))
 		f.requireLines(listWrites(quire.WriteFilter{Prefix: "a/"}), id+" overwrite a/z", id+" create a/b a/z", id+" delete a/z")
 		f.requireError(getError(f.listAuditedWrites(tenant, quire.WriteFilter{Prefix: "a/", After: first})), quire.ErrSnapshotTooOld, "purge")
 	})
@@ -89,7 +89,7 @@ func TestAuditLogHasAdministrativeCallsFromTheFirstRetention(t *testing.T) {
 		// A forward step of the clocks expires no record.
 		f.clockOffset.Store(int64(500 * 24 * time.Hour))
 		time.Sleep(time.Minute)
-		requireValue(f.client.Purge(ctx, ""))
+		requireValue(f.client.Purge(ctx, "", quire.AllowWholeStore()))
 		f.requireError(getError(admin.DeletePrefix(ctx, keyspace.ActionPrefix)), quire.ErrPermissionDenied, "root")
 		f.requireError(getError(admin.Delete(ctx, keyspace.PurgePrefix+"a/")), quire.ErrPermissionDenied, "root")
 		f.requireError(getError(f.listActions(service, quire.ActionFilter{})), quire.ErrPermissionDenied, "admin")

@@ -252,14 +252,14 @@ func TestPurgeReachesLaterBackups(t *testing.T) {
 		running := startFollower(t, source, options)
 		running.waitUntilCurrent()
 		requireRestored("a/kept", "a/in-log")
-		requireNoError(t, errors.Join(discardResult(source.Purge(t.Context(), "a/in-log")), running.stopFollowing()))
+		requireNoError(t, errors.Join(discardResult(source.Purge(t.Context(), "a/in-log", quire.AllowPartialName())), running.stopFollowing()))
 		requireRestored("a/kept")
 
 		// This purge follows the export of the row, and precedes the read of its body.
 		replaceBody("a/in-snapshot")
 		time.Sleep(2 * scenario.ReadWindow)
 		purgingOptions := options
-		purgeOnce := sync.OnceValue(func() error { return discardResult(source.Purge(t.Context(), "a/in-snapshot")) })
+		purgeOnce := sync.OnceValue(func() error { return discardResult(source.Purge(t.Context(), "a/in-snapshot", quire.AllowPartialName())) })
 		purgingOptions.FS = observeOperations(fs, func(op errorfs.Op) (err error) {
 			if strings.Contains(op.Path, formatFileName(bodiesName, sha256.Sum256(bodies["a/in-snapshot"]))) {
 				err = purgeOnce()

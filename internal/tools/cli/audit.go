@@ -44,7 +44,7 @@ With --admin, list the administrative calls since the first retention: time, pri
 		writes := client.ListWrites(ctx, quire.WriteFilter{Prefix: args[0], After: after, Through: through, Principal: *principal})
 		return printSequence(inv, `{"writes":[`, writes, describeAuditedWrite, nil)
 	})
-	return command
+	return acceptEmptyArgument(command, "PREFIX")
 }
 
 func describeAction(action quire.AdminAction) (jsonValue any, line string) {

@@ -21,7 +21,7 @@ A key that is not a valid relative path stops the export before it writes anythi
 		Example: "  quire export acme/documents /tmp/documents",
 		Args:    expectArguments("PREFIX", "DIRECTORY"),
 	}
-	at := registerAtFlag(command)
+	at := registerAtFlag(acceptEmptyArgument(command, "PREFIX"))
 	options := registerTreeFlags(command)
 	inv.setClientAction(command, func(ctx context.Context, client *quire.Client, args []string) error {
 		snapshot, err := openSnapshot(ctx, client, *at, filetree.NormalizePrefix(args[0]))

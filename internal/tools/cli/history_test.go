@@ -50,8 +50,10 @@ func TestHistoryCommands(t *testing.T) {
 	requireEqual(t, "body", getText(t, prefix+"a"), "first")
 	runCommand(t, "revert", prefix, "--json").requireError(2, "usage", "--at")
 
-	runCommand(t, "purge", "", "--json").requireError(4, "precondition_failed", "not confirmed")
-	runJSON(t, "purge", prefix)
+	runCommand(t, "purge", prefix, "--json").requireError(4, "precondition_failed", "not confirmed")
+	runCommandWithInput(t, "no\n", "purge", prefix, "--json").requireError(4, "precondition_failed", "not confirmed")
+	runJSON(t, "versions", prefix+"b")
+	runJSON(t, "purge", prefix, "--yes")
 	runCommand(t, "versions", prefix+"b", "--json").requireError(4, "not_found")
 	unconfirmed := runCommand(t, "retention", "set", prefix, "1d", "--json")
 	unconfirmed.requireError(4, "precondition_failed", "not confirmed")

@@ -25,6 +25,7 @@ file, or a name that is not a valid key, stops the import before it writes anyth
 		Example: "  quire import ~/documents acme/documents",
 		Args:    expectArguments("DIRECTORY", "PREFIX"),
 	}
+	registerWholeStoreFlag(command, "PREFIX")
 	options := registerTreeFlags(command)
 	inv.setClientAction(command, func(ctx context.Context, client *quire.Client, args []string) error {
 		display := inv.startTreeProgress(options)

@@ -52,7 +52,7 @@ Without --recursive, keys with a further "/" are grouped into child prefixes. PR
 			return snapshot.Scan(ctx, prefix, options...)
 		})
 	})
-	return command
+	return acceptEmptyArgument(command, "PREFIX")
 }
 
 func (inv *invocation) printListing(version quire.Version, scan scanFunc) error {

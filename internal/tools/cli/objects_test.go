@@ -76,7 +76,7 @@ func TestPutRejectsBadInput(t *testing.T) {
 	directory := t.TempDir()
 	runCommand(t, "put", getNamespace(t), filepath.Join(directory, "absent"), "--json").requireError(1, "io_error", "absent")
 	requireContains(t, runCommand(t, "put", getNamespace(t), directory).requireExitCode(1).stderr, "is a directory", "quire import")
-	runCommand(t, "put", "", "-", "--json").requireError(4, "invalid_argument", "empty")
+	runCommand(t, "put", "", "-", "--json").requireError(2, "usage", "KEY is empty")
 	runCommand(t, "put", "a\xff", "-", "--json").requireError(4, "invalid_argument", "UTF-8")
 	runCommand(t, "put", strings.Repeat("k", 1025), "-", "--json").requireError(4, "invalid_argument", "1024")
 }

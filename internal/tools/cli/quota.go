@@ -4,11 +4,9 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"math"
 	"strconv"
 	"text/tabwriter"
 
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/palisade-docs/quire"
@@ -20,7 +18,7 @@ func (inv *invocation) newUsageCommand() *cobra.Command {
 		Use: "usage PREFIX", Short: "Sum the objects and the history under a directory", Args: expectArguments("PREFIX"),
 		Long: `Print the exact sums of the objects under the directory PREFIX, and its quota. "" covers every object.`,
 	}
-	at := registerAtFlag(command)
+	at := registerAtFlag(acceptEmptyArgument(command, "PREFIX"))
 	inv.setClientAction(command, func(ctx context.Context, client *quire.Client, args []string) error {
 		prefix := filetree.NormalizePrefix(args[0])
 		version, err := at.resolveVersion(ctx, client.ResolveTime, prefix)
@@ -64,11 +62,11 @@ A write past a limit gets quota_exceeded. Deletes, and moves within PREFIX, alwa
 	var quota quire.Quota
 	command.PreRunE = func(*cobra.Command, []string) error {
 		if command.Flags().Changed("bytes") {
-			byteCount, err := humanize.ParseBytes(*maxBytes)
-			if err != nil || byteCount > math.MaxInt64 {
-				return newUsageError("--bytes is %q; expected a size such as 1000000, 50GB or 2TiB", *maxBytes)
+			byteCount, err := parseByteSize(*maxBytes)
+			if err != nil {
+				return newUsageError("--bytes is %q; %v", *maxBytes, err)
 			}
-			quota.MaxBytes = new(int64(byteCount))
+			quota.MaxBytes = &byteCount
 		}
 		if command.Flags().Changed("objects") {
 			quota.MaxObjectCount = maxObjectCount
@@ -85,6 +83,7 @@ A write past a limit gets quota_exceeded. Deletes, and moves within PREFIX, alwa
 }
 
 func (inv *invocation) setQuotaAction(command *cobra.Command, quota *quire.Quota) {
+	registerWholeStoreFlag(command, "PREFIX")
 	inv.setClientAction(command, func(ctx context.Context, client *quire.Client, args []string) error {
 		quota.Prefix = filetree.NormalizePrefix(args[0])
 		version, err := client.SetQuota(ctx, *quota)
@@ -97,6 +96,7 @@ func (inv *invocation) setQuotaAction(command *cobra.Command, quota *quire.Quota
 
 func (inv *invocation) newQuotaListCommand() *cobra.Command {
 	command := &cobra.Command{Use: "list [PREFIX]", Short: "List the quotas at or under a prefix", Args: cobra.MaximumNArgs(1)}
+	acceptEmptyArgument(command, "PREFIX")
 	inv.setClientAction(command, func(ctx context.Context, client *quire.Client, args []string) error {
 		quotas, err := client.ListQuotas(ctx, cmp.Or(args...))
 		if err != nil {

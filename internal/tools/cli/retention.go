@@ -37,6 +37,9 @@ func parseLongDuration(text string) (time.Duration, error) {
 }
 
 func parseRetentionDuration(text string) (time.Duration, error) {
+	if count, isMinutes := strings.CutSuffix(text, "m"); isMinutes && count != "" && strings.Trim(count, "0123456789") == "" {
+		return 0, newUsageError("DURATION is %q, which may mean minutes or months; write %sm0s for minutes, or days such as 30d", text, count)
+	}
 	duration, err := parseLongDuration(text)
 	if err != nil || duration < 0 || duration > maxRetentionDays*dayDuration {
 		return 0, newUsageError("DURATION is %q; expected one such as 30d, 12h or 1d6h, of at most %dd, or 0 to remove the retention", text, maxRetentionDays)
@@ -67,6 +70,7 @@ of them says. A shorter DURATION, or 0, erases history and needs a confirmation.
 		Args:    expectArguments("PREFIX", "DURATION"),
 	}
 	isConfirmed := command.Flags().Bool("yes", false, "do not ask for confirmation")
+	isWholeStoreAllowed := registerWholeStoreFlag(acceptEmptyArgument(command, "PREFIX"), "PREFIX")
 	var duration time.Duration
 	command.PreRunE = func(_ *cobra.Command, args []string) (err error) {
 		duration, err = parseRetentionDuration(args[1])
@@ -85,6 +89,9 @@ of them says. A shorter DURATION, or 0, erases history and needs a confirmation.
 		}
 		version, err := client.SetRetention(ctx, prefix, duration)
 		if errors.Is(err, quire.ErrPreconditionFailed) {
+			if prefix == "" && !*isWholeStoreAllowed {
+				return newWholeStoreError("PREFIX")
+			}
 			erased := fmt.Sprintf("This erases the objects under %q that were replaced or deleted before %s, unless another retention keeps them.",
 				prefix, time.Now().Add(-duration).UTC().Format(time.RFC3339))
 			if err = inv.confirmErasure(ctx, *isConfirmed, erased); err == nil {
@@ -115,6 +122,7 @@ func (inv *invocation) confirmErasure(ctx context.Context, isConfirmed bool, des
 
 func (inv *invocation) newRetentionListCommand() *cobra.Command {
 	command := &cobra.Command{Use: "list [PREFIX]", Short: "List the retentions that apply to any key under a prefix", Args: cobra.MaximumNArgs(1)}
+	acceptEmptyArgument(command, "PREFIX")
 	type retentionJSON struct {
 		Prefix     string `json:"prefix"`
 		Duration   string `json:"duration"`
@@ -147,32 +155,6 @@ func (inv *invocation) newRetentionListCommand() *cobra.Command {
 			fmt.Fprintf(table, "%s\t%s\t%s\n", row.Duration, row.OldestTime, cmp.Or(escapeText(row.Prefix), `""`))
 		}
 		return table.Flush()
-	})
-	return command
-}
-
-func (inv *invocation) newPurgeCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:   "purge PREFIX",
-		Short: "Erase the history under a prefix",
-		Long: `Erase every replaced or deleted object whose key starts with PREFIX. Current objects and the retention stay.
-
-Earlier states of PREFIX, and of the directories around it as a whole, can no longer be listed or reverted.`,
-		Example: "  quire purge acme/users/1042/",
-		Args:    expectArguments("PREFIX"),
-	}
-	isConfirmed := command.Flags().Bool("yes", false, "do not ask for confirmation")
-	inv.setClientAction(command, func(ctx context.Context, client *quire.Client, args []string) error {
-		// The command states the intent, so a script is asked only about an empty PREFIX, which may be an unset variable.
-		isScripted := args[0] != "" && !isTerminal(inv.stdin)
-		if err := inv.confirmErasure(ctx, *isConfirmed || isScripted, fmt.Sprintf("This erases every replaced or deleted object whose key starts with %q.", args[0])); err != nil {
-			return err
-		}
-		version, err := client.Purge(ctx, args[0])
-		if err != nil {
-			return err
-		}
-		return inv.printResult(versionJSON{version}, "Purged at version %d", version)
 	})
 	return command
 }

@@ -27,12 +27,7 @@ written to another directory instead, where nothing is replaced or deleted.`,
 	isRecursive := command.Flags().BoolP("recursive", "r", false, "revert every key under the directory KEY, in one transaction")
 	isBatched := command.Flags().Bool("batched", false, "use as many transactions as the directory needs")
 	into := command.Flags().String("into", "", "write to the directory `PREFIX`, and leave KEY as it is")
-	command.PreRunE = func(_ *cobra.Command, args []string) error {
-		if args[0] == "" {
-			return newUsageError("KEY is empty; expected a key or a directory")
-		}
-		return at.requireValue("--at")
-	}
+	command.PreRunE = func(*cobra.Command, []string) error { return at.requireValue("--at") }
 	inv.setClientAction(command, func(ctx context.Context, client *quire.Client, args []string) error {
 		source, fileName, revert, resolveTime := args[0], args[0][strings.LastIndexByte(args[0], '/')+1:], client.Revert, client.ResolveKeyTime
 		if *isRecursive {

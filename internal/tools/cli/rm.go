@@ -20,13 +20,10 @@ under "acme/inbox/" in one transaction, and neither deletes "acme/inbox.manifest
 		Args: expectArguments("KEY"),
 	}
 	isRecursive := command.Flags().BoolP("recursive", "r", false, "delete every key under the directory KEY")
-	isAllConfirmed := command.Flags().Bool("all", false, "allow --recursive with an empty KEY, which deletes every object")
+	isAllConfirmed := registerWholeStoreFlag(command, "KEY")
 	ignoresRestore := command.Flags().Bool("ignore-restore", false, "delete also in the range of an unfinished restore")
 	isBatched := registerBatchedFlag(command)
-	command.PreRunE = func(_ *cobra.Command, args []string) error {
-		if *isRecursive && args[0] == "" && !*isAllConfirmed {
-			return newUsageError("--recursive with an empty KEY deletes every object; add --all to confirm")
-		}
+	command.PreRunE = func(*cobra.Command, []string) error {
 		return checkBatchedFlag(*isBatched, *isRecursive)
 	}
 	inv.setClientAction(command, func(ctx context.Context, client *quire.Client, args []string) error {
@@ -34,10 +31,7 @@ under "acme/inbox/" in one transaction, and neither deletes "acme/inbox.manifest
 			client.IgnoreRestoreFences()
 		}
 		prefix := filetree.NormalizePrefix(args[0])
-		var options []quire.TransferOption
-		if *isAllConfirmed {
-			options = append(options, quire.AllowWholeStore())
-		}
+		options := listWholeStoreOptions(*isAllConfirmed)
 		if *isBatched {
 			return inv.runBatches(ctx, client, prefix, "Deleted", func(onProgress func(quire.TreeResult)) (quire.TreeResult, error) {
 				return client.DeletePrefixInBatches(ctx, prefix, onProgress, options...)

@@ -96,6 +96,7 @@ Exit codes: 0 success; 1 any other error; 2 usage; 3 aborted; 4 refused, with no
 	root.AddCommand(inv.newVersionCommand())
 	inv.registerCompletions(root)
 	localpath.GuardCommands(root)
+	guardEmptyValues(root)
 	inv.trackStart(root)
 	return root
 }

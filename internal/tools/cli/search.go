@@ -72,7 +72,7 @@ func (inv *invocation) newQueryCommand(kind, argument string, newQuery func(stri
 			return err
 		},
 	}
-	flags := command.Flags()
+	flags := acceptEmptyArgument(command, argument).Flags()
 	search.registerFlags(flags)
 	flags.Var(&search.minVersion, "min-version", "wait until the indexes cover version `V`")
 	flags.DurationVar(&search.maxWait, "max-wait", 0, "wait at most `DURATION` for the indexes (default 5s, and unlimited with --min-version)")

@@ -2,10 +2,8 @@ package cli
 
 import (
 	"errors"
-	"math"
 	"time"
 
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/pflag"
 
 	"github.com/palisade-docs/quire"
@@ -21,11 +19,11 @@ type filterFlags struct {
 func (f *filterFlags) registerFlags(flags *pflag.FlagSet) {
 	flags.StringSliceVar(&f.filter.ContentTypes, "content-type", nil, "only objects of one of these `TYPES`, such as application/pdf,image/*")
 	flags.Func("min-size", "only objects of at least `SIZE`, such as 512 or 10MiB", func(text string) (err error) {
-		f.filter.MinSize, err = parseObjectSize(text)
+		f.filter.MinSize, err = parseByteSize(text)
 		return err
 	})
 	flags.Func("max-size", "only objects of at most `SIZE`", func(text string) error {
-		size, err := parseObjectSize(text)
+		size, err := parseByteSize(text)
 		f.filter.MaxSize = &size
 		return err
 	})
@@ -44,14 +42,6 @@ func (f *filterFlags) registerFlags(flags *pflag.FlagSet) {
 		}
 		return nil
 	})
-}
-
-func parseObjectSize(text string) (int64, error) {
-	size, err := humanize.ParseBytes(text)
-	if err != nil || size > math.MaxInt64 {
-		return 0, errors.New("expected a size such as 512, 20kB or 10MiB")
-	}
-	return int64(size), nil
 }
 
 func parseTimeBound(text string) (time.Time, error) {

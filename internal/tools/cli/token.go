@@ -51,15 +51,8 @@ Pass the secret in QUIRE_TOKEN or --token-file, or as an HTTP bearer token. S3 t
 				return newUsageError(`--expires is %q; expected a positive duration such as 30d, 12h or 1d6h, or "never"`, *expiry)
 			}
 		}
-		if flags.Changed("prefix") && options.Prefix == "" {
-			// An unset shell variable must not grant every key.
-			return newUsageError("--prefix is empty; omit it to create a token for every key")
-		}
 		if *isWholeStore && options.Prefix != "" {
 			return newUsageError("--whole-store and --prefix exclude each other")
-		}
-		if flags.Changed("replaces") && options.Replaces == "" {
-			return newUsageError("--replaces is empty; expected an access key id")
 		}
 		for _, right := range rights {
 			options.Rights = append(options.Rights, quire.Right(right))

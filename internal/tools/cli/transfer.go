@@ -37,6 +37,7 @@ goes to the same relative path under TO, all in one transaction.`,
 	}
 	isRecursive := command.Flags().BoolP("recursive", "r", false, strings.ToLower(verb)+" every key under the directory FROM")
 	canOverwrite := command.Flags().Bool("overwrite", false, "replace existing objects instead of failing with already_exists")
+	isWholeStoreAllowed := registerWholeStoreFlag(command, "TO")
 	isMove, isBatched := name == "mv", new(bool)
 	if isMove {
 		isBatched = registerBatchedFlag(command)
@@ -52,7 +53,7 @@ goes to the same relative path under TO, all in one transaction.`,
 		if err := keyspace.ValidateVisibility(to); err != nil {
 			return err
 		}
-		var options []quire.TransferOption
+		options := listWholeStoreOptions(*isWholeStoreAllowed)
 		if *canOverwrite {
 			options = append(options, quire.Overwrite())
 		}
@@ -81,9 +82,6 @@ goes to the same relative path under TO, all in one transaction.`,
 }
 
 func checkTransferArguments(from, to string, isRecursive bool) error {
-	if isRecursive && from == "" {
-		return newUsageError("FROM is empty; expected a directory")
-	}
 	if !isRecursive && strings.HasSuffix(to, "/") && !strings.HasSuffix(from, "/") {
 		fileName := from[strings.LastIndexByte(from, '/')+1:]
 		return newUsageError("TO %q ends with a slash; give the whole key, such as %q, or add --recursive", to, to+fileName)

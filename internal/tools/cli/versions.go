@@ -88,7 +88,7 @@ The columns are those of "quire versions". Pass the reported version as --from o
 		}
 		return err
 	})
-	return command
+	return acceptEmptyArgument(command, "PREFIX")
 }
 
 // printSequence streams items as lines, or as the JSON array that jsonStart opens. Without any, it returns

@@ -65,7 +65,7 @@ that was processed.`,
 		}
 		return nil
 	})
-	return command
+	return acceptEmptyArgument(command, "PREFIX")
 }
 
 // describeWatchError returns nil for an interrupt, which is the normal end of a watch.

@@ -35,7 +35,7 @@ const (
 	recordsDirectory  = keyspace.S3UploadsDirectory
 	partsDirectory    = keyspace.S3PartsDirectory
 	stampsDirectory   = keyspace.S3StampsDirectory
-	receiptsDirectory = internalDirectory + "done/"
+	receiptsDirectory = keyspace.S3ReceiptsDirectory
 	hiddenIDSuffix    = "-h"
 	uploadContentType = "application/x-quire-s3-upload"
 )

@@ -9,6 +9,8 @@ import (
 
 	"github.com/palisade-docs/quire/internal/tools/backup"
 	"github.com/palisade-docs/quire/internal/tools/progress"
+
+	"github.com/palisade-docs/quire"
 )
 
 // restoreIntoNewCluster returns a fixture whose cluster is restored from a snapshot of f.
@@ -60,7 +62,7 @@ func TestVersionIDsSurviveRepeatedRestores(t *testing.T) {
 			promotedPath := fmt.Sprint("/acme/promoted", generation)
 			sendRequest("DELETE "+promotedPath+"?versionId="+sendRequest("DELETE "+promotedPath, "", "204"), "", "204")
 			// The purge leaves current objects without a row, as an expiry does.
-			f.requireSuccess(f.client.Purge(f.Context(), "acme/purged"))
+			f.requireSuccess(f.client.Purge(f.Context(), "acme/purged", quire.AllowPartialName()))
 
 			f = f.restoreIntoNewCluster()
 			sendRequest = f.connectCaller()
@@ -76,7 +78,7 @@ func TestVersionIDsSurviveRepeatedRestores(t *testing.T) {
 		}
 		moved, err := f.client.Move(f.Context(), "acme/kept0", "acme/moved")
 		f.requireSuccess(nil, err)
-		f.requireSuccess(f.client.Purge(f.Context(), "acme/moved"))
+		f.requireSuccess(f.client.Purge(f.Context(), "acme/moved", quire.AllowPartialName()))
 		sendRequest("GET /acme?versions&prefix=moved", "", fmt.Sprintf("<VersionId>%d<", moved.Version))
 	})
 }

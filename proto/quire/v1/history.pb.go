@@ -1011,12 +1011,16 @@ func (x *ListChangesResponse) GetNextStart() []byte {
 
 type PurgeHistoryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Required. An empty one covers every object.
+	// Required. It ends with "/", unless one of the flags below is set.
 	Prefix *string `protobuf:"bytes,1,opt,name=prefix,proto3,oneof" json:"prefix,omitempty"`
 	// If set, the request has no effect once the prefix was purged after this version, or the conflict window has passed it.
-	Snapshot      uint64 `protobuf:"varint,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Snapshot uint64 `protobuf:"varint,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// Accept a prefix such as "acme", which also covers "acme-2/a".
+	AllowPartialName bool `protobuf:"varint,3,opt,name=allow_partial_name,json=allowPartialName,proto3" json:"allow_partial_name,omitempty"`
+	// Accept the empty prefix, which covers every object.
+	AllowWholeStore bool `protobuf:"varint,4,opt,name=allow_whole_store,json=allowWholeStore,proto3" json:"allow_whole_store,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PurgeHistoryRequest) Reset() {
@@ -1061,6 +1065,20 @@ func (x *PurgeHistoryRequest) GetSnapshot() uint64 {
 		return x.Snapshot
 	}
 	return 0
+}
+
+func (x *PurgeHistoryRequest) GetAllowPartialName() bool {
+	if x != nil {
+		return x.AllowPartialName
+	}
+	return false
+}
+
+func (x *PurgeHistoryRequest) GetAllowWholeStore() bool {
+	if x != nil {
+		return x.AllowWholeStore
+	}
+	return false
 }
 
 type PurgeHistoryResponse struct {
@@ -1850,10 +1868,12 @@ const file_proto_quire_v1_history_proto_rawDesc = "" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x121\n" +
 	"\achanges\x18\x02 \x03(\v2\x17.quire.v1.ObjectVersionR\achanges\x12\x1d\n" +
 	"\n" +
-	"next_start\x18\x03 \x01(\fR\tnextStart\"Y\n" +
+	"next_start\x18\x03 \x01(\fR\tnextStart\"\xb3\x01\n" +
 	"\x13PurgeHistoryRequest\x12\x1b\n" +
 	"\x06prefix\x18\x01 \x01(\tH\x00R\x06prefix\x88\x01\x01\x12\x1a\n" +
-	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshotB\t\n" +
+	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\x12,\n" +
+	"\x12allow_partial_name\x18\x03 \x01(\bR\x10allowPartialName\x12*\n" +
+	"\x11allow_whole_store\x18\x04 \x01(\bR\x0fallowWholeStoreB\t\n" +
 	"\a_prefix\"0\n" +
 	"\x14PurgeHistoryResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\"k\n" +

@@ -52,7 +52,7 @@ test("the console shows and restores retained history", testOptions, async (suit
     await commitWrites(...[...keys, "acme/deleted/recreated", "acme/deleted/purged"].map((key) => createPut(key, key)));
     await commitWrites(...[...keys, "acme/deleted/recreated", "acme/deleted/purged", "acme/deleted/absent"].map((key) => ({ delete: { key } })));
     await commitWrites(createPut("acme/deleted/recreated", ""));
-    runClient(["purge", "acme/deleted/purged", "--yes"]);
+    runClient(["purge", "acme/deleted/purged", "--allow-partial-name", "--yes"]);
     const page = await openPage(t, `${consoleUrl}#objects?prefix=acme/deleted/`);
     await page.getByRole("link", { name: "Deleted", exact: true }).click();
     const links = page.locator(".pager .history a");

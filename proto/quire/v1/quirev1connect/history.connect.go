@@ -85,7 +85,7 @@ type HistoryServiceClient interface {
 	ListWrites(context.Context, *v1.ListWritesRequest) (*v1.ListWritesResponse, error)
 	// ListAdminActions returns the administrative calls since the cluster's first retention, oldest first.
 	ListAdminActions(context.Context, *v1.ListAdminActionsRequest) (*v1.ListAdminActionsResponse, error)
-	// PurgeHistory erases the deleted and replaced objects under a prefix.
+	// PurgeHistory erases the deleted and replaced objects under a prefix, and its unfinished S3 uploads if it has no object.
 	PurgeHistory(context.Context, *v1.PurgeHistoryRequest) (*v1.PurgeHistoryResponse, error)
 	// ExportHistory and ImportHistory serve `quire backup` and `quire restore`. Their pages are opaque.
 	ExportHistory(context.Context, *v1.ExportHistoryRequest) (*v1.ExportHistoryResponse, error)
@@ -303,7 +303,7 @@ type HistoryServiceHandler interface {
 	ListWrites(context.Context, *v1.ListWritesRequest) (*v1.ListWritesResponse, error)
 	// ListAdminActions returns the administrative calls since the cluster's first retention, oldest first.
 	ListAdminActions(context.Context, *v1.ListAdminActionsRequest) (*v1.ListAdminActionsResponse, error)
-	// PurgeHistory erases the deleted and replaced objects under a prefix.
+	// PurgeHistory erases the deleted and replaced objects under a prefix, and its unfinished S3 uploads if it has no object.
 	PurgeHistory(context.Context, *v1.PurgeHistoryRequest) (*v1.PurgeHistoryResponse, error)
 	// ExportHistory and ImportHistory serve `quire backup` and `quire restore`. Their pages are opaque.
 	ExportHistory(context.Context, *v1.ExportHistoryRequest) (*v1.ExportHistoryResponse, error)

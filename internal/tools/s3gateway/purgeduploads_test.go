@@ -1,0 +1,37 @@
+package s3gateway_test
+
+import (
+	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+
+	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+)
+
+func TestPurgeOfADeletedTenantDeletesItsUploads(t *testing.T) {
+	f := startFixture(t)
+	root, prefix := f.native, bucket+"/"
+	neighborKey := keyspace.HiddenPrefix + bucket + "-2/" + keyspace.S3UploadsDirectory + "id-h"
+	_, err := root.Put(f.ctx, neighborKey, nil)
+	f.requireNoError(err)
+	f.putObject("contract", []byte("body"))
+	upload := f.uploadParts(&s3.CreateMultipartUploadInput{Key: new("payroll")}, []byte("part"))
+	purgeAndListParts := func() error {
+		_, err := root.Purge(f.ctx, prefix)
+		f.requireNoError(err)
+		f.putObject("contract", []byte("body"))
+		_, err = f.client.ListParts(f.ctx, &s3.ListPartsInput{Bucket: upload.Bucket, Key: upload.Key, UploadId: upload.UploadId})
+		return err
+	}
+	f.requireNoError(purgeAndListParts())
+
+	_, err = root.DeletePrefix(f.ctx, prefix)
+	f.requireNoError(err)
+	f.requireCode(purgeAndListParts(), "NoSuchUpload")
+	listing, err := root.List(f.ctx, keyspace.HiddenPrefix+prefix+keyspace.S3Directory, quire.Recursive())
+	f.requireNoError(err)
+	f.requireEqual("remaining hidden keys", len(listing.Entries), 0)
+	_, err = root.Stat(f.ctx, neighborKey)
+	f.requireNoError(err)
+}

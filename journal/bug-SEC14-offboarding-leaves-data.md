@@ -1,0 +1,17 @@
+# SEC14: a deleted and purged tenant left its uploads and share links
+
+**Found by** a model-made tester who deleted, purged and revoked a tenant. The prefix's next owner completed and read an unfinished S3 upload, and a link of the
+share recipe still served a document.
+
+**Cause.** Both live outside the prefix: uploads under hidden keys, and shared copies under `shares/`.
+
+**Fix.** After its commit, a purge deletes the upload state under the prefix if the prefix has no object. The deletion depends on the prefix and on the parts, so it
+cannot race a tenant that writes. If it fails, the call reports `outcome_unknown` and says to purge again. The recipe stores its copies in the tenant, under `.shares/`.
+
+**Rejected.** Deleting uploads at every purge: a nightly purge of a live tenant would abort its transfers. Deleting them with `rm --recursive`: a move or a
+delete of a folder is a plain transaction, and should not read hidden keys.
+
+**Cost.** A purge makes one more listing. The recipe's handler needs a read-only token for the tenants, and not only for `shares/`; links made by a copy of the old recipe keep their old form.
+An upload by a bucket's owner into a deleted subdirectory stays, since its state belongs to the bucket and no token of the subdirectory can see it.
+
+**Tests.** `TestPurgeOfADeletedTenantDeletesItsUploads`, `TestShareLink`. The reproduction scripts `offboarding-leaves-multipart-upload` and `share-link-survives-offboarding` pass.
