@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"regexp"
 	"strconv"
 	"time"
 
@@ -20,6 +21,9 @@ import (
 )
 
 const metricsTimeout = 10 * time.Second
+
+// minuteUnitPattern matches a duration with the unit m, which other backup tools take for a month.
+var minuteUnitPattern = regexp.MustCompile(`[\d.]m($|[^s])`)
 
 // backupCommand holds the flags of `quire backup`.
 type backupCommand struct {
@@ -94,6 +98,9 @@ func (b *backupCommand) validateModes(isChanged func(flagName string) bool) erro
 }
 
 func (b *backupCommand) parseKeep(isSet bool) error {
+	if minuteUnitPattern.MatchString(b.keep) {
+		return newUsageError("--keep is %q, in which m could mean months or minutes; use d, h or s, such as 30d", b.keep)
+	}
 	if count, err := strconv.ParseUint(b.keep, 10, 32); err == nil {
 		b.options.KeepCount = uint(count)
 	} else if duration, err := parseRetentionDuration(b.keep); err == nil {

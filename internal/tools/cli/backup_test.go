@@ -28,6 +28,7 @@ func TestBackupVerifyAndRestore(t *testing.T) {
 	// Without endpoint, the command reaches the cluster that the other tests share.
 	runCommand(t, "backup", "--replace", directory, "--json").requireError(4, "invalid_argument", "another cluster")
 	runCommand(t, "backup", "--replace", "--keep=0", directory, endpoint).requireExitCode(2)
+	requireContains(t, runCommand(t, "backup", "--prune", "--keep=1m", directory).requireExitCode(2).stderr, "months or minutes")
 	requireContains(t, runCommand(t, "backup", "--replace", directory, endpoint).requireExitCode(0).stdout, fmt.Sprint([]uint64{version, version + 1}))
 	runCommand(t, "restore", "--at=99", directory, endpoint, "--json").requireError(4, "not_found", "no version 99")
 	versionFlag := fmt.Sprint("--at=", version)

@@ -63,6 +63,9 @@ func (d *Directory) List(directory string) ([]string, error) {
 	return names, ignoreAbsence(err)
 }
 
+// ListFrom implements Storage.
+func (d *Directory) ListFrom(directory, _ string) ([]string, error) { return d.List(directory) }
+
 func (d *Directory) createParent(name string) error {
 	parent := path.Dir(name)
 	if _, isCreated := d.createdDirectories.Load(parent); isCreated {

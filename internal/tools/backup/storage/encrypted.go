@@ -118,8 +118,10 @@ func (e encryptedStorage) Write(name string, content io.Reader) error {
 	return e.Storage.Write(e.encryptName(name), ciphertext)
 }
 
-func (e encryptedStorage) List(directory string) ([]string, error) {
-	names, err := e.Storage.List(directory)
+func (e encryptedStorage) List(directory string) ([]string, error) { return e.ListFrom(directory, "") }
+
+func (e encryptedStorage) ListFrom(directory, startAfter string) ([]string, error) {
+	names, err := e.Storage.ListFrom(directory, startAfter)
 	for index, name := range names {
 		names[index] = transformName(name, e.key.nameCipher.Decrypt)
 	}

@@ -8,6 +8,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"strings"
 
 	"filippo.io/age"
 	"golang.org/x/text/encoding/unicode"
@@ -34,7 +35,15 @@ func GenerateKeyFile() ([]byte, error) {
 func ParseKeyFile(content []byte) (*Key, error) {
 	// The error of ParseIdentities may quote a secret.
 	errInvalid := errors.New("expected exactly one line that starts with AGE-SECRET-KEY-1")
-	identities, err := age.ParseIdentities(transform.NewReader(bytes.NewReader(content), unicode.BOMOverride(transform.Nop)))
+	text, _, err := transform.String(unicode.BOMOverride(transform.Nop), string(content))
+	if err != nil {
+		return nil, errInvalid
+	}
+	var trimmed bytes.Buffer
+	for line := range strings.Lines(text) {
+		trimmed.WriteString(strings.TrimSpace(line) + "\n")
+	}
+	identities, err := age.ParseIdentities(&trimmed)
 	if err != nil || len(identities) != 1 {
 		return nil, errInvalid
 	}

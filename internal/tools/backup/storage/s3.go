@@ -1,9 +1,11 @@
 package storage
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"iter"
 	"net/url"
@@ -12,17 +14,19 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/aws/smithy-go"
 )
 
 // s3Storage is a Storage under a prefix of a bucket. It needs a server whose listings include each completed write.
 type s3Storage struct {
-	ctx    context.Context
-	client *s3.Client
-	bucket string
+	ctx context.Context
+	// client changes nothing without the lease. leaseClient writes the lease's own objects, and parts that no reader sees.
+	client, leaseClient *s3.Client
+	bucket              string
 	// prefix is empty or ends with "/".
 	prefix string
-	lease  s3Lease
+	lease  *s3Lease
 }
 
 func (s *s3Storage) getKey(name string) *string { return new(s.prefix + name) }
@@ -40,19 +44,43 @@ func getS3ErrorCode(err error) string {
 	return ""
 }
 
-// convertError adds the location of name to err, and replaces the reply for an absent object by fs.ErrNotExist.
+// convertError adds the location of name to err, and replaces the code NoSuchKey by fs.ErrNotExist. A status 404 without
+// that code may be that of a proxy.
 func (s *s3Storage) convertError(name string, err error) error {
 	if err == nil {
 		return nil
 	}
-	if code := getS3ErrorCode(err); code == "NoSuchKey" || code == "NotFound" {
+	if getS3ErrorCode(err) == "NoSuchKey" {
 		err = fs.ErrNotExist
+	} else if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, fs.ErrNotExist) {
+		// A closed connection would pass for the end of the file, and a missing credential file for an absent object.
+		err = errors.New(err.Error())
 	}
 	return fmt.Errorf("%s: %w", s.Locate(name), err)
 }
 
-func (s *s3Storage) Exists(name string) (bool, error) {
-	_, err := s.client.HeadObject(s.ctx, &s3.HeadObjectInput{Bucket: &s.bucket, Key: s.getKey(name)})
+// errForeignResponse reports a status 200 that lacks a part of every response of S3, as the error page of a proxy does.
+var errForeignResponse = errors.New("the response is not that of an S3 server")
+
+// requireETag returns err, or else errForeignResponse if getETag returns none.
+func requireETag(err error, getETag func() *string) error {
+	if err == nil && getETag() == nil {
+		return fmt.Errorf("%w: it has no ETag", errForeignResponse)
+	}
+	return err
+}
+
+func (s *s3Storage) Exists(name string) (bool, error) { return s.checkExistence(s.ctx, name) }
+
+func (s *s3Storage) checkExistence(ctx context.Context, name string) (bool, error) {
+	head, err := s.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &s.bucket, Key: s.getKey(name)})
+	if err = requireETag(err, func() *string { return head.ETag }); getS3ErrorCode(err) == "NotFound" {
+		// The response to HEAD has no error code.
+		var output *s3.GetObjectOutput
+		if output, err = s.client.GetObject(ctx, &s3.GetObjectInput{Bucket: &s.bucket, Key: s.getKey(name)}); err == nil {
+			err = requireETag(output.Body.Close(), func() *string { return output.ETag })
+		}
+	}
 	return err == nil, ignoreAbsence(s.convertError(name, err))
 }
 
@@ -62,11 +90,19 @@ type s3Entry struct {
 	modificationTime time.Time
 }
 
-func (s *s3Storage) scanDirectory(ctx context.Context, directory string) iter.Seq2[s3Entry, error] {
+// scanDirectory skips the names through startAfter, unless that is empty.
+func (s *s3Storage) scanDirectory(ctx context.Context, directory, startAfter string) iter.Seq2[s3Entry, error] {
 	prefix := s.prefix + strings.TrimPrefix(directory+"/", "/")
+	input := &s3.ListObjectsV2Input{Bucket: &s.bucket, Prefix: &prefix, Delimiter: new("/")}
+	if startAfter != "" {
+		input.StartAfter = new(prefix + startAfter)
+	}
 	return func(yield func(s3Entry, error) bool) {
-		for pages := s3.NewListObjectsV2Paginator(s.client, &s3.ListObjectsV2Input{Bucket: &s.bucket, Prefix: &prefix, Delimiter: new("/")}); pages.HasMorePages(); {
+		for pages := s3.NewListObjectsV2Paginator(s.client, input); pages.HasMorePages(); {
 			page, err := pages.NextPage(ctx)
+			if err == nil && (page.IsTruncated == nil || *page.IsTruncated && !pages.HasMorePages()) {
+				err = fmt.Errorf("%w: the listing lacks IsTruncated or NextContinuationToken", errForeignResponse)
+			}
 			if err != nil {
 				yield(s3Entry{}, fmt.Errorf("%s: %w", s.Locate(directory), err))
 				return
@@ -88,8 +124,10 @@ func (s *s3Storage) scanDirectory(ctx context.Context, directory string) iter.Se
 	}
 }
 
-func (s *s3Storage) List(directory string) (names []string, err error) {
-	for entry, err := range s.scanDirectory(s.ctx, directory) {
+func (s *s3Storage) List(directory string) ([]string, error) { return s.ListFrom(directory, "") }
+
+func (s *s3Storage) ListFrom(directory, startAfter string) (names []string, err error) {
+	for entry, err := range s.scanDirectory(s.ctx, directory, startAfter) {
 		if err != nil {
 			return nil, err
 		}
@@ -99,24 +137,17 @@ func (s *s3Storage) List(directory string) (names []string, err error) {
 }
 
 func (s *s3Storage) Rename(from, to string) error {
-	if err := s.checkLease(); err != nil {
-		return err
-	}
 	source := strings.NewReplacer("+", "%20", "%2F", "/").Replace(url.QueryEscape(s.bucket + "/" + s.prefix + from))
-	if _, err := s.client.CopyObject(s.ctx, &s3.CopyObjectInput{Bucket: &s.bucket, Key: s.getKey(to), CopySource: &source}); err != nil {
+	output, err := s.client.CopyObject(s.ctx, &s3.CopyObjectInput{Bucket: &s.bucket, Key: s.getKey(to), CopySource: &source})
+	if err = requireETag(err, func() *string { return cmp.Or(output.CopyObjectResult, &types.CopyObjectResult{}).ETag }); err != nil {
 		return s.convertError(from, err)
 	}
 	return s.Remove(from)
 }
 
-func (s *s3Storage) Remove(name string) error {
-	if err := s.checkLease(); err != nil {
-		return err
-	}
-	return s.deleteObject(s.ctx, name)
-}
+func (s *s3Storage) Remove(name string) error { return s.deleteObject(s.ctx, s.client, name) }
 
-func (s *s3Storage) deleteObject(ctx context.Context, name string) error {
-	_, err := s.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &s.bucket, Key: s.getKey(name)})
+func (s *s3Storage) deleteObject(ctx context.Context, client *s3.Client, name string) error {
+	_, err := client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &s.bucket, Key: s.getKey(name)})
 	return ignoreAbsence(s.convertError(name, err))
 }

@@ -2,7 +2,6 @@ package storage
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"net"
@@ -21,6 +20,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/feature/ec2/imds"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/smithy-go/logging"
+	"github.com/aws/smithy-go/middleware"
 )
 
 const (
@@ -67,8 +67,20 @@ func OpenS3(ctx context.Context, location, endpoint string) (Storage, error) {
 			options.BaseEndpoint = &endpoint
 		}
 		options.UsePathStyle = options.BaseEndpoint != nil
+		options.APIOptions = append(options.APIOptions, excludeEncodingFromSignature)
 	})
-	return &s3Storage{ctx: ctx, client: client, bucket: bucket, prefix: prefix, lease: s3Lease{name: leaseNamePrefix + rand.Text()}}, nil
+	files := &s3Storage{ctx: ctx, leaseClient: client, bucket: bucket, prefix: prefix, lease: newS3Lease()}
+	files.client = s3.New(client.Options(), s3.WithAPIOptions(files.addLeaseCheck))
+	return files, nil
+}
+
+// excludeEncodingFromSignature sets Accept-Encoding only after the signing step, since some servers' front ends rewrite it.
+func excludeEncodingFromSignature(stack *middleware.Stack) error {
+	setEncoding, err := stack.Finalize.Remove("DisableAcceptEncodingGzip")
+	if err != nil {
+		return err
+	}
+	return stack.Finalize.Insert(setEncoding, "Signing", middleware.After)
 }
 
 func setLoadOptions(options *config.LoadOptions) error {
@@ -88,6 +100,12 @@ func setLoadOptions(options *config.LoadOptions) error {
 			connection, err := dial(ctx, network, address)
 			if err != nil {
 				return nil, err
+			}
+			if socket, isTCP := connection.(*net.TCPConn); isTCP {
+				// Otherwise the kernel would deliver the request of a canceled attempt or a killed process once a partition ends.
+				if err := socket.SetLinger(0); err != nil {
+					return nil, errors.Join(err, socket.Close())
+				}
 			}
 			return stallLimitedConnection{connection}, nil
 		}

@@ -52,9 +52,9 @@ func (r *s3Reader) requestRange(byteRange string) error {
 	if r.size = aws.ToInt64(output.ContentLength); r.size > 0 && output.ContentRange != nil {
 		_, err = fmt.Sscanf(*output.ContentRange, "bytes %d-%d/%d", &firstOffset, &lastOffset, &r.size)
 	}
-	if err != nil || firstOffset != r.offset || output.ContentLength == nil {
+	if err != nil || firstOffset != r.offset || output.ContentLength == nil || output.ETag == nil {
 		_ = output.Body.Close()
-		return fmt.Errorf("%s: the server answered Range %q with Content-Range %q, or without Content-Length", s.Locate(r.name), byteRange, aws.ToString(output.ContentRange))
+		return fmt.Errorf("%s: the server answered Range %q with Content-Range %q, or without Content-Length or ETag", s.Locate(r.name), byteRange, aws.ToString(output.ContentRange))
 	}
 	r.body, r.etag = output.Body, output.ETag
 	return nil
@@ -95,19 +95,18 @@ func readPart(part *bytes.Buffer, content io.Reader) error {
 	return err
 }
 
+func (s *s3Storage) putObject(ctx context.Context, client *s3.Client, name string, content []byte) error {
+	output, err := client.PutObject(ctx, &s3.PutObjectInput{Bucket: &s.bucket, Key: s.getKey(name), Body: bytes.NewReader(content), ContentMD5: computeContentMD5(content)})
+	return s.convertError(name, requireETag(err, func() *string { return output.ETag }))
+}
+
 func (s *s3Storage) Write(name string, content io.Reader) error {
 	var part bytes.Buffer
 	if err := readPart(&part, content); err != nil {
 		return err
 	}
-	if err := s.checkLease(); err != nil {
-		return err
-	}
 	if part.Len() < partBytes {
-		_, err := s.client.PutObject(s.ctx, &s3.PutObjectInput{
-			Bucket: &s.bucket, Key: s.getKey(name), Body: bytes.NewReader(part.Bytes()), ContentMD5: computeContentMD5(part.Bytes()),
-		})
-		return s.convertError(name, err)
+		return s.putObject(s.ctx, s.client, name, part.Bytes())
 	}
 	upload, err := s.client.CreateMultipartUpload(s.ctx, &s3.CreateMultipartUploadInput{Bucket: &s.bucket, Key: s.getKey(name)})
 	if err != nil {
@@ -123,7 +122,7 @@ func (s *s3Storage) Write(name string, content io.Reader) error {
 func (s *s3Storage) uploadParts(name string, uploadID *string, part *bytes.Buffer, content io.Reader) error {
 	completed := &types.CompletedMultipartUpload{}
 	for number := int32(1); part.Len() > 0; number++ {
-		output, err := s.client.UploadPart(s.ctx, &s3.UploadPartInput{
+		output, err := s.leaseClient.UploadPart(s.ctx, &s3.UploadPartInput{
 			Bucket: &s.bucket, Key: s.getKey(name), UploadId: uploadID, PartNumber: &number,
 			Body: bytes.NewReader(part.Bytes()), ContentMD5: computeContentMD5(part.Bytes()),
 		})
@@ -137,16 +136,13 @@ func (s *s3Storage) uploadParts(name string, uploadID *string, part *bytes.Buffe
 			return err
 		}
 	}
-	if err := s.checkLease(); err != nil {
-		return err
-	}
-	_, err := s.client.CompleteMultipartUpload(s.ctx, &s3.CompleteMultipartUploadInput{Bucket: &s.bucket, Key: s.getKey(name), UploadId: uploadID, MultipartUpload: completed})
-	return err
+	output, err := s.client.CompleteMultipartUpload(s.ctx, &s3.CompleteMultipartUploadInput{Bucket: &s.bucket, Key: s.getKey(name), UploadId: uploadID, MultipartUpload: completed})
+	return requireETag(err, func() *string { return output.ETag })
 }
 
 // abortUpload ignores a failure, which only leaves parts for the bucket's lifecycle rule.
 func (s *s3Storage) abortUpload(key, uploadID *string) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(s.ctx), cleanupTimeout)
 	defer cancel()
-	_, _ = s.client.AbortMultipartUpload(ctx, &s3.AbortMultipartUploadInput{Bucket: &s.bucket, Key: key, UploadId: uploadID})
+	_, _ = s.leaseClient.AbortMultipartUpload(ctx, &s3.AbortMultipartUploadInput{Bucket: &s.bucket, Key: key, UploadId: uploadID})
 }

@@ -19,11 +19,13 @@ type Storage interface {
 	Exists(name string) (bool, error)
 	// List returns the files and subdirectories in directory, which is "" for the top level. An absent one is empty.
 	List(directory string) ([]string, error)
+	// ListFrom is List that may omit the names through startAfter. The stored names must sort like the given ones.
+	ListFrom(directory, startAfter string) ([]string, error)
 	// Rename may leave both names after a crash.
 	Rename(from, to string) error
 	// Remove accepts an absent file and an empty subdirectory. It is durable at the top level.
 	Remove(name string) error
-	// Lock excludes other writers until the result is closed, or the process ends.
+	// Lock excludes other writers until the result is closed, or the process ends. After ErrLockLost no change succeeds.
 	Lock() (io.Closer, error)
 	// Locate returns the path or URL under which an operator finds the file.
 	Locate(name string) string
@@ -47,7 +49,7 @@ type errorMappingReader struct {
 
 func (r errorMappingReader) Read(buffer []byte) (int, error) {
 	count, err := r.source.Read(buffer)
-	if err != nil && !errors.Is(err, io.EOF) {
+	if err != nil && err != io.EOF {
 		err = r.mapError(err)
 	}
 	return count, err

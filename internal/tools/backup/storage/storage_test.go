@@ -32,7 +32,7 @@ func requireError(t *testing.T, err, expected error) {
 func generateKey(t *testing.T) *Key {
 	content, err := GenerateKeyFile()
 	requireError(t, err, nil)
-	key, err := ParseKeyFile([]byte("\ufeff" + strings.ReplaceAll(string(content), "\n", "\r\n")))
+	key, err := ParseKeyFile([]byte("\ufeff" + strings.ReplaceAll(string(content), "\n", " \r\n")))
 	requireError(t, err, nil)
 	return key
 }
