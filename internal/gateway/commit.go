@@ -194,11 +194,12 @@ func (a *commitAttempt) buildResponse(request *quirev1.CommitRequest) (*quirev1.
 		ConflictKey:  a.outcome.ConflictKey,
 		NextSnapshot: a.nextSnapshot,
 		Contention:   a.describeContention(),
-		Revert:       a.revert,
+		Revert:       a.describeRevert(request),
 	}
 	if conflict := a.outcome.ConflictRange; !conflict.IsEmpty() {
 		response.ConflictRange = &quirev1.KeyRange{Start: []byte(conflict.Start), End: []byte(conflict.End)}
 	}
 	a.replaceTombstoneConflict(response)
+	replaceHistoryConflict(response)
 	return response, nil
 }

@@ -166,5 +166,6 @@ func (a *commitAttempt) buildResendResponse() *quirev1.CommitResponse {
 	if !isTombstoneKey(a.outcome.ConflictKey) {
 		response.ConflictKey = a.outcome.ConflictKey
 	}
+	replaceHistoryConflict(response)
 	return response
 }

@@ -20,10 +20,14 @@ const (
 	maxRevertBatchBytes      = keyspace.MaxRecordBytes / 2
 )
 
+// A revert of more than maxErasureDependencyCount objects depends on all erasures under its source.
+const maxErasureDependencyCount = 1000
+
 // entryStream lists a key or a prefix at one version.
 type entryStream struct {
 	shards  shardReader
 	version keyspace.Version
+	scope   shard.HistoryScope
 	// options.Range is the part that is not loaded.
 	options shard.ListOptions
 	entries []object.Entry
@@ -44,7 +48,7 @@ func (s *entryStream) peekSuffix(ctx context.Context) (string, error) {
 		if s.options.Range.IsEmpty() {
 			return keyspace.MaxBound, nil
 		}
-		page, err := s.shards.listPage(ctx, s.version, s.options)
+		page, err := s.shards.listPage(shard.WithHistoryScope(ctx, s.scope), s.version, s.options)
 		if err != nil {
 			return "", err
 		}
@@ -82,10 +86,15 @@ func validateRevert(w write, writeCount int) error {
 func (r revertPlan) planWrites(ctx context.Context, pinSource func(context.Context, string, keyspace.Version) error) error {
 	w := r.write
 	sources := newEntryStream(r.shards, w.past.Version, w.key, string(w.past.Start), w.isRecursive)
+	sources.scope.Snapshot = r.snapshot
 	if err := pinSource(ctx, w.key, w.past.Version); errcode.Has(err, errcode.SnapshotTooOld) {
 		// A replica's refusal also names the retention or the purge.
-		_, readErr := sources.peekSuffix(ctx)
-		return cmp.Or(readErr, err)
+		if r.shards.isOwnVersion(w.past.Version) {
+			if _, readErr := sources.peekSuffix(ctx); errcode.Has(readErr, errcode.SnapshotTooOld) {
+				return readErr
+			}
+		}
+		return err
 	} else if err != nil {
 		return err
 	}
@@ -112,8 +121,43 @@ func (r revertPlan) planWrites(ctx context.Context, pinSource func(context.Conte
 	if keyCount == 0 && len(w.past.Start) == 0 {
 		return errcode.New(errcode.NotFound, "%q has no object at version %d", w.key, w.past.Version)
 	}
-	r.reads.ranges = append(r.reads.ranges, readRange)
+	// A purge or an erasure after the snapshot aborts the commit.
+	r.reads.ranges, r.reads.keys = append(r.reads.ranges, readRange), append(r.reads.keys, keyspace.RetentionChangeKey)
+	if r.result.WrittenCount > maxErasureDependencyCount {
+		r.reads.ranges = append(r.reads.ranges, keyspace.GetErasureConflictRange(w.key))
+	}
 	return nil
+}
+
+// describeRevert returns the result of a revert. If another request has decided the id, its plan may have had another
+// snapshot, and so another end. A batch then states only what every plan covers, which is its first key.
+func (a *commitAttempt) describeRevert(request *quirev1.CommitRequest) *quirev1.RevertResult {
+	if a.revert == nil || !a.outcome.IsDuplicate || a.record.ID.Snapshot != 0 {
+		return a.revert
+	} else if past := request.Writes[0].GetCopy().GetPast(); past.GetBatched() {
+		return &quirev1.RevertResult{NextStart: []byte(keyspace.GetSuccessor(string(past.Start)))}
+	}
+	return nil
+}
+
+// replaceHistoryConflict names the object instead of the hidden key of an erasure or a change of the retentions.
+func replaceHistoryConflict(response *quirev1.CommitResponse) {
+	name := response.ConflictKey + string(response.ConflictRange.GetStart())
+	if !keyspace.RetentionRange.Contains(name) {
+		return
+	}
+	key, isErasure := keyspace.ParseErasureConflictKey(name)
+	switch {
+	case !isErasure:
+		response.ConflictKey, response.ConflictRange, response.Contention = "", nil, nil
+	case response.ConflictKey == "":
+		response.ConflictRange = &quirev1.KeyRange{Start: []byte(key), End: []byte(keyspace.NewPrefixRange(key).End)}
+	default:
+		response.ConflictKey = key
+	}
+	if response.Contention != nil {
+		response.Contention.Name = key
+	}
 }
 
 func (r revertPlan) revertKey(suffix string, old, current []byte) error {
@@ -135,6 +179,9 @@ func (r revertPlan) revertKey(suffix string, old, current []byte) error {
 		return newOccupiedError(key, r.snapshot)
 	default:
 		r.result.WrittenCount++
+		if r.result.WrittenCount <= maxErasureDependencyCount {
+			r.reads.keys = append(r.reads.keys, keyspace.FormatErasureConflictKey(r.write.key+suffix))
+		}
 	}
 	if r.writeKey(key, value{descriptor: bytes.Clone(old)}); r.writeCount > keyspace.MaxWriteCount {
 		return errcode.New(errcode.TooLarge, "the revert changes more than %d keys, which needs batches", keyspace.MaxWriteCount)

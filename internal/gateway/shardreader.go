@@ -69,7 +69,7 @@ func (r shardReader) readPage(ctx context.Context, snapshot keyspace.Version, ke
 	}
 	// Only a replica can tell whether an old snapshot is still readable.
 	isCacheable := cacheKey.Range != keyspace.Range{} && (r.cachesLocalReads || r.router.GetLocalVersion(keys[0]) == 0) &&
-		snapshot >= r.view.GetState().Watermarks.ConflictFloor
+		snapshot >= r.view.GetState().Watermarks.ConflictFloor && shard.GetHistoryScope(ctx) == shard.HistoryScope{}
 	if !isCacheable {
 		return loadPage()
 	}
@@ -110,4 +110,9 @@ func (r shardReader) findRetention(ctx context.Context, prefix string, version k
 		return nil, err
 	}
 	return table.Rules[0], nil
+}
+
+// isOwnVersion reports whether version lies outside the gaps. A replica's refusal of another version is Unavailable.
+func (r shardReader) isOwnVersion(version keyspace.Version) bool {
+	return !topology.IsForeignVersion(r.view.GetState().Map.ClusterMap, version)
 }

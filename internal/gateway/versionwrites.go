@@ -14,6 +14,7 @@ import (
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/data/retention"
 	"github.com/palisade-docs/quire/internal/data/retention/retentionpb"
+	"github.com/palisade-docs/quire/internal/data/shard"
 )
 
 const (
@@ -55,6 +56,7 @@ func (v versionPlan) loadSources(ctx context.Context, writes []write, pinSource 
 	if len(copies) == 0 {
 		return err
 	}
+	v.reads.keys = append(v.reads.keys, keyspace.RetentionChangeKey)
 	for group := range slices.Chunk(copies, maxParallelVersionReads) {
 		var reads errgroup.Group
 		for _, w := range group {
@@ -78,7 +80,7 @@ func (v versionPlan) loadSource(ctx context.Context, w *write, pinSource func(co
 	}
 	var entries []object.Entry
 	if err == nil {
-		entries, err = v.shards.getEntries(ctx, w.version, []string{w.key}, func(int) error { return nil })
+		entries, err = v.shards.getEntries(shard.WithHistoryScope(ctx, shard.HistoryScope{Snapshot: v.snapshot}), w.version, []string{w.key}, func(int) error { return nil })
 	}
 	// After SnapshotTooOld, a client would repeat the transaction.
 	if errcode.Has(err, errcode.SnapshotTooOld) || err == nil && !entries[0].Exists() {

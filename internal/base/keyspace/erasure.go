@@ -6,6 +6,7 @@ import (
 	"math"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 )
 
 const (
@@ -53,4 +54,15 @@ func (e Erasure) GetRange() Range {
 		return NewPrefixRange(e.Name[:len(e.Name)-2*sha256.Size])
 	}
 	return Range{Start: e.Name, End: GetSuccessor(e.Name)}
+}
+
+// ParseErasureConflictKey is the inverse of FormatErasureConflictKey, for a key that it has not shortened.
+func ParseErasureConflictKey(hiddenKey string) (key string, isValid bool) {
+	key, hasPrefix := strings.CutPrefix(hiddenKey, FormatErasureConflictKey(""))
+	return key, hasPrefix && len(key) <= maxErasureKeyBytes && ValidateKey(key) == nil
+}
+
+// GetErasureConflictRange returns a range with the FormatErasureConflictKey of each key under prefix.
+func GetErasureConflictRange(prefix string) Range {
+	return NewPrefixRange(FormatErasureConflictKey(prefix[:min(len(prefix), maxErasureKeyBytes-utf8.UTFMax)]))
 }

@@ -51,7 +51,7 @@ func (r Reader) exportArchive(keyRange keyspace.Range, startAfter, through keysp
 		}
 		return ""
 	})
-	table := r.Table.copyHorizons(keyRange, r.NowMs)
+	table := r.Table.copyHorizons(keyRange, Horizon{Version: r.AppliedVersion, TimeMs: r.NowMs})
 	rows = slices.DeleteFunc(rows, func(archived *retentionpb.ArchivedRow) bool {
 		if archived.Key >= keyRange.End || IsCurrentVersion(archived) {
 			return archived.Key >= keyRange.End
@@ -70,16 +70,19 @@ func (t *Table) hasRetention(key string) bool {
 	return isRecorded
 }
 
-// copyHorizons returns a table with the retentions and purges of keyRange, as they apply at nowMs.
-func (t *Table) copyHorizons(keyRange keyspace.Range, nowMs uint64) *Table {
+// copyHorizons returns a table with the retentions and purges of keyRange, as they apply at now. A removed retention has
+// now as its horizon, which overrides those of the pages that were exported before its removal.
+func (t *Table) copyHorizons(keyRange keyspace.Range, now Horizon) *Table {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 	copied := &Table{jumps: t.jumps}
 	for matching := range t.rules.matchRange(keyRange) {
-		if current := *matching; current.durationMs > 0 {
-			current.oldest, current.formerDurations, current.updateTimeMs = matching.getHorizon(nowMs, t.jumps), nil, 0
-			copied.rules = append(copied.rules, &current)
+		current := *matching
+		current.oldest, current.formerDurations, current.updateTimeMs = matching.getHorizon(now.TimeMs, t.jumps), nil, 0
+		if current.durationMs == 0 {
+			current.oldest = now
 		}
+		copied.rules = append(copied.rules, &current)
 	}
 	for purge := range t.purges.matchRange(keyRange) {
 		copied.purges = append(copied.purges, &rule{prefix: purge.prefix, oldest: purge.oldest})
@@ -104,6 +107,7 @@ func (t *Table) MergeHorizons(page *retentionpb.Archive) {
 // archiveRow reduces the descriptor of r to its header.
 func (r *row) archiveRow(key string) *retentionpb.ArchivedRow {
 	archived := *r
+	archived.flags &^= flagErasureVersions
 	if archived.previous.Descriptor = object.GetHeader(r.previous.Descriptor); r.flags&flagPreviousErased != 0 {
 		archived.previous.Descriptor = erasedDescriptor
 	}

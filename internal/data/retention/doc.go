@@ -8,7 +8,9 @@
 //   - Rows are transferred and dropped with their keys.
 //   - A replica has a row for every write after the Horizon of a key that it holds, except for deletes of absent keys
 //     outside versioned S3 buckets.
-//   - An erasure of one write stays in the Table until the rows have its flags, and exported rows have them at once.
+//   - An erasure of one write stays in the Table until the rows have its flags, and transferred rows have them at once.
+//   - An erasure has the version of its commit, and a Reader ignores those above its HistorySnapshot.
+//   - The Table keeps each erasure, purge and removed retention while the read window or a pin has an earlier version.
 //   - A Horizon moves back only in an import (import.go). Rows may therefore be derived under a later Table than that of their commit.
 //   - A row is erased only after the Horizon has passed it. A read checks the Horizon after it has read the rows.
 package retention

@@ -9,7 +9,6 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
-	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/data/retention/retentionpb"
 )
 
@@ -41,11 +40,11 @@ func getTenant(key string) string {
 	return tenant
 }
 
-// erasedDescriptor replaces the descriptor of an erased object in its row.
-var erasedDescriptor = new(object.Descriptor).Append(nil)
-
-// erasureState has the time of the erasure's commit, and that of the sweep that applies it, or 0.
-type erasureState struct{ commitTimeMs, sweepTimeMs uint64 }
+// erasureState has the erasure's commit, and the time of the sweep that applies it, or 0.
+type erasureState struct {
+	commit      Horizon
+	sweepTimeMs uint64
+}
 
 // erasureSet has the erasures of single writes that a sweep has yet to store in the rows. It is safe for concurrent use.
 type erasureSet struct {
@@ -76,7 +75,7 @@ func (s *erasureSet) listRanges(keyRange keyspace.Range) keyspace.RangeSet {
 	return keyspace.NewRangeSet(ranges...)
 }
 
-func (s *erasureSet) addErasure(erasure keyspace.Erasure, commitTimeMs uint64) {
+func (s *erasureSet) addErasure(erasure keyspace.Erasure, commit Horizon) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if _, isPending := s.states[erasure]; isPending {
@@ -86,7 +85,7 @@ func (s *erasureSet) addErasure(erasure keyspace.Erasure, commitTimeMs uint64) {
 		s.states, s.countByVersion, s.bytesByTenant = map[keyspace.Erasure]erasureState{}, map[keyspace.Version]int{}, map[string]uint64{}
 	}
 	erasure.Name = strings.Clone(erasure.Name)
-	s.states[erasure] = erasureState{commitTimeMs: commitTimeMs}
+	s.states[erasure] = erasureState{commit: commit}
 	s.countByVersion[erasure.Version]++
 	s.bytesByTenant[getTenant(erasure.Name)] += CountErasureBytes(erasure.Name)
 	s.memoryBytes.Add(CountErasureBytes(erasure.Name))
@@ -115,7 +114,7 @@ func (s *erasureSet) encodeErasures() (messages []*retentionpb.Erasure) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	for erasure, state := range s.states {
-		messages = append(messages, &retentionpb.Erasure{Name: erasure.Name, Version: erasure.Version, CommitTimeMs: state.commitTimeMs})
+		messages = append(messages, &retentionpb.Erasure{Name: erasure.Name, Version: erasure.Version, CommitTimeMs: state.commit.TimeMs, CommitVersion: state.commit.Version})
 	}
 	slices.SortFunc(messages, func(a, b *retentionpb.Erasure) int {
 		return cmp.Or(cmp.Compare(a.Version, b.Version), strings.Compare(a.Name, b.Name))
@@ -126,7 +125,7 @@ func (s *erasureSet) encodeErasures() (messages []*retentionpb.Erasure) {
 func (s *erasureSet) replaceErasures(messages []*retentionpb.Erasure) {
 	s.removeErasures(func(keyspace.Erasure, erasureState) bool { return true })
 	for _, message := range messages {
-		s.addErasure(keyspace.Erasure{Name: message.Name, Version: message.Version}, message.CommitTimeMs)
+		s.addErasure(keyspace.Erasure{Name: message.Name, Version: message.Version}, Horizon{Version: message.CommitVersion, TimeMs: message.CommitTimeMs})
 	}
 }
 
@@ -135,8 +134,8 @@ func (s *erasureSet) beginSweep(timeMs uint64) (ranges []keyspace.Range) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for erasure, state := range s.states {
-		if state.sweepTimeMs == 0 && state.commitTimeMs < timeMs {
-			s.states[erasure] = erasureState{commitTimeMs: state.commitTimeMs, sweepTimeMs: timeMs}
+		if state.sweepTimeMs == 0 && state.commit.TimeMs < timeMs {
+			s.states[erasure] = erasureState{commit: state.commit, sweepTimeMs: timeMs}
 			ranges = append(ranges, erasure.GetRange())
 		}
 	}
@@ -148,7 +147,7 @@ func (s *erasureSet) beginSweep(timeMs uint64) (ranges []keyspace.Range) {
 func (s *erasureSet) finishSweep(timeMs uint64, unswept keyspace.RangeSet) {
 	s.removeErasures(func(erasure keyspace.Erasure, state erasureState) bool {
 		if unswept.Overlaps(erasure.GetRange()) {
-			s.states[erasure] = erasureState{commitTimeMs: state.commitTimeMs}
+			s.states[erasure] = erasureState{commit: state.commit}
 			return false
 		}
 		return state.sweepTimeMs != 0 && state.sweepTimeMs < timeMs
@@ -176,47 +175,4 @@ func (t *Table) GetTenantErasureBytes(prefix string) uint64 {
 	t.erasures.mutex.RLock()
 	defer t.erasures.mutex.RUnlock()
 	return t.erasures.bytesByTenant[getTenant(prefix)]
-}
-
-// markErasures adds the flags of the pending erasures to decoded, a row of key.
-func (t *Table) markErasures(key string, decoded *row) {
-	if _, isPending := t.erasures.findErasure(key, decoded.version); isPending {
-		decoded.flags |= flagErased
-	}
-	if _, isPending := t.erasures.findErasure(key, decoded.previous.Version); isPending && decoded.previous.Exists() {
-		decoded.flags |= flagPreviousErased
-	}
-}
-
-// ApplyErasures adds the flags of all erasures to the elements of rows, and removes the descriptors that were
-// erased before timeMs. It returns the rows that it has changed.
-func (t *Table) ApplyErasures(rows []object.Entry, timeMs uint64) (changedRows []object.Entry, err error) {
-	for index, entry := range rows {
-		decoded, err := decodeRow(entry)
-		if err != nil {
-			return nil, err
-		}
-		storedFlags, descriptor := decoded.flags, decoded.previous.Descriptor
-		if t.markErasures(entry.Key, &decoded); decoded.flags&flagPreviousErased != 0 {
-			if state, _ := t.erasures.findErasure(entry.Key, decoded.previous.Version); state.commitTimeMs < timeMs {
-				descriptor = erasedDescriptor
-			}
-		}
-		if decoded.flags != storedFlags || !slices.Equal(descriptor, decoded.previous.Descriptor) {
-			decoded.previous.Descriptor = descriptor
-			rows[index].Descriptor = decoded.appendValue(nil)
-			changedRows = append(changedRows, rows[index])
-		}
-	}
-	return changedRows, nil
-}
-
-// checkNotErased returns SnapshotTooOld if r.previous, a value of key, is erased.
-func (r *row) checkNotErased(key string) error {
-	if r.flags&flagPreviousErased == 0 {
-		return nil
-	}
-	err := errcode.New(errcode.SnapshotTooOld, "the object that key %q had before version %d was erased", key, r.version)
-	err.OldestVersion = r.version
-	return err
 }

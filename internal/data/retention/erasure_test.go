@@ -15,7 +15,7 @@ func TestBusyTenantsLeaveErasureMemoryForOthers(t *testing.T) {
 		key, admittedCount := fmt.Sprintf("tenant%d/%s", tenantIndex, strings.Repeat("k", 800)), uint64(0)
 		for CheckErasureMemory(&retentionpb.Table{ErasureBytes: table.GetErasureBytes(), TenantErasureBytes: table.GetTenantErasureBytes(key)}, CountErasureBytes(key)) == nil {
 			admittedCount++
-			table.erasures.addErasure(keyspace.NewErasure(key, admittedCount), 1)
+			table.erasures.addErasure(keyspace.NewErasure(key, admittedCount), Horizon{TimeMs: 1})
 		}
 		if admittedCount < 50 || table.GetErasureBytes() > maxErasureBytes {
 			t.Fatalf("tenant %d added %d erasures, and all take %d bytes", tenantIndex, admittedCount, table.GetErasureBytes())

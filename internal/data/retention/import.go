@@ -45,7 +45,7 @@ func (t *Table) applyImportStep(commit *object.Commit, mutation object.Mutation)
 	case mutation.Key == keyspace.HistoryImportKey:
 		next.IsInProgress = false
 		for _, changed := range slices.Concat(t.rules, t.purges) {
-			changed.updateTimeMs = commit.TimeMs
+			changed.updateTimeMs, changed.startTimeMs = commit.TimeMs, commit.TimeMs
 		}
 	case mutation.Key == keyspace.HistoryHorizonsKey:
 		page := decodeArchiveField(commit)

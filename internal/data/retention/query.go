@@ -20,8 +20,14 @@ const (
 	maxChangeBytes   = 1 << 20
 )
 
+// GetHistorySnapshot returns the version through which erasures apply to query.
+func GetHistorySnapshot(query *retentionpb.Query) keyspace.Version {
+	return max(query.Through, query.HistorySnapshot)
+}
+
 // RunQuery answers query for keyRange, which is not empty and starts its range.
 func (r Reader) RunQuery(keyRange keyspace.Range, query *retentionpb.Query) (result *retentionpb.Result, err error) {
+	r.HistorySnapshot = GetHistorySnapshot(query)
 	switch kind := query.Kind.(type) {
 	case *retentionpb.Query_EventLimit:
 		if result, err = r.findMovedObject(keyRange.Start, query.Through); result == nil && err == nil {
@@ -154,7 +160,7 @@ func (r Reader) findMovedObject(key string, through keyspace.Version) (result *r
 	}
 	err = r.visitRows(store.RowSelection{Range: GetKeyRange(key), After: removed.previous.Version - 1, Through: removed.previous.Version}, func(_ string, first *row) string {
 		if event := first.buildEvent(key); !event.WasPresent && !r.hasExpired(event) {
-			event.Header = removed.previous.Descriptor
+			event.Header, event.IsErased = removed.previous.Descriptor, false
 			result = &retentionpb.Result{Events: []*retentionpb.Event{event}, Version: first.version - 1}
 		}
 		return ""
@@ -187,7 +193,8 @@ func (r Reader) listEvents(key string, through keyspace.Version, limit int) (*re
 			break
 		}
 		event := current.buildEvent(key)
-		event.Header, event.IsErased = object.GetHeader(value.Descriptor), event.IsErased || next.flags&flagPreviousErased != 0
+		// The row that replaced an object decides, since a restore by release 0.5.0 may have flagged that of a current one.
+		event.Header, event.IsErased = object.GetHeader(value.Descriptor), event.IsDelete && event.IsErased || next.flags&flagPreviousErased != 0
 		result.Events = append(result.Events, event)
 		value, next = current.previous, current
 	}

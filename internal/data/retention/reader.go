@@ -27,6 +27,8 @@ type Reader struct {
 	// AppliedVersion is the version at which Store is read. The caller checks the store's floors afterward.
 	AppliedVersion keyspace.Version
 	NowMs          uint64
+	// HistorySnapshot is the version through which erasures apply, or 0 for all.
+	HistorySnapshot keyspace.Version
 }
 
 // visitRows calls visit, which is like a store.Visitor, for the selected rows.
@@ -37,7 +39,11 @@ func (r Reader) visitRows(selection store.RowSelection, visit func(key string, d
 		if decoded, decodeErr = decodeRow(entry); decodeErr != nil {
 			return keyspace.MaxBound
 		}
-		r.Table.markErasures(entry.Key, &decoded)
+		if r.Table.markErasures(entry.Key, &decoded); r.HistorySnapshot != 0 {
+			if decodeErr = decoded.hideErasuresAbove(entry.Key, r.HistorySnapshot); decodeErr != nil {
+				return keyspace.MaxBound
+			}
+		}
 		return visit(entry.Key, &decoded)
 	})
 	return cmp.Or(err, decodeErr)

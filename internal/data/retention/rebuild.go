@@ -18,14 +18,27 @@ type KeyRebuild struct {
 	Current object.Entry
 }
 
-// AddRow returns nil if the row has expired.
-func (k *KeyRebuild) AddRow(version keyspace.Version, value []byte) (*retentionpb.ArchivedRow, error) {
+// AddSnapshotRow returns nil if the row has expired. Current has the snapshot's object and its version.
+//
+// Release 0.5.0 exported the erasures that followed the snapshot too. No erasure precedes the replacement of its object,
+// so the flag of the snapshot's current object is one of those. The log, if it is replayed, repeats that erasure.
+func (k *KeyRebuild) AddSnapshotRow(version keyspace.Version, value []byte) (*retentionpb.ArchivedRow, error) {
 	decoded, err := decodeRow(object.Entry{Key: k.Key, Version: version, Descriptor: value})
-	if k.Current.Version = version; err != nil || k.Table.expireRow(k.Key, &decoded, k.EndTimeMs+1) {
+	if err != nil {
 		return nil, err
+	} else if k.Current.Exists() && k.Current.Version == version {
+		decoded.flags &^= flagErased
 	}
-	k.Table.markErasures(k.Key, &decoded)
-	return decoded.archiveRow(k.Key), nil
+	return k.archiveRetainedRow(&decoded), nil
+}
+
+// archiveRetainedRow returns nil if decoded has expired.
+func (k *KeyRebuild) archiveRetainedRow(decoded *row) *retentionpb.ArchivedRow {
+	if k.Table.expireRow(k.Key, decoded, k.EndTimeMs+1) {
+		return nil
+	}
+	k.Table.markErasures(k.Key, decoded)
+	return decoded.archiveRow(k.Key)
 }
 
 // AddWrite takes a commit with only the key's mutation, and returns nil if that has no retained row.
@@ -34,7 +47,11 @@ func (k *KeyRebuild) AddWrite(commit *object.Commit) (*retentionpb.ArchivedRow, 
 	if k.Current = (object.Entry{Version: commit.Version, Descriptor: commit.Mutations[0].Descriptor}); len(value) == 0 {
 		return nil, nil
 	}
-	return k.AddRow(commit.Version, value)
+	decoded, err := decodeRow(object.Entry{Key: k.Key, Version: commit.Version, Descriptor: value})
+	if err != nil {
+		return nil, err
+	}
+	return k.archiveRetainedRow(&decoded), nil
 }
 
 // BuildCurrentVersion returns nil unless the key ends with an object under a retention. See IsCurrentVersion.
@@ -43,4 +60,18 @@ func (k *KeyRebuild) BuildCurrentVersion() *retentionpb.ArchivedRow {
 		return nil
 	}
 	return &retentionpb.ArchivedRow{Key: k.Key, Version: k.Current.Version}
+}
+
+// RaiseIncompleteHorizons takes the key of an object that a snapshot has without its version, and exported, the horizons
+// of that snapshot. An export states the version of each object under a retention. Release 0.5.0 omitted it, and all rows,
+// once the retention had been removed, so the history under such a retention begins only at snapshot.
+func (t *Table) RaiseIncompleteHorizons(exported *Table, key string, snapshot Horizon) {
+	if keyspace.IsRestoreKey(key) {
+		return
+	}
+	for incomplete := range exported.rules.matchKey(key) {
+		if own := t.rules.findRule(incomplete.prefix); own != nil && incomplete.oldest.Version < snapshot.Version {
+			own.oldest.raiseTo(snapshot)
+		}
+	}
 }

@@ -13,7 +13,8 @@ import (
 )
 
 // The value of a row is the time, the flags and the principal; with flagMove, the length of the key's prefix that the move
-// replaced and the source's prefix; and with flagPrevious, the age in versions and the descriptor of the replaced value.
+// replaced and the source's prefix; with flagErasureVersions, the commit versions of its two erasures; and with
+// flagPrevious, the age in versions and the descriptor of the replaced value.
 const (
 	flagDelete = 1 << iota
 	flagMove
@@ -21,6 +22,8 @@ const (
 	// flagErased marks the write of the row as erased, and flagPreviousErased that of the replaced value.
 	flagErased
 	flagPreviousErased
+	// flagErasureVersions requires release.ClusterVersion6. No archived row has it.
+	flagErasureVersions
 	knownFlags = 1<<iota - 1
 )
 
@@ -42,6 +45,8 @@ type row struct {
 	sourcePrefix           []byte
 	// previous has no key, and its original version.
 	previous object.Entry
+	// These are the commits that set flagErased and flagPreviousErased. An erasure with version 0 precedes every snapshot.
+	erasureVersion, previousErasureVersion keyspace.Version
 }
 
 func decodeRow(entry object.Entry) (row, error) {
@@ -49,6 +54,9 @@ func decodeRow(entry object.Entry) (row, error) {
 	decoded := row{version: entry.Version, timeMs: reader.ReadUvarint(), flags: reader.ReadUint8(), principal: reader.ReadBytes()}
 	if decoded.flags&flagMove != 0 {
 		decoded.destinationPrefixBytes, decoded.sourcePrefix = int(min(reader.ReadUvarint(), keyspace.MaxKeyBytes+1)), reader.ReadBytes()
+	}
+	if decoded.flags&flagErasureVersions != 0 {
+		decoded.erasureVersion, decoded.previousErasureVersion = reader.ReadUvarint(), reader.ReadUvarint()
 	}
 	if decoded.flags&flagPrevious != 0 {
 		decoded.previous.Version = entry.Version - reader.ReadUvarint()
@@ -64,6 +72,9 @@ func (r *row) appendValue(buffer []byte) []byte {
 	buffer = codec.AppendBytes(append(binary.AppendUvarint(buffer, r.timeMs), r.flags), r.principal)
 	if r.flags&flagMove != 0 {
 		buffer = codec.AppendBytes(binary.AppendUvarint(buffer, uint64(r.destinationPrefixBytes)), r.sourcePrefix)
+	}
+	if r.flags&flagErasureVersions != 0 {
+		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, r.erasureVersion), r.previousErasureVersion)
 	}
 	if r.flags&flagPrevious != 0 {
 		buffer = append(binary.AppendUvarint(buffer, r.version-r.previous.Version), r.previous.Descriptor...)

@@ -37,6 +37,50 @@ type rule struct {
 	formerDurations []*retentionpb.FormerDuration
 	// sweepTimeMs is the time of this process's last sweep of the prefix, or 0.
 	sweepTimeMs uint64
+	// formerDurations has every change of the duration after startTimeMs that oldest does not reflect.
+	startTimeMs uint64
+	// formerPurges are the earlier commits of a purge that a sweep may need, oldest first. They are not stored.
+	formerPurges []Horizon
+}
+
+// listPurgeCommits yields the commits of a purge, newest first.
+func (r *rule) listPurgeCommits() iter.Seq[Horizon] {
+	return func(yield func(Horizon) bool) {
+		hasNext := yield(Horizon{Version: r.oldest.Version, TimeMs: r.updateTimeMs})
+		for index := len(r.formerPurges) - 1; hasNext && index >= 0; index-- {
+			hasNext = yield(r.formerPurges[index])
+		}
+	}
+}
+
+// findPurgeBefore returns the newest commit of a purge before timeMs, or the zero value.
+func (r *rule) findPurgeBefore(timeMs uint64) Horizon {
+	for commit := range r.listPurgeCommits() {
+		if commit.TimeMs < timeMs {
+			return commit
+		}
+	}
+	return Horizon{}
+}
+
+// rewindToTime returns the retention as it was before the commits at or after timeMs, unless that is unknown.
+func (r *rule) rewindToTime(timeMs uint64) (earlier rule, isKnown bool) {
+	if earlier = *r; r.updateTimeMs < timeMs {
+		return earlier, true
+	}
+	index := slices.IndexFunc(r.formerDurations, func(former *retentionpb.FormerDuration) bool { return former.EndTimeMs >= timeMs })
+	if index < 0 || r.startTimeMs >= timeMs {
+		return earlier, false
+	}
+	earlier.durationMs, earlier.formerDurations = r.formerDurations[index].DurationMs, r.formerDurations[:index]
+	return earlier, true
+}
+
+// mergeFormerDurations moves those that ended before timeMs into oldest.
+func (r *rule) mergeFormerDurations(timeMs uint64, jumps topology.TimeJumps) {
+	for ; len(r.formerDurations) > 0 && r.formerDurations[0].EndTimeMs < timeMs; r.formerDurations = r.formerDurations[1:] {
+		r.oldest.TimeMs = max(r.oldest.TimeMs, jumps.SubtractDuration(r.formerDurations[0].EndTimeMs, r.formerDurations[0].DurationMs))
+	}
 }
 
 func (r *rule) getHorizon(nowMs uint64, jumps topology.TimeJumps) Horizon {
@@ -64,7 +108,7 @@ type ruleList []*rule
 func decodeRules(messages []*retentionpb.Rule) (rules ruleList) {
 	for _, message := range messages {
 		rules = append(rules, &rule{
-			prefix: strings.Clone(message.Prefix), durationMs: message.DurationMs, updateTimeMs: message.UpdateTimeMs,
+			prefix: strings.Clone(message.Prefix), durationMs: message.DurationMs, updateTimeMs: message.UpdateTimeMs, startTimeMs: message.UpdateTimeMs,
 			oldest: Horizon{Version: message.OldestVersion, TimeMs: message.OldestTimeMs}, formerDurations: message.FormerDurations,
 			requiredDurationMs: message.RequiredDurationMs, versioningDurationMs: message.VersioningDurationMs, versioningStartVersion: message.VersioningStartVersion,
 		})

@@ -21,9 +21,9 @@ func (t *Table) BeginSweep(timeMs uint64) keyspace.RangeSet {
 	ranges := t.erasures.beginSweep(timeMs)
 	for _, list := range [...]ruleList{t.rules, t.purges} {
 		for _, next := range list {
-			if len(next.formerDurations) > 0 && next.updateTimeMs < next.sweepTimeMs {
-				next.oldest, next.formerDurations = next.getHorizon(next.sweepTimeMs, t.jumps), nil
-			}
+			next.mergeFormerDurations(next.sweepTimeMs, t.jumps)
+			sweptVersion := next.findPurgeBefore(next.sweepTimeMs).Version
+			next.formerPurges = slices.DeleteFunc(next.formerPurges, func(commit Horizon) bool { return commit.Version < sweptVersion })
 			if next.sweepTimeMs <= next.updateTimeMs || next.durationMs > 0 && timeMs >= next.sweepTimeMs+min(next.durationMs/sweepsPerDuration, maxSweepIntervalMs) {
 				ranges, next.sweepTimeMs = append(ranges, next.getRange()), timeMs
 			}
@@ -85,12 +85,12 @@ func (t *Table) expireRow(key string, candidate *row, timeMs uint64) (isExpired 
 		return false
 	}
 	for purge := range t.purges.matchKey(key) {
-		if purge.updateTimeMs < timeMs && candidate.version <= purge.oldest.Version {
+		if candidate.version <= purge.findPurgeBefore(timeMs).Version {
 			return true
 		}
 	}
 	for matching := range t.rules.matchKey(key) {
-		if matching.updateTimeMs >= timeMs || matching.durationMs > 0 && matching.getHorizon(timeMs, t.jumps).retainsRow(candidate) {
+		if earlier, isKnown := matching.rewindToTime(timeMs); !isKnown || earlier.durationMs > 0 && earlier.getHorizon(timeMs, t.jumps).retainsRow(candidate) {
 			return false
 		}
 	}
@@ -101,7 +101,7 @@ func (t *Table) expireRow(key string, candidate *row, timeMs uint64) (isExpired 
 }
 
 // FinishSweep forgets the removed retentions and the purges that no row and no read needs any more. unswept are the
-// ranges of BeginSweep that the replica holds and has not swept.
+// ranges that the replica tracks and has not swept, and those in which a pin precedes the sweep.
 func (t *Table) FinishSweep(timeMs uint64, unswept keyspace.RangeSet) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

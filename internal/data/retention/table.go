@@ -103,11 +103,14 @@ func (t *Table) applyMutation(mutation object.Mutation, commit Horizon) {
 	defer t.mutex.Unlock()
 	if prefix, isPurge := strings.CutPrefix(mutation.Key, keyspace.PurgePrefix); isPurge {
 		purge := t.purges.findOrAddRule(prefix)
+		if purge.oldest.Version != 0 {
+			purge.formerPurges = append(purge.formerPurges, Horizon{Version: purge.oldest.Version, TimeMs: purge.updateTimeMs})
+		}
 		purge.oldest, purge.updateTimeMs = commit, commit.TimeMs
 		t.lastPurgeTimeMs.Store(commit.TimeMs)
 	}
 	if erasure, isErasure := keyspace.ParseErasureKey(mutation.Key, commit.Version); isErasure {
-		t.erasures.addErasure(erasure, commit.TimeMs)
+		t.erasures.addErasure(erasure, commit)
 	}
 	prefix, isRequired := strings.CutPrefix(mutation.Key, keyspace.RetentionRulePrefix)
 	isRule := isRequired
@@ -132,7 +135,7 @@ func (t *Table) applyMutation(mutation object.Mutation, commit Horizon) {
 	case durationMs:
 		return
 	case 0:
-		changed.oldest, changed.formerDurations = commit, nil
+		changed.oldest, changed.formerDurations, changed.startTimeMs = commit, nil, commit.TimeMs
 	default:
 		changed.formerDurations = append(changed.formerDurations, &retentionpb.FormerDuration{DurationMs: changed.durationMs, EndTimeMs: commit.TimeMs})
 	}
@@ -253,4 +256,18 @@ func (c coverage) newVersionError(version keyspace.Version) error {
 // FormatTime returns a Unix time in the form of RFC 3339.
 func FormatTime(timeMs uint64) string {
 	return time.UnixMilli(int64(timeMs)).UTC().Format(time.RFC3339Nano)
+}
+
+// CheckPurges returns SnapshotTooOld if a commit in (version, snapshot] has purged a key of keyRange, which is not empty.
+func (t *Table) CheckPurges(keyRange keyspace.Range, version, snapshot keyspace.Version) error {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	for purge := range t.purges.matchRange(keyRange) {
+		for commit := range purge.listPurgeCommits() {
+			if version < commit.Version && commit.Version <= snapshot {
+				return coverage{Horizon: purge.oldest, prefix: purge.prefix, isPurge: true}.newVersionError(version)
+			}
+		}
+	}
+	return nil
 }

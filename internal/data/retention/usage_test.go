@@ -14,7 +14,7 @@ import (
 // checkHistoryBytes compares SumHistoryBytes with a scan.
 func (m *model) checkHistoryBytes(prefix string, through keyspace.Version) {
 	keyRange := keyspace.NewPrefixRange(prefix)
-	reader := Reader{Store: m.store, Rows: m.store.GetRows(), Table: &m.table, AppliedVersion: m.version, NowMs: m.version}
+	reader := Reader{Store: m.store, Rows: m.store.GetRows(), Table: &m.table, AppliedVersion: m.version, NowMs: m.version, HistorySnapshot: through}
 	var actual, expected int64
 	m.requireNoError(reader.visitRows(store.RowSelection{Range: keyRange, Through: through}, func(key string, next *row) string {
 		if covered, err := m.table.findCoverage(GetKeyRange(key), m.version); err == nil && covered.retainsRow(next) && next.flags&flagPreviousErased == 0 {
@@ -41,14 +41,14 @@ func TestHistoryBytesEqualAScan(t *testing.T) {
 			case 0:
 				m.table.ReplaceRules(m.table.Encode())
 			case 1, 2:
-				m.table.erasures.addErasure(keyspace.NewErasure("a/hot", m.states[max(m.version, 9)-8]["a/hot"]), m.version)
+				m.table.erasures.addErasure(keyspace.NewErasure("a/hot", m.states[max(m.version, 9)-8]["a/hot"]), Horizon{Version: m.version, TimeMs: m.version})
 			case 3, 4, 5, 6:
 				m.sweepRows()
 			case 7:
 				for index := range maxErasedRangeCount {
-					m.table.erasures.addErasure(keyspace.NewErasure(fmt.Sprint("b/", index), 1), m.version)
+					m.table.erasures.addErasure(keyspace.NewErasure(fmt.Sprint("b/", index), 1), Horizon{Version: m.version, TimeMs: m.version})
 				}
-				m.table.erasures.addErasure(keyspace.NewErasure("a/hot", m.states[max(m.version, 9)-8]["a/hot"]), m.version)
+				m.table.erasures.addErasure(keyspace.NewErasure("a/hot", m.states[max(m.version, 9)-8]["a/hot"]), Horizon{Version: m.version, TimeMs: m.version})
 				m.checkHistoryBytes("", m.version)
 				m.table.erasures.removeErasures(func(erasure keyspace.Erasure, _ erasureState) bool { return erasure.Name != "a/hot" })
 			}

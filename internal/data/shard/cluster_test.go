@@ -272,7 +272,7 @@ func (c *testCluster) waitUntilConverged() {
 // checkReplica compares one replica's own content with the model.
 func (c *testCluster) checkReplica(id topology.NodeID, version keyspace.Version, keyRange keyspace.Range) {
 	c.t.Helper()
-	page, err := c.replicas[id].listEntries(version, ListOptions{Range: keyRange, Limit: 1 << 30, MaxBytes: 1 << 30})
+	page, err := c.replicas[id].listEntries(version, HistoryScope{}, ListOptions{Range: keyRange, Limit: 1 << 30, MaxBytes: 1 << 30})
 	if expected := c.log.model.List(version, keyRange); err != nil || page.NextStart != "" || !storetest.AreEntriesEqual(page.Entries, expected) {
 		c.t.Fatalf("node %d lists %d entries of %v at version %d, expected %d; error: %v", id, len(page.Entries), keyRange, version, len(expected), err)
 	}

@@ -91,7 +91,7 @@ func TestReadsRecoverFromTransientReadErrors(t *testing.T) {
 	runReadErrorCluster(t, func(c *readErrorCluster) {
 		c.failReads("", func() {
 			for _, id := range c.ids {
-				_, err := c.replicas[id].listEntries(c.log.getVersion(), ListOptions{Range: keyspace.FullRange, Limit: 1 << 30, MaxBytes: 1 << 30})
+				_, err := c.replicas[id].listEntries(c.log.getVersion(), HistoryScope{}, ListOptions{Range: keyspace.FullRange, Limit: 1 << 30, MaxBytes: 1 << 30})
 				if err == nil || c.tryChanges(id, keyspace.InitialVersion) == nil {
 					c.t.Fatalf("a read on node %d succeeded, expected errors", id)
 				}

@@ -12,6 +12,8 @@ import (
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/base/release"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/data/retention"
 	"github.com/palisade-docs/quire/internal/data/shard/store"
@@ -48,7 +50,7 @@ func (s *rowSweeper) listRetainedValues(rows []object.Entry, version keyspace.Ve
 		if rows, err = (&retention.Expiry{Table: &s.replica.retentions, TimeMs: cutoff.timeMs}).FilterRows(rows); err != nil {
 			return nil, err
 		}
-		if _, err := s.replica.retentions.ApplyErasures(rows, cutoff.timeMs); err != nil {
+		if _, err := s.replica.retentions.ApplyErasures(rows, s.replica.buildErasureOptions(cutoff.timeMs)); err != nil {
 			return nil, err
 		}
 	}
@@ -101,9 +103,9 @@ func (s *rowSweeper) runSweep(ctx context.Context) error {
 	}
 	s.cutoff.Store(&erasureCutoff{timeMs: start.CommitTimeMs, version: decided.Version})
 	state := r.ranges.Load()
-	s.unswept = s.unswept.Intersect(state.held)
+	s.unswept = s.unswept.Intersect(state.tracked)
 	var swept keyspace.RangeSet
-	for _, keyRange := range s.unswept.Subtract(state.floors.GetRangesBelow(decided.Version)) {
+	for _, keyRange := range s.unswept.Intersect(state.held).Subtract(state.floors.GetRangesBelow(decided.Version)) {
 		if err := s.eraseExpiredRows(ctx, keyRange, start); err == nil {
 			swept = append(swept, keyRange)
 		} else if !errcode.Has(err, errcode.Unavailable) {
@@ -111,8 +113,27 @@ func (s *rowSweeper) runSweep(ctx context.Context) error {
 		}
 	}
 	s.unswept = s.unswept.Subtract(swept)
-	r.retentions.FinishSweep(start.CommitTimeMs, s.unswept)
+	r.retentions.FinishSweep(start.CommitTimeMs, s.unswept.Union(listPinnedRanges(r.env.View.GetState().Watermarks, start.Version)))
 	return nil
+}
+
+// listPinnedRanges returns the ranges of the pins below version. The replica may acquire them before the pins end.
+func listPinnedRanges(marks *topologypb.Watermarks, version keyspace.Version) keyspace.RangeSet {
+	var ranges []keyspace.Range
+	for _, pin := range marks.Pins {
+		if pin.Version < version {
+			ranges = append(ranges, topology.DecodeRange(pin.Range))
+		}
+	}
+	return keyspace.NewRangeSet(ranges...)
+}
+
+// buildErasureOptions removes the descriptors that were erased before timeMs, unless a snapshot needs them.
+func (r *Replica) buildErasureOptions(timeMs uint64) retention.ErasureOptions {
+	state := r.env.View.GetState()
+	return retention.ErasureOptions{
+		StoresVersions: topology.GetClusterVersion(state.Map.ClusterMap) >= release.ClusterVersion6, TimeMs: timeMs, GetReadFloor: state.GetReadFloor,
+	}
 }
 
 func (s *rowSweeper) eraseExpiredRows(ctx context.Context, keyRange keyspace.Range, start *topologypb.Watermarks) error {
@@ -134,7 +155,7 @@ func (s *rowSweeper) eraseExpiredRows(ctx context.Context, keyRange keyspace.Ran
 
 // storeErasures rewrites those of rows that an erasure affects.
 func (s *rowSweeper) storeErasures(ctx context.Context, rows []object.Entry, start *topologypb.Watermarks) error {
-	changedRows, err := s.replica.retentions.ApplyErasures(rows, start.CommitTimeMs)
+	changedRows, err := s.replica.retentions.ApplyErasures(rows, s.replica.buildErasureOptions(start.CommitTimeMs))
 	if len(changedRows) == 0 {
 		return err
 	}

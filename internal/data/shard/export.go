@@ -41,7 +41,7 @@ func (r *Replica) handleExport(ctx context.Context, request *shardpb.ExportReque
 	entries, isDone, err := r.exportPage(ctx, exportScope{keyRange: keyRange, through: request.Through, isRows: request.IsRows}, cursor)
 	if err == nil && request.IsRows {
 		// The receiver may have swept, and so forgotten, the erasures that are pending here.
-		_, err = r.retentions.ApplyErasures(entries, 0)
+		_, err = r.retentions.ApplyErasures(entries, r.buildErasureOptions(0))
 	}
 	if err != nil {
 		return nil, err

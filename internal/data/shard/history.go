@@ -110,11 +110,18 @@ func (h *historyServer) readRange(keyRange keyspace.Range, read func(retention.R
 }
 
 // retryBelowFloor returns liveErr, the result of a read of the live keys, unless a retention decides the read instead.
-func (h *historyServer) retryBelowFloor(liveErr error, keyRange keyspace.Range, read func(retention.Reader) error) error {
+func (h *historyServer) retryBelowFloor(liveErr error, keyRange keyspace.Range, scope HistoryScope, read func(retention.Reader) error) error {
 	if !h.mayRetain(liveErr) {
 		return liveErr
 	}
-	if err := h.readRange(keyRange, read); !errors.Is(err, retention.ErrNoRetention) {
+	err := h.readRange(keyRange, func(reader retention.Reader) error {
+		// Below the floor, the chunks of an object that was erased after the snapshot may be gone.
+		if scope.Snapshot >= h.replica.env.View.GetState().GetReadFloor(keyRange) {
+			reader.HistorySnapshot = scope.Snapshot
+		}
+		return read(reader)
+	})
+	if !errors.Is(err, retention.ErrNoRetention) {
 		return err
 	}
 	return liveErr
@@ -125,10 +132,10 @@ func (h *historyServer) mayRetain(liveErr error) bool {
 }
 
 // getEntries reads each key through a pin or a retention.
-func (h *historyServer) getEntries(version keyspace.Version, entries []object.Entry) error {
+func (h *historyServer) getEntries(version keyspace.Version, scope HistoryScope, entries []object.Entry) error {
 	for index := range entries {
 		key := entries[index].Key
-		err := h.retryBelowFloor(h.replica.getLiveEntries(version, entries[index:index+1]), retention.GetKeyRange(key), func(reader retention.Reader) error {
+		err := h.retryBelowFloor(h.replica.getLiveEntries(version, scope, entries[index:index+1]), retention.GetKeyRange(key), scope, func(reader retention.Reader) error {
 			found, err := reader.GetEntry(version, key)
 			entries[index].Version, entries[index].Descriptor = found.Version, found.Descriptor
 			return err
@@ -146,7 +153,7 @@ func (h *historyServer) handleQuery(ctx context.Context, query *retentionpb.Quer
 	if scanned.IsEmpty() {
 		return nil, r.newNotHeldError(keyRange)
 	}
-	if err := r.admitRead(ctx, query.Through); err != nil {
+	if err := r.admitRead(ctx, retention.GetHistorySnapshot(query)); err != nil {
 		return nil, err
 	}
 	err = h.readRange(scanned, func(reader retention.Reader) (err error) {

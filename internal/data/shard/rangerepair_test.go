@@ -15,7 +15,7 @@ import (
 func (c *testCluster) waitUntilReadable(id topology.NodeID, keyRange keyspace.Range) {
 	c.t.Helper()
 	c.waitUntil("the damaged range is readable", func() bool {
-		_, err := c.replicas[id].listEntries(c.replicas[id].GetAppliedVersion(), ListOptions{Range: keyRange, Limit: 1 << 30, MaxBytes: 1 << 30})
+		_, err := c.replicas[id].listEntries(c.replicas[id].GetAppliedVersion(), HistoryScope{}, ListOptions{Range: keyRange, Limit: 1 << 30, MaxBytes: 1 << 30})
 		return err == nil && c.replicas[id].GetAppliedVersion() == c.log.getVersion()
 	})
 	c.checkReplica(id, c.log.getVersion(), keyRange)

@@ -129,19 +129,23 @@ func (r *Replica) convertStoreError(err error) error {
 }
 
 // getEntries sets entries to the state of their keys. The replica must be complete through version.
-func (r *Replica) getEntries(version keyspace.Version, entries []object.Entry) error {
-	err := r.getLiveEntries(version, entries)
+func (r *Replica) getEntries(version keyspace.Version, scope HistoryScope, entries []object.Entry) error {
+	err := r.getLiveEntries(version, scope, entries)
 	if r.retained.mayRetain(err) {
-		return r.retained.getEntries(version, entries)
+		return r.retained.getEntries(version, scope, entries)
 	}
 	return err
 }
 
 // getLiveEntries is getEntries for a version at or above the floors.
-func (r *Replica) getLiveEntries(version keyspace.Version, entries []object.Entry) error {
-	return r.readStore(
+func (r *Replica) getLiveEntries(version keyspace.Version, scope HistoryScope, entries []object.Entry) error {
+	err := r.readStore(
 		func(state *rangeState) error { return r.checkKeys(state, entries, version) },
 		func() error { return r.store.Get(version, entries) })
+	if err != nil {
+		return err
+	}
+	return r.checkLiveEntries(version, scope, entries)
 }
 
 // findHeldEnd returns the end of the held range that contains key, or "" if key is not held.
@@ -156,7 +160,7 @@ func (r *Replica) findHeldEnd(key string) string {
 
 // listEntries returns a page that ends, at the latest, where the held range does. The limits of
 // options are positive, and the replica must be complete through version.
-func (r *Replica) listEntries(version keyspace.Version, options ListOptions) (Page, error) {
+func (r *Replica) listEntries(version keyspace.Version, scope HistoryScope, options ListOptions) (Page, error) {
 	scanned := keyspace.Range{Start: options.Range.Start, End: min(options.Range.End, r.findHeldEnd(options.Range.Start))}
 	if scanned.IsEmpty() {
 		return Page{}, r.newNotHeldError(options.Range)
@@ -169,13 +173,8 @@ func (r *Replica) listEntries(version keyspace.Version, options ListOptions) (Pa
 		}
 		return errors.Join(builder.scanRange(source, version, scanned), builder.finishPage())
 	}
-	err := r.checkReadFloor(scanned, version)
-	if err == nil {
-		err = r.readStore(
-			func(state *rangeState) error { return r.checkRange(state, scanned, version) },
-			func() error { return scanSource(getDeadlineScanner(r.store)) })
-	}
-	err = r.retained.retryBelowFloor(err, scanned, func(reader retention.Reader) error { return scanSource(reader) })
+	err := r.scanLiveKeys(scanned, version, scope, scanSource)
+	err = r.retained.retryBelowFloor(err, scanned, scope, func(reader retention.Reader) error { return scanSource(reader) })
 	if builder.page.NextStart >= options.Range.End {
 		builder.page.NextStart = ""
 	}

@@ -46,8 +46,8 @@ func (r *Router) GetMetered(ctx context.Context, version uint64, keys []string, 
 	if ctx.Err() != nil {
 		return nil, newUnavailableError(ctx, nil, ctx.Err())
 	}
-	if startTime := time.Now(); r.holdsLocally(keys) && r.isLocalReady(ctx, version) {
-		if err := r.getLocalEntries(version, entries, chargeBytes); err == nil {
+	if startTime, scope := time.Now(), GetHistoryScope(ctx); r.holdsLocally(keys) && r.isLocalReady(ctx, scope.getRequiredVersion(version)) {
+		if err := r.getLocalEntries(version, scope, entries, chargeBytes); err == nil {
 			r.local.observeRead(startTime)
 			return entries, nil
 		} else if !errcode.Has(err, errcode.Unavailable) {
@@ -79,9 +79,9 @@ func (r *Router) GetMetered(ctx context.Context, version uint64, keys []string, 
 	return entries, nil
 }
 
-func (r *Router) getLocalEntries(version uint64, entries []object.Entry, chargeBytes func(int) error) error {
+func (r *Router) getLocalEntries(version uint64, scope HistoryScope, entries []object.Entry, chargeBytes func(int) error) error {
 	for step := range slices.Chunk(entries, getStepKeyCount) {
-		if err := r.local.getEntries(version, step); err != nil {
+		if err := r.local.getEntries(version, scope, step); err != nil {
 			return err
 		}
 		if err := chargeBytes(sumDescriptorBytes(step)); err != nil {
@@ -144,8 +144,11 @@ func mergeIntoGroup(groups []*keyGroup, candidates []topology.NodeID) *keyGroup 
 
 // getGroup sets the entries of group.
 func (r *Router) getGroup(ctx context.Context, version uint64, group *keyGroup, entries []object.Entry, chargeBytes func(int) error) error {
+	scope := GetHistoryScope(ctx)
 	for indexes := group.indexes; len(indexes) > 0; {
-		request := &shardpb.GetRequest{Version: version, Keys: make([]string, min(len(indexes), maxCallKeyCount))}
+		request := &shardpb.GetRequest{
+			Version: version, HistorySnapshot: scope.Snapshot, PurgeVersion: scope.PurgeVersion, Keys: make([]string, min(len(indexes), maxCallKeyCount)),
+		}
 		for position := range request.Keys {
 			request.Keys[position] = entries[indexes[position]].Key
 		}

@@ -101,8 +101,9 @@ func (r *Router) listFromOneReplica(ctx context.Context, version uint64, options
 	if ctx.Err() != nil {
 		return Page{}, newUnavailableError(ctx, nil, ctx.Err())
 	}
-	if startTime := time.Now(); r.local != nil && r.local.findHeldEnd(options.Range.Start) != "" && r.isLocalReady(ctx, version) {
-		if page, err = r.local.listEntries(version, options); err == nil {
+	scope := GetHistoryScope(ctx)
+	if startTime := time.Now(); r.local != nil && r.local.findHeldEnd(options.Range.Start) != "" && r.isLocalReady(ctx, scope.getRequiredVersion(version)) {
+		if page, err = r.local.listEntries(version, scope, options); err == nil {
 			r.local.observeRead(startTime)
 		}
 		if !errcode.Has(err, errcode.Unavailable) {
@@ -112,7 +113,7 @@ func (r *Router) listFromOneReplica(ctx context.Context, version uint64, options
 	request := &shardpb.ListRequest{
 		Version: version, Start: []byte(options.Range.Start), End: []byte(options.Range.End), Prefix: []byte(options.Prefix),
 		IsDelimited: options.IsDelimited, Limit: uint64(options.Limit), MaxBytes: uint64(options.MaxBytes),
-		IsPacked: options.IsPacked, IncludesTails: options.IncludesTails,
+		IsPacked: options.IsPacked, IncludesTails: options.IncludesTails, HistorySnapshot: scope.Snapshot, PurgeVersion: scope.PurgeVersion,
 	}
 	return callShard(ctx, r, options.Range.Start, func(ctx context.Context, peer *transport.Peer) (Page, error) {
 		response, err := listMethod.Call(ctx, peer, request)

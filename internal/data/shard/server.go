@@ -29,10 +29,10 @@ func (r *Replica) registerHandlers() {
 	getMethod.Handle(r.env.Server, r.handleGet)
 	listMethod.Handle(r.env.Server, r.handleList)
 	getMethod.EnableBatches(r.env.Server, func(request *shardpb.GetRequest) (transport.Prerequisite, bool) {
-		return nil, request.Version <= r.progress.getApplied()
+		return nil, HistoryScope{request.HistorySnapshot, request.PurgeVersion}.getRequiredVersion(request.Version) <= r.progress.getApplied()
 	})
 	listMethod.EnableBatches(r.env.Server, func(request *shardpb.ListRequest) (transport.Prerequisite, bool) {
-		return nil, request.Version <= r.progress.getApplied()
+		return nil, HistoryScope{request.HistorySnapshot, request.PurgeVersion}.getRequiredVersion(request.Version) <= r.progress.getApplied()
 	})
 	usageMethod.Handle(r.env.Server, r.handleSumUsage)
 	probeMethod.Handle(r.env.Server, r.handleProbe)
@@ -44,12 +44,13 @@ func (r *Replica) registerHandlers() {
 
 func (r *Replica) handleGet(ctx context.Context, request *shardpb.GetRequest) (*shardpb.GetResponse, error) {
 	entries, startTime := newEntries(request.Keys), time.Now()
-	if r.progress.getApplied() < request.Version {
+	scope := HistoryScope{request.HistorySnapshot, request.PurgeVersion}
+	if required := scope.getRequiredVersion(request.Version); r.progress.getApplied() < required {
 		// A replica that lacks a key refuses without the wait.
 		if err := r.checkKeys(r.ranges.Load(), entries, request.Version); errcode.Has(err, errcode.Unavailable) {
 			return nil, err
 		}
-		if err := r.admitRead(ctx, request.Version); err != nil {
+		if err := r.admitRead(ctx, required); err != nil {
 			return nil, err
 		}
 	}
@@ -60,7 +61,7 @@ func (r *Replica) handleGet(ctx context.Context, request *shardpb.GetRequest) (*
 			return nil, err
 		}
 		step := entries[entryCount:min(entryCount+getStepKeyCount, len(entries))]
-		if err := r.getEntries(request.Version, step); err != nil {
+		if err := r.getEntries(request.Version, scope, step); err != nil {
 			return nil, err
 		}
 		entryCount, byteCount = entryCount+len(step), byteCount+sumDescriptorBytes(step)
@@ -89,11 +90,11 @@ func (r *Replica) handleList(ctx context.Context, request *shardpb.ListRequest) 
 	if r.findHeldEnd(options.Range.Start) == "" {
 		return nil, r.newNotHeldError(options.Range)
 	}
-	startTime := time.Now()
-	if err := r.admitRead(ctx, request.Version); err != nil {
+	startTime, scope := time.Now(), HistoryScope{request.HistorySnapshot, request.PurgeVersion}
+	if err := r.admitRead(ctx, scope.getRequiredVersion(request.Version)); err != nil {
 		return nil, err
 	}
-	page, err := r.listEntries(request.Version, options)
+	page, err := r.listEntries(request.Version, scope, options)
 	if err != nil {
 		return nil, err
 	}

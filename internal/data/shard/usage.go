@@ -109,7 +109,7 @@ func (r *Replica) sumObjects(version keyspace.Version, keyRange keyspace.Range) 
 			return err
 		})
 	}
-	err = r.retained.retryBelowFloor(err, keyRange, func(reader retention.Reader) (err error) {
+	err = r.retained.retryBelowFloor(err, keyRange, HistoryScope{}, func(reader retention.Reader) (err error) {
 		usage, nextStart, err = store.ScanUsage(reader, version, keyRange, deadline)
 		return err
 	})

@@ -17,6 +17,10 @@ const (
 	eventsPerQuery = 32
 	// maxCursorCount bounds the objects that existed at the same time, and were later moved onto one key.
 	maxCursorCount = 1000
+	// A page ends after maxSkippedEventCount erased writes, even if it is empty.
+	maxSkippedEventCount = 2048
+	// maxEventsPerQuery bounds the queries of a page, which grow with the writes that it has skipped.
+	maxEventsPerQuery = 1024
 )
 
 // eventCursor reads the writes of one key, newest first.
@@ -38,8 +42,11 @@ func (c *eventCursor) getVersion() keyspace.Version {
 // versionMerger merges the writes of key with those of each object that was moved onto it, back to the creation of that object.
 type versionMerger struct {
 	*Service
-	key     string
-	cursors []*eventCursor
+	key      string
+	snapshot keyspace.Version
+	cursors  []*eventCursor
+	// skippedCount counts the erased writes so far.
+	skippedCount int
 }
 
 // ListVersions returns one page of the writes of a key.
@@ -49,11 +56,12 @@ func (s *Service) ListVersions(ctx context.Context, request *quirev1.ListVersion
 		return nil, err
 	}
 	response, byteCount := &quirev1.ListVersionsResponse{}, 0
-	for len(response.Versions) < cmp.Or(int(request.Limit), maxPageItemCount) && byteCount < maxPageBytes {
+	for len(response.Versions) < cmp.Or(int(request.Limit), maxPageItemCount) && byteCount < maxPageBytes && merger.skippedCount < maxSkippedEventCount {
 		event, err := merger.takeEvent(ctx)
 		if event == nil || err != nil {
 			return response, err
 		} else if event.IsErased && !event.IsDelete {
+			merger.skippedCount++
 			continue
 		}
 		described, err := describeEvent(ctx, event)
@@ -78,7 +86,7 @@ func (s *Service) newVersionMerger(ctx context.Context, request *quirev1.ListVer
 		return nil, errcode.New(errcode.TooLarge, "limit is %d; the maximum is %d", request.Limit, maxPageItemCount)
 	}
 	snapshot, err := s.gateway.ChooseSnapshot(ctx, 0)
-	merger := &versionMerger{Service: s, key: request.Key}
+	merger := &versionMerger{Service: s, key: request.Key, snapshot: snapshot}
 	for _, cursor := range request.Cursors {
 		merger.cursors, err = append(merger.cursors, &eventCursor{key: cursor.GetKey(), nextVersion: min(cursor.GetVersion(), snapshot)}), cmp.Or(err, validateKey(cursor.GetKey()))
 	}
@@ -118,8 +126,8 @@ func (m *versionMerger) takeEvent(ctx context.Context) (*retentionpb.Event, erro
 
 func (m *versionMerger) loadEvents(ctx context.Context, cursor *eventCursor) error {
 	result, err := m.shards.QueryHistory(ctx, &retentionpb.Query{
-		Range: topology.EncodeRange(retention.GetKeyRange(cursor.key)), Through: cursor.nextVersion,
-		Kind: &retentionpb.Query_EventLimit{EventLimit: uint32(max(1, eventsPerQuery/len(m.cursors)))},
+		Range: topology.EncodeRange(retention.GetKeyRange(cursor.key)), Through: cursor.nextVersion, HistorySnapshot: m.snapshot,
+		Kind: &retentionpb.Query_EventLimit{EventLimit: uint32(max(1, min(eventsPerQuery+m.skippedCount, maxEventsPerQuery)/len(m.cursors)))},
 	})
 	cursor.events, cursor.nextVersion = result.GetEvents(), result.GetVersion()
 	return err

@@ -30,7 +30,9 @@ type historyReplay struct {
 	files store
 	point *restorePoint
 	db    *scratch
-	table retention.Table
+	// exported has the horizons of the snapshot, and table has also applied the log.
+	exported, table retention.Table
+	exportTimeMs    uint64
 	// horizons is complete after derivePages.
 	horizons *retentionpb.Archive
 	// parts has those of point.chain.
@@ -116,6 +118,8 @@ func (r *historyReplay) addSnapshotEvents(ctx context.Context) error {
 	}
 	return prefetchInOrder(ctx, r.point.base.history.pages, segmentPrefetchCount, r.files.readHistoryPage, func(_ digest, page *retentionpb.Archive) (err error) {
 		r.table.MergeHorizons(page)
+		r.exported.MergeHorizons(page)
+		r.exportTimeMs = max(r.exportTimeMs, page.TimeMs)
 		r.horizons.Versions, r.horizons.TimeMs = page.Versions, max(r.horizons.TimeMs, page.TimeMs)
 		for _, row := range page.Rows {
 			timeMs, _ := binary.Uvarint(row.Value)
@@ -167,8 +171,17 @@ func (r *historyReplay) addVersion(version quire.Version, timeMs uint64) {
 
 func (r *historyReplay) derivePages(ctx context.Context) error {
 	var rebuild retention.KeyRebuild
+	// unversionedKey has an object in the snapshot, whose version the snapshot has not yet stated.
+	var unversionedKey string
+	checkUnversionedKey := func() {
+		if unversionedKey != "" {
+			r.table.RaiseIncompleteHorizons(&r.exported, unversionedKey, retention.Horizon{Version: r.point.base.version, TimeMs: r.exportTimeMs})
+		}
+		unversionedKey = ""
+	}
 	err := r.db.scanValues(ctx, scratchEvent, func(eventKey, value []byte) error {
 		if key := eventKey[:len(eventKey)-eventSuffixBytes]; string(key) != rebuild.Key {
+			checkUnversionedKey()
 			if err := r.addRow(rebuild.BuildCurrentVersion(), nil); err != nil {
 				return err
 			}
@@ -178,19 +191,20 @@ func (r *historyReplay) derivePages(ctx context.Context) error {
 		switch {
 		case version == headerEventVersion:
 			// The snapshot has the version only if a retention covered the key.
-			rebuild.Current = object.Entry{Version: r.point.base.version, Descriptor: slices.Clone(value)}
+			rebuild.Current, unversionedKey = object.Entry{Version: r.point.base.version, Descriptor: slices.Clone(value)}, rebuild.Key
 			return nil
 		case version == currentEventVersion:
-			rebuild.Current.Version = binary.BigEndian.Uint64(value)
+			rebuild.Current.Version, unversionedKey = binary.BigEndian.Uint64(value), ""
 			return nil
 		case version <= r.point.base.version:
-			return r.addRow(rebuild.AddRow(version, value))
+			return r.addRow(rebuild.AddSnapshotRow(version, value))
 		}
 		reader := codec.NewReader(slices.Clone(value))
 		commit := object.Commit{Version: version, TimeMs: reader.ReadUvarint(), Fields: reader.ReadBytes()}
 		commit.Mutations = []object.Mutation{{Key: rebuild.Key, Descriptor: reader.GetRemaining()}}
 		return r.addRow(rebuild.AddWrite(&commit))
 	})
+	checkUnversionedKey()
 	err = cmp.Or(r.addRow(rebuild.BuildCurrentVersion(), err), r.finishPage())
 	final := r.table.Encode()
 	r.horizons.Rules, r.horizons.Purges = final.GetRules(), final.GetPurges()

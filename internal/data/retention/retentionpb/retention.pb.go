@@ -118,10 +118,12 @@ func (x *Table) GetImport() *Import {
 
 // Erasure is a keyspace.Erasure that the rows may not yet show.
 type Erasure struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	CommitTimeMs  uint64                 `protobuf:"varint,3,opt,name=commit_time_ms,json=commitTimeMs,proto3" json:"commit_time_ms,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Name         string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Version      uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	CommitTimeMs uint64                 `protobuf:"varint,3,opt,name=commit_time_ms,json=commitTimeMs,proto3" json:"commit_time_ms,omitempty"`
+	// The version of the erasure's commit. It is 0 from release 0.5.0.
+	CommitVersion uint64 `protobuf:"varint,4,opt,name=commit_version,json=commitVersion,proto3" json:"commit_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -173,6 +175,13 @@ func (x *Erasure) GetVersion() uint64 {
 func (x *Erasure) GetCommitTimeMs() uint64 {
 	if x != nil {
 		return x.CommitTimeMs
+	}
+	return 0
+}
+
+func (x *Erasure) GetCommitVersion() uint64 {
+	if x != nil {
+		return x.CommitVersion
 	}
 	return 0
 }
@@ -480,6 +489,8 @@ type Query struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Range   *topologypb.KeyRange   `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
 	Through uint64                 `protobuf:"varint,2,opt,name=through,proto3" json:"through,omitempty"`
+	// The version through which erasures apply, if that is above `through`.
+	HistorySnapshot uint64 `protobuf:"varint,16,opt,name=history_snapshot,json=historySnapshot,proto3" json:"history_snapshot,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Query_EventLimit
@@ -534,6 +545,13 @@ func (x *Query) GetRange() *topologypb.KeyRange {
 func (x *Query) GetThrough() uint64 {
 	if x != nil {
 		return x.Through
+	}
+	return 0
+}
+
+func (x *Query) GetHistorySnapshot() uint64 {
+	if x != nil {
+		return x.HistorySnapshot
 	}
 	return 0
 }
@@ -1231,11 +1249,12 @@ const file_internal_data_retention_retentionpb_retention_proto_rawDesc = "" +
 	"\berasures\x18\x04 \x03(\v2!.quire.internal.retention.ErasureR\berasures\x12#\n" +
 	"\rerasure_bytes\x18\x05 \x01(\x04R\ferasureBytes\x120\n" +
 	"\x14tenant_erasure_bytes\x18\a \x01(\x04R\x12tenantErasureBytes\x128\n" +
-	"\x06import\x18\x06 \x01(\v2 .quire.internal.retention.ImportR\x06import\"]\n" +
+	"\x06import\x18\x06 \x01(\v2 .quire.internal.retention.ImportR\x06import\"\x84\x01\n" +
 	"\aErasure\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12$\n" +
-	"\x0ecommit_time_ms\x18\x03 \x01(\x04R\fcommitTimeMs\"\xa9\x03\n" +
+	"\x0ecommit_time_ms\x18\x03 \x01(\x04R\fcommitTimeMs\x12%\n" +
+	"\x0ecommit_version\x18\x04 \x01(\x04R\rcommitVersion\"\xa9\x03\n" +
 	"\x04Rule\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x1f\n" +
 	"\vduration_ms\x18\x02 \x01(\x04R\n" +
@@ -1264,10 +1283,11 @@ const file_internal_data_retention_retentionpb_retention_proto_rawDesc = "" +
 	"\vwas_present\x18\t \x01(\bR\n" +
 	"wasPresent\x12\x1b\n" +
 	"\tis_erased\x18\x0f \x01(\bR\bisErased\x12!\n" +
-	"\flast_version\x18\x0e \x01(\x04R\vlastVersion\"\xb6\x03\n" +
+	"\flast_version\x18\x0e \x01(\x04R\vlastVersion\"\xe1\x03\n" +
 	"\x05Query\x127\n" +
 	"\x05range\x18\x01 \x01(\v2!.quire.internal.topology.KeyRangeR\x05range\x12\x18\n" +
-	"\athrough\x18\x02 \x01(\x04R\athrough\x12!\n" +
+	"\athrough\x18\x02 \x01(\x04R\athrough\x12)\n" +
+	"\x10history_snapshot\x18\x10 \x01(\x04R\x0fhistorySnapshot\x12!\n" +
 	"\vevent_limit\x18\x03 \x01(\rH\x00R\n" +
 	"eventLimit\x12%\n" +
 	"\rchanges_after\x18\x04 \x01(\x04H\x00R\fchangesAfter\x12(\n" +

@@ -70,6 +70,7 @@ func (m *Erasure) CloneVT() *Erasure {
 	r.Name = m.Name
 	r.Version = m.Version
 	r.CommitTimeMs = m.CommitTimeMs
+	r.CommitVersion = m.CommitVersion
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -167,6 +168,7 @@ func (m *Query) CloneVT() *Query {
 	}
 	r := new(Query)
 	r.Through = m.Through
+	r.HistorySnapshot = m.HistorySnapshot
 	if rhs := m.Range; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *topologypb.KeyRange }); ok {
 			r.Range = vtpb.CloneVT()
@@ -579,6 +581,11 @@ func (m *Erasure) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CommitVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitVersion))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.CommitTimeMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitTimeMs))
 		i--
@@ -878,6 +885,13 @@ func (m *Query) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.HistorySnapshot != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HistorySnapshot))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.Through != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Through))
@@ -1568,6 +1582,9 @@ func (m *Erasure) SizeVT() (n int) {
 	if m.CommitTimeMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommitTimeMs))
 	}
+	if m.CommitVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommitVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1697,6 +1714,9 @@ func (m *Query) SizeVT() (n int) {
 	}
 	if vtmsg, ok := m.Kind.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
+	}
+	if m.HistorySnapshot != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HistorySnapshot))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2316,6 +2336,25 @@ func (m *Erasure) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CommitTimeMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitVersion", wireType)
+			}
+			m.CommitVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommitVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3273,6 +3312,25 @@ func (m *Query) UnmarshalVT(dAtA []byte) error {
 				m.Kind = &Query_VersionScan{VersionScan: v}
 			}
 			iNdEx = postIndex
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistorySnapshot", wireType)
+			}
+			m.HistorySnapshot = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HistorySnapshot |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4890,6 +4948,25 @@ func (m *Erasure) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitVersion", wireType)
+			}
+			m.CommitVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommitVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5856,6 +5933,25 @@ func (m *Query) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Kind = &Query_VersionScan{VersionScan: v}
 			}
 			iNdEx = postIndex
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistorySnapshot", wireType)
+			}
+			m.HistorySnapshot = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HistorySnapshot |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -103,11 +103,14 @@ func (x *Checkpoint) GetLacksRetentions() bool {
 }
 
 type GetRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Keys          []string               `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Keys    []string               `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	// The fields of a shard.HistoryScope.
+	HistorySnapshot uint64 `protobuf:"varint,10,opt,name=history_snapshot,json=historySnapshot,proto3" json:"history_snapshot,omitempty"`
+	PurgeVersion    uint64 `protobuf:"varint,11,opt,name=purge_version,json=purgeVersion,proto3" json:"purge_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetRequest) Reset() {
@@ -152,6 +155,20 @@ func (x *GetRequest) GetKeys() []string {
 		return x.Keys
 	}
 	return nil
+}
+
+func (x *GetRequest) GetHistorySnapshot() uint64 {
+	if x != nil {
+		return x.HistorySnapshot
+	}
+	return 0
+}
+
+func (x *GetRequest) GetPurgeVersion() uint64 {
+	if x != nil {
+		return x.PurgeVersion
+	}
+	return 0
 }
 
 type GetResponse struct {
@@ -210,8 +227,11 @@ type ListRequest struct {
 	MaxBytes      uint64                 `protobuf:"varint,7,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	IsPacked      bool                   `protobuf:"varint,8,opt,name=is_packed,json=isPacked,proto3" json:"is_packed,omitempty"`
 	IncludesTails bool                   `protobuf:"varint,9,opt,name=includes_tails,json=includesTails,proto3" json:"includes_tails,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// As in GetRequest.
+	HistorySnapshot uint64 `protobuf:"varint,10,opt,name=history_snapshot,json=historySnapshot,proto3" json:"history_snapshot,omitempty"`
+	PurgeVersion    uint64 `protobuf:"varint,11,opt,name=purge_version,json=purgeVersion,proto3" json:"purge_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ListRequest) Reset() {
@@ -305,6 +325,20 @@ func (x *ListRequest) GetIncludesTails() bool {
 		return x.IncludesTails
 	}
 	return false
+}
+
+func (x *ListRequest) GetHistorySnapshot() uint64 {
+	if x != nil {
+		return x.HistorySnapshot
+	}
+	return 0
+}
+
+func (x *ListRequest) GetPurgeVersion() uint64 {
+	if x != nil {
+		return x.PurgeVersion
+	}
+	return 0
 }
 
 // ListResponse also ends where the replica's held range ends.
@@ -1018,13 +1052,16 @@ const file_internal_data_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
 	"retentions\x18\x04 \x01(\v2\x1f.quire.internal.retention.TableR\n" +
 	"retentions\x12)\n" +
-	"\x10lacks_retentions\x18\x05 \x01(\bR\x0flacksRetentions\":\n" +
+	"\x10lacks_retentions\x18\x05 \x01(\bR\x0flacksRetentions\"\x8a\x01\n" +
 	"\n" +
 	"GetRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
-	"\x04keys\x18\x02 \x03(\tR\x04keys\"'\n" +
+	"\x04keys\x18\x02 \x03(\tR\x04keys\x12)\n" +
+	"\x10history_snapshot\x18\n" +
+	" \x01(\x04R\x0fhistorySnapshot\x12#\n" +
+	"\rpurge_version\x18\v \x01(\x04R\fpurgeVersion\"'\n" +
 	"\vGetResponse\x12\x18\n" +
-	"\aentries\x18\x01 \x01(\fR\aentries\"\x81\x02\n" +
+	"\aentries\x18\x01 \x01(\fR\aentries\"\xd1\x02\n" +
 	"\vListRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
@@ -1034,7 +1071,10 @@ const file_internal_data_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x05limit\x18\x06 \x01(\x04R\x05limit\x12\x1b\n" +
 	"\tmax_bytes\x18\a \x01(\x04R\bmaxBytes\x12\x1b\n" +
 	"\tis_packed\x18\b \x01(\bR\bisPacked\x12%\n" +
-	"\x0eincludes_tails\x18\t \x01(\bR\rincludesTails\"{\n" +
+	"\x0eincludes_tails\x18\t \x01(\bR\rincludesTails\x12)\n" +
+	"\x10history_snapshot\x18\n" +
+	" \x01(\x04R\x0fhistorySnapshot\x12#\n" +
+	"\rpurge_version\x18\v \x01(\x04R\fpurgeVersion\"{\n" +
 	"\fListResponse\x12\x18\n" +
 	"\aentries\x18\x01 \x01(\fR\aentries\x12\x1c\n" +
 	"\twitnesses\x18\x02 \x03(\tR\twitnesses\x12\x1d\n" +

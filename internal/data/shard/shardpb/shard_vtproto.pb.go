@@ -65,6 +65,8 @@ func (m *GetRequest) CloneVT() *GetRequest {
 	}
 	r := new(GetRequest)
 	r.Version = m.Version
+	r.HistorySnapshot = m.HistorySnapshot
+	r.PurgeVersion = m.PurgeVersion
 	if rhs := m.Keys; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -113,6 +115,8 @@ func (m *ListRequest) CloneVT() *ListRequest {
 	r.MaxBytes = m.MaxBytes
 	r.IsPacked = m.IsPacked
 	r.IncludesTails = m.IncludesTails
+	r.HistorySnapshot = m.HistorySnapshot
+	r.PurgeVersion = m.PurgeVersion
 	if rhs := m.Start; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -572,6 +576,16 @@ func (m *GetRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PurgeVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PurgeVersion))
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.HistorySnapshot != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HistorySnapshot))
+		i--
+		dAtA[i] = 0x50
+	}
 	if len(m.Keys) > 0 {
 		for iNdEx := len(m.Keys) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Keys[iNdEx])
@@ -658,6 +672,16 @@ func (m *ListRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PurgeVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PurgeVersion))
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.HistorySnapshot != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HistorySnapshot))
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.IncludesTails {
 		i--
@@ -1505,6 +1529,12 @@ func (m *GetRequest) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.HistorySnapshot != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HistorySnapshot))
+	}
+	if m.PurgeVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PurgeVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1558,6 +1588,12 @@ func (m *ListRequest) SizeVT() (n int) {
 	}
 	if m.IncludesTails {
 		n += 2
+	}
+	if m.HistorySnapshot != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HistorySnapshot))
+	}
+	if m.PurgeVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PurgeVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2142,6 +2178,44 @@ func (m *GetRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Keys = append(m.Keys, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistorySnapshot", wireType)
+			}
+			m.HistorySnapshot = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HistorySnapshot |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PurgeVersion", wireType)
+			}
+			m.PurgeVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PurgeVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2497,6 +2571,44 @@ func (m *ListRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IncludesTails = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistorySnapshot", wireType)
+			}
+			m.HistorySnapshot = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HistorySnapshot |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PurgeVersion", wireType)
+			}
+			m.PurgeVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PurgeVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4463,6 +4575,44 @@ func (m *GetRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Keys = append(m.Keys, stringValue)
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistorySnapshot", wireType)
+			}
+			m.HistorySnapshot = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HistorySnapshot |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PurgeVersion", wireType)
+			}
+			m.PurgeVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PurgeVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4806,6 +4956,44 @@ func (m *ListRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IncludesTails = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistorySnapshot", wireType)
+			}
+			m.HistorySnapshot = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HistorySnapshot |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PurgeVersion", wireType)
+			}
+			m.PurgeVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PurgeVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,101 @@
+package retention
+
+import (
+	"bytes"
+	"cmp"
+
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/object"
+)
+
+// erasedDescriptor replaces the descriptor of an erased object in its row.
+var erasedDescriptor = new(object.Descriptor).Append(nil)
+
+// markErasures adds the pending erasures to decoded, a row of key. Of two erasures of one write, the earlier one counts.
+func (t *Table) markErasures(key string, decoded *row) {
+	if state, isPending := t.erasures.findErasure(key, decoded.version); isPending && decoded.flags&flagErased == 0 {
+		decoded.flags, decoded.erasureVersion = decoded.flags|flagErased, state.commit.Version
+	}
+	if state, isPending := t.erasures.findErasure(key, decoded.previous.Version); isPending && decoded.previous.Exists() && decoded.flags&flagPreviousErased == 0 {
+		decoded.flags, decoded.previousErasureVersion = decoded.flags|flagPreviousErased, state.commit.Version
+	}
+}
+
+// hideErasuresAbove makes r, a row of key, as it was at snapshot. It returns SnapshotTooOld if that needs a descriptor
+// which a sweep has removed, and a sweep removes none that the read window or a pin needs.
+func (r *row) hideErasuresAbove(key string, snapshot keyspace.Version) error {
+	if r.erasureVersion > snapshot {
+		r.flags &^= flagErased
+	}
+	switch {
+	case r.previousErasureVersion <= snapshot:
+	case !bytes.Equal(r.previous.Descriptor, erasedDescriptor):
+		r.flags &^= flagPreviousErased
+	case r.previous.Version <= snapshot:
+		return newErasedError(key, r.previous.Version, r.previousErasureVersion)
+	}
+	return nil
+}
+
+// ErasureOptions selects how ApplyErasures changes a row.
+type ErasureOptions struct {
+	// StoresVersions keeps the version of each erasure with its flag. It requires release.ClusterVersion6.
+	StoresVersions bool
+	// The descriptors of the objects that were erased before TimeMs are removed.
+	TimeMs uint64
+	// GetReadFloor, if set, preserves each descriptor whose erasure is above its result for the key.
+	GetReadFloor func(keyspace.Range) keyspace.Version
+}
+
+// ApplyErasures adds the flags of all erasures to the elements of rows. It returns the rows that it has changed.
+func (t *Table) ApplyErasures(rows []object.Entry, options ErasureOptions) (changedRows []object.Entry, err error) {
+	for index, entry := range rows {
+		decoded, err := decodeRow(entry)
+		if err != nil {
+			return nil, err
+		}
+		storedFlags, descriptor := decoded.flags, decoded.previous.Descriptor
+		if t.markErasures(entry.Key, &decoded); decoded.flags&flagPreviousErased != 0 {
+			state, _ := t.erasures.findErasure(entry.Key, decoded.previous.Version)
+			if state.commit.TimeMs < options.TimeMs && (options.GetReadFloor == nil || decoded.previousErasureVersion <= options.GetReadFloor(GetKeyRange(entry.Key))) {
+				descriptor = erasedDescriptor
+			}
+		}
+		if decoded.flags == storedFlags && bytes.Equal(descriptor, decoded.previous.Descriptor) {
+			continue
+		}
+		if decoded.previous.Descriptor = descriptor; options.StoresVersions {
+			decoded.flags |= flagErasureVersions
+		}
+		rows[index].Descriptor = decoded.appendValue(nil)
+		changedRows = append(changedRows, rows[index])
+	}
+	return changedRows, nil
+}
+
+// checkNotErased returns SnapshotTooOld if r.previous, a value of key, is erased.
+func (r *row) checkNotErased(key string) error {
+	if r.flags&flagPreviousErased == 0 {
+		return nil
+	}
+	return newErasedError(key, r.previous.Version, r.version)
+}
+
+func newErasedError(key string, writeVersion, oldestVersion keyspace.Version) error {
+	err := errcode.New(errcode.SnapshotTooOld, "the object that key %q got at version %d was erased", key, writeVersion)
+	err.OldestVersion = oldestVersion
+	return err
+}
+
+// CheckLiveEntry returns SnapshotTooOld if a commit through snapshot has erased entry, which the live keys have at
+// an earlier version. Such an erasure is still pending, since it is above the read floor of the key.
+func (t *Table) CheckLiveEntry(entry object.Entry, snapshot keyspace.Version) error {
+	if !entry.Exists() || snapshot == 0 || t.GetErasureBytes() == 0 {
+		return nil
+	}
+	if state, isPending := t.erasures.findErasure(entry.Key, entry.GetOriginalVersion()); isPending && state.commit.Version <= snapshot {
+		return newErasedError(entry.Key, entry.GetOriginalVersion(), cmp.Or(state.commit.Version, entry.Version+1))
+	}
+	return nil
+}

@@ -1,0 +1,106 @@
+package retentiontest
+
+import (
+	"testing"
+	"time"
+
+	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+)
+
+// replaceVersion overwrites key and erases its object at version, as a put into a suspended S3 bucket does.
+func (f *fixture) replaceVersion(key string, version quire.Version, text string) quire.Version {
+	return requireValue(f.client.Transact(f.Context(), func(tx *quire.Tx) error {
+		tx.Put(key, []byte(text))
+		tx.EraseVersion(key, version)
+		return nil
+	})).Version
+}
+
+func TestScanIgnoresTheErasuresAfterItsSnapshot(t *testing.T) {
+	runFixture(t, 3, func(f *fixture) {
+		f.enableVersioning("b/", time.Hour)
+		noncurrent, current := f.putText("b/a", "1"), f.putText("b/a", "22")
+		marker := requireValue(f.client.Delete(f.Context(), "b/absent")).Version
+		snapshot := requireValue(f.client.Snapshot(f.Context()))
+		f.replaceVersion("b/a", current, "333")
+		requireValue(0, f.eraseVersion("b/a", noncurrent))
+		requireValue(0, f.eraseVersion("b/absent", marker))
+		earlierScan := quire.VersionScan{Prefix: "b/", Snapshot: snapshot.Version()}
+		requireScans := func() {
+			f.Helper()
+			f.requireScan(earlierScan, "b/a=2", "b/a=1", "b/absent=0")
+			f.requireScan(quire.VersionScan{Prefix: "b/"}, "b/a=3")
+		}
+		requireScans()
+		// A transfer stores the erasures in the rows, and the pin outlasts two sweeps.
+		for index := range 3 {
+			f.cluster.CutPower(index)
+			f.cluster.WipeDisk(index)
+			f.cluster.Restart(index)
+			f.cluster.WaitUntilHealthy(5 * time.Minute)
+			requireScans()
+		}
+		time.Sleep(5 * time.Minute)
+		requireScans()
+		requireValue(0, snapshot.Close())
+		f.passReadWindow()
+		time.Sleep(5 * time.Minute)
+		for _, err := range f.client.ScanVersions(f.Context(), earlierScan) {
+			f.requireError(err, quire.ErrSnapshotTooOld, "was erased")
+		}
+	})
+}
+
+func TestRevertRefusesErasedAndPurgedObjectsInTheReadWindow(t *testing.T) {
+	runFixture(t, 1, func(f *fixture) {
+		f.enableVersioning("b/", time.Hour)
+		erased := f.putText("b/a", "erased")
+		f.replaceVersion("b/a", erased, "new")
+		f.requireError(getError(f.client.Revert(f.Context(), "b/a", erased)), quire.ErrSnapshotTooOld, "was erased")
+		f.requireError(getError(f.client.RevertPrefix(f.Context(), "b/", erased, quire.RevertInto("c/"))), quire.ErrSnapshotTooOld, "was erased")
+		f.requireError(getError(f.copyVersion("b/a", erased, "c/a")), quire.ErrNotFound, "is not retained")
+
+		// No retention covers these keys.
+		f.putText("t/kept", "current")
+		purged := f.putText("t/a", "purged")
+		f.putText("t/a", "new")
+		requireValue(f.client.Purge(f.Context(), "t/"))
+		f.requireError(getError(f.client.Revert(f.Context(), "t/a", purged)), quire.ErrSnapshotTooOld, "precedes the purge")
+		f.requireError(getError(f.copyVersion("t/a", purged, "c/a")), quire.ErrNotFound, "is not retained")
+		f.requireTree("c/", requireValue(f.copyVersion("t/kept", purged, "c/kept")).Version, tree{"c/kept": "current"})
+	})
+}
+
+func TestRevertToAForeignVersionIsRefused(t *testing.T) {
+	runFixture(t, 1, func(f *fixture) {
+		f.setRetention("t/", time.Hour)
+		f.putText("t/a", "1")
+		f.requireError(getError(f.client.Revert(f.Context(), "t/a", keyspace.InitialVersion+41)), quire.ErrSnapshotTooOld, "")
+	})
+}
+
+func TestRepeatedChangesDoNotDelayTheErasureOfBodies(t *testing.T) {
+	for name, repeatChange := range map[string]func(*fixture, int){
+		"purge":     func(f *fixture, _ int) { requireValue(f.client.Purge(f.Context(), "long/")) },
+		"retention": func(f *fixture, index int) { f.setRetention("short/", time.Duration(30+index%2)*time.Second) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runFixture(t, 1, func(f *fixture) {
+				key, body := map[string]string{"purge": "long/a", "retention": "short/a"}[name], f.generateBody(100_000)
+				f.setRetention("long/", 24*time.Hour)
+				f.setRetention("short/", 30*time.Second)
+				f.putText(key, body)
+				f.putText(key, "new")
+				for index := 0; index == 0 || len(f.findFiles(body)) > 0; index++ {
+					if index == 30 {
+						f.Fatalf("after %d changes, the body is still in %q", index, f.findFiles(body))
+					}
+					repeatChange(f, index)
+					time.Sleep(30 * time.Second)
+				}
+			})
+		})
+	}
+}
+
