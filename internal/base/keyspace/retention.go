@@ -6,8 +6,11 @@ const (
 	retentionPrefix = HiddenPrefix + "/retention/"
 	// RetentionRulePrefix followed by a prefix is an empty object whose metadata has that prefix's retention.
 	RetentionRulePrefix = retentionPrefix + "rules/"
-	// RetentionChangeKey never exists. Each commit of SetRetention deletes it, and each erasure depends on it.
+	// RetentionChangeKey never exists. Each commit of SetRetention or a purge deletes it, and each erasure and revert depends on it.
 	RetentionChangeKey = retentionPrefix + "changed"
+	// RetentionInheritanceKey never exists. From cluster version 6, each commit of SetRetention deletes it, and so makes
+	// nested retentions share their history.
+	RetentionInheritanceKey = retentionPrefix + "inherit"
 	// VersioningRulePrefix followed by "BUCKET/" is like RetentionRulePrefix, but a token for that bucket may write it.
 	VersioningRulePrefix = retentionPrefix + "versioning/"
 	// PurgePrefix followed by a prefix is a key that never exists. Its delete purges the history under that prefix.

@@ -22,20 +22,15 @@ func (t *Table) markErasures(key string, decoded *row) {
 	}
 }
 
-// hideErasuresAbove makes r, a row of key, as it was at snapshot. It returns SnapshotTooOld if that needs a descriptor
-// which a sweep has removed, and a sweep removes none that the read window or a pin needs.
-func (r *row) hideErasuresAbove(key string, snapshot keyspace.Version) error {
+// hideErasuresAbove makes r as it was at snapshot, unless a sweep has removed its descriptor. A sweep removes none that
+// the read window or a pin needs.
+func (r *row) hideErasuresAbove(snapshot keyspace.Version) {
 	if r.erasureVersion > snapshot {
 		r.flags &^= flagErased
 	}
-	switch {
-	case r.previousErasureVersion <= snapshot:
-	case !bytes.Equal(r.previous.Descriptor, erasedDescriptor):
+	if r.previousErasureVersion > snapshot && !bytes.Equal(r.previous.Descriptor, erasedDescriptor) {
 		r.flags &^= flagPreviousErased
-	case r.previous.Version <= snapshot:
-		return newErasedError(key, r.previous.Version, r.previousErasureVersion)
 	}
-	return nil
 }
 
 // ErasureOptions selects how ApplyErasures changes a row.

@@ -3,7 +3,6 @@ package retention
 import (
 	"cmp"
 	"slices"
-	"strings"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
@@ -63,6 +62,9 @@ func (t *Table) lowerHorizons(page *retentionpb.Archive) {
 		t.purges.findOrAddRule(imported.prefix).oldest.raiseTo(imported.oldest)
 	}
 	for _, imported := range decodeRules(page.Rules) {
+		if imported.inheritedDurationMs > 0 {
+			t.importInheritance(imported.prefix)
+		}
 		if own := t.rules.findRule(imported.prefix); own != nil && own.durationMs > 0 && imported.durationMs > 0 {
 			if own.oldest, own.formerDurations = imported.oldest, imported.formerDurations; imported.versioningDurationMs > 0 {
 				own.versioningStartVersion = imported.versioningStartVersion
@@ -89,9 +91,7 @@ func (t *Table) ListImportedRows(commits []object.Commit) (rows []object.Entry) 
 			continue
 		}
 		for _, archived := range decodeArchiveField(commit).Rows {
-			if _, isWritten := slices.BinarySearchFunc(commit.Mutations, archived.Key, func(mutation object.Mutation, key string) int {
-				return strings.Compare(mutation.Key, key)
-			}); isWritten {
+			if hasMutation(commit, archived.Key) {
 				rows = append(rows, object.Entry{Key: archived.Key, Version: archived.Version, Descriptor: archived.Value})
 			}
 		}

@@ -40,6 +40,8 @@ type model struct {
 	deleteVersions map[string]keyspace.Version
 	// hasFixedRules keeps the commits from changing rules and purges.
 	hasFixedRules bool
+	// isInheriting adds keyspace.RetentionInheritanceKey to the changes of rules.
+	isInheriting bool
 }
 
 func newModel(t *testing.T, seed uint64) *model {
@@ -104,6 +106,9 @@ func (m *model) applyRandomCommit() {
 		commit.Mutations = append(commit.Mutations, mutation)
 	}
 	if m.states[m.version] = state; !m.hasFixedRules && m.random.IntN(15) == 0 {
+		if m.isInheriting {
+			commit.Mutations = append(commit.Mutations, object.Mutation{Key: keyspace.RetentionInheritanceKey})
+		}
 		commit.Mutations = append(commit.Mutations, m.generateRuleChange())
 	}
 	m.table.ApplyCommits([]object.Commit{commit})
@@ -224,8 +229,9 @@ func (m *model) checkDeletes(reader Reader, prefix string) {
 
 func TestReadsMatchTheModel(t *testing.T) {
 	answerCount := 0
-	for seed := range uint64(20) {
+	for seed := range uint64(30) {
 		m := newModel(t, seed)
+		m.isInheriting = seed >= 20
 		m.openStore(vfs.NewMem(), nil)
 		for range 400 {
 			if m.applyRandomCommit(); m.random.IntN(10) == 0 {

@@ -20,14 +20,8 @@ const (
 	maxChangeBytes   = 1 << 20
 )
 
-// GetHistorySnapshot returns the version through which erasures apply to query.
-func GetHistorySnapshot(query *retentionpb.Query) keyspace.Version {
-	return max(query.Through, query.HistorySnapshot)
-}
-
 // RunQuery answers query for keyRange, which is not empty and starts its range.
 func (r Reader) RunQuery(keyRange keyspace.Range, query *retentionpb.Query) (result *retentionpb.Result, err error) {
-	r.HistorySnapshot = GetHistorySnapshot(query)
 	switch kind := query.Kind.(type) {
 	case *retentionpb.Query_EventLimit:
 		if result, err = r.findMovedObject(keyRange.Start, query.Through); result == nil && err == nil {

@@ -40,9 +40,7 @@ func (r Reader) visitRows(selection store.RowSelection, visit func(key string, d
 			return keyspace.MaxBound
 		}
 		if r.Table.markErasures(entry.Key, &decoded); r.HistorySnapshot != 0 {
-			if decodeErr = decoded.hideErasuresAbove(entry.Key, r.HistorySnapshot); decodeErr != nil {
-				return keyspace.MaxBound
-			}
+			decoded.hideErasuresAbove(r.HistorySnapshot)
 		}
 		return visit(entry.Key, &decoded)
 	})

@@ -30,9 +30,9 @@ type rule struct {
 	durationMs   uint64
 	oldest       Horizon
 	updateTimeMs uint64
-	// durationMs is the longer of these two.
-	requiredDurationMs, versioningDurationMs uint64
-	versioningStartVersion                   keyspace.Version
+	// durationMs is the longest of these three.
+	requiredDurationMs, versioningDurationMs, inheritedDurationMs uint64
+	versioningStartVersion                                        keyspace.Version
 	// formerDurations are merged into oldest once the jumps before their ends are known. The elements are immutable.
 	formerDurations []*retentionpb.FormerDuration
 	// sweepTimeMs is the time of this process's last sweep of the prefix, or 0.
@@ -92,12 +92,16 @@ func (r *rule) getHorizon(nowMs uint64, jumps topology.TimeJumps) Horizon {
 	return horizon
 }
 
+func (r *rule) getLongestDuration() uint64 {
+	return max(r.requiredDurationMs, r.versioningDurationMs, r.inheritedDurationMs)
+}
+
 func (r *rule) getRange() keyspace.Range { return keyspace.NewPrefixRange(r.prefix) }
 
 func (r *rule) encodeRule() *retentionpb.Rule {
 	return &retentionpb.Rule{
 		Prefix: r.prefix, DurationMs: r.durationMs, OldestVersion: r.oldest.Version, OldestTimeMs: r.oldest.TimeMs,
-		UpdateTimeMs: r.updateTimeMs, FormerDurations: slices.Clip(r.formerDurations),
+		UpdateTimeMs: r.updateTimeMs, FormerDurations: slices.Clip(r.formerDurations), InheritedDurationMs: r.inheritedDurationMs,
 		RequiredDurationMs: r.requiredDurationMs, VersioningDurationMs: r.versioningDurationMs, VersioningStartVersion: r.versioningStartVersion,
 	}
 }
@@ -109,10 +113,10 @@ func decodeRules(messages []*retentionpb.Rule) (rules ruleList) {
 	for _, message := range messages {
 		rules = append(rules, &rule{
 			prefix: strings.Clone(message.Prefix), durationMs: message.DurationMs, updateTimeMs: message.UpdateTimeMs, startTimeMs: message.UpdateTimeMs,
-			oldest: Horizon{Version: message.OldestVersion, TimeMs: message.OldestTimeMs}, formerDurations: message.FormerDurations,
+			oldest: Horizon{Version: message.OldestVersion, TimeMs: message.OldestTimeMs}, formerDurations: message.FormerDurations, inheritedDurationMs: message.InheritedDurationMs,
 			requiredDurationMs: message.RequiredDurationMs, versioningDurationMs: message.VersioningDurationMs, versioningStartVersion: message.VersioningStartVersion,
 		})
-		if message.VersioningDurationMs == 0 {
+		if message.VersioningDurationMs == 0 && message.InheritedDurationMs == 0 {
 			rules[len(rules)-1].requiredDurationMs = message.DurationMs
 		}
 	}

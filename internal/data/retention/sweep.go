@@ -112,7 +112,9 @@ func (t *Table) FinishSweep(timeMs uint64, unswept keyspace.RangeSet) {
 		return r.durationMs == 0 && r.sweepTimeMs > r.updateTimeMs && !unswept.Overlaps(r.getRange())
 	}
 	t.erasures.finishSweep(timeMs, unswept)
-	t.rules = slices.DeleteFunc(t.rules, isErased)
+	t.rules = slices.DeleteFunc(slices.Clone(t.rules), func(r *rule) bool {
+		return isErased(r) || t.isRedundant(r, timeMs) && !unswept.Overlaps(r.getRange())
+	})
 	t.purges = slices.DeleteFunc(t.purges, func(purge *rule) bool { return isErased(purge) && t.mergePurge(purge, timeMs) })
 	t.hasRules.Store(len(t.rules) > 0)
 }

@@ -2,6 +2,7 @@ package retention
 
 import (
 	"errors"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -88,7 +89,7 @@ func (t *Table) ApplyCommits(commits []object.Commit) (isChanged bool) {
 		commit := &commits[index]
 		for position := len(commit.Mutations) - 1; position >= 0 && commit.Mutations[position].Key >= keyspace.RetentionRange.Start; position-- {
 			if mutation := commit.Mutations[position]; mutation.Key < keyspace.RetentionRange.End {
-				t.applyMutation(mutation, Horizon{Version: commit.Version, TimeMs: commit.TimeMs})
+				t.applyMutation(mutation, Horizon{Version: commit.Version, TimeMs: commit.TimeMs}, hasMutation(commit, keyspace.RetentionInheritanceKey))
 				t.applyImportStep(commit, mutation)
 				isChanged = true
 			}
@@ -97,8 +98,13 @@ func (t *Table) ApplyCommits(commits []object.Commit) (isChanged bool) {
 	return isChanged
 }
 
+func hasMutation(commit *object.Commit, key string) bool {
+	_, isWritten := slices.BinarySearchFunc(commit.Mutations, key, func(mutation object.Mutation, key string) int { return strings.Compare(mutation.Key, key) })
+	return isWritten
+}
+
 // applyMutation ignores a malformed rule.
-func (t *Table) applyMutation(mutation object.Mutation, commit Horizon) {
+func (t *Table) applyMutation(mutation object.Mutation, commit Horizon, isInheriting bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if prefix, isPurge := strings.CutPrefix(mutation.Key, keyspace.PurgePrefix); isPurge {
@@ -131,15 +137,7 @@ func (t *Table) applyMutation(mutation object.Mutation, commit Horizon) {
 	default:
 		changed.versioningDurationMs = durationMs
 	}
-	switch durationMs = max(changed.requiredDurationMs, changed.versioningDurationMs); changed.durationMs {
-	case durationMs:
-		return
-	case 0:
-		changed.oldest, changed.formerDurations, changed.startTimeMs = commit, nil, commit.TimeMs
-	default:
-		changed.formerDurations = append(changed.formerDurations, &retentionpb.FormerDuration{DurationMs: changed.durationMs, EndTimeMs: commit.TimeMs})
-	}
-	changed.durationMs, changed.updateTimeMs = durationMs, commit.TimeMs
+	t.updateDurations(prefix, commit, isInheriting)
 }
 
 func parseRuleDuration(mutation object.Mutation) (durationMs uint64, err error) {
@@ -174,7 +172,7 @@ func (t *Table) ListRules(request *retentionpb.RulesRequest, nowMs uint64) (rule
 		if len(rules) == int(request.Limit) || keyspace.IsHidden(request.Prefix) {
 			break
 		}
-		if matching.durationMs == 0 || matching.prefix < request.Start {
+		if matching.durationMs == 0 || matching.prefix < request.Start || matching.isOnlyInherited() && !request.IsCoveringOnly {
 			continue
 		}
 		current := *matching

@@ -33,7 +33,6 @@ func (r *row) getRetainedBytes() uint64 {
 // nextStart is "", the sum covers only the keys below it. The store's sums do not reflect the pending erasures, so it
 // reads the rows of their keys.
 func (r Reader) SumHistoryBytes(keyRange keyspace.Range, through keyspace.Version) (byteCount int64, nextStart string, err error) {
-	r.HistorySnapshot = through
 	erasedRanges := r.Table.erasures.listRanges(keyRange)
 	if count := len(erasedRanges); count > maxErasedRangeCount {
 		erasedRanges = keyspace.RangeSet{{Start: erasedRanges[0].Start, End: erasedRanges[count-1].End}}

@@ -83,11 +83,15 @@ func (h *historyServer) checkRows(state *rangeState, keyRange keyspace.Range) er
 	return nil
 }
 
-// readRange is Replica.readStore for the rows and the live keys of keyRange.
-func (h *historyServer) readRange(keyRange keyspace.Range, read func(retention.Reader) error) (refusal error) {
+// readRange is Replica.readStore for the rows and the live keys of keyRange. The erasures after historySnapshot
+// apply only once that is below the read floor, since their descriptors and chunks may then be gone.
+func (h *historyServer) readRange(keyRange keyspace.Range, historySnapshot keyspace.Version, read func(retention.Reader) error) (refusal error) {
 	r := h.replica
 	nowMs, isCurrent := h.readClockMs()
 	reader := retention.Reader{Store: r.store, Rows: r.store.GetRows(), Table: &r.retentions, AppliedVersion: r.progress.getApplied(), NowMs: nowMs}
+	if historySnapshot >= r.env.View.GetState().GetReadFloor(keyRange) {
+		reader.HistorySnapshot = historySnapshot
+	}
 	err := r.readStore(
 		func(state *rangeState) error {
 			if !isCurrent || state.floors.GetMax(keyRange) > reader.AppliedVersion {
@@ -114,14 +118,7 @@ func (h *historyServer) retryBelowFloor(liveErr error, keyRange keyspace.Range, 
 	if !h.mayRetain(liveErr) {
 		return liveErr
 	}
-	err := h.readRange(keyRange, func(reader retention.Reader) error {
-		// Below the floor, the chunks of an object that was erased after the snapshot may be gone.
-		if scope.Snapshot >= h.replica.env.View.GetState().GetReadFloor(keyRange) {
-			reader.HistorySnapshot = scope.Snapshot
-		}
-		return read(reader)
-	})
-	if !errors.Is(err, retention.ErrNoRetention) {
+	if err := h.readRange(keyRange, scope.Snapshot, read); !errors.Is(err, retention.ErrNoRetention) {
 		return err
 	}
 	return liveErr
@@ -153,10 +150,11 @@ func (h *historyServer) handleQuery(ctx context.Context, query *retentionpb.Quer
 	if scanned.IsEmpty() {
 		return nil, r.newNotHeldError(keyRange)
 	}
-	if err := r.admitRead(ctx, retention.GetHistorySnapshot(query)); err != nil {
+	historySnapshot := max(query.Through, query.HistorySnapshot)
+	if err := r.admitRead(ctx, historySnapshot); err != nil {
 		return nil, err
 	}
-	err = h.readRange(scanned, func(reader retention.Reader) (err error) {
+	err = h.readRange(scanned, historySnapshot, func(reader retention.Reader) (err error) {
 		result, err = reader.RunQuery(scanned, query)
 		return err
 	})

@@ -81,6 +81,9 @@ func (s *Service) tryImport(ctx context.Context, encodedPage []byte) (isCommitte
 		}
 	}
 	page.Rows = slices.DeleteFunc(page.Rows, retention.IsCurrentVersion)
+	for index := 0; index < len(page.Rules) && !s.hasInheritance(); index++ {
+		page.Rules[index].InheritedDurationMs = 0
+	}
 	if encodedPage, err = page.MarshalVT(); err != nil {
 		return false, err
 	}

@@ -3,6 +3,7 @@ package historyservice
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
@@ -77,11 +78,17 @@ func (s *Service) SetRetention(ctx context.Context, request *quirev1.SetRetentio
 			return nil, errcode.New(errcode.PreconditionFailed, "the retention of %q is %v, and a shorter one erases history; set allow_erasure (AllowErasure in Go)",
 				request.GetPrefix(), time.Duration(durationMs)*time.Millisecond)
 		}
+		writes := []*quirev1.Write{write}
+		if s.hasInheritance() {
+			writes = append(writes, newDelete(keyspace.RetentionInheritanceKey))
+		} else if err := s.checkEnclosingRetentions(ctx, request, current.Snapshot); err != nil {
+			return nil, err
+		}
 		snapshot := request.Snapshot
 		if snapshot == 0 {
 			snapshot = current.Snapshot
 		}
-		if outcome, err := s.commitWrite(ctx, key, write, snapshot); err != nil || outcome.Committed {
+		if outcome, err := s.commitWrites(ctx, key, snapshot, writes...); err != nil || outcome.Committed {
 			return &quirev1.SetRetentionResponse{Version: outcome.GetVersion()}, err
 		}
 	}
@@ -110,7 +117,7 @@ func (s *Service) commitPurge(ctx context.Context, request *quirev1.PurgeHistory
 		return nil, err
 	}
 	key := keyspace.PurgePrefix + request.GetPrefix()
-	outcome, err := s.commitWrite(ctx, key, newDelete(key), snapshot)
+	outcome, err := s.commitWrites(ctx, key, snapshot, newDelete(key))
 	switch {
 	case err != nil || outcome.Committed:
 		return &quirev1.PurgeHistoryResponse{Version: outcome.GetVersion()}, err
@@ -126,12 +133,30 @@ func newDelete(key string) *quirev1.Write {
 	return &quirev1.Write{Operation: &quirev1.Write_Delete{Delete: &quirev1.Delete{Key: key}}}
 }
 
-// commitWrite commits write unless key was written after snapshot.
-func (s *Service) commitWrite(ctx context.Context, key string, write *quirev1.Write, snapshot keyspace.Version) (*quirev1.Outcome, error) {
+// commitWrites commits writes unless key was written after snapshot.
+func (s *Service) commitWrites(ctx context.Context, key string, snapshot keyspace.Version, writes ...*quirev1.Write) (*quirev1.Outcome, error) {
 	response, err := s.gateway.Commit(ctx, &quirev1.CommitRequest{
 		Snapshot: snapshot, Reads: []*quirev1.ReadDependency{{Target: &quirev1.ReadDependency_Key{Key: key}}},
-		Writes:         []*quirev1.Write{write, newDelete(keyspace.RetentionChangeKey)},
+		Writes:         append(writes, newDelete(keyspace.RetentionChangeKey)),
 		IgnoresRestore: true,
 	})
 	return response.GetOutcome(), err
+}
+
+// checkEnclosingRetentions refuses to shorten a retention below an enclosing one that lacks a part of its history.
+func (s *Service) checkEnclosingRetentions(ctx context.Context, request *quirev1.SetRetentionRequest, snapshot keyspace.Version) error {
+	// The rules of a prefix start with the enclosing ones and its own.
+	table, err := s.shards.ListRetentions(ctx, &retentionpb.RulesRequest{Prefix: request.GetPrefix(), Through: snapshot, Limit: uint32(len(request.GetPrefix()) + 1)})
+	index := slices.IndexFunc(table.GetRules(), func(rule *retentionpb.Rule) bool { return rule.Prefix == request.GetPrefix() })
+	if index < 0 || table.Rules[index].RequiredDurationMs <= request.DurationMs {
+		return err
+	}
+	own, remainingMs := table.Rules[index], max(request.DurationMs, table.Rules[index].VersioningDurationMs)
+	for _, enclosing := range table.Rules[:index] {
+		if enclosing.RequiredDurationMs > remainingMs && enclosing.OldestVersion > own.OldestVersion && enclosing.OldestTimeMs > own.OldestTimeMs {
+			return errcode.New(errcode.PreconditionFailed, "the retention of %q has no history before %s, so a shorter one of %q would erase what it should keep; run `quire cluster finalize-upgrade` first",
+				enclosing.Prefix, retention.FormatTime(enclosing.OldestTimeMs), own.Prefix)
+		}
+	}
+	return nil
 }

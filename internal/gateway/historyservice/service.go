@@ -8,6 +8,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/base/release"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/data/retention"
 	"github.com/palisade-docs/quire/internal/data/retention/retentionpb"
@@ -33,6 +34,11 @@ type Service struct {
 // New returns a Service, which starts no goroutine that outlives a call.
 func New(commitGateway *gateway.Gateway, shards *shard.Router, view *topology.View) *Service {
 	return &Service{gateway: commitGateway, shards: shards, view: view}
+}
+
+// hasInheritance reports whether every node knows keyspace.RetentionInheritanceKey.
+func (s *Service) hasInheritance() bool {
+	return topology.GetClusterVersion(s.view.GetState().Map.ClusterMap) >= release.ClusterVersion6
 }
 
 func validateKey(key string) error {

@@ -17,7 +17,7 @@ func (s *state) advanceCommitTime(entryTime EntryTime) {
 		marks.CommitTimeMs += (marks.LogTimeMs%slewDivisor + entryTime.ElapsedMs) / slewDivisor
 	}
 	if expectedMs := marks.CommitTimeMs + entryTime.ElapsedMs; marks.CommitTimeMs != 0 && entryTime.WallTimeMs >= expectedMs+minTimeJumpMs {
-		marks.TimeJumps = topology.TimeJumps(marks.TimeJumps).AddJump(entryTime.WallTimeMs, entryTime.WallTimeMs-expectedMs)
+		marks.TimeJumps = topology.TimeJumps(marks.TimeJumps).AddJump(entryTime.WallTimeMs, entryTime.WallTimeMs-expectedMs, topology.GetClusterVersion(s.Map))
 	}
 	marks.CommitTimeMs = max(marks.CommitTimeMs, entryTime.WallTimeMs)
 }

@@ -46,6 +46,8 @@ func TestExpiryErasesOnlyWhatNoRetentionKeeps(t *testing.T) {
 		f.requireError(getError(f.client.SetRetention(ctx, "t/long/", 0)), quire.ErrPreconditionFailed, "erases history")
 		f.setRetention("t/long/", 0)
 		f.passReadWindow()
+		f.requireTree("t/long/", version, tree{"t/long/a": keptBody})
+		f.setRetention("t/", time.Minute)
 		f.requireError(getError(f.readTree(f.client, "t/long/", version)), quire.ErrSnapshotTooOld, "")
 	})
 }

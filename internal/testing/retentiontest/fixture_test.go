@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/base/release"
 	"github.com/palisade-docs/quire/internal/node"
 	"github.com/palisade-docs/quire/internal/testing/scenario"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
@@ -35,10 +36,15 @@ type fixture struct {
 }
 
 func runFixture(t *testing.T, nodeCount int, run func(*fixture)) {
+	runFixtureOnRelease(t, nodeCount, release.GetSupport(), run)
+}
+
+func runFixtureOnRelease(t *testing.T, nodeCount int, support release.Support, run func(*fixture)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := &fixture{T: t, random: rand.New(rand.NewPCG(1, 2))}
 		setClock := func(_ int, config *node.Config) {
+			config.Support = support
 			config.Clock = func() time.Time { return time.Now().Add(time.Duration(f.clockOffset.Load())) }
 		}
 		f.cluster = testcluster.Start(t, testcluster.Options{NodeCount: nodeCount, ConfigureNode: setClock, HasInitialGap: true, Init: quire.InitOptions{

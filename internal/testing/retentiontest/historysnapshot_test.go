@@ -9,12 +9,12 @@ import (
 )
 
 // replaceVersion overwrites key and erases its object at version, as a put into a suspended S3 bucket does.
-func (f *fixture) replaceVersion(key string, version quire.Version, text string) quire.Version {
-	return requireValue(f.client.Transact(f.Context(), func(tx *quire.Tx) error {
+func (f *fixture) replaceVersion(key string, version quire.Version, text string) {
+	requireValue(f.client.Transact(f.Context(), func(tx *quire.Tx) error {
 		tx.Put(key, []byte(text))
 		tx.EraseVersion(key, version)
 		return nil
-	})).Version
+	}))
 }
 
 func TestScanIgnoresTheErasuresAfterItsSnapshot(t *testing.T) {
@@ -46,9 +46,7 @@ func TestScanIgnoresTheErasuresAfterItsSnapshot(t *testing.T) {
 		requireValue(0, snapshot.Close())
 		f.passReadWindow()
 		time.Sleep(5 * time.Minute)
-		for _, err := range f.client.ScanVersions(f.Context(), earlierScan) {
-			f.requireError(err, quire.ErrSnapshotTooOld, "was erased")
-		}
+		f.requireScan(earlierScan)
 	})
 }
 
@@ -103,4 +101,3 @@ func TestRepeatedChangesDoNotDelayTheErasureOfBodies(t *testing.T) {
 		})
 	}
 }
-

@@ -1,6 +1,7 @@
 package retentiontest
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -26,5 +27,23 @@ func TestNodeWithOldWatermarksRefusesOnlyFutureTimes(t *testing.T) {
 			f.Fatalf("the current time has version %d (error %v), expected at least %d", resolved, err, version)
 		}
 		f.requireError(getError(caller.ResolveTime(f.Context(), "a/", time.Now().Add(time.Minute))), quire.ErrInvalidArgument, "future")
+	})
+}
+
+func TestManyOutagesExpireNothing(t *testing.T) {
+	runFixture(t, 1, func(f *fixture) {
+		f.setRetention("t/", 10*time.Minute)
+		var version quire.Version
+		for index := range 20 {
+			f.cluster.CutPower(0)
+			time.Sleep(time.Hour)
+			f.cluster.Restart(0)
+			f.cluster.WaitUntilHealthy(time.Minute)
+			if written := f.putText("t/a", fmt.Sprint(index)); index == 0 {
+				version = written
+			}
+		}
+		f.passReadWindow()
+		f.requireTree("t/", version, tree{"t/a": "0"})
 	})
 }

@@ -144,10 +144,11 @@ func (r *historyReplay) addLogEvents(owner segment, content *segmentContent) (er
 		for _, change := range commit.Changes {
 			moveSources[change.MovedFrom] = change.MovedFrom
 		}
+		var hiddenMutations []object.Mutation
 		for _, change := range commit.Changes {
 			header := encodeHeader(change.Object)
 			if keyspace.IsHidden(change.Key) {
-				r.table.ApplyCommits([]object.Commit{{Version: commit.Version, TimeMs: timeMs, Mutations: []object.Mutation{{Key: change.Key, Descriptor: header}}}})
+				hiddenMutations = append(hiddenMutations, object.Mutation{Key: change.Key, Descriptor: header})
 				continue
 			}
 			var moves object.MoveEncoder
@@ -155,6 +156,8 @@ func (r *historyReplay) addLogEvents(owner segment, content *segmentContent) (er
 			fields := codec.AppendField(codec.AppendField(nil, object.TagPrincipal, commit.Principal), object.TagMoves, moves.Encoded)
 			err = cmp.Or(err, r.setEvent(change.Key, commit.Version, append(codec.AppendBytes(binary.AppendUvarint(nil, timeMs), fields), header...)))
 		}
+		slices.SortFunc(hiddenMutations, func(a, b object.Mutation) int { return cmp.Compare(a.Key, b.Key) })
+		r.table.ApplyCommits([]object.Commit{{Version: commit.Version, TimeMs: timeMs, Mutations: hiddenMutations}})
 	}
 	return err
 }

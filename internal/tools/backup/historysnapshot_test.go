@@ -131,3 +131,22 @@ func TestRestoreClaimsNoHistoryThatTheBackupLacks(t *testing.T) {
 		requireError(t, discardResult(destination.RevertPrefix(t.Context(), "a/z/", version)), quire.ErrSnapshotTooOld)
 	})
 }
+
+func TestRestoreKeepsTheHistoryThatAnEnclosingRetentionInherited(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		source, options := startShortWindowCluster(t, 1).Connect(), newOptions(vfs.NewMem())
+		for _, prefix := range []string{"a/snapshot/", "a/log/"} {
+			setRetention(t, source, prefix)
+			putVersion(t, source, prefix+"0", []byte("1"))
+			putVersion(t, source, prefix+"0", []byte("22"))
+		}
+		setRetention(t, source, "a/")
+		requireNoError(t, discardResult(source.SetRetention(t.Context(), "a/snapshot/", 0, quire.AllowErasure())))
+		running := startFollower(t, source, options)
+		running.waitUntilCurrent()
+		requireNoError(t, discardResult(source.SetRetention(t.Context(), "a/log/", 0, quire.AllowErasure())))
+		requireNoError(t, running.stopFollowing())
+		requireRestoredVersions(t, options, "a/log/0=2", "a/log/0=1", "a/snapshot/0=2", "a/snapshot/0=1")
+	})
+}

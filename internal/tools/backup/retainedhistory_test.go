@@ -259,7 +259,9 @@ func TestPurgeReachesLaterBackups(t *testing.T) {
 		replaceBody("a/in-snapshot")
 		time.Sleep(2 * scenario.ReadWindow)
 		purgingOptions := options
-		purgeOnce := sync.OnceValue(func() error { return discardResult(source.Purge(t.Context(), "a/in-snapshot", quire.AllowPartialName())) })
+		purgeOnce := sync.OnceValue(func() error {
+			return discardResult(source.Purge(t.Context(), "a/in-snapshot", quire.AllowPartialName()))
+		})
 		purgingOptions.FS = observeOperations(fs, func(op errorfs.Op) (err error) {
 			if strings.Contains(op.Path, formatFileName(bodiesName, sha256.Sum256(bodies["a/in-snapshot"]))) {
 				err = purgeOnce()

@@ -203,8 +203,10 @@ type Rule struct {
 	VersioningDurationMs uint64 `protobuf:"varint,8,opt,name=versioning_duration_ms,json=versioningDurationMs,proto3" json:"versioning_duration_ms,omitempty"`
 	// The commit that began the versioning.
 	VersioningStartVersion uint64 `protobuf:"varint,9,opt,name=versioning_start_version,json=versioningStartVersion,proto3" json:"versioning_start_version,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// That of an enclosing retention, which duration_ms includes too. It requires cluster version 6.
+	InheritedDurationMs uint64 `protobuf:"varint,10,opt,name=inherited_duration_ms,json=inheritedDurationMs,proto3" json:"inherited_duration_ms,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Rule) Reset() {
@@ -296,6 +298,13 @@ func (x *Rule) GetVersioningDurationMs() uint64 {
 func (x *Rule) GetVersioningStartVersion() uint64 {
 	if x != nil {
 		return x.VersioningStartVersion
+	}
+	return 0
+}
+
+func (x *Rule) GetInheritedDurationMs() uint64 {
+	if x != nil {
+		return x.InheritedDurationMs
 	}
 	return 0
 }
@@ -1254,7 +1263,7 @@ const file_internal_data_retention_retentionpb_retention_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12$\n" +
 	"\x0ecommit_time_ms\x18\x03 \x01(\x04R\fcommitTimeMs\x12%\n" +
-	"\x0ecommit_version\x18\x04 \x01(\x04R\rcommitVersion\"\xa9\x03\n" +
+	"\x0ecommit_version\x18\x04 \x01(\x04R\rcommitVersion\"\xdd\x03\n" +
 	"\x04Rule\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x1f\n" +
 	"\vduration_ms\x18\x02 \x01(\x04R\n" +
@@ -1265,7 +1274,9 @@ const file_internal_data_retention_retentionpb_retention_proto_rawDesc = "" +
 	"\x10former_durations\x18\x06 \x03(\v2(.quire.internal.retention.FormerDurationR\x0fformerDurations\x120\n" +
 	"\x14required_duration_ms\x18\a \x01(\x04R\x12requiredDurationMs\x124\n" +
 	"\x16versioning_duration_ms\x18\b \x01(\x04R\x14versioningDurationMs\x128\n" +
-	"\x18versioning_start_version\x18\t \x01(\x04R\x16versioningStartVersion\"Q\n" +
+	"\x18versioning_start_version\x18\t \x01(\x04R\x16versioningStartVersion\x122\n" +
+	"\x15inherited_duration_ms\x18\n" +
+	" \x01(\x04R\x13inheritedDurationMs\"Q\n" +
 	"\x0eFormerDuration\x12\x1f\n" +
 	"\vduration_ms\x18\x01 \x01(\x04R\n" +
 	"durationMs\x12\x1e\n" +

@@ -95,6 +95,7 @@ func (m *Rule) CloneVT() *Rule {
 	r.RequiredDurationMs = m.RequiredDurationMs
 	r.VersioningDurationMs = m.VersioningDurationMs
 	r.VersioningStartVersion = m.VersioningStartVersion
+	r.InheritedDurationMs = m.InheritedDurationMs
 	if rhs := m.FormerDurations; rhs != nil {
 		tmpContainer := make([]*FormerDuration, len(rhs))
 		for k, v := range rhs {
@@ -635,6 +636,11 @@ func (m *Rule) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.InheritedDurationMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InheritedDurationMs))
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.VersioningStartVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VersioningStartVersion))
@@ -1626,6 +1632,9 @@ func (m *Rule) SizeVT() (n int) {
 	if m.VersioningStartVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.VersioningStartVersion))
 	}
+	if m.InheritedDurationMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.InheritedDurationMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2605,6 +2614,25 @@ func (m *Rule) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.VersioningStartVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InheritedDurationMs", wireType)
+			}
+			m.InheritedDurationMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InheritedDurationMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5217,6 +5245,25 @@ func (m *Rule) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.VersioningStartVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InheritedDurationMs", wireType)
+			}
+			m.InheritedDurationMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InheritedDurationMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1,0 +1,52 @@
+package retentiontest
+
+import (
+	"testing"
+	"time"
+
+	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/base/release"
+)
+
+func TestNestedRetentionsKeepEachOthersHistory(t *testing.T) {
+	runFixture(t, 1, func(f *fixture) {
+		body := f.generateBody(100_000)
+		f.setRetention("a/legal/", time.Minute)
+		f.setRetention("b/", time.Minute)
+		f.putText("a/legal/contract", body)
+		version := f.putText("b/legal/contract", body)
+		f.putText("a/legal/contract", "new")
+		f.putText("b/legal/contract", "new")
+		f.setRetention("a/", 15*time.Minute)
+		f.setRetention("a/legal/", 0)
+		f.setRetention("b/legal/", 15*time.Minute)
+		f.setRetention("b/", 0)
+		time.Sleep(8 * time.Minute)
+		f.cluster.CutPower(0)
+		f.cluster.Restart(0)
+		f.cluster.WaitUntilHealthy(time.Minute)
+		for _, prefix := range []string{"a/legal/", "b/legal/"} {
+			f.requireTree(prefix, version, tree{prefix + "contract": body})
+		}
+		f.requireError(getError(f.readTree(f.client, "a/", version)), quire.ErrSnapshotTooOld, "outside the retention")
+		if listed := requireValue(f.client.ListRetentions(f.Context(), "a/")); len(listed) != 1 {
+			f.Fatalf("the retentions are %v, expected only that of a/", listed)
+		}
+		time.Sleep(7 * time.Minute)
+		for _, prefix := range []string{"a/legal/", "b/legal/"} {
+			f.requireError(getError(f.readTree(f.client, prefix, version)), quire.ErrSnapshotTooOld, "outside the retention")
+		}
+		f.waitUntilErased(10*time.Minute, body)
+	})
+}
+
+func TestRetentionIsNotShortenedBelowANewerOneBeforeTheUpgradeIsFinalized(t *testing.T) {
+	runFixtureOnRelease(t, 1, release.Support{Release: "0.5.0", Min: release.BaseClusterVersion, Max: release.BaseClusterVersion}, func(f *fixture) {
+		f.setRetention("a/legal/", time.Minute)
+		time.Sleep(time.Second)
+		f.setRetention("a/", time.Hour)
+		f.requireError(getError(f.client.SetRetention(f.Context(), "a/legal/", 0, quire.AllowErasure())), quire.ErrPreconditionFailed, "finalize-upgrade")
+		time.Sleep(2 * time.Minute)
+		f.setRetention("a/legal/", 0)
+	})
+}
