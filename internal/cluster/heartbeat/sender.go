@@ -198,7 +198,8 @@ func (s *Sender) sendBeat(ctx context.Context, voter topology.NodeID, request *h
 	if response.Watermarks != nil {
 		s.env.View.SetWatermarks(response.Watermarks)
 	}
-	if response.IsLeader {
+	// A reply that has waited through a pause of this node is no evidence of a present leader or of its opinions.
+	if response.IsLeader && time.Since(start) <= callTimeout {
 		s.leaderHeardAt, s.firstLeaderEpoch = time.Now(), cmp.Or(s.firstLeaderEpoch, response.MapEpoch)
 		s.env.View.SetSlowNodes(response.SlowNodes, response.CatchingUpNodes)
 		s.env.View.SetDownNodes(response.DownNodes)

@@ -55,10 +55,11 @@ type Client struct {
 	QuotaVersion atomic.Uint64
 
 	mutex sync.Mutex
-	// version and logTimeMs are the newest values that a leader has confirmed, at heardAt.
+	// version and logTimeMs are the newest values that a leader has confirmed. They are as old as confirmedAt.
 	version   keyspace.Version
 	logTimeMs uint64
-	heardAt   clock.Instant
+	// heardAt is the time of the latest reply with a position.
+	heardAt clock.Instant
 	// lastGapEnd covers every version gap below version.
 	lastGapEnd keyspace.Version
 	// confirmedAt is the start of the latest call that a majority of the voters has confirmed.
@@ -182,7 +183,7 @@ func (c *Client) IsVersionConfirmed(version keyspace.Version) bool {
 // GetLogTime returns a log time that a leader confirmed within the last second.
 func (c *Client) GetLogTime(ctx context.Context) (time.Duration, error) {
 	c.mutex.Lock()
-	isStale := c.clock.GetAge(c.heardAt) > maxLogTimeAge
+	isStale := c.clock.GetAge(c.confirmedAt) > maxLogTimeAge
 	c.mutex.Unlock()
 	if isStale {
 		if _, err := c.ReadVersion(ctx); err != nil {

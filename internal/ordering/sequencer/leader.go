@@ -126,11 +126,12 @@ func (t *leaderTracker) callVoter(ctx context.Context, voter topology.NodeID) *s
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	defer t.peers.GetPeer(voter).WatchSilence(ctx, nil).Stop()
+	requestTime := time.Now()
 	response, err := findLeaderMethod.Call(ctx, t.peers.GetPeer(voter), &sequencerpb.FindLeaderRequest{})
 	if err != nil {
 		return nil
 	}
-	t.clocks.addSample(t.view.GetState().Map.GetVoterIDs(), voter, response.WallTimeMs, t.clock.ReadInstant().GetUnixMilli())
+	t.clocks.addSample(t.view.GetState().Map.GetVoterIDs(), voter, requestTime, response.WallTimeMs, t.clock.ReadInstant().GetUnixMilli())
 	return response
 }
 

@@ -51,6 +51,12 @@ func (c *Client) ReadNextBlobGroupID(ctx context.Context) (uint64, error) {
 	return position.GetNextBlobGroupId(), err
 }
 
+// ReadLogPosition returns a version and a log time that were the newest at a moment after the call began.
+func (c *Client) ReadLogPosition(ctx context.Context) (version keyspace.Version, logTimeMs uint64, err error) {
+	position, err := CallLeader(ctx, c, false, c.readPosition)
+	return position.GetVersion(), position.GetLogTimeMs(), err
+}
+
 // BeginReadVersion is ReadVersion for a caller that has other work to do meanwhile.
 func (c *Client) BeginReadVersion() ReadRound {
 	round, _ := c.rounds.SubmitItem(c.tasks, struct{}{}, 0, c.GetSpacing(c.getRoundInterval()), c.fetchVersion)

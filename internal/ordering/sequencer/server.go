@@ -3,7 +3,6 @@ package sequencer
 import (
 	"context"
 	"math/rand/v2"
-	"sync"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/clock"
@@ -40,11 +39,7 @@ type Server struct {
 	// clockID and startTime define the clock of append deadlines.
 	clockID   uint64
 	startTime time.Time
-
-	clockMutex sync.Mutex
-	// clockTime is the instant up to which the leader of clockTerm has added time to the log.
-	clockTerm uint64
-	clockTime time.Time
+	logClock  logClock
 }
 
 // NewServer registers the sequencer's calls. checkMembership returns an error while the voter must
@@ -88,7 +83,8 @@ func (s *Server) propose(ctx context.Context, request *sequencerpb.ProposeReques
 // appendEntry stamps body, and returns its result once this voter has applied it.
 func (s *Server) appendEntry(ctx context.Context, body []byte) (*certifier.Result, error) {
 	body = certifier.CompressBody(body)
-	entryTime := certifier.EntryTime{WallTimeMs: s.voters.readEntryTimeMs(ctx, s.log.IsLeader()), ElapsedMs: s.takeElapsedMs()}
+	entryTime := certifier.EntryTime{WallTimeMs: s.voters.readEntryTimeMs(ctx, s.log.IsLeader()), ElapsedMs: s.logClock.beginEntry(s.log.GetStatus().Term)}
+	defer s.logClock.endEntry()
 	applied, err := s.log.Propose(ctx, certifier.StampEntry(entryTime, body))
 	if err != nil {
 		return nil, err
@@ -97,25 +93,8 @@ func (s *Server) appendEntry(ctx context.Context, body []byte) (*certifier.Resul
 	return result, result.Err
 }
 
-// takeElapsedMs returns the monotonic time that this leader has not yet added to the log. Time
-// without a leader is never added, so an outage expires nothing.
-func (s *Server) takeElapsedMs() uint64 {
-	term, now := s.log.GetStatus().Term, time.Now()
-	s.clockMutex.Lock()
-	defer s.clockMutex.Unlock()
-	if term != s.clockTerm {
-		s.clockTerm, s.clockTime = term, now
-	}
-	elapsed := max(0, now.Sub(s.clockTime).Truncate(time.Millisecond))
-	s.clockTime = s.clockTime.Add(elapsed)
-	return uint64(elapsed.Milliseconds())
-}
-
 func (s *Server) tickIfIdle(ctx context.Context) {
-	s.clockMutex.Lock()
-	isIdle := time.Since(s.clockTime) >= tickInterval
-	s.clockMutex.Unlock()
-	if isIdle && s.log.IsLeader() {
+	if s.logClock.getUncountedDuration() >= tickInterval && s.log.IsLeader() {
 		// A lost tick only slows log time, which is safe.
 		_ = s.ApplyCommand(ctx, &certifierpb.Command{Kind: &certifierpb.Command_Tick{Tick: &certifierpb.Tick{}}})
 	}

@@ -34,15 +34,21 @@ type voterClocks struct {
 	updated   chan struct{}
 }
 
-func (v *voterClocks) addSample(voters []topology.NodeID, voter topology.NodeID, wallTimeMs, localTimeMs int64) {
+// addSample ignores a reply that is processed more than probeTimeout after requestTime, as after a pause of this
+// node. A sample is extrapolated from now, so its error is up to that duration.
+func (v *voterClocks) addSample(voters []topology.NodeID, voter topology.NodeID, requestTime time.Time, wallTimeMs, localTimeMs int64) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
+	now := time.Now()
+	if now.Sub(requestTime) > probeTimeout {
+		return
+	}
 	if v.hasLocalStep(localTimeMs) {
 		clear(v.startTimesMs)
-		v.localStartMs, v.isCurrent = localTimeMs-time.Since(v.startTime).Milliseconds(), false
+		v.localStartMs, v.isCurrent = localTimeMs-now.Sub(v.startTime).Milliseconds(), false
 	}
 	// One millisecond less covers the rounding.
-	v.startTimesMs[voter] = wallTimeMs - time.Since(v.startTime).Milliseconds() - 1
+	v.startTimesMs[voter] = wallTimeMs - now.Sub(v.startTime).Milliseconds() - 1
 	maps.DeleteFunc(v.startTimesMs, func(id topology.NodeID, _ int64) bool { return !slices.Contains(voters, id) })
 	if index := len(v.startTimesMs) - (len(voters)/2 + 1); index >= 0 {
 		if !v.isCurrent {

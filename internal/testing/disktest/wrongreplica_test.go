@@ -49,7 +49,7 @@ func TestCollectionWithOneWrongReplica(t *testing.T) {
 				objects := f.putObjects(client, 8, noteBytes)
 				garbage := f.putObjects(client, 1, noteBytes)
 				f.plantMissingCommits(victim, objects[len(objects)-1].version, isEmpty)
-				f.Cluster.Restart(victim)
+				_ = f.Cluster.Restart(victim)
 				f.Cluster.WaitUntilHealthy(scenario.FailoverTimeout)
 				f.deleteObjects(client, garbage)
 				time.Sleep(collectionTimeout)
@@ -58,7 +58,7 @@ func TestCollectionWithOneWrongReplica(t *testing.T) {
 				}
 				f.Cluster.WipeDisk(victim)
 				f.requireObjects(client, objects)
-				f.Cluster.Restart(victim)
+				_ = f.Cluster.Restart(victim)
 			})
 		})
 	}
