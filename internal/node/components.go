@@ -88,7 +88,7 @@ func (n *Node) runMember(ctx context.Context) error {
 		state := view.GetState()
 		self := state.Map.FindNode(env.NodeID)
 		if self == nil {
-			return fmt.Errorf("node %d is no longer a member of cluster %s; empty %s to join as a new member",
+			return fmt.Errorf("node %d is no longer a member of cluster %s; keep %s while `quire cluster status` reports unavailable data, and otherwise empty it to join as a new member",
 				env.NodeID, state.Map.ClusterId, n.config.DataDirectory)
 		}
 		if err := n.applyKeyPolicy(state.Map, pool); err != nil {

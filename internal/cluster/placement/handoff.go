@@ -110,23 +110,30 @@ func (set *replicaSet) mayHaveOnlyCopy(m *member) bool {
 	if set.group != nil {
 		others = filterItems(others, set.isVerifiedOn)
 	}
-	return slices.Contains(set.pendingHandoffs, m) || slices.Contains(set.members, m) && (set.getMargin(others) < 0 || !m.hasUncountedData() && set.mayHaveUnreadableOnlyCopy(m)) ||
+	return set.dependsOn(m, others) || slices.Contains(set.members, m) && !m.hasUncountedData() && set.mayHaveUnreadableOnlyCopy(m)
+}
+
+// dependsOn reports whether m may have data of set that others, which are members, cannot supply.
+func (set *replicaSet) dependsOn(m *member, others []*member) bool {
+	return slices.Contains(set.pendingHandoffs, m) || slices.Contains(set.members, m) && set.getMargin(others) < 0 ||
 		slices.Contains(set.joining, m) && set.getMargin(set.members) < 0
+}
+
+// getJournalRanges returns the part of ranges whose journal m holds and is not still copying.
+func (m *member) getJournalRanges(ranges keyspace.RangeSet) keyspace.RangeSet {
+	return ranges.Intersect(m.HeldRanges).Subtract(topology.DecodeRangeSet(m.Report.GetJournalGapRanges()))
 }
 
 // hasOnlyJournal reports whether m has not failed, and may have journal entries of the shard of set that every other replica is still copying.
 func (set *replicaSet) hasOnlyJournal(m *member) bool {
-	getJournalRanges := func(holder *member) keyspace.RangeSet {
-		return set.ranges.Intersect(holder.HeldRanges).Subtract(topology.DecodeRangeSet(holder.Report.GetJournalGapRanges()))
-	}
-	unique := getJournalRanges(m)
+	unique := m.getJournalRanges(set.ranges)
 	// A new leader has no report of a node that is down.
 	if m.Report == nil && m.IsDraining {
 		unique = set.ranges
 	}
 	for _, other := range set.members {
 		if other != m && other.IsUp && len(unique) > 0 {
-			unique = unique.Subtract(getJournalRanges(other))
+			unique = unique.Subtract(other.getJournalRanges(set.ranges))
 		}
 	}
 	return !m.isFailed && len(unique) > 0

@@ -36,13 +36,10 @@ func setHost(node *topologypb.Node, host string) {
 	node.Host, node.IsHostInferred = host, host != GetDeclaredHost(node)
 }
 
-// inferHosts gives one host to the nodes that a declared host or a boot id connects. It changes nothing while
-// a node is down, since that node could be on any machine.
+// inferHosts gives one host to the nodes that a declared host or a boot id connects. It splits no host that has a
+// node that is down, since that node could connect any of the others.
 func inferHosts(next *topologypb.ClusterMap, health Health) {
 	nodes := next.Nodes
-	if !isEvery(nodes, func(node *topologypb.Node) bool { return health[node.Id].IsUp }) {
-		return
-	}
 	// parents is a disjoint-set forest of declared hosts.
 	parents, hostsByBootID := map[string]string{}, map[string]string{}
 	findRoot := func(host string) string {
@@ -51,12 +48,26 @@ func inferHosts(next *topologypb.ClusterMap, health Health) {
 		}
 		return host
 	}
+	mergeHosts := func(host, into string) {
+		if root, intoRoot := findRoot(host), findRoot(into); root != intoRoot {
+			parents[root] = intoRoot
+		}
+	}
+	hasDownNode := map[string]bool{}
 	for _, node := range nodes {
-		bootID, root := getBootID(node, health), findRoot(GetDeclaredHost(node))
-		if peerHost, hasPeer := hostsByBootID[bootID]; !hasPeer {
-			hostsByBootID[bootID] = root
-		} else if peerRoot := findRoot(peerHost); bootID != "" && peerRoot != root {
-			parents[root] = peerRoot
+		hasDownNode[node.Host] = hasDownNode[node.Host] || !health[node.Id].IsUp
+	}
+	for _, node := range nodes {
+		if hasDownNode[node.Host] {
+			mergeHosts(GetDeclaredHost(node), node.Host)
+		}
+	}
+	for _, node := range nodes {
+		bootID := getBootID(node, health)
+		if peerHost, hasPeer := hostsByBootID[bootID]; hasPeer {
+			mergeHosts(GetDeclaredHost(node), peerHost)
+		} else if bootID != "" {
+			hostsByBootID[bootID] = GetDeclaredHost(node)
 		}
 	}
 	for _, node := range nodes {

@@ -92,3 +92,17 @@ func TestJoiningNodeTakesTheHostOfItsBootID(t *testing.T) {
 		t.Errorf("the declared host is %q, expected host-3", host)
 	}
 }
+
+func TestHostsMergeWhileAMemberIsDown(t *testing.T) {
+	m := newAddressModel(t, 6, "")
+	m.setBootIDs("aabcde")
+	m.settle()
+	m.nodes[1].isRunning, m.nodes[1].health.Silence = false, modelRepairDelay
+	m.runSteps(3)
+	m.setBootIDs("afbccc")
+	m.runSteps(3)
+	m.requireHosts("host-0 host-0 host-2 host-3 host-3 host-3")
+	m.setBootIDs("afbcgc")
+	m.runSteps(3)
+	m.requireHosts("host-0 host-0 host-2 host-3 host-4 host-3")
+}

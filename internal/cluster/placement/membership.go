@@ -44,7 +44,7 @@ func explainRefusal(err error, action, nextStep string) error {
 	return errcode.New(errcode.InvalidArgument, "cannot %s: %s; %s", action, errcode.From(err).Message, nextStep)
 }
 
-// AdmitNode makes node a member with a new id. A member at the same address has lost its disk: its id
+// AdmitNode makes node a member with a new id. A member at the same address is replaced: its id
 // is retired, and the new member takes over its roles.
 func AdmitNode(current *topologypb.ClusterMap, node *topologypb.Node) (*topologypb.ClusterMap, error) {
 	if FindNodeByDisk(current, node.GetDiskId()) != nil {

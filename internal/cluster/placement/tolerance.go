@@ -3,6 +3,9 @@ package placement
 import (
 	"fmt"
 	"slices"
+
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
 )
 
 // isDependable reports whether m is up, can sync, and holds what it reports.
@@ -39,12 +42,43 @@ func (p *planner) countToleratedFailures() int {
 	return tolerance
 }
 
+// countJournalHosts returns the lowest positive number of hosts that have the whole journal of a key that
+// another replica is still copying, or maxCount if that is lower.
+func (p *planner) countJournalHosts(maxCount int) int {
+	var copiedRanges keyspace.RangeSet
+	members := filterItems(p.members, (*member).isDependable)
+	for _, m := range members {
+		copiedRanges = copiedRanges.Union(topology.DecodeRangeSet(m.Report.JournalGapRanges))
+	}
+	if len(copiedRanges) == 0 || maxCount <= 1 {
+		return maxCount
+	}
+	rangesByHost := map[int]keyspace.RangeSet{}
+	for _, m := range members {
+		rangesByHost[getHost(m)] = rangesByHost[getHost(m)].Union(m.getJournalRanges(copiedRanges))
+	}
+	var counter keyspace.CoverageCounter
+	for _, ranges := range rangesByHost {
+		counter.AddRanges(ranges, maxCount)
+	}
+	for hostCount := 1; hostCount < maxCount; hostCount++ {
+		if len(counter.GetRanges(hostCount).Subtract(counter.GetRanges(hostCount+1))) > 0 {
+			return hostCount
+		}
+	}
+	return maxCount
+}
+
 // assessTolerance sets the fault tolerances of a, and explains them where they are below the expected ones.
 // It runs last, since one of its problems applies only if no other one explains the shortfall.
 func (p *planner) assessTolerance(a *Assessment) {
 	c := p.capacity
 	a.FaultTolerance, _ = DescribeTolerance(p.Map)
 	a.TargetTolerance, a.ToleratedFailures = c.getReportedTolerance(p.targetTolerance, len(p.members)), p.countToleratedFailures()
+	if hostCount := p.countJournalHosts(a.ToleratedFailures + 1); hostCount <= a.ToleratedFailures {
+		a.ToleratedFailures = hostCount - 1
+		a.addProblem("some of the change journal is on only %d hosts; keep all nodes running until it is copied", hostCount)
+	}
 	switch {
 	case a.FaultTolerance < a.TargetTolerance:
 		a.addProblem("the fault tolerance rises from %d to %d once the copies are made; wait for the moves", a.FaultTolerance, a.TargetTolerance)

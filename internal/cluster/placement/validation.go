@@ -32,6 +32,11 @@ func ValidateChange(input Input, next *topologypb.ClusterMap, overrides Override
 		if err := validateQuorum(input, next); err != nil {
 			return err
 		}
+		if isReplaced && !overrides.AcceptsDataLoss {
+			if err := validateReplacement(input, node); err != nil {
+				return err
+			}
+		}
 		if isReplaced || overrides.AcceptsDataLoss {
 			lostIDs = append(lostIDs, node.Id)
 		} else if err := validateRetirement(input, node.Id); err != nil {
@@ -157,6 +162,22 @@ func validateRetirement(input Input, id topology.NodeID) error {
 		return errcode.New(errcode.Unavailable, "other nodes are still copying its change journal of %d shards; run `quire cluster drain %d --wait` first", shardCount, id)
 	}
 	return nil
+}
+
+// validateReplacement requires that the running nodes have all data without replaced, at whose address an empty directory
+// joins. That directory is no evidence that the disk is gone: its volume may not be mounted. Unlike validateRetirement,
+// it counts members that have not verified their copies since a start, because they may need the new node to do so.
+func validateReplacement(input Input, replaced *topologypb.Node) error {
+	p := newObserver(input)
+	m := p.getMember(replaced.Id)
+	isNeeded := func(set *replicaSet) bool {
+		return set.dependsOn(m, subtractItems(set.members, m)) || set.shard != nil && set.hasOnlyJournal(m)
+	}
+	if !m.hasUncountedData() && !slices.ContainsFunc(slices.Concat(p.shards, p.groups), isNeeded) {
+		return nil
+	}
+	return errcode.New(errcode.Unavailable, "the data directory is empty, but node %d at %s may have data that no running node has; start it on its own disk, "+
+		"start the nodes that are down, or run `quire cluster remove --accept-data-loss %[1]d` if its disk is gone", replaced.Id, replaced.Address)
 }
 
 // validateNodeMajority requires that the running nodes keep their majority without the node id.

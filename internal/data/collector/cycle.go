@@ -24,6 +24,8 @@ const (
 	pinTTL           = time.Minute
 	pinRenewInterval = pinTTL / 4
 	cycleTimeout     = 3 * time.Hour
+	// minScanCount replicas scan each key, so that one wrong replica deletes nothing.
+	minScanCount = 2
 	// idsPerSweepTask is the mean number of marked ids that one sweep task holds in memory.
 	idsPerSweepTask = 1 << 20
 )
@@ -97,17 +99,16 @@ func (c *cycle) runPinned(ctx context.Context, scan func(context.Context) error)
 
 // scanCoverage records which nodes have scanned each key.
 type scanCoverage struct {
-	byNode map[topology.NodeID]keyspace.RangeSet
-	// once and twice are the keys that at least one and at least two nodes have scanned.
-	once, twice keyspace.RangeSet
+	byNode  map[topology.NodeID]keyspace.RangeSet
+	counter keyspace.CoverageCounter
 }
 
 func (s *scanCoverage) addScan(id topology.NodeID, ranges keyspace.RangeSet) {
 	if s.byNode == nil {
 		s.byNode = map[topology.NodeID]keyspace.RangeSet{}
 	}
-	s.twice = s.twice.Union(s.once.Intersect(ranges.Subtract(s.byNode[id])))
-	s.once, s.byNode[id] = s.once.Union(ranges), s.byNode[id].Union(ranges)
+	s.counter.AddRanges(ranges.Subtract(s.byNode[id]), minScanCount)
+	s.byNode[id] = s.byNode[id].Union(ranges)
 }
 
 // assignShards gives the keys that lack two scans to each usable replica that has not scanned them. One scan
@@ -115,15 +116,12 @@ func (s *scanCoverage) addScan(id topology.NodeID, ranges keyspace.RangeSet) {
 func (s *scanCoverage) assignShards(parts []topology.ShardPart, isUsable func(topology.NodeID) bool) (map[topology.NodeID]keyspace.RangeSet, error) {
 	assigned := map[topology.NodeID]keyspace.RangeSet{}
 	for _, part := range parts {
-		covered, requiredCount := s.twice, 2
-		if len(part.Shard.Replicas) == 1 {
-			covered, requiredCount = s.once, 1
-		}
-		missing := part.Ranges.Subtract(covered)
+		requiredCount := min(minScanCount, max(1, len(part.Shard.Replicas)))
+		missing := part.Ranges.Subtract(s.counter.GetRanges(requiredCount))
 		if len(missing) == 0 {
 			continue
 		}
-		if len(missing.Subtract(s.once)) == 0 {
+		if len(missing.Subtract(s.counter.GetRanges(1))) == 0 {
 			requiredCount--
 		}
 		for _, id := range part.Shard.Replicas {
@@ -148,7 +146,7 @@ func (c *cycle) markShards(ctx context.Context) error {
 	hasFailed := map[topology.NodeID]bool{}
 	for taskCount := uint32(0); ; {
 		clusterMap := c.config.View.GetState().Map
-		parts := clusterMap.SplitByShard(keyspace.RangeSet{keyspace.FullRange}.Subtract(coverage.twice))
+		parts := clusterMap.SplitByShard(keyspace.RangeSet{keyspace.FullRange}.Subtract(coverage.counter.GetRanges(minScanCount)))
 		assigned, err := coverage.assignShards(parts, func(id topology.NodeID) bool { return !hasFailed[id] && c.config.Peers.IsHealthy(id) })
 		if err != nil {
 			return errors.Join(err, lastErr)

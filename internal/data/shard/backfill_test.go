@@ -199,3 +199,21 @@ func TestGapThatNoMemberCanFillIsTruncated(t *testing.T) {
 		c.checkChanges(3, errcode.From(err).OldestVersion)
 	})
 }
+
+func TestFormerHolderKeepsItsJournalUntilAWriteQuorumHasIt(t *testing.T) {
+	runCluster(t, 3, []shardSpec{newShard("", 1, 2)}, func(t *testing.T, c *testCluster) {
+		holdsAllKeys := func(id topology.NodeID) bool {
+			held, _ := c.getReport(id)
+			return held.Covers(keyspace.FullRange)
+		}
+		c.fillAndTruncate(50)
+		c.throttleNode(3)
+		clusterMap := c.newMap([]shardSpec{newShard("", 2, 3)})
+		clusterMap.FaultTolerance = 1
+		c.SetMap(clusterMap)
+		c.waitUntil("the former holder has released the range", func() bool { return !holdsAllKeys(1) })
+		if _, report := c.getReport(3); !holdsAllKeys(3) || len(report.JournalGapRanges) > 0 {
+			t.Error("the former holder released the range while only one replica had its journal")
+		}
+	})
+}

@@ -18,6 +18,6 @@
 //   - No commit is skipped in a tracked range. The applied version jumps only when nothing is tracked.
 //   - A range is reported as held only after a checkpoint lists it, and its data is dropped only
 //     after a checkpoint omits it. Every journal block after a checkpoint covers its held ranges.
-//   - A held range is given up only when another replica is known to hold it.
+//   - A held range is given up only when another replica is known to hold it. After a move, f+1 must hold it with its journal.
 //   - The floor of a range is 0 while it is imported, and afterward at least its source's floor.
 package shard

@@ -136,14 +136,14 @@ func (c *reconciler) holdEmptyRanges(ctx context.Context) error {
 	return c.writeCheckpoint(ctx)
 }
 
-// releaseSurplusRanges drops the held ranges that are no longer assigned, if a replica to which
-// they are assigned has them, and their journal entries.
+// releaseSurplusRanges drops the held ranges that are no longer assigned, once f+1 replicas to which
+// they are assigned have them, and their journal entries.
 func (c *reconciler) releaseSurplusRanges(ctx context.Context) error {
 	surplus := c.ranges.Load().held.Subtract(c.assigned)
 	c.surplusRangeCount.Store(uint64(len(surplus)))
 	getStarts := sync.OnceValue(c.getRetainedStarts)
-	confirmed := c.findCopies(ctx, surplus, false, func(answer *probe) keyspace.RangeSet {
-		if len(answer.AssignedRanges) == 0 || answer.DurableVersion < c.env.View.GetState().Watermarks.FeedFloor {
+	confirmed := c.findQuorumCopies(ctx, surplus, func(answer *probe) keyspace.RangeSet {
+		if answer.IsDamaged || len(answer.AssignedRanges) == 0 || answer.DurableVersion < c.env.View.GetState().Watermarks.FeedFloor {
 			return nil
 		}
 		return slices.DeleteFunc(topology.DecodeRangeSet(answer.AssignedRanges), func(keyRange keyspace.Range) bool {
@@ -165,6 +165,23 @@ func (c *reconciler) releaseSurplusRanges(ctx context.Context) error {
 		return err
 	}
 	return c.dropUnheldRanges(ctx)
+}
+
+// findQuorumCopies returns the parts of ranges that selectRanges accepts in the answers of f+1 nodes of their shard,
+// or of as many as the shard has replicas.
+func (c *reconciler) findQuorumCopies(ctx context.Context, ranges keyspace.RangeSet, selectRanges func(*probe) keyspace.RangeSet) (copies keyspace.RangeSet) {
+	parts, quorum := c.clusterMap.SplitByShard(ranges), int(c.clusterMap.FaultTolerance)+1
+	var counter keyspace.CoverageCounter
+	// No round asks a peer about the keys of an earlier one.
+	for probes := range c.planProbes(parts, false, func() keyspace.RangeSet { return ranges.Subtract(counter.GetRanges(quorum)) }) {
+		for _, answer := range c.sendProbes(ctx, probes, 0) {
+			counter.AddRanges(selectRanges(answer), quorum)
+		}
+	}
+	for _, part := range parts {
+		copies = copies.Union(part.Ranges.Intersect(counter.GetRanges(min(quorum, max(1, len(part.Shard.Replicas))))))
+	}
+	return copies
 }
 
 // getRetainedStarts maps each key to the version after which the replica can supply its journal entries.
