@@ -97,18 +97,22 @@ func encodePinRange(prefix string) *topologypb.KeyRange {
 	return topology.EncodeRange(keyspace.NewPrefixRange(prefix[:min(len(prefix), maxPinPrefixBytes)]))
 }
 
+// sourcePinner is Gateway.pinRevertSource.
+type sourcePinner func(context.Context, shardReader, string, keyspace.Version) (shardReader, error)
+
 // pinRevertSource validates version, and keeps the chunks under prefix at that version until a revert has committed their descriptors.
-func (g *Gateway) pinRevertSource(ctx context.Context, prefix string, version keyspace.Version) error {
+// It returns a reader of that version. If the log refuses the pin, only a retention keeps the chunks, so that reader uses only history.
+func (g *Gateway) pinRevertSource(ctx context.Context, shards shardReader, prefix string, version keyspace.Version) (shardReader, error) {
 	pin := &certifierpb.SetPin{Owner: getPrincipalName(ctx), Version: version, Range: encodePinRange(prefix), TtlMs: revertPinLeaseMs}
 	pin.Id = fmt.Sprintf("%s%x", certifier.RevertPinPrefix, certifier.NewTransactionID(pin.Owner, fmt.Sprint(version, " ", prefix)).Hash)
 	pinErr, versionErr := g.setPin(ctx, "pins", pin)
-	if errcode.Has(pinErr, errcode.SnapshotTooOld) {
+	if shards.isHistoryOnly = errcode.Has(pinErr, errcode.SnapshotTooOld); shards.isHistoryOnly {
 		if rule, listErr := g.shards.findRetention(ctx, prefix, version); listErr != nil || rule != nil && strings.HasPrefix(prefix, rule.Prefix) {
-			return listErr
+			return shards, listErr
 		}
-		return g.shards.ignoreIfOldestWrite(ctx, pinErr, prefix, version)
+		return shards, g.shards.ignoreIfOldestWrite(ctx, pinErr, prefix, version)
 	}
-	return cmp.Or(versionErr, pinErr)
+	return shards, cmp.Or(versionErr, pinErr)
 }
 
 // UnpinSnapshot removes a pin if it exists.

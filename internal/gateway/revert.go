@@ -83,11 +83,12 @@ func validateRevert(w write, writeCount int) error {
 }
 
 // planWrites merges the old source with the current destination, so that only the differences take memory.
-func (r revertPlan) planWrites(ctx context.Context, pinSource func(context.Context, string, keyspace.Version) error) error {
+func (r revertPlan) planWrites(ctx context.Context, pinSource sourcePinner) error {
 	w := r.write
-	sources := newEntryStream(r.shards, w.past.Version, w.key, string(w.past.Start), w.isRecursive)
+	sourceReader, err := pinSource(ctx, r.shards, w.key, w.past.Version)
+	sources := newEntryStream(sourceReader, w.past.Version, w.key, string(w.past.Start), w.isRecursive)
 	sources.scope.Snapshot = r.snapshot
-	if err := pinSource(ctx, w.key, w.past.Version); errcode.Has(err, errcode.SnapshotTooOld) {
+	if errcode.Has(err, errcode.SnapshotTooOld) {
 		// A replica's refusal also names the retention or the purge.
 		if r.shards.isOwnVersion(w.past.Version) {
 			if _, readErr := sources.peekSuffix(ctx); errcode.Has(readErr, errcode.SnapshotTooOld) {

@@ -22,6 +22,8 @@ type shardReader struct {
 	// cachesLocalReads is for listings outside turns. A local get costs little more than a cache lookup, and
 	// a listing in a turn precedes a commit to its folder.
 	cachesLocalReads bool
+	// isHistoryOnly sets shard.ListOptions.IsHistoryOnly in listPage and listKey, which then bypass the cache.
+	isHistoryOnly bool
 }
 
 // chooseVersion goes back no further than the local replica needs, since old versions cost more to read.
@@ -51,9 +53,18 @@ func (r shardReader) getEntries(ctx context.Context, snapshot keyspace.Version, 
 
 // listPage requires options.Range to lie under options.Prefix.
 func (r shardReader) listPage(ctx context.Context, snapshot keyspace.Version, options shard.ListOptions) (shard.Page, error) {
+	if options.IsHistoryOnly = r.isHistoryOnly; options.IsHistoryOnly {
+		return r.router.List(ctx, snapshot, options)
+	}
 	return r.readPage(ctx, snapshot, []string{options.Prefix}, options, func(version keyspace.Version) (shard.Page, error) {
 		return r.router.List(ctx, version, options)
 	})
+}
+
+// listKey returns the entry of key, or none if it does not exist.
+func (r shardReader) listKey(ctx context.Context, snapshot keyspace.Version, key string) ([]object.Entry, error) {
+	page, err := r.listPage(ctx, snapshot, shard.ListOptions{Range: keyspace.Range{Start: key, End: keyspace.GetSuccessor(key)}, Prefix: key})
+	return page.Entries, err
 }
 
 // readPage returns the result at snapshot of a read under keys. A cacheKey whose range has neither

@@ -51,7 +51,7 @@ func (v versionPlan) selectWrites(writes []write, kind writeKind) (selected []*w
 }
 
 // loadSources sets the source of each copy of an earlier object. Unless that is retained, pinSource keeps its chunks.
-func (v versionPlan) loadSources(ctx context.Context, writes []write, pinSource func(context.Context, string, keyspace.Version) error) error {
+func (v versionPlan) loadSources(ctx context.Context, writes []write, pinSource sourcePinner) error {
 	copies, err := v.selectWrites(writes, writeCopy)
 	if len(copies) == 0 {
 		return err
@@ -73,17 +73,18 @@ func (v versionPlan) loadSources(ctx context.Context, writes []write, pinSource 
 	return nil
 }
 
-func (v versionPlan) loadSource(ctx context.Context, w *write, pinSource func(context.Context, string, keyspace.Version) error) error {
+func (v versionPlan) loadSource(ctx context.Context, w *write, pinSource sourcePinner) error {
 	event, err := v.shards.findRetainedWrite(ctx, w.key, w.version, v.snapshot)
+	sourceReader := v.shards
 	if event == nil || event.IsErased {
-		err = pinSource(ctx, w.key, w.version)
+		sourceReader, err = pinSource(ctx, v.shards, w.key, w.version)
 	}
 	var entries []object.Entry
 	if err == nil {
-		entries, err = v.shards.getEntries(shard.WithHistoryScope(ctx, shard.HistoryScope{Snapshot: v.snapshot}), w.version, []string{w.key}, func(int) error { return nil })
+		entries, err = sourceReader.listKey(shard.WithHistoryScope(ctx, shard.HistoryScope{Snapshot: v.snapshot}), w.version, w.key)
 	}
 	// After SnapshotTooOld, a client would repeat the transaction.
-	if errcode.Has(err, errcode.SnapshotTooOld) || err == nil && !entries[0].Exists() {
+	if errcode.Has(err, errcode.SnapshotTooOld) || err == nil && len(entries) == 0 {
 		return errcode.New(errcode.NotFound, "source key %q does not exist, or is not retained, at version %d", w.key, w.version)
 	} else if err == nil {
 		w.source = entries[0].Descriptor

@@ -164,6 +164,7 @@ func (n *Node) startComponents(env environment.Environment, fence *membership.Fe
 	leader := sequencer.NewClient(routingEnv)
 	n.deferClose(leader.Close)
 	holder.TrackNewGroups(leader.ReadNextBlobGroupID)
+	n.tasks.StartPeriodic(time.Second, func(ctx context.Context) { replica.SampleLog(ctx, leader.ReadLogPosition) })
 	if !n.member.IsFirstStart {
 		shards.AvoidLocalUntilCurrent(n.tasks, func(ctx context.Context) (uint64, error) { return leader.BeginReadVersion().WaitForVersion(ctx) })
 	}

@@ -4,14 +4,11 @@ import (
 	"context"
 	"errors"
 	"sync/atomic"
-	"time"
 
-	"github.com/palisade-docs/quire/internal/base/clock"
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
-	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/data/retention"
 	"github.com/palisade-docs/quire/internal/data/retention/retentionpb"
 	"github.com/palisade-docs/quire/internal/data/shard/store"
@@ -23,24 +20,14 @@ var (
 	listRulesMethod    = transport.NewMethod[retentionpb.RulesRequest, retentionpb.Table]("shard.ListRetentions", transport.LaneRead)
 )
 
-// maxHistoryLag bounds how far a replica that serves history is behind the log. Otherwise it could serve rows whose
-// chunks are gone after a purge. With the duration of a commit, it is below erasureDelay.
-const maxHistoryLag = 30 * time.Second
-
 // historyServer reads the retained history of a replica, which includes the versions below its floors.
 type historyServer struct {
 	replica *Replica
-	// lastSample is the newest sample, and appliedSample the newest whose version the replica has applied. Both may be nil.
+	// lastSample is the newest sample, and appliedSample the newest that the replica has reached. Both may be nil.
 	lastSample, appliedSample atomic.Pointer[logSample]
 }
 
-// logSample is a position of the log, and when the node first saw it.
-type logSample struct {
-	marks   *topologypb.Watermarks
-	instant clock.Instant
-}
-
-// sampleState keeps the samples of the log and the metrics current.
+// sampleState passes the watermarks to the retentions, and keeps the metrics current.
 func (h *historyServer) sampleState(context.Context) {
 	h.readClockMs()
 	memoryBytes, diskBytes := h.replica.store.GetRows().MeasureUsage()
@@ -50,20 +37,11 @@ func (h *historyServer) sampleState(context.Context) {
 
 // readClockMs returns the cluster's commit time, and whether the replica is within maxHistoryLag of the log.
 func (h *historyServer) readClockMs() (timeMs uint64, isCurrent bool) {
-	env, sample := h.replica.env, h.lastSample.Load()
-	marks, applied := env.View.GetState().Watermarks, h.replica.progress.getApplied()
+	// The watermarks are read last, so that they are at least those of the check.
+	isCurrent = h.isCurrent()
+	marks := h.replica.env.View.GetState().Watermarks
 	h.replica.retentions.ObserveWatermarks(marks)
-	if sample != nil && sample.marks.Version <= applied {
-		h.appliedSample.Store(sample)
-	}
-	if marks.CommitTimeMs > 0 && (sample == nil || sample.marks.Version <= applied && sample.marks.LogIndex < marks.LogIndex) {
-		h.lastSample.Store(&logSample{marks: marks, instant: env.Clock.ReadInstant()})
-		return h.readClockMs()
-	}
-	if sample = h.appliedSample.Load(); sample == nil {
-		return marks.CommitTimeMs, false
-	}
-	return marks.CommitTimeMs, env.Clock.GetAge(sample.instant) <= maxHistoryLag
+	return marks.CommitTimeMs, isCurrent && marks.CommitTimeMs > 0
 }
 
 // hasImportAfter reports whether a restore has replaced the rows that the replica had at version.

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sort"
@@ -173,7 +174,12 @@ func (r *Replica) listEntries(version keyspace.Version, scope HistoryScope, opti
 		}
 		return errors.Join(builder.scanRange(source, version, scanned), builder.finishPage())
 	}
-	err := r.scanLiveKeys(scanned, version, scope, scanSource)
+	var err error
+	if options.IsHistoryOnly {
+		err = cmp.Or(r.checkReadFloor(scanned, version), newTooOldError(version, version+1))
+	} else {
+		err = r.scanLiveKeys(scanned, version, scope, scanSource)
+	}
 	err = r.retained.retryBelowFloor(err, scanned, scope, func(reader retention.Reader) error { return scanSource(reader) })
 	if builder.page.NextStart >= options.Range.End {
 		builder.page.NextStart = ""

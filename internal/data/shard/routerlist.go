@@ -29,6 +29,8 @@ type ListOptions struct {
 	IsPacked bool
 	// IncludesTails adds Page.Tails to a packed page.
 	IncludesTails bool
+	// IsHistoryOnly states that the version is below the read floor of the log, which a replica may not know yet.
+	IsHistoryOnly bool
 }
 
 // Page is one page of a listing.
@@ -114,6 +116,7 @@ func (r *Router) listFromOneReplica(ctx context.Context, version uint64, options
 		Version: version, Start: []byte(options.Range.Start), End: []byte(options.Range.End), Prefix: []byte(options.Prefix),
 		IsDelimited: options.IsDelimited, Limit: uint64(options.Limit), MaxBytes: uint64(options.MaxBytes),
 		IsPacked: options.IsPacked, IncludesTails: options.IncludesTails, HistorySnapshot: scope.Snapshot, PurgeVersion: scope.PurgeVersion,
+		IsHistoryOnly: options.IsHistoryOnly,
 	}
 	return callShard(ctx, r, options.Range.Start, func(ctx context.Context, peer *transport.Peer) (Page, error) {
 		response, err := listMethod.Call(ctx, peer, request)

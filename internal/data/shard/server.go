@@ -84,7 +84,7 @@ func newEntries(keys []string) []object.Entry {
 func (r *Replica) handleList(ctx context.Context, request *shardpb.ListRequest) (*shardpb.ListResponse, error) {
 	options := ListOptions{
 		Range:  keyspace.Range{Start: string(request.Start), End: string(request.End)},
-		Prefix: string(request.Prefix), IsDelimited: request.IsDelimited, IsPacked: request.IsPacked, IncludesTails: request.IncludesTails,
+		Prefix: string(request.Prefix), IsDelimited: request.IsDelimited, IsPacked: request.IsPacked, IncludesTails: request.IncludesTails, IsHistoryOnly: request.IsHistoryOnly,
 		Limit: int(min(request.Limit, maxResponseBytes)), MaxBytes: int(min(request.MaxBytes, maxResponseBytes)),
 	}
 	if r.findHeldEnd(options.Range.Start) == "" {

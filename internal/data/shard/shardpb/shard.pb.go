@@ -230,8 +230,10 @@ type ListRequest struct {
 	// As in GetRequest.
 	HistorySnapshot uint64 `protobuf:"varint,10,opt,name=history_snapshot,json=historySnapshot,proto3" json:"history_snapshot,omitempty"`
 	PurgeVersion    uint64 `protobuf:"varint,11,opt,name=purge_version,json=purgeVersion,proto3" json:"purge_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// See shard.ListOptions. Release 0.5.0 ignores it.
+	IsHistoryOnly bool `protobuf:"varint,12,opt,name=is_history_only,json=isHistoryOnly,proto3" json:"is_history_only,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListRequest) Reset() {
@@ -339,6 +341,13 @@ func (x *ListRequest) GetPurgeVersion() uint64 {
 		return x.PurgeVersion
 	}
 	return 0
+}
+
+func (x *ListRequest) GetIsHistoryOnly() bool {
+	if x != nil {
+		return x.IsHistoryOnly
+	}
+	return false
 }
 
 // ListResponse also ends where the replica's held range ends.
@@ -1061,7 +1070,7 @@ const file_internal_data_shard_shardpb_shard_proto_rawDesc = "" +
 	" \x01(\x04R\x0fhistorySnapshot\x12#\n" +
 	"\rpurge_version\x18\v \x01(\x04R\fpurgeVersion\"'\n" +
 	"\vGetResponse\x12\x18\n" +
-	"\aentries\x18\x01 \x01(\fR\aentries\"\xd1\x02\n" +
+	"\aentries\x18\x01 \x01(\fR\aentries\"\xf9\x02\n" +
 	"\vListRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
@@ -1074,7 +1083,8 @@ const file_internal_data_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x0eincludes_tails\x18\t \x01(\bR\rincludesTails\x12)\n" +
 	"\x10history_snapshot\x18\n" +
 	" \x01(\x04R\x0fhistorySnapshot\x12#\n" +
-	"\rpurge_version\x18\v \x01(\x04R\fpurgeVersion\"{\n" +
+	"\rpurge_version\x18\v \x01(\x04R\fpurgeVersion\x12&\n" +
+	"\x0fis_history_only\x18\f \x01(\bR\risHistoryOnly\"{\n" +
 	"\fListResponse\x12\x18\n" +
 	"\aentries\x18\x01 \x01(\fR\aentries\x12\x1c\n" +
 	"\twitnesses\x18\x02 \x03(\tR\twitnesses\x12\x1d\n" +
