@@ -22,7 +22,7 @@ type shardReader struct {
 	// cachesLocalReads is for listings outside turns. A local get costs little more than a cache lookup, and
 	// a listing in a turn precedes a commit to its folder.
 	cachesLocalReads bool
-	// isHistoryOnly sets shard.ListOptions.IsHistoryOnly in listPage and listKey, which then bypass the cache.
+	// isHistoryOnly sets shard.ListOptions.IsHistoryOnly in listPage and getEntry, which then bypass the cache.
 	isHistoryOnly bool
 }
 
@@ -61,10 +61,19 @@ func (r shardReader) listPage(ctx context.Context, snapshot keyspace.Version, op
 	})
 }
 
-// listKey returns the entry of key, or none if it does not exist.
-func (r shardReader) listKey(ctx context.Context, snapshot keyspace.Version, key string) ([]object.Entry, error) {
-	page, err := r.listPage(ctx, snapshot, shard.ListOptions{Range: keyspace.Range{Start: key, End: keyspace.GetSuccessor(key)}, Prefix: key})
-	return page.Entries, err
+// getEntry returns the entry of one key.
+func (r shardReader) getEntry(ctx context.Context, snapshot keyspace.Version, key string) (object.Entry, error) {
+	var page shard.Page
+	var err error
+	if r.isHistoryOnly {
+		page, err = r.listPage(ctx, snapshot, shard.ListOptions{Range: keyspace.Range{Start: key, End: keyspace.GetSuccessor(key)}, Prefix: key})
+	} else {
+		page.Entries, err = r.getEntries(ctx, snapshot, []string{key}, func(int) error { return nil })
+	}
+	if len(page.Entries) == 0 {
+		return object.Entry{Key: key}, err
+	}
+	return page.Entries[0], err
 }
 
 // readPage returns the result at snapshot of a read under keys. A cacheKey whose range has neither

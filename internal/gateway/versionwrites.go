@@ -79,15 +79,15 @@ func (v versionPlan) loadSource(ctx context.Context, w *write, pinSource sourceP
 	if event == nil || event.IsErased {
 		sourceReader, err = pinSource(ctx, v.shards, w.key, w.version)
 	}
-	var entries []object.Entry
+	var entry object.Entry
 	if err == nil {
-		entries, err = sourceReader.listKey(shard.WithHistoryScope(ctx, shard.HistoryScope{Snapshot: v.snapshot}), w.version, w.key)
+		entry, err = sourceReader.getEntry(shard.WithHistoryScope(ctx, shard.HistoryScope{Snapshot: v.snapshot}), w.version, w.key)
 	}
 	// After SnapshotTooOld, a client would repeat the transaction.
-	if errcode.Has(err, errcode.SnapshotTooOld) || err == nil && len(entries) == 0 {
+	if errcode.Has(err, errcode.SnapshotTooOld) || err == nil && !entry.Exists() {
 		return errcode.New(errcode.NotFound, "source key %q does not exist, or is not retained, at version %d", w.key, w.version)
 	} else if err == nil {
-		w.source = entries[0].Descriptor
+		w.source = entry.Descriptor
 	}
 	return err
 }

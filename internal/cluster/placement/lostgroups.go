@@ -110,7 +110,7 @@ func (p *planner) findStripeCollector(set *replicaSet) *member {
 
 // describeUnavailability names set, of which no running node can supply some data, and says what an operator can do.
 func (set *replicaSet) describeUnavailability() string {
-	name, nextStep := fmt.Sprintf("group %d", set.id), "start those nodes on their current disks"
+	name, nextStep := fmt.Sprintf("group %d", set.id), "start those nodes on their current disks, or run `quire cluster remove --accept-data-loss ID` for each whose disk is gone"
 	if set.shard != nil {
 		if name = "range " + set.ranges[0].String(); len(set.ranges) > 1 {
 			name += fmt.Sprintf(" and the other %d of shard %d", len(set.ranges)-1, set.id)

@@ -161,12 +161,11 @@ func TestForcedRecoveryFencesSilentNodes(t *testing.T) {
 				for _, index := range []int{keeper, divergent} {
 					f.WipeDisk(index)
 					f.Restart(index)
-				}
-				time.Sleep(failoverTimeout)
-				for _, index := range []int{keeper, divergent} {
+					time.Sleep(failoverTimeout)
 					if !f.requireValuesOrRefusal(index, newVersion, "new") {
 						t.Errorf("node %d does not answer after joining with an empty disk", index)
 					}
+					f.WaitUntilHealthy(repairTimeout)
 				}
 			})
 		})

@@ -156,8 +156,15 @@ func TestNodeMajorityRule(t *testing.T) {
 		f.destroyNodes(others[0])
 		f.Partition(append(rest, others[0]), others[1:])
 		f.Restart(others[0])
+		// The other copies of its data are unreachable, so the empty node replaces it only after the operator's consent.
+		destroyedID := f.findMember(status, others[0]).ID
+		time.Sleep(failoverTimeout)
+		if id := f.findMember(f.getStatus(), others[0]).ID; id != destroyedID {
+			t.Fatalf("node %d has replaced node %d, which may have the only copies", id, destroyedID)
+		}
+		f.requireNoError(f.admin.RemoveNode(t.Context(), destroyedID, quire.RemoveOptions{AcceptDataLoss: true}))
 		// The leader has a majority again, and resumes its own changes.
-		status = f.WaitForStatus(2*failoverTimeout, func(status *quire.ClusterStatus) bool { return countDownNodes(status) == 3 })
+		status = f.WaitForStatus(2*failoverTimeout, func(status *quire.ClusterStatus) bool { return len(status.Nodes) == 8 && countDownNodes(status) == 3 })
 		f.WaitForStatus(2*failoverTimeout, func(next *quire.ClusterStatus) bool { return next.MapEpoch > status.MapEpoch })
 		f.commitMarker(f.connectClient(rest...), 2*failoverTimeout, noteSize)
 		f.Heal()

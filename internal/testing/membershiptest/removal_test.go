@@ -127,15 +127,19 @@ func runWithLostUploads(t *testing.T, isReplaced bool) {
 			f.WipeDisk(6)
 			f.restartNodes(5, 6)
 			time.Sleep(recoveryTimeout)
-		} else {
-			for _, id := range ids {
-				f.getNodeStatus(f.AddNode())
-				f.retryUntilSuccess(func() error {
-					return client.RemoveNode(t.Context(), id, quire.RemoveOptions{Force: true, AcceptDataLoss: true})
-				})
-			}
-			f.WaitUntilHealthy(recoveryTimeout)
+			// The empty nodes are refused, since those that they replace have the only copies.
+			f.requireProblem(fmt.Sprintf("node %d at ", ids[0]))
+			f.requireProblem(fmt.Sprintf("node %d at ", ids[1]))
 		}
+		for _, id := range ids {
+			if !isReplaced {
+				f.getNodeStatus(f.AddNode())
+			}
+			f.retryUntilSuccess(func() error {
+				return client.RemoveNode(t.Context(), id, quire.RemoveOptions{Force: true, AcceptDataLoss: true})
+			})
+		}
+		f.WaitUntilHealthy(recoveryTimeout)
 		for _, upload := range uploads {
 			if err := commitUpload(upload); err != nil && !errors.Is(err, quire.ErrUploadExpired) {
 				t.Fatalf("the commit returned %v, expected success or upload_expired", err)
