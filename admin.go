@@ -203,7 +203,7 @@ func (c *Client) PlanRecovery(ctx context.Context) (*RecoveryPlan, error) {
 
 // ResumeCluster lets the voters elect a leader without plan.MissingVoters. The caller states that no other voter runs
 // on an older copy of its disk. It refuses if a reachable node has seen a commit that those voters lack, and changes
-// nothing if they have a leader. It does not wait for the election. stoppedEndpoints are as in ForceRecovery.
+// nothing if they have a leader. The version jumps, as after ForceRecovery. It does not wait for the election. stoppedEndpoints are as in ForceRecovery.
 func (c *Client) ResumeCluster(ctx context.Context, plan *RecoveryPlan, stoppedEndpoints ...string) error {
 	if plan.Leader != 0 {
 		return nil
@@ -211,9 +211,17 @@ func (c *Client) ResumeCluster(ctx context.Context, plan *RecoveryPlan, stoppedE
 	if plan.ResumeObstacle != "" {
 		return newError(CodeInvalidArgument, "cannot resume: %s", plan.ResumeObstacle)
 	}
-	options := &routing.Options{Gateway: c.recoveryGateway.Load(), HedgeDelay: routing.BulkHedgeDelay}
+	options := c.newRecoveryOptions()
 	_, err := sendRequest(ctx, c, options, api.ResumeCluster.Call, &quirev1.ResumeClusterRequest{LostVoters: plan.MissingVoters, StoppedEndpoints: stoppedEndpoints})
+	if err != nil && options.HasUnknownEffect {
+		return newUnknownChangeError(err)
+	}
 	return err
+}
+
+// newRecoveryOptions prevents hedging: a node across a partition refuses the recovery, and its reply would cancel the running one.
+func (c *Client) newRecoveryOptions() *routing.Options {
+	return &routing.Options{Gateway: c.recoveryGateway.Load(), IsDecision: true, HedgeDelay: routing.BulkHedgeDelay, ServerWait: recoveryDuration}
 }
 
 // ForceRecovery makes the restarted voters continue without plan.MissingVoters. It loses acknowledged
@@ -224,8 +232,7 @@ func (c *Client) ForceRecovery(ctx context.Context, plan *RecoveryPlan, stoppedE
 	if plan.Obstacle != "" {
 		return newError(CodeInvalidArgument, "cannot force a recovery: %s", plan.Obstacle)
 	}
-	// A node across a partition refuses the recovery, and its reply would cancel the running one.
-	options := &routing.Options{Gateway: c.recoveryGateway.Load(), IsDecision: true, HedgeDelay: routing.BulkHedgeDelay, ServerWait: recoveryDuration}
+	options := c.newRecoveryOptions()
 	_, err := sendRequest(ctx, c, options, api.RecoverCluster.Call, &quirev1.RecoverClusterRequest{AbandonedVoters: plan.MissingVoters, StoppedEndpoints: stoppedEndpoints})
 	if err != nil && options.HasUnknownEffect {
 		return newUnknownChangeError(err)

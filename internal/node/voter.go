@@ -138,11 +138,11 @@ func (n *Node) startVoter(env environment.Environment, initialMap *topologypb.Cl
 	started.deferClose(feedServer.StartRelay(env.WithRoutingView(), log, findBundles))
 	heartbeats := heartbeat.NewTracker(env, machine, log)
 	restartGate := controller.NewRestartGate(log, machine)
-	gapGate := controller.NewGapGate(restartGate, env.View, n.member.GetSharedVersions)
+	gapGate := controller.NewGapGate(restartGate, env.View, n.member.ListRecoveriesWithGaps)
 	sequencerServer := sequencer.NewServer(env, log, machine, feedServer,
 		func() error { return cmp.Or(heartbeats.CheckMajority(), restartGate.CheckMarked()) },
 		func() error {
-			return cmp.Or(gapGate.CheckRecorded(), n.replicaGate.checkVersion(env, machine.GetVersion()))
+			return cmp.Or(restartGate.CheckMarked(), gapGate.CheckRecorded(), n.replicaGate.checkVersion(env, machine.GetVersion()))
 		})
 	started.deferClose(sequencerServer.Close)
 	started.deferClose(controller.Start(controller.Config{

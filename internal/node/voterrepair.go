@@ -78,8 +78,8 @@ func (n *Node) openCertifier(config certifier.Config) (*certifier.Machine, error
 
 // getHistoryID returns durable.Quarantine.HistoryID.
 func (n *Node) getHistoryID() (historyID uint64) {
-	for recoveryID := range n.member.GetSharedVersions() {
-		historyID += recoveryID
+	for _, recovery := range n.member.ListRecoveriesWithGaps() {
+		historyID += recovery.Id
 	}
 	return historyID
 }

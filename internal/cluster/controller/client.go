@@ -30,7 +30,8 @@ type Client struct {
 	env    environment.Environment
 	leader *sequencer.Client
 	// fence is set by ServeRecoveries.
-	fence *membership.Fence
+	fence      *membership.Fence
+	resumption resumption
 }
 
 // NewClient returns a Client that finds the leader through leader.

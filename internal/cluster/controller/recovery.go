@@ -34,7 +34,11 @@ func (c *Controller) describeVoter(ctx context.Context, request *controllerpb.De
 		}
 		log.ExcludeLostVoters(request.LostVoters)
 	} else if len(request.LostVoters) > 0 {
-		log.ConfirmLostVoters(request.LostVoters, request.DormancyEndIndex)
+		fenced := request.FencedPosition
+		if fenced == nil {
+			return nil, errcode.New(errcode.InvalidArgument, "voter %d resumes only with a version gap; send `quire cluster resume` to a node of its release", c.config.NodeID)
+		}
+		log.ConfirmLostVoters(request.LostVoters, consensus.LogPosition{Term: fenced.Term, Index: fenced.LogIndex}, request.DormancyEndIndex)
 	}
 	for _, commitIndex := log.GetCommitPosition(); log.GetStatus().AppliedIndex < commitIndex; {
 		if !lifetime.Sleep(ctx, replayPollDelay) {
@@ -45,6 +49,7 @@ func (c *Controller) describeVoter(ctx context.Context, request *controllerpb.De
 	response := &controllerpb.DescribeVoterResponse{
 		LeaderId: status.LeaderID, Voters: status.Voters, WaitReason: status.WaitReason, Applied: heartbeat.GetAppliedPosition(c.config.Machine, log).Encode(),
 		MissingVoters: report.MissingVoters, DormantVoters: report.DormantVoters, RetainedLogIndex: report.RetainedPosition.Index,
+		IsLastEntryOfOwnTerm: report.IsLastEntryOfOwnTerm, AheadNodeIds: report.AheadIDs,
 		DamagedVoters: report.DamagedVoters, StoredCommit: topology.CommitPosition{Term: report.StoredCommit.Term, LogIndex: report.StoredCommit.Index}.Encode(),
 	}
 	for _, replica := range report.Replicas {
@@ -125,30 +130,34 @@ func (c *Client) RecoverCluster(ctx context.Context, request *quirev1.RecoverClu
 	return plan.RecoverClusterResponse, nil
 }
 
-// forceRecovery fences off the nodes that did not answer, waits until they no longer serve the versions
-// that they know, and only then lets the voters elect a leader.
+// forceRecovery lets the voters elect a leader once the recovery of plan is in force.
 func (c *Client) forceRecovery(ctx context.Context, plan *recoveryPlan) error {
-	recoveryID, err := c.fence.AddRecovery(ctx, plan.retained, plan.voterIDs)
+	recoveryID, err := c.fence.AddRecovery(ctx, plan.newRecovery(plan.retained))
+	if err == nil {
+		err = c.enforceRecovery(ctx, plan, recoveryID, fenceWaitDuration)
+	}
 	if err != nil {
-		return err
-	}
-	shareRecovery := func(ctx context.Context, id topology.NodeID) error { return c.fence.ShareRecovery(ctx, recoveryID, id) }
-	if err := callEach(ctx, plan.memberIDs, shareRecovery); err != nil {
-		return err
-	}
-	if !lifetime.Sleep(ctx, fenceWaitDuration) {
-		return ctx.Err()
-	}
-	// A voter refuses if a leader without the recovery was elected meanwhile, or a node with a dropped commit has returned.
-	commitRecovery := func(ctx context.Context, id topology.NodeID) error {
-		return c.fence.CommitRecovery(ctx, recoveryID, id)
-	}
-	if err := callEach(ctx, plan.voterIDs, commitRecovery); err != nil {
 		return err
 	}
 	return callEach(ctx, plan.voterIDs, func(ctx context.Context, id topology.NodeID) error {
 		_, err := describeVoterMethod.Call(ctx, c.env.Peers.GetPeer(id), &controllerpb.DescribeVoterRequest{Retained: plan.retained.Encode(), LostVoters: plan.lostIDs})
 		return err
+	})
+}
+
+// enforceRecovery fences off the nodes that did not answer, waits for waitDuration until they no longer serve the versions
+// that they know, and commits the voters to the recovery recoveryID.
+func (c *Client) enforceRecovery(ctx context.Context, plan *recoveryPlan, recoveryID uint64, waitDuration time.Duration) error {
+	shareRecovery := func(ctx context.Context, id topology.NodeID) error { return c.fence.ShareRecovery(ctx, recoveryID, id) }
+	if err := callEach(ctx, plan.memberIDs, shareRecovery); err != nil {
+		return err
+	}
+	if !lifetime.Sleep(ctx, waitDuration) {
+		return ctx.Err()
+	}
+	// A voter refuses if a leader without the recovery was elected meanwhile, or a node with a dropped commit has returned.
+	return callEach(ctx, plan.voterIDs, func(ctx context.Context, id topology.NodeID) error {
+		return c.fence.CommitRecovery(ctx, recoveryID, id)
 	})
 }
 

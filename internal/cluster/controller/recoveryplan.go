@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -9,6 +10,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/cluster/controller/controllerpb"
 	"github.com/palisade-docs/quire/internal/cluster/membership"
+	"github.com/palisade-docs/quire/internal/cluster/membership/membershippb"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/ordering/consensus"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
@@ -19,6 +21,10 @@ type recoveryPlan struct {
 	*quirev1.RecoverClusterResponse
 	// retained has the end of the most recent reachable log, and what that log is known to produce.
 	retained topology.CommitPosition
+	// resumed is retained for a resumption, in which a dormant voter's log counts only with needsDormantVoter.
+	resumed topology.CommitPosition
+	// quorumPosition is the result of findQuorumPosition.
+	quorumPosition consensus.LogPosition
 	// memberIDs and voterIDs have answered.
 	memberIDs, voterIDs []topology.NodeID
 	// lostIDs is the result of listLostHalf.
@@ -39,13 +45,22 @@ func (p *recoveryPlan) checkConfirmation(voterIDs []topology.NodeID, stoppedEndp
 	return nil
 }
 
+// newRecovery returns a recovery without an id, which continues from retained.
+func (p *recoveryPlan) newRecovery(retained topology.CommitPosition) *membershippb.Recovery {
+	recovery := &membershippb.Recovery{Retained: retained.Encode(), VoterIds: p.voterIDs}
+	if p.quorumPosition.Term == retained.Term {
+		recovery.QuorumLogIndex = p.quorumPosition.Index
+	}
+	return recovery
+}
+
 func getLastPosition(answer *controllerpb.DescribeVoterResponse) consensus.LogPosition {
 	return consensus.LogPosition{Term: answer.GetLastLogTerm(), Index: answer.GetLastLogIndex()}
 }
 
 func (c *Client) planRecovery(ctx context.Context) *recoveryPlan {
 	clusterMap := c.env.View.GetState().Map
-	survey := c.surveyMembers(ctx, clusterMap)
+	survey := c.surveyMembers(ctx, clusterMap, nil)
 	voters, members := survey.voters, survey.members
 	plan := &recoveryPlan{RecoverClusterResponse: &quirev1.RecoverClusterResponse{SilentEndpoints: survey.silentAddresses}, memberIDs: slices.Sorted(maps.Keys(members))}
 	configuration := clusterMap.GetVoterIDs()
@@ -66,6 +81,11 @@ func (c *Client) planRecovery(ctx context.Context) *recoveryPlan {
 			getLastPosition(newest) == getLastPosition(answer) && newest.Applied.GetLogIndex() < answer.Applied.GetLogIndex() {
 			newest = answer
 		}
+		if len(answer.AheadNodeIds) > 0 {
+			// That voter would refuse to continue, and the recovery would keep out the voter with those commits.
+			plan.ResumeObstacle = fmt.Sprintf("voter %d knows that nodes %v have seen committed entries that no reachable voter has; "+
+				"start the voters on their current disks, or restore a backup into a new cluster", id, answer.AheadNodeIds)
+		}
 		if answer.WaitReason != "" {
 			plan.MissingVoters = slices.Concat(plan.MissingVoters, answer.MissingVoters, answer.DamagedVoters)
 			plan.RetainedLogIndex = max(plan.RetainedLogIndex, answer.RetainedLogIndex)
@@ -82,16 +102,16 @@ func (c *Client) planRecovery(ctx context.Context) *recoveryPlan {
 	plan.MissingVoters = slices.Compact(slices.Sorted(slices.Values(append(plan.MissingVoters, plan.lostIDs...))))
 	if plan.Obstacle = findRecoveryObstacle(plan.RecoverClusterResponse, configuration, slices.Clone(plan.voterIDs)); plan.Obstacle == "" {
 		// A learner cannot be elected, so its log is not retained.
-		var last consensus.LogPosition
-		for _, id := range configuration {
-			if position := getLastPosition(voters[id]); last.IsBefore(position) {
-				last = position
-			}
+		last, lastResumed := survey.findNewestLog(configuration), survey.findNewestLog(subtractIDs(configuration, newest.DormantVoters))
+		if plan.needsDormantVoter {
+			lastResumed = last
 		}
 		plan.retained, plan.Obstacle = describeRetainedLog(last, voters, members), survey.describeMembersAhead(last, plan.MissingVoters)
+		plan.resumed, plan.ResumeObstacle = describeRetainedLog(lastResumed, voters, members), cmp.Or(survey.describeMembersAhead(lastResumed, plan.MissingVoters), plan.ResumeObstacle)
+		plan.quorumPosition = survey.findQuorumPosition(newest)
 	}
 	missingIDs := slices.DeleteFunc(slices.Clone(newest.GetVoters()), func(id topology.NodeID) bool { return !slices.Contains(plan.MissingVoters, id) })
-	if plan.ResumeObstacle = plan.Obstacle; plan.Obstacle == "" && 2*len(missingIDs) >= len(newest.GetVoters()) {
+	if plan.ResumeObstacle = cmp.Or(plan.Obstacle, plan.ResumeObstacle); plan.Obstacle == "" && 2*len(missingIDs) >= len(newest.GetVoters()) {
 		plan.ResumeObstacle = fmt.Sprintf("the lost or damaged voters %v are no minority, so only `quire cluster recover` continues, which may drop commits", missingIDs)
 	}
 	if plan.Obstacle == "" && len(survey.rotatingAddresses) > 0 {
@@ -100,6 +120,37 @@ func (c *Client) planRecovery(ctx context.Context) *recoveryPlan {
 			"restart every node with only the newest key in its --cluster-key file", survey.rotatingAddresses)
 	}
 	return plan
+}
+
+func subtractIDs(ids, excludedIDs []topology.NodeID) []topology.NodeID {
+	return slices.DeleteFunc(slices.Clone(ids), func(id topology.NodeID) bool { return slices.Contains(excludedIDs, id) })
+}
+
+// findNewestLog returns the end of the most recent log of the voters ids.
+func (s memberSurvey) findNewestLog(ids []topology.NodeID) (last consensus.LogPosition) {
+	for _, id := range ids {
+		if position := getLastPosition(s.voters[id]); last.IsBefore(position) {
+			last = position
+		}
+	}
+	return last
+}
+
+// findQuorumPosition returns the last entry of the log of newest that a quorum has received from the leader that created it, or zero.
+// No later leader has replaced that entry, even if those voters run on old images.
+func (s memberSurvey) findQuorumPosition(newest *controllerpb.DescribeVoterResponse) consensus.LogPosition {
+	var indexes []uint64
+	for _, id := range subtractIDs(newest.Voters, newest.DormantVoters) {
+		if voter := s.voters[id]; voter.GetIsLastEntryOfOwnTerm() && voter.LastLogTerm == newest.LastLogTerm && slices.Equal(voter.Voters, newest.Voters) {
+			indexes = append(indexes, voter.LastLogIndex)
+		}
+	}
+	quorumSize := len(newest.Voters)/2 + 1
+	if len(indexes) < quorumSize {
+		return consensus.LogPosition{}
+	}
+	slices.Sort(indexes)
+	return consensus.LogPosition{Term: newest.LastLogTerm, Index: indexes[len(indexes)-quorumSize]}
 }
 
 // listMembersAhead returns the members that have seen a commit which a log that ends at last may lack.

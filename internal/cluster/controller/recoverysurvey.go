@@ -21,12 +21,14 @@ type memberSurvey struct {
 	// silentAddresses are the sorted members and unknown seeds of the answering nodes that neither answered nor
 	// have lost their disks. If the answering nodes run on old images, these may be a quorum of later voters.
 	silentAddresses []string
+	// laterHistoryIDs are the silent members that have a forced recovery which this node lacks.
+	laterHistoryIDs []topology.NodeID
 	// rotatingAddresses are the members that accept several cluster keys.
 	rotatingAddresses []string
 }
 
-// surveyMembers asks each member of clusterMap for its state.
-func (c *Client) surveyMembers(ctx context.Context, clusterMap *topology.Map) memberSurvey {
+// surveyMembers asks each member of clusterMap for its state. skippedIDs are neither asked nor listed as silent.
+func (c *Client) surveyMembers(ctx context.Context, clusterMap *topology.Map, skippedIDs []topology.NodeID) memberSurvey {
 	ctx, cancel := context.WithTimeout(ctx, describeTimeout)
 	defer cancel()
 	survey := memberSurvey{voters: map[topology.NodeID]*controllerpb.DescribeVoterResponse{}, members: map[topology.NodeID]membership.SeenState{}}
@@ -34,6 +36,12 @@ func (c *Client) surveyMembers(ctx context.Context, clusterMap *topology.Map) me
 	var mutex sync.Mutex
 	var calls sync.WaitGroup
 	for _, member := range clusterMap.Nodes {
+		if slices.Contains(skippedIDs, member.Id) {
+			mutex.Lock()
+			hasAnswered[member.Address] = true
+			mutex.Unlock()
+			continue
+		}
 		calls.Go(func() {
 			peer := c.env.Peers.GetPeer(member.Id)
 			state, err := describeMemberMethod.Call(ctx, peer, &controllerpb.DescribeMemberRequest{KnownMapEpoch: clusterMap.Epoch})
@@ -42,8 +50,12 @@ func (c *Client) surveyMembers(ctx context.Context, clusterMap *topology.Map) me
 				voter, _ = describeVoterMethod.Call(ctx, peer, &controllerpb.DescribeVoterRequest{})
 			}
 			isAnswered := err == nil || c.fence.IsDiskLost(ctx, member.Id)
+			isInLaterHistory := !isAnswered && c.fence.CompareHistory(ctx, member.Id) == membership.HistoryAhead
 			mutex.Lock()
 			defer mutex.Unlock()
+			if isInLaterHistory {
+				survey.laterHistoryIDs = append(survey.laterHistoryIDs, member.Id)
+			}
 			if hasAnswered[member.Address] = isAnswered; err == nil {
 				knownAddresses = append(knownAddresses, state.OtherAddresses...)
 				if survey.voters[member.Id] = voter; state.HasSeveralKeys {

@@ -14,7 +14,7 @@ import (
 	"github.com/palisade-docs/quire/internal/ordering/consensus"
 )
 
-// RestartGate holds back the commits of a voter that recovered without a leader, until the map has a
+// RestartGate holds back the commits and reads of a voter that recovered without a leader, until the map has a
 // restart mark. If all voters that it knows run on old disk images, that mark exposes the fork to any
 // node of the original history: see topology.CompareLineages.
 type RestartGate struct {

@@ -10,9 +10,11 @@ import (
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/cluster/controller/controllerpb"
+	"github.com/palisade-docs/quire/internal/cluster/membership/membershippb"
 	"github.com/palisade-docs/quire/internal/cluster/placement"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
+	"github.com/palisade-docs/quire/internal/ordering/consensus"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
@@ -25,17 +27,17 @@ const initialGapID = 0
 // GapGate keeps a leader from assigning or reporting versions until the map has the version gap of every
 // forced recovery that its node has adopted, and the initial gap of a new cluster.
 type GapGate struct {
-	restartGate       *RestartGate
-	view              *topology.View
-	getSharedVersions func() map[uint64]keyspace.Version
+	restartGate    *RestartGate
+	view           *topology.View
+	listRecoveries func() []*membershippb.Recovery
 	// recordedDigest is the digest of a set of recoveries all of whose gaps are in the map.
 	recordedDigest atomic.Uint64
 }
 
 // NewGapGate returns the gate of the voter that has restartGate. A Controller opens it.
-// getSharedVersions is that of membership.Member.
-func NewGapGate(restartGate *RestartGate, view *topology.View, getSharedVersions func() map[uint64]keyspace.Version) *GapGate {
-	return &GapGate{restartGate: restartGate, view: view, getSharedVersions: getSharedVersions}
+// listRecoveries is ListRecoveriesWithGaps of membership.Member.
+func NewGapGate(restartGate *RestartGate, view *topology.View, listRecoveries func() []*membershippb.Recovery) *GapGate {
+	return &GapGate{restartGate: restartGate, view: view, listRecoveries: listRecoveries}
 }
 
 // CheckRecorded returns Unavailable while a gap is missing.
@@ -47,10 +49,10 @@ func (g *GapGate) CheckRecorded() error {
 	return errcode.New(errcode.Unavailable, "the leader has not yet skipped the versions that another history may have assigned")
 }
 
-// findMissingGap returns the Id and LastShared of a gap that the map lacks, or nil.
-func (g *GapGate) findMissingGap() *topologypb.VersionGap {
+// findMissingGap returns a recovery whose gap the map lacks, or nil. One with initialGapID stands for the initial gap.
+func (g *GapGate) findMissingGap() *membershippb.Recovery {
 	if machine := g.restartGate.machine; machine.GetVersion() == keyspace.InitialVersion && machine.GetMap().GetNeedsInitialGap() {
-		return &topologypb.VersionGap{Id: initialGapID, LastShared: keyspace.InitialVersion}
+		return &membershippb.Recovery{Id: initialGapID, Retained: &topologypb.CommitPosition{Version: keyspace.InitialVersion}}
 	}
 	// A node stores a set of recoveries before it publishes the digest.
 	digest := g.view.GetState().Map.GetRecoveryDigest()
@@ -60,9 +62,9 @@ func (g *GapGate) findMissingGap() *topologypb.VersionGap {
 	// The machine publishes an entry's map before its version.
 	clusterMap := g.restartGate.machine.GetMap()
 	hasJumped := g.restartGate.machine.GetVersion() >= topology.GetLastGapEnd(clusterMap)
-	for id, version := range g.getSharedVersions() {
-		if !hasJumped || !topology.HasVersionGap(clusterMap, id) {
-			return &topologypb.VersionGap{Id: id, LastShared: version}
+	for _, recovery := range g.listRecoveries() {
+		if !hasJumped || !topology.HasVersionGap(clusterMap, recovery.Id) {
+			return recovery
 		}
 	}
 	g.recordedDigest.Store(digest)
@@ -74,11 +76,15 @@ func (c *Controller) recordRecoveryGaps(ctx context.Context) error {
 	for c.config.GapGate.findMissingGap() != nil {
 		input, err := c.readInput(ctx)
 		// An entry of an earlier leader may have added the gap meanwhile.
-		if gap := c.config.GapGate.findMissingGap(); err == nil && gap != nil {
+		if recovery := c.config.GapGate.findMissingGap(); err == nil && recovery != nil {
+			gap := &topologypb.VersionGap{Id: recovery.Id, LastShared: recovery.Retained.GetVersion()}
 			if gap.Id != initialGapID {
 				gap.TermEnds, gap.NextNodeId = topology.ListTermEnds(input.Watermarks), input.Map.NextNodeId
+				gap.LastShared = max(gap.LastShared, c.findQuorumVersion(recovery))
 				gap.HasUnconfirmedCommits = input.Watermarks.Version > gap.LastShared
-				gap.AwaitedNodeIds = c.listRevocationHolders(input.Map)
+				if !recovery.IsResumption {
+					gap.AwaitedNodeIds = c.listRevocationHolders(input.Map)
+				}
 			}
 			err = c.proposeMap(ctx, input.Map, appendVersionGap(input, gap, gap.LastShared))
 		}
@@ -87,6 +93,15 @@ func (c *Controller) recordRecoveryGaps(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// findQuorumVersion returns the version at the QuorumLogIndex of recovery, or 0 if that is unknown. The log may be that of
+// another recovery, so the term of the entry must match.
+func (c *Controller) findQuorumVersion(recovery *membershippb.Recovery) keyspace.Version {
+	if !c.config.Log.HasEntry(consensus.LogPosition{Term: recovery.Retained.GetTerm(), Index: recovery.QuorumLogIndex}) {
+		return 0
+	}
+	return c.config.Feed.FindVersionAt(recovery.QuorumLogIndex)
 }
 
 // appendVersionGap completes gap, and returns the next map. The other history has reached foreignVersion.

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/cluster/membership"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/ordering/consensus"
 )
@@ -31,14 +33,31 @@ func (w *Witnesses) IsDiskLost(ctx context.Context, id topology.NodeID) bool {
 	return client != nil && client.fence.IsDiskLost(ctx, id)
 }
 
+// IsExcluded implements consensus.Witnesses.
+func (w *Witnesses) IsExcluded(ctx context.Context, id topology.NodeID) bool {
+	client := w.client.Load()
+	return client != nil && client.fence.CompareHistory(ctx, id) == membership.HistoryExcluded
+}
+
+// ResumeWithout implements consensus.Witnesses. It follows a report of CompareWithLog with an answer.
+func (w *Witnesses) ResumeWithout(ctx context.Context, lostIDs []topology.NodeID, last consensus.LogPosition) error {
+	client := w.client.Load()
+	plan := client.planRecovery(ctx)
+	if plan.Leader != 0 || plan.ResumeObstacle != "" || plan.needsDormantVoter || !slices.Equal(plan.MissingVoters, lostIDs) ||
+		last.IsBefore(consensus.LogPosition{Term: plan.resumed.Term, Index: plan.resumed.LogIndex}) {
+		return errcode.New(errcode.Unavailable, "the survey has leader %d, missing voters %v and obstacle %q", plan.Leader, plan.MissingVoters, plan.ResumeObstacle)
+	}
+	return client.resumeVoters(ctx, plan)
+}
+
 // CompareWithLog implements consensus.Witnesses.
-func (w *Witnesses) CompareWithLog(ctx context.Context, recoveryStart time.Time, last consensus.LogPosition) consensus.WitnessReport {
+func (w *Witnesses) CompareWithLog(ctx context.Context, recoveryStart time.Time, last consensus.LogPosition, skippedIDs []topology.NodeID) consensus.WitnessReport {
 	client := w.client.Load()
 	if client == nil {
 		return consensus.WitnessReport{}
 	}
 	clusterMap := client.env.View.GetState().Map
-	survey := client.surveyMembers(ctx, clusterMap)
+	survey := client.surveyMembers(ctx, clusterMap, skippedIDs)
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if !recoveryStart.Equal(w.recoveryStart) {
@@ -46,19 +65,16 @@ func (w *Witnesses) CompareWithLog(ctx context.Context, recoveryStart time.Time,
 	}
 	maps.Copy(w.heard.voters, survey.voters)
 	maps.Copy(w.heard.members, survey.members)
+	hasAnswered := func(id topology.NodeID) bool {
+		_, exists := w.heard.members[id]
+		return exists
+	}
 	report := consensus.WitnessReport{
-		AnsweredIDs: slices.Sorted(maps.Keys(w.heard.members)), AheadIDs: w.heard.listMembersAhead(last),
-		HasSilentNodes: len(survey.silentAddresses) > 0, CoversShards: true, CoversShardsWithoutVoters: true,
+		AnsweredIDs: slices.Sorted(maps.Keys(w.heard.members)), HasSilentNodes: len(survey.silentAddresses) > 0, CoversShards: true,
+		AheadIDs: slices.Compact(slices.Sorted(slices.Values(append(w.heard.listMembersAhead(last), survey.laterHistoryIDs...)))),
 	}
 	for _, shard := range clusterMap.Shards {
-		var hasWitness, hasNonVoterWitness bool
-		for _, id := range shard.Replicas {
-			if _, hasAnswered := w.heard.members[id]; hasAnswered {
-				hasWitness, hasNonVoterWitness = true, hasNonVoterWitness || !clusterMap.FindNode(id).GetIsVoter()
-			}
-		}
-		report.CoversShards = report.CoversShards && hasWitness
-		report.CoversShardsWithoutVoters = report.CoversShardsWithoutVoters && hasNonVoterWitness
+		report.CoversShards = report.CoversShards && slices.ContainsFunc(shard.Replicas, hasAnswered)
 	}
 	return report
 }

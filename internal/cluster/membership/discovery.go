@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/cluster/environment"
 	"github.com/palisade-docs/quire/internal/cluster/membership/membershippb"
@@ -183,4 +184,14 @@ func (m *Member) describeNode(ctx context.Context, address string) (*membershipp
 		return nil, err
 	}
 	return response, m.observeLineage(response.Lineage.CloneVT())
+}
+
+// describeMemberAddress is describeNode for the advertised address of a member. It fails if the answering process advertises
+// another one: a stale DNS record or route says nothing about that member.
+func (m *Member) describeMemberAddress(ctx context.Context, address string) (*membershippb.DescribeResponse, error) {
+	response, err := m.describeNode(ctx, address)
+	if err == nil && response.Node.GetAddress() != address {
+		return nil, errcode.New(errcode.Unavailable, "address %s leads to the node that advertises %s", address, response.Node.GetAddress())
+	}
+	return response, err
 }

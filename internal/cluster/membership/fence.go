@@ -130,11 +130,18 @@ func (f *Fence) IsDiskLost(ctx context.Context, id topology.NodeID) bool {
 	return f.member.IsDiskLost(ctx, id)
 }
 
-// AddRecovery adopts a new recovery of the voters voterIDs on this node, and returns its id.
-func (f *Fence) AddRecovery(ctx context.Context, retained topology.CommitPosition, voterIDs []topology.NodeID) (uint64, error) {
-	recovery, offer := &membershippb.Recovery{Id: rand.Uint64(), Retained: retained.Encode(), NeedsVersionGap: true, VoterIds: voterIDs}, f.getRecoveries()
+// AddRecovery completes recovery with a new id, adopts it on this node, and returns that id.
+func (f *Fence) AddRecovery(ctx context.Context, recovery *membershippb.Recovery) (uint64, error) {
+	recovery.Id, recovery.NeedsVersionGap = rand.Uint64(), true
+	offer := f.getRecoveries()
 	offer.Recoveries = append(slices.Clone(offer.Recoveries), recovery)
 	return recovery.Id, f.adoptRecoveries(ctx, offer, nil)
+}
+
+// IsRecoveryPending reports whether the node has adopted the recovery recoveryID, and has no map with its version gap.
+func (f *Fence) IsRecoveryPending(recoveryID uint64) bool {
+	return hasRecovery(f.getRecoveries(), recoveryID) &&
+		!slices.ContainsFunc(f.listOwnMaps(), func(ownMap *topologypb.ClusterMap) bool { return topology.HasVersionGap(ownMap, recoveryID) })
 }
 
 // ShareRecovery returns nil if this node and the member nodeID have durably adopted the recovery recoveryID.

@@ -260,14 +260,14 @@ func (m *Member) updateIdentity(change func(*membershippb.Identity)) error {
 }
 
 // IsDiskLost reports whether the node with the given id will not run again: its id is retired, or the
-// process at its address has another data directory. A node that does not answer may still return.
+// process that advertises its address has another data directory. A node that does not answer may still return.
 func (m *Member) IsDiskLost(ctx context.Context, id uint64) bool {
 	clusterMap := m.getIdentity().Map
 	node := findNode(&membershippb.Identity{NodeId: id, Map: clusterMap})
 	if node == nil {
 		return id < clusterMap.NextNodeId
 	}
-	response, err := m.describeNode(ctx, node.Address)
+	response, err := m.describeMemberAddress(ctx, node.Address)
 	// A member that joined after clusterMap proves only that this map is outdated.
 	return err == nil && (response.ClusterId != clusterMap.ClusterId || response.NodeId != id && response.NodeId < clusterMap.NextNodeId)
 }

@@ -58,6 +58,40 @@ func (f *Fence) CheckNotFencedBy(ctx context.Context, id topology.NodeID) error 
 	return nil
 }
 
+// HistoryRelation compares the forced recoveries of a member with those of this node.
+type HistoryRelation int
+
+const (
+	// HistoryUnknown covers a silent member, and each case that is not listed below.
+	HistoryUnknown HistoryRelation = iota
+	// HistoryAhead means that the member has all recoveries of this node, and a further one.
+	HistoryAhead
+	// HistoryExcluded means that the member has no leader and no recovery of its own, and refuses one whose version gap is in this
+	// node's map. Its disk then holds no vote or entry of this history after that recovery.
+	HistoryExcluded
+)
+
+// CompareHistory exchanges recoveries with the member id, which adopts those that retain what it has seen.
+func (f *Fence) CompareHistory(ctx context.Context, id topology.NodeID) HistoryRelation {
+	own, target := f.getRecoveries(), f.env.Peers.GetPeer(id).GetTarget()
+	response, err := f.member.describeMemberAddress(ctx, target.Address)
+	if err != nil || response.ClusterId != own.ClusterId || response.NodeId != id || response.Lineage.GetRecoveryDigest() == sumRecoveryIDs(own) {
+		return HistoryUnknown
+	}
+	answer, err := f.exchangeRecoveries(ctx, target, own)
+	switch {
+	case err != nil || answer.ClusterId != own.ClusterId:
+		return HistoryUnknown
+	case len(subtractRecoveries(answer, own)) > 0:
+		if len(subtractRecoveries(own, answer)) == 0 {
+			return HistoryAhead
+		}
+	case !answer.IsConfirmed && slices.ContainsFunc(f.listOwnMaps(), func(ownMap *topologypb.ClusterMap) bool { return hasExclusiveRecovery(ownMap, own, answer) }):
+		return HistoryExcluded
+	}
+	return HistoryUnknown
+}
+
 // hasExclusiveRecovery reports whether a recovery of set that other lacks has taken effect in clusterMap, which may be nil.
 func hasExclusiveRecovery(clusterMap *topologypb.ClusterMap, set, other *membershippb.Recoveries) bool {
 	return slices.ContainsFunc(subtractRecoveries(set, other), func(recovery *membershippb.Recovery) bool {
@@ -117,8 +151,8 @@ func (f *Fence) areVotersReplaced(ctx context.Context, answer *membershippb.Reco
 	replacement := &membershippb.Lineage{Map: answer.Map, RecoveryDigest: sumRecoveryIDs(answer)}
 	responses, quorumSize := f.member.probeAddresses(ctx, voterAddresses), len(voterAddresses)/2+1
 	replacedCount, silentCount := 0, 0
-	for index, response := range responses {
-		if response.GetNode().GetAddress() == voterAddresses[index] && areComparable(replacement, response.Lineage) {
+	for _, response := range responses {
+		if response != nil && areComparable(replacement, response.Lineage) {
 			replacedCount++
 		}
 	}
@@ -136,7 +170,8 @@ func (f *Fence) areVotersReplaced(ctx context.Context, answer *membershippb.Reco
 	return silentCount < getMinQuorumSize(clusterMap.ClusterMap)
 }
 
-// probeAddresses returns the response of each of addresses, which is nil if there is none within probeTimeout.
+// probeAddresses returns the response of each of addresses, which is nil if there is none within probeTimeout,
+// or if the address of a member leads to another node.
 func (m *Member) probeAddresses(ctx context.Context, addresses []string) []*membershippb.DescribeResponse {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
@@ -144,7 +179,11 @@ func (m *Member) probeAddresses(ctx context.Context, addresses []string) []*memb
 	var calls sync.WaitGroup
 	for index, address := range addresses {
 		calls.Go(func() {
-			if response, err := m.describeNode(ctx, address); err == nil {
+			describe := m.describeNode
+			if findMemberAt(m.getIdentity().Map, address) != nil {
+				describe = m.describeMemberAddress
+			}
+			if response, err := describe(ctx, address); err == nil {
 				responses[index] = response
 			}
 		})

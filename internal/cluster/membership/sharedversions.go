@@ -1,15 +1,12 @@
 package membership
 
-import "github.com/palisade-docs/quire/internal/base/keyspace"
+import (
+	"slices"
 
-// GetSharedVersions returns, by the id of each adopted recovery that needs a version gap, the newest
-// version that its log is known to share with the history that it abandoned.
-func (m *Member) GetSharedVersions() map[uint64]keyspace.Version {
-	versions := map[uint64]keyspace.Version{}
-	for _, recovery := range m.getIdentity().GetRecoveries() {
-		if recovery.NeedsVersionGap {
-			versions[recovery.Id] = recovery.Retained.GetVersion()
-		}
-	}
-	return versions
+	"github.com/palisade-docs/quire/internal/cluster/membership/membershippb"
+)
+
+// ListRecoveriesWithGaps returns the adopted recoveries that need a version gap. The caller must not modify them.
+func (m *Member) ListRecoveriesWithGaps() []*membershippb.Recovery {
+	return slices.DeleteFunc(slices.Clone(m.getIdentity().GetRecoveries()), func(recovery *membershippb.Recovery) bool { return !recovery.NeedsVersionGap })
 }

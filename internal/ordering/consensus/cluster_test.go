@@ -99,6 +99,14 @@ func runCluster(t *testing.T, voterCount, nodeCount uint64, test func(t *testing
 		}
 		c.Cluster = environmenttest.NewCluster(t, clusterMap)
 		c.Network.SetDelay(100*time.Microsecond, 100*time.Microsecond)
+		c.witnesses.confirmLostVoters = func(ids []uint64, last consensus.LogPosition) {
+			c.mutex.Lock()
+			members := slices.Collect(maps.Values(c.members))
+			c.mutex.Unlock()
+			for _, m := range members {
+				m.ConfirmLostVoters(ids, last, 0)
+			}
+		}
 		defer func() { c.cutPower(c.listRunning()...) }()
 		for _, id := range c.initialVoters {
 			c.startFresh(id)

@@ -10,12 +10,23 @@ import (
 )
 
 // fakeWitnesses stands for storage nodes that have seen no commit.
-type fakeWitnesses struct{ lostID atomic.Uint64 }
+type fakeWitnesses struct {
+	lostID atomic.Uint64
+	// confirmLostVoters calls ConfirmLostVoters on each running node.
+	confirmLostVoters func(ids []uint64, last consensus.LogPosition)
+}
 
 func (w *fakeWitnesses) IsDiskLost(_ context.Context, id uint64) bool { return id == w.lostID.Load() }
 
-func (*fakeWitnesses) CompareWithLog(context.Context, time.Time, consensus.LogPosition) consensus.WitnessReport {
-	return consensus.WitnessReport{AnsweredIDs: []uint64{99}, CoversShards: true, CoversShardsWithoutVoters: true}
+func (*fakeWitnesses) IsExcluded(context.Context, uint64) bool { return false }
+
+func (*fakeWitnesses) CompareWithLog(context.Context, time.Time, consensus.LogPosition, []uint64) consensus.WitnessReport {
+	return consensus.WitnessReport{AnsweredIDs: []uint64{99}, CoversShards: true}
+}
+
+func (w *fakeWitnesses) ResumeWithout(_ context.Context, lostIDs []uint64, last consensus.LogPosition) error {
+	w.confirmLostVoters(lostIDs, last)
+	return nil
 }
 
 // A leader that is taken for lost may still run. No voter may accept its entries once a recovery relies on that loss.

@@ -36,6 +36,13 @@ type ruleVariant struct {
 	takesSilenceAsLoss bool
 	// ignoresRepairBounds takes a damaged log for an answer with its intact prefix.
 	ignoresRepairBounds bool
+	// excludesLostVoters makes the lost voters those that a forced recovery has excluded: they take no step, and are not faulty.
+	excludesLostVoters bool
+	// checksVersions replaces the safety properties by one that holds although commits are lost: no two commits have one version.
+	// A commit's version is its distance from the last version gap in its log. It does not combine with allowsDamage.
+	checksVersions bool
+	// skipsVersionGap omits the gap of a leader that has adopted a resumption.
+	skipsVersionGap bool
 }
 
 type modelBounds struct {
@@ -74,6 +81,8 @@ type modelNode struct {
 	isLost uint8
 	// repairBound is the log that the node had before damage, until it has reached its floor.
 	repairBound uint8
+	// hasResumption is 1 from the adoption of a resumption until the node's log has a version gap. An old image lacks it.
+	hasResumption uint8
 	// responders is the set of nodes that gave a vote, an acknowledgement or an answer, by role.
 	responders uint8
 	// staleReaders is the set of nodes that acknowledged this leader after a later term committed.
@@ -117,7 +126,7 @@ func (n *modelNode) getLocalKey() uint32 {
 	// Every closedTerm below term has the same effect.
 	closedTerm := max(n.closedTerm+1, n.term) - n.term
 	return uint32(n.role) | uint32(n.term)<<3 | uint32(closedTerm)<<5 | uint32(n.isLost)<<7 | uint32(n.log)<<8 |
-		uint32(n.earlierLogs)<<10 | uint32(n.floor)<<14 | uint32(n.heardTerm)<<16 | uint32(n.isFaulty)<<18 | uint32(n.repairBound)<<19
+		uint32(n.earlierLogs)<<10 | uint32(n.floor)<<14 | uint32(n.heardTerm)<<16 | uint32(n.isFaulty)<<18 | uint32(n.repairBound|n.hasResumption)<<19
 }
 
 type modelState struct {
@@ -125,7 +134,9 @@ type modelState struct {
 	// entries[t] is the set of terms in the log of the leader of term t, or 0 if t had no leader.
 	entries [4]uint8
 	// committedTerms is the set of terms whose leader has committed its own entry.
-	committedTerms              uint8
+	committedTerms uint8
+	// gapTerms is the set of terms whose entry follows a version gap.
+	gapTerms                    uint8
 	campaignCount, restartCount uint8
 }
 
@@ -158,7 +169,7 @@ func (s *modelState) getKey(nodeCount int, canRestart bool) (key modelKey) {
 		}
 	}
 	key[maxModelNodes] = uint32(s.entries[1]) | uint32(s.entries[2])<<4 | uint32(s.entries[3])<<8 |
-		uint32(s.committedTerms)<<12 | uint32(s.campaignCount)<<16 | uint32(s.restartCount)<<24
+		uint32(s.committedTerms)<<12 | uint32(s.campaignCount)<<16 | uint32(s.gapTerms)<<20 | uint32(s.restartCount)<<24
 	return key
 }
 
@@ -180,6 +191,23 @@ func (s *modelState) findViolation(quorum int) string {
 	return ""
 }
 
+// findReusedVersion is findViolation for ruleVariant.checksVersions.
+func (s *modelState) findReusedVersion() string {
+	var isAssigned [len(s.entries)][len(s.entries) + 1]bool
+	for term, entries := range s.entries {
+		if s.committedTerms>>term&1 == 0 {
+			continue
+		}
+		gapTerm := bits.Len8(entries&s.gapTerms|1) - 1
+		distance := bits.OnesCount8(entries >> gapTerm)
+		if isAssigned[gapTerm][distance] {
+			return "two commits have one version"
+		}
+		isAssigned[gapTerm][distance] = true
+	}
+	return ""
+}
+
 type modelStep struct {
 	action      string
 	node, other int
@@ -197,6 +225,8 @@ func (m *model) getQuorum() int { return int(m.nodeCount)/2 + 1 }
 
 func (m *model) hasQuorum(nodeSet uint8) bool { return bits.OnesCount8(nodeSet) >= m.getQuorum() }
 
+func (m *model) isExcluded(node *modelNode) bool { return m.excludesLostVoters && node.isLost == 1 }
+
 // applyStep visits the state that change makes from state.
 func (m *model) applyStep(state *modelState, step modelStep, change func(s *modelState, node, other *modelNode)) {
 	m.next = *state
@@ -207,9 +237,16 @@ func (m *model) applyStep(state *modelState, step modelStep, change func(s *mode
 
 func (m *model) expandState(state *modelState) {
 	for i := range int(m.nodeCount) {
+		if m.isExcluded(&state.nodes[i]) {
+			continue
+		}
 		m.expandLocalSteps(state, i)
 		m.expandRestarts(state, i)
 		for j := range int(m.nodeCount) {
+			if m.isExcluded(&state.nodes[j]) {
+				m.expandAssumedLoss(state, i, j)
+				continue
+			}
 			if state.nodes[i].role <= roleCandidate && state.nodes[j].isAdmitted() {
 				m.applyStep(state, modelStep{"has a pre-vote rejected by", i, j}, func(_ *modelState, node, other *modelNode) { node.adoptTerm(other.term) })
 			}
@@ -231,10 +268,12 @@ func (m *model) expandLocalSteps(state *modelState, i int) {
 			s.campaignCount++
 		})
 	}
-	if current.role == roleCandidate && m.hasQuorum(current.responders) {
+	// A log is identified by its last term, so checksVersions cannot represent a second leader of one term.
+	if current.role == roleCandidate && m.hasQuorum(current.responders) && (!m.checksVersions || state.entries[current.term] == 0) {
 		m.applyStep(state, modelStep{"becomes leader", i, i}, func(s *modelState, node, _ *modelNode) {
 			s.entries[node.term] = s.entries[node.log] | 1<<node.term
-			node.role, node.responders = roleLeader, 1<<i
+			s.gapTerms |= node.hasResumption << node.term
+			node.role, node.responders, node.hasResumption = roleLeader, 1<<i, 0
 			node.setLog(node.term)
 		})
 	}
@@ -242,7 +281,8 @@ func (m *model) expandLocalSteps(state *modelState, i int) {
 
 func (m *model) expandRaftRequests(state *modelState, i, j int) {
 	sender, receiver := &state.nodes[i], &state.nodes[j]
-	if receiver.term > sender.term {
+	// The recovery digest in the cluster id separates a candidate without a resumption from the voters that have adopted it.
+	if receiver.term > sender.term || sender.role == roleCandidate && receiver.hasResumption > sender.hasResumption {
 		return
 	}
 	if sender.role == roleCandidate {
@@ -260,7 +300,9 @@ func (m *model) expandRaftRequests(state *modelState, i, j int) {
 			if other.adoptTerm(node.term); other.role == roleCandidate {
 				other.role, other.responders = roleFollower, 0
 			}
-			other.setLog(node.log)
+			if other.setLog(node.log); s.entries[node.log]&s.gapTerms != 0 {
+				other.hasResumption = 0
+			}
 			if node.responders |= 1 << j; m.hasQuorum(node.responders) {
 				// Further acknowledgements change nothing, so all of these states are merged.
 				s.committedTerms, node.responders = s.committedTerms|1<<node.term, 1<<m.nodeCount-1
@@ -275,14 +317,8 @@ func (m *model) expandRaftRequests(state *modelState, i, j int) {
 	}
 }
 
-func (m *model) expandQueries(state *modelState, i, j int) {
-	asker, peer := &state.nodes[i], &state.nodes[j]
-	if asker.responders == 0 && peer.role == roleLeader && !m.trustsFollowers {
-		m.applyStep(state, modelStep{"asks for confirmation by", i, j}, func(_ *modelState, node, other *modelNode) {
-			node.role, node.heardTerm, node.floor, node.responders = roleAskingLeader, other.term, other.log, 1<<j
-		})
-	}
-	if asker.needsAllAnswers() && peer.isLost == 1 && asker.responders>>j&1 == 0 {
+func (m *model) expandAssumedLoss(state *modelState, i, j int) {
+	if asker := &state.nodes[i]; asker.needsAllAnswers() && state.nodes[j].isLost == 1 && asker.responders>>j&1 == 0 {
 		m.applyStep(state, modelStep{"assumes the loss of", i, j}, func(_ *modelState, node, _ *modelNode) {
 			if !m.skipsFence {
 				node.role = max(node.role, roleAskingRest)
@@ -290,6 +326,16 @@ func (m *model) expandQueries(state *modelState, i, j int) {
 			m.addAnswer(node, j)
 		})
 	}
+}
+
+func (m *model) expandQueries(state *modelState, i, j int) {
+	asker, peer := &state.nodes[i], &state.nodes[j]
+	if asker.responders == 0 && peer.role == roleLeader && !m.trustsFollowers {
+		m.applyStep(state, modelStep{"asks for confirmation by", i, j}, func(_ *modelState, node, other *modelNode) {
+			node.role, node.heardTerm, node.floor, node.responders = roleAskingLeader, other.term, other.log, 1<<j
+		})
+	}
+	m.expandAssumedLoss(state, i, j)
 	if asker.responders>>j&1 != 0 || !asker.needsAllAnswers() && !peer.isAdmitted() ||
 		asker.role == roleAskingLeader && peer.term > asker.heardTerm {
 		return
@@ -297,6 +343,9 @@ func (m *model) expandQueries(state *modelState, i, j int) {
 	m.applyStep(state, modelStep{"hears from", i, j}, func(_ *modelState, node, other *modelNode) {
 		if node.role == roleAskingLeader || node.role == roleFencing {
 			other.adoptTerm(node.heardTerm)
+		}
+		if node.role == roleFencing && m.checksVersions && !m.skipsVersionGap {
+			node.hasResumption, other.hasResumption = 1, 1
 		}
 		if node.role != roleAskingLeader {
 			node.heardTerm, node.floor = max(node.heardTerm, other.term), max(node.floor, other.log, other.repairBound)
@@ -338,7 +387,7 @@ func (m *model) expandRestarts(state *modelState, i int) {
 	current := state.nodes[i]
 	var faultyCount uint8
 	for j, node := range state.nodes {
-		if j != i && (node.isFaulty == 1 || node.isLost == 1 && !m.takesSilenceAsLoss) {
+		if j != i && (node.isFaulty == 1 || node.isLost == 1 && !m.takesSilenceAsLoss && !m.excludesLostVoters) {
 			faultyCount++
 		}
 	}
@@ -372,7 +421,8 @@ func (m *model) restartNode(state *modelState, step modelStep, image modelNode) 
 	}
 	for _, role := range roles {
 		m.applyStep(state, step, func(s *modelState, node, _ *modelNode) {
-			*node = modelNode{role: role, term: image.term, log: image.log, earlierLogs: image.earlierLogs, isFaulty: image.isFaulty, isLost: node.isLost, repairBound: image.repairBound}
+			*node = modelNode{role: role, term: image.term, log: image.log, earlierLogs: image.earlierLogs, isFaulty: image.isFaulty, isLost: node.isLost, repairBound: image.repairBound,
+				hasResumption: image.hasResumption}
 			if m.skipsRecovery {
 				node.role, node.closedTerm = roleFollower, image.closedTerm
 			} else {
@@ -414,6 +464,9 @@ func checkModel(bounds modelBounds, variant ruleVariant) (stateCount int, trace 
 	}
 	getKey := func(state *modelState) modelKey {
 		return state.getKey(int(bounds.nodeCount), state.restartCount < bounds.maxRestarts)
+	}
+	if variant.checksVersions {
+		return exploreStates(initial, expandState, getKey, (*modelState).findReusedVersion)
 	}
 	return exploreStates(initial, expandState, getKey, func(state *modelState) string { return state.findViolation(m.getQuorum()) })
 }

@@ -77,7 +77,7 @@ func (n *Node) isSufficient(answers, previous answerSet) bool {
 	isAlone := slices.Equal(answers.listRequiredVoters(), []uint64{n.config.NodeID})
 	absentIDs := n.listAbsentVoters(answers)
 	return answers.isStableSince(previous, absentIDs) && (!isAlone || len(n.recovery.repairPeers) == 0) &&
-		answers.findVoterWithLostCommit() == 0 && n.describeMapWait() == "" && (len(absentIDs) == 0 || n.advanceFence(answers, absentIDs))
+		answers.findVoterWithLostCommit() == 0 && n.describeMapWait() == "" && n.advanceLossRecovery(answers, absentIDs)
 }
 
 // listAbsentVoters returns the voters whose answers are missing or worthless.
@@ -153,14 +153,15 @@ func (n *Node) runQueryRound(ctx context.Context) {
 	}
 	answers[n.config.NodeID] = own
 	evidence := n.collectLossEvidence(ctx, startTime, loss, answers)
+	isResumptionDue := false
 	n.runLocked(func() {
 		r := &n.recovery
 		if n.incarnation.Load() != own.Incarnation {
 			return
 		}
-		answers[n.config.NodeID], r.loss.evidence = n.describeState(), evidence
+		answers[n.config.NodeID], r.loss.evidence, r.loss.needsResumption = n.describeState(), evidence, false
 		if !r.isComplete() && n.isSufficient(answers, r.answers) {
-			term, floor := answers.getBounds()
+			term, floor := r.loss.findBounds(answers)
 			if !r.isAdmitted && answers.findConfirmedLeader() == nil {
 				r.restartTerm = term
 			}
@@ -168,8 +169,12 @@ func (n *Node) runQueryRound(ctx context.Context) {
 		}
 		r.answers = answers
 		maps.Copy(r.heard, answers)
+		isResumptionDue = n.scheduleResumption(answers)
 		n.publishStatus()
 	})
+	if isResumptionDue {
+		n.resumeWithoutLostVoters(ctx, evidence)
+	}
 }
 
 // listQueryTargets returns every peer that may be a required voter or the leader.

@@ -37,6 +37,10 @@ type RecoveryReport struct {
 	// RetainedPosition is the most recent log among the reachable voters. A forced recovery loses the
 	// committed entries after it, which only MissingVoters can hold.
 	RetainedPosition LogPosition
+	// AheadIDs is that of the latest WitnessReport, while the node is recovering.
+	AheadIDs []uint64
+	// IsLastEntryOfOwnTerm means that the node's log is intact, ends in the node's term, and has no uncommitted configuration.
+	IsLastEntryOfOwnTerm bool
 }
 
 // describeWait returns Status.WaitReason.
@@ -53,7 +57,7 @@ func (n *Node) describeWait() string {
 	if mismatch := n.config.Peers.CheckReleases(missingVoters); mismatch != nil && n.leaderID == 0 {
 		return mismatch.Error()
 	}
-	if mapWait := n.describeMapWait(); mapWait != "" && len(subtractIDs(missingVoters, r.loss.evidence.lostIDs)) == 0 {
+	if mapWait := n.describeMapWait(); mapWait != "" && len(subtractIDs(missingVoters, r.loss.evidence.skippedIDs)) == 0 {
 		return "the disk may be an old image: " + mapWait
 	}
 	// The voters of a newer map may have replaced the damaged ones.
@@ -66,8 +70,8 @@ func (n *Node) describeWait() string {
 		return fmt.Sprintf("the damaged log of voter %d had commits that no other voter has, so one of those may run on an old image. "+
 			"Start it on its current disk, or restore a backup into a new cluster", id)
 	}
-	if evidence := r.loss.evidence; len(evidence.lostIDs) > 0 && !r.isAdmitted {
-		return fmt.Sprintf("voters %v are lost: %s", evidence.lostIDs, cmp.Or(evidence.describeObstacle(time.Now()), "recovering without them"))
+	if evidence := r.loss.evidence; len(evidence.skippedIDs) > 0 && !r.isAdmitted {
+		return fmt.Sprintf("voters %v are %s: %s", evidence.skippedIDs, evidence.basis.describeVoters(), cmp.Or(evidence.describeObstacle(time.Now()), "recovering without them"))
 	}
 	if ids := r.answers.listUncountedVoters(); len(ids) > 0 && !r.isAdmitted && len(missingVoters) == 0 {
 		return fmt.Sprintf("the damaged logs of voters %v may have had entries that no other voter has. If a voter runs on an old image, start it on its current disk. "+
@@ -89,12 +93,14 @@ func (n *Node) GetRecoveryReport() RecoveryReport {
 	report := RecoveryReport{IsRecovering: n.describeWait() != "", DormantVoters: n.listDormantVoters()}
 	if report.IsRecovering {
 		report.MissingVoters = n.listMissingVoters(r.answers)
-		report.DamagedVoters = r.answers.listUncountedVoters()
+		report.DamagedVoters, report.AheadIDs = r.answers.listUncountedVoters(), r.loss.evidence.report.AheadIDs
 	}
 	if len(r.repairPeers) > 0 && !r.isAdmitted {
 		report.StoredCommit = LogPosition{n.storedCommit.Term, n.storedCommit.Index}
 	}
 	report.RetainedPosition = r.findRetainedPosition()
+	own := r.answers[n.config.NodeID]
+	report.IsLastEntryOfOwnTerm = !own.IsDamaged && own.Term == own.LastTerm && len(own.Configurations) == 1
 	for _, id := range slices.Sorted(maps.Keys(r.heard)) {
 		answer := r.heard[id]
 		report.Replicas = append(report.Replicas, ReplicaState{id, answer.Term, getLastPosition(answer), r.answers[id] != nil})

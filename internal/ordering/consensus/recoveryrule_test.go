@@ -75,6 +75,29 @@ func TestWeakerRecoveryRulesAreUnsafe(t *testing.T) {
 	}
 }
 
+// With takesSilenceAsLoss, a minority of old images exists in addition to the lost voter.
+func TestReturnWithoutAVoterBesideOldImages(t *testing.T) {
+	for name, test := range map[string]struct {
+		bounds   modelBounds
+		variant  ruleVariant
+		isUnsafe bool
+	}{
+		"1 of 3 lost, commits":               {modelBounds{3, 3, 2, 1, 1, false}, ruleVariant{takesSilenceAsLoss: true}, true},
+		"1 of 3 lost, versions":              {modelBounds{3, 3, 3, 1, 1, false}, ruleVariant{takesSilenceAsLoss: true, checksVersions: true}, false},
+		"1 of 3 lost, versions without gaps": {modelBounds{3, 3, 3, 1, 1, false}, ruleVariant{takesSilenceAsLoss: true, checksVersions: true, skipsVersionGap: true}, true},
+		"1 of 3 excluded":                    {modelBounds{3, 3, 3, 3, 1, false}, ruleVariant{excludesLostVoters: true}, false},
+		"1 of 5 excluded":                    {modelBounds{5, 3, 2, 1, 1, false}, ruleVariant{excludesLostVoters: true}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			stateCount, trace := checkModel(test.bounds, test.variant)
+			if t.Logf("%d states: %s", stateCount, strings.Join(trace, "; ")); test.isUnsafe != (trace != nil) {
+				t.Errorf("found a violation: %t, expected %t", trace != nil, test.isUnsafe)
+			}
+		})
+	}
+}
+
 // The plans of membershipBounds. Node A is the lowest bit.
 var (
 	growthFromOne     = []uint8{0b001, 0b011, 0b111}

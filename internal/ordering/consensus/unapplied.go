@@ -23,3 +23,10 @@ func (n *Node) VisitUnappliedProposals(visit func(position LogPosition, data []b
 	}
 	return nil
 }
+
+// HasEntry reports whether the log has an entry at position that no checkpoint has replaced.
+func (n *Node) HasEntry(position LogPosition) bool {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.log.GetBaseIndex() < position.Index && position.Index <= n.log.GetLastIndex() && n.log.GetTerm(position.Index) == position.Term
+}

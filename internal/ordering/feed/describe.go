@@ -2,6 +2,7 @@ package feed
 
 import (
 	"context"
+	"sort"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
@@ -46,4 +47,15 @@ func (s *Server) DescribeCommits(ctx context.Context, after, through keyspace.Ve
 		}
 	}
 	return commits, nil
+}
+
+// FindVersionAt returns the version after the log entry logIndex, or 0 if the server retains no commit through that entry.
+func (s *Server) FindVersionAt(logIndex uint64) keyspace.Version {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	count := sort.Search(len(s.batches), func(index int) bool { return s.batches[index].LogIndex > logIndex })
+	if count == 0 {
+		return 0
+	}
+	return s.batches[count-1].getLastVersion()
 }

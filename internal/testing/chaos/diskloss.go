@@ -9,6 +9,7 @@ import (
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/testing/history"
 )
 
 // WipeCluster is a Cluster that supports FaultOutageWithDiskLoss.
@@ -21,13 +22,19 @@ type WipeCluster interface {
 // drawOutageWithDiskLoss stops all members, by a power loss if the cluster supports one, and restarts emptied on empty disks.
 func (s *scheduler) drawOutageWithDiskLoss(ctx context.Context, emptied []int) fault {
 	isPartial := s.random.IntN(2) == 0
+	var gapCount int
+	var hasLostVoter bool
 	inject := func() error {
 		// An earlier fault may have left data on fewer nodes.
 		if err := s.waitForRedundancy(ctx); err != nil {
 			return err
 		}
 		err := s.retryWithStatus(ctx, func(_ *quire.Client, status *quire.ClusterStatus) error {
-			s.lostVoterIDs = s.listVotersNeedingResume(status, emptied)
+			gapCount, s.lostVoterIDs = len(status.VersionGaps), s.listVoterIDs(status, emptied)
+			// With fewer than f, the cluster must return without an operator.
+			if hasLostVoter = len(s.lostVoterIDs) > 0; len(s.lostVoterIDs) < s.faultTolerance {
+				s.lostVoterIDs = nil
+			}
 			return nil
 		})
 		if powerCluster, hasPower := s.cluster.(PowerCluster); hasPower {
@@ -42,22 +49,39 @@ func (s *scheduler) drawOutageWithDiskLoss(ctx context.Context, emptied []int) f
 		return err
 	}
 	heal := applyToNodes(s.memberIndexes, s.cluster.Restart)
-	return fault{fmt.Sprintf("stop all nodes and empty the disks of nodes %v", emptied), inject, heal, func() error { return s.waitForRedundancy(ctx) }}
+	finish := func() (err error) {
+		if hasLostVoter {
+			err = s.recordVersionGaps(ctx, gapCount)
+		}
+		return errors.Join(err, s.waitForRedundancy(ctx))
+	}
+	return fault{fmt.Sprintf("stop all nodes and empty the disks of nodes %v", emptied), inject, heal, finish}
 }
 
-// listVotersNeedingResume returns the sorted ids of emptied if they are f voters of a cluster whose voters also store shards.
-// In any other case the cluster must return without an operator, and the result is nil.
-func (s *scheduler) listVotersNeedingResume(status *quire.ClusterStatus, emptied []int) (ids []uint64) {
-	for _, index := range emptied {
-		if member := s.findMember(status, index); slices.Contains(member.Roles, "voter") && slices.Contains(member.Roles, "shard") {
+// listVoterIDs returns the sorted ids of the voters among indexes.
+func (s *scheduler) listVoterIDs(status *quire.ClusterStatus, indexes []int) (ids []uint64) {
+	for _, index := range indexes {
+		if member := s.findMember(status, index); slices.Contains(member.Roles, "voter") {
 			ids = append(ids, member.ID)
 		}
 	}
-	if len(ids) < s.faultTolerance {
-		return nil
-	}
 	slices.Sort(ids)
 	return ids
+}
+
+// recordVersionGaps records the gaps after the first knownCount ones. A return without a voter must have added one.
+func (s *scheduler) recordVersionGaps(ctx context.Context, knownCount int) error {
+	return s.retryWithStatus(ctx, func(_ *quire.Client, status *quire.ClusterStatus) error {
+		if len(status.VersionGaps) <= knownCount {
+			return fmt.Errorf("the cluster has %d version gaps after a return without a voter, expected over %d", len(status.VersionGaps), knownCount)
+		}
+		event := &history.Operation{Kind: history.KindEvent, Start: s.load.recorder.GetTime(), Message: "version gap"}
+		for _, gap := range status.VersionGaps[knownCount:] {
+			event.VersionGaps = append(event.VersionGaps, history.VersionGap{LastShared: gap.LastShared, LastAssigned: gap.LastAssigned, End: gap.End})
+		}
+		s.load.recorder.recordOperation(event, nil)
+		return nil
+	})
 }
 
 // resumeCluster takes the operator's step whenever the voters wait for exactly s.lostVoterIDs, until they have a leader.

@@ -49,7 +49,7 @@ type scheduler struct {
 	random                        *rand.Rand
 	faultTolerance                int
 	memberIndexes, removedIndexes []int
-	// lostVoterIDs is the result of listVotersNeedingResume for the current step.
+	// lostVoterIDs are the emptied voters of the current step, if they need `cluster resume`.
 	lostVoterIDs []uint64
 	// images is nil unless the schedule has FaultOldImage.
 	images map[int][]*diskImage

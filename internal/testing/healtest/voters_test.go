@@ -51,6 +51,9 @@ func TestNoMajorityForgetsACommit(t *testing.T) {
 					f.requireNoError(err)
 					f.requireNoError(f.admin.ResumeCluster(f.t.Context(), plan))
 				}
+				if test.emptiedCount > 0 {
+					f.forcedRecoveryCount++
+				}
 				f.requireMarker(2*failoverTimeout, m)
 				f.requireService(2 * failoverTimeout)
 				f.waitForRedundancy("restarting the node with the commit", func(status *quire.ClusterStatus) bool { return countDownNodes(status) == 0 })

@@ -35,7 +35,7 @@ type checker struct {
 }
 
 // Check verifies the history in source. It returns an error only if source is unreadable or malformed.
-// versionGaps are those of the forced recoveries during the history, oldest first.
+// versionGaps are those of the forced recoveries during the history that no event has recorded, oldest first.
 func Check(source io.ReadSeeker, versionGaps ...VersionGap) (*Report, error) {
 	c := &checker{
 		Report: &Report{ReplyCounts: map[string]int{}, Violations: []Violation{}}, versionGaps: versionGaps,
@@ -71,6 +71,7 @@ func (c *checker) collectOperation(operation *Operation) {
 	c.countOperation(operation)
 	c.timeline.addObservation(operation)
 	c.actionVersions = append(c.actionVersions, operation.ActionVersions...)
+	c.versionGaps = append(c.versionGaps, operation.VersionGaps...)
 	if operation.End > c.lastOperation.End {
 		c.lastOperation = operation
 	}

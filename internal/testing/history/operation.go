@@ -100,6 +100,8 @@ type Operation struct {
 	Past    *Past   `json:"past,omitempty"`
 	// ActionVersions, in a final read, are the commits in which the cluster recorded administrative calls.
 	ActionVersions []uint64 `json:"action_versions,omitempty"`
+	// VersionGaps, in an event, are those that the preceding fault has caused, oldest first.
+	VersionGaps []VersionGap `json:"version_gaps,omitempty"`
 
 	ID             string `json:"id,omitempty"`
 	IdempotencyKey string `json:"idempotency_key,omitempty"`

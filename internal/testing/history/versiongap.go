@@ -2,10 +2,12 @@ package history
 
 import "slices"
 
-// VersionGap is a jump of the cluster's version from LastAssigned to End at a forced recovery. The cluster
+// VersionGap is a jump of the cluster's version from LastAssigned to End at a return without a voter. The cluster
 // refuses the versions above LastShared and below End.
 type VersionGap struct {
-	LastShared, LastAssigned, End uint64
+	LastShared   uint64 `json:"last_shared"`
+	LastAssigned uint64 `json:"last_assigned"`
+	End          uint64 `json:"end"`
 }
 
 func (c *checker) isForeignVersion(version uint64) bool {

@@ -13,7 +13,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/palisade-docs/quire"
-	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/node"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
@@ -203,10 +202,6 @@ func TestTokenRevocationSurvivesARecoveryThatDropsIt(t *testing.T) {
 	t.Run("without a leader", func(t *testing.T) { runRecoveryAfterRevocation(t, 0, false) })
 }
 
-// sleepPastTick keeps an idle leader's tick entry from falling between a disk image and an immediate power loss.
-// A follower would then have applied an entry that the image lacks, as in TestVoterWithADroppedTickEntryNeedsALeaderToRejoin.
-func sleepPastTick() { time.Sleep(lifetime.GetTimeUntilTick(time.Second) + 20*time.Millisecond) }
-
 // Without crashDelay, the follower has the revocation only in its log.
 func runRecoveryAfterRevocation(t *testing.T, crashDelay time.Duration, hasLeader bool) {
 	runCluster(t, testcluster.Options{NodeCount: 3}, func(t *testing.T, f *fixture) {
@@ -222,7 +217,6 @@ func runRecoveryAfterRevocation(t *testing.T, crashDelay time.Duration, hasLeade
 		time.Sleep(3 * time.Second)
 		f.CutPower(lagging)
 		time.Sleep(3 * time.Second)
-		sleepPastTick()
 		image := f.CopyDisk(leader)
 		f.requireNoError(f.Connect(leader).RevokeToken(t.Context(), revoked.AccessKeyID))
 		time.Sleep(crashDelay)
@@ -282,7 +276,6 @@ func runRecoveryAfterUnappliedCommit(t *testing.T, hasLeader bool) {
 		time.Sleep(3 * time.Second)
 		f.CutPower(lagging)
 		time.Sleep(3 * time.Second)
-		sleepPastTick()
 		image, secondImage, laggingImage := f.CopyDisk(leader), f.CopyDisk(leader), f.CopyDisk(lagging)
 		f.requireNoError(f.putObject(f.Connect(leader)))
 		f.CutPower(indexes...)
@@ -307,9 +300,9 @@ func runRecoveryAfterUnappliedCommit(t *testing.T, hasLeader bool) {
 	})
 }
 
-// Only a leader proves that the recovery has taken effect, and the restarted voter waits for the follower.
-func TestVoterWithADroppedTickEntryNeedsALeaderToRejoin(t *testing.T) {
-	runCluster(t, testcluster.Options{NodeCount: 3}, func(_ *testing.T, f *fixture) {
+// The follower rewinds only on a leader's word, so the restarted voter must not wait for it.
+func TestVoterWithADroppedTickEntryRejoinsWithoutAnOperator(t *testing.T) {
+	runCluster(t, testcluster.Options{NodeCount: 3}, func(t *testing.T, f *fixture) {
 		indexes := f.listLeaderFirst()
 		leader, follower, lagging := indexes[0], indexes[1], indexes[2]
 		time.Sleep(3 * time.Second)
@@ -325,9 +318,10 @@ func TestVoterWithADroppedTickEntryNeedsALeaderToRejoin(t *testing.T) {
 		f.CutPower(leader)
 		time.Sleep(4 * time.Second)
 		f.restartNodes(follower, leader)
-		f.requireNoLeader(leader, "cluster resume")
-		f.requireNoError(f.resumeCluster(leader))
-		f.waitUntilSettled(3)
+		f.requireCommit(f.Connect(leader))
+		if gaps := f.waitUntilSettled(3).VersionGaps; len(gaps) != 2 {
+			t.Errorf("the version gaps are %v, expected those of cluster init and of the recovery", gaps)
+		}
 		f.requireObjects()
 	})
 }

@@ -54,10 +54,10 @@ func TestReturnFromAPowerLossWithLostVoters(t *testing.T) {
 		needsResume   bool
 	}{
 		"1 of 5 empty":                        {options: testcluster.Options{NodeCount: 5}, emptied: []int{0}},
-		"2 of 5 empty, storage nodes":         {options: newFiveVoterOptions(), emptied: []int{0, 1}},
+		"2 of 5 empty, storage nodes":         {options: newFiveVoterOptions(), emptied: []int{0, 1}, needsResume: true},
 		"1 of 5 empty, dead storage node":     {options: newFiveVoterOptions(), emptied: []int{0}, dead: []int{5}},
-		"1 of 3 empty, storage nodes":         {options: newSeparatedOptions(6), emptied: []int{0}},
-		"1 of 3 empty, 6 nodes without roles": {options: testcluster.Options{NodeCount: 6, Init: quire.InitOptions{FaultTolerance: new(1)}}, emptied: []int{0}},
+		"1 of 3 empty, storage nodes":         {options: newSeparatedOptions(6), emptied: []int{0}, needsResume: true},
+		"1 of 3 empty, 6 nodes without roles": {options: testcluster.Options{NodeCount: 6, Init: quire.InitOptions{FaultTolerance: new(1)}}, emptied: []int{0}, needsResume: true},
 		"1 of 3 empty":                        {options: testcluster.Options{NodeCount: 3}, emptied: []int{0}, needsResume: true},
 		"1 of 5 dead":                         {options: testcluster.Options{NodeCount: 5}, dead: []int{0}, needsResume: true},
 		"1 of 5 empty, 1 dead, storage nodes": {options: newFiveVoterOptions(), emptied: []int{0}, dead: []int{1}, needsResume: true},
@@ -80,8 +80,8 @@ func TestReturnFromAPowerLossWithLostVoters(t *testing.T) {
 				}
 				f.requireNoError(f.putObject(client))
 				f.requireObjects()
-				if gaps := f.getStatus().VersionGaps; len(gaps) != 1 {
-					t.Errorf("the version gaps are %v, expected only that of cluster init", gaps)
+				if gaps := f.getStatus().VersionGaps; len(gaps) != 2 || gaps[1].LastShared != gaps[1].LastAssigned {
+					t.Errorf("the version gaps are %v, expected that of cluster init and one that refuses no commit", gaps)
 				}
 				f.restartNodes(test.dead...)
 				f.waitUntilSettled(test.options.NodeCount)
@@ -98,14 +98,14 @@ func TestStorageNodesExposeAnOldImageBesideAnEmptyDisk(t *testing.T) {
 		currentDisk := f.CopyDisk(holderIndex)
 		f.WipeDisk(holderIndex)
 		f.restartNodes(holderIndex, revertedIndex, laggingIndex)
-		f.requireNoLeader(laggingIndex, "too few other nodes answer")
+		f.requireNoLeader(laggingIndex, "one old disk image among the others could hide commits")
 		f.restartNodes(3, 4, 5)
 		f.requireNoLeader(laggingIndex, "have seen commits that no remaining voter has")
 		f.requireRefusal(f.resumeCluster(laggingIndex), "have seen committed entries")
 
 		// The voters remember the answers of stopped nodes, whatever the operator confirms.
 		f.CutPower(3, 4, 5)
-		f.requireNoError(f.resumeCluster(laggingIndex))
+		f.requireRefusal(f.resumeCluster(laggingIndex), "have seen committed entries")
 		f.requireNoLeader(laggingIndex, "have seen commits that no remaining voter has")
 
 		f.ReplaceDisk(holderIndex, currentDisk)

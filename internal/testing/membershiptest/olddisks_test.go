@@ -246,10 +246,15 @@ func TestFencedVoterRevokesNoLaterRecovery(t *testing.T) {
 		f.forceRecovery(laggingIndex)
 		f.putObjects(1)
 		f.CutPower(revertedIndex, laggingIndex)
-		for index := range 3 {
-			f.Restart(index)
-		}
+		// The recovered voters would return by themselves beside the fenced one, so it starts once they have stored the second recovery.
+		f.restartNodes(revertedIndex, laggingIndex)
+		var restart sync.WaitGroup
+		restart.Go(func() {
+			time.Sleep(6 * time.Second)
+			f.Restart(holderIndex)
+		})
 		f.forceRecovery(laggingIndex)
+		restart.Wait()
 		f.waitUntilSettled(3)
 		f.requireObjects()
 	})

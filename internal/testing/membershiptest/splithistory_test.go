@@ -313,6 +313,8 @@ func TestFencedNodeDoesNotPlanARecovery(t *testing.T) {
 		f.forceRecovery(indexes[1])
 		time.Sleep(3 * time.Second)
 		f.CutPower(indexes[1:]...)
+		// The voter that cannot reach the fenced node waits for it.
+		f.Partition(indexes[:1], indexes[2:])
 		f.restartNodes(indexes...)
 		time.Sleep(5 * time.Second)
 		if plan, err := f.Connect(indexes[0]).PlanRecovery(t.Context()); err == nil && plan.Obstacle != "" {

@@ -130,8 +130,10 @@ type DescribeVoterRequest struct {
 	LostVoters []uint64 `protobuf:"varint,2,rep,packed,name=lost_voters,json=lostVoters,proto3" json:"lost_voters,omitempty"`
 	// With that confirmation: no dormancy through this log index applies any longer.
 	DormancyEndIndex uint64 `protobuf:"varint,3,opt,name=dormancy_end_index,json=dormancyEndIndex,proto3" json:"dormancy_end_index,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// With that confirmation: the end of the log that the recovery which all voters have committed to retains.
+	FencedPosition *topologypb.CommitPosition `protobuf:"bytes,4,opt,name=fenced_position,json=fencedPosition,proto3" json:"fenced_position,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *DescribeVoterRequest) Reset() {
@@ -185,6 +187,13 @@ func (x *DescribeVoterRequest) GetDormancyEndIndex() uint64 {
 	return 0
 }
 
+func (x *DescribeVoterRequest) GetFencedPosition() *topologypb.CommitPosition {
+	if x != nil {
+		return x.FencedPosition
+	}
+	return nil
+}
+
 type DescribeVoterResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	LeaderId uint64                 `protobuf:"varint,1,opt,name=leader_id,json=leaderId,proto3" json:"leader_id,omitempty"`
@@ -202,7 +211,11 @@ type DescribeVoterResponse struct {
 	// The voters whose damaged logs may have had entries that no reachable log has.
 	DamagedVoters []uint64 `protobuf:"varint,10,rep,packed,name=damaged_voters,json=damagedVoters,proto3" json:"damaged_voters,omitempty"`
 	// The term and log index that the voter's damaged log shows as committed, or zeros.
-	StoredCommit  *topologypb.CommitPosition `protobuf:"bytes,11,opt,name=stored_commit,json=storedCommit,proto3" json:"stored_commit,omitempty"`
+	StoredCommit *topologypb.CommitPosition `protobuf:"bytes,11,opt,name=stored_commit,json=storedCommit,proto3" json:"stored_commit,omitempty"`
+	// The voter has received its last entry from the leader that created it, and its log has no uncommitted configuration.
+	IsLastEntryOfOwnTerm bool `protobuf:"varint,13,opt,name=is_last_entry_of_own_term,json=isLastEntryOfOwnTerm,proto3" json:"is_last_entry_of_own_term,omitempty"`
+	// The members, which may have stopped since, that have shown the voter a commit which no remaining voter has.
+	AheadNodeIds  []uint64 `protobuf:"varint,14,rep,packed,name=ahead_node_ids,json=aheadNodeIds,proto3" json:"ahead_node_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -310,6 +323,20 @@ func (x *DescribeVoterResponse) GetDamagedVoters() []uint64 {
 func (x *DescribeVoterResponse) GetStoredCommit() *topologypb.CommitPosition {
 	if x != nil {
 		return x.StoredCommit
+	}
+	return nil
+}
+
+func (x *DescribeVoterResponse) GetIsLastEntryOfOwnTerm() bool {
+	if x != nil {
+		return x.IsLastEntryOfOwnTerm
+	}
+	return false
+}
+
+func (x *DescribeVoterResponse) GetAheadNodeIds() []uint64 {
+	if x != nil {
+		return x.AheadNodeIds
 	}
 	return nil
 }
@@ -801,12 +828,13 @@ const file_internal_cluster_controller_controllerpb_controller_proto_rawDesc = "
 	"\x04node\x18\x01 \x01(\v2\x1d.quire.internal.topology.NodeR\x04node\"\x8b\x01\n" +
 	"\rAdmitResponse\x125\n" +
 	"\x03map\x18\x01 \x01(\v2#.quire.internal.topology.ClusterMapR\x03map\x12C\n" +
-	"\bposition\x18\x02 \x01(\v2'.quire.internal.topology.CommitPositionR\bposition\"\xaa\x01\n" +
+	"\bposition\x18\x02 \x01(\v2'.quire.internal.topology.CommitPositionR\bposition\"\xfc\x01\n" +
 	"\x14DescribeVoterRequest\x12C\n" +
 	"\bretained\x18\x01 \x01(\v2'.quire.internal.topology.CommitPositionR\bretained\x12\x1f\n" +
 	"\vlost_voters\x18\x02 \x03(\x04R\n" +
 	"lostVoters\x12,\n" +
-	"\x12dormancy_end_index\x18\x03 \x01(\x04R\x10dormancyEndIndex\"\xf1\x03\n" +
+	"\x12dormancy_end_index\x18\x03 \x01(\x04R\x10dormancyEndIndex\x12P\n" +
+	"\x0ffenced_position\x18\x04 \x01(\v2'.quire.internal.topology.CommitPositionR\x0efencedPosition\"\xd0\x04\n" +
 	"\x15DescribeVoterResponse\x12\x1b\n" +
 	"\tleader_id\x18\x01 \x01(\x04R\bleaderId\x12\x16\n" +
 	"\x06voters\x18\x02 \x03(\x04R\x06voters\x12\x1f\n" +
@@ -820,7 +848,9 @@ const file_internal_cluster_controller_controllerpb_controller_proto_rawDesc = "
 	"\x0edormant_voters\x18\t \x03(\x04R\rdormantVoters\x12%\n" +
 	"\x0edamaged_voters\x18\n" +
 	" \x03(\x04R\rdamagedVoters\x12L\n" +
-	"\rstored_commit\x18\v \x01(\v2'.quire.internal.topology.CommitPositionR\fstoredCommitJ\x04\b\f\x10\r\"?\n" +
+	"\rstored_commit\x18\v \x01(\v2'.quire.internal.topology.CommitPositionR\fstoredCommit\x127\n" +
+	"\x19is_last_entry_of_own_term\x18\r \x01(\bR\x14isLastEntryOfOwnTerm\x12$\n" +
+	"\x0eahead_node_ids\x18\x0e \x03(\x04R\faheadNodeIdsJ\x04\b\f\x10\r\"?\n" +
 	"\x15DescribeMemberRequest\x12&\n" +
 	"\x0fknown_map_epoch\x18\x01 \x01(\x04R\rknownMapEpoch\"\x84\x02\n" +
 	"\x16DescribeMemberResponse\x12\x18\n" +
@@ -888,14 +918,15 @@ var file_internal_cluster_controller_controllerpb_controller_proto_depIdxs = []i
 	13, // 1: quire.internal.controller.AdmitResponse.map:type_name -> quire.internal.topology.ClusterMap
 	14, // 2: quire.internal.controller.AdmitResponse.position:type_name -> quire.internal.topology.CommitPosition
 	14, // 3: quire.internal.controller.DescribeVoterRequest.retained:type_name -> quire.internal.topology.CommitPosition
-	14, // 4: quire.internal.controller.DescribeVoterResponse.applied:type_name -> quire.internal.topology.CommitPosition
-	14, // 5: quire.internal.controller.DescribeVoterResponse.stored_commit:type_name -> quire.internal.topology.CommitPosition
-	14, // 6: quire.internal.controller.DescribeMemberResponse.position:type_name -> quire.internal.topology.CommitPosition
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	14, // 4: quire.internal.controller.DescribeVoterRequest.fenced_position:type_name -> quire.internal.topology.CommitPosition
+	14, // 5: quire.internal.controller.DescribeVoterResponse.applied:type_name -> quire.internal.topology.CommitPosition
+	14, // 6: quire.internal.controller.DescribeVoterResponse.stored_commit:type_name -> quire.internal.topology.CommitPosition
+	14, // 7: quire.internal.controller.DescribeMemberResponse.position:type_name -> quire.internal.topology.CommitPosition
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_controller_controllerpb_controller_proto_init() }
