@@ -1,6 +1,6 @@
 package placement
 
-// The voters return from the loss of f disks only if each shard has a witness: a replica that is no voter, and so can expose
+// A return without a voter is compared with each shard's witness: a replica that is no voter, and so can expose
 // an old image of one. Shards therefore avoid having only voters as replicas. See journal/lost-voters.md.
 
 // missingWitnessCost is below sharedZoneCost, so a witness never costs a failure domain.

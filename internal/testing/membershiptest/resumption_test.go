@@ -142,10 +142,15 @@ func TestReturnWithoutAVoterFencesLostCommits(t *testing.T) {
 	}
 }
 
-func TestResumptionSuspendsNoToken(t *testing.T) {
+// The power loss erases the commit index, but both remaining voters have the last entry.
+func TestResumptionKeepsTokensAndTheVersionsThatAQuorumHas(t *testing.T) {
 	runCluster(t, testcluster.Options{NodeCount: 3}, func(t *testing.T, f *fixture) {
 		token, err := f.Connect().CreateToken(t.Context(), quire.TokenOptions{})
 		f.requireNoError(err)
+		time.Sleep(time.Second)
+		last, err := f.Connect().Put(t.Context(), "last", nil)
+		f.requireNoError(err)
+		time.Sleep(50 * time.Millisecond)
 		f.CutPower(0, 1, 2)
 		f.restartNodes(1, 2)
 		time.Sleep(returnTimeout)
@@ -156,7 +161,9 @@ func TestResumptionSuspendsNoToken(t *testing.T) {
 		config.Token = token.Secret
 		client, err := quire.Connect(t.Context(), config)
 		f.requireNoError(err)
-		client.Close()
+		defer client.Close()
+		_, err = client.ReadAt(t.Context(), last.Version, quire.Reads{Gets: []string{"last"}})
+		f.requireNoError(err)
 	})
 }
 

@@ -18,7 +18,7 @@ func (inv *invocation) newResumeCommand() *cobra.Command {
 
 After a restart, a voter cannot tell its disk from an older copy of that disk. This command states that the
 remaining voters run on their current disks. It refuses if a reachable node has seen a commit that they lack.
-Versions, watches and indexes stay valid. With a leader, it changes nothing.
+The version jumps, indexes are rebuilt, and uploads must start again. With a leader, it changes nothing.
 
 Nodes that do not answer cannot be compared. Make sure that each is stopped, and name it in --stopped.`,
 		Args: expectArguments(),
