@@ -7,6 +7,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 )
 
 // maxLagVersions is how many commits the log and the bundles are kept for a replica that is not
@@ -44,12 +45,16 @@ func ComputeFeedFloor(input Input) keyspace.Version {
 			nodeHealth, isMember := health[id]
 			// A replica below the floor has to copy its ranges anyway.
 			durable := nodeHealth.Report.GetDurableVersion()
-			// The bundles that wait for a stalled disk would fill the other disks.
-			isAbandoned := nodeHealth.Report.GetIsDiskStalled() && durable < watermarks.ReadFloor
-			if isMember && !isAbandoned && nodeHealth.Silence < retention && (nodeHealth.Report == nil || durable >= watermarks.FeedFloor) {
+			if isMember && !nodeHealth.isAbandoned(watermarks) && nodeHealth.Silence < retention && (nodeHealth.Report == nil || durable >= watermarks.FeedFloor) {
 				floor = min(floor, max(durable, lagLimit))
 			}
 		}
 	}
 	return max(floor, watermarks.FeedFloor)
+}
+
+// isAbandoned reports whether a stalled disk has kept the member's replica a read window behind. The bundles that wait
+// for it would fill the other disks.
+func (h *NodeHealth) isAbandoned(watermarks *topologypb.Watermarks) bool {
+	return h.Report.GetIsDiskStalled() && h.Report.DurableVersion < watermarks.GetReadFloor()
 }

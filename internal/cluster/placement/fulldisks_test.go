@@ -64,3 +64,17 @@ func TestToleranceNoticeOfASingleHostCountsNodes(t *testing.T) {
 		t.Errorf("got the notices %q, expected one about 1 of the 5 nodes", notices)
 	}
 }
+
+func TestStalledReplicaThatHoldsTheFeedFloorIsReplaced(t *testing.T) {
+	m := newModel(t, 1, 5, 1, new(uint32(2)))
+	m.settle()
+	id := m.input.Map.Shards[0].Replicas[0]
+	report := m.input.Health[id].Report
+	report.IsDiskStalled = true
+	for _, lag := range []uint64{0, 1} {
+		m.input.Watermarks.ReadFloor = report.DurableVersion + lag
+		if shard := PlanNextMap(m.input).Shards[0]; (lag > 0) != (slices.Contains(shard.Leaving, id) && len(shard.Joining) == 1) {
+			t.Errorf("with node %d at %d versions below the read floor, the next map has shard %v", id, lag, shard)
+		}
+	}
+}

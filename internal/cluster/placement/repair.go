@@ -45,6 +45,10 @@ func (p *planner) isFit(set *replicaSet, m *member) bool {
 		slices.ContainsFunc(set.members, func(other *member) bool { return set.isServedBy(other) && getLag(other) < maxLagVersions }) {
 		return false
 	}
+	// Where the write quorum needs every replica, the feed floor never passes an abandoned one.
+	if set.shard != nil && m.IsUp && m.isAbandoned(p.Watermarks) {
+		return false
+	}
 	return set.pool.hasCandidate(m) && !set.isBlockedByFullMember(m)
 }
 

@@ -65,7 +65,11 @@ func (c *reconciler) acceptOffers(ctx context.Context, offers []*probe) (accepte
 			continue
 		}
 		if len(c.ranges.Load().tracked) == 0 && len(accepted) == 0 {
-			if err := c.skipToVersion(ctx, offer.AppliedVersion, offer.ProbeResponse); err != nil {
+			err := c.skipToOffer(ctx, offer)
+			if failure, isSourceError := errors.AsType[sourceError](err); isSourceError {
+				c.env.Logger.Warn("the transfer of the retentions failed and will be repeated", "source", offer.peerID, "error", failure.error)
+				continue
+			} else if err != nil {
 				return nil, err
 			}
 			if c.lacksRetentions {

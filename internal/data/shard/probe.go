@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"slices"
@@ -76,6 +77,7 @@ func (c *reconciler) sendProbes(ctx context.Context, probes []*probe, leaseOwner
 		calls.Go(func() {
 			p.ProbeResponse, p.err = probeMethod.Call(ctx, c.env.Peers.GetPeer(p.peerID), &shardpb.ProbeRequest{
 				Ranges: topology.EncodeRangeSet(p.asked), LeaseOwner: leaseOwner, NeedsRetentions: leaseOwner != 0 && len(c.ranges.Load().tracked) == 0,
+				AcceptsPagedRetentions: true,
 			})
 			if p.held = topology.DecodeRangeSet(p.GetHeldRanges()); p.err == nil && len(p.held) > 0 {
 				p.journalGaps, p.err = versionmap.Decode(p.JournalGaps)
@@ -83,6 +85,9 @@ func (c *reconciler) sendProbes(ctx context.Context, probes []*probe, leaseOwner
 		})
 	}
 	calls.Wait()
+	for _, p := range probes {
+		c.lastProbeError = cmp.Or(p.err, c.lastProbeError)
+	}
 	return slices.DeleteFunc(probes, func(p *probe) bool { return p.err != nil })
 }
 
@@ -120,7 +125,7 @@ func (r *Replica) handleProbe(ctx context.Context, request *shardpb.ProbeRequest
 		response.AssignedRanges = topology.EncodeRangeSet(held.Intersect(r.env.View.GetState().Map.GetAssignedRanges(r.env.NodeID)))
 		response.Floor = r.ranges.Load().floors.GetMaxOfSet(held)
 		response.JournalGaps = r.getJournalGaps(held).Append(nil)
-		if request.NeedsRetentions {
+		if response.HasPagedRetentions = request.AcceptsPagedRetentions; request.NeedsRetentions && !response.HasPagedRetentions {
 			response.Retentions = r.retentions.Encode()
 		}
 		if request.LeaseOwner != 0 {

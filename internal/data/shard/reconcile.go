@@ -35,6 +35,8 @@ type reconciler struct {
 	reseedVersion keyspace.Version
 	// damageTime is when the reconciler found isDamaged set, or zero.
 	damageTime time.Time
+	// lastProbeError is nil, or the last failure of a probe since the replica has converged.
+	lastProbeError error
 }
 
 func (r *Replica) runReconciliation(ctx context.Context) error {
@@ -47,7 +49,7 @@ func (r *Replica) runReconciliation(ctx context.Context) error {
 			return err
 		}
 		if isConverged {
-			delay, waitedDuration = minReconcileDelay, 0
+			delay, waitedDuration, c.lastProbeError = minReconcileDelay, 0, nil
 			select {
 			case <-state.Superseded:
 			case <-r.reconcileSignal:
@@ -57,7 +59,7 @@ func (r *Replica) runReconciliation(ctx context.Context) error {
 		}
 		if waitedDuration < reconcileWarningDelay && waitedDuration+delay >= reconcileWarningDelay {
 			r.env.Logger.Warn("shard replica finds no other replica for some ranges; it keeps the data that it has",
-				"assigned", c.assigned, "held", r.ranges.Load().held, "is_damaged", r.isDamaged.Load(), "feed_floor", r.feedFloor.Load())
+				"assigned", c.assigned, "held", r.ranges.Load().held, "is_damaged", r.isDamaged.Load(), "feed_floor", r.feedFloor.Load(), "probe_error", c.lastProbeError)
 		}
 		lifetime.Sleep(ctx, delay)
 		waitedDuration += delay

@@ -149,6 +149,9 @@ type Replica struct {
 	// hasStartReadError is set if EIO kept recoverState from opening the store or replaying the journal.
 	hasStartReadError bool
 
+	// exportedTable is nil, or the snapshot that one peer is reading in pages.
+	exportedTable atomic.Pointer[tableSnapshot]
+
 	// surplusRangeCount is as of the last attempt at a release.
 	surplusRangeCount atomic.Uint64
 	shardReports      atomic.Pointer[topologypb.ShardReports]
@@ -210,6 +213,7 @@ func (r *Replica) Start(feed Feed, bundles BundleSource) {
 	r.startTask(r.recoverOlderChanges)
 	r.startTask(r.sweeper.runSweeps)
 	r.tasks.StartPeriodic(expiryPollInterval, r.retained.sampleState)
+	r.tasks.StartPeriodic(leaseDuration, func(context.Context) { r.getExportedTable() })
 	r.tasks.Start(r.measureShards)
 	r.tasks.Start(r.journal.RunNotifier)
 	r.tasks.Start(r.detectStalls)

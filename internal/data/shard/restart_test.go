@@ -108,4 +108,8 @@ func TestReseedingIsFasterThanAMove(t *testing.T) {
 	if reseedDuration := measureTransfer(newShard("", 1, 2)); reseedDuration > moveDuration/3 {
 		t.Errorf("reseeding took %v of simulated time, expected at most a third of the %v of a move", reseedDuration, moveDuration)
 	}
+	const retiredID = 9
+	if repairDuration := measureTransfer(shardSpec{replicas: []topology.NodeID{1, retiredID}, joining: []topology.NodeID{2}}); repairDuration > moveDuration/3 {
+		t.Errorf("a repair took %v of simulated time, expected at most a third of the %v of a move", repairDuration, moveDuration)
+	}
 }

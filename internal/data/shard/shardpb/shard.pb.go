@@ -582,8 +582,10 @@ type ProbeRequest struct {
 	// If not 0, the floors of the ranges stop rising under a lease for this node.
 	LeaseOwner      uint64 `protobuf:"varint,2,opt,name=lease_owner,json=leaseOwner,proto3" json:"lease_owner,omitempty"`
 	NeedsRetentions bool   `protobuf:"varint,3,opt,name=needs_retentions,json=needsRetentions,proto3" json:"needs_retentions,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The caller can send a RetentionsRequest instead. Release 0.5.0 ignores this, and answers with the whole table.
+	AcceptsPagedRetentions bool `protobuf:"varint,4,opt,name=accepts_paged_retentions,json=acceptsPagedRetentions,proto3" json:"accepts_paged_retentions,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *ProbeRequest) Reset() {
@@ -637,6 +639,13 @@ func (x *ProbeRequest) GetNeedsRetentions() bool {
 	return false
 }
 
+func (x *ProbeRequest) GetAcceptsPagedRetentions() bool {
+	if x != nil {
+		return x.AcceptsPagedRetentions
+	}
+	return false
+}
+
 type ProbeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The parts of the ranges that are held and durable.
@@ -654,9 +663,11 @@ type ProbeResponse struct {
 	// With is_damaged: the parts of the ranges that no scan has found intact.
 	DamagedRanges []*topologypb.KeyRange `protobuf:"bytes,8,rep,name=damaged_ranges,json=damagedRanges,proto3" json:"damaged_ranges,omitempty"`
 	// With needs_retentions and a held range: the retentions at applied_version.
-	Retentions    *retentionpb.Table `protobuf:"bytes,9,opt,name=retentions,proto3" json:"retentions,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Retentions *retentionpb.Table `protobuf:"bytes,9,opt,name=retentions,proto3" json:"retentions,omitempty"`
+	// retentions is unset, because the request accepts pages.
+	HasPagedRetentions bool `protobuf:"varint,10,opt,name=has_paged_retentions,json=hasPagedRetentions,proto3" json:"has_paged_retentions,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ProbeResponse) Reset() {
@@ -752,6 +763,137 @@ func (x *ProbeResponse) GetRetentions() *retentionpb.Table {
 	return nil
 }
 
+func (x *ProbeResponse) GetHasPagedRetentions() bool {
+	if x != nil {
+		return x.HasPagedRetentions
+	}
+	return false
+}
+
+// RetentionsRequest reads an encoded retention table in pages. It renews the lease of its owner.
+type RetentionsRequest struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	LeaseOwner uint64                 `protobuf:"varint,1,opt,name=lease_owner,json=leaseOwner,proto3" json:"lease_owner,omitempty"`
+	// 0 takes a snapshot of the table. The following requests have the version of its response.
+	Version       uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Offset        uint64 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetentionsRequest) Reset() {
+	*x = RetentionsRequest{}
+	mi := &file_internal_data_shard_shardpb_shard_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetentionsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetentionsRequest) ProtoMessage() {}
+
+func (x *RetentionsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_data_shard_shardpb_shard_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetentionsRequest.ProtoReflect.Descriptor instead.
+func (*RetentionsRequest) Descriptor() ([]byte, []int) {
+	return file_internal_data_shard_shardpb_shard_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *RetentionsRequest) GetLeaseOwner() uint64 {
+	if x != nil {
+		return x.LeaseOwner
+	}
+	return 0
+}
+
+func (x *RetentionsRequest) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *RetentionsRequest) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+type RetentionsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The applied version of the snapshot.
+	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// The response that takes a snapshot of more than one page has no data.
+	Data          []byte `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	IsDone        bool   `protobuf:"varint,3,opt,name=is_done,json=isDone,proto3" json:"is_done,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetentionsResponse) Reset() {
+	*x = RetentionsResponse{}
+	mi := &file_internal_data_shard_shardpb_shard_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetentionsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetentionsResponse) ProtoMessage() {}
+
+func (x *RetentionsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_data_shard_shardpb_shard_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetentionsResponse.ProtoReflect.Descriptor instead.
+func (*RetentionsResponse) Descriptor() ([]byte, []int) {
+	return file_internal_data_shard_shardpb_shard_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *RetentionsResponse) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *RetentionsResponse) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *RetentionsResponse) GetIsDone() bool {
+	if x != nil {
+		return x.IsDone
+	}
+	return false
+}
+
 // ExportRequest reads one page of a range's history. It renews the lease on the keys that remain, which ascend.
 type ExportRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -768,7 +910,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_internal_data_shard_shardpb_shard_proto_msgTypes[9]
+	mi := &file_internal_data_shard_shardpb_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -780,7 +922,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_shard_shardpb_shard_proto_msgTypes[9]
+	mi := &file_internal_data_shard_shardpb_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -793,7 +935,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_internal_data_shard_shardpb_shard_proto_rawDescGZIP(), []int{9}
+	return file_internal_data_shard_shardpb_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ExportRequest) GetRange() *topologypb.KeyRange {
@@ -854,7 +996,7 @@ type ExportResponse struct {
 
 func (x *ExportResponse) Reset() {
 	*x = ExportResponse{}
-	mi := &file_internal_data_shard_shardpb_shard_proto_msgTypes[10]
+	mi := &file_internal_data_shard_shardpb_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -866,7 +1008,7 @@ func (x *ExportResponse) String() string {
 func (*ExportResponse) ProtoMessage() {}
 
 func (x *ExportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_shard_shardpb_shard_proto_msgTypes[10]
+	mi := &file_internal_data_shard_shardpb_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -879,7 +1021,7 @@ func (x *ExportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportResponse.ProtoReflect.Descriptor instead.
 func (*ExportResponse) Descriptor() ([]byte, []int) {
-	return file_internal_data_shard_shardpb_shard_proto_rawDescGZIP(), []int{10}
+	return file_internal_data_shard_shardpb_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ExportResponse) GetEntries() []byte {
@@ -930,7 +1072,7 @@ type UsageRequest struct {
 
 func (x *UsageRequest) Reset() {
 	*x = UsageRequest{}
-	mi := &file_internal_data_shard_shardpb_shard_proto_msgTypes[11]
+	mi := &file_internal_data_shard_shardpb_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -942,7 +1084,7 @@ func (x *UsageRequest) String() string {
 func (*UsageRequest) ProtoMessage() {}
 
 func (x *UsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_shard_shardpb_shard_proto_msgTypes[11]
+	mi := &file_internal_data_shard_shardpb_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -955,7 +1097,7 @@ func (x *UsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageRequest.ProtoReflect.Descriptor instead.
 func (*UsageRequest) Descriptor() ([]byte, []int) {
-	return file_internal_data_shard_shardpb_shard_proto_rawDescGZIP(), []int{11}
+	return file_internal_data_shard_shardpb_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *UsageRequest) GetVersion() uint64 {
@@ -998,7 +1140,7 @@ type UsageResponse struct {
 
 func (x *UsageResponse) Reset() {
 	*x = UsageResponse{}
-	mi := &file_internal_data_shard_shardpb_shard_proto_msgTypes[12]
+	mi := &file_internal_data_shard_shardpb_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1010,7 +1152,7 @@ func (x *UsageResponse) String() string {
 func (*UsageResponse) ProtoMessage() {}
 
 func (x *UsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_shard_shardpb_shard_proto_msgTypes[12]
+	mi := &file_internal_data_shard_shardpb_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1023,7 +1165,7 @@ func (x *UsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageResponse.ProtoReflect.Descriptor instead.
 func (*UsageResponse) Descriptor() ([]byte, []int) {
-	return file_internal_data_shard_shardpb_shard_proto_rawDescGZIP(), []int{12}
+	return file_internal_data_shard_shardpb_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *UsageResponse) GetBytes() int64 {
@@ -1103,12 +1245,13 @@ const file_internal_data_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x0fChangesResponse\x12\x18\n" +
 	"\acommits\x18\x01 \x01(\fR\acommits\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x12#\n" +
-	"\romitted_bytes\x18\x03 \x01(\x04R\fomittedBytes\"\x95\x01\n" +
+	"\romitted_bytes\x18\x03 \x01(\x04R\fomittedBytes\"\xcf\x01\n" +
 	"\fProbeRequest\x129\n" +
 	"\x06ranges\x18\x01 \x03(\v2!.quire.internal.topology.KeyRangeR\x06ranges\x12\x1f\n" +
 	"\vlease_owner\x18\x02 \x01(\x04R\n" +
 	"leaseOwner\x12)\n" +
-	"\x10needs_retentions\x18\x03 \x01(\bR\x0fneedsRetentions\"\xd4\x03\n" +
+	"\x10needs_retentions\x18\x03 \x01(\bR\x0fneedsRetentions\x128\n" +
+	"\x18accepts_paged_retentions\x18\x04 \x01(\bR\x16acceptsPagedRetentions\"\x86\x04\n" +
 	"\rProbeResponse\x12B\n" +
 	"\vheld_ranges\x18\x01 \x03(\v2!.quire.internal.topology.KeyRangeR\n" +
 	"heldRanges\x12J\n" +
@@ -1122,7 +1265,18 @@ const file_internal_data_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x0edamaged_ranges\x18\b \x03(\v2!.quire.internal.topology.KeyRangeR\rdamagedRanges\x12?\n" +
 	"\n" +
 	"retentions\x18\t \x01(\v2\x1f.quire.internal.retention.TableR\n" +
-	"retentions\"\xe2\x01\n" +
+	"retentions\x120\n" +
+	"\x14has_paged_retentions\x18\n" +
+	" \x01(\bR\x12hasPagedRetentions\"f\n" +
+	"\x11RetentionsRequest\x12\x1f\n" +
+	"\vlease_owner\x18\x01 \x01(\x04R\n" +
+	"leaseOwner\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
+	"\x06offset\x18\x03 \x01(\x04R\x06offset\"[\n" +
+	"\x12RetentionsResponse\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\x12\x17\n" +
+	"\ais_done\x18\x03 \x01(\bR\x06isDone\"\xe2\x01\n" +
 	"\rExportRequest\x127\n" +
 	"\x05range\x18\x01 \x01(\v2!.quire.internal.topology.KeyRangeR\x05range\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x12\x1f\n" +
@@ -1161,7 +1315,7 @@ func file_internal_data_shard_shardpb_shard_proto_rawDescGZIP() []byte {
 	return file_internal_data_shard_shardpb_shard_proto_rawDescData
 }
 
-var file_internal_data_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_data_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_data_shard_shardpb_shard_proto_goTypes = []any{
 	(*Checkpoint)(nil),          // 0: quire.internal.shard.Checkpoint
 	(*GetRequest)(nil),          // 1: quire.internal.shard.GetRequest
@@ -1172,25 +1326,27 @@ var file_internal_data_shard_shardpb_shard_proto_goTypes = []any{
 	(*ChangesResponse)(nil),     // 6: quire.internal.shard.ChangesResponse
 	(*ProbeRequest)(nil),        // 7: quire.internal.shard.ProbeRequest
 	(*ProbeResponse)(nil),       // 8: quire.internal.shard.ProbeResponse
-	(*ExportRequest)(nil),       // 9: quire.internal.shard.ExportRequest
-	(*ExportResponse)(nil),      // 10: quire.internal.shard.ExportResponse
-	(*UsageRequest)(nil),        // 11: quire.internal.shard.UsageRequest
-	(*UsageResponse)(nil),       // 12: quire.internal.shard.UsageResponse
-	(*topologypb.KeyRange)(nil), // 13: quire.internal.topology.KeyRange
-	(*retentionpb.Table)(nil),   // 14: quire.internal.retention.Table
-	(*retentionpb.Rule)(nil),    // 15: quire.internal.retention.Rule
+	(*RetentionsRequest)(nil),   // 9: quire.internal.shard.RetentionsRequest
+	(*RetentionsResponse)(nil),  // 10: quire.internal.shard.RetentionsResponse
+	(*ExportRequest)(nil),       // 11: quire.internal.shard.ExportRequest
+	(*ExportResponse)(nil),      // 12: quire.internal.shard.ExportResponse
+	(*UsageRequest)(nil),        // 13: quire.internal.shard.UsageRequest
+	(*UsageResponse)(nil),       // 14: quire.internal.shard.UsageResponse
+	(*topologypb.KeyRange)(nil), // 15: quire.internal.topology.KeyRange
+	(*retentionpb.Table)(nil),   // 16: quire.internal.retention.Table
+	(*retentionpb.Rule)(nil),    // 17: quire.internal.retention.Rule
 }
 var file_internal_data_shard_shardpb_shard_proto_depIdxs = []int32{
-	13, // 0: quire.internal.shard.Checkpoint.held_ranges:type_name -> quire.internal.topology.KeyRange
-	14, // 1: quire.internal.shard.Checkpoint.retentions:type_name -> quire.internal.retention.Table
-	13, // 2: quire.internal.shard.ChangesRequest.ranges:type_name -> quire.internal.topology.KeyRange
-	13, // 3: quire.internal.shard.ProbeRequest.ranges:type_name -> quire.internal.topology.KeyRange
-	13, // 4: quire.internal.shard.ProbeResponse.held_ranges:type_name -> quire.internal.topology.KeyRange
-	13, // 5: quire.internal.shard.ProbeResponse.assigned_ranges:type_name -> quire.internal.topology.KeyRange
-	13, // 6: quire.internal.shard.ProbeResponse.damaged_ranges:type_name -> quire.internal.topology.KeyRange
-	14, // 7: quire.internal.shard.ProbeResponse.retentions:type_name -> quire.internal.retention.Table
-	13, // 8: quire.internal.shard.ExportRequest.range:type_name -> quire.internal.topology.KeyRange
-	15, // 9: quire.internal.shard.ExportResponse.horizons:type_name -> quire.internal.retention.Rule
+	15, // 0: quire.internal.shard.Checkpoint.held_ranges:type_name -> quire.internal.topology.KeyRange
+	16, // 1: quire.internal.shard.Checkpoint.retentions:type_name -> quire.internal.retention.Table
+	15, // 2: quire.internal.shard.ChangesRequest.ranges:type_name -> quire.internal.topology.KeyRange
+	15, // 3: quire.internal.shard.ProbeRequest.ranges:type_name -> quire.internal.topology.KeyRange
+	15, // 4: quire.internal.shard.ProbeResponse.held_ranges:type_name -> quire.internal.topology.KeyRange
+	15, // 5: quire.internal.shard.ProbeResponse.assigned_ranges:type_name -> quire.internal.topology.KeyRange
+	15, // 6: quire.internal.shard.ProbeResponse.damaged_ranges:type_name -> quire.internal.topology.KeyRange
+	16, // 7: quire.internal.shard.ProbeResponse.retentions:type_name -> quire.internal.retention.Table
+	15, // 8: quire.internal.shard.ExportRequest.range:type_name -> quire.internal.topology.KeyRange
+	17, // 9: quire.internal.shard.ExportResponse.horizons:type_name -> quire.internal.retention.Rule
 	10, // [10:10] is the sub-list for method output_type
 	10, // [10:10] is the sub-list for method input_type
 	10, // [10:10] is the sub-list for extension type_name
@@ -1209,7 +1365,7 @@ func file_internal_data_shard_shardpb_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_data_shard_shardpb_shard_proto_rawDesc), len(file_internal_data_shard_shardpb_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -8,6 +8,10 @@ import (
 	"github.com/palisade-docs/quire/internal/data/shard/store"
 )
 
+// maxBufferedRowBytes is the size from which a worker stores its rows after the edit of a page. A row has the whole replaced
+// descriptor, so no limit on the size of a commit bounds its rows.
+const maxBufferedRowBytes = 256 << 10
+
 // rowBuffer collects the rows that one worker derives.
 type rowBuffer struct {
 	// encoder may be nil.
@@ -41,10 +45,14 @@ func (b *rowBuffer) clearRows() {
 // writeRows stores the rows that workers have derived.
 func (s *Store) writeRows(workers []worker) (err error) {
 	for index := range workers {
-		err = cmp.Or(err, s.rowStore.AddRows(workers[index].rows.rows))
-		workers[index].rows.clearRows()
+		err = cmp.Or(err, workers[index].flushRows())
 	}
 	return err
+}
+
+func (w *worker) flushRows() error {
+	defer w.rows.clearRows()
+	return w.rowStore.AddRows(w.rows.rows)
 }
 
 // GetRows implements store.RowStore.

@@ -167,7 +167,10 @@ func (w *worker) applyToPage(p *page, commit *object.Commit, mutations []object.
 		return w.skipCommit(p, object.Commit{Version: version, TimeMs: commit.TimeMs, Fields: commit.Fields, Mutations: mutations}, err)
 	}
 	result.base, result.mutations = base, mutations
-	return w.publishEdit(p, result, hasHistory)
+	if err := w.publishEdit(p, result, hasHistory); err != nil || len(w.rows.data) < maxBufferedRowBytes {
+		return err
+	}
+	return w.flushRows()
 }
 
 // editResult is the next content of a page.

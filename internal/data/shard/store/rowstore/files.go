@@ -8,6 +8,7 @@ import (
 	"math"
 	"strconv"
 	"strings"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -59,6 +60,9 @@ func (s *Store) writeMemoryRun(_ context.Context, inputs []maskedRun) (*run, err
 	})
 	if encoder.finishSection(); err != nil || len(encoder.sections) == 0 {
 		return nil, err
+	}
+	if cap(encoder.output) > 2*len(encoder.output) {
+		encoder.output = slices.Clone(encoder.output)
 	}
 	return &run{data: encoder.output, sections: encoder.sections, byteCount: int64(len(encoder.output))}, nil
 }

@@ -3,6 +3,7 @@ package rowstore
 import (
 	"context"
 	"errors"
+	"slices"
 	"syscall"
 	"time"
 
@@ -17,8 +18,9 @@ const (
 	// A merged file has at most maxFileBytes, or 1/maxFileDivisor of all rows, which bounds the space that a merge needs.
 	maxFileBytes   = 2 << 30
 	maxFileDivisor = 8
-	// A file is rewritten once 1/erasedDivisor of it is erased.
-	erasedDivisor = 3
+	// A file is rewritten once 1/erasedDivisor of it is erased, or 1/fullDiskErasedDivisor on a disk that is nearly full.
+	erasedDivisor         = 3
+	fullDiskErasedDivisor = 32
 	// For busyDuration after a flush, files are merged only above maxBusyFileCount. Wider merges rewrite each row fewer times.
 	busyDuration     = time.Minute
 	maxBusyFileCount = 48
@@ -73,9 +75,13 @@ func (s *Store) mergeMemoryRuns(ctx context.Context, minMemoryBytes int64) error
 	if byteCount < minMemoryBytes {
 		return nil
 	}
-	isFlush := byteCount >= s.options.FlushBytes && s.config.Disk.HasRoomForEviction() && s.config.Disk.HasRoomForCopy(byteCount)
+	isDue, hasErasures := byteCount >= s.options.FlushBytes, slices.ContainsFunc(s.listRuns(isInMemory), maskedRun.hasErasures)
+	isBlocked := (isDue || hasErasures) && !(s.config.Disk.HasRoomForEviction() && s.config.Disk.HasRoomForCopy(byteCount))
+	isFlush := isDue && !isBlocked
 	if isFlush {
 		s.lastFlushTime.Store(new(time.Now()))
+	} else if isBlocked && hasErasures {
+		return s.dropErasedMemoryRows(ctx)
 	}
 	source := s.acquireSnapshot(func(runs []maskedRun) []maskedRun {
 		if runs = filterRuns(runs, isInMemory); isFlush {
@@ -87,6 +93,20 @@ func (s *Store) mergeMemoryRuns(ctx context.Context, minMemoryBytes int64) error
 	if err := s.mergeRuns(ctx, source, source.runs, isFlush); !errors.Is(err, syscall.ENOSPC) {
 		return err
 	}
+	return nil
+}
+
+// dropErasedMemoryRows rewrites each run in memory that has erased rows. Those count as pending bytes, and so could
+// prevent the checkpoint that frees space on a full disk. The caller holds flushLock.
+func (s *Store) dropErasedMemoryRows(ctx context.Context) error {
+	for _, next := range filterRuns(s.listRuns(isInMemory), maskedRun.hasErasures) {
+		source := s.acquireRun(next.run)
+		err := s.mergeRuns(ctx, source, source.runs, false)
+		if s.releaseSnapshot(source); err != nil {
+			return err
+		}
+	}
+	s.memorySignal.Send()
 	return nil
 }
 
@@ -116,10 +136,13 @@ func (s *Store) mergeFiles(ctx context.Context) (hasMerged bool, err error) {
 
 // acquireNextMerge prefers the rewrite of a file with erased rows. Only that may use the disk's reserve.
 func (s *Store) acquireNextMerge() *snapshot {
-	files := s.listRuns(isInFile)
+	files, divisor := s.listRuns(isInFile), int64(erasedDivisor)
+	if freeBytes, reservedBytes := s.config.Disk.EstimateSpace(); freeBytes < 2*reservedBytes {
+		divisor = fullDiskErasedDivisor
+	}
 	for _, next := range files {
 		erasedBytes := next.estimateErasedBytes()
-		isDue := next.isRetired.Load() || erasedDivisor*erasedBytes >= next.byteCount
+		isDue := next.isRetired.Load() || divisor*erasedBytes >= next.byteCount
 		if isDue && !next.isDamaged() && s.config.Disk.HasRoomForCopy(next.byteCount-erasedBytes) {
 			return s.acquireRun(next.run)
 		}

@@ -176,6 +176,7 @@ func (s *Store) EraseRows(through versionmap.Map) {
 	for open := range s.snapshots {
 		open.laterErasures = open.laterErasures.Raise(through)
 	}
+	s.memorySignal.Send()
 	s.filesSignal.Send()
 }
 

@@ -1,0 +1,50 @@
+package shard
+
+import (
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/storage/throttle"
+)
+
+// The transfer takes several times probeTimeout. Meanwhile the reported version holds the feed floor.
+func TestNewReplicaCopiesALargeRetentionTableInPages(t *testing.T) {
+	runCluster(t, 2, []shardSpec{newShard("", 1)}, func(t *testing.T, c *testCluster) {
+		const purgeCount, bytesPerSecond = 2000, 100 << 10
+		c.options.TransferPageBytes = 32 << 10
+		c.startNode(1, c.stopNode(1))
+		purges := make([]object.Mutation, purgeCount)
+		for index := range purges {
+			purges[index].Key = fmt.Sprintf("%s%04d/%s", keyspace.PurgePrefix, index, strings.Repeat("x", 500))
+		}
+		c.commit(purges...)
+		version := c.fillAndTruncate(10)
+		c.background = throttle.NewLimiter(bytesPerSecond / reseedRateFactor)
+		// This uses up the limiter's burst.
+		if err := c.background.WaitForBytes(t.Context(), 4<<20); err != nil {
+			t.Fatal(err)
+		}
+		c.startNode(2, c.cutPower(2))
+		var sentBytes atomic.Int64
+		c.Network.SetTap(func(_, _ string, _ uint64, data []byte) { sentBytes.Add(int64(len(data))) })
+		c.setShards(newShard("", 1, 2))
+		time.Sleep(probeTimeout)
+		if held, report := c.getReport(2); len(held) > 0 || report.DurableVersion != version {
+			t.Errorf("during the transfer the replica holds %v at version %d, expected no range at version %d", held, report.DurableVersion, version)
+		}
+		if byteCount := sentBytes.Load(); byteCount > 2*bytesPerSecond*int64(probeTimeout/time.Second) {
+			t.Errorf("%d bytes were sent within %v, expected pages at %d bytes per second", byteCount, probeTimeout, bytesPerSecond)
+		}
+		c.put("later", "value")
+		c.waitUntilConverged()
+		if count := len(c.replicas[2].retentions.Encode().GetPurges()); count != purgeCount || c.replicas[1].getExportedTable() != nil {
+			t.Errorf("the new replica has %d of %d purges, or the source has kept its snapshot", count, purgeCount)
+		}
+		c.checkReplica(2, c.log.getVersion(), keyspace.FullRange)
+	})
+}
