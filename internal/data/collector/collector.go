@@ -37,7 +37,7 @@ type Config struct {
 	Holder    *blob.Holder
 	Blobs     *blob.Client
 	Sequencer *sequencer.Client
-	// IsLeader reports whether this node leads. Cycles of two nodes may overlap safely.
+	// IsLeader reports whether this node leads. A cycle sweeps only if that has held throughout its scan.
 	IsLeader func() bool
 }
 
@@ -125,7 +125,7 @@ func (c *Collector) runCycleIfDue(ctx context.Context) {
 	if !isDue {
 		return
 	}
-	result := c.runCycle(ctx, state)
+	result := c.runCycle(ctx, state, c.schedule.cycleTimeout)
 	c.mutex.Lock()
 	c.schedule.endCycle(state, result, time.Now())
 	c.mutex.Unlock()

@@ -111,3 +111,14 @@ func TestEveryUsableReplicaScansItsShards(t *testing.T) {
 		t.Error("a shard with one usable replica of three was assigned")
 	}
 }
+
+func TestCycleTimeoutGrowsUntilACycleFits(t *testing.T) {
+	state := &topology.State{Watermarks: &topologypb.Watermarks{}, Map: topology.NewMap(&topologypb.ClusterMap{Settings: topology.NewDefaultSettings()})}
+	s := newSchedule(state, time.Now())
+	for _, hasTimedOut := range []bool{true, false, true} {
+		s.endCycle(state, cycleResult{err: errors.New("failed"), hasTimedOut: hasTimedOut}, time.Now())
+	}
+	if s.cycleTimeout != 4*minCycleTimeout {
+		t.Errorf("after two timeouts the next is %v, expected %v", s.cycleTimeout, 4*minCycleTimeout)
+	}
+}

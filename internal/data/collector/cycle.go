@@ -12,18 +12,15 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
-	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/data/collector/collectorpb"
-	"github.com/palisade-docs/quire/internal/ordering/certifier"
-	"github.com/palisade-docs/quire/internal/ordering/certifier/certifierpb"
 )
 
 const (
-	pinTTL           = time.Minute
-	pinRenewInterval = pinTTL / 4
-	cycleTimeout     = 3 * time.Hour
+	// The timeout of a cycle doubles between these bounds whenever a cycle exceeds it, since none keeps its progress.
+	minCycleTimeout = time.Hour
+	maxCycleTimeout = 64 * time.Hour
 	// minScanCount replicas scan each key, so that one wrong replica deletes nothing.
 	minScanCount = 2
 	// idsPerSweepTask is the mean number of marked ids that one sweep task holds in memory.
@@ -33,9 +30,12 @@ const (
 // cycle is one collection, as the leader sees it.
 type cycle struct {
 	*Collector
-	id uint64
+	log pinLog
+	id  uint64
 	// marks has the log position of the cycle.
 	marks *topologypb.Watermarks
+	// pinCheckTimeMs is 0, or the log time of the last successful checkPin.
+	pinCheckTimeMs uint64
 
 	// These describe the successful mark tasks.
 	markTasks []*collectorpb.MarkTask
@@ -45,7 +45,8 @@ type cycle struct {
 
 // cycleResult is what the schedule needs to know about a cycle.
 type cycleResult struct {
-	err error
+	err         error
+	hasTimedOut bool
 	// missedHolders did not finish the sweep.
 	missedHolders []topology.NodeID
 	// maxScannedBytes is the work of the largest mark task.
@@ -53,10 +54,10 @@ type cycleResult struct {
 }
 
 // runCycle marks and sweeps at the watermarks of state.
-func (c *Collector) runCycle(ctx context.Context, state *topology.State) cycleResult {
-	ctx, cancel := context.WithTimeout(ctx, cycleTimeout)
+func (c *Collector) runCycle(ctx context.Context, state *topology.State, timeout time.Duration) cycleResult {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	current := &cycle{Collector: c, id: rand.Uint64(), marks: state.Watermarks}
+	current := &cycle{Collector: c, log: c.config.Sequencer, id: rand.Uint64(), marks: state.Watermarks}
 	defer func() {
 		for _, task := range current.markTasks {
 			_ = releaseMethod.Send(c.config.Peers.GetPeer(task.NodeId), &collectorpb.ReleaseRequest{CycleId: current.id}) // The marks also expire.
@@ -66,35 +67,8 @@ func (c *Collector) runCycle(ctx context.Context, state *topology.State) cycleRe
 	if result.err = current.runPinned(ctx, current.markShards); result.err == nil {
 		result.missedHolders, result.err = current.sweepGroups(ctx)
 	}
+	result.hasTimedOut = errors.Is(ctx.Err(), context.DeadlineExceeded)
 	return *result
-}
-
-// runPinned runs scan while the cycle's version is pinned, and cancels it if the node stops leading.
-func (c *cycle) runPinned(ctx context.Context, scan func(context.Context) error) error {
-	pin := &certifierpb.Command{Kind: &certifierpb.Command_SetPin{SetPin: &certifierpb.SetPin{
-		Id: certifier.CollectorPinID, Version: c.marks.Version, TtlMs: uint64(pinTTL.Milliseconds()),
-	}}}
-	if err := c.config.Sequencer.ApplyCommand(ctx, pin); err != nil {
-		return fmt.Errorf("pin version %d: %w", c.marks.Version, err)
-	}
-	scanContext, cancel := context.WithCancel(ctx)
-	var renewal sync.WaitGroup
-	renewal.Go(func() {
-		defer cancel()
-		for lifetime.Sleep(scanContext, pinRenewInterval) && c.config.IsLeader() {
-			if c.config.Sequencer.ApplyCommand(scanContext, pin) != nil {
-				return
-			}
-		}
-	})
-	err := scan(scanContext)
-	cancel()
-	renewal.Wait()
-	if c.config.IsLeader() {
-		removal := &certifierpb.Command_RemovePin{RemovePin: &certifierpb.RemovePin{Id: certifier.CollectorPinID}}
-		_ = c.config.Sequencer.ApplyCommand(ctx, &certifierpb.Command{Kind: removal}) // The pin also expires.
-	}
-	return err
 }
 
 // scanCoverage records which nodes have scanned each key.

@@ -12,6 +12,7 @@
 //   - Every range is scanned through S, whenever it is scanned, in all versions that its replica
 //     retains. A replica's floors never pass those of the log, so that includes every pinned version.
 //   - A scan fails if a floor passes S. The cycle pins S so that it can finish, and so that no revert's pin expires meanwhile.
+//     It sweeps only if confirmed log times show that this pin never lapsed (pin.go).
 //   - A group is swept only with the complete marks of ranges that cover the key space.
 //   - A chunk stays if any replica marks it. Unless a shard has one replica, at least two have scanned each of its keys,
 //     so a replica that wrongly lacks a descriptor deletes nothing.

@@ -66,7 +66,7 @@ func (s *markStore) saveResult(key taskKey, marks markSet) {
 		s.results = map[taskKey]markResult{}
 	}
 	maps.DeleteFunc(s.results, func(other taskKey, _ markResult) bool { return other.cycleID != key.cycleID })
-	s.results[key] = markResult{marks: marks, expiry: time.Now().Add(cycleTimeout)}
+	s.results[key] = markResult{marks: marks, expiry: time.Now().Add(maxCycleTimeout)}
 }
 
 func (s *markStore) releaseCycle(cycleID uint64) {

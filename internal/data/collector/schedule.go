@@ -56,11 +56,12 @@ type schedule struct {
 	// auditFloor is that of the last cycle. A higher one may start a cycle from earliestAudit, which only limits the scan rate.
 	auditFloor    uint64
 	earliestAudit time.Time
+	cycleTimeout  time.Duration
 }
 
 // newSchedule assumes every hint that an earlier leader may have had.
 func newSchedule(state *topology.State, now time.Time) *schedule {
-	s := &schedule{earliest: now.Add(getMinPause(state)), latest: now, removalVersion: state.Watermarks.ReadFloor}
+	s := &schedule{earliest: now.Add(getMinPause(state)), latest: now, removalVersion: state.Watermarks.ReadFloor, cycleTimeout: minCycleTimeout}
 	s.addHints(state.Watermarks.Version, state.Watermarks.LogTimeMs/1000+1)
 	return s
 }
@@ -110,6 +111,9 @@ func (s *schedule) endCycle(state *topology.State, result cycleResult, now time.
 	s.missedHolders, s.latest = result.missedHolders, now.Add(maxCycleInterval)
 	if result.err != nil {
 		s.latest = now
+	}
+	if result.hasTimedOut {
+		s.cycleTimeout = min(2*s.cycleTimeout, maxCycleTimeout)
 	}
 	pause := time.Duration(result.maxScannedBytes/meanScanRate) * time.Second
 	s.earliestAudit = now.Add(min(pause, maxPause))
