@@ -76,7 +76,7 @@ func (s *Store) mergeMemoryRuns(ctx context.Context, minMemoryBytes int64) error
 		return nil
 	}
 	isDue, hasErasures := byteCount >= s.options.FlushBytes, slices.ContainsFunc(s.listRuns(isInMemory), maskedRun.hasErasures)
-	isBlocked := (isDue || hasErasures) && !(s.config.Disk.HasRoomForEviction() && s.config.Disk.HasRoomForCopy(byteCount))
+	isBlocked := (isDue || hasErasures) && (!s.config.Disk.HasRoomForEviction() || !s.config.Disk.HasRoomForCopy(byteCount))
 	isFlush := isDue && !isBlocked
 	if isFlush {
 		s.lastFlushTime.Store(new(time.Now()))
