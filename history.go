@@ -37,23 +37,24 @@ func (c *Client) GetClusterID() string { return c.router.ClusterID }
 // BeginHistory prepares an empty cluster for a copy of another cluster's objects, as `quire restore` does.
 // foreignVersion is the version of that copy. The cluster continues at the returned version, and refuses
 // the other cluster's versions and its own earlier ones. It drops its outcomes, and accepts ImportOutcomes until
-// FinishOutcomeImport. It fails with ErrAlreadyExists if it has an object.
-func (c *Client) BeginHistory(ctx context.Context, foreignVersion Version) (Version, error) {
-	return c.beginHistory(ctx, &quirev1.BeginHistoryRequest{ForeignVersion: foreignVersion})
+// FinishOutcomeImport. It fails with ErrAlreadyExists if it has an object. If it has a retention or a quota, the call
+// needs AllowErasure and the right admin.
+func (c *Client) BeginHistory(ctx context.Context, foreignVersion Version, options ...RetentionOption) (Version, error) {
+	return c.beginHistory(ctx, &quirev1.BeginHistoryRequest{ForeignVersion: foreignVersion}, options)
 }
 
 // BeginRestore is BeginHistory that keeps resends from committing again: chosen ids and idempotency keys without a
 // decision get ErrUnavailable until FinishOutcomeImport. Unless the copy hasOutcomes, that also ends after the outcome retention.
-func (c *Client) BeginRestore(ctx context.Context, foreignVersion Version, hasOutcomes bool) (Version, error) {
+func (c *Client) BeginRestore(ctx context.Context, foreignVersion Version, hasOutcomes bool, options ...RetentionOption) (Version, error) {
 	// A node that reports no read window would also ignore this call's fields, and could not finish the import.
 	if c.router.ReadWindowMs.Load() == 0 {
 		return 0, newError(CodeInvalidArgument, "the cluster runs release 0.3.0 or earlier; upgrade it, or restore with the programs of its release")
 	}
-	return c.beginHistory(ctx, &quirev1.BeginHistoryRequest{ForeignVersion: foreignVersion, AwaitsOutcomes: hasOutcomes, LacksOutcomes: !hasOutcomes})
+	return c.beginHistory(ctx, &quirev1.BeginHistoryRequest{ForeignVersion: foreignVersion, AwaitsOutcomes: hasOutcomes, LacksOutcomes: !hasOutcomes}, options)
 }
 
-func (c *Client) beginHistory(ctx context.Context, request *quirev1.BeginHistoryRequest) (Version, error) {
-	request.Id = rand.Uint64() | 1
+func (c *Client) beginHistory(ctx context.Context, request *quirev1.BeginHistoryRequest, options []RetentionOption) (Version, error) {
+	request.Id, request.AllowErasure = rand.Uint64()|1, applyOptions(options).allowsErasure
 	response, err := invokeChange(ctx, c, api.BeginHistory.Call, request)
 	c.versions.recent.Store(nil)
 	return response.GetVersion(), err

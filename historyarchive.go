@@ -14,6 +14,7 @@ import (
 func (c *Client) ExportHistory(ctx context.Context, version Version) iter.Seq2[[]byte, error] {
 	return func(yield func([]byte, error) bool) {
 		for request := (&quirev1.ExportHistoryRequest{Version: version}); ; {
+			request.IgnoresRestore = c.ignoresRestores.Load()
 			response, err := sendRequest(ctx, c, &routing.Options{HedgeDelay: routing.BulkHedgeDelay}, api.ExportHistory.Call, request)
 			if err != nil {
 				yield(nil, err)
@@ -27,8 +28,8 @@ func (c *Client) ExportHistory(ctx context.Context, version Version) iter.Seq2[[
 	}
 }
 
-// ImportHistory commits a page that `quire restore` has prepared. It needs the right admin or the token that called
-// BeginRestore, and is safe to repeat.
+// ImportHistory commits a page that `quire restore` has prepared. It needs root or, under the fence of its restore,
+// the token that called BeginRestore. It is safe to repeat.
 func (c *Client) ImportHistory(ctx context.Context, page []byte) error {
 	_, err := invokeChange(ctx, c, api.ImportHistory.Call, &quirev1.ImportHistoryRequest{Page: page})
 	return err

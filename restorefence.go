@@ -30,5 +30,48 @@ func (c *Client) GetRestoreFence(ctx context.Context, prefix string) (source str
 	return response.GetSource(), err
 }
 
+// RestoreFence hides the versions of Prefix from StartVersion, and below EndVersion.
+type RestoreFence struct {
+	// Source is empty for an ended fence.
+	Prefix, Source string
+	// EndVersion is 0 while the fence is active.
+	StartVersion, EndVersion Version
+}
+
+// RestoreFenceList has the active fences of a cluster and its latest ended ones.
+type RestoreFenceList struct {
+	Fences []RestoreFence
+	// ClusterVersion is 0 from a node of release 0.5.0, which lists no fences.
+	ClusterVersion uint32
+}
+
+// ListRestoreFences needs a token that can read every key.
+func (c *Client) ListRestoreFences(ctx context.Context) (RestoreFenceList, error) {
+	response, err := sendRequest(ctx, c, &routing.Options{}, api.GetRestoreFence.Call, &quirev1.GetRestoreFenceRequest{})
+	list := RestoreFenceList{ClusterVersion: response.GetClusterVersion()}
+	for _, fence := range response.GetFences() {
+		list.Fences = append(list.Fences, RestoreFence{fence.Prefix, fence.Source, fence.StartVersion, fence.EndVersion})
+	}
+	return list, err
+}
+
+// BeginRestoreFenceAt is BeginRestoreFence for a caller that has found its restore unfinished at snapshot.
+// It fails with ErrPreconditionFailed if an overlapping fence has ended since.
+func (c *Client) BeginRestoreFenceAt(ctx context.Context, prefix, source string, snapshot Version) error {
+	_, err := invokeChange(ctx, c, api.SetRestoreFence.Call, &quirev1.SetRestoreFenceRequest{Prefix: prefix, Source: source, Snapshot: snapshot})
+	return err
+}
+
+// EndRestoreFenceAt is EndRestoreFence for a caller that has found its restore complete at snapshot. It leaves a fence
+// that has begun since. successors replace a fence of all keys atomically, and need cluster version 6.
+func (c *Client) EndRestoreFenceAt(ctx context.Context, prefix, source string, snapshot Version, successors ...RestoreFence) error {
+	request := &quirev1.SetRestoreFenceRequest{Prefix: prefix, Source: source, Snapshot: snapshot, IsEnded: true}
+	for _, fence := range successors {
+		request.Successors = append(request.Successors, &quirev1.RestoreFence{Prefix: fence.Prefix, Source: fence.Source, StartVersion: fence.StartVersion})
+	}
+	_, err := invokeChange(ctx, c, api.SetRestoreFence.Call, request)
+	return err
+}
+
 // IgnoreRestoreFences exempts all later reads, writes and watches of c from BeginRestoreFence.
 func (c *Client) IgnoreRestoreFences() { c.ignoresRestores.Store(true) }

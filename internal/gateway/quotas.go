@@ -7,16 +7,23 @@ import (
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/gateway/quota"
-	"github.com/palisade-docs/quire/internal/rpc/auth"
 )
 
-// reserveQuotas sets attempt.quotas, or returns QuotaExceeded. Deletes read no quota, and a restore is exempt.
+// reserveQuotas sets attempt.quotas, or returns QuotaExceeded. Deletes read no quota, and a restore is exempt under its fence.
 func (g *Gateway) reserveQuotas(ctx context.Context, attempt *commitAttempt, written []keyState) (err error) {
 	if g.quotas.GetQuotaVersion() == 0 || !slices.ContainsFunc(written, func(state keyState) bool { return state.exists() && !keyspace.IsHidden(state.key) }) {
 		return nil
 	}
-	if principal, _ := auth.GetPrincipal(ctx); attempt.record.IgnoresRestore && principal.Prefix == "" {
-		return nil
+	if attempt.record.IgnoresRestore {
+		var keys []string
+		for _, state := range written {
+			if state.exists() && !keyspace.IsHidden(state.key) {
+				keys = append(keys, state.key)
+			}
+		}
+		if fence, err := g.FindOwnRestore(ctx, keys...); fence != nil || err != nil {
+			return err
+		}
 	}
 	writes := slices.Grow(make([]quota.Write, 0, typicalKeyCount), len(written))
 	for _, state := range written {

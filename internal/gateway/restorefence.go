@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"time"
 
@@ -10,17 +11,24 @@ import (
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/ordering/certifier"
+	"github.com/palisade-docs/quire/internal/rpc/auth"
 )
 
 const restoreFenceMapTimeout = 2 * time.Second
 
 // GetRestoreFences returns the fences from a map that is as new as every snapshot that this node has chosen or confirmed.
 func (g *Gateway) GetRestoreFences(ctx context.Context) ([]*topologypb.RestoreFence, error) {
-	epoch := g.config.Sequencer.RestoreFenceEpoch.Load()
+	clusterMap, err := g.GetFenceMap(ctx)
+	return clusterMap.GetRestoreFences(), err
+}
+
+// GetFenceMap returns the map of GetRestoreFences. A heartbeat publishes its version before the node has fetched that map.
+func (g *Gateway) GetFenceMap(ctx context.Context) (*topologypb.ClusterMap, error) {
+	epoch := max(g.config.Sequencer.RestoreFenceEpoch.Load(), g.config.View.GetState().Watermarks.GetRestoreFenceEpoch())
 	for {
 		state := g.config.View.GetState()
 		if state.Map.Epoch >= epoch {
-			return state.Map.RestoreFences, nil
+			return state.Map.ClusterMap, nil
 		}
 		select {
 		case <-state.Superseded:
@@ -38,6 +46,30 @@ func (g *Gateway) LearnRestoreFences(ctx context.Context, version keyspace.Versi
 		_, err = g.ChooseSnapshot(ctx, 0)
 	}
 	return err
+}
+
+// FindOwnRestore returns the active fence under which the caller restores all of prefixes, or nil. Every privilege of a
+// restore depends on it: the writes of control keys, and the exemption from quotas.
+func (g *Gateway) FindOwnRestore(ctx context.Context, prefixes ...string) (*topologypb.RestoreFence, error) {
+	principal, _ := auth.GetPrincipal(ctx)
+	if principal.Prefix != "" {
+		return nil, nil
+	}
+	// The read round reveals a start or an end that this node's map lacks.
+	if _, err := g.ChooseSnapshot(ctx, 0); err != nil {
+		return nil, err
+	}
+	clusterMap, err := g.GetFenceMap(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, fence := range topology.ListActiveRestoreFences(clusterMap) {
+		isOutside := slices.ContainsFunc(prefixes, func(prefix string) bool { return !strings.HasPrefix(prefix, fence.Prefix) })
+		if !isOutside && (fence.Prefix != "" || principal.IsRoot() || topology.IsWholeRestoreOwner(clusterMap, principal.Name)) {
+			return fence, nil
+		}
+	}
+	return nil, nil
 }
 
 // checkCopySources refuses a copy out of an unfinished restore. The certifier checks only the written keys.

@@ -20,9 +20,10 @@ func (c *Controller) setRestoreFence(ctx context.Context, request *quirev1.SetRe
 	response := &quirev1.SetRestoreFenceResponse{}
 	_, err := c.changeMap(ctx, func(input placement.Input) (next *topologypb.ClusterMap, err error) {
 		if request.IsEnded {
-			next = topology.EndRestoreFence(input.Map, request.Prefix, request.Source, input.Watermarks.Version)
+			next, err = endRestoreFence(input, request)
 		} else {
-			next, err = topology.BeginRestoreFence(input.Map, request.Prefix, request.Source, input.Watermarks.Version)
+			added := &topologypb.RestoreFence{Prefix: request.Prefix, Source: request.Source, StartVersion: input.Watermarks.Version}
+			next, err = topology.BeginRestoreFence(input.Map, added, request.Snapshot)
 		}
 		response.WasActive = request.IsEnded == (next != input.Map)
 		return next, err
@@ -30,13 +31,38 @@ func (c *Controller) setRestoreFence(ctx context.Context, request *quirev1.SetRe
 	return response, err
 }
 
+// endRestoreFence begins the successors in the same map, so that no version serves their keys.
+func endRestoreFence(input placement.Input, request *quirev1.SetRestoreFenceRequest) (next *topologypb.ClusterMap, err error) {
+	version := input.Watermarks.Version
+	if next = topology.EndRestoreFence(input.Map, request.Prefix, request.Source, request.Snapshot, version); next == input.Map {
+		return next, nil
+	}
+	for _, successor := range request.Successors {
+		added := &topologypb.RestoreFence{Prefix: successor.Prefix, Source: successor.Source, StartVersion: min(successor.StartVersion, version)}
+		if next, err = topology.BeginRestoreFence(next, added, 0); err != nil {
+			return nil, err
+		}
+	}
+	next.Epoch, next.RestoreFenceEpoch = input.Map.Epoch+1, input.Map.Epoch+1
+	return next, nil
+}
+
+func validateFence(prefix, source string) error {
+	if len(source) > maxRestoreSourceBytes {
+		return errcode.New(errcode.InvalidArgument, "source has %d bytes; the limit is %d", len(source), maxRestoreSourceBytes)
+	}
+	return keyspace.ValidatePrefix(prefix)
+}
+
 // SetRestoreFence serves the public method.
 func (c *Client) SetRestoreFence(ctx context.Context, request *quirev1.SetRestoreFenceRequest) (*quirev1.SetRestoreFenceResponse, error) {
-	if err := keyspace.ValidatePrefix(request.Prefix); err != nil {
+	if err := validateFence(request.Prefix, request.Source); err != nil {
 		return nil, err
 	}
-	if len(request.Source) > maxRestoreSourceBytes {
-		return nil, errcode.New(errcode.InvalidArgument, "source has %d bytes; the limit is %d", len(request.Source), maxRestoreSourceBytes)
+	for _, successor := range request.Successors {
+		if err := validateFence(successor.GetPrefix(), successor.GetSource()); err != nil {
+			return nil, err
+		}
 	}
 	return callLeader(ctx, c, true, setRestoreFenceMethod.Call, request)
 }

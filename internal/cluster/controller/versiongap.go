@@ -135,6 +135,8 @@ func (c *Controller) skipVersions(ctx context.Context, request *controllerpb.Ski
 		}
 		next := appendVersionGap(input, &topologypb.VersionGap{Id: request.Id, DropsOutcomes: true}, foreignVersion)
 		next.OutcomeImport = &topologypb.OutcomeImport{PrincipalName: request.PrincipalName}
+		// The owner of a fence of all keys has changed.
+		next.RestoreFenceEpoch = next.Epoch
 		if request.AwaitsOutcomes {
 			next.OutcomeImport.RefusalEndMs = math.MaxUint64
 		} else if request.LacksOutcomes {

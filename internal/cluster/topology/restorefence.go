@@ -38,27 +38,37 @@ func NewRestoreFenceError(fence *topologypb.RestoreFence) error {
 	return refusal
 }
 
-// BeginRestoreFence returns a map in which the fence is active. That is current if it already was.
-func BeginRestoreFence(current *topologypb.ClusterMap, prefix, source string, version keyspace.Version) (*topologypb.ClusterMap, error) {
+func hasOverlap(fence *topologypb.RestoreFence, prefix string) bool {
+	return strings.HasPrefix(prefix, fence.Prefix) || strings.HasPrefix(fence.Prefix, prefix)
+}
+
+// BeginRestoreFence returns a map in which added is active. That is current if it already was. Unless snapshot is 0,
+// it fails if an overlapping fence has ended above snapshot, since the caller may then have missed the end of its own restore.
+func BeginRestoreFence(current *topologypb.ClusterMap, added *topologypb.RestoreFence, snapshot keyspace.Version) (*topologypb.ClusterMap, error) {
 	active := ListActiveRestoreFences(current)
 	for _, fence := range active {
-		if fence.Prefix == prefix && fence.Source == source {
+		if fence.Prefix == added.Prefix && fence.Source == added.Source {
 			return current, nil
-		} else if strings.HasPrefix(prefix, fence.Prefix) || strings.HasPrefix(fence.Prefix, prefix) {
-			return nil, errcode.New(errcode.AlreadyExists, "another restore overlaps prefix %q: %s", prefix, DescribeRestoreFence(fence))
+		} else if hasOverlap(fence, added.Prefix) {
+			return nil, errcode.New(errcode.AlreadyExists, "another restore overlaps prefix %q: %s", added.Prefix, DescribeRestoreFence(fence))
+		}
+	}
+	for _, fence := range current.RestoreFences {
+		if snapshot != 0 && fence.EndVersion > snapshot && hasOverlap(fence, added.Prefix) {
+			return nil, errcode.New(errcode.PreconditionFailed, "a restore of prefix %q has ended at version %d, after snapshot %d of this request", fence.Prefix, fence.EndVersion, snapshot)
 		}
 	}
 	if len(active) >= maxRestoreFenceCount {
 		return nil, errcode.New(errcode.TooLarge, "%d restores are unfinished, which is the limit", len(active))
 	}
-	return replaceRestoreFence(current, &topologypb.RestoreFence{Prefix: prefix, Source: source, StartVersion: version}), nil
+	return replaceRestoreFence(current, added), nil
 }
 
-// EndRestoreFence returns a map in which the fence has ended at version, or current if it is not active.
-// An empty source matches any.
-func EndRestoreFence(current *topologypb.ClusterMap, prefix, source string, version keyspace.Version) *topologypb.ClusterMap {
+// EndRestoreFence returns a map in which the fence has ended at version, or current if it is not active, or has begun
+// above snapshot. An empty source and snapshot 0 match any fence.
+func EndRestoreFence(current *topologypb.ClusterMap, prefix, source string, snapshot, version keyspace.Version) *topologypb.ClusterMap {
 	for _, fence := range ListActiveRestoreFences(current) {
-		if fence.Prefix == prefix && (source == "" || fence.Source == source) {
+		if fence.Prefix == prefix && (source == "" || fence.Source == source) && (snapshot == 0 || fence.StartVersion <= snapshot) {
 			return replaceRestoreFence(current, &topologypb.RestoreFence{Prefix: prefix, StartVersion: fence.StartVersion, EndVersion: version})
 		}
 	}
@@ -74,8 +84,42 @@ func replaceRestoreFence(current *topologypb.ClusterMap, added *topologypb.Resto
 		return isActiveFence(fence) && fence.Prefix == added.Prefix
 	}), added)
 	if endedCount := len(next.RestoreFences) - len(ListActiveRestoreFences(next)); endedCount > maxRestoreFenceCount {
-		index := slices.IndexFunc(next.RestoreFences, isEndedFence)
+		retained := findLastEndedWholeFence(next)
+		index := slices.IndexFunc(next.RestoreFences, func(fence *topologypb.RestoreFence) bool { return isEndedFence(fence) && fence != retained })
 		next.RestoreFences = slices.Delete(next.RestoreFences, index, index+1)
 	}
 	return next
+}
+
+// findLastEndedWholeFence returns nil if no fence of all keys has ended. The map never drops the result.
+func findLastEndedWholeFence(clusterMap *topologypb.ClusterMap) *topologypb.RestoreFence {
+	for _, fence := range slices.Backward(clusterMap.RestoreFences) {
+		if fence.Prefix == "" && isEndedFence(fence) {
+			return fence
+		}
+	}
+	return nil
+}
+
+// IsWholeRestoreOwner reports whether principalName has begun the latest history, and no fence of all keys has ended in it.
+func IsWholeRestoreOwner(clusterMap *topologypb.ClusterMap, principalName string) bool {
+	for _, gap := range slices.Backward(clusterMap.VersionGaps) {
+		if gap.DropsOutcomes {
+			return clusterMap.GetOutcomeImport().GetPrincipalName() == principalName && findLastEndedWholeFence(clusterMap).GetEndVersion() < gap.End
+		}
+	}
+	return false
+}
+
+// GetFenceHorizon returns the version from which clusterMap has every fence. A fence below it may have been dropped, or
+// belong to a restored history.
+func GetFenceHorizon(clusterMap *topologypb.ClusterMap) keyspace.Version {
+	horizon := GetLastGapEnd(clusterMap)
+	if len(clusterMap.RestoreFences) >= maxRestoreFenceCount {
+		// The first ended fence may be that of findLastEndedWholeFence.
+		if ended := slices.DeleteFunc(slices.Clone(clusterMap.RestoreFences), isActiveFence); len(ended) >= maxRestoreFenceCount {
+			horizon = max(horizon, ended[1].EndVersion)
+		}
+	}
+	return horizon
 }

@@ -4,23 +4,16 @@ import (
 	"context"
 	"encoding/json"
 	"path"
-	"slices"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
-	"github.com/palisade-docs/quire/internal/rpc/api"
-	"github.com/palisade-docs/quire/internal/rpc/auth"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
-// unauditedMethods need the right admin or root, and either change nothing or precede the cluster.
-var unauditedMethods = []string{api.InitCluster.GetName(), api.ListTokens.GetName(), api.LookupToken.GetName(), api.ListAdminActions.GetName()}
-
-// auditHandler records each call of an administrative method before it runs.
+// auditHandler records each call before it runs, unless its policy is exempt.
 func auditHandler[Request, Response any](s *Server, methodName string, handler handlerFunc[Request, Response]) handlerFunc[Request, Response] {
-	isAdministrative := getRule(methodName).rights&(auth.RightAdmin|auth.RightRoot) != 0 || methodName == api.SetRestoreFence.GetName()
-	if !isAdministrative || slices.Contains(unauditedMethods, methodName) {
+	if policies[methodName]&policyUnaudited != 0 {
 		return handler
 	}
 	return func(ctx context.Context, request *Request) (*Response, error) {
@@ -30,7 +23,7 @@ func auditHandler[Request, Response any](s *Server, methodName string, handler h
 		} else if isQuery(request) {
 			return handler(ctx, request)
 		}
-		encoded, _ := json.Marshal(request) // No administrative request has a secret, or a value that JSON cannot encode.
+		encoded, _ := json.Marshal(omitPage(request)) // No administrative request has a secret, or a value that JSON cannot encode.
 		retention, _ := any(request).(*quirev1.SetRetentionRequest)
 		var response *Response
 		if refusal := backend.RunAction(ctx, path.Base(methodName), string(encoded), retention.GetDurationMs() > 0, func() string {

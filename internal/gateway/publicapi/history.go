@@ -25,6 +25,9 @@ func (b *Backend) beginHistory(ctx context.Context, request *quirev1.BeginHistor
 	if entries := response.Lists[0].Entries; len(entries) > 0 {
 		return nil, errcode.New(errcode.AlreadyExists, "a history can begin only in an empty store, and this one has key %q", entries[0].Key)
 	}
+	if err := b.checkPolicyErasure(ctx, response.Snapshot, request.AllowErasure); err != nil {
+		return nil, err
+	}
 	return b.SkipVersions(ctx, &controllerpb.SkipVersionsRequest{
 		Id: request.Id, ForeignVersion: request.ForeignVersion, LacksOutcomes: request.LacksOutcomes, AwaitsOutcomes: request.AwaitsOutcomes,
 		PrincipalName: getPrincipalName(ctx), EmptyVersion: response.Snapshot,
@@ -127,7 +130,7 @@ func (b *Backend) commitAndRecordOwner(ctx context.Context, request *quirev1.Com
 	if err := b.recordOwner(ctx, request.Id); err != nil {
 		return nil, err
 	}
-	if err := b.checkRetentionWrites(ctx, request.Writes); err != nil {
+	if err := b.checkControlWrites(ctx, request.Writes); err != nil {
 		return nil, err
 	}
 	return b.Commit(ctx, request)

@@ -17,10 +17,10 @@ import (
 // latestVersion stands for the fresh snapshot of a request that states none.
 const latestVersion = math.MaxUint64
 
-// fenceHandler returns handler behind the fences of restores, if its requests name keys. It checks again after the
+// fenceHandler returns handler behind the fences of restores, unless its policy is exempt. It checks again after the
 // call, because a node may learn of a fence only with the call's snapshot. See journal/bug-W21-partial-restore.md.
-func fenceHandler[Request, Response any](s *Server, handler handlerFunc[Request, Response]) handlerFunc[Request, Response] {
-	if _, hasKeys := fencedPrefix("").overlapsRequest(new(Request)); !hasKeys {
+func fenceHandler[Request, Response any](s *Server, methodName string, handler handlerFunc[Request, Response]) handlerFunc[Request, Response] {
+	if policies[methodName]&policyUnfenced != 0 {
 		return handler
 	}
 	return func(ctx context.Context, request *Request) (*Response, error) {
@@ -37,6 +37,11 @@ func fenceHandler[Request, Response any](s *Server, handler handlerFunc[Request,
 		response, err := handler(ctx, request)
 		if _, isCommit := any(request).(*quirev1.CommitRequest); isCommit && !errcode.Has(err, errcode.NotFound) && !errcode.Has(err, errcode.AlreadyExists) {
 			return response, err // A refusal would state that the commit had no effect.
+		}
+		if watched, isWatch := any(response).(*quirev1.WatchResponse); isWatch && len(watched.GetTransactions()) > 0 && !ignoresFences(request) {
+			if err := backend.LearnRestoreFences(ctx, watched.Transactions[len(watched.Transactions)-1].Version); err != nil {
+				return nil, err
+			}
 		}
 		if err := backend.checkRestoreFences(ctx, request, cmp.Or(getSnapshot(response), getSnapshot(request)), func() bool {
 			if err != nil {
@@ -96,10 +101,18 @@ func (b *Backend) checkRevertSource(ctx context.Context, commit *quirev1.CommitR
 }
 
 func getSnapshot(message any) keyspace.Version {
-	if versioned, hasSnapshot := message.(interface{ GetSnapshot() uint64 }); hasSnapshot {
-		return versioned.GetSnapshot()
+	switch message := message.(type) {
+	case interface{ GetSnapshot() uint64 }:
+		return message.GetSnapshot()
+	case *quirev1.GetUsageRequest, *quirev1.GetUsageResponse, *quirev1.ListUsageResponse, *quirev1.ExportHistoryRequest:
+		return message.(interface{ GetVersion() uint64 }).GetVersion()
 	}
 	return 0
+}
+
+func ignoresFences(request any) bool {
+	exempt, canIgnore := request.(interface{ GetIgnoresRestore() bool })
+	return canIgnore && exempt.GetIgnoresRestore()
 }
 
 // checkRestoreFences returns the refusal of request at snapshot, which is 0 for a fresh one. It calls isExempt
@@ -132,35 +145,32 @@ func (b *Backend) checkRestoreFences(ctx context.Context, request any, snapshot 
 
 // findRestoreFence returns the latest fence that covers snapshot and a key of request, or nil.
 func (b *Backend) findRestoreFence(ctx context.Context, request any, snapshot keyspace.Version) (*topologypb.RestoreFence, error) {
-	fences, err := b.GetRestoreFences(ctx)
-	for _, fence := range slices.Backward(fences) {
-		if snapshot < fence.StartVersion || fence.EndVersion != 0 && (snapshot == fence.StartVersion || snapshot >= fence.EndVersion) {
-			// A commit writes at the latest version, whatever its snapshot.
-			if _, isCommit := request.(*quirev1.CommitRequest); !isCommit || fence.EndVersion != 0 {
-				continue
-			}
-		}
-		if exempt, canIgnore := request.(interface{ GetIgnoresRestore() bool }); canIgnore && exempt.GetIgnoresRestore() {
-			break
-		}
-		if overlaps, _ := fencedPrefix(fence.Prefix).overlapsRequest(request); overlaps {
-			return fence, nil
-		}
+	if ignoresFences(request) {
+		return nil, nil
 	}
-	return nil, err
-}
-
-func (b *Backend) getRestoreFence(ctx context.Context, request *quirev1.GetRestoreFenceRequest) (*quirev1.GetRestoreFenceResponse, error) {
-	if _, err := b.ChooseSnapshot(ctx, 0); err != nil {
+	clusterMap, err := b.GetFenceMap(ctx)
+	if err != nil {
 		return nil, err
 	}
-	fences, err := b.GetRestoreFences(ctx)
-	for _, fence := range fences {
-		if fence.EndVersion == 0 && fence.Prefix == request.Prefix {
-			return &quirev1.GetRestoreFenceResponse{Source: fence.Source}, nil
+	_, isCommit := request.(*quirev1.CommitRequest)
+	findIn := func(fences []*topologypb.RestoreFence) *topologypb.RestoreFence {
+		for _, fence := range slices.Backward(fences) {
+			isCovered := fence.StartVersion < snapshot && snapshot < fence.EndVersion
+			if fence.EndVersion == 0 {
+				// A commit writes at the latest version, whatever its snapshot.
+				isCovered = fence.StartVersion <= snapshot || isCommit
+			}
+			if isCovered && fencedPrefix(fence.Prefix).overlapsRequest(request) {
+				return fence
+			}
 		}
+		return nil
 	}
-	return &quirev1.GetRestoreFenceResponse{}, err
+	if fence := findIn(clusterMap.RestoreFences); fence != nil || isCommit || snapshot == latestVersion || snapshot >= topology.GetFenceHorizon(clusterMap) {
+		return fence, nil
+	}
+	recorded, err := b.listRecordedFences(ctx, clusterMap)
+	return findIn(recorded), err
 }
 
 // searchAfterRestores repeats a search whose indexes have not reached the end of a restore, and waits for them.
@@ -201,33 +211,38 @@ func (b *Backend) resolveUnfencedVersions(ctx context.Context, request *quirev1.
 // fencedPrefix is the prefix of a fence. The empty one also covers the hidden keys.
 type fencedPrefix string
 
-// overlapsRequest reports whether request can reach a key under p, and whether any request of its type can.
-func (p fencedPrefix) overlapsRequest(request any) (overlaps, hasKeys bool) {
+// overlapsRequest reports whether request can reach a key under p. One of any other type counts as such.
+func (p fencedPrefix) overlapsRequest(request any) bool {
 	switch request := request.(type) {
 	case *quirev1.ReadRequest:
 		return slices.ContainsFunc(request.Lists, p.overlapsList) ||
-			slices.ContainsFunc(request.Gets, func(get *quirev1.Get) bool { return p.containsKey(get.GetKey()) }), true
+			slices.ContainsFunc(request.Gets, func(get *quirev1.Get) bool { return p.containsKey(get.GetKey()) })
 	case *quirev1.ReadBodyRequest:
-		return p.containsKey(request.Key), true
+		return p.containsKey(request.Key)
 	case *quirev1.ConfirmSnapshotRequest:
-		return slices.ContainsFunc(request.Keys, p.containsKey), true
+		return slices.ContainsFunc(request.Keys, p.containsKey)
 	case *quirev1.WatchRequest:
-		return p.overlapsPrefix(request.Prefix), true
+		return p.overlapsPrefix(request.Prefix)
 	case *quirev1.ListWritesRequest:
-		return p.overlapsPrefix(request.Prefix), true
+		return p.overlapsPrefix(request.Prefix)
 	case *quirev1.ListChangesRequest:
-		return p.overlapsPrefix(request.Prefix), true
+		return p.overlapsPrefix(request.Prefix)
 	case *quirev1.ScanVersionsRequest:
-		return p.overlapsOperand(cmp.Or(request.Key, request.Prefix), request.Key == ""), true
+		return p.overlapsOperand(cmp.Or(request.Key, request.Prefix), request.Key == "")
 	case *quirev1.ListVersionsRequest:
-		return p.containsKey(request.Key), true
+		return p.containsKey(request.Key) ||
+			slices.ContainsFunc(request.Cursors, func(cursor *quirev1.VersionCursor) bool { return p.containsKey(cursor.GetKey()) })
+	case *quirev1.GetUsageRequest:
+		return p.overlapsPrefix(request.Prefix)
+	case *quirev1.ListUsageRequest:
+		return p.overlapsPrefix(request.Prefix)
 	case *quirev1.SearchRequest:
 		literalPrefix := request.GetPath()[:strings.IndexAny(request.GetPath()+"*", `*?[{\`)]
-		return p.overlapsPrefix(request.Scope) && p.overlapsPrefix(request.GetPrefix()) && p.overlapsPrefix(literalPrefix), true
+		return p.overlapsPrefix(request.Scope) && p.overlapsPrefix(request.GetPrefix()) && p.overlapsPrefix(literalPrefix)
 	case *quirev1.CommitRequest:
-		return slices.ContainsFunc(request.Writes, p.overlapsWrite), true
+		return slices.ContainsFunc(request.Writes, p.overlapsWrite)
 	}
-	return false, false
+	return true
 }
 
 // containsKey exempts the marker of a restore, by which other tools detect one.

@@ -10,7 +10,6 @@ import (
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/rpc/api"
-	"github.com/palisade-docs/quire/internal/rpc/auth"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
@@ -39,7 +38,7 @@ func (b *Backend) listRetentions(ctx context.Context, request *quirev1.ListReten
 // importHistory needs the rights of the write that begins an import.
 func (b *Backend) importHistory(ctx context.Context, request *quirev1.ImportHistoryRequest) (*quirev1.ImportHistoryResponse, error) {
 	start := &quirev1.Write{Operation: &quirev1.Write_Put{Put: &quirev1.Put{Key: keyspace.HistoryImportKey}}}
-	if err := b.checkRetentionWrites(ctx, []*quirev1.Write{start}); err != nil {
+	if err := b.checkControlWrites(ctx, []*quirev1.Write{start}); err != nil {
 		return nil, err
 	}
 	return b.ImportHistory(ctx, request)
@@ -72,43 +71,6 @@ func (s scope) confineVersions(request *quirev1.ListVersionsRequest) error {
 		}
 	}
 	return s.checkKey("key", request.Key)
-}
-
-// checkRetentionWrites keeps a token that can overwrite objects from erasing their history too, and from changing
-// quotas, and an administrator from changing or bypassing the audit log. A restore writes all three from its backup.
-func (b *Backend) checkRetentionWrites(ctx context.Context, writes []*quirev1.Write) error {
-	var rights auth.Rights
-	for _, write := range writes {
-		rights |= getHiddenWriteRights(write)
-	}
-	if rights == 0 {
-		return nil
-	}
-	principal, _ := auth.GetPrincipal(ctx)
-	refusal := principal.CheckRights(rights)
-	if refusal == nil {
-		return nil
-	}
-	if restore, err := b.GetOutcomeImport(ctx); err != nil || restore.PrincipalName == principal.Name {
-		return err
-	}
-	return refusal
-}
-
-// getHiddenWriteRights returns 0 for the versioning rule of a bucket, which cannot shorten an administrator's retention.
-func getHiddenWriteRights(write *quirev1.Write) (rights auth.Rights) {
-	if _, isVersioning := keyspace.ParseVersioningRuleKey(cmp.Or(write.GetPut().GetKey(), write.GetDelete().GetKey())); isVersioning {
-		return 0
-	}
-	for _, name := range [...]string{write.GetPut().GetKey(), write.GetDelete().GetKey(), write.GetMove().GetFrom(), write.GetMove().GetTo(), write.GetCopy().GetTo()} {
-		if !keyspace.IsHidden(name) {
-			continue
-		} else if written := keyspace.NewPrefixRange(name); written.Overlaps(keyspace.NewPrefixRange(keyspace.ActionPrefix)) ||
-			written.Overlaps(keyspace.RetentionRange) || written.Overlaps(keyspace.QuotaRange) {
-			rights |= auth.RightRoot
-		}
-	}
-	return rights
 }
 
 // resolveSnapshotParameter returns the version that the query parameter "snapshot" names for key, or 0 without one.

@@ -80,6 +80,7 @@ func TestEveryTextFieldOfAnObjectRequestIsReviewed(t *testing.T) {
 	refusedForAPrefix := []string{
 		"ExportHistoryRequest.start", "ImportHistoryRequest.page",
 		"ExportOutcomesRequest.cursor", "ImportOutcomesRequest.page", "GetRestoreFenceRequest.prefix", "SetRestoreFenceRequest.prefix", "SetRestoreFenceRequest.source",
+		"RestoreFence.prefix", "RestoreFence.source",
 	}
 	reviewed := slices.Concat(refusedForAPrefix, confined, boundedByConfinedField, scopedToPrincipal, content)
 	for name, method := range listMethods() {

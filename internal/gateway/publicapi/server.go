@@ -43,6 +43,8 @@ type Backend struct {
 	IndexAdmin
 	NodeID topology.NodeID
 	View   *topology.View
+
+	recordedFences atomic.Pointer[recordedFences]
 }
 
 // Searcher answers queries from the indexes.
@@ -122,7 +124,7 @@ func NewServer(config Config) *Server {
 	routeMethod(s, api.ListRepeatedTimes, (*Backend).ListRepeatedTimes)
 	routeMethod(s, api.ExportOutcomes, (*Backend).exportOutcomes)
 	routeMethod(s, api.ImportOutcomes, (*Backend).importOutcomes)
-	routeMethod(s, api.SetRestoreFence, (*Backend).SetRestoreFence)
+	routeMethod(s, api.SetRestoreFence, (*Backend).setRestoreFence)
 	routeMethod(s, api.GetRestoreFence, (*Backend).getRestoreFence)
 	s.objects.read = routeMethod(s, api.Read, recordLoad((*Backend).Read))
 	api.Read.EnableBatches(s.framed, func(request *quirev1.ReadRequest) (transport.Prerequisite, bool) {
@@ -195,7 +197,7 @@ func handleMethod[Request, Response any, RequestPointer transport.MessagePointer
 	s *Server, method transport.Method[Request, Response, RequestPointer, ResponsePointer],
 	handler func(context.Context, *Request) (*Response, error),
 ) handlerFunc[Request, Response] {
-	handler = guardHandler(s, method.GetName(), scheduleHandler(s, method.GetName(), auditHandler(s, method.GetName(), fenceHandler(s, handler))))
+	handler = guardHandler(s, method.GetName(), scheduleHandler(s, method.GetName(), auditHandler(s, method.GetName(), fenceHandler(s, method.GetName(), handler))))
 	method.Handle(s.framed, handler)
 	added := newEndpoint(method.GetName(), newMessageShape(any(new(Request)).(proto.Message).ProtoReflect().Descriptor()))
 	s.endpoints[added.name] = added

@@ -54,6 +54,7 @@ func (s *UsageService) SetQuota(ctx context.Context, request *quirev1.SetQuotaRe
 	}
 	response, err := s.gateway.Commit(ctx, &quirev1.CommitRequest{
 		Snapshot: snapshot, Reads: []*quirev1.ReadDependency{{Target: &quirev1.ReadDependency_Key{Key: key}}}, Writes: []*quirev1.Write{write},
+		IgnoresRestore: true,
 	})
 	if err != nil || response.Outcome.GetCommitted() {
 		return &quirev1.SetQuotaResponse{Version: response.GetOutcome().GetVersion()}, err

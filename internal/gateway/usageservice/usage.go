@@ -34,7 +34,7 @@ func validatePrefix(prefix string) error {
 	return cmp.Or(keyspace.ValidatePrefix(prefix), keyspace.ValidateVisibility(prefix))
 }
 
-// chooseVersion makes the checks of a listing of prefix at requested, such as those for a restore in progress.
+// chooseVersion makes the checks of a listing of prefix at requested.
 func (s *UsageService) chooseVersion(ctx context.Context, prefix string, requested keyspace.Version) (keyspace.Version, error) {
 	if err := validatePrefix(prefix); err != nil {
 		return 0, err

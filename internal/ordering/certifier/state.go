@@ -144,5 +144,6 @@ func (s *state) copyWatermarks() *topologypb.Watermarks {
 		UnheldLeaseFloor: marks.UnheldLeaseFloor, HeldEpochs: marks.HeldEpochs, CheckedLeaseEpoch: marks.CheckedLeaseEpoch,
 		JournalFloor: marks.JournalFloor, Pins: marks.Pins, LastGapEnd: marks.LastGapEnd,
 		EntryTerm: marks.EntryTerm, TermEnds: marks.TermEnds, TokenRevision: marks.TokenRevision, QuotaVersion: marks.QuotaVersion,
+		RestoreFenceEpoch: s.Map.GetRestoreFenceEpoch(),
 	}
 }

@@ -5,9 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/node"
@@ -20,10 +23,12 @@ func discardResult[Result any](_ Result, err error) error { return err }
 func callEachMethod(t *testing.T, client *quire.Client, prefix string) map[string]error {
 	ctx := t.Context()
 	errorsByMethod := map[string]error{
-		"Read":   discardResult(client.Read(ctx, quire.Reads{Gets: []string{prefix + "absent"}})),
-		"List":   discardResult(client.List(ctx, prefix)),
-		"Search": discardResult(client.Search(ctx, quire.MatchPrefix(prefix))),
-		"Delete": discardResult(client.Delete(ctx, prefix+"absent")),
+		"Read":      discardResult(client.Read(ctx, quire.Reads{Gets: []string{prefix + "absent"}})),
+		"List":      discardResult(client.List(ctx, prefix)),
+		"Search":    discardResult(client.Search(ctx, quire.MatchPrefix(prefix))),
+		"GetUsage":  discardResult(client.GetUsage(ctx, prefix, 0)),
+		"ListUsage": discardResult(client.ListUsage(ctx, prefix)),
+		"Delete":    discardResult(client.Delete(ctx, prefix+"absent")),
 		"Transact": discardResult(client.Transact(ctx, func(tx *quire.Tx) error {
 			return discardResult(tx.List(ctx, prefix))
 		})),
@@ -136,5 +141,50 @@ func TestNodeWithoutTheFenceReturnsNoSearchHitOfTheRestore(t *testing.T) {
 			<-ctx.Done()
 			cancel()
 		}
+	})
+}
+
+func TestNodeThatStoresTheMapSlowlyServesNoPartOfARestore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const leaderIndex, gatewayIndex = 0, 2
+		var isSlow atomic.Bool
+		cluster := testcluster.Start(t, testcluster.Options{NodeCount: 3, Init: quire.InitOptions{FaultTolerance: new(0)}, ConfigureNode: func(index int, config *node.Config) {
+			if config.Role = []string{"voter", "storage", "gateway"}[index]; index == gatewayIndex {
+				config.FS = observeOperations(config.FS, func(op errorfs.Op) error {
+					if op.Kind == errorfs.OpFileSync && isSlow.Load() {
+						time.Sleep(400 * time.Millisecond)
+					}
+					return nil
+				})
+			}
+		}})
+		restoring, other := cluster.Connect(leaderIndex), cluster.Connect(gatewayIndex)
+		restoring.IgnoreRestoreFences()
+		requireFenced(t, other, "acme/", false)
+		watchResult := make(chan error)
+		go func() {
+			for _, err := range cluster.Connect(gatewayIndex).Watch(t.Context(), "watched/") {
+				watchResult <- err
+				return
+			}
+		}()
+		time.Sleep(time.Second)
+		isSlow.Store(true)
+		writeUnderFence := func(prefix string) {
+			requireNoError(t, discardResult(restoring.BeginRestoreFence(t.Context(), prefix, "backup")))
+			requireNoError(t, discardResult(restoring.Put(t.Context(), prefix+"first", nil)))
+		}
+		writeUnderFence("watched/")
+		if err := <-watchResult; !errors.Is(err, quire.ErrUnavailable) {
+			t.Errorf("the waiting watch returned error %v, expected a refusal", err)
+		}
+		time.Sleep(5 * time.Second)
+		writeUnderFence("acme/")
+		// An earlier request would take a read round, which reveals the fence.
+		time.Sleep(400 * time.Millisecond)
+		if result, err := other.Search(t.Context(), quire.MatchPrefix("acme/")); !errors.Is(err, quire.ErrUnavailable) {
+			t.Errorf("the search returned %+v with error %v, expected a refusal", result, err)
+		}
+		isSlow.Store(false)
 	})
 }

@@ -50,10 +50,26 @@ func scanSavedKeys(ctx context.Context, client *quire.Client, objectReader, reco
 			}
 		}
 		pendingKeys := listDroppedDatesKeys(survivors, periods, steps)
+		corrections, err := listFenceCorrections(ctx, client, recordReader)
+		if err != nil {
+			yield(quire.ListItem{}, err)
+			return
+		}
+		correctionsByKey := map[string]quire.ObjectInfo{}
+		for _, info := range corrections {
+			pendingKeys, correctionsByKey[info.Key] = append(pendingKeys, info.Key), info
+		}
+		slices.Sort(pendingKeys)
+		yieldCorrected := func(item quire.ListItem) bool {
+			if info, isCorrected := correctionsByKey[item.Key]; isCorrected {
+				item.ObjectInfo = info
+			}
+			return yield(item, nil)
+		}
 		// yieldPendingRecords yields those below nextKey, or all if it is empty. It omits one that is stored as nextKey.
 		yieldPendingRecords := func(nextKey string) bool {
 			for ; len(pendingKeys) > 0 && (nextKey == "" || pendingKeys[0] <= nextKey); pendingKeys = pendingKeys[1:] {
-				if pendingKeys[0] != nextKey && !yield(quire.ListItem{ObjectInfo: newHiddenRecord(pendingKeys[0])}, nil) {
+				if pendingKeys[0] != nextKey && !yieldCorrected(quire.ListItem{ObjectInfo: newHiddenRecord(pendingKeys[0])}) {
 					return false
 				}
 			}
@@ -64,7 +80,7 @@ func scanSavedKeys(ctx context.Context, client *quire.Client, objectReader, reco
 				yield(item, err)
 				return
 			}
-			if isHiddenRecord(&item.ObjectInfo) && (!yieldPendingRecords(item.Key) || !yield(item, nil)) {
+			if isHiddenRecord(&item.ObjectInfo) && (!yieldPendingRecords(item.Key) || !yieldCorrected(item)) {
 				return
 			}
 		}

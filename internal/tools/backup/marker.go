@@ -189,7 +189,7 @@ func (r *restorer) getFinalHoldName() string {
 
 // holdVersion cannot fail the restore, because a backup may be read-only.
 func (r *restorer) holdVersion(name string) {
-	if err := r.writeFile(name, nil); err != nil {
+	if err := r.writeFile(name, fmt.Appendf(nil, "%d", r.point.version)); err != nil {
 		r.options.Warn(fmt.Sprintf("`backup --keep` could remove version %d during this restore: %v", r.point.base.version, err))
 	}
 }
@@ -218,20 +218,20 @@ func (r *restorer) releaseVersion() {
 
 // AbandonRestore makes the keys of an unfinished restore into prefix available as they are, and reports whether there was one.
 func AbandonRestore(ctx context.Context, client *quire.Client, prefix string) (wasUnfinished bool, err error) {
-	var markerKey string
-	if prefix == "" {
-		markerKey, err = findMarkerKey(ctx, client)
+	if prefix != "" {
+		return abandonPrefixRestore(ctx, client, prefix)
 	}
+	markerKey, err := findMarkerKey(ctx, client)
 	if markerKey != "" {
 		// Without the marker, a restore that still runs writes nothing more.
 		err = (&restorer{client: client}).deleteKeys(ctx, markerKey, nil)
 	}
-	if err == nil && prefix == "" {
+	if err == nil {
 		client.IgnoreRestoreFences()
 		err = (&restorer{client: client}).abandonHistoryImport(ctx)
 	}
 	if err == nil {
-		wasUnfinished, err = client.EndRestoreFence(ctx, prefix, "")
+		wasUnfinished, err = client.EndRestoreFence(ctx, "", "")
 	}
 	return wasUnfinished || markerKey != "", err
 }

@@ -37,11 +37,17 @@ var (
 	ErrClusterNotEmpty    = errcode.New(errcode.AlreadyExists, "the cluster is not empty")
 	ErrPrefixNotEmpty     = errcode.New(errcode.AlreadyExists, "the destination prefix is not empty")
 	ErrNoObjects          = errcode.New(errcode.NotFound, "the backup has no object")
+	ErrAlreadyRestored    = errcode.New(errcode.AlreadyExists, "this restore has already finished")
+	ErrPartialState       = errcode.New(errcode.InvalidArgument, "the backup has only a part of a prefix")
+	ErrErasureNotAllowed  = errcode.New(errcode.PreconditionFailed, "a whole restore erases the cluster's retentions, retained history and quotas")
 )
 
 // ErrUnfinished is wrapped by the error of a backup or restore that may have had an effect. The
 // same call resumes it.
 var ErrUnfinished = errors.New("stopped before the end")
+
+// ErrRestoreEnded reports that the call cannot continue its restore, and that the same call would not resume it.
+var ErrRestoreEnded = errors.New("another client has abandoned or finished this restore")
 
 // ErrClusterChanged reports a write by another client during a restore.
 var ErrClusterChanged = errors.New("the cluster differs from the backup")
@@ -70,6 +76,10 @@ type Options struct {
 	Prefix, Into string
 	// CanOverwrite lets the Restore of a prefix replace and delete the objects of its destination.
 	CanOverwrite bool
+	// RepeatAfter lets the Restore of a prefix run although the same call has finished one at or before this version.
+	RepeatAfter quire.Version
+	// CanErase lets a whole Restore replace the retentions, the retained history and the quotas of an empty cluster.
+	CanErase bool
 	// SnapshotInterval is the longest time between two snapshots of Follow.
 	SnapshotInterval time.Duration
 	// OnSnapshot receives each complete snapshot of Follow, which requires it.

@@ -17,6 +17,8 @@ type restorePoint struct {
 	version quire.Version
 	// time is that of the snapshot or of the last commit, or zero if it is unknown.
 	time time.Time
+	// records has the hidden records that a restore consults, by key. replayPoint sets it.
+	records map[string]quire.ObjectInfo
 }
 
 // selectPoint returns the state at options.Version or options.Time, or else the latest.
@@ -42,7 +44,7 @@ func (s store) selectPoint(options Options) (*restorePoint, error) {
 }
 
 func (s store) buildPoint(base *manifest, chain []segment, version quire.Version) (*restorePoint, error) {
-	point := &restorePoint{base, chain, version, base.time}
+	point := &restorePoint{base: base, chain: chain, version: version, time: base.time}
 	if len(chain) == 0 {
 		return point, nil
 	} else if len(chain) > 1 {

@@ -6,9 +6,11 @@ import (
 	"iter"
 	"slices"
 	"sort"
+	"strings"
 	"sync"
 	"sync/atomic"
 
+	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 )
 
@@ -39,8 +41,12 @@ type logPart struct {
 
 // replayPoint returns a store that has the packs of the returned manifest. The caller removes its scratch database, also after an error.
 func (s store) replayPoint(ctx context.Context, point *restorePoint, options Options) (store, *manifest, error) {
+	recordPrefixes := fencePrefixes
+	if err := s.readBaseRecords(ctx, point, recordPrefixes); err != nil {
+		return s, nil, err
+	}
 	if len(point.chain) == 0 && !options.isPartial() {
-		return s, point.base, nil
+		return s, point.base, point.checkActiveFences(options)
 	}
 	db, err := openScratch()
 	if err != nil {
@@ -50,15 +56,24 @@ func (s store) replayPoint(ctx context.Context, point *restorePoint, options Opt
 	options.Progress.StartPhase("Replaying", 0, 0)
 	s.scratch = db
 	var m *manifest
-	packs, err := r.selectPacks()
+	packs, err := s.selectPacks(point.base, options.Prefix)
 	if err == nil {
 		err = prefetchInOrder(ctx, point.chain, segmentPrefetchCount, s.readSegment, func(owner segment, content *segmentContent) error {
 			for _, name := range content.parts {
 				r.parts = append(r.parts, logPart{owner, name})
 			}
 			options.Progress.AddDone(int64(len(content.commits)), 0)
-			return db.applyCommits(point.selectCommits(content), r.isSelected)
+			commits := point.selectCommits(content)
+			for _, commit := range commits {
+				for _, change := range commit.Changes {
+					point.applyRecord(recordPrefixes, change.Key, change.Object)
+				}
+			}
+			return db.applyCommits(commits, r.isSelected)
 		})
+	}
+	if err == nil {
+		err = point.checkActiveFences(options)
 	}
 	if err == nil {
 		err = r.collectBodies(ctx, packs)
@@ -73,19 +88,47 @@ func (r *replay) isSelected(key string) bool {
 	return !r.options.isPartial() || keyspace.MatchesPrefix(key, r.options.Prefix)
 }
 
-// selectPacks returns the packs of the snapshot that may have selected keys.
-func (r *replay) selectPacks() (packs []digest, err error) {
-	if packs = r.point.base.packs; !r.options.isPartial() {
+// readBaseRecords sets point.records to the hidden records of its snapshot under prefixes.
+func (s store) readBaseRecords(ctx context.Context, point *restorePoint, prefixes []string) error {
+	point.records = map[string]quire.ObjectInfo{}
+	for _, name := range slices.Backward(point.base.packs) {
+		records, err := s.readTable(name)
+		if err != nil || !records.hasHiddenRecords() {
+			return err
+		}
+		for index := range records {
+			point.applyRecord(prefixes, records[index].Key, &records[index])
+		}
+		if records[0].Key < slices.Min(prefixes) || ctx.Err() != nil {
+			break
+		}
+	}
+	return ctx.Err()
+}
+
+// applyRecord ignores a key outside prefixes. info is nil for a delete.
+func (p *restorePoint) applyRecord(prefixes []string, key string, info *quire.ObjectInfo) {
+	if !slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(key, prefix) }) {
+		return
+	}
+	if delete(p.records, key); info != nil {
+		p.records[key] = *info
+	}
+}
+
+// selectPacks returns the packs of m that may have keys under prefix.
+func (s store) selectPacks(m *manifest, prefix string) (packs []digest, err error) {
+	if packs = m.packs; prefix == "" {
 		return packs, nil
 	}
 	findPack := func(key string) int {
 		return sort.Search(len(packs), func(index int) bool {
-			objects, readErr := r.files.readTable(packs[index])
+			objects, readErr := s.readTable(packs[index])
 			err = cmp.Or(err, readErr)
 			return readErr != nil || objects[len(objects)-1].Key >= key
 		})
 	}
-	keyRange := keyspace.NewPrefixRange(r.options.Prefix)
+	keyRange := keyspace.NewPrefixRange(prefix)
 	start, end := findPack(keyRange.Start), min(findPack(keyRange.End)+1, len(packs))
 	return packs[min(start, end):end], err
 }

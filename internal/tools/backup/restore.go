@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,12 +22,14 @@ type restorer struct {
 	// manifest is set by loadState.
 	manifest *manifest
 	history  historyReplay
-	// markerKey identifies the restore of all keys, and fenceSource that of a prefix. The latter starts with the version.
+	// markerKey identifies the restore of all keys. fenceSource identifies that of a prefix, and starts with its version.
 	markerKey, fenceSource string
 	streamLimit            *semaphore.Weighted
 	transferredBytes       atomic.Int64
 	// latestSecond is the latest Unix change time of the objects, once restoreObjects has run.
 	latestSecond int64
+	// hasSeenMarker is set once an absent marker means that the restore has ended.
+	hasSeenMarker bool
 }
 
 // Restore writes every object of the backup to an empty cluster, or those of Options.Prefix to a running one, or resumes
@@ -50,6 +53,7 @@ func Restore(ctx context.Context, client *quire.Client, options Options) (Summar
 
 func (r *restorer) restoreCluster(ctx context.Context) (Summary, error) {
 	client := r.client
+	r.fenceSource = wholeStoreSource
 	foundMarkerKey, err := findMarkerKey(ctx, client)
 	if err != nil {
 		return Summary{}, err
@@ -68,12 +72,20 @@ func (r *restorer) restoreCluster(ctx context.Context) (Summary, error) {
 		return Summary{}, err
 	}
 	if !isResumed {
+		if err := r.checkErasure(ctx); err != nil {
+			return Summary{}, err
+		}
 		r.removeHold(r.getFinalHoldName())
 	}
 	holdPath := r.generateHoldName(isResumed)
 	r.holdVersion(holdPath)
-	if err = runSteps(ctx, r.loadVerifiedState, r.loadHistory); err == nil && !isResumed {
-		_, err = client.BeginRestore(ctx, r.manifest.version, r.manifest.hasOutcomes())
+	var startVersion quire.Version
+	if err = runSteps(ctx, r.loadVerifiedState, r.loadHistory, r.checkFenceImport); err == nil && !isResumed {
+		var erasure []quire.RetentionOption
+		if r.options.CanErase {
+			erasure = append(erasure, quire.AllowErasure())
+		}
+		startVersion, err = client.BeginRestore(ctx, r.manifest.version, r.manifest.hasOutcomes(), erasure...)
 	}
 	if err != nil {
 		if !isResumed && !errors.Is(err, quire.ErrOutcomeUnknown) {
@@ -83,13 +95,17 @@ func (r *restorer) restoreCluster(ctx context.Context) (Summary, error) {
 	}
 	var result quire.Result
 	if !isResumed {
-		err = r.prepareDestination(ctx)
+		err = r.prepareDestination(ctx, startVersion)
 	}
 	if err == nil {
 		err = r.restoreContents(ctx)
 	}
 	if err == nil {
 		err = r.deleteKeys(ctx, r.getReceiptPrefix(), nil)
+	}
+	if err != nil && r.hasEnded(ctx, err) {
+		r.removeHold(holdPath)
+		return Summary{}, ErrRestoreEnded
 	}
 	if err == nil {
 		// holdVersion has warned about a read-only backup.
@@ -117,22 +133,53 @@ func (r *restorer) loadVerifiedState(ctx context.Context) error {
 // restoreContents does the steps that the marker does not show as done. The fence ends before the import of the
 // outcomes, so that the version of each outcome is readable.
 func (r *restorer) restoreContents(ctx context.Context) error {
-	results, err := r.client.Read(ctx, quire.Reads{Stats: []string{r.markerKey}})
-	if err == nil && (results.Stats[0] == nil || !isCompared(results.Stats[0])) {
-		err = r.restoreKeys(ctx)
+	for r.hasSeenMarker = true; ; {
+		results, err := r.client.Read(ctx, quire.Reads{Stats: []string{r.markerKey}})
+		switch {
+		case err != nil:
+		case results.Stats[0] == nil:
+			err = ErrRestoreEnded
+		case isCompared(results.Stats[0]):
+			if err := r.client.EndRestoreFenceAt(ctx, "", wholeStoreSource, results.Version, r.point.listActiveFences()...); err != nil {
+				return err
+			}
+			return r.restoreOutcomes(ctx)
+		default:
+			// A restore that release 0.4.0 or earlier began has no fence.
+			if err = r.beginFence(ctx, results.Version); err == nil {
+				err = r.restoreKeys(ctx)
+			}
+		}
+		if err != nil {
+			return err
+		}
 	}
-	if err == nil {
-		_, err = r.client.EndRestoreFence(ctx, "", wholeStoreSource)
+}
+
+// hasEnded reports whether another client has caused runErr by finishing or abandoning the restore.
+func (r *restorer) hasEnded(ctx context.Context, runErr error) bool {
+	if _, err := r.client.Stat(ctx, r.markerKey); !errors.Is(err, quire.ErrNotFound) || errors.Is(runErr, quire.ErrOutcomeUnknown) {
+		return false
 	}
-	if err == nil {
-		err = r.restoreOutcomes(ctx)
+	return errors.Is(r.checkFence(ctx), ErrRestoreEnded) && (r.hasSeenMarker || errors.Is(runErr, ErrRestoreEnded))
+}
+
+// checkErasure refuses a cluster with a retention or a quota unless Options.CanErase is set. BeginRestore repeats the check.
+func (r *restorer) checkErasure(ctx context.Context) error {
+	for _, prefix := range keyspace.PolicyPrefixes {
+		listing, err := r.client.List(ctx, prefix, quire.Recursive(), quire.WithLimit(1))
+		if err != nil {
+			return err
+		} else if len(listing.Entries) > 0 && !r.options.CanErase {
+			return fmt.Errorf("%w, such as those of prefix %q", ErrErasureNotAllowed, strings.TrimPrefix(listing.Entries[0].Key, prefix))
+		}
 	}
-	return err
+	return nil
 }
 
 // restoreKeys writes and compares the objects and the hidden records, behind the fence.
 func (r *restorer) restoreKeys(ctx context.Context) error {
-	return runSteps(ctx, r.beginFence, r.restoreObjects, r.restoreRecordsAndHistory, r.recordDroppedDates, r.compareListing, r.recordComparison)
+	return runSteps(ctx, r.restoreObjects, r.restoreRecordsAndHistory, r.recordDroppedDates, r.compareListing, r.recordComparison)
 }
 
 // runSteps stops at the first error.
@@ -145,8 +192,12 @@ func runSteps(ctx context.Context, steps ...func(context.Context) error) error {
 	return nil
 }
 
-func (r *restorer) beginFence(ctx context.Context) error {
-	_, err := r.client.BeginRestoreFence(ctx, "", wholeStoreSource)
+// beginFence fails if the restore, which was unfinished at snapshot, has ended since.
+func (r *restorer) beginFence(ctx context.Context, snapshot quire.Version) error {
+	err := r.client.BeginRestoreFenceAt(ctx, "", wholeStoreSource, snapshot)
+	if errors.Is(err, quire.ErrPreconditionFailed) {
+		return fmt.Errorf("%w: %w", ErrRestoreEnded, err)
+	}
 	return err
 }
 
@@ -188,11 +239,14 @@ func (r *restorer) buildRestoreSummary(version quire.Version) Summary {
 }
 
 // prepareDestination deletes the hidden keys, which describe the previous history, and then puts the marker.
-func (r *restorer) prepareDestination(ctx context.Context) error {
-	if err := r.beginFence(ctx); err != nil {
+func (r *restorer) prepareDestination(ctx context.Context, startVersion quire.Version) error {
+	if err := r.beginFence(ctx, startVersion); err != nil {
 		return err
 	}
-	if err := r.deleteKeys(ctx, keyspace.HiddenPrefix, CheckNoRestore); err != nil {
+	// The marker is absent before a restore and after it, and only the fence tells the two apart.
+	if err := r.deleteKeys(ctx, keyspace.HiddenPrefix, func(ctx context.Context, reader quire.Reader) error {
+		return cmp.Or(CheckNoRestore(ctx, reader), r.checkFence(ctx))
+	}); err != nil {
 		return err
 	}
 	for hasMarker := false; !hasMarker; {
@@ -213,6 +267,8 @@ func (r *restorer) putMarker(ctx context.Context, tx *quire.Tx) (hasMarker bool,
 		return err == nil, err
 	} else if markerKey != "" {
 		return false, newOtherRestoreError(markerKey)
+	} else if err := r.checkFence(ctx); err != nil {
+		return false, err
 	}
 	periods, err := tx.List(ctx, keyspace.DatePeriodsPrefix, quire.Recursive(), quire.WithLimit(deletePageCount))
 	if err != nil {

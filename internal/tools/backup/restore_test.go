@@ -27,14 +27,14 @@ func createBackup(t *testing.T) (*quire.Client, *vfs.MemFS, Summary) {
 	return source, fs, summary
 }
 
-// interruptRestore fails a restore at its last pack. The verification opens each pack twice.
+// interruptRestore fails a restore at its last pack. The verification opens each pack twice, and the search for hidden records that one.
 func interruptRestore(t *testing.T, destination *quire.Client, fs vfs.FS) {
 	files := newTestStore(fs)
 	m, err := files.readManifest(nil)
 	requireNoError(t, err)
 	var openCount atomic.Int32
 	options := newOptions(observeOperations(fs, func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpOpen && op.Path == files.getFilePath(packsName, m.packs[len(m.packs)-1]) && openCount.Add(1) > 3 {
+		if op.Kind == errorfs.OpOpen && op.Path == files.getFilePath(packsName, m.packs[len(m.packs)-1]) && openCount.Add(1) > 4 {
 			return errorfs.ErrInjected
 		}
 		return nil

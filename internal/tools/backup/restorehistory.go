@@ -36,9 +36,9 @@ func (r *restorer) restoreRecordsAndHistory(ctx context.Context) error {
 		return err
 	}
 	if isImporting {
-		err = runSteps(ctx, r.stageBodies, r.importRows, r.restoreHiddenRecords, r.importHorizons, r.endHistoryImport)
+		err = runSteps(ctx, r.stageBodies, r.importRows, r.restoreDerivedRecords, r.restoreHiddenRecords, r.importHorizons, r.endHistoryImport)
 	} else {
-		err = r.restoreHiddenRecords(ctx)
+		err = runSteps(ctx, r.restoreDerivedRecords, r.restoreHiddenRecords)
 	}
 	if err != nil || r.history.db == nil {
 		return err

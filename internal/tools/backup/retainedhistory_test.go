@@ -148,7 +148,7 @@ func TestHistorySurvivesTwoGenerationsOfBackups(t *testing.T) {
 			requireNoError(t, err)
 			methods = append(methods, action.Method)
 		}
-		if expected := strings.Fields("SetRetention" + strings.Repeat(" SetRetention SetRestoreFence", 2)); !slices.Equal(methods, expected) {
+		if expected := strings.Fields("SetRetention" + strings.Repeat(" SetRetention ImportHistory SetRestoreFence ImportOutcomes", 2)); !slices.Equal(methods, expected) {
 			t.Errorf("the audit log has %q, expected %q", methods, expected)
 		}
 	})
@@ -203,7 +203,9 @@ func TestImportReplacesTheHistoryOfItsClusterUnlessItIsAbandoned(t *testing.T) {
 		service, _ := connectWithTokenOptions(t, cluster, quire.TokenOptions{})
 		requireError(t, service.ImportHistory(t.Context(), nil), quire.ErrPermissionDenied)
 		requireError(t, client.ImportHistory(t.Context(), nil), quire.ErrPreconditionFailed)
-		requireNoError(t, discardResult(Restore(t.Context(), service, options)))
+		administrator, _ := connectWithTokenOptions(t, cluster, quire.TokenOptions{Rights: []quire.Right{quire.RightWrite, quire.RightAdmin}})
+		options.CanErase = true
+		requireNoError(t, discardResult(Restore(t.Context(), administrator, options)))
 		if actual := describeHistory(t, client, states); !slices.Equal(actual, expected) {
 			t.Fatalf("the history has %d lines, and differs from the %d in the backup", len(actual), len(expected))
 		}

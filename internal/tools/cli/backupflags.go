@@ -128,7 +128,7 @@ func annotateBackupError(err error) error {
 	case errors.Is(err, backup.ErrClusterChanged):
 		annotated.hint = "Remove the key with `quire rm --ignore-restore`, and run the same command again."
 	case errors.Is(err, quire.ErrPermissionDenied):
-		annotated.hint = "Use a token without a prefix. A restore also needs the right to write, and only root or the token that began it can finish it."
+		annotated.hint = "Use a token without a prefix. A restore also needs the right to write, and admin to erase retentions or quotas. Only root or the token that began it can finish it."
 	case errors.Is(err, backup.ErrRestoreInProgress):
 		annotated.hint = "Run `quire restore` again to finish it, or `quire restore --abandon`."
 	case annotated.hasManyRequests:
@@ -150,7 +150,7 @@ func annotateBackupError(err error) error {
 	case errors.Is(err, backup.ErrPrefixNotEmpty):
 		annotated.hint = "Choose an empty prefix with --into, or add --overwrite to replace and delete the objects there."
 	case errors.Is(err, backup.ErrClusterNotEmpty):
-		annotated.hint = "Check --endpoint. A restore without --prefix or --into needs an empty cluster, which `quire dev --dir NEW` or `quire cluster init` creates."
+		annotated.hint = "Check --endpoint. A restore without --prefix needs an empty cluster, which `quire dev --dir NEW` or `quire cluster init` creates."
 	default:
 		return err
 	}

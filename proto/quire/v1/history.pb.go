@@ -1131,10 +1131,12 @@ type ExportHistoryRequest struct {
 	// Required. The history through this version is exported.
 	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// A previous page's next_start and next_start_version.
-	Start         []byte `protobuf:"bytes,2,opt,name=start,proto3" json:"start,omitempty"`
-	StartVersion  uint64 `protobuf:"varint,3,opt,name=start_version,json=startVersion,proto3" json:"start_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Start        []byte `protobuf:"bytes,2,opt,name=start,proto3" json:"start,omitempty"`
+	StartVersion uint64 `protobuf:"varint,3,opt,name=start_version,json=startVersion,proto3" json:"start_version,omitempty"`
+	// Serves the request also during an unfinished restore.
+	IgnoresRestore bool `protobuf:"varint,70,opt,name=ignores_restore,json=ignoresRestore,proto3" json:"ignores_restore,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ExportHistoryRequest) Reset() {
@@ -1186,6 +1188,13 @@ func (x *ExportHistoryRequest) GetStartVersion() uint64 {
 		return x.StartVersion
 	}
 	return 0
+}
+
+func (x *ExportHistoryRequest) GetIgnoresRestore() bool {
+	if x != nil {
+		return x.IgnoresRestore
+	}
+	return false
 }
 
 type ExportHistoryResponse struct {
@@ -1876,11 +1885,12 @@ const file_proto_quire_v1_history_proto_rawDesc = "" +
 	"\x11allow_whole_store\x18\x04 \x01(\bR\x0fallowWholeStoreB\t\n" +
 	"\a_prefix\"0\n" +
 	"\x14PurgeHistoryResponse\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion\"k\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\"\x94\x01\n" +
 	"\x14ExportHistoryRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12#\n" +
-	"\rstart_version\x18\x03 \x01(\x04R\fstartVersion\"x\n" +
+	"\rstart_version\x18\x03 \x01(\x04R\fstartVersion\x12'\n" +
+	"\x0fignores_restore\x18F \x01(\bR\x0eignoresRestore\"x\n" +
 	"\x15ExportHistoryResponse\x12\x12\n" +
 	"\x04page\x18\x01 \x01(\fR\x04page\x12\x1d\n" +
 	"\n" +

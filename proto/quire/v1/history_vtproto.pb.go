@@ -413,6 +413,7 @@ func (m *ExportHistoryRequest) CloneVT() *ExportHistoryRequest {
 	r := new(ExportHistoryRequest)
 	r.Version = m.Version
 	r.StartVersion = m.StartVersion
+	r.IgnoresRestore = m.IgnoresRestore
 	if rhs := m.Start; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1633,6 +1634,18 @@ func (m *ExportHistoryRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IgnoresRestore {
+		i--
+		if m.IgnoresRestore {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.StartVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartVersion))
 		i--
@@ -2552,6 +2565,9 @@ func (m *ExportHistoryRequest) SizeVT() (n int) {
 	}
 	if m.StartVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StartVersion))
+	}
+	if m.IgnoresRestore {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5182,6 +5198,26 @@ func (m *ExportHistoryRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IgnoresRestore", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IgnoresRestore = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9013,6 +9049,26 @@ func (m *ExportHistoryRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IgnoresRestore", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IgnoresRestore = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -5445,13 +5445,15 @@ type BeginHistoryRequest struct {
 	Id uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	// The other cluster's version at which the copy was made.
 	ForeignVersion uint64 `protobuf:"varint,2,opt,name=foreign_version,json=foreignVersion,proto3" json:"foreign_version,omitempty"`
-	// The other cluster's outcomes cannot be imported, so a resend would commit again. Chosen ids are refused for
-	// the outcome retention, or until an ImportOutcomes request sets is_last.
+	// The other cluster's outcomes cannot be imported, so a resend would commit again. Pages are refused, and so are
+	// chosen ids until an ImportOutcomes request sets is_last.
 	LacksOutcomes bool `protobuf:"varint,3,opt,name=lacks_outcomes,json=lacksOutcomes,proto3" json:"lacks_outcomes,omitempty"`
 	// Chosen ids without a decision are refused until an ImportOutcomes request sets is_last.
 	AwaitsOutcomes bool `protobuf:"varint,4,opt,name=awaits_outcomes,json=awaitsOutcomes,proto3" json:"awaits_outcomes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Required, with the right admin, if the store has a retention or a quota. A restore erases those, and all history.
+	AllowErasure  bool `protobuf:"varint,5,opt,name=allow_erasure,json=allowErasure,proto3" json:"allow_erasure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BeginHistoryRequest) Reset() {
@@ -5508,6 +5510,13 @@ func (x *BeginHistoryRequest) GetLacksOutcomes() bool {
 func (x *BeginHistoryRequest) GetAwaitsOutcomes() bool {
 	if x != nil {
 		return x.AwaitsOutcomes
+	}
+	return false
+}
+
+func (x *BeginHistoryRequest) GetAllowErasure() bool {
+	if x != nil {
+		return x.AllowErasure
 	}
 	return false
 }
@@ -5801,9 +5810,13 @@ func (x *GetRestoreFenceRequest) GetPrefix() string {
 type GetRestoreFenceResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The source of the active fence of exactly that prefix, or empty.
-	Source        string `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Source string `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
+	// The active fences and the latest ended ones, of all prefixes.
+	Fences []*RestoreFence `protobuf:"bytes,2,rep,name=fences,proto3" json:"fences,omitempty"`
+	// 0 from release 0.5.0, which lists no fences.
+	ClusterVersion uint32 `protobuf:"varint,3,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetRestoreFenceResponse) Reset() {
@@ -5843,6 +5856,91 @@ func (x *GetRestoreFenceResponse) GetSource() string {
 	return ""
 }
 
+func (x *GetRestoreFenceResponse) GetFences() []*RestoreFence {
+	if x != nil {
+		return x.Fences
+	}
+	return nil
+}
+
+func (x *GetRestoreFenceResponse) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
+// RestoreFence hides the versions of a prefix from start_version, and below end_version.
+type RestoreFence struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Prefix string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// Empty for an ended fence.
+	Source       string `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
+	StartVersion uint64 `protobuf:"varint,3,opt,name=start_version,json=startVersion,proto3" json:"start_version,omitempty"`
+	// 0 while the fence is active.
+	EndVersion    uint64 `protobuf:"varint,4,opt,name=end_version,json=endVersion,proto3" json:"end_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestoreFence) Reset() {
+	*x = RestoreFence{}
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[82]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreFence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreFence) ProtoMessage() {}
+
+func (x *RestoreFence) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[82]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreFence.ProtoReflect.Descriptor instead.
+func (*RestoreFence) Descriptor() ([]byte, []int) {
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{82}
+}
+
+func (x *RestoreFence) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *RestoreFence) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
+func (x *RestoreFence) GetStartVersion() uint64 {
+	if x != nil {
+		return x.StartVersion
+	}
+	return 0
+}
+
+func (x *RestoreFence) GetEndVersion() uint64 {
+	if x != nil {
+		return x.EndVersion
+	}
+	return 0
+}
+
 type SetRestoreFenceRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty for all keys.
@@ -5850,14 +5948,19 @@ type SetRestoreFenceRequest struct {
 	// Identifies the restored data. A fence that overlaps an active one is refused unless both fields are equal.
 	Source string `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
 	// Ends the active fence of prefix, if source is empty or its source.
-	IsEnded       bool `protobuf:"varint,3,opt,name=is_ended,json=isEnded,proto3" json:"is_ended,omitempty"`
+	IsEnded bool `protobuf:"varint,3,opt,name=is_ended,json=isEnded,proto3" json:"is_ended,omitempty"`
+	// The version at which the caller decided on this request, or 0. A fence does not begin if an overlapping one has
+	// ended above it (precondition_failed), and does not end if it has begun above it.
+	Snapshot uint64 `protobuf:"varint,4,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// With is_ended: the fences that become active in place of the ended one. Needs cluster version 6.
+	Successors    []*RestoreFence `protobuf:"bytes,5,rep,name=successors,proto3" json:"successors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetRestoreFenceRequest) Reset() {
 	*x = SetRestoreFenceRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[82]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5869,7 +5972,7 @@ func (x *SetRestoreFenceRequest) String() string {
 func (*SetRestoreFenceRequest) ProtoMessage() {}
 
 func (x *SetRestoreFenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[82]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5882,7 +5985,7 @@ func (x *SetRestoreFenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRestoreFenceRequest.ProtoReflect.Descriptor instead.
 func (*SetRestoreFenceRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{82}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *SetRestoreFenceRequest) GetPrefix() string {
@@ -5906,6 +6009,20 @@ func (x *SetRestoreFenceRequest) GetIsEnded() bool {
 	return false
 }
 
+func (x *SetRestoreFenceRequest) GetSnapshot() uint64 {
+	if x != nil {
+		return x.Snapshot
+	}
+	return 0
+}
+
+func (x *SetRestoreFenceRequest) GetSuccessors() []*RestoreFence {
+	if x != nil {
+		return x.Successors
+	}
+	return nil
+}
+
 type SetRestoreFenceResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The fence was active before this request.
@@ -5916,7 +6033,7 @@ type SetRestoreFenceResponse struct {
 
 func (x *SetRestoreFenceResponse) Reset() {
 	*x = SetRestoreFenceResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[83]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5928,7 +6045,7 @@ func (x *SetRestoreFenceResponse) String() string {
 func (*SetRestoreFenceResponse) ProtoMessage() {}
 
 func (x *SetRestoreFenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[83]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5941,7 +6058,7 @@ func (x *SetRestoreFenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRestoreFenceResponse.ProtoReflect.Descriptor instead.
 func (*SetRestoreFenceResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{83}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *SetRestoreFenceResponse) GetWasActive() bool {
@@ -6400,12 +6517,13 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\fis_reachable\x18\x03 \x01(\bR\visReachable\x12\x1f\n" +
 	"\vwait_reason\x18\x04 \x01(\tR\n" +
 	"waitReason\x12$\n" +
-	"\x0elast_log_index\x18\x05 \x01(\x04R\flastLogIndex\"\x9e\x01\n" +
+	"\x0elast_log_index\x18\x05 \x01(\x04R\flastLogIndex\"\xc3\x01\n" +
 	"\x13BeginHistoryRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12'\n" +
 	"\x0fforeign_version\x18\x02 \x01(\x04R\x0eforeignVersion\x12%\n" +
 	"\x0elacks_outcomes\x18\x03 \x01(\bR\rlacksOutcomes\x12'\n" +
-	"\x0fawaits_outcomes\x18\x04 \x01(\bR\x0eawaitsOutcomes\"0\n" +
+	"\x0fawaits_outcomes\x18\x04 \x01(\bR\x0eawaitsOutcomes\x12#\n" +
+	"\rallow_erasure\x18\x05 \x01(\bR\fallowErasure\"0\n" +
 	"\x14BeginHistoryResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\"I\n" +
 	"\x15ExportOutcomesRequest\x12\x18\n" +
@@ -6420,13 +6538,25 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\ais_last\x18\x02 \x01(\bR\x06isLast\"\x18\n" +
 	"\x16ImportOutcomesResponse\"0\n" +
 	"\x16GetRestoreFenceRequest\x12\x16\n" +
-	"\x06prefix\x18\x01 \x01(\tR\x06prefix\"1\n" +
+	"\x06prefix\x18\x01 \x01(\tR\x06prefix\"\x8a\x01\n" +
 	"\x17GetRestoreFenceResponse\x12\x16\n" +
-	"\x06source\x18\x01 \x01(\tR\x06source\"c\n" +
+	"\x06source\x18\x01 \x01(\tR\x06source\x12.\n" +
+	"\x06fences\x18\x02 \x03(\v2\x16.quire.v1.RestoreFenceR\x06fences\x12'\n" +
+	"\x0fcluster_version\x18\x03 \x01(\rR\x0eclusterVersion\"\x84\x01\n" +
+	"\fRestoreFence\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x16\n" +
+	"\x06source\x18\x02 \x01(\tR\x06source\x12#\n" +
+	"\rstart_version\x18\x03 \x01(\x04R\fstartVersion\x12\x1f\n" +
+	"\vend_version\x18\x04 \x01(\x04R\n" +
+	"endVersion\"\xb7\x01\n" +
 	"\x16SetRestoreFenceRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12\x19\n" +
-	"\bis_ended\x18\x03 \x01(\bR\aisEnded\"8\n" +
+	"\bis_ended\x18\x03 \x01(\bR\aisEnded\x12\x1a\n" +
+	"\bsnapshot\x18\x04 \x01(\x04R\bsnapshot\x126\n" +
+	"\n" +
+	"successors\x18\x05 \x03(\v2\x16.quire.v1.RestoreFenceR\n" +
+	"successors\"8\n" +
 	"\x17SetRestoreFenceResponse\x12\x1d\n" +
 	"\n" +
 	"was_active\x18\x01 \x01(\bR\twasActive2\xc0\a\n" +
@@ -6478,7 +6608,7 @@ func file_proto_quire_v1_quire_proto_rawDescGZIP() []byte {
 	return file_proto_quire_v1_quire_proto_rawDescData
 }
 
-var file_proto_quire_v1_quire_proto_msgTypes = make([]protoimpl.MessageInfo, 87)
+var file_proto_quire_v1_quire_proto_msgTypes = make([]protoimpl.MessageInfo, 88)
 var file_proto_quire_v1_quire_proto_goTypes = []any{
 	(*ErrorDetail)(nil),               // 0: quire.v1.ErrorDetail
 	(*KeyRange)(nil),                  // 1: quire.v1.KeyRange
@@ -6562,14 +6692,15 @@ var file_proto_quire_v1_quire_proto_goTypes = []any{
 	(*ImportOutcomesResponse)(nil),    // 79: quire.v1.ImportOutcomesResponse
 	(*GetRestoreFenceRequest)(nil),    // 80: quire.v1.GetRestoreFenceRequest
 	(*GetRestoreFenceResponse)(nil),   // 81: quire.v1.GetRestoreFenceResponse
-	(*SetRestoreFenceRequest)(nil),    // 82: quire.v1.SetRestoreFenceRequest
-	(*SetRestoreFenceResponse)(nil),   // 83: quire.v1.SetRestoreFenceResponse
-	nil,                               // 84: quire.v1.ObjectInfo.MetadataEntry
-	nil,                               // 85: quire.v1.Put.MetadataEntry
-	nil,                               // 86: quire.v1.Attributes.MetadataEntry
+	(*RestoreFence)(nil),              // 82: quire.v1.RestoreFence
+	(*SetRestoreFenceRequest)(nil),    // 83: quire.v1.SetRestoreFenceRequest
+	(*SetRestoreFenceResponse)(nil),   // 84: quire.v1.SetRestoreFenceResponse
+	nil,                               // 85: quire.v1.ObjectInfo.MetadataEntry
+	nil,                               // 86: quire.v1.Put.MetadataEntry
+	nil,                               // 87: quire.v1.Attributes.MetadataEntry
 }
 var file_proto_quire_v1_quire_proto_depIdxs = []int32{
-	84, // 0: quire.v1.ObjectInfo.metadata:type_name -> quire.v1.ObjectInfo.MetadataEntry
+	85, // 0: quire.v1.ObjectInfo.metadata:type_name -> quire.v1.ObjectInfo.MetadataEntry
 	4,  // 1: quire.v1.ReadRequest.gets:type_name -> quire.v1.Get
 	5,  // 2: quire.v1.ReadRequest.lists:type_name -> quire.v1.List
 	7,  // 3: quire.v1.ReadResponse.gets:type_name -> quire.v1.GetResult
@@ -6586,10 +6717,10 @@ var file_proto_quire_v1_quire_proto_depIdxs = []int32{
 	23, // 14: quire.v1.Write.delete:type_name -> quire.v1.Delete
 	24, // 15: quire.v1.Write.move:type_name -> quire.v1.Transfer
 	24, // 16: quire.v1.Write.copy:type_name -> quire.v1.Transfer
-	85, // 17: quire.v1.Put.metadata:type_name -> quire.v1.Put.MetadataEntry
+	86, // 17: quire.v1.Put.metadata:type_name -> quire.v1.Put.MetadataEntry
 	27, // 18: quire.v1.Transfer.attributes:type_name -> quire.v1.Attributes
 	25, // 19: quire.v1.Transfer.past:type_name -> quire.v1.PastSource
-	86, // 20: quire.v1.Attributes.metadata:type_name -> quire.v1.Attributes.MetadataEntry
+	87, // 20: quire.v1.Attributes.metadata:type_name -> quire.v1.Attributes.MetadataEntry
 	28, // 21: quire.v1.CommitResponse.outcome:type_name -> quire.v1.Outcome
 	1,  // 22: quire.v1.CommitResponse.conflict_range:type_name -> quire.v1.KeyRange
 	30, // 23: quire.v1.CommitResponse.contention:type_name -> quire.v1.Contention
@@ -6606,69 +6737,71 @@ var file_proto_quire_v1_quire_proto_depIdxs = []int32{
 	46, // 34: quire.v1.ConfigureClusterRequest.settings:type_name -> quire.v1.ClusterSettings
 	46, // 35: quire.v1.ConfigureClusterResponse.settings:type_name -> quire.v1.ClusterSettings
 	73, // 36: quire.v1.RecoverClusterResponse.voters:type_name -> quire.v1.VoterStatus
-	3,  // 37: quire.v1.StoreService.Read:input_type -> quire.v1.ReadRequest
-	10, // 38: quire.v1.StoreService.ReadBody:input_type -> quire.v1.ReadBodyRequest
-	12, // 39: quire.v1.StoreService.UploadPart:input_type -> quire.v1.UploadPartRequest
-	14, // 40: quire.v1.StoreService.FinishUpload:input_type -> quire.v1.FinishUploadRequest
-	16, // 41: quire.v1.StoreService.RenewUpload:input_type -> quire.v1.RenewUploadRequest
-	18, // 42: quire.v1.StoreService.Commit:input_type -> quire.v1.CommitRequest
-	31, // 43: quire.v1.StoreService.TakeTurn:input_type -> quire.v1.TakeTurnRequest
-	35, // 44: quire.v1.StoreService.EndTurn:input_type -> quire.v1.EndTurnRequest
-	33, // 45: quire.v1.StoreService.ConfirmSnapshot:input_type -> quire.v1.ConfirmSnapshotRequest
-	37, // 46: quire.v1.StoreService.GetOutcome:input_type -> quire.v1.GetOutcomeRequest
-	39, // 47: quire.v1.StoreService.ResolveOutcome:input_type -> quire.v1.ResolveOutcomeRequest
-	41, // 48: quire.v1.StoreService.PinSnapshot:input_type -> quire.v1.PinSnapshotRequest
-	43, // 49: quire.v1.StoreService.UnpinSnapshot:input_type -> quire.v1.UnpinSnapshotRequest
-	45, // 50: quire.v1.ClusterService.InitCluster:input_type -> quire.v1.InitClusterRequest
-	48, // 51: quire.v1.ClusterService.GetEndpoints:input_type -> quire.v1.GetEndpointsRequest
-	51, // 52: quire.v1.ClusterService.GetClusterStatus:input_type -> quire.v1.GetClusterStatusRequest
-	59, // 53: quire.v1.ClusterService.ConfigureCluster:input_type -> quire.v1.ConfigureClusterRequest
-	61, // 54: quire.v1.ClusterService.FinalizeUpgrade:input_type -> quire.v1.FinalizeUpgradeRequest
-	63, // 55: quire.v1.ClusterService.RotateKey:input_type -> quire.v1.RotateKeyRequest
-	65, // 56: quire.v1.ClusterService.DrainNode:input_type -> quire.v1.DrainNodeRequest
-	67, // 57: quire.v1.ClusterService.RemoveNode:input_type -> quire.v1.RemoveNodeRequest
-	69, // 58: quire.v1.ClusterService.RecoverCluster:input_type -> quire.v1.RecoverClusterRequest
-	71, // 59: quire.v1.ClusterService.ResumeCluster:input_type -> quire.v1.ResumeClusterRequest
-	74, // 60: quire.v1.ClusterService.BeginHistory:input_type -> quire.v1.BeginHistoryRequest
-	76, // 61: quire.v1.ClusterService.ExportOutcomes:input_type -> quire.v1.ExportOutcomesRequest
-	78, // 62: quire.v1.ClusterService.ImportOutcomes:input_type -> quire.v1.ImportOutcomesRequest
-	54, // 63: quire.v1.ClusterService.ListRepeatedTimes:input_type -> quire.v1.ListRepeatedTimesRequest
-	82, // 64: quire.v1.ClusterService.SetRestoreFence:input_type -> quire.v1.SetRestoreFenceRequest
-	80, // 65: quire.v1.ClusterService.GetRestoreFence:input_type -> quire.v1.GetRestoreFenceRequest
-	6,  // 66: quire.v1.StoreService.Read:output_type -> quire.v1.ReadResponse
-	11, // 67: quire.v1.StoreService.ReadBody:output_type -> quire.v1.ReadBodyResponse
-	13, // 68: quire.v1.StoreService.UploadPart:output_type -> quire.v1.UploadPartResponse
-	15, // 69: quire.v1.StoreService.FinishUpload:output_type -> quire.v1.FinishUploadResponse
-	17, // 70: quire.v1.StoreService.RenewUpload:output_type -> quire.v1.RenewUploadResponse
-	29, // 71: quire.v1.StoreService.Commit:output_type -> quire.v1.CommitResponse
-	32, // 72: quire.v1.StoreService.TakeTurn:output_type -> quire.v1.TakeTurnResponse
-	36, // 73: quire.v1.StoreService.EndTurn:output_type -> quire.v1.EndTurnResponse
-	34, // 74: quire.v1.StoreService.ConfirmSnapshot:output_type -> quire.v1.ConfirmSnapshotResponse
-	38, // 75: quire.v1.StoreService.GetOutcome:output_type -> quire.v1.GetOutcomeResponse
-	40, // 76: quire.v1.StoreService.ResolveOutcome:output_type -> quire.v1.ResolveOutcomeResponse
-	42, // 77: quire.v1.StoreService.PinSnapshot:output_type -> quire.v1.PinSnapshotResponse
-	44, // 78: quire.v1.StoreService.UnpinSnapshot:output_type -> quire.v1.UnpinSnapshotResponse
-	47, // 79: quire.v1.ClusterService.InitCluster:output_type -> quire.v1.InitClusterResponse
-	49, // 80: quire.v1.ClusterService.GetEndpoints:output_type -> quire.v1.GetEndpointsResponse
-	52, // 81: quire.v1.ClusterService.GetClusterStatus:output_type -> quire.v1.GetClusterStatusResponse
-	60, // 82: quire.v1.ClusterService.ConfigureCluster:output_type -> quire.v1.ConfigureClusterResponse
-	62, // 83: quire.v1.ClusterService.FinalizeUpgrade:output_type -> quire.v1.FinalizeUpgradeResponse
-	64, // 84: quire.v1.ClusterService.RotateKey:output_type -> quire.v1.RotateKeyResponse
-	66, // 85: quire.v1.ClusterService.DrainNode:output_type -> quire.v1.DrainNodeResponse
-	68, // 86: quire.v1.ClusterService.RemoveNode:output_type -> quire.v1.RemoveNodeResponse
-	70, // 87: quire.v1.ClusterService.RecoverCluster:output_type -> quire.v1.RecoverClusterResponse
-	72, // 88: quire.v1.ClusterService.ResumeCluster:output_type -> quire.v1.ResumeClusterResponse
-	75, // 89: quire.v1.ClusterService.BeginHistory:output_type -> quire.v1.BeginHistoryResponse
-	77, // 90: quire.v1.ClusterService.ExportOutcomes:output_type -> quire.v1.ExportOutcomesResponse
-	79, // 91: quire.v1.ClusterService.ImportOutcomes:output_type -> quire.v1.ImportOutcomesResponse
-	55, // 92: quire.v1.ClusterService.ListRepeatedTimes:output_type -> quire.v1.ListRepeatedTimesResponse
-	83, // 93: quire.v1.ClusterService.SetRestoreFence:output_type -> quire.v1.SetRestoreFenceResponse
-	81, // 94: quire.v1.ClusterService.GetRestoreFence:output_type -> quire.v1.GetRestoreFenceResponse
-	66, // [66:95] is the sub-list for method output_type
-	37, // [37:66] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	82, // 37: quire.v1.GetRestoreFenceResponse.fences:type_name -> quire.v1.RestoreFence
+	82, // 38: quire.v1.SetRestoreFenceRequest.successors:type_name -> quire.v1.RestoreFence
+	3,  // 39: quire.v1.StoreService.Read:input_type -> quire.v1.ReadRequest
+	10, // 40: quire.v1.StoreService.ReadBody:input_type -> quire.v1.ReadBodyRequest
+	12, // 41: quire.v1.StoreService.UploadPart:input_type -> quire.v1.UploadPartRequest
+	14, // 42: quire.v1.StoreService.FinishUpload:input_type -> quire.v1.FinishUploadRequest
+	16, // 43: quire.v1.StoreService.RenewUpload:input_type -> quire.v1.RenewUploadRequest
+	18, // 44: quire.v1.StoreService.Commit:input_type -> quire.v1.CommitRequest
+	31, // 45: quire.v1.StoreService.TakeTurn:input_type -> quire.v1.TakeTurnRequest
+	35, // 46: quire.v1.StoreService.EndTurn:input_type -> quire.v1.EndTurnRequest
+	33, // 47: quire.v1.StoreService.ConfirmSnapshot:input_type -> quire.v1.ConfirmSnapshotRequest
+	37, // 48: quire.v1.StoreService.GetOutcome:input_type -> quire.v1.GetOutcomeRequest
+	39, // 49: quire.v1.StoreService.ResolveOutcome:input_type -> quire.v1.ResolveOutcomeRequest
+	41, // 50: quire.v1.StoreService.PinSnapshot:input_type -> quire.v1.PinSnapshotRequest
+	43, // 51: quire.v1.StoreService.UnpinSnapshot:input_type -> quire.v1.UnpinSnapshotRequest
+	45, // 52: quire.v1.ClusterService.InitCluster:input_type -> quire.v1.InitClusterRequest
+	48, // 53: quire.v1.ClusterService.GetEndpoints:input_type -> quire.v1.GetEndpointsRequest
+	51, // 54: quire.v1.ClusterService.GetClusterStatus:input_type -> quire.v1.GetClusterStatusRequest
+	59, // 55: quire.v1.ClusterService.ConfigureCluster:input_type -> quire.v1.ConfigureClusterRequest
+	61, // 56: quire.v1.ClusterService.FinalizeUpgrade:input_type -> quire.v1.FinalizeUpgradeRequest
+	63, // 57: quire.v1.ClusterService.RotateKey:input_type -> quire.v1.RotateKeyRequest
+	65, // 58: quire.v1.ClusterService.DrainNode:input_type -> quire.v1.DrainNodeRequest
+	67, // 59: quire.v1.ClusterService.RemoveNode:input_type -> quire.v1.RemoveNodeRequest
+	69, // 60: quire.v1.ClusterService.RecoverCluster:input_type -> quire.v1.RecoverClusterRequest
+	71, // 61: quire.v1.ClusterService.ResumeCluster:input_type -> quire.v1.ResumeClusterRequest
+	74, // 62: quire.v1.ClusterService.BeginHistory:input_type -> quire.v1.BeginHistoryRequest
+	76, // 63: quire.v1.ClusterService.ExportOutcomes:input_type -> quire.v1.ExportOutcomesRequest
+	78, // 64: quire.v1.ClusterService.ImportOutcomes:input_type -> quire.v1.ImportOutcomesRequest
+	54, // 65: quire.v1.ClusterService.ListRepeatedTimes:input_type -> quire.v1.ListRepeatedTimesRequest
+	83, // 66: quire.v1.ClusterService.SetRestoreFence:input_type -> quire.v1.SetRestoreFenceRequest
+	80, // 67: quire.v1.ClusterService.GetRestoreFence:input_type -> quire.v1.GetRestoreFenceRequest
+	6,  // 68: quire.v1.StoreService.Read:output_type -> quire.v1.ReadResponse
+	11, // 69: quire.v1.StoreService.ReadBody:output_type -> quire.v1.ReadBodyResponse
+	13, // 70: quire.v1.StoreService.UploadPart:output_type -> quire.v1.UploadPartResponse
+	15, // 71: quire.v1.StoreService.FinishUpload:output_type -> quire.v1.FinishUploadResponse
+	17, // 72: quire.v1.StoreService.RenewUpload:output_type -> quire.v1.RenewUploadResponse
+	29, // 73: quire.v1.StoreService.Commit:output_type -> quire.v1.CommitResponse
+	32, // 74: quire.v1.StoreService.TakeTurn:output_type -> quire.v1.TakeTurnResponse
+	36, // 75: quire.v1.StoreService.EndTurn:output_type -> quire.v1.EndTurnResponse
+	34, // 76: quire.v1.StoreService.ConfirmSnapshot:output_type -> quire.v1.ConfirmSnapshotResponse
+	38, // 77: quire.v1.StoreService.GetOutcome:output_type -> quire.v1.GetOutcomeResponse
+	40, // 78: quire.v1.StoreService.ResolveOutcome:output_type -> quire.v1.ResolveOutcomeResponse
+	42, // 79: quire.v1.StoreService.PinSnapshot:output_type -> quire.v1.PinSnapshotResponse
+	44, // 80: quire.v1.StoreService.UnpinSnapshot:output_type -> quire.v1.UnpinSnapshotResponse
+	47, // 81: quire.v1.ClusterService.InitCluster:output_type -> quire.v1.InitClusterResponse
+	49, // 82: quire.v1.ClusterService.GetEndpoints:output_type -> quire.v1.GetEndpointsResponse
+	52, // 83: quire.v1.ClusterService.GetClusterStatus:output_type -> quire.v1.GetClusterStatusResponse
+	60, // 84: quire.v1.ClusterService.ConfigureCluster:output_type -> quire.v1.ConfigureClusterResponse
+	62, // 85: quire.v1.ClusterService.FinalizeUpgrade:output_type -> quire.v1.FinalizeUpgradeResponse
+	64, // 86: quire.v1.ClusterService.RotateKey:output_type -> quire.v1.RotateKeyResponse
+	66, // 87: quire.v1.ClusterService.DrainNode:output_type -> quire.v1.DrainNodeResponse
+	68, // 88: quire.v1.ClusterService.RemoveNode:output_type -> quire.v1.RemoveNodeResponse
+	70, // 89: quire.v1.ClusterService.RecoverCluster:output_type -> quire.v1.RecoverClusterResponse
+	72, // 90: quire.v1.ClusterService.ResumeCluster:output_type -> quire.v1.ResumeClusterResponse
+	75, // 91: quire.v1.ClusterService.BeginHistory:output_type -> quire.v1.BeginHistoryResponse
+	77, // 92: quire.v1.ClusterService.ExportOutcomes:output_type -> quire.v1.ExportOutcomesResponse
+	79, // 93: quire.v1.ClusterService.ImportOutcomes:output_type -> quire.v1.ImportOutcomesResponse
+	55, // 94: quire.v1.ClusterService.ListRepeatedTimes:output_type -> quire.v1.ListRepeatedTimesResponse
+	84, // 95: quire.v1.ClusterService.SetRestoreFence:output_type -> quire.v1.SetRestoreFenceResponse
+	81, // 96: quire.v1.ClusterService.GetRestoreFence:output_type -> quire.v1.GetRestoreFenceResponse
+	68, // [68:97] is the sub-list for method output_type
+	39, // [39:68] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_proto_quire_v1_quire_proto_init() }
@@ -6697,7 +6830,7 @@ func file_proto_quire_v1_quire_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_quire_v1_quire_proto_rawDesc), len(file_proto_quire_v1_quire_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   87,
+			NumMessages:   88,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -2421,6 +2421,8 @@ type Watermarks struct {
 	TokenRevision uint64 `protobuf:"varint,90,opt,name=token_revision,json=tokenRevision,proto3" json:"token_revision,omitempty"`
 	// The last commit that wrote a key of keyspace.QuotaRange, or 0.
 	QuotaVersion uint64 `protobuf:"varint,91,opt,name=quota_version,json=quotaVersion,proto3" json:"quota_version,omitempty"`
+	// That of the map at log_index. It is not stored.
+	RestoreFenceEpoch uint64 `protobuf:"varint,121,opt,name=restore_fence_epoch,json=restoreFenceEpoch,proto3" json:"restore_fence_epoch,omitempty"`
 	// The oldest snapshot that can commit.
 	ConflictFloor uint64 `protobuf:"varint,4,opt,name=conflict_floor,json=conflictFloor,proto3" json:"conflict_floor,omitempty"`
 	// The oldest snapshot that is readable without a pin.
@@ -2527,6 +2529,13 @@ func (x *Watermarks) GetTokenRevision() uint64 {
 func (x *Watermarks) GetQuotaVersion() uint64 {
 	if x != nil {
 		return x.QuotaVersion
+	}
+	return 0
+}
+
+func (x *Watermarks) GetRestoreFenceEpoch() uint64 {
+	if x != nil {
+		return x.RestoreFenceEpoch
 	}
 	return 0
 }
@@ -4003,7 +4012,7 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x127\n" +
 	"\x05range\x18\x03 \x01(\v2!.quire.internal.topology.KeyRangeR\x05range\x12\"\n" +
 	"\rexpires_at_ms\x18\x04 \x01(\x04R\vexpiresAtMs\x12\x14\n" +
-	"\x05owner\x18\x05 \x01(\tR\x05owner\"\xbb\x06\n" +
+	"\x05owner\x18\x05 \x01(\tR\x05owner\"\xeb\x06\n" +
 	"\n" +
 	"Watermarks\x12\x1b\n" +
 	"\tlog_index\x18\x01 \x01(\x04R\blogIndex\x12\x18\n" +
@@ -4013,7 +4022,8 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\n" +
 	"time_jumps\x18F \x03(\v2!.quire.internal.topology.TimeJumpR\ttimeJumps\x12%\n" +
 	"\x0etoken_revision\x18Z \x01(\x04R\rtokenRevision\x12#\n" +
-	"\rquota_version\x18[ \x01(\x04R\fquotaVersion\x12%\n" +
+	"\rquota_version\x18[ \x01(\x04R\fquotaVersion\x12.\n" +
+	"\x13restore_fence_epoch\x18y \x01(\x04R\x11restoreFenceEpoch\x12%\n" +
 	"\x0econflict_floor\x18\x04 \x01(\x04R\rconflictFloor\x12\x1d\n" +
 	"\n" +
 	"read_floor\x18\x05 \x01(\x04R\treadFloor\x12\x1d\n" +

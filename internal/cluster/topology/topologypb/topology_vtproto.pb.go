@@ -790,6 +790,7 @@ func (m *Watermarks) CloneVT() *Watermarks {
 	r.CommitTimeMs = m.CommitTimeMs
 	r.TokenRevision = m.TokenRevision
 	r.QuotaVersion = m.QuotaVersion
+	r.RestoreFenceEpoch = m.RestoreFenceEpoch
 	r.ConflictFloor = m.ConflictFloor
 	r.ReadFloor = m.ReadFloor
 	r.FeedFloor = m.FeedFloor
@@ -3501,6 +3502,13 @@ func (m *Watermarks) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RestoreFenceEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestoreFenceEpoch))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.QuotaVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QuotaVersion))
 		i--
@@ -5737,6 +5745,9 @@ func (m *Watermarks) SizeVT() (n int) {
 	}
 	if m.QuotaVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.QuotaVersion))
+	}
+	if m.RestoreFenceEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RestoreFenceEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12575,6 +12586,25 @@ func (m *Watermarks) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.QuotaVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 121:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoreFenceEpoch", wireType)
+			}
+			m.RestoreFenceEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestoreFenceEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -21800,6 +21830,25 @@ func (m *Watermarks) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.QuotaVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 121:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoreFenceEpoch", wireType)
+			}
+			m.RestoreFenceEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestoreFenceEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -931,16 +931,18 @@ class VoterStatus(_message.Message):
     def __init__(self, id: _Optional[int] = ..., endpoint: _Optional[str] = ..., is_reachable: _Optional[bool] = ..., wait_reason: _Optional[str] = ..., last_log_index: _Optional[int] = ...) -> None: ...
 
 class BeginHistoryRequest(_message.Message):
-    __slots__ = ("id", "foreign_version", "lacks_outcomes", "awaits_outcomes")
+    __slots__ = ("id", "foreign_version", "lacks_outcomes", "awaits_outcomes", "allow_erasure")
     ID_FIELD_NUMBER: _ClassVar[int]
     FOREIGN_VERSION_FIELD_NUMBER: _ClassVar[int]
     LACKS_OUTCOMES_FIELD_NUMBER: _ClassVar[int]
     AWAITS_OUTCOMES_FIELD_NUMBER: _ClassVar[int]
+    ALLOW_ERASURE_FIELD_NUMBER: _ClassVar[int]
     id: int
     foreign_version: int
     lacks_outcomes: bool
     awaits_outcomes: bool
-    def __init__(self, id: _Optional[int] = ..., foreign_version: _Optional[int] = ..., lacks_outcomes: _Optional[bool] = ..., awaits_outcomes: _Optional[bool] = ...) -> None: ...
+    allow_erasure: bool
+    def __init__(self, id: _Optional[int] = ..., foreign_version: _Optional[int] = ..., lacks_outcomes: _Optional[bool] = ..., awaits_outcomes: _Optional[bool] = ..., allow_erasure: _Optional[bool] = ...) -> None: ...
 
 class BeginHistoryResponse(_message.Message):
     __slots__ = ("version",)
@@ -983,20 +985,40 @@ class GetRestoreFenceRequest(_message.Message):
     def __init__(self, prefix: _Optional[str] = ...) -> None: ...
 
 class GetRestoreFenceResponse(_message.Message):
-    __slots__ = ("source",)
+    __slots__ = ("source", "fences", "cluster_version")
     SOURCE_FIELD_NUMBER: _ClassVar[int]
+    FENCES_FIELD_NUMBER: _ClassVar[int]
+    CLUSTER_VERSION_FIELD_NUMBER: _ClassVar[int]
     source: str
-    def __init__(self, source: _Optional[str] = ...) -> None: ...
+    fences: _containers.RepeatedCompositeFieldContainer[RestoreFence]
+    cluster_version: int
+    def __init__(self, source: _Optional[str] = ..., fences: _Optional[_Iterable[_Union[RestoreFence, _Mapping]]] = ..., cluster_version: _Optional[int] = ...) -> None: ...
+
+class RestoreFence(_message.Message):
+    __slots__ = ("prefix", "source", "start_version", "end_version")
+    PREFIX_FIELD_NUMBER: _ClassVar[int]
+    SOURCE_FIELD_NUMBER: _ClassVar[int]
+    START_VERSION_FIELD_NUMBER: _ClassVar[int]
+    END_VERSION_FIELD_NUMBER: _ClassVar[int]
+    prefix: str
+    source: str
+    start_version: int
+    end_version: int
+    def __init__(self, prefix: _Optional[str] = ..., source: _Optional[str] = ..., start_version: _Optional[int] = ..., end_version: _Optional[int] = ...) -> None: ...
 
 class SetRestoreFenceRequest(_message.Message):
-    __slots__ = ("prefix", "source", "is_ended")
+    __slots__ = ("prefix", "source", "is_ended", "snapshot", "successors")
     PREFIX_FIELD_NUMBER: _ClassVar[int]
     SOURCE_FIELD_NUMBER: _ClassVar[int]
     IS_ENDED_FIELD_NUMBER: _ClassVar[int]
+    SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
+    SUCCESSORS_FIELD_NUMBER: _ClassVar[int]
     prefix: str
     source: str
     is_ended: bool
-    def __init__(self, prefix: _Optional[str] = ..., source: _Optional[str] = ..., is_ended: _Optional[bool] = ...) -> None: ...
+    snapshot: int
+    successors: _containers.RepeatedCompositeFieldContainer[RestoreFence]
+    def __init__(self, prefix: _Optional[str] = ..., source: _Optional[str] = ..., is_ended: _Optional[bool] = ..., snapshot: _Optional[int] = ..., successors: _Optional[_Iterable[_Union[RestoreFence, _Mapping]]] = ...) -> None: ...
 
 class SetRestoreFenceResponse(_message.Message):
     __slots__ = ("was_active",)
