@@ -68,6 +68,8 @@ type Node struct {
 	// logPatches is consensus.Config.Patches for the next start of the voter.
 	logPatches  logstore.Patches
 	replicaGate replicaGate
+	// droppedHistorySignal reports a new dropped history.
+	droppedHistorySignal lifetime.Signal
 	// mismatchLogTime is nil until an incompatible peer has been reported.
 	mismatchLogTime atomic.Pointer[time.Time]
 	anonymous       connectionlimit.AnonymousConnections
@@ -94,7 +96,7 @@ func Start(config Config) (*Node, error) {
 	if err := config.openListener(); err != nil {
 		return nil, err
 	}
-	n := &Node{config: config, registry: newRegistry(), tasks: lifetime.NewGroup(), voterDamage: make(chan error, 1)}
+	n := &Node{config: config, registry: newRegistry(), tasks: lifetime.NewGroup(), voterDamage: make(chan error, 1), droppedHistorySignal: lifetime.NewSignal()}
 	n.stopServing = func() { _ = config.Listener.Close() }
 	n.failure, n.recordError = context.WithCancelCause(context.Background())
 	n.registerNodeMetrics()
@@ -133,6 +135,7 @@ func (n *Node) openDirectoryAndServe() error {
 		FS: config.FS, Directory: config.DataDirectory, VoterDirectory: n.getPath(voterDirectory), Seeds: config.Seeds, Server: n.peerServer, Pool: n.newPool(), Logger: config.Logger,
 		Node:    &topologypb.Node{Address: config.AdvertiseAddress, Host: config.Host, Zone: config.Zone, DeclaredRole: config.Role, BootId: config.BootID},
 		Support: config.Support, GetAppliedMap: n.getAppliedMap, GetAppliedVersion: n.getAppliedVersion, ReadUnappliedLog: n.readUnappliedLog, OnFatal: n.recordError,
+		PreserveHistory: n.preserveRunningHistory,
 	})
 	if err != nil {
 		return err

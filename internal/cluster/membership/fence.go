@@ -82,6 +82,9 @@ type Fence struct {
 	tasks    *lifetime.Group
 	// adoptionSlot admits one adoption at a time.
 	adoptionSlot chan struct{}
+	// preservationError is the last failure of preserveHistory, at preservationFailureTime. adoptionSlot guards both.
+	preservationError       error
+	preservationFailureTime time.Time
 	// polledPeer belongs to pollFencedPeer.
 	polledPeer *fencedPeer
 	// loggedSteps belongs to logOtherHistory.
@@ -264,6 +267,9 @@ func (f *Fence) adoptRecoveries(ctx context.Context, offer, request *membershipp
 		return err
 	}
 	if err := f.requireHistoryCopy(unapplied, disputed); err != nil {
+		return err
+	}
+	if err := f.preserveHistory(unapplied, offeredOnly); err != nil {
 		return err
 	}
 	if err := f.member.updateIdentity(func(identity *membershippb.Identity) {

@@ -57,6 +57,8 @@ type Config struct {
 	ReadUnappliedLog func() (UnappliedLog, error)
 	// GetAppliedVersion returns the newest version of that voter, or 0.
 	GetAppliedVersion func() keyspace.Version
+	// PreserveHistory durably copies the data directory of the running node, under the file name component historyName.
+	PreserveHistory func(historyName string) error
 	// OnFatal reports a failure after which the node must stop.
 	OnFatal func(error)
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -16,8 +17,9 @@ import (
 )
 
 const (
-	packDirectory = "packs"
-	packBytes     = 64 << 20
+	chunkDirectory = "chunks"
+	packDirectory  = "packs"
+	packBytes      = 64 << 20
 	// packsPerIndexFlush bounds the replay after a crash when chunks are too large to fill a memtable.
 	packsPerIndexFlush = 8
 	// indexBatchEntries bounds the rows that one index write changes.
@@ -33,6 +35,17 @@ const (
 // start begins a new one, so two directories may share such a file.
 func IsPackFile(fileSystem vfs.FS, path string) bool {
 	return fileSystem.PathBase(fileSystem.PathDir(path)) == packDirectory && wal.IsSegmentFile(path)
+}
+
+// NewSealedPackFilter returns IsPackFile for the directory of an open Holder whose writes are paused. It excludes the two
+// newest packs, since the Holder appends to one and may still have to seal the other.
+func NewSealedPackFilter(fileSystem vfs.FS, directory string) (func(path string) bool, error) {
+	names, err := fileSystem.List(fileSystem.PathJoin(directory, chunkDirectory, packDirectory))
+	names = slices.DeleteFunc(slices.Sorted(slices.Values(names)), func(name string) bool { return !wal.IsSegmentFile(name) })
+	openNames := names[max(0, len(names)-2):]
+	return func(path string) bool {
+		return IsPackFile(fileSystem, path) && !slices.Contains(openNames, fileSystem.PathBase(path))
+	}, err
 }
 
 // chunkListener receives the damage that a chunkStore finds. None of its functions may block.

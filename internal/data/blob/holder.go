@@ -101,7 +101,7 @@ func (h *Holder) Close() error {
 }
 
 func (h *Holder) openChunks(discardIndex bool) error {
-	chunks, err := openChunkStore(h.env, h.env.FS.PathJoin(h.directory, "chunks"), chunkListener{
+	chunks, err := openChunkStore(h.env, h.env.FS.PathJoin(h.directory, chunkDirectory), chunkListener{
 		onItemDamage: h.handleItemDamage,
 		onSegmentDamage: func(segment uint64, err error) {
 			h.env.Logger.Error("chunk pack is damaged; copying its chunks from other members", "pack", segment, "error", err)

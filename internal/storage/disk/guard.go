@@ -37,6 +37,7 @@ type Guard struct {
 	tasks  *lifetime.Group
 	// reads is received by the idle goroutines of RunRead.
 	reads chan func()
+	gate  writeGate
 
 	usage        atomic.Pointer[vfs.DiskUsage]
 	writtenBytes atomic.Int64
@@ -157,7 +158,7 @@ func (g *Guard) repeatWrite(canWait bool, write func() error) error {
 		if failure := g.syncFailure.Load(); failure != nil {
 			return *failure
 		}
-		err := write()
+		err := g.gate.runChange(write)
 		if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
 			return err
 		}

@@ -276,7 +276,7 @@ func runRecoveryAfterUnappliedCommit(t *testing.T, hasLeader bool) {
 		time.Sleep(3 * time.Second)
 		f.CutPower(lagging)
 		time.Sleep(3 * time.Second)
-		image, secondImage, laggingImage := f.CopyDisk(leader), f.CopyDisk(leader), f.CopyDisk(lagging)
+		image := f.CopyDisk(leader)
 		f.requireNoError(f.putObject(f.Connect(leader)))
 		f.CutPower(indexes...)
 		f.ReplaceDisk(leader, image)
@@ -285,17 +285,7 @@ func runRecoveryAfterUnappliedCommit(t *testing.T, hasLeader bool) {
 		time.Sleep(3 * time.Second)
 		f.rejoinRecoveredVoters(follower, leader, hasLeader)
 		time.Sleep(time.Second)
-		path := f.findDroppedHistory(follower)
-		if path == "" {
-			t.Fatalf("no notice names a dropped history of node %d", follower)
-		}
-
-		f.CutPower(indexes...)
-		directories[follower] = path
-		f.ReplaceDisk(leader, secondImage)
-		f.ReplaceDisk(lagging, laggingImage)
-		f.restartNodes(indexes...)
-		f.waitUntilSettled(3)
+		f.restartOnDroppedHistories(directories)
 		f.requireObjects()
 	})
 }
@@ -323,5 +313,44 @@ func TestVoterWithADroppedTickEntryRejoinsWithoutAnOperator(t *testing.T) {
 			t.Errorf("the version gaps are %v, expected those of cluster init and of the recovery", gaps)
 		}
 		f.requireObjects()
+	})
+}
+
+// restartOnDroppedHistories restarts every node on its dropped history. ConfigureNode must take the data directories from directories.
+func (f *fixture) restartOnDroppedHistories(directories map[int]string) {
+	f.t.Helper()
+	indexes := f.listIndexesExcept()
+	for _, index := range indexes {
+		if directories[index] = f.findDroppedHistory(index); directories[index] == "" {
+			f.t.Fatalf("no notice names a dropped history of node %d", index)
+		}
+	}
+	f.CutPower(indexes...)
+	f.restartNodes(indexes...)
+	f.waitUntilSettled(len(indexes))
+}
+
+// The storage nodes have stored the body, and have never learned of its commit.
+func TestStorageNodesPreserveTheBodyOfACommitThatTheyHaveNotSeen(t *testing.T) {
+	options, directories := newSeparatedOptions(6), map[int]string{}
+	assignRole := options.ConfigureNode
+	options.Init.ConflictWindow, options.Init.ReadWindow, options.Init.UploadLease = 10*time.Second, 10*time.Second, 5*time.Second
+	options.ConfigureNode = func(index int, config *node.Config) {
+		assignRole(index, config)
+		config.DataDirectory = cmp.Or(directories[index], config.DataDirectory)
+	}
+	runCluster(t, options, func(t *testing.T, f *fixture) {
+		f.cutPowerAfterACommitOfTwoVoters()
+		f.restartNodes(f.listIndexesExcept(holderIndex)...)
+		f.forceRecovery(laggingIndex)
+		f.requireCommit(f.Connect(laggingIndex))
+		time.Sleep(30 * time.Second)
+		f.Restart(holderIndex)
+		f.waitUntilSettled(6)
+		time.Sleep(time.Second)
+		f.restartOnDroppedHistories(directories)
+		if object, err := f.Connect().Get(t.Context(), "acknowledged"); err != nil || len(object.Body) != 1000 {
+			t.Errorf("Get of the dropped object returned error %v, expected its 1000 bytes", err)
+		}
 	})
 }
