@@ -19,8 +19,10 @@ type ObjectVersion struct {
 	Time      time.Time
 	Principal string
 	IsDeleted bool
-	// IsErased is set by Tx.EraseVersion. ObjectInfo then has only Key and Version.
+	// IsErased is set by Tx.EraseVersion. ObjectInfo then has only Key, Version and the metadata "s3:promotion".
 	IsErased bool
+	// IsUnmarked is set by Tx.DeleteWithoutMarker.
+	IsUnmarked bool
 	// LastVersion is set by ScanVersions: the last version, up to its snapshot, with this state of the key.
 	// Read the object there, because Version may precede the history.
 	LastVersion Version
@@ -97,7 +99,8 @@ func yieldObjectVersions(yield func(ObjectVersion, error) bool, messages []*quir
 	for _, message := range messages {
 		if !yield(ObjectVersion{
 			ObjectInfo: convertObjectInfo(message.Object), Time: time.UnixMilli(int64(message.TimeMs)).UTC(),
-			Principal: message.Principal, IsDeleted: message.Deleted, IsErased: message.Erased, LastVersion: message.LastVersion, MovedFrom: message.MovedFrom,
+			Principal: message.Principal, IsDeleted: message.Deleted, IsErased: message.Erased, IsUnmarked: message.Unmarked,
+			LastVersion: message.LastVersion, MovedFrom: message.MovedFrom,
 		}, nil) {
 			return false
 		}

@@ -92,14 +92,12 @@ func (p *putWrite) validatePut(key string) error {
 }
 
 func (a *objectAttributes) validateAttributes(key string) error {
-	metadataBytes := 0
 	for name, text := range a.metadata {
 		if name == "" || !utf8.ValidString(name) || !utf8.ValidString(text) {
 			return newError(CodeInvalidArgument, "metadata entry %.40q of key %q has an empty name or is not valid UTF-8", name, key)
 		}
-		metadataBytes += len(name) + len(text)
 	}
-	switch {
+	switch metadataBytes := keyspace.CountMetadataBytes(a.metadata); {
 	case metadataBytes > MaxMetadataBytes:
 		return newError(CodeTooLarge, "metadata of key %q has %d bytes; the limit is %d", key, metadataBytes, MaxMetadataBytes)
 	case len(a.contentType) > keyspace.MaxContentTypeBytes || !utf8.ValidString(a.contentType):

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -147,7 +148,7 @@ func (g *Gateway) certifyRequest(ctx context.Context, request *quirev1.CommitReq
 	defer attempt.quotas.FinishCommit()
 	admission.AddCost(ctx, time.Duration(len(mutations))*mutationCost)
 	if err == nil {
-		err = restoreTransferTimes(request.Writes, mutations)
+		err = cmp.Or(restoreTransferTimes(request.Writes, mutations), removeInheritedPromotions(request, mutations))
 	}
 	if err != nil {
 		return err

@@ -190,13 +190,22 @@ func (r revertPlan) revertKey(suffix string, old, current []byte) error {
 	return r.chargeOperand(len(key) + len(old))
 }
 
-// isSameObject reports whether two descriptors differ in at most their change times.
+// isSameObject reports whether two descriptors differ in at most what a copy does not keep.
 func isSameObject(first, second []byte) bool {
 	if len(first) == 0 || len(second) == 0 {
 		return false
 	}
 	var firstBuffer, secondBuffer [256]byte
-	first, firstErr := object.AppendWithChangeTime(firstBuffer[:0], first, 0)
-	second, secondErr := object.AppendWithChangeTime(secondBuffer[:0], second, 0)
+	first, firstErr := appendCopiedFields(firstBuffer[:0], first)
+	second, secondErr := appendCopiedFields(secondBuffer[:0], second)
 	return firstErr == nil && secondErr == nil && bytes.Equal(first, second)
+}
+
+// appendCopiedFields appends descriptor without its change time and its promotion.
+func appendCopiedFields(buffer, descriptor []byte) ([]byte, error) {
+	descriptor, err := object.RemoveMetadata(descriptor, keyspace.S3PromotionName)
+	if err != nil {
+		return nil, err
+	}
+	return object.AppendWithChangeTime(buffer, descriptor, 0)
 }

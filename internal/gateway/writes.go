@@ -191,14 +191,12 @@ func validateAttributes(contentType string, metadata map[string]string) error {
 	if len(contentType) > keyspace.MaxContentTypeBytes || !utf8.ValidString(contentType) {
 		return errcode.New(errcode.InvalidArgument, "content_type must be UTF-8 of at most %d bytes", keyspace.MaxContentTypeBytes)
 	}
-	metadataBytes := 0
 	for name, value := range metadata {
 		if name == "" || !utf8.ValidString(name) || !utf8.ValidString(value) {
 			return errcode.New(errcode.InvalidArgument, "metadata entry %.40q has an empty name or is not UTF-8", name)
 		}
-		metadataBytes += len(name) + len(value)
 	}
-	if metadataBytes > keyspace.MaxMetadataBytes {
+	if metadataBytes := keyspace.CountMetadataBytes(metadata); metadataBytes > keyspace.MaxMetadataBytes {
 		return errcode.New(errcode.TooLarge, "metadata has %d bytes; the limit is %d", metadataBytes, keyspace.MaxMetadataBytes)
 	}
 	return nil

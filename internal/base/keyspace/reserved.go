@@ -47,3 +47,20 @@ func ParseS3UploadScope(key string) (scope string, isUploadState bool) {
 
 // S3MetadataPrefix starts the metadata names that the S3 gateway sets itself.
 const S3MetadataPrefix = "s3:"
+
+const (
+	// S3PromotionName is the metadata of a copy that makes an S3 version current again, with the id of that version.
+	S3PromotionName = S3MetadataPrefix + "promotion"
+	// maxPromotionBytes is the longest value of S3PromotionName that does not count toward MaxMetadataBytes.
+	maxPromotionBytes = 96
+)
+
+// CountMetadataBytes returns the size of metadata that MaxMetadataBytes limits.
+func CountMetadataBytes(metadata map[string]string) (byteCount int) {
+	for name, value := range metadata {
+		if name != S3PromotionName || len(value) > maxPromotionBytes {
+			byteCount += len(name) + len(value)
+		}
+	}
+	return byteCount
+}

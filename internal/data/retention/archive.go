@@ -109,7 +109,7 @@ func (r *row) archiveRow(key string) *retentionpb.ArchivedRow {
 	archived := *r
 	archived.flags &^= flagErasureVersions
 	if archived.previous.Descriptor = object.GetHeader(r.previous.Descriptor); r.flags&flagPreviousErased != 0 {
-		archived.previous.Descriptor = erasedDescriptor
+		archived.previous.Descriptor = r.buildErasedDescriptor()
 	}
 	return &retentionpb.ArchivedRow{Key: key, Version: r.version, Value: archived.appendValue(nil)}
 }

@@ -9,12 +9,33 @@ import (
 	"github.com/palisade-docs/quire/internal/base/object"
 )
 
-// erasedDescriptor replaces the descriptor of an erased object in its row.
-var erasedDescriptor = new(object.Descriptor).Append(nil)
+// unmarkedName is the metadata of an erased descriptor whose row is a delete that its own commit has erased.
+const unmarkedName = "quire:unmarked"
+
+// isUnmarked reports whether r is a delete that its own commit has erased.
+func (r *row) isUnmarked() bool {
+	if r.flags&(flagDelete|flagErased) != flagDelete|flagErased {
+		return false
+	}
+	return r.erasureVersion == r.version || r.flags&flagPreviousErased != 0 && object.FindMetadata(r.previous.Descriptor, unmarkedName) != ""
+}
+
+// buildErasedDescriptor returns what remains of r.previous after its erasure. The ids of the other S3 versions of
+// the key depend on which of its erased writes were versions of their own.
+func (r *row) buildErasedDescriptor() []byte {
+	remainder := object.Descriptor{Metadata: map[string]string{}}
+	if promotion := object.FindMetadata(r.previous.Descriptor, keyspace.S3PromotionName); promotion != "" {
+		remainder.Metadata[keyspace.S3PromotionName] = promotion
+	}
+	if r.isUnmarked() {
+		remainder.Metadata[unmarkedName] = "1"
+	}
+	return remainder.Append(nil)
+}
 
 // markErasures adds the pending erasures to decoded, a row of key. Of two erasures of one write, the earlier one counts.
 func (t *Table) markErasures(key string, decoded *row) {
-	if state, isPending := t.erasures.findErasure(key, decoded.version); isPending && decoded.flags&flagErased == 0 {
+	if state, isPending := t.erasures.findErasure(key, decoded.version); isPending && (decoded.flags&flagErased == 0 || state.commit.Version == decoded.version) {
 		decoded.flags, decoded.erasureVersion = decoded.flags|flagErased, state.commit.Version
 	}
 	if state, isPending := t.erasures.findErasure(key, decoded.previous.Version); isPending && decoded.previous.Exists() && decoded.flags&flagPreviousErased == 0 {
@@ -28,7 +49,7 @@ func (r *row) hideErasuresAbove(snapshot keyspace.Version) {
 	if r.erasureVersion > snapshot {
 		r.flags &^= flagErased
 	}
-	if r.previousErasureVersion > snapshot && !bytes.Equal(r.previous.Descriptor, erasedDescriptor) {
+	if r.previousErasureVersion > snapshot && !bytes.Equal(r.previous.Descriptor, r.buildErasedDescriptor()) {
 		r.flags &^= flagPreviousErased
 	}
 }
@@ -54,7 +75,7 @@ func (t *Table) ApplyErasures(rows []object.Entry, options ErasureOptions) (chan
 		if t.markErasures(entry.Key, &decoded); decoded.flags&flagPreviousErased != 0 {
 			state, _ := t.erasures.findErasure(entry.Key, decoded.previous.Version)
 			if state.commit.TimeMs < options.TimeMs && (options.GetReadFloor == nil || decoded.previousErasureVersion <= options.GetReadFloor(GetKeyRange(entry.Key))) {
-				descriptor = erasedDescriptor
+				descriptor = decoded.buildErasedDescriptor()
 			}
 		}
 		if decoded.flags == storedFlags && bytes.Equal(descriptor, decoded.previous.Descriptor) {

@@ -70,10 +70,12 @@ func getVisibleSource(ctx context.Context, event *retentionpb.Event) string {
 func describeEvent(ctx context.Context, event *retentionpb.Event) (described *quirev1.ObjectVersion, err error) {
 	described = &quirev1.ObjectVersion{
 		Object: &quirev1.ObjectInfo{Key: event.Key, Version: event.Version}, Principal: event.Principal, Deleted: event.IsDelete, MovedFrom: getVisibleSource(ctx, event),
-		Erased: event.IsErased, LastVersion: event.LastVersion,
+		Erased: event.IsErased, Unmarked: event.IsUnmarked, LastVersion: event.LastVersion,
 	}
 	if !event.IsDelete && !event.IsErased {
 		described.Object, err = gateway.DescribeEntry(object.Entry{Key: event.Key, Version: event.Version, Descriptor: event.Header})
+	} else if promotion := object.FindMetadata(event.Header, keyspace.S3PromotionName); promotion != "" && !event.IsDelete {
+		described.Object.Metadata = map[string]string{keyspace.S3PromotionName: promotion}
 	}
 	described.TimeMs = cmp.Or(event.TimeMs, described.Object.GetChangeTimeMs())
 	return described, err

@@ -86,13 +86,6 @@ func (r *request) parseUserMetadata() (map[string]string, error) {
 	return metadata, nil
 }
 
-func countMetadataBytes(metadata map[string]string) (byteCount int) {
-	for name, value := range metadata {
-		byteCount += len(name) + len(value)
-	}
-	return byteCount
-}
-
 // removeChunkedEncoding removes aws-chunked, which describes the request and not the object.
 func removeChunkedEncoding(encodings string) string {
 	var kept []string

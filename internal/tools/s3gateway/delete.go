@@ -27,12 +27,7 @@ func (r *request) deleteObject() error {
 		r.queueWrite()
 	}
 	if object == (deletedObject{Key: r.key}) {
-		// See writeTarget.setGroupClass. With an outdated config, a replaced null version stays under its number.
-		if config, err := r.server.bucketConfigs.getConfig(r.ctx, r.server.callers.root, r.bucket, 0); err != nil {
-			return err
-		} else if !config.Versioning.isSuspended() {
-			r.groupClass = unconditionalClass
-		}
+		r.groupClass = unconditionalClass
 	}
 	objects := []deletedObject{object}
 	failures, err := r.deleteBatch(objects)
@@ -130,6 +125,10 @@ func (r *request) deleteBatch(objects []deletedObject) (failures []error, err er
 	err = r.commitDeletes(func(ctx context.Context, tx *quire.Tx) (err error) {
 		if versions, err = readDeletedObjects(ctx, r, tx, validObjects); err != nil {
 			return err
+		}
+		if versions.changes.isSuspended() {
+			// See writeTarget.setGroupClass.
+			r.groupClass = ""
 		}
 		if versions.changes.isConfigured() {
 			return (&versionedDelete{request: r, index: versions, deletions: map[string]*keyDeletion{}}).addDeletes(ctx, tx, validObjects)

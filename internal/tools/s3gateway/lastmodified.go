@@ -44,7 +44,7 @@ func recordReplacedTime(metadata map[string]string, replaced *quire.ObjectInfo) 
 	}
 	metadata[replacedTimeName] = strconv.FormatInt(getLatestSecond(replaced), 10)
 	// The metadata that a copy takes from a native object may leave no room.
-	if countMetadataBytes(metadata) > keyspace.MaxMetadataBytes {
+	if keyspace.CountMetadataBytes(metadata) > keyspace.MaxMetadataBytes {
 		delete(metadata, replacedTimeName)
 	}
 }

@@ -183,7 +183,7 @@ func (r *request) createUpload() error {
 	if len(stored.contentType) > keyspace.MaxContentTypeBytes {
 		return newInvalidArgumentError("Content-Type has %d bytes; the limit is %d.", len(stored.contentType), keyspace.MaxContentTypeBytes)
 	}
-	if byteCount := countMetadataBytes(stored.metadata); byteCount > maxUploadMetadataBytes {
+	if byteCount := keyspace.CountMetadataBytes(stored.metadata); byteCount > maxUploadMetadataBytes {
 		return s3err.GetMetadataTooLargeErr(byteCount, maxUploadMetadataBytes)
 	}
 	algorithm, checksumType, err := utils.ParseCreateMpChecksumHeaders(r.head)

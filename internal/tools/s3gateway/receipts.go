@@ -15,6 +15,9 @@ import (
 // maxReceiptBatchCount bounds the receipts that one transaction of the expiry stamps or deletes.
 const maxReceiptBatchCount = 500
 
+// completionVersionName is the metadata of a stamped receipt with its version before the stamp.
+const completionVersionName = recordNamePrefix + "completion-version"
+
 // addReceipt records the result of the completion, so that a resend gets it whatever has become of the object.
 func (c *completion) addReceipt(tx *quire.Tx, written digests) {
 	tx.Put(c.upload.receiptKey, nil, quire.WithContentType(uploadContentType), quire.WithMetadata(map[string]string{
@@ -34,16 +37,35 @@ func (c *completion) findEarlierResult(cause error) (digests, error) {
 	}
 	switch receipt, object := results.Stats[0], results.Stats[1]; {
 	case receipt != nil && receipt.Metadata[recordKeyName] == c.upload.objectKey && receipt.Metadata[uploadIDName] == c.computeIdentity():
-		if receipt.Metadata[stampTimeName] == "" {
-			c.committedVersion = receipt.Version
-		}
-		return getDigests(receipt), nil
+		c.committedVersion, err = c.findWrittenVersion(getCompletionVersion(receipt))
+		return getDigests(receipt), err
 	case receipt != nil:
 		return digests{}, s3err.GetNoSuchUploadErr(c.upload.id)
 	case object != nil && c.hasWritten(object):
 		return getDigests(object), nil
 	}
 	return digests{}, cause
+}
+
+// getCompletionVersion returns the version that first wrote receipt in this cluster, or 0 if a stamp of release 0.5.0 has lost it.
+func getCompletionVersion(receipt *quire.ObjectInfo) quire.Version {
+	if receipt.Metadata[stampTimeName] == "" {
+		return receipt.Version
+	}
+	return parseVersionNumber(receipt.Metadata[completionVersionName])
+}
+
+// findWrittenVersion returns the version of the completion whose receipt states receiptVersion, or 0. A restore may have written that.
+func (c *completion) findWrittenVersion(receiptVersion quire.Version) (quire.Version, error) {
+	changes := c.target.witness.config.Versioning
+	if receiptVersion == 0 || !changes.isConfigured() {
+		return receiptVersion, nil
+	}
+	written, err := versionIndex{client: c.client, changes: changes}.findWrite(c.ctx, c.target.key, receiptVersion)
+	if written == nil || written.Version != receiptVersion && !c.hasWritten(&written.ObjectInfo) {
+		return 0, err
+	}
+	return written.number, nil
 }
 
 // hasWritten reports whether an earlier send wrote object. Releases up to 0.2.0 stored only the upload's id.
@@ -72,6 +94,7 @@ func (p expiryPass) examineReceipts(ctx context.Context, keys []string) error {
 				continue
 			}
 			if needsStamp, isExpired := p.getReceiptState(receipt); needsStamp {
+				receipt.Metadata[completionVersionName] = strconv.FormatUint(getCompletionVersion(receipt), 10)
 				receipt.Metadata[stampTimeName] = strconv.FormatUint(p.status.LogTimeMs, 10)
 				tx.Put(receipt.Key, nil, quire.WithContentType(uploadContentType), quire.WithMetadata(receipt.Metadata))
 			} else if isExpired {

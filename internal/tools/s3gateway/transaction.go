@@ -47,7 +47,7 @@ func (r *request) commitWithFallback(function, fallback transactionFunc) (commit
 	if r.isQueued {
 		var groupErr error
 		if r.guard.GroupClass = r.groupClass; r.groupClass != "" {
-			parent = api.WithWriteGroupSource(parent, r.guard.StartGroup)
+			parent = api.WithWriteGroupSource(parent, r.startGroup)
 			r.guard.JoinGroup = func(invitation latewrite.Invitation) bool {
 				committedVersion, groupErr = r.commitInGroup(invitation, function)
 				return committedVersion != 0 || groupErr != nil
@@ -96,6 +96,14 @@ func (r *request) commitWithFallback(function, fallback transactionFunc) (commit
 		}
 		return result.Version, err
 	}
+}
+
+// startGroup starts none if the current attempt has cleared r.groupClass.
+func (r *request) startGroup(snapshot quire.Version) *quirev1.WriteGroup {
+	if r.groupClass == "" {
+		return nil
+	}
+	return r.guard.StartGroup(snapshot)
 }
 
 // commitInGroup makes one attempt. It returns an error only if the outcome is unknown, and 0 after any other failure.

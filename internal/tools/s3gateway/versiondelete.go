@@ -129,10 +129,7 @@ func (d *keyDeletion) addErasures(tx *quire.Tx) *objectVersion {
 func (d *keyDeletion) addPromotion(tx *quire.Tx, snapshot quire.Version, version *objectVersion) {
 	metadata := map[string]string{}
 	maps.Copy(metadata, version.Metadata)
-	// The metadata of a native object may leave no room. Its promotion is then a new version.
-	if metadata[promotionName] = version.formatPromotion(snapshot); countMetadataBytes(metadata) > quire.MaxMetadataBytes {
-		delete(metadata, promotionName)
-	}
+	metadata[promotionName] = version.formatPromotion(snapshot)
 	recordReplacedTime(metadata, &d.candidates[0].ObjectInfo)
 	tx.CopyVersion(d.key, version.LastVersion, d.key, quire.Overwrite(), quire.ReplaceAttributes("", metadata))
 }

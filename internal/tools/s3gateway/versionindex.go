@@ -10,12 +10,15 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 )
 
 const (
 	// promotionName is the metadata of a promotion: the copy that makes a version current again after the
-	// delete of its successor. It has a digest of the key, the snapshot of the copy, and the version's number and time.
-	promotionName = internalNamePrefix + "promotion"
+	// delete of its successor. It has a digest of the key, the snapshot of the copy, the version's number and time, and
+	// numberedSuffix unless its id is null.
+	promotionName  = keyspace.S3PromotionName
+	numberedSuffix = " numbered"
 	// keyPageLimit is the size of the first page of a search among the writes of one key.
 	keyPageLimit = 8
 	// maxSteppedVersionCount is the number of versions after which a seek is cheaper than further steps.
@@ -33,6 +36,29 @@ type objectVersion struct {
 	number           quire.Version
 	lastModified     time.Time
 	isLatest, isNull bool
+	// isPromotedWithNumber outlasts the write that took the id null from this version.
+	isPromotedWithNumber bool
+}
+
+// nullTracker assigns the id null, to the writes of one key from the newest. That id belongs to the newest version from a
+// time when versioning was not enabled, even once it is erased, so no erasure changes the id of another version.
+type nullTracker struct {
+	changes    versioningChanges
+	isAssigned bool
+}
+
+func (t *nullTracker) assignID(version *objectVersion) {
+	isCandidate := !version.IsUnmarked && !t.changes.isEnabledAt(version.number)
+	version.isNull, t.isAssigned = isCandidate && !t.isAssigned && !version.isPromotedWithNumber, t.isAssigned || isCandidate
+}
+
+// formatNewestID returns the id of version while no write follows it, or "" if versioning was never configured.
+func (c versioningChanges) formatNewestID(version *objectVersion) string {
+	if !c.isConfigured() {
+		return ""
+	}
+	(&nullTracker{changes: c}).assignID(version)
+	return version.formatID()
 }
 
 func (v *objectVersion) formatID() string {
@@ -54,11 +80,15 @@ func formatKeyDigest(key string) string { return fmt.Sprintf("%.8x ", sha256.Sum
 
 // formatPromotion returns the value of promotionName for a copy of v in a transaction at snapshot.
 func (v *objectVersion) formatPromotion(snapshot quire.Version) string {
-	return formatKeyDigest(v.Key) + fmt.Sprint(snapshot, v.number, v.lastModified.UnixMilli())
+	promotion := formatKeyDigest(v.Key) + fmt.Sprint(snapshot, v.number, v.lastModified.UnixMilli())
+	if v.isNull {
+		return promotion
+	}
+	return promotion + numberedSuffix
 }
 
-// newObjectVersion takes the version of the key's write before written, or 0. A native copy, move or revert of a promotion has
-// its metadata, but another key or a predecessor above its snapshot, and so is a new version.
+// newObjectVersion takes the version of the key's write before written, or 0. A native copy, move or revert of a promotion by
+// release 0.5.0 has its metadata, but another key or a predecessor above its snapshot, and so is a new version.
 func newObjectVersion(written quire.ObjectVersion, previousVersion quire.Version) *objectVersion {
 	version := &objectVersion{ObjectVersion: written, writeVersions: []quire.Version{written.Version}, number: written.Version, lastModified: written.ChangeTime}
 	if written.IsDeleted {
@@ -68,6 +98,7 @@ func newObjectVersion(written quire.ObjectVersion, previousVersion quire.Version
 		fields, isSameKey := strings.CutPrefix(promotion, formatKeyDigest(written.Key))
 		if _, err := fmt.Sscan(fields, &snapshot, &number, &timeMs); err == nil && isSameKey && max(previousVersion, number) <= snapshot && snapshot < written.Version {
 			version.number, version.lastModified = number, time.UnixMilli(int64(timeMs)).UTC()
+			version.isPromotedWithNumber = strings.HasSuffix(fields, numberedSuffix)
 		}
 	}
 	return version
@@ -81,11 +112,20 @@ type versionIndex struct {
 	snapshot quire.Version
 }
 
-// scanWrites yields an objectVersion for each write that is not erased.
+// scanWrites yields an objectVersion for each write, also if it is erased. With a scan.StartVersion, isNull disregards
+// the later writes of that key.
 func (i versionIndex) scanWrites(ctx context.Context, scan quire.VersionScan) iter.Seq2[*objectVersion, error] {
 	return func(yield func(*objectVersion, error) bool) {
 		scan.Snapshot = i.snapshot
-		pending := quire.ObjectVersion{IsErased: true}
+		var pending quire.ObjectVersion
+		tracker := nullTracker{changes: i.changes}
+		yieldPending := func(previousVersion quire.Version) bool {
+			version := newObjectVersion(pending, previousVersion)
+			if tracker.assignID(version); previousVersion == 0 {
+				tracker.isAssigned = false
+			}
+			return yield(version, nil)
+		}
 		for written, err := range i.client.ScanVersions(ctx, scan) {
 			if err != nil {
 				yield(nil, err)
@@ -95,13 +135,13 @@ func (i versionIndex) scanWrites(ctx context.Context, scan quire.VersionScan) it
 			if written.Key != pending.Key {
 				previousVersion = 0
 			}
-			if !pending.IsErased && !yield(newObjectVersion(pending, previousVersion), nil) {
+			if pending.Key != "" && !yieldPending(previousVersion) {
 				return
 			}
 			pending = written
 		}
-		if !pending.IsErased {
-			yield(newObjectVersion(pending, 0), nil)
+		if pending.Key != "" {
+			yieldPending(0)
 		}
 	}
 }
@@ -111,11 +151,12 @@ func (i versionIndex) scanWrites(ctx context.Context, scan quire.VersionScan) it
 func (i versionIndex) scanVersions(ctx context.Context, scan quire.VersionScan) iter.Seq2[*objectVersion, error] {
 	return func(yield func(*objectVersion, error) bool) {
 		var pending *objectVersion
-		hasNullVersion := false
 		for next, err := range i.scanWrites(ctx, scan) {
 			if err != nil {
 				yield(nil, err)
 				return
+			} else if next.IsErased {
+				continue
 			}
 			if next.isLatest = pending == nil || pending.Key != next.Key; !next.isLatest && pending.number == next.number {
 				pending.writeVersions = append(pending.writeVersions, next.Version)
@@ -124,14 +165,32 @@ func (i versionIndex) scanVersions(ctx context.Context, scan quire.VersionScan) 
 			if pending != nil && !yield(pending, nil) {
 				return
 			}
-			hasNullVersion = hasNullVersion && !next.isLatest
-			next.isNull = !hasNullVersion && !i.changes.isEnabledAt(next.number)
-			pending, hasNullVersion = next, hasNullVersion || next.isNull
+			pending = next
 		}
 		if pending != nil {
 			yield(pending, nil)
 		}
 	}
+}
+
+// findWrite returns the last write of key through version, which may be erased, or nil.
+func (i versionIndex) findWrite(ctx context.Context, key string, version quire.Version) (*objectVersion, error) {
+	for written, err := range i.scanWrites(ctx, quire.VersionScan{Key: key, Start: key, StartVersion: version, ExpectedCount: keyPageLimit}) {
+		return written, err
+	}
+	return nil, nil
+}
+
+// findNullNumber returns the number of the null version of key, also if that is erased, or 0.
+func (i versionIndex) findNullNumber(ctx context.Context, key string) (quire.Version, error) {
+	for written, err := range i.scanWrites(ctx, quire.VersionScan{Key: key, ExpectedCount: keyPageLimit}) {
+		if err != nil {
+			return 0, err
+		} else if i.changes.formatNewestID(written) == nullVersionID {
+			return written.number, nil
+		}
+	}
+	return 0, nil
 }
 
 func (i versionIndex) scanKey(ctx context.Context, key string) iter.Seq2[*objectVersion, error] {
@@ -181,12 +240,9 @@ func (i versionIndex) findSuccessor(ctx context.Context, key string, number quir
 func (i versionIndex) findVersion(ctx context.Context, key, id string) (*objectVersion, error) {
 	number := parseVersionNumber(id)
 	if number != 0 {
-		for version, err := range i.scanWrites(ctx, quire.VersionScan{Key: key, Start: key, StartVersion: number, ExpectedCount: keyPageLimit}) {
-			if err != nil || version.number == number {
-				return version, err
-			}
-			// The original write is erased, or has expired before its promotion.
-			break
+		// The original write may have expired before its promotion.
+		if version, err := i.findWrite(ctx, key, number); err != nil || version != nil && !version.IsErased && version.number == number {
+			return version, err
 		}
 	}
 	for version, err := range i.scanKey(ctx, key) {

@@ -3,7 +3,6 @@ package s3gateway
 import (
 	"encoding/xml"
 	"slices"
-	"strconv"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/versity/versitygw/s3response"
@@ -53,15 +52,9 @@ func (c versioningChanges) applyStatus(isEnabled bool) versioningChanges {
 	return c
 }
 
-// formatLatestID returns the id of a key's newest write, which has version, or "" if versioning was never configured.
+// formatLatestID is formatNewestID for a write at version that is no promotion.
 func (c versioningChanges) formatLatestID(version quire.Version) string {
-	switch {
-	case !c.isConfigured():
-		return ""
-	case !c.isEnabledAt(version):
-		return nullVersionID
-	}
-	return strconv.FormatUint(version, 10)
+	return c.formatNewestID(&objectVersion{number: version})
 }
 
 // putVersioningRule writes the retention that keeps the noncurrent versions of a bucket with config.

@@ -22,7 +22,7 @@ type versionListing struct {
 
 	versions       []*objectVersion
 	commonPrefixes []string
-	// lastID is empty if lastKey is a common prefix.
+	// lastID is empty if lastKey is a common prefix. It has the number of a null version, which a later write could replace.
 	lastKey, lastID string
 	isTruncated     bool
 }
@@ -81,11 +81,9 @@ func (l *versionListing) planScan(ctx context.Context) (scan quire.VersionScan, 
 	}
 	scan.Start, markerNumber = markerKey, parseVersionNumber(l.idMarker)
 	if l.idMarker == nullVersionID {
-		// If that version has been deleted, the page starts with the latest one of its key.
-		var marked *objectVersion
-		if marked, err = l.index.findVersion(ctx, markerKey, nullVersionID); marked != nil {
-			markerNumber = marked.number
-		}
+		// If that version has expired, so have all older ones.
+		markerNumber, err = l.index.findNullNumber(ctx, markerKey)
+		markerNumber = max(markerNumber, keyspace.InitialVersion)
 	} else if l.index.changes.isEnabledSince(markerNumber) {
 		// No skipped version can be the null version.
 		scan.StartVersion = markerNumber - 1
@@ -120,7 +118,7 @@ func (l *versionListing) readVersions(ctx context.Context) error {
 				}
 				version.isLatest = latest != nil && latest.number == version.number
 			}
-			l.versions, l.lastKey, l.lastID = append(l.versions, version), key, version.formatID()
+			l.versions, l.lastKey, l.lastID = append(l.versions, version), key, strconv.FormatUint(version.number, 10)
 		}
 	}
 	return nil
@@ -182,7 +180,7 @@ func endVersioning(ctx context.Context, r *request, tx *quire.Tx, witness bucket
 	for version, err := range index.scanWrites(ctx, quire.VersionScan{Prefix: prefix, Start: keyspace.GetSuccessor(prefix), ExpectedCount: keyPageLimit}) {
 		if err != nil {
 			return err
-		} else if !isUploadState(&version.ObjectInfo) {
+		} else if !version.IsErased && !isUploadState(&version.ObjectInfo) {
 			return s3err.GetBucketErr(s3err.ErrVersionedBucketNotEmpty, r.bucket)
 		}
 	}

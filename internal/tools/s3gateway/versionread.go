@@ -118,12 +118,15 @@ func (s objectSource) setVersionHeader(info *quire.ObjectInfo) error {
 	boundary := &s.request.server.restoreBoundary
 	mayBeRestored := boundary.mayBeRestored(index.changes, info.Version)
 	if s.versionID == "" && (mayBeRestored || info.Metadata[promotionName] != "") {
-		var latest *objectVersion
-		if latest, err = index.findVersion(s.request.ctx, s.key, ""); latest != nil && latest.LastVersion == info.Version {
-			if id = latest.formatID(); mayBeRestored && latest.Version == info.Version {
-				boundary.minOwnVersion.Store(info.Version)
-			}
+		var written *objectVersion
+		index.snapshot = 0
+		if written, err = index.findWrite(s.request.ctx, s.key, info.Version); written == nil || written.LastVersion < info.Version {
+			// The object has been replaced and purged since it was read.
+			written = newObjectVersion(quire.ObjectVersion{ObjectInfo: *info}, 0)
+		} else if mayBeRestored && written.Version == info.Version {
+			boundary.minOwnVersion.Store(info.Version)
 		}
+		id = index.changes.formatNewestID(written)
 	}
 	s.request.setHeader(versionIDHeader, id)
 	return err

@@ -79,6 +79,8 @@ func (t *writeTarget) prepareWrite(ctx context.Context, tx *quire.Tx, metadata m
 	}
 	deleteBucketMarker(tx, marker)
 	if changes := t.witness.config.Versioning; changes.isSuspended() {
+		// The suspension may have followed setGroupClass.
+		t.request.groupClass = ""
 		if err := replaceNullVersion(ctx, tx, versionIndex{client: t.request.client, changes: changes}, t.key); err != nil {
 			return err
 		}

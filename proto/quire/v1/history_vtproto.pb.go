@@ -171,6 +171,7 @@ func (m *ObjectVersion) CloneVT() *ObjectVersion {
 	r.MovedFrom = m.MovedFrom
 	r.Erased = m.Erased
 	r.LastVersion = m.LastVersion
+	r.Unmarked = m.Unmarked
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1022,6 +1023,16 @@ func (m *ObjectVersion) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Unmarked {
+		i--
+		if m.Unmarked {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.LastVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastVersion))
@@ -2336,6 +2347,9 @@ func (m *ObjectVersion) SizeVT() (n int) {
 	}
 	if m.LastVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastVersion))
+	}
+	if m.Unmarked {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3797,6 +3811,26 @@ func (m *ObjectVersion) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unmarked", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unmarked = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7635,6 +7669,26 @@ func (m *ObjectVersion) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unmarked", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unmarked = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

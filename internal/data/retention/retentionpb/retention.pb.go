@@ -378,8 +378,10 @@ type Event struct {
 	MoveVersion uint64 `protobuf:"varint,8,opt,name=move_version,json=moveVersion,proto3" json:"move_version,omitempty"`
 	// The key existed before the write, or at changes_after.
 	WasPresent bool `protobuf:"varint,9,opt,name=was_present,json=wasPresent,proto3" json:"was_present,omitempty"`
-	// The header of an erased write must be ignored.
+	// Of the header of an erased write, only keyspace.S3PromotionName is valid.
 	IsErased bool `protobuf:"varint,15,opt,name=is_erased,json=isErased,proto3" json:"is_erased,omitempty"`
+	// The delete was erased by its own commit.
+	IsUnmarked bool `protobuf:"varint,16,opt,name=is_unmarked,json=isUnmarked,proto3" json:"is_unmarked,omitempty"`
 	// For version_scan: the version before the next write of the key, at most `through`.
 	LastVersion   uint64 `protobuf:"varint,14,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -482,6 +484,13 @@ func (x *Event) GetWasPresent() bool {
 func (x *Event) GetIsErased() bool {
 	if x != nil {
 		return x.IsErased
+	}
+	return false
+}
+
+func (x *Event) GetIsUnmarked() bool {
+	if x != nil {
+		return x.IsUnmarked
 	}
 	return false
 }
@@ -1280,7 +1289,7 @@ const file_internal_data_retention_retentionpb_retention_proto_rawDesc = "" +
 	"\x0eFormerDuration\x12\x1f\n" +
 	"\vduration_ms\x18\x01 \x01(\x04R\n" +
 	"durationMs\x12\x1e\n" +
-	"\vend_time_ms\x18\x02 \x01(\x04R\tendTimeMs\"\xc2\x02\n" +
+	"\vend_time_ms\x18\x02 \x01(\x04R\tendTimeMs\"\xe3\x02\n" +
 	"\x05Event\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x17\n" +
@@ -1293,7 +1302,9 @@ const file_internal_data_retention_retentionpb_retention_proto_rawDesc = "" +
 	"\fmove_version\x18\b \x01(\x04R\vmoveVersion\x12\x1f\n" +
 	"\vwas_present\x18\t \x01(\bR\n" +
 	"wasPresent\x12\x1b\n" +
-	"\tis_erased\x18\x0f \x01(\bR\bisErased\x12!\n" +
+	"\tis_erased\x18\x0f \x01(\bR\bisErased\x12\x1f\n" +
+	"\vis_unmarked\x18\x10 \x01(\bR\n" +
+	"isUnmarked\x12!\n" +
 	"\flast_version\x18\x0e \x01(\x04R\vlastVersion\"\xe1\x03\n" +
 	"\x05Query\x127\n" +
 	"\x05range\x18\x01 \x01(\v2!.quire.internal.topology.KeyRangeR\x05range\x12\x18\n" +
