@@ -61,6 +61,7 @@ func (g *Gateway) decideRequest(ctx context.Context, request *quirev1.CommitRequ
 		}
 	}
 	err := g.admitAndCertify(ctx, request, attempt)
+	refusal := err
 	if errors.Is(err, errLeasePending) && request.TurnHoldMs != 0 {
 		return attempt.buildResendResponse(), nil
 	} else if err != nil {
@@ -73,6 +74,7 @@ func (g *Gateway) decideRequest(ctx context.Context, request *quirev1.CommitRequ
 	case err != nil:
 		return nil, err
 	}
+	g.correctResentRevert(attempt, request, refusal)
 	response, err := attempt.buildResponse(request)
 	if err == nil && request.DescribesLease && attempt.outcome.Reason == certifier.ReasonConflict {
 		response.Lease, err = g.sealLease(ctx, &attempt.record)
@@ -195,7 +197,7 @@ func (a *commitAttempt) buildResponse(request *quirev1.CommitRequest) (*quirev1.
 		ConflictKey:  a.outcome.ConflictKey,
 		NextSnapshot: a.nextSnapshot,
 		Contention:   a.describeContention(),
-		Revert:       a.describeRevert(request),
+		Revert:       a.revert,
 	}
 	if conflict := a.outcome.ConflictRange; !conflict.IsEmpty() {
 		response.ConflictRange = &quirev1.KeyRange{Start: []byte(conflict.Start), End: []byte(conflict.End)}

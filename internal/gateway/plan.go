@@ -106,7 +106,9 @@ func (g *Gateway) planCommit(ctx context.Context, attempt *commitAttempt, writes
 			return nil, err
 		}
 	}
-	if err := g.reserveQuotas(ctx, attempt, written); err != nil {
+	if err := g.reserveQuotas(ctx, attempt, written); err != nil && attempt.revert != nil {
+		return nil, g.beginShrinkingPass(ctx, attempt, writes[0], err)
+	} else if err != nil {
 		return nil, err
 	}
 	written = addTombstones(ctx, written, writes)

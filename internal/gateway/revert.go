@@ -79,14 +79,19 @@ func validateRevert(w write, writeCount int) error {
 	case w.past.Version == 0:
 		return errcode.New(errcode.InvalidArgument, "past.version is 0; expected the version to revert to")
 	}
-	return cmp.Or(keyspace.ValidateVisibility(w.key), keyspace.ValidateVisibility(w.destination), validateBound("the destination with past.start", append([]byte(w.destination), w.past.Start...)))
+	cursor, err := parseRevertCursor(w.past.Start)
+	return cmp.Or(err, keyspace.ValidateVisibility(w.key), keyspace.ValidateVisibility(w.destination), validateBound("the destination with past.start", []byte(w.destination+cursor.position)))
 }
 
 // planWrites merges the old source with the current destination, so that only the differences take memory.
 func (r revertPlan) planWrites(ctx context.Context, pinSource sourcePinner) error {
 	w := r.write
+	cursor, err := parseRevertCursor(w.past.Start)
+	if err != nil {
+		return err
+	}
 	sourceReader, err := pinSource(ctx, r.shards, w.key, w.past.Version)
-	sources := newEntryStream(sourceReader, w.past.Version, w.key, string(w.past.Start), w.isRecursive)
+	sources := newEntryStream(sourceReader, w.past.Version, w.key, cursor.position, w.isRecursive)
 	sources.scope.Snapshot = r.snapshot
 	if errcode.Has(err, errcode.SnapshotTooOld) {
 		// A replica's refusal also names the retention or the purge.
@@ -99,7 +104,7 @@ func (r revertPlan) planWrites(ctx context.Context, pinSource sourcePinner) erro
 	} else if err != nil {
 		return err
 	}
-	destinations := newEntryStream(r.shards, r.snapshot, w.destination, string(w.past.Start), w.isRecursive)
+	destinations := newEntryStream(r.shards, r.snapshot, w.destination, cursor.position, w.isRecursive)
 	readRange, keyCount := destinations.options.Range, 0
 	for ; ; keyCount++ {
 		sourceSuffix, sourceErr := sources.peekSuffix(ctx)
@@ -109,13 +114,20 @@ func (r revertPlan) planWrites(ctx context.Context, pinSource sourcePinner) erro
 		}
 		suffix := min(sourceSuffix, destinationSuffix)
 		if suffix == keyspace.MaxBound || sourceSuffix == keyspace.MaxBound && w.key != w.destination {
+			r.result.NextStart = cursor.encodeNextStart(keyspace.MaxBound)
 			break
 		}
 		if w.past.Batched && (keyCount >= maxRevertBatchKeyCount || r.writeCount >= maxRevertBatchWriteCount || r.operandBytes >= maxRevertBatchBytes) {
-			r.result.NextStart = []byte(suffix)
+			r.result.NextStart = cursor.encodeNextStart(suffix)
 			break
 		}
-		if err := r.revertKey(suffix, sources.takeDescriptor(suffix), destinations.takeDescriptor(suffix)); err != nil {
+		old, current := sources.takeDescriptor(suffix), destinations.takeDescriptor(suffix)
+		if old != nil && cursor.pass != shrinkingPass {
+			r.result.ObjectCount++
+		} else if old != nil && object.GetUsage(old).Bytes >= object.GetUsage(current).Bytes {
+			continue
+		}
+		if err := r.revertKey(suffix, old, current); err != nil {
 			return err
 		}
 	}
@@ -126,17 +138,6 @@ func (r revertPlan) planWrites(ctx context.Context, pinSource sourcePinner) erro
 	r.reads.ranges, r.reads.keys = append(r.reads.ranges, readRange), append(r.reads.keys, keyspace.RetentionChangeKey)
 	if r.result.WrittenCount > maxErasureDependencyCount {
 		r.reads.ranges = append(r.reads.ranges, keyspace.GetErasureConflictRange(w.key))
-	}
-	return nil
-}
-
-// describeRevert returns the result of a revert. If another request has decided the id, its plan may have had another
-// snapshot, and so another end. A batch then states only what every plan covers, which is its first key.
-func (a *commitAttempt) describeRevert(request *quirev1.CommitRequest) *quirev1.RevertResult {
-	if a.revert == nil || !a.outcome.IsDuplicate || a.record.ID.Snapshot != 0 {
-		return a.revert
-	} else if past := request.Writes[0].GetCopy().GetPast(); past.GetBatched() {
-		return &quirev1.RevertResult{NextStart: []byte(keyspace.GetSuccessor(string(past.Start)))}
 	}
 	return nil
 }
@@ -163,9 +164,6 @@ func replaceHistoryConflict(response *quirev1.CommitResponse) {
 
 func (r revertPlan) revertKey(suffix string, old, current []byte) error {
 	isInPlace := r.write.key == r.write.destination
-	if old != nil {
-		r.result.ObjectCount++
-	}
 	if old == nil && !isInPlace || isSameObject(old, current) {
 		return nil
 	}

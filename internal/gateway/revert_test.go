@@ -105,3 +105,30 @@ func TestPageOfVersionsEndsAmongErasedWrites(t *testing.T) {
 		}
 	})
 }
+
+func TestBatchedRevertOfAMoveStaysWithinTheQuota(t *testing.T) {
+	runWithOptions(t, testcluster.Options{NodeCount: 1}, func(f *fixture) {
+		const keyCount = 10_100
+		ctx := f.Context()
+		_, err := f.client.SetRetention(ctx, "t/", time.Hour)
+		requireErrorIs(f.T, err, nil)
+		version := f.putNumberedKeys("t/a/", keyCount, "")
+		f.commitWrites(newMove(&quirev1.Transfer{From: "t/a/", To: "t/z/", Recursive: true}))
+		setQuota := func(objectCount int64) {
+			_, err := f.client.SetQuota(ctx, quire.Quota{Prefix: "t/", MaxObjectCount: &objectCount})
+			requireErrorIs(f.T, err, nil)
+			time.Sleep(2 * time.Second)
+		}
+		setQuota(keyCount - 1)
+		_, err = f.client.RevertPrefix(ctx, "t/", version, quire.RevertInBatches())
+		requireErrorIs(f.T, err, quire.ErrQuotaExceeded)
+		setQuota(keyCount)
+		_, err = f.client.RevertPrefix(ctx, "t/", version, quire.RevertInBatches())
+		requireErrorIs(f.T, err, nil)
+		f.commitWrites(newMove(&quirev1.Transfer{From: "t/a/", To: "t/z/", Recursive: true}))
+		result, err := f.client.RevertPrefix(ctx, "t/", version, quire.RevertInBatches())
+		if err != nil || result.ObjectCount != keyCount || result.WrittenCount != keyCount || result.DeletedCount != keyCount {
+			f.Fatalf("the result is %+v (error %v), expected %d objects, writes and deletes", result, err, keyCount)
+		}
+	})
+}

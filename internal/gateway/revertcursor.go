@@ -1,0 +1,104 @@
+package gateway
+
+import (
+	"context"
+	"strings"
+
+	"github.com/palisade-docs/quire/internal/base/codec"
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/release"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
+)
+
+// revertPass is one scan of a batched revert, in key order. Only a revert that reaches a quota has more than the first.
+type revertPass byte
+
+const (
+	firstPass revertPass = iota
+	// shrinkingPass writes only the keys whose usage falls.
+	shrinkingPass
+	finalPass
+)
+
+// cursorMarker starts no key. Release 0.5.0 takes it for the end of the keys, so it requires release.ClusterVersion6.
+const cursorMarker = 0xff
+
+// revertCursor is a PastSource.Start. Its positions are keys without the prefix of the revert.
+type revertCursor struct {
+	pass     revertPass
+	position string
+	// finalStart, in the shrinkingPass, is the position at which the firstPass stopped.
+	finalStart string
+}
+
+// parseRevertCursor takes bytes without cursorMarker for a position of the firstPass.
+func parseRevertCursor(start []byte) (cursor revertCursor, err error) {
+	if len(start) == 0 || start[0] != cursorMarker {
+		return revertCursor{position: string(start)}, nil
+	}
+	reader := codec.NewReader(start[1:])
+	cursor = revertCursor{pass: revertPass(reader.ReadUint8()), finalStart: string(reader.ReadBytes()), position: string(reader.GetRemaining())}
+	if reader.Err() != nil || cursor.pass > finalPass || len(cursor.finalStart) > keyspace.MaxKeyBytes+1 {
+		return cursor, errcode.New(errcode.InvalidArgument, "past.start is malformed; expected the next_start of the previous batch")
+	}
+	return cursor, nil
+}
+
+func (c revertCursor) encodeWithMarker() []byte {
+	return append(codec.AppendBytes([]byte{cursorMarker, byte(c.pass)}, c.finalStart), c.position...)
+}
+
+// encodeNextStart returns the start of the batch at position, which is keyspace.MaxBound at the end of the pass.
+func (c revertCursor) encodeNextStart(position string) []byte {
+	switch c.position = position; {
+	case position == keyspace.MaxBound && c.pass == shrinkingPass:
+		return revertCursor{pass: finalPass, position: c.finalStart}.encodeWithMarker()
+	case position == keyspace.MaxBound:
+		return nil
+	case c.pass == firstPass:
+		return []byte(position)
+	}
+	return c.encodeWithMarker()
+}
+
+func (g *Gateway) hasRevertPasses() bool {
+	return topology.GetClusterVersion(g.config.View.GetState().Map.ClusterMap) >= release.ClusterVersion6
+}
+
+// beginShrinkingPass replaces a batch that reserveQuotas has refused with quotaErr by an empty one, after which the revert
+// frees space before it takes more. Without a retention it returns quotaErr, since a failure of the finalPass could then
+// leave an object under neither of the keys of its move.
+func (g *Gateway) beginShrinkingPass(ctx context.Context, attempt *commitAttempt, w write, quotaErr error) error {
+	cursor, err := parseRevertCursor(w.past.Start)
+	if err != nil || !errcode.Has(quotaErr, errcode.QuotaExceeded) || !w.past.Batched || w.key != w.destination || cursor.pass != firstPass || !g.hasRevertPasses() {
+		return quotaErr
+	}
+	if rule, err := g.shards.findRetention(ctx, w.key, w.past.Version); err != nil {
+		return err
+	} else if rule == nil || !strings.HasPrefix(w.key, rule.Prefix) {
+		return quotaErr
+	}
+	attempt.revert = &quirev1.RevertResult{NextStart: revertCursor{pass: shrinkingPass, position: cursor.position, finalStart: cursor.position}.encodeWithMarker()}
+	return nil
+}
+
+// correctResentRevert follows the decision of attempt, which admitAndCertify may have refused with planErr. If another request has decided
+// the id, its plan may have had another end, so the caller must repeat the batch.
+func (g *Gateway) correctResentRevert(attempt *commitAttempt, request *quirev1.CommitRequest, planErr error) {
+	if len(request.Writes) != 1 || !attempt.outcome.IsDuplicate && planErr == nil {
+		return
+	}
+	past := request.Writes[0].GetCopy().GetPast()
+	switch cursor, _ := parseRevertCursor(past.GetStart()); {
+	case past.GetBatched() && g.hasRevertPasses():
+		attempt.revert = &quirev1.RevertResult{NextStart: cursor.encodeWithMarker()}
+	case past.GetBatched():
+		// The result must not be empty, and every plan has covered its first position.
+		attempt.revert = &quirev1.RevertResult{NextStart: []byte(keyspace.GetSuccessor(cursor.position))}
+	case planErr != nil || attempt.record.ID.Snapshot == 0:
+		// The counts are those of another snapshot.
+		attempt.revert = nil
+	}
+}

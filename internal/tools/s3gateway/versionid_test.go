@@ -1,0 +1,111 @@
+package s3gateway_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+
+	"github.com/palisade-docs/quire"
+)
+
+func (f *fixture) requireDeletedVersion(key, id string) {
+	f.Helper()
+	_, err := f.deleteVersion(key, &id)
+	f.requireNoError(err)
+}
+
+// undeleteObject adds a delete marker to key and removes it, which promotes the current version.
+func (f *fixture) undeleteObject(key string) {
+	f.Helper()
+	marker, err := f.deleteVersion(key, nil)
+	f.requireNoError(err)
+	f.requireDeletedVersion(key, *marker.VersionId)
+}
+
+func (f *fixture) putNativeVersion(key, body string, options ...quire.PutOption) (number string) {
+	f.Helper()
+	result, err := f.native.Put(f.ctx, bucket+"/"+key, []byte(body), options...)
+	f.requireNoError(err)
+	return fmt.Sprint(result.Version)
+}
+
+func (f *fixture) purgeBucket() {
+	f.Helper()
+	_, err := f.native.Purge(f.ctx, bucket+"/")
+	f.requireNoError(err)
+}
+
+func TestNumberedVersionNeverBecomesNull(t *testing.T) {
+	f := startFixture(t)
+	f.requireNoError(f.putVersioning(f.client, "Suspended"))
+	promotedID, buriedID := f.putNativeVersion("promoted", "1"), f.putNativeVersion("buried", "1")
+	f.putNativeVersion("promoted", "22")
+	f.putNativeVersion("buried", "22")
+	f.requireNoError(f.putVersioning(f.client, "Enabled"))
+	f.putVersion("buried", "333")
+	f.requireNoError(f.putVersioning(f.client, "Suspended"))
+	f.requireDeletedVersion("promoted", "null")
+	f.requireDeletedVersion("buried", "null")
+	f.putVersion("buried", "4444")
+	f.requireBody(newVersionInput("buried", buriedID), []byte("1"))
+	f.purgeBucket()
+	f.requireEqual("the id after the purge", *f.headObject("promoted").VersionId, promotedID)
+	f.putVersion("promoted", "4444")
+	f.requireBody(newVersionInput("promoted", promotedID), []byte("1"))
+}
+
+func TestInheritedPromotionNamesNoVersion(t *testing.T) {
+	f := startFixture(t)
+	f.requireNoError(f.putVersioning(f.client, "Enabled"))
+	expectedIDs := map[string]string{}
+	for _, key := range []string{"moved", "rewritten"} {
+		f.putVersion(key, "1")
+		f.undeleteObject(key)
+	}
+	for _, names := range [][2]string{{"acme/moved", "acme/draft"}, {"acme/draft", "acme/moved"}} {
+		result, err := f.native.Move(f.ctx, names[0], names[1])
+		f.requireNoError(err)
+		expectedIDs["moved"] = fmt.Sprint(result.Version)
+	}
+	info, err := f.native.Stat(f.ctx, "acme/rewritten")
+	f.requireNoError(err)
+	expectedIDs["rewritten"] = f.putNativeVersion("rewritten", "22", quire.WithMetadata(info.Metadata))
+	f.purgeBucket()
+	for key, id := range expectedIDs {
+		f.requireEqual("the id of "+key, *f.headObject(key).VersionId, id)
+	}
+}
+
+func TestVersionWithFullMetadataKeepsItsIDAfterAnUndelete(t *testing.T) {
+	f := startFixture(t)
+	f.requireNoError(f.putVersioning(f.client, "Enabled"))
+	id := f.putNativeVersion("key", "1", quire.WithMetadata(map[string]string{"n": strings.Repeat("x", quire.MaxMetadataBytes-1)}))
+	f.undeleteObject("key")
+	f.requireEqual("the versions", f.listVersions("", "", 10).objects, []string{formatVersion("key", id, true, 1)})
+}
+
+func TestListingContinuesAfterADeletedNullVersion(t *testing.T) {
+	f := startFixture(t)
+	f.putVersion("a", "1")
+	f.requireNoError(f.putVersioning(f.client, "Enabled"))
+	f.putVersion("a", "22")
+	lastID := f.putVersion("b", "1")
+	input := &s3.ListObjectVersionsInput{Bucket: new(bucket), MaxKeys: new(int32(2))}
+	first, err := f.client.ListObjectVersions(f.ctx, input)
+	f.requireNoError(err)
+	requireNextPage := func(marker *string) {
+		f.Helper()
+		input.KeyMarker, input.VersionIdMarker = first.NextKeyMarker, marker
+		page, err := f.client.ListObjectVersions(f.ctx, input)
+		f.requireNoError(err)
+		f.requireEqual("the first version after the marker "+*marker, *page.Versions[0].VersionId, lastID)
+	}
+	f.requireDeletedVersion("a", "null")
+	requireNextPage(first.NextVersionIdMarker)
+	requireNextPage(first.Versions[1].VersionId)
+	f.requireNoError(f.putVersioning(f.client, "Suspended"))
+	f.putVersion("a", "333")
+	requireNextPage(first.NextVersionIdMarker)
+}
