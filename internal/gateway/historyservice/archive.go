@@ -81,8 +81,8 @@ func (s *Service) tryImport(ctx context.Context, encodedPage []byte) (isCommitte
 		}
 	}
 	page.Rows = slices.DeleteFunc(page.Rows, retention.IsCurrentVersion)
-	for index := 0; index < len(page.Rules) && !s.hasInheritance(); index++ {
-		page.Rules[index].InheritedDurationMs = 0
+	if err := s.markInheritance(page.Rules); err != nil {
+		return false, err
 	}
 	if encodedPage, err = page.MarshalVT(); err != nil {
 		return false, err
@@ -92,6 +92,22 @@ func (s *Service) tryImport(ctx context.Context, encodedPage []byte) (isCommitte
 		mutations[index] = object.Mutation{Key: key, Descriptor: entries[key].Descriptor}
 	}
 	return s.gateway.CommitArchive(ctx, snapshot, mutations, encodedPage)
+}
+
+// markInheritance makes all imported rules inherit, because a backup or restore by release 0.5.0 drops that field.
+// Before cluster version 6 it makes none inherit, and refuses a rule whose history lasts only by inheritance.
+func (s *Service) markInheritance(rules []*retentionpb.Rule) error {
+	for _, rule := range rules {
+		switch {
+		case s.hasInheritance():
+			rule.InheritedDurationMs = rule.DurationMs
+		case rule.InheritedDurationMs > max(rule.RequiredDurationMs, rule.VersioningDurationMs):
+			return errcode.New(errcode.PreconditionFailed, "the history under %q lasts as long as an enclosing retention; run `quire cluster finalize-upgrade`, and repeat the restore", rule.Prefix)
+		default:
+			rule.InheritedDurationMs = 0
+		}
+	}
+	return nil
 }
 
 // parseImportedPage also returns the sorted keys whose replicas need the page.

@@ -147,6 +147,17 @@ func TestRestoreKeepsTheHistoryThatAnEnclosingRetentionInherited(t *testing.T) {
 		running.waitUntilCurrent()
 		requireNoError(t, discardResult(source.SetRetention(t.Context(), "a/log/", 0, quire.AllowErasure())))
 		requireNoError(t, running.stopFollowing())
-		requireRestoredVersions(t, options, "a/log/0=2", "a/log/0=1", "a/snapshot/0=2", "a/snapshot/0=1")
+		expected := []string{"a/log/0=2", "a/log/0=1", "a/snapshot/0=2", "a/snapshot/0=1"}
+		requireRestoredVersions(t, options, expected...)
+
+		fs := vfs.NewMem()
+		requireNoError(t, discardResult(Create(t.Context(), source, newOptions(fs))))
+		// The backup command of release 0.5.0 drops the field.
+		rewriteHistoryPages(t, fs, func(page *retentionpb.Archive) {
+			for _, rule := range page.Rules {
+				rule.InheritedDurationMs = 0
+			}
+		})
+		requireRestoredVersions(t, newOptions(fs), expected...)
 	})
 }
