@@ -1,6 +1,9 @@
 package keyspace
 
-import "strings"
+import (
+	"fmt"
+	"strings"
+)
 
 const (
 	retentionPrefix = HiddenPrefix + "/retention/"
@@ -36,4 +39,23 @@ var RetentionRange = NewPrefixRange(retentionPrefix)
 func ParseVersioningRuleKey(key string) (bucketPrefix string, isValid bool) {
 	bucketPrefix, hasPrefix := strings.CutPrefix(key, VersioningRulePrefix)
 	return bucketPrefix, hasPrefix && len(bucketPrefix) > 1 && strings.Index(bucketPrefix, "/") == len(bucketPrefix)-1
+}
+
+// PurgeBoundPrefix starts keys that never exist. The delete of one limits the purge of its commit to the history before
+// a version and a time, after which the purged keys were not written. Release 0.5.0 ignores it, and purges more.
+const PurgeBoundPrefix = retentionPrefix + "bound/"
+
+// FormatPurgeBoundKey returns a key under PurgeBoundPrefix.
+func FormatPurgeBoundKey(version Version, timeMs uint64) string {
+	return fmt.Sprint(PurgeBoundPrefix, version, " ", timeMs)
+}
+
+// ParsePurgeBoundKey is the inverse of FormatPurgeBoundKey.
+func ParsePurgeBoundKey(key string) (version Version, timeMs uint64, isValid bool) {
+	fields, hasPrefix := strings.CutPrefix(key, PurgeBoundPrefix)
+	if !hasPrefix {
+		return 0, 0, false
+	}
+	_, err := fmt.Sscan(fields, &version, &timeMs)
+	return version, timeMs, err == nil
 }

@@ -89,7 +89,7 @@ func (t *Table) ApplyCommits(commits []object.Commit) (isChanged bool) {
 		commit := &commits[index]
 		for position := len(commit.Mutations) - 1; position >= 0 && commit.Mutations[position].Key >= keyspace.RetentionRange.Start; position-- {
 			if mutation := commit.Mutations[position]; mutation.Key < keyspace.RetentionRange.End {
-				t.applyMutation(mutation, Horizon{Version: commit.Version, TimeMs: commit.TimeMs}, hasMutation(commit, keyspace.RetentionInheritanceKey))
+				t.applyMutation(mutation, commit)
 				t.applyImportStep(commit, mutation)
 				isChanged = true
 			}
@@ -103,8 +103,19 @@ func hasMutation(commit *object.Commit, key string) bool {
 	return isWritten
 }
 
+// findPurgeBound returns the oldest state that the purge in commit leaves.
+func findPurgeBound(commit *object.Commit) Horizon {
+	for _, mutation := range commit.Mutations {
+		if version, timeMs, isBound := keyspace.ParsePurgeBoundKey(mutation.Key); isBound {
+			return Horizon{Version: version, TimeMs: timeMs}
+		}
+	}
+	return Horizon{Version: commit.Version, TimeMs: commit.TimeMs}
+}
+
 // applyMutation ignores a malformed rule.
-func (t *Table) applyMutation(mutation object.Mutation, commit Horizon, isInheriting bool) {
+func (t *Table) applyMutation(mutation object.Mutation, source *object.Commit) {
+	commit := Horizon{Version: source.Version, TimeMs: source.TimeMs}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if prefix, isPurge := strings.CutPrefix(mutation.Key, keyspace.PurgePrefix); isPurge {
@@ -112,7 +123,8 @@ func (t *Table) applyMutation(mutation object.Mutation, commit Horizon, isInheri
 		if purge.oldest.Version != 0 {
 			purge.formerPurges = append(purge.formerPurges, Horizon{Version: purge.oldest.Version, TimeMs: purge.updateTimeMs})
 		}
-		purge.oldest, purge.updateTimeMs = commit, commit.TimeMs
+		purge.oldest.raiseTo(findPurgeBound(source))
+		purge.updateTimeMs = commit.TimeMs
 		t.lastPurgeTimeMs.Store(commit.TimeMs)
 	}
 	if erasure, isErasure := keyspace.ParseErasureKey(mutation.Key, commit.Version); isErasure {
@@ -137,7 +149,7 @@ func (t *Table) applyMutation(mutation object.Mutation, commit Horizon, isInheri
 	default:
 		changed.versioningDurationMs = durationMs
 	}
-	t.updateDurations(prefix, commit, isInheriting)
+	t.updateDurations(prefix, commit, hasMutation(source, keyspace.RetentionInheritanceKey))
 }
 
 func parseRuleDuration(mutation object.Mutation) (durationMs uint64, err error) {

@@ -116,6 +116,10 @@ func (s *Service) commitPurge(ctx context.Context, request *quirev1.PurgeHistory
 	if err != nil {
 		return nil, err
 	}
+	// A whole purge needs no replica, and is right in every case.
+	if version, _ := s.commitEmptyPurge(ctx, request.GetPrefix(), snapshot); version != 0 {
+		return &quirev1.PurgeHistoryResponse{Version: version}, nil
+	}
 	key := keyspace.PurgePrefix + request.GetPrefix()
 	outcome, err := s.commitWrites(ctx, key, snapshot, newDelete(key))
 	switch {

@@ -101,3 +101,19 @@ func TestRepeatedChangesDoNotDelayTheErasureOfBodies(t *testing.T) {
 		})
 	}
 }
+
+func TestPurgeOfAnUnwrittenPrefixLeavesTheEnclosingHistory(t *testing.T) {
+	runFixture(t, 1, func(f *fixture) {
+		beforeRetention := f.putText("t/9/a", "purged")
+		requireValue(f.client.Delete(f.Context(), "t/9/a"))
+		f.setRetention("t/", time.Hour)
+		version := f.putText("t/1/a", "original")
+		f.putText("t/1/a", "new")
+		for range 2 {
+			requireValue(f.client.Purge(f.Context(), "t/9/"))
+		}
+		f.requireError(getError(f.client.Revert(f.Context(), "t/9/a", beforeRetention)), quire.ErrSnapshotTooOld, "")
+		f.passReadWindow()
+		f.requireTree("t/", requireValue(f.client.RevertPrefix(f.Context(), "t/", version)).Version, tree{"t/1/a": "original"})
+	})
+}

@@ -1,0 +1,58 @@
+package historyservice
+
+import (
+	"context"
+	"strings"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/data/retention/retentionpb"
+	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
+)
+
+const emptyPurgeQueryTimeout = 2 * time.Second
+
+// commitEmptyPurge purges prefix only up to the horizon of its retention, if that has no write under prefix. The
+// states of the enclosing directories then stay readable. It returns 0 if prefix needs a whole purge.
+func (s *Service) commitEmptyPurge(ctx context.Context, prefix string, snapshot keyspace.Version) (keyspace.Version, error) {
+	queryContext, cancel := context.WithTimeout(ctx, emptyPurgeQueryTimeout)
+	defer cancel()
+	rule, err := s.findUnusedRetention(queryContext, prefix, snapshot)
+	if rule == nil {
+		return 0, err
+	}
+	key := keyspace.PurgePrefix + prefix
+	response, err := s.gateway.Commit(ctx, &quirev1.CommitRequest{
+		Snapshot: snapshot, IgnoresRestore: true,
+		Reads:  []*quirev1.ReadDependency{{Target: &quirev1.ReadDependency_Key{Key: key}}, {Target: &quirev1.ReadDependency_Prefix{Prefix: prefix}}},
+		Writes: []*quirev1.Write{newDelete(key), newDelete(keyspace.FormatPurgeBoundKey(rule.OldestVersion, rule.OldestTimeMs)), newDelete(keyspace.RetentionChangeKey)},
+	})
+	return response.GetOutcome().GetVersion(), err
+}
+
+// findUnusedRetention returns the retention of prefix with the oldest horizon, if no key under prefix was written
+// between that horizon and snapshot. Otherwise it returns nil.
+func (s *Service) findUnusedRetention(ctx context.Context, prefix string, snapshot keyspace.Version) (oldest *retentionpb.Rule, err error) {
+	table, err := s.shards.ListRetentions(ctx, &retentionpb.RulesRequest{Prefix: prefix, Through: snapshot, Limit: uint32(len(prefix) + 1), IsCoveringOnly: true})
+	for _, rule := range table.GetRules() {
+		if strings.HasPrefix(prefix, rule.Prefix) && (oldest == nil || rule.OldestVersion < oldest.OldestVersion) {
+			oldest = rule
+		}
+	}
+	keyRange := keyspace.NewPrefixRange(prefix)
+	// The writes of a restore have no rows.
+	if oldest == nil || table.Import.GetIsInProgress() || table.Import.GetLastStepVersion() > max(oldest.OldestVersion, s.view.GetState().GetReadFloor(keyRange)) {
+		return nil, err
+	}
+	for {
+		result, err := s.queryChanges(ctx, keyRange, oldest.OldestVersion, snapshot)
+		if errcode.Has(err, errcode.SnapshotTooOld) || len(result.GetEvents()) > 0 {
+			return nil, nil
+		} else if err != nil {
+			return nil, err
+		} else if keyRange.Start = string(result.NextStart); keyRange.Start == "" {
+			return oldest, nil
+		}
+	}
+}
