@@ -4,10 +4,13 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 )
 
 func (f *fixture) requireDeletedVersion(key, id string) {
@@ -108,4 +111,21 @@ func TestListingContinuesAfterADeletedNullVersion(t *testing.T) {
 	f.requireNoError(f.putVersioning(f.client, "Suspended"))
 	f.putVersion("a", "333")
 	requireNextPage(first.NextVersionIdMarker)
+}
+
+func TestCompletionThatIsResentAfterARestartStatesItsVersion(t *testing.T) {
+	f := startFixture(t)
+	f.requireNoError(f.putVersioning(f.client, "Enabled"))
+	input := f.uploadParts(&s3.CreateMultipartUploadInput{Bucket: new(bucket), Key: new("key")}, []byte("part"))
+	id := *f.completeUpload(input).VersionId
+	f.putVersion("key", "later")
+	f.stopGateway()
+	f.startGateway()
+	for isStamped := false; !isStamped; time.Sleep(time.Millisecond) {
+		for item, err := range f.native.Scan(f.ctx, keyspace.HiddenPrefix+bucket+"/", quire.Recursive()) {
+			f.requireNoError(err)
+			isStamped = isStamped || strings.Contains(item.Key, keyspace.S3ReceiptsDirectory) && item.Metadata["s3:upload:log-time-ms"] != ""
+		}
+	}
+	f.requireEqual("the id of the resend", aws.ToString(f.completeUpload(input).VersionId), id)
 }
