@@ -21,8 +21,8 @@ type ObjectVersion struct {
 	IsDeleted bool
 	// IsErased is set by Tx.EraseVersion. ObjectInfo then has only Key, Version and the metadata "s3:promotion".
 	IsErased bool
-	// IsUnmarked is set by Tx.DeleteWithoutMarker.
-	IsUnmarked bool
+	// WasVisible is set if an erased write is known to have been an S3 version or delete marker, unlike that of Tx.DeleteWithoutMarker.
+	WasVisible bool
 	// LastVersion is set by ScanVersions: the last version, up to its snapshot, with this state of the key.
 	// Read the object there, because Version may precede the history.
 	LastVersion Version
@@ -99,7 +99,7 @@ func yieldObjectVersions(yield func(ObjectVersion, error) bool, messages []*quir
 	for _, message := range messages {
 		if !yield(ObjectVersion{
 			ObjectInfo: convertObjectInfo(message.Object), Time: time.UnixMilli(int64(message.TimeMs)).UTC(),
-			Principal: message.Principal, IsDeleted: message.Deleted, IsErased: message.Erased, IsUnmarked: message.Unmarked,
+			Principal: message.Principal, IsDeleted: message.Deleted, IsErased: message.Erased, WasVisible: message.WasVisible,
 			LastVersion: message.LastVersion, MovedFrom: message.MovedFrom,
 		}, nil) {
 			return false

@@ -3,39 +3,64 @@ package retention
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha256"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
 )
 
-// unmarkedName is the metadata of an erased descriptor whose row is a delete that its own commit has erased.
-const unmarkedName = "quire:unmarked"
+// The ids of a key's S3 versions depend on which of its erased writes were versions too. An erased descriptor has metadata
+// with these names, and the object's keyspace.S3PromotionName. One of release 0.5.0 has none.
+const (
+	// objectMarkName states that the promotion is known.
+	objectMarkName = "o"
+	// markerMarkName states that the row with the descriptor was a delete marker.
+	markerMarkName = "m"
+)
 
-// isUnmarked reports whether r is a delete that its own commit has erased.
-func (r *row) isUnmarked() bool {
-	if r.flags&(flagDelete|flagErased) != flagDelete|flagErased {
-		return false
-	}
-	return r.erasureVersion == r.version || r.flags&flagPreviousErased != 0 && object.FindMetadata(r.previous.Descriptor, unmarkedName) != ""
+// isErasedDescriptor reports whether encoded is what remains of a descriptor after its erasure. Even an empty body has a digest.
+func isErasedDescriptor(encoded []byte) bool {
+	var header object.Descriptor
+	return header.DecodeHeader(encoded) == nil && header.Size == 0 && header.SHA256 == [sha256.Size]byte{}
 }
 
-// buildErasedDescriptor returns what remains of r.previous after its erasure. The ids of the other S3 versions of
-// the key depend on which of its erased writes were versions of their own.
+// hasKnownPromotion reports whether encoded, the descriptor of an erased object, shows if that was a promotion.
+func hasKnownPromotion(encoded []byte) bool {
+	return !isErasedDescriptor(encoded) || object.FindMetadata(encoded, objectMarkName) != ""
+}
+
+// isErasedMarker reports whether r is known to be a delete that a later commit has erased. A delete that erases
+// itself also erases the object that it deletes.
+func (r *row) isErasedMarker() bool {
+	switch {
+	case r.flags&(flagDelete|flagErased) != flagDelete|flagErased:
+		return false
+	case r.erasureVersion != 0:
+		return r.erasureVersion > r.version
+	}
+	return r.flags&flagPreviousErased == 0 || r.previousErasureVersion > r.version ||
+		isErasedDescriptor(r.previous.Descriptor) && object.FindMetadata(r.previous.Descriptor, markerMarkName) != ""
+}
+
+// buildErasedDescriptor returns what remains of r.previous after its erasure.
 func (r *row) buildErasedDescriptor() []byte {
 	remainder := object.Descriptor{Metadata: map[string]string{}}
 	if promotion := object.FindMetadata(r.previous.Descriptor, keyspace.S3PromotionName); promotion != "" {
 		remainder.Metadata[keyspace.S3PromotionName] = promotion
 	}
-	if r.isUnmarked() {
-		remainder.Metadata[unmarkedName] = "1"
+	if hasKnownPromotion(r.previous.Descriptor) {
+		remainder.Metadata[objectMarkName] = "1"
+	}
+	if r.isErasedMarker() {
+		remainder.Metadata[markerMarkName] = "1"
 	}
 	return remainder.Append(nil)
 }
 
 // markErasures adds the pending erasures to decoded, a row of key. Of two erasures of one write, the earlier one counts.
 func (t *Table) markErasures(key string, decoded *row) {
-	if state, isPending := t.erasures.findErasure(key, decoded.version); isPending && (decoded.flags&flagErased == 0 || state.commit.Version == decoded.version) {
+	if state, isPending := t.erasures.findErasure(key, decoded.version); isPending && decoded.flags&flagErased == 0 {
 		decoded.flags, decoded.erasureVersion = decoded.flags|flagErased, state.commit.Version
 	}
 	if state, isPending := t.erasures.findErasure(key, decoded.previous.Version); isPending && decoded.previous.Exists() && decoded.flags&flagPreviousErased == 0 {
@@ -49,7 +74,7 @@ func (r *row) hideErasuresAbove(snapshot keyspace.Version) {
 	if r.erasureVersion > snapshot {
 		r.flags &^= flagErased
 	}
-	if r.previousErasureVersion > snapshot && !bytes.Equal(r.previous.Descriptor, r.buildErasedDescriptor()) {
+	if r.previousErasureVersion > snapshot && !isErasedDescriptor(r.previous.Descriptor) {
 		r.flags &^= flagPreviousErased
 	}
 }

@@ -189,13 +189,18 @@ func (r Reader) listEvents(key string, through keyspace.Version, limit int) (*re
 		event := current.buildEvent(key)
 		// The row that replaced an object decides, since a restore by release 0.5.0 may have flagged that of a current one.
 		event.Header, event.IsErased = object.GetHeader(value.Descriptor), event.IsDelete && event.IsErased || next.flags&flagPreviousErased != 0
+		if event.IsErased && !event.IsDelete {
+			event.WasVisible = hasKnownPromotion(event.Header)
+		}
 		result.Events = append(result.Events, event)
 		value, next = current.previous, current
 	}
 	if hasOlderRows {
 		result.Version = rows[0].version - 1
 	} else if value.Exists() {
-		result.Events = append(result.Events, &retentionpb.Event{Key: key, Version: value.GetOriginalVersion(), Header: object.GetHeader(value.Descriptor), IsErased: next.flags&flagPreviousErased != 0})
+		event := &retentionpb.Event{Key: key, Version: value.GetOriginalVersion(), Header: object.GetHeader(value.Descriptor), IsErased: next.flags&flagPreviousErased != 0}
+		event.WasVisible = event.IsErased && hasKnownPromotion(event.Header)
+		result.Events = append(result.Events, event)
 	}
 	return result, nil
 }

@@ -115,7 +115,7 @@ func (r *row) buildEvent(key string) *retentionpb.Event {
 	return &retentionpb.Event{
 		Key: key, Version: r.version, TimeMs: r.timeMs, Principal: string(r.principal),
 		IsDelete: r.flags&flagDelete != 0, MovedFrom: r.getMoveSource(key), WasPresent: r.previous.Exists() && !r.isRecreation(key),
-		IsErased: r.flags&flagErased != 0, IsUnmarked: r.isUnmarked(),
+		IsErased: r.flags&flagErased != 0, WasVisible: r.isErasedMarker(),
 	}
 }
 

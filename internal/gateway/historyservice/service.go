@@ -70,7 +70,7 @@ func getVisibleSource(ctx context.Context, event *retentionpb.Event) string {
 func describeEvent(ctx context.Context, event *retentionpb.Event) (described *quirev1.ObjectVersion, err error) {
 	described = &quirev1.ObjectVersion{
 		Object: &quirev1.ObjectInfo{Key: event.Key, Version: event.Version}, Principal: event.Principal, Deleted: event.IsDelete, MovedFrom: getVisibleSource(ctx, event),
-		Erased: event.IsErased, Unmarked: event.IsUnmarked, LastVersion: event.LastVersion,
+		Erased: event.IsErased, WasVisible: event.WasVisible, LastVersion: event.LastVersion,
 	}
 	if !event.IsDelete && !event.IsErased {
 		described.Object, err = gateway.DescribeEntry(object.Entry{Key: event.Key, Version: event.Version, Descriptor: event.Header})

@@ -48,7 +48,7 @@ type nullTracker struct {
 }
 
 func (t *nullTracker) assignID(version *objectVersion) {
-	isCandidate := !version.IsUnmarked && !t.changes.isEnabledAt(version.number)
+	isCandidate := (!version.IsErased || version.WasVisible) && !t.changes.isEnabledAt(version.number)
 	version.isNull, t.isAssigned = isCandidate && !t.isAssigned && !version.isPromotedWithNumber, t.isAssigned || isCandidate
 }
 

@@ -126,6 +126,8 @@ func (s objectSource) setVersionHeader(info *quire.ObjectInfo) error {
 		} else if mayBeRestored && written.Version == info.Version {
 			boundary.minOwnVersion.Store(info.Version)
 		}
+		// The write was visible when it was read.
+		written.IsErased = false
 		id = index.changes.formatNewestID(written)
 	}
 	s.request.setHeader(versionIDHeader, id)

@@ -448,8 +448,9 @@ type ObjectVersion struct {
 	// Only from ScanVersions: the last version, up to the snapshot, with this state of the key. Read it there,
 	// because the version of the write itself may precede the history.
 	LastVersion uint64 `protobuf:"varint,7,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
-	// The delete was erased by its own commit, so it has never been an S3 delete marker.
-	Unmarked      bool `protobuf:"varint,8,opt,name=unmarked,proto3" json:"unmarked,omitempty"`
+	// The erased write is known to have been an S3 version or delete marker. It is false for a delete that its own commit
+	// erased, and may be for an erasure by release 0.5.0.
+	WasVisible    bool `protobuf:"varint,8,opt,name=was_visible,json=wasVisible,proto3" json:"was_visible,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -533,9 +534,9 @@ func (x *ObjectVersion) GetLastVersion() uint64 {
 	return 0
 }
 
-func (x *ObjectVersion) GetUnmarked() bool {
+func (x *ObjectVersion) GetWasVisible() bool {
 	if x != nil {
-		return x.Unmarked
+		return x.WasVisible
 	}
 	return false
 }
@@ -1842,7 +1843,7 @@ const file_proto_quire_v1_history_proto_rawDesc = "" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\tR\x03key\"/\n" +
 	"\x13ResolveTimeResponse\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion\"\x84\x02\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\"\x89\x02\n" +
 	"\rObjectVersion\x12,\n" +
 	"\x06object\x18\x01 \x01(\v2\x14.quire.v1.ObjectInfoR\x06object\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x04R\x06timeMs\x12\x1c\n" +
@@ -1851,8 +1852,9 @@ const file_proto_quire_v1_history_proto_rawDesc = "" +
 	"\n" +
 	"moved_from\x18\x05 \x01(\tR\tmovedFrom\x12\x16\n" +
 	"\x06erased\x18\x06 \x01(\bR\x06erased\x12!\n" +
-	"\flast_version\x18\a \x01(\x04R\vlastVersion\x12\x1a\n" +
-	"\bunmarked\x18\b \x01(\bR\bunmarked\"p\n" +
+	"\flast_version\x18\a \x01(\x04R\vlastVersion\x12\x1f\n" +
+	"\vwas_visible\x18\b \x01(\bR\n" +
+	"wasVisible\"p\n" +
 	"\x13ListVersionsRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x121\n" +

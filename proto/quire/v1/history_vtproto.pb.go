@@ -171,7 +171,7 @@ func (m *ObjectVersion) CloneVT() *ObjectVersion {
 	r.MovedFrom = m.MovedFrom
 	r.Erased = m.Erased
 	r.LastVersion = m.LastVersion
-	r.Unmarked = m.Unmarked
+	r.WasVisible = m.WasVisible
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1024,9 +1024,9 @@ func (m *ObjectVersion) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Unmarked {
+	if m.WasVisible {
 		i--
-		if m.Unmarked {
+		if m.WasVisible {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -2348,7 +2348,7 @@ func (m *ObjectVersion) SizeVT() (n int) {
 	if m.LastVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastVersion))
 	}
-	if m.Unmarked {
+	if m.WasVisible {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -3813,7 +3813,7 @@ func (m *ObjectVersion) UnmarshalVT(dAtA []byte) error {
 			}
 		case 8:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Unmarked", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field WasVisible", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -3830,7 +3830,7 @@ func (m *ObjectVersion) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Unmarked = bool(v != 0)
+			m.WasVisible = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7671,7 +7671,7 @@ func (m *ObjectVersion) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 8:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Unmarked", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field WasVisible", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -7688,7 +7688,7 @@ func (m *ObjectVersion) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.Unmarked = bool(v != 0)
+			m.WasVisible = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

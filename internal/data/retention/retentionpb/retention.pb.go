@@ -380,8 +380,8 @@ type Event struct {
 	WasPresent bool `protobuf:"varint,9,opt,name=was_present,json=wasPresent,proto3" json:"was_present,omitempty"`
 	// Of the header of an erased write, only keyspace.S3PromotionName is valid.
 	IsErased bool `protobuf:"varint,15,opt,name=is_erased,json=isErased,proto3" json:"is_erased,omitempty"`
-	// The delete was erased by its own commit.
-	IsUnmarked bool `protobuf:"varint,16,opt,name=is_unmarked,json=isUnmarked,proto3" json:"is_unmarked,omitempty"`
+	// As in quire.v1.ObjectVersion.
+	WasVisible bool `protobuf:"varint,17,opt,name=was_visible,json=wasVisible,proto3" json:"was_visible,omitempty"`
 	// For version_scan: the version before the next write of the key, at most `through`.
 	LastVersion   uint64 `protobuf:"varint,14,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -488,9 +488,9 @@ func (x *Event) GetIsErased() bool {
 	return false
 }
 
-func (x *Event) GetIsUnmarked() bool {
+func (x *Event) GetWasVisible() bool {
 	if x != nil {
-		return x.IsUnmarked
+		return x.WasVisible
 	}
 	return false
 }
@@ -1303,8 +1303,8 @@ const file_internal_data_retention_retentionpb_retention_proto_rawDesc = "" +
 	"\vwas_present\x18\t \x01(\bR\n" +
 	"wasPresent\x12\x1b\n" +
 	"\tis_erased\x18\x0f \x01(\bR\bisErased\x12\x1f\n" +
-	"\vis_unmarked\x18\x10 \x01(\bR\n" +
-	"isUnmarked\x12!\n" +
+	"\vwas_visible\x18\x11 \x01(\bR\n" +
+	"wasVisible\x12!\n" +
 	"\flast_version\x18\x0e \x01(\x04R\vlastVersion\"\xe1\x03\n" +
 	"\x05Query\x127\n" +
 	"\x05range\x18\x01 \x01(\v2!.quire.internal.topology.KeyRangeR\x05range\x12\x18\n" +

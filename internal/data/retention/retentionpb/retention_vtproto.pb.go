@@ -146,7 +146,7 @@ func (m *Event) CloneVT() *Event {
 	r.MoveVersion = m.MoveVersion
 	r.WasPresent = m.WasPresent
 	r.IsErased = m.IsErased
-	r.IsUnmarked = m.IsUnmarked
+	r.WasVisible = m.WasVisible
 	r.LastVersion = m.LastVersion
 	if rhs := m.Header; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -773,9 +773,9 @@ func (m *Event) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.IsUnmarked {
+	if m.WasVisible {
 		i--
-		if m.IsUnmarked {
+		if m.WasVisible {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -783,7 +783,7 @@ func (m *Event) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x1
 		i--
-		dAtA[i] = 0x80
+		dAtA[i] = 0x88
 	}
 	if m.IsErased {
 		i--
@@ -1711,7 +1711,7 @@ func (m *Event) SizeVT() (n int) {
 	if m.IsErased {
 		n += 2
 	}
-	if m.IsUnmarked {
+	if m.WasVisible {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -3059,9 +3059,9 @@ func (m *Event) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsErased = bool(v != 0)
-		case 16:
+		case 17:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsUnmarked", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field WasVisible", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -3078,7 +3078,7 @@ func (m *Event) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.IsUnmarked = bool(v != 0)
+			m.WasVisible = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5719,9 +5719,9 @@ func (m *Event) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsErased = bool(v != 0)
-		case 16:
+		case 17:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsUnmarked", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field WasVisible", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -5738,7 +5738,7 @@ func (m *Event) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.IsUnmarked = bool(v != 0)
+			m.WasVisible = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

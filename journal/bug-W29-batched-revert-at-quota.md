@@ -1,0 +1,15 @@
+# W29: a batched revert of a move stopped at the quota for good
+
+**Found by** a model-made tester. The revert wrote `docs/` before it deleted `trash/`, and left 20,000 duplicates on every repetition.
+
+**Cause.** Batches follow key order, and each must fit the quota by itself.
+
+**Fix.** A refused batch starts a pass that only deletes and shrinks. A last pass then writes the rest. The pass is part of the opaque `next_start`, so every client gets
+it. A node of 0.5.0 would take that value for the end, so it needs cluster version 6.
+
+**Rejected.** Exempting a revert whose result fits: a tenant could stop each one halfway, and grow without a bound. Always deleting first: without a retention, a failure
+between the passes would lose the objects, so that case still stops at the quota.
+
+**Cost.** A revert whose result exceeds the quota makes its deletes before it fails. The history keeps those objects.
+
+**Tests.** `TestBatchedRevertOfAMoveStaysWithinTheQuota`. The reproduction scripts `batched-revert-of-move-exceeds-quota` and `batched-revert-exceeds-quota` pass.

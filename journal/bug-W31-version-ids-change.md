@@ -1,0 +1,19 @@
+# W31: S3 version ids changed, were missing or were duplicated
+
+**Found by** model-made testers, in four forms.
+
+| Form | Cause | Fix | Test |
+|---|---|---|---|
+| A purge gave a moved object the id of an earlier version | It had inherited a promotion's metadata, and only the purged predecessor showed that | The node removes that metadata from every write but a promotion or a restore | `TestInheritedPromotionNamesNoVersion` |
+| A resent completion had no id | The expiry rewrote the receipt, whose version was the id | The stamp keeps that version, and the history confirms it | `TestCompletionThatIsResentAfterARestartStatesItsVersion` |
+| An undelete made a second version | The promotion was omitted if the metadata was full | It does not count toward the limit | `TestVersionWithFullMetadataKeepsItsIDAfterAnUndelete` |
+| Puts after a suspension kept replaced `null` versions | They had chosen to commit as a group before it | An attempt that sees the suspension starts no group | `TestConcurrentVersionRequestsLoseAndInventNoVersion` |
+
+**Rejected.** Binding a promotion to its change time, which the gateway does not know before the commit.
+
+**Not fixed.** Metadata that was inherited under 0.5.0, or through the restore of a prefix, is still told apart only by its predecessor.
+
+**Cost.** A substring search in each written descriptor; not measured. A node of 0.5.0 refuses the undelete of an object with full metadata.
+
+**Scripts.** The reproduction scripts `purge-changes-version-id`, `resent-completion-omits-version-id`, `promotion-with-full-metadata-duplicates-version` and
+`suspension-keeps-replaced-null-versions` pass.
