@@ -34,6 +34,8 @@ type updater struct {
 	referenceMutex sync.RWMutex
 	// logPosition is the end of the last segment while the log runs, and otherwise 0.
 	logPosition atomic.Uint64
+	// hasLogBase is set while the log continues a complete snapshot.
+	hasLogBase atomic.Bool
 	// logBytes counts the segments and their parts since the last snapshot.
 	logBytes atomic.Int64
 }
@@ -78,7 +80,7 @@ func openUpdater(ctx context.Context, client *quire.Client, options Options) (*u
 func (u *updater) saveSnapshot(ctx context.Context, onStart func(quire.Version)) (*manifest, error) {
 	var version quire.Version
 	unfinished := u.readCheckpoint()
-	if unfinished.clusterID == u.clusterID && !u.options.CanReplace {
+	if unfinished.clusterID == u.clusterID && !u.options.CanReplace && !unfinished.time.IsZero() {
 		u.options.Warn(fmt.Sprintf("resuming the unfinished backup of version %d, which has no later commit", unfinished.version))
 		version = unfinished.version
 	}
@@ -94,13 +96,15 @@ func (u *updater) saveSnapshot(ctx context.Context, onStart func(quire.Version))
 		w.manifest = manifest{version: snapshot.Version(), clusterID: u.clusterID, time: time.Now().UTC().Truncate(time.Millisecond)}
 		if snapshot.Version() != version {
 			w.manifest.snapshotSecond = startSecond
+		} else {
+			w.manifest.time = unfinished.time
 		}
 		if err = errors.Join(w.writeBackup(ctx, u.client, onStart), snapshot.Close()); err == nil {
 			return &w.manifest, nil
 		}
 		// A run that has filled the disk by itself keeps its files, so that it can resume once there is space.
 		if errors.Is(err, syscall.ENOSPC) && snapshotCount == 1 && (unfinished.version != 0 || u.transferredBytes.Load() == 0) {
-			removalErr := u.removeUnnamedFiles(ctx, map[digest]bool{}, map[digest]bool{})
+			removalErr := u.newPruner(nil).pruneFiles(ctx)
 			if err = errors.Join(err, removalErr); removalErr == nil {
 				version = 0
 				continue
@@ -173,10 +177,12 @@ func (w *writer) writeBackup(ctx context.Context, client *quire.Client, onStart 
 	if err := w.migrateLayout(); err != nil {
 		return err
 	}
-	if err := w.writeCheckpoint(checkpoint{w.snapshot.Version(), w.clusterID}); err != nil {
+	if err := w.writeCheckpoint(checkpoint{w.snapshot.Version(), w.clusterID, w.manifest.time}); err != nil {
 		return err
 	}
 	onStart(w.snapshot.Version())
+	// Without the mark, a follower only omits a check.
+	w.manifest.commitMark, _ = readCommitMark(ctx, client, w.snapshot.Version())
 	if err := w.saveObjects(ctx, client); err != nil {
 		return err
 	}
@@ -188,6 +194,9 @@ func (w *writer) writeBackup(ctx context.Context, client *quire.Client, onStart 
 	}
 	if err := w.recordSource(); err != nil {
 		return err
+	}
+	if w.hasLogBase.Load() {
+		w.manifest.logPosition = w.logPosition.Load()
 	}
 	if err := w.publishManifest(ctx); err != nil {
 		return err

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"sync/atomic"
 	"time"
 
@@ -33,56 +32,72 @@ const (
 	maxFirstSnapshotRetryDelay = time.Minute
 	// drainTimeout bounds the wait for the last commits after the context of Follow has ended.
 	drainTimeout = 20 * time.Second
+	// credentialTimeout bounds the retries while the cluster refuses the credentials.
+	credentialTimeout = 20 * time.Second
 )
 
 // follower runs one session after another, each of which holds the lock until an error.
 type follower struct {
-	client  *quire.Client
-	options Options
-	lag     lagTracker
-	// hasStarted is set once a session has had the lock. Earlier errors are final.
+	// client is nil until the first connection. ownClient is set if Options.Connect has returned it.
+	client    atomic.Pointer[quire.Client]
+	ownClient *quire.Client
+	options   Options
+	lag       lagTracker
+	// hasStarted is set once a session has had the lock. Earlier errors are final, unless the cluster is unavailable.
 	hasStarted bool
-	// hasGap is set from an errLogGap until the next complete snapshot.
-	hasGap bool
+	// hasGap is set from an errLogGap until the next complete snapshot, and hasBacklogGap from an errBacklogGap until the log resumes.
+	hasGap, hasBacklogGap bool
+	// refusedAt is the time since which the cluster has refused the credentials, or zero.
+	refusedAt time.Time
 
 	failures        prometheus.Counter
 	failedSnapshots prometheus.Gauge
 }
 
 // Follow keeps a backup up to date until ctx ends: it saves every commit to a log, and snapshots from time to time.
-// It retries each error after its start. Its Summary has only Version and Time. It returns ErrUnfinished unless the
+// It retries each error after its start, except ErrOtherCluster and refused credentials. Its Summary has only Version and Time. It returns ErrUnfinished unless the
 // backup has every commit that was acknowledged before the end of ctx. client ignores restore fences from now on.
+// It may be nil if Options.Connect is set.
 func Follow(ctx context.Context, client *quire.Client, options Options) (Summary, error) {
-	client.IgnoreRestoreFences()
 	options.CanReplace, options.SnapshotInterval = true, cmp.Or(options.SnapshotInterval, DefaultSnapshotInterval)
-	f := &follower{client: client, options: options, lag: lagTracker{saved: lagSample{time: time.Now()}}}
+	f := &follower{options: options, lag: lagTracker{saved: lagSample{time: time.Now()}}}
+	if client != nil {
+		client.IgnoreRestoreFences()
+		f.client.Store(client)
+	}
 	metrics := promauto.With(options.Metrics)
 	f.lag.registerMetrics(metrics)
 	f.failedSnapshots = metrics.NewGauge(prometheus.GaugeOpts{Name: "quire_backup_failed_snapshots", Help: "Failed snapshots since the last complete one."})
 	f.failures = metrics.NewCounter(prometheus.CounterOpts{Name: "quire_backup_failures_total", Help: "Errors that have interrupted the log."})
 
-	tasks, startErr := lifetime.NewGroup(), make(chan error, 1)
+	tasks, finalErr := lifetime.NewGroup(), make(chan error, 1)
 	defer tasks.Stop()
 	tasks.StartPeriodic(lagSampleInterval, f.sampleVersion)
-	tasks.Start(func(ctx context.Context) { startErr <- f.runSessions(ctx) })
+	tasks.Start(func(ctx context.Context) { finalErr <- f.runSessions(ctx) })
 	select {
-	case err := <-startErr:
+	case err := <-finalErr:
 		return Summary{}, err
 	case <-ctx.Done():
-		return f.waitUntilSaved(time.Now())
+		return f.waitUntilSaved(time.Now(), finalErr)
 	}
 }
 
 func (f *follower) sampleVersion(ctx context.Context) {
-	startTime := time.Now()
-	if results, err := f.client.Read(ctx, quire.Reads{}); err == nil {
+	client, startTime, savedVersion := f.client.Load(), time.Now(), f.lag.getSaved().version
+	if client == nil {
+		return
+	}
+	// A cluster below the saved version was reverted, so the backup lacks its commits.
+	if results, err := client.Read(ctx, quire.Reads{}); err == nil && results.Version >= savedVersion {
 		f.lag.addSample(lagSample{startTime, results.Version})
 	}
 }
 
-func (f *follower) waitUntilSaved(stopTime time.Time) (Summary, error) {
+func (f *follower) waitUntilSaved(stopTime time.Time, finalErr <-chan error) (Summary, error) {
 	for ; time.Since(stopTime) < drainTimeout; time.Sleep(lagSampleInterval) {
-		if saved := f.lag.getSaved(); saved.time.After(stopTime) {
+		if len(finalErr) > 0 {
+			return Summary{}, <-finalErr
+		} else if saved := f.lag.getSaved(); saved.time.After(stopTime) {
 			return Summary{Version: saved.version, Time: saved.time.UTC().Truncate(time.Millisecond)}, nil
 		}
 	}
@@ -92,17 +107,71 @@ func (f *follower) waitUntilSaved(stopTime time.Time) (Summary, error) {
 	return Summary{}, fmt.Errorf("%w: no snapshot is complete", ErrUnfinished)
 }
 
-func (f *follower) runSessions(ctx context.Context) error {
+func isCredentialError(err error) bool {
+	return errors.Is(err, quire.ErrUnauthenticated) || errors.Is(err, quire.ErrPermissionDenied)
+}
+
+// needsNewClient reports whether err may be due to a key, a certificate or a token that has been replaced.
+func needsNewClient(err error) bool {
+	return isCredentialError(err) || errors.Is(err, quire.ErrUnavailable)
+}
+
+// isFinalError reports whether a retry cannot end err. It must see the error of each session.
+func (f *follower) isFinalError(err error) bool {
+	if !isCredentialError(err) {
+		f.refusedAt = time.Time{}
+	} else if f.refusedAt.IsZero() {
+		f.refusedAt = time.Now()
+	} else if time.Since(f.refusedAt) >= credentialTimeout {
+		return true
+	}
+	return errors.Is(err, ErrOtherCluster) || !f.hasStarted && !errors.Is(err, quire.ErrUnavailable)
+}
+
+// replaceClient connects again, and keeps the previous client if that fails.
+func (f *follower) replaceClient(ctx context.Context) error {
+	var knownEndpoints []string
+	if previous := f.client.Load(); previous != nil {
+		knownEndpoints = previous.GetEndpoints()
+	}
+	client, err := f.options.Connect(ctx, knownEndpoints)
+	if err != nil {
+		return err
+	}
+	client.IgnoreRestoreFences()
+	f.client.Store(client)
+	f.closeOwnClient()
+	f.ownClient = client
+	return nil
+}
+
+func (f *follower) closeOwnClient() {
+	if f.ownClient != nil {
+		_ = f.ownClient.Close()
+	}
+}
+
+func (f *follower) runSessions(ctx context.Context) (err error) {
+	defer f.closeOwnClient()
 	warnings := rate.Sometimes{First: 3, Interval: time.Minute}
 	for {
-		err := f.runSession(ctx)
-		if !f.hasStarted || ctx.Err() != nil {
+		if f.options.Connect != nil && (f.client.Load() == nil || needsNewClient(err)) {
+			err = f.replaceClient(ctx)
+		}
+		if f.client.Load() != nil {
+			err = f.runSession(ctx)
+		}
+		if ctx.Err() != nil || f.isFinalError(err) {
 			return err
 		}
-		if f.failures.Inc(); errors.Is(err, errLogGap) {
+		switch f.failures.Inc(); {
+		case errors.Is(err, errBacklogGap):
+			f.hasBacklogGap = true
+			f.options.Warn(fmt.Sprintf("%v; continuing from that snapshot, so the versions in between cannot be restored", err))
+		case errors.Is(err, errLogGap):
 			f.hasGap = true
 			f.options.Warn(fmt.Sprintf("%v; continuing with a new snapshot, so the versions in between cannot be restored", err))
-		} else {
+		default:
 			warnings.Do(func() { f.options.Warn(fmt.Sprintf("%v; retrying", err)) })
 		}
 		lifetime.Sleep(ctx, retryDelay)
@@ -110,110 +179,23 @@ func (f *follower) runSessions(ctx context.Context) error {
 }
 
 func (f *follower) runSession(ctx context.Context) error {
+	client := f.client.Load()
+	startPin := pinOldestVersion(ctx, client)
+	if startPin != nil {
+		defer startPin.Close()
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	var u *updater
 	group.Go(func() (err error) {
-		if u, err = openUpdater(ctx, f.client, f.options); err != nil {
+		if u, err = openUpdater(ctx, client, f.options); err != nil {
 			return err
 		}
-		f.hasStarted = true
-		return (&followSession{follower: f, files: u, group: group}).saveSnapshots(ctx)
+		f.hasStarted, f.refusedAt = true, time.Time{}
+		return (&followSession{follower: f, files: u, group: group, startPin: startPin}).saveSnapshots(ctx)
 	})
 	err := group.Wait()
 	if u != nil {
 		_ = u.lock.Close() // A lease expires by itself.
 	}
 	return err
-}
-
-// followSession takes the snapshots, and runs the log beside them.
-type followSession struct {
-	*follower
-	files *updater
-	group *errgroup.Group
-	// loggedVersion is the log's position, which is restorable only once hasBase is set.
-	loggedVersion atomic.Uint64
-	// hasBase is set while the log continues a complete snapshot.
-	hasBase atomic.Bool
-}
-
-// startLog does nothing if the log runs.
-func (s *followSession) startLog(ctx context.Context, next segment) {
-	if !s.files.logPosition.CompareAndSwap(0, next.after) {
-		return
-	}
-	s.group.Go(func() error {
-		return s.files.writeLog(ctx, next, func(version quire.Version) {
-			if s.loggedVersion.Store(version); s.hasBase.Load() {
-				s.lag.recordSaved(version)
-			}
-		})
-	})
-}
-
-// resumeLog continues the latest chain, and returns its snapshot. It returns nil if there is none to continue.
-func (s *followSession) resumeLog(ctx context.Context) (*manifest, error) {
-	latest, err := s.files.selectPoint(Options{Warn: func(string) {}})
-	switch {
-	case errors.Is(err, ErrDamaged):
-		s.options.Warn(fmt.Sprintf("%v; continuing with a new snapshot", err))
-		return nil, nil
-	case errors.Is(err, ErrNotBackup) || errors.Is(err, ErrIncomplete):
-		return nil, nil
-	case err != nil || s.hasGap || latest.base.clusterID == "":
-		return nil, err
-	}
-	s.lag.setInitialState(lagSample{latest.time, latest.version})
-	s.hasBase.Store(true)
-	s.files.logBytes.Store(int64(min(latest.version-latest.base.version, math.MaxInt32)) * estimatedCommitBytes)
-	s.startLog(ctx, segment{after: latest.version})
-	return latest.base, nil
-}
-
-// saveSnapshots returns only with an error.
-func (s *followSession) saveSnapshots(ctx context.Context) error {
-	base, err := s.resumeLog(ctx)
-	if base != nil {
-		err = s.waitUntilSnapshotIsDue(ctx, base, base.time)
-	}
-	for err == nil {
-		startTime := time.Now()
-		if base, err = s.saveSnapshotWithRetries(ctx); err == nil {
-			s.hasGap = false
-			s.hasBase.Store(true)
-			s.lag.recordSaved(max(base.version, s.loggedVersion.Load()))
-			s.options.OnSnapshot(base.buildSummary())
-			err = s.waitUntilSnapshotIsDue(ctx, base, startTime)
-		}
-	}
-	return err
-}
-
-// saveSnapshotWithRetries does not interrupt the log, and fails only once ctx has ended.
-func (s *followSession) saveSnapshotWithRetries(ctx context.Context) (*manifest, error) {
-	maxDelay := maxFirstSnapshotRetryDelay
-	if s.hasBase.Load() {
-		maxDelay = maxSnapshotRetryDelay
-	}
-	for delay := retryDelay; ctx.Err() == nil; delay = min(2*delay, maxDelay) {
-		s.files.logBytes.Store(0)
-		m, err := s.files.saveSnapshot(ctx, func(version quire.Version) { s.startLog(ctx, segment{after: version, isFirst: true}) })
-		if err == nil {
-			s.failedSnapshots.Set(0)
-			return m, nil
-		} else if ctx.Err() == nil {
-			s.failedSnapshots.Inc()
-			s.options.Warn(fmt.Sprintf("the snapshot failed: %v; retrying in %s", err, delay))
-			lifetime.Sleep(ctx, delay)
-		}
-	}
-	return nil, ctx.Err()
-}
-
-func (s *followSession) waitUntilSnapshotIsDue(ctx context.Context, base *manifest, baseTime time.Time) error {
-	maxLogBytes := max(minSnapshotLogBytes, base.objectCount*estimatedObjectBytes)
-	for time.Since(baseTime) < s.options.SnapshotInterval && s.files.logBytes.Load() < maxLogBytes && ctx.Err() == nil {
-		lifetime.Sleep(ctx, segmentInterval)
-	}
-	return ctx.Err()
 }

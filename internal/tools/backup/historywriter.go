@@ -130,6 +130,8 @@ func (h *historyWriter) keepNeededPacks(ctx context.Context) error {
 	readIntactTable := func(name digest) (objects table, err error) {
 		if objects, err = h.readTable(name); err == nil && !h.IsRemote() {
 			err = h.verifyHistory(ctx, historyFiles{packs: []digest{name}}, h.options, map[digest]bool{})
+		} else if err == nil {
+			err = h.checkLargeBodiesExist(objects)
 		}
 		if errors.Is(err, ErrDamaged) {
 			h.options.Warn(err.Error() + "; reading its bodies again")
@@ -148,6 +150,21 @@ func (h *historyWriter) keepNeededPacks(ctx context.Context) error {
 		}
 		return h.markSaved(objects...)
 	})
+}
+
+func (s store) checkLargeBodiesExist(objects table) error {
+	for index := range objects {
+		if isPacked(&objects[index]) {
+			continue
+		}
+		name := formatFileName(bodiesName, objects[index].SHA256)
+		if isPresent, err := s.Exists(name); err != nil {
+			return err
+		} else if !isPresent {
+			return s.newDamageError(name, "is missing")
+		}
+	}
+	return nil
 }
 
 // saveRows saves the missing bodies of a spooled page, and then its rows.

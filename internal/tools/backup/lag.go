@@ -43,14 +43,15 @@ func (l *lagTracker) recordSaved(version quire.Version) {
 	}
 }
 
-// setInitialState keeps a restart of the process from resetting the lag.
+// setInitialState begins a session. It keeps a restart of the process from resetting the lag.
 func (l *lagTracker) setInitialState(state lagSample) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.saved.version == 0 && !state.time.IsZero() && state.time.Before(l.saved.time) {
 		l.saved.time = state.time
 	}
-	l.saved.version = max(l.saved.version, state.version)
+	// The samples of an earlier session may be of commits that a revert of the cluster has undone.
+	l.saved.version, l.unsaved = state.version, nil
 }
 
 func (l *lagTracker) getSaved() lagSample {

@@ -30,7 +30,7 @@ func newVerifyingReader(source io.Reader, info *quire.ObjectInfo) io.Reader {
 func (r *verifyingReader) Read(buffer []byte) (int, error) {
 	count, err := r.source.Read(buffer)
 	r.hash.Write(buffer[:count])
-	if r.byteCount += int64(count); err == io.EOF && digest(r.hash.Sum(nil)) != r.info.SHA256 {
+	if r.byteCount += int64(count); err == io.EOF && digest(r.hash.Sum(nil)) != r.info.SHA256 { //nolint:errorlint // A wrapped io.EOF is a closed connection.
 		err = fmt.Errorf("%w: %d bytes with SHA-256 %x, expected %d with %x", storage.ErrCorrupt, r.byteCount, r.hash.Sum(nil), r.info.Size, r.info.SHA256)
 	}
 	return count, err

@@ -3,67 +3,92 @@ package backup
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"math"
 	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/palisade-docs/quire"
 )
 
-// removeVersion removes an earlier snapshot, and the log from it to the next one.
-func (u *updater) removeVersion(ctx context.Context, version, nextVersion quire.Version) error {
-	err := u.removeMatching(ctx, logName, func(name string) bool {
-		parsed, isValid := parseSegmentName(name)
-		return isValid && version <= parsed.after && parsed.through <= nextVersion
-	})
-	if err != nil {
-		return err
+// errNewHold reports a restore that began after the expired versions were selected.
+var errNewHold = errors.New("no file is removed, because a restore has begun")
+
+// readHeldVersion returns the version through which the restores that hold base need the log, or 0 if there is none.
+// A hold of release 0.5.0 is empty, and holds every later segment.
+func (s store) readHeldVersion(names []string, base quire.Version) (through quire.Version) {
+	for _, name := range names {
+		if !strings.HasPrefix(name, formatHoldPrefix(base)) {
+			continue
+		}
+		content, readErr := s.readFile(name)
+		version, err := strconv.ParseUint(string(content), 10, 64)
+		if readErr != nil || err != nil || version < base {
+			return math.MaxUint64
+		}
+		through = max(through, version)
 	}
-	return u.Remove(formatEarlierManifestName(version))
+	return through
 }
 
-// removeUnreachableLog removes the files of the segments that precede the latest of versions, and are in none of their chains.
-func (u *updater) removeUnreachableLog(ctx context.Context, versions []quire.Version) error {
-	if len(versions) == 0 {
-		return nil
-	}
-	// The bodies of a segment in progress are above logPosition.
-	limit := min(slices.Max(versions), cmp.Or(u.logPosition.Load(), math.MaxUint64))
+// findOwnerIndex returns the index of the last of versions that precedes through, or -1. The files of the log that end
+// at through are removed with that snapshot.
+func findOwnerIndex(versions []quire.Version, through quire.Version) int {
+	index, _ := slices.BinarySearch(versions, through)
+	return index - 1
+}
+
+// removeVersions removes those of versions, which is in ascending order, that are in removed, each with its log through
+// the next snapshot. It returns the remaining segments. A hole in the log is no reason to remove the segments after it.
+func (u *updater) removeVersions(ctx context.Context, versions, removed []quire.Version) ([]segment, error) {
+	// The files of a segment that the listing lacks are above position.
+	position := cmp.Or(u.logPosition.Load(), math.MaxUint64)
 	segments, err := u.listSegments()
-	if err != nil {
-		return err
+	if err != nil || len(versions) == 0 {
+		return segments, err
 	}
-	reachableEnds := map[quire.Version]bool{}
-	for _, version := range versions {
+	names, err := u.List("")
+	if err != nil {
+		return nil, err
+	}
+	neededEnds := map[quire.Version]bool{}
+	for index, version := range versions {
+		limit := u.readHeldVersion(names, version)
+		if slices.Contains(removed, version) {
+			if limit != 0 {
+				return nil, fmt.Errorf("%w at version %d", errNewHold, version)
+			}
+			continue
+		}
+		if index+1 < len(versions) {
+			limit = max(limit, versions[index+1])
+		}
 		chain, _ := findChain(segments, version, limit)
 		for _, name := range chain {
-			reachableEnds[name.through] = true
+			neededEnds[name.through] = true
 		}
+	}
+	isRemoved := func(through quire.Version) bool {
+		index := findOwnerIndex(versions, through)
+		return through <= position && !neededEnds[through] && (index < 0 || slices.Contains(removed, versions[index]))
 	}
 	err = u.removeMatching(ctx, logName, func(name string) bool {
 		parsed, isValid := parseSegmentName(name)
-		return isValid && parsed.through <= limit && !reachableEnds[parsed.through]
+		return isValid && isRemoved(parsed.through)
 	})
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return u.removeMatching(ctx, logBodiesName, func(name string) bool {
+	err = u.removeMatching(ctx, logBodiesName, func(name string) bool {
 		through, _, isValid := parseBodyName(name)
-		return isValid && through <= limit && !reachableEnds[through]
+		return isValid && isRemoved(through)
 	})
-}
-
-// removeUnreferencedBodies removes the large bodies that are neither in referenced nor referenced by the log.
-func (u *updater) removeUnreferencedBodies(ctx context.Context, referenced map[digest]bool) error {
-	u.referenceMutex.Lock()
-	defer u.referenceMutex.Unlock()
-	names, err := u.List(logBodiesName)
-	if err != nil {
-		return err
-	}
-	for _, name := range names {
-		if _, parsed, isValid := parseBodyName(name); isValid {
-			referenced[parsed] = true
+	for _, version := range removed {
+		if err == nil {
+			err = u.Remove(formatEarlierManifestName(version))
 		}
 	}
-	return u.removeUnreferenced(ctx, bodiesName, referenced)
+	return slices.DeleteFunc(segments, func(name segment) bool { return isRemoved(name.through) }), err
 }

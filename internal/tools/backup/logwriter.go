@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/base/clock"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/storage/durable"
@@ -26,10 +27,12 @@ const (
 	maxPendingCommitCount = 1 << 17
 	// repinInterval is how often the pin of the log's position advances.
 	repinInterval = 10 * time.Second
+	// After a pause of minRevertDuration between two events, the watch may have reconnected to a reverted cluster.
+	minRevertDuration = 200 * time.Millisecond
 )
 
 // errLogGap reports that only a new snapshot can continue the backup.
-var errLogGap = errors.New("the cluster no longer has the commits that follow the backup")
+var errLogGap = errors.New("the log cannot be continued")
 
 // logWriter saves the commits after a version as segments.
 type logWriter struct {
@@ -44,16 +47,27 @@ type logWriter struct {
 	pin *quire.Snapshot
 }
 
-// writeLog returns only with an error.
-func (u *updater) writeLog(ctx context.Context, next segment, onSaved func(quire.Version)) error {
+// writeLog returns only with an error. mark is that of the last saved commit. It closes pin, which may be nil.
+func (u *updater) writeLog(ctx context.Context, next segment, mark commitMark, pin *quire.Snapshot, onSaved func(quire.Version)) error {
 	l := &logWriter{
-		updater: u, next: next, onSaved: onSaved,
+		updater: u, next: next, onSaved: onSaved, pin: pin,
 		pending: make(chan quire.WatchEvent, maxPendingCommitCount), pendingBytes: semaphore.NewWeighted(2 * maxSegmentBytes),
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return l.receiveCommits(ctx, next.after) })
+	var gapErr error
+	group.Go(func() error {
+		err := l.receiveCommits(ctx, next.after, mark)
+		if !errors.Is(err, errLogGap) {
+			return err
+		}
+		// The commits before the gap are still saved.
+		gapErr = err
+		close(l.pending)
+		return nil
+	})
 	group.Go(func() error { return l.saveCommits(ctx) })
-	return group.Wait()
+	err := group.Wait()
+	return cmp.Or(err, gapErr)
 }
 
 func estimateCommitBytes(commit quire.WatchEvent) (byteCount int64) {
@@ -65,17 +79,31 @@ func estimateCommitBytes(commit quire.WatchEvent) (byteCount int64) {
 	return min(byteCount, maxSegmentBytes)
 }
 
-func (l *logWriter) receiveCommits(ctx context.Context, after quire.Version) error {
-	for commit, err := range l.client.Watch(ctx, "", quire.AfterVersion(after), quire.WithProgressEvents(), quire.WithHiddenKeys()) {
+func (l *logWriter) receiveCommits(ctx context.Context, after quire.Version, lastCommit commitMark) error {
+	lastEvent, receivedAt := lastCommit, clock.Instant{}
+	for commit, err := range watchAllKeys(ctx, l.client, after) {
 		if errors.Is(err, quire.ErrJournalTruncated) {
 			return fmt.Errorf("%w: %w", errLogGap, err)
+		} else if err == nil {
+			err = checkOrdinaryCommit(after, commit)
+		}
+		if err == nil && commit.Version > after && clock.Clock(nil).GetAge(receivedAt) >= minRevertDuration {
+			err = checkCommitMarks(ctx, l.client, lastCommit, lastEvent)
+		}
+		if err != nil {
+			return err
+		} else if commit.Version > after {
+			after, lastEvent, receivedAt = commit.Version, newCommitMark(commit), clock.Clock(nil).ReadInstant()
+		}
+		if len(commit.Changes) > 0 {
+			lastCommit = lastEvent
 		}
 		for index, change := range commit.Changes {
 			if keyspace.IsHidden(change.Key) && change.Object != nil && !isHiddenRecord(change.Object) {
 				commit.Changes[index] = quire.Change{Key: change.Key}
 			}
 		}
-		if err = cmp.Or(err, l.pendingBytes.Acquire(ctx, estimateCommitBytes(commit))); err != nil {
+		if err := l.pendingBytes.Acquire(ctx, estimateCommitBytes(commit)); err != nil {
 			return err
 		}
 		select {
@@ -97,7 +125,10 @@ func (l *logWriter) saveCommits(ctx context.Context) error {
 		case <-ctx.Done():
 		case <-repinTicker.C:
 			l.pinVersion(ctx, position)
-		case first := <-l.pending:
+		case first, isOpen := <-l.pending:
+			if !isOpen {
+				return nil
+			}
 			startTime := time.Now()
 			commits, byteCount := l.takePending(first)
 			position = commits[len(commits)-1].Version
@@ -147,7 +178,7 @@ func (l *logWriter) saveSegment(ctx context.Context, events []quire.WatchEvent) 
 	if len(content.commits) == 0 {
 		return nil
 	}
-	name.timeMs = encodeTime(content.commits[len(content.commits)-1].Time)
+	name.timeMs = cmp.Or(encodeTime(content.commits[len(content.commits)-1].Time), encodeTime(time.Now()))
 	if content.parts, err = l.saveLogBodies(ctx, name, content.commits); err != nil {
 		return err
 	}

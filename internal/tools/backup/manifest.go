@@ -25,6 +25,9 @@ const (
 
 	tagManifestTime    codec.Tag = 2
 	tagManifestHistory codec.Tag = 3
+	// The value of each of these is a sequence of unsigned integers.
+	tagManifestDecline codec.Tag = 20
+	tagManifestLog     codec.Tag = 22
 )
 
 // manifest describes a complete version of a backup.
@@ -42,13 +45,24 @@ type manifest struct {
 	// time is not before the commit of version, by the clock of the backup. It is zero if it is unknown.
 	time    time.Time
 	history historyFiles
+	// belowPeak is the amount by which the totals are below their peak, and declineDepth the recorded decline.depth.
+	belowPeak, declineDepth totals
+	// previousVersion is that of the preceding snapshot, or 0 if it is unknown. logPosition is the version through which
+	// the log of a follower had continued that snapshot when this one was complete, or 0.
+	previousVersion, logPosition quire.Version
+	// commitMark is the value of the commitMark of version.
+	commitMark uint64
+}
+
+func appendUvarints(buffer []byte, values ...uint64) []byte {
+	for _, value := range values {
+		buffer = binary.AppendUvarint(buffer, value)
+	}
+	return buffer
 }
 
 func (m *manifest) encodeManifest() []byte {
-	var buffer []byte
-	for _, value := range []uint64{m.version, uint64(m.objectCount), uint64(m.byteCount)} {
-		buffer = binary.AppendUvarint(buffer, value)
-	}
+	buffer := appendUvarints(nil, m.version, uint64(m.objectCount), uint64(m.byteCount))
 	if buffer = appendDigests(buffer, m.packs); m.clusterID == "" {
 		// A legacy marker key is a hash of this encoding, so that of format 2 must not change.
 		return buffer
@@ -110,6 +124,14 @@ func decodeManifestFile(payload []byte, format uint32) (*manifest, error) {
 	if names, hasHistory := fields.Find(tagManifestHistory); hasHistory {
 		m.history, fieldsErr = decodeHistoryFiles(names)
 	}
+	encodedDecline, _ := fields.Find(tagManifestDecline)
+	reader = codec.NewReader(encodedDecline)
+	for metric := range m.belowPeak {
+		m.belowPeak[metric], m.declineDepth[metric] = int64(reader.ReadUvarint()), int64(reader.ReadUvarint())
+	}
+	encodedLog, _ := fields.Find(tagManifestLog)
+	reader = codec.NewReader(encodedLog)
+	m.previousVersion, m.logPosition, m.commitMark = reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint()
 	return m, cmp.Or(err, fieldsErr)
 }
 
@@ -138,12 +160,18 @@ func (s store) writeManifestFile(name string, m *manifest) error {
 	if len(m.history.pages) > 0 {
 		payload = codec.AppendField(payload, tagManifestHistory, m.history.encodeNames())
 	}
+	var encodedDecline []byte
+	for metric := range m.belowPeak {
+		encodedDecline = appendUvarints(encodedDecline, uint64(m.belowPeak[metric]), uint64(m.declineDepth[metric]))
+	}
+	payload = codec.AppendField(payload, tagManifestDecline, encodedDecline)
+	payload = codec.AppendField(payload, tagManifestLog, appendUvarints(nil, m.previousVersion, m.logPosition, m.commitMark))
 	return s.writeFile(name, durable.EncodeFile(manifestFormat, payload))
 }
 
 // readManifest returns the manifest of the latest complete version.
 func (s store) readManifest(warn func(string)) (*manifest, error) {
-	m, err := s.readManifestFile(manifestName)
+	m, err := s.readLatestManifest()
 	if errors.Is(err, fs.ErrNotExist) {
 		names, err := s.List("")
 		if slices.Contains(names, checkpointName) || hasPackDirectory(names) {
@@ -163,7 +191,12 @@ func (s store) readManifest(warn func(string)) (*manifest, error) {
 type checkpoint struct {
 	version   quire.Version
 	clusterID string
+	// time is that of the manifest, or zero if it is unknown.
+	time time.Time
 }
+
+// timedCheckpointFormat has the time before the cluster id. Release 0.5.0 ignores such a checkpoint.
+const timedCheckpointFormat = 6
 
 // readCheckpoint returns the zero value if there is none. A lost checkpoint only makes the backup continue
 // at a newer version.
@@ -173,11 +206,19 @@ func (s store) writeCheckpoint(c checkpoint) error { return s.writePosition(chec
 
 // readPosition returns the version and the cluster id in the named file, or the zero value if it is unreadable.
 func (s store) readPosition(name string) checkpoint {
-	payload, _, _ := s.readVersionedFile(name, oldestManifestFormat, manifestFormat)
+	payload, format, _ := s.readVersionedFile(name, oldestManifestFormat, timedCheckpointFormat)
 	reader := codec.NewReader(payload)
-	return checkpoint{version: reader.ReadUvarint(), clusterID: string(reader.GetRemaining())}
+	c := checkpoint{version: reader.ReadUvarint()}
+	if format == timedCheckpointFormat {
+		c.time = readTime(&reader)
+	}
+	c.clusterID = string(reader.GetRemaining())
+	return c
 }
 
 func (s store) writePosition(name string, c checkpoint) error {
-	return s.writeFile(name, durable.EncodeFile(manifestFormat, append(binary.AppendUvarint(nil, c.version), c.clusterID...)))
+	if c.time.IsZero() {
+		return s.writeFile(name, durable.EncodeFile(manifestFormat, append(appendUvarints(nil, c.version), c.clusterID...)))
+	}
+	return s.writeFile(name, durable.EncodeFile(timedCheckpointFormat, append(appendUvarints(nil, c.version, encodeTime(c.time)), c.clusterID...)))
 }

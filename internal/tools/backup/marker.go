@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/palisade-docs/quire"
@@ -187,9 +188,19 @@ func (r *restorer) getFinalHoldName() string {
 	return formatHoldPrefix(r.point.base.version) + "final." + r.client.GetClusterID()
 }
 
+// writeHold names the restored version, through which readHeldVersion retains the log. Runs may share name, so it
+// never lowers that version.
+func (r *restorer) writeHold(name string) error {
+	content, _ := r.readFile(name)
+	if version, err := strconv.ParseUint(string(content), 10, 64); err == nil && version >= r.point.version {
+		return nil
+	}
+	return r.writeFile(name, fmt.Appendf(nil, "%d", r.point.version))
+}
+
 // holdVersion cannot fail the restore, because a backup may be read-only.
 func (r *restorer) holdVersion(name string) {
-	if err := r.writeFile(name, fmt.Appendf(nil, "%d", r.point.version)); err != nil {
+	if err := r.writeHold(name); err != nil {
 		r.options.Warn(fmt.Sprintf("`backup --keep` could remove version %d during this restore: %v", r.point.base.version, err))
 	}
 }

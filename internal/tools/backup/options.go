@@ -84,6 +84,8 @@ type Options struct {
 	SnapshotInterval time.Duration
 	// OnSnapshot receives each complete snapshot of Follow, which requires it.
 	OnSnapshot func(Summary)
+	// Connect, unless it is nil, gives Follow a new client with the current credentials, which may also use knownEndpoints.
+	Connect func(ctx context.Context, knownEndpoints []string) (*quire.Client, error)
 	// Metrics receives the metrics of Follow, unless it is nil.
 	Metrics prometheus.Registerer
 	// ShouldCountObjects makes Create list the snapshot one more time, for the totals of Progress.

@@ -63,7 +63,7 @@ func TestIdempotencyKeyCommitsOnceAcrossARestore(t *testing.T) {
 		// The backup resumes at a version that lacks the last commit.
 		options := newOptions(vfs.NewMem())
 		requireNoError(t, options.FS.MkdirAll(testDirectory, 0o700))
-		requireNoError(t, newTestStore(options.FS).writeCheckpoint(checkpoint{saved.Version, service.GetClusterID()}))
+		requireNoError(t, newTestStore(options.FS).writeCheckpoint(checkpoint{saved.Version, service.GetClusterID(), time.Now()}))
 		_, err = Create(t.Context(), source.Connect(), options)
 		requireNoError(t, err)
 		_, err = Restore(t.Context(), destination.Connect(), options)

@@ -23,24 +23,67 @@ type restorePoint struct {
 
 // selectPoint returns the state at options.Version or options.Time, or else the latest.
 func (s store) selectPoint(options Options) (*restorePoint, error) {
-	segments, err := s.listSegments()
-	switch {
-	case err != nil:
-		return nil, err
-	case options.Version != 0:
-		return s.selectVersion(segments, options.Version)
-	case !options.Time.IsZero():
-		return s.selectTime(segments, options)
+	if options.Version == 0 && options.Time.IsZero() {
+		return s.selectLatest(options.Warn)
 	}
-	base, err := s.readManifest(options.Warn)
+	segments, err := s.listSegments()
+	if err != nil {
+		return nil, err
+	} else if options.Version != 0 {
+		return s.selectVersion(segments, options.Version)
+	}
+	return s.selectTime(segments, options)
+}
+
+func (s store) selectLatest(warn func(string)) (*restorePoint, error) {
+	base, err := s.readManifest(warn)
+	if err != nil {
+		return nil, err
+	}
+	segments, err := s.listSegmentsFrom(base.version)
 	if err != nil {
 		return nil, err
 	}
 	chain, through := findChain(segments, base.version, math.MaxUint64)
-	if index := slices.IndexFunc(segments, func(later segment) bool { return later.after > through }); index >= 0 && !segments[index].isFirst {
-		return nil, s.newDamageError(logName, "lacks the commits after version %d through %d; the former can be restored by its number", through, segments[index].after)
+	if err := s.checkNoHole(segments, through, math.MaxUint64); err != nil {
+		return nil, err
 	}
 	return s.buildPoint(base, chain, through)
+}
+
+// checkNoHole reports a segment that ends at or below limit, and that shows that the chain ending at through continued.
+func (s store) checkNoHole(segments []segment, through, limit quire.Version) error {
+	index := slices.IndexFunc(segments, func(later segment) bool { return later.after > through })
+	if index >= 0 && !segments[index].isFirst && segments[index].through <= limit {
+		return s.newHoleError(through, segments[index].after)
+	}
+	return nil
+}
+
+func (s store) newHoleError(after, through quire.Version) error {
+	return s.newDamageError(logName, "lacks the commits after version %d through %d; the former can be restored by its number", after, through)
+}
+
+// checkChainEnd fails if a lost segment or a damaged manifest may have a state that follows the chain of base, which ends at through.
+func (s store) checkChainEnd(segments []segment, base *manifest, through quire.Version) error {
+	versions, err := s.listEarlierVersions(0)
+	if err != nil {
+		return err
+	}
+	name := manifestName
+	if index, _ := slices.BinarySearch(versions, through+1); index < len(versions) {
+		name = formatEarlierManifestName(versions[index])
+	}
+	next, err := s.readManifestFile(name)
+	switch {
+	case err != nil:
+		return s.classifyReadError(name, err)
+	case next.version <= through:
+		return s.checkNoHole(segments, through, math.MaxUint64)
+	case next.previousVersion == base.version && next.logPosition > through:
+		return s.newHoleError(through, next.logPosition)
+	}
+	return s.checkNoHole(segments, through, next.version)
 }
 
 func (s store) buildPoint(base *manifest, chain []segment, version quire.Version) (*restorePoint, error) {
@@ -93,7 +136,7 @@ func (s store) selectTime(segments []segment, options Options) (*restorePoint, e
 		if err != nil {
 			return nil, err
 		}
-		chain, _ := findChain(segments, base.version, math.MaxUint64)
+		chain, through := findChain(segments, base.version, math.MaxUint64)
 		version, isExact, err := s.findLastCommit(chain, timeMs)
 		if err != nil {
 			return nil, err
@@ -103,6 +146,11 @@ func (s store) selectTime(segments []segment, options Options) (*restorePoint, e
 			slices.ContainsFunc(segments, func(earlier segment) bool { return earlier.through <= base.version && earlier.timeMs > timeMs })
 		if version < base.version && (isBaseLater || version != 0) {
 			continue
+		}
+		if !isExact {
+			if err := s.checkChainEnd(segments, base, through); err != nil {
+				return nil, err
+			}
 		}
 		point, err := s.selectVersion(segments, max(version, base.version))
 		if err == nil && !isExact {
@@ -117,11 +165,16 @@ func (s store) selectTime(segments []segment, options Options) (*restorePoint, e
 	return nil, fmt.Errorf("%w at or before %s", ErrVersionNotRetained, options.Time.UTC().Format(time.RFC3339Nano))
 }
 
-// findLastCommit returns the last version in chain whose commit is not after timeMs, or 0, and whether chain has a later commit.
+// findLastCommit returns the last version in chain that is known not to be after timeMs, or 0, and whether the next commit
+// is known to be later. The commits of release 0.4.0 have no time.
 func (s store) findLastCommit(chain []segment, timeMs uint64) (version quire.Version, hasLater bool, err error) {
+	hasSkipped := false
 	for _, name := range chain {
-		if name.timeMs <= timeMs {
-			version = name.through
+		if name.timeMs == 0 {
+			hasSkipped = true
+			continue
+		} else if name.timeMs <= timeMs {
+			version, hasSkipped = name.through, false
 			continue
 		}
 		content, err := s.readSegment(name)
@@ -129,11 +182,15 @@ func (s store) findLastCommit(chain []segment, timeMs uint64) (version quire.Ver
 			return 0, false, err
 		}
 		for _, commit := range content.commits {
-			if encodeTime(commit.Time) <= timeMs {
-				version = commit.Version
+			switch {
+			case commit.Time.IsZero():
+				hasSkipped = true
+			case encodeTime(commit.Time) <= timeMs:
+				version, hasSkipped = commit.Version, false
+			default:
+				return version, !hasSkipped, nil
 			}
 		}
-		return version, true, nil
 	}
 	return version, false, nil
 }

@@ -109,7 +109,7 @@ func (r *restorer) restoreCluster(ctx context.Context) (Summary, error) {
 	}
 	if err == nil {
 		// holdVersion has warned about a read-only backup.
-		_ = r.writeFile(r.getFinalHoldName(), nil)
+		_ = r.writeHold(r.getFinalHoldName())
 		result, err = client.Delete(ctx, r.markerKey)
 	}
 	if err != nil {

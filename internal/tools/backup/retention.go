@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/palisade-docs/quire"
 )
@@ -110,12 +109,14 @@ func (s store) findRecoverableManifests() map[string]*manifest {
 	return manifests
 }
 
-// recoverManifests gives each recoverable manifest the name of its version.
-func (w *writer) recoverManifests() error {
-	for name, m := range w.findRecoverableManifests() {
-		isPresent, err := w.Exists(formatEarlierManifestName(m.version))
-		if err == nil && !isPresent {
-			err = w.Rename(name, formatEarlierManifestName(m.version))
+// recoverManifests gives each recoverable manifest the name of its version, unless an intact one has that name.
+func (s store) recoverManifests() error {
+	for name, m := range s.findRecoverableManifests() {
+		_, err := s.readManifestFile(formatEarlierManifestName(m.version))
+		if err == nil {
+			err = s.Remove(name)
+		} else if errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrDamaged) {
+			err = s.Rename(name, formatEarlierManifestName(m.version))
 		}
 		if err != nil {
 			return err
@@ -124,25 +125,68 @@ func (w *writer) recoverManifests() error {
 	return nil
 }
 
+// readLatestManifest returns the file manifestName, unless that is stale. Each snapshot also has the name of its version,
+// so neither a copy that skips a file of unchanged size nor a delayed write hides the latest one.
+func (s store) readLatestManifest() (*manifest, error) {
+	m, err := s.readManifestFile(manifestName)
+	if err != nil || m.clusterID == "" {
+		return m, err
+	}
+	versions, err := s.listEarlierVersions(m.version)
+	for _, version := range slices.Backward(versions) {
+		if version < m.version {
+			break
+		}
+		name := formatEarlierManifestName(version)
+		if later, err := s.readManifestFile(name); err != nil || later.clusterID == m.clusterID {
+			return later, s.classifyReadError(name, err)
+		}
+	}
+	return m, err
+}
+
 // publishManifest makes w.manifest the latest version, and retains the previous one.
 func (w *writer) publishManifest(ctx context.Context) error {
+	names, err := w.List("")
+	if err != nil {
+		return err
+	}
 	switch previous, err := w.readManifestFile(manifestName); {
-	case errors.Is(err, fs.ErrNotExist):
+	case errors.Is(err, fs.ErrNotExist) && !slices.Contains(names, manifestName):
 	case err != nil:
 		return err
 	case previous.version != w.manifest.version:
-		if err := w.writeManifestFile(formatEarlierManifestName(previous.version), previous); err != nil {
-			return err
-		}
-	case previous.hasSameContent(w.manifest):
-		w.manifest.time = cmp.Or(previous.time, w.manifest.time)
-	default:
-		w.manifest.time = cmp.Or(previous.time, w.manifest.time)
-		if isInUse, err := w.isInUseByRestore(ctx, previous); isInUse || err != nil {
+		if err := w.retainManifest(previous); err != nil {
 			return err
 		}
 	}
-	return w.writeManifestFile(manifestName, &w.manifest)
+	previous, err := w.readNewestIntactManifest()
+	if err != nil {
+		return err
+	}
+	w.manifest.inheritPeak(previous)
+	if w.manifest.previousVersion = previous.version; previous.version == w.manifest.version {
+		w.manifest.time = cmp.Or(previous.time, w.manifest.time)
+		w.manifest.previousVersion, w.manifest.logPosition = previous.previousVersion, max(previous.logPosition, w.manifest.logPosition)
+		if !previous.hasSameContent(w.manifest) {
+			if isInUse, err := w.isInUseByRestore(ctx, previous); isInUse || err != nil {
+				return err
+			}
+		}
+	}
+	if err := w.writeManifestFile(manifestName, &w.manifest); err != nil {
+		return err
+	}
+	return w.writeManifestFile(formatEarlierManifestName(w.manifest.version), &w.manifest)
+}
+
+// retainManifest writes m under the name of its version, unless that file has its content.
+func (s store) retainManifest(m *manifest) error {
+	name := formatEarlierManifestName(m.version)
+	if stored, err := s.readManifestFile(name); err == nil && stored.hasSameContent(*m) {
+		return nil
+	}
+	return s.writeManifestFile(name, m)
 }
 
 // isInUseByRestore reports, with a warning, whether a restore holds m and the files of m are intact.
@@ -159,121 +203,4 @@ func (w *writer) isInUseByRestore(ctx context.Context, m *manifest) (bool, error
 	}
 	w.options.Warn(fmt.Sprintf("version %d keeps its earlier manifest for an unfinished restore; if that was abandoned, delete %s", m.version, w.Locate(holdName)))
 	return true, nil
-}
-
-// isSharpShrink reports whether earlier has more objects or bytes than next, and at least twice those of one of later.
-// So a version that was saved during a mistaken delete does not displace the one before it.
-func isSharpShrink(earlier, next *manifest, later []*manifest) bool {
-	return slices.ContainsFunc(later, func(m *manifest) bool {
-		return earlier.objectCount > next.objectCount && m.objectCount <= earlier.objectCount/2 || earlier.byteCount > next.byteCount && m.byteCount <= earlier.byteCount/2
-	})
-}
-
-// removeOldVersions removes the versions beyond Options.KeepCount or Options.KeepDuration.
-// It neither counts nor removes a version that may be of another cluster or history.
-func (w *writer) removeOldVersions(ctx context.Context) error {
-	versions, err := w.listEarlierVersions(w.manifest.version)
-	if err != nil || w.options.KeepCount == 0 && w.options.KeepDuration == 0 {
-		return err
-	}
-	names, err := w.List("")
-	if err != nil {
-		return err
-	}
-	// oldestKept is the oldest version that stays so far.
-	ownCount, oldestKept := uint(1), &w.manifest
-	kept := []*manifest{oldestKept}
-	nextVersions := append(slices.Clone(versions), w.manifest.version)[1:]
-	for index, version := range slices.Backward(versions) {
-		m, err := w.readManifestFile(formatEarlierManifestName(version))
-		if errors.Is(err, ErrDamaged) {
-			m = oldestKept
-		} else if err != nil {
-			return err
-		}
-		switch isOwn, err := w.isOwnVersion(version); {
-		case err != nil:
-			return err
-		case !isOwn:
-			w.options.Warn(fmt.Sprintf("version %d is retained, because it may be of another cluster or history; `backup --remove %[1]d` removes it", version))
-		case ownCount < w.options.KeepCount || w.options.KeepDuration > 0 && (oldestKept.time.IsZero() || time.Since(oldestKept.time) < w.options.KeepDuration):
-			ownCount, oldestKept, kept = ownCount+1, m, append(kept, m)
-		case isSharpShrink(m, oldestKept, kept):
-			w.options.Warn(fmt.Sprintf("version %d is retained, because it has %d objects of %d bytes and version %d has only %d of %d; `backup --remove %[1]d` removes it",
-				version, m.objectCount, m.byteCount, oldestKept.version, oldestKept.objectCount, oldestKept.byteCount))
-			oldestKept, kept = m, append(kept, m)
-		case findHoldName(names, version) != "":
-			w.options.Warn(fmt.Sprintf("version %d is retained for an unfinished restore; if that was abandoned, delete %s", version, w.Locate(findHoldName(names, version))))
-		default:
-			if err := w.removeVersion(ctx, version, nextVersions[index]); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-// removeUnretained removes the versions beyond Options.KeepCount, and then the files that no version names.
-func (w *writer) removeUnretained(ctx context.Context) error {
-	if err := w.recoverManifests(); err != nil {
-		return err
-	}
-	if err := w.removeOldVersions(ctx); err != nil {
-		return err
-	}
-	packs := make(map[digest]bool, len(w.manifest.packs))
-	for _, name := range w.manifest.packs {
-		packs[name] = true
-	}
-	return w.removeUnnamedFiles(ctx, packs, w.largeBodies)
-}
-
-// removeUnnamedFiles removes the packs and bodies that no manifest names, unless a manifest or a table is
-// damaged. The sets are those of markFiles.
-func (u *updater) removeUnnamedFiles(ctx context.Context, packs, largeBodies map[digest]bool) error {
-	// This also makes the removals of an interrupted run durable.
-	if err := u.Remove(manifestName + temporarySuffix); err != nil {
-		return err
-	}
-	names, err := u.List("")
-	if err != nil {
-		return err
-	}
-	if !slices.Contains(names, manifestName) && !slices.Contains(names, checkpointName) {
-		return nil // The latest manifest may be lost.
-	}
-	var versions []quire.Version
-	for _, name := range names {
-		if name != manifestName && !strings.HasPrefix(name, manifestName+".") || strings.HasSuffix(name, temporarySuffix) {
-			continue
-		}
-		m, err := u.readManifestFile(name)
-		if err == nil {
-			versions, err = append(versions, m.version), u.markFiles(ctx, m, packs, largeBodies)
-		}
-		if errors.Is(err, ErrDamaged) {
-			u.options.Warn(fmt.Sprintf("%v; no file is removed while %s exists", err, u.Locate(name)))
-			return nil
-		} else if err != nil {
-			return err
-		}
-	}
-	return errors.Join(u.removeUnreferenced(ctx, packsName, packs), u.removeUnreachableLog(ctx, versions), u.removeUnreferencedBodies(ctx, largeBodies))
-}
-
-// markFiles adds the files of m to the sets. largeBodies has those of every member of packs.
-func (s store) markFiles(ctx context.Context, m *manifest, packs, largeBodies map[digest]bool) error {
-	for _, name := range slices.Concat(m.outcomePages, m.history.pages) {
-		largeBodies[name] = true
-	}
-	unmarked := slices.DeleteFunc(slices.Concat(m.packs, m.history.packs), func(name digest) bool { return packs[name] })
-	return prefetchInOrder(ctx, unmarked, tablePrefetchCount, s.readTable, func(name digest, objects table) error {
-		packs[name] = true
-		for index := range objects {
-			if info := &objects[index]; !isPacked(info) {
-				largeBodies[info.SHA256] = true
-			}
-		}
-		return nil
-	})
 }

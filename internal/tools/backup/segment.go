@@ -11,6 +11,7 @@ import (
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/codec"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 )
 
 const (
@@ -32,7 +33,7 @@ const (
 // segment names a file with every commit in (after, through]. A chain is a snapshot and the contiguous segments after it.
 type segment struct {
 	after, through quire.Version
-	// timeMs is the Unix time of the last commit.
+	// timeMs is the Unix time of the last commit. For one without a time it is that of its saving, or 0 in release 0.5.0.
 	timeMs uint64
 	// isFirst is set if a snapshot began at after, so that no earlier segment is expected.
 	isFirst bool
@@ -160,8 +161,22 @@ func (s store) readPart(owner segment, name digest) (map[digest][]byte, error) {
 }
 
 // listSegments returns the segments in the order of their first versions.
-func (s store) listSegments() (segments []segment, err error) {
-	names, err := s.List(logName)
+func (s store) listSegments() ([]segment, error) { return s.listSegmentsAfter("") }
+
+// listSegmentsFrom is listSegments that may omit those before the last one that begins at or below version.
+func (s store) listSegmentsFrom(version quire.Version) ([]segment, error) {
+	const firstDistance, distanceFactor = 1 << 16, 1 << 8
+	for distance := uint64(firstDistance); distance < min(version, keyspace.MinVersionJump) && s.IsRemote(); distance *= distanceFactor {
+		segments, err := s.listSegmentsAfter(fmt.Sprintf("%020d", version-distance))
+		if err != nil || len(segments) > 0 && segments[0].after <= version {
+			return segments, err
+		}
+	}
+	return s.listSegments()
+}
+
+func (s store) listSegmentsAfter(startAfter string) (segments []segment, err error) {
+	names, err := s.ListFrom(logName, startAfter)
 	slices.Sort(names)
 	for _, name := range names {
 		if parsed, isValid := parseSegmentName(name); isValid {

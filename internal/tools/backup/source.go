@@ -24,6 +24,14 @@ func (s store) checkSource(ctx context.Context, client *quire.Client) error {
 	if clusterID != "" && clusterID != client.GetClusterID() {
 		return fmt.Errorf("%w: %s is of cluster %s, and the endpoint is in cluster %s", ErrOtherCluster, s.Locate(""), clusterID, client.GetClusterID())
 	}
+	segments, err := s.listSegmentsFrom(saved.version)
+	if err != nil {
+		return err
+	}
+	lastVersion := saved.version
+	for _, name := range segments {
+		lastVersion = max(lastVersion, name.through)
+	}
 	snapshot, err := client.Snapshot(ctx)
 	if err != nil {
 		return err
@@ -35,8 +43,8 @@ func (s store) checkSource(ctx context.Context, client *quire.Client) error {
 	switch names, err := s.List(""); {
 	case err != nil:
 		return err
-	case snapshot.Version() < saved.version:
-		return fmt.Errorf("%w: %s has version %d, and the cluster is only at version %d", ErrOtherCluster, s.Locate(""), saved.version, snapshot.Version())
+	case snapshot.Version() < lastVersion:
+		return fmt.Errorf("%w: %s has version %d, and the cluster is only at version %d", ErrOtherCluster, s.Locate(""), lastVersion, snapshot.Version())
 	case snapshot.Version() == saved.version && saved.clusterID == "":
 		return s.checkAllObjects(ctx, snapshot, saved)
 	case clusterID != "" || !hasPackDirectory(names):
@@ -58,20 +66,22 @@ func (s store) readNewestIntactManifest() (*manifest, error) {
 // scanIntactManifests yields the snapshots, newest first.
 func (s store) scanIntactManifests() iter.Seq2[*manifest, error] {
 	return func(yield func(*manifest, error) bool) {
-		yieldFile := func(name string) bool {
-			m, err := s.readManifestFile(name)
+		yieldIntact := func(m *manifest, err error) bool {
 			return errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrDamaged) || yield(m, err)
 		}
-		if !yieldFile(manifestName) {
+		latest, err := s.readLatestManifest()
+		if !yieldIntact(latest, err) {
 			return
+		} else if err != nil {
+			latest = &manifest{}
 		}
-		versions, err := s.listEarlierVersions(0)
+		versions, err := s.listEarlierVersions(latest.version)
 		if err != nil {
 			yield(nil, err)
 			return
 		}
 		for _, version := range slices.Backward(versions) {
-			if !yieldFile(formatEarlierManifestName(version)) {
+			if !yieldIntact(s.readManifestFile(formatEarlierManifestName(version))) {
 				return
 			}
 		}
@@ -83,20 +93,7 @@ func (w *writer) recordSource() error {
 	if w.readPosition(sourceName).clusterID == w.clusterID {
 		return nil
 	}
-	return w.writePosition(sourceName, checkpoint{w.snapshot.Version(), w.clusterID})
-}
-
-// isOwnVersion reports whether the earlier version is certainly a past state of the snapshot's cluster and history.
-func (w *writer) isOwnVersion(version quire.Version) (bool, error) {
-	if !keyspace.IsSameHistory(version, w.manifest.version) {
-		return false, nil
-	}
-	m, err := w.readManifestFile(formatEarlierManifestName(version))
-	if errors.Is(err, ErrDamaged) {
-		source := w.readPosition(sourceName)
-		return source.clusterID == w.clusterID && source.version <= version, nil
-	}
-	return err == nil && m.clusterID == w.clusterID, err
+	return w.writePosition(sourceName, checkpoint{version: w.snapshot.Version(), clusterID: w.clusterID})
 }
 
 // checkAllObjects refuses a snapshot that lacks an object of saved, whose manifest it would replace.

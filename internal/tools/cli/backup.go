@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"regexp"
+	"slices"
 	"strconv"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/rpc/api"
 	"github.com/palisade-docs/quire/internal/tools/backup"
 	"github.com/palisade-docs/quire/internal/tools/backup/storage"
 )
@@ -67,6 +69,9 @@ S3 credentials and the region come from the AWS_* variables or the files of the 
 	runWithCluster := command.RunE
 	command.RunE = func(command *cobra.Command, args []string) error {
 		switch {
+		case b.isFollowing:
+			// The follower connects by itself, also after an outage or a change of the credentials.
+			return b.runWithCluster(command.Context(), nil, args)
 		case b.isVerification:
 			return b.runWithoutCluster(command.Context(), args[0], backup.Verify, "Verified")
 		case b.isPruning:
@@ -126,7 +131,7 @@ func (b *backupCommand) runWithCluster(ctx context.Context, client *quire.Client
 			options.Warn("the backup is not encrypted; see --backup-key")
 		}
 		if b.isFollowing {
-			return b.followCluster(ctx, client, options)
+			return b.followCluster(ctx, options)
 		}
 		return backup.Create(ctx, client, options)
 	})
@@ -143,7 +148,21 @@ func (b *backupCommand) runWithCluster(ctx context.Context, client *quire.Client
 		summary.describeTotals(), summary.Version, formatBytes(summary.TransferredByteCount), summary.describeVersions())
 }
 
-func (b *backupCommand) followCluster(ctx context.Context, client *quire.Client, options backup.Options) (backup.Summary, error) {
+// connectToCluster reads the credential files again.
+func (b *backupCommand) connectToCluster(ctx context.Context, knownEndpoints []string) (*quire.Client, error) {
+	config, err := b.inv.connection.BuildConfig()
+	if err != nil {
+		return nil, err
+	}
+	for _, endpoint := range knownEndpoints {
+		if !slices.Contains(config.Endpoints, endpoint) {
+			config.Endpoints = append(slices.Clip(config.Endpoints), endpoint)
+		}
+	}
+	return quire.Connect(api.WithHiddenWrites(ctx), config)
+}
+
+func (b *backupCommand) followCluster(ctx context.Context, options backup.Options) (backup.Summary, error) {
 	if b.metricsAddress != "" {
 		listener, err := net.Listen("tcp", b.metricsAddress)
 		if err != nil {
@@ -156,5 +175,6 @@ func (b *backupCommand) followCluster(ctx context.Context, client *quire.Client,
 		defer server.Close()
 		options.Metrics = registry
 	}
-	return backup.Follow(ctx, client, options)
+	options.Connect = b.connectToCluster
+	return backup.Follow(ctx, nil, options)
 }

@@ -49,7 +49,7 @@ type errorMappingReader struct {
 
 func (r errorMappingReader) Read(buffer []byte) (int, error) {
 	count, err := r.source.Read(buffer)
-	if err != nil && err != io.EOF {
+	if err != nil && err != io.EOF { //nolint:errorlint // A wrapped io.EOF is a closed connection.
 		err = r.mapError(err)
 	}
 	return count, err

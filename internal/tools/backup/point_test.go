@@ -1,0 +1,94 @@
+package backup
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/palisade-docs/quire"
+)
+
+func verifyTime(t *testing.T, fs vfs.FS, instant time.Time) (Summary, error) {
+	options := newOptions(fs)
+	options.Time = instant
+	return Verify(t.Context(), options)
+}
+
+func TestTimeSelectsNoEarlierStateAfterTheLossOfAFile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source, files, _ := createSmallBackup(t)
+		options := newOptions(files.fs)
+		options.SnapshotInterval = 5 * time.Second
+		running := startFollower(t, source, options)
+		var states []pastState
+		for range 8 {
+			states = append(states, pastState{putNotes(t, source, "notes/", 1).Version, time.Now()})
+			time.Sleep(1700 * time.Millisecond)
+		}
+		requireNoError(t, running.stopFollowing())
+		segments, err := files.listSegments()
+		requireNoError(t, err)
+		// Nothing shows the loss of the last segment.
+		for _, lost := range segments[:len(segments)-1] {
+			path := files.getPath(lost.formatName())
+			content := readFile(t, files.fs, path)
+			requireNoError(t, files.fs.Remove(path))
+			for _, expected := range states {
+				if summary, err := verifyTime(t, files.fs, expected.time); summary.Version != expected.version {
+					requireError(t, err, ErrDamaged)
+				}
+			}
+			writeFile(t, files.fs, path, content)
+		}
+	})
+}
+
+func TestTimeSelectsNoEarlierSnapshotThanADamagedOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source, files, _ := createSmallBackup(t)
+		damaged, err := updateWithoutLargeBody(t, source, files, 0)
+		requireNoError(t, err)
+		time.Sleep(time.Minute)
+		_, err = updateWithoutLargeBody(t, source, files, 0)
+		requireNoError(t, err)
+		writeFile(t, files.fs, files.getPath(formatEarlierManifestName(damaged.Version)), nil)
+		requireError(t, discardResult(verifyTime(t, files.fs, damaged.Time.Add(time.Second))), ErrDamaged)
+	})
+}
+
+func TestTimeSelectsNoCommitOfUnknownTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source, files, version := createSmallBackup(t)
+		time.Sleep(time.Second)
+		instant := time.Now()
+		time.Sleep(time.Second)
+		u := &updater{store: files.store, options: newOptions(files.fs), client: source}
+		commit := quire.WatchEvent{Version: version + 1, Changes: []quire.Change{{Key: "common"}}}
+		requireNoError(t, (&logWriter{updater: u, next: segment{after: version}}).saveSegment(t.Context(), []quire.WatchEvent{commit}))
+		for expected, instant := range map[quire.Version]time.Time{version: instant, commit.Version: time.Now()} {
+			if summary, err := verifyTime(t, files.fs, instant); summary.Version != expected {
+				t.Errorf("the state at %v is %+v with error %v, expected version %d", instant, summary, err, expected)
+			}
+		}
+		// Release 0.5.0 gave such a segment the time 0.
+		if selected, _, err := files.findLastCommit([]segment{{after: version, through: commit.Version}}, encodeTime(instant)); selected != 0 || err != nil {
+			t.Errorf("findLastCommit returned version %d with error %v, expected 0", selected, err)
+		}
+	})
+}
+
+func TestResumedSnapshotKeepsItsTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source, fs := startEmptyCluster(t, 1), vfs.NewMem()
+		putNotes(t, source, "notes/", 1)
+		version, instant := createUnfinishedBackup(t, source, fs), time.Now()
+		time.Sleep(time.Second)
+		putNotes(t, source, "later/", 1)
+		requireNoError(t, discardResult(Create(t.Context(), source, newOptions(fs))))
+		if summary, err := verifyTime(t, fs, instant); summary.Version != version {
+			t.Fatalf("the state at %v is %+v with error %v, expected version %d", instant, summary, err, version)
+		}
+	})
+}
