@@ -118,11 +118,12 @@ func needsNewClient(err error) bool {
 
 // isFinalError reports whether a retry cannot end err. It must see the error of each session.
 func (f *follower) isFinalError(err error) bool {
-	if !isCredentialError(err) {
+	switch {
+	case !isCredentialError(err):
 		f.refusedAt = time.Time{}
-	} else if f.refusedAt.IsZero() {
+	case f.refusedAt.IsZero():
 		f.refusedAt = time.Now()
-	} else if time.Since(f.refusedAt) >= credentialTimeout {
+	case time.Since(f.refusedAt) >= credentialTimeout:
 		return true
 	}
 	return errors.Is(err, ErrOtherCluster) || !f.hasStarted && !errors.Is(err, quire.ErrUnavailable)
