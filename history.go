@@ -44,7 +44,7 @@ func (c *Client) BeginHistory(ctx context.Context, foreignVersion Version, optio
 }
 
 // BeginRestore is BeginHistory that keeps resends from committing again: chosen ids and idempotency keys without a
-// decision get ErrUnavailable until FinishOutcomeImport. Unless the copy hasOutcomes, that also ends after the outcome retention.
+// decision get ErrUnavailable until FinishOutcomeImport. Unless the copy hasOutcomes, no page is accepted.
 func (c *Client) BeginRestore(ctx context.Context, foreignVersion Version, hasOutcomes bool, options ...RetentionOption) (Version, error) {
 	// A node that reports no read window would also ignore this call's fields, and could not finish the import.
 	if c.router.ReadWindowMs.Load() == 0 {
@@ -76,6 +76,45 @@ func (c *Client) ExportOutcomes(ctx context.Context, version Version) iter.Seq2[
 			}
 		}
 	}
+}
+
+// RecentOutcomes has the decisions of chosen ids in an interval of versions.
+type RecentOutcomes struct {
+	// Pages are like those of ExportOutcomes. Versions has, for each of their decisions, the newest commit just after it.
+	Pages    [][]byte
+	Versions []Version
+	// OwnerPages list all principals, unless there is no decision or TokenRevision is the known one.
+	OwnerPages    [][]byte
+	TokenRevision uint64
+}
+
+// ExportRecentOutcomes is ExportOutcomes for the decisions since the commit after, which is not 0. knownRevision is nil,
+// or the TokenRevision of an earlier result with OwnerPages. The result is nil if a node of release 0.5.0 has answered.
+func (c *Client) ExportRecentOutcomes(ctx context.Context, after, through Version, knownRevision *uint64) (*RecentOutcomes, error) {
+	recent, cursor := &RecentOutcomes{}, ""
+	fetchPage := func() (*quirev1.ExportOutcomesResponse, error) {
+		request := &quirev1.ExportOutcomesRequest{Version: through, After: after, Cursor: []byte(cursor)}
+		response, err := sendRequest(ctx, c, &routing.Options{HedgeDelay: routing.BulkHedgeDelay}, api.ExportOutcomes.Call, request)
+		cursor = string(response.GetNextCursor())
+		return response, err
+	}
+	for cursor != api.OwnerPageCursor && cursor != api.NoDecisionsCursor {
+		response, err := fetchPage()
+		if err != nil || response.After == 0 {
+			return nil, err
+		} else if recent.TokenRevision = response.TokenRevision; len(response.Page) > 0 {
+			recent.Pages, recent.Versions = append(recent.Pages, response.Page), append(recent.Versions, response.Versions...)
+		}
+	}
+	for len(recent.Pages) > 0 && (knownRevision == nil || *knownRevision != recent.TokenRevision) && cursor != "" {
+		response, err := fetchPage()
+		if err != nil {
+			return nil, err
+		} else if len(response.Page) > 0 && response.Page[0] == api.OwnerPageFormat {
+			recent.OwnerPages = append(recent.OwnerPages, response.Page)
+		}
+	}
+	return recent, nil
 }
 
 // ImportOutcomes adopts a page of another cluster's ExportOutcomes, so that a resent transaction does not commit

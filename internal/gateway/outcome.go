@@ -38,7 +38,7 @@ func encodeOutcome(id string, outcome certifier.Outcome) (*quirev1.Outcome, erro
 		return nil, errcode.New(errcode.InvalidArgument, "transaction %q has a snapshot in the future or a malformed record", id)
 	case certifier.StatusSuspended:
 		refusal := errcode.New(errcode.Unavailable, "transaction %q may have committed before the restore of this cluster; chosen ids are refused until "+
-			"the restore ends, and after one without outcomes for the outcome retention or until `quire outcome --accept-lost`", id)
+			"the restore ends, and after one without outcomes until `quire outcome --accept-lost`", id)
 		refusal.IsLasting = true
 		return nil, refusal
 	case certifier.StatusForeignResend:

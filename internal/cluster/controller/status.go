@@ -50,6 +50,7 @@ func (c *Controller) getStatus(ctx context.Context, _ *quirev1.GetClusterStatusR
 		},
 	}
 	reportRestoreFences(response, clusterMap)
+	reportLostOutcomes(response, clusterMap)
 	for _, node := range clusterMap.Nodes {
 		status := describeNode(node, input.Health[node.Id], assessment.Assignments[node.Id], slices.Contains(input.RaftVoters, node.Id))
 		status.VoterLagCommits, status.ReplicaLagCommits = countLagCommits(input, node.Id)

@@ -140,7 +140,7 @@ func (c *Controller) skipVersions(ctx context.Context, request *controllerpb.Ski
 		if request.AwaitsOutcomes {
 			next.OutcomeImport.RefusalEndMs = math.MaxUint64
 		} else if request.LacksOutcomes {
-			next.OutcomeImport.RefusalEndMs = computeRefusalEnd(next, input.Watermarks.LogTimeMs)
+			next.OutcomeImport.RefusalEndMs = lostOutcomesRefusalEndMs
 		}
 		return next, nil
 	})

@@ -34,12 +34,9 @@ func (b *Backend) beginHistory(ctx context.Context, request *quirev1.BeginHistor
 	})
 }
 
-// These cursors follow the last page of decisions. No cursor of those pages has their lengths.
+// These cursors follow api.OwnerPageCursor. No cursor of the pages of decisions has their lengths.
 const (
-	ownerPageCursor      = "owners"
 	suspensionPageCursor = "suspension"
-	// noDecisionsCursor replaces ownerPageCursor if there is no decision, so that an empty list of owners can be omitted.
-	noDecisionsCursor = "no-decisions"
 	// laterOwnersCursorPrefix precedes a cursor of ExportOwners.
 	laterOwnersCursorPrefix = "owners-after-principal:"
 )
@@ -51,8 +48,8 @@ func (b *Backend) exportOutcomes(ctx context.Context, request *quirev1.ExportOut
 		return b.exportOwnerPage(ctx, cursor, true)
 	}
 	switch string(request.Cursor) {
-	case ownerPageCursor, noDecisionsCursor:
-		return b.exportOwnerPage(ctx, "", string(request.Cursor) == noDecisionsCursor)
+	case api.OwnerPageCursor, api.NoDecisionsCursor:
+		return b.exportOwnerPage(ctx, "", string(request.Cursor) == api.NoDecisionsCursor)
 	case suspensionPageCursor:
 		if state, err := b.GetOutcomeImport(ctx); !state.GetIsSuspended() {
 			return &quirev1.ExportOutcomesResponse{}, err
@@ -61,8 +58,8 @@ func (b *Backend) exportOutcomes(ctx context.Context, request *quirev1.ExportOut
 	}
 	response, err := b.ExportOutcomes(ctx, request)
 	if err == nil && len(response.NextCursor) == 0 {
-		if response.NextCursor = []byte(ownerPageCursor); len(request.Cursor) == 0 && len(response.Page) == 0 {
-			response.NextCursor = []byte(noDecisionsCursor)
+		if response.NextCursor = []byte(api.OwnerPageCursor); len(request.Cursor) == 0 && len(response.Page) == 0 {
+			response.NextCursor = []byte(api.NoDecisionsCursor)
 		}
 	}
 	return response, err

@@ -6,46 +6,55 @@ import (
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/rpc/api"
+	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
 // An outcome page holds decisions of chosen ids for a backup. It is the format version, and for each
 // decision the hash of the id, the digest of the writes and the Reason.
 const (
-	outcomePageFormat   = 1
-	pagedOutcomeBytes   = 16 + 8 + 1
-	maxPageOutcomeCount = 8192
+	outcomePageFormat   = api.DecisionPageFormat
+	pagedOutcomeBytes   = api.PagedDecisionBytes
+	maxPageOutcomeCount = api.MaxPageDecisionCount
 )
 
-// ExportOutcomes returns a page of the decisions through version, or nil if it would be empty. cursor is
-// empty or the result of the previous call, and nextCursor is nil after the last page.
-func (m *Machine) ExportOutcomes(version keyspace.Version, cursor []byte) (page, nextCursor []byte, err error) {
+// ExportOutcomes returns a page of the decisions that request selects, which is nil if it would be empty.
+func (m *Machine) ExportOutcomes(request *quirev1.ExportOutcomesRequest) (*quirev1.ExportOutcomesResponse, error) {
 	var after [16]byte
+	cursor, response := request.Cursor, &quirev1.ExportOutcomesResponse{After: request.After}
+	if request.After != 0 {
+		response.TokenRevision = m.GetWatermarks().TokenRevision
+	}
 	if len(cursor) != 0 && len(cursor) != len(after) {
-		return nil, nil, errcode.New(errcode.InvalidArgument, "cursor has %d bytes, expected 0 or %d", len(cursor), len(after))
+		return nil, errcode.New(errcode.InvalidArgument, "cursor has %d bytes, expected 0 or %d", len(cursor), len(after))
 	}
 	copy(after[:], cursor)
-	entries, err := m.outcomes.ListChosen(after, maxPageOutcomeCount)
+	entries, err := m.outcomes.ListChosenSince(request.After, after, maxPageOutcomeCount)
 	if err != nil {
-		return nil, nil, m.reportCorruption(err)
+		return nil, m.reportCorruption(err)
 	}
 	for _, entry := range entries {
-		if entry.Version > version {
+		// An abort has the version of the commit before it.
+		if entry.Version > request.Version || entry.Version == request.After && Reason(entry.Reason) == ReasonNone {
 			continue
 		}
 		if clusterMap := m.GetMap(); Reason(entry.Reason) == ReasonNone && topology.IsCommitDiscarded(clusterMap, entry.Version) {
 			entry.Reason, entry.WritesDigest = uint8(ReasonResolved), [8]byte{}
 		} else if Reason(entry.Reason) == ReasonNone && topology.IsCommitUnconfirmed(clusterMap, entry.Version) {
-			return nil, nil, errcode.New(errcode.Unavailable, "no shard replica has applied commit %d since a forced recovery", entry.Version)
+			return nil, errcode.New(errcode.Unavailable, "no shard replica has applied commit %d since a forced recovery", entry.Version)
 		}
-		if page == nil {
-			page = []byte{outcomePageFormat}
+		if response.Page == nil {
+			response.Page = []byte{outcomePageFormat}
 		}
-		page = append(append(append(page, entry.Hash[:]...), entry.WritesDigest[:]...), entry.Reason)
+		response.Page = append(append(append(response.Page, entry.Hash[:]...), entry.WritesDigest[:]...), entry.Reason)
+		if request.After != 0 {
+			response.Versions = append(response.Versions, entry.Version)
+		}
 	}
 	if len(entries) == maxPageOutcomeCount {
-		nextCursor = entries[len(entries)-1].Hash[:]
+		response.NextCursor = entries[len(entries)-1].Hash[:]
 	}
-	return page, nextCursor, nil
+	return response, nil
 }
 
 // ExpiredImportSnapshot is the snapshot of an imported resolution that stores StatusExpired. Every other import has a later one.

@@ -23,6 +23,5 @@ func (s *Server) exportOutcomes(ctx context.Context, request *quirev1.ExportOutc
 	if err := s.checkVersions(); err != nil {
 		return nil, err
 	}
-	page, nextCursor, err := s.machine.ExportOutcomes(request.Version, request.Cursor)
-	return &quirev1.ExportOutcomesResponse{Page: page, NextCursor: nextCursor}, err
+	return s.machine.ExportOutcomes(request)
 }

@@ -333,9 +333,7 @@ func TestLogHasHiddenRecordsAndNoMovedBodyAndShowsDamage(t *testing.T) {
 			tx.Put("resent", nil)
 			return nil
 		}, quire.WithIdempotencyKey("after the snapshot"))
-		if err == nil {
-			t.Fatal("an idempotency key ran, although the log has no outcomes")
-		}
+		requireNoError(t, err)
 	})
 }
 

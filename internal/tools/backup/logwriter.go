@@ -45,6 +45,8 @@ type logWriter struct {
 	pendingBytes *semaphore.Weighted
 	// pin keeps the bodies of unsaved commits readable. It may be nil.
 	pin *quire.Snapshot
+
+	outcomes outcomeExporter
 }
 
 // writeLog returns only with an error. mark is that of the last saved commit. It closes pin, which may be nil.
@@ -179,6 +181,9 @@ func (l *logWriter) saveSegment(ctx context.Context, events []quire.WatchEvent) 
 		return nil
 	}
 	name.timeMs = cmp.Or(encodeTime(content.commits[len(content.commits)-1].Time), encodeTime(time.Now()))
+	if content.outcomes, err = l.outcomes.exportOutcomes(ctx, l.client, name); err != nil {
+		return err
+	}
 	if content.parts, err = l.saveLogBodies(ctx, name, content.commits); err != nil {
 		return err
 	}

@@ -46,6 +46,11 @@ func (w *writer) saveOutcomes(ctx context.Context, client *quire.Client) error {
 
 // readOutcomePage returns a verified page.
 func (s store) readOutcomePage(name digest) ([]byte, error) {
+	if s.scratch != nil {
+		if page, isDerived, err := s.scratch.getValue(scratchOutcomePage, name); isDerived || err != nil {
+			return page, err
+		}
+	}
 	return s.readHashedFile(formatFileName(bodiesName, name), name)
 }
 

@@ -229,11 +229,11 @@ func TestBackupWithoutOutcomesSuspendsChosenIDs(t *testing.T) {
 			_, err := Restore(t.Context(), client, newOptions(files.fs))
 			requireNoError(t, err)
 			requireError(t, putWithID(t, client, "id"), quire.ErrUnavailable)
-			if putNotes(t, client, "generated-id", 1); isLossAccepted {
-				requireNoError(t, client.FinishOutcomeImport(t.Context()))
-			} else {
-				time.Sleep(retention)
+			if putNotes(t, client, "generated-id", 1); !isLossAccepted {
+				time.Sleep(2 * retention)
+				requireError(t, putWithID(t, client, "id"), quire.ErrUnavailable)
 			}
+			requireNoError(t, client.FinishOutcomeImport(t.Context()))
 			requireNoError(t, putWithID(t, client, "id"))
 		}
 	})

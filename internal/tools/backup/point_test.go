@@ -64,6 +64,7 @@ func TestTimeSelectsNoCommitOfUnknownTime(t *testing.T) {
 		time.Sleep(time.Second)
 		instant := time.Now()
 		time.Sleep(time.Second)
+		requireNoError(t, discardResult(source.Delete(t.Context(), "common")))
 		u := &updater{store: files.store, options: newOptions(files.fs), client: source}
 		commit := quire.WatchEvent{Version: version + 1, Changes: []quire.Change{{Key: "common"}}}
 		requireNoError(t, (&logWriter{updater: u, next: segment{after: version}}).saveSegment(t.Context(), []quire.WatchEvent{commit}))

@@ -56,6 +56,7 @@ func (s store) replayPoint(ctx context.Context, point *restorePoint, options Opt
 	options.Progress.StartPhase("Replaying", 0, 0)
 	s.scratch = db
 	var m *manifest
+	outcomes := &outcomeReplay{scratch: db, version: point.version}
 	packs, err := s.selectPacks(point.base, options.Prefix)
 	if err == nil {
 		err = prefetchInOrder(ctx, point.chain, segmentPrefetchCount, s.readSegment, func(owner segment, content *segmentContent) error {
@@ -69,7 +70,10 @@ func (s store) replayPoint(ctx context.Context, point *restorePoint, options Opt
 					point.applyRecord(recordPrefixes, change.Key, change.Object)
 				}
 			}
-			return db.applyCommits(commits, r.isSelected)
+			if options.isPartial() {
+				return db.applyCommits(commits, r.isSelected)
+			}
+			return cmp.Or(db.applyCommits(commits, r.isSelected), outcomes.addSegment(content.outcomes))
 		})
 	}
 	if err == nil {
@@ -80,6 +84,9 @@ func (s store) replayPoint(ctx context.Context, point *restorePoint, options Opt
 	}
 	if err == nil {
 		m, err = r.derivePacks(ctx, packs)
+	}
+	if err == nil {
+		err = outcomes.addPagesTo(m)
 	}
 	return s, m, err
 }
@@ -167,12 +174,8 @@ func (r *replay) derivePacks(ctx context.Context, packs []digest) (*manifest, er
 	return builder.manifest, cmp.Or(err, builder.finishPack())
 }
 
-// describeState returns the manifest of p without its packs and totals. The log has no outcomes, so a restore beyond the
-// snapshot refuses chosen ids without a decision. snapshotSecond stays, so that every later S3 date counts as modified.
+// describeState returns the manifest of p without its packs, its totals and the outcomes of the log. snapshotSecond stays,
+// so that every later S3 date counts as modified.
 func (p *restorePoint) describeState() *manifest {
-	m := &manifest{version: p.version, time: p.time, clusterID: p.base.clusterID, snapshotSecond: p.base.snapshotSecond, outcomePages: p.base.outcomePages}
-	if len(p.chain) > 0 && !m.hasSuspensionPage() {
-		m.outcomePages = append(slices.Clip(m.outcomePages), suspensionPageName)
-	}
-	return m
+	return &manifest{version: p.version, time: p.time, clusterID: p.base.clusterID, snapshotSecond: p.base.snapshotSecond, outcomePages: p.base.outcomePages}
 }

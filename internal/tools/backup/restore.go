@@ -226,8 +226,8 @@ func (r *restorer) finishRestore(ctx context.Context, version quire.Version) Sum
 		r.options.Warn(fmt.Sprintf("objects may be missing: key %q shows that the backup was made during an unfinished restore", key))
 	}
 	if !r.manifest.hasOutcomes() || r.manifest.hasSuspensionPage() {
-		r.options.Warn("the backup has no transaction outcomes for some or all of its objects, so the cluster refuses chosen ids and idempotency keys for its outcome retention; " +
-			"if no client will resend a transaction from before the backup, end that with `quire outcome --accept-lost`")
+		r.options.Warn("the backup has no transaction outcomes for some or all of its objects, so the cluster refuses chosen ids and idempotency keys; " +
+			"once no client will resend a transaction from before the backup, end that with `quire outcome --accept-lost`")
 	}
 	return r.buildRestoreSummary(version)
 }

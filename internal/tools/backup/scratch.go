@@ -25,6 +25,8 @@ const (
 	// scratchNeededBody and a digest mark a body that history needs. scratchLiveBody and a digest map to a key with that body.
 	scratchNeededBody = "n"
 	scratchLiveBody   = "l"
+	// scratchOutcomePage and a digest map to a page of the log's outcomes.
+	scratchOutcomePage = "o"
 	// scratchSpooledPage and a number map to a page of history. For scratchEvent, see historyReplay.setEvent.
 	scratchSpooledPage = "s"
 	scratchEvent       = "e"

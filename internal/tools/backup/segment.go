@@ -65,6 +65,8 @@ type segmentContent struct {
 	// parts has the SHA-256 of each file of small bodies.
 	parts   []digest
 	commits []quire.WatchEvent
+	// outcomes is nil in a segment of release 0.5.0, or of a cluster of that release.
+	outcomes *loggedOutcomes
 }
 
 // needsBody reports whether the segment of change must supply its body.
@@ -72,7 +74,7 @@ func needsBody(change *quire.Change) bool {
 	return change.Object != nil && change.Object.Size > 0 && change.MovedFrom == ""
 }
 
-// encodeSegment ends each commit, and the whole, with codec.Fields, of which none is defined yet.
+// encodeSegment ends each commit, and the whole, with codec.Fields.
 func (c *segmentContent) encodeSegment(name segment) []byte {
 	buffer := appendDigests(codec.AppendBytes(nil, name.formatName()), c.parts)
 	buffer = binary.AppendUvarint(buffer, uint64(len(c.commits)))
@@ -92,6 +94,9 @@ func (c *segmentContent) encodeSegment(name segment) []byte {
 		}
 		buffer = codec.AppendBytes(buffer, codec.Fields(nil))
 	}
+	if c.outcomes != nil {
+		buffer = codec.AppendField(buffer, tagSegmentOutcomes, c.outcomes.encodeOutcomes(name.after))
+	}
 	return buffer
 }
 
@@ -107,7 +112,10 @@ func decodeSegment(name segment, encoded []byte) (*segmentContent, error) {
 			return nil, err
 		}
 	}
-	_, err := reader.FinishWithFields()
+	fields, err := reader.FinishWithFields()
+	if encoded, hasOutcomes := fields.Find(tagSegmentOutcomes); hasOutcomes && err == nil {
+		content.outcomes, err = decodeOutcomes(encoded, name.after)
+	}
 	return content, err
 }
 

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -76,7 +77,12 @@ func TestBackupKeepsTheSuspensionOfChosenIDs(t *testing.T) {
 		restoreWithoutOutcomes(t, first)
 		requireNoError(t, copyCluster(t, first, second))
 		requireError(t, putWithID(t, second, "id"), quire.ErrUnavailable)
-		time.Sleep(retention)
+		time.Sleep(2 * retention)
+		requireError(t, putWithID(t, second, "id"), quire.ErrUnavailable)
+		if status, err := second.GetClusterStatus(t.Context()); err != nil || !strings.Contains(strings.Join(status.Notices, ""), "--accept-lost") {
+			t.Fatalf("the status is %+v with error %v, expected a notice of the refusal", status, err)
+		}
+		requireNoError(t, second.FinishOutcomeImport(t.Context()))
 		requireNoError(t, putWithID(t, second, "id"))
 		requireNoError(t, copyCluster(t, second, third))
 		requireNoError(t, putWithID(t, third, "other-id"))

@@ -5571,7 +5571,9 @@ type ExportOutcomesRequest struct {
 	// Later decisions are omitted.
 	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// Empty, or the next_cursor of the previous response.
-	Cursor        []byte `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Cursor []byte `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// If set, the commits through this version are omitted, and the aborts below it.
+	After         uint64 `protobuf:"varint,3,opt,name=after,proto3" json:"after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5620,12 +5622,25 @@ func (x *ExportOutcomesRequest) GetCursor() []byte {
 	return nil
 }
 
+func (x *ExportOutcomesRequest) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
 type ExportOutcomesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Opaque. It may be empty although more pages follow.
 	Page []byte `protobuf:"bytes,1,opt,name=page,proto3" json:"page,omitempty"`
 	// Empty after the last page.
-	NextCursor    []byte `protobuf:"bytes,2,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
+	NextCursor []byte `protobuf:"bytes,2,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
+	// The request's after, in a page of decisions. Release 0.5.0 ignores that field, and returns 0.
+	After uint64 `protobuf:"varint,3,opt,name=after,proto3" json:"after,omitempty"`
+	// With after: for each decision of page, the newest commit just after it.
+	Versions []uint64 `protobuf:"varint,4,rep,packed,name=versions,proto3" json:"versions,omitempty"`
+	// With after: a number that changes whenever the pages of the principals do.
+	TokenRevision uint64 `protobuf:"varint,5,opt,name=token_revision,json=tokenRevision,proto3" json:"token_revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5672,6 +5687,27 @@ func (x *ExportOutcomesResponse) GetNextCursor() []byte {
 		return x.NextCursor
 	}
 	return nil
+}
+
+func (x *ExportOutcomesResponse) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *ExportOutcomesResponse) GetVersions() []uint64 {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
+}
+
+func (x *ExportOutcomesResponse) GetTokenRevision() uint64 {
+	if x != nil {
+		return x.TokenRevision
+	}
+	return 0
 }
 
 type ImportOutcomesRequest struct {
@@ -6525,14 +6561,18 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\x0fawaits_outcomes\x18\x04 \x01(\bR\x0eawaitsOutcomes\x12#\n" +
 	"\rallow_erasure\x18\x05 \x01(\bR\fallowErasure\"0\n" +
 	"\x14BeginHistoryResponse\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion\"I\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\"_\n" +
 	"\x15ExportOutcomesRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"M\n" +
+	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12\x14\n" +
+	"\x05after\x18\x03 \x01(\x04R\x05after\"\xa6\x01\n" +
 	"\x16ExportOutcomesResponse\x12\x12\n" +
 	"\x04page\x18\x01 \x01(\fR\x04page\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\fR\n" +
-	"nextCursor\"D\n" +
+	"nextCursor\x12\x14\n" +
+	"\x05after\x18\x03 \x01(\x04R\x05after\x12\x1a\n" +
+	"\bversions\x18\x04 \x03(\x04R\bversions\x12%\n" +
+	"\x0etoken_revision\x18\x05 \x01(\x04R\rtokenRevision\"D\n" +
 	"\x15ImportOutcomesRequest\x12\x12\n" +
 	"\x04page\x18\x01 \x01(\fR\x04page\x12\x17\n" +
 	"\ais_last\x18\x02 \x01(\bR\x06isLast\"\x18\n" +

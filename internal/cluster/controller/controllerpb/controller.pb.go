@@ -609,7 +609,7 @@ func (x *SkipVersionsRequest) GetAwaitsOutcomes() bool {
 type OutcomeImportRequest struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	ShouldFinish bool                   `protobuf:"varint,1,opt,name=should_finish,json=shouldFinish,proto3" json:"should_finish,omitempty"`
-	// With should_finish: chosen ids without a decision are refused for the outcome retention.
+	// With should_finish: chosen ids without a decision are refused until a request without it.
 	LacksOutcomes bool `protobuf:"varint,2,opt,name=lacks_outcomes,json=lacksOutcomes,proto3" json:"lacks_outcomes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -3,6 +3,8 @@ package outcomestore
 import (
 	"encoding/binary"
 	"slices"
+
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 )
 
 // Entry is the decision of a chosen id.
@@ -14,15 +16,24 @@ type Entry struct {
 // ListChosen returns the first limit visible decisions of chosen ids that follow the id with the hash after,
 // in a fixed order that starts after the zero hash. It is safe for concurrent use with every method.
 func (s *Store) ListChosen(after [16]byte, limit int) ([]Entry, error) {
+	return s.ListChosenSince(0, after, limit)
+}
+
+// ListChosenSince is ListChosen for the decisions at or above minVersion. It reads no run if they are all in memory.
+func (s *Store) ListChosenSince(minVersion keyspace.Version, after [16]byte, limit int) ([]Entry, error) {
 	start, floors := NewKey(0, after), s.GetFloors()
-	isSelected := func(it item) bool { return it.key.isChosen() && compareKeys(it.key, start) > 0 && floors.isVisible(it) }
-	// A concurrent flush moves decisions from the tables to the runs, so the tables are read first.
-	items := s.selectFromTables(isSelected)
-	stored, err := s.selectFromRuns(start, isSelected, limit)
-	if err != nil {
-		return nil, err
+	isSelected := func(it item) bool {
+		return it.key.isChosen() && it.value.Version >= minVersion && compareKeys(it.key, start) > 0 && floors.isVisible(it)
 	}
-	items = append(items, stored...)
+	// A concurrent flush moves decisions from the tables to the runs, so the tables are read first.
+	items, isComplete := s.selectFromTables(minVersion, isSelected)
+	if !isComplete {
+		stored, err := s.selectFromRuns(minVersion, start, isSelected, limit)
+		if err != nil {
+			return nil, err
+		}
+		items = append(items, stored...)
+	}
 	slices.SortFunc(items, func(a, b item) int { return compareKeys(a.key, b.key) })
 	items = slices.Compact(items)
 	entries := make([]Entry, min(len(items), limit))
@@ -35,12 +46,14 @@ func (s *Store) ListChosen(after [16]byte, limit int) ([]Entry, error) {
 	return entries, nil
 }
 
-// selectFromTables reads the unflushed tables with chosen ids. It blocks Put for one page at a time.
-func (s *Store) selectFromTables(isSelected func(item) bool) (items []item) {
+// selectFromTables reads the unflushed tables with chosen ids, and the flushed ones too if that completes the decisions
+// from minVersion on. It blocks Put for one page at a time.
+func (s *Store) selectFromTables(minVersion keyspace.Version, isSelected func(item) bool) (items []item, isComplete bool) {
 	var pages [][]item
 	s.tableMutex.Lock()
+	isComplete = minVersion >= s.memoryFloor
 	for _, table := range s.tables {
-		if table.isFlushed || table.chosenIDCount == 0 {
+		if table.isFlushed && !isComplete || table.chosenIDCount == 0 || table.maxVersion < minVersion {
 			continue
 		}
 		for index, page := range table.pages {
@@ -57,11 +70,11 @@ func (s *Store) selectFromTables(isSelected func(item) bool) (items []item) {
 		}
 		s.tableMutex.Unlock()
 	}
-	return items
+	return items, isComplete
 }
 
 // selectFromRuns returns the first limit selected items of chosen ids, none of which precedes start.
-func (s *Store) selectFromRuns(start Key, isSelected func(item) bool, limit int) (items []item, err error) {
+func (s *Store) selectFromRuns(minVersion keyspace.Version, start Key, isSelected func(item) bool, limit int) (items []item, err error) {
 	s.runMutex.RLock()
 	defer s.runMutex.RUnlock()
 	if s.isClosed {
@@ -69,7 +82,7 @@ func (s *Store) selectFromRuns(start Key, isSelected func(item) bool, limit int)
 	}
 	var cursors []*runCursor
 	for _, r := range s.runs {
-		if cursor := r.seekBlock(start); r.info.ChosenIdCount > 0 && cursor.advance() {
+		if cursor := r.seekBlock(start); r.info.ChosenIdCount > 0 && r.info.MaxVersion >= minVersion && cursor.advance() {
 			cursors = append(cursors, cursor)
 		} else if cursor.err != nil {
 			return nil, cursor.err

@@ -2,6 +2,8 @@ package outcomestore
 
 import (
 	"maps"
+	"math"
+	"slices"
 	"testing"
 )
 
@@ -31,6 +33,28 @@ func TestListChosenReturnsEachDecisionOnceAcrossFlushes(t *testing.T) {
 		}
 		if entryCount != len(expected) || !maps.Equal(actual, expected) {
 			t.Fatalf("listed %d decisions, which differ from the %d expected", entryCount, len(expected))
+		}
+	}
+}
+
+func TestListChosenSinceAgreesWithTheFullList(t *testing.T) {
+	s := newTestStore(t)
+	for range 3 * mergeWidth {
+		for range 100 {
+			s.put(s.generateKey(s.random.IntN(2) == 0))
+		}
+		if s.random.IntN(4) > 0 {
+			s.flush()
+			s.Advance(Floors{Chosen: 1}, s.version/2)
+		}
+		all, err := s.ListChosen([16]byte{}, math.MaxInt)
+		s.requireNoError(err)
+		for _, minVersion := range []uint64{s.memoryFloor - 1, s.memoryFloor, s.version, 1 + s.random.Uint64N(s.version)} {
+			actual, err := s.ListChosenSince(minVersion, [16]byte{}, math.MaxInt)
+			s.requireNoError(err)
+			if expected := slices.DeleteFunc(slices.Clone(all), func(entry Entry) bool { return entry.Version < minVersion }); !slices.Equal(actual, expected) {
+				t.Fatalf("listed %d decisions since version %d, which differ from the %d expected", len(actual), minVersion, len(expected))
+			}
 		}
 	}
 }

@@ -951,20 +951,28 @@ class BeginHistoryResponse(_message.Message):
     def __init__(self, version: _Optional[int] = ...) -> None: ...
 
 class ExportOutcomesRequest(_message.Message):
-    __slots__ = ("version", "cursor")
+    __slots__ = ("version", "cursor", "after")
     VERSION_FIELD_NUMBER: _ClassVar[int]
     CURSOR_FIELD_NUMBER: _ClassVar[int]
+    AFTER_FIELD_NUMBER: _ClassVar[int]
     version: int
     cursor: bytes
-    def __init__(self, version: _Optional[int] = ..., cursor: _Optional[bytes] = ...) -> None: ...
+    after: int
+    def __init__(self, version: _Optional[int] = ..., cursor: _Optional[bytes] = ..., after: _Optional[int] = ...) -> None: ...
 
 class ExportOutcomesResponse(_message.Message):
-    __slots__ = ("page", "next_cursor")
+    __slots__ = ("page", "next_cursor", "after", "versions", "token_revision")
     PAGE_FIELD_NUMBER: _ClassVar[int]
     NEXT_CURSOR_FIELD_NUMBER: _ClassVar[int]
+    AFTER_FIELD_NUMBER: _ClassVar[int]
+    VERSIONS_FIELD_NUMBER: _ClassVar[int]
+    TOKEN_REVISION_FIELD_NUMBER: _ClassVar[int]
     page: bytes
     next_cursor: bytes
-    def __init__(self, page: _Optional[bytes] = ..., next_cursor: _Optional[bytes] = ...) -> None: ...
+    after: int
+    versions: _containers.RepeatedScalarFieldContainer[int]
+    token_revision: int
+    def __init__(self, page: _Optional[bytes] = ..., next_cursor: _Optional[bytes] = ..., after: _Optional[int] = ..., versions: _Optional[_Iterable[int]] = ..., token_revision: _Optional[int] = ...) -> None: ...
 
 class ImportOutcomesRequest(_message.Message):
     __slots__ = ("page", "is_last")

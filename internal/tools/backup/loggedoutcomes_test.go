@@ -1,0 +1,111 @@
+package backup
+
+import (
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/storage/durable"
+	"github.com/palisade-docs/quire/internal/testing/testcluster"
+)
+
+// commitBody puts body at the key "key" under a chosen id.
+func commitBody(t *testing.T, client *quire.Client, id, body string) (quire.Result, error) {
+	tx := client.Begin(quire.WithID(id))
+	tx.Put("key", []byte(body))
+	return tx.Commit(t.Context())
+}
+
+func requireBody(t *testing.T, client *quire.Client, expected string) {
+	t.Helper()
+	if object, err := client.Get(t.Context(), "key"); err != nil || string(object.Body) != expected {
+		t.Fatalf("the object is %+v with error %v, expected the body %q", object, err, expected)
+	}
+}
+
+func TestChosenIDCommitsOnceAcrossARestoreFromTheLog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster, options := testcluster.Start(t, testcluster.Options{NodeCount: 1}), newOptions(vfs.NewMem())
+		source, running := cluster.Connect(), startFollower(t, cluster.Connect(), options)
+		running.waitUntilCurrent()
+		var versions []quire.Version
+		for index := range 6 {
+			result, err := commitBody(t, source, fmt.Sprint("id-", index), fmt.Sprint(index))
+			requireNoError(t, err)
+			versions = append(versions, result.Version)
+			if index == 1 {
+				// This abort follows the export of its version.
+				running.waitUntilCurrent()
+				requireNoError(t, discardResult(source.ResolveOutcome(t.Context(), "resolved", result.Version)))
+			}
+			if index == 2 {
+				// The decisions are then in a run, and not in memory.
+				requireNoError(t, running.stopFollowing())
+				requireNoError(t, putWithID(t, source, "while-stopped"))
+				cluster.Stop(0)
+				cluster.Restart(0)
+				running = startFollower(t, cluster.Connect(), options)
+			}
+		}
+		service, serviceID := connectWithTokenOptions(t, cluster, quire.TokenOptions{})
+		requireNoError(t, putWithID(t, service, "of-a-later-token"))
+		requireNoError(t, running.stopFollowing())
+
+		for _, restoredIndex := range []int{3, 5} {
+			restored := testcluster.Start(t, testcluster.Options{NodeCount: 1})
+			destination := restored.Connect()
+			if options.Version = versions[restoredIndex]; restoredIndex == 5 {
+				options.Version = 0
+			}
+			requireNoError(t, discardResult(Restore(t.Context(), destination, options)))
+			for index := range versions {
+				requireNoError(t, discardResult(commitBody(t, destination, fmt.Sprint("id-", index), fmt.Sprint(index))))
+				requireBody(t, destination, fmt.Sprint(max(index, restoredIndex)))
+			}
+			for id, isCommitted := range map[string]bool{"resolved": false, "while-stopped": true} {
+				if outcome, err := destination.GetOutcome(t.Context(), id); err != nil || outcome.Committed != isCommitted {
+					t.Errorf("the outcome of %q is %+v with error %v", id, outcome, err)
+				}
+			}
+			if restoredIndex == 5 {
+				requireError(t, discardResult(destination.CreateToken(t.Context(), quire.TokenOptions{})), quire.ErrAlreadyExists)
+				replacement, _ := connectWithTokenOptions(t, restored, quire.TokenOptions{Replaces: serviceID})
+				requireNoError(t, discardResult(replacement.GetOutcome(t.Context(), "of-a-later-token")))
+			}
+		}
+	})
+}
+
+func TestLogWithoutOutcomesSuspendsChosenIDsUntilTheOperatorAccepts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const retention = 3 * time.Minute
+		source, files := startEmptyCluster(t, 1), newTestStore(vfs.NewMem())
+		running := startFollower(t, source, newOptions(files.fs))
+		running.waitUntilCurrent()
+		requireNoError(t, discardResult(commitBody(t, source, "old", "old")))
+		requireNoError(t, discardResult(commitBody(t, source, "new", "new")))
+		requireNoError(t, running.stopFollowing())
+		segments, err := files.listSegments()
+		requireNoError(t, err)
+		// Release 0.5.0 wrote each segment without its outcomes.
+		for _, name := range segments {
+			content, err := files.readSegment(name)
+			requireNoError(t, err)
+			content.outcomes = nil
+			payload, err := compressData(content.encodeSegment(name))
+			requireNoError(t, err)
+			writeFile(t, files.fs, files.getPath(name.formatName()), durable.EncodeFile(segmentFormat, payload))
+		}
+		destination := testcluster.Start(t, testcluster.Options{NodeCount: 1, Init: quire.InitOptions{OutcomeRetention: retention}}).Connect()
+		requireNoError(t, discardResult(Restore(t.Context(), destination, newOptions(files.fs))))
+		time.Sleep(2 * retention)
+		requireError(t, discardResult(commitBody(t, destination, "old", "old")), quire.ErrUnavailable)
+		requireBody(t, destination, "new")
+		requireNoError(t, destination.FinishOutcomeImport(t.Context()))
+		requireNoError(t, discardResult(commitBody(t, destination, "later", "later")))
+	})
+}
