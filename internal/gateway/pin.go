@@ -80,14 +80,17 @@ func (g *Gateway) PinSnapshot(ctx context.Context, request *quirev1.PinSnapshotR
 	if err != nil {
 		return nil, err
 	}
-	return &quirev1.PinSnapshotResponse{LeaseMs: pinLeaseMs}, g.shards.ignoreIfRetained(ctx, pinErr, request.Prefix, request.Snapshot)
+	return &quirev1.PinSnapshotResponse{LeaseMs: pinLeaseMs}, g.shards.ignoreIfRetained(ctx, pinErr, request.Prefix, pin.Version)
 }
 
 // setPin returns versionErr for a version that no retention can make readable. An imported one cannot be pinned.
+// It replaces an alias in pin.
 func (g *Gateway) setPin(ctx context.Context, class string, pin *certifierpb.SetPin) (pinErr, versionErr error) {
-	if _, isImported, err := g.CheckPastVersion(ctx, pin.Version); err != nil {
+	version, isImported, err := g.CheckPastVersion(ctx, pin.Version)
+	if err != nil {
 		return nil, err
-	} else if isImported {
+	}
+	if pin.Version = version; isImported {
 		return errcode.New(errcode.SnapshotTooOld, "version %d precedes the restore of this cluster, and no retention keeps it", pin.Version), nil
 	}
 	return g.applyLeaseCommand(ctx, class, &certifierpb.Command{Kind: &certifierpb.Command_SetPin{SetPin: pin}}), nil
@@ -107,10 +110,10 @@ func (g *Gateway) pinRevertSource(ctx context.Context, shards shardReader, prefi
 	pin.Id = fmt.Sprintf("%s%x", certifier.RevertPinPrefix, certifier.NewTransactionID(pin.Owner, fmt.Sprint(version, " ", prefix)).Hash)
 	pinErr, versionErr := g.setPin(ctx, "pins", pin)
 	if shards.isHistoryOnly = errcode.Has(pinErr, errcode.SnapshotTooOld); shards.isHistoryOnly {
-		if rule, listErr := g.shards.findRetention(ctx, prefix, version); listErr != nil || rule != nil && strings.HasPrefix(prefix, rule.Prefix) {
+		if rule, listErr := g.shards.findRetention(ctx, prefix, pin.Version); listErr != nil || rule != nil && strings.HasPrefix(prefix, rule.Prefix) {
 			return shards, listErr
 		}
-		return shards, g.shards.ignoreIfOldestWrite(ctx, pinErr, prefix, version)
+		return shards, g.shards.ignoreIfOldestWrite(ctx, pinErr, prefix, pin.Version)
 	}
 	return shards, cmp.Or(versionErr, pinErr)
 }

@@ -60,7 +60,11 @@ func (g *Gateway) readWithoutTurn(ctx context.Context, request *quirev1.ReadRequ
 	if err != nil {
 		return nil, err
 	}
-	return g.readAtSnapshot(ctx, request, snapshot, isLocal, false)
+	response, err := g.readAtSnapshot(ctx, request, snapshot, isLocal, false)
+	if err == nil && request.Snapshot != 0 {
+		response.Snapshot = request.Snapshot // It may be an alias.
+	}
+	return response, err
 }
 
 // readSpeculatively reads at a recent version while the fresh snapshot is on its way, and reads again

@@ -91,7 +91,7 @@ func (r revertPlan) planWrites(ctx context.Context, pinSource sourcePinner) erro
 		return err
 	}
 	sourceReader, err := pinSource(ctx, r.shards, w.key, w.past.Version)
-	sources := newEntryStream(sourceReader, w.past.Version, w.key, cursor.position, w.isRecursive)
+	sources := newEntryStream(sourceReader, r.shards.resolveAlias(w.past.Version), w.key, cursor.position, w.isRecursive)
 	sources.scope.Snapshot = r.snapshot
 	if errcode.Has(err, errcode.SnapshotTooOld) {
 		// A replica's refusal also names the retention or the purge.

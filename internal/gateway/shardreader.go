@@ -136,3 +136,13 @@ func (r shardReader) findRetention(ctx context.Context, prefix string, version k
 func (r shardReader) isOwnVersion(version keyspace.Version) bool {
 	return !topology.IsForeignVersion(r.view.GetState().Map.ClusterMap, version)
 }
+
+// resolveAlias is topology.ResolveVersionAlias with the node's map.
+func (r shardReader) resolveAlias(version keyspace.Version) keyspace.Version {
+	return topology.ResolveVersionAlias(r.view.GetState().Map.ClusterMap, version)
+}
+
+// hasAlias reports whether a caller must name version by its alias. Replicas accept it.
+func (r shardReader) hasAlias(version keyspace.Version) bool {
+	return topology.GetVersionAlias(r.view.GetState().Map.ClusterMap, version) != version
+}

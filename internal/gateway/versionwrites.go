@@ -74,14 +74,14 @@ func (v versionPlan) loadSources(ctx context.Context, writes []write, pinSource 
 }
 
 func (v versionPlan) loadSource(ctx context.Context, w *write, pinSource sourcePinner) error {
-	event, err := v.shards.findRetainedWrite(ctx, w.key, w.version, v.snapshot)
+	event, err := v.shards.findRetainedWrite(ctx, w.key, v.shards.resolveAlias(w.version), v.snapshot)
 	sourceReader := v.shards
-	if event == nil || event.IsErased {
+	if event == nil || event.IsErased || v.shards.hasAlias(w.version) {
 		sourceReader, err = pinSource(ctx, v.shards, w.key, w.version)
 	}
 	var entry object.Entry
 	if err == nil {
-		entry, err = sourceReader.getEntry(shard.WithHistoryScope(ctx, shard.HistoryScope{Snapshot: v.snapshot}), w.version, w.key)
+		entry, err = sourceReader.getEntry(shard.WithHistoryScope(ctx, shard.HistoryScope{Snapshot: v.snapshot}), v.shards.resolveAlias(w.version), w.key)
 	}
 	// After SnapshotTooOld, a client would repeat the transaction.
 	if errcode.Has(err, errcode.SnapshotTooOld) || err == nil && !entry.Exists() {

@@ -69,8 +69,9 @@ func (r *Replica) checkRange(state *rangeState, keyRange keyspace.Range, version
 // checkReadFloor refuses a version below the watermarks, which the store's floors follow with a delay.
 func (r *Replica) checkReadFloor(keyRange keyspace.Range, version keyspace.Version) error {
 	state := r.env.View.GetState()
-	if version < state.Watermarks.LastGapEnd && version != keyspace.InitialVersion && topology.IsForeignVersion(state.Map.ClusterMap, version) {
-		// Only imported history can answer for such a version, and gateways refuse the others.
+	if version < state.Watermarks.LastGapEnd && version != keyspace.InitialVersion && topology.IsForeignVersion(state.Map.ClusterMap, version) &&
+		topology.GetVersionAlias(state.Map.ClusterMap, version) == version {
+		// Only imported history can answer for a foreign version without an alias, and gateways refuse the others.
 		if imported := r.retentions.GetImport(); imported.GetIsInProgress() || !retention.ContainsVersion(imported.GetVersions(), version) {
 			return errcode.New(errcode.Unavailable, "node %d has not imported the history of version %d", r.env.NodeID, version)
 		}

@@ -38,7 +38,12 @@ func (s *Service) ExportHistory(ctx context.Context, request *quirev1.ExportHist
 	}
 	ownVersions := []*retentionpb.VersionInterval{{First: keyspace.InitialVersion, Last: request.Version}}
 	for _, gap := range s.view.GetState().Map.VersionGaps {
-		ownVersions = retention.RemoveVersions(ownVersions, gap.LastShared, gap.End)
+		// The rows have the versions of the commits that a recovery kept. A restore, whose LastShared is 0, keeps none.
+		lastOwn := gap.LastAssigned
+		if gap.LastShared == 0 {
+			lastOwn = 0
+		}
+		ownVersions = retention.RemoveVersions(ownVersions, lastOwn, gap.End)
 	}
 	result.Archive.Versions = append(retention.RemoveVersions(table.Import.GetVersions(), request.Version, math.MaxUint64), ownVersions...)
 	page, err := result.Archive.MarshalVT()

@@ -1,6 +1,7 @@
 package historyservice
 
 import (
+	"cmp"
 	"context"
 
 	"golang.org/x/sync/errgroup"
@@ -21,18 +22,18 @@ const (
 
 // ListChanges returns one page of the difference between two versions.
 func (s *Service) ListChanges(ctx context.Context, request *quirev1.ListChangesRequest) (*quirev1.ListChangesResponse, error) {
-	snapshot, err := s.chooseChangesSnapshot(ctx, request)
+	after, snapshot, err := s.chooseChangesVersions(ctx, request)
 	if err != nil {
 		return nil, err
 	}
-	response, keyRange := &quirev1.ListChangesResponse{Snapshot: snapshot}, keyspace.NewPrefixRange(request.Prefix)
+	response, keyRange := &quirev1.ListChangesResponse{Snapshot: cmp.Or(request.Snapshot, snapshot)}, keyspace.NewPrefixRange(request.Prefix)
 	if keyRange.Start = max(keyRange.Start, string(request.Start)); keyRange.IsEmpty() {
 		return response, nil
 	}
 	if request.DeletedOnly {
 		return s.listDeletes(ctx, keyRange, snapshot)
 	}
-	result, err := s.queryChanges(ctx, keyRange, request.After, snapshot)
+	result, err := s.queryChanges(ctx, keyRange, after, snapshot)
 	if err != nil {
 		return nil, err
 	}
@@ -46,7 +47,7 @@ func (s *Service) ListChanges(ctx context.Context, request *quirev1.ListChangesR
 		response.Changes = append(response.Changes, change)
 		queries.Go(func() error {
 			if err == nil {
-				change.MovedFrom, err = s.findOrigin(queryContext, event, request.After)
+				change.MovedFrom, err = s.findOrigin(queryContext, event, after)
 			}
 			return err
 		})
@@ -61,27 +62,31 @@ func (s *Service) listDeletes(ctx context.Context, keyRange keyspace.Range, snap
 		return nil, err
 	}
 	changes, err := describeEvents(ctx, result.Events)
-	return &quirev1.ListChangesResponse{Snapshot: snapshot, Changes: changes, NextStart: result.NextStart}, err
+	return &quirev1.ListChangesResponse{Snapshot: s.gateway.GetVersionAlias(snapshot), Changes: changes, NextStart: result.NextStart}, err
 }
 
-// chooseChangesSnapshot validates request.
-func (s *Service) chooseChangesSnapshot(ctx context.Context, request *quirev1.ListChangesRequest) (keyspace.Version, error) {
+// chooseChangesVersions validates request, and resolves its aliases.
+func (s *Service) chooseChangesVersions(ctx context.Context, request *quirev1.ListChangesRequest) (after, snapshot keyspace.Version, err error) {
 	switch err := validatePrefix(request.Prefix); {
 	case err != nil:
-		return 0, err
+		return 0, 0, err
 	case request.After != 0 && request.DeletedOnly:
-		return 0, errcode.New(errcode.InvalidArgument, "after is %d; expected 0 with deleted_only", request.After)
+		return 0, 0, errcode.New(errcode.InvalidArgument, "after is %d; expected 0 with deleted_only", request.After)
 	case request.After == 0 && !request.DeletedOnly:
-		return 0, errcode.New(errcode.InvalidArgument, "after is 0; expected the version of an earlier listing or ListChanges")
+		return 0, 0, errcode.New(errcode.InvalidArgument, "after is 0; expected the version of an earlier listing or ListChanges")
 	case len(request.Start) > keyspace.MaxKeyBytes+1 || len(request.Start) > 0 && request.Snapshot == 0 && !request.DeletedOnly:
-		return 0, errcode.New(errcode.InvalidArgument, "start and snapshot must be the next_start and snapshot of the previous page")
+		return 0, 0, errcode.New(errcode.InvalidArgument, "start and snapshot must be the next_start and snapshot of the previous page")
 	case request.Snapshot != 0 && request.Snapshot < request.After:
-		return 0, errcode.New(errcode.InvalidArgument, "snapshot %d is below after, which is %d", request.Snapshot, request.After)
+		return 0, 0, errcode.New(errcode.InvalidArgument, "snapshot %d is below after, which is %d", request.Snapshot, request.After)
 	}
-	if _, _, err := s.gateway.CheckPastVersion(ctx, request.After); err != nil {
-		return 0, err
+	if after, _, err = s.gateway.CheckPastVersion(ctx, request.After); err != nil {
+		return 0, 0, err
 	}
-	return s.gateway.ChooseSnapshot(ctx, request.Snapshot)
+	snapshot, isImported, err := s.gateway.CheckPastVersion(ctx, request.Snapshot)
+	if isImported {
+		snapshot, err = s.gateway.ChooseSnapshot(ctx, request.Snapshot)
+	}
+	return after, snapshot, err
 }
 
 func (s *Service) queryChanges(ctx context.Context, keyRange keyspace.Range, after, through keyspace.Version) (*retentionpb.Result, error) {

@@ -40,6 +40,9 @@ func (s *Service) ResolveTime(ctx context.Context, request *quirev1.ResolveTimeR
 	if err == nil {
 		version, err = s.findUnfencedVersion(ctx, keyRange, version)
 	}
+	if err == nil {
+		version, err = s.gateway.FindAcceptedVersion(ctx, version)
+	}
 	return &quirev1.ResolveTimeResponse{Version: version}, err
 }
 

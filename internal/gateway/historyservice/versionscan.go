@@ -34,6 +34,11 @@ func (s *Service) ScanVersions(ctx context.Context, request *quirev1.ScanVersion
 	if err != nil {
 		return nil, err
 	}
+	for _, event := range result.Events {
+		if event.LastVersion, err = s.gateway.FindAcceptedVersion(ctx, event.LastVersion); err != nil {
+			return nil, err
+		}
+	}
 	versions, err := describeEvents(ctx, result.Events)
 	return &quirev1.ScanVersionsResponse{Snapshot: snapshot, Versions: versions, NextStart: result.NextStart, NextStartVersion: result.Version}, err
 }

@@ -1,6 +1,7 @@
 package historyservice
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
@@ -17,12 +18,12 @@ func (s *Service) ListWrites(ctx context.Context, request *quirev1.ListWritesReq
 	if err != nil {
 		return nil, err
 	}
-	through, err := s.chooseWritesEnd(ctx, request)
+	after, through, err := s.chooseWritesVersions(ctx, request)
 	if err != nil {
 		return nil, err
 	}
-	response, keyRange := &quirev1.ListWritesResponse{Through: through}, keyspace.NewPrefixRange(request.Prefix)
-	scan := &retentionpb.WriteScan{After: request.After, SkipThrough: request.SkipThrough, Principal: principal}
+	response, keyRange := &quirev1.ListWritesResponse{Through: cmp.Or(request.Through, through)}, keyspace.NewPrefixRange(request.Prefix)
+	scan := &retentionpb.WriteScan{After: after, SkipThrough: request.SkipThrough, Principal: principal}
 	if start := string(request.Start); start >= keyRange.Start {
 		keyRange.Start, scan.StartAfter = start, request.StartAfter
 	}
@@ -42,20 +43,21 @@ func (s *Service) ListWrites(ctx context.Context, request *quirev1.ListWritesReq
 	return response, nil
 }
 
-// chooseWritesEnd validates request.
-func (s *Service) chooseWritesEnd(ctx context.Context, request *quirev1.ListWritesRequest) (through keyspace.Version, err error) {
+// chooseWritesVersions validates request, and resolves its aliases.
+func (s *Service) chooseWritesVersions(ctx context.Context, request *quirev1.ListWritesRequest) (after, through keyspace.Version, err error) {
 	switch err := validatePrefix(request.Prefix); {
 	case err != nil:
-		return 0, err
+		return 0, 0, err
 	case len(request.Start) > keyspace.MaxKeyBytes+1 || len(request.Start) > 0 && request.Through == 0:
-		return 0, errcode.New(errcode.InvalidArgument, "start and through must be the next_start and through of the previous page")
+		return 0, 0, errcode.New(errcode.InvalidArgument, "start and through must be the next_start and through of the previous page")
 	case request.Through != 0 && request.Through < request.After:
-		return 0, errcode.New(errcode.InvalidArgument, "through is %d, which is below after, %d", request.Through, request.After)
+		return 0, 0, errcode.New(errcode.InvalidArgument, "through is %d, which is below after, %d", request.Through, request.After)
 	}
-	if _, _, err = s.gateway.CheckPastVersion(ctx, request.After); err == nil {
+	if after, _, err = s.gateway.CheckPastVersion(ctx, request.After); err == nil {
 		through, _, err = s.gateway.CheckPastVersion(ctx, request.Through)
 	}
-	return through, err
+	// CheckPastVersion takes 0 for the current version.
+	return min(after, request.After), through, err
 }
 
 func getOperationName(event *retentionpb.Event) string {

@@ -152,6 +152,7 @@ func (b *Backend) findRestoreFence(ctx context.Context, request any, snapshot ke
 	if err != nil {
 		return nil, err
 	}
+	snapshot = topology.ResolveVersionAlias(clusterMap, snapshot)
 	_, isCommit := request.(*quirev1.CommitRequest)
 	findIn := func(fences []*topologypb.RestoreFence) *topologypb.RestoreFence {
 		for _, fence := range slices.Backward(fences) {
