@@ -75,7 +75,7 @@ func (g *Gateway) beginShrinkingPass(ctx context.Context, attempt *commitAttempt
 	if err != nil || !errcode.Has(quotaErr, errcode.QuotaExceeded) || !w.past.Batched || w.key != w.destination || cursor.pass != firstPass || !g.hasRevertPasses() {
 		return quotaErr
 	}
-	if rule, err := g.shards.findRetention(ctx, w.key, w.past.Version); err != nil {
+	if rule, err := g.shards.findRetention(ctx, w.key, g.shards.resolveAlias(w.past.Version)); err != nil {
 		return err
 	} else if rule == nil || !strings.HasPrefix(w.key, rule.Prefix) {
 		return quotaErr

@@ -36,7 +36,9 @@ func (c *Controller) describeVoter(ctx context.Context, request *controllerpb.De
 	} else if len(request.LostVoters) > 0 {
 		fenced := request.FencedPosition
 		if fenced == nil {
-			return nil, errcode.New(errcode.InvalidArgument, "voter %d resumes only with a version gap; send `quire cluster resume` to a node of its release", c.config.NodeID)
+			// After this code, the client tries another node.
+			return nil, errcode.New(errcode.Unavailable, "voter %d resumes only with a version gap, which a node of release 0.5.0 does not add; "+
+				"repeat `quire cluster resume`, or restart those nodes on the new release", c.config.NodeID)
 		}
 		log.ConfirmLostVoters(request.LostVoters, consensus.LogPosition{Term: fenced.Term, Index: fenced.LogIndex}, request.DormancyEndIndex)
 	}
@@ -94,7 +96,11 @@ func (c *Client) ServeRecoveries(fence *membership.Fence, revocations *tokenregi
 	listMigratedTokens := func(ctx context.Context) ([]*topologypb.AccessToken, error) {
 		return tokenregistry.ListMigratedTokens(ctx, c.leader)
 	}
-	fence.Start(membership.Observer{ListRevocations: revocations.ListRevocations, ListMigratedTokens: listMigratedTokens,
+	confirmTokens := func(ctx context.Context) error {
+		_, err := c.ConfirmTokens(ctx, &quirev1.ConfirmTokensRequest{})
+		return err
+	}
+	fence.Start(membership.Observer{ConfirmTokens: confirmTokens, ListRevocations: revocations.ListRevocations, ListMigratedTokens: listMigratedTokens,
 		GetSeenState: getSeenState, RevokeTokens: revokeTokens, RetireKeys: c.retireKeys, HasHeardLeader: hasHeardLeader, ConfirmLeader: func(ctx context.Context) error {
 			_, err := c.leader.BeginReadVersion().WaitForVersion(ctx)
 			return err
@@ -148,7 +154,18 @@ func (c *Client) forceRecovery(ctx context.Context, plan *recoveryPlan) error {
 // enforceRecovery fences off the nodes that did not answer, waits for waitDuration until they no longer serve the versions
 // that they know, and commits the voters to the recovery recoveryID.
 func (c *Client) enforceRecovery(ctx context.Context, plan *recoveryPlan, recoveryID uint64, waitDuration time.Duration) error {
-	shareRecovery := func(ctx context.Context, id topology.NodeID) error { return c.fence.ShareRecovery(ctx, recoveryID, id) }
+	shareRecovery := func(ctx context.Context, id topology.NodeID) error {
+		if !plan.isResumption || slices.Contains(plan.voterIDs, id) {
+			return c.fence.ShareRecovery(ctx, recoveryID, id)
+		}
+		// A member with a stalled disk must not prevent the return. It stays fenced like a silent one.
+		ctx, cancel := context.WithTimeout(ctx, describeTimeout)
+		defer cancel()
+		if err := c.fence.ShareRecovery(ctx, recoveryID, id); ctx.Err() == nil {
+			return err
+		}
+		return nil
+	}
 	if err := callEach(ctx, plan.memberIDs, shareRecovery); err != nil {
 		return err
 	}

@@ -31,6 +31,8 @@ type recoveryPlan struct {
 	lostIDs []topology.NodeID
 	// needsDormantVoter is set if the answering voters are a quorum only with a dormant one.
 	needsDormantVoter bool
+	// isResumption is set by resumeVoters.
+	isResumption bool
 }
 
 // checkConfirmation returns an error unless the operator has named every missing voter and every silent node.
@@ -47,7 +49,7 @@ func (p *recoveryPlan) checkConfirmation(voterIDs []topology.NodeID, stoppedEndp
 
 // newRecovery returns a recovery without an id, which continues from retained.
 func (p *recoveryPlan) newRecovery(retained topology.CommitPosition) *membershippb.Recovery {
-	recovery := &membershippb.Recovery{Retained: retained.Encode(), VoterIds: p.voterIDs}
+	recovery := &membershippb.Recovery{Retained: retained.Encode(), VoterIds: p.voterIDs, IsResumption: p.isResumption}
 	if p.quorumPosition.Term == retained.Term {
 		recovery.QuorumLogIndex = p.quorumPosition.Index
 	}

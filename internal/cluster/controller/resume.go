@@ -50,13 +50,15 @@ func (c *Client) ResumeCluster(ctx context.Context, request *quirev1.ResumeClust
 // resumeVoters enforces a recovery, and then lets the voters of plan recover without the missing ones.
 func (c *Client) resumeVoters(ctx context.Context, plan *recoveryPlan) error {
 	r := &c.resumption
-	r.mutex.Lock()
+	plan.isResumption = true
+	if !r.mutex.TryLock() {
+		return errcode.New(errcode.Unavailable, "node %d is already resuming the voters", c.env.NodeID)
+	}
 	defer r.mutex.Unlock()
 	defer func() { r.endTime = time.Now() }()
 	if previous := r.recovery; previous == nil || time.Since(r.endTime) > resumptionReuseTimeout || !c.fence.IsRecoveryPending(previous.Id) ||
 		topology.DecodeCommitPosition(previous.Retained) != plan.resumed || !slices.Equal(previous.VoterIds, plan.voterIDs) {
 		r.recovery, r.isEnforced = plan.newRecovery(plan.resumed), false
-		r.recovery.IsResumption = true
 		if _, err := c.fence.AddRecovery(ctx, r.recovery); err != nil {
 			return err
 		}

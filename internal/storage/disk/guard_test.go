@@ -78,3 +78,25 @@ func TestFailedSyncFailsEveryLaterWrite(t *testing.T) {
 		}
 	})
 }
+
+func TestPauseHoldsBackWrites(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		guard, file := startGuard(t, new(atomic.Uintptr), nil)
+		result := make(chan error)
+		err := guard.PauseWrites(t.Context(), func(fileSystem vfs.FS) error {
+			go func() {
+				_, err := file.Write([]byte("data"))
+				result <- err
+			}()
+			time.Sleep(time.Second)
+			info, err := fileSystem.Stat("file")
+			if err == nil && info.Size() != 0 {
+				t.Errorf("the file has %d bytes during the pause, expected 0", info.Size())
+			}
+			return err
+		})
+		if err := errors.Join(err, <-result); err != nil {
+			t.Fatal(err)
+		}
+	})
+}

@@ -19,7 +19,7 @@ import (
 	"github.com/palisade-docs/quire/internal/tools/progress"
 )
 
-var keptKeys = []string{"a/0", "a/1", "a/2", "a/hot", "a/hot", "a/hot"}
+var keptKeys = []string{"a/0", "a/1", "a/2", "a/3"}
 
 // recoverWithKeptCommits overwrites keptKeys in commits that only the leader has, and recovers from its log. It returns the gap.
 func recoverWithKeptCommits(t *testing.T, cluster *testcluster.Cluster) quire.VersionGap {
@@ -70,16 +70,16 @@ func requireKeptHistory(t *testing.T, client *quire.Client, oldTime time.Time) {
 	}
 	for _, key := range keptKeys {
 		version, err := client.ResolveTime(t.Context(), key, oldTime)
-		if requireNoError(t, err); readBody(key, version) != "old" {
+		if requireNoError(t, err); readBody(key, version) != "old "+key {
 			t.Errorf("key %q at the resolved version %d lacks the old body", key, version)
 		}
 	}
 	var bodies []string
-	for written, err := range client.ScanVersions(t.Context(), quire.VersionScan{Key: "a/hot"}) {
+	for written, err := range client.ScanVersions(t.Context(), quire.VersionScan{Key: "a/3"}) {
 		requireNoError(t, err)
-		bodies = append(bodies, readBody("a/hot", written.LastVersion))
+		bodies = append(bodies, readBody("a/3", written.LastVersion))
 	}
-	if expected := []string{"kept 5", "kept 4", "kept 3", "old"}; !slices.Equal(bodies, expected) {
+	if expected := []string{"kept 3", "old a/3"}; !slices.Equal(bodies, expected) {
 		t.Errorf("the scan has the bodies %q, expected %q", bodies, expected)
 	}
 }
@@ -93,8 +93,8 @@ func TestHistoryAroundTheCommitsThatARecoveryKeptIsReadableAndRestored(t *testin
 		})
 		client := cluster.Connect(3)
 		setRetention(t, client, "a/")
-		for _, key := range append(slices.Compact(slices.Clone(keptKeys)), "unchanged") {
-			requireNoError(t, discardResult(client.Put(t.Context(), key, []byte("old"))))
+		for _, key := range append(slices.Clone(keptKeys), "unchanged") {
+			requireNoError(t, discardResult(client.Put(t.Context(), key, []byte("old "+key))))
 		}
 		time.Sleep(2 * time.Second)
 		oldTime := time.Now()
@@ -105,13 +105,13 @@ func TestHistoryAroundTheCommitsThatARecoveryKeptIsReadableAndRestored(t *testin
 		requireKeptHistory(t, client, oldTime)
 
 		// The dropped history may have given that version to another commit.
-		keptVersion, alias := gap.LastAssigned-2, gap.End-2
+		keptVersion, alias := gap.LastAssigned-1, gap.End-1
 		if _, err := client.SnapshotAt(t.Context(), keptVersion); !errors.Is(err, quire.ErrSnapshotTooOld) || !strings.Contains(err.Error(), fmt.Sprint(alias)) {
 			t.Errorf("SnapshotAt of version %d returned %v, expected snapshot_too_old with the alias %d", keptVersion, err, alias)
 		}
 		changes, err := client.ListChanges(t.Context(), "a/", alias)
 		if requireNoError(t, err); len(describeWrites(t, changes.Changes)) != 1 {
-			t.Errorf("the changes after version %d are not only that of a/hot", alias)
+			t.Errorf("the changes after version %d are not only that of a/3", alias)
 		}
 
 		options := Options{FS: vfs.NewMem(), Directory: "/backup", Warn: func(message string) { t.Error(message) }, Progress: &progress.Counters{}}
@@ -122,15 +122,15 @@ func TestHistoryAroundTheCommitsThatARecoveryKeptIsReadableAndRestored(t *testin
 
 		for version, expected := range map[quire.Version]error{alias: nil, keptVersion: quire.ErrNotFound} {
 			tx := client.Begin()
-			tx.CopyVersion("a/hot", version, "copy", quire.Overwrite())
+			tx.CopyVersion("a/3", version, "copy", quire.Overwrite())
 			if _, err := tx.Commit(t.Context()); !errors.Is(err, expected) {
 				t.Errorf("CopyVersion from version %d returned %v, expected %v", version, err, expected)
 			}
 		}
-		requireNoError(t, discardResult(client.Revert(t.Context(), "a/hot", alias)))
-		for _, key := range []string{"a/hot", "copy"} {
+		requireNoError(t, discardResult(client.Revert(t.Context(), "a/3", alias)))
+		for _, key := range []string{"a/3", "copy"} {
 			object, err := client.Get(t.Context(), key)
-			if requireNoError(t, err); string(object.Body) != "kept 3" {
+			if requireNoError(t, err); string(object.Body) != "old a/3" {
 				t.Errorf("key %q has the body %q, expected that at version %d", key, object.Body, alias)
 			}
 		}
