@@ -65,7 +65,7 @@ func (n *Node) newRewindReporter(view *topology.View) func(*topologypb.NodeRepor
 		for _, gap := range view.GetState().Map.VersionGaps {
 			if gap.HasUnconfirmedCommits && isUnverified[gap.Id] {
 				report.RewindProblems = append(report.RewindProblems, fmt.Sprintf("cannot tell whether it had applied the versions %d to %d that `quire cluster recover` retained; "+
-					"if their shards stay unavailable while all nodes run, delete %s and restart the node to give up those commits", gap.LastShared+1, gap.LastAssigned, n.getPath(getUnverifiedRewindName(gap))))
+					"if their shards stay unavailable while all nodes run, delete %s and restart the node to give up those commits", topology.GetLastProvenVersion(gap)+1, gap.LastAssigned, n.getPath(getUnverifiedRewindName(gap))))
 			}
 		}
 		if hasUnrewoundReplica {

@@ -32,7 +32,7 @@ func (c *Controller) confirmRetainedCommits(ctx context.Context) {
 			if !gap.HasUnconfirmedCommits {
 				continue
 			}
-			commits, err := c.config.Feed.DescribeCommits(ctx, gap.LastShared, gap.LastAssigned, c.config.Log)
+			commits, err := c.config.Feed.DescribeCommits(ctx, topology.GetLastProvenVersion(gap), gap.LastAssigned, c.config.Log)
 			if err != nil {
 				return nil, err
 			}

@@ -82,7 +82,10 @@ func (c *Controller) recordRecoveryGaps(ctx context.Context) error {
 				gap.TermEnds, gap.NextNodeId = topology.ListTermEnds(input.Watermarks), input.Map.NextNodeId
 				gap.LastShared = max(gap.LastShared, c.findQuorumVersion(recovery))
 				gap.HasUnconfirmedCommits = input.Watermarks.Version > gap.LastShared
-				if !recovery.IsResumption {
+				if recovery.IsResumption {
+					// Unless a commit is lost, the retained log has the only commits with its versions, and they may be acknowledged.
+					gap.LastProven, gap.LastShared = max(gap.LastShared, keyspace.InitialVersion), input.Watermarks.Version
+				} else {
 					gap.AwaitedNodeIds = c.listRevocationHolders(input.Map)
 				}
 			}

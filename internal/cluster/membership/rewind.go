@@ -70,7 +70,7 @@ func findSharedVersion(seen SeenState, termEnds []*topologypb.TermEnd, recovery 
 		if gap.Id != recovery.Id {
 			continue
 		}
-		version = max(version, gap.LastShared, topology.FindSharedVersion(termEnds, gap.TermEnds))
+		version = max(version, topology.GetLastProvenVersion(gap), topology.FindSharedVersion(termEnds, gap.TermEnds))
 		// The retained log is a prefix of its last leader's, which had each entry that was committed in that term or an earlier one.
 		if seen.Position.Term <= recovery.Retained.GetTerm() {
 			version = max(version, min(gap.LastAssigned, seen.Position.Version))

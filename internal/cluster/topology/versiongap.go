@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
@@ -42,6 +43,11 @@ func IsForeignVersion(clusterMap *topologypb.ClusterMap, version keyspace.Versio
 		}
 	}
 	return false
+}
+
+// GetLastProvenVersion returns the newest version that the histories of gap share even if its voters ran on old images.
+func GetLastProvenVersion(gap *topologypb.VersionGap) keyspace.Version {
+	return cmp.Or(gap.LastProven, gap.LastShared)
 }
 
 // HasVersionGap reports whether clusterMap has the gap with the given id.
@@ -95,6 +101,6 @@ func IsCommitDiscarded(clusterMap *topologypb.ClusterMap, version keyspace.Versi
 // IsCommitUnconfirmed reports whether the leader may still discard the commit of version.
 func IsCommitUnconfirmed(clusterMap *topologypb.ClusterMap, version keyspace.Version) bool {
 	return slices.ContainsFunc(clusterMap.GetVersionGaps(), func(gap *topologypb.VersionGap) bool {
-		return gap.HasUnconfirmedCommits && gap.LastShared < version && version <= gap.LastAssigned
+		return gap.HasUnconfirmedCommits && GetLastProvenVersion(gap) < version && version <= gap.LastAssigned
 	})
 }

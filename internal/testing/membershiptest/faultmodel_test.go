@@ -53,3 +53,13 @@ func TestKnownIssueImageAndLeftOutVoterSkipAResumedDormantVoter(t *testing.T) {
 		}
 	})
 }
+
+// The voters' files equal those after a commit of the leader and the lost voter, whose version a resumption must accept.
+func TestKnownIssueResumeBesideAnOldImageAcceptsAVersionOfAStaleTail(t *testing.T) {
+	knownissue.ExpectFailure(t, "the lost version names another commit")
+	runCluster(t, newSeparatedOptions(6), func(t *testing.T, f *fixture) {
+		if err := f.readLostVersionBesideAStaleTail(func(index int) { f.requireNoError(f.resumeCluster(index)) }); errors.Is(err, quire.ErrNotFound) {
+			t.Error("the lost version names another commit, expected a refusal")
+		}
+	})
+}

@@ -80,8 +80,8 @@ func TestReturnFromAPowerLossWithLostVoters(t *testing.T) {
 				}
 				f.requireNoError(f.putObject(client))
 				f.requireObjects()
-				if gaps := f.getStatus().VersionGaps; len(gaps) != 2 {
-					t.Errorf("the version gaps are %v, expected those of cluster init and of the return", gaps)
+				if gaps := f.getStatus().VersionGaps; len(gaps) != 2 || gaps[1].LastShared != gaps[1].LastAssigned {
+					t.Errorf("the version gaps are %v, expected that of cluster init and one that refuses no commit", gaps)
 				}
 				f.restartNodes(test.dead...)
 				f.waitUntilSettled(test.options.NodeCount)

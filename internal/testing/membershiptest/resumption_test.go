@@ -142,28 +142,50 @@ func TestReturnWithoutAVoterFencesLostCommits(t *testing.T) {
 	}
 }
 
-// The power loss erases the commit index, but both remaining voters have the last entry.
-func TestResumptionKeepsTokensAndTheVersionsThatAQuorumHas(t *testing.T) {
+// The power loss erases the commit index. A resumption needs the last entry on one voter, and a recovery on a quorum.
+func TestReturnKeepsTheVersionOfTheLastCommit(t *testing.T) {
+	t.Parallel()
+	for _, isResumption := range []bool{true, false} {
+		t.Run(fmt.Sprint("isResumption=", isResumption), func(t *testing.T) {
+			runCluster(t, testcluster.Options{NodeCount: 3}, func(t *testing.T, f *fixture) {
+				indexes := f.listLeaderFirst()
+				time.Sleep(time.Second)
+				if isResumption {
+					f.CutPower(indexes[1])
+				}
+				last, err := f.Connect(indexes[0]).Put(t.Context(), "last", nil)
+				f.requireNoError(err)
+				time.Sleep(50 * time.Millisecond)
+				f.CutPower(indexes...)
+				f.restartNodes(indexes[:2]...)
+				if time.Sleep(returnTimeout); isResumption {
+					f.requireNoError(f.resumeCluster(indexes[0]))
+				} else {
+					f.forceRecovery(indexes[0])
+				}
+				client := f.Connect(indexes[0])
+				f.requireCommit(client)
+				_, err = client.ReadAt(t.Context(), last.Version, quire.Reads{Gets: []string{"last"}})
+				f.requireNoError(err)
+			})
+		})
+	}
+}
+
+func TestResumptionSuspendsNoToken(t *testing.T) {
 	runCluster(t, testcluster.Options{NodeCount: 3}, func(t *testing.T, f *fixture) {
 		token, err := f.Connect().CreateToken(t.Context(), quire.TokenOptions{})
 		f.requireNoError(err)
-		time.Sleep(time.Second)
-		last, err := f.Connect().Put(t.Context(), "last", nil)
-		f.requireNoError(err)
-		time.Sleep(50 * time.Millisecond)
 		f.CutPower(0, 1, 2)
 		f.restartNodes(1, 2)
 		time.Sleep(returnTimeout)
 		f.requireNoError(f.resumeCluster(1))
 		f.requireCommit(f.Connect(1))
-		time.Sleep(3 * time.Second)
 		config := f.GetClientConfig(1)
 		config.Token = token.Secret
 		client, err := quire.Connect(t.Context(), config)
 		f.requireNoError(err)
-		defer client.Close()
-		_, err = client.ReadAt(t.Context(), last.Version, quire.Reads{Gets: []string{"last"}})
-		f.requireNoError(err)
+		client.Close()
 	})
 }
 
@@ -208,4 +230,57 @@ func TestDormantVoterIsNotSkippedWhileAMemberHasLaterCommits(t *testing.T) {
 			})
 		})
 	}
+}
+
+// readLostVersionBesideAStaleTail gives one version to an uncommitted entry of a cut-off leader, and to a commit of the other voters.
+// One of those is then lost and one reverted, and the voters continue with step. It returns the error of a read of that commit at its version.
+func (f *fixture) readLostVersionBesideAStaleTail(step func(index int)) error {
+	leader := f.FindLeader()
+	reverted, lost, client := (leader+1)%3, (leader+2)%3, f.Connect(3)
+	time.Sleep(2 * time.Second)
+	tx := client.Begin()
+	_, err := tx.Stat(f.t.Context(), "a/0")
+	f.requireNoError(err)
+	tx.Put("uncommitted", nil)
+	f.Partition([]int{leader}, []int{reverted, lost})
+	images := map[int]*vfs.MemFS{reverted: f.CopyDisk(reverted)}
+	ctx, cancel := context.WithTimeout(f.t.Context(), 100*time.Millisecond)
+	defer cancel()
+	_, _ = tx.Commit(ctx) // The outcome is unknown.
+	f.CutPower(leader)
+	// The gateway would resend the transaction to the next leader.
+	f.CutPower(3, 4, 5)
+	for _, index := range []int{3, 4, 5} {
+		images[index] = f.CopyDisk(index)
+	}
+	f.restartNodes(3, 4, 5)
+	time.Sleep(5 * time.Second)
+	acknowledged, err := f.Connect(4).Put(f.t.Context(), "acknowledged", nil)
+	f.requireNoError(err)
+	f.CutPower(f.listIndexesExcept()...)
+	for index, image := range images {
+		f.ReplaceDisk(index, image)
+	}
+	f.Heal()
+	f.restartNodes(f.listIndexesExcept(lost)...)
+	time.Sleep(returnTimeout)
+	step(leader)
+	client = f.Connect(3)
+	f.requireCommit(client)
+	if gap := f.getStatus().VersionGaps[1]; gap.LastAssigned != acknowledged.Version {
+		f.t.Fatalf("the gap %+v does not retain the version %d of the lost commit", gap, acknowledged.Version)
+	}
+	results, err := client.ReadAt(f.t.Context(), acknowledged.Version, quire.Reads{Gets: []string{"acknowledged"}})
+	if err == nil && results.Gets[0] == nil {
+		return quire.ErrNotFound
+	}
+	return err
+}
+
+func TestRecoveryRefusesAVersionThatBothHistoriesHaveAssigned(t *testing.T) {
+	runCluster(t, newSeparatedOptions(6), func(t *testing.T, f *fixture) {
+		if err := f.readLostVersionBesideAStaleTail(func(index int) { f.forceRecovery(index) }); !errors.Is(err, quire.ErrSnapshotTooOld) {
+			t.Errorf("the read returned %v, expected snapshot_too_old", err)
+		}
+	})
 }

@@ -197,7 +197,7 @@ func (h *historyWriter) fetchBody(ctx context.Context, body *neededBody) ([]byte
 	for ; len(body.rows) > 0; body.rows = body.rows[1:] {
 		info := body.info
 		info.Key, info.Version = body.rows[0].Key, body.rows[0].Version-1
-		if content, err := h.readPastBody(ctx, &info); !errors.Is(err, quire.ErrSnapshotTooOld) {
+		if content, isGone, err := h.readRetainedBody(ctx, info); !isGone {
 			return content, err
 		}
 		if err := retention.MarkBodyErased(body.rows[0]); err != nil {

@@ -518,8 +518,11 @@ type VersionGap struct {
 	// For a recovery of a cluster with tokens: the members that may still know a dropped revocation. While there is one,
 	// every token from before the gap is suspended.
 	AwaitedNodeIds []uint64 `protobuf:"varint,31,rep,packed,name=awaited_node_ids,json=awaitedNodeIds,proto3" json:"awaited_node_ids,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For a resumption, whose last_shared presumes that the voters ran on no old images: the newest version that is equal in both
+	// histories without that. It replaces last_shared in the comments on term_ends and has_unconfirmed_commits. Otherwise 0.
+	LastProven    uint64 `protobuf:"varint,32,opt,name=last_proven,json=lastProven,proto3" json:"last_proven,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VersionGap) Reset() {
@@ -634,6 +637,13 @@ func (x *VersionGap) GetAwaitedNodeIds() []uint64 {
 		return x.AwaitedNodeIds
 	}
 	return nil
+}
+
+func (x *VersionGap) GetLastProven() uint64 {
+	if x != nil {
+		return x.LastProven
+	}
+	return 0
 }
 
 // TermEnd states that the entries which produced the versions through version are a prefix of the log of
@@ -3834,7 +3844,7 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\fprevious_key\x18\x99\x01 \x01(\x06R\vpreviousKey\x12\"\n" +
 	"\fretired_keys\x18\x9a\x01 \x03(\x06R\vretiredKeys\x12)\n" +
 	"\x10key_policy_epoch\x18\x9b\x01 \x01(\x04R\x0ekeyPolicyEpochB\x19\n" +
-	"\x17_stated_fault_tolerance\"\xc3\x03\n" +
+	"\x17_stated_fault_tolerance\"\xe4\x03\n" +
 	"\n" +
 	"VersionGap\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1f\n" +
@@ -3851,7 +3861,9 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\x12discarded_versions\x18\n" +
 	" \x03(\x04R\x11discardedVersions\x12\x1b\n" +
 	"\tmap_epoch\x18\x1e \x01(\x04R\bmapEpoch\x12(\n" +
-	"\x10awaited_node_ids\x18\x1f \x03(\x04R\x0eawaitedNodeIds\"7\n" +
+	"\x10awaited_node_ids\x18\x1f \x03(\x04R\x0eawaitedNodeIds\x12\x1f\n" +
+	"\vlast_proven\x18  \x01(\x04R\n" +
+	"lastProven\"7\n" +
 	"\aTermEnd\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"\\\n" +

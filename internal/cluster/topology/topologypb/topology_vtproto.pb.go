@@ -192,6 +192,7 @@ func (m *VersionGap) CloneVT() *VersionGap {
 	r.NextNodeId = m.NextNodeId
 	r.HasUnconfirmedCommits = m.HasUnconfirmedCommits
 	r.MapEpoch = m.MapEpoch
+	r.LastProven = m.LastProven
 	if rhs := m.TermEnds; rhs != nil {
 		tmpContainer := make([]*TermEnd, len(rhs))
 		for k, v := range rhs {
@@ -1690,6 +1691,13 @@ func (m *VersionGap) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LastProven != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastProven))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x80
 	}
 	if len(m.AwaitedNodeIds) > 0 {
 		var pksize2 int
@@ -4991,6 +4999,9 @@ func (m *VersionGap) SizeVT() (n int) {
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.LastProven != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastProven))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7691,6 +7702,25 @@ func (m *VersionGap) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field AwaitedNodeIds", wireType)
+			}
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastProven", wireType)
+			}
+			m.LastProven = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastProven |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -16865,6 +16895,25 @@ func (m *VersionGap) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field AwaitedNodeIds", wireType)
+			}
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastProven", wireType)
+			}
+			m.LastProven = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastProven |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
