@@ -270,7 +270,7 @@ func runRecoveryAfterUnappliedCommit(t *testing.T, hasLeader bool) {
 	options := testcluster.Options{NodeCount: 3, ConfigureNode: func(index int, config *node.Config) {
 		config.DataDirectory = cmp.Or(directories[index], config.DataDirectory)
 	}}
-	runCluster(t, options, func(t *testing.T, f *fixture) {
+	runCluster(t, options, func(_ *testing.T, f *fixture) {
 		indexes := f.listLeaderFirst()
 		leader, follower, lagging := indexes[0], indexes[1], indexes[2]
 		time.Sleep(3 * time.Second)
