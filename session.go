@@ -22,6 +22,8 @@ type session struct {
 	client *Client
 	// version is 0 until the first read takes a fresh snapshot.
 	version Version
+	// historySnapshot is that of the session's requests. The first read may replace it.
+	historySnapshot Version
 	// currentTime is a time before which version was not superseded, or zero if none is known.
 	currentTime time.Time
 	// isVerified is set once a node has accepted version.
@@ -43,7 +45,7 @@ type session struct {
 // sendRead sends request at the session's version. It records no dependency.
 func (s *session) sendRead(ctx context.Context, request *quirev1.ReadRequest) (*readResponse, error) {
 	request.Snapshot, request.IgnoresRestore = s.version, s.client.ignoresRestores.Load()
-	request.ReadOnly = s.reads == nil
+	request.ReadOnly, request.HistorySnapshot = s.reads == nil, s.historySnapshot
 	if s.reads != nil {
 		s.gateway = s.client.router.PickTransactionGateway(s.gateway, routing.KindRead)
 	} else if s.gateway == nil {
@@ -62,8 +64,10 @@ func (s *session) sendRead(ctx context.Context, request *quirev1.ReadRequest) (*
 		s.client.router.ReadWindowMs.Store(response.ReadWindowMs)
 	}
 	if s.version == 0 {
-		s.version, s.currentTime = response.Snapshot, requestTime
+		s.version, s.historySnapshot, s.currentTime = response.Snapshot, response.Snapshot, requestTime
 		s.client.versions.observeVersion(s.version, requestTime)
+	} else if s.historySnapshot == api.FreshHistorySnapshot && response.HistorySnapshot != 0 {
+		s.historySnapshot = response.HistorySnapshot
 	}
 	s.gateway, s.isVerified = options.Gateway, true
 	return decodeReadResponse(response)

@@ -45,6 +45,7 @@ func (c *Client) Snapshot(ctx context.Context, options ...SnapshotOption) (*Snap
 // SnapshotAt returns the snapshot at version. It fails with ErrSnapshotTooOld if version has left
 // the read window, and with ErrInvalidArgument if version is 0 or in the future. Unless version is
 // known to be younger than Config.PinDelay, SnapshotAt waits for its pin, for up to Config.Timeout.
+// A read of an object that was erased or purged before the call fails with ErrSnapshotTooOld.
 // If only pins of narrower prefixes keep version, the snapshot reads their keys while they last. Pass
 // PinOnlyPrefix with such a prefix to outlast them.
 func (c *Client) SnapshotAt(ctx context.Context, version Version, options ...SnapshotOption) (*Snapshot, error) {
@@ -59,7 +60,7 @@ func (c *Client) ReadAt(ctx context.Context, version Version, reads Reads) (*Rea
 	if version == 0 {
 		return nil, newZeroVersionError()
 	}
-	return reader{&Snapshot{template: session{client: c, version: version}}}.Read(ctx, reads)
+	return reader{&Snapshot{template: session{client: c, version: version, historySnapshot: api.GetHistorySnapshot(ctx)}}}.Read(ctx, reads)
 }
 
 func newZeroVersionError() *Error {
@@ -83,7 +84,9 @@ func (c *Client) openSnapshot(ctx context.Context, version Version, options []Sn
 		return nil, convertError(err)
 	}
 	snapshot := &Snapshot{template: session{client: c, version: version}}
-	snapshot.source = snapshot
+	if snapshot.source = snapshot; version != 0 {
+		snapshot.template.historySnapshot = api.GetHistorySnapshot(ctx)
+	}
 	if err := snapshot.verifyReadable(ctx, prefix); err != nil {
 		return nil, err
 	}

@@ -57,8 +57,8 @@ func (t *Tx) CopyVersion(from string, version Version, to string, options ...Tra
 	t.addVersionWrite(newTransferWrite(writeCopy, false, from, to, options), version)
 }
 
-// EraseVersion erases the write of key at version from the history. Once they have left the read window, the states
-// that contain an erased object are unreadable. An erased delete is only marked.
+// EraseVersion erases the write of key at version from the history. The states that contain an erased object
+// become unreadable, except for the snapshots and transactions that are open. An erased delete is only marked.
 // The commit fails with ErrPermissionDenied for an object under a retention of SetRetention, and with
 // ErrPreconditionFailed for one that stays current. Like CopyVersion, it conflicts with the other erasures of the key.
 func (t *Tx) EraseVersion(key string, version Version) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"strings"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
@@ -111,6 +112,10 @@ func (g *Gateway) certifyRequest(ctx context.Context, request *quirev1.CommitReq
 	record.WritesDigest = digestWrites(request.Writes, writes)
 	if err := attempt.reads.addDependencies(request.Reads); err != nil {
 		return err
+	}
+	if bucket, _, isInside := strings.Cut(getTokenPrefix(ctx), "/"); isInside && request.DependsOnVersioning {
+		// The token can read neither this key nor the bucket's record.
+		attempt.reads.keys = append(attempt.reads.keys, keyspace.VersioningRulePrefix+bucket+"/")
 	}
 	snapshot, err := reconcileSnapshot(request.Id, request.Snapshot)
 	if err != nil {

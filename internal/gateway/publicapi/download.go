@@ -11,6 +11,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/contenttype"
 	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/rpc/api"
 	"github.com/palisade-docs/quire/internal/rpc/latewrite"
 	"github.com/palisade-docs/quire/internal/rpc/slowlink"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
@@ -33,6 +34,8 @@ func (o *objectServer) getObject(writer http.ResponseWriter, request *http.Reque
 	read := &quirev1.ReadRequest{ReadOnly: true, Gets: []*quirev1.Get{{Key: key, WithBody: isGet && rangeHeader == "" && expected.ifNoneMatch == nil}}}
 	if read.Snapshot, err = o.resolveSnapshotParameter(request.Context(), key, query); err != nil {
 		return err
+	} else if read.Snapshot != 0 {
+		read.HistorySnapshot = api.FreshHistorySnapshot
 	}
 	response, err := o.read(request.Context(), read)
 	if err != nil {

@@ -70,7 +70,7 @@ func (p *chunkPrefetcher) getNextLength() int64 {
 
 // startFetch reads as many bytes as ticket holds.
 func (p *chunkPrefetcher) startFetch(ctx context.Context, ticket admission.Ticket) {
-	request := &quirev1.ReadBodyRequest{Snapshot: p.snapshot, Key: p.object.Key, Offset: p.unfetched.start, Length: uint64(ticket.GetCost())}
+	request := &quirev1.ReadBodyRequest{Snapshot: p.snapshot, HistorySnapshot: p.snapshot, Key: p.object.Key, Offset: p.unfetched.start, Length: uint64(ticket.GetCost())}
 	chunk := &fetchedChunk{ticket: ticket, done: make(chan struct{})}
 	p.pending, p.unfetched.start = append(p.pending, chunk), request.Offset+request.Length
 	go func() {

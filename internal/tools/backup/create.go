@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/rpc/api"
 	"github.com/palisade-docs/quire/internal/tools/backup/storage"
 )
 
@@ -121,7 +122,7 @@ func (u *updater) saveSnapshot(ctx context.Context, onStart func(quire.Version))
 // openSnapshot returns the snapshot at version, or a fresh one if version is 0 or unreadable.
 func openSnapshot(ctx context.Context, client *quire.Client, version quire.Version, warn func(string)) (*quire.Snapshot, error) {
 	if version != 0 {
-		snapshot, err := client.SnapshotAt(ctx, version)
+		snapshot, err := client.SnapshotAt(api.WithHistorySnapshot(ctx, version), version)
 		if !errors.Is(err, quire.ErrSnapshotTooOld) && !errors.Is(err, quire.ErrInvalidArgument) {
 			return snapshot, err
 		}

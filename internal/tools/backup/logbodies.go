@@ -11,6 +11,7 @@ import (
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/codec"
+	"github.com/palisade-docs/quire/internal/rpc/api"
 	"github.com/palisade-docs/quire/internal/tools/progress"
 )
 
@@ -115,7 +116,7 @@ func (u *updater) readLoggedObjects(ctx context.Context, read bodyRead) ([]*quir
 	for _, info := range read.objects {
 		request.Gets = append(request.Gets, info.Key)
 	}
-	results, err := u.client.ReadAt(ctx, read.version, request)
+	results, err := u.client.ReadAt(api.WithHistorySnapshot(ctx, read.version), read.version, request)
 	if errors.Is(err, quire.ErrSnapshotTooOld) {
 		results, err = u.client.Read(ctx, request)
 	}
@@ -142,7 +143,7 @@ func (u *updater) saveLoggedLargeBody(ctx context.Context, owner segment, versio
 	if err != nil {
 		return err
 	}
-	snapshot, err := u.client.SnapshotAt(ctx, version, quire.PinOnlyPrefix(info.Key))
+	snapshot, err := u.client.SnapshotAt(api.WithHistorySnapshot(ctx, version), version, quire.PinOnlyPrefix(info.Key))
 	if errors.Is(err, quire.ErrSnapshotTooOld) {
 		snapshot, err = u.client.Snapshot(ctx, quire.PinOnlyPrefix(info.Key))
 	}

@@ -66,13 +66,11 @@ func (r *request) readInitialWitness() (bucketWitness, error) {
 // checkWitness returns NoSuchBucket if the bucket was deleted after the snapshot of t.witness, which otherwise advances.
 func (t *writeTarget) checkWitness(ctx context.Context) error {
 	r, previous := t.request, t.witness
-	if previous.key == "" {
-		return nil
-	}
 	current, err := r.findBucketWitness()
 	switch {
 	case err != nil:
 		return err
+	case previous.key == "": // The bucket may have been created and configured since.
 	case current.key == previous.key && current.version == previous.version:
 	case current.bucketID != previous.bucketID || r.isBucketDeletedSince(ctx, previous, current.snapshot):
 		return r.newNoSuchBucketError()

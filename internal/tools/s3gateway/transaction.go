@@ -43,7 +43,7 @@ func (r *request) commitTransaction(function transactionFunc) (quire.Version, er
 // It keeps the lock of the key and the stall timer, so that fallback undoes no later write.
 func (r *request) commitWithFallback(function, fallback transactionFunc) (committedVersion quire.Version, commitErr error) {
 	defer func() { r.committedVersion = committedVersion }()
-	parent := r.ctx
+	parent := r.addVersioningDependency(r.ctx)
 	if r.isQueued {
 		var groupErr error
 		if r.guard.GroupClass = r.groupClass; r.groupClass != "" {
@@ -67,7 +67,7 @@ func (r *request) commitWithFallback(function, fallback transactionFunc) (commit
 	defer cancel()
 	ungroupedCtx := ctx
 	if fallback != nil {
-		ungroupedCtx, cancel = context.WithTimeout(r.ctx, transactionTimeout)
+		ungroupedCtx, cancel = context.WithTimeout(r.addVersioningDependency(r.ctx), transactionTimeout)
 		defer cancel()
 	}
 	for hasAdvanced := false; ; {
@@ -98,6 +98,15 @@ func (r *request) commitWithFallback(function, fallback transactionFunc) (commit
 	}
 }
 
+// addVersioningDependency makes the commits under the result conflict with a change of the bucket's settings, which they
+// have read outside their transaction. The transactions of other tokens read the bucket's record.
+func (r *request) addVersioningDependency(ctx context.Context) context.Context {
+	if !r.isInsideBucket() {
+		return ctx
+	}
+	return api.WithVersioningDependency(ctx)
+}
+
 // startGroup starts none if the current attempt has cleared r.groupClass.
 func (r *request) startGroup(snapshot quire.Version) *quirev1.WriteGroup {
 	if r.groupClass == "" {
@@ -108,7 +117,7 @@ func (r *request) startGroup(snapshot quire.Version) *quirev1.WriteGroup {
 
 // commitInGroup makes one attempt. It returns an error only if the outcome is unknown, and 0 after any other failure.
 func (r *request) commitInGroup(invitation latewrite.Invitation, function transactionFunc) (quire.Version, error) {
-	ctx, cancel := context.WithTimeout(r.ctx, transactionTimeout)
+	ctx, cancel := context.WithTimeout(r.addVersioningDependency(r.ctx), transactionTimeout)
 	defer cancel()
 	tx := r.client.Begin(quire.AtSnapshot(invitation.Snapshot))
 	defer tx.Rollback()

@@ -281,9 +281,13 @@ type ReadRequest struct {
 	// Serves the request also in the range of an unfinished restore.
 	IgnoresRestore bool `protobuf:"varint,70,opt,name=ignores_restore,json=ignoresRestore,proto3" json:"ignores_restore,omitempty"`
 	// The read begins no transaction, so it need not wait while many commits are in progress.
-	ReadOnly      bool `protobuf:"varint,80,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReadOnly bool `protobuf:"varint,80,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
+	// The read fails for an object that was erased or purged after `snapshot` and through this version. The maximum
+	// value takes a fresh one. With 0, an erasure applies once no read window or pin keeps `snapshot`, and a purge once
+	// it has left the read window.
+	HistorySnapshot uint64 `protobuf:"varint,81,opt,name=history_snapshot,json=historySnapshot,proto3" json:"history_snapshot,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReadRequest) Reset() {
@@ -398,6 +402,13 @@ func (x *ReadRequest) GetReadOnly() bool {
 		return x.ReadOnly
 	}
 	return false
+}
+
+func (x *ReadRequest) GetHistorySnapshot() uint64 {
+	if x != nil {
+		return x.HistorySnapshot
+	}
+	return 0
 }
 
 type Get struct {
@@ -555,9 +566,11 @@ type ReadResponse struct {
 	IsNodeSlow    bool   `protobuf:"varint,9,opt,name=is_node_slow,json=isNodeSlow,proto3" json:"is_node_slow,omitempty"`
 	PrimaryNodeId uint64 `protobuf:"varint,10,opt,name=primary_node_id,json=primaryNodeId,proto3" json:"primary_node_id,omitempty"`
 	// As in GetEndpointsResponse.
-	ReadWindowMs  uint64 `protobuf:"varint,15,opt,name=read_window_ms,json=readWindowMs,proto3" json:"read_window_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReadWindowMs uint64 `protobuf:"varint,15,opt,name=read_window_ms,json=readWindowMs,proto3" json:"read_window_ms,omitempty"`
+	// The version that the request's history_snapshot stands for.
+	HistorySnapshot uint64 `protobuf:"varint,81,opt,name=history_snapshot,json=historySnapshot,proto3" json:"history_snapshot,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReadResponse) Reset() {
@@ -663,6 +676,13 @@ func (x *ReadResponse) GetPrimaryNodeId() uint64 {
 func (x *ReadResponse) GetReadWindowMs() uint64 {
 	if x != nil {
 		return x.ReadWindowMs
+	}
+	return 0
+}
+
+func (x *ReadResponse) GetHistorySnapshot() uint64 {
+	if x != nil {
+		return x.HistorySnapshot
 	}
 	return 0
 }
@@ -873,8 +893,10 @@ type ReadBodyRequest struct {
 	UploadHandle []byte `protobuf:"bytes,40,opt,name=upload_handle,json=uploadHandle,proto3" json:"upload_handle,omitempty"`
 	// Serves the request also in the range of an unfinished restore.
 	IgnoresRestore bool `protobuf:"varint,70,opt,name=ignores_restore,json=ignoresRestore,proto3" json:"ignores_restore,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in ReadRequest.
+	HistorySnapshot uint64 `protobuf:"varint,81,opt,name=history_snapshot,json=historySnapshot,proto3" json:"history_snapshot,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReadBodyRequest) Reset() {
@@ -947,6 +969,13 @@ func (x *ReadBodyRequest) GetIgnoresRestore() bool {
 		return x.IgnoresRestore
 	}
 	return false
+}
+
+func (x *ReadBodyRequest) GetHistorySnapshot() uint64 {
+	if x != nil {
+		return x.HistorySnapshot
+	}
+	return 0
 }
 
 type ReadBodyResponse struct {
@@ -1379,8 +1408,10 @@ type CommitRequest struct {
 	DescribesLease bool `protobuf:"varint,14,opt,name=describes_lease,json=describesLease,proto3" json:"describes_lease,omitempty"`
 	// Serves the request also in the range of an unfinished restore.
 	IgnoresRestore bool `protobuf:"varint,70,opt,name=ignores_restore,json=ignoresRestore,proto3" json:"ignores_restore,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Abort if the S3 versioning of the bucket that contains the token's prefix has changed after the snapshot.
+	DependsOnVersioning bool `protobuf:"varint,81,opt,name=depends_on_versioning,json=dependsOnVersioning,proto3" json:"depends_on_versioning,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *CommitRequest) Reset() {
@@ -1493,6 +1524,13 @@ func (x *CommitRequest) GetDescribesLease() bool {
 func (x *CommitRequest) GetIgnoresRestore() bool {
 	if x != nil {
 		return x.IgnoresRestore
+	}
+	return false
+}
+
+func (x *CommitRequest) GetDependsOnVersioning() bool {
+	if x != nil {
+		return x.DependsOnVersioning
 	}
 	return false
 }
@@ -6129,7 +6167,7 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\x15content_type_declared\x18\t \x01(\bR\x13contentTypeDeclared\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x97\x03\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc2\x03\n" +
 	"\vReadRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12!\n" +
 	"\x04gets\x18\x02 \x03(\v2\r.quire.v1.GetR\x04gets\x12$\n" +
@@ -6148,7 +6186,8 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\aturn_id\x18\n" +
 	" \x01(\aR\x06turnId\x12'\n" +
 	"\x0fignores_restore\x18F \x01(\bR\x0eignoresRestore\x12\x1b\n" +
-	"\tread_only\x18P \x01(\bR\breadOnly\"4\n" +
+	"\tread_only\x18P \x01(\bR\breadOnly\x12)\n" +
+	"\x10history_snapshot\x18Q \x01(\x04R\x0fhistorySnapshot\"4\n" +
 	"\x03Get\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1b\n" +
 	"\twith_body\x18\x02 \x01(\bR\bwithBody\"\x8c\x01\n" +
@@ -6159,7 +6198,7 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x16\n" +
 	"\x06packed\x18\n" +
 	" \x01(\bR\x06packedJ\x04\b\x05\x10\x06J\x04\b\t\x10\n" +
-	"\"\x9b\x03\n" +
+	"\"\xc6\x03\n" +
 	"\fReadResponse\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12'\n" +
 	"\x04gets\x18\x02 \x03(\v2\x13.quire.v1.GetResultR\x04gets\x12*\n" +
@@ -6175,7 +6214,8 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"isNodeSlow\x12&\n" +
 	"\x0fprimary_node_id\x18\n" +
 	" \x01(\x04R\rprimaryNodeId\x12$\n" +
-	"\x0eread_window_ms\x18\x0f \x01(\x04R\freadWindowMs\"M\n" +
+	"\x0eread_window_ms\x18\x0f \x01(\x04R\freadWindowMs\x12)\n" +
+	"\x10history_snapshot\x18Q \x01(\x04R\x0fhistorySnapshot\"M\n" +
 	"\tGetResult\x12,\n" +
 	"\x06object\x18\x01 \x01(\v2\x14.quire.v1.ObjectInfoR\x06object\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\"\xf9\x01\n" +
@@ -6191,14 +6231,15 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"sealSuffix\"?\n" +
 	"\vChildPrefix\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x18\n" +
-	"\awitness\x18\x02 \x01(\tR\awitness\"\xbd\x01\n" +
+	"\awitness\x18\x02 \x01(\tR\awitness\"\xe8\x01\n" +
 	"\x0fReadBodyRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x16\n" +
 	"\x06length\x18\x04 \x01(\x04R\x06length\x12#\n" +
 	"\rupload_handle\x18( \x01(\fR\fuploadHandle\x12'\n" +
-	"\x0fignores_restore\x18F \x01(\bR\x0eignoresRestore\"\x88\x01\n" +
+	"\x0fignores_restore\x18F \x01(\bR\x0eignoresRestore\x12)\n" +
+	"\x10history_snapshot\x18Q \x01(\x04R\x0fhistorySnapshot\"\x88\x01\n" +
 	"\x10ReadBodyResponse\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12,\n" +
 	"\x06object\x18\x02 \x01(\v2\x14.quire.v1.ObjectInfoR\x06object\x12\x12\n" +
@@ -6223,7 +6264,7 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\x12RenewUploadRequest\x12$\n" +
 	"\x0ehandle_or_part\x18\x01 \x01(\fR\fhandleOrPart\"0\n" +
 	"\x13RenewUploadResponse\x12\x19\n" +
-	"\blease_ms\x18\x01 \x01(\x04R\aleaseMs\"\xd2\x03\n" +
+	"\blease_ms\x18\x01 \x01(\x04R\aleaseMs\"\x86\x04\n" +
 	"\rCommitRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\x12.\n" +
@@ -6240,7 +6281,8 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\fturn_hold_ms\x18\r \x01(\rR\n" +
 	"turnHoldMs\x12'\n" +
 	"\x0fdescribes_lease\x18\x0e \x01(\bR\x0edescribesLease\x12'\n" +
-	"\x0fignores_restore\x18F \x01(\bR\x0eignoresRestore\"F\n" +
+	"\x0fignores_restore\x18F \x01(\bR\x0eignoresRestore\x122\n" +
+	"\x15depends_on_versioning\x18Q \x01(\bR\x13dependsOnVersioning\"F\n" +
 	"\n" +
 	"WriteGroup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +

@@ -117,6 +117,7 @@ func (m *ReadRequest) CloneVT() *ReadRequest {
 	r.TurnId = m.TurnId
 	r.IgnoresRestore = m.IgnoresRestore
 	r.ReadOnly = m.ReadOnly
+	r.HistorySnapshot = m.HistorySnapshot
 	if rhs := m.Gets; rhs != nil {
 		tmpContainer := make([]*Get, len(rhs))
 		for k, v := range rhs {
@@ -199,6 +200,7 @@ func (m *ReadResponse) CloneVT() *ReadResponse {
 	r.IsNodeSlow = m.IsNodeSlow
 	r.PrimaryNodeId = m.PrimaryNodeId
 	r.ReadWindowMs = m.ReadWindowMs
+	r.HistorySnapshot = m.HistorySnapshot
 	if rhs := m.Gets; rhs != nil {
 		tmpContainer := make([]*GetResult, len(rhs))
 		for k, v := range rhs {
@@ -324,6 +326,7 @@ func (m *ReadBodyRequest) CloneVT() *ReadBodyRequest {
 	r.Offset = m.Offset
 	r.Length = m.Length
 	r.IgnoresRestore = m.IgnoresRestore
+	r.HistorySnapshot = m.HistorySnapshot
 	if rhs := m.UploadHandle; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -531,6 +534,7 @@ func (m *CommitRequest) CloneVT() *CommitRequest {
 	r.TurnHoldMs = m.TurnHoldMs
 	r.DescribesLease = m.DescribesLease
 	r.IgnoresRestore = m.IgnoresRestore
+	r.DependsOnVersioning = m.DependsOnVersioning
 	if rhs := m.Reads; rhs != nil {
 		tmpContainer := make([]*ReadDependency, len(rhs))
 		for k, v := range rhs {
@@ -2333,6 +2337,13 @@ func (m *ReadRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HistorySnapshot != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HistorySnapshot))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.ReadOnly {
 		i--
 		if m.ReadOnly {
@@ -2582,6 +2593,13 @@ func (m *ReadResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HistorySnapshot != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HistorySnapshot))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.ReadWindowMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReadWindowMs))
@@ -2889,6 +2907,13 @@ func (m *ReadBodyRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HistorySnapshot != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HistorySnapshot))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.IgnoresRestore {
 		i--
@@ -3309,6 +3334,18 @@ func (m *CommitRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DependsOnVersioning {
+		i--
+		if m.DependsOnVersioning {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.IgnoresRestore {
 		i--
@@ -7689,6 +7726,9 @@ func (m *ReadRequest) SizeVT() (n int) {
 	if m.ReadOnly {
 		n += 3
 	}
+	if m.HistorySnapshot != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HistorySnapshot))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7782,6 +7822,9 @@ func (m *ReadResponse) SizeVT() (n int) {
 	}
 	if m.ReadWindowMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReadWindowMs))
+	}
+	if m.HistorySnapshot != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HistorySnapshot))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7886,6 +7929,9 @@ func (m *ReadBodyRequest) SizeVT() (n int) {
 	}
 	if m.IgnoresRestore {
 		n += 3
+	}
+	if m.HistorySnapshot != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HistorySnapshot))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8073,6 +8119,9 @@ func (m *CommitRequest) SizeVT() (n int) {
 		n += 10
 	}
 	if m.IgnoresRestore {
+		n += 3
+	}
+	if m.DependsOnVersioning {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -10591,6 +10640,25 @@ func (m *ReadRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ReadOnly = bool(v != 0)
+		case 81:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistorySnapshot", wireType)
+			}
+			m.HistorySnapshot = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HistorySnapshot |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11164,6 +11232,25 @@ func (m *ReadResponse) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReadWindowMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 81:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistorySnapshot", wireType)
+			}
+			m.HistorySnapshot = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HistorySnapshot |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -11853,6 +11940,25 @@ func (m *ReadBodyRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IgnoresRestore = bool(v != 0)
+		case 81:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistorySnapshot", wireType)
+			}
+			m.HistorySnapshot = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HistorySnapshot |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13014,6 +13120,26 @@ func (m *CommitRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IgnoresRestore = bool(v != 0)
+		case 81:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DependsOnVersioning", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DependsOnVersioning = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -23733,6 +23859,25 @@ func (m *ReadRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ReadOnly = bool(v != 0)
+		case 81:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistorySnapshot", wireType)
+			}
+			m.HistorySnapshot = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HistorySnapshot |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -24315,6 +24460,25 @@ func (m *ReadResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReadWindowMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 81:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistorySnapshot", wireType)
+			}
+			m.HistorySnapshot = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HistorySnapshot |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -24998,6 +25162,25 @@ func (m *ReadBodyRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IgnoresRestore = bool(v != 0)
+		case 81:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistorySnapshot", wireType)
+			}
+			m.HistorySnapshot = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HistorySnapshot |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -26135,6 +26318,26 @@ func (m *CommitRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IgnoresRestore = bool(v != 0)
+		case 81:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DependsOnVersioning", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DependsOnVersioning = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -54,7 +54,7 @@ class ObjectInfo(_message.Message):
     def __init__(self, key: _Optional[str] = ..., size: _Optional[int] = ..., sha256: _Optional[bytes] = ..., version: _Optional[int] = ..., content_type: _Optional[str] = ..., metadata: _Optional[_Mapping[str, str]] = ..., write_time_ms: _Optional[int] = ..., change_time_ms: _Optional[int] = ..., content_type_declared: _Optional[bool] = ...) -> None: ...
 
 class ReadRequest(_message.Message):
-    __slots__ = ("snapshot", "gets", "lists", "turn_hold_ms", "turn_ticket", "min_snapshot", "turn_retry", "timeout_ms", "turn_wait_ms", "turn_id", "ignores_restore", "read_only")
+    __slots__ = ("snapshot", "gets", "lists", "turn_hold_ms", "turn_ticket", "min_snapshot", "turn_retry", "timeout_ms", "turn_wait_ms", "turn_id", "ignores_restore", "read_only", "history_snapshot")
     SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
     GETS_FIELD_NUMBER: _ClassVar[int]
     LISTS_FIELD_NUMBER: _ClassVar[int]
@@ -67,6 +67,7 @@ class ReadRequest(_message.Message):
     TURN_ID_FIELD_NUMBER: _ClassVar[int]
     IGNORES_RESTORE_FIELD_NUMBER: _ClassVar[int]
     READ_ONLY_FIELD_NUMBER: _ClassVar[int]
+    HISTORY_SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
     snapshot: int
     gets: _containers.RepeatedCompositeFieldContainer[Get]
     lists: _containers.RepeatedCompositeFieldContainer[List]
@@ -79,7 +80,8 @@ class ReadRequest(_message.Message):
     turn_id: int
     ignores_restore: bool
     read_only: bool
-    def __init__(self, snapshot: _Optional[int] = ..., gets: _Optional[_Iterable[_Union[Get, _Mapping]]] = ..., lists: _Optional[_Iterable[_Union[List, _Mapping]]] = ..., turn_hold_ms: _Optional[int] = ..., turn_ticket: _Optional[int] = ..., min_snapshot: _Optional[int] = ..., turn_retry: _Optional[bool] = ..., timeout_ms: _Optional[int] = ..., turn_wait_ms: _Optional[int] = ..., turn_id: _Optional[int] = ..., ignores_restore: _Optional[bool] = ..., read_only: _Optional[bool] = ...) -> None: ...
+    history_snapshot: int
+    def __init__(self, snapshot: _Optional[int] = ..., gets: _Optional[_Iterable[_Union[Get, _Mapping]]] = ..., lists: _Optional[_Iterable[_Union[List, _Mapping]]] = ..., turn_hold_ms: _Optional[int] = ..., turn_ticket: _Optional[int] = ..., min_snapshot: _Optional[int] = ..., turn_retry: _Optional[bool] = ..., timeout_ms: _Optional[int] = ..., turn_wait_ms: _Optional[int] = ..., turn_id: _Optional[int] = ..., ignores_restore: _Optional[bool] = ..., read_only: _Optional[bool] = ..., history_snapshot: _Optional[int] = ...) -> None: ...
 
 class Get(_message.Message):
     __slots__ = ("key", "with_body")
@@ -104,7 +106,7 @@ class List(_message.Message):
     def __init__(self, prefix: _Optional[str] = ..., recursive: _Optional[bool] = ..., start: _Optional[bytes] = ..., limit: _Optional[int] = ..., packed: _Optional[bool] = ...) -> None: ...
 
 class ReadResponse(_message.Message):
-    __slots__ = ("snapshot", "gets", "lists", "turn_ticket", "turn_pending", "may_be_stale", "turn_refusal", "is_forwarded", "is_node_slow", "primary_node_id", "read_window_ms")
+    __slots__ = ("snapshot", "gets", "lists", "turn_ticket", "turn_pending", "may_be_stale", "turn_refusal", "is_forwarded", "is_node_slow", "primary_node_id", "read_window_ms", "history_snapshot")
     SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
     GETS_FIELD_NUMBER: _ClassVar[int]
     LISTS_FIELD_NUMBER: _ClassVar[int]
@@ -116,6 +118,7 @@ class ReadResponse(_message.Message):
     IS_NODE_SLOW_FIELD_NUMBER: _ClassVar[int]
     PRIMARY_NODE_ID_FIELD_NUMBER: _ClassVar[int]
     READ_WINDOW_MS_FIELD_NUMBER: _ClassVar[int]
+    HISTORY_SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
     snapshot: int
     gets: _containers.RepeatedCompositeFieldContainer[GetResult]
     lists: _containers.RepeatedCompositeFieldContainer[ListResult]
@@ -127,7 +130,8 @@ class ReadResponse(_message.Message):
     is_node_slow: bool
     primary_node_id: int
     read_window_ms: int
-    def __init__(self, snapshot: _Optional[int] = ..., gets: _Optional[_Iterable[_Union[GetResult, _Mapping]]] = ..., lists: _Optional[_Iterable[_Union[ListResult, _Mapping]]] = ..., turn_ticket: _Optional[int] = ..., turn_pending: _Optional[bool] = ..., may_be_stale: _Optional[bool] = ..., turn_refusal: _Optional[str] = ..., is_forwarded: _Optional[bool] = ..., is_node_slow: _Optional[bool] = ..., primary_node_id: _Optional[int] = ..., read_window_ms: _Optional[int] = ...) -> None: ...
+    history_snapshot: int
+    def __init__(self, snapshot: _Optional[int] = ..., gets: _Optional[_Iterable[_Union[GetResult, _Mapping]]] = ..., lists: _Optional[_Iterable[_Union[ListResult, _Mapping]]] = ..., turn_ticket: _Optional[int] = ..., turn_pending: _Optional[bool] = ..., may_be_stale: _Optional[bool] = ..., turn_refusal: _Optional[str] = ..., is_forwarded: _Optional[bool] = ..., is_node_slow: _Optional[bool] = ..., primary_node_id: _Optional[int] = ..., read_window_ms: _Optional[int] = ..., history_snapshot: _Optional[int] = ...) -> None: ...
 
 class GetResult(_message.Message):
     __slots__ = ("object", "body")
@@ -162,20 +166,22 @@ class ChildPrefix(_message.Message):
     def __init__(self, prefix: _Optional[str] = ..., witness: _Optional[str] = ...) -> None: ...
 
 class ReadBodyRequest(_message.Message):
-    __slots__ = ("snapshot", "key", "offset", "length", "upload_handle", "ignores_restore")
+    __slots__ = ("snapshot", "key", "offset", "length", "upload_handle", "ignores_restore", "history_snapshot")
     SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
     KEY_FIELD_NUMBER: _ClassVar[int]
     OFFSET_FIELD_NUMBER: _ClassVar[int]
     LENGTH_FIELD_NUMBER: _ClassVar[int]
     UPLOAD_HANDLE_FIELD_NUMBER: _ClassVar[int]
     IGNORES_RESTORE_FIELD_NUMBER: _ClassVar[int]
+    HISTORY_SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
     snapshot: int
     key: str
     offset: int
     length: int
     upload_handle: bytes
     ignores_restore: bool
-    def __init__(self, snapshot: _Optional[int] = ..., key: _Optional[str] = ..., offset: _Optional[int] = ..., length: _Optional[int] = ..., upload_handle: _Optional[bytes] = ..., ignores_restore: _Optional[bool] = ...) -> None: ...
+    history_snapshot: int
+    def __init__(self, snapshot: _Optional[int] = ..., key: _Optional[str] = ..., offset: _Optional[int] = ..., length: _Optional[int] = ..., upload_handle: _Optional[bytes] = ..., ignores_restore: _Optional[bool] = ..., history_snapshot: _Optional[int] = ...) -> None: ...
 
 class ReadBodyResponse(_message.Message):
     __slots__ = ("snapshot", "object", "data", "crc32c")
@@ -240,7 +246,7 @@ class RenewUploadResponse(_message.Message):
     def __init__(self, lease_ms: _Optional[int] = ...) -> None: ...
 
 class CommitRequest(_message.Message):
-    __slots__ = ("id", "snapshot", "reads", "writes", "turn_ticket", "write_group", "depends_on_writes", "guard_version", "guard_group", "turn_hold_ms", "describes_lease", "ignores_restore")
+    __slots__ = ("id", "snapshot", "reads", "writes", "turn_ticket", "write_group", "depends_on_writes", "guard_version", "guard_group", "turn_hold_ms", "describes_lease", "ignores_restore", "depends_on_versioning")
     ID_FIELD_NUMBER: _ClassVar[int]
     SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
     READS_FIELD_NUMBER: _ClassVar[int]
@@ -253,6 +259,7 @@ class CommitRequest(_message.Message):
     TURN_HOLD_MS_FIELD_NUMBER: _ClassVar[int]
     DESCRIBES_LEASE_FIELD_NUMBER: _ClassVar[int]
     IGNORES_RESTORE_FIELD_NUMBER: _ClassVar[int]
+    DEPENDS_ON_VERSIONING_FIELD_NUMBER: _ClassVar[int]
     id: str
     snapshot: int
     reads: _containers.RepeatedCompositeFieldContainer[ReadDependency]
@@ -265,7 +272,8 @@ class CommitRequest(_message.Message):
     turn_hold_ms: int
     describes_lease: bool
     ignores_restore: bool
-    def __init__(self, id: _Optional[str] = ..., snapshot: _Optional[int] = ..., reads: _Optional[_Iterable[_Union[ReadDependency, _Mapping]]] = ..., writes: _Optional[_Iterable[_Union[Write, _Mapping]]] = ..., turn_ticket: _Optional[int] = ..., write_group: _Optional[_Union[WriteGroup, _Mapping]] = ..., depends_on_writes: _Optional[bool] = ..., guard_version: _Optional[int] = ..., guard_group: _Optional[int] = ..., turn_hold_ms: _Optional[int] = ..., describes_lease: _Optional[bool] = ..., ignores_restore: _Optional[bool] = ...) -> None: ...
+    depends_on_versioning: bool
+    def __init__(self, id: _Optional[str] = ..., snapshot: _Optional[int] = ..., reads: _Optional[_Iterable[_Union[ReadDependency, _Mapping]]] = ..., writes: _Optional[_Iterable[_Union[Write, _Mapping]]] = ..., turn_ticket: _Optional[int] = ..., write_group: _Optional[_Union[WriteGroup, _Mapping]] = ..., depends_on_writes: _Optional[bool] = ..., guard_version: _Optional[int] = ..., guard_group: _Optional[int] = ..., turn_hold_ms: _Optional[int] = ..., describes_lease: _Optional[bool] = ..., ignores_restore: _Optional[bool] = ..., depends_on_versioning: _Optional[bool] = ...) -> None: ...
 
 class WriteGroup(_message.Message):
     __slots__ = ("id", "index", "size")

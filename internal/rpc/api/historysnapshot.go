@@ -1,0 +1,25 @@
+package api
+
+import (
+	"context"
+	"math"
+)
+
+// FreshHistorySnapshot, as the history_snapshot of a read, applies every erasure and purge that precedes the request.
+const FreshHistorySnapshot = math.MaxUint64
+
+type historySnapshotKey struct{}
+
+// WithHistorySnapshot returns a context in which the Go client's SnapshotAt and ReadAt ignore the erasures and purges
+// after version. The caller's pin must keep that version.
+func WithHistorySnapshot(ctx context.Context, version uint64) context.Context {
+	return context.WithValue(ctx, historySnapshotKey{}, version)
+}
+
+// GetHistorySnapshot returns the argument of WithHistorySnapshot, or FreshHistorySnapshot.
+func GetHistorySnapshot(ctx context.Context) uint64 {
+	if version, isSet := ctx.Value(historySnapshotKey{}).(uint64); isSet {
+		return version
+	}
+	return FreshHistorySnapshot
+}
