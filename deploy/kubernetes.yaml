@@ -143,7 +143,12 @@ spec:
             - name: key
               mountPath: /etc/quire
               readOnly: true
+            # `quire backup` and `quire restore` keep a temporary database here.
+            - name: tmp
+              mountPath: /tmp
       volumes:
+        - name: tmp
+          emptyDir: {}
         - name: key
           secret:
             secretName: quire-cluster-key

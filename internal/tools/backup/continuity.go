@@ -71,12 +71,9 @@ func checkCommitMarks(ctx context.Context, client *quire.Client, marks ...commit
 	return nil
 }
 
-// checkOrdinaryCommit returns errLogGap if event, which follows the version after, begins a whole restore or another
-// history. The history and the outcomes that a restore imports are in no commit, so only a snapshot saves them.
-func checkOrdinaryCommit(after quire.Version, event quire.WatchEvent) error {
-	if !keyspace.IsSameHistory(after, event.Version) {
-		return fmt.Errorf("%w: a restore or a recovery has begun another history after version %d", errLogGap, after)
-	}
+// checkOrdinaryCommit returns errLogGap if event is part of a whole restore. The history and the outcomes that a restore
+// imports are in no commit, so only a snapshot saves them.
+func checkOrdinaryCommit(event quire.WatchEvent) error {
 	for _, change := range event.Changes {
 		if change.Object != nil && keyspace.IsRestoreKey(change.Key) {
 			return fmt.Errorf("%w: a restore has begun at version %d", errLogGap, event.Version)

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/tools/backup/storage"
 )
@@ -161,6 +162,10 @@ func (s *followSession) saveSnapshotWithRetries(ctx context.Context) (*manifest,
 func (s *followSession) waitUntilSnapshotIsDue(ctx context.Context, base *manifest, baseTime time.Time) error {
 	maxLogBytes := max(minSnapshotLogBytes, base.objectCount*estimatedObjectBytes)
 	for time.Since(baseTime) < s.options.SnapshotInterval && s.files.logBytes.Load() < maxLogBytes && ctx.Err() == nil {
+		// The log does not show which versions a forced recovery has dropped from the history.
+		if position := s.loggedVersion.Load(); position > base.version && !keyspace.IsSameHistory(base.version, position) {
+			break
+		}
 		lifetime.Sleep(ctx, segmentInterval)
 	}
 	return ctx.Err()

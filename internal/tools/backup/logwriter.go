@@ -87,7 +87,7 @@ func (l *logWriter) receiveCommits(ctx context.Context, after quire.Version, las
 		if errors.Is(err, quire.ErrJournalTruncated) {
 			return fmt.Errorf("%w: %w", errLogGap, err)
 		} else if err == nil {
-			err = checkOrdinaryCommit(after, commit)
+			err = checkOrdinaryCommit(commit)
 		}
 		if err == nil && commit.Version > after && clock.Clock(nil).GetAge(receivedAt) >= minRevertDuration {
 			err = checkCommitMarks(ctx, l.client, lastCommit, lastEvent)

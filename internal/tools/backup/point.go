@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 )
 
 // restorePoint is a version that a backup can restore: a snapshot, and the commits of chain through version.
@@ -97,10 +98,29 @@ func (s store) buildPoint(base *manifest, chain []segment, version quire.Version
 	if err != nil {
 		return nil, err
 	}
+	if err := checkLoggedVersion(chain[len(chain)-1], content, version); err != nil {
+		return nil, err
+	}
 	for _, commit := range point.selectCommits(content) {
 		point.time = commit.Time
 	}
 	return point, nil
+}
+
+// checkLoggedVersion refuses a version in a jump of the segment name. It may be that of a commit that a recovery dropped.
+func checkLoggedVersion(name segment, content *segmentContent, version quire.Version) error {
+	previous, next := name.after, name.through
+	for _, commit := range content.commits {
+		if commit.Version <= version {
+			previous = commit.Version
+		} else {
+			next = min(next, commit.Version)
+		}
+	}
+	if previous < version && version < next && !keyspace.IsSameHistory(previous, next) {
+		return fmt.Errorf("%w %d: the cluster began another history, and the log continues from version %d to %d", ErrVersionNotRetained, version, previous, next)
+	}
+	return nil
 }
 
 // selectCommits removes the commits from content that the snapshot has, or that follow p.

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 )
 
 func verifyTime(t *testing.T, fs vfs.FS, instant time.Time) (Summary, error) {
@@ -91,5 +92,21 @@ func TestResumedSnapshotKeepsItsTime(t *testing.T) {
 		if summary, err := verifyTime(t, fs, instant); summary.Version != version {
 			t.Fatalf("the state at %v is %+v with error %v, expected version %d", instant, summary, err, version)
 		}
+	})
+}
+
+func TestVersionWithinAJumpOfTheLogIsRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source, files, version := createSmallBackup(t)
+		u := &updater{store: files.store, options: newOptions(files.fs), client: source}
+		var commits []quire.WatchEvent
+		for _, distance := range []quire.Version{1, keyspace.MinVersionJump + 2} {
+			commits = append(commits, quire.WatchEvent{Version: version + distance, Time: time.Now(), Changes: []quire.Change{{Key: "common"}}})
+		}
+		requireNoError(t, (&logWriter{updater: u, next: segment{after: version}}).saveSegment(t.Context(), commits))
+		for _, commit := range commits {
+			requireNoError(t, verifyVersion(t, files.fs, commit.Version))
+		}
+		requireError(t, verifyVersion(t, files.fs, version+2), ErrVersionNotRetained)
 	})
 }

@@ -5,9 +5,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"os"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/codec"
@@ -36,7 +38,8 @@ const (
 
 // scratch is a temporary database on the local disk, which keeps the memory of a replay independent of the log's size.
 type scratch struct {
-	*pebble.DB
+	db        *pebble.DB
+	fs        *scratchFS
 	directory string
 }
 
@@ -44,26 +47,42 @@ type quietLogger struct{ pebble.Logger }
 
 func (quietLogger) Infof(string, ...any) {}
 
-func openScratch() (*scratch, error) {
-	directory, err := os.MkdirTemp("", "quire-restore-")
+func openScratch() (*scratch, error) { return openScratchIn(vfs.Default, os.TempDir()) }
+
+func openScratchIn(inner vfs.FS, parent string) (*scratch, error) {
+	removeAbandonedScratch(parent)
+	fs, err := newScratchFS(inner)
 	if err != nil {
 		return nil, err
 	}
+	directory, err := os.MkdirTemp(parent, scratchDirectoryPrefix)
+	if err != nil {
+		return nil, newScratchError(err)
+	}
 	db, err := pebble.Open(directory, &pebble.Options{
-		DisableWAL: true, MemTableSize: scratchMemTableBytes, CacheSize: 3 * scratchMemTableBytes, Logger: quietLogger{pebble.DefaultLogger},
+		FS: fs, DisableWAL: true, MemTableSize: scratchMemTableBytes, CacheSize: 3 * scratchMemTableBytes, Logger: quietLogger{pebble.DefaultLogger},
+		// A write must not wait for a compaction, which may fail each time.
+		L0StopWritesThreshold: math.MaxInt32,
+		EventListener: &pebble.EventListener{
+			BackgroundError: fs.recordFailure,
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { fs.recordFailure(info.Details) },
+		},
 	})
 	if err != nil {
-		return nil, errors.Join(err, os.RemoveAll(directory))
+		return nil, errors.Join(newScratchError(err), os.RemoveAll(directory))
 	}
-	return &scratch{db, directory}, nil
+	return &scratch{db, fs, directory}, nil
 }
+
+// checkResult must be given the error of each call of db.
+func (s *scratch) checkResult(err error) error { return cmp.Or(s.fs.getFailure(), err) }
 
 // removeFiles accepts a nil scratch.
 func (s *scratch) removeFiles(warn func(string)) {
 	if s == nil {
 		return
 	}
-	if err := errors.Join(s.Close(), os.RemoveAll(s.directory)); err != nil {
+	if err := errors.Join(s.db.Close(), os.RemoveAll(s.directory)); err != nil {
 		warn(err.Error())
 	}
 }
@@ -72,38 +91,40 @@ func (s *scratch) setValue(kind string, name digest, value []byte) error {
 	return s.setKey(append([]byte(kind), name[:]...), value)
 }
 
-func (s *scratch) setKey(key, value []byte) error { return s.Set(key, value, pebble.NoSync) }
+func (s *scratch) setKey(key, value []byte) error {
+	return s.checkResult(s.db.Set(key, value, pebble.NoSync))
+}
 
 func (s *scratch) deleteValue(kind string, name digest) error {
-	return s.Delete(append([]byte(kind), name[:]...), pebble.NoSync)
+	return s.checkResult(s.db.Delete(append([]byte(kind), name[:]...), pebble.NoSync))
 }
 
 // scanValues visits the keys of kind, without that byte, in ascending order. The slices are valid only during the call.
 func (s *scratch) scanValues(ctx context.Context, kind string, visit func(key, value []byte) error) error {
 	keyRange := keyspace.NewPrefixRange(kind)
-	iterator, err := s.NewIter(&pebble.IterOptions{LowerBound: []byte(keyRange.Start), UpperBound: []byte(keyRange.End)})
+	iterator, err := s.db.NewIter(&pebble.IterOptions{LowerBound: []byte(keyRange.Start), UpperBound: []byte(keyRange.End)})
 	if err != nil {
 		return err
 	}
 	for iterator.First(); iterator.Valid() && err == nil; iterator.Next() {
 		err = cmp.Or(visit(iterator.Key()[len(kind):], iterator.Value()), ctx.Err())
 	}
-	return cmp.Or(err, iterator.Close())
+	return s.checkResult(cmp.Or(err, iterator.Close()))
 }
 
 func (s *scratch) getValue(kind string, name digest) (value []byte, isFound bool, err error) {
-	value, closer, err := s.Get(append([]byte(kind), name[:]...))
+	value, closer, err := s.db.Get(append([]byte(kind), name[:]...))
 	if errors.Is(err, pebble.ErrNotFound) {
-		return nil, false, nil
+		return nil, false, s.checkResult(nil)
 	} else if err != nil {
-		return nil, false, err
+		return nil, false, s.checkResult(err)
 	}
-	return bytes.Clone(value), true, closer.Close()
+	return bytes.Clone(value), true, s.checkResult(closer.Close())
 }
 
 // applyCommits records the last change of each selected key.
 func (s *scratch) applyCommits(commits []quire.WatchEvent, isSelected func(key string) bool) error {
-	batch := s.NewBatch()
+	batch := s.db.NewBatch()
 	defer batch.Close()
 	var value []byte
 	for _, commit := range commits {
@@ -119,25 +140,26 @@ func (s *scratch) applyCommits(commits []quire.WatchEvent, isSelected func(key s
 			}
 		}
 	}
-	return batch.Commit(pebble.NoSync)
+	return s.checkResult(batch.Commit(pebble.NoSync))
 }
 
 var errScanStopped = errors.New("the scan was stopped")
 
 // scanChanges yields the result of applyCommits in key order.
 func (s *scratch) scanChanges(yield func(quire.Change, error) bool) {
+	isStopped := false
 	err := s.scanValues(context.Background(), scratchChange, func(key, value []byte) error {
 		change, reader := quire.Change{Key: string(key)}, codec.NewReader(value)
 		if len(value) > 0 {
 			change.Object = &quire.ObjectInfo{Key: change.Key}
 			readObject(&reader, formatVersion, change.Object)
 		}
-		if !yield(change, reader.Finish()) {
+		if isStopped = !yield(change, reader.Finish()); isStopped {
 			return errScanStopped
 		}
 		return nil
 	})
-	if err != nil && !errors.Is(err, errScanStopped) {
+	if err != nil && !isStopped {
 		yield(quire.Change{}, err)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/palisade-docs/quire/internal/tools/progress"
 )
@@ -42,12 +43,20 @@ func (s store) verifyPoint(ctx context.Context, point *restorePoint, options Opt
 	}
 	// The replay shows that each moved body exists.
 	replayed, m, err := s.replayPoint(ctx, point, options)
-	replayed.scratch.removeFiles(options.Warn)
+	defer replayed.scratch.removeFiles(options.Warn)
+	if err != nil {
+		return nil, err
+	}
+	// A restore also merges the log into the history.
+	history := historyReplay{files: replayed, point: point}
+	err = history.replayHistory(ctx, m)
+	history.db.removeFiles(options.Warn)
 	return m, err
 }
 
 // verifyLog reads the segments of point, their parts, and their large bodies other than seenBodies.
 func (s store) verifyLog(ctx context.Context, point *restorePoint, options Options, seenBodies map[digest]bool) error {
+	hasRestore := false
 	return options.runWorkers(ctx, func(ctx context.Context, submit func(func() error)) error {
 		return prefetchInOrder(ctx, point.chain, segmentPrefetchCount, s.readSegment, func(owner segment, content *segmentContent) error {
 			for _, name := range content.parts {
@@ -57,6 +66,11 @@ func (s store) verifyLog(ctx context.Context, point *restorePoint, options Optio
 				})
 			}
 			for _, commit := range point.selectCommits(content) {
+				if !hasRestore && checkOrdinaryCommit(commit) != nil {
+					hasRestore = true
+					options.Warn(fmt.Sprintf("release 0.5.0 has logged a whole restore from version %d on, so this state lacks the history, "+
+						"the S3 versions and the outcomes that it brought; a later snapshot has them", commit.Version))
+				}
 				for _, change := range commit.Changes {
 					if info := change.Object; info != nil && !isPacked(info) && !seenBodies[info.SHA256] {
 						seenBodies[info.SHA256] = true
