@@ -7,6 +7,8 @@ import (
 	"io/fs"
 	"path"
 	"sync"
+	"sync/atomic"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -22,6 +24,10 @@ type Directory struct {
 	root string
 	// createdDirectories is the set of the names that are durable.
 	createdDirectories sync.Map
+	// lockInode identifies the locked file. It is nil until the lock is taken.
+	lockInode atomic.Pointer[uint64]
+	// isLockLost is set once that file has been removed or replaced, which lets another writer take a lock.
+	isLockLost atomic.Bool
 }
 
 // NewDirectory returns the Storage at root, which the first write creates.
@@ -80,7 +86,7 @@ func (d *Directory) createParent(name string) error {
 
 // Rename implements Storage.
 func (d *Directory) Rename(from, to string) error {
-	if err := d.createParent(to); err != nil {
+	if err := d.prepareChange(to); err != nil {
 		return err
 	}
 	if err := d.fs.Rename(d.Locate(from), d.Locate(to)); err != nil {
@@ -91,6 +97,9 @@ func (d *Directory) Rename(from, to string) error {
 
 // Remove implements Storage.
 func (d *Directory) Remove(name string) error {
+	if err := d.checkLock(); err != nil {
+		return err
+	}
 	if err := ignoreAbsence(d.fs.Remove(d.Locate(name))); err != nil || path.Dir(name) != "." {
 		return err
 	}
@@ -106,12 +115,51 @@ func (d *Directory) Lock() (io.Closer, error) {
 	if err != nil {
 		return nil, fmt.Errorf("lock %s, which another backup may be writing: %w", d.root, err)
 	}
+	inode, err := d.readLockInode()
+	if err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	d.lockInode.Store(&inode)
 	return lock, nil
+}
+
+// readLockInode returns 0 on a file system without inode numbers.
+func (d *Directory) readLockInode() (uint64, error) {
+	info, err := d.fs.Stat(d.Locate(LockName))
+	if err != nil {
+		return 0, err
+	} else if status, hasInode := info.Sys().(*syscall.Stat_t); hasInode {
+		return status.Ino, nil
+	}
+	return 0, nil
+}
+
+// checkLock fails if the lock was taken, and its file is gone.
+func (d *Directory) checkLock() error {
+	expected := d.lockInode.Load()
+	if expected == nil {
+		return nil
+	}
+	inode, err := d.readLockInode()
+	if errors.Is(err, fs.ErrNotExist) || err == nil && inode != *expected {
+		d.isLockLost.Store(true)
+	}
+	if d.isLockLost.Load() {
+		return fmt.Errorf("%w: %s was removed or replaced", ErrLockLost, d.Locate(LockName))
+	}
+	return err
+}
+
+func (d *Directory) prepareChange(name string) error {
+	if err := d.checkLock(); err != nil {
+		return err
+	}
+	return d.createParent(name)
 }
 
 // Write implements Storage.
 func (d *Directory) Write(name string, content io.Reader) error {
-	if err := d.createParent(name); err != nil {
+	if err := d.prepareChange(name); err != nil {
 		return err
 	}
 	file, err := d.fs.Create(d.Locate(name+TemporarySuffix), vfs.WriteCategoryUnspecified)
@@ -130,7 +178,7 @@ func (d *Directory) Write(name string, content io.Reader) error {
 // AppendPartial extends the unfinished file of name, which it creates if necessary, and syncs it. writeRemainder
 // writes the content from offset on. The caller verifies the file at partialName, and then renames or removes it.
 func (d *Directory) AppendPartial(name string, writeRemainder func(destination io.Writer, offset int64) error) (partialName string, err error) {
-	if err := d.createParent(name); err != nil {
+	if err := d.prepareChange(name); err != nil {
 		return "", err
 	}
 	partialName = name + TemporarySuffix

@@ -40,9 +40,6 @@ const (
 	tokenGeneration  = 0
 )
 
-// ErrLockLost reports that a Storage refuses every further change.
-var ErrLockLost = errcode.New(errcode.AlreadyExists, "this run has lost its lock to another backup")
-
 // leaseLapsedError makes the SDK start another attempt, which first renews the lease.
 type leaseLapsedError struct{}
 

@@ -5,10 +5,15 @@ package storage
 import (
 	"errors"
 	"io"
+
+	"github.com/palisade-docs/quire/internal/base/errcode"
 )
 
 // ErrCorrupt is wrapped by the error of a read that the stored bytes cause, as opposed to the network or access rights.
 var ErrCorrupt = errors.New("corrupt file")
+
+// ErrLockLost reports that a Storage refuses every further change, because another writer may have taken its lock.
+var ErrLockLost = errcode.New(errcode.AlreadyExists, "this run has lost the lock of the backup")
 
 // Storage is safe for concurrent use, except for writes of one name. It serves one operation, whose context it may hold.
 type Storage interface {

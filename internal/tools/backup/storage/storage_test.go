@@ -94,6 +94,24 @@ func TestDirectoryFulfillsTheContract(t *testing.T) {
 	checkContract(t, encryptedStorage{NewDirectory(vfs.NewMem(), "/backup"), generateKey(t)})
 }
 
+func TestDirectoryChangesNothingAfterTheRemovalOfItsLockFile(t *testing.T) {
+	for _, isReplaced := range []bool{false, true} {
+		root := t.TempDir()
+		files, other := NewDirectory(vfs.Default, root), NewDirectory(vfs.Default, root)
+		lock, err := files.Lock()
+		requireError(t, err, nil)
+		requireError(t, errors.Join(files.Write("file", strings.NewReader("content")), other.Remove(LockName)), nil)
+		if isReplaced {
+			requireError(t, other.Write(LockName, strings.NewReader("")), nil)
+		}
+		for _, err := range []error{files.Write("file", strings.NewReader("late")), files.Rename("file", "renamed"), files.Remove("file")} {
+			requireError(t, err, ErrLockLost)
+		}
+		requireContent(t, other, "file", []byte("content"))
+		requireError(t, lock.Close(), nil)
+	}
+}
+
 func TestEncryptionHidesContentAndDigestsAndDetectsChanges(t *testing.T) {
 	inner, key, content := NewDirectory(vfs.NewMem(), "/backup"), generateKey(t), durable.EncodeFile(1, []byte("secret contract"))
 	files, err := ApplyKey(inner, key, "manifest")
