@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/storage/durable"
 )
 
 func verifyTime(t *testing.T, fs vfs.FS, instant time.Time) (Summary, error) {
@@ -97,13 +99,14 @@ func TestResumedSnapshotKeepsItsTime(t *testing.T) {
 
 func TestVersionWithinAJumpOfTheLogIsRefused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		source, files, version := createSmallBackup(t)
-		u := &updater{store: files.store, options: newOptions(files.fs), client: source}
+		_, files, version := createSmallBackup(t)
 		var commits []quire.WatchEvent
 		for _, distance := range []quire.Version{1, keyspace.MinVersionJump + 2} {
 			commits = append(commits, quire.WatchEvent{Version: version + distance, Time: time.Now(), Changes: []quire.Change{{Key: "common"}}})
 		}
-		requireNoError(t, (&logWriter{updater: u, next: segment{after: version}}).saveSegment(t.Context(), commits))
+		name := segment{after: version, through: commits[1].Version, timeMs: encodeTime(time.Now())}
+		payload, err := compressData((&segmentContent{commits: commits}).encodeSegment(name))
+		requireNoError(t, errors.Join(err, files.writeFile(name.formatName(), durable.EncodeFile(segmentFormat, payload))))
 		for _, commit := range commits {
 			requireNoError(t, verifyVersion(t, files.fs, commit.Version))
 		}
