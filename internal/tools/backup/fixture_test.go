@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -147,4 +148,13 @@ func (s testStore) getPath(name string) string { return s.Locate(name) }
 
 func (s testStore) getFilePath(subdirectory string, name digest) string {
 	return s.Locate(formatFileName(subdirectory, name))
+}
+
+// listBodyFiles returns the files of the large bodies, also temporary ones, without the small pages in the same directory.
+func (s testStore) listBodyFiles() ([]string, error) {
+	names, err := s.fs.List(s.getPath(bodiesName))
+	return slices.DeleteFunc(names, func(name string) bool {
+		info, err := s.fs.Stat(s.fs.PathJoin(s.getPath(bodiesName), name))
+		return err != nil || info.Size() <= maxPackedBodyBytes
+	}), err
 }

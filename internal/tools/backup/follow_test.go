@@ -360,7 +360,7 @@ func TestKeepDurationRetainsEachInstantOfItsPeriod(t *testing.T) {
 				t.Errorf("the state of %v ago is %+v with error %v, expected version %d", time.Since(instant), summary, err, version)
 			}
 		}
-		if bodies, err := files.List(bodiesName); err != nil || retainedCount > 12 || len(bodies) > retainedCount+2 {
+		if bodies, err := files.listBodyFiles(); err != nil || retainedCount > 12 || len(bodies) > retainedCount+2 {
 			t.Errorf("the backup retains %d versions and %d bodies with error %v, expected the old ones to be removed", retainedCount, len(bodies), err)
 		}
 	})

@@ -9,9 +9,10 @@ import (
 	"github.com/palisade-docs/quire/internal/tools/progress"
 )
 
-// historyFiles names the retained history of a snapshot. It is empty if the cluster had no retention.
+// historyFiles names the retained history of a snapshot. It has only the versions of the objects if the cluster had no retention.
 type historyFiles struct {
-	// pages names compressed retentionpb.Archive files in the directory of the bodies. The last has the horizons, and the others rows.
+	// pages names compressed retentionpb.Archive files in the directory of the bodies. The first have the versions of the
+	// objects, except in release 0.5.0. The last has the horizons, and the others rows.
 	pages []digest
 	// packs has each body that only rows need, under its digest in hexadecimal.
 	packs []digest

@@ -38,6 +38,8 @@ type historyReplay struct {
 	// parts has those of point.chain.
 	parts    []logPart
 	rowCount int64
+	// erasedVersions has the erasures in the log of writes that precede it, by keyspace.Erasure.Name.
+	erasedVersions map[string]quire.Version
 
 	// page is unfinished.
 	page      retentionpb.Archive
@@ -51,6 +53,7 @@ func (r *historyReplay) replayHistory(ctx context.Context, restored *manifest) (
 		return err
 	}
 	base := r.point.base
+	r.erasedVersions = map[string]quire.Version{}
 	r.horizons = &retentionpb.Archive{Versions: []*retentionpb.VersionInterval{{First: base.version, Last: base.version}}}
 	if r.db, err = openScratch(); err != nil {
 		return err
@@ -110,13 +113,19 @@ func encodeHeader(info *quire.ObjectInfo) []byte {
 }
 
 func (r *historyReplay) addSnapshotEvents(ctx context.Context) error {
+	versions := versionReader{files: r.files, pages: r.point.base.history.pages}
 	err := r.files.visitObjects(ctx, r.point.base, func(info *quire.ObjectInfo) error {
-		return r.setEvent(info.Key, headerEventVersion, encodeHeader(info))
+		version, err := versions.readVersion()
+		if err != nil {
+			return err
+		}
+		r.addSnapshotVersion(version)
+		return r.setEvent(info.Key, headerEventVersion, append(binary.BigEndian.AppendUint64(nil, version), encodeHeader(info)...))
 	})
 	if err != nil {
 		return err
 	}
-	return prefetchInOrder(ctx, r.point.base.history.pages, segmentPrefetchCount, r.files.readHistoryPage, func(_ digest, page *retentionpb.Archive) (err error) {
+	return prefetchInOrder(ctx, versions.pages, segmentPrefetchCount, r.files.readHistoryPage, func(_ digest, page *retentionpb.Archive) (err error) {
 		r.table.MergeHorizons(page)
 		r.exported.MergeHorizons(page)
 		r.exportTimeMs = max(r.exportTimeMs, page.TimeMs)
@@ -148,6 +157,9 @@ func (r *historyReplay) addLogEvents(owner segment, content *segmentContent) (er
 		for _, change := range commit.Changes {
 			header := encodeHeader(change.Object)
 			if keyspace.IsHidden(change.Key) {
+				if erasure, isErasure := keyspace.ParseErasureKey(change.Key, commit.Version); isErasure && erasure.Version <= r.point.base.version {
+					r.erasedVersions[erasure.Name] = erasure.Version
+				}
 				hiddenMutations = append(hiddenMutations, object.Mutation{Key: change.Key, Descriptor: header})
 				continue
 			}
@@ -160,6 +172,21 @@ func (r *historyReplay) addLogEvents(owner segment, content *segmentContent) (er
 		r.table.ApplyCommits([]object.Commit{{Version: commit.Version, TimeMs: timeMs, Mutations: hiddenMutations}})
 	}
 	return err
+}
+
+// addSnapshotVersion makes the version of an object readable, unless it is 0. The export of a cluster with a retention replaces the result.
+func (r *historyReplay) addSnapshotVersion(version quire.Version) {
+	intervals := r.horizons.Versions
+	index := slices.IndexFunc(intervals, func(interval *retentionpb.VersionInterval) bool {
+		return version <= interval.Last || keyspace.IsSameHistory(interval.Last, version)
+	})
+	switch {
+	case version == 0 || index < 0:
+	case keyspace.IsSameHistory(min(version, intervals[index].First), intervals[index].First):
+		intervals[index].First, intervals[index].Last = min(intervals[index].First, version), max(intervals[index].Last, version)
+	default:
+		r.horizons.Versions = slices.Insert(intervals, index, &retentionpb.VersionInterval{First: version, Last: version})
+	}
 }
 
 // addVersion omits the versions that a forced recovery has skipped.
@@ -193,8 +220,11 @@ func (r *historyReplay) derivePages(ctx context.Context) error {
 		version := binary.BigEndian.Uint64(eventKey[len(eventKey)-8:])
 		switch {
 		case version == headerEventVersion:
-			// The snapshot has the version only if a retention covered the key.
-			rebuild.Current, unversionedKey = object.Entry{Version: r.point.base.version, Descriptor: slices.Clone(value)}, rebuild.Key
+			// A snapshot of release 0.5.0 has the version only if a retention covered the key. Otherwise the key has no
+			// earlier write in the history, so an erasure at or below the snapshot is that of this object.
+			erasedVersion := r.erasedVersions[keyspace.NewErasure(rebuild.Key, 0).Name]
+			rebuild.Current.Version = cmp.Or(binary.BigEndian.Uint64(value), erasedVersion, r.point.base.version)
+			rebuild.Current.Descriptor, unversionedKey = slices.Clone(value[8:]), rebuild.Key
 			return nil
 		case version == currentEventVersion:
 			rebuild.Current.Version, unversionedKey = binary.BigEndian.Uint64(value), ""

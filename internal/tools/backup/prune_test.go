@@ -184,7 +184,7 @@ func TestPruneNeedsNeitherReferenceFilesNorAContiguousLog(t *testing.T) {
 			}
 		}
 		pruneToCount(t, files.fs, 1)
-		if bodies, err := files.listLargeBodies(); err != nil || len(bodies) != 3 {
+		if bodies, err := files.listBodyFiles(); err != nil || len(bodies) != 3 {
 			t.Errorf("the backup has %d large bodies with error %v, expected those of one snapshot and two segments", len(bodies), err)
 		}
 	})

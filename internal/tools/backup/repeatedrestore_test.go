@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"strings"
@@ -63,8 +64,9 @@ func (f *tenantFixture) runRestore(options Options) error {
 // hookBodyRead calls hook in the given read of the large body. The first verifies it, and the second restores it.
 func hookBodyRead(options Options, readNumber int32, hook func() error) Options {
 	var readCount atomic.Int32
+	name := formatFileName(bodiesName, sha256.Sum256(generateBody(1, maxPackedBodyBytes+1)))
 	options.FS = observeOperations(options.FS, func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpOpen && strings.Contains(op.Path, "/"+bodiesName+"/") && readCount.Add(1) == readNumber {
+		if op.Kind == errorfs.OpOpen && strings.HasSuffix(op.Path, name) && readCount.Add(1) == readNumber {
 			return hook()
 		}
 		return nil

@@ -265,8 +265,10 @@ func (r prefixRestorer) startRecord(ctx context.Context) (record keyspace.Restor
 				return err
 			}
 		}
-		tx.Put(record.FormatKey(), nil, quire.WithMetadata(record.FormatMetadata()))
-		return nil
+		if tx.Put(record.FormatKey(), nil, quire.WithMetadata(record.FormatMetadata())); refusal != nil {
+			return nil
+		}
+		return r.restoreBucketSettings(ctx, tx)
 	})
 	return record, refusal, err
 }

@@ -52,3 +52,15 @@ func TestPrefixRestoreIsFencedAndResumesAtItsVersion(t *testing.T) {
 		requireVersions(t, fs, summary.Version)
 	})
 }
+
+func TestRestoredBucketKeepsItsVersioningStatusInAnotherHistory(t *testing.T) {
+	for saved, expected := range map[string]string{
+		`{"cors":[{}],"versioning":[900,950,990]}`: `{"cors":[{}],"versioning":[7]}`,
+		`{"versioning":[900,950]}`:                 `{"versioning":[7,7]}`,
+		`{"cors":[{}]}`:                            `{"cors":[{}]}`,
+	} {
+		if actual, err := restartVersioning(saved, 7); actual != expected || err != nil {
+			t.Errorf("the settings %s became %s with error %v, expected %s", saved, actual, err, expected)
+		}
+	}
+}

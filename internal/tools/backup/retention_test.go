@@ -165,7 +165,7 @@ func TestUpdateReclaimsTheFilesThatFilledItsDisk(t *testing.T) {
 		requireNoError(t, err)
 		// The disk is full while it has a partial body.
 		limited := newTestStore(observeOperations(files.fs, func(op errorfs.Op) error {
-			names, _ := files.fs.List(files.getPath(bodiesName))
+			names, _ := files.listBodyFiles()
 			if op.Kind == errorfs.OpFileSync && strings.Contains(strings.Join(names, " "), temporarySuffix) && strings.HasSuffix(op.Path, temporarySuffix) {
 				return syscall.ENOSPC
 			}

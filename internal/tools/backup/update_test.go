@@ -99,8 +99,8 @@ func TestUpdatesRetainEarlierVersionsUntilKeepCountIsSet(t *testing.T) {
 		requireVersions(t, fs, expectedVersions[3], summary.Version)
 		_, err = Verify(t.Context(), restoreOptions)
 		requireError(t, err, ErrVersionNotRetained)
-		if paths := listDataFiles(t, fs); len(paths) != 1 {
-			t.Errorf("the backup has the files %v, expected one pack", paths)
+		if paths := listDataFiles(t, fs); len(paths) != 2 {
+			t.Errorf("the backup has the files %v, expected one pack and the page of its versions", paths)
 		}
 	})
 }

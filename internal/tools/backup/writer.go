@@ -43,7 +43,11 @@ func (w *writer) saveObjects(ctx context.Context, client *quire.Client) error {
 	return w.options.runWorkers(ctx, func(ctx context.Context, submit func(func() error)) error {
 		var objects table
 		var packBytes int64
+		versions := versionWriter{writer: w}
 		for item, err := range scanSavedKeys(ctx, client, w.snapshot, recordSnapshot) {
+			if err == nil && !keyspace.IsHidden(item.Key) {
+				err = versions.addObject(&item.ObjectInfo)
+			}
 			if err != nil {
 				return err
 			}
@@ -67,7 +71,7 @@ func (w *writer) saveObjects(ctx context.Context, client *quire.Client) error {
 			objects, packBytes = append(objects, item.ObjectInfo), packBytes+itemBytes
 		}
 		w.submitObjects(ctx, submit, objects, saved)
-		return nil
+		return versions.finishPage()
 	})
 }
 

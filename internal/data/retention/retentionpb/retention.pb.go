@@ -993,9 +993,12 @@ type Archive struct {
 	// The versions that belong to the history, in ascending order.
 	Versions []*VersionInterval `protobuf:"bytes,4,rep,name=versions,proto3" json:"versions,omitempty"`
 	// The commit time of the export.
-	TimeMs        uint64 `protobuf:"varint,5,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TimeMs uint64 `protobuf:"varint,5,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// Only in a backup, in pages without other fields: the versions of consecutive objects of its snapshot, each minus
+	// the previous one of the page.
+	ObjectVersionDeltas []int64 `protobuf:"zigzag64,20,rep,packed,name=object_version_deltas,json=objectVersionDeltas,proto3" json:"object_version_deltas,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Archive) Reset() {
@@ -1061,6 +1064,13 @@ func (x *Archive) GetTimeMs() uint64 {
 		return x.TimeMs
 	}
 	return 0
+}
+
+func (x *Archive) GetObjectVersionDeltas() []int64 {
+	if x != nil {
+		return x.ObjectVersionDeltas
+	}
+	return nil
 }
 
 // ArchivedRow is a row. Until a gateway imports it, its value has only the header of the replaced descriptor.
@@ -1342,13 +1352,14 @@ const file_internal_data_retention_retentionpb_retention_proto_rawDesc = "" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\tR\x05start\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12(\n" +
-	"\x10is_covering_only\x18\x05 \x01(\bR\x0eisCoveringOnly\"\x92\x02\n" +
+	"\x10is_covering_only\x18\x05 \x01(\bR\x0eisCoveringOnly\"\xc6\x02\n" +
 	"\aArchive\x129\n" +
 	"\x04rows\x18\x01 \x03(\v2%.quire.internal.retention.ArchivedRowR\x04rows\x124\n" +
 	"\x05rules\x18\x02 \x03(\v2\x1e.quire.internal.retention.RuleR\x05rules\x126\n" +
 	"\x06purges\x18\x03 \x03(\v2\x1e.quire.internal.retention.RuleR\x06purges\x12E\n" +
 	"\bversions\x18\x04 \x03(\v2).quire.internal.retention.VersionIntervalR\bversions\x12\x17\n" +
-	"\atime_ms\x18\x05 \x01(\x04R\x06timeMs\"n\n" +
+	"\atime_ms\x18\x05 \x01(\x04R\x06timeMs\x122\n" +
+	"\x15object_version_deltas\x18\x14 \x03(\x12R\x13objectVersionDeltas\"n\n" +
 	"\vArchivedRow\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
