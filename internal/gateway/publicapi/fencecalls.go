@@ -1,6 +1,7 @@
 package publicapi
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/release"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
+	"github.com/palisade-docs/quire/internal/rpc/auth"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
@@ -77,19 +79,37 @@ func (b *Backend) listRecordedFences(ctx context.Context, clusterMap *topologypb
 	if cached := b.recordedFences.Load(); cached != nil && cached.epoch == clusterMap.RestoreFenceEpoch {
 		return cached.fences, nil
 	}
-	loaded := &recordedFences{epoch: clusterMap.RestoreFenceEpoch}
-	for start, hasMore := []byte(nil), true; hasMore; hasMore = len(start) > 0 {
-		page, err := b.Read(ctx, &quirev1.ReadRequest{Lists: []*quirev1.List{{Prefix: keyspace.RestoreRecordPrefix, Recursive: true, Start: start}}})
-		if err != nil {
-			return nil, err
-		}
-		for _, entry := range page.Lists[0].Entries {
-			// A record describes only versions before its own commit.
-			if record, isValid := keyspace.ParseRestoreRecord(entry.Key, entry.Metadata); isValid && record.EndVersion != 0 {
-				loaded.fences = append(loaded.fences, &topologypb.RestoreFence{Prefix: record.Prefix, StartVersion: record.StartVersion, EndVersion: min(record.EndVersion, entry.Version)})
+	// The pages must not count against the memory of the request.
+	scanContext, cancel := context.WithCancel(auth.WithPrincipal(context.Background(), auth.Root))
+	defer cancel()
+	defer context.AfterFunc(ctx, cancel)()
+	prefixes := []string{keyspace.RestoreRecordPrefix}
+	if topology.GetFenceHorizon(clusterMap) > topology.GetLastGapEnd(clusterMap) {
+		// A dropped fence may lack a record. A whole restore has derived those of its backup.
+		prefixes = keyspace.RestoreCollectorPrefixes
+	}
+	var collector keyspace.RestoreCollector
+	commitVersions := map[string]keyspace.Version{}
+	for _, prefix := range prefixes {
+		for start, hasMore := []byte(nil), true; hasMore; hasMore = len(start) > 0 {
+			page, err := b.Read(scanContext, &quirev1.ReadRequest{Lists: []*quirev1.List{{Prefix: prefix, Recursive: true, Start: start}}})
+			if err != nil {
+				return nil, err
 			}
+			for _, entry := range page.Lists[0].Entries {
+				if collector.AddKey(entry.Key, entry.Metadata); prefix == keyspace.RestoreRecordPrefix {
+					commitVersions[entry.Key] = entry.Version
+				}
+			}
+			start = page.Lists[0].NextStart
 		}
-		start = page.Lists[0].NextStart
+	}
+	loaded := &recordedFences{epoch: clusterMap.RestoreFenceEpoch}
+	for _, record := range collector.ListRecords(0) {
+		// A record describes only versions before its own commit.
+		if endVersion := min(record.EndVersion, cmp.Or(commitVersions[record.FormatKey()], record.EndVersion)); endVersion != 0 {
+			loaded.fences = append(loaded.fences, &topologypb.RestoreFence{Prefix: record.Prefix, StartVersion: record.StartVersion, EndVersion: endVersion})
+		}
 	}
 	// A whole restore adds records without a change of the epoch.
 	if !slices.ContainsFunc(clusterMap.RestoreFences, isActiveWholeFence) {

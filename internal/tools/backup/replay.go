@@ -41,7 +41,7 @@ type logPart struct {
 
 // replayPoint returns a store that has the packs of the returned manifest. The caller removes its scratch database, also after an error.
 func (s store) replayPoint(ctx context.Context, point *restorePoint, options Options) (store, *manifest, error) {
-	recordPrefixes := slices.Concat(fencePrefixes, listBucketRecordKeys(options.Prefix))
+	recordPrefixes := slices.Concat(keyspace.RestoreCollectorPrefixes, listBucketRecordKeys(options.Prefix))
 	if err := s.readBaseRecords(ctx, point, recordPrefixes); err != nil {
 		return s, nil, err
 	}

@@ -66,7 +66,12 @@ func (r *restorer) restoreCluster(ctx context.Context) (Summary, error) {
 	}
 	// BeginRestore repeats this check.
 	isResumed, err := r.checkDestination(ctx, client)
-	if hasFinalHold, _ := r.Exists(r.getFinalHoldName()); hasFinalHold && errors.Is(err, ErrClusterNotEmpty) {
+	hasFinalHold, _ := r.Exists(r.getFinalHoldName())
+	if hasFinalHold && err == nil && !isResumed {
+		// Clients may have deleted every object since the end.
+		err = fmt.Errorf("%w (to begin another restore, delete %s)", ErrAlreadyRestored, r.Locate(r.getFinalHoldName()))
+	}
+	if hasFinalHold && (errors.Is(err, ErrClusterNotEmpty) || errors.Is(err, ErrAlreadyRestored)) {
 		return r.confirmCompletion(ctx, err)
 	} else if err != nil {
 		return Summary{}, err
@@ -75,7 +80,6 @@ func (r *restorer) restoreCluster(ctx context.Context) (Summary, error) {
 		if err := r.checkErasure(ctx); err != nil {
 			return Summary{}, err
 		}
-		r.removeHold(r.getFinalHoldName())
 	}
 	holdPath := r.generateHoldName(isResumed)
 	r.holdVersion(holdPath)

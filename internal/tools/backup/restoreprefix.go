@@ -28,10 +28,7 @@ const (
 	sourceIDField
 	// sourceTimeField has Options.Time.
 	sourceTimeField
-	sourceFieldCount
 )
-
-func hasRestoreID(source string) bool { return len(strings.Split(source, " ")) == sourceFieldCount }
 
 // formatCopiedState returns the fields before sourceIDField.
 func (r prefixRestorer) formatCopiedState() string {
@@ -52,7 +49,7 @@ func (r prefixRestorer) isSameCommand(source string) bool {
 	if len(fields) < sourceIDField || fields[sourceClusterField] != own[sourceClusterField] || fields[sourcePrefixField] != own[sourcePrefixField] {
 		return false
 	}
-	return r.isSameState(source) || r.options.Version == 0 && (r.options.Time.IsZero() || hasRestoreID(source) && fields[sourceTimeField] == r.formatTimeField())
+	return r.isSameState(source) || r.options.Version == 0 && (r.options.Time.IsZero() || keyspace.HasRestoreID(source) && fields[sourceTimeField] == r.formatTimeField())
 }
 
 func restorePrefix(ctx context.Context, base *restorer) (Summary, error) {
@@ -251,14 +248,14 @@ func (r prefixRestorer) startRecord(ctx context.Context) (record keyspace.Restor
 			record, err = readRecord(ctx, tx, r.destination, r.fenceSource)
 		}
 		// Without an id, the source of an ended record may be that of a later fence too.
-		if err != nil || record.State == keyspace.RestoreRunning || record.State != "" && hasRestoreID(r.fenceSource) {
+		if err != nil || record.State == keyspace.RestoreRunning || record.State != "" && keyspace.HasRestoreID(r.fenceSource) {
 			return err
 		}
 		if err := r.checkFence(ctx); err != nil {
 			return err
 		}
 		record.State, record.StartVersion, record.EndVersion = keyspace.RestoreRunning, snapshot, 0
-		if hasRestoreID(r.fenceSource) {
+		if keyspace.HasRestoreID(r.fenceSource) {
 			if err := r.checkStart(ctx, tx); errors.Is(err, ErrAlreadyRestored) || errors.Is(err, ErrPrefixNotEmpty) {
 				refusal, record.State, record.EndVersion = err, keyspace.RestoreStopped, snapshot
 			} else if err != nil {

@@ -112,8 +112,12 @@ func TestRestoreResumesAfterTheDeleteOfItsMarker(t *testing.T) {
 		requireNoError(t, err)
 		_, err = Restore(t.Context(), destination, newOptions(fs))
 		requireError(t, err, ErrClusterNotEmpty)
-		_, err = destination.Delete(t.Context(), "foreign")
+		saved, err := destination.Get(t.Context(), "key")
 		requireNoError(t, err)
+		requireNoError(t, discardResult(destination.DeletePrefix(t.Context(), "", quire.AllowWholeStore())))
+		_, err = Restore(t.Context(), destination, newOptions(fs))
+		requireError(t, err, ErrAlreadyRestored)
+		requireNoError(t, discardResult(destination.Put(t.Context(), "key", saved.Body, quire.RestoreAttributes(saved.ObjectInfo))))
 
 		resumed, err := Restore(t.Context(), destination, newOptions(fs))
 		requireNoError(t, err)

@@ -1,17 +1,13 @@
 package backup
 
 import (
-	"cmp"
 	"context"
-	"encoding/json"
 	"fmt"
 	"maps"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/palisade-docs/quire"
-	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/release"
 )
@@ -58,7 +54,7 @@ func listFenceCorrections(ctx context.Context, client *quire.Client, snapshot *q
 	}
 	for _, fence := range unrecorded {
 		// A restore with an id writes nothing before its record.
-		if fence.EndVersion == 0 && !hasRestoreID(fence.Source) {
+		if fence.EndVersion == 0 && !keyspace.HasRestoreID(fence.Source) {
 			corrections = append(corrections, encodeRestoreRecord(keyspace.RestoreRecord{
 				Prefix: fence.Prefix, Source: fence.Source, State: keyspace.RestoreRunning, StartVersion: fence.StartVersion,
 			}))
@@ -67,52 +63,13 @@ func listFenceCorrections(ctx context.Context, client *quire.Client, snapshot *q
 	return corrections, nil
 }
 
-// fencePrefixes start the hidden records from which listRestoreRecords reads.
-var fencePrefixes = []string{keyspace.ActionPrefix, keyspace.RestoreRecordPrefix}
-
-// listRestoreRecords returns the restores of prefixes in p, in key order. It needs p.records. Those of release 0.5.0 have
-// no record, and are derived from the audit log, which every cluster with a retention has.
-func (p *restorePoint) listRestoreRecords() (records []keyspace.RestoreRecord) {
-	recordsByKey, runningByPrefix := map[string]keyspace.RestoreRecord{}, map[string]keyspace.RestoreRecord{}
+// listRestoreRecords returns the restores of prefixes in p, in key order. It needs p.records.
+func (p *restorePoint) listRestoreRecords() []keyspace.RestoreRecord {
+	var collector keyspace.RestoreCollector
 	for _, key := range slices.Sorted(maps.Keys(p.records)) {
-		metadata := p.records[key].Metadata
-		if record, isValid := keyspace.ParseRestoreRecord(key, metadata); isValid {
-			recordsByKey[key] = record
-			continue
-		}
-		var request struct {
-			Prefix, Source string
-			IsEnded        bool `json:"is_ended"`
-		}
-		// The key of an audit record has its time, and then a version that precedes the call.
-		fields := strings.Split(strings.TrimPrefix(key, keyspace.ActionPrefix), "-")
-		if metadata["method"] != "SetRestoreFence" || len(fields) < 2 || json.Unmarshal([]byte(metadata["request"]), &request) != nil {
-			continue
-		}
-		version, _ := strconv.ParseUint(fields[1], 10, 64)
-		running, isRunning := runningByPrefix[request.Prefix]
-		isRunning = isRunning && keyspace.IsSameHistory(running.StartVersion, version)
-		isApplied := metadata["result"] == "ok"
-		switch {
-		case request.Prefix == "" || hasRestoreID(request.Source):
-		case !request.IsEnded && isApplied && !isRunning:
-			runningByPrefix[request.Prefix] = keyspace.RestoreRecord{Prefix: request.Prefix, Source: request.Source, State: keyspace.RestoreRunning, StartVersion: version}
-		case request.IsEnded && isRunning && (isApplied || metadata["result"] == string(errcode.OutcomeUnknown)) && cmp.Or(request.Source, running.Source) == running.Source:
-			delete(runningByPrefix, request.Prefix)
-			running.Source, running.State, running.EndVersion = fmt.Sprint("audited-", running.StartVersion), keyspace.RestoreStopped, version
-			recordsByKey[running.FormatKey()] = running
-		}
+		collector.AddKey(key, p.records[key].Metadata)
 	}
-	for _, running := range runningByPrefix {
-		// A whole restore by release 0.5.0 has ended the fences of the earlier history.
-		if stored := recordsByKey[running.FormatKey()]; stored.StartVersion < running.StartVersion && keyspace.IsSameHistory(running.StartVersion, p.version) {
-			recordsByKey[running.FormatKey()] = running
-		}
-	}
-	for _, key := range slices.Sorted(maps.Keys(recordsByKey)) {
-		records = append(records, recordsByKey[key])
-	}
-	return records
+	return collector.ListRecords(p.version)
 }
 
 // listActiveFences returns the unfinished restores of p, without one that lies under another.

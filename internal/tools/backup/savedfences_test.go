@@ -120,9 +120,7 @@ func TestVersionsWithinAPrefixRestoreStayRefused(t *testing.T) {
 				requireNoError(f, discardResult(f.other.BeginRestoreFence(f.Context(), fmt.Sprint(index, "/"), "source")))
 				requireNoError(f, discardResult(f.other.EndRestoreFence(f.Context(), fmt.Sprint(index, "/"), "source")))
 			}
-			if hasRecord {
-				requireRefusal(f.other)
-			}
+			requireRefusal(f.other)
 		})
 	}
 }
