@@ -42,7 +42,7 @@ type TokenOptions struct {
 	AllowPartialName bool
 	// ReadOnly grants RightRead without RightWrite. NoObjects grants neither.
 	ReadOnly, NoObjects bool
-	// Rights, unless it is empty, replaces the default of RightRead and RightWrite. RightWrite includes RightRead.
+	// Rights, unless it is empty, replaces the default of RightRead and RightWrite. RightWrite is refused without RightRead.
 	Rights []Right
 	// Description tells operators what the token is for. It has at most 128 bytes.
 	Description string
@@ -108,7 +108,7 @@ func (c *Client) CreateToken(ctx context.Context, options TokenOptions) (Token, 
 		Description: options.Description, Replaces: options.Replaces, Separate: options.Separate, TtlMs: uint64(options.TTL.Milliseconds()),
 	}
 	if !options.NoObjects {
-		if options.ReadOnly || slices.Contains(options.Rights, RightWrite) {
+		if options.ReadOnly {
 			request.Rights = []string{string(RightRead)}
 		} else if len(options.Rights) == 0 {
 			request.Rights = []string{string(RightRead), string(RightWrite)}

@@ -3,6 +3,10 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
 	"math/rand/v2"
 	"time"
 
@@ -82,18 +86,30 @@ func (g *Gateway) buildTurnLease(ctx context.Context, request *quirev1.TakeTurnR
 // takeFolderTurn returns the ticket of request. If that names a folder, it first waits for the folder's turn, whose
 // holder the lease would abort. That transaction would take a lease in turn, and abort the next.
 func (g *Gateway) takeFolderTurn(ctx context.Context, request *quirev1.TakeTurnRequest, timeout time.Duration) *quirev1.TakeTurnResponse {
+	scopedID := g.scopeTurnID(ctx, request.TurnId)
 	if request.Name == keyspace.GetFolder(request.Name) && (request.Name != "" || len(request.Prefixes)+len(request.Lease) == 0) {
 		home := g.config.Peers.GetPeer(g.findHome(g.config.View.GetState(), request.Name))
 		ctx, cancel := home.WithSilenceTimeout(ctx, timeout+homeTimeout, timeout+busyHomeTimeout)
 		defer cancel()
 		// The lease suffices if the home fails.
 		if response, _ := takeTurnMethod.Call(ctx, home, &gatewaypb.TakeTurnAtHomeRequest{
-			Name: request.Name, HoldMs: request.HoldMs, TurnId: request.TurnId, TimeoutMs: uint32(timeout.Milliseconds()), Principal: getPrincipalName(ctx),
+			Name: request.Name, HoldMs: request.HoldMs, TurnId: uint32(scopedID), TimeoutMs: uint32(timeout.Milliseconds()), Principal: getPrincipalName(ctx),
 		}); response.GetTicket() != 0 {
 			return response
 		}
 	}
-	return &quirev1.TakeTurnResponse{Ticket: uint64(turn.NewLeaseTicket(cmp.Or(uint64(request.TurnId), rand.Uint64())))}
+	return &quirev1.TakeTurnResponse{Ticket: uint64(turn.NewLeaseTicket(cmp.Or(scopedID, rand.Uint64())))}
+}
+
+// scopeTurnID returns 0 for 0, and otherwise an id that no other principal gets or can compute. A ticket, which
+// derives from it, renews and ends its lease without a further check.
+func (g *Gateway) scopeTurnID(ctx context.Context, turnID uint32) uint64 {
+	if turnID == 0 {
+		return 0
+	}
+	mac := hmac.New(sha256.New, g.config.GetSecrets().Uploads[0])
+	fmt.Fprintf(mac, "turn %d of %s", turnID, getPrincipalName(ctx))
+	return binary.BigEndian.Uint64(mac.Sum(nil)) | 1
 }
 
 // takeTurnAtHome fails at once if g.turnCalls or the table is full.

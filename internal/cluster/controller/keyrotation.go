@@ -74,7 +74,7 @@ func (c *Controller) rotateKey(ctx context.Context, request *quirev1.RotateKeyRe
 	}
 	_, err := c.changeMap(ctx, takeStep)
 	// Both results may rest on key files that have just changed.
-	mayBeOutdated := errcode.Has(err, errcode.InvalidArgument) && !request.Retire || err == nil && request.Retire && len(response.PendingNodes) == 0
+	mayBeOutdated := errcode.Has(err, errcode.InvalidArgument) || err == nil && len(response.PendingNodes) == 0
 	if mayBeOutdated && lifetime.Sleep(ctx, keyReportDelay) {
 		_, err = c.changeMap(ctx, takeStep)
 	}
@@ -126,8 +126,10 @@ func planKeyRotation(input placement.Input, tokens *tokentable.Table, shouldReti
 	if shouldRetire && !isRotating(input) {
 		return input.Map, checkNoKeyIsPending(input)
 	}
-	if !shouldRetire && isRotating(input) {
-		return input.Map, nil
+	if isRotating(input) {
+		if err := checkNoThirdKey(input, input.Map); err != nil || !shouldRetire {
+			return input.Map, err
+		}
 	}
 	next := input.Map.CloneVT()
 	next.Epoch++
@@ -161,6 +163,18 @@ func activateNextKey(input placement.Input, next *topologypb.ClusterMap) error {
 	if ids := listNodesWithoutKeys(input, next.PreviousKey, next.ActiveKey); len(ids) > 0 || next.PreviousKey == next.ActiveKey {
 		return errcode.New(errcode.InvalidArgument, "the --cluster-key files of nodes %v do not hold the current key followed by the next one; "+
 			"run `quire cluster keygen next.key`, and append that file to the key file of every node", ids)
+	}
+	return checkNoThirdKey(input, next)
+}
+
+// checkNoThirdKey refuses a step while a key file has a key that the rotation of clusterMap does not activate. The operator would take it for the active one.
+func checkNoThirdKey(input placement.Input, clusterMap *topologypb.ClusterMap) error {
+	ids := listNodes(input, func(health placement.NodeHealth) bool {
+		return slices.ContainsFunc(health.Report.GetStoredKeys(), func(key uint64) bool { return key != clusterMap.PreviousKey && key != clusterMap.ActiveKey })
+	})
+	if len(ids) > 0 {
+		return errcode.New(errcode.InvalidArgument, "the --cluster-key files of nodes %v have a third key, which is not active; a rotation has two. "+
+			"Keep only those two in the files, finish with `quire cluster rotate-key --retire`, and rotate again. If one of them is lost or has leaked, restart all nodes together with a new key", ids)
 	}
 	return nil
 }

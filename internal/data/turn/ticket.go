@@ -11,9 +11,9 @@ type Ticket uint64
 
 const leaseBit = 1 << 47
 
-// newTicket draws the random bits if request.ID is 0.
+// newTicket draws the random bits if request.ID is 0. They also depend on request.Name, since tenants may choose equal ids.
 func newTicket(nodeID uint64, request Request) Ticket {
-	ticket := Ticket(nodeID<<48|uint64(cmp.Or(request.ID, rand.Uint32()|1))<<16|uint64(uint16(computeStableHash(request.Name)))) &^ leaseBit
+	ticket := Ticket(nodeID<<48 | (uint64(cmp.Or(request.ID, rand.Uint32()|1))<<16^computeStableHash(request.Name))%leaseBit)
 	if request.HasLease {
 		ticket |= leaseBit
 	}

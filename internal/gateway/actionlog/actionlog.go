@@ -55,6 +55,7 @@ func (l *ActionLog) RunAction(ctx context.Context, method, request string, start
 	intentContext, cancel := context.WithTimeout(ctx, recordTimeout)
 	defer cancel()
 	principal, _ := auth.GetPrincipal(ctx)
+	request = redactSecrets(request)
 	intent := record{
 		key: &recordKey{timeMs: l.gateway.GetWallTimeMs(intentContext)}, Principal: principal.Name, Method: method, StartsLog: startsLog,
 		Request: strings.ToValidUTF8(request[:min(len(request), maxRequestBytes)], ""), Result: intentResult,
@@ -159,7 +160,9 @@ func (l *ActionLog) ListAdminActions(ctx context.Context, request *quirev1.ListA
 			break
 		} else if principal == "" || principal == metadata[principalName] {
 			response.Actions = append(response.Actions, &quirev1.AdminAction{
-				TimeMs: timeMs, Principal: metadata[principalName], Method: metadata[methodName], Request: metadata[requestName], Result: metadata[resultName],
+				TimeMs: timeMs, Principal: metadata[principalName], Method: metadata[methodName], Result: metadata[resultName],
+				// Release 0.5.0 stored requests unchanged.
+				Request: redactSecrets(metadata[requestName]),
 			})
 		}
 	}

@@ -82,7 +82,11 @@ func TestEachRightAllowsOnlyItsCalls(t *testing.T) {
 			{"POST", "/quire.v1.ClusterService/InitCluster", ""},
 		}
 		for _, name := range strings.Fields("read write status metrics pprof admin") {
-			token := f.createToken(quire.TokenOptions{Rights: []quire.Right{quire.Right(name)}})
+			rights := []quire.Right{quire.Right(name)}
+			if name == "write" {
+				rights = append(rights, quire.RightRead)
+			}
+			token := f.createToken(quire.TokenOptions{Rights: rights})
 			for _, call := range calls {
 				expected := http.StatusForbidden
 				if strings.Contains(call.allowedTokens, name) {
@@ -98,7 +102,7 @@ func TestEachRightAllowsOnlyItsCalls(t *testing.T) {
 		for _, options := range []quire.TokenOptions{
 			{NoObjects: true}, {Rights: []quire.Right{"root"}}, {Prefix: "\xff"}, {Description: strings.Repeat("a", 129)},
 			{Prefix: "acme/", Rights: []quire.Right{quire.RightStatus}}, {NoObjects: true, Rights: []quire.Right{quire.RightWrite}},
-			{ReadOnly: true, Rights: []quire.Right{quire.RightWrite}},
+			{ReadOnly: true, Rights: []quire.Right{quire.RightWrite}}, {Rights: []quire.Right{quire.RightWrite}},
 		} {
 			_, err := f.root.CreateToken(f.Context(), options)
 			f.expectError(fmt.Sprintf("CreateToken(%+v)", options), err, quire.ErrInvalidArgument)

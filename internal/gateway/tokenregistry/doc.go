@@ -9,5 +9,5 @@
 //   - A token is rejected as revoked only by a copy that is newer than the token, so a new token
 //     works through every node at once.
 //   - An access key id is never reused, so a revocation holds in every history of the cluster.
-//   - Expiry follows commit time, and no single node's clock.
+//   - Expiry follows the later of commit time and the clocks of a majority of the voters.
 package tokenregistry

@@ -103,6 +103,13 @@ func (l Leader) createToken(ctx context.Context, request *topologypb.TokenCreati
 	token := creation.Token
 	if token.AccessKeyId = auth.GenerateAccessKeyID(); creation.ReplacedId != "" {
 		token.AccessKeyId = auth.GenerateReplacementID(creation.ReplacedId)
+		table, err := l.ReadTable(ctx)
+		if err == nil {
+			err = checkFormerRights(table, creation)
+		}
+		if err != nil {
+			return nil, err
+		}
 	}
 	table, err := l.ApplyChange(ctx, &topologypb.TokenChange{Kind: &topologypb.TokenChange_Creation{Creation: creation}})
 	if err != nil {

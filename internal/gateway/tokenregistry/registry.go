@@ -31,8 +31,9 @@ const (
 // confirmation describes the last complete refresh. It is immutable.
 type confirmation struct {
 	// confirmedAt is a time at which the leader had no newer table, or zero.
-	confirmedAt           clock.Instant
-	commitTimeMs          uint64
+	confirmedAt clock.Instant
+	// timeMs is the later of the commit time and the voters' wall time. Commit time alone stands still while nothing can commit.
+	timeMs                uint64
 	suspensionEndRevision uint64
 }
 
@@ -45,8 +46,8 @@ func (c *confirmation) checkSuspension(token *topologypb.AccessToken) error {
 }
 
 // hasExpired also covers the tokens that the table, which expires a bounded number in each log entry, still has.
-func (c *confirmation) hasExpired(token *topologypb.AccessToken) bool {
-	return token.ExpiresAtMs != 0 && token.ExpiresAtMs <= c.commitTimeMs
+func (c *confirmation) hasExpired(token *topologypb.AccessToken, wallClock clock.Clock) bool {
+	return token.ExpiresAtMs != 0 && c.timeMs != 0 && token.ExpiresAtMs <= c.timeMs+uint64(max(wallClock.GetAge(c.confirmedAt).Milliseconds(), 0))
 }
 
 // refresh is one call to the leader, shared by the callers that arrived before it began.
@@ -115,7 +116,7 @@ func (r *Registry) Authenticate(ctx context.Context, secret string) (auth.Princi
 	}
 	return auth.Principal{
 		Name: auth.GetPrincipalName(accessKeyID), AccessKeyID: accessKeyID, Validity: found.validity,
-		Prefix: token.Prefix, Rights: auth.Rights(token.Rights), IsSeparate: token.IsSeparate, CreationRevision: token.CreationRevision,
+		Prefix: token.Prefix, Rights: getEffectiveRights(token), IsSeparate: token.IsSeparate, CreationRevision: token.CreationRevision,
 	}, nil
 }
 
@@ -147,7 +148,7 @@ func (r *Registry) CheckToken(ctx context.Context, accessKeyID string) (validity
 
 // findKnownEntry returns nil unless the token was valid at the last refresh.
 func (r *Registry) findKnownEntry(accessKeyID string) *entry {
-	if found := r.mirror.getEntry(accessKeyID); found != nil && !r.confirmation.Load().hasExpired(found.token.Load()) {
+	if found := r.mirror.getEntry(accessKeyID); found != nil && !r.confirmation.Load().hasExpired(found.token.Load(), r.clock) {
 		return found
 	}
 	return nil
@@ -254,7 +255,9 @@ func (r *Registry) fetchChanges(ctx context.Context) (hasMore bool, err error) {
 		r.flushSignal.Send()
 	}
 	if hasMore = len(page.Tokens) == maxPageTokenCount; !hasMore {
-		r.confirmation.Store(&confirmation{confirmedAt: requestedAt, commitTimeMs: page.CommitTimeMs, suspensionEndRevision: page.SuspensionEndRevision})
+		// The samples of the clocks are extrapolated to now, and hasExpired adds the age again.
+		wallTimeMs := int64(r.leader.GetWallTimeMs(ctx)) - r.clock.GetAge(requestedAt).Milliseconds()
+		r.confirmation.Store(&confirmation{confirmedAt: requestedAt, timeMs: max(page.CommitTimeMs, uint64(max(wallTimeMs, 0))), suspensionEndRevision: page.SuspensionEndRevision})
 	}
 	return hasMore, nil
 }

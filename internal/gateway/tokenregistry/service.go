@@ -144,7 +144,7 @@ func newNotFoundError(accessKeyID string) error {
 
 func describeToken(token *topologypb.AccessToken) *quirev1.Token {
 	return &quirev1.Token{
-		AccessKeyId: token.AccessKeyId, Prefix: token.Prefix, Rights: auth.Rights(token.Rights).GetNames(), Description: token.Description,
+		AccessKeyId: token.AccessKeyId, Prefix: token.Prefix, Rights: getEffectiveRights(token).GetNames(), Description: token.Description,
 		TtlMs: token.TtlMs, ExpiresAtMs: token.ExpiresAtMs,
 	}
 }

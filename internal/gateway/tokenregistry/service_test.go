@@ -26,7 +26,7 @@ func startLeader(t *testing.T, tokens ...*topologypb.AccessToken) (environment.E
 	environments := environmenttest.NewCluster(t, clusterMap).Environments
 	findLeaderMethod := transport.NewMethod[sequencerpb.FindLeaderRequest, sequencerpb.FindLeaderResponse]("sequencer.FindLeader", transport.LaneCommit)
 	findLeaderMethod.Handle(environments[1].Server, func(context.Context, *sequencerpb.FindLeaderRequest) (*sequencerpb.FindLeaderResponse, error) {
-		return &sequencerpb.FindLeaderResponse{LeaderId: 1, Term: 1}, nil
+		return &sequencerpb.FindLeaderResponse{LeaderId: 1, Term: 1, WallTimeMs: time.Now().UnixMilli()}, nil
 	})
 	for index, token := range tokens {
 		token.Revision, token.CreationRevision = uint64(index+1), uint64(index+1)
@@ -92,6 +92,59 @@ func TestTokenOfAnEarlierReleaseBelongsToTheKeyThatVerifiesIt(t *testing.T) {
 				t.Errorf("start %d with key %q: ListTokens returned %v and error %v, expected %d tokens", index, step.key, response, err, step.expectedCount)
 			}
 			registry.Close()
+		}
+	})
+}
+
+func TestTokenExpiresWhileCommitTimeStandsStill(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		accessKeyID, expiryTime := auth.GenerateAccessKeyID(), time.Now().Add(time.Minute)
+		env, leader := startLeader(t, &topologypb.AccessToken{AccessKeyId: accessKeyID, Rights: uint32(auth.RightRead), ExpiresAtMs: uint64(expiryTime.UnixMilli())})
+		registry := Start(env.View, env.Clock, leader, OpenRevocationLog(env.FS, "/tokens", env.Logger), newSecretSource("key"), env.Logger)
+		defer registry.Close()
+		for _, offset := range []time.Duration{-200 * time.Millisecond, 200 * time.Millisecond, time.Minute} {
+			time.Sleep(time.Until(expiryTime.Add(offset)))
+			if _, err := registry.CheckToken(t.Context(), accessKeyID); errcode.Has(err, errcode.Unauthenticated) != (offset > 0) || offset < 0 && err != nil {
+				t.Errorf("%v after the expiry, CheckToken returned %v", offset, err)
+			}
+		}
+	})
+}
+
+func TestClusterRightOfAnEarlierReleaseGivesNoUnstatedAccess(t *testing.T) {
+	for _, test := range []struct {
+		isFromMap        bool
+		stored, expected auth.Rights
+	}{
+		{true, objectRights | auth.RightMetrics, auth.RightMetrics},
+		{true, auth.RightRead | auth.RightStatus, auth.RightRead | auth.RightStatus},
+		{true, objectRights, objectRights},
+		{false, objectRights | auth.RightMetrics, objectRights | auth.RightMetrics},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			accessKeyID := auth.GenerateAccessKeyID()
+			env, leader := startLeader(t, &topologypb.AccessToken{AccessKeyId: accessKeyID, Rights: uint32(test.stored), IsFromMap: test.isFromMap})
+			registry := Start(env.View, env.Clock, leader, OpenRevocationLog(env.FS, "/tokens", env.Logger), newSecretSource("key"), env.Logger)
+			defer registry.Close()
+			if principal, err := registry.Authenticate(t.Context(), auth.SigningKey("key").DeriveTokenSecret(accessKeyID)); err != nil || principal.Rights != test.expected {
+				t.Errorf("%+v: Authenticate returned rights %v and error %v", test, principal.Rights.GetNames(), err)
+			}
+		})
+	}
+}
+
+func TestReplacementOfAFormerReadOnlyTokenCannotWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		writerID := auth.GenerateAccessKeyID()
+		readerID := auth.GenerateReplacementID(writerID)
+		_, leader := startLeader(t, &topologypb.AccessToken{AccessKeyId: writerID, Rights: uint32(objectRights), State: topologypb.AccessToken_REVOKED},
+			&topologypb.AccessToken{AccessKeyId: readerID, Rights: uint32(auth.RightRead), State: topologypb.AccessToken_REVOKED})
+		registry := &Registry{leader: leader, getSecrets: newSecretSource("key")}
+		for _, replacedID := range []string{readerID, writerID} {
+			_, err := registry.CreateToken(t.Context(), &quirev1.CreateTokenRequest{Rights: []string{"read", "write"}, Replaces: replacedID})
+			if errcode.Has(err, errcode.InvalidArgument) != (replacedID == readerID) || replacedID == writerID && err != nil {
+				t.Errorf("replacing %s returned %v; the read-only token is %s", replacedID, err, readerID)
+			}
 		}
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
+	"regexp"
 	"strings"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
@@ -51,6 +52,9 @@ func IsAccessKeyID(text string) bool {
 	return (len(text) == accessKeyIDLength || len(text) == replacementIDLength) &&
 		strings.HasPrefix(text, accessKeyIDPrefix) && strings.Trim(text, "ABCDEFGHIJKLMNOPQRSTUVWXYZ234567") == ""
 }
+
+// TokenSecretPattern matches the secret of a token, or a large part of one, within any text.
+var TokenSecretPattern = regexp.MustCompile(`QK[A-Z0-9]{18,30}` + secretSeparator + `[0-9a-f]{16,}`)
 
 // ExtractAccessKeyID returns the unverified access key id in secret, or "" if it has none.
 func ExtractAccessKeyID(secret string) string {

@@ -75,7 +75,7 @@ func TestAuditLogHasEachWriteInCommitOrder(t *testing.T) {
 func TestAuditLogHasAdministrativeCallsFromTheFirstRetention(t *testing.T) {
 	runFixture(t, 1, func(f *fixture) {
 		ctx, version := f.Context(), f.putText("a/key", "")
-		admin, adminID := f.connectWithOptions(quire.TokenOptions{Rights: []quire.Right{quire.RightWrite, quire.RightAdmin}})
+		admin, adminID := f.connectWithOptions(quire.TokenOptions{Rights: []quire.Right{quire.RightRead, quire.RightWrite, quire.RightAdmin}})
 		if next := f.putText("a/key", ""); next != version+1 {
 			f.Fatalf("without a retention, CreateToken advanced the version from %d to %d", version, next-1)
 		}
@@ -119,5 +119,26 @@ func TestAdministrativeCallOfADestroyedNodeHasARecord(t *testing.T) {
 		f.cluster.Kill(follower)
 		cancel()
 		f.requireLines(requireValue(f.listActions(observer, quire.ActionFilter{})), "root SetRetention ok", "root SetRetention outcome_unknown")
+	})
+}
+
+func TestAuditLogStoresNoMisplacedSecret(t *testing.T) {
+	runFixture(t, 1, func(f *fixture) {
+		ctx := f.Context()
+		f.setRetention("a/", time.Hour)
+		token := requireValue(f.client.CreateToken(ctx, quire.TokenOptions{Prefix: "a/"}))
+		rootSecret := strings.Repeat("0123456789abcdef", 4)
+		for _, secret := range []string{token.Secret, " " + token.Secret, rootSecret} {
+			f.requireError(f.client.RevokeToken(ctx, secret), quire.ErrNotFound, "access key id")
+			f.requireError(getError(f.client.CreateToken(ctx, quire.TokenOptions{Replaces: secret})), quire.ErrInvalidArgument, "access key id")
+		}
+		requireValue(f.client.CreateToken(ctx, quire.TokenOptions{Replaces: token.AccessKeyID, Prefix: "a/", Description: "after " + token.Secret}))
+		var stored strings.Builder
+		for _, entry := range requireValue(f.client.List(ctx, keyspace.ActionPrefix, quire.Recursive())).Entries {
+			fmt.Fprintln(&stored, entry.Metadata)
+		}
+		if text := stored.String(); strings.Contains(text, token.Secret) || strings.Contains(text, rootSecret) || !strings.Contains(text, `"replaces":"`+token.AccessKeyID+`"`) {
+			f.Fatalf("the stored records have a secret, or lack the access key id:\n%s", text)
+		}
 	})
 }

@@ -185,3 +185,25 @@ func TestRecoveryFromAnEarlierImageRevivesNoRetiredKey(t *testing.T) {
 		}
 	})
 }
+
+func TestRotationIsRefusedBesideAThirdKey(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, ctx := startRotationFixture(t), t.Context()
+		root := f.Connect()
+		thirdKey, err := auth.GenerateClusterKey()
+		requireNoError(t, err)
+		rotateKey := func(keys ...*auth.ClusterKey) error {
+			f.writeKeyFiles(keys, 0, 1, 2)
+			_, err := root.RotateKey(ctx)
+			return err
+		}
+		requireMessage(t, rotateKey(f.previousKey, thirdKey, f.nextKey), "third key")
+		requireNoError(t, rotateKey(f.previousKey, f.nextKey))
+		requireMessage(t, rotateKey(f.previousKey, thirdKey), "third key")
+		requireMessage(t, rotateKey(f.previousKey, f.nextKey, thirdKey), "third key")
+		requireMessage(t, root.RetirePreviousKey(ctx), "third key")
+		f.writeKeyFiles(auth.ClusterKeys{f.previousKey, f.nextKey}, 0, 1, 2)
+		requireNoError(t, root.RetirePreviousKey(ctx))
+		requireNoError(t, rotateKey(f.nextKey, thirdKey))
+	})
+}
