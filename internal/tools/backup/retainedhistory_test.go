@@ -203,7 +203,7 @@ func TestImportReplacesTheHistoryOfItsClusterUnlessItIsAbandoned(t *testing.T) {
 		service, _ := connectWithTokenOptions(t, cluster, quire.TokenOptions{})
 		requireError(t, service.ImportHistory(t.Context(), nil), quire.ErrPermissionDenied)
 		requireError(t, client.ImportHistory(t.Context(), nil), quire.ErrPreconditionFailed)
-		administrator, _ := connectWithTokenOptions(t, cluster, quire.TokenOptions{Rights: []quire.Right{quire.RightWrite, quire.RightAdmin}})
+		administrator, _ := connectWithTokenOptions(t, cluster, quire.TokenOptions{Rights: []quire.Right{quire.RightRead, quire.RightWrite, quire.RightAdmin}})
 		options.CanErase = true
 		requireNoError(t, discardResult(Restore(t.Context(), administrator, options)))
 		if actual := describeHistory(t, client, states); !slices.Equal(actual, expected) {
