@@ -1,5 +1,7 @@
 # Recovery without lost voters
 
+[A later fix](bug-L37-empty-disk-and-old-image.md) ended the automatic return beside f lost disks, and [another](bug-L38-versions-assigned-twice.md) gave every return a version gap.
+
 ## Problem
 
 A power loss often takes a disk with it. Since [an empty disk and an old image lost a commit](bug-L20-empty-disk-and-old-image.md), a lost disk was no answer.
