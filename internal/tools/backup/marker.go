@@ -192,10 +192,8 @@ func (r *restorer) getFinalHoldName() string {
 // never lowers that version.
 func (r *restorer) writeHold(name string) error {
 	content, _ := r.readFile(name)
-	if version, err := strconv.ParseUint(string(content), 10, 64); err == nil && version >= r.point.version {
-		return nil
-	}
-	return r.writeFile(name, fmt.Appendf(nil, "%d", r.point.version))
+	heldVersion, _ := strconv.ParseUint(string(content), 10, 64)
+	return r.writeFile(name, fmt.Appendf(nil, "%d", max(heldVersion, r.point.version)))
 }
 
 // holdVersion cannot fail the restore, because a backup may be read-only.
