@@ -18,6 +18,8 @@ a day in a versioned bucket. Conditional writes: some servers ignore them, and t
 
 **Remains.** A server or proxy that executes a DELETE over 5 s after its connection was reset, while a successor reuses that same unreferenced file.
 No client can withdraw such a request. The next update writes a missing file of its snapshot again, and `--verify` reports it.
+`TestKnownIssueDelayedDeleteRemovesAFileOfTheNextWriter` shows it on a mock server. An untried fix: a prune saves its list of files first, and a successor that finds
+such a list relies on none of them for the 15 minutes in which a signature is valid.
 
 **Cost.** One more object and DELETE for each lock, and one `stat` for each change of a directory. The names keep the length that 0.5.0 looks for.
 

@@ -18,6 +18,6 @@ next snapshot was complete. The log now continues there, and a snapshot begins a
 
 **Cost.** Up to ten short watch requests a second at low commit rates. The instants during a whole restore cannot be restored.
 
-**Tests.** `TestFollowerSavesTheHistoryOfAWholeRestore`, `TestFollowerDoesNotJoinTheLogOfARevertedCluster`. The reproduction script `follower-omits-restored-history` passes
-in its three variants. `follower-joins-log-to-reverted-cluster` ends in a setup error, because the follower has exited before it reads the metrics.
+**Tests.** `TestFollowerSavesTheHistoryOfAWholeRestore`, `TestFollowerDoesNotJoinTheLogOfARevertedCluster`. The reproduction script `follower-omits-restored-history` passes,
+also with `--before-marker`. With `--same-cluster` it meets the restore's new confirmation (L59), and a copy with `--yes` passes. `follower-joins-log-to-reverted-cluster` ends in a setup error, because the follower has exited before it reads the metrics.
 A copy that expects this refusal, and starts the follower again once the cluster has passed the log, passes.

@@ -7,7 +7,9 @@ that `rsync` made during a prune, which a later tester found unrestorable.
 
 **Rejected.** Documenting `--exact-timestamps`, or only reporting the stale file.
 
-**Remains.** A copy of a backup that is being written can have segments without their bodies. `--verify` of the copy reports that, and the manual gives a safe order.
+**Remains.** A copy of a backup that is being written can have segments without their bodies. The order is that of the copying tool. `--verify` of the copy now names
+the last intact version (`TestVerifyNamesTheLastIntactVersionOfAnIncompleteCopy`), and the manual gives a safe order. Restoring that version unasked was rejected: it would hide
+real damage. The reproduction script `rsync-during-update` passes, but still fails with `--follow`, where it expects the copy's latest version to verify.
 
 **Cost.** One more small file, and one listing for each read of the latest manifest. Release 0.5.0 ignores the second name.
 

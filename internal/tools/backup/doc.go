@@ -10,6 +10,7 @@
 //   - A snapshot has the history that was retained at its version, and names no body that only purged history had.
 //   - Only Options.KeepCount, Options.KeepDuration and Prune remove a complete snapshot. The former two
 //     remove only one of the same cluster and history.
+//   - A snapshot is removed only once those that stay have been found complete. A file of the log goes only with its snapshot.
 //   - A restore of all keys begins a new history before it writes, so a version of the source is valid only for retained history.
 //   - A restore writes nothing until all that it needs is verified, and replaces an object only with Options.CanOverwrite.
 //   - The cluster fences the restored keys from before the first write until their listing has been compared with the backup.

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"slices"
 	"strings"
@@ -237,6 +238,21 @@ func TestEncryptedBackupHidesTheHashOfARestoredPrefix(t *testing.T) {
 			if strings.Contains(path, fmt.Sprintf("%.8x", hashKey("acme/"))) {
 				t.Errorf("the file name %q has the hash of the prefix", path)
 			}
+		}
+	})
+}
+
+func TestVerifyNamesTheLastIntactVersionOfAnIncompleteCopy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		files := newTestStore(vfs.NewMem())
+		snapshots, commits := followWithSnapshots(t, startEmptyCluster(t, 1), files)
+		for index, expected := range []quire.Version{commits[4], snapshots[2]} {
+			requireNoError(t, files.fs.Remove(files.getFilePath(bodiesName, sha256.Sum256(generateBody(5-index, maxPackedBodyBytes+1)))))
+			err := verifyVersion(t, files.fs, 0)
+			if requireError(t, err, ErrDamaged); !strings.Contains(err.Error(), fmt.Sprintf("intact through version %d,", expected)) {
+				t.Errorf("error is %v, expected it to name version %d", err, expected)
+			}
+			requireNoError(t, verifyVersion(t, files.fs, expected))
 		}
 	})
 }

@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 
+	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/tools/progress"
 )
 
@@ -56,9 +58,16 @@ func (s store) verifyPoint(ctx context.Context, point *restorePoint, options Opt
 
 // verifyLog reads the segments of point, their parts, and their large bodies other than seenBodies.
 func (s store) verifyLog(ctx context.Context, point *restorePoint, options Options, seenBodies map[digest]bool) error {
-	hasRestore := false
-	return options.runWorkers(ctx, func(ctx context.Context, submit func(func() error)) error {
-		return prefetchInOrder(ctx, point.chain, segmentPrefetchCount, s.readSegment, func(owner segment, content *segmentContent) error {
+	hasRestore, damage, visitedVersion := false, logDamage{}, point.base.version
+	err := options.runWorkers(ctx, func(ctx context.Context, submitTask func(func() error)) error {
+		// Damage cancels no task, since one of an earlier segment may find more.
+		err := prefetchInOrder(ctx, point.chain, segmentPrefetchCount, s.readSegment, func(owner segment, content *segmentContent) error {
+			if err := damage.getError(); err != nil {
+				return err
+			}
+			intactVersion := visitedVersion
+			submit := func(task func() error) { submitTask(func() error { return damage.recordError(task(), intactVersion) }) }
+			visitedVersion = owner.through
 			for _, name := range content.parts {
 				submit(func() error {
 					_, err := s.readHashedFile(owner.formatBodyName(name), name)
@@ -82,7 +91,35 @@ func (s store) verifyLog(ctx context.Context, point *restorePoint, options Optio
 			}
 			return nil
 		})
+		return damage.recordError(err, visitedVersion)
 	})
+	return cmp.Or(err, damage.getError())
+}
+
+// logDamage has the earliest damage of a log. A copy of a log that was being written lacks the bodies of its last segments.
+type logDamage struct {
+	mutex         sync.Mutex
+	err           error
+	intactVersion quire.Version
+}
+
+// recordError returns err unless it is damage, which follows intactVersion.
+func (d *logDamage) recordError(err error, intactVersion quire.Version) error {
+	if !errors.Is(err, ErrDamaged) {
+		return err
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.err == nil || intactVersion < d.intactVersion {
+		d.err, d.intactVersion = fmt.Errorf("%w; the log is intact through version %d, which --at selects", err, intactVersion), intactVersion
+	}
+	return nil
+}
+
+func (d *logDamage) getError() error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.err
 }
 
 func (s store) verifyFiles(ctx context.Context, m *manifest, options Options) error {
