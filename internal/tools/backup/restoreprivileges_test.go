@@ -28,7 +28,7 @@ func TestWholeRestoreErasesPoliciesOnlyForAConfirmingAdministrator(t *testing.T)
 			requireError(f, discardResult(f.other.BeginRestore(f.Context(), 1, true)), quire.ErrPreconditionFailed)
 			requireError(f, discardResult(Restore(f.Context(), writer, confirmed)), quire.ErrPermissionDenied)
 			requireError(f, discardResult(writer.BeginRestoreFence(f.Context(), "", wholeStoreSource)), quire.ErrPermissionDenied)
-			requireNoError(f, discardResult(Restore(f.Context(), f.connectWithRights(quire.RightWrite, quire.RightAdmin), confirmed)))
+			requireNoError(f, discardResult(Restore(f.Context(), f.connectWithRights(quire.RightRead, quire.RightWrite, quire.RightAdmin), confirmed)))
 		})
 	}
 }
