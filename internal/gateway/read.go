@@ -60,9 +60,14 @@ func (g *Gateway) readWithoutTurn(ctx context.Context, request *quirev1.ReadRequ
 	if err != nil {
 		return nil, err
 	}
+	ctx, historySnapshot, err := g.scopeHistory(ctx, snapshot, request.HistorySnapshot)
+	if err != nil {
+		return nil, err
+	}
 	response, err := g.readAtSnapshot(ctx, request, snapshot, isLocal, false)
 	if err == nil && request.Snapshot != 0 {
-		response.Snapshot = request.Snapshot // It may be an alias.
+		// The request's snapshot may be an alias.
+		response.Snapshot, response.HistorySnapshot = request.Snapshot, historySnapshot
 	}
 	return response, err
 }
@@ -340,8 +345,12 @@ func (g *Gateway) ReadBody(ctx context.Context, request *quirev1.ReadBodyRequest
 	if err != nil {
 		return nil, err
 	}
+	scopedContext, _, err := g.scopeHistory(ctx, snapshot, request.HistorySnapshot)
+	if err != nil {
+		return nil, err
+	}
 	memory := &memoryMeter{ctx: ctx, key: request.Key}
-	entries, err := g.shards.getEntries(ctx, snapshot, []string{request.Key}, memory.chargeAllocatedBytes)
+	entries, err := g.shards.getEntries(scopedContext, snapshot, []string{request.Key}, memory.chargeAllocatedBytes)
 	if err != nil {
 		return nil, err
 	}

@@ -106,6 +106,16 @@ func TestRangesAttributesAndSnapshots(t *testing.T) {
 	})
 }
 
+func TestPurgedVersionIsRefusedInTheReadWindow(t *testing.T) {
+	runWithCluster(t, testcluster.Options{NodeCount: 1}, func(f *fixture) {
+		f.expectStatus(http.StatusOK, http.MethodPut, objects+"acme/a", "new")
+		if _, err := f.root.Purge(f.Context(), "acme/"); err != nil {
+			f.Fatal(err)
+		}
+		f.expectStatus(http.StatusGone, http.MethodGet, objects+"acme/a?snapshot=2", "")
+	})
+}
+
 func TestConditions(t *testing.T) {
 	runWithCluster(t, testcluster.Options{NodeCount: 1}, func(f *fixture) {
 		tag := computeETag("shared word")

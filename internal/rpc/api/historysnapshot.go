@@ -5,7 +5,7 @@ import (
 	"math"
 )
 
-// FreshHistorySnapshot, as the history_snapshot of a read, applies every erasure and purge that precedes the request.
+// FreshHistorySnapshot is the history_snapshot of a read that applies every erasure and purge before it.
 const FreshHistorySnapshot = math.MaxUint64
 
 type historySnapshotKey struct{}

@@ -117,3 +117,29 @@ func TestPurgeOfAnUnwrittenPrefixLeavesTheEnclosingHistory(t *testing.T) {
 		f.requireTree("t/", requireValue(f.client.RevertPrefix(f.Context(), "t/", version)).Version, tree{"t/1/a": "original"})
 	})
 }
+
+func TestOnlyOpenSnapshotsReadErasedAndPurgedObjects(t *testing.T) {
+	runFixture(t, 3, func(f *fixture) {
+		ctx, body := f.Context(), f.generateBody(2<<20)
+		f.enableVersioning("b/", time.Hour)
+		erased, version := f.putText("b/a", body), f.putText("t/a", body)
+		opened := []*quire.Snapshot{requireValue(f.client.Snapshot(ctx)), requireValue(f.client.SnapshotAt(ctx, version))}
+		f.replaceVersion("b/a", erased, "new")
+		f.putText("t/a", "new")
+		requireValue(f.client.Purge(ctx, "t/"))
+		for range 2 {
+			for prefix, cause := range map[string]string{"b/": "was erased", "t/": "precedes the purge"} {
+				f.requireError(getError(f.readTree(f.client, prefix, version)), quire.ErrSnapshotTooOld, cause)
+				f.requireError(getError(f.client.ReadAt(ctx, version, quire.Reads{Stats: []string{prefix + "a"}})), quire.ErrSnapshotTooOld, cause)
+				for _, snapshot := range opened {
+					if object, err := snapshot.Get(ctx, prefix+"a"); err != nil || string(object.Body) != body {
+						f.Fatalf("an open snapshot reads a wrong body under %q, or error %v", prefix, err)
+					}
+				}
+			}
+			f.passReadWindow()
+		}
+		// This read has no history_snapshot.
+		f.requireError(getError(f.client.Begin(quire.AtSnapshot(version)).Stat(ctx, "t/a")), quire.ErrSnapshotTooOld, "precedes the purge")
+	})
+}

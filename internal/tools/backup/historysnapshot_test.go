@@ -6,9 +6,10 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -71,26 +72,31 @@ func TestBackupIgnoresTheErasuresAfterItsSnapshot(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		source, fs := startVersionedSource(t), vfs.NewMem()
+		small, large := putVersion(t, source, "a/0", []byte("22")), putVersion(t, source, "a/0", generateBody(1, 3<<20))
 		current := putVersion(t, source, "a/0", []byte("1"))
 		marker, err := source.Delete(t.Context(), "a/absent")
 		requireNoError(t, err)
-		var erasure sync.Once
+		var isErased atomic.Bool
 		_, err = Create(t.Context(), source, newOptions(observeOperations(fs, func(op errorfs.Op) (err error) {
-			if op.Kind == errorfs.OpCreate && strings.Contains(op.Path, checkpointName) {
-				erasure.Do(func() {
-					_, err = source.Transact(t.Context(), func(tx *quire.Tx) error {
-						tx.Put("a/0", []byte("later"))
-						tx.EraseVersion("a/0", current)
-						tx.EraseVersion("a/absent", marker.Version)
-						return nil
-					})
+			if op.Kind == errorfs.OpCreate && strings.Contains(op.Path, packsName) && !isErased.Swap(true) {
+				_, err = source.Transact(t.Context(), func(tx *quire.Tx) error {
+					tx.Put("a/0", []byte("later"))
+					for _, version := range []quire.Version{small, large, current} {
+						tx.EraseVersion("a/0", version)
+					}
+					tx.EraseVersion("a/absent", marker.Version)
+					return nil
 				})
+				// A sweep and a collection would release the bodies.
+				time.Sleep(8 * time.Minute)
 			}
 			return err
 		})))
 		requireNoError(t, err)
-		erasure.Do(func() { t.Fatal("the backup wrote no checkpoint") })
-		requireRestoredVersions(t, newOptions(fs), "a/0=1", "a/absent=0")
+		if !isErased.Load() {
+			t.Fatal("the backup wrote no pack")
+		}
+		requireRestoredVersions(t, newOptions(fs), "a/0=1", fmt.Sprint("a/0=", 3<<20), "a/0=2", "a/absent=0")
 	})
 }
 

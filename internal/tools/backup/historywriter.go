@@ -14,6 +14,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/codec"
 	"github.com/palisade-docs/quire/internal/data/retention"
 	"github.com/palisade-docs/quire/internal/data/retention/retentionpb"
+	"github.com/palisade-docs/quire/internal/rpc/api"
 	"github.com/palisade-docs/quire/internal/tools/progress"
 )
 
@@ -208,6 +209,7 @@ func (h *historyWriter) fetchBody(ctx context.Context, body *neededBody) ([]byte
 }
 
 func (h *historyWriter) readPastBody(ctx context.Context, info *quire.ObjectInfo) ([]byte, error) {
+	ctx = api.WithHistorySnapshot(ctx, h.manifest.version)
 	if !isPacked(info) {
 		snapshot, err := h.client.SnapshotAt(ctx, info.Version, quire.PinOnlyPrefix(info.Key))
 		if err != nil {

@@ -1,0 +1,29 @@
+# W27: erased and purged versions were read and reverted
+
+**Found by** a model-made tester. After S3 had deleted a version, a native get returned it for the read window, and `revert` made it current. A purged version lasted as
+long as anybody's pin, such as a backup's.
+
+**Cause.** Only the rows knew erasures and purges, and a replica answers from its live keys down to the pinned floor.
+
+**Fix.** Two readers at one version need different answers. A backup or download that began before the erasure must finish, and a new read of the past must fail. So a
+read has a second version, `history_snapshot`, through which erasures and purges apply. The replica waits for it, and checks the live entries against its table.
+
+| Reader | `history_snapshot` |
+|---|---|
+| `revert`, `Tx.CopyVersion` | The commit's snapshot. The commit also conflicts with later purges and erasures |
+| `--at`, `?snapshot=`, `SnapshotAt`, `ReadAt` | A fresh version |
+| An open snapshot or transaction, a backup | Its own version |
+| A request without the field: Python, TypeScript, 0.5.0, `AtSnapshot` | Purges below the read floor. Erasures apply only below the pins |
+
+**Still open.** The last row reads an erased object while the read window or a pin keeps its version. Refusing it would fail every long listing, and every 0.5.0 backup,
+of a suspended bucket, and the server cannot tell such a reader from a new one.
+
+**Rejected.** Exempting the holder of a pin at exactly that version: nodes see only a summary of the pins, and a follower reads above its pin. Refusing every read of an
+erased object: a get of a busy key in a suspended bucket would starve.
+
+**Cost.** `SnapshotAt`, `ReadAt` and `?snapshot=` take one read round, so they need a leader, and bypass the read cache. A revert conflicts with any purge or `retention
+set`, and is retried. A snapshot without the field loses a purged prefix after the read window.
+
+**Tests.** `TestRevertRefusesErasedAndPurgedObjectsInTheReadWindow`, `TestOnlyOpenSnapshotsReadErasedAndPurgedObjects`, `TestPurgedVersionIsRefusedInTheReadWindow`. The
+reproduction scripts `erased-version-is-read-and-reverted` and `purged-version-outlasts-read-window` pass, the second also with `--pin`, as a copy that confirms its
+purge.
