@@ -217,3 +217,34 @@ func TestFormerHolderKeepsItsJournalUntilAWriteQuorumHasIt(t *testing.T) {
 		}
 	})
 }
+
+// The former holder is behind the feed, and cannot reach the end of the later of two gaps.
+func TestSourceBehindTheFeedFillsTheGapsThatItReaches(t *testing.T) {
+	runCluster(t, 3, []shardSpec{newShard("", 1), newShard("m", 1, 3)}, func(_ *testing.T, c *testCluster) {
+		lower := keyspace.Range{End: "m"}
+		moveToNode2 := func(keyRange keyspace.Range, shards ...shardSpec) {
+			for range 30 {
+				c.put(keyRange.Start+"key", "a value that makes the journal larger than the store")
+			}
+			version := c.log.getVersion()
+			c.updateWatermarks(func(watermarks *topologypb.Watermarks) { watermarks.ReadFloor = version })
+			time.Sleep(5 * time.Second)
+			c.truncateFeed(version)
+			c.setShards(shards...)
+			c.waitUntil("node 2 holds the range", func() bool {
+				held, _ := c.getReport(2)
+				return held.Covers(keyRange)
+			})
+		}
+		c.throttleNode(2)
+		moveToNode2(lower, newShard("", 2), newShard("m", 1, 3))
+		disk := c.stopNode(1)
+		moveToNode2(keyspace.Range{Start: "m", End: keyspace.MaxBound}, newShard("", 2), newShard("m", 2))
+		c.stopNode(3)
+		c.startNode(2, c.stopNode(2))
+		c.startNode(1, disk)
+		c.waitUntil("the changes of the lower range are readable on node 2", func() bool {
+			return c.replicas[2].getJournalGaps(keyspace.RangeSet{lower}).GetMax(lower) == 0
+		})
+	})
+}

@@ -112,7 +112,7 @@ func (f *gapFiller) searchMembers(ctx context.Context) (exhausted keyspace.Range
 		// A copy starts at the highest gap of its ranges at the source.
 		for partial := answer.journalGaps.GetNonzeroRanges().Intersect(f.remaining); len(partial) > 0 && err == nil; {
 			lower := partial.Intersect(answer.journalGaps.GetRangesBelow(answer.journalGaps.GetMaxOfSet(partial)))
-			partial, err = lower, f.copyRanges(ctx, answer.peerID, partial.Subtract(lower))
+			partial, err = lower, f.copyReachableFirst(ctx, answer, partial.Subtract(lower))
 		}
 	}
 	if err != nil || slices.ContainsFunc(f.clusterMap.Nodes, func(node *topologypb.Node) bool {
@@ -136,12 +136,24 @@ func (f *gapFiller) copyCompleteRanges(ctx context.Context, probes []*probe) (an
 				postponed = append(postponed, answer)
 			} else if len(ranges) > 0 {
 				claimed = claimed.Union(ranges)
-				copies.Go(func() error { return f.copyRanges(ctx, answer.peerID, ranges) })
+				copies.Go(func() error { return f.copyReachableFirst(ctx, answer, ranges) })
 			}
 		}
 		pending, err = postponed, copies.Wait()
 	}
 	return answers, err
+}
+
+// copyReachableFirst copies the ranges whose gaps end within the journal of source separately. A source that is
+// behind the feed never reaches the ends of the others.
+func (f *gapFiller) copyReachableFirst(ctx context.Context, source *probe, ranges keyspace.RangeSet) error {
+	f.mutex.Lock()
+	reachable := ranges.Intersect(f.gaps.GetRangesBelow(source.AppliedVersion + 1))
+	f.mutex.Unlock()
+	if err := f.copyRanges(ctx, source.peerID, reachable); err != nil {
+		return err
+	}
+	return f.copyRanges(ctx, source.peerID, ranges.Subtract(reachable))
 }
 
 // copyRanges adds a backfill for the part of ranges that still has a gap.

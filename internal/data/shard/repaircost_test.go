@@ -1,0 +1,39 @@
+package shard
+
+import (
+	"crypto/rand"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
+	"github.com/palisade-docs/quire/internal/testing/knownissue"
+)
+
+// A range counts as held only with every version of the read window, so the time of a repair follows the write rate.
+func TestKnownIssueRepairCopiesOldVersionsBeforeItHoldsARange(t *testing.T) {
+	knownissue.ExpectFailure(t, "times the live data")
+	runCluster(t, 2, []shardSpec{newShard("", 1)}, func(t *testing.T, c *testCluster) {
+		const overwriteCount, maxRatio = 200, 20
+		var value string
+		for range overwriteCount {
+			value = strings.Repeat(rand.Text(), 400)
+			c.put("manifest", value)
+		}
+		c.waitUntilConverged()
+		c.truncateFeed(c.log.getVersion())
+		// Without a journal to copy, only the import sends data.
+		c.updateWatermarks(func(marks *topologypb.Watermarks) { marks.JournalFloor = c.log.getVersion() })
+		var sentBytes atomic.Int64
+		c.Network.SetTap(func(_, _ string, _ uint64, data []byte) { sentBytes.Add(int64(len(data))) })
+		c.setShards(newShard("", 1, 2))
+		c.waitUntil("the new replica holds the range", func() bool {
+			held, _ := c.getReport(2)
+			return held.Covers(keyspace.FullRange)
+		})
+		if ratio := sentBytes.Load() / int64(len(value)); ratio > maxRatio {
+			t.Errorf("the repair sent %d times the live data, expected at most %d", ratio, maxRatio)
+		}
+	})
+}
