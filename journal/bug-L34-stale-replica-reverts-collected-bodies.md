@@ -19,4 +19,5 @@ opinions in a heartbeat reply that is older than the call's timeout; no test cov
 **Cost.** One read round for each replica every 5 s. History is unavailable on a replica for up to about a second after its start or an outage of over 30 s. A replica on 0.5.0 ignores the new flag.
 
 `TestOnlyARecentConfirmedPositionMakesAReplicaCurrent` covers the samples. `TestRevertDoesNotReadAnExpiredVersionFromAStaleReplica` commits without the flag. The reproduction scripts
-`isolated-start-reverts-collected-bodies` and `resumed-replica-reverts-collected-bodies` pass.
+`isolated-start-reverts-collected-bodies` and `resumed-replica-reverts-collected-bodies` pass. Of four runs of the latter with `--three-nodes`, three got `snapshot_too_old`.
+In the first, on a heavily loaded machine, the resumed node of each of its three clusters gave only transport errors. No log was kept, and the cause is unknown.
