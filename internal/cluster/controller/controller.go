@@ -94,6 +94,7 @@ func Start(config Config) *Controller {
 	c.tasks.StartPeriodic(confirmationInterval, func(ctx context.Context) {
 		c.removeSettledMembers(ctx)
 		c.confirmRetainedCommits(ctx)
+		c.finishFinalization(ctx)
 	})
 	return c
 }

@@ -22,13 +22,14 @@ func (c *Client) FinalizeUpgrade(ctx context.Context, request *quirev1.FinalizeU
 
 // upgradeProgress compares the members' reports with the latest cluster version that any running member implements.
 type upgradeProgress struct {
-	current, target release.ClusterVersion
+	current, required, target release.ClusterVersion
 	// pendingIDs have not reported a data directory that requires target. downIDs and olderIDs are those that cannot now.
 	pendingIDs, downIDs, olderIDs []topology.NodeID
 }
 
 func assessUpgrade(input placement.Input) upgradeProgress {
 	progress := upgradeProgress{current: topology.GetClusterVersion(input.Map), target: topology.GetRequiredClusterVersion(input.Map)}
+	progress.required = progress.target
 	for _, health := range input.Health {
 		if health.IsUp {
 			progress.target = max(progress.target, release.ClusterVersion(health.Report.MaxClusterVersion))
@@ -71,13 +72,32 @@ func (p upgradeProgress) listNotices() []string {
 	switch {
 	case p.target == p.current:
 		return nil
+	case p.required > p.current:
+		return []string{fmt.Sprintf("the upgrade to cluster version %d is being finalized, so no node can go back; it waits for nodes %v", p.required, p.pendingIDs)}
 	case len(p.olderIDs) > 0:
 		return []string{fmt.Sprintf("an upgrade to cluster version %d is in progress; nodes %v still run the earlier release", p.target, p.olderIDs)}
 	}
 	return []string{fmt.Sprintf("the running nodes implement cluster version %d; `quire cluster finalize-upgrade` activates it, and rules out a downgrade", p.target)}
 }
 
-// finalizeUpgrade takes one step. The caller repeats it while the response has pending nodes.
+// finishFinalization takes the second step of a finalization whose caller has not waited for it.
+func (c *Controller) finishFinalization(ctx context.Context) {
+	if current := c.config.Machine.GetMap(); topology.GetRequiredClusterVersion(current) == topology.GetClusterVersion(current) || !c.config.Log.IsLeader() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, passTimeout)
+	defer cancel()
+	if _, err := c.changeMap(ctx, func(input placement.Input) (*topologypb.ClusterMap, error) {
+		if progress := assessUpgrade(input); progress.target == progress.required {
+			return progress.planNextMap(input.Map)
+		}
+		return input.Map, nil
+	}); err != nil {
+		c.config.Logger.Debug("activating the required cluster version failed", "error", err)
+	}
+}
+
+// finalizeUpgrade takes one step. A caller that waits for the activation repeats it while the response has pending nodes.
 func (c *Controller) finalizeUpgrade(ctx context.Context, _ *quirev1.FinalizeUpgradeRequest) (*quirev1.FinalizeUpgradeResponse, error) {
 	var progress upgradeProgress
 	clusterMap, err := c.changeMap(ctx, func(input placement.Input) (*topologypb.ClusterMap, error) {

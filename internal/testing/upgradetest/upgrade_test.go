@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"slices"
 	"strings"
@@ -216,5 +217,24 @@ func TestPartialUpgradeNamesItsCauseFirstAndOnce(t *testing.T) {
 				t.Errorf("got plan %+v, expected a release mismatch and no advice to recover", plan)
 			}
 		}
+	})
+}
+
+func TestOneCallFinalizesTheUpgrade(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startUpgradeFixture(t, nextRelease, nextRelease, previousRelease)
+		f.restartOnRelease(2, nextRelease)
+		f.waitForClusterVersion(previousRelease.Max, "finalize-upgrade")
+		dial := f.Network.NewDialer(testcluster.ClientAddress)
+		httpClient := &http.Client{Transport: &http.Transport{
+			DisableKeepAlives: true, DialContext: func(ctx context.Context, _, address string) (net.Conn, error) { return dial(ctx, address) },
+		}}
+		response, err := httpClient.Post("http://"+f.GetAddress(0)+"/quire.v1.ClusterService/FinalizeUpgrade", "application/json", strings.NewReader("{}"))
+		requireNoError(t, err)
+		defer response.Body.Close()
+		if response.StatusCode != http.StatusOK {
+			t.Fatalf("FinalizeUpgrade returned status %d", response.StatusCode)
+		}
+		f.waitForClusterVersion(nextRelease.Max, "")
 	})
 }

@@ -3,6 +3,8 @@ package cli
 import (
 	"fmt"
 	"testing"
+
+	"github.com/palisade-docs/quire/internal/testing/knownissue"
 )
 
 func TestBatchedMoveAndRemove(t *testing.T) {
@@ -33,4 +35,12 @@ func TestPartialBatchedMoveDoesNotExitAsARefusal(t *testing.T) {
 	putText(t, prefix+"from/z", "")
 	putText(t, prefix+"to/z", "occupied")
 	runCommand(t, "mv", "--recursive", "--batched", "--json", prefix+"from", prefix+"to").requireError(exitFailure, "already_exists")
+}
+
+func TestKnownIssueBatchedMoveOfAnAbsentSourceSucceeds(t *testing.T) {
+	knownissue.ExpectFailure(t, "exit code 0, expected 4")
+	prefix := getNamespace(t) + "/"
+	putText(t, prefix+"inbox/a", "a")
+	putText(t, prefix+"archive/b", "b")
+	runCommand(t, "mv", "--recursive", "--batched", "--json", prefix+"inbxo", prefix+"archive").requireError(4, "not_found")
 }
