@@ -31,6 +31,6 @@ func (c *Client) ExportHistory(ctx context.Context, version Version) iter.Seq2[[
 // ImportHistory commits a page that `quire restore` has prepared. It needs root or, under the fence of its restore,
 // the token that called BeginRestore. It is safe to repeat.
 func (c *Client) ImportHistory(ctx context.Context, page []byte) error {
-	_, err := invokeChange(ctx, c, api.ImportHistory.Call, &quirev1.ImportHistoryRequest{Page: page})
+	_, err := invokeChange(ctx, c, api.ImportHistory.Call, &quirev1.ImportHistoryRequest{Page: page, ReplaysInheritance: true})
 	return err
 }

@@ -5,11 +5,13 @@
 **Cause.** A purge's horizon was its own commit.
 
 **Fix.** If the retention has no write under the prefix, the commit states that retention's horizon as its bound, and depends on the prefix. After a conflict, a failed
-query or a recent restore, it purges as before. A replica of 0.5.0 ignores the bound and refuses more, so no cluster version is needed.
+query or a recent restore, it purges as before. A replica of 0.5.0 would ignore the bound, so it needs cluster version 6. The first version had no gate, and replicas of
+the two releases would have answered differently.
 
 **Rejected.** Bounding every purge by the prefix's last write, which needs a scan of all its history. So a second purge of a prefix that had writes still moves its
 horizon.
 
 **Cost.** Two queries before a purge, for at most 2 s.
 
-**Tests.** `TestPurgeOfAnUnwrittenPrefixLeavesTheEnclosingHistory`. The reproduction script `purge-of-unused-prefix-blocks-tenant-revert` passes.
+**Tests.** `TestPurgeOfAnUnwrittenPrefixLeavesTheEnclosingHistory`, `TestPurgeHasNoBoundBeforeTheUpgradeIsFinalized`. The reproduction script
+`purge-of-unused-prefix-blocks-tenant-revert` passes.

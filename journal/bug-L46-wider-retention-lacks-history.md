@@ -10,8 +10,9 @@ one has all its history. This also keeps a bucket's lifecycle from expiring what
 cluster version 6, `SetRetention` adds a marker key. Before that, it refuses to shorten such a retention, and names `finalize-upgrade`.
 
 **A bug in the fix.** A model-made tester found that the backup command of 0.5.0 drops the rule's new field, so a restore lost the inherited history. An import now makes
-every rule inherit, and is refused before cluster version 6 if history depends on that. The restore command of 0.5.0 still drops such history if the removal is in a
-backup's log.
+every rule inherit, and is refused before cluster version 6 if history depends on that. The restore command of 0.5.0 derives the rows of a backup's log itself, without
+inheritance. At cluster version 6 its import is therefore refused if the log has changed one of two nested rules
+(`TestImportOfNestedRetentionsFromALogNeedsACurrentClient`). That check sees one page of rules, about 1,000.
 
 **Rejected.** Only correcting the message, which leaves no way to widen a retention without keeping both for 30 days.
 

@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"errors"
 	"fmt"
 	"sync"
 	"testing"
@@ -9,8 +10,10 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/data/retention"
+	"github.com/palisade-docs/quire/internal/data/retention/retentionpb"
 	"github.com/palisade-docs/quire/internal/rpc/api"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
@@ -130,5 +133,19 @@ func TestBatchedRevertOfAMoveStaysWithinTheQuota(t *testing.T) {
 		if err != nil || result.ObjectCount != keyCount || result.WrittenCount != keyCount || result.DeletedCount != keyCount {
 			f.Fatalf("the result is %+v (error %v), expected %d objects, writes and deletes", result, err, keyCount)
 		}
+	})
+}
+
+func TestImportOfNestedRetentionsFromALogNeedsACurrentClient(t *testing.T) {
+	runWithOptions(t, testcluster.Options{NodeCount: 1}, func(f *fixture) {
+		f.commitWrites(newPut(keyspace.HistoryImportKey, ""))
+		importRules := func(updateTimeMs uint64, isCurrent bool) error {
+			page, err := (&retentionpb.Archive{Rules: []*retentionpb.Rule{{Prefix: "a/", DurationMs: 1}, {Prefix: "a/b/", UpdateTimeMs: updateTimeMs}}}).MarshalVT()
+			requireErrorIs(f.T, err, nil)
+			_, err = api.ImportHistory.Call(f.Context(), f.peers[0], &quirev1.ImportHistoryRequest{Page: page, ReplaysInheritance: isCurrent})
+			return err
+		}
+		f.expectCode(importRules(1, false), errcode.PreconditionFailed, "nested retentions")
+		requireErrorIs(f.T, errors.Join(importRules(0, false), importRules(1, true)), nil)
 	})
 }

@@ -42,7 +42,7 @@ func ParseVersioningRuleKey(key string) (bucketPrefix string, isValid bool) {
 }
 
 // PurgeBoundPrefix starts keys that never exist. The delete of one limits the purge of its commit to the history before
-// a version and a time, after which the purged keys were not written. Release 0.5.0 ignores it, and purges more.
+// a version and a time, after which the purged keys were not written. It requires cluster version 6.
 const PurgeBoundPrefix = retentionPrefix + "bound/"
 
 // FormatPurgeBoundKey returns a key under PurgeBoundPrefix.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
@@ -53,14 +54,17 @@ func (s *Service) ExportHistory(ctx context.Context, request *quirev1.ExportHist
 // ImportHistory commits one page of rows or of horizons.
 func (s *Service) ImportHistory(ctx context.Context, request *quirev1.ImportHistoryRequest) (*quirev1.ImportHistoryResponse, error) {
 	for {
-		if isCommitted, err := s.tryImport(ctx, request.Page); isCommitted || err != nil {
+		if isCommitted, err := s.tryImport(ctx, request); isCommitted || err != nil {
 			return &quirev1.ImportHistoryResponse{}, err
 		}
 	}
 }
 
-func (s *Service) tryImport(ctx context.Context, encodedPage []byte) (isCommitted bool, err error) {
-	page, writtenKeys, err := parseImportedPage(encodedPage)
+func (s *Service) tryImport(ctx context.Context, request *quirev1.ImportHistoryRequest) (isCommitted bool, err error) {
+	page, writtenKeys, err := parseImportedPage(request.Page)
+	if err == nil && !request.ReplaysInheritance && s.hasRuleMarkers() {
+		err = refuseReplayedNesting(page.Rules)
+	}
 	if err != nil {
 		return false, err
 	}
@@ -89,7 +93,8 @@ func (s *Service) tryImport(ctx context.Context, encodedPage []byte) (isCommitte
 	if err := s.markInheritance(page.Rules); err != nil {
 		return false, err
 	}
-	if encodedPage, err = page.MarshalVT(); err != nil {
+	encodedPage, err := page.MarshalVT()
+	if err != nil {
 		return false, err
 	}
 	mutations := make([]object.Mutation, len(writtenKeys))
@@ -99,12 +104,26 @@ func (s *Service) tryImport(ctx context.Context, encodedPage []byte) (isCommitte
 	return s.gateway.CommitArchive(ctx, snapshot, mutations, encodedPage)
 }
 
+// refuseReplayedNesting returns an error if a backup's log has changed one of two nested rules. Those of its snapshot
+// have no UpdateTimeMs.
+func refuseReplayedNesting(rules []*retentionpb.Rule) error {
+	for index, nested := range rules {
+		for _, enclosing := range rules[:index] {
+			if max(nested.UpdateTimeMs, enclosing.UpdateTimeMs) > 0 && strings.HasPrefix(nested.Prefix, enclosing.Prefix) {
+				return errcode.New(errcode.PreconditionFailed, "the backup's log changes the nested retentions of %q and %q, whose history this `quire` command would lose; repeat the restore with that of the cluster's release",
+					enclosing.Prefix, nested.Prefix)
+			}
+		}
+	}
+	return nil
+}
+
 // markInheritance makes all imported rules inherit, because a backup or restore by release 0.5.0 drops that field.
 // Before cluster version 6 it makes none inherit, and refuses a rule whose history lasts only by inheritance.
 func (s *Service) markInheritance(rules []*retentionpb.Rule) error {
 	for _, rule := range rules {
 		switch {
-		case s.hasInheritance():
+		case s.hasRuleMarkers():
 			rule.InheritedDurationMs = rule.DurationMs
 		case rule.InheritedDurationMs > max(rule.RequiredDurationMs, rule.VersioningDurationMs):
 			return errcode.New(errcode.PreconditionFailed, "the history under %q lasts as long as an enclosing retention; run `quire cluster finalize-upgrade`, and repeat the restore", rule.Prefix)

@@ -16,6 +16,9 @@ const emptyPurgeQueryTimeout = 2 * time.Second
 // commitEmptyPurge purges prefix only up to the horizon of its retention, if that has no write under prefix. The
 // states of the enclosing directories then stay readable. It returns 0 if prefix needs a whole purge.
 func (s *Service) commitEmptyPurge(ctx context.Context, prefix string, snapshot keyspace.Version) (keyspace.Version, error) {
+	if !s.hasRuleMarkers() {
+		return 0, nil
+	}
 	queryContext, cancel := context.WithTimeout(ctx, emptyPurgeQueryTimeout)
 	defer cancel()
 	rule, err := s.findUnusedRetention(queryContext, prefix, snapshot)

@@ -79,7 +79,7 @@ func (s *Service) SetRetention(ctx context.Context, request *quirev1.SetRetentio
 				request.GetPrefix(), time.Duration(durationMs)*time.Millisecond)
 		}
 		writes := []*quirev1.Write{write}
-		if s.hasInheritance() {
+		if s.hasRuleMarkers() {
 			writes = append(writes, newDelete(keyspace.RetentionInheritanceKey))
 		} else if err := s.checkEnclosingRetentions(ctx, request, current.Snapshot); err != nil {
 			return nil, err

@@ -36,8 +36,8 @@ func New(commitGateway *gateway.Gateway, shards *shard.Router, view *topology.Vi
 	return &Service{gateway: commitGateway, shards: shards, view: view}
 }
 
-// hasInheritance reports whether every node knows keyspace.RetentionInheritanceKey.
-func (s *Service) hasInheritance() bool {
+// hasRuleMarkers reports whether every node knows keyspace.RetentionInheritanceKey and keyspace.PurgeBoundPrefix.
+func (s *Service) hasRuleMarkers() bool {
 	return topology.GetClusterVersion(s.view.GetState().Map.ClusterMap) >= release.ClusterVersion6
 }
 

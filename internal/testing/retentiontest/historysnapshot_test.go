@@ -8,8 +8,9 @@ import (
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 )
 
-// replaceVersion overwrites key and erases its object at version, as a put into a suspended S3 bucket does.
-func (f *fixture) replaceVersion(key string, version quire.Version, text string) {
+// replaceVersion overwrites b/a and erases its object at version, as a put into a suspended S3 bucket does.
+func (f *fixture) replaceVersion(version quire.Version, text string) {
+	const key = "b/a"
 	requireValue(f.client.Transact(f.Context(), func(tx *quire.Tx) error {
 		tx.Put(key, []byte(text))
 		tx.EraseVersion(key, version)
@@ -23,7 +24,7 @@ func TestScanIgnoresTheErasuresAfterItsSnapshot(t *testing.T) {
 		noncurrent, current := f.putText("b/a", "1"), f.putText("b/a", "22")
 		marker := requireValue(f.client.Delete(f.Context(), "b/absent")).Version
 		snapshot := requireValue(f.client.Snapshot(f.Context()))
-		f.replaceVersion("b/a", current, "333")
+		f.replaceVersion(current, "333")
 		requireValue(0, f.eraseVersion("b/a", noncurrent))
 		requireValue(0, f.eraseVersion("b/absent", marker))
 		earlierScan := quire.VersionScan{Prefix: "b/", Snapshot: snapshot.Version()}
@@ -54,7 +55,7 @@ func TestRevertRefusesErasedAndPurgedObjectsInTheReadWindow(t *testing.T) {
 	runFixture(t, 1, func(f *fixture) {
 		f.enableVersioning("b/", time.Hour)
 		erased := f.putText("b/a", "erased")
-		f.replaceVersion("b/a", erased, "new")
+		f.replaceVersion(erased, "new")
 		f.requireError(getError(f.client.Revert(f.Context(), "b/a", erased)), quire.ErrSnapshotTooOld, "was erased")
 		f.requireError(getError(f.client.RevertPrefix(f.Context(), "b/", erased, quire.RevertInto("c/"))), quire.ErrSnapshotTooOld, "was erased")
 		f.requireError(getError(f.copyVersion("b/a", erased, "c/a")), quire.ErrNotFound, "is not retained")
@@ -124,7 +125,7 @@ func TestOnlyOpenSnapshotsReadErasedAndPurgedObjects(t *testing.T) {
 		f.enableVersioning("b/", time.Hour)
 		erased, version := f.putText("b/a", body), f.putText("t/a", body)
 		opened := []*quire.Snapshot{requireValue(f.client.Snapshot(ctx)), requireValue(f.client.SnapshotAt(ctx, version))}
-		f.replaceVersion("b/a", erased, "new")
+		f.replaceVersion(erased, "new")
 		f.putText("t/a", "new")
 		requireValue(f.client.Purge(ctx, "t/"))
 		for range 2 {

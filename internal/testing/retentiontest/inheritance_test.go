@@ -50,3 +50,12 @@ func TestRetentionIsNotShortenedBelowANewerOneBeforeTheUpgradeIsFinalized(t *tes
 		f.setRetention("a/legal/", 0)
 	})
 }
+
+func TestPurgeHasNoBoundBeforeTheUpgradeIsFinalized(t *testing.T) {
+	runFixtureOnRelease(t, 1, release.Support{Release: "0.5.0", Min: release.BaseClusterVersion, Max: release.BaseClusterVersion}, func(f *fixture) {
+		f.setRetention("t/", time.Hour)
+		version := f.putText("t/1/a", "1")
+		requireValue(f.client.Purge(f.Context(), "t/9/"))
+		f.requireError(getError(f.client.RevertPrefix(f.Context(), "t/", version)), quire.ErrSnapshotTooOld, "precedes the purge")
+	})
+}

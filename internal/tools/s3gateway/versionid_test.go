@@ -11,6 +11,7 @@ import (
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/testing/knownissue"
 )
 
 func (f *fixture) requireDeletedVersion(key, id string) {
@@ -128,4 +129,16 @@ func TestCompletionThatIsResentAfterARestartStatesItsVersion(t *testing.T) {
 		}
 	}
 	f.requireEqual("the id of the resend", aws.ToString(f.completeUpload(input).VersionId), id)
+}
+
+func TestKnownIssueManyChangesOfVersioningMoveTheIDNull(t *testing.T) {
+	knownissue.ExpectFailure(t, "the id of the object from the first suspension")
+	f := startFixture(t)
+	f.requireNoError(f.putVersioning(f.client, "Suspended"))
+	f.putVersion("key", "1")
+	for range 32 {
+		f.requireNoError(f.putVersioning(f.client, "Enabled"))
+		f.requireNoError(f.putVersioning(f.client, "Suspended"))
+	}
+	f.requireEqual("the id of the object from the first suspension", *f.headObject("key").VersionId, "null")
 }

@@ -1270,10 +1270,12 @@ func (x *ExportHistoryResponse) GetNextStartVersion() uint64 {
 }
 
 type ImportHistoryRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Page          []byte                 `protobuf:"bytes,1,opt,name=page,proto3" json:"page,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Page  []byte                 `protobuf:"bytes,1,opt,name=page,proto3" json:"page,omitempty"`
+	// The caller's replay of a backup's log lets nested retentions share their history. That of release 0.5.0 does not.
+	ReplaysInheritance bool `protobuf:"varint,2,opt,name=replays_inheritance,json=replaysInheritance,proto3" json:"replays_inheritance,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ImportHistoryRequest) Reset() {
@@ -1311,6 +1313,13 @@ func (x *ImportHistoryRequest) GetPage() []byte {
 		return x.Page
 	}
 	return nil
+}
+
+func (x *ImportHistoryRequest) GetReplaysInheritance() bool {
+	if x != nil {
+		return x.ReplaysInheritance
+	}
+	return false
 }
 
 type ImportHistoryResponse struct {
@@ -1907,9 +1916,10 @@ const file_proto_quire_v1_history_proto_rawDesc = "" +
 	"\x04page\x18\x01 \x01(\fR\x04page\x12\x1d\n" +
 	"\n" +
 	"next_start\x18\x02 \x01(\fR\tnextStart\x12,\n" +
-	"\x12next_start_version\x18\x03 \x01(\x04R\x10nextStartVersion\"*\n" +
+	"\x12next_start_version\x18\x03 \x01(\x04R\x10nextStartVersion\"[\n" +
 	"\x14ImportHistoryRequest\x12\x12\n" +
-	"\x04page\x18\x01 \x01(\fR\x04page\"\x17\n" +
+	"\x04page\x18\x01 \x01(\fR\x04page\x12/\n" +
+	"\x13replays_inheritance\x18\x02 \x01(\bR\x12replaysInheritance\"\x17\n" +
 	"\x15ImportHistoryResponse\"\xd3\x01\n" +
 	"\x11ListWritesRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
