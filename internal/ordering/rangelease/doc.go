@@ -9,4 +9,5 @@
 //   - A request is granted only while no running holder protects what it writes, or writes what it protects.
 //     Only the members of one group share the keys that they write.
 //   - Every waiter is granted after finitely many others, and every lease ends within MaxHold.
+//   - The time of one call is linear in the size of the queue. Work beyond the stepBudget is left to later calls.
 package rangelease

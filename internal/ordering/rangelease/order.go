@@ -14,28 +14,39 @@ import (
 // cooldownDivisor is the ratio of a long hold to its cooldown.
 const cooldownDivisor = 8
 
-// grantLeases grants every waiting lease that has no blocker.
-func (q *Queue) grantLeases(now time.Time) {
+// grantLeases grants every waiting lease that has no blocker. It reports whether the budget has deferred a search for one.
+func (q *Queue) grantLeases(now time.Time) (hasDeferred bool) {
 	q.step++
-	for index, own := range q.holders {
-		if own.isWaiting && !q.isHolderBlocked(index) {
+	for _, own := range q.holders {
+		if !own.isWaiting || own.blocker != nil && own.yieldsAsHolderTo(own.blocker) {
+			continue
+		}
+		if !q.budget.runScan(own.Owner, func() { own.blocker = q.findBlockerOfHolder(own) }) {
+			hasDeferred = true
+		} else if own.blocker == nil {
 			q.recordGrant(own)
 		}
 	}
 	remaining := q.waiters[:0]
 	for _, own := range q.waiters {
 		if own.blocker == nil || !own.yieldsTo(own.blocker) {
-			own.blocker = q.findBlocker(own, remaining)
+			if !q.budget.runScan(own.Owner, func() { own.blocker = q.findBlocker(own, remaining) }) {
+				hasDeferred, own.blocker, remaining = true, nil, append(remaining, own)
+				continue
+			}
 		}
 		if own.blocker != nil {
 			own.awaitedKind, remaining = max(own.blocker.Kind, own.blocker.awaitedKind), append(remaining, own)
 			continue
 		}
 		own.isHeld, own.grantTime, own.awaitedKind, q.holders = true, now, KindRecord, append(q.holders, own)
+		q.holderCount++
+		own.holderNumber = q.holderCount
 		q.recordGrant(own)
 	}
 	clear(q.waiters[len(remaining):])
 	q.waiters = remaining
+	return hasDeferred
 }
 
 // recordGrant keeps the expiry of the wait. The term begins with the first renewal, which shows that the caller is present.
@@ -43,15 +54,20 @@ func (q *Queue) recordGrant(own *lease) {
 	own.isWaiting, own.grantStep, q.effects.Granted = false, q.step, append(q.effects.Granted, own.ID)
 }
 
-// isHolderBlocked reports whether the waiting holder at index must wait longer. It passes the later holders that wait
-// too, so holders cannot deadlock.
-func (q *Queue) isHolderBlocked(index int) bool {
-	for otherIndex, other := range q.holders {
-		if (otherIndex < index || !other.isWaiting) && q.holders[index].conflictsWith(&other.Request) {
-			return true
+// yieldsAsHolderTo reports whether the waiting holder l waits for other if they conflict. It passes the later holders
+// that wait too, so holders cannot deadlock.
+func (l *lease) yieldsAsHolderTo(other *lease) bool {
+	return other.isHeld && (other.holderNumber < l.holderNumber || !other.isWaiting)
+}
+
+// findBlockerOfHolder returns nil if the waiting holder own can be granted.
+func (q *Queue) findBlockerOfHolder(own *lease) *lease {
+	for _, other := range q.holders {
+		if own.yieldsAsHolderTo(other) && q.budget.hasConflict(own, other) {
+			return other
 		}
 	}
-	return false
+	return nil
 }
 
 // yieldsTo reports whether l waits for a holder or earlier waiter if they conflict.
@@ -63,7 +79,7 @@ func (l *lease) yieldsTo(other *lease) bool {
 func (q *Queue) findBlocker(own *lease, earlierWaiters []*lease) *lease {
 	joinsGroup := false
 	for _, holder := range slices.Backward(q.holders) {
-		if !own.conflictsWith(&holder.Request) {
+		if !q.budget.hasConflict(own, holder) {
 			continue
 		}
 		if holder.grantStep != q.step || !holder.IsGuarded || !own.IsGuarded || own.hasDependency(&holder.Request) {
@@ -76,12 +92,12 @@ func (q *Queue) findBlocker(own *lease, earlierWaiters []*lease) *lease {
 		return nil
 	}
 	for _, ended := range q.cooling {
-		if own.Kind >= ended.Kind && own.conflictsWith(&ended.Request) {
+		if own.Kind >= ended.Kind && q.budget.hasConflict(own, ended) {
 			return ended
 		}
 	}
 	for _, waiter := range slices.Backward(earlierWaiters) {
-		if own.yieldsTo(waiter) && own.conflictsWith(&waiter.Request) {
+		if own.yieldsTo(waiter) && q.budget.hasConflict(own, waiter) {
 			return waiter
 		}
 	}
@@ -90,14 +106,14 @@ func (q *Queue) findBlocker(own *lease, earlierWaiters []*lease) *lease {
 
 // favorShorterWaiters moves the shorter kinds that the holder ended has blocked ahead of the first other waiter that it has blocked.
 func (q *Queue) favorShorterWaiters(ended *lease, now time.Time) {
-	isFavored := func(waiter *lease) bool { return waiter.Kind < ended.Kind && waiter.conflictsWith(&ended.Request) }
+	isFavored := func(waiter *lease) bool { return waiter.Kind < ended.Kind && q.budget.hasConflict(waiter, ended) }
 	if ended.Kind == KindRecord || !slices.ContainsFunc(q.waiters, isFavored) {
 		return
 	}
 	if hold := now.Sub(ended.grantTime); hold > DefaultTerm {
 		ended.isCooling, ended.expiryTime, q.cooling = true, now.Add(hold/cooldownDivisor), append(q.cooling, ended)
 	}
-	firstIndex := slices.IndexFunc(q.waiters, func(waiter *lease) bool { return waiter.Kind >= ended.Kind && waiter.conflictsWith(&ended.Request) })
+	firstIndex := slices.IndexFunc(q.waiters, func(waiter *lease) bool { return waiter.Kind >= ended.Kind && q.budget.hasConflict(waiter, ended) })
 	if firstIndex < 0 {
 		return
 	}

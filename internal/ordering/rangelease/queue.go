@@ -19,6 +19,8 @@ type lease struct {
 	grantTime, expiryTime time.Time
 	// grantStep is the Queue.step of the latest grant.
 	grantStep uint64
+	// holderNumber ascends in Queue.holders.
+	holderNumber uint64
 	// blocker is one lease that the waiter conflicts with and waits for.
 	blocker *lease
 	// awaitedKind is the longest Kind in the chain of blockers.
@@ -46,9 +48,12 @@ type Queue struct {
 	protected  keyspace.RangeSet
 	staleCount int
 	// ended is a direct-mapped set of recent leases, which a delayed renewal must not register again.
-	ended   [endedSlotCount]ID
-	step    uint64
-	effects Effects
+	ended [endedSlotCount]ID
+	step  uint64
+	// holderCount includes the former holders.
+	holderCount uint64
+	budget      stepBudget
+	effects     Effects
 }
 
 // IsEmpty reports whether the queue has no holder and no waiter.
@@ -102,7 +107,8 @@ func (q *Queue) EndLease(id ID, now time.Time) {
 	isOwn := func(other *lease) bool { return other == own }
 	if own.isHeld {
 		q.holders, q.staleCount = slices.DeleteFunc(q.holders, isOwn), q.staleCount+1
-		q.favorShorterWaiters(own, now)
+		// Without the budget for this, the waiters keep their order of arrival.
+		q.budget.runScan(own.Owner, func() { q.favorShorterWaiters(own, now) })
 	} else {
 		q.waiters = slices.DeleteFunc(q.waiters, isOwn)
 	}
@@ -110,14 +116,17 @@ func (q *Queue) EndLease(id ID, now time.Time) {
 }
 
 // AdmitRecord reports whether a record that writes writeKeys may be appended now, which ends its lease id.
-// It retains no key.
+// It retains no key. Beyond maxRecordStepCount, the ranges of former holders block a record too, so it gets a lease.
 func (q *Queue) AdmitRecord(id ID, writeKeys iter.Seq[string], now time.Time) bool {
 	own := q.leases[id]
 	for key := range writeKeys {
 		if !q.protected.Contains(key) || own != nil && !own.isWaiting && own.Writes.Contains(key) {
 			continue
 		}
-		if slices.ContainsFunc(q.holders, func(holder *lease) bool { return holder != own && holder.protectsKey(key) }) {
+		if q.budget.recordStepCount >= maxRecordStepCount || slices.ContainsFunc(q.holders, func(holder *lease) bool {
+			q.budget.recordStepCount++
+			return holder != own && holder.protectsKey(key)
+		}) {
 			return false
 		}
 	}
@@ -140,7 +149,10 @@ func (q *Queue) Advance(now time.Time) Effects {
 	for _, id := range expired {
 		q.EndLease(id, now)
 	}
-	q.grantLeases(now)
+	if q.grantLeases(now) {
+		q.effects.NextExpiry = now
+	}
+	q.budget.resetCounts()
 	q.updateProtected()
 	effects := q.effects
 	for own := range q.listLeases {

@@ -39,12 +39,17 @@ const (
 type Request struct {
 	ID   ID
 	Kind Kind
+	// Owner is the principal that is charged for comparing the request with others.
+	Owner string
 	// Protected is what no other record may write, and Writes what the holder will write.
 	Protected, Writes keyspace.RangeSet
 	// IsGuarded protects Writes too, except from the guarded requests that are granted at the same time. Those form a group.
 	IsGuarded bool
 	Term      time.Duration
 }
+
+// CountRanges returns the number of ranges in Protected and Writes.
+func (r *Request) CountRanges() int { return len(r.Protected) + len(r.Writes) }
 
 func (r *Request) protectsKey(key string) bool {
 	return r.Protected.Contains(key) || r.IsGuarded && r.Writes.Contains(key)

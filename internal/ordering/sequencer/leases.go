@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"context"
+	"strings"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
@@ -91,7 +92,7 @@ func (s *Server) serveLeaseRequest(ctx context.Context, request *sequencerpb.Lea
 
 func decodeLeaseRequest(message *sequencerpb.LeaseRequest) rangelease.Request {
 	return rangelease.Request{
-		ID: rangelease.ID(message.Id), Kind: rangelease.Kind(message.Kind), IsGuarded: message.IsGuarded,
+		ID: rangelease.ID(message.Id), Kind: rangelease.Kind(message.Kind), IsGuarded: message.IsGuarded, Owner: strings.Clone(message.Principal),
 		Protected: topology.DecodeRangeSet(message.Protected), Writes: topology.DecodeRangeSet(message.Writes),
 		Term: min(time.Duration(message.TermMs)*time.Millisecond, rangelease.MaxTerm),
 	}

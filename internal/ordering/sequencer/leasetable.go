@@ -17,9 +17,11 @@ import (
 const (
 	// A lease is charged leaseBytes, which covers its waiting call, and twice its request.
 	leaseBytes = 16 << 10
+	// A request is charged at least minRangeBytes for each range, which bounds the time of one scan of the queue.
+	minRangeBytes = 512
 	// leaseBytes also covers a growth of maxUnchargedBytes, so that a full table refuses no small extension.
 	maxUnchargedBytes = leaseBytes / 4
-	// Leases take the node's memory divided by leaseMemoryDivisor. maxLeaseTableBytes also bounds the time of one event.
+	// Leases take the node's memory divided by leaseMemoryDivisor.
 	leaseMemoryDivisor = 8
 	maxLeaseTableBytes = 4096 * leaseBytes
 	// Advancing the queue visits every lease and delays appends, so it pauses for advancePauseFactor times its duration.
@@ -70,7 +72,7 @@ func (t *leaseTable) addRequest(message *sequencerpb.LeaseRequest) *leaseWait {
 		return wait
 	}
 	// A repeated request may add writes, so the largest one is charged.
-	if byteCount := int64(leaseBytes + 2*message.SizeVT()); wait == nil || byteCount > wait.reservedBytes+maxUnchargedBytes {
+	if byteCount := int64(leaseBytes + max(2*message.SizeVT(), minRangeBytes*request.CountRanges())); wait == nil || byteCount > wait.reservedBytes+maxUnchargedBytes {
 		reservation, err := t.memory.TryAdmit(admission.NewClassFlow(message.Principal, ""), byteCount)
 		if err != nil {
 			return nil
