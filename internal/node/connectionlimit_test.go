@@ -106,3 +106,19 @@ func TestNodeHandlesOptionsRequestsForTheWholeServer(t *testing.T) {
 		t.Errorf("got status %d, expected %d", response.StatusCode, http.StatusBadRequest)
 	}
 }
+
+func TestNodeAnnouncesTheSmallestHTTP2Frames(t *testing.T) {
+	const frameHeaderBytes, maxFrameSizeSetting = 9, "\x00\x05\x00\x00\x40\x00"
+	socket := startLimitedNode(t)()
+	_, err := io.WriteString(socket, "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n")
+	requireNoError(t, err)
+	header := make([]byte, frameHeaderBytes)
+	_, err = io.ReadFull(socket, header)
+	requireNoError(t, err)
+	settings := make([]byte, header[2])
+	_, err = io.ReadFull(socket, settings)
+	requireNoError(t, err)
+	if !strings.Contains(string(settings), maxFrameSizeSetting) {
+		t.Errorf("the settings are %x, expected SETTINGS_MAX_FRAME_SIZE of 16 KiB", settings)
+	}
+}

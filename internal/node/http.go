@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/heapsize"
 	"github.com/palisade-docs/quire/internal/gateway/publicapi"
 	"github.com/palisade-docs/quire/internal/rpc/auth"
 	"github.com/palisade-docs/quire/internal/rpc/connectionlimit"
@@ -31,6 +32,12 @@ const (
 	maxHeaderBytes = 64 << 10
 	// maxStreamCount limits an HTTP/2 connection. A gRPC client queues further calls, also behind waiting watches.
 	maxStreamCount = 4096
+	// maxFrameBytes is the least that HTTP/2 allows. A frame is allocated before authentication.
+	maxFrameBytes = 16 << 10
+	// Connections without a credential take the node's memory divided by anonymousMemoryDivisor.
+	anonymousMemoryDivisor = 4
+	// The limit of open files counts for at most one connection in each memoryPerConnectionBytes. An idle one takes 46 KB.
+	memoryPerConnectionBytes = 64 << 10
 )
 
 // serveHTTP serves the listener, and returns a function that closes every connection and waits for
@@ -43,15 +50,18 @@ func (n *Node) serveHTTP(serverTLS *tls.Config) (stop func()) {
 	mux.Handle("/debug/pprof/profile", requireRights(auth.RightPprof, pprof.Profile))
 	mux.Handle("/debug/pprof/trace", requireRights(auth.RightPprof, pprof.Trace))
 
-	getLimit := func() int64 { return cmp.Or(n.config.OpenFileLimit, connectionlimit.GetOpenFileLimit()) }
+	memoryBytes := cmp.Or(n.config.MemoryBytes, heapsize.GetMemoryLimit())
+	getLimit := func() int64 {
+		return min(cmp.Or(n.config.OpenFileLimit, connectionlimit.GetOpenFileLimit()), memoryBytes/memoryPerConnectionBytes)
+	}
 	listener := &connectionlimit.Listener{Listener: n.config.Listener, GetOpenFileLimit: getLimit}
-	n.anonymous.Listener = listener
+	n.anonymous.Listener, n.anonymous.MaxMemoryBytes = listener, memoryBytes/anonymousMemoryDivisor
 	// Each request holds a read lock, so that stop can wait for all of them.
 	var requests sync.RWMutex
 	server := &http.Server{
 		TLSConfig: serverTLS, ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes, Protocols: &http.Protocols{},
 		HTTP2: &http.HTTP2Config{
-			MaxConcurrentStreams: maxStreamCount, MaxReceiveBufferPerStream: n.public.GetStreamWindowBytes(),
+			MaxConcurrentStreams: maxStreamCount, MaxReadFrameSize: maxFrameBytes, MaxReceiveBufferPerStream: n.public.GetStreamWindowBytes(),
 			// The deadline of a stream only queues a reset, which a full socket never sends.
 			WriteByteTimeout: slowlink.ResponseTimeout,
 		},

@@ -7,41 +7,89 @@ import (
 	"sync"
 )
 
-// AnonymousConnections holds the connections that have presented no credential. It closes the oldest when
-// they exceed their share of the open files, so that they cannot exclude a caller that has one.
+// Estimates of the memory of a connection without a credential, whose requests no admission covers.
+const (
+	// baseConnectionBytes covers its goroutine and buffers.
+	baseConnectionBytes = 32 << 10
+	// receivedByteFactor is the memory for each received byte of a header with short lines.
+	receivedByteFactor = 24
+	// maxConnectionBytes is that of a header of 64 KiB. A connection frees one header before it parses the next.
+	maxConnectionBytes = receivedByteFactor * (64 << 10)
+)
+
+// AnonymousConnections holds the connections that have presented no credential. It closes the oldest when they
+// exceed their share of the open files or their memory, so that they cannot exclude a caller that has one.
 type AnonymousConnections struct {
 	Listener *Listener
+	// MaxMemoryBytes bounds their estimated memory.
+	MaxMemoryBytes int64
 
-	mutex    sync.Mutex
-	byAge    list.List
-	elements map[net.Conn]*list.Element
+	mutex       sync.Mutex
+	byAge       list.List
+	elements    map[net.Conn]*list.Element
+	memoryBytes int64
+}
+
+type anonymousConnection struct {
+	owner      *AnonymousConnections
+	connection net.Conn
+	// socket is nil unless the connection is over TCP.
+	socket      *countedSocket
+	memoryBytes int64
 }
 
 // RecordState is the ConnState of an http.Server.
 func (a *AnonymousConnections) RecordState(connection net.Conn, state http.ConnState) {
 	switch state {
 	case http.StateNew:
-		if evicted := a.addConnection(connection); evicted != nil {
-			CloseSocket(evicted)
-		}
+		connectionCount := a.addConnection(connection)
+		// A share that has shrunk closes only one connection for each new one.
+		maxCount := max(a.Listener.getMaxAnonymousCount(), int64(connectionCount-1))
+		a.closeOldestWhile(func() bool { return int64(a.byAge.Len()) > maxCount || a.exceedsMemory() })
 	case http.StateClosed, http.StateHijacked:
 		a.RemoveConnection(connection)
 	}
 }
 
-// addConnection returns the connection that must close, or nil.
-func (a *AnonymousConnections) addConnection(connection net.Conn) (evicted net.Conn) {
+func (a *AnonymousConnections) addConnection(connection net.Conn) (connectionCount int) {
+	added := &anonymousConnection{owner: a, connection: connection, socket: a.Listener.shares.findSocket(connection), memoryBytes: baseConnectionBytes}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if a.elements == nil {
 		a.elements = map[net.Conn]*list.Element{}
 	}
-	a.elements[connection] = a.byAge.PushBack(connection)
-	if int64(a.byAge.Len()) > a.Listener.getMaxAnonymousCount() {
-		evicted, _ = a.byAge.Remove(a.byAge.Front()).(net.Conn)
-		delete(a.elements, evicted)
+	a.elements[connection] = a.byAge.PushBack(added)
+	if a.memoryBytes += added.memoryBytes; added.socket != nil {
+		added.socket.anonymous.Store(added)
 	}
-	return evicted
+	return a.byAge.Len()
+}
+
+// chargeRead runs before the server parses the byteCount bytes that it has read from charged.
+func (a *AnonymousConnections) chargeRead(charged *anonymousConnection, byteCount int) {
+	a.mutex.Lock()
+	if a.elements[charged.connection] != nil {
+		addedBytes := min(receivedByteFactor*int64(byteCount), maxConnectionBytes-charged.memoryBytes)
+		charged.memoryBytes, a.memoryBytes = charged.memoryBytes+addedBytes, a.memoryBytes+addedBytes
+	}
+	a.mutex.Unlock()
+	a.closeOldestWhile(a.exceedsMemory)
+}
+
+// exceedsMemory requires the mutex.
+func (a *AnonymousConnections) exceedsMemory() bool { return a.memoryBytes > a.MaxMemoryBytes }
+
+// closeOldestWhile calls shouldClose with the mutex held.
+func (a *AnonymousConnections) closeOldestWhile(shouldClose func() bool) {
+	var evicted []net.Conn
+	a.mutex.Lock()
+	for a.byAge.Len() > 0 && shouldClose() {
+		evicted = append(evicted, a.removeElement(a.byAge.Front()))
+	}
+	a.mutex.Unlock()
+	for _, connection := range evicted {
+		CloseSocket(connection)
+	}
 }
 
 // RemoveConnection is called once connection has presented a valid credential.
@@ -49,9 +97,18 @@ func (a *AnonymousConnections) RemoveConnection(connection net.Conn) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if element := a.elements[connection]; element != nil {
-		a.byAge.Remove(element)
-		delete(a.elements, connection)
+		a.removeElement(element)
 	}
+}
+
+// removeElement requires the mutex.
+func (a *AnonymousConnections) removeElement(element *list.Element) net.Conn {
+	removed := a.byAge.Remove(element).(*anonymousConnection)
+	delete(a.elements, removed.connection)
+	if a.memoryBytes -= removed.memoryBytes; removed.socket != nil {
+		removed.socket.anonymous.Store(nil)
+	}
+	return removed.connection
 }
 
 // HasConnection reports whether connection is open and has presented no credential.

@@ -65,7 +65,7 @@ func (l *Listener) MarkConnection(ctx context.Context) context.Context {
 		return ctx
 	}
 	return context.WithValue(ctx, clientRefusalKey{},
-		errcode.New(errcode.Unavailable, "the node has reached its limit of %d connections; raise its limit of open files", maxClientCount))
+		errcode.New(errcode.Unavailable, "the node has reached its limit of %d connections; raise its limit of open files, or its memory", maxClientCount))
 }
 
 // GetClientRefusal returns nil if a client may use the connection of the request with ctx.
@@ -77,6 +77,21 @@ func GetClientRefusal(ctx context.Context) error {
 type countedSocket struct {
 	*net.TCPConn
 	releaseSlot func()
+	// anonymous is nil once the connection has presented a credential.
+	anonymous atomic.Pointer[anonymousConnection]
+}
+
+func (s *countedSocket) Read(data []byte) (int, error) {
+	byteCount, err := s.TCPConn.Read(data)
+	s.RecordRead(byteCount)
+	return byteCount, err
+}
+
+// RecordRead implements transport.ReadRecorder.
+func (s *countedSocket) RecordRead(byteCount int) {
+	if anonymous := s.anonymous.Load(); anonymous != nil && byteCount > 0 {
+		anonymous.owner.chargeRead(anonymous, byteCount)
+	}
 }
 
 // GetDirectSocket implements transport.DirectSocketProvider.

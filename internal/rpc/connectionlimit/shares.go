@@ -24,7 +24,7 @@ type tokenShares struct {
 }
 
 type assignment struct {
-	socket net.Conn
+	socket *countedSocket
 	// accessKeyID is empty until a token has used the connection.
 	accessKeyID string
 	cancelClose func() bool
@@ -55,7 +55,7 @@ func (l *Listener) AssignConnection(validity context.Context, connection net.Con
 	}
 	connectionCount := s.connectionCounts[accessKeyID]
 	if freeCount := l.GetOpenFileLimit()*evictionPercent/100 - s.assignedCount; connectionCount > maxShareFactor*max(freeCount, 0) {
-		return errcode.New(errcode.Overloaded, "the token has reached its share of %d connections; close some, or raise the server's limit of open files", connectionCount)
+		return errcode.New(errcode.Overloaded, "the token has reached its share of %d connections; close some, or raise the server's limit of open files or its memory", connectionCount)
 	}
 	found.accessKeyID, s.connectionCounts[accessKeyID] = accessKeyID, connectionCount+1
 	found.cancelClose = context.AfterFunc(validity, func() { time.AfterFunc(gracePeriod, found.closeUnlessShared) })
@@ -71,13 +71,23 @@ func (l *Listener) IsAssigned(connection net.Conn) bool {
 	return found != nil && found.accessKeyID != ""
 }
 
-func (s *tokenShares) addConnection(socket net.Conn) {
+func (s *tokenShares) addConnection(socket *countedSocket) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.connections == nil {
 		s.connections, s.connectionCounts = map[net.Addr]*assignment{}, map[string]int64{}
 	}
 	s.connections[socket.RemoteAddr()] = &assignment{socket: socket}
+}
+
+// findSocket returns nil for a connection that is closed, or is not over TCP.
+func (s *tokenShares) findSocket(connection net.Conn) *countedSocket {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if found := s.connections[connection.RemoteAddr()]; found != nil {
+		return found.socket
+	}
+	return nil
 }
 
 func (s *tokenShares) removeConnection(address net.Addr) {

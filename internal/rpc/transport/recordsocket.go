@@ -18,6 +18,8 @@ type recordSocket struct {
 	net.Conn
 	// The tls.Conn serializes the reads.
 	reader io.Reader
+	// recorder may be nil.
+	recorder ReadRecorder
 
 	mutex        sync.Mutex
 	isCollecting bool
@@ -26,10 +28,23 @@ type recordSocket struct {
 }
 
 func newRecordSocket(socket net.Conn) *recordSocket {
-	return &recordSocket{Conn: socket, reader: newDirectReader(socket)}
+	created := &recordSocket{Conn: socket, reader: newDirectReader(socket)}
+	if created.reader != socket {
+		created.recorder, _ = socket.(ReadRecorder)
+	}
+	return created
 }
 
-func (s *recordSocket) Read(data []byte) (int, error) { return s.reader.Read(data) }
+// ReadRecorder is a DirectSocketProvider that learns of the TLS records which are read without its Read method.
+type ReadRecorder interface{ RecordRead(byteCount int) }
+
+func (s *recordSocket) Read(data []byte) (int, error) {
+	byteCount, err := s.reader.Read(data)
+	if s.recorder != nil {
+		s.recorder.RecordRead(byteCount)
+	}
+	return byteCount, err
+}
 
 type recordListener struct{ net.Listener }
 

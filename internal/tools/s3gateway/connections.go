@@ -12,12 +12,16 @@ import (
 	"github.com/palisade-docs/quire/internal/rpc/latewrite"
 )
 
+// maxAnonymousMemoryBytes bounds the connections that have presented no credential.
+const maxAnonymousMemoryBytes = 256 << 20
+
 // wrapListener adds the limit of connections, and TLS if that is configured.
 func (s *Server) wrapListener(listener net.Listener) net.Listener {
 	s.anonymous.Listener = &connectionlimit.Listener{Listener: listener, GetOpenFileLimit: func() int64 {
 		// The factor leaves room for s.maxConnectionCount authenticated connections.
 		return min(cmp.Or(s.openFileLimit, connectionlimit.GetOpenFileLimit()), 2*int64(s.maxConnectionCount))
 	}}
+	s.anonymous.MaxMemoryBytes = maxAnonymousMemoryBytes
 	if s.tlsConfig == nil {
 		return s.anonymous.Listener
 	}
