@@ -68,6 +68,7 @@ func (c *Coordinator) Search(ctx context.Context, request *quirev1.SearchRequest
 		}
 		c.searchSeconds.WithLabelValues(result).Observe(time.Since(start).Seconds())
 	}(time.Now())
+	defer recoverPanic(&err)
 	p, err := newPlan(request)
 	if err != nil {
 		return nil, err

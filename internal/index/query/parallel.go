@@ -32,6 +32,7 @@ func (s *server) acquireExtraWorkers(flow admission.Flow, view *bindings.View) (
 // the caller's. It returns one of the errors.
 func runInParallel(taskCount, workerCount int, run func(index int) error) error {
 	runShare := func(firstIndex int) (err error) {
+		defer recoverPanic(&err)
 		for index := firstIndex; index < taskCount && err == nil; index += workerCount {
 			err = run(index)
 		}

@@ -243,6 +243,7 @@ func (s *search) cancelOnceDown(ctx context.Context, builder topology.NodeID, ca
 }
 
 func (s *search) callPart(parent context.Context, target *part, step querypb.Step) (err error) {
+	defer recoverPanic(&err)
 	request := &querypb.PartitionRequest{
 		PartitionId: target.partitionID, Range: topology.EncodeRange(target.keyRange), Step: step, Glob: s.plan.glob, Text: s.plan.text,
 		Version: s.state.Version, Limit: uint32(target.limit), After: s.state.LastHit, Statistics: s.state.Statistics,

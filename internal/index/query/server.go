@@ -86,7 +86,8 @@ func newServer(registerer prometheus.Registerer, catalog *generation.Catalog) *s
 
 func getWorkerCount() int64 { return int64(max(runtime.GOMAXPROCS(0)/coresPerWorker, minWorkerCount)) }
 
-func (s *server) handleRequest(ctx context.Context, request *querypb.PartitionRequest) (*querypb.PartitionResponse, error) {
+func (s *server) handleRequest(ctx context.Context, request *querypb.PartitionRequest) (_ *querypb.PartitionResponse, err error) {
+	defer recoverPanic(&err)
 	flow := getRequestFlow(request)
 	pendingTicket, err := s.pending.TryAdmit(flow, admission.SlotCost)
 	if err != nil {

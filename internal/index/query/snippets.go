@@ -72,6 +72,7 @@ func (b *snippetBuilder) addSnippets(ctx context.Context, flow admission.Flow, q
 		}
 		tasks.Go(func() {
 			defer b.readers.Release(ticket)
+			defer recoverPanic(new(error))
 			snippet, err := b.buildSnippet(ctx, flow, query, &descriptor)
 			if err != nil {
 				return

@@ -117,15 +117,7 @@ func (c *tableCache) maintainScope(ctx context.Context, key scopeKey, scope *tab
 		if buildTable == nil {
 			continue
 		}
-		lease := c.processors.NewLease()
-		overlay := buildTable(func() {
-			if ctx.Err() != nil {
-				lease.Release()
-				runtime.Goexit() // A stopping node does not wait for the table.
-			}
-			lease.Acquire()
-		})
-		lease.Release()
+		overlay := c.runBuild(ctx, buildTable)
 		scope.mutex.Lock()
 		for kind := range scope.overlays {
 			scope.overlays[kind], scope.scanCounts[kind] = overlay, 0
@@ -136,4 +128,17 @@ func (c *tableCache) maintainScope(ctx context.Context, key scopeKey, scope *tab
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	delete(c.scopes, key)
+}
+
+// runBuild returns nil after a panic, so the searches of the scope scan.
+func (c *tableCache) runBuild(ctx context.Context, buildTable func(beginStep func()) *bindings.Overlay) *bindings.Overlay {
+	defer recoverPanic(new(error))
+	lease := c.processors.NewLease()
+	defer lease.Release()
+	return buildTable(func() {
+		if ctx.Err() != nil {
+			runtime.Goexit() // A stopping node does not wait for the table.
+		}
+		lease.Acquire()
+	})
 }

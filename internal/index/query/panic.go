@@ -1,0 +1,17 @@
+package query
+
+import (
+	"log/slog"
+	"runtime/debug"
+
+	"github.com/palisade-docs/quire/internal/base/errcode"
+)
+
+// recoverPanic is deferred by every goroutine of a search, and sets *err after a panic. A search changes no stored
+// state, so its defect must not end the node's voter and replica.
+func recoverPanic(err *error) {
+	if cause := recover(); cause != nil {
+		slog.Error("a search panicked", "cause", cause, "stack", string(debug.Stack()))
+		*err = errcode.New(errcode.Internal, "the search failed because of a defect in Quire; the node's log has the cause")
+	}
+}
