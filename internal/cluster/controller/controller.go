@@ -84,7 +84,10 @@ func Start(config Config) *Controller {
 	retireKeysMethod.Handle(config.Server, c.retireKeys)
 	setRestoreFenceMethod.Handle(config.Server, c.setRestoreFence)
 	describeVoterMethod.Handle(config.Server, c.describeVoter)
-	tokenregistry.Leader{ReadTable: c.readTokens, ApplyChange: c.changeTokens, GetWatermarks: config.Machine.GetWatermarks, GetSuspensionEnd: c.getSuspensionEnd}.Serve(config.Server)
+	tokenregistry.Leader{
+		ReadTable: c.readTokens, ApplyChange: c.changeTokens, GetWatermarks: config.Machine.GetWatermarks, GetSuspensionEnd: c.getSuspensionEnd,
+		GetMemoryLimits: func() topology.MemoryLimits { return config.View.GetState().MemoryLimits },
+	}.Serve(config.Server)
 	confirmTokensMethod.Handle(config.Server, c.confirmTokens)
 	findMajorityMethod.Handle(config.Server, c.findMajority)
 	c.tasks.Start(c.serveMarkRequests)

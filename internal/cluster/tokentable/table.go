@@ -91,6 +91,8 @@ type Table struct {
 	rowCounts                 [indexCount]int
 	maxRowCount               int
 	revision, droppedRevision uint64
+	// memoryBytes is the sum of estimateRowBytes.
+	memoryBytes int64
 }
 
 // Decode returns the table that Encode described. A nil message is the empty table.
@@ -185,6 +187,7 @@ func (t *Table) cloneTable() *Table {
 }
 
 func (t *Table) insertRow(token *Token) {
+	t.memoryBytes += estimateRowBytes(token)
 	for _, key := range listIndexKeys(token) {
 		t.indexes.ReplaceOrInsert(key, token)
 		t.rowCounts[key.index]++
@@ -192,6 +195,7 @@ func (t *Table) insertRow(token *Token) {
 }
 
 func (t *Table) deleteRow(token *Token) {
+	t.memoryBytes -= estimateRowBytes(token)
 	for _, key := range listIndexKeys(token) {
 		t.indexes.Delete(key)
 		t.rowCounts[key.index]--

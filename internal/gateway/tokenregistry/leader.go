@@ -7,6 +7,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/cluster/tokentable"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/gateway/tokenregistry/tokenregistrypb"
 	"github.com/palisade-docs/quire/internal/ordering/sequencer"
@@ -33,6 +34,7 @@ type Leader struct {
 	GetWatermarks func() *topologypb.Watermarks
 	// GetSuspensionEnd returns the value of FetchResponse.SuspensionEndRevision.
 	GetSuspensionEnd func() uint64
+	GetMemoryLimits  func() topology.MemoryLimits
 }
 
 // Serve registers the leader's calls.
@@ -103,15 +105,18 @@ func (l Leader) createToken(ctx context.Context, request *topologypb.TokenCreati
 	token := creation.Token
 	if token.AccessKeyId = auth.GenerateAccessKeyID(); creation.ReplacedId != "" {
 		token.AccessKeyId = auth.GenerateReplacementID(creation.ReplacedId)
-		table, err := l.ReadTable(ctx)
-		if err == nil {
-			err = checkFormerRights(table, creation)
-		}
-		if err != nil {
-			return nil, err
-		}
 	}
-	table, err := l.ApplyChange(ctx, &topologypb.TokenChange{Kind: &topologypb.TokenChange_Creation{Creation: creation}})
+	table, err := l.ReadTable(ctx)
+	if err == nil && creation.ReplacedId != "" {
+		err = checkFormerRights(table, creation)
+	}
+	if err == nil {
+		err = table.CheckMemory(creation, l.GetMemoryLimits())
+	}
+	if err != nil {
+		return nil, err
+	}
+	table, err = l.ApplyChange(ctx, &topologypb.TokenChange{Kind: &topologypb.TokenChange_Creation{Creation: creation}})
 	if err != nil {
 		return nil, err
 	}

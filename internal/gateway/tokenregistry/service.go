@@ -13,6 +13,7 @@ import (
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/gateway/tokenregistry/tokenregistrypb"
 	"github.com/palisade-docs/quire/internal/ordering/sequencer"
+	"github.com/palisade-docs/quire/internal/rpc/admission"
 	"github.com/palisade-docs/quire/internal/rpc/auth"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
@@ -20,6 +21,13 @@ import (
 
 // maxTextBytes limits a description and a request id.
 const maxTextBytes = 128
+
+const (
+	// listedTokenBytes is the memory of a token in a response, without its strings.
+	listedTokenBytes = 256
+	// The caller's reservation for a page covers maxUnchargedTokenCount tokens.
+	maxUnchargedTokenCount = 1000
+)
 
 // maxTTLMs is 100 years.
 const maxTTLMs uint64 = 36525 * 24 * 60 * 60 * 1000
@@ -75,6 +83,11 @@ func (r *Registry) ListTokens(ctx context.Context, request *quirev1.ListTokensRe
 		if err != nil {
 			return nil, err
 		}
+		if request.Limit == 0 || request.Limit > maxUnchargedTokenCount {
+			if err := reserveListedPage(ctx, page); err != nil {
+				return nil, err
+			}
+		}
 		for _, token := range page.Tokens {
 			if request.Limit > 0 && len(response.Tokens) == int(request.Limit) {
 				response.NextCursor = cursor
@@ -88,6 +101,16 @@ func (r *Registry) ListTokens(ctx context.Context, request *quirev1.ListTokensRe
 			return response, nil
 		}
 	}
+}
+
+// reserveListedPage covers the tokens of page in a response, which may have any number of pages.
+func reserveListedPage(ctx context.Context, page *tokenregistrypb.TokenList) error {
+	byteCount := page.SizeVT()
+	err := admission.ReserveAllocatedMemory(ctx, int64(byteCount+admission.EstimateResponseMemory(ctx, byteCount)+len(page.Tokens)*listedTokenBytes))
+	if errcode.Has(err, errcode.TooLarge) {
+		return errcode.New(errcode.TooLarge, "the tokens do not fit one response with this node's memory; set limit to at most %d, and pass next_cursor as cursor", maxPageTokenCount)
+	}
+	return err
 }
 
 // LookupToken returns one token with its secret.

@@ -12,6 +12,7 @@ import (
 	"github.com/palisade-docs/quire/internal/cluster/environment"
 	"github.com/palisade-docs/quire/internal/cluster/environment/environmenttest"
 	"github.com/palisade-docs/quire/internal/cluster/tokentable"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/ordering/sequencer"
 	"github.com/palisade-docs/quire/internal/ordering/sequencer/sequencerpb"
@@ -45,6 +46,7 @@ func startLeader(t *testing.T, tokens ...*topologypb.AccessToken) (environment.E
 			table, err = table.ApplyChange(change, clusterMap, 0)
 			return table, err
 		},
+		GetMemoryLimits:  func() topology.MemoryLimits { return topology.MemoryLimits{} },
 		GetSuspensionEnd: func() uint64 { return 0 },
 		GetWatermarks:    func() *topologypb.Watermarks { return &topologypb.Watermarks{} },
 	}.Serve(environments[1].Server)

@@ -1,0 +1,64 @@
+package tokenregistry
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"strings"
+	"testing"
+
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/cluster/tokentable"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
+	"github.com/palisade-docs/quire/internal/rpc/auth"
+)
+
+func measureLiveBytes() int64 {
+	var statistics runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&statistics)
+	return int64(statistics.HeapAlloc)
+}
+
+func TestTokensAreLimitedByTheSmallestMembersMemory(t *testing.T) {
+	const memoryBytes, maxTableBytes = 8 << 20, 4 << 20
+	for name, test := range map[string]struct {
+		paddingBytes int
+		isRevoked    bool
+	}{"valid": {0, false}, "valid with long prefixes": {1000, false}, "former": {0, true}, "former with long prefixes": {1000, true}} {
+		t.Run(name, func(t *testing.T) {
+			table, initialBytes := tokentable.Decode(nil), measureLiveBytes()
+			leader := Leader{
+				ReadTable: func(context.Context) (*tokentable.Table, error) { return table, nil },
+				ApplyChange: func(_ context.Context, change *topologypb.TokenChange) (_ *tokentable.Table, err error) {
+					table, err = table.ApplyChange(change, &topologypb.ClusterMap{}, 0)
+					return table, err
+				},
+				GetMemoryLimits: func() topology.MemoryLimits {
+					return topology.MemoryLimits{Voter: topology.MemoryLimit{NodeID: 1, ByteCount: 1 << 30}, StorageNode: topology.MemoryLimit{NodeID: 2, ByteCount: memoryBytes}}
+				},
+			}
+			createToken := func(index int, requestID, replacedID string) (*topologypb.AccessToken, error) {
+				token := &topologypb.AccessToken{Prefix: fmt.Sprint(index, strings.Repeat("p", test.paddingBytes), "/"), Rights: uint32(auth.RightWrite), RequestId: requestID}
+				return leader.createToken(t.Context(), &topologypb.TokenCreation{Token: token, ReplacedId: replacedID})
+			}
+			first, err := createToken(0, "first", "")
+			for index := 1; err == nil && index < memoryBytes/1000; index++ {
+				var created *topologypb.AccessToken
+				if created, err = createToken(index, fmt.Sprint(index), ""); err == nil && test.isRevoked {
+					_, err = leader.ApplyChange(t.Context(), newRevocation(created.AccessKeyId))
+				}
+			}
+			if tableBytes := measureLiveBytes() - initialBytes; !errcode.Has(err, errcode.TooLarge) || tableBytes > maxTableBytes || tableBytes < memoryBytes/10 {
+				t.Fatalf("the last creation returned %v at %d bytes, expected too_large between %d and %d", err, tableBytes, memoryBytes/10, maxTableBytes)
+			}
+			if resent, err := createToken(0, "first", ""); err != nil || resent.AccessKeyId != first.AccessKeyId {
+				t.Errorf("a resend at the limit returned %v and error %v, expected token %s", resent, err, first.AccessKeyId)
+			}
+			if _, err := createToken(0, "replacement", first.AccessKeyId); err != nil {
+				t.Errorf("a replacement at the limit returned %v", err)
+			}
+		})
+	}
+}
