@@ -100,7 +100,7 @@ func (g *Gateway) chargeMutations(p *planner, written []keyState, reservedBytes 
 		entryCount += object.CountMetadataEntries(written[index].getDescriptor())
 	}
 	// A watch must decode all metadata of the transaction within the limit of one request.
-	return p.chargeBytes(max(byteCount, 2*metadataEntryBytes*entryCount) - reservedBytes)
+	return p.chargeBytes(max(byteCount, 2*MetadataEntryBytes*entryCount) - reservedBytes)
 }
 
 // checkMemberMemory returns TooLarge if member has less memory than this node, and too little for mutations

@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// metadataEntryBytes is a decoded entry of metadata without its text.
-	metadataEntryBytes = 96
+	// MetadataEntryBytes is a decoded entry of metadata without its text.
+	MetadataEntryBytes = 96
 	// chunkListFactor is the memory of decoded chunk references for each byte of their encoding.
 	chunkListFactor = 4
 )
@@ -99,9 +99,9 @@ func (m *memoryMeter) chargeMetadata(metadata map[string]string) error {
 	if len(metadata) == 0 {
 		return nil
 	}
-	byteCount := 2 * metadataEntryBytes
+	byteCount := 2 * MetadataEntryBytes
 	for name, value := range metadata {
-		byteCount += metadataEntryBytes + len(name) + len(value)
+		byteCount += MetadataEntryBytes + len(name) + len(value)
 	}
 	return m.chargeAllocatedBytes(byteCount)
 }

@@ -63,7 +63,7 @@ func buildWatchResponse(ctx context.Context, memory *memoryMeter, changes shard.
 				return nil, err
 			}
 			change.MovedFrom = findWatchedSource(moves, mutation, request.Prefix)
-			remainingBytes -= change.SizeVT() + changeFramingBytes + metadataEntryBytes*len(change.Object.GetMetadata())
+			remainingBytes -= change.SizeVT() + changeFramingBytes + MetadataEntryBytes*len(change.Object.GetMetadata())
 			if remainingBytes < 0 {
 				if response.Through = commit.Version - 1; len(response.Transactions) == 0 {
 					response.Transactions, response.NextStartKey = []*quirev1.WatchedTransaction{transaction}, mutation.Key

@@ -2,6 +2,7 @@ package retention
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -56,11 +57,11 @@ type erasureSet struct {
 	memoryBytes    atomic.Uint64
 }
 
-// listRanges returns the keys of the erasures that overlap keyRange.
+// listRanges returns the keys of the erasures that overlap keyRange, or their envelope if they exceed maxErasedRangeCount.
 func (s *erasureSet) listRanges(keyRange keyspace.Range) keyspace.RangeSet {
 	// The name of an erasure has only the start of a long key.
 	const maxTenantBytes = 64
-	var ranges []keyspace.Range
+	ranges, envelope := map[keyspace.Range]bool{}, keyspace.Range{Start: keyspace.MaxBound}
 	s.mutex.RLock()
 	if tenant := getTenant(keyRange.Start); len(tenant) < maxTenantBytes && s.bytesByTenant[tenant] == 0 && keyspace.NewPrefixRange(tenant+"/").Covers(keyRange) {
 		s.mutex.RUnlock()
@@ -68,11 +69,17 @@ func (s *erasureSet) listRanges(keyRange keyspace.Range) keyspace.RangeSet {
 	}
 	for erasure := range s.states {
 		if erased := erasure.GetRange(); erased.Overlaps(keyRange) {
-			ranges = append(ranges, erased)
+			envelope = keyspace.Range{Start: min(envelope.Start, erased.Start), End: max(envelope.End, erased.End)}
+			if len(ranges) <= maxErasedRangeCount {
+				ranges[erased] = true
+			}
 		}
 	}
 	s.mutex.RUnlock()
-	return keyspace.NewRangeSet(ranges...)
+	if len(ranges) > maxErasedRangeCount {
+		return keyspace.RangeSet{envelope}
+	}
+	return keyspace.NewRangeSet(slices.Collect(maps.Keys(ranges))...)
 }
 
 func (s *erasureSet) addErasure(erasure keyspace.Erasure, commit Horizon) {

@@ -25,3 +25,23 @@ func TestBusyTenantsLeaveErasureMemoryForOthers(t *testing.T) {
 		t.Errorf("an empty table counts %d bytes and %d tenants", table.GetErasureBytes(), len(table.erasures.bytesByTenant))
 	}
 }
+
+func TestErasedRangesAreBounded(t *testing.T) {
+	var erasures erasureSet
+	formatKey := func(index int) string { return fmt.Sprintf("acme/%05d", index) }
+	for index := range maxErasedRangeCount {
+		erasures.addErasure(keyspace.NewErasure(formatKey(index), 1), Horizon{})
+		erasures.addErasure(keyspace.NewErasure(formatKey(index), 2), Horizon{})
+	}
+	if ranges := erasures.listRanges(keyspace.FullRange); len(ranges) != maxErasedRangeCount {
+		t.Errorf("got %d ranges, expected one for each of %d keys", len(ranges), maxErasedRangeCount)
+	}
+	const lastIndex = 3 * maxErasedRangeCount
+	for index := maxErasedRangeCount; index <= lastIndex; index++ {
+		erasures.addErasure(keyspace.NewErasure(formatKey(index), 1), Horizon{})
+	}
+	expected := keyspace.RangeSet{{Start: formatKey(0), End: keyspace.GetSuccessor(formatKey(lastIndex))}}
+	if ranges := erasures.listRanges(keyspace.FullRange); !ranges.IsEqual(expected) {
+		t.Errorf("got %d ranges, expected only %v", len(ranges), expected)
+	}
+}

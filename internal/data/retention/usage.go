@@ -34,9 +34,6 @@ func (r *row) getRetainedBytes() uint64 {
 // reads the rows of their keys.
 func (r Reader) SumHistoryBytes(keyRange keyspace.Range, through keyspace.Version) (byteCount int64, nextStart string, err error) {
 	erasedRanges := r.Table.erasures.listRanges(keyRange)
-	if count := len(erasedRanges); count > maxErasedRangeCount {
-		erasedRanges = keyspace.RangeSet{{Start: erasedRanges[0].Start, End: erasedRanges[count-1].End}}
-	}
 	for spanCount, rowBudget := 0, maxQueryRowCount; !keyRange.IsEmpty(); spanCount++ {
 		if spanCount == maxSummedSpanCount || rowBudget <= 0 {
 			return byteCount, keyRange.Start, nil

@@ -132,6 +132,11 @@ func (h *historyServer) handleQuery(ctx context.Context, query *retentionpb.Quer
 	if err := r.admitRead(ctx, historySnapshot); err != nil {
 		return nil, err
 	}
+	ticket, err := r.acquireScanSlot(ctx, scanned.Start)
+	if err != nil {
+		return nil, err
+	}
+	defer r.scanSlots.Release(ticket)
 	err = h.readRange(scanned, historySnapshot, func(reader retention.Reader) (err error) {
 		result, err = reader.RunQuery(scanned, query)
 		return err

@@ -22,6 +22,7 @@ import (
 	"github.com/palisade-docs/quire/internal/data/shard/versionmap"
 	"github.com/palisade-docs/quire/internal/data/turn"
 	"github.com/palisade-docs/quire/internal/ordering/feed"
+	"github.com/palisade-docs/quire/internal/rpc/admission"
 	"github.com/palisade-docs/quire/internal/storage/disk"
 )
 
@@ -107,6 +108,7 @@ type Replica struct {
 	retentions      retention.Table
 	lacksRetentions bool
 	retained        historyServer
+	scanSlots       *admission.Queue
 	sweeper         rowSweeper
 
 	// olderChangesRecovered is closed once the journal and the backfills list all their stored commits.
@@ -181,8 +183,8 @@ func openReplica(env environment.Environment, directory string, options Options)
 	options.JournalMaxBytes = cmp.Or(options.JournalMaxBytes, changejournal.DefaultMaxBytes)
 	options.MinDeferredBytes = cmp.Or(options.MinDeferredBytes, 32<<20)
 	r := &Replica{
-		openTime: time.Now(),
-		env:      env, options: options, directory: directory, tasks: lifetime.NewGroup(),
+		openTime: time.Now(), scanSlots: newScanSlots(),
+		env: env, options: options, directory: directory, tasks: lifetime.NewGroup(),
 		checkpointLock: newLock(), journalLock: newLock(), trimLock: newLock(), writeLock: newLock(),
 		appendSignal: lifetime.NewSignal(), reconcileSignal: lifetime.NewSignal(), backfillSignal: lifetime.NewSignal(),
 		flushSignal: lifetime.NewSignal(), damageScanSignal: lifetime.NewSignal(), leases: map[topology.NodeID]lease{}, olderChangesRecovered: make(chan struct{}),

@@ -83,6 +83,11 @@ func (r *Replica) handleSumUsage(ctx context.Context, request *shardpb.UsageRequ
 	if err != nil {
 		return nil, err
 	}
+	ticket, err := r.acquireScanSlot(ctx, held.Start)
+	if err != nil {
+		return nil, err
+	}
+	defer r.scanSlots.Release(ticket)
 	var usage object.Usage
 	var nextStart string
 	if !request.IsHistory {

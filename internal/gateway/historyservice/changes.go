@@ -44,11 +44,12 @@ func (s *Service) ListChanges(ctx context.Context, request *quirev1.ListChangesR
 			continue
 		}
 		change, err := describeEvent(ctx, event)
+		if err != nil {
+			return nil, cmp.Or(queries.Wait(), err)
+		}
 		response.Changes = append(response.Changes, change)
-		queries.Go(func() error {
-			if err == nil {
-				change.MovedFrom, err = s.findOrigin(queryContext, event, after)
-			}
+		queries.Go(func() (err error) {
+			change.MovedFrom, err = s.findOrigin(queryContext, event, after)
 			return err
 		})
 	}

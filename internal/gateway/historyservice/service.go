@@ -14,6 +14,7 @@ import (
 	"github.com/palisade-docs/quire/internal/data/retention/retentionpb"
 	"github.com/palisade-docs/quire/internal/data/shard"
 	"github.com/palisade-docs/quire/internal/gateway"
+	"github.com/palisade-docs/quire/internal/rpc/admission"
 	"github.com/palisade-docs/quire/internal/rpc/auth"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
@@ -23,6 +24,9 @@ const (
 	maxPageItemCount = 1000
 	maxPageBytes     = 1 << 20
 )
+
+// maxUnchargedEntryCount is the number of decoded metadata entries of each item that the reservation of a page covers.
+const maxUnchargedEntryCount = 8
 
 // Service serves HistoryService on one node.
 type Service struct {
@@ -76,6 +80,9 @@ func describeEvent(ctx context.Context, event *retentionpb.Event) (described *qu
 		described.Object, err = gateway.DescribeEntry(object.Entry{Key: event.Key, Version: event.Version, Descriptor: event.Header})
 	} else if promotion := object.FindMetadata(event.Header, keyspace.S3PromotionName); promotion != "" && !event.IsDelete {
 		described.Object.Metadata = map[string]string{keyspace.S3PromotionName: promotion}
+	}
+	if entryCount := len(described.Object.GetMetadata()); entryCount > maxUnchargedEntryCount && err == nil {
+		err = admission.ReserveAllocatedMemory(ctx, int64(entryCount*gateway.MetadataEntryBytes))
 	}
 	described.TimeMs = cmp.Or(event.TimeMs, described.Object.GetChangeTimeMs())
 	return described, err

@@ -31,8 +31,6 @@ const (
 	callOverheadBytes = 16 << 10
 	maxUnchargedBytes = 8 << 10
 
-	// maxOrdinaryRequestBytes limits the request of every method but Commit.
-	maxOrdinaryRequestBytes = 16 << 20
 	// A decoded request takes at most maxExpansionFactor times its method's limit, which bounds the time to decode it.
 	maxExpansionFactor = 4
 	// framedResponseFactor is the memory per byte of a response: its messages, and its encoding.
@@ -59,14 +57,9 @@ type endpoint struct {
 }
 
 func newEndpoint(name string, shape *messageShape) *endpoint {
-	added := &endpoint{name: name, rights: getRule(name).rights, maxRequestBytes: maxOrdinaryRequestBytes, shape: shape}
-	switch name {
-	case api.UploadPart.GetName():
-		added.isUploadPart = true
-	case api.Commit.GetName():
-		added.maxRequestBytes = transport.MaxMessageBytes
+	return &endpoint{
+		name: name, rights: getRule(name).rights, maxRequestBytes: getCallLimit(name).maxRequestBytes, isUploadPart: name == api.UploadPart.GetName(), shape: shape,
 	}
-	return added
 }
 
 func (e *endpoint) checkRequestSize(byteCount int64) error {

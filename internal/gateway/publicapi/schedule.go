@@ -121,7 +121,7 @@ func estimateCost(message any, requestBytes, responseBytes int, latency time.Dur
 			latency /= 16 // Most of it is the wait for that version.
 		}
 		cost += searchCost + min(latency, maxTimedCost)
-	case *quirev1.ScanVersionsRequest, *quirev1.ListChangesRequest, *quirev1.GetUsageRequest, *quirev1.ListUsageRequest:
+	case *quirev1.ScanVersionsRequest, *quirev1.ListVersionsRequest, *quirev1.ListChangesRequest, *quirev1.ListWritesRequest, *quirev1.GetUsageRequest, *quirev1.ListUsageRequest:
 		cost += min(latency, maxTimedCost)
 	}
 	return cost + time.Duration(responseBytes)*byteCost

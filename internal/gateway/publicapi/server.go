@@ -197,7 +197,8 @@ func handleMethod[Request, Response any, RequestPointer transport.MessagePointer
 	s *Server, method transport.Method[Request, Response, RequestPointer, ResponsePointer],
 	handler func(context.Context, *Request) (*Response, error),
 ) handlerFunc[Request, Response] {
-	handler = guardHandler(s, method.GetName(), scheduleHandler(s, method.GetName(), auditHandler(s, method.GetName(), fenceHandler(s, method.GetName(), handler))))
+	handler = auditHandler(s, method.GetName(), fenceHandler(s, method.GetName(), handler))
+	handler = guardHandler(s, method.GetName(), scheduleHandler(s, method.GetName(), reservePageHandler(method.GetName(), handler)))
 	method.Handle(s.framed, handler)
 	added := newEndpoint(method.GetName(), newMessageShape(any(new(Request)).(proto.Message).ProtoReflect().Descriptor()))
 	s.endpoints[added.name] = added
