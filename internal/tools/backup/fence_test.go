@@ -170,20 +170,24 @@ func TestNodeThatStoresTheMapSlowlyServesNoPartOfARestore(t *testing.T) {
 		}()
 		time.Sleep(time.Second)
 		isSlow.Store(true)
-		writeUnderFence := func(prefix string) {
+		writeUnderFence := func(prefix string) quire.Version {
 			requireNoError(t, discardResult(restoring.BeginRestoreFence(t.Context(), prefix, "backup")))
-			requireNoError(t, discardResult(restoring.Put(t.Context(), prefix+"first", nil)))
+			return putVersion(t, restoring, prefix+"first", nil)
 		}
 		writeUnderFence("watched/")
 		if err := <-watchResult; !errors.Is(err, quire.ErrUnavailable) {
 			t.Errorf("the waiting watch returned error %v, expected a refusal", err)
 		}
-		time.Sleep(5 * time.Second)
-		writeUnderFence("acme/")
-		// An earlier request would take a read round, which reveals the fence.
-		time.Sleep(400 * time.Millisecond)
-		if result, err := other.Search(t.Context(), quire.MatchPrefix("acme/")); !errors.Is(err, quire.ErrUnavailable) {
-			t.Errorf("the search returned %+v with error %v, expected a refusal", result, err)
+		// Only the first request after a fence counts, since its read round would reveal the fence to later ones.
+		for delay := time.Duration(0); delay < time.Second; delay += 100 * time.Millisecond {
+			time.Sleep(3 * time.Second)
+			prefix := fmt.Sprint(delay, "/")
+			requireNoError(t, discardResult(other.List(t.Context(), prefix)))
+			version := writeUnderFence(prefix)
+			time.Sleep(delay)
+			if results, err := other.ReadAt(t.Context(), version, quire.Reads{Gets: []string{prefix + "second"}}); !errors.Is(err, quire.ErrUnavailable) {
+				t.Errorf("after %v, the read returned %+v with error %v, expected a refusal", delay, results, err)
+			}
 		}
 		isSlow.Store(false)
 	})
