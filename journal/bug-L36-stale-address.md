@@ -13,4 +13,4 @@ where another node's answer kept a member from counting as silent. A process tha
 **Cost.** None.
 
 **Test.** `TestAddressThatLeadsToAnotherMemberIsNoLostDisk` has five voters, since three [now wait](bug-L37-empty-disk-and-old-image.md) beside any lost disk. It fails without the fix.
-The change in `areVotersReplaced` has no test of its own. The reproduction script `stale-address-counts-voter-as-lost` passed in its one run.
+The change in `areVotersReplaced` has no test of its own. The reproduction script `stale-address-counts-voter-as-lost` passed in both runs.

@@ -18,4 +18,4 @@ A voter whose id is retired, and that the Raft configuration still has, counts a
 
 **Tests.** `TestEmptyDiskAndOldImageWaitAlthoughNoReplicaHasTheCommit` replaces the expected failure. The model loses a commit in 12 steps with one lost voter of three and one old image,
 and none with one of five (`TestReturnWithoutAVoterBesideOldImages`, `TestRecoveryRuleIsSafe`).
-The reproduction script `empty-disk-and-old-image-return-without-commit` passed in its one run: the read got `unavailable`.
+The reproduction script `empty-disk-and-old-image-return-without-commit` passed in both runs: the read got `unavailable`.

@@ -19,4 +19,4 @@ Sealed packs are hard links. The two newest are copied, since the node still wri
 adopts no recovery, and the command names it. Writes pause for the time of the copy. If that exceeds the command's timeout, repeat the command, which reuses the copy. Large stores were not timed.
 
 **Tests.** `TestStorageNodesPreserveTheBodyOfACommitThatTheyHaveNotSeen` replaces the expected failure, and `TestVoterPreservesAnAcknowledgedCommitThatIsOnlyInItsLog` no longer uses saved images. Both fail without the fix.
-The reproduction scripts `dropped-commit-has-no-preserved-body` and `dropped-history-needs-unsaved-image` passed in their one run each.
+The reproduction scripts `dropped-commit-has-no-preserved-body` and `dropped-history-needs-unsaved-image` passed in both runs each.

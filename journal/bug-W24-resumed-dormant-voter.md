@@ -16,4 +16,4 @@ The gap keeps their versions from reuse. The fault model counts B as an old copy
 **Cost.** A restart beside a dormant voter waits for the node's storage to open, and 3 s longer if another member is down.
 
 **Test.** `TestDormantVoterIsNotSkippedWhileAMemberHasLaterCommits` fails without the fix, with a resumption and with two old images. The wait of reads for the mark has no test of its own.
-The reproduction script `resumed-dormant-voter-is-skipped` passed in its one run.
+The reproduction script `resumed-dormant-voter-is-skipped` passed in both runs.
