@@ -4,17 +4,17 @@
 #
 #   scripts/check-upgrade.sh [-base-port 13000] [-rounds 1] [-kills 10] [-parallel 8] [-run /0.4.0/roles/killed]
 #
-# It uses 320 loopback ports. A failed scenario keeps its data and logs in $TMPDIR.
+# It uses 400 loopback ports. A failed scenario keeps its data and logs in $TMPDIR.
 set -euo pipefail
 cd "$(dirname "$0")/.."
-releases=(0.1.0:bf1b16ee 0.2.0:45e97a07 0.3.0:9ae74996 0.4.0:f424fbf4)
+releases=(0.1.0:bf1b16ee 0.2.0:45e97a07 0.3.0:9ae74996 0.4.0:f424fbf4 0.5.0:6a3ca9fc)
 client_program=internal/testing/releasetest/testdata/idempotentwrite
 work_directory=$(mktemp -d)
 trap 'rm -rf "$work_directory"' EXIT
 
 # build_programs SOURCE_DIRECTORY RELEASE
 build_programs() {
-  go build -C "$1" -trimpath -buildvcs=false -ldflags=-w -o "$work_directory/bin/$2/" ./cmd/quire ./cmd/quire-s3 "./$client_program"
+  nice go build -C "$1" -trimpath -buildvcs=false -ldflags=-w -o "$work_directory/bin/$2/" ./cmd/quire ./cmd/quire-s3 "./$client_program"
 }
 
 for release in "${releases[@]}"; do

@@ -7,11 +7,9 @@
 //		...
 //	}
 //
-// Its body runs in a child process, so that no failure, panic or hang of it fails the package. The environment
-// variable QUIRE_KNOWN_ISSUES selects another mode:
-//
-//	run     runs the body as an ordinary test, which shows the bug
-//	strict  fails unless the body fails with the expected message
+// Its body runs in a child process, and must fail there with the expected message, on every run. If it passes, or
+// fails with another message or panic, the test fails. With QUIRE_KNOWN_ISSUES=run the body runs as an ordinary
+// test, which shows the bug.
 //
 // If QUIRE_KNOWN_ISSUES_REPORT names a file, each test appends its result to it.
 package knownissue

@@ -13,19 +13,21 @@ import (
 const (
 	modeVariable   = "QUIRE_KNOWN_ISSUES"
 	reportVariable = "QUIRE_KNOWN_ISSUES_REPORT"
-	bodyTimeout    = 2 * time.Minute
+	bodyTimeout    = 5 * time.Minute
 
 	resultExpectedFailure = "fails as expected"
 	resultOtherFailure    = "fails with another message"
 	resultPass            = "PASSES: if its bug is fixed, remove ExpectFailure and the entry in README.md"
 )
 
+var panicPattern = regexp.MustCompile(`(?m)^(panic|fatal error): .*`)
+
 // ExpectFailure must be the first statement of a top-level test. It runs the test in a child process, expects
-// it to fail with expectedMessage in its output, and skips it in this process. With -short it only skips.
+// it to fail with expectedMessage in its output, and skips it in this process. Any other result of the child fails
+// the test. With -short it only skips.
 func ExpectFailure(t *testing.T, expectedMessage string) {
 	t.Helper()
-	mode := os.Getenv(modeVariable)
-	if mode == "run" {
+	if os.Getenv(modeVariable) == "run" {
 		return
 	}
 	if testing.Short() {
@@ -37,14 +39,20 @@ func ExpectFailure(t *testing.T, expectedMessage string) {
 	result := resultOtherFailure
 	if err == nil {
 		result = resultPass
-	} else if strings.Contains(string(output), expectedMessage) {
+	} else if strings.Contains(string(output), expectedMessage) && !hasOtherPanic(string(output), expectedMessage) {
 		result = resultExpectedFailure
 	}
 	appendReport(t, result)
-	if mode == "strict" && result != resultExpectedFailure {
+	if result != resultExpectedFailure {
 		t.Fatalf("the test %s; expected a failure with %q. Its output:\n%s", result, expectedMessage, output)
 	}
 	t.Skip("known issue: the test " + result)
+}
+
+// hasOtherPanic reports whether output has a panic, such as that of bodyTimeout, whose first line lacks expectedMessage.
+func hasOtherPanic(output, expectedMessage string) bool {
+	line := panicPattern.FindString(output)
+	return line != "" && !strings.Contains(line, expectedMessage)
 }
 
 func appendReport(t *testing.T, result string) {

@@ -106,11 +106,16 @@ func checkTokens(c *cluster, written *contents) {
 	}
 }
 
-// checkPast reads the state before chosenRequest, and its changes from the journal.
-func checkPast(c *cluster, client *quire.Client, written *contents) {
+// checkOldVersion reads the state before chosenRequest.
+func checkOldVersion(c *cluster, written *contents) {
 	if body := c.runCLI("get", "acme/draft", "--at", fmt.Sprint(written.chosenVersion-1)); !bytes.Equal(body, written.bodies["acme/final"]) {
 		c.t.Errorf("acme/draft has the body %q at version %d", body, written.chosenVersion-1)
 	}
+}
+
+// checkPast reads the state before chosenRequest, and its changes from the journal.
+func checkPast(c *cluster, client *quire.Client, written *contents) {
+	checkOldVersion(c, written)
 	const expectedChangeCount = 3 + 1500/20
 	for event, err := range client.Watch(c.t.Context(), "", quire.AfterVersion(written.chosenVersion-1)) {
 		if err != nil || event.Version != written.chosenVersion || len(event.Changes) != expectedChangeCount {

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -36,6 +37,11 @@ type contents struct {
 	chosenVersion    quire.Version
 	idempotentOutput string
 	s3               s3Contents
+}
+
+// hasHistory reports whether release, which is an earlier one, has retentions.
+func hasHistory(release string) bool {
+	return !slices.Contains([]string{"0.1.0", "0.2.0", "0.3.0", "0.4.0"}, release)
 }
 
 func generateBody(seed byte, size int) []byte {
@@ -104,6 +110,9 @@ func writeContents(c *cluster) *contents {
 	}
 	c.writeFile("request.json", []byte(`{"writes": [`+strings.Join(puts, ",")+`]}`))
 	c.runCLI("txn", "request.json")
+	if hasHistory(c.release) {
+		c.runCLI("retention", "set", "acme/", "24h")
+	}
 	c.writeFile("draft", []byte("first draft"))
 	c.runCLI("put", "acme/draft", "draft", "--metadata", "owner=Zoë", "--content-type", "text/markdown")
 	c.runCLI("backup", "backup")
@@ -113,7 +122,12 @@ func writeContents(c *cluster) *contents {
 	written.idempotentOutput = string(c.runProgram(c.release, "idempotentwrite", written.tenantToken.Secret, idempotentKey))
 	maps.Copy(written.bodies, map[string][]byte{"acme/final": c.readFile("draft"), "zoë/large copy": written.bodies["tree/large"], idempotentKey: []byte("line\n")})
 	written.s3 = writeS3Contents(c, written.storeToken)
-	c.t.Logf("release %s has %d shards", c.release, c.waitUntilBalanced(28).ShardCount)
+	minShardCount := uint64(28)
+	if hasHistory(c.release) {
+		// These releases keep as few shards as the current one.
+		minShardCount = 6
+	}
+	c.t.Logf("release %s has %d shards", c.release, c.waitUntilBalanced(minShardCount).ShardCount)
 	c.runCLI("token", "revoke", written.revokedToken.AccessKeyID)
 	c.runCLI("backup", "backup", "--replace")
 	written.attributes = listAttributes(c, 0)

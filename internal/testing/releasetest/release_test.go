@@ -118,7 +118,9 @@ func checkUpgradedCluster(c *cluster, written *contents) {
 	checkPast(c, client, written)
 	checkTokens(c, written)
 	checkOutcomes(c, written, written.tenantToken, false)
-	collectGarbage(c)
+	if collectGarbage(c); hasHistory(written.release) {
+		checkOldVersion(c, written)
+	}
 	for index := range c.roles {
 		checkAttributes(c, index, written.attributes)
 	}
@@ -161,6 +163,9 @@ func checkRestore(c *cluster, written *contents) {
 	if hasOutcomes := !slices.Contains([]string{"0.1.0", "0.2.0"}, written.release); hasOutcomes {
 		c.writeFile("request.json", []byte(chosenRequest))
 		checkOutcomes(c, written, decodeJSON[quire.Token](c.t, c.runCLI("token", "create", "--json", "--prefix", "acme/", "--replaces", written.tenantToken.AccessKeyID)), true)
+	}
+	if hasHistory(written.release) {
+		checkOldVersion(c, written)
 	}
 	ignoredFields := []string{"version"}
 	if written.release == "0.3.0" {
