@@ -124,7 +124,7 @@ func (f *sharingFixture) sumFileBytes(directory, suffix string) (byteCount int64
 }
 
 func TestSharedBundlesSurviveAPowerLossAtAnyOperation(t *testing.T) {
-	for seed := range uint64(3) {
+	for seed := range uint64(6) {
 		f, random := newSharingFixture(t, seed, 1<<20), rand.New(rand.NewPCG(seed, 1))
 		disk, floor, checkpoint, synced := f.config.FS.(*vfs.MemFS), f.through, f.through, f.through
 		checkCrash := errorfs.InjectorFunc(func(operation errorfs.Op) error {

@@ -25,9 +25,11 @@ func TestSuspicionEndsWithAnAnswerAndAdaptsToTheLink(t *testing.T) {
 			if cancel(); (err != nil) != step.expectsSuspicion || f.peer.IsSuspected() != step.expectsSuspicion {
 				t.Errorf("step %d, %+v: the call returned %v, and IsSuspected %v", index, step, err, f.peer.IsSuspected())
 			}
-			if time.Sleep(2 * step.sendDelay); f.peer.IsSuspected() {
+			if time.Sleep(step.sendDelay); f.peer.IsSuspected() {
 				t.Errorf("step %d: the peer is suspected after its answer", index)
 			}
+			// The link delivers in order, so pongs that were sent with this sendDelay would delay the next step's answer.
+			time.Sleep(step.sendDelay)
 		}
 	})
 }

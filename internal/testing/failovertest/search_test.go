@@ -1,7 +1,6 @@
 package failovertest
 
 import (
-	"log/slog"
 	"slices"
 	"sync"
 	"testing"
@@ -9,7 +8,7 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire"
-	"github.com/palisade-docs/quire/internal/testing/testcluster"
+	"github.com/palisade-docs/quire/internal/cluster/placement"
 )
 
 // The durations are of simulated time.
@@ -25,10 +24,10 @@ func TestSearchesResumeSoonAfterTheirBuilderFails(t *testing.T) {
 	} {
 		t.Run(fault.name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				c := &loadedCluster{Cluster: testcluster.Start(t, testcluster.Options{NodeCount: 3, LogLevel: slog.LevelError})}
+				c := startLoadedCluster(t, slices.Concat(slices.Repeat([]string{placement.RoleVoter}, 3), slices.Repeat([]string{placement.RoleStorage}, 3)))
 				time.Sleep(5 * time.Second)
-				// Each of three nodes builds a partition.
-				client, builderIndex := c.Connect(), (c.FindLeader()+1)%3
+				client, nodes := c.Connect(), c.WaitForStatus(time.Minute, func(status *quire.ClusterStatus) bool { return status.Healthy }).Nodes
+				builder := nodes[slices.IndexFunc(nodes, func(node quire.NodeStatus) bool { return node.IndexPartitionCount > 0 })]
 				var running sync.WaitGroup
 				latencies := make([]time.Duration, 16)
 				for index := range latencies {
@@ -42,7 +41,7 @@ func TestSearchesResumeSoonAfterTheirBuilderFails(t *testing.T) {
 					})
 				}
 				startTime := time.Now()
-				fault.beginFault(c, builderIndex)
+				fault.beginFault(c, slices.Index(c.GetClientConfig().Endpoints, builder.Endpoint))
 				stopDuration := time.Since(startTime)
 				running.Wait()
 				t.Logf("the slowest search took %v, and the stop %v", slices.Max(latencies), stopDuration)

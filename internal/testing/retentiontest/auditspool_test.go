@@ -2,8 +2,6 @@ package retentiontest
 
 import (
 	"path"
-	"slices"
-	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -47,18 +45,18 @@ func TestResumeWithoutALeaderHasARecord(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		admin := f.cluster.Connect(1)
 		f.requireError(getError(admin.Purge(f.Context(), "a/")), quire.ErrUnavailable, "")
+		f.requireError(admin.DropIndexes(f.Context()), quire.ErrUnavailable, "")
 		plan := requireValue(admin.PlanRecovery(f.Context()))
 		requireValue(0, admin.ResumeCluster(f.Context(), plan, plan.SilentEndpoints...))
-		f.requireDrainedSpool("root SetRetention ok", "root ResumeCluster ok")
+		// The client cancels its last attempt of DropIndexes while that waits for a leader, so the node has no result.
+		f.requireDrainedSpool("root SetRetention ok", "root DropIndexes outcome_unknown", "root ResumeCluster ok")
 	})
 }
 
 func (f *fixture) requireDrainedSpool(expected ...string) {
 	f.Helper()
 	time.Sleep(time.Minute)
-	// An attempt that its client has canceled has no result.
-	lines := slices.DeleteFunc(requireValue(f.listActions(f.client, quire.ActionFilter{})), func(line string) bool { return strings.HasSuffix(line, " outcome_unknown") })
-	f.requireLines(lines, expected...)
+	f.requireLines(requireValue(f.listActions(f.client, quire.ActionFilter{})), expected...)
 	for index := range f.cluster.GetNodeCount() {
 		if names, _ := f.cluster.GetFS(index).List(path.Join(testcluster.DataDirectory, "actions")); len(names) > 0 {
 			f.Errorf("the spool of node %d has %q, expected no file", index, names)
