@@ -102,8 +102,11 @@ func (h *historyServer) retryBelowFloor(liveErr error, keyRange keyspace.Range, 
 	return liveErr
 }
 
+// mayRetain reports whether a retention may overrule liveErr. A replica without ranges does not know the retentions, and
+// readRange then returns Unavailable. The ranges are read last, since a reset drops them before the retentions.
 func (h *historyServer) mayRetain(liveErr error) bool {
-	return liveErr != nil && h.replica.retentions.HasRules() && errcode.Has(liveErr, errcode.SnapshotTooOld)
+	r := h.replica
+	return liveErr != nil && errcode.Has(liveErr, errcode.SnapshotTooOld) && (r.retentions.HasRules() || len(r.ranges.Load().held) == 0)
 }
 
 // getEntries reads each key through a pin or a retention.

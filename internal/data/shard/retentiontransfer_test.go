@@ -7,8 +7,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/storage/throttle"
 )
 
@@ -46,5 +49,18 @@ func TestNewReplicaCopiesALargeRetentionTableInPages(t *testing.T) {
 			t.Errorf("the new replica has %d of %d purges, or the source has kept its snapshot", count, purgeCount)
 		}
 		c.checkReplica(2, c.log.getVersion(), keyspace.FullRange)
+	})
+}
+
+func TestReplicaWithoutRangesDoesNotCallAVersionTooOld(t *testing.T) {
+	runCluster(t, 2, []shardSpec{newShard("", 1)}, func(t *testing.T, c *testCluster) {
+		oldVersion, floor := c.put("a", "old"), c.put("a", "new")
+		c.updateWatermarks(func(marks *topologypb.Watermarks) { marks.ReadFloor = floor })
+		c.waitUntilConverged()
+		for id, expected := range map[topology.NodeID]errcode.Code{1: errcode.SnapshotTooOld, 2: errcode.Unavailable} {
+			if err := c.replicas[id].getEntries(oldVersion, HistoryScope{}, newEntries([]string{"a"})); !errcode.Has(err, expected) {
+				t.Errorf("node %d returned %v, expected %v", id, err, expected)
+			}
+		}
 	})
 }
