@@ -27,7 +27,7 @@ func (g *Gateway) Commit(ctx context.Context, request *quirev1.CommitRequest) (*
 	attempt.dependsOnWrites, attempt.guardVersion, attempt.record.IgnoresRestore = request.DependsOnWrites, request.GuardVersion, request.IgnoresRestore
 	attempt.guardGroup, attempt.lease.reservedMs = request.GuardGroup, request.TurnHoldMs
 	if attempt.guard != nil {
-		// The gateway chooses the guard of a commit without an id.
+		// The gateway chooses the guard.
 		attempt.guardVersion, attempt.guardGroup = 0, 0
 	}
 	if attempt.turnTicket.HasLease() {

@@ -14,7 +14,7 @@ import (
 // maxStalledRetryCount bounds the records that a commit submits after it has stalled.
 const maxStalledRetryCount = 5
 
-// WriteGuard keeps a commit without an id from replacing a write that its caller has made after a failure of the call.
+// WriteGuard keeps a commit without a guard of its own from replacing a write that its caller has made after a failure of the call.
 // Each record has a guard version after which the caller was still waiting.
 type WriteGuard struct {
 	// HasStalled reports whether the caller may have given up unnoticed.
@@ -79,7 +79,7 @@ func (w *WriteGuard) recordRefusal(conflictKey string) error {
 	}
 	if w.HasStalled() {
 		if w.stalledRetryCount++; w.stalledRetryCount > maxStalledRetryCount {
-			return errcode.New(errcode.Unavailable, "the delayed transaction was not committed, because a newer write may have overtaken it; send it again, or give it an id")
+			return errcode.New(errcode.Unavailable, "the delayed transaction was not committed, because a newer write may have overtaken it; send it again")
 		}
 	}
 	return nil

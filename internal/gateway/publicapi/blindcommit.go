@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/gateway"
 	"github.com/palisade-docs/quire/internal/ordering/certifier"
 	"github.com/palisade-docs/quire/internal/rpc/latewrite"
@@ -45,13 +46,24 @@ func (s *Server) startCommitGuard(ctx context.Context) *commitGuard {
 	return guard
 }
 
-// serveCommit guards each write without an id like an HTTP write, because a caller that times out cannot resolve it.
+// getStatedSnapshot returns 0 if the gateway chooses the snapshot of request.
+func getStatedSnapshot(request *quirev1.CommitRequest) uint64 {
+	return cmp.Or(request.Snapshot, keyspace.GetEmbeddedSnapshot(request.Id))
+}
+
+// hasCallerGuard reports whether certification alone refuses request after a newer write of its keys. Each
+// of these fields relies on the snapshot, so none has that effect if a delayed request takes a fresh one.
+func hasCallerGuard(request *quirev1.CommitRequest) bool {
+	return request.Id != "" && getStatedSnapshot(request) != 0 && (request.GuardVersion != 0 || request.DependsOnWrites || request.WriteGroup != nil)
+}
+
+// serveCommit guards each request like an HTTP write, unless it has its own guard. An id is none: its caller need not resolve it.
 func (s *Server) serveCommit(ctx context.Context, request *quirev1.CommitRequest) (*quirev1.CommitResponse, error) {
 	backend, err := s.getBackend()
 	if err != nil {
 		return nil, err
 	}
-	if request.Id != "" || len(request.Writes) == 0 || gateway.GetWriteGuard(ctx) != nil {
+	if hasCallerGuard(request) || len(request.Writes) == 0 || gateway.GetWriteGuard(ctx) != nil {
 		return recordLoad((*Backend).commitRequest)(backend, ctx, request)
 	}
 	var guard *commitGuard
@@ -62,32 +74,33 @@ func (s *Server) serveCommit(ctx context.Context, request *quirev1.CommitRequest
 		defer guard.versionTimer.Stop()
 	}
 	key := cmp.Or(request.Writes[0].GetPut().GetKey(), request.Writes[0].GetDelete().GetKey())
-	if len(request.Writes) > 1 || key == "" || hasOperands(request.Writes[0]) || request.Snapshot != 0 || len(request.Reads) > 0 || request.TurnTicket != 0 {
+	if request.Id != "" || len(request.Writes) > 1 || key == "" || hasOperands(request.Writes[0]) || request.Snapshot != 0 || len(request.Reads) > 0 || request.TurnTicket != 0 {
 		return s.runGuardedAttempts(ctx, request, guard)
 	}
 	guard.ConfirmVersion(guard.freshVersion.Load())
 	return s.objects.commitWrite(ctx, nil, &objectWrite{key: key, isRPC: true, writes: request.Writes, guard: guard.Guard})
 }
 
-// runGuardedAttempts commits request under a gateway.WriteGuard. Without a stated snapshot, it plans request again if an operand has changed.
+// runGuardedAttempts commits request under a gateway.WriteGuard. Without a stated snapshot or an id, it plans request again if an operand has changed.
 func (s *Server) runGuardedAttempts(ctx context.Context, request *quirev1.CommitRequest, guard *commitGuard) (*quirev1.CommitResponse, error) {
 	s.objects.waitForCancellations(ctx)
 	checkSnapshot := func(ctx context.Context, snapshot uint64) error {
-		guard.ConfirmVersion(max(guard.freshVersion.Load(), request.Snapshot))
+		guard.ConfirmVersion(max(guard.freshVersion.Load(), getStatedSnapshot(request)))
 		return guard.CheckAttempt(ctx, snapshot)
 	}
 	checkKeys := func(ctx context.Context, snapshot uint64, keys []string) error {
 		return s.objects.checkJournal(ctx, guard.Guard, keys, snapshot)
 	}
-	commit := s.serveCommit
-	if request.Snapshot == 0 && slices.ContainsFunc(request.Writes, hasOperands) {
+	// A conflict decides the caller's id.
+	commit, canRetry := s.serveCommit, request.Snapshot == 0 && request.Id == ""
+	if canRetry && slices.ContainsFunc(request.Writes, hasOperands) {
 		// Each attempt is admitted as a call of its own, so that the memory of the plans does not add up.
 		commit = s.objects.commit
 	}
 	for {
 		attempt := &gateway.WriteGuard{HasStalled: guard.HasStalled, CheckSnapshot: checkSnapshot, CheckKeys: checkKeys}
 		response, err := commit(gateway.WithWriteGuard(ctx, attempt), request)
-		if request.Snapshot != 0 || response.GetOutcome().GetReason() != certifier.ReasonConflict.String() || guard.HasStalled() {
+		if !canRetry || response.GetOutcome().GetReason() != certifier.ReasonConflict.String() || guard.HasStalled() {
 			return response, err
 		}
 	}

@@ -424,3 +424,33 @@ func checkSlowCommitBesideDeletes(t *testing.T, hasOpenConnection bool) {
 		})
 	}
 }
+
+func TestStalledCommitWithAnIDUndoesNoNewerWrite(t *testing.T) {
+	for name, fields := range map[string]string{
+		"chosen id":                      `"id": "a"`,
+		"stated snapshot":                `"id": "a", "snapshot": SNAPSHOT, "reads": [{"key": "source/a"}]`,
+		"embedded snapshot":              `"id": "vSNAPSHOT.0123456789abcdef01234567"`,
+		"guard version without snapshot": `"id": "a", "guard_version": SNAPSHOT`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithCluster(t, testcluster.Options{NodeCount: 3}, func(f *fixture) {
+				result, err := f.root.Put(f.Context(), "source/a", nil)
+				f.requireNoError(err)
+				body := "{" + strings.ReplaceAll(fields, "SNAPSHOT", fmt.Sprint(result.Version)) + `, "writes": [{"put": {"key": "acme/a", "body": "b2xk"}}]}`
+				status := f.commitAfterStall(body, func() { f.putText("acme/a", "new") })
+				if f.expectStored("acme/a", "new"); status == http.StatusOK {
+					f.Fatal("the status of the stalled commit is 200")
+				}
+				// The id is undecided. Its first resend commits, and the second only returns that outcome.
+				f.cluster.WaitUntilHealthy(time.Minute)
+				for _, expectedBody := range []string{"old", "newest"} {
+					if response := f.sendRequest(f.newWriteRequest(http.MethodPost, body)); !strings.Contains(response.body, `"committed"`) {
+						f.Errorf("the response to a resend is %s, expected a commit", response.body)
+					}
+					f.expectStored("acme/a", expectedBody)
+					f.putText("acme/a", "newest")
+				}
+			})
+		})
+	}
+}

@@ -222,6 +222,8 @@ func (o *objectServer) commitWrite(ctx context.Context, header http.Header, writ
 // sendAttempt completes request, which has its snapshot.
 func (o *objectServer) sendAttempt(ctx context.Context, header http.Header, write *objectWrite, request *quirev1.CommitRequest) (*quirev1.CommitResponse, error) {
 	request.Id, request.Reads, request.Writes = keyspace.FormatGeneratedID(request.Snapshot, rand.Uint32(), rand.Uint64()), write.buildDependencies(), write.writes
+	// The reads cover the key, so this only tells serveCommit that the attempt is guarded.
+	request.GuardVersion = request.Snapshot
 	sendCommit := o.commit
 	if !write.isRPC {
 		header.Set(transactionIDHeader, request.Id)
