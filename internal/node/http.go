@@ -158,14 +158,15 @@ func (n *Node) serveClient(writer *slowlink.Response, request *http.Request, han
 		writer.Header().Set("Connection", "close")
 		return err
 	}
+	ctx, err := n.public.WithCallerLineage(request.Context(), request.Header)
+	if err != nil {
+		return err
+	}
 	principal, err := n.public.Authenticate(request, n.keyring)
 	if err != nil {
 		return err
 	}
-	ctx, err := publicapi.WithCallerLineage(auth.WithPrincipal(request.Context(), principal), request.Header)
-	if err != nil {
-		return err
-	}
+	ctx = auth.WithPrincipal(ctx, principal)
 	connection := latewrite.GetConnection(request.Context())
 	if err := n.anonymous.Listener.AssignConnection(principal.Validity, connection, principal.AccessKeyID, revokedConnectionTimeout); err != nil {
 		writer.Header().Set("Connection", "close")

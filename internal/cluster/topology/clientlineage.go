@@ -38,18 +38,26 @@ func DecodeClientLineage(text string) (*topologypb.ClientLineage, error) {
 
 // MayServeLineage reports whether a node with clusterMap may serve a client that has seen the lineage seen.
 //
-// Two histories can both have leaders only if their voters differ. The node then refuses if its map precedes
-// the client's, or descends from an old disk image, unless the operator has since forced its history by a recovery.
-// A node that merely lags serves again once it has the client's voters.
+// A node serves no client of another cluster. Two histories of one cluster can both have leaders only if their voters differ.
+// The node then refuses if its map precedes the client's, or descends from an old disk image, unless the operator has since
+// forced its history by a recovery. A node that merely lags serves again once it has the client's voters.
 func MayServeLineage(clusterMap *topologypb.ClusterMap, seen *topologypb.ClientLineage) bool {
+	if seen.Map.ClusterId != clusterMap.ClusterId {
+		return !IsForeignLineage(clusterMap, seen)
+	}
 	// Each history adds the initial gap, whose id is 0, by itself.
 	isUnseenGap := func(gap *topologypb.VersionGap) bool { return gap.Id != 0 && !slices.Contains(seen.GapIds, gap.Id) }
-	if seen.Map.ClusterId != clusterMap.ClusterId || seen.VoterDigest == computeVoterDigest(clusterMap) || slices.ContainsFunc(clusterMap.VersionGaps, isUnseenGap) {
+	if seen.VoterDigest == computeVoterDigest(clusterMap) || slices.ContainsFunc(clusterMap.VersionGaps, isUnseenGap) {
 		return true
 	}
 	lacksGap := slices.ContainsFunc(seen.GapIds, func(id uint64) bool { return !HasVersionGap(clusterMap, id) })
 	order := CompareLineages(clusterMap, seen.Map)
 	return !lacksGap && (order > 0 || order == 0 && clusterMap.Epoch > seen.Map.Epoch)
+}
+
+// IsForeignLineage reports whether seen is of another cluster than clusterMap. The empty lineage is of none.
+func IsForeignLineage(clusterMap *topologypb.ClusterMap, seen *topologypb.ClientLineage) bool {
+	return seen.Map.ClusterId != "" && seen.Map.ClusterId != clusterMap.ClusterId
 }
 
 // computeVoterDigest uses disk ids, because two histories may assign the same node ids.

@@ -29,7 +29,7 @@ func TestMayServeLineage(t *testing.T) {
 	}{
 		"lag with the same voters":         {newMapWithVoters(8, "abc", 0, 0), grown, true},
 		"later voters":                     {newMapWithVoters(12, "abd", 11, 0), grown, true},
-		"another cluster":                  {&topologypb.ClusterMap{ClusterId: "other"}, grown, true},
+		"another cluster":                  {&topologypb.ClusterMap{ClusterId: "other"}, grown, false},
 		"image before its restart mark":    {newMapWithVoters(2, "a", 0, 0), grown, false},
 		"image with a higher epoch":        {newMapWithVoters(20, "a", 3, 0), grown, false},
 		"image that has grown too":         {newMapWithVoters(20, "axy", 3, 0), grown, false},
@@ -53,8 +53,8 @@ func FuzzDecodeClientLineage(f *testing.F) {
 	f.Add("not base64")
 	f.Add(EncodeClientLineage(newMapWithVoters(9, "abc", 5, 0)))
 	f.Fuzz(func(t *testing.T, text string) {
-		if seen, err := DecodeClientLineage(text); err == nil && !MayServeLineage(own, seen) && seen.Map.ClusterId != own.ClusterId {
-			t.Errorf("the lineage of cluster %q was refused by cluster %q", seen.Map.ClusterId, own.ClusterId)
+		if seen, err := DecodeClientLineage(text); err == nil && MayServeLineage(own, seen) != (seen.Map.ClusterId == "") && seen.Map.ClusterId != own.ClusterId {
+			t.Errorf("the lineage of cluster %q has the wrong result in cluster %q, which must accept it only if it is empty", seen.Map.ClusterId, own.ClusterId)
 		}
 	})
 }

@@ -22,8 +22,12 @@ type callerLineage struct {
 
 type callerLineageKey struct{}
 
-// WithCallerLineage returns ctx with the lineage in header, if any.
-func WithCallerLineage(ctx context.Context, header http.Header) (context.Context, error) {
+var errForeignCaller = errcode.New(errcode.Unavailable, "the address is served by another cluster than that of the caller's lineage; "+
+	"use another endpoint, or restart the client to connect to this cluster")
+
+// WithCallerLineage returns ctx with the lineage in header, if any, or Unavailable if that is of another cluster. It precedes
+// authentication, whose refusal would end the call instead of moving it to another node.
+func (s *Server) WithCallerLineage(ctx context.Context, header http.Header) (context.Context, error) {
 	text := header.Get(api.LineageHeader)
 	if text == "" {
 		return ctx, nil
@@ -31,6 +35,11 @@ func WithCallerLineage(ctx context.Context, header http.Header) (context.Context
 	seen, err := topology.DecodeClientLineage(text)
 	if err != nil {
 		return nil, err
+	}
+	if backend, err := s.getBackend(); err != nil {
+		return nil, err
+	} else if topology.IsForeignLineage(backend.View.GetState().Map.ClusterMap, seen) {
+		return nil, errForeignCaller
 	}
 	return context.WithValue(ctx, callerLineageKey{}, &callerLineage{seen: seen}), nil
 }
@@ -58,6 +67,9 @@ func (s *Server) checkCallerLineage(ctx context.Context) error {
 func (b *Backend) checkLineage(clusterMap *topology.Map, seen *topologypb.ClientLineage) error {
 	if topology.MayServeLineage(clusterMap.ClusterMap, seen) {
 		return nil
+	}
+	if topology.IsForeignLineage(clusterMap.ClusterMap, seen) {
+		return errForeignCaller
 	}
 	return errcode.New(errcode.Unavailable, "node %d lacks the voters of map epoch %d, which this client has seen, so it lags or runs on an old disk image; "+
 		"reconnect it to the other nodes, or restart the client if their history was given up", b.NodeID, seen.Map.Epoch)
