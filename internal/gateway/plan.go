@@ -18,7 +18,8 @@ import (
 type value struct {
 	descriptor []byte
 	body       *newBody
-	// movedFrom is the key that the object has at the snapshot, if moves have brought it here.
+	// movedFrom is the key that the object has at the snapshot, if moves or copies in place have brought it here.
+	// It may equal the object's present key until all writes are applied.
 	movedFrom string
 }
 
@@ -90,6 +91,11 @@ func (g *Gateway) planCommit(ctx context.Context, attempt *commitAttempt, writes
 
 	written := slices.DeleteFunc(p.states, func(state keyState) bool { return !state.isWritten })
 	slices.SortFunc(written, func(a, b keyState) int { return strings.Compare(a.key, b.key) })
+	for index := range written {
+		if state := &written[index]; state.movedFrom == state.key {
+			state.movedFrom = ""
+		}
+	}
 	record.ReadKeys, record.ReadRanges = sortDistinct(reads.keys), keyspace.NewRangeSet(reads.ranges...)
 	if readCount := len(record.ReadKeys) + 2*len(record.ReadRanges); readCount > keyspace.MaxReadCount {
 		return nil, newReadLimitError(readCount)
@@ -373,14 +379,16 @@ func (p *planner) transferKeys(w write, sources []keyState, destinations []strin
 		if !source.exists() {
 			return errcode.New(errcode.NotFound, "source key %q does not exist at version %d", source.key, p.snapshot)
 		}
-		if w.kind != writeMove {
+		if isInPlace := destinations[index] == source.key && w.version == 0; w.kind != writeMove && !isInPlace {
 			sources[index].movedFrom = ""
 			continue
 		}
 		if !p.findState(source.key).isWritten {
 			sources[index].movedFrom = source.key
 		}
-		p.writeKey(source.key, value{})
+		if w.kind == writeMove {
+			p.writeKey(source.key, value{})
+		}
 	}
 	for index, source := range sources {
 		destination := destinations[index]
@@ -396,9 +404,7 @@ func (p *planner) transferKeys(w write, sources []keyState, destinations []strin
 				return err
 			}
 		}
-		if source.movedFrom = sources[index].movedFrom; source.movedFrom == destination {
-			source.movedFrom = ""
-		}
+		source.movedFrom = sources[index].movedFrom
 		p.writeKey(destination, source.value)
 	}
 	return nil
