@@ -79,6 +79,27 @@ test("the console shows and restores retained history", testOptions, async (suit
     assert.equal(runClient(["get", "acme/race/a"]), "new");
   });
 
+  await suite.test("warns before a restore if the retention was removed after the page or the question was shown", async (t) => {
+    runClient(["retention", "set", "other/", "30d"]);
+    await commitWrites(createPut("other/a", "old"));
+    await commitWrites(createPut("other/a", "current"));
+    const page = await openPage(t, `${consoleUrl}#objects?prefix=other/&key=other/a`);
+    const item = page.getByRole("region", { name: "Versions" }).getByRole("listitem").filter({ hasText: "3 B" });
+    await item.getByRole("button", { name: "Restore" }).click();
+    await item.getByText("Replace the current version?").waitFor();
+    const headers = { "Content-Type": "application/json" };
+    const removal = await fetch(new URL("/quire.v1.HistoryService/SetRetention", consoleUrl), { method: "POST", headers, body: JSON.stringify({ prefix: "other/", allow_erasure: true }) });
+    assert.equal(removal.status, 200);
+    await item.getByRole("button", { name: "Confirm" }).click();
+    await item.getByText("the current version will be lost").waitFor();
+    await item.getByRole("button", { name: "Cancel" }).click();
+    await item.getByRole("button", { name: "Restore" }).click();
+    await item.getByText("the current version will be lost").waitFor();
+    assert.equal(runClient(["get", "other/a"]), "current");
+    await item.getByRole("button", { name: "Confirm" }).click();
+    await waitUntil(() => runClient(["get", "other/a"]) === "old", "the confirmed restore has committed");
+  });
+
   await suite.test("a read-only token cannot restore", async (t) => {
     await commitWrites(createPut("acme/locked/a", "old"));
     await commitWrites({ delete: { key: "acme/locked/a" } });

@@ -9,13 +9,17 @@ import { formatBytes, formatCount, formatTime } from "./format.js";
 const versionPageSize = 20;
 const deletedPageSize = 100;
 
-/** Returns a button that calls runRestore after a confirmation. @param {string} question @param {() => Promise<void>} runRestore */
-function createRestoreControl(question, runRestore) {
-  const restoreButton = createElement("button", { onclick: showConfirmation }, "Restore");
+/**
+ * Returns a button that calls runRestore after a confirmation. If the question has changed by then, it asks the new one.
+ * @param {() => Promise<string> | string} loadQuestion @param {() => Promise<void>} runRestore
+ */
+function createRestoreControl(loadQuestion, runRestore) {
+  const restoreButton = createElement("button", { onclick: () => advanceRestore("") }, "Restore");
   const control = createBlock("restore", restoreButton);
-  function showConfirmation() {
+  /** @param {string} question */
+  function showConfirmation(question) {
     const cancelButton = createElement("button", { onclick: () => showButton("") }, "Cancel");
-    control.replaceChildren(createSpan("question", question), createElement("button", { className: "primary", onclick: confirmRestore }, "Confirm"), cancelButton);
+    control.replaceChildren(createSpan("question", question), createElement("button", { className: "primary", onclick: () => advanceRestore(question) }, "Confirm"), cancelButton);
     cancelButton.focus();
   }
   /** @param {Node | string} message */
@@ -23,20 +27,37 @@ function createRestoreControl(question, runRestore) {
     control.replaceChildren(message, restoreButton);
     restoreButton.focus();
   }
-  function confirmRestore() {
-    control.replaceChildren(createSpan("muted", "Restoring…"));
-    runRestore().then(
-      () => control.replaceChildren(createElement("span", { className: "badge good", role: "status" }, "Restored")),
-      (error) => showButton(createErrorMessage(error)),
-    );
+  /** @param {string} confirmedQuestion is empty before the first confirmation */
+  async function advanceRestore(confirmedQuestion) {
+    control.replaceChildren(createSpan("muted", confirmedQuestion ? "Restoring…" : "Checking…"));
+    try {
+      const question = await loadQuestion();
+      if (question !== confirmedQuestion) return showConfirmation(question);
+      await runRestore();
+      control.replaceChildren(createElement("span", { className: "badge good", role: "status" }, "Restored"));
+    } catch (error) {
+      showButton(createErrorMessage(error));
+    }
   }
   return control;
 }
 
+/** isCovered means that one retention covers all keys that start with prefix. @param {string} prefix @param {AbortSignal} signal */
+async function loadRetentions(prefix, signal) {
+  const { retentions = [] } = await callMethod("HistoryService/ListRetentions", { prefix }, signal);
+  return { retentions, isCovered: retentions.some((retention) => prefix.startsWith(retention.prefix ?? "")) };
+}
+
+/** @param {string} key @param {AbortSignal} signal */
+async function loadReplacementQuestion(key, signal) {
+  const { isCovered } = await loadRetentions(key, signal);
+  return isCovered ? "Replace the current version?" : "No retention applies, so the current version will be lost. Replace it?";
+}
+
 /** Returns a notice unless one retention covers all keys that start with prefix. @param {string} prefix @param {AbortSignal} signal */
 async function loadRetentionNotice(prefix, signal) {
-  const { retentions = [] } = await callMethod("HistoryService/ListRetentions", { prefix }, signal);
-  if (retentions.some((retention) => prefix.startsWith(retention.prefix ?? ""))) return "";
+  const { retentions, isCovered } = await loadRetentions(prefix, signal);
+  if (isCovered) return "";
   const coverage = retentions.length ? "Only parts of this prefix have a retention" : "No retention applies here";
   return createMessageList("notice", [`${coverage}. To keep replaced and deleted objects, run \`quire retention set PREFIX 30d\``]);
 }
@@ -72,7 +93,7 @@ export function createVersionsCard(key, createLink, onRestore, signal) {
     const reference = { key: object.key, version: object.version, snapshot: object.version };
     const [newest] = entries;
     if (entry === newest) return createHistoryItem(createLink(reference, label), attributes, createSpan("badge good", "current"));
-    const control = createRestoreControl(newest.deleted ? "Restore this version?" : "Replace the current version?", async () => {
+    const control = createRestoreControl(() => (newest.deleted ? "Restore this version?" : loadReplacementQuestion(key, signal)), async () => {
       await restoreObject(reference, key, newest.deleted ? undefined : newest.object, signal);
       onRestore();
     });
@@ -113,7 +134,7 @@ export async function loadDeletedPage(prefix, start, createLink, onRestore, sign
 
   const items = deletes.slice(0, deletedPageSize).map((entry) => {
     const reference = { key: entry.object.key, version: "", snapshot: getPrecedingVersion(entry) };
-    const control = createRestoreControl("Restore this object?", () => restoreObject(reference, reference.key, undefined, signal).then(() => onRestore(reference.key)));
+    const control = createRestoreControl(() => "Restore this object?", () => restoreObject(reference, reference.key, undefined, signal).then(() => onRestore(reference.key)));
     return createHistoryItem(createLink(reference), [formatTime(entry.time_ms) + (entry.principal ? `, by ${entry.principal}` : "")], control);
   });
   const list = items.length ? createElement("ol", { className: "history" }, ...items) : createPlaceholder("No deleted objects are retained");
