@@ -89,3 +89,16 @@ func TestTxnWithASnapshotCommitsOverASlowLinkBesideAWriterOfAnUnreadKey(t *testi
 		requireNoError(t, err)
 	})
 }
+
+func TestResendAfterANewerWriteKeepsTheVersioningDependency(t *testing.T) {
+	runWithMock(t, func(t *testing.T, mock *mockCluster, client *quire.Client) {
+		mock.scriptReplies("Commit", replyWith(&quirev1.CommitResponse{HasNewerWrite: true, GuardVersion: mockSnapshot + 1}))
+		tx := client.Begin()
+		tx.Put("acme/a", nil)
+		_, err := tx.Commit(api.WithVersioningDependency(t.Context()))
+		requireNoError(t, err)
+		requests := selectRequests[quirev1.CommitRequest](mock.takeCalls())
+		requireEqual(t, "number of commit requests", len(requests), 2)
+		requireEqual(t, "DependsOnVersioning of the resend", requests[1].DependsOnVersioning, true)
+	})
+}

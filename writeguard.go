@@ -26,7 +26,7 @@ func (t *Tx) sendUntilDecided(ctx context.Context) error {
 		// A hedged call may still read the previous message. Its write group has ended.
 		t.request = &quirev1.CommitRequest{
 			Id: previous.Id, Snapshot: previous.Snapshot, Reads: previous.Reads, Writes: t.buildWriteMessages(), IgnoresRestore: previous.IgnoresRestore,
-			DependsOnWrites: previous.DependsOnWrites, DescribesLease: previous.DescribesLease, TurnHoldMs: previous.TurnHoldMs,
+			DependsOnWrites: previous.DependsOnWrites, DependsOnVersioning: previous.DependsOnVersioning, DescribesLease: previous.DescribesLease, TurnHoldMs: previous.TurnHoldMs,
 			TurnTicket: response.TurnTicket, GuardVersion: max(response.GuardVersion, previous.GuardVersion), GuardGroup: response.GuardGroup,
 		}
 		if response.HasNewerWrite {
