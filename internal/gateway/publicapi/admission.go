@@ -108,7 +108,10 @@ func (c *admittedCall) GetOwner() string { return getPrincipalName(c) }
 
 // AdmitDecoding reserves the memory of the messages in a binary request.
 func (c *admittedCall) AdmitDecoding(payload []byte) error {
-	return c.reserveDecodedBytes(c.endpoint.shape.estimateDecodedBytes(payload, c.getMaxDecodedBytes()))
+	if err := c.reserveDecodedBytes(c.endpoint.shape.estimateDecodedBytes(payload, c.getMaxDecodedBytes())); err != nil {
+		return err
+	}
+	return c.endpoint.shape.refuseUnknownFields(payload)
 }
 
 func (c *admittedCall) getMaxDecodedBytes() int64 {

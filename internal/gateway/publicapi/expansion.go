@@ -22,6 +22,7 @@ const (
 // messageShape is what determines the size of a decoded message. Two bytes on the wire can be a
 // struct of a hundred, so a request is measured before it is decoded.
 type messageShape struct {
+	descriptor  protoreflect.MessageDescriptor
 	structBytes int64
 	// fields is indexed by field number.
 	fields []fieldShape
@@ -35,7 +36,7 @@ type fieldShape struct {
 // newMessageShape requires a descriptor that does not contain itself.
 func newMessageShape(descriptor protoreflect.MessageDescriptor) *messageShape {
 	fields := descriptor.Fields()
-	shape := &messageShape{structBytes: int64(messageHeaderBytes + fieldBytes*fields.Len())}
+	shape := &messageShape{descriptor: descriptor, structBytes: int64(messageHeaderBytes + fieldBytes*fields.Len())}
 	for index := range descriptor.Oneofs().Len() {
 		shape.structBytes -= int64(fieldBytes * (descriptor.Oneofs().Get(index).Fields().Len() - 1))
 	}
