@@ -67,6 +67,7 @@ type Client struct {
 	retries            admission.Queue
 	renewalSlots       chan struct{}
 	unresolved         unresolvedCommits
+	consumedSources    consumedSources
 	// recoveryGateway is the last gateway whose recovery plan had no obstacle, or nil.
 	recoveryGateway atomic.Pointer[routing.Gateway]
 	// turnCommitDuration covers the recent commits of transactions in a turn.
@@ -96,7 +97,7 @@ func newClient(config Config) (*Client, error) {
 	if err := validateConfig(config); err != nil {
 		return nil, err
 	}
-	poolConfig := transport.PoolConfig{Dial: config.Dial, Path: transport.ClientPath}
+	poolConfig := transport.PoolConfig{Dial: config.Dial, Path: transport.ClientPath, CheckCall: routing.RefuseLegacyCall}
 	if config.Token != "" {
 		poolConfig.Header = http.Header{"Authorization": {"Bearer " + config.Token}}
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/codec"
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/release"
 	"github.com/palisade-docs/quire/internal/rpc/api"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
 	"github.com/palisade-docs/quire/internal/testing/simnet"
@@ -70,6 +71,7 @@ func startMockCluster(t testingT, gatewayCount int) *mockCluster {
 	}
 	for index, address := range m.addresses {
 		server := transport.NewServer(slog.New(slog.DiscardHandler))
+		server.SetSupport(release.GetSupport)
 		api.GetEndpoints.Handle(server, wrapHandler(m, index, "GetEndpoints", m.getEndpoints))
 		api.Read.Handle(server, wrapHandler(m, index, "Read", m.readStore))
 		api.ReadBody.Handle(server, wrapHandler(m, index, "ReadBody", m.readBody))

@@ -132,7 +132,8 @@ type uploadOptions struct {
 
 // UseCheckpoint records the stored parts in the file at path. Within the upload lease, a later call with that
 // file and the same credential reads its body from the start, but sends only from the first part that is absent
-// or differs. The caller deletes the file after the commit.
+// or differs. The caller deletes the file after the commit. A body that can seek must be at offset 0, and any other
+// must be a new reader in each call; otherwise the error is ErrInvalidArgument.
 func UseCheckpoint(path string) UploadOption {
 	return func(options *uploadOptions) { options.checkpointPath = path }
 }

@@ -2,7 +2,6 @@ package quire
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/client/routing"
@@ -18,12 +17,9 @@ type RepeatedTime struct {
 }
 
 // ListRepeatedTimes returns the ranges that affect the versions through a fresh one, and that version.
-// It needs a token that can read every key. A cluster of release 0.4.0 or earlier reports none, through version 0.
+// It needs a token that can read every key.
 func (c *Client) ListRepeatedTimes(ctx context.Context) (times []RepeatedTime, through Version, err error) {
 	response, err := sendRequest(ctx, c, &routing.Options{}, api.ListRepeatedTimes.Call, &quirev1.ListRepeatedTimesRequest{})
-	if coded, isCoded := errors.AsType[*Error](err); isCoded && coded.Code == CodeUnknownEndpoint {
-		return nil, 0, nil
-	}
 	for _, message := range response.GetTimes() {
 		times = append(times, RepeatedTime{time.UnixMilli(int64(message.FirstMs)).UTC(), time.UnixMilli(int64(message.LastMs)).UTC(), message.LastVersion})
 	}

@@ -13,7 +13,8 @@ func (c *Client) Put(ctx context.Context, key string, body []byte, options ...Pu
 }
 
 // PutStream reads body to its end, in bounded memory, and commits it at key. To verify the size or
-// to combine the put with other writes, use Upload and Tx.PutUpload.
+// to combine the put with other writes, use Upload and Tx.PutUpload. After an error, a body that can seek
+// is at its initial offset.
 func (c *Client) PutStream(ctx context.Context, key string, body io.Reader, options ...PutOption) (Result, error) {
 	put := newPutWrite(key, nil, nil, options)
 	checkpointPath := put.put.checkpointPath
@@ -21,9 +22,18 @@ func (c *Client) PutStream(ctx context.Context, key string, body io.Reader, opti
 	if err := put.validateWrite(); err != nil {
 		return Result{}, err
 	}
-	if body == nil {
-		return Result{}, newError(CodeInvalidArgument, "body is nil")
+	rewind, err := c.openSource(body, checkpointPath)
+	if err != nil {
+		return Result{}, err
 	}
+	result, err := c.commitStream(ctx, put, body, checkpointPath)
+	if err != nil {
+		rewind()
+	}
+	return result, err
+}
+
+func (c *Client) commitStream(ctx context.Context, put write, body io.Reader, checkpointPath string) (Result, error) {
 	head, isEnd, err := readUpTo(body, nil, maxEmbeddedBodyBytes)
 	if err != nil {
 		return Result{}, err

@@ -55,15 +55,22 @@ func (u *Upload) Release() {
 }
 
 // Upload reads body to its end and stores it, in bounded memory. An error of body is returned as
-// ErrInvalidArgument, which wraps it.
+// ErrInvalidArgument, which wraps it. After any error, a body that can seek is at its initial offset.
 func (c *Client) Upload(ctx context.Context, body io.Reader, options ...UploadOption) (*Upload, error) {
-	return c.uploadBody(ctx, body, applyOptions(options))
+	settings := applyOptions(options)
+	rewind, err := c.openSource(body, settings.checkpointPath)
+	if err != nil {
+		return nil, err
+	}
+	upload, err := c.uploadBody(ctx, body, settings)
+	if err != nil {
+		rewind()
+	}
+	return upload, err
 }
 
 func (c *Client) uploadBody(ctx context.Context, body io.Reader, options uploadOptions) (*Upload, error) {
 	switch size := options.expectedSize; {
-	case body == nil:
-		return nil, newError(CodeInvalidArgument, "body is nil")
 	case size != nil && *size < 0:
 		return nil, newError(CodeInvalidArgument, "expected size %d is negative", *size)
 	case size != nil && *size > MaxObjectBytes:

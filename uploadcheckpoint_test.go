@@ -79,3 +79,31 @@ func TestUploadRestartsAfterTheLeaseOfItsCheckpoint(t *testing.T) {
 		requireError(t, err, quire.ErrInvalidArgument)
 	})
 }
+
+func TestRepeatedPutStreamStoresNoRemainder(t *testing.T) {
+	runWithCluster(t, oneNode, func(t *testing.T, _ *testcluster.Cluster, client *quire.Client) {
+		body, checkpoint := createRandomBody(1<<20), quire.WithCheckpoint(filepath.Join(t.TempDir(), "checkpoint"))
+		canceled, cancel := context.WithCancel(t.Context())
+		cancel()
+		for _, options := range [][]quire.PutOption{nil, {checkpoint}} {
+			source := bytes.NewReader(body)
+			_, err := client.PutStream(canceled, "key", source, options...)
+			requireError(t, err, context.Canceled)
+			_, err = client.PutStream(t.Context(), "key", source, options...)
+			requireNoError(t, err)
+			requireEqual(t, "equality of the bodies", getText(t, client, "key") == string(body), true)
+		}
+
+		advanced, buffer := bytes.NewReader(body), bytes.NewBuffer(body)
+		_, err := advanced.ReadByte()
+		requireNoError(t, err)
+		_, err = client.PutStream(canceled, "key", buffer, checkpoint)
+		requireError(t, err, context.Canceled)
+		for _, source := range []io.Reader{advanced, buffer} {
+			_, err = client.PutStream(t.Context(), "key", source, checkpoint)
+			requireError(t, err, quire.ErrInvalidArgument)
+		}
+		_, err = client.PutStream(t.Context(), "key", bytes.NewBuffer(body), checkpoint)
+		requireNoError(t, err)
+	})
+}

@@ -17,7 +17,6 @@ import (
 )
 
 const (
-	nodeCount    = 3
 	pollInterval = 20 * time.Millisecond
 	// hangTimeout only ends a test that would never finish.
 	hangTimeout = 2 * time.Minute
@@ -28,11 +27,11 @@ type cluster struct {
 	config     clientConfig
 	rootClient *quire.Client
 	processes  map[string]*exec.Cmd
+	// foreignCluster has the same key.
+	foreignCluster *cluster
 }
 
-func startCluster(t *testing.T) *cluster {
-	key, err := auth.GenerateClusterKey()
-	requireNoError(t, err)
+func startCluster(t *testing.T, key *auth.ClusterKey, nodeCount int) *cluster {
 	directory := t.TempDir()
 	keyPath := filepath.Join(directory, "cluster.key")
 	requireNoError(t, os.WriteFile(keyPath, key.Marshal(), 0o600))
@@ -65,7 +64,6 @@ func startCluster(t *testing.T) *cluster {
 	c.rootClient, err = quire.Connect(t.Context(), c.config.buildGoConfig())
 	requireNoError(t, err)
 	t.Cleanup(func() { c.rootClient.Close() })
-	c.waitForHealthyLeader(t)
 	return c
 }
 

@@ -39,19 +39,24 @@ func TestConformance(t *testing.T) {
 	if len(driverCommands) == 1 {
 		t.Skip("no -driver flag; run scripts/check-clients.sh")
 	}
-	c := startCluster(t)
+	key, err := auth.GenerateClusterKey()
+	requireNoError(t, err)
+	c := startCluster(t, key, 3)
+	c.foreignCluster = startCluster(t, key, 1)
+	c.waitForHealthyLeader(t)
 	// The groups run concurrently whatever -parallel is, because most of them wait for timeouts.
 	var groups sync.WaitGroup
 	for _, group := range []map[string]func(*testing.T, scenario){
 		{
 			"ReadsAndWrites": testReadsAndWrites, "Refusals": testRefusals, "Conflicts": testConflicts, "OwnWrites": testOwnWrites,
 			"IdempotencyKey": testIdempotencyKey, "LargeBodies": testLargeBodies, "PagedResponses": testPagedResponses, "Search": testSearch,
-			"LeadingByteOrderMark": testLeadingByteOrderMark,
+			"LeadingByteOrderMark": testLeadingByteOrderMark, "RepeatedUpload": testRepeatedUpload,
 		},
 		{"Credentials": testCredentials, "LostResponse": testLostResponse, "UnresponsiveNode": testUnresponsiveNode},
 		{"UnknownOutcome": testUnknownOutcome, "ResumedUpload": testResumedUpload},
-		{"LateCommit": testLateCommit},
+		{"LateCommit": testLateCommit, "ForeignNode": testForeignNode},
 		{"LateCommitAfterOwnDelete": testLateCommitAfterOwnDelete},
+		{"CloseDuringCommit": testCloseDuringCommit, "SlowFirstAttempt": testSlowFirstAttempt, "LegacyNode": testLegacyNode},
 	} {
 		for language := range driverCommands {
 			groups.Go(func() {
@@ -198,6 +203,36 @@ func testResumedUpload(t *testing.T, s scenario) {
 	content, err := os.ReadFile(path)
 	requireNoError(t, err)
 	requireEqual(t, "content of the refused file", string(content), "user data")
+}
+
+// Only a rewound source has the whole body. TypeScript has no seekable source.
+func testRepeatedUpload(t *testing.T, s scenario) {
+	d, body := connectDriver(t, s.language, s.config), strings.Repeat("abc", 10_000)
+	for _, failsOnce := range []bool{false, true} {
+		for _, isSeekable := range []bool{false, true} {
+			result := d.tryCommand(command{Operation: "transact", Steps: []step{{
+				Operation: "reupload", Key: s.prefix + "body", Value: body, CheckpointPath: filepath.Join(t.TempDir(), "checkpoint"), IsSeekable: isSeekable, FailsOnce: failsOnce,
+			}}})
+			if failsOnce && isSeekable && s.language != "typescript" {
+				requireCode(t, result, "")
+				requireNoError(t, s.checkBody(t, s.prefix+"body", body))
+			} else {
+				requireCode(t, result, "invalid_argument")
+			}
+		}
+	}
+}
+
+// A first attempt that outlasts the retry timeout, as a slow upload does, is repeated. It has two uploads, so that one is renewed.
+func testSlowFirstAttempt(t *testing.T, s scenario) {
+	const retryTimeout = 2 * time.Second
+	request := s.newTransaction("increment ~/counter", "put ~/a a", "put ~/b b", "pause").withPauseHandler(sync.OnceFunc(func() {
+		s.putObject(t, s.prefix+"counter", "10")
+		time.Sleep(retryTimeout)
+	}))
+	request.RetryTimeoutMs, request.Steps[1].RepeatCount, request.Steps[2].RepeatCount = int(retryTimeout.Milliseconds()), 300<<10, 300<<10
+	connectDriver(t, s.language, s.config).runCommand(request)
+	requireNoError(t, s.checkBody(t, s.prefix+"counter", "11"))
 }
 
 // The transaction exceeds a page of a listing, and a response of a watch.

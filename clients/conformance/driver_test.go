@@ -23,7 +23,7 @@ type driver struct {
 type clientConfig struct {
 	Endpoints     []string `json:"endpoints"`
 	Token         string   `json:"token"`
-	CACertificate string   `json:"caCertificate"`
+	CACertificate string   `json:"caCertificate,omitempty"`
 	TimeoutMs     int      `json:"timeoutMs"`
 	UseDiscovery  bool     `json:"useDiscovery"`
 }
@@ -33,6 +33,8 @@ type command struct {
 	Operation      string `json:"operation"`
 	Steps          []step `json:"steps"`
 	IdempotencyKey string `json:"idempotencyKey"`
+	// RetryTimeoutMs has no effect in Go, which retries until its context ends.
+	RetryTimeoutMs int    `json:"retryTimeoutMs,omitempty"`
 	ID             string `json:"id"`
 	Version        uint64 `json:"version,string"`
 	Prefix         string `json:"prefix"`
@@ -46,6 +48,7 @@ type command struct {
 }
 
 // step is one statement of a transaction function. "pause" sends a reply with IsPaused, and waits for a line.
+// "close" closes the client in the background at the next line. "reupload" passes one source to two uploads, and puts the second.
 type step struct {
 	Operation string `json:"operation"`
 	Key       string `json:"key"`
@@ -54,6 +57,9 @@ type step struct {
 	RepeatCount    int    `json:"repeatCount"`
 	Recursive      bool   `json:"recursive"`
 	CheckpointPath string `json:"checkpointPath,omitempty"`
+	// IsSeekable and FailsOnce describe the source of "reupload". The failure follows its first read.
+	IsSeekable bool `json:"isSeekable"`
+	FailsOnce  bool `json:"failsOnce"`
 }
 
 type reply struct {

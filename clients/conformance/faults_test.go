@@ -8,6 +8,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/palisade-docs/quire"
 )
 
 func (s scenario) buildProxyConfig(proxy *faultProxy) clientConfig {
@@ -48,6 +50,30 @@ func testUnresponsiveNode(t *testing.T, s scenario) {
 	requireNoError(t, s.checkBody(t, s.prefix+"counter", "1"))
 }
 
+// The other cluster accepts the root token, and refuses the other one.
+func testForeignNode(t *testing.T, s scenario) {
+	token, err := s.rootClient.CreateToken(t.Context(), quire.TokenOptions{Prefix: s.prefix, Separate: true})
+	requireNoError(t, err)
+	for index, credential := range []string{s.config.Token, token.GetCredential()} {
+		proxy := startProxy(t, s.config.Endpoints[0])
+		config := s.buildProxyConfig(proxy)
+		config.Token, config.UseDiscovery = credential, true
+		d := connectDriver(t, s.language, config)
+		proxy.setTarget(s.foreignCluster.config.Endpoints[0])
+		// A client that sees the connection close only during its next request checks the cluster for that reason.
+		time.Sleep(100 * time.Millisecond)
+		d.runCommand(s.newTransaction("increment ~/counter"))
+		requireNoError(t, s.checkBody(t, s.prefix+"counter", strconv.Itoa(index+1)))
+	}
+
+	config := s.config
+	config.Token, config.Endpoints = token.GetCredential(), []string{s.foreignCluster.config.Endpoints[0], s.config.Endpoints[0]}
+	// The order of the seeds is random.
+	for range 4 {
+		requireValues(t, connectDriver(t, s.language, config).runCommand(s.newTransaction("get ~/counter")), "2")
+	}
+}
+
 // abandonCommit returns a driver whose put of ~/d/key has failed with outcome_unknown under mode. On a busy
 // machine the client's timeout may pass before it sends the commit, so the setup is repeated with a longer one.
 func (s scenario) abandonCommit(t *testing.T, mode proxyMode) (*driver, *faultProxy, reply) {
@@ -86,6 +112,26 @@ func testUnknownOutcome(t *testing.T, s scenario) {
 		commitVersion = entry.Version
 	}
 	requireEqual(t, "resolved version", outcome.Version, commitVersion)
+}
+
+func testCloseDuringCommit(t *testing.T, s scenario) {
+	proxy := startProxy(t, s.config.Endpoints[0])
+	d := connectDriver(t, s.language, s.buildProxyConfig(proxy))
+	d.runCommand(s.newTransaction("increment ~/setup"))
+	requireEqual(t, "IsPaused", d.exchangeMessage(s.newTransaction("get ~/other", "put ~/key body", "pause", "close")).IsPaused, true)
+	proxy.setMode(dropResponses)
+	requireNoError(t, d.encoder.Encode(struct{}{}))
+	// The deadline covers a busy node that has refused the request.
+	isCommitted := false
+	for deadline := time.Now().Add(10 * time.Second); !isCommitted && time.Now().Before(deadline); time.Sleep(pollInterval) {
+		isCommitted = s.checkBody(t, s.prefix+"key", "body") == nil
+	}
+	if result := d.exchangeMessage(struct{}{}); isCommitted {
+		requireCode(t, result, "outcome_unknown")
+		outcome, err := s.rootClient.ResolveOutcome(t.Context(), result.ID, result.Version)
+		requireNoError(t, err)
+		requireEqual(t, "Committed", outcome.Committed, true)
+	}
 }
 
 func testLateCommit(t *testing.T, s scenario) {

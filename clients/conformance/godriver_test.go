@@ -98,6 +98,19 @@ func (d *goDriver) runCommand(ctx context.Context, request command) (reply, erro
 	return reply{Values: values}, nil
 }
 
+type failingReader struct {
+	*bytes.Reader
+	failsOnce bool
+}
+
+func (r *failingReader) Read(buffer []byte) (int, error) {
+	if r.failsOnce && int64(r.Len()) < r.Size() {
+		r.failsOnce = false
+		return 0, errors.New("the source failed")
+	}
+	return r.Reader.Read(buffer)
+}
+
 func formatEvent(version uint64, changeCount int) string {
 	return fmt.Sprintf("%d %d", version, changeCount)
 }
@@ -119,8 +132,17 @@ func (d *goDriver) runStep(ctx context.Context, tx *quire.Tx, next step) (values
 		tx.Put(next.Key, []byte(strconv.Itoa(count+1)))
 	case operation == "put":
 		tx.Put(next.Key, body, quire.WithContentType("text/plain"), quire.WithMetadata(map[string]string{"note": "é"}))
-	case operation == "upload":
-		upload, err := d.client.Upload(ctx, bytes.NewReader(body), quire.UseCheckpoint(next.CheckpointPath))
+	case operation == "close":
+		go func() { _, _ = d.decoder.Decode(&struct{}{}), d.client.Close() }()
+	case operation == "upload", operation == "reupload":
+		var source io.Reader = &failingReader{Reader: bytes.NewReader(body), failsOnce: next.FailsOnce}
+		if !next.IsSeekable {
+			source = io.MultiReader(source)
+		}
+		if operation == "reupload" {
+			_, _ = d.client.Upload(ctx, source, quire.UseCheckpoint(next.CheckpointPath))
+		}
+		upload, err := d.client.Upload(ctx, source, quire.UseCheckpoint(next.CheckpointPath))
 		if err != nil {
 			return nil, err
 		}

@@ -23,6 +23,7 @@ const lateResponseTimeout = 3 * time.Second
 type faultProxy struct {
 	address string
 	mutex   sync.Mutex
+	target  string
 	mode    proxyMode
 	links   []*proxyLink
 }
@@ -37,7 +38,7 @@ type proxyLink struct {
 func startProxy(t *testing.T, target string) *faultProxy {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	requireNoError(t, err)
-	p := &faultProxy{address: listener.Addr().String()}
+	p := &faultProxy{address: listener.Addr().String(), target: target}
 	var acceptor, forwarders sync.WaitGroup
 	acceptor.Go(func() {
 		for {
@@ -45,6 +46,9 @@ func startProxy(t *testing.T, target string) *faultProxy {
 			if err != nil {
 				return
 			}
+			p.mutex.Lock()
+			target := p.target
+			p.mutex.Unlock()
 			node, err := net.Dial("tcp", target)
 			if err != nil {
 				client.Close()
@@ -114,6 +118,14 @@ func (p *faultProxy) setMode(mode proxyMode) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.mode = mode
+}
+
+// setTarget closes all connections, and forwards later ones to target.
+func (p *faultProxy) setTarget(target string) {
+	p.mutex.Lock()
+	p.target = target
+	p.mutex.Unlock()
+	p.resetConnections()
 }
 
 // resetConnections closes all connections, and forwards later ones.

@@ -1,15 +1,38 @@
 """Executes the commands of the conformance suite. clients/conformance/driver_test.go defines the protocol."""
 
+import contextlib
 import hashlib
 import io
 import itertools
 import json
 import sys
+import threading
 from typing import Any
 
 import quire
 
 JsonObject = dict[str, Any]
+
+
+class FailingReader(io.BytesIO):
+    def __init__(self, body: bytes, step: JsonObject) -> None:
+        super().__init__(body)
+        self._is_seekable: bool = step["isSeekable"]
+        self._fails_once = step["failsOnce"]
+
+    def seekable(self) -> bool:
+        return self._is_seekable
+
+    def read(self, size: int | None = -1, /) -> bytes:
+        if self._fails_once and self.tell():
+            self._fails_once = False
+            raise OSError("the source failed")
+        return super().read(size)
+
+
+def close_at_next_line(client: quire.Client) -> None:
+    sys.stdin.readline()
+    client.close()
 
 
 def run_step(client: quire.Client, transaction: quire.Transaction, step: JsonObject) -> list[str]:
@@ -32,9 +55,14 @@ def run_step(client: quire.Client, transaction: quire.Transaction, step: JsonObj
             transaction.put_object(key, b"%d" % (int(result.body) + 1 if result else 1))
         case "put":
             transaction.put_object(key, body, content_type="text/plain", metadata={"note": "é"})
-        case "upload":
-            upload = client.upload_body(io.BytesIO(body), checkpoint_path=step.get("checkpointPath"))
-            transaction.put_object(key, upload)
+        case "upload" | "reupload":
+            source, checkpoint_path = FailingReader(body, step), step.get("checkpointPath")
+            if step["operation"] == "reupload":
+                with contextlib.suppress(OSError):
+                    client.upload_body(source, checkpoint_path=checkpoint_path)
+            transaction.put_object(key, client.upload_body(source, checkpoint_path=checkpoint_path))
+        case "close":
+            threading.Thread(target=close_at_next_line, args=[client]).start()
         case "delete":
             transaction.delete_object(key, recursive=recursive)
         case "move":
@@ -58,7 +86,8 @@ def run_command(client: quire.Client, command: JsonObject) -> JsonObject:
             def run_steps(transaction: quire.Transaction) -> None:
                 values[:] = [value for step in command["steps"] for value in run_step(client, transaction, step)]
 
-            result = client.run_transaction(run_steps, idempotency_key=command["idempotencyKey"] or None)
+            key, retry_timeout = command["idempotencyKey"] or None, command.get("retryTimeoutMs", 60_000) / 1000
+            result = client.run_transaction(run_steps, idempotency_key=key, retry_timeout=retry_timeout)
             return {"id": result.transaction_id, "version": str(result.version), "values": values}
         case "resolve":
             return {"version": str(client.resolve_outcome(command["id"], version).version)}
@@ -90,7 +119,7 @@ def serve_commands() -> None:
                 client = quire.Client(
                     command["endpoints"],
                     token=command["token"],
-                    ca_certificate=command["caCertificate"],
+                    ca_certificate=command.get("caCertificate"),
                     timeout=command["timeoutMs"] / 1000,
                     use_discovery=command["useDiscovery"],
                 )

@@ -21,7 +21,7 @@ class MockNodeHandler(BaseHTTPRequestHandler):
         self.rfile.read(int(self.headers["Content-Length"]))
         result = pb.GetResult(object=pb.ObjectInfo(size=self.client_address[1]))
         body = {
-            "GetEndpoints": pb.GetEndpointsResponse(cluster_id="mock"),
+            "GetEndpoints": pb.GetEndpointsResponse(cluster_id="mock", lineage="mock"),
             "Read": pb.ReadResponse(snapshot=1, gets=[result]),
             "Commit": pb.CommitResponse(outcome=pb.Outcome(committed=True, version=2)),
         }[self.path.rpartition("/")[2]].SerializeToString()

@@ -12,12 +12,14 @@ interface Step {
   repeatCount: number;
   recursive: boolean;
   checkpointPath?: string;
+  failsOnce: boolean;
 }
 
 interface Command {
   operation: "transact" | "resolve" | "search" | "watch";
   steps: Step[];
   idempotencyKey: string;
+  retryTimeoutMs?: number;
   id: string;
   version: string;
   prefix: string;
@@ -37,7 +39,13 @@ async function getText(transaction: Transaction, key: string): Promise<string | 
   return result && new TextDecoder().decode(result.body);
 }
 
-async function runStep(client: Client, transaction: Transaction, { operation, key, value, repeatCount, recursive, checkpointPath }: Step): Promise<string[]> {
+function* generateChunks(body: Uint8Array, failsOnce: boolean): Generator<Uint8Array> {
+  yield body.subarray(0, 1000);
+  if (failsOnce) throw new Error("the source failed");
+  yield body.subarray(1000);
+}
+
+async function runStep(client: Client, transaction: Transaction, { operation, key, value, repeatCount, recursive, checkpointPath, failsOnce }: Step): Promise<string[]> {
   const body = Buffer.from(value.repeat(Math.max(repeatCount, 1)));
   switch (operation) {
     case "get":
@@ -67,6 +75,17 @@ async function runStep(client: Client, transaction: Transaction, { operation, ke
     case "upload":
       transaction.putObject(key, await client.uploadBody(Readable.from([body.subarray(0, 1000), body.subarray(1000)]), { checkpointPath }));
       break;
+    case "reupload": {
+      const source = generateChunks(body, failsOnce);
+      await client.uploadBody(source, { checkpointPath }).catch(() => undefined);
+      transaction.putObject(key, await client.uploadBody(source, { checkpointPath }));
+      break;
+    }
+    case "close":
+      void lines.next().then(() => {
+        client.close();
+      });
+      break;
     case "delete":
       transaction.deleteObject(key, { recursive });
       break;
@@ -95,7 +114,7 @@ async function runCommand(client: Client, command: Command): Promise<object> {
         values.length = 0;
         for (const step of command.steps) values.push(...(await runStep(client, transaction, step)));
       };
-      const { transactionId, ...result } = await client.runTransaction(runSteps, { idempotencyKey: command.idempotencyKey || undefined });
+      const { transactionId, ...result } = await client.runTransaction(runSteps, { idempotencyKey: command.idempotencyKey || undefined, retryTimeoutMs: command.retryTimeoutMs });
       return { id: transactionId, ...result, values };
     }
     case "resolve":

@@ -5,7 +5,7 @@ import { hasCode, QuireError, validateKey } from "./errors.js";
 import { type CommitRequest, type Outcome, StoreService } from "./quire/v1/quire_pb.js";
 import { type Router, waitForRetry } from "./router.js";
 import { Transaction } from "./transaction.js";
-import { uploadBody } from "./upload.js";
+import { PART_BYTES, uploadBody } from "./upload.js";
 
 const MAX_EMBEDDED_BODY_BYTES = 256 << 10;
 const MAX_EMBEDDED_TOTAL_BYTES = 8 << 20;
@@ -15,7 +15,7 @@ export type TransactionFunction = (transaction: Transaction) => Promise<void> | 
 export interface TransactionOptions {
   /** At most one call per key ever commits, and later calls return its result. */
   idempotencyKey?: string;
-  /** How long conflicts are retried. The default is 60,000. */
+  /** How long conflicts are retried after the first attempt. The default is 60,000. */
   retryTimeoutMs?: number;
 }
 
@@ -36,8 +36,9 @@ function computeDigest(data: string | Uint8Array): string {
  */
 export class TransactionRunner {
   readonly #keyDigest: string | undefined;
-  readonly #deadline: number;
+  readonly #retryTimeoutMs: number;
   readonly #handlesByDigest = new Map<string, Uint8Array>();
+  readonly #renewalTimesByHandle = new Map<Uint8Array, number>();
   #idNumber = 1;
   #attemptCount = 0;
 
@@ -50,7 +51,7 @@ export class TransactionRunner {
     if (idempotencyKey === "") throw new QuireError("invalid_argument", "idempotencyKey is empty");
     validateKey(idempotencyKey ?? "");
     this.#keyDigest = idempotencyKey && computeDigest(idempotencyKey).slice(0, 32);
-    this.#deadline = performance.now() + retryTimeoutMs;
+    this.#retryTimeoutMs = retryTimeoutMs;
   }
 
   async runTransaction(): Promise<Result> {
@@ -67,6 +68,7 @@ export class TransactionRunner {
   }
 
   async #runAttempts(): Promise<Result> {
+    let deadline: number | undefined;
     for (;;) {
       this.#attemptCount++;
       const transaction = new Transaction(this.router);
@@ -79,7 +81,9 @@ export class TransactionRunner {
         if (!(error instanceof QuireError)) throw error;
         if (request && error.outcome) this.#idNumber++;
         const isRetryable = error.code === "snapshot_too_old" || (request && this.#isRetryableAbort(error));
-        if (!isRetryable || performance.now() >= this.#deadline) throw error;
+        // The uploads of the first attempt may outlast both its snapshot and the timeout.
+        deadline ??= performance.now() + this.#retryTimeoutMs;
+        if (!isRetryable || performance.now() >= deadline) throw error;
       }
       await waitForRetry(this.#attemptCount);
     }
@@ -116,9 +120,22 @@ export class TransactionRunner {
         continue;
       }
       const digest = computeDigest(put.body);
-      put.uploadHandle = this.#handlesByDigest.get(digest) ?? (await uploadBody(this.router, [put.body])).handle;
+      put.uploadHandle = this.#handlesByDigest.get(digest) ?? (await uploadBody(this.router, this.#splitBody(put.body))).handle;
       put.body = new Uint8Array();
       this.#handlesByDigest.set(digest, put.uploadHandle);
+    }
+  }
+
+  /** Yields the parts of body, and renews the leases of the earlier uploads between them. */
+  async *#splitBody(body: Uint8Array): AsyncGenerator<Uint8Array> {
+    for (let offset = 0; offset < body.length; offset += PART_BYTES) {
+      for (const handle of this.#handlesByDigest.values()) {
+        const now = performance.now();
+        if (now < (this.#renewalTimesByHandle.get(handle) ?? now)) continue;
+        const { leaseMs } = await this.router.sendRequest(StoreService.method.renewUpload, { handleOrPart: handle });
+        this.#renewalTimesByHandle.set(handle, now + Number(leaseMs) / 3);
+      }
+      yield body.subarray(offset, offset + PART_BYTES);
     }
   }
 

@@ -70,6 +70,8 @@ export class Router {
     const clusterIds = [...new Set(results.flatMap((result) => (result.status === "fulfilled" ? result.value.clusterId : [])))];
     if (clusterIds.length > 1) throw new QuireError("invalid_argument", `endpoints belong to different clusters: ${clusterIds.join(", ")}`);
     this.#clusterId = clusterIds[0] ?? "";
+    // A seed that has refused the token may be in another cluster.
+    this.#address = this.#seeds[results.findIndex((result) => result.status === "fulfilled")] ?? this.#address;
     await this.sendRequest(ClusterService.method.getEndpoints, {});
   }
 
@@ -93,7 +95,7 @@ export class Router {
         isSent = true;
         this.#address = address;
         const timeoutMs = attemptTimeoutMs + Number(serverWaitMs);
-        return await this.#transport.sendRequest(address, method, request, { timeoutMs, lineage: this.#lineage, signal });
+        return await this.#transport.sendRequest(address, method, request, { timeoutMs, clusterId: this.#clusterId, lineage: this.#lineage, signal });
       } catch (error) {
         if (!(error instanceof QuireError)) throw error;
         const isUnknown = hasCode(error, "outcome_unknown", "internal") || error instanceof NoReplyError;
@@ -118,13 +120,16 @@ export class Router {
 
   #fetchEndpoints(address: string, timeoutMs: number, signal?: AbortSignal): Promise<GetEndpointsResponse> {
     const lineage = this.#lineage;
-    return this.#transport.sendRequest(address, ClusterService.method.getEndpoints, { lineage }, { timeoutMs, lineage, signal });
+    return this.#transport.sendRequest(address, ClusterService.method.getEndpoints, { lineage }, { timeoutMs, clusterId: this.#clusterId, lineage, signal });
   }
 
   /** Verifies the cluster of a node without a recent success, and updates the lineage and the addresses. */
   async #discoverNodes(address: string, timeoutMs: number, signal?: AbortSignal): Promise<void> {
     if (performance.now() < (this.#discoveryDeadlines.get(address) ?? 0)) return;
     const { clusterId, lineage, endpoints } = await this.#fetchEndpoints(address, timeoutMs, signal);
+    if (!lineage) {
+      throw new QuireError("unavailable", `${address} runs release 0.4.0 or earlier, which ignores fields of this client's requests; upgrade the cluster`);
+    }
     this.#clusterId ||= clusterId;
     if (clusterId !== this.#clusterId) throw new QuireError("unavailable", `${address} is in cluster ${clusterId}, not ${this.#clusterId}`);
     this.#lineage = lineage;

@@ -32,11 +32,12 @@ export class Transport {
     address: string,
     method: DescMethodUnary<Input, Output>,
     request: MessageInitShape<Input>,
-    { timeoutMs, lineage, signal }: { timeoutMs: number; lineage: string; signal?: AbortSignal },
+    { timeoutMs, clusterId, lineage, signal }: { timeoutMs: number; clusterId: string; lineage: string; signal?: AbortSignal },
   ): Promise<MessageShape<Output>> {
     if (this.#isClosed) throw new QuireError("invalid_argument", "the client is closed");
     const headers = new Headers();
     if (this.#token) headers.set("Authorization", `Bearer ${this.#token}`);
+    if (clusterId) headers.set("Quire-Cluster-Id", clusterId);
     if (lineage) headers.set("Quire-Lineage", lineage);
     const baseUrl = `${this.#agent instanceof https.Agent ? "https" : "http"}://${address}`;
     const transport = createConnectTransport({ baseUrl, httpVersion: "1.1", acceptCompression: [], nodeOptions: { agent: this.#agent } });

@@ -12,15 +12,20 @@ export type BodySource = AsyncIterable<Uint8Array> | Iterable<Uint8Array>;
 
 export interface UploadOptions {
   /**
-   * A file that records the stored parts. A later call with it reads its source from the start, but sends only
+   * A file that records the stored parts. A later call with it needs a new source of the whole body, but sends only
    * from the first part that is absent or differs. The caller deletes the file after the commit.
    */
   checkpointPath?: string;
 }
 
-const PART_BYTES = 4 << 20;
+export const PART_BYTES = 4 << 20;
+
+/** The streams and iterators that an upload has begun to read. A repeated upload would store only their remainder. */
+const consumedSources = new WeakSet<BodySource>();
 
 async function* splitParts(source: BodySource): AsyncGenerator<Uint8Array> {
+  if (consumedSources.has(source)) throw new QuireError("invalid_argument", "an earlier upload has read source; create the stream or iterator again");
+  if (source instanceof Readable || source instanceof ReadableStream || (typeof source === "object" && "next" in source)) consumedSources.add(source);
   let part = new Uint8Array(PART_BYTES);
   let length = 0;
   for await (let chunk of source) {

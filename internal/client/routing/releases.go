@@ -6,7 +6,19 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/release"
+	"github.com/palisade-docs/quire/internal/rpc/api"
 )
+
+// RefuseLegacyCall is the transport.PoolConfig.CheckCall of a client. A node of release.Legacy ignores fields that change the
+// meaning of a request, such as the filter of a search or the version of a delete, so it gets only the calls that describe it.
+func RefuseLegacyCall(methodName string, support release.Support) error {
+	if support != release.Legacy || methodName == api.GetEndpoints.GetName() || methodName == api.GetClusterStatus.GetName() {
+		return nil
+	}
+	refusal := errcode.New(errcode.Unavailable, "the node runs release %s, which ignores fields of this client's requests; upgrade the cluster, or use a client of its release", support.Release)
+	refusal.IsLasting = true
+	return refusal
+}
 
 // CheckReleases returns an error if two connected nodes run releases that cannot serve together. Their own
 // accounts of an outage are then misleading, because an earlier release takes the later one for a stopped node.

@@ -81,6 +81,14 @@ func (p *Peer) recordSupport(header http.Header, refusal error) error {
 	return mismatch
 }
 
+// checkCall applies PoolConfig.CheckCall after a handshake.
+func (p *Peer) checkCall(method methodInfo) error {
+	if check, support := p.pool.config.CheckCall, p.support.Load(); check != nil && support != nil {
+		return check(method.name, *support)
+	}
+	return nil
+}
+
 // GetSupport returns what the node stated in its latest handshake, or the zero value unless that succeeded.
 func (p *Peer) GetSupport() release.Support {
 	if p.local != nil && p.local.getSupport != nil {

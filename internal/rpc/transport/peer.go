@@ -100,6 +100,9 @@ func (p *Peer) call(ctx context.Context, method methodInfo, request encoder) ([]
 	meter, _ := ctx.Value(transferMeterKey{}).(*TransferMeter)
 	err := p.useConnection(method.lane, func(connection *clientConnection) (err error) {
 		if err = connection.waitUntilDialed(ctx); err == nil {
+			err = p.checkCall(method)
+		}
+		if err == nil {
 			call, err = connection.startCallWithinBudget(ctx, method.id, request, requestBytes)
 			// A request that finds the send queue full stays metered, since its retry waits for the link.
 			meter.addCall(connection)

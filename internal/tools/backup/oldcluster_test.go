@@ -26,7 +26,7 @@ func TestBackupOfAClusterWithoutOutcomeExportChangesNoFile(t *testing.T) {
 	defer client.Close()
 	fileSystem := vfs.NewMem()
 	_, err = Create(t.Context(), client, newOptions(fileSystem))
-	requireError(t, err, quire.ErrInvalidArgument)
+	requireError(t, err, quire.ErrUnavailable)
 	if names, _ := fileSystem.List(testDirectory); len(names) > 0 {
 		t.Errorf("the refused backup created %q", names)
 	}

@@ -11,9 +11,10 @@ from quire._commit import Committer
 from quire._retry import Result, TransactionRunner
 from quire._router import Router
 from quire._snapshot import Snapshot
+from quire._source import BinaryReader, guard_source
 from quire._transaction import Transaction
 from quire._transport import Transport
-from quire._upload import BinaryReader, Upload, renew_upload, upload_body
+from quire._upload import Upload, renew_upload, upload_body
 from quire.v1.quire_pb2 import Outcome
 from quire.v1.search_pb2 import SearchRequest, SearchResponse, WatchedTransaction, WatchRequest, WatchResponse
 
@@ -90,11 +91,13 @@ class Client:
 
         The file at checkpoint_path records the stored parts. A later call with it reads source from the start, but
         sends only from the first part that is absent or differs. The caller deletes the file after the commit.
+        A failed call rewinds a seekable source. Any other file or iterator serves only one call.
         """
-        if checkpoint_path is None:
-            return upload_body(self._router, source)
-        with open(checkpoint_path, "a+b", buffering=0, opener=functools.partial(os.open, mode=0o600)) as file:
-            return upload_body(self._router, source, Checkpoint(file))
+        with guard_source(source, checkpoint_path is not None):
+            if checkpoint_path is None:
+                return upload_body(self._router, source)
+            with open(checkpoint_path, "a+b", buffering=0, opener=functools.partial(os.open, mode=0o600)) as file:
+                return upload_body(self._router, source, Checkpoint(file))
 
     def renew_upload(self, upload: Upload) -> None:
         """Restart the lease of an uncommitted upload."""

@@ -4,14 +4,14 @@ import hashlib
 import inspect
 import secrets
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
 from quire._commit import Committer
 from quire._errors import QuireError
 from quire._router import Router, wait_for_retry
 from quire._transaction import Transaction
-from quire._upload import upload_body
+from quire._upload import PART_BYTES, renew_upload, upload_body
 from quire.v1 import quire_pb2 as pb
 
 MAX_EMBEDDED_BODY_BYTES = 256 << 10
@@ -45,9 +45,10 @@ class TransactionRunner:
         self._function = function
         self._key_digest = idempotency_key and hashlib.sha256(idempotency_key.encode()).hexdigest()[:32]
         self._id_number = 1
-        self._deadline = time.monotonic() + retry_timeout
+        self._retry_timeout = retry_timeout
         self._attempt_count = 0
         self._handles_by_digest: dict[bytes, bytes] = {}
+        self._renewal_times_by_handle: dict[bytes, float] = {}
 
     def run_transaction(self) -> Result:
         if not self._key_digest:
@@ -66,6 +67,7 @@ class TransactionRunner:
         return result if result.transaction_id else self._resolve_idempotency_key() or result
 
     def _run_attempts(self) -> Result:
+        deadline = None
         while True:
             self._attempt_count += 1
             transaction, request = Transaction(self._router), None
@@ -87,7 +89,9 @@ class TransactionRunner:
                     is_retryable = error.code in ("snapshot_too_old", "id_reused")
                 if request is not None and error.outcome:
                     self._id_number += 1
-                if not is_retryable or time.monotonic() >= self._deadline:
+                # The uploads of the first attempt may outlast both its snapshot and the timeout.
+                deadline = deadline or time.monotonic() + self._retry_timeout
+                if not is_retryable or time.monotonic() >= deadline:
                     raise
             wait_for_retry(self._attempt_count)
 
@@ -117,8 +121,16 @@ class TransactionRunner:
                 continue
             digest = hashlib.sha256(body).digest()
             if digest not in self._handles_by_digest:
-                self._handles_by_digest[digest] = upload_body(self._router, [body]).handle
+                self._handles_by_digest[digest] = upload_body(self._router, self._split_body(body)).handle
             write.put.body, write.put.upload_handle = b"", self._handles_by_digest[digest]
+
+    def _split_body(self, body: bytes) -> Iterator[bytes]:
+        """Yield the parts of body, and renew the leases of the earlier uploads between them."""
+        for offset in range(0, len(body), PART_BYTES):
+            for handle in self._handles_by_digest.values():
+                if (now := time.monotonic()) >= self._renewal_times_by_handle.get(handle, now):
+                    self._renewal_times_by_handle[handle] = now + renew_upload(self._router, handle) / 1000 / 3
+            yield body[offset : offset + PART_BYTES]
 
     def _fetch_snapshot(self) -> int:
         return self._router.send_request(pb.ReadRequest(), pb.ReadResponse).snapshot

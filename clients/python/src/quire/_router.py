@@ -42,14 +42,16 @@ class Router:
         self._transport = transport
         self._use_discovery = use_discovery
         self._seeds = self._addresses = list(dict.fromkeys(random.sample(seeds, len(seeds))))
-        self._address = self._seeds[0]
         self._discovery_deadlines: dict[str, float] = {}
-        self._lineage = ""
+        self._cluster_id = self._lineage = ""
         with ThreadPoolExecutor() as executor:
-            cluster_ids = set(executor.map(self._fetch_cluster_id, self._seeds)) - {""}
+            ids_by_seed = dict(zip(self._seeds, executor.map(self._fetch_cluster_id, self._seeds), strict=True))
+        cluster_ids = set(ids_by_seed.values()) - {""}
         if len(cluster_ids) > 1:
             raise QuireError("invalid_argument", f"endpoints belong to different clusters: {sorted(cluster_ids)}")
         self._cluster_id = next(iter(cluster_ids), "")
+        # A seed that has refused the token may be in another cluster.
+        self._address = max(self._seeds, key=lambda seed: ids_by_seed[seed])
         self.send_request(GetEndpointsRequest(), GetEndpointsResponse)
 
     def send_request(
@@ -72,7 +74,7 @@ class Router:
                 is_sent = True
                 self._address = address
                 return self._transport.send_request(
-                    address, request, response_type, attempt_timeout + server_wait, self._lineage
+                    address, request, response_type, attempt_timeout + server_wait, self._build_headers()
                 )
             except QuireError as error:
                 is_unknown = isinstance(error, NoReplyError) or error.code in ("outcome_unknown", "internal")
@@ -95,9 +97,14 @@ class Router:
         addresses = self._addresses
         return addresses[(addresses.index(address) + 1) % len(addresses) if address in addresses else 0]
 
+    def _build_headers(self) -> dict[str, str]:
+        """Return the headers by which a node of another cluster or history knows to refuse the request."""
+        headers = {"Quire-Cluster-Id": self._cluster_id, "Quire-Lineage": self._lineage}
+        return {name: value for name, value in headers.items() if value}
+
     def _fetch_endpoints(self, address: str, timeout: float) -> GetEndpointsResponse:
         request = GetEndpointsRequest(lineage=self._lineage)
-        return self._transport.send_request(address, request, GetEndpointsResponse, timeout, request.lineage)
+        return self._transport.send_request(address, request, GetEndpointsResponse, timeout, self._build_headers())
 
     def _fetch_cluster_id(self, address: str) -> str:
         try:
@@ -110,6 +117,9 @@ class Router:
         if time.monotonic() < self._discovery_deadlines.get(address, 0):
             return
         response = self._fetch_endpoints(address, timeout)
+        if not response.lineage:
+            message = f"{address} runs release 0.4.0 or earlier, which ignores fields of this client's requests"
+            raise QuireError("unavailable", f"{message}; upgrade the cluster")
         self._cluster_id = self._cluster_id or response.cluster_id
         if response.cluster_id != self._cluster_id:
             raise QuireError("unavailable", f"{address} is in cluster {response.cluster_id}, not {self._cluster_id}")

@@ -65,7 +65,7 @@ class Transport:
 
     def _get_pool(self) -> httpx.Client:
         if self._is_closed:
-            raise RuntimeError("the client is closed")
+            raise QuireError("invalid_argument", "the client is closed")
         pid = os.getpid()
         if pid not in self._pools_by_pid:
             # setdefault is atomic. A lock could be inherited in the locked state.
@@ -73,13 +73,13 @@ class Transport:
         return self._pools_by_pid[pid]
 
     def send_request(
-        self, address: str, request: Message, response_type: type[Response], timeout: float, lineage: str = ""
+        self, address: str, request: Message, response_type: type[Response], timeout: float, headers: dict[str, str]
     ) -> Response:
         try:
             response = self._get_pool().post(
                 f"{self._scheme}://{address}{PATHS_BY_REQUEST_TYPE[request.DESCRIPTOR.full_name]}",
                 content=request.SerializeToString(),
-                headers={"Quire-Lineage": lineage} if lineage else None,
+                headers=headers,
                 timeout=timeout,
                 extensions={"sni_hostname": NODE_SERVER_NAME},
             )
@@ -92,3 +92,7 @@ class Transport:
             raise QuireError("unavailable", f"{address}: {error}") from error
         except (httpx.RequestError, DecodeError, ValueError) as error:
             raise NoReplyError("unavailable", f"{address}: {error}") from error
+        except (RuntimeError, OSError) as error:
+            if not self._is_closed:
+                raise
+            raise NoReplyError("unavailable", f"{address}: the client was closed during the request") from error

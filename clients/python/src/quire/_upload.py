@@ -3,21 +3,16 @@
 import hashlib
 import time
 from collections.abc import Iterable, Iterator
-from typing import Protocol, runtime_checkable
 
 from quire._checkpoint import Checkpoint
 from quire._errors import QuireError
 from quire._router import Router
+from quire._source import BinaryReader
 from quire.v1 import quire_pb2 as pb
 
 Upload = pb.FinishUploadResponse
 
 PART_BYTES = 4 << 20
-
-
-@runtime_checkable
-class BinaryReader(Protocol):
-    def read(self, size: int, /) -> bytes: ...
 
 
 def split_parts(source: BinaryReader | Iterable[bytes]) -> Iterator[bytes]:
