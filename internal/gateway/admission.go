@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/data/retention"
 	"github.com/palisade-docs/quire/internal/data/shard"
 	"github.com/palisade-docs/quire/internal/rpc/admission"
 	"github.com/palisade-docs/quire/internal/rpc/admission/admissionmetrics"
@@ -40,6 +41,10 @@ const (
 	// Commits of maxCommitCost run one at a time.
 	maxCommitCost  = commitOperationCount / 2
 	maxCommitDelay = 4 * time.Second
+
+	// The limit of pending erasures counts only those that are applied. The commits in progress may add
+	// erasureBytesInProgress on all gateways together, and at least one commit of each flow on each gateway.
+	erasureBytesInProgress = 16 << 20
 
 	leaseSlotCount = 128
 	maxLeaseDelay  = 2 * time.Second
@@ -76,6 +81,7 @@ type queues struct {
 	// largePages keeps the listings that exceed smallPageBytes to half of the processors.
 	largePages *admission.Queue
 	commits    *admission.Queue
+	erasures   *admission.Queue
 	// leaseSlots bounds the log entries in flight for pins and upload leases, which compete with commits.
 	leaseSlots *admission.Queue
 }
@@ -88,9 +94,10 @@ func newQueues(registerer prometheus.Registerer, memoryBytes int64) queues {
 		turnCalls:   &admission.Queue{Name: "turn call bytes", Capacity: memoryBytes / turnCallMemoryDivisor},
 		largePages:  &admission.Queue{Name: "large page slots", Capacity: admission.ComputeSlotCapacity(int64(max(2, runtime.GOMAXPROCS(0)/2))), MaxDelay: maxLargePageDelay, HasExpiry: true},
 		commits:     &admission.Queue{Name: "commit operations", Capacity: commitOperationCount, MaxDelay: maxCommitDelay},
+		erasures:    &admission.Queue{Name: "erasure bytes", Capacity: erasureBytesInProgress, MaxDelay: maxCommitDelay},
 		leaseSlots:  &admission.Queue{Name: "lease slots", Capacity: leaseSlotCount, MaxDelay: maxLeaseDelay},
 	}
-	admissionmetrics.RegisterQueues(registerer, created.requests, created.remoteReads, created.turnSlots, created.turnCalls, created.largePages, created.commits, created.leaseSlots)
+	admissionmetrics.RegisterQueues(registerer, created.requests, created.remoteReads, created.turnSlots, created.turnCalls, created.largePages, created.commits, created.erasures, created.leaseSlots)
 	return created
 }
 
@@ -200,7 +207,7 @@ func GetFirstWrittenKey(request *quirev1.CommitRequest) string {
 }
 
 // commitTickets is the admission of a commit.
-type commitTickets struct{ request, operations admission.Ticket }
+type commitTickets struct{ request, operations, erasures admission.Ticket }
 
 // admitCommit delays a commit only behind large ones. After a success the caller calls releaseCommit.
 func (g *Gateway) admitCommit(ctx context.Context, request *quirev1.CommitRequest, requestBytes int) (tickets commitTickets, err error) {
@@ -215,17 +222,37 @@ func (g *Gateway) admitCommit(ctx context.Context, request *quirev1.CommitReques
 		// The small commits of the prefix do not queue behind this one.
 		operationFlow = admission.NewClassFlow(principalName, "bulk")
 	}
-	if err = reserveMemory(ctx, key, estimateCommitBytes(request, requestBytes)); err == nil {
+	if tickets.erasures, err = g.admitErasures(ctx, flow, request); err == nil {
+		err = reserveMemory(ctx, key, estimateCommitBytes(request, requestBytes))
+	}
+	if err == nil {
 		tickets.operations, err = g.commits.WaitForAdmission(ctx, operationFlow, int64(min(cost, maxCommitCost)))
 	}
 	if err != nil {
+		g.erasures.Release(tickets.erasures)
 		return commitTickets{}, cmp.Or(checkPrepareDeadline(ctx), err)
 	}
 	tickets.request = g.requests.AdmitAtOnce(flow, 1)
 	return tickets, nil
 }
 
+// admitErasures returns an empty ticket for a commit without erasures.
+func (g *Gateway) admitErasures(ctx context.Context, flow admission.Flow, request *quirev1.CommitRequest) (admission.Ticket, error) {
+	var byteCount int64
+	for _, write := range request.Writes {
+		if erasure := write.GetDelete(); erasure.GetVersion() != 0 {
+			byteCount += int64(retention.CountErasureBytes(erasure.Key))
+		}
+	}
+	if byteCount == 0 {
+		return admission.Ticket{}, nil
+	}
+	nodeCount := int64(len(g.config.View.GetState().Map.Nodes))
+	return g.erasures.WaitForAdmission(ctx, flow, min(nodeCount*byteCount, erasureBytesInProgress/2))
+}
+
 func (g *Gateway) releaseCommit(tickets commitTickets) {
+	g.erasures.Release(tickets.erasures)
 	g.requests.Release(tickets.request)
 	g.commits.Release(tickets.operations)
 }

@@ -21,6 +21,8 @@ const (
 	sharedErasureBytes  = 64 << 20
 	maxErasureBytes     = 96 << 20
 	erasureShareDivisor = 16
+	// Commits in progress on several gateways can exceed maxErasureBytes. Up to twice that, every tenant keeps minErasureShareBytes.
+	minErasureShareBytes = 64 << 10
 )
 
 // CountErasureBytes returns the memory of a pending erasure with name.
@@ -29,6 +31,9 @@ func CountErasureBytes(name string) uint64 { return uint64(len(name)) + erasureO
 // CheckErasureMemory returns Overloaded unless the tenant of a RulesRequest, whose answer is table, may add addedBytes.
 func CheckErasureMemory(table *retentionpb.Table, addedBytes uint64) error {
 	shareBytes := (maxErasureBytes - min(table.ErasureBytes, maxErasureBytes)) / erasureShareDivisor
+	if table.ErasureBytes < 2*maxErasureBytes {
+		shareBytes = max(shareBytes, minErasureShareBytes)
+	}
 	if table.ErasureBytes+addedBytes <= sharedErasureBytes || table.TenantErasureBytes+addedBytes <= shareBytes {
 		return nil
 	}

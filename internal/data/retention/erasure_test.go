@@ -45,3 +45,16 @@ func TestErasedRangesAreBounded(t *testing.T) {
 		t.Errorf("got %d ranges, expected only %v", len(ranges), expected)
 	}
 }
+
+func TestOverrunOfOneTenantLeavesAShareForOthers(t *testing.T) {
+	const overrunBytes = maxErasureBytes + 16<<20
+	addedBytes := CountErasureBytes("beta/a")
+	if err := CheckErasureMemory(&retentionpb.Table{ErasureBytes: overrunBytes}, addedBytes); err != nil {
+		t.Errorf("the first erasure of a tenant returned %v", err)
+	}
+	for _, table := range []*retentionpb.Table{{ErasureBytes: overrunBytes, TenantErasureBytes: minErasureShareBytes}, {ErasureBytes: 2 * maxErasureBytes}} {
+		if CheckErasureMemory(table, addedBytes) == nil {
+			t.Errorf("an erasure was admitted to %v", table)
+		}
+	}
+}

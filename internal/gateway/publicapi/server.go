@@ -102,7 +102,8 @@ func NewServer(config Config) *Server {
 		getBackend: s.getBackend, memory: s.memory, streamWindowBytes: int64(s.GetStreamWindowBytes()),
 		buffers: newMemoryQueue("transfer bytes", config.MemoryBytes/transferMemoryDivisor, maxTransferDelay),
 	}
-	admissionmetrics.RegisterQueues(config.Metrics, s.memory, s.codecs, s.objects.buffers)
+	s.objects.wholeParts = &admission.Queue{Name: "upload part bytes", Capacity: s.objects.buffers.Capacity * wholePartPercent / 100, MaxDelay: maxTransferDelay}
+	admissionmetrics.RegisterQueues(config.Metrics, s.memory, s.codecs, s.objects.buffers, s.objects.wholeParts)
 	admissionmetrics.RegisterScheduler(config.Metrics, s.scheduler)
 	s.framed.SetAdmission(s.admitFramedCall)
 	s.mux.Handle(transport.ClientPath, s.framed)

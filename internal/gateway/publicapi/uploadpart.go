@@ -9,6 +9,9 @@ import (
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
+// wholePartPercent of the memory for transfers may hold parts. The rest keeps downloads and puts running beside slow ones.
+const wholePartPercent = 70
+
 // postUploadPart is UploadPart with the data as the request's body. The caller holds all state of the
 // upload, so it can resend a part to any node.
 func (o *objectServer) postUploadPart(writer http.ResponseWriter, request *http.Request) error {
@@ -24,6 +27,12 @@ func (o *objectServer) postUploadPart(writer http.ResponseWriter, request *http.
 	if err != nil {
 		return err
 	}
+	// readSinglePart refuses any other size.
+	ticket, err := o.wholeParts.WaitForAdmission(ctx, body.flow, min(max(body.size, 0), chunkBytes))
+	if err != nil {
+		return err
+	}
+	defer o.wholeParts.Release(ticket)
 	part, err := body.readSinglePart(ctx)
 	if err != nil {
 		return err

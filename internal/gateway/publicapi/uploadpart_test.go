@@ -3,10 +3,13 @@ package publicapi_test
 import (
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
@@ -36,5 +39,26 @@ func TestPartsContinueAfterTheirGatewayIsKilled(t *testing.T) {
 		if body := f.expectStatus(http.StatusOK, http.MethodGet, "/v1/objects/acme/video", "").body; body != head+"tail" {
 			t.Errorf("the object has %d bytes that differ from the parts", len(body))
 		}
+	})
+}
+
+func TestSlowPartsLeaveMemoryForOtherTransfers(t *testing.T) {
+	const partBytes, uploaderCount = 4 << 20, 24
+	runWithCluster(t, smallNode, func(f *fixture) {
+		body := generateBody(2 * partBytes)
+		f.expectStatus(http.StatusOK, http.MethodPut, "/v1/objects/other/video", body)
+		var sockets []net.Conn
+		for index := range uploaderCount {
+			token := f.createToken(quire.TokenOptions{Prefix: fmt.Sprint("user", index, "/")})
+			sockets = append(sockets, f.sendRawRequest("POST /v1/uploads/parts", partBytes, "start", formatAuthorization(token)))
+		}
+		time.Sleep(time.Second)
+		if response := f.expectStatus(http.StatusOK, http.MethodGet, "/v1/objects/other/video", ""); response.body != body {
+			t.Errorf("the download has %d bytes, expected %d", len(response.body), len(body))
+		}
+		for _, socket := range sockets {
+			f.requireNoError(socket.Close())
+		}
+		f.expectNoReservedMemory()
 	})
 }
