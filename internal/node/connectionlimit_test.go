@@ -17,7 +17,12 @@ const openFileLimit = 100
 
 // startLimitedNode returns a function that connects to a node with openFileLimit.
 func startLimitedNode(t *testing.T) (dialNode func() net.Conn) {
-	started, err := node.Start(node.Config{DataDirectory: t.TempDir(), ListenAddress: "127.0.0.1:0", OpenFileLimit: openFileLimit})
+	return startNodeWithMemory(t, 0)
+}
+
+// startNodeWithMemory is startLimitedNode with a Config.MemoryBytes.
+func startNodeWithMemory(t *testing.T, memoryBytes int64) (dialNode func() net.Conn) {
+	started, err := node.Start(node.Config{DataDirectory: t.TempDir(), ListenAddress: "127.0.0.1:0", OpenFileLimit: openFileLimit, MemoryBytes: memoryBytes})
 	requireNoError(t, err)
 	t.Cleanup(func() { _ = started.Close() })
 	return func() net.Conn {
@@ -120,5 +125,40 @@ func TestNodeAnnouncesTheSmallestHTTP2Frames(t *testing.T) {
 	requireNoError(t, err)
 	if !strings.Contains(string(settings), maxFrameSizeSetting) {
 		t.Errorf("the settings are %x, expected SETTINGS_MAX_FRAME_SIZE of 16 KiB", settings)
+	}
+}
+
+// The memory allows two such headers of each kind of connection, and the limit of open files allows all.
+func TestUnfinishedHeadersAreLimitedByMemory(t *testing.T) {
+	const memoryBytes, connectionCount, headerBytes = 16 << 20, 6, 60 << 10
+	for name, hasCredential := range map[string]bool{"anonymous": false, "authenticated": true} {
+		t.Run(name, func(t *testing.T) {
+			dialNode := startNodeWithMemory(t, memoryBytes)
+			idleClient := dialNode()
+			fetchBody(t, idleClient, "/metrics")
+			// The node's own timeout for a header is 10 s.
+			closures, timeout := make(chan struct{}, connectionCount), time.After(9*time.Second)
+			for range connectionCount {
+				socket := dialNode()
+				if hasCredential {
+					fetchBody(t, socket, "/metrics")
+				}
+				_, _ = io.WriteString(socket, "GET /healthz HTTP/1.1\r\nName: "+strings.Repeat("v", headerBytes))
+				go func() {
+					_, _ = io.ReadAll(socket)
+					closures <- struct{}{}
+				}()
+			}
+			for closedCount := range connectionCount / 2 {
+				select {
+				case <-closures:
+				case <-timeout:
+					t.Fatalf("the node closed %d of %d connections, expected at least half", closedCount, connectionCount)
+				}
+			}
+			if fetchBody(t, idleClient, "/healthz") == "" {
+				t.Error("the node closed an idle connection that has a credential")
+			}
+		})
 	}
 }

@@ -81,7 +81,7 @@ func (n *Node) serveHTTP(serverTLS *tls.Config) (stop func()) {
 		}),
 	}
 	n.httpServer = server
-	server.ConnState = n.anonymous.RecordState
+	server.ConnState = connectionlimit.NewHeaderBudget(&n.anonymous).RecordState
 	server.ConnContext = func(ctx context.Context, connection net.Conn) context.Context {
 		return listener.MarkConnection(latewrite.WithConnection(ctx, connection))
 	}

@@ -55,11 +55,7 @@ func (a *AnonymousConnections) addConnection(connection net.Conn) (connectionCou
 	added := &anonymousConnection{owner: a, connection: connection, socket: a.Listener.shares.findSocket(connection), memoryBytes: baseConnectionBytes}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if a.elements == nil {
-		a.elements = map[net.Conn]*list.Element{}
-	}
-	a.elements[connection] = a.byAge.PushBack(added)
-	if a.memoryBytes += added.memoryBytes; added.socket != nil {
+	if a.insertElement(added); added.socket != nil {
 		added.socket.anonymous.Store(added)
 	}
 	return a.byAge.Len()
@@ -68,7 +64,10 @@ func (a *AnonymousConnections) addConnection(connection net.Conn) (connectionCou
 // chargeRead runs before the server parses the byteCount bytes that it has read from charged.
 func (a *AnonymousConnections) chargeRead(charged *anonymousConnection, byteCount int) {
 	a.mutex.Lock()
-	if a.elements[charged.connection] != nil {
+	if charged.socket.anonymous.Load() == charged {
+		if a.elements[charged.connection] == nil {
+			a.insertElement(charged)
+		}
 		addedBytes := min(receivedByteFactor*int64(byteCount), maxConnectionBytes-charged.memoryBytes)
 		charged.memoryBytes, a.memoryBytes = charged.memoryBytes+addedBytes, a.memoryBytes+addedBytes
 	}
@@ -99,6 +98,14 @@ func (a *AnonymousConnections) RemoveConnection(connection net.Conn) {
 	if element := a.elements[connection]; element != nil {
 		a.removeElement(element)
 	}
+}
+
+// insertElement requires the mutex.
+func (a *AnonymousConnections) insertElement(added *anonymousConnection) {
+	if a.elements == nil {
+		a.elements = map[net.Conn]*list.Element{}
+	}
+	a.elements[added.connection], a.memoryBytes = a.byAge.PushBack(added), a.memoryBytes+added.memoryBytes
 }
 
 // removeElement requires the mutex.

@@ -77,7 +77,7 @@ func GetClientRefusal(ctx context.Context) error {
 type countedSocket struct {
 	*net.TCPConn
 	releaseSlot func()
-	// anonymous is nil once the connection has presented a credential.
+	// anonymous is nil while the connection serves a request that has presented a credential.
 	anonymous atomic.Pointer[anonymousConnection]
 }
 

@@ -29,14 +29,14 @@ func (s *Server) wrapListener(listener net.Listener) net.Listener {
 }
 
 // newHTTPServer returns a server whose requests run until ctx ends. It serves only HTTP/1, as S3 does,
-// so a request owns the deadlines of its connection.
+// so a request owns the deadlines of its connection. The call follows that of wrapListener.
 func (s *Server) newHTTPServer(ctx context.Context) *http.Server {
 	server := &http.Server{
 		Handler:     http.HandlerFunc(func(writer http.ResponseWriter, source *http.Request) { s.serveRequest(ctx, writer, source) }),
 		ReadTimeout: idleTimeout, WriteTimeout: idleTimeout, IdleTimeout: idleTimeout,
 		// Up to this size, validateHead answers with an S3 error.
 		MaxHeaderBytes: 2 * maxHeaderBytes,
-		ConnState:      s.anonymous.RecordState, ConnContext: latewrite.WithConnection,
+		ConnState:      connectionlimit.NewHeaderBudget(&s.anonymous).RecordState, ConnContext: latewrite.WithConnection,
 		ErrorLog:  slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug),
 		Protocols: &http.Protocols{},
 	}

@@ -153,7 +153,8 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 			cancelRequests()
 		}
 	})
-	httpServer, limitedListener := s.newHTTPServer(requestsCtx), s.wrapListener(listener)
+	limitedListener := s.wrapListener(listener)
+	httpServer := s.newHTTPServer(requestsCtx)
 	defer httpServer.Close()
 	served := make(chan error, 1)
 	go func() { served <- httpServer.Serve(limitedListener) }()
