@@ -10,8 +10,11 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/testing/knownissue"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
+
+const maxPartBytes = 4 << 20
 
 func TestPartsContinueAfterTheirGatewayIsKilled(t *testing.T) {
 	runWithCluster(t, testcluster.Options{NodeCount: 3}, func(f *fixture) {
@@ -42,23 +45,42 @@ func TestPartsContinueAfterTheirGatewayIsKilled(t *testing.T) {
 	})
 }
 
+// runBesideSlowParts calls test while more tokens than a smallNode admits have each sent only the start of a part.
+func (f *fixture) runBesideSlowParts(test func()) {
+	const uploaderCount = 24
+	var sockets []net.Conn
+	for index := range uploaderCount {
+		token := f.createToken(quire.TokenOptions{Prefix: fmt.Sprint("user", index, "/")})
+		sockets = append(sockets, f.sendRawRequest("POST /v1/uploads/parts", maxPartBytes, "start", formatAuthorization(token)))
+	}
+	time.Sleep(time.Second)
+	test()
+	for _, socket := range sockets {
+		f.requireNoError(socket.Close())
+	}
+	f.expectNoReservedMemory()
+}
+
 func TestSlowPartsLeaveMemoryForOtherTransfers(t *testing.T) {
-	const partBytes, uploaderCount = 4 << 20, 24
 	runWithCluster(t, smallNode, func(f *fixture) {
-		body := generateBody(2 * partBytes)
+		body := generateBody(2 * maxPartBytes)
 		f.expectStatus(http.StatusOK, http.MethodPut, "/v1/objects/other/video", body)
-		var sockets []net.Conn
-		for index := range uploaderCount {
-			token := f.createToken(quire.TokenOptions{Prefix: fmt.Sprint("user", index, "/")})
-			sockets = append(sockets, f.sendRawRequest("POST /v1/uploads/parts", partBytes, "start", formatAuthorization(token)))
-		}
-		time.Sleep(time.Second)
-		if response := f.expectStatus(http.StatusOK, http.MethodGet, "/v1/objects/other/video", ""); response.body != body {
-			t.Errorf("the download has %d bytes, expected %d", len(response.body), len(body))
-		}
-		for _, socket := range sockets {
-			f.requireNoError(socket.Close())
-		}
-		f.expectNoReservedMemory()
+		f.runBesideSlowParts(func() {
+			if response := f.expectStatus(http.StatusOK, http.MethodGet, "/v1/objects/other/video", ""); response.body != body {
+				t.Errorf("the download has %d bytes, expected %d", len(response.body), len(body))
+			}
+		})
+	})
+}
+
+func TestKnownIssueSlowPartsExcludeOtherParts(t *testing.T) {
+	knownissue.ExpectFailure(t, "a part of another token got status 429")
+	runWithCluster(t, smallNode, func(f *fixture) {
+		f.runBesideSlowParts(func() {
+			response := f.readUntilClosed(f.sendRawRequest("POST /v1/uploads/parts", maxPartBytes, "", "Expect: 100-continue", "Connection: close"), 5*time.Minute)
+			if status, _, _ := strings.Cut(strings.TrimPrefix(response, "HTTP/1.1 "), " "); status != "100" {
+				t.Errorf("a part of another token got status %s, expected 100", status)
+			}
+		})
 	})
 }
