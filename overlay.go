@@ -170,7 +170,8 @@ func (s *session) fetchTransferSources(ctx context.Context, writes []write) (map
 	var gets []*quirev1.Get
 	isKnown := map[string]bool{}
 	for _, next := range writes {
-		if next.isRecursive {
+		// An erasure or a copy of an old version does not give its key a value in the overlay.
+		if next.isRecursive || next.version != 0 {
 			continue
 		}
 		if next.kind == writeMove || next.kind == writeCopy {

@@ -378,3 +378,17 @@ func TestReadsInterleavedWithMaximumWriteCount(t *testing.T) {
 		requireEqual(t, "write count", len(selectRequests[quirev1.CommitRequest](mock.takeCalls())[0].Writes), quire.MaxWriteCount)
 	})
 }
+
+func TestTransactionReadsItsMoveAfterAnErasureOfTheSource(t *testing.T) {
+	runWithMock(t, func(t *testing.T, mock *mockCluster, client *quire.Client) {
+		mock.setStore(map[string][]byte{"draft": []byte("text")}, 0)
+		tx := client.Begin()
+		tx.EraseVersion("draft", 7)
+		tx.Move("draft", "final")
+		_, err := tx.Get(t.Context(), "draft")
+		requireError(t, err, quire.ErrNotFound)
+		moved, err := tx.Get(t.Context(), "final")
+		requireNoError(t, err)
+		requireEqual(t, "body of the destination", string(moved.Body), "text")
+	})
+}
