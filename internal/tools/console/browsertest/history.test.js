@@ -77,6 +77,11 @@ test("the console shows and restores retained history", testOptions, async (suit
     await restoreItem(page.getByRole("listitem"));
     await page.getByRole("alert").getByText("has changed since").waitFor();
     assert.equal(runClient(["get", "acme/race/a"]), "new");
+
+    await commitWrites({ delete: { key: "acme/race/a" } });
+    await restoreItem(page.getByRole("listitem"));
+    await page.getByRole("alert").getByText("has changed since").waitFor();
+    assert.throws(() => runClient(["get", "acme/race/a"]));
   });
 
   await suite.test("warns before a restore if the retention was removed after the page or the question was shown", async (t) => {

@@ -1,6 +1,6 @@
 // Calls to the node that served the page.
 
-/** @import { ObjectInfo, ObjectReference, Responses } from "../types.js" */
+/** @import { ObjectInfo, ObjectReference, ObjectVersion, Responses } from "../types.js" */
 
 const tokenStorageKey = "quire-token";
 const callTimeoutMs = 15_000;
@@ -131,12 +131,18 @@ export async function downloadObject(reference, signal) {
 }
 
 /**
- * Commits the object of source under key, unless key's object differs from expectedObject, which is undefined for an absent key.
- * @param {Required<ObjectReference>} source @param {string} key @param {ObjectInfo | undefined} expectedObject @param {AbortSignal} signal
+ * Commits the object of source under key, unless key has been written since newestEntry.
+ * @param {Required<ObjectReference>} source @param {string} key @param {ObjectVersion} newestEntry @param {AbortSignal} signal
  */
-export async function restoreObject(source, key, expectedObject, signal) {
+export async function restoreObject(source, key, newestEntry, signal) {
   const { snapshot, gets: [{ object }] } = await callMethod("StoreService/Read", { gets: [{ key }] }, signal);
-  if (!isSameWrite(object, expectedObject)) throw new ApiError("conflict", `“${key}” has changed since this list was loaded. Reload the page.`);
+  let isUnchanged = isSameWrite(object, newestEntry.deleted ? undefined : newestEntry.object);
+  if (isUnchanged && newestEntry.deleted) {
+    // The key may have been created and deleted again. The commit detects any write after snapshot.
+    const { versions = [] } = await callMethod("HistoryService/ListVersions", { key, limit: 1 }, signal);
+    isUnchanged = versions[0]?.object.version === newestEntry.object.version;
+  }
+  if (!isUnchanged) throw new ApiError("conflict", `“${key}” has changed since this list was loaded. Reload the page.`);
   const copy = { from: source.key, to: key, overwrite: true, past: { version: source.snapshot } };
   const { outcome } = await callMethod("StoreService/Commit", { snapshot, reads: [{ key }], writes: [{ copy }] }, signal).catch((error) => {
     throw error.code === "unreachable" ? new ApiError("outcome_unknown", `${error.message} The restore may have committed. Reload the page.`) : error;

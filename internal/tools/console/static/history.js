@@ -94,7 +94,7 @@ export function createVersionsCard(key, createLink, onRestore, signal) {
     const [newest] = entries;
     if (entry === newest) return createHistoryItem(createLink(reference, label), attributes, createSpan("badge good", "current"));
     const control = createRestoreControl(() => (newest.deleted ? "Restore this version?" : loadReplacementQuestion(key, signal)), async () => {
-      await restoreObject(reference, key, newest.deleted ? undefined : newest.object, signal);
+      await restoreObject(reference, key, newest, signal);
       onRestore();
     });
     return createHistoryItem(createLink(reference, label), attributes, control);
@@ -134,7 +134,7 @@ export async function loadDeletedPage(prefix, start, createLink, onRestore, sign
 
   const items = deletes.slice(0, deletedPageSize).map((entry) => {
     const reference = { key: entry.object.key, version: "", snapshot: getPrecedingVersion(entry) };
-    const control = createRestoreControl(() => "Restore this object?", () => restoreObject(reference, reference.key, undefined, signal).then(() => onRestore(reference.key)));
+    const control = createRestoreControl(() => "Restore this object?", () => restoreObject(reference, reference.key, entry, signal).then(() => onRestore(reference.key)));
     return createHistoryItem(createLink(reference), [formatTime(entry.time_ms) + (entry.principal ? `, by ${entry.principal}` : "")], control);
   });
   const list = items.length ? createElement("ol", { className: "history" }, ...items) : createPlaceholder("No deleted objects are retained");
