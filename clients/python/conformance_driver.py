@@ -124,6 +124,7 @@ def serve_commands() -> None:
                     use_discovery=command["useDiscovery"],
                 )
         except quire.QuireError as error:
+            assert repr(error.code) in repr(error), f"{error!r} lacks the code {error.code}"
             reply = {"code": error.code, "message": error.message}
             reply |= {"id": error.transaction_id, "version": str(error.snapshot)}
         except RuntimeError as error:

@@ -15,5 +15,9 @@ class QuireError(Exception):
         self.snapshot = 0
         self.outcome: Outcome | None = None
 
+    def __repr__(self) -> str:
+        # A commit changes the code after the construction, so args may understate the effect.
+        return f"{type(self).__name__}({self.code!r}, {self.message!r})"
+
     def __str__(self) -> str:
         return f"{self.code}: {self.message}"
