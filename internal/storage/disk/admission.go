@@ -35,7 +35,7 @@ func (g *Guard) AddPendingBytes(difference int) {
 // computeEffectiveUsage counts the pending bytes as used, except in the part of the reserve that decides
 // whether deletes are accepted. There the ballast counts as free.
 func (g *Guard) computeEffectiveUsage(usage vfs.DiskUsage) vfs.DiskUsage {
-	deleteBytes := min(usage.AvailBytes+uint64(g.measureBallast()), getMaxBallastBytes(usage))
+	deleteBytes := min(usage.AvailBytes+uint64(g.measureSettledBallast()), getMaxBallastBytes(usage))
 	usage.AvailBytes = uint64(max(int64(usage.AvailBytes)-g.pendingBytes.Load(), int64(deleteBytes)))
 	return usage
 }

@@ -23,11 +23,6 @@ const (
 	minBallastStepBytes = 4 << 10
 )
 
-// TruncatingFS is a simulated file system that shrinks the ballast in one step, as os.Truncate does.
-type TruncatingFS interface {
-	Truncate(path string, byteCount int64) error
-}
-
 func (g *Guard) getBallastPath() string { return g.PathJoin(g.config.Directory, BallastFileName) }
 
 func (g *Guard) measureBallast() int64 {
@@ -36,6 +31,13 @@ func (g *Guard) measureBallast() int64 {
 		return 0
 	}
 	return info.Size()
+}
+
+// measureSettledBallast waits for a resize in progress, which may remove the file before it allocates the new size.
+func (g *Guard) measureSettledBallast() int64 {
+	g.ballastLock <- struct{}{}
+	defer func() { <-g.ballastLock }()
+	return g.measureBallast()
 }
 
 // adjustBallast releases a quarter of the ballast when the disk becomes nearly full, for the file systems that need
@@ -50,7 +52,7 @@ func (g *Guard) adjustBallast(usage vfs.DiskUsage) {
 	case usage.AvailBytes < maxBytes/2 && !g.isBallastReduced:
 		g.isBallastReduced = true
 		// An earlier process may have released that quarter already.
-		currentBytes, fullBytes := g.measureBallast(), int64(maxBytes)
+		currentBytes, fullBytes := g.measureSettledBallast(), int64(maxBytes)
 		if currentBytes <= minBallastBytes {
 			fullBytes = min(fullBytes, minBallastBytes)
 		}
@@ -72,9 +74,6 @@ func (g *Guard) adjustBallast(usage vfs.DiskUsage) {
 // resizeBallast makes byteCount both the size and the allocation of the file. The caller holds ballastLock.
 func (g *Guard) resizeBallast(byteCount int64) error {
 	path, currentBytes := g.getBallastPath(), g.measureBallast()
-	if fs, canTruncate := g.FS.(TruncatingFS); canTruncate && byteCount < currentBytes {
-		return fs.Truncate(path, byteCount)
-	}
 	file, err := g.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err

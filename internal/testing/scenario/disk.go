@@ -1,7 +1,6 @@
 package scenario
 
 import (
-	"errors"
 	"io/fs"
 	"math/rand/v2"
 	"path"
@@ -156,19 +155,6 @@ func (m *mountedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, erro
 func (m *mountedFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
 	file, err := m.FS.OpenReadWrite(name, category, options...)
 	return m.wrapFile(name, file, err)
-}
-
-// Truncate implements disk.TruncatingFS. It zeroes the file.
-func (m *mountedFS) Truncate(name string, byteCount int64) error {
-	m.waitForStallEnd()
-	m.disk.mutex.Lock()
-	defer m.disk.mutex.Unlock()
-	file, err := m.FS.Create(name+".tmp", vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(make([]byte, byteCount))
-	return errors.Join(err, file.Close(), m.Rename(name+".tmp", name))
 }
 
 type faultyFile struct {
