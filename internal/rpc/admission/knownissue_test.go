@@ -37,6 +37,14 @@ func TestKnownIssueFloodSlowsALightLoad(t *testing.T) {
 	})
 }
 
+// A pin is a request of ClassOther that costs a log entry.
+func TestKnownIssuePinsSlowALightLoad(t *testing.T) {
+	knownissue.ExpectFailure(t, slowdownMessage)
+	requireSlowdownWithin(t, 2, 0.1, func(n *modelNode) {
+		n.startFlood(Request{Flow: NewFlow("greedy", ""), Class: ClassOther}, 100)
+	})
+}
+
 // The ordered apply of a commit is indivisible, and maxBulkDelay bounds how rare the Scheduler makes it.
 func TestKnownIssueLargeCommitsStallOthers(t *testing.T) {
 	knownissue.ExpectFailure(t, slowdownMessage)

@@ -17,6 +17,7 @@ import (
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/cluster/placement"
 	"github.com/palisade-docs/quire/internal/node"
+	"github.com/palisade-docs/quire/internal/testing/knownissue"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 	"github.com/palisade-docs/quire/internal/tools/workload"
 	"github.com/palisade-docs/quire/internal/tools/workload/namespace"
@@ -120,24 +121,26 @@ func delayNode(c *loadedCluster, index int) (endFault func()) {
 	return func() { c.Network.SetSendDelay(c.GetAddress(index), 0) }
 }
 
-// faults run in this order, since the mark of a slow node outlasts its fault.
-var faults = []struct {
+type nodeFault struct {
 	name       string
 	beginFault func(*loadedCluster, int) (endFault func())
 	limitMs    workload.Milliseconds
-}{
+}
+
+// faults run in this order, since the mark of a slow node outlasts its fault.
+var faults = []nodeFault{
 	{"killed", crashNode, 300},
 	{"terminated", terminateNode, 300},
 	{"silent", silenceNode, 1000},
 	{"isolated", isolateNode, 1000},
-	// The busiest folders queue until the node is marked and has handed over.
+	// TestKnownIssueSlowLeaderDelaysTransactionsByOverASecond has the goal of 1,000 ms.
 	{"slow", delayNode, 1500},
 }
 
 // runFaults returns the audited report of a run in which each of faults hits a node with role, one in each period.
-func (c *loadedCluster) runFaults(role string) *workload.Report {
+func (c *loadedCluster) runFaults(role string, rate float64, faults []nodeFault) *workload.Report {
 	options := workload.GetDefaultRunOptions()
-	options.Rate, options.Sleep, options.IncludesTimeline = *commitRate, time.Sleep, true
+	options.Rate, options.Sleep, options.IncludesTimeline = rate, time.Sleep, true
 	options.StartAt, options.Warmup, options.Duration = time.Now().Add(2*time.Second), time.Second, time.Duration(len(faults))*periodSeconds*time.Second
 	var injecting sync.WaitGroup
 	injecting.Go(func() {
@@ -177,7 +180,7 @@ func TestFailureOfOneNodeDelaysTransactionsBriefly(t *testing.T) {
 		t.Run(target.name, func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
-				timeline := startLoadedCluster(t, target.roles).runFaults(target.role).Timeline
+				timeline := startLoadedCluster(t, target.roles).runFaults(target.role, *commitRate, faults).Timeline
 				for periodIndex, fault := range faults {
 					var maxima []workload.Milliseconds
 					for _, second := range timeline[periodIndex*periodSeconds:][:periodSeconds] {
@@ -193,6 +196,23 @@ func TestFailureOfOneNodeDelaysTransactionsBriefly(t *testing.T) {
 					}
 				}
 			})
+		})
+	}
+}
+
+// The busiest folders queue until the leader is marked and has handed over. That time depends on the phase of the heartbeats.
+func TestKnownIssueSlowLeaderDelaysTransactionsByOverASecond(t *testing.T) {
+	knownissue.ExpectFailure(t, "with a slow leader a transaction took")
+	const rate, limitMs = 300, 1000
+	for phase := time.Duration(0); phase < 200*time.Millisecond; phase += 20 * time.Millisecond {
+		synctest.Test(t, func(t *testing.T) {
+			c := startLoadedCluster(t, make([]string, 3))
+			time.Sleep(phase)
+			for _, second := range c.runFaults(roleLeader, rate, []nodeFault{{beginFault: delayNode}}).Timeline {
+				if *second.Max > limitMs {
+					t.Fatalf("with a slow leader a transaction took %v ms at phase %v, expected at most %v", *second.Max, phase, limitMs)
+				}
+			}
 		})
 	}
 }

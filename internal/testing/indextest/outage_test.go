@@ -48,12 +48,17 @@ func (f *fixture) requireConvergence(version uint64) {
 
 // beginOutage kills the builder of the notes once it has persisted them, and then changes them.
 func (f *fixture) beginOutage() (builder int, changeVersion uint64) {
+	builder, _ = f.persistNotes()
+	f.killNode(builder)
+	return builder, f.changeNotes()
+}
+
+// persistNotes writes the notes, and waits until their standby has them.
+func (f *fixture) persistNotes() (builder, standby int) {
 	version := f.putNotes(notePrefix, "old", outageNoteCount)
 	f.requireTotal(newWordSearch("old"), version, outageNoteCount)
 	f.waitUntil("the standby has the notes", 5*time.Minute, time.Second, func() bool { return f.getPartition(notePrefix).StandbyVersion > version })
-	builder = f.findBuilder(notePrefix)
-	f.killNode(builder)
-	return builder, f.changeNotes()
+	return f.findBuilder(notePrefix), f.getNodeIndex(f.getPartition(notePrefix).Standby)
 }
 
 func TestFifteenMinuteOutage(t *testing.T) {
@@ -142,26 +147,47 @@ func planWithoutFailover(input placement.Input) *topologypb.ClusterMap {
 
 func TestRecoveryPaths(t *testing.T) {
 	t.Parallel()
+	loseNothing := func(int, int) []int { return nil }
+	loseBuilder := func(builder, _ int) []int { return []int{builder} }
+	loseBoth := func(builder, standby int) []int { return []int{standby, builder} }
 	for _, test := range []struct {
-		expectedRecovery string
+		name, expectedRecovery string
 		// getLossNodes returns the nodes that lose their index files, given the builder and the standby.
 		getLossNodes func(builder, standby int) []int
+		// planNextMap is nil for the default planner, which moves the partition to the standby during the outage.
+		planNextMap func(placement.Input) *topologypb.ClusterMap
 	}{
-		{"journal", func(int, int) []int { return nil }},
-		{"standby", func(builder, _ int) []int { return []int{builder} }},
-		{"rebuild", func(builder, standby int) []int { return []int{standby, builder} }},
+		{"no loss", "standby", loseNothing, nil},
+		{"builder lost", "standby", loseBuilder, nil},
+		{"both lost", "rebuild", loseBoth, nil},
+		{"no loss without failover", "journal", loseNothing, planWithoutFailover},
+		{"builder lost without failover", "standby", loseBuilder, planWithoutFailover},
+		{"both lost without failover", "rebuild", loseBoth, planWithoutFailover},
 	} {
-		t.Run(test.expectedRecovery, func(t *testing.T) {
-			runScenario(t, scenarioOptions{thinkTime: 150 * time.Millisecond, planNextMap: planWithoutFailover}, func(f *fixture) {
-				builder, version := f.beginOutage()
-				for _, index := range test.getLossNodes(builder, f.getNodeIndex(f.getPartition(notePrefix).Standby)) {
-					f.requireNoError(chaos.DeleteIndexFiles(f.cluster, index, 100, rand.New(rand.NewPCG(0, 0))))
+		t.Run(test.name, func(t *testing.T) {
+			runScenario(t, scenarioOptions{thinkTime: 150 * time.Millisecond, planNextMap: test.planNextMap}, func(f *fixture) {
+				builder, standby := f.persistNotes()
+				deleteFiles := func() {
+					for _, index := range test.getLossNodes(builder, standby) {
+						f.requireNoError(chaos.DeleteIndexFiles(f.cluster, index, 100, rand.New(rand.NewPCG(0, 0))))
+					}
 				}
-				f.restartNode(builder)
+				// The failover can load the standby's files before killNode returns, and the builder writes until then.
+				deleteFiles()
+				f.killNode(builder)
+				deleteFiles()
+				version := f.changeNotes()
+				if test.planNextMap != nil {
+					f.restartNode(builder)
+				}
 				f.requireConvergence(version)
 				partition := f.getNotePartition()
 				if isIncremental := partition.TokenizedCount < outageNoteCount-2; partition.LastRecovery != test.expectedRecovery || isIncremental == (test.expectedRecovery == "rebuild") {
 					f.Errorf("the recovery was %q, and tokenized %d bodies", partition.LastRecovery, partition.TokenizedCount)
+				}
+				if test.planNextMap == nil {
+					f.restartNode(builder)
+					f.requireConvergence(f.commitWrites(chaos.NewPut("z-probe", nil)))
 				}
 			})
 		})

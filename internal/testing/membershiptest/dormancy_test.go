@@ -239,6 +239,22 @@ func TestVotersAtBothEndsOfABrokenLinkRestart(t *testing.T) {
 	}
 }
 
+func TestKnownIssueRestartSoonAfterTheDeathOfAVoterLeavesNoLeader(t *testing.T) {
+	knownissue.ExpectFailure(t, "two running voters of three commit nothing")
+	runCluster(t, testcluster.Options{NodeCount: 3}, func(t *testing.T, f *fixture) {
+		indexes, client := f.listLeaderFirst(), f.Connect()
+		f.Kill(indexes[0])
+		f.Kill(indexes[1])
+		f.Restart(indexes[1])
+		time.Sleep(dormancyDelay)
+		err := f.putObject(client)
+		f.Restart(indexes[0])
+		if f.requireCommit(client); err != nil {
+			t.Fatalf("two running voters of three commit nothing: %v", err)
+		}
+	})
+}
+
 func TestKnownIssueDormantVoterDoesNotReplaceAStalledOne(t *testing.T) {
 	knownissue.ExpectFailure(t, "a put fails during the stall")
 	runClusterWithDiskFaults(t, 0, testcluster.Options{NodeCount: 3}, func(t *testing.T, f *fixture) {

@@ -269,6 +269,39 @@ func TestKnownIssueVoterWithoutTailMarkersLeavesNoLeader(t *testing.T) {
 	checkRestartWithDamagedLongestLog(t, func(f *fixture, leader int) { f.removeRaftFiles((leader+1)%3, "../log.tail0", "../log.tail1") })
 }
 
+func TestKnownIssueVoterWithDamagedUnsharedRecordsLeavesNoLeader(t *testing.T) {
+	knownissue.ExpectFailure(t, "may have had entries that no other voter has")
+	checkRestartWithDamagedLongestLog(t, func(f *fixture, leader int) {
+		// The restart closes the segment, so the damage does not look like a torn write.
+		f.Restart(leader)
+		time.Sleep(time.Second)
+		f.CutPower(leader)
+		f.flipRaftLogBit(leader, "unacknowledged")
+	})
+}
+
+func TestKnownIssueFullVoterWithTheLongestLogLeavesNoLeader(t *testing.T) {
+	knownissue.ExpectFailure(t, "a put fails beside the full voter")
+	runClusterWithDiskFaults(t, 256<<20, newSeparatedOptions(6), func(t *testing.T, f *fixture) {
+		client := f.Connect(3)
+		time.Sleep(3 * time.Second)
+		leader := f.stopVotersWithLongerLeaderLog(client)
+		f.requireNoError(f.GetFS(leader).RemoveAll(path.Join(testcluster.DataDirectory, "ballast")))
+		f.faults.GetDisk(leader).Fill(0)
+		f.restartNodes(0, 1, 2)
+		for range 2000 {
+			f.faults.GetDisk(leader).Fill(0)
+			time.Sleep(10 * time.Millisecond)
+		}
+		err := f.putObject(client)
+		f.faults.GetDisk(leader).Unfill()
+		time.Sleep(20 * time.Second)
+		if f.requireCommit(client); err != nil {
+			t.Fatalf("a put fails beside the full voter: %v", err)
+		}
+	})
+}
+
 func (f *fixture) removeRaftFiles(index int, names ...string) {
 	for _, name := range names {
 		f.requireNoError(f.GetFS(index).Remove(path.Join(testcluster.DataDirectory, "voter/log", name)))

@@ -244,6 +244,19 @@ func TestKnownIssueBurstThatAlternatelyEmptiesAndFillsABucket(t *testing.T) {
 	})
 }
 
+func TestKnownIssueBurstOfConditionalPutsThroughSeveralGateways(t *testing.T) {
+	knownissue.ExpectFailure(t, "ServiceUnavailable")
+	var isCreated atomic.Bool
+	checkBurst(t, func(r *request, index int) error {
+		if !isCreated.Swap(true) {
+			return putEmptyBody(r, index)
+		}
+		time.Sleep(time.Duration(100+2*index) * time.Millisecond)
+		r.head.Request().Header.Set("If-Match", `"d41d8cd98f00b204e9800998ecf8427e"`) // The ETag of an empty body.
+		return putEmptyBody(r, index)
+	})
+}
+
 func deleteKey(r *request, _ int) error { return r.deleteObject() }
 
 func putEmptyBody(r *request, _ int) error {
