@@ -87,11 +87,13 @@ func (s *suspicionState) recordReceive(shared *sharedPingDelay) bool {
 		return false
 	}
 	answer := &pingAnswer{time.Now(), time.Since(*pingTime)}
-	if s.latestAnswer.Store(answer); answer.delay <= maxPingDelay && 2*answer.delay >= s.getPingTimeout() {
-		s.slowestAnswer.Store(answer)
-	}
-	if answer.delay <= maxSharedPingDelay && !s.isRepeated.Load() {
-		shared.recordAnswer(s, *answer)
+	if s.latestAnswer.Store(answer); !s.isRepeated.Load() {
+		if answer.delay <= maxPingDelay && 2*answer.delay >= s.getPingTimeout() {
+			s.slowestAnswer.Store(answer)
+		}
+		if answer.delay <= maxSharedPingDelay {
+			shared.recordAnswer(s, *answer)
+		}
 	}
 	return s.pingTime.CompareAndSwap(pingTime, nil)
 }

@@ -55,3 +55,15 @@ func TestOnlyDelaysOfTwoPeersAreShared(t *testing.T) {
 		}
 	})
 }
+
+func TestAnswerToARepeatedPingKeepsTheTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var state suspicionState
+		state.pingTime.Store(new(time.Now()))
+		state.isRepeated.Store(true)
+		time.Sleep(maxPingDelay)
+		if state.recordReceive(&sharedPingDelay{}); state.getPingTimeout() != minPingTimeout {
+			t.Errorf("the ping timeout after the end of a fault is %v, expected %v", state.getPingTimeout(), minPingTimeout)
+		}
+	})
+}
