@@ -8,7 +8,7 @@
 message, or ends in another panic, such as its timeout. The 15 expected failures of that time each failed as stated in 20 of 20 runs.
 
 `releasetest` always skipped in CI. `.ci/run` now runs `scripts/check-upgrade.sh`, with 0.5.0 as the fifth release. Its four scenarios first timed out in their setup, which waited for
-28 shards: 0.5.0 makes 12 to 16 of that data. They now also write history, and read it after a collection and after a restore. Each of the 20 scenarios passed once, in 34 to 52 s on a busy machine.
+28 shards: 0.5.0 makes 12 to 16 of that data. They now also write history, and read it after a collection and after a restore. Each of the 20 scenarios passed twice, in 33 to 53 s on a busy machine.
 
 ## Loosened tests
 
@@ -36,7 +36,7 @@ The ordinary test keeps 1,500 ms. `TestKnownIssueSlowLeaderDelaysTransactionsByO
 
 Those repeated runs showed another failure, also without any change: beside an isolated storage node a transaction took 1,335 ms in 3 of 99 runs. A trace showed that the node noticed its isolation only after 720 ms.
 During its earlier silence it had repeated its pings, and the end of that fault answered the last one. An answer within 300 ms counted as the link's delay, and raised the ping timeout to twice that for 30 s.
-The shared delay already ignored repeated pings. Now the peer's own timeout does too (`TestAnswerToARepeatedPingKeepsTheTimeout`), at no known cost. The slowest of 72 runs then took 358 ms.
+The shared delay already ignored repeated pings. Now the peer's own timeout does too (`TestAnswerToARepeatedPingKeepsTheTimeout`), at no known cost. The slowest of 177 runs then took 358 ms.
 Two earlier attempts did not help, and were dropped: ending the reads in progress at an isolated home, and pinging the other voters sooner.
 
 ## Known issues without a test
