@@ -1,8 +1,10 @@
 package backup
 
 import (
+	"errors"
 	"fmt"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/palisade-docs/quire"
@@ -69,17 +71,43 @@ func isOwnVersion(m, latest *manifest) bool {
 	return m.clusterID != "" && m.clusterID == latest.clusterID && m.version < latest.version && keyspace.IsSameHistory(m.version, latest.version)
 }
 
-// recordDeclines stores in each manifest the decline after it, so that it outlasts the snapshots that show it.
-func (u *updater) recordDeclines(snapshots []*manifest, latest *manifest) error {
+// recordDeclines stores in each manifest that is not in expired the decline after it, so that it outlasts the snapshots
+// that show it. It returns the versions that may be removed: on a full disk, expired without those snapshots.
+func (u *updater) recordDeclines(snapshots []*manifest, latest *manifest, expired []quire.Version) ([]quire.Version, error) {
 	for index, m := range snapshots {
-		if depth := m.measureDecline(snapshots[index+1:]).depth; depth != m.declineDepth && isOwnVersion(m, latest) {
-			m.declineDepth = depth
-			if err := u.writeManifestFile(formatEarlierManifestName(m.version), m); err != nil {
-				return err
+		later, name := snapshots[index+1:], formatEarlierManifestName(m.version)
+		updated := *m
+		updated.declineDepth = m.measureDecline(later).depth
+		if updated.declineDepth == m.declineDepth || !isOwnVersion(m, latest) || slices.Contains(expired, m.version) {
+			continue
+		}
+		writeErr := u.writeManifestFile(name, &updated)
+		if writeErr == nil {
+			continue
+		} else if !errors.Is(writeErr, syscall.ENOSPC) && !errors.Is(writeErr, syscall.EDQUOT) {
+			return nil, writeErr
+		} else if err := u.Remove(name + temporarySuffix); err != nil {
+			return nil, err
+		}
+		for _, version := range updated.findLowestVersions(later) {
+			if expiredIndex := slices.Index(expired, version); expiredIndex >= 0 {
+				expired = slices.Delete(expired, expiredIndex, expiredIndex+1)
+				u.options.Warn(fmt.Sprintf("version %d is retained until a prune has space to record the decline after version %d: %v", version, m.version, writeErr))
 			}
 		}
 	}
-	return nil
+	return expired, nil
+}
+
+// findLowestVersions returns, for each total that has declined, the first of later that is lower by m.declineDepth.
+func (m *manifest) findLowestVersions(later []*manifest) (versions []quire.Version) {
+	for metric, depth := range m.declineDepth {
+		index := slices.IndexFunc(later, func(next *manifest) bool { return m.getTotals()[metric]-next.getTotals()[metric] == depth })
+		if depth != 0 && index >= 0 {
+			versions = append(versions, later[index].version)
+		}
+	}
+	return versions
 }
 
 // findOldestKept returns the index of the oldest of snapshots that Options.KeepCount or Options.KeepDuration retains.

@@ -2,11 +2,13 @@ package backup
 
 import (
 	"errors"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
@@ -111,5 +113,45 @@ func TestVersionWithinAJumpOfTheLogIsRefused(t *testing.T) {
 			requireNoError(t, verifyVersion(t, files.fs, commit.Version))
 		}
 		requireError(t, verifyVersion(t, files.fs, version+2), ErrVersionNotRetained)
+	})
+}
+
+func TestRepeatedSnapshotImpliesNoLogBeforeIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source, files, version := createSmallBackup(t)
+		time.Sleep(time.Second)
+		instant := time.Now()
+		time.Sleep(time.Second)
+		requireNoError(t, discardResult(updateWithoutLargeBody(t, source, files, 0)))
+		options := newOptions(files.fs)
+		options.SnapshotInterval = 2 * time.Second
+		running := startFollower(t, source, options)
+		time.Sleep(3 * options.SnapshotInterval)
+		requireNoError(t, running.stopFollowing())
+		if summary, err := verifyTime(t, files.fs, instant); err != nil || summary.Version != version {
+			t.Fatalf("the state at %v is %+v with error %v, expected version %d", instant, summary, err, version)
+		}
+	})
+}
+
+func TestLogRestoresFromAManifestThatWasUnreadableOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source, files, version := createSmallBackup(t)
+		running := startFollower(t, source, newOptions(files.fs))
+		expected := putNotes(t, source, "notes/", 1).Version
+		requireNoError(t, running.stopFollowing())
+		// Neither release 0.5.0 nor a run that fails after it has written manifestName leaves this file.
+		requireNoError(t, files.Remove(formatEarlierManifestName(version)))
+		_, err := Create(t.Context(), source, newUpdateOptions(observeOperations(failReads(files, files.getPath(manifestName)).fs, func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpCreate && strings.Contains(op.Path, packsName) {
+				return errorfs.ErrInjected
+			}
+			return nil
+		})))
+		requireError(t, err, ErrUnfinished)
+		requireNoError(t, verifyVersion(t, files.fs, expected))
+		if summary, err := verifyTime(t, files.fs, time.Now()); err == nil && summary.Version != expected {
+			t.Errorf("the latest state has version %d, expected %d", summary.Version, expected)
+		}
 	})
 }

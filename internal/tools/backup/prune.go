@@ -114,6 +114,9 @@ func (p *pruner) removeUnneededFiles(ctx context.Context) error {
 		if expired, err = p.selectExpiredVersions(snapshots, p.latest); err != nil {
 			return err
 		}
+		if expired, err = p.recordDeclines(snapshots, p.latest, expired); err != nil {
+			return err
+		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(manifests)) {
 		if m := manifests[name]; name != formatEarlierManifestName(m.version) || !slices.Contains(expired, m.version) {
@@ -125,11 +128,6 @@ func (p *pruner) removeUnneededFiles(ctx context.Context) error {
 	if len(expired) > 0 {
 		if err := p.checkRetainedFiles(ctx); err != nil {
 			return fmt.Errorf("%w; no file is removed while a retained snapshot needs it", err)
-		}
-	}
-	if p.latest != nil {
-		if err := p.recordDeclines(snapshots, p.latest); err != nil {
-			return err
 		}
 	}
 	var versions []quire.Version

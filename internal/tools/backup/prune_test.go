@@ -86,6 +86,48 @@ func TestKeepSparesTheSnapshotBeforeADecline(t *testing.T) {
 	}
 }
 
+func TestPruneOnAFullDiskRetainsOnlyTheEvidenceOfADecline(t *testing.T) {
+	for name, test := range map[string]struct{ objectCounts, fullDiskIndexes, finalIndexes []int }{
+		"expired_decline":   {[]int{100, 85, 110, 120}, []int{3}, []int{3}},
+		"retained_evidence": {[]int{90, 100, 48}, []int{1, 2}, []int{1, 2}},
+		"expired_evidence":  {[]int{100, 48, 110, 120}, []int{0, 1, 3}, []int{0, 3}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				files := newTestStore(vfs.NewMem())
+				_, versions := saveObjectCounts(t, files, 0, test.objectCounts...)
+				// Release 0.5.0 records no declines.
+				for _, version := range versions {
+					m, err := files.readManifestFile(formatEarlierManifestName(version))
+					requireNoError(t, err)
+					m.declineDepth = totals{}
+					requireNoError(t, files.writeManifestFile(formatEarlierManifestName(version), m))
+				}
+				requirePruneResult := func(fs vfs.FS, expectedIndexes []int) {
+					var expected []quire.Version
+					for _, index := range expectedIndexes {
+						expected = append(expected, versions[index])
+					}
+					pruneToCount(t, fs, 1)
+					requireVersions(t, files.fs, expected...)
+					for _, version := range expected {
+						requireNoError(t, verifyVersion(t, files.fs, version))
+					}
+				}
+				requirePruneResult(observeOperations(files.fs, func(op errorfs.Op) error {
+					if op.Kind == errorfs.OpFileWrite {
+						return syscall.ENOSPC
+					}
+					return nil
+				}), test.fullDiskIndexes)
+				for range 2 {
+					requirePruneResult(files.fs, test.finalIndexes)
+				}
+			})
+		})
+	}
+}
+
 func TestKeepRemovesNothingAfterAReadErrorOrDamage(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		files := newTestStore(vfs.NewMem())

@@ -69,7 +69,8 @@ func restorePrefix(ctx context.Context, base *restorer) (Summary, error) {
 	if r.isSameState(activeSource) {
 		r.fenceSource = activeSource
 	}
-	holdName := fmt.Sprintf("%s%s.%x", formatHoldPrefix(r.point.base.version), r.client.GetClusterID(), hashKey(r.destination))
+	holdPrefix := formatHoldPrefix(r.point.base.version) + r.client.GetClusterID()
+	holdName := fmt.Sprintf("%s.%x", holdPrefix, hashKey(r.destination))
 	r.holdVersion(holdName)
 	if err = r.beginRestore(ctx); err == nil {
 		// A refused run may have removed the hold.
@@ -88,6 +89,8 @@ func restorePrefix(ctx context.Context, base *restorer) (Summary, error) {
 	if !errors.Is(err, ErrUnfinished) && !errors.Is(err, quire.ErrOutcomeUnknown) {
 		if source, fenceErr := r.client.GetRestoreFence(ctx, r.destination); fenceErr == nil && source == "" {
 			r.removeHold(holdName)
+			// Release 0.5.0 truncates the hash.
+			r.removeHold(fmt.Sprintf("%s.%.8x", holdPrefix, hashKey(r.destination)))
 		}
 	}
 	if err != nil {

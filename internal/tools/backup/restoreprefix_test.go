@@ -2,10 +2,12 @@ package backup
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"testing/synctest"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/palisade-docs/quire"
@@ -50,6 +52,20 @@ func TestPrefixRestoreIsFencedAndResumesAtItsVersion(t *testing.T) {
 		summary, err := updateWithoutLargeBody(t, source, newTestStore(fs), 1)
 		requireNoError(t, err)
 		requireVersions(t, fs, summary.Version)
+	})
+}
+
+func TestFinishedPrefixRestoreRemovesTheHoldOfRelease050(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source, files := startEmptyCluster(t, 1), newTestStore(vfs.NewMem())
+		version, options := putNotes(t, source, "notes/", 1).Version, newOptions(files.fs)
+		requireNoError(t, discardResult(Create(t.Context(), source, options)))
+		requireNoError(t, files.writeFile(fmt.Sprintf("restoring.%d.%s.%.8x", version, source.GetClusterID(), hashKey("copy/")), nil))
+		options.Prefix, options.Into = "notes/", "copy/"
+		requireNoError(t, discardResult(Restore(t.Context(), source, options)))
+		summary, err := updateWithoutLargeBody(t, source, files, 1)
+		requireNoError(t, err)
+		requireVersions(t, files.fs, summary.Version)
 	})
 }
 

@@ -167,7 +167,8 @@ func (w *writer) publishManifest(ctx context.Context) error {
 	w.manifest.inheritPeak(previous)
 	if w.manifest.previousVersion = previous.version; previous.version == w.manifest.version {
 		w.manifest.time = cmp.Or(previous.time, w.manifest.time)
-		w.manifest.previousVersion, w.manifest.logPosition = previous.previousVersion, max(previous.logPosition, w.manifest.logPosition)
+		// The running log may have begun at this version, so its position shows nothing about the preceding snapshot.
+		w.manifest.previousVersion, w.manifest.logPosition = previous.previousVersion, previous.logPosition
 		if !previous.hasSameContent(w.manifest) {
 			if isInUse, err := w.isInUseByRestore(ctx, previous); isInUse || err != nil {
 				return err

@@ -80,8 +80,20 @@ func (s store) scanIntactManifests() iter.Seq2[*manifest, error] {
 			yield(nil, err)
 			return
 		}
-		for _, version := range slices.Backward(versions) {
-			if !yieldIntact(s.readManifestFile(formatEarlierManifestName(version))) {
+		// One read error renames the latest manifest, which may be the only file of the snapshot that the log continues.
+		recovered := map[quire.Version]*manifest{}
+		for _, m := range s.findRecoverableManifests() {
+			if m.version != latest.version {
+				recovered[m.version], versions = m, append(versions, m.version)
+			}
+		}
+		slices.Sort(versions)
+		for _, version := range slices.Backward(slices.Compact(versions)) {
+			m, err := s.readManifestFile(formatEarlierManifestName(version))
+			if err != nil && recovered[version] != nil {
+				m, err = recovered[version], nil
+			}
+			if !yieldIntact(m, err) {
 				return
 			}
 		}
