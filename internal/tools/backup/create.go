@@ -39,6 +39,8 @@ type updater struct {
 	hasLogBase atomic.Bool
 	// logBytes counts the segments and their parts since the last snapshot.
 	logBytes atomic.Int64
+	// savedExport has the start time and the last version of the latest export of decisions that the log has saved.
+	savedExport atomic.Pointer[lagSample]
 }
 
 // Create writes one version of every object to the backup, or resumes an unfinished one.

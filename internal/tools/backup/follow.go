@@ -43,6 +43,8 @@ type follower struct {
 	ownClient *quire.Client
 	options   Options
 	lag       lagTracker
+	// updater is that of the latest session, or nil.
+	updater atomic.Pointer[updater]
 	// hasStarted is set once a session has had the lock. Earlier errors are final, unless the cluster is unavailable.
 	hasStarted bool
 	// hasGap is set from an errLogGap until the next complete snapshot, and hasBacklogGap from an errBacklogGap until the log resumes.
@@ -94,12 +96,23 @@ func (f *follower) sampleVersion(ctx context.Context) {
 }
 
 func (f *follower) waitUntilSaved(stopTime time.Time, finalErr <-chan error) (Summary, error) {
+	// stopVersion includes every decision before stopTime. It is 0 until the commits through it are saved.
+	var stopVersion quire.Version
 	for ; time.Since(stopTime) < drainTimeout; time.Sleep(lagSampleInterval) {
 		if len(finalErr) > 0 {
 			return Summary{}, <-finalErr
-		} else if saved := f.lag.getSaved(); saved.time.After(stopTime) {
+		}
+		saved := f.lag.getSaved()
+		if !saved.time.After(stopTime) {
+			continue
+		}
+		stopVersion = cmp.Or(stopVersion, saved.version)
+		if export := f.updater.Load().savedExport.Load(); export != nil && export.time.After(stopTime) && export.version >= stopVersion {
 			return Summary{Version: saved.version, Time: saved.time.UTC().Truncate(time.Millisecond)}, nil
 		}
+	}
+	if stopVersion != 0 {
+		return Summary{}, fmt.Errorf("%w: the backup has the commits through version %d, but may lack the last outcomes of chosen ids", ErrUnfinished, stopVersion)
 	}
 	if version := f.lag.getSaved().version; version != 0 {
 		return Summary{}, fmt.Errorf("%w: the backup may lack the commits after version %d", ErrUnfinished, version)
@@ -192,6 +205,7 @@ func (f *follower) runSession(ctx context.Context) error {
 			return err
 		}
 		f.hasStarted, f.refusedAt = true, time.Time{}
+		f.updater.Store(u)
 		return (&followSession{follower: f, files: u, group: group, startPin: startPin}).saveSnapshots(ctx)
 	})
 	err := group.Wait()

@@ -109,3 +109,37 @@ func TestLogWithoutOutcomesSuspendsChosenIDsUntilTheOperatorAccepts(t *testing.T
 		requireNoError(t, discardResult(commitBody(t, destination, "later", "later")))
 	})
 }
+
+func TestAbortAfterTheLastCommitSurvivesARestore(t *testing.T) {
+	for _, hasSegment := range []bool{false, true} {
+		for _, isDamaged := range []bool{false, true} {
+			t.Run(fmt.Sprint("segment_", hasSegment, "/damaged_", isDamaged), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					source, files := startEmptyCluster(t, 1), newTestStore(vfs.NewMem())
+					result, err := commitBody(t, source, "first", "current")
+					requireNoError(t, err)
+					running := startFollower(t, source, newOptions(files.fs))
+					if running.waitUntilCurrent(); hasSegment {
+						result = putNotes(t, source, "notes/", 1)
+						running.waitUntilCurrent()
+					}
+					requireNoError(t, discardResult(source.ResolveOutcome(t.Context(), "resolved", result.Version)))
+					requireNoError(t, running.stopFollowing())
+					if isDamaged {
+						writeFile(t, files.fs, files.getPath("last-outcomes"), nil)
+					}
+
+					destination := startEmptyCluster(t, 1)
+					requireNoError(t, discardResult(Restore(t.Context(), destination, newOptions(files.fs))))
+					_, resendErr := commitBody(t, destination, "resolved", "stale")
+					requireBody(t, destination, "current")
+					if isDamaged {
+						requireError(t, resendErr, quire.ErrUnavailable)
+						return
+					}
+					requireNoError(t, discardResult(commitBody(t, destination, "new", "new")))
+				})
+			})
+		}
+	}
+}

@@ -47,6 +47,10 @@ type logWriter struct {
 	pin *quire.Snapshot
 
 	outcomes outcomeExporter
+	// lacksOutcomeExport is set if a node of release 0.5.0 has answered the last export.
+	lacksOutcomeExport bool
+	// savedLastOutcomes is the payload that this writer last wrote to lastOutcomesName.
+	savedLastOutcomes []byte
 }
 
 // writeLog returns only with an error. mark is that of the last saved commit. It closes pin, which may be nil.
@@ -120,6 +124,8 @@ func (l *logWriter) receiveCommits(ctx context.Context, after quire.Version, las
 func (l *logWriter) saveCommits(ctx context.Context) error {
 	repinTicker := time.NewTicker(repinInterval)
 	defer repinTicker.Stop()
+	outcomeTicker := time.NewTicker(segmentInterval)
+	defer outcomeTicker.Stop()
 	defer l.replacePin(nil)
 	position := l.next.after
 	for l.pinVersion(ctx, position); ctx.Err() == nil; {
@@ -127,6 +133,11 @@ func (l *logWriter) saveCommits(ctx context.Context) error {
 		case <-ctx.Done():
 		case <-repinTicker.C:
 			l.pinVersion(ctx, position)
+		case <-outcomeTicker.C:
+			if err := l.saveLastOutcomes(ctx, position); err != nil {
+				return err
+			}
+			outcomeTicker.Reset(segmentInterval)
 		case first, isOpen := <-l.pending:
 			if !isOpen {
 				return nil
@@ -136,6 +147,10 @@ func (l *logWriter) saveCommits(ctx context.Context) error {
 			position = commits[len(commits)-1].Version
 			if err := l.saveSegment(ctx, commits); err != nil {
 				return err
+			}
+			if l.next.after == position {
+				// The next segment of a busy cluster has the later decisions.
+				outcomeTicker.Reset(segmentInterval * 3 / 2)
 			}
 			l.pendingBytes.Release(byteCount)
 			if l.onSaved(position); byteCount < maxSegmentBytes {
@@ -181,6 +196,7 @@ func (l *logWriter) saveSegment(ctx context.Context, events []quire.WatchEvent) 
 		return nil
 	}
 	name.timeMs = cmp.Or(encodeTime(content.commits[len(content.commits)-1].Time), encodeTime(time.Now()))
+	export := lagSample{time.Now(), name.through}
 	if content.outcomes, err = l.outcomes.exportOutcomes(ctx, l.client, name); err != nil {
 		return err
 	}
@@ -192,7 +208,8 @@ func (l *logWriter) saveSegment(ctx context.Context, events []quire.WatchEvent) 
 		err = l.writeVerifiedFile(name.formatName(), durable.EncodeFile(segmentFormat, payload))
 	}
 	if err == nil {
-		l.next = segment{after: name.through}
+		l.next, l.lacksOutcomeExport = segment{after: name.through}, content.outcomes == nil
+		l.savedExport.Store(&export)
 		l.logPosition.Store(name.through)
 		l.logBytes.Add(int64(len(payload)))
 	}

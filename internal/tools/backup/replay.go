@@ -41,6 +41,15 @@ type logPart struct {
 
 // replayPoint returns a store that has the packs of the returned manifest. The caller removes its scratch database, also after an error.
 func (s store) replayPoint(ctx context.Context, point *restorePoint, options Options) (store, *manifest, error) {
+	replayed, m, err := s.replayChain(ctx, point, options)
+	if err != nil || options.isPartial() {
+		return replayed, m, err
+	}
+	return replayed.addLastOutcomes(m, options.Warn)
+}
+
+// replayChain is replayPoint without the decisions that follow the last segment.
+func (s store) replayChain(ctx context.Context, point *restorePoint, options Options) (store, *manifest, error) {
 	recordPrefixes := slices.Concat(keyspace.RestoreCollectorPrefixes, listBucketRecordKeys(options.Prefix))
 	if err := s.readBaseRecords(ctx, point, recordPrefixes); err != nil {
 		return s, nil, err

@@ -1,0 +1,92 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"time"
+
+	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/base/codec"
+	"github.com/palisade-docs/quire/internal/storage/durable"
+)
+
+// lastOutcomesName has the decisions that follow the last segment: aborts, and commits without a change. Its payload
+// is the first and the last version of an interval without a change, and the loggedOutcomes of that interval.
+const (
+	lastOutcomesName   = "last-outcomes"
+	lastOutcomesFormat = 1
+)
+
+// saveLastOutcomes saves the decisions through position, which no change separates from the last segment.
+// A failed export only delays them until the next call.
+func (l *logWriter) saveLastOutcomes(ctx context.Context, position quire.Version) error {
+	export, after := lagSample{time.Now(), position}, l.next.after
+	var outcomes *loggedOutcomes
+	if !l.lacksOutcomeExport {
+		// The next segment needs the owner pages again.
+		exporter := l.outcomes
+		var err error
+		if outcomes, err = exporter.exportOutcomes(ctx, l.client, segment{after: after, through: position}); err != nil {
+			return ctx.Err()
+		}
+	}
+	if l.lacksOutcomeExport = outcomes == nil; outcomes != nil && len(outcomes.versions) > 0 {
+		if payload := append(appendUvarints(nil, after, position), outcomes.encodeOutcomes(after)...); !bytes.Equal(payload, l.savedLastOutcomes) {
+			if err := l.writeVerifiedFile(lastOutcomesName, durable.EncodeFile(lastOutcomesFormat, payload)); err != nil {
+				return err
+			}
+			l.savedLastOutcomes = payload
+		}
+	}
+	l.savedExport.Store(&export)
+	return nil
+}
+
+// readLastOutcomes returns nil unless the file lastOutcomesName belongs to the state of version.
+func (s store) readLastOutcomes(version quire.Version) (*loggedOutcomes, error) {
+	payload, _, err := s.readVersionedFile(lastOutcomesName, lastOutcomesFormat, lastOutcomesFormat)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	reader := codec.NewReader(payload)
+	after, through := reader.ReadUvarint(), reader.ReadUvarint()
+	outcomes, err := decodeOutcomes(reader.GetRemaining(), after)
+	if err != nil {
+		return nil, s.classifyDecodingError(lastOutcomesName, err)
+	} else if version < after || version > through {
+		return nil, nil
+	}
+	// All versions of the interval have the same objects.
+	for index := range outcomes.versions {
+		outcomes.versions[index] = version
+	}
+	return outcomes, nil
+}
+
+// addLastOutcomes adds the decisions in lastOutcomesName to a copy of m. It opens a scratch database if it needs one.
+func (s store) addLastOutcomes(m *manifest, warn func(string)) (store, *manifest, error) {
+	if !m.hasOutcomes() {
+		return s, m, nil
+	}
+	outcomes, err := s.readLastOutcomes(m.version)
+	if errors.Is(err, ErrDamaged) {
+		warn(fmt.Sprintf("%v; after a whole restore, unknown chosen ids get unavailable until `quire outcome --accept-lost`", err))
+	} else if outcomes == nil {
+		return s, m, err
+	}
+	if s.scratch == nil {
+		if s.scratch, err = openScratch(); err != nil {
+			return s, nil, err
+		}
+	}
+	extended, replay := *m, &outcomeReplay{scratch: s.scratch, version: m.version}
+	if err := replay.addSegment(outcomes); err != nil {
+		return s, nil, err
+	}
+	return s, &extended, replay.addPagesTo(&extended)
+}
