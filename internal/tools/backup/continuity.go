@@ -77,6 +77,8 @@ func checkOrdinaryCommit(event quire.WatchEvent) error {
 	for _, change := range event.Changes {
 		if change.Object != nil && keyspace.IsRestoreKey(change.Key) {
 			return fmt.Errorf("%w: a restore has begun at version %d", errLogGap, event.Version)
+		} else if isMarkerKey(change.Key) {
+			return fmt.Errorf("%w: a restore has ended at version %d", errLogGap, event.Version)
 		}
 	}
 	return nil

@@ -39,6 +39,45 @@ func TestFollowerSavesTheHistoryOfAWholeRestore(t *testing.T) {
 	})
 }
 
+func TestFollowerSavesAClusterWhoseRestoreHasStoppedAtAToken(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first, firstFS, secondFS := testcluster.Start(t, testcluster.Options{NodeCount: 1}), vfs.NewMem(), vfs.NewMem()
+		service, _ := connectWithTokenOptions(t, first, quire.TokenOptions{Prefix: "a/"})
+		requireNoError(t, putWithID(t, service, "a/id"))
+		requireNoError(t, putWithID(t, first.Connect(), "of-root"))
+		requireNoError(t, discardResult(Create(t.Context(), first.Connect(), newOptions(firstFS))))
+
+		second := testcluster.Start(t, testcluster.Options{NodeCount: 1})
+		writer := second.Connect()
+		unrelated, err := writer.CreateToken(t.Context(), quire.TokenOptions{Prefix: "a/"})
+		requireNoError(t, err)
+		running := startFollower(t, second.Connect(), newOptions(secondFS))
+		running.waitUntilCurrent()
+		requireError(t, discardResult(Restore(t.Context(), second.Connect(), newOptions(firstFS))), quire.ErrAlreadyExists)
+		running.waitUntilCurrent()
+		putNotes(t, writer, "new/", 1)
+		running.waitUntilCurrent()
+		third := startEmptyCluster(t, 1)
+		requireNoError(t, discardResult(Restore(t.Context(), third, newOptions(secondFS))))
+		requireNoError(t, CheckNoRestore(t.Context(), third))
+		for _, prefix := range []string{"a/", "new/"} {
+			requireTree(t, third, prefix, describeTree(t, writer, prefix))
+		}
+		requireError(t, putWithID(t, third, "of-root"), quire.ErrUnavailable)
+
+		requireNoError(t, writer.RevokeToken(t.Context(), unrelated.AccessKeyID))
+		requireNoError(t, discardResult(Restore(t.Context(), second.Connect(), newOptions(firstFS))))
+		requireNoError(t, running.stopFollowing())
+		fourth := startEmptyCluster(t, 1)
+		requireNoError(t, discardResult(Restore(t.Context(), fourth, newOptions(secondFS))))
+		requireSameObjects(t, fourth, writer)
+		if outcome, err := fourth.GetOutcome(t.Context(), "of-root"); err != nil || !outcome.Committed {
+			t.Errorf("the outcome is %+v with error %v, expected a commit", outcome, err)
+		}
+		requireNoError(t, putWithID(t, fourth, "later"))
+	})
+}
+
 func TestFollowerDoesNotJoinTheLogOfARevertedCluster(t *testing.T) {
 	// A follower that runs or starts while the cluster is behind the log refuses it. Later it takes a snapshot.
 	for _, test := range []struct {

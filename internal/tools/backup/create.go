@@ -73,7 +73,7 @@ func openUpdater(ctx context.Context, client *quire.Client, options Options) (*u
 	if err != nil {
 		return nil, err
 	}
-	if err := files.checkSource(ctx, client); err != nil {
+	if err := files.checkSource(ctx, client, options); err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
 	return &updater{store: files, lock: lock, options: options, client: client, clusterID: client.GetClusterID()}, nil
@@ -168,7 +168,8 @@ func (s store) lockForWriting(canReplace bool) (io.Closer, error) {
 
 // writeBackup saves the snapshot, publishes its manifest, and removes the files that no retained version names.
 func (w *writer) writeBackup(ctx context.Context, client *quire.Client, onStart func(quire.Version)) error {
-	if err := CheckNoRestore(ctx, w.snapshot); err != nil {
+	hasMarker, err := checkRestoreState(ctx, client, w.snapshot, w.options)
+	if err != nil {
 		return err
 	}
 	if err := w.checkNoStartingRestore(ctx); err != nil {
@@ -194,6 +195,12 @@ func (w *writer) writeBackup(ctx context.Context, client *quire.Client, onStart 
 	}
 	if err := w.saveOutcomes(ctx, client); err != nil {
 		return err
+	}
+	// The import may have ended since the snapshot, which lacks its outcomes all the same.
+	if hasMarker && !w.manifest.hasSuspensionPage() {
+		if err := w.saveOutcomePage([]byte(api.SuspensionPage)); err != nil {
+			return err
+		}
 	}
 	if err := w.recordSource(); err != nil {
 		return err

@@ -62,6 +62,7 @@ type follower struct {
 // It may be nil if Options.Connect is set.
 func Follow(ctx context.Context, client *quire.Client, options Options) (Summary, error) {
 	options.CanReplace, options.SnapshotInterval = true, cmp.Or(options.SnapshotInterval, DefaultSnapshotInterval)
+	options.isFollowing = true
 	f := &follower{options: options, lag: lagTracker{saved: lagSample{time: time.Now()}}}
 	if client != nil {
 		client.IgnoreRestoreFences()

@@ -38,8 +38,15 @@ func scanSavedKeys(ctx context.Context, client *quire.Client, objectReader, reco
 			yield(quire.ListItem{}, err)
 			return
 		}
-		survivors := keyspace.SurvivorSeconds{}
+		survivors, markerKey := keyspace.SurvivorSeconds{}, ""
 		for item, err := range objectReader.Scan(ctx, "", quire.Recursive()) {
+			// The marker and the receipts of a restore that checkRestoreState has accepted are no objects of the backup.
+			if isMarkerKey(item.Key) {
+				markerKey = item.Key
+			}
+			if err == nil && markerKey != "" && (item.Key == markerKey || strings.HasPrefix(item.Key, markerKey+"/")) {
+				continue
+			}
 			if !yield(item, err) || err != nil {
 				return
 			}

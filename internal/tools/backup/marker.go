@@ -1,9 +1,11 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -50,6 +52,10 @@ func (p *restorePoint) matchesMarkerKey(key string) bool {
 	return key == p.formatMarkerKey() || len(p.chain) == 0 && key == p.base.formatLegacyMarkerKey()
 }
 
+func isMarkerKey(key string) bool {
+	return strings.HasPrefix(key, markerPrefix) && keyspace.IsRestoreMarker(key)
+}
+
 // findMarkerKey returns the marker of an unfinished restore, or "".
 func findMarkerKey(ctx context.Context, reader quire.Reader) (string, error) {
 	for item, err := range reader.Scan(ctx, markerPrefix, quire.Recursive()) {
@@ -67,6 +73,24 @@ func CheckNoRestore(ctx context.Context, reader quire.Reader) error {
 		return fmt.Errorf("%w: it has the marker key %q", ErrRestoreInProgress, key)
 	}
 	return err
+}
+
+// checkRestoreState is CheckNoRestore, except that a follower may save a cluster that serves clients while its restore
+// has only the outcomes left to import. hasMarker reports that state.
+func checkRestoreState(ctx context.Context, client *quire.Client, snapshot quire.Reader, options Options) (hasMarker bool, err error) {
+	refusal := CheckNoRestore(ctx, snapshot)
+	if !options.isFollowing || !errors.Is(refusal, ErrRestoreInProgress) {
+		return false, refusal
+	}
+	for item, err := range snapshot.Scan(ctx, markerPrefix, quire.Recursive()) {
+		if err != nil || keyspace.IsRestoreMarker(item.Key) && !isCompared(&item.ObjectInfo) {
+			return false, cmp.Or(err, refusal)
+		}
+	}
+	if source, err := client.GetRestoreFence(ctx, ""); err != nil || source != "" {
+		return false, cmp.Or(err, refusal)
+	}
+	return true, nil
 }
 
 // selectRestoredPoint is selectPoint, except that an unfinished restore of an earlier version continues by default.

@@ -54,6 +54,9 @@ var ErrClusterChanged = errors.New("the cluster differs from the backup")
 
 // Options configures Create, Follow, Prune, Verify and Restore.
 type Options struct {
+	// isFollowing is set by Follow.
+	isFollowing bool
+
 	// Directory is a path in FS, or an s3:// URL. Both are required.
 	FS        vfs.FS
 	Directory string

@@ -29,19 +29,23 @@ func checkOutcomeExport(ctx context.Context, client *quire.Client) error {
 // saveOutcomes stores the decisions of chosen transaction ids. Each page is a file like a large body.
 func (w *writer) saveOutcomes(ctx context.Context, client *quire.Client) error {
 	for page, err := range client.ExportOutcomes(ctx, w.manifest.version) {
+		if err == nil {
+			err = w.saveOutcomePage(page)
+		}
 		if err != nil {
-			return err
-		}
-		name := sha256.Sum256(page)
-		w.manifest.outcomePages, w.largeBodies[name] = append(w.manifest.outcomePages, name), true
-		if _, err := w.readOutcomePage(name); err == nil {
-			continue
-		}
-		if err := w.writeVerifiedFile(formatFileName(bodiesName, name), page); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (w *writer) saveOutcomePage(page []byte) error {
+	name := sha256.Sum256(page)
+	w.manifest.outcomePages, w.largeBodies[name] = append(w.manifest.outcomePages, name), true
+	if _, err := w.readOutcomePage(name); err == nil {
+		return nil
+	}
+	return w.writeVerifiedFile(formatFileName(bodiesName, name), page)
 }
 
 // readOutcomePage returns a verified page.

@@ -15,7 +15,7 @@ import (
 
 // checkSource returns ErrOtherCluster unless the directory has no backup, or may have one of an earlier
 // state of client's cluster.
-func (s store) checkSource(ctx context.Context, client *quire.Client) error {
+func (s store) checkSource(ctx context.Context, client *quire.Client, options Options) error {
 	saved, err := s.readNewestIntactManifest()
 	if err != nil {
 		return err
@@ -37,7 +37,7 @@ func (s store) checkSource(ctx context.Context, client *quire.Client) error {
 		return err
 	}
 	defer snapshot.Close()
-	if err := CheckNoRestore(ctx, snapshot); err != nil {
+	if _, err := checkRestoreState(ctx, client, snapshot, options); err != nil {
 		return err
 	}
 	switch names, err := s.List(""); {
