@@ -15,7 +15,7 @@ If any segment lacks the field, or the backup is of 0.2.0 or earlier, the refusa
 | Only the lasting refusal | Every restore from a log would leave the operator the choice between no idempotency keys and the bug |
 | The id's hash in each commit's bundle | A new stored format in the commit path, and it lacks aborts and commits without a change |
 
-**Not repaired.** The outcomes of a log of 0.5.0 are in no backup. A cluster that 0.5.0 has restored keeps the end of its refusal. An abort after the last saved commit is lost, as after a snapshot.
+**Not repaired.** The outcomes of a log of 0.5.0 are in no backup. A cluster that 0.5.0 has restored keeps the end of its refusal. W60 covers an abort after the last saved commit.
 
 **Cost.** One call to the leader for each segment, about 28 bytes for each decision, and a listing of the principals in each second with both a decision and a change of a token.
 A segment now needs a leader. After a restore without outcomes, chosen ids wait for the operator.

@@ -63,7 +63,7 @@ func TestFollowerSavesAClusterWhoseRestoreHasStoppedAtAToken(t *testing.T) {
 		for _, prefix := range []string{"a/", "new/"} {
 			requireTree(t, third, prefix, describeTree(t, writer, prefix))
 		}
-		requireError(t, putWithID(t, third, "of-root"), quire.ErrUnavailable)
+		requireError(t, putWithID(t, third, "unknown"), quire.ErrUnavailable)
 
 		requireNoError(t, writer.RevokeToken(t.Context(), unrelated.AccessKeyID))
 		requireNoError(t, discardResult(Restore(t.Context(), second.Connect(), newOptions(firstFS))))
