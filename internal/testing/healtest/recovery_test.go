@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/rpc/api"
 	"github.com/palisade-docs/quire/internal/testing/scenario"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
@@ -73,7 +74,8 @@ func (f *unrecordedFixture) requireValuesOrRefusal(index int, version uint64, ex
 		return false
 	}
 	defer client.Close()
-	snapshot, err := client.SnapshotAt(f.t.Context(), version)
+	// Like a snapshot that is already open, this one asks no leader for later erasures, so only the node's own checks can refuse it.
+	snapshot, err := client.SnapshotAt(api.WithHistorySnapshot(f.t.Context(), version), version)
 	if err != nil {
 		return false
 	}
