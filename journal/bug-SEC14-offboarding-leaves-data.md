@@ -11,7 +11,10 @@ cannot race a tenant that writes. If it fails, the call reports `outcome_unknown
 **Rejected.** Deleting uploads at every purge: a nightly purge of a live tenant would abort its transfers. Deleting them with `rm --recursive`: a move or a
 delete of a folder is a plain transaction, and should not read hidden keys.
 
-**Cost.** A purge makes one more listing. The recipe's handler needs a read-only token for the tenants, and not only for `shares/`; links made by a copy of the old recipe keep their old form.
+**Two mistakes of the first form**, found by a model-made tester. A purge of the partial name `acme/.` matched the hidden directory of the live bucket, and deleted its uploads; the upload's scope must now lie
+under the prefix. And a tenant that was emptied through S3 keeps a bucket marker, which counted as an object; it no longer does.
+
+**Cost.** A purge of an empty bucket aborts its first upload, whose client gets `NoSuchUpload`. A purge makes one more listing. The recipe's handler needs a read-only token for the tenants, and not only for `shares/`; links made by a copy of the old recipe keep their old form.
 An upload by a bucket's owner into a deleted subdirectory stays, since its state belongs to the bucket and no token of the subdirectory can see it.
 
 **Tests.** `TestPurgeOfADeletedTenantDeletesItsUploads`, `TestShareLink`. The reproduction scripts `offboarding-leaves-multipart-upload` and `share-link-survives-offboarding` pass.

@@ -2,6 +2,8 @@ package historyservice
 
 import (
 	"context"
+	"slices"
+	"strings"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
@@ -51,7 +53,9 @@ func (s *Service) planUploadDeletion(ctx context.Context, prefix, start string) 
 	// A new part conflicts, since it would outlive the record of its upload.
 	readPrefixes := map[string]bool{prefix: true}
 	for _, entry := range response.Lists[0].Entries {
-		if scope, isUploadState := keyspace.ParseS3UploadScope(entry.Key); isUploadState && !sharedHiddenRange.Contains(entry.Key) {
+		// A partial name such as "acme/." also matches the state of the uploads to all of "acme/".
+		scope, isUploadState := keyspace.ParseS3UploadScope(entry.Key)
+		if isUploadState && strings.HasPrefix(scope, keyspace.HiddenPrefix+prefix) && !sharedHiddenRange.Contains(entry.Key) {
 			readPrefixes[scope+keyspace.S3PartsDirectory] = true
 			request.Writes = append(request.Writes, newDelete(entry.Key))
 		}
@@ -65,15 +69,17 @@ func (s *Service) planUploadDeletion(ctx context.Context, prefix, start string) 
 	return request, nextStart, nil
 }
 
+// hasObject ignores the empty marker that an S3 delete of a bucket's last object leaves.
 func (s *Service) hasObject(ctx context.Context, prefix string, snapshot keyspace.Version) (bool, error) {
-	for list := (&quirev1.List{Prefix: prefix, Recursive: true, Limit: 1}); ; {
+	for list := (&quirev1.List{Prefix: prefix, Recursive: true, Limit: 2}); ; {
 		response, err := s.gateway.Read(ctx, &quirev1.ReadRequest{Snapshot: snapshot, Lists: []*quirev1.List{list}})
 		if err != nil {
 			return false, err
 		}
 		page := response.Lists[0]
-		if list.Start = page.NextStart; len(page.Entries) > 0 || len(list.Start) == 0 {
-			return len(page.Entries) > 0, nil
+		isFound := slices.ContainsFunc(page.Entries, func(entry *quirev1.ObjectInfo) bool { return entry.Key != prefix || entry.Size > 0 })
+		if list.Start = page.NextStart; isFound || len(list.Start) == 0 {
+			return isFound, nil
 		}
 	}
 }

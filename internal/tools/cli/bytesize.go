@@ -9,7 +9,7 @@ import (
 )
 
 // sizePattern refuses a comma, which is a decimal or a thousands separator by locale, and likewise a fraction without a unit.
-var sizePattern = regexp.MustCompile(`^\s*(\d+\s*[bB]?|\d+(\.\d+)?\s*[kKmMgGtTpPeE][iI]?[bB]?)\s*$`)
+var sizePattern = regexp.MustCompile(`^\s*(\d+\s*[bB]?|\d*\.?\d+\s*[kKmMgGtTpPeE][iI]?[bB]?)\s*$`)
 
 func parseByteSize(text string) (int64, error) {
 	size, err := humanize.ParseBytes(text)

@@ -21,12 +21,17 @@ const (
 )
 
 // emptiableFlags have an empty default that is harmless, so templates pass it.
-var emptiableFlags = []string{"advertise", "content-type", "description", "host", "join", "role", "stopped", "zone"}
+var emptiableFlags = []string{"advertise", "content-type", "description", "host", "join", "principal", "role", "stopped", "zone"}
 
 // acceptEmptyArgument is for a command that destroys nothing with an empty argumentName.
 func acceptEmptyArgument(command *cobra.Command, argumentName string) *cobra.Command {
 	command.Annotations = map[string]string{emptyArgumentAnnotation: argumentName}
 	return command
+}
+
+// acceptEmptyFlag is acceptEmptyArgument for a flag that only filters an answer.
+func acceptEmptyFlag(flag *pflag.Flag) {
+	flag.Annotations = map[string][]string{emptyArgumentAnnotation: {}}
 }
 
 // registerWholeStoreFlag adds the flag without which argumentName must not be empty.
@@ -66,7 +71,7 @@ func checkEmptyValues(command *cobra.Command, args []string) (err error) {
 	command.Flags().Visit(func(flag *pflag.Flag) {
 		list, isList := flag.Value.(pflag.SliceValue)
 		isEmpty := flag.Value.Type() == "string" && flag.Value.String() == "" || isList && len(list.GetSlice()) == 0
-		if isEmpty && !slices.Contains(emptiableFlags, flag.Name) {
+		if isEmpty && flag.Annotations[emptyArgumentAnnotation] == nil && !slices.Contains(emptiableFlags, flag.Name) {
 			err = cmp.Or(err, newUsageError("--%s is empty; give it a value, or omit it", flag.Name))
 		}
 	})

@@ -80,6 +80,7 @@ func (inv *invocation) newQueryCommand(kind, argument string, newQuery func(stri
 	flags.BoolVar(&search.isAll, "all", false, "print every hit")
 	if kind != "prefix" {
 		flags.StringVar(&search.scope, "prefix", "", "search only the keys that start with `P`")
+		acceptEmptyFlag(flags.Lookup("prefix"))
 	}
 	if kind == "text" {
 		flags.BoolVar(&search.withSnippets, "snippets", true, "show the text around a match (with --json, only if this flag is given)")

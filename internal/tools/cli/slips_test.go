@@ -25,7 +25,7 @@ func TestEmptyAndAmbiguousArgumentsAreRefused(t *testing.T) {
 		{"backup " + t.TempDir() + " --backup-key EMPTY", "--backup-key is empty"},
 		{"ls --token-file EMPTY", "--token-file is empty"},
 		{"token create --allow EMPTY", "--allow is empty"},
-		{"search text word --prefix EMPTY", "--prefix is empty"},
+		{"token create --prefix EMPTY", "--prefix is empty"},
 		{"retention set " + prefix + " 6m", "minutes or months"},
 		{"quota set " + prefix + " --bytes 1,5MB", "comma"},
 		{"quota set " + prefix + " --bytes 1.000", "expected a size"},
@@ -38,6 +38,7 @@ func TestEmptyAndAmbiguousArgumentsAreRefused(t *testing.T) {
 		runCommand(t, arguments...).requireError(2, "usage", test.expectedMessage)
 	}
 	requireEqual(t, "keys", listKeys(t, prefix), "inbox/a")
+	runCommand(t, "search", "path", prefix+"*", "--prefix", "").requireExitCode(0)
 }
 
 func TestOnlyListedCommandsAcceptAnEmptyArgument(t *testing.T) {
@@ -57,7 +58,7 @@ func TestOnlyListedCommandsAcceptAnEmptyArgument(t *testing.T) {
 }
 
 func TestByteSizes(t *testing.T) {
-	for text, expected := range map[string]int64{"0": 0, "512": 512, "512B": 512, "1.5MB": 1_500_000, "2 TiB": 2 << 40, "20k": 20_000} {
+	for text, expected := range map[string]int64{"0": 0, "512": 512, "512B": 512, "1.5MB": 1_500_000, "2 TiB": 2 << 40, "20k": 20_000, ".5GB": 500_000_000} {
 		size, err := parseByteSize(text)
 		requireNoError(t, err)
 		requireEqual(t, text, size, expected)

@@ -24,9 +24,12 @@ func TestPurgeOfADeletedTenantDeletesItsUploads(t *testing.T) {
 		_, err = f.client.ListParts(f.ctx, &s3.ListPartsInput{Bucket: upload.Bucket, Key: upload.Key, UploadId: upload.UploadId})
 		return err
 	}
+	_, err = root.Purge(f.ctx, prefix+".", quire.AllowPartialName())
+	f.requireNoError(err)
 	f.requireNoError(purgeAndListParts())
 
-	_, err = root.DeletePrefix(f.ctx, prefix)
+	// This leaves the bucket's marker.
+	_, err = f.client.DeleteObject(f.ctx, &s3.DeleteObjectInput{Bucket: upload.Bucket, Key: new("contract")})
 	f.requireNoError(err)
 	f.requireCode(purgeAndListParts(), "NoSuchUpload")
 	listing, err := root.List(f.ctx, keyspace.HiddenPrefix+prefix+keyspace.S3Directory, quire.Recursive())
