@@ -475,3 +475,105 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - [Forked processes of a Python client read each other's responses](bug-python-client-after-fork.md)
 - [The TypeScript client removed a leading U+FEFF from keys](bug-typescript-client-drops-byte-order-mark.md)
 - [A stalled S3 copy of a version got 400](bug-stalled-copy-of-a-version.md)
+
+## Bugs of release 0.5.0
+
+- L30: [One wrong replica made the collector delete every body (L30)](bug-L30-wrong-replica-deletes-bodies.md)
+- L31: [A purge and a restart truncated the change journal (L31)](bug-L31-purge-truncates-journal.md)
+- L32: [Nodes of one machine counted as separate hosts while a member was down (L32)](bug-L32-hosts-not-merged.md)
+- L33: [A start on unmounted volumes retired the only copies (L33)](bug-L33-late-mount-retires-only-copies.md)
+- L34: [A stale replica let a revert commit collected bodies (L34)](bug-L34-stale-replica-reverts-collected-bodies.md)
+- L35: [Two drains left the change journal on one node (L35)](bug-L35-drains-leave-one-journal-copy.md)
+- L36: [A stale address made an intact voter count as lost](bug-L36-stale-address.md)
+- L37: [An empty disk and an old image lost acknowledged commits](bug-L37-empty-disk-and-old-image.md)
+- L38: [A return without a voter assigned lost versions again](bug-L38-versions-assigned-twice.md)
+- L39: [Dropped commits were not readable](bug-L39-dropped-commits-unreadable.md)
+- L40: [A backup after a recovery omitted retained versions](bug-L40-backup-after-recover.md)
+- L41: [An erasure had no version](bug-L41-erasure-without-version.md)
+- L42: [A backup claimed history that it lacked](bug-L42-retention-removed-during-backup.md)
+- L43: [A write inside a bucket ignored a change of its versioning](bug-L43-write-ignores-versioning-change.md)
+- L44: [A listing of versions repeated a key after a deleted `null` version](bug-L44-listing-repeats-after-null.md)
+- L45: [A numbered version became `null`](bug-L45-numbered-version-becomes-null.md)
+- L46: [Removing a retention under a wider one erased its history](bug-L46-wider-retention-lacks-history.md)
+- L47: [The ninth outage expired history early](bug-L47-ninth-outage.md)
+- L48: [A resent write outlived the backup's lock](bug-L48-write-outlives-lock.md)
+- L49: [A proxy's 404 made an update destroy the previous snapshot](bug-L49-proxy-404-destroys-snapshot.md)
+- L50: [`--keep` removed the last good snapshot](bug-L50-keep-removes-last-good-snapshot.md)
+- L51: [A prune removed parts of the log that were still needed](bug-L51-prune-removes-needed-log.md)
+- L52: [Updates on S3 never wrote a missing body of the history again](bug-L52-missing-history-body.md)
+- L53: [`--verify` called an intact file damaged after a network error](bug-L53-network-error-as-damage.md)
+- L54: [A follower logged a whole restore as ordinary commits, and joined a reverted cluster to its lost history](bug-L54-follower-joins-histories.md)
+- L55: [A follower lost instants at SIGTERM, at a restart and after a key rotation](bug-L55-follower-loses-instants.md)
+- L56: [A chosen id committed twice after a restore from the log](bug-L56-resend-after-log-restore.md)
+- L57: [A second run of a restore began it again](bug-L57-repeated-restore.md)
+- L58: [A backup saved a half-restored prefix as an ordinary state](bug-L58-backups-lack-fences.md)
+- L59: [A whole restore erased retained history without a question](bug-L59-restore-erases-history.md)
+- L60: [`purge` asked nothing without a terminal, and took a partial name](bug-L60-purge-without-terminal.md)
+- L61: [`restore --into` without `--prefix` copied every tenant](bug-L61-restore-into-without-prefix.md)
+- L62: [`--keep 1m` meant a minute](bug-L62-keep-month-suffix.md)
+- L63: [An abandoned `Commit` with an id replaced a newer write](bug-L63-late-commit-with-id.md)
+- L64: [Python and TypeScript continued in another cluster](bug-L64-client-in-another-cluster.md)
+- L65: [The console's restore lost the current version without a warning](bug-L65-console-restore-without-retention.md)
+- L66: [A repeated upload stored only the remainder of its file](bug-L66-repeated-upload.md)
+- SEC11: [Repeated purges erased nothing](bug-SEC11-repeated-purge.md)
+- SEC12: [An encrypted backup left plaintext in `$TMPDIR`, and named a restored prefix](bug-SEC12-backup-leaves-plaintext.md)
+- SEC13: [The privileges of a restore outlived it](bug-SEC13-restore-privileges.md)
+- SEC14: [A deleted and purged tenant left its uploads and share links](bug-SEC14-offboarding-leaves-data.md)
+- SEC15: [The audit log stored a secret that was passed to `token revoke`](bug-SEC15-audit-log-stores-secret.md)
+- SEC16: [Expired tokens worked after an outage, and beside a stalled disk](bug-SEC16-expired-token-works.md)
+- SEC17: [Tokens got rights that nobody gave](bug-SEC17-unstated-rights.md)
+- SEC18: [A second `rotate-key` reported success and activated nothing](bug-SEC18-second-rotation.md)
+- SEC19: [Tenants with an equal `turn_id` shared a lease](bug-SEC19-shared-turn-id.md)
+- SEC20: [Connections without a credential took a node to twice its memory limit](bug-SEC20-anonymous-connection-memory.md)
+- C9: [After a purge on full disks, no node started again (C9)](bug-C9-purge-on-full-disks-prevents-start.md)
+- C10: [A recursive delete under a retention exhausted every replica's memory (C10)](bug-C10-retained-delete-exhausts-memory.md)
+- C11: [History, usage and audited calls ran outside the memory limit](bug-C11-calls-outside-admission.md)
+- C12: [The documented number of tokens kept a small voter above its memory limit](bug-C12-token-memory.md)
+- W23: [A gateway that resumed from a pause backdated writes (W23)](bug-W23-paused-gateway-backdates-writes.md)
+- W24: [An old image skipped a dormant voter that had been resumed](bug-W24-resumed-dormant-voter.md)
+- W25: [Retained objects were unreadable by time or version id after a recovery](bug-W25-past-unreadable-after-recover.md)
+- W27: [Erased and purged versions were read and reverted](bug-W27-erased-version-is-read.md)
+- W28: [A resent batch of a revert skipped 10,000 objects](bug-W28-resent-revert-batch.md)
+- W29: [A batched revert of a move stopped at the quota for good](bug-W29-batched-revert-at-quota.md)
+- W30: [A revert to a mistyped version said that it may have committed](bug-W30-revert-to-foreign-version.md)
+- W31: [S3 version ids changed, were missing or were duplicated](bug-W31-version-ids-change.md)
+- W32: [A conflict between erasures was a 500](bug-W32-erasure-conflict-is-internal.md)
+- W35: [A restore from the log revived erased S3 versions](bug-W35-restore-revives-versions.md)
+- W36: [`--at` selected a wrong state](bug-W36-time-selects-wrong-state.md)
+- W37: [A copy by `aws s3 sync` restored an old state](bug-W37-copy-keeps-stale-manifest.md)
+- W38: [A prefix restore recreated a bucket without its settings](bug-W38-prefix-restore-omits-bucket-settings.md)
+- W39: [Five ways around the fence of a restore](bug-W39-part-served-as-whole.md)
+- W40: [An empty destination wrote to the store's root, and `1,5MB` was 15 MB](bug-W40-empty-and-ambiguous-arguments.md)
+- W41: [A node ignored the fields of a newer client](bug-W41-ignored-fields.md)
+- W42: [A Go transaction did not read its own move after `EraseVersion`](bug-W42-move-after-erasure.md)
+- W46: [The console restored an older body than the last deleted one](bug-W46-console-restores-older-body.md)
+- W51: [Python's `close()` hid the unknown outcome of a commit](bug-W51-close-hides-unknown-outcome.md)
+- W52: [A move lost `moved_from`](bug-W52-moved-from.md)
+- W53: [After one call of `FinalizeUpgrade`, no node could go back, and the status did not say so](bug-W53-interrupted-finalization.md)
+- W54: [`mv --batched` of a mistyped source exits with 0 (open)](bug-W54-batched-move-of-absent-source.md)
+- W60: [An id that was aborted after the log's last commit committed after a restore](bug-W60-log-omits-last-aborts.md)
+- H16: [A pause expired new upload leases and shortened the read window (H16)](bug-H16-pause-shortens-leases-and-windows.md)
+- H17: [A large table of erasures silently stopped repair (H17)](bug-H17-large-retention-table-stops-repair.md)
+- H18: [At f = 2, one stalled disk filled all others (H18)](bug-H18-stalled-replica-fills-other-disks.md)
+- H19: [On full disks, a purge or a removed retention freed nothing (H19)](bug-H19-erasure-frees-no-space.md)
+- H20: [A repair copies far more than the live data (H20, partly fixed)](bug-H20-slow-repair.md)
+- H21: [After a recovery, all voters ran and elected no leader](bug-H21-recovered-voters-wait.md)
+- H22: [A purge that erased nothing blocked the tenant's reverts](bug-H22-purge-of-unused-prefix.md)
+- H24: [`versions` never answered for a key with many erased versions](bug-H24-versions-hangs.md)
+- H26: [A full `$TMPDIR` hung a backup command](bug-H26-full-temporary-directory.md)
+- H27: [Three needless refusals of a backup](bug-H27-backup-refusals.md)
+- H35: [One tenant's audit reads, erasures or slow parts excluded the others](bug-H35-tenants-exclude-each-other.md)
+- H36: [One tenant's range leases stopped every commit for 20 s](bug-H36-range-leases-stall-commits.md)
+- H41: [One foreign node failed every call of Python and TypeScript](bug-H41-foreign-node-refuses-token.md)
+- H42: [A Python or TypeScript transaction with a slow upload never committed](bug-H42-slow-upload-never-commits.md)
+- H50: [`--at TIME` called an intact backup damaged](bug-H50-false-log-hole.md)
+- H51: [`--prune` freed nothing on a full disk](bug-H51-prune-on-full-disk.md)
+- H52: [The hold of a prefix restore that 0.5.0 had begun was never removed](bug-H52-hold-of-earlier-release.md)
+- H53: [A follower saved nothing while a restored cluster served writes](bug-H53-follower-waits-for-stopped-restore.md)
+- H54: [After one read error of `manifest`, the versions of its log were refused](bug-H54-renamed-manifest-hides-log.md)
+- [A backfill waited for a version that its source could not reach](bug-backfill-waits-for-unreachable-version.md)
+- [A replica that copied its ranges again refused retained versions](bug-reseeding-replica-refuses-retained-version.md)
+- [A resumed leader collected the bodies of a revert](bug-resumed-leader-collects-reverted-bodies.md)
+- [Loosened tests, unchecked expected failures and untrue documents](bug-tests-and-documents.md)
+- [`cluster resume` refused acknowledged versions](bug-resume-refused-kept-versions.md)
+- [`cluster resume` suspended all tokens during an upgrade](bug-mixed-resume-suspended-tokens.md)
