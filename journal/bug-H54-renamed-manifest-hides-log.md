@@ -7,9 +7,8 @@ got "manifest is missing", or was not restorable.
 `--at` accepted such a file for its own version once it was readable again, but not as the base of a log. The failed runs did not list their files, so this cause is from
 reading the code; the new test has the same error.
 
-**Fix.** The search for a base includes those files.
-
-**Remains.** Until the next complete snapshot, a restore without `--at` refuses the backup as incomplete.
+**Fix.** The search for a base includes those files. A restore without `--at` uses the newest snapshot, with a warning, if the update is still unfinished and every renamed manifest is readable.
+Otherwise a later snapshot may be hidden, so it refuses.
 
 **Cost.** One more listing for each search that passes the latest manifest.
 

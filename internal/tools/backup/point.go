@@ -25,7 +25,16 @@ type restorePoint struct {
 // selectPoint returns the state at options.Version or options.Time, or else the latest.
 func (s store) selectPoint(options Options) (*restorePoint, error) {
 	if options.Version == 0 && options.Time.IsZero() {
-		return s.selectLatest(options.Warn)
+		point, err := s.selectLatest(options.Warn)
+		if !errors.Is(err, ErrIncomplete) || !s.hasOnlyRenamedManifest() {
+			return point, err
+		}
+		base, scanErr := s.readNewestIntactManifest()
+		if scanErr != nil || base.version == 0 {
+			return nil, errors.Join(err, scanErr)
+		}
+		options.Warn(fmt.Sprintf("an unfinished update has renamed %s after a read error; using the snapshot of version %d", s.Locate(manifestName), base.version))
+		return s.selectChainEnd(base)
 	}
 	segments, err := s.listSegments()
 	if err != nil {
@@ -41,6 +50,10 @@ func (s store) selectLatest(warn func(string)) (*restorePoint, error) {
 	if err != nil {
 		return nil, err
 	}
+	return s.selectChainEnd(base)
+}
+
+func (s store) selectChainEnd(base *manifest) (*restorePoint, error) {
 	segments, err := s.listSegmentsFrom(base.version)
 	if err != nil {
 		return nil, err

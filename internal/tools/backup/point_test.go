@@ -150,6 +150,10 @@ func TestLogRestoresFromAManifestThatWasUnreadableOnce(t *testing.T) {
 		})))
 		requireError(t, err, ErrUnfinished)
 		requireNoError(t, verifyVersion(t, files.fs, expected))
+		requireRestoredCopy(t, files.fs, source)
+		// An unreadable file may be a later manifest.
+		requireNoError(t, files.writeFile(damagedManifestPrefix+"2", nil))
+		requireError(t, verifyVersion(t, files.fs, 0), ErrIncomplete)
 		if summary, err := verifyTime(t, files.fs, time.Now()); err == nil && summary.Version != expected {
 			t.Errorf("the latest state has version %d, expected %d", summary.Version, expected)
 		}

@@ -109,6 +109,15 @@ func (s store) findRecoverableManifests() map[string]*manifest {
 	return manifests
 }
 
+// hasOnlyRenamedManifest reports whether an unfinished update has renamed a manifest, and every renamed one is readable
+// again. The update would have left an unreadable file for a lost one.
+func (s store) hasOnlyRenamedManifest() bool {
+	names, err := s.List("")
+	hasCheckpoint := slices.Contains(names, checkpointName)
+	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, damagedManifestPrefix) })
+	return err == nil && hasCheckpoint && len(names) > 0 && len(names) == len(s.findRecoverableManifests())
+}
+
 // recoverManifests gives each recoverable manifest the name of its version, unless an intact one has that name.
 func (s store) recoverManifests() error {
 	for name, m := range s.findRecoverableManifests() {
