@@ -19,7 +19,8 @@ import (
 const (
 	pollInterval = 20 * time.Millisecond
 	// hangTimeout only ends a test that would never finish.
-	hangTimeout = 2 * time.Minute
+	hangTimeout     = 2 * time.Minute
+	shortReadWindow = 10 * time.Second
 )
 
 // cluster is a set of node processes with a cluster key, which devcluster does not support.
@@ -29,9 +30,11 @@ type cluster struct {
 	processes  map[string]*exec.Cmd
 	// foreignCluster has the same key.
 	foreignCluster *cluster
+	// shortWindowCluster has the read window shortReadWindow.
+	shortWindowCluster *cluster
 }
 
-func startCluster(t *testing.T, key *auth.ClusterKey, nodeCount int) *cluster {
+func startCluster(t *testing.T, key *auth.ClusterKey, nodeCount int, options quire.InitOptions) *cluster {
 	directory := t.TempDir()
 	keyPath := filepath.Join(directory, "cluster.key")
 	requireNoError(t, os.WriteFile(keyPath, key.Marshal(), 0o600))
@@ -56,7 +59,7 @@ func startCluster(t *testing.T, key *auth.ClusterKey, nodeCount int) *cluster {
 		c.processes[endpoint] = process
 	}
 	waitUntil(t, func() error {
-		if _, err := quire.InitCluster(t.Context(), c.config.buildGoConfig(), quire.InitOptions{}); !errors.Is(err, quire.ErrAlreadyExists) {
+		if _, err := quire.InitCluster(t.Context(), c.config.buildGoConfig(), options); !errors.Is(err, quire.ErrAlreadyExists) {
 			return err
 		}
 		return nil

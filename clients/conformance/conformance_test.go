@@ -35,14 +35,20 @@ func (s scenario) newTransaction(lines ...string) command {
 	return newTransaction(s.expandKeys(lines...)...)
 }
 
+// newSnapshotReads returns a command that runs read steps on one snapshot, which is fresh if version is 0.
+func (s scenario) newSnapshotReads(version quire.Version, lines ...string) command {
+	return command{Operation: "snapshot", Version: version, Steps: s.newTransaction(lines...).Steps}
+}
+
 func TestConformance(t *testing.T) {
 	if len(driverCommands) == 1 {
 		t.Skip("no -driver flag; run scripts/check-clients.sh")
 	}
 	key, err := auth.GenerateClusterKey()
 	requireNoError(t, err)
-	c := startCluster(t, key, 3)
-	c.foreignCluster = startCluster(t, key, 1)
+	c := startCluster(t, key, 3, quire.InitOptions{})
+	c.foreignCluster = startCluster(t, key, 1, quire.InitOptions{})
+	c.shortWindowCluster = startCluster(t, key, 1, quire.InitOptions{ConflictWindow: shortReadWindow, ReadWindow: shortReadWindow})
 	c.waitForHealthyLeader(t)
 	// The groups run concurrently whatever -parallel is, because most of them wait for timeouts.
 	var groups sync.WaitGroup
@@ -50,11 +56,12 @@ func TestConformance(t *testing.T) {
 		{
 			"ReadsAndWrites": testReadsAndWrites, "Refusals": testRefusals, "Conflicts": testConflicts, "OwnWrites": testOwnWrites,
 			"IdempotencyKey": testIdempotencyKey, "LargeBodies": testLargeBodies, "PagedResponses": testPagedResponses, "Search": testSearch,
-			"LeadingByteOrderMark": testLeadingByteOrderMark, "RepeatedUpload": testRepeatedUpload,
+			"LeadingByteOrderMark": testLeadingByteOrderMark, "RepeatedUpload": testRepeatedUpload, "PurgeOfPastVersion": testPurgeOfPastVersion,
 		},
 		{"Credentials": testCredentials, "LostResponse": testLostResponse, "UnresponsiveNode": testUnresponsiveNode},
 		{"UnknownOutcome": testUnknownOutcome, "ResumedUpload": testResumedUpload},
 		{"LateCommit": testLateCommit, "ForeignNode": testForeignNode},
+		{"PurgeDuringPinnedSnapshot": testPurgeDuringPinnedSnapshot},
 		{"LateCommitAfterOwnDelete": testLateCommitAfterOwnDelete},
 		{"CloseDuringCommit": testCloseDuringCommit, "SlowFirstAttempt": testSlowFirstAttempt, "LegacyNode": testLegacyNode},
 	} {

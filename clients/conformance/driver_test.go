@@ -29,7 +29,7 @@ type clientConfig struct {
 }
 
 type command struct {
-	// Operation is transact, resolve, search or watch.
+	// Operation is transact, snapshot, resolve, search or watch.
 	Operation      string `json:"operation"`
 	Steps          []step `json:"steps"`
 	IdempotencyKey string `json:"idempotencyKey"`

@@ -72,6 +72,8 @@ func (d *goDriver) runCommand(ctx context.Context, request command) (reply, erro
 			return nil
 		}, options...)
 		return reply{ID: result.ID, Version: result.Version, Values: values}, err
+	case "snapshot":
+		return d.runSnapshotReads(ctx, request)
 	case "resolve":
 		outcome, err := d.client.ResolveOutcome(ctx, request.ID, request.Version)
 		return reply{Version: outcome.Version}, err
@@ -98,6 +100,27 @@ func (d *goDriver) runCommand(ctx context.Context, request command) (reply, erro
 	return reply{Values: values}, nil
 }
 
+func (d *goDriver) runSnapshotReads(ctx context.Context, request command) (result reply, err error) {
+	var snapshot *quire.Snapshot
+	if request.Version == 0 {
+		snapshot, err = d.client.Snapshot(ctx)
+	} else {
+		snapshot, err = d.client.SnapshotAt(ctx, request.Version)
+	}
+	if err != nil {
+		return reply{}, err
+	}
+	defer snapshot.Close()
+	for _, next := range request.Steps {
+		values, err := d.runReadStep(ctx, snapshot, next)
+		if err != nil {
+			return reply{}, err
+		}
+		result.Values = append(result.Values, values...)
+	}
+	return result, nil
+}
+
 type failingReader struct {
 	*bytes.Reader
 	failsOnce bool
@@ -118,8 +141,8 @@ func formatEvent(version uint64, changeCount int) string {
 func (d *goDriver) runStep(ctx context.Context, tx *quire.Tx, next step) (values []string, err error) {
 	body := bytes.Repeat([]byte(next.Value), max(next.RepeatCount, 1))
 	switch operation := next.Operation; {
-	case operation == "get", operation == "stat", operation == "list", operation == "download":
-		return runReadStep(ctx, tx, next)
+	case operation == "get", operation == "stat", operation == "list", operation == "download", operation == "pause":
+		return d.runReadStep(ctx, tx, next)
 	case operation == "increment":
 		count := 0
 		object, err := tx.Get(ctx, next.Key)
@@ -159,31 +182,31 @@ func (d *goDriver) runStep(ctx context.Context, tx *quire.Tx, next step) (values
 		tx.CopyPrefix(next.Key, next.Value)
 	case operation == "copy":
 		tx.Copy(next.Key, next.Value)
-	case operation == "pause":
-		return nil, errors.Join(d.encoder.Encode(reply{IsPaused: true}), d.decoder.Decode(&struct{}{}))
 	default:
 		return nil, errors.New("the transaction function failed")
 	}
 	return nil, nil
 }
 
-func runReadStep(ctx context.Context, tx *quire.Tx, next step) (values []string, err error) {
+func (d *goDriver) runReadStep(ctx context.Context, source quire.Reader, next step) (values []string, err error) {
 	switch next.Operation {
+	case "pause":
+		return nil, errors.Join(d.encoder.Encode(reply{IsPaused: true}), d.decoder.Decode(&struct{}{}))
 	case "get":
-		object, err := tx.Get(ctx, next.Key)
+		object, err := source.Get(ctx, next.Key)
 		if err != nil {
 			return nil, err
 		}
 		return []string{string(object.Body)}, nil
 	case "stat":
-		info, err := tx.Stat(ctx, next.Key)
+		info, err := source.Stat(ctx, next.Key)
 		return []string{fmt.Sprintf("%d %s %s", info.Size, info.ContentType, info.Metadata["note"])}, err
 	case "list":
 		var options []quire.ListOption
 		if next.Recursive {
 			options = append(options, quire.Recursive())
 		}
-		listing, err := tx.List(ctx, next.Key, options...)
+		listing, err := source.List(ctx, next.Key, options...)
 		if err != nil {
 			return nil, err
 		}
@@ -192,7 +215,7 @@ func runReadStep(ctx context.Context, tx *quire.Tx, next step) (values []string,
 		}
 		return append(values, listing.Prefixes...), nil
 	default:
-		reader, err := tx.Open(ctx, next.Key)
+		reader, err := source.Open(ctx, next.Key)
 		if err != nil {
 			return nil, err
 		}

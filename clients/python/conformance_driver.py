@@ -35,21 +35,32 @@ def close_at_next_line(client: quire.Client) -> None:
     client.close()
 
 
+def run_read_step(snapshot: quire.Snapshot, step: JsonObject) -> list[str]:
+    key = step["key"]
+    match step["operation"]:
+        case "get":
+            result = snapshot.get_object(key)
+            return [result.body.decode() if result else "absent"]
+        case "stat":
+            info = snapshot.stat_object(key)
+            return [f"{info.size} {info.content_type} {info.metadata['note']}" if info else "absent"]
+        case "list":
+            listing = snapshot.list_objects(key, recursive=step["recursive"])
+            return [entry.key for entry in listing.entries] + listing.prefixes
+        case "download":
+            return [hashlib.sha256(b"".join(snapshot.stream_body(key))).hexdigest()]
+        case "pause":
+            print(json.dumps({"isPaused": True}), flush=True)
+            sys.stdin.readline()
+            return []
+        case _:
+            raise RuntimeError("the transaction function failed")
+
+
 def run_step(client: quire.Client, transaction: quire.Transaction, step: JsonObject) -> list[str]:
     key, value, recursive = step["key"], step["value"], step["recursive"]
     body = value.encode() * max(step["repeatCount"], 1)
     match step["operation"]:
-        case "get":
-            result = transaction.get_object(key)
-            return [result.body.decode() if result else "absent"]
-        case "stat":
-            info = transaction.stat_object(key)
-            return [f"{info.size} {info.content_type} {info.metadata['note']}" if info else "absent"]
-        case "list":
-            listing = transaction.list_objects(key, recursive=recursive)
-            return [entry.key for entry in listing.entries] + listing.prefixes
-        case "download":
-            return [hashlib.sha256(b"".join(transaction.stream_body(key))).hexdigest()]
         case "increment":
             result = transaction.get_object(key)
             transaction.put_object(key, b"%d" % (int(result.body) + 1 if result else 1))
@@ -69,11 +80,8 @@ def run_step(client: quire.Client, transaction: quire.Transaction, step: JsonObj
             transaction.move_object(key, value, recursive=recursive)
         case "copy":
             transaction.copy_object(key, value, recursive=recursive)
-        case "pause":
-            print(json.dumps({"isPaused": True}), flush=True)
-            sys.stdin.readline()
         case _:
-            raise RuntimeError("the transaction function failed")
+            return run_read_step(transaction, step)
     return []
 
 
@@ -89,6 +97,9 @@ def run_command(client: quire.Client, command: JsonObject) -> JsonObject:
             key, retry_timeout = command["idempotencyKey"] or None, command.get("retryTimeoutMs", 60_000) / 1000
             result = client.run_transaction(run_steps, idempotency_key=key, retry_timeout=retry_timeout)
             return {"id": result.transaction_id, "version": str(result.version), "values": values}
+        case "snapshot":
+            snapshot = client.get_snapshot(version)
+            values = [value for step in command["steps"] for value in run_read_step(snapshot, step)]
         case "resolve":
             return {"version": str(client.resolve_outcome(command["id"], version).version)}
         case "search":

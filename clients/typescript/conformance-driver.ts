@@ -3,7 +3,7 @@ import { createHash } from "node:crypto";
 import { createInterface } from "node:readline";
 import { Readable } from "node:stream";
 
-import { Client, type ClientOptions, QuireError, SearchOrder, type Transaction } from "quire-client";
+import { Client, type ClientOptions, QuireError, SearchOrder, type Snapshot, type Transaction } from "quire-client";
 
 interface Step {
   operation: string;
@@ -16,7 +16,7 @@ interface Step {
 }
 
 interface Command {
-  operation: "transact" | "resolve" | "search" | "watch";
+  operation: "transact" | "snapshot" | "resolve" | "search" | "watch";
   steps: Step[];
   idempotencyKey: string;
   retryTimeoutMs?: number;
@@ -34,8 +34,8 @@ function writeReply(reply: object): void {
   console.log(JSON.stringify(reply, (_, value: unknown) => (typeof value === "bigint" ? value.toString() : value)));
 }
 
-async function getText(transaction: Transaction, key: string): Promise<string | undefined> {
-  const result = await transaction.getObject(key);
+async function getText(snapshot: Snapshot, key: string): Promise<string | undefined> {
+  const result = await snapshot.getObject(key);
   return result && new TextDecoder().decode(result.body);
 }
 
@@ -45,24 +45,36 @@ function* generateChunks(body: Uint8Array, failsOnce: boolean): Generator<Uint8A
   yield body.subarray(1000);
 }
 
-async function runStep(client: Client, transaction: Transaction, { operation, key, value, repeatCount, recursive, checkpointPath, failsOnce }: Step): Promise<string[]> {
-  const body = Buffer.from(value.repeat(Math.max(repeatCount, 1)));
+async function runReadStep(snapshot: Snapshot, { operation, key, recursive }: Step): Promise<string[]> {
   switch (operation) {
     case "get":
-      return [(await getText(transaction, key)) ?? "absent"];
+      return [(await getText(snapshot, key)) ?? "absent"];
     case "stat": {
-      const info = await transaction.statObject(key);
+      const info = await snapshot.statObject(key);
       return [info ? `${info.size} ${info.contentType} ${info.metadata.note}` : "absent"];
     }
     case "list": {
-      const listing = await transaction.listObjects(key, { recursive });
+      const listing = await snapshot.listObjects(key, { recursive });
       return [...listing.entries.map((entry) => entry.key), ...listing.prefixes];
     }
     case "download": {
       const digest = createHash("sha256");
-      for await (const chunk of transaction.streamBody(key)) digest.update(chunk);
+      for await (const chunk of snapshot.streamBody(key)) digest.update(chunk);
       return [digest.digest("hex")];
     }
+    case "pause":
+      writeReply({ isPaused: true });
+      await lines.next();
+      return [];
+    default:
+      throw new Error("the transaction function failed");
+  }
+}
+
+async function runStep(client: Client, transaction: Transaction, step: Step): Promise<string[]> {
+  const { operation, key, value, repeatCount, recursive, checkpointPath, failsOnce } = step;
+  const body = Buffer.from(value.repeat(Math.max(repeatCount, 1)));
+  switch (operation) {
     case "increment": {
       const [first, second] = await Promise.all([getText(transaction, key), getText(transaction, key)]);
       if (first !== second) throw new Error(`concurrent reads of one transaction returned ${first} and ${second}`);
@@ -95,12 +107,8 @@ async function runStep(client: Client, transaction: Transaction, { operation, ke
     case "copy":
       transaction.copyObject(key, value, { recursive });
       break;
-    case "pause":
-      writeReply({ isPaused: true });
-      await lines.next();
-      break;
     default:
-      throw new Error("the transaction function failed");
+      return runReadStep(transaction, step);
   }
   return [];
 }
@@ -116,6 +124,11 @@ async function runCommand(client: Client, command: Command): Promise<object> {
       };
       const { transactionId, ...result } = await client.runTransaction(runSteps, { idempotencyKey: command.idempotencyKey || undefined, retryTimeoutMs: command.retryTimeoutMs });
       return { id: transactionId, ...result, values };
+    }
+    case "snapshot": {
+      const snapshot = client.getSnapshot(version);
+      for (const step of command.steps) values.push(...(await runReadStep(snapshot, step)));
+      break;
     }
     case "resolve":
       return { version: (await client.resolveOutcome(command.id, version)).version };

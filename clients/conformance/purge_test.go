@@ -1,0 +1,49 @@
+package conformance
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/palisade-docs/quire"
+)
+
+func (s scenario) purgePrefix(t *testing.T) {
+	_, err := s.rootClient.Purge(t.Context(), s.prefix)
+	requireNoError(t, err)
+}
+
+// A snapshot of a past version applies the purges before its first read, and no later ones.
+func testPurgeOfPastVersion(t *testing.T, s scenario) {
+	d, version := connectDriver(t, s.language, s.config), s.putObject(t, s.prefix+"a", "old")
+	s.putObject(t, s.prefix+"a", "new")
+	result := d.runCommand(s.newSnapshotReads(version, "get ~/a", "pause", "get ~/a", "download ~/a").withPauseHandler(func() { s.purgePrefix(t) }))
+	requireValues(t, result, "old", "old", fmt.Sprintf("%x", sha256.Sum256([]byte("old"))))
+	for _, line := range []string{"get ~/a", "download ~/a", "list ~/"} {
+		requireCode(t, d.tryCommand(s.newSnapshotReads(version, line)), "snapshot_too_old")
+	}
+}
+
+// A pinned snapshot stays readable after a later purge has left the read window.
+func testPurgeDuringPinnedSnapshot(t *testing.T, s scenario) {
+	s.cluster = s.shortWindowCluster
+	d, version := connectDriver(t, s.language, s.config), s.putObject(t, s.prefix+"a", "old")
+	// Python and TypeScript pin only within one listing or download, which a pause step cannot interrupt.
+	pinned, err := s.rootClient.Snapshot(t.Context())
+	requireNoError(t, err)
+	defer pinned.Close()
+	result := d.runCommand(s.newSnapshotReads(0, "get ~/a", "pause", "list ~/", "download ~/a").withPauseHandler(func() {
+		s.putObject(t, s.prefix+"a", "new")
+		s.purgePrefix(t)
+		// A read without history_snapshot fails once the read floor has passed the purge.
+		waitUntil(t, func() error {
+			s.putObject(t, s.prefix+"later", "")
+			if _, err := s.rootClient.Begin(quire.AtSnapshot(version)).Get(t.Context(), s.prefix+"a"); !errors.Is(err, quire.ErrSnapshotTooOld) {
+				return fmt.Errorf("the read at version %d has the error %v, expected snapshot_too_old", version, err)
+			}
+			return nil
+		})
+	}))
+	requireValues(t, result, "old", s.prefix+"a", fmt.Sprintf("%x", sha256.Sum256([]byte("old"))))
+}
