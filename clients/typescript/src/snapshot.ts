@@ -7,6 +7,8 @@ import { type ListResult, type ObjectInfo, type ReadRequestSchema, type ReadResp
 import type { Router } from "./router.js";
 
 const PIN_DELAY_MS = 5_000;
+/** The historySnapshot of a read that applies every erasure and purge before it. */
+const FRESH_HISTORY_SNAPSHOT = 2n ** 64n - 1n;
 
 export type ReadKind = "key" | "prefix" | "listing";
 
@@ -44,10 +46,13 @@ class Pin {
 export class Snapshot {
   readonly #router: Router;
   #version: bigint;
+  /** Erasures and purges apply through this version, which the first read fixes. */
+  #historySnapshot: bigint;
 
   constructor(router: Router, version = 0n) {
     this.#router = router;
     this.#version = version;
+    this.#historySnapshot = version ? FRESH_HISTORY_SNAPSHOT : 0n;
   }
 
   /** 0 until the first read has taken a fresh snapshot. */
@@ -104,8 +109,10 @@ export class Snapshot {
 
   async #sendRead(request: Pick<MessageInitShape<typeof ReadRequestSchema>, "gets" | "lists">): Promise<ReadResponse> {
     const snapshot = this.#version;
-    const response = await this.#router.sendRequest(StoreService.method.read, { ...request, snapshot });
+    const response = await this.#router.sendRequest(StoreService.method.read, { ...request, snapshot, historySnapshot: this.#historySnapshot });
     this.#version ||= response.snapshot;
+    this.#historySnapshot ||= this.#version;
+    if (this.#historySnapshot === FRESH_HISTORY_SNAPSHOT && response.historySnapshot) this.#historySnapshot = response.historySnapshot;
     // A concurrent first read may have fixed another version.
     return snapshot !== 0n || response.snapshot === this.#version ? response : this.#sendRead(request);
   }
@@ -121,7 +128,7 @@ export class Snapshot {
     const digest = createHash("sha256");
     for (let offset = 0n; offset < size; ) {
       await pin.renewIfDue(this.#version);
-      const { data } = await this.#router.sendRequest(StoreService.method.readBody, { snapshot: this.#version, key, offset });
+      const { data } = await this.#router.sendRequest(StoreService.method.readBody, { snapshot: this.#version, historySnapshot: this.#historySnapshot, key, offset });
       digest.update(data);
       offset += BigInt(data.length);
       if (data.length === 0 || (offset >= size && !digest.digest().equals(sha256))) {

@@ -12,6 +12,8 @@ from quire._router import Router
 from quire.v1 import quire_pb2 as pb
 
 PIN_DELAY_SECONDS = 5.0
+# The history_snapshot of a read that applies every erasure and purge before it.
+FRESH_HISTORY_SNAPSHOT = 2**64 - 1
 
 
 @dataclass(frozen=True)
@@ -42,6 +44,8 @@ class Snapshot:
     def __init__(self, router: Router, version: int = 0) -> None:
         self._router = router
         self._version = version
+        # Erasures and purges apply through this version, which the first read fixes. 0 stands for _version.
+        self._history_snapshot = FRESH_HISTORY_SNAPSHOT if version else 0
         self._creator_pid = os.getpid()
 
     @property
@@ -94,8 +98,11 @@ class Snapshot:
             message = "the snapshot had no version at the fork; read before the fork, or call get_snapshot after it"
             raise QuireError("invalid_argument", message)
         request.snapshot = self._version
+        request.history_snapshot = self._history_snapshot or request.snapshot
         response = self._router.send_request(request, pb.ReadResponse)
         self._version = self._version or response.snapshot
+        if self._history_snapshot == FRESH_HISTORY_SNAPSHOT and response.history_snapshot:
+            self._history_snapshot = response.history_snapshot
         # Another thread may have fixed the version meanwhile.
         return response if request.snapshot or response.snapshot == self._version else self._send_read(request)
 
@@ -109,6 +116,7 @@ class Snapshot:
         while offset < info.size:
             pin.renew_if_due(self._version)
             request = pb.ReadBodyRequest(snapshot=self._version, key=info.key, offset=offset)
+            request.history_snapshot = self._history_snapshot or request.snapshot
             data = self._router.send_request(request, pb.ReadBodyResponse).data
             digest.update(data)
             offset += len(data)
