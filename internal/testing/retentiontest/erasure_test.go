@@ -47,8 +47,10 @@ func TestExpiryErasesOnlyWhatNoRetentionKeeps(t *testing.T) {
 		f.setRetention("t/long/", 0)
 		f.passReadWindow()
 		f.requireTree("t/long/", version, tree{"t/long/a": keptBody})
-		f.setRetention("t/", time.Minute)
+		f.setRetention("t/", 0)
+		f.passReadWindow()
 		f.requireError(getError(f.readTree(f.client, "t/long/", version)), quire.ErrSnapshotTooOld, "")
+		f.waitUntilErased(15*time.Minute, keptBody)
 	})
 }
 

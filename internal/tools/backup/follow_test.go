@@ -360,8 +360,14 @@ func TestKeepDurationRetainsEachInstantOfItsPeriod(t *testing.T) {
 				t.Errorf("the state of %v ago is %+v with error %v, expected version %d", time.Since(instant), summary, err, version)
 			}
 		}
-		if bodies, err := files.listBodyFiles(); err != nil || retainedCount > 12 || len(bodies) > retainedCount+2 {
+		bodies, err := files.listBodyFiles()
+		if err != nil || retainedCount > 12 || len(bodies) > retainedCount+2 {
 			t.Errorf("the backup retains %d versions and %d bodies with error %v, expected the old ones to be removed", retainedCount, len(bodies), err)
+		}
+		// Each retained snapshot has one page of versions, and the oldest precedes the period.
+		maxPageCount := int(options.KeepDuration/options.SnapshotInterval) + 2
+		if names, err := files.List(bodiesName); err != nil || len(names)-len(bodies) > maxPageCount {
+			t.Errorf("the backup retains %d pages with error %v, expected at most %d", len(names)-len(bodies), err, maxPageCount)
 		}
 	})
 }

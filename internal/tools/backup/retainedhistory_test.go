@@ -210,6 +210,15 @@ func TestImportReplacesTheHistoryOfItsClusterUnlessItIsAbandoned(t *testing.T) {
 			t.Fatalf("the history has %d lines, and differs from the %d in the backup", len(actual), len(expected))
 		}
 
+		// A cluster without a history needs no admin right for the import.
+		emptyCluster := startShortWindowCluster(t, 1)
+		service, _ = connectWithTokenOptions(t, emptyCluster, quire.TokenOptions{})
+		options.CanErase = false
+		requireNoError(t, discardResult(Restore(t.Context(), service, options)))
+		if actual := describeHistory(t, emptyCluster.Connect(), states); !slices.Equal(actual, expected) {
+			t.Fatalf("the history that a token without admin imported has %d lines, and differs from the %d in the backup", len(actual), len(expected))
+		}
+
 		abandoned := startShortWindowCluster(t, 1).Connect()
 		interruptHistoryImport(t, abandoned, options)
 		requireNoError(t, discardResult(AbandonRestore(t.Context(), abandoned, "")))
