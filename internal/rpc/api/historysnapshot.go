@@ -10,8 +10,8 @@ const FreshHistorySnapshot = math.MaxUint64
 
 type historySnapshotKey struct{}
 
-// WithHistorySnapshot returns a context in which the Go client's SnapshotAt and ReadAt ignore the erasures and purges
-// after version. The caller's pin must keep that version.
+// WithHistorySnapshot returns a context in which the Go client's SnapshotAt, ReadAt and transactions with
+// AtSnapshot ignore the erasures and purges after version while a pin keeps that version.
 func WithHistorySnapshot(ctx context.Context, version uint64) context.Context {
 	return context.WithValue(ctx, historySnapshotKey{}, version)
 }

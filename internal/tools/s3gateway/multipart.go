@@ -271,9 +271,9 @@ func (r *request) copyPart() error {
 	}
 	sourceConditions, rangeHeader := r.parseConditions(copySourceHeader+"-"), r.getHeader(copySourceHeader+"-Range")
 	return r.sendSlowResult(func() (any, error) {
-		tx := copied.beginRead(sourceVersion)
+		ctx, tx := copied.beginRead(sourceVersion)
 		defer tx.Rollback()
-		info, err := tx.Stat(r.ctx, sourceKey)
+		info, err := tx.Stat(ctx, sourceKey)
 		if err != nil {
 			return nil, err
 		}
@@ -287,7 +287,7 @@ func (r *request) copyPart() error {
 		if length = min(length, info.Size-offset); length > maxPartBytes {
 			return nil, s3err.GetEntityTooLargeErr(length, maxPartBytes)
 		}
-		body, err := tx.OpenRange(r.ctx, sourceKey, offset, length)
+		body, err := tx.OpenRange(ctx, sourceKey, offset, length)
 		if err != nil {
 			return nil, err
 		}

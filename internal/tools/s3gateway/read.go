@@ -129,14 +129,14 @@ func (r *request) openObject() (body *quire.BodyReader, selected byteRange, err 
 		}
 		return body, selected, err
 	}
-	tx := source.beginRead(version)
+	ctx, tx := source.beginRead(version)
 	defer tx.Rollback()
-	info, err := tx.Stat(r.ctx, r.getObjectKey())
+	info, err := tx.Stat(ctx, r.getObjectKey())
 	if err == nil {
 		err = selectAndReserve(&info)
 	}
 	if err == nil {
-		body, err = tx.OpenRange(r.ctx, info.Key, selected.offset, selected.length)
+		body, err = tx.OpenRange(ctx, info.Key, selected.offset, selected.length)
 	}
 	return body, selected, err
 }

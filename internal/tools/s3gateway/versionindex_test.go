@@ -17,13 +17,13 @@ import (
 	"github.com/palisade-docs/quire/internal/data/retention"
 )
 
-// connectCaller returns a function that sends "METHOD PATH", requires expected in "STATUS BODY", and returns the version id.
-func (f *clockFixture) connectCaller() func(line, body, expected string) string {
+// connectSender returns a function that sends "METHOD PATH", and returns the response with its body unread.
+func (f *clockFixture) connectSender() func(line, body string) *http.Response {
 	const payloadHash = "UNSIGNED-PAYLOAD"
 	token, err := f.client.CreateToken(f.Context(), quire.TokenOptions{Prefix: "acme/"})
 	f.requireSuccess(nil, err)
 	connection, credentials := f.serveConnection(), aws.Credentials{AccessKeyID: token.AccessKeyID, SecretAccessKey: token.Secret}
-	return func(line, body, expected string) string {
+	return func(line, body string) *http.Response {
 		f.Helper()
 		method, path, _ := strings.Cut(line, " ")
 		sent, err := http.NewRequest(method, "http://gateway"+path, strings.NewReader(body))
@@ -33,6 +33,16 @@ func (f *clockFixture) connectCaller() func(line, body, expected string) string 
 		f.requireSuccess(nil, sent.Write(connection))
 		received, err := http.ReadResponse(bufio.NewReader(connection), sent)
 		f.requireSuccess(nil, err)
+		return received
+	}
+}
+
+// connectCaller returns a function that sends "METHOD PATH", requires expected in "STATUS BODY", and returns the version id.
+func (f *clockFixture) connectCaller() func(line, body, expected string) string {
+	sendRequest := f.connectSender()
+	return func(line, body, expected string) string {
+		f.Helper()
+		received := sendRequest(line, body)
 		defer received.Body.Close()
 		content, err := io.ReadAll(received.Body)
 		if actual := fmt.Sprintf("%d %s", received.StatusCode, content); err != nil || !strings.Contains(actual, expected) {
@@ -69,6 +79,31 @@ func TestVersionsOutlastTheReadWindowAndThenExpire(t *testing.T) {
 		sendRequest("GET /acme/key?versionId="+promotedID, "", "200 second")
 		if keyID, oldID := sendRequest("GET /acme/key", "", "200 second"), sendRequest("GET /acme/old", "", "200 unversioned"); keyID != promotedID || oldID != nullVersionID {
 			f.Errorf("the current ids are %q and %q, expected %q and null", keyID, oldID, promotedID)
+		}
+	})
+}
+
+func TestRunningGetOfANoncurrentVersionOutlastsItsPurge(t *testing.T) {
+	runWithClockFixture(t, func(f *clockFixture) {
+		const stepCount, stepBytes = 48, 1 << 20
+		sendRequest := f.connectCaller()
+		sendRequest("PUT /acme", "", "200")
+		sendRequest("PUT /acme?versioning", "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>", "200")
+		written, err := f.client.Put(f.Context(), "acme/key", make([]byte, stepCount*stepBytes))
+		f.requireSuccess(nil, err)
+		sendRequest("PUT /acme/key", "new", "200")
+		line := fmt.Sprintf("GET /acme/key?versionId=%d", written.Version)
+		download := f.connectSender()(line, "")
+		defer download.Body.Close()
+		f.requireSuccess(f.client.Purge(f.Context(), "acme/"))
+		sendRequest(line, "", "NoSuchVersion")
+		// The read floor passes the purge during the first half of the steps.
+		for index := range stepCount {
+			if _, err := io.CopyN(io.Discard, download.Body, stepBytes); err != nil {
+				f.Fatalf("the download with status %d failed after %d of %d steps: %v", download.StatusCode, index, stepCount, err)
+			}
+			time.Sleep(10 * time.Second)
+			f.requireSuccess(f.client.Put(f.Context(), "clock", nil))
 		}
 	})
 }

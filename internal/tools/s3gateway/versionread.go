@@ -2,6 +2,7 @@ package s3gateway
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"net/http"
 	"strings"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/rpc/api"
 )
 
 // objectSource is the object that a read or a copy names.
@@ -85,12 +87,14 @@ func (s objectSource) setMarkerHeaders(versionID string) {
 	s.request.setHeader(versionIDHeader, versionID)
 }
 
-// beginRead returns a transaction in which s.key has version, or its current object if version is nil.
-func (s objectSource) beginRead(version *objectVersion) *quire.Tx {
+// beginRead returns a transaction in which s.key has version, or its current object if version is nil, and the
+// context for its reads. They ignore the erasures and purges that follow findVersion, which has applied the earlier ones.
+func (s objectSource) beginRead(version *objectVersion) (context.Context, *quire.Tx) {
+	r := s.request
 	if version == nil {
-		return s.request.client.Begin()
+		return r.ctx, r.client.Begin()
 	}
-	return s.request.client.Begin(quire.AtSnapshot(version.LastVersion))
+	return api.WithHistorySnapshot(r.ctx, version.LastVersion), r.client.Begin(quire.AtSnapshot(version.LastVersion))
 }
 
 // statObject describes the source of a get or head.
