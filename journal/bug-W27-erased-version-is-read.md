@@ -11,9 +11,9 @@ read has a second version, `history_snapshot`, through which erasures and purges
 | Reader | `history_snapshot` |
 |---|---|
 | `revert`, `Tx.CopyVersion` | The commit's snapshot. The commit also conflicts with later purges and erasures |
-| `--at`, `?snapshot=`, `SnapshotAt`, `ReadAt` | A fresh version |
-| An open snapshot or transaction, a backup | Its own version |
-| A request without the field: Python, TypeScript, 0.5.0, `AtSnapshot` | Purges below the read floor. Erasures apply only below the pins |
+| `--at`, `?snapshot=`, `SnapshotAt`, `ReadAt`; `get_snapshot(version)` in Python and TypeScript | A fresh version |
+| An open snapshot or transaction, a backup, an S3 get of a version that its lookup found | Its own version |
+| A request without the field: 0.5.0, `AtSnapshot` | Purges below the read floor. Erasures apply only below the pins |
 
 **Still open.** The last row reads an erased object while the read window or a pin keeps its version. Refusing it would fail every long listing, and every 0.5.0 backup,
 of a suspended bucket, and the server cannot tell such a reader from a new one.
@@ -22,8 +22,9 @@ of a suspended bucket, and the server cannot tell such a reader from a new one.
 erased object: a get of a busy key in a suspended bucket would starve.
 
 **Cost.** `SnapshotAt`, `ReadAt` and `?snapshot=` take one read round, so they need a leader, and bypass the read cache. A revert conflicts with any purge or `retention
-set`, and is retried. A snapshot without the field loses a purged prefix after the read window.
+set`, and is retried. A snapshot without the field loses a purged prefix after the read window. That broke
+the listings of Python and TypeScript, which at first sent none: see [H43](bug-H43-purge-breaks-pinned-listing.md).
 
-**Tests.** `TestRevertRefusesErasedAndPurgedObjectsInTheReadWindow`, `TestOnlyOpenSnapshotsReadErasedAndPurgedObjects`, `TestPurgedVersionIsRefusedInTheReadWindow`. The
-reproduction scripts `erased-version-is-read-and-reverted` and `purged-version-outlasts-read-window` pass, the second also with `--pin`, as a copy that confirms its
+**Tests.** `TestRevertRefusesErasedAndPurgedObjectsInTheReadWindow`, `TestOnlyOpenSnapshotsReadErasedAndPurgedObjects`, `TestPurgedVersionIsRefusedInTheReadWindow`, and
+`PurgeOfPastVersion` in the conformance suite. The reproduction scripts `erased-version-is-read-and-reverted` and `purged-version-outlasts-read-window` pass, the second also with `--pin`, as a copy that confirms its
 purge.
