@@ -40,7 +40,7 @@ func testPurgeDuringPinnedSnapshot(t *testing.T, s scenario) {
 		waitUntil(t, func() error {
 			s.putObject(t, s.prefix+"later", "")
 			if _, err := s.rootClient.Begin(quire.AtSnapshot(version)).Get(t.Context(), s.prefix+"a"); !errors.Is(err, quire.ErrSnapshotTooOld) {
-				return fmt.Errorf("the read at version %d has the error %v, expected snapshot_too_old", version, err)
+				return errors.Join(fmt.Errorf("the read at version %d did not fail with snapshot_too_old", version), err)
 			}
 			return nil
 		})

@@ -39,7 +39,7 @@ func (f *clockFixture) connectSender() func(line, body string) *http.Response {
 
 // connectCaller returns a function that sends "METHOD PATH", requires expected in "STATUS BODY", and returns the version id.
 func (f *clockFixture) connectCaller() func(line, body, expected string) string {
-	sendRequest := f.connectSender()
+	sendRequest := f.connectSender() //nolint:bodyclose // The result is a function, not a response.
 	return func(line, body, expected string) string {
 		f.Helper()
 		received := sendRequest(line, body)
@@ -93,6 +93,8 @@ func TestRunningGetOfANoncurrentVersionOutlastsItsPurge(t *testing.T) {
 		f.requireSuccess(nil, err)
 		sendRequest("PUT /acme/key", "new", "200")
 		line := fmt.Sprintf("GET /acme/key?versionId=%d", written.Version)
+		// A Server has one listener, so the second connection needs another.
+		f.replaceGateway()
 		download := f.connectSender()(line, "")
 		defer download.Body.Close()
 		f.requireSuccess(f.client.Purge(f.Context(), "acme/"))
