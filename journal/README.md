@@ -566,6 +566,7 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - H36: [One tenant's range leases stopped every commit for 20 s](bug-H36-range-leases-stall-commits.md)
 - H41: [One foreign node failed every call of Python and TypeScript](bug-H41-foreign-node-refuses-token.md)
 - H42: [A Python or TypeScript transaction with a slow upload never committed](bug-H42-slow-upload-never-commits.md)
+- H43: [A purge broke a pinned listing of Python and TypeScript](bug-H43-purge-breaks-pinned-listing.md)
 - H50: [`--at TIME` called an intact backup damaged](bug-H50-false-log-hole.md)
 - H51: [`--prune` freed nothing on a full disk](bug-H51-prune-on-full-disk.md)
 - H52: [The hold of a prefix restore that 0.5.0 had begun was never removed](bug-H52-hold-of-earlier-release.md)

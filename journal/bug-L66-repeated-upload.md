@@ -19,3 +19,6 @@ Rewinding alone misses an upload that succeeded and is repeated after a failed c
 **Cost.** A program that uploads from an offset with a checkpoint needs an `io.SectionReader`, and one that resets a wrapper needs a new one.
 
 **Tests.** `TestRepeatedPutStreamStoresNoRemainder`, and the conformance case `RepeatedUpload`, which failed in all three languages. The tester's script stored both files whole.
+
+**Two more cases in Python**, found by a model-made tester of this fix. A gzip file over a pipe states that it can seek, its rewind failed silently, and the repetition stored 6 of 10 MiB; such a source
+is now refused. And the probe itself raised for a member of a streamed tar archive, which 0.5.0 accepted. `test_source.py` has both. By reading, Go also ignores a failed rewind, which matters only without a checkpoint; that is open.

@@ -82,6 +82,10 @@ func (t *Table) RequestTurn(request Request) (ticket Ticket, position int, err e
 	}
 	p := t.lockPartition(nameHash)
 	defer p.mutex.Unlock()
+	// Only a chosen id identifies a repeated request.
+	for request.ID == 0 && p.turns[own.ticket] != nil {
+		own.ticket = newTicket(t.nodeID, request)
+	}
 	if p.turns[own.ticket] != nil {
 		if request.OnEnd != nil {
 			request.OnEnd()
