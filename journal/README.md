@@ -575,6 +575,8 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - [A backfill waited for a version that its source could not reach](bug-backfill-waits-for-unreachable-version.md)
 - [A replica that copied its ranges again refused retained versions](bug-reseeding-replica-refuses-retained-version.md)
 - [A resumed leader collected the bodies of a revert](bug-resumed-leader-collects-reverted-bodies.md)
+- [CI7: two requests for a turn drew the same random ticket](bug-CI7-turn-ticket-collision.md)
 - [Loosened tests, unchecked expected failures and untrue documents](bug-tests-and-documents.md)
+- [Open finds, costs and checks of the first fixes after 0.5.0](open-finds-0.6.0.md)
 - [`cluster resume` refused acknowledged versions](bug-resume-refused-kept-versions.md)
 - [`cluster resume` suspended all tokens during an upgrade](bug-mixed-resume-suspended-tokens.md)

@@ -11,10 +11,8 @@ import (
 // startOwnCluster returns a cluster that the test may damage, and the flag that reaches it.
 func startOwnCluster(t *testing.T, nodeCount int) (cluster *devcluster.Cluster, endpointFlag string) {
 	t.Helper()
-	basePort, err := devcluster.FindFreePorts(nodeCount)
-	requireNoError(t, err)
-	cluster, err = devcluster.Start(t.Context(), devcluster.Options{
-		Binary: testBinary, Directory: t.TempDir(), NodeCount: nodeCount, BasePort: basePort, Progress: t.Output(),
+	cluster, err := devcluster.Start(t.Context(), devcluster.Options{
+		Binary: testBinary, Directory: t.TempDir(), NodeCount: nodeCount, Progress: t.Output(),
 	})
 	requireNoError(t, err)
 	t.Cleanup(func() { _ = cluster.Close() })
