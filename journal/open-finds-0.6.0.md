@@ -15,6 +15,12 @@ The first four are regressions of [L38's fix](bug-L38-versions-assigned-twice.md
 | H46 | An empty node that L33's check refuses never logs why. The advised removal may also need `--force` | `askNextSeed` logs no `unavailable` |
 | H47 | An HTTP recursive move of 45,000 keys with an id aborts in 27 to 60% of the calls beside writers; also in 0.5.0 | Probably `appendParts` ends the lease before the large entry is appended |
 
+## A test that fails on an idle machine
+
+Under the race detector, `TestLargeCopyCommitsBesideWritersOfItsDestination` passed in two full runs of CI, and failed in a third, in which most other packages were cached and the machine was idle.
+None of 155 attempts of a recursive copy committed within 10 s. Run alone with `scripts/test-race.sh -short`, it failed both here and on 6a3ca9fc, once each. So the lease does not protect a large commit from a fast writer,
+and load hides that. The cause is not established, and may be that of H47. The test is unchanged.
+
 ## Tests that need repair
 
 - `TestFencedVoterRevokesNoLaterRecovery` no longer detects its bug since H21's fix changed its setup: it passes with `continue` for `break` in `revokeRecoveries`. Other delays do not help; try a partition.
