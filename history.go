@@ -21,6 +21,13 @@ type VersionGap struct {
 	Time time.Time `json:"time,omitzero"`
 }
 
+// ListVersionGaps returns ClusterStatus.VersionGaps as one node knows them, which may lack the newest. It needs a token
+// that can read every key.
+func (c *Client) ListVersionGaps(ctx context.Context) ([]VersionGap, error) {
+	response, err := sendRequest(ctx, c, &routing.Options{}, api.ListRepeatedTimes.Call, &quirev1.ListRepeatedTimesRequest{})
+	return convertVersionGaps(response.GetVersionGaps()), err
+}
+
 func convertVersionGaps(messages []*quirev1.VersionGap) (gaps []VersionGap) {
 	for _, message := range messages {
 		gaps = append(gaps, VersionGap{LastShared: message.LastShared, LastAssigned: message.LastAssigned, End: message.End})

@@ -3,10 +3,15 @@ package gateway
 import (
 	"context"
 
+	"github.com/palisade-docs/quire/internal/cluster/controller"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
-// ListRepeatedTimes returns the change times that backward steps of the voters' clocks have repeated.
+// ListRepeatedTimes returns the change times that backward steps of the voters' clocks have repeated, and the version gaps.
 func (g *Gateway) ListRepeatedTimes(ctx context.Context, request *quirev1.ListRepeatedTimesRequest) (*quirev1.ListRepeatedTimesResponse, error) {
-	return g.config.Sequencer.ListRepeatedTimes(ctx, request)
+	response, err := g.config.Sequencer.ListRepeatedTimes(ctx, request)
+	if err == nil {
+		response.VersionGaps = controller.DescribeVersionGaps(g.config.View.GetState().Map.ClusterMap)
+	}
+	return response, err
 }

@@ -42,7 +42,7 @@ func (c *Controller) getStatus(ctx context.Context, _ *quirev1.GetClusterStatusR
 		Settings:             placement.DescribeSettings(clusterMap),
 		MapEpoch:             clusterMap.Epoch,
 		LogTimeMs:            input.Watermarks.LogTimeMs,
-		VersionGaps:          describeVersionGaps(clusterMap),
+		VersionGaps:          DescribeVersionGaps(clusterMap),
 		Repair: &quirev1.RepairStatus{
 			DegradedShardCount: uint64(shards.DegradedCount), DegradedBlobGroupCount: uint64(groups.DegradedCount),
 			UnavailableShardCount: uint64(shards.UnavailableCount), UnavailableBlobGroupCount: uint64(groups.UnavailableCount),

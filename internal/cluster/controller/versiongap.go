@@ -155,7 +155,8 @@ func (c *Client) SkipVersions(ctx context.Context, request *controllerpb.SkipVer
 	return callLeader(ctx, c, true, skipVersionsMethod.Call, request)
 }
 
-func describeVersionGaps(clusterMap *topologypb.ClusterMap) (gaps []*quirev1.VersionGap) {
+// DescribeVersionGaps returns the public form of the gaps of clusterMap.
+func DescribeVersionGaps(clusterMap *topologypb.ClusterMap) (gaps []*quirev1.VersionGap) {
 	for _, gap := range clusterMap.VersionGaps {
 		gaps = append(gaps, &quirev1.VersionGap{LastShared: gap.LastShared, LastAssigned: gap.LastAssigned, End: gap.End, TimeMs: gap.TimeMs})
 	}

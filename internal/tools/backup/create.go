@@ -41,6 +41,7 @@ type updater struct {
 	logBytes atomic.Int64
 	// savedExport has the start time and the last version of the latest export of decisions that the log has saved.
 	savedExport atomic.Pointer[lagSample]
+	logEnd      logEnd
 }
 
 // Create writes one version of every object to the backup, or resumes an unfinished one.
@@ -203,6 +204,9 @@ func (w *writer) writeBackup(ctx context.Context, client *quire.Client, onStart 
 		}
 	}
 	if err := w.recordSource(); err != nil {
+		return err
+	}
+	if w.manifest.continuedVersions, err = w.findContinuedVersions(ctx); err != nil {
 		return err
 	}
 	if w.hasLogBase.Load() {

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire"
-	"github.com/palisade-docs/quire/internal/base/keyspace"
 )
 
 // totals has the object count and the byte count of a snapshot.
@@ -64,11 +63,6 @@ func (m *manifest) measureDecline(later []*manifest) (result decline) {
 		}
 	}
 	return result
-}
-
-// isOwnVersion reports whether m is certainly an earlier state of the cluster and the history of latest.
-func isOwnVersion(m, latest *manifest) bool {
-	return m.clusterID != "" && m.clusterID == latest.clusterID && m.version < latest.version && keyspace.IsSameHistory(m.version, latest.version)
 }
 
 // recordDeclines stores in each manifest that is not in expired the decline after it, so that it outlasts the snapshots

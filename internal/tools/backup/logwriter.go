@@ -133,7 +133,13 @@ func (l *logWriter) saveCommits(ctx context.Context) error {
 		case <-ctx.Done():
 		case <-repinTicker.C:
 			l.pinVersion(ctx, position)
+			if err := l.saveLogEnd(); err != nil {
+				return err
+			}
 		case <-outcomeTicker.C:
+			if err := l.saveLogEnd(); err != nil {
+				return err
+			}
 			if err := l.saveLastOutcomes(ctx, position); err != nil {
 				return err
 			}
@@ -209,6 +215,7 @@ func (l *logWriter) saveSegment(ctx context.Context, events []quire.WatchEvent) 
 	}
 	if err == nil {
 		l.next, l.lacksOutcomeExport = segment{after: name.through}, content.outcomes == nil
+		l.logEnd.segmentVersion.Store(name.through)
 		l.savedExport.Store(&export)
 		l.logPosition.Store(name.through)
 		l.logBytes.Add(int64(len(payload)))

@@ -26,8 +26,9 @@ const (
 	tagManifestTime    codec.Tag = 2
 	tagManifestHistory codec.Tag = 3
 	// The value of each of these is a sequence of unsigned integers.
-	tagManifestDecline codec.Tag = 20
-	tagManifestLog     codec.Tag = 22
+	tagManifestDecline   codec.Tag = 20
+	tagManifestLog       codec.Tag = 22
+	tagManifestContinued codec.Tag = 24
 )
 
 // manifest describes a complete version of a backup.
@@ -52,6 +53,8 @@ type manifest struct {
 	previousVersion, logPosition quire.Version
 	// commitMark is the value of the commitMark of version.
 	commitMark uint64
+	// continuedVersions has the last version before each jump that this history has continued without a loss, newest first.
+	continuedVersions []quire.Version
 }
 
 func appendUvarints(buffer []byte, values ...uint64) []byte {
@@ -132,6 +135,10 @@ func decodeManifestFile(payload []byte, format uint32) (*manifest, error) {
 	encodedLog, _ := fields.Find(tagManifestLog)
 	reader = codec.NewReader(encodedLog)
 	m.previousVersion, m.logPosition, m.commitMark = reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint()
+	encodedVersions, _ := fields.Find(tagManifestContinued)
+	for reader = codec.NewReader(encodedVersions); len(reader.GetRemaining()) > 0 && reader.Err() == nil; {
+		m.continuedVersions = append(m.continuedVersions, reader.ReadUvarint())
+	}
 	return m, cmp.Or(err, fieldsErr)
 }
 
@@ -166,6 +173,7 @@ func (s store) writeManifestFile(name string, m *manifest) error {
 	}
 	payload = codec.AppendField(payload, tagManifestDecline, encodedDecline)
 	payload = codec.AppendField(payload, tagManifestLog, appendUvarints(nil, m.previousVersion, m.logPosition, m.commitMark))
+	payload = codec.AppendField(payload, tagManifestContinued, appendUvarints(nil, m.continuedVersions...))
 	return s.writeFile(name, durable.EncodeFile(manifestFormat, payload))
 }
 

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -26,7 +27,9 @@ type restorePoint struct {
 func (s store) selectPoint(options Options) (*restorePoint, error) {
 	if options.Version == 0 && options.Time.IsZero() {
 		point, err := s.selectLatest(options.Warn)
-		if !errors.Is(err, ErrIncomplete) || !s.hasOnlyRenamedManifest() {
+		if err == nil {
+			return point, s.checkLogEnd(point.version)
+		} else if !errors.Is(err, ErrIncomplete) || !s.hasOnlyRenamedManifest() {
 			return point, err
 		}
 		base, scanErr := s.readNewestIntactManifest()
@@ -93,7 +96,7 @@ func (s store) checkChainEnd(segments []segment, base *manifest, through quire.V
 	case err != nil:
 		return s.classifyReadError(name, err)
 	case next.version <= through:
-		return s.checkNoHole(segments, through, math.MaxUint64)
+		return cmp.Or(s.checkNoHole(segments, through, math.MaxUint64), s.checkLogEnd(through))
 	case next.previousVersion == base.version && next.logPosition > through:
 		return s.newHoleError(through, next.logPosition)
 	}

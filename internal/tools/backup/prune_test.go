@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/testing/knownissue"
 )
 
 // saveObjectCounts gives a new cluster each of objectCounts in turn, and updates a backup after each.
@@ -295,6 +296,17 @@ func TestVerifyNamesTheLastIntactVersionOfAnIncompleteCopy(t *testing.T) {
 				t.Errorf("error is %v, expected it to name version %d", err, expected)
 			}
 			requireNoError(t, verifyVersion(t, files.fs, expected))
+		}
+	})
+}
+
+func TestKnownIssueKeepRemovesTheSnapshotBeforeOverwritesOfEqualSize(t *testing.T) {
+	knownissue.ExpectFailure(t, "the snapshot before the overwrites")
+	synctest.Test(t, func(t *testing.T) {
+		files := newTestStore(vfs.NewMem())
+		_, versions := saveObjectCounts(t, files, 1, 100, 100)
+		if err := verifyVersion(t, files.fs, versions[0]); err != nil {
+			t.Fatalf("the snapshot before the overwrites has error %v", err)
 		}
 	})
 }

@@ -2,9 +2,11 @@ package backup
 
 import (
 	"crypto/sha256"
+	"errors"
 	"io"
 	"net/url"
 	"slices"
+	"strings"
 	"testing"
 	"testing/iotest"
 	"testing/synctest"
@@ -19,6 +21,23 @@ import (
 type remoteDirectory struct {
 	storage.Storage
 	listedCount int
+	// announcedNames has the arguments of BeginRemoval. CheckReusable refuses the names under refusedPrefix, if that is set.
+	announcedNames []string
+	refusedPrefix  string
+}
+
+var errNotReusable = errors.New("the file is not reusable")
+
+func (r *remoteDirectory) BeginRemoval(names []string) (io.Closer, error) {
+	r.announcedNames = append(r.announcedNames, names...)
+	return r.Storage.BeginRemoval(names)
+}
+
+func (r *remoteDirectory) CheckReusable(name string) error {
+	if r.refusedPrefix != "" && strings.HasPrefix(name, r.refusedPrefix) {
+		return errNotReusable
+	}
+	return nil
 }
 
 func (*remoteDirectory) IsRemote() bool { return true }
@@ -42,6 +61,24 @@ func TestRemoteUpdateRewritesAMissingBodyOfTheHistory(t *testing.T) {
 		u := &updater{store: store{Storage: &remoteDirectory{Storage: files.Storage}}, options: newUpdateOptions(files.fs), client: source, clusterID: source.GetClusterID()}
 		requireNoError(t, discardResult(u.saveSnapshot(t.Context(), func(quire.Version) {})))
 		requireNoError(t, discardResult(Verify(t.Context(), newOptions(files.fs))))
+	})
+}
+
+func TestRemoteUpdateAnnouncesRemovalsAndChecksReusedPacks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source, files, body := startEmptyCluster(t, 1), newTestStore(vfs.NewMem()), generateBody(1, maxPackedBodyBytes+1)
+		requireNoError(t, discardResult(source.Put(t.Context(), "video", body)))
+		requireNoError(t, discardResult(Create(t.Context(), source, newOptions(files.fs))))
+		remote := &remoteDirectory{Storage: files.Storage, refusedPrefix: packsName}
+		u := &updater{store: store{Storage: remote}, options: newUpdateOptions(files.fs), client: source, clusterID: source.GetClusterID()}
+		u.options.KeepCount = 1
+		requireError(t, discardResult(u.saveSnapshot(t.Context(), func(quire.Version) {})), errNotReusable)
+
+		requireNoError(t, discardResult(source.Put(t.Context(), "video", generateBody(2, len(body)))))
+		requireNoError(t, discardResult(u.saveSnapshot(t.Context(), func(quire.Version) {})))
+		if name := formatFileName(bodiesName, sha256.Sum256(body)); !slices.Contains(remote.announcedNames, name) {
+			t.Fatalf("the prune announced %q, expected %s among them", remote.announcedNames, name)
+		}
 	})
 }
 

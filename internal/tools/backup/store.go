@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"slices"
 	"strings"
 
 	"github.com/palisade-docs/quire/internal/storage/durable"
@@ -28,6 +29,8 @@ const (
 	copyBufferBytes = 256 << 10
 	// maxFileBytes bounds each file but a large body.
 	maxFileBytes = 256 << 20
+	// maxRemovalBatchCount bounds the files that a killed prune keeps from being reused.
+	maxRemovalBatchCount = 1000
 )
 
 // store reads and writes the files of one backup.
@@ -218,13 +221,36 @@ func (u *updater) removeUnreferenced(ctx context.Context, subdirectory string, r
 
 // removeMatching removes the files in subdirectory, finished or not, whose final names satisfy isRemoved.
 func (u *updater) removeMatching(ctx context.Context, subdirectory string, isRemoved func(name string) bool) error {
-	return u.options.runWorkers(ctx, func(ctx context.Context, submit func(func() error)) error {
-		names, err := u.List(subdirectory)
+	names, err := u.List(subdirectory)
+	if err != nil {
+		return err
+	}
+	var removed []string
+	for _, name := range names {
+		if isRemoved(strings.TrimSuffix(name, temporarySuffix)) {
+			removed = append(removed, subdirectory+"/"+name)
+		}
+	}
+	for batch := range slices.Chunk(removed, maxRemovalBatchCount) {
+		if err := u.removeBatch(ctx, batch); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+func (u *updater) removeBatch(ctx context.Context, names []string) error {
+	removal, err := u.BeginRemoval(names)
+	if err != nil {
+		return err
+	}
+	err = u.options.runWorkers(ctx, func(ctx context.Context, submit func(func() error)) error {
 		for _, name := range names {
-			if isRemoved(strings.TrimSuffix(name, temporarySuffix)) && ctx.Err() == nil {
-				submit(func() error { return u.Remove(subdirectory + "/" + name) })
+			if ctx.Err() == nil {
+				submit(func() error { return u.Remove(name) })
 			}
 		}
-		return cmp.Or(err, ctx.Err())
+		return ctx.Err()
 	})
+	return cmp.Or(err, removal.Close())
 }

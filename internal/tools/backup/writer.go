@@ -131,7 +131,7 @@ func (w *writer) savePack(ctx context.Context, objects table, encodedTable []byt
 	bodies := make(map[digest][]byte, len(needed))
 	if w.IsRemote() {
 		if slices.ContainsFunc(overlapping, func(pack savedPack) bool { return pack.name == name }) {
-			return nil
+			return w.CheckReusable(formatFileName(packsName, name))
 		}
 		overlapping = nil
 	}

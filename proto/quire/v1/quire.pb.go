@@ -4173,8 +4173,10 @@ func (*ListRepeatedTimesRequest) Descriptor() ([]byte, []int) {
 type ListRepeatedTimesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A fresh version. `times` has every range that affects the versions through it.
-	Version       uint64          `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Times         []*RepeatedTime `protobuf:"bytes,2,rep,name=times,proto3" json:"times,omitempty"`
+	Version uint64          `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Times   []*RepeatedTime `protobuf:"bytes,2,rep,name=times,proto3" json:"times,omitempty"`
+	// The jumps of the version that the answering node knows, oldest first. A node of release 0.5.0 omits them.
+	VersionGaps   []*VersionGap `protobuf:"bytes,3,rep,name=version_gaps,json=versionGaps,proto3" json:"version_gaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4219,6 +4221,13 @@ func (x *ListRepeatedTimesResponse) GetVersion() uint64 {
 func (x *ListRepeatedTimesResponse) GetTimes() []*RepeatedTime {
 	if x != nil {
 		return x.Times
+	}
+	return nil
+}
+
+func (x *ListRepeatedTimesResponse) GetVersionGaps() []*VersionGap {
+	if x != nil {
+		return x.VersionGaps
 	}
 	return nil
 }
@@ -6493,10 +6502,11 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\rlast_assigned\x18\x02 \x01(\x04R\flastAssigned\x12\x10\n" +
 	"\x03end\x18\x03 \x01(\x04R\x03end\x12\x17\n" +
 	"\atime_ms\x18\x04 \x01(\x04R\x06timeMs\"\x1a\n" +
-	"\x18ListRepeatedTimesRequest\"c\n" +
+	"\x18ListRepeatedTimesRequest\"\x9c\x01\n" +
 	"\x19ListRepeatedTimesResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12,\n" +
-	"\x05times\x18\x02 \x03(\v2\x16.quire.v1.RepeatedTimeR\x05times\"e\n" +
+	"\x05times\x18\x02 \x03(\v2\x16.quire.v1.RepeatedTimeR\x05times\x127\n" +
+	"\fversion_gaps\x18\x03 \x03(\v2\x14.quire.v1.VersionGapR\vversionGaps\"e\n" +
 	"\fRepeatedTime\x12\x19\n" +
 	"\bfirst_ms\x18\x01 \x01(\x04R\afirstMs\x12\x17\n" +
 	"\alast_ms\x18\x02 \x01(\x04R\x06lastMs\x12!\n" +
@@ -6816,74 +6826,75 @@ var file_proto_quire_v1_quire_proto_depIdxs = []int32{
 	46, // 31: quire.v1.GetClusterStatusResponse.settings:type_name -> quire.v1.ClusterSettings
 	53, // 32: quire.v1.GetClusterStatusResponse.version_gaps:type_name -> quire.v1.VersionGap
 	56, // 33: quire.v1.ListRepeatedTimesResponse.times:type_name -> quire.v1.RepeatedTime
-	46, // 34: quire.v1.ConfigureClusterRequest.settings:type_name -> quire.v1.ClusterSettings
-	46, // 35: quire.v1.ConfigureClusterResponse.settings:type_name -> quire.v1.ClusterSettings
-	73, // 36: quire.v1.RecoverClusterResponse.voters:type_name -> quire.v1.VoterStatus
-	82, // 37: quire.v1.GetRestoreFenceResponse.fences:type_name -> quire.v1.RestoreFence
-	82, // 38: quire.v1.SetRestoreFenceRequest.successors:type_name -> quire.v1.RestoreFence
-	3,  // 39: quire.v1.StoreService.Read:input_type -> quire.v1.ReadRequest
-	10, // 40: quire.v1.StoreService.ReadBody:input_type -> quire.v1.ReadBodyRequest
-	12, // 41: quire.v1.StoreService.UploadPart:input_type -> quire.v1.UploadPartRequest
-	14, // 42: quire.v1.StoreService.FinishUpload:input_type -> quire.v1.FinishUploadRequest
-	16, // 43: quire.v1.StoreService.RenewUpload:input_type -> quire.v1.RenewUploadRequest
-	18, // 44: quire.v1.StoreService.Commit:input_type -> quire.v1.CommitRequest
-	31, // 45: quire.v1.StoreService.TakeTurn:input_type -> quire.v1.TakeTurnRequest
-	35, // 46: quire.v1.StoreService.EndTurn:input_type -> quire.v1.EndTurnRequest
-	33, // 47: quire.v1.StoreService.ConfirmSnapshot:input_type -> quire.v1.ConfirmSnapshotRequest
-	37, // 48: quire.v1.StoreService.GetOutcome:input_type -> quire.v1.GetOutcomeRequest
-	39, // 49: quire.v1.StoreService.ResolveOutcome:input_type -> quire.v1.ResolveOutcomeRequest
-	41, // 50: quire.v1.StoreService.PinSnapshot:input_type -> quire.v1.PinSnapshotRequest
-	43, // 51: quire.v1.StoreService.UnpinSnapshot:input_type -> quire.v1.UnpinSnapshotRequest
-	45, // 52: quire.v1.ClusterService.InitCluster:input_type -> quire.v1.InitClusterRequest
-	48, // 53: quire.v1.ClusterService.GetEndpoints:input_type -> quire.v1.GetEndpointsRequest
-	51, // 54: quire.v1.ClusterService.GetClusterStatus:input_type -> quire.v1.GetClusterStatusRequest
-	59, // 55: quire.v1.ClusterService.ConfigureCluster:input_type -> quire.v1.ConfigureClusterRequest
-	61, // 56: quire.v1.ClusterService.FinalizeUpgrade:input_type -> quire.v1.FinalizeUpgradeRequest
-	63, // 57: quire.v1.ClusterService.RotateKey:input_type -> quire.v1.RotateKeyRequest
-	65, // 58: quire.v1.ClusterService.DrainNode:input_type -> quire.v1.DrainNodeRequest
-	67, // 59: quire.v1.ClusterService.RemoveNode:input_type -> quire.v1.RemoveNodeRequest
-	69, // 60: quire.v1.ClusterService.RecoverCluster:input_type -> quire.v1.RecoverClusterRequest
-	71, // 61: quire.v1.ClusterService.ResumeCluster:input_type -> quire.v1.ResumeClusterRequest
-	74, // 62: quire.v1.ClusterService.BeginHistory:input_type -> quire.v1.BeginHistoryRequest
-	76, // 63: quire.v1.ClusterService.ExportOutcomes:input_type -> quire.v1.ExportOutcomesRequest
-	78, // 64: quire.v1.ClusterService.ImportOutcomes:input_type -> quire.v1.ImportOutcomesRequest
-	54, // 65: quire.v1.ClusterService.ListRepeatedTimes:input_type -> quire.v1.ListRepeatedTimesRequest
-	83, // 66: quire.v1.ClusterService.SetRestoreFence:input_type -> quire.v1.SetRestoreFenceRequest
-	80, // 67: quire.v1.ClusterService.GetRestoreFence:input_type -> quire.v1.GetRestoreFenceRequest
-	6,  // 68: quire.v1.StoreService.Read:output_type -> quire.v1.ReadResponse
-	11, // 69: quire.v1.StoreService.ReadBody:output_type -> quire.v1.ReadBodyResponse
-	13, // 70: quire.v1.StoreService.UploadPart:output_type -> quire.v1.UploadPartResponse
-	15, // 71: quire.v1.StoreService.FinishUpload:output_type -> quire.v1.FinishUploadResponse
-	17, // 72: quire.v1.StoreService.RenewUpload:output_type -> quire.v1.RenewUploadResponse
-	29, // 73: quire.v1.StoreService.Commit:output_type -> quire.v1.CommitResponse
-	32, // 74: quire.v1.StoreService.TakeTurn:output_type -> quire.v1.TakeTurnResponse
-	36, // 75: quire.v1.StoreService.EndTurn:output_type -> quire.v1.EndTurnResponse
-	34, // 76: quire.v1.StoreService.ConfirmSnapshot:output_type -> quire.v1.ConfirmSnapshotResponse
-	38, // 77: quire.v1.StoreService.GetOutcome:output_type -> quire.v1.GetOutcomeResponse
-	40, // 78: quire.v1.StoreService.ResolveOutcome:output_type -> quire.v1.ResolveOutcomeResponse
-	42, // 79: quire.v1.StoreService.PinSnapshot:output_type -> quire.v1.PinSnapshotResponse
-	44, // 80: quire.v1.StoreService.UnpinSnapshot:output_type -> quire.v1.UnpinSnapshotResponse
-	47, // 81: quire.v1.ClusterService.InitCluster:output_type -> quire.v1.InitClusterResponse
-	49, // 82: quire.v1.ClusterService.GetEndpoints:output_type -> quire.v1.GetEndpointsResponse
-	52, // 83: quire.v1.ClusterService.GetClusterStatus:output_type -> quire.v1.GetClusterStatusResponse
-	60, // 84: quire.v1.ClusterService.ConfigureCluster:output_type -> quire.v1.ConfigureClusterResponse
-	62, // 85: quire.v1.ClusterService.FinalizeUpgrade:output_type -> quire.v1.FinalizeUpgradeResponse
-	64, // 86: quire.v1.ClusterService.RotateKey:output_type -> quire.v1.RotateKeyResponse
-	66, // 87: quire.v1.ClusterService.DrainNode:output_type -> quire.v1.DrainNodeResponse
-	68, // 88: quire.v1.ClusterService.RemoveNode:output_type -> quire.v1.RemoveNodeResponse
-	70, // 89: quire.v1.ClusterService.RecoverCluster:output_type -> quire.v1.RecoverClusterResponse
-	72, // 90: quire.v1.ClusterService.ResumeCluster:output_type -> quire.v1.ResumeClusterResponse
-	75, // 91: quire.v1.ClusterService.BeginHistory:output_type -> quire.v1.BeginHistoryResponse
-	77, // 92: quire.v1.ClusterService.ExportOutcomes:output_type -> quire.v1.ExportOutcomesResponse
-	79, // 93: quire.v1.ClusterService.ImportOutcomes:output_type -> quire.v1.ImportOutcomesResponse
-	55, // 94: quire.v1.ClusterService.ListRepeatedTimes:output_type -> quire.v1.ListRepeatedTimesResponse
-	84, // 95: quire.v1.ClusterService.SetRestoreFence:output_type -> quire.v1.SetRestoreFenceResponse
-	81, // 96: quire.v1.ClusterService.GetRestoreFence:output_type -> quire.v1.GetRestoreFenceResponse
-	68, // [68:97] is the sub-list for method output_type
-	39, // [39:68] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	53, // 34: quire.v1.ListRepeatedTimesResponse.version_gaps:type_name -> quire.v1.VersionGap
+	46, // 35: quire.v1.ConfigureClusterRequest.settings:type_name -> quire.v1.ClusterSettings
+	46, // 36: quire.v1.ConfigureClusterResponse.settings:type_name -> quire.v1.ClusterSettings
+	73, // 37: quire.v1.RecoverClusterResponse.voters:type_name -> quire.v1.VoterStatus
+	82, // 38: quire.v1.GetRestoreFenceResponse.fences:type_name -> quire.v1.RestoreFence
+	82, // 39: quire.v1.SetRestoreFenceRequest.successors:type_name -> quire.v1.RestoreFence
+	3,  // 40: quire.v1.StoreService.Read:input_type -> quire.v1.ReadRequest
+	10, // 41: quire.v1.StoreService.ReadBody:input_type -> quire.v1.ReadBodyRequest
+	12, // 42: quire.v1.StoreService.UploadPart:input_type -> quire.v1.UploadPartRequest
+	14, // 43: quire.v1.StoreService.FinishUpload:input_type -> quire.v1.FinishUploadRequest
+	16, // 44: quire.v1.StoreService.RenewUpload:input_type -> quire.v1.RenewUploadRequest
+	18, // 45: quire.v1.StoreService.Commit:input_type -> quire.v1.CommitRequest
+	31, // 46: quire.v1.StoreService.TakeTurn:input_type -> quire.v1.TakeTurnRequest
+	35, // 47: quire.v1.StoreService.EndTurn:input_type -> quire.v1.EndTurnRequest
+	33, // 48: quire.v1.StoreService.ConfirmSnapshot:input_type -> quire.v1.ConfirmSnapshotRequest
+	37, // 49: quire.v1.StoreService.GetOutcome:input_type -> quire.v1.GetOutcomeRequest
+	39, // 50: quire.v1.StoreService.ResolveOutcome:input_type -> quire.v1.ResolveOutcomeRequest
+	41, // 51: quire.v1.StoreService.PinSnapshot:input_type -> quire.v1.PinSnapshotRequest
+	43, // 52: quire.v1.StoreService.UnpinSnapshot:input_type -> quire.v1.UnpinSnapshotRequest
+	45, // 53: quire.v1.ClusterService.InitCluster:input_type -> quire.v1.InitClusterRequest
+	48, // 54: quire.v1.ClusterService.GetEndpoints:input_type -> quire.v1.GetEndpointsRequest
+	51, // 55: quire.v1.ClusterService.GetClusterStatus:input_type -> quire.v1.GetClusterStatusRequest
+	59, // 56: quire.v1.ClusterService.ConfigureCluster:input_type -> quire.v1.ConfigureClusterRequest
+	61, // 57: quire.v1.ClusterService.FinalizeUpgrade:input_type -> quire.v1.FinalizeUpgradeRequest
+	63, // 58: quire.v1.ClusterService.RotateKey:input_type -> quire.v1.RotateKeyRequest
+	65, // 59: quire.v1.ClusterService.DrainNode:input_type -> quire.v1.DrainNodeRequest
+	67, // 60: quire.v1.ClusterService.RemoveNode:input_type -> quire.v1.RemoveNodeRequest
+	69, // 61: quire.v1.ClusterService.RecoverCluster:input_type -> quire.v1.RecoverClusterRequest
+	71, // 62: quire.v1.ClusterService.ResumeCluster:input_type -> quire.v1.ResumeClusterRequest
+	74, // 63: quire.v1.ClusterService.BeginHistory:input_type -> quire.v1.BeginHistoryRequest
+	76, // 64: quire.v1.ClusterService.ExportOutcomes:input_type -> quire.v1.ExportOutcomesRequest
+	78, // 65: quire.v1.ClusterService.ImportOutcomes:input_type -> quire.v1.ImportOutcomesRequest
+	54, // 66: quire.v1.ClusterService.ListRepeatedTimes:input_type -> quire.v1.ListRepeatedTimesRequest
+	83, // 67: quire.v1.ClusterService.SetRestoreFence:input_type -> quire.v1.SetRestoreFenceRequest
+	80, // 68: quire.v1.ClusterService.GetRestoreFence:input_type -> quire.v1.GetRestoreFenceRequest
+	6,  // 69: quire.v1.StoreService.Read:output_type -> quire.v1.ReadResponse
+	11, // 70: quire.v1.StoreService.ReadBody:output_type -> quire.v1.ReadBodyResponse
+	13, // 71: quire.v1.StoreService.UploadPart:output_type -> quire.v1.UploadPartResponse
+	15, // 72: quire.v1.StoreService.FinishUpload:output_type -> quire.v1.FinishUploadResponse
+	17, // 73: quire.v1.StoreService.RenewUpload:output_type -> quire.v1.RenewUploadResponse
+	29, // 74: quire.v1.StoreService.Commit:output_type -> quire.v1.CommitResponse
+	32, // 75: quire.v1.StoreService.TakeTurn:output_type -> quire.v1.TakeTurnResponse
+	36, // 76: quire.v1.StoreService.EndTurn:output_type -> quire.v1.EndTurnResponse
+	34, // 77: quire.v1.StoreService.ConfirmSnapshot:output_type -> quire.v1.ConfirmSnapshotResponse
+	38, // 78: quire.v1.StoreService.GetOutcome:output_type -> quire.v1.GetOutcomeResponse
+	40, // 79: quire.v1.StoreService.ResolveOutcome:output_type -> quire.v1.ResolveOutcomeResponse
+	42, // 80: quire.v1.StoreService.PinSnapshot:output_type -> quire.v1.PinSnapshotResponse
+	44, // 81: quire.v1.StoreService.UnpinSnapshot:output_type -> quire.v1.UnpinSnapshotResponse
+	47, // 82: quire.v1.ClusterService.InitCluster:output_type -> quire.v1.InitClusterResponse
+	49, // 83: quire.v1.ClusterService.GetEndpoints:output_type -> quire.v1.GetEndpointsResponse
+	52, // 84: quire.v1.ClusterService.GetClusterStatus:output_type -> quire.v1.GetClusterStatusResponse
+	60, // 85: quire.v1.ClusterService.ConfigureCluster:output_type -> quire.v1.ConfigureClusterResponse
+	62, // 86: quire.v1.ClusterService.FinalizeUpgrade:output_type -> quire.v1.FinalizeUpgradeResponse
+	64, // 87: quire.v1.ClusterService.RotateKey:output_type -> quire.v1.RotateKeyResponse
+	66, // 88: quire.v1.ClusterService.DrainNode:output_type -> quire.v1.DrainNodeResponse
+	68, // 89: quire.v1.ClusterService.RemoveNode:output_type -> quire.v1.RemoveNodeResponse
+	70, // 90: quire.v1.ClusterService.RecoverCluster:output_type -> quire.v1.RecoverClusterResponse
+	72, // 91: quire.v1.ClusterService.ResumeCluster:output_type -> quire.v1.ResumeClusterResponse
+	75, // 92: quire.v1.ClusterService.BeginHistory:output_type -> quire.v1.BeginHistoryResponse
+	77, // 93: quire.v1.ClusterService.ExportOutcomes:output_type -> quire.v1.ExportOutcomesResponse
+	79, // 94: quire.v1.ClusterService.ImportOutcomes:output_type -> quire.v1.ImportOutcomesResponse
+	55, // 95: quire.v1.ClusterService.ListRepeatedTimes:output_type -> quire.v1.ListRepeatedTimesResponse
+	84, // 96: quire.v1.ClusterService.SetRestoreFence:output_type -> quire.v1.SetRestoreFenceResponse
+	81, // 97: quire.v1.ClusterService.GetRestoreFence:output_type -> quire.v1.GetRestoreFenceResponse
+	69, // [69:98] is the sub-list for method output_type
+	40, // [40:69] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_proto_quire_v1_quire_proto_init() }

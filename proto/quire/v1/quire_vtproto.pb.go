@@ -1449,6 +1449,13 @@ func (m *ListRepeatedTimesResponse) CloneVT() *ListRepeatedTimesResponse {
 		}
 		r.Times = tmpContainer
 	}
+	if rhs := m.VersionGaps; rhs != nil {
+		tmpContainer := make([]*VersionGap, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.VersionGaps = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -5841,6 +5848,18 @@ func (m *ListRepeatedTimesResponse) MarshalToSizedBufferVT(dAtA []byte) (int, er
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.VersionGaps) > 0 {
+		for iNdEx := len(m.VersionGaps) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.VersionGaps[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1a
+		}
+	}
 	if len(m.Times) > 0 {
 		for iNdEx := len(m.Times) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Times[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -9075,6 +9094,12 @@ func (m *ListRepeatedTimesResponse) SizeVT() (n int) {
 	}
 	if len(m.Times) > 0 {
 		for _, e := range m.Times {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.VersionGaps) > 0 {
+		for _, e := range m.VersionGaps {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -18824,6 +18849,40 @@ func (m *ListRepeatedTimesResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Times = append(m.Times, &RepeatedTime{})
 			if err := m.Times[len(m.Times)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VersionGaps", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.VersionGaps = append(m.VersionGaps, &VersionGap{})
+			if err := m.VersionGaps[len(m.VersionGaps)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -32134,6 +32193,40 @@ func (m *ListRepeatedTimesResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Times = append(m.Times, &RepeatedTime{})
 			if err := m.Times[len(m.Times)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VersionGaps", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.VersionGaps = append(m.VersionGaps, &VersionGap{})
+			if err := m.VersionGaps[len(m.VersionGaps)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -106,6 +106,14 @@ func (d *Directory) Remove(name string) error {
 	return durable.SyncDirectory(d.fs, d.root)
 }
 
+// BeginRemoval implements Storage. No removal takes effect after Remove has returned.
+func (*Directory) BeginRemoval([]string) (io.Closer, error) {
+	return closerFunc(func() error { return nil }), nil
+}
+
+// CheckReusable implements Storage.
+func (*Directory) CheckReusable(string) error { return nil }
+
 // Lock implements Storage.
 func (d *Directory) Lock() (io.Closer, error) {
 	if err := d.createParent(LockName); err != nil {

@@ -138,4 +138,16 @@ func (e encryptedStorage) Rename(from, to string) error {
 
 func (e encryptedStorage) Remove(name string) error { return e.Storage.Remove(e.encryptName(name)) }
 
+func (e encryptedStorage) BeginRemoval(names []string) (io.Closer, error) {
+	storedNames := make([]string, len(names))
+	for index, name := range names {
+		storedNames[index] = e.encryptName(name)
+	}
+	return e.Storage.BeginRemoval(storedNames)
+}
+
+func (e encryptedStorage) CheckReusable(name string) error {
+	return e.Storage.CheckReusable(e.encryptName(name))
+}
+
 func (e encryptedStorage) Locate(name string) string { return e.Storage.Locate(e.encryptName(name)) }

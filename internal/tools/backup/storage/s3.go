@@ -10,9 +10,11 @@ import (
 	"iter"
 	"net/url"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/aws/retry"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/aws/smithy-go"
@@ -27,6 +29,10 @@ type s3Storage struct {
 	// prefix is empty or ends with "/".
 	prefix string
 	lease  *s3Lease
+
+	removals pendingRemovals
+	// announcedRemovals maps the name of each open removal record of this writer to its names.
+	announcedRemovals sync.Map
 }
 
 func (s *s3Storage) getKey(name string) *string { return new(s.prefix + name) }
@@ -70,7 +76,12 @@ func requireETag(err error, getETag func() *string) error {
 	return err
 }
 
-func (s *s3Storage) Exists(name string) (bool, error) { return s.checkExistence(s.ctx, name) }
+func (s *s3Storage) Exists(name string) (bool, error) {
+	if err := s.CheckReusable(name); err != nil {
+		return false, err
+	}
+	return s.checkExistence(s.ctx, name)
+}
 
 func (s *s3Storage) checkExistence(ctx context.Context, name string) (bool, error) {
 	head, err := s.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &s.bucket, Key: s.getKey(name)})
@@ -148,6 +159,11 @@ func (s *s3Storage) Rename(from, to string) error {
 func (s *s3Storage) Remove(name string) error { return s.deleteObject(s.ctx, s.client, name) }
 
 func (s *s3Storage) deleteObject(ctx context.Context, client *s3.Client, name string) error {
-	_, err := client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &s.bucket, Key: s.getKey(name)})
+	output, err := client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &s.bucket, Key: s.getKey(name)})
+	if err != nil {
+		s.recordUnansweredRemoval(name)
+	} else if attempts, _ := retry.GetAttemptResults(output.ResultMetadata); len(attempts.Results) != 1 {
+		s.recordUnansweredRemoval(name)
+	}
 	return ignoreAbsence(s.convertError(name, err))
 }

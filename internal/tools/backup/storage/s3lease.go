@@ -86,10 +86,14 @@ func (s *s3Storage) Lock() (io.Closer, error) {
 	renewals.StartPeriodic(leaseRenewInterval, func(ctx context.Context) {
 		_ = s.renewLease(ctx, 0) // checkLease repeats it, and reports the failure.
 	})
-	return closerFunc(func() error {
+	lock := closerFunc(func() error {
 		renewals.Stop()
 		return s.releaseLease()
-	}), nil
+	})
+	if err := s.loadRemovalRecords(); err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	return lock, nil
 }
 
 func (s *s3Storage) releaseLease() error {

@@ -30,6 +30,10 @@ type Storage interface {
 	Rename(from, to string) error
 	// Remove accepts an absent file and an empty subdirectory. It is durable at the top level.
 	Remove(name string) error
+	// BeginRemoval must precede Remove for names that a later writer may need again, and be closed after those calls.
+	BeginRemoval(names []string) (io.Closer, error)
+	// CheckReusable fails while a removal of name by this or an earlier writer may still take effect, as do Write and Exists.
+	CheckReusable(name string) error
 	// Lock excludes other writers until the result is closed, or the process ends. After ErrLockLost no change succeeds.
 	Lock() (io.Closer, error)
 	// Locate returns the path or URL under which an operator finds the file.

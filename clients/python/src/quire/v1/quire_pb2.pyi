@@ -719,12 +719,14 @@ class ListRepeatedTimesRequest(_message.Message):
     def __init__(self) -> None: ...
 
 class ListRepeatedTimesResponse(_message.Message):
-    __slots__ = ("version", "times")
+    __slots__ = ("version", "times", "version_gaps")
     VERSION_FIELD_NUMBER: _ClassVar[int]
     TIMES_FIELD_NUMBER: _ClassVar[int]
+    VERSION_GAPS_FIELD_NUMBER: _ClassVar[int]
     version: int
     times: _containers.RepeatedCompositeFieldContainer[RepeatedTime]
-    def __init__(self, version: _Optional[int] = ..., times: _Optional[_Iterable[_Union[RepeatedTime, _Mapping]]] = ...) -> None: ...
+    version_gaps: _containers.RepeatedCompositeFieldContainer[VersionGap]
+    def __init__(self, version: _Optional[int] = ..., times: _Optional[_Iterable[_Union[RepeatedTime, _Mapping]]] = ..., version_gaps: _Optional[_Iterable[_Union[VersionGap, _Mapping]]] = ...) -> None: ...
 
 class RepeatedTime(_message.Message):
     __slots__ = ("first_ms", "last_ms", "last_version")
