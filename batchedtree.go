@@ -25,7 +25,8 @@ type TreeResult struct {
 
 // MovePrefixInBatches is Tx.MovePrefix for any number of objects, in many transactions. Each object exists exactly once
 // at every version. After a failure or a crash, the same call continues. Neither prefix may contain the other.
-// It fails with ErrNotFound if both are empty. onProgress, unless it is nil, is called after each batch.
+// It fails with ErrNotFound if both are empty, and moves 0 objects if only from is.
+// onProgress, unless it is nil, is called after each batch.
 func (c *Client) MovePrefixInBatches(ctx context.Context, from, to string, onProgress func(TreeResult), options ...TransferOption) (TreeResult, error) {
 	if strings.HasPrefix(from, to) || strings.HasPrefix(to, from) {
 		return TreeResult{}, newError(CodeInvalidArgument,

@@ -78,13 +78,14 @@ func (c *Client) Watch(ctx context.Context, prefix string, options ...WatchOptio
 	return func(yield func(WatchEvent, error) bool) {
 		settings := applyOptions(options)
 		var call routing.Options
-		isIdle := false
+		isIdle, isFirstRequest := false, true
 		template := &quirev1.WatchRequest{
 			Prefix: prefix, MaxResponseBytes: maxWatchResponseBytes, IncludesHidden: settings.includesHidden, IgnoresRestore: c.ignoresRestores.Load(),
 		}
 		for after, yielded := settings.after, Version(0); ; {
 			// The start is fixed by a request that does not wait, so that a failover cannot skip a commit.
-			if after != 0 {
+			// Nor does the first progress event wait.
+			if after != 0 && (!isFirstRequest || !settings.hasProgressEvents) {
 				call.ServerWait = watchPollWait
 			}
 			response, err := c.pollChanges(ctx, &call, template, after, isIdle)
@@ -95,6 +96,7 @@ func (c *Client) Watch(ctx context.Context, prefix string, options ...WatchOptio
 				yield(WatchEvent{}, err)
 				return
 			}
+			isFirstRequest = false
 			isIdle = after != 0 && len(response.Transactions) == 0 && !settings.hasProgressEvents
 			for _, transaction := range response.Transactions {
 				if yielded = transaction.Version; !yield(convertTransaction(transaction), nil) {

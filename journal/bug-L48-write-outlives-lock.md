@@ -16,12 +16,13 @@ The SDK resent the PUT and the lease's renewal. Both runs exited with 0, and not
 **Rejected.** Making every lapse final: a stall of 6 s would end a snapshot of hours. A new name for each renewal: it leaves 21,600 delete markers
 a day in a versioned bucket. Conditional writes: some servers ignore them, and they cannot protect a DELETE of a file that is named by its content.
 
-**Remains.** A server or proxy that executes a DELETE over 5 s after its connection was reset, while a successor reuses that same unreferenced file.
-No client can withdraw such a request. The next update writes a missing file of its snapshot again, and `--verify` reports it.
-`TestKnownIssueDelayedDeleteRemovesAFileOfTheNextWriter` shows it on a mock server. An untried fix: a prune saves its list of files first, and a successor that finds
-such a list relies on none of them for the 15 minutes in which a signature is valid.
+**A late DELETE.** A proxy may execute a DELETE long after its connection was reset, while a successor reuses that file, whose name is its content. No client can withdraw the request.
+A prune now writes each batch of 1,000 names to a `lock.removals.*` object first, and removes that once every request was answered at its first attempt. A writer that finds such a record refuses to
+write or reuse its names for 30 minutes by the server's clock: the 15 in which a signature is valid, and as much for the signer's clock. The time starts when a record is closed, since a killed prune may have signed
+requests long after it wrote the record. A spare copy under a new name would need no time bound, but every reader and every copy of a backup would have to know it.
+A server that executes an authenticated request over 30 minutes late is outside this, and `--verify` reports the missing file.
 
-**Cost.** One more object and DELETE for each lock, and one `stat` for each change of a directory. The names keep the length that 0.5.0 looks for.
+**Cost.** One more object and DELETE for each lock, two requests for each batch of a prune, and one `stat` for each change of a directory. A backup that needs a body again within 30 minutes of an interrupted prune of it fails until then. The names keep the length that 0.5.0 looks for.
 
-**Tests.** `TestS3Faults` (it needs MinIO), `TestDirectoryChangesNothingAfterTheRemovalOfItsLockFile`. No test covers `SO_LINGER`.
+**Tests.** `TestS3Faults` (it needs MinIO), `TestFileIsNotReusedWhileItsDeleteMayTakeEffect`, `TestRemoteUpdateAnnouncesRemovalsAndChecksReusedPacks`, `TestDirectoryChangesNothingAfterTheRemovalOfItsLockFile`. No test covers `SO_LINGER`.
 The reproduction script `backup-sdk-retry-outlives-lock` passes, also with `--during-read`.

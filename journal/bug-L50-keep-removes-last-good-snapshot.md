@@ -19,7 +19,9 @@ So at any rate of decline, a snapshot with over nine tenths of the peak is retai
 **Rejected.** Always retaining the peak: one deleted object would defeat `--keep 1`, which removes purged bytes. Exempting a single step: 100, 60 and 40
 objects would lose the first. A `spared.V` file: its loss would permit a removal.
 
-**Remains.** Overwrites of equal size are no decline, so `--keep` treats them as ordinary changes.
+**Given up: overwrites of equal size.** A job that rewrites every object with good bytes, and a fault that rewrites them with bad ones, give the same keys, sizes and times, and bytes that the backup cannot judge.
+A rule that spares the snapshot before the second also spares it before the first. Then `--keep` never expires anything for such a job, and `--keep 1` no longer removes a body that was overwritten and purged.
+Sparing only the first such snapshot fails as soon as a legitimate rewrite has taken that slot. `TestKnownIssueKeepRemovesTheSnapshotBeforeOverwritesOfEqualSize` shows the case.
 
 **Cost.** After a deliberate decline of a tenth, one more snapshot stays, with a warning. A damaged manifest no longer ages out: it stops pruning until
 it is replaced or removed. The fields are optional, so 0.5.0 reads the manifests; its `--keep` ignores them.

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 )
 
 // totalCountTimeout bounds the wait for the total of a progress line.
@@ -55,4 +56,33 @@ func (inv *invocation) runBatches(ctx context.Context, client *quire.Client, pre
 		return err
 	}
 	return inv.printResult(result, "%s %d objects by version %d", pastVerb, result.ObjectCount, result.Version)
+}
+
+// checkSourceWasEmptied tells the repetition of a finished move from a mistyped source, which is empty at version.
+// It bisects for the start of the change journal, so it reads each part of the journal once.
+func checkSourceWasEmptied(ctx context.Context, client *quire.Client, source string, version quire.Version) error {
+	truncated, unchangedSince := version-min(version, keyspace.MinVersionJump), version
+	for unchangedSince-truncated > 1 {
+		middle := truncated + (unchangedSince-truncated)/2
+		switch isChanged, err := hasChange(ctx, client, source, middle, unchangedSince); {
+		case errors.Is(err, quire.ErrJournalTruncated):
+			truncated = middle
+		case err != nil || isChanged:
+			return err
+		default:
+			unchangedSince = middle
+		}
+	}
+	return addHint(&quire.Error{Code: quire.CodeNotFound, Message: fmt.Sprintf("no key starts with %q at version %d", source, version)},
+		"Check the source. If this repeats an interrupted move, that move has finished.")
+}
+
+// hasChange reports whether a commit above after, and not above through, has written a key under prefix.
+func hasChange(ctx context.Context, client *quire.Client, prefix string, after, through quire.Version) (bool, error) {
+	for event, err := range client.Watch(ctx, prefix, quire.AfterVersion(after), quire.WithProgressEvents()) {
+		if err != nil || len(event.Changes) > 0 || event.Version >= through {
+			return len(event.Changes) > 0 && event.Version <= through, err
+		}
+	}
+	return false, ctx.Err()
 }

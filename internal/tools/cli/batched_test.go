@@ -3,8 +3,6 @@ package cli
 import (
 	"fmt"
 	"testing"
-
-	"github.com/palisade-docs/quire/internal/testing/knownissue"
 )
 
 func TestBatchedMoveAndRemove(t *testing.T) {
@@ -37,8 +35,7 @@ func TestPartialBatchedMoveDoesNotExitAsARefusal(t *testing.T) {
 	runCommand(t, "mv", "--recursive", "--batched", "--json", prefix+"from", prefix+"to").requireError(exitFailure, "already_exists")
 }
 
-func TestKnownIssueBatchedMoveOfAnAbsentSourceSucceeds(t *testing.T) {
-	knownissue.ExpectFailure(t, "exit code 0, expected 4")
+func TestBatchedMoveOfAnAbsentSourceFails(t *testing.T) {
 	prefix := getNamespace(t) + "/"
 	putText(t, prefix+"inbox/a", "a")
 	putText(t, prefix+"archive/b", "b")

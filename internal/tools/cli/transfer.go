@@ -59,7 +59,11 @@ goes to the same relative path under TO, all in one transaction.`,
 		}
 		if *isBatched {
 			return inv.runBatches(ctx, client, from, "Moved", func(onProgress func(quire.TreeResult)) (quire.TreeResult, error) {
-				return client.MovePrefixInBatches(ctx, from, to, onProgress, options...)
+				result, err := client.MovePrefixInBatches(ctx, from, to, onProgress, options...)
+				if err == nil && result.ObjectCount == 0 {
+					err = checkSourceWasEmptied(ctx, client, from, result.Version)
+				}
+				return result, err
 			})
 		}
 		result, err := txnrequest.RunGuardedTransaction(ctx, client, func(tx *quire.Tx) error {
