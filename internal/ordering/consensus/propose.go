@@ -26,6 +26,11 @@ type proposal struct {
 // After errcode.OutcomeUnknown the entry may commit; after any other error it was not appended.
 // It returns promptly when the node loses leadership before the entry commits.
 func (n *Node) Propose(ctx context.Context, data []byte) (result any, err error) {
+	return n.ProposeAndNotify(ctx, data, func() {})
+}
+
+// ProposeAndNotify is Propose, and calls onAppend once the entry has its log index, before it commits.
+func (n *Node) ProposeAndNotify(ctx context.Context, data []byte, onAppend func()) (result any, err error) {
 	switch {
 	case len(data) == 0:
 		return nil, errcode.New(errcode.InvalidArgument, "the proposal is empty")
@@ -49,6 +54,7 @@ func (n *Node) Propose(ctx context.Context, data []byte) (result any, err error)
 	if err != nil {
 		return nil, err
 	}
+	onAppend()
 	select {
 	case <-p.done:
 		return p.result, p.err

@@ -59,6 +59,9 @@ type Queue struct {
 // IsEmpty reports whether the queue has no holder and no waiter.
 func (q *Queue) IsEmpty() bool { return len(q.leases) == 0 }
 
+// CountLeases returns the number of holders and waiters.
+func (q *Queue) CountLeases() int { return len(q.leases) }
+
 // HasEnded reports whether the lease id has ended recently.
 func (q *Queue) HasEnded(id ID) bool { return q.leases[id] == nil && q.ended[id%endedSlotCount] == id }
 

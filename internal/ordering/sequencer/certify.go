@@ -44,7 +44,7 @@ func (s *Server) certify(ctx context.Context, request *sequencerpb.ProposeReques
 	err = s.machine.PrecheckBatch(ctx, request.Body, func(body []byte) (err error) {
 		recordCount, hasRecords := certifier.CountRecords(body)
 		if !hasRecords {
-			_, err = s.appendEntry(ctx, body)
+			_, err = s.appendEntry(ctx, body, &appendOrder{})
 			return err
 		}
 		part := &entryPart{body: body, recordCount: recordCount, appendDeadline: request.AppendDeadline, order: request.Order, isResend: request.IsResend}
@@ -90,7 +90,8 @@ func (s *Server) appendParts(ctx context.Context, parts []*entryPart) (keyspace.
 		}
 		return part.refusalTime != nil
 	})
-	defer s.leases.beginAppend(parts)()
+	order, endAppend := s.leases.beginAppend(parts)
+	defer endAppend()
 	for _, part := range parts {
 		if part.body != nil {
 			bodies = append(bodies, part.body)
@@ -101,7 +102,7 @@ func (s *Server) appendParts(ctx context.Context, parts []*entryPart) (keyspace.
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
 		var err error
-		if result, err = s.appendEntry(ctx, certifier.MergeBodies(bodies)); err != nil {
+		if result, err = s.appendEntry(ctx, certifier.MergeBodies(bodies), order); err != nil {
 			return 0, err
 		}
 	}

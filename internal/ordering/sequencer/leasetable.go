@@ -42,6 +42,8 @@ type leaseTable struct {
 	isAdvanceDue bool
 	// appends has a channel for each entry in flight, which is closed at its end.
 	appends []chan struct{}
+	// lastHolderAppend is appendOrder.appended of the latest entry that has ended a lease, or nil.
+	lastHolderAppend chan struct{}
 }
 
 // leaseWait is shared by the calls that wait for one grant.
@@ -114,18 +116,25 @@ func (t *leaseTable) endLease(id rangelease.ID) {
 	t.advanceQueue()
 }
 
-// beginAppend removes the blocked records from parts. The caller calls endAppend once the others are applied or lost.
-func (t *leaseTable) beginAppend(parts []*entryPart) (endAppend func()) {
+// beginAppend removes the blocked records from parts. The caller appends the others in order, and calls endAppend once they are applied or lost.
+func (t *leaseTable) beginAppend(parts []*entryPart) (order *appendOrder, endAppend func()) {
 	done := make(chan struct{})
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	order = &appendOrder{predecessor: t.lastHolderAppend}
 	if t.appends = append(t.appends, done); !t.queue.IsEmpty() {
+		leaseCount := t.queue.CountLeases()
 		for _, part := range parts {
 			t.removeBlockedRecords(part)
 		}
+		if t.queue.CountLeases() < leaseCount {
+			order.appended = make(chan struct{})
+			t.lastHolderAppend = order.appended
+		}
 		t.advanceQueue()
 	}
-	return func() {
+	return order, func() {
+		order.releaseSuccessors()
 		close(done)
 		t.mutex.Lock()
 		defer t.mutex.Unlock()

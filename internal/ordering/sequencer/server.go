@@ -76,16 +76,17 @@ func (s *Server) ApplyCommand(ctx context.Context, command *certifierpb.Command)
 
 // propose appends the body of request as an entry of its own.
 func (s *Server) propose(ctx context.Context, request *sequencerpb.ProposeRequest) (*sequencerpb.ProposeResponse, error) {
-	_, err := s.appendEntry(ctx, request.Body)
+	_, err := s.appendEntry(ctx, request.Body, &appendOrder{})
 	return &sequencerpb.ProposeResponse{}, err
 }
 
 // appendEntry stamps body, and returns its result once this voter has applied it.
-func (s *Server) appendEntry(ctx context.Context, body []byte) (*certifier.Result, error) {
+func (s *Server) appendEntry(ctx context.Context, body []byte, order *appendOrder) (*certifier.Result, error) {
 	body = certifier.CompressBody(body)
+	order.waitForPredecessor()
 	entryTime := certifier.EntryTime{WallTimeMs: s.voters.readEntryTimeMs(ctx, s.log.IsLeader()), ElapsedMs: s.logClock.beginEntry(s.log.GetStatus().Term)}
 	defer s.logClock.endEntry()
-	applied, err := s.log.Propose(ctx, certifier.StampEntry(entryTime, body))
+	applied, err := s.log.ProposeAndNotify(ctx, certifier.StampEntry(entryTime, body), order.releaseSuccessors)
 	if err != nil {
 		return nil, err
 	}
