@@ -13,13 +13,6 @@ The first four are regressions of [L38's fix](bug-L38-versions-assigned-twice.md
 | H44 | Without room for that copy the node fills its disk and hangs, and the status blames another history, 2 of 3 | The copy is made on the file system that blocks at ENOSPC. Check the space first |
 | H45 | After any such return, `backup --keep` spares every earlier snapshot, with a warning | `isOwnVersion` takes each version gap for another history. Store in the manifest whether the cluster accepts the version |
 | H46 | An empty node that L33's check refuses never logs why. The advised removal may also need `--force` | `askNextSeed` logs no `unavailable` |
-| H47 | An HTTP recursive move of 45,000 keys with an id aborts in 27 to 60% of the calls beside writers; also in 0.5.0 | Probably `appendParts` ends the lease before the large entry is appended |
-
-## A test that fails on an idle machine
-
-Under the race detector, `TestLargeCopyCommitsBesideWritersOfItsDestination` passed in two full runs of CI, and failed in a third, in which most other packages were cached and the machine was idle.
-None of 155 attempts of a recursive copy committed within 10 s. Run alone with `scripts/test-race.sh -short`, it failed both here and on 6a3ca9fc, once each. So the lease does not protect a large commit from a fast writer,
-and load hides that. The cause is not established, and may be that of H47. The test is unchanged.
 
 ## Tests that need repair
 

@@ -152,7 +152,7 @@ func (g *Gateway) certifyRequest(ctx context.Context, request *quirev1.CommitReq
 		return err
 	}
 	mutations, err := g.planCommit(ctx, attempt, writes)
-	defer attempt.quotas.FinishCommit()
+	defer func() { attempt.quotas.FinishCommit(attempt.outcome.Status, err) }()
 	admission.AddCost(ctx, time.Duration(len(mutations))*mutationCost)
 	if err == nil {
 		err = cmp.Or(restoreTransferTimes(request.Writes, mutations), removeInheritedPromotions(request, mutations))

@@ -63,9 +63,9 @@ func New(config Config) *Gateway {
 	g := &Gateway{
 		config: config, shards: shards, metrics: metrics, batcher: newBatcher(config, metrics),
 		queues: newQueues(config.Metrics, config.GetMemoryBytes()),
-		quotas: quota.NewEnforcer(config.NodeID, config.View, config.Sequencer, config.Shards),
 		sealer: &descriptorSealer{getSecrets: config.GetSecrets},
 	}
+	g.quotas = quota.NewEnforcer(config.NodeID, config.View, config.Sequencer, config.Shards, g.advanceVersion)
 	readAtHomeMethod.WithResponseAdmission().Handle(config.Server, g.handleForwardedRead)
 	takeTurnMethod.Handle(config.Server, g.takeTurnAtHome)
 	beginWritesMethod.Handle(config.Server, g.handleBeginWrites)

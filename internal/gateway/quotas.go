@@ -7,6 +7,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/gateway/quota"
+	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
 // reserveQuotas sets attempt.quotas, or returns QuotaExceeded. Deletes read no quota, and a restore is exempt under its fence.
@@ -33,9 +34,14 @@ func (g *Gateway) reserveQuotas(ctx context.Context, attempt *commitAttempt, wri
 		}
 		writes = append(writes, quota.Write{Key: state.key, MovedFrom: state.movedFrom, Usage: usage})
 	}
-	attempt.quotas, err = g.quotas.ReserveGrowth(ctx, writes)
+	attempt.quotas, err = g.quotas.ReserveGrowth(ctx, quota.Commit{ID: attempt.record.ID, Snapshot: attempt.record.Snapshot}, writes)
 	if len(attempt.quotas.CreditedKeys) > 0 {
 		attempt.record.ReadKeys = sortDistinct(slices.Concat(attempt.record.ReadKeys, attempt.quotas.CreditedKeys))
 	}
 	return err
+}
+
+// advanceVersion commits a transaction without writes. Its caller repeats it after a failure.
+func (g *Gateway) advanceVersion() {
+	_, _ = g.Commit(context.Background(), &quirev1.CommitRequest{})
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/ordering/certifier"
 )
 
 // measurement is the exact usage of a prefix at a version.
@@ -29,29 +30,33 @@ type account struct {
 	begunCount uint64
 	// unmeasured is the admitted growth that latest may lack, and finished the part of it whose commits have ended.
 	unmeasured, finished object.Usage
+	// undecided is a part of unmeasured, and not of finished. checkedFloor is the latest argument of finishExpired.
+	undecided    map[certifier.TransactionID]undecidedCommit
+	checkedFloor keyspace.Version
 }
 
 // reserveFromShare admits growth without a measurement if the unmeasured growth stays within fraction of the limits.
-func (a *account) reserveFromShare(growth object.Usage, fraction float64) bool {
+func (a *account) reserveFromShare(id certifier.TransactionID, growth object.Usage, fraction float64) bool {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	share := object.Usage{Bytes: int64(fraction * float64(a.limits.Bytes)), ObjectCount: int64(fraction * float64(a.limits.ObjectCount))}
-	return a.latest.number > 0 && canGrow(a.unmeasured, growth, share) && a.reserveLocked(growth)
+	return a.latest.number > 0 && canGrow(a.unmeasured, growth, share) && a.reserveLocked(id, growth)
 }
 
 // reserveMeasured admits growth, or returns QuotaExceeded if usage has no room for it. It does neither if only
 // commits in flight, which may abort or be a part of usage, take the room.
-func (a *account) reserveMeasured(usage, growth object.Usage) (isReserved bool, err error) {
+func (a *account) reserveMeasured(id certifier.TransactionID, usage, growth object.Usage) (isReserved bool, err error) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if !canGrow(usage, growth, a.limits) {
 		return false, newExceededError(a.prefix, usage, growth, a.limits)
 	}
-	return a.reserveLocked(growth), nil
+	return a.reserveLocked(id, growth), nil
 }
 
-func (a *account) reserveLocked(growth object.Usage) bool {
-	if !canGrow(a.latest.usage.Add(a.unmeasured), growth, a.limits) {
+// reserveLocked does not count the earlier sends of id, since at most one send commits.
+func (a *account) reserveLocked(id certifier.TransactionID, growth object.Usage) bool {
+	if !canGrow(a.latest.usage.Add(a.unmeasured).Subtract(a.undecided[id].growth), growth, a.limits) {
 		return false
 	}
 	a.unmeasured = a.unmeasured.Add(growth)

@@ -13,6 +13,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/data/shard"
+	"github.com/palisade-docs/quire/internal/ordering/certifier"
 	"github.com/palisade-docs/quire/internal/ordering/sequencer"
 )
 
@@ -41,11 +42,16 @@ type Enforcer struct {
 	view   *topology.View
 	leader *sequencer.Client
 	table  table
+	// advanceVersion tries to commit a transaction without writes.
+	advanceVersion func()
 }
 
 // NewEnforcer returns an Enforcer that reads the quotas when a commit first needs them.
-func NewEnforcer(nodeID topology.NodeID, view *topology.View, leader *sequencer.Client, shards *shard.Router) *Enforcer {
-	return &Enforcer{nodeID: nodeID, view: view, leader: leader, table: table{shards: shards, updateSlot: make(chan struct{}, 1), accounts: map[string]*account{}}}
+func NewEnforcer(nodeID topology.NodeID, view *topology.View, leader *sequencer.Client, shards *shard.Router, advanceVersion func()) *Enforcer {
+	return &Enforcer{
+		nodeID: nodeID, view: view, leader: leader, advanceVersion: advanceVersion,
+		table: table{shards: shards, updateSlot: make(chan struct{}, 1), accounts: map[string]*account{}},
+	}
 }
 
 // GetQuotaVersion returns the last commit that has changed a quota, or 0 if none has.
@@ -55,21 +61,26 @@ func (e *Enforcer) GetQuotaVersion() keyspace.Version {
 
 // Reservation is the growth that one commit may cause.
 type Reservation struct {
+	commit  Commit
 	growths map[*account]object.Usage
 	// CreditedKeys have the replaced values without whose usage the commit would not fit. It must depend on them,
 	// because a concurrent move would keep such a value under another key.
 	CreditedKeys []string
 }
 
-// FinishCommit must be called once the commit has ended, with any outcome.
-func (r Reservation) FinishCommit() {
+// FinishCommit must be called once the commit has ended, with the status of its last proposal and its error.
+func (r Reservation) FinishCommit(status certifier.Status, err error) {
 	for charged, growth := range r.growths {
-		charged.finishGrowth(growth)
+		if errcode.Has(err, errcode.OutcomeUnknown) {
+			charged.retainGrowth(r.commit, growth)
+		} else if charged.finishGrowth(growth); isDecision(status) {
+			charged.finishDecided(r.commit.ID)
+		}
 	}
 }
 
 // ReserveGrowth returns QuotaExceeded if writes do not fit a quota.
-func (e *Enforcer) ReserveGrowth(ctx context.Context, writes []Write) (Reservation, error) {
+func (e *Enforcer) ReserveGrowth(ctx context.Context, commit Commit, writes []Write) (Reservation, error) {
 	if err := e.updateQuotas(ctx); err != nil {
 		return Reservation{}, err
 	}
@@ -79,9 +90,10 @@ func (e *Enforcer) ReserveGrowth(ctx context.Context, writes []Write) (Reservati
 	}
 	// A common order keeps two commits from waiting for each other's reservations.
 	accounts := slices.SortedFunc(maps.Keys(growths), func(a, b *account) int { return strings.Compare(a.prefix, b.prefix) })
-	reservation := Reservation{growths: growths}
+	reservation := Reservation{commit: commit, growths: growths}
 	for index, next := range accounts {
-		if next.reserveFromShare(growths[next], e.getShareFraction()) {
+		next.finishExpired(e.view.GetState().Watermarks.GetConflictFloor())
+		if next.reserveFromShare(commit.ID, growths[next], e.getShareFraction()) {
 			continue
 		}
 		if err := e.reserveExactly(ctx, &reservation, next, writes); err != nil {
@@ -114,31 +126,41 @@ func (e *Enforcer) getShareFraction() float64 {
 // to the growth that writes would cause there.
 func (e *Enforcer) reserveExactly(ctx context.Context, reservation *Reservation, target *account, writes []Write) error {
 	estimate := reservation.growths[target]
-	for {
+	for hasWaited := false; ; hasWaited = true {
 		current, err := target.measureUsage(ctx, e.measurePrefix)
 		if err == nil {
 			// The read round of the measurement may have revealed a higher limit.
 			err = e.updateQuotas(ctx)
 		}
 		if err != nil {
-			return err
+			return explainTimeout(ctx, err, hasWaited, target.prefix)
 		}
-		if isReserved, _ := target.reserveMeasured(current.usage, estimate); isReserved {
+		if isReserved, _ := target.reserveMeasured(reservation.commit.ID, current.usage, estimate); isReserved {
 			return nil
 		}
 		change, replacedKeys, err := e.measureChange(ctx, current.version, target.prefix, writes)
 		if err != nil {
-			return err
+			return explainTimeout(ctx, err, hasWaited, target.prefix)
 		}
 		growth := object.Usage{Bytes: max(0, min(change.Bytes, estimate.Bytes)), ObjectCount: max(0, min(change.ObjectCount, estimate.ObjectCount))}
-		if isReserved, err := target.reserveMeasured(current.usage, growth); isReserved || err != nil {
+		if isReserved, err := target.reserveMeasured(reservation.commit.ID, current.usage, growth); isReserved || err != nil {
 			reservation.growths[target], reservation.CreditedKeys = growth, append(reservation.CreditedKeys, replacedKeys...)
 			return err
 		}
+		e.lookUpUndecided(ctx, target)
+		target.finishExpired(e.view.GetState().Watermarks.GetConflictFloor())
 		if !lifetime.Sleep(ctx, retryDelay) {
-			return errcode.New(errcode.Overloaded, "commits in progress have reserved the rest of the quota of prefix %q", target.prefix)
+			return explainTimeout(ctx, ctx.Err(), true, target.prefix)
 		}
 	}
+}
+
+// explainTimeout replaces err if ctx has ended after a wait for the reservations of other commits.
+func explainTimeout(ctx context.Context, err error, hasWaited bool, prefix string) error {
+	if !hasWaited || ctx.Err() == nil {
+		return err
+	}
+	return errcode.New(errcode.Overloaded, "commits in progress or with an unknown outcome have reserved the rest of the quota of prefix %q", prefix)
 }
 
 func (e *Enforcer) measurePrefix(ctx context.Context, prefix string) (result measurement, err error) {

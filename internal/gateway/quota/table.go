@@ -9,6 +9,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/data/shard"
+	"github.com/palisade-docs/quire/internal/ordering/certifier"
 )
 
 const maxPageBytes = 1 << 20
@@ -130,7 +131,7 @@ func (t *table) setQuotaLocked(key string, descriptor []byte) (prefix string) {
 		return prefix
 	}
 	if t.accounts[prefix] == nil {
-		t.accounts[prefix] = &account{prefix: prefix, measurementSlot: make(chan struct{}, 1)}
+		t.accounts[prefix] = &account{prefix: prefix, measurementSlot: make(chan struct{}, 1), undecided: map[certifier.TransactionID]undecidedCommit{}}
 		t.maxPrefixBytes = max(t.maxPrefixBytes, len(prefix))
 	}
 	t.accounts[prefix].setLimits(getLimits(quota))
