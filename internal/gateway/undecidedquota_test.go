@@ -44,7 +44,7 @@ func (c *delayingConnection) Write(data []byte) (int, error) {
 	}
 	c.delay.mutex.Unlock()
 	if isDelayed {
-		return len(data), c.Conn.SetReadDeadline(time.Now())
+		return len(data), c.SetReadDeadline(time.Now())
 	}
 	return c.Conn.Write(data)
 }
