@@ -4,7 +4,7 @@ Model-made tests of the clients and of upgrades found both.
 
 A put in progress survived DeleteBucket if its token covered a part of the bucket, or if native puts had created the bucket before and after. Only ids told buckets apart, and such a token read none.
 The gateway now notes the record or the first key of the bucket when a write begins. If that has changed at the commit and the ids agree, a commit that depends on the tombstone of the bucket decides, or after the conflict window the change journal
-(`TestWriteInProgressNoticesOnlyTheDeletionOfItsBucket`). If the journal cannot be read, the put commits into the bucket that exists then.
+(`TestWriteInProgressNoticesOnlyTheDeletionOfItsBucket`). If the journal cannot be read, the put is [refused](bug-KW8-put-outlasts-journal.md).
 Always asking the journal failed: it waits 2 s, so bursts of writes got 503.
 
 Buckets of 0.3.0 and earlier have no record, so a native `rm -r` removed them. The first gateway of a cluster now writes the records (`TestBucketsOfEarlierReleasesGetRecordsOnce`).

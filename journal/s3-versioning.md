@@ -30,7 +30,7 @@ tenants' prefixes in conflicts. Removing a delete marker is always allowed: the 
 |---|---|
 | Version id | The version of the commit |
 | Delete marker | The row of a delete. In a versioned bucket, the delete of an absent key gets one too |
-| `null` | The key's newest write from a time when versioning was not enabled. The bucket's record has the versions of the last 64 changes |
+| `null` | The key's newest write from a time when versioning was not enabled. The bucket's record has the versions of all changes, with at most 32 suspensions |
 | `NoncurrentDays` | The duration: a row has the value that it replaced, and so expires that long after the replacement |
 | Delete of a version | An erasure. It reaches every replica like a purge, and a sweep then stores two flags in the rows and drops the descriptor |
 | Delete of the current version | Also a promotion: a copy of the next version whose metadata has the original id. If that is a marker, or there is none, a delete that erases itself |

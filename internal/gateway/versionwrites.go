@@ -18,7 +18,6 @@ import (
 )
 
 const (
-	maxVersionWriteCount = 10_000
 	// maxParallelVersionReads also bounds the descriptors that are read before they are charged.
 	maxParallelVersionReads = 16
 	rulePageLimit           = 1000
@@ -44,8 +43,8 @@ func (v versionPlan) selectWrites(writes []write, kind writeKind) (selected []*w
 			selected = append(selected, w)
 		}
 	}
-	if len(selected) > maxVersionWriteCount {
-		return nil, errcode.New(errcode.TooLarge, "the transaction erases or copies %d earlier versions; the limit is %d", len(selected), maxVersionWriteCount)
+	if len(selected) > keyspace.MaxVersionWriteCount {
+		return nil, errcode.New(errcode.TooLarge, "the transaction erases or copies %d earlier versions; the limit is %d", len(selected), keyspace.MaxVersionWriteCount)
 	}
 	return selected, nil
 }

@@ -16,6 +16,9 @@ const (
 	maxErasureKeyBytes = 896
 )
 
+// MaxVersionWriteCount bounds the erasures of a transaction, and also its copies of earlier versions.
+const MaxVersionWriteCount = 10_000
+
 // OwnVersion in an Erasure stands for the version of the commit that contains it.
 const OwnVersion Version = math.MaxUint64
 

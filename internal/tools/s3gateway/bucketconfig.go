@@ -29,6 +29,8 @@ type bucketConfig struct {
 	Versioning versioningChanges `json:"versioning,omitempty"`
 	Lifecycle  []lifecycleRule   `json:"lifecycle,omitempty"`
 	CORS       []corsRule        `json:"cors,omitempty"`
+	// TransitionMinimumSize is the transitionSizeHeader of Lifecycle. It has no effect, since no rule has a transition.
+	TransitionMinimumSize string `json:"transition_minimum_size,omitempty"`
 }
 
 // parseBucketConfig returns the zero value for malformed metadata, which only a native write can store.
@@ -46,7 +48,7 @@ func readBucketConfig(r *request) (bucketConfig, error) {
 }
 
 // updateBucketConfig commits the result of update, together with the retention that it implies.
-func updateBucketConfig(r *request, update func(*bucketConfig)) error {
+func updateBucketConfig(r *request, update func(*bucketConfig) error) error {
 	if r.isInsideBucket() || r.isTokenReadOnly {
 		return newError(http.StatusForbidden, "AccessDenied", "Only a token that can write all of bucket %q can change its configuration.", r.bucket)
 	}
@@ -57,7 +59,9 @@ func updateBucketConfig(r *request, update func(*bucketConfig)) error {
 			return err
 		}
 		config := witness.config
-		update(&config)
+		if err := update(&config); err != nil {
+			return err
+		}
 		for index, version := range config.Versioning {
 			if version == pendingChangeVersion {
 				// With this dependency, the snapshot divides the bucket's writes as the commit does.

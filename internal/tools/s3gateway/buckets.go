@@ -194,11 +194,14 @@ func (r *request) createBucket() error {
 	if err := r.validateBucketConfiguration(); err != nil {
 		return err
 	}
-	errExists := s3err.GetBucketErr(s3err.ErrBucketAlreadyOwnedByYou, r.bucket)
-	if r.isInsideBucket() {
+	// As in S3, the creation of an existing bucket succeeds only in defaultRegion, and changes nothing.
+	var errExists error
+	if r.region != defaultRegion || r.isTokenReadOnly {
+		errExists = s3err.GetBucketErr(s3err.ErrBucketAlreadyOwnedByYou, r.bucket)
+	}
+	if r.setHeader("Location", "/"+escapeURLText(r.bucket)); r.isInsideBucket() {
 		return errExists
 	}
-	r.setHeader("Location", "/"+escapeURLText(r.bucket))
 	return r.runTransaction(func(ctx context.Context, tx *quire.Tx) error {
 		switch _, err := r.readBucketWitness(ctx, tx); {
 		case err == nil:

@@ -136,3 +136,13 @@ func TestObjectsThatResembleUploadsAreListed(t *testing.T) {
 	code, _ := f.sendSigned("PUT /acme/.quire-s3/parts/a/00001", "body", header)
 	f.requireEqual("the error of a put with the key of a part", code, "InvalidArgument")
 }
+
+func TestCreationOfAnExistingBucketSucceedsInTheDefaultRegion(t *testing.T) {
+	f := startFixture(t)
+	f.requireNoError(f.putVersioning(f.client, "Enabled"))
+	id := f.putVersion("key", "1")
+	_, err := f.client.CreateBucket(f.ctx, &s3.CreateBucketInput{Bucket: new(bucket)}, func(options *s3.Options) { options.Region = "us-east-1" })
+	f.requireNoError(err)
+	f.requireEqual("the versions", f.listVersions("", "", 10).objects, []string{formatVersion("key", id, true, 1)})
+	f.requireEqual("the native keys", f.listNativeKeys(""), []string{"acme/key"})
+}

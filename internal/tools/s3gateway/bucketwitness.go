@@ -3,10 +3,12 @@ package s3gateway
 import (
 	"context"
 	"errors"
+	"net/http"
 	"slices"
 	"sync"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 )
 
@@ -72,8 +74,14 @@ func (t *writeTarget) checkWitness(ctx context.Context) error {
 		return err
 	case previous.key == "": // The bucket may have been created and configured since.
 	case current.key == previous.key && current.version == previous.version:
-	case current.bucketID != previous.bucketID || r.isBucketDeletedSince(ctx, previous, current.snapshot):
+	case current.bucketID != previous.bucketID:
 		return r.newNoSuchBucketError()
+	default:
+		if isDeleted, err := r.isBucketDeletedSince(ctx, previous, current.snapshot); err != nil {
+			return newError(http.StatusServiceUnavailable, "ServiceUnavailable", "The bucket may have been deleted during the write, and the change journal cannot tell: %s. Send it again.", errcode.From(err).Message)
+		} else if isDeleted {
+			return r.newNoSuchBucketError()
+		}
 	}
 	t.witness = current
 	return nil
@@ -92,27 +100,27 @@ func (r *request) recordBucketDeletion(tx *quire.Tx) {
 	}
 }
 
-// isBucketDeletedSince reports whether a DeleteBucket is known to have followed the snapshot of witness.
-func (r *request) isBucketDeletedSince(ctx context.Context, witness bucketWitness, through quire.Version) bool {
+// isBucketDeletedSince reports whether a DeleteBucket has followed the snapshot of witness.
+func (r *request) isBucketDeletedSince(ctx context.Context, witness bucketWitness, through quire.Version) (bool, error) {
 	root, tombstone := r.server.callers.root, keyspace.FormatPrefixTombstone(r.getBucketPrefix())
 	if key, isValid := r.getBucketDeletionKey(); isValid {
 		tombstone = key
 	}
 	if info, err := root.Stat(ctx, witness.key); err == nil && info.Version == witness.version {
-		return false
+		return false, nil
 	}
 	// Within the conflict window a commit answers at once, whereas a watch without changes waits 2 s.
 	tx := root.Begin(quire.AtSnapshot(witness.snapshot))
 	defer tx.Rollback()
 	tx.DependOnKey(tombstone)
 	if _, err := tx.Commit(ctx); err == nil || errors.Is(err, quire.ErrConflict) {
-		return err != nil
+		return err != nil, nil
 	}
 	for event, err := range root.Watch(ctx, tombstone, quire.AfterVersion(witness.snapshot), quire.WithProgressEvents()) {
 		isDeleted := slices.ContainsFunc(event.Changes, func(change quire.Change) bool { return change.Key == tombstone })
 		if isDeleted || err != nil || event.Version >= through {
-			return isDeleted
+			return isDeleted, err
 		}
 	}
-	return false
+	return false, errcode.New(errcode.Unavailable, "the watch ended before version %d", through)
 }

@@ -65,6 +65,26 @@ func TestWriteInProgressOutlivesDeletesOfObjects(t *testing.T) {
 	}
 }
 
+func TestWriteInProgressIsRefusedIfTheJournalCannotShowItsBucket(t *testing.T) {
+	runWithClockFixture(t, func(f *clockFixture) {
+		f.requireSuccess(f.client.ConfigureCluster(f.Context(), quire.ConfigureOptions{InitOptions: quire.InitOptions{JournalRetention: 3 * time.Minute}}))
+		f.recreateObject("acme/first", "body")
+		r := f.newRequest()
+		r.bucket = "acme"
+		witness, err := r.findBucketWitness()
+		f.requireSuccess(nil, err)
+		f.commitBucketDeletion(r)
+		for range 10 {
+			f.recreateObject("acme/first", "body")
+			time.Sleep(time.Minute)
+		}
+		target := writeTarget{request: r, key: "acme/key", witness: witness}
+		if _, _, err := target.readState(f.Context(), f.client.Begin()); err == nil || r.convertError(err).BaseError().Code != "ServiceUnavailable" {
+			f.Errorf("the error is %v, expected ServiceUnavailable", err)
+		}
+	})
+}
+
 // commitBucketDeletion commits the writes of DeleteBucket, also if the bucket of r has objects.
 func (f *clockFixture) commitBucketDeletion(r *request) {
 	f.requireSuccess(f.client.Transact(f.Context(), func(tx *quire.Tx) error {

@@ -50,6 +50,8 @@ type callerCache struct {
 	maxIdleClientCount int
 	// historyStart is the latest that root has read.
 	historyStart atomic.Pointer[historyStart]
+	// hasErasureMarks is set once root has seen release.ClusterVersion6.
+	hasErasureMarks atomic.Bool
 
 	mutex   sync.Mutex
 	callers map[string]*caller

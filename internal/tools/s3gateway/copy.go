@@ -54,7 +54,8 @@ func (r *request) copyObject() error {
 	if err != nil {
 		return err
 	}
-	sourceVersion, err := objectSource{request: r, key: sourceKey, versionID: versionID}.findCopiedVersion()
+	copied := objectSource{request: r, key: sourceKey, versionID: versionID}
+	sourceVersion, err := copied.findCopiedVersion()
 	if err != nil {
 		return err
 	}
@@ -91,6 +92,8 @@ func (r *request) copyObject() error {
 		return err
 	}
 	target.setVersionHeader(version)
+	// The copy is committed, so a failure only omits the optional header.
+	_ = copied.setCopySourceHeader(&source)
 	return target.sendCopyResult(getDigestsWithChecksum(&source), version)
 }
 

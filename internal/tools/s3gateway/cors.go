@@ -132,7 +132,10 @@ func putBucketCORS(r *request) error {
 			return err
 		}
 	}
-	return updateBucketConfig(r, func(config *bucketConfig) { config.CORS = document.Rules })
+	return updateBucketConfig(r, func(config *bucketConfig) error {
+		config.CORS = document.Rules
+		return nil
+	})
 }
 
 func getBucketCORS(r *request) error {
@@ -145,5 +148,8 @@ func getBucketCORS(r *request) error {
 
 func deleteBucketCORS(r *request) error {
 	r.response.status = http.StatusNoContent
-	return updateBucketConfig(r, func(config *bucketConfig) { config.CORS = nil })
+	return updateBucketConfig(r, func(config *bucketConfig) error {
+		config.CORS = nil
+		return nil
+	})
 }

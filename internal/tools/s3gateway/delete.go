@@ -122,7 +122,8 @@ func (r *request) deleteBatch(objects []deletedObject) (failures []error, err er
 		}
 	}
 	var versions versionIndex
-	err = r.commitDeletes(func(ctx context.Context, tx *quire.Tx) (err error) {
+	refusals := &deleteRefusals{}
+	addDeletes := func(ctx context.Context, tx *quire.Tx) (err error) {
 		if versions, err = readDeletedObjects(ctx, r, tx, validObjects); err != nil {
 			return err
 		}
@@ -131,10 +132,13 @@ func (r *request) deleteBatch(objects []deletedObject) (failures []error, err er
 			r.groupClass = ""
 		}
 		if versions.changes.isConfigured() {
-			return (&versionedDelete{request: r, index: versions, deletions: map[string]*keyDeletion{}}).addDeletes(ctx, tx, validObjects)
+			return (&versionedDelete{request: r, index: versions, refusals: refusals, deletions: map[string]*keyDeletion{}}).addDeletes(ctx, tx, validObjects)
 		}
 		return addUnversionedDeletes(r, tx, validObjects)
-	})
+	}
+	for isRepeated := true; isRepeated; {
+		isRepeated, err = refusals.prepareRepetition(r, r.commitDeletes(addDeletes))
+	}
 	for index, object := range objects {
 		if failures = append(failures, object.failure); object.DeleteMarker {
 			objects[index].MarkerVersionID = cmp.Or(object.VersionID, versions.changes.formatLatestID(r.committedVersion))
@@ -197,9 +201,7 @@ func (r *request) validateDeletedObject(object deletedObject) error {
 // requireDeleteConditions takes nil for an absent object.
 func (r *request) requireDeleteConditions(object deletedObject, info *quire.ObjectInfo) error {
 	switch {
-	case object.Size == "" && object.LastModifiedTime == "":
 	case info == nil:
-		return s3err.GetAPIError(s3err.ErrNoSuchKey)
 	case object.Size != "" && object.Size != strconv.FormatInt(info.Size, 10):
 		return s3err.GetPreconditionFailedErr(s3err.ConditionIfMatchSize)
 	case object.LastModifiedTime != "":

@@ -26,6 +26,7 @@ import (
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/release"
 	"github.com/palisade-docs/quire/internal/node"
 	"github.com/palisade-docs/quire/internal/rpc/api"
 	"github.com/palisade-docs/quire/internal/rpc/auth"
@@ -51,6 +52,12 @@ type fixture struct {
 	stopGateway       func()
 	// commits, if an option sets it, is the listener of a node without a cluster key.
 	commits *commitdelay.Listener
+	// support, if an option sets it, is that of the node.
+	support release.Support
+}
+
+func withBaseClusterVersion(f *fixture) {
+	f.support = release.Support{Release: "0.5.0", Min: release.BaseClusterVersion, Max: release.BaseClusterVersion}
 }
 
 type fixtureOption func(*fixture)
@@ -73,7 +80,7 @@ func startFixtureWithSettings(t *testing.T, settings quire.InitOptions, options 
 	for _, option := range options {
 		option(f)
 	}
-	nodeConfig := node.Config{DataDirectory: "/data", FS: f.fileSystem, Listener: f.listenOnLoopback()}
+	nodeConfig := node.Config{DataDirectory: "/data", FS: f.fileSystem, Listener: f.listenOnLoopback(), Support: f.support}
 	f.config.Cluster.Endpoints = []string{nodeConfig.Listener.Addr().String()}
 	if f.commits != nil {
 		f.commits.Listener, nodeConfig.Listener = nodeConfig.Listener, f.commits

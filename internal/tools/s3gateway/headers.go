@@ -55,6 +55,7 @@ var (
 	createBucketHeaders = slices.Concat(payloadHeaders,
 		headerSet{"X-Amz-Acl", "X-Amz-Bucket-Object-Lock-Enabled", "X-Amz-Object-Ownership", "X-Amz-Bucket-Namespace"})
 	createUploadHeaders = slices.Concat(attributeHeaders, headerSet{"X-Amz-Checksum-Algorithm", "X-Amz-Checksum-Type"})
+	lifecycleHeaders    = slices.Concat(payloadHeaders, headerSet{transitionSizeHeader})
 	copyPartHeaders     = slices.Concat(sourceHeaders, headerSet{copySourceHeader + "-Range"})
 	completionHeaders   = slices.Concat(writeConditionHeaders, headerSet{"X-Amz-Checksum-", "X-Amz-Mp-Object-Size", decodedLengthHeader})
 )
@@ -70,6 +71,7 @@ var supportedValues = map[string][]string{
 	"X-Amz-Request-Payer":              {"requester"},
 	"X-Amz-Storage-Class":              {storageClass},
 	"X-Amz-Tagging-Directive":          {"COPY", "REPLACE"},
+	transitionSizeHeader:               {defaultTransitionSize, "varies_by_storage_class"},
 }
 
 // signatureParameters are the x-amz- parameters of a presigned URL that stand for no header.

@@ -16,6 +16,9 @@ const (
 	// maxNoncurrentDays is the longest retention, and applies without a lifecycle rule.
 	maxNoncurrentDays = 36_525
 	maxRuleIDBytes    = 255
+
+	transitionSizeHeader  = "X-Amz-Transition-Default-Minimum-Object-Size"
+	defaultTransitionSize = string(types.TransitionDefaultMinimumObjectSizeAllStorageClasses128k)
 )
 
 // lifecycleRule expires the noncurrent versions of a whole bucket. Retentions add up, so one for a prefix could not be shorter.
@@ -103,7 +106,11 @@ func putBucketLifecycle(r *request) error {
 		}
 		isUsedID[rule.ID] = true
 	}
-	return updateBucketConfig(r, func(config *bucketConfig) { config.Lifecycle = document.Rules })
+	return updateBucketConfig(r, func(config *bucketConfig) error {
+		config.Lifecycle, config.TransitionMinimumSize = document.Rules, r.getHeader(transitionSizeHeader)
+		r.setHeader(transitionSizeHeader, cmp.Or(config.TransitionMinimumSize, defaultTransitionSize))
+		return nil
+	})
 }
 
 func getBucketLifecycle(r *request) error {
@@ -111,10 +118,14 @@ func getBucketLifecycle(r *request) error {
 	if len(config.Lifecycle) == 0 {
 		return cmp.Or[error](err, newError(http.StatusNotFound, "NoSuchLifecycleConfiguration", "The bucket has no lifecycle configuration."))
 	}
+	r.setHeader(transitionSizeHeader, cmp.Or(config.TransitionMinimumSize, defaultTransitionSize))
 	return r.sendXML(lifecycleDocument{Namespace: xmlNamespace, Rules: config.Lifecycle})
 }
 
 func deleteBucketLifecycle(r *request) error {
 	r.response.status = http.StatusNoContent
-	return updateBucketConfig(r, func(config *bucketConfig) { config.Lifecycle = nil })
+	return updateBucketConfig(r, func(config *bucketConfig) error {
+		config.Lifecycle, config.TransitionMinimumSize = nil, ""
+		return nil
+	})
 }

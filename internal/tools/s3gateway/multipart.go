@@ -270,13 +270,18 @@ func (r *request) copyPart() error {
 		return err
 	}
 	sourceConditions, rangeHeader := r.parseConditions(copySourceHeader+"-"), r.getHeader(copySourceHeader+"-Range")
+	// A slow result follows the headers.
+	ctx, tx := copied.beginRead(sourceVersion)
+	info, err := tx.Stat(ctx, sourceKey)
+	if err == nil {
+		err = copied.setCopySourceHeader(&info)
+	}
+	if err != nil {
+		tx.Rollback()
+		return err
+	}
 	return r.sendSlowResult(func() (any, error) {
-		ctx, tx := copied.beginRead(sourceVersion)
 		defer tx.Rollback()
-		info, err := tx.Stat(ctx, sourceKey)
-		if err != nil {
-			return nil, err
-		}
 		if err := r.requireConditions(sourceConditions, &info); err != nil {
 			return nil, err
 		}
@@ -287,7 +292,7 @@ func (r *request) copyPart() error {
 		if length = min(length, info.Size-offset); length > maxPartBytes {
 			return nil, s3err.GetEntityTooLargeErr(length, maxPartBytes)
 		}
-		body, err := tx.OpenRange(ctx, sourceKey, offset, length)
+		body, err := tx.OpenRange(r.ctx, sourceKey, offset, length)
 		if err != nil {
 			return nil, err
 		}

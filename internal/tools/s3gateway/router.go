@@ -45,7 +45,7 @@ var (
 		{http.MethodGet, "versioning", nil, nil, getBucketVersioning},
 		{http.MethodPut, "versioning", nil, payloadHeaders, putBucketVersioning},
 		{http.MethodGet, "lifecycle", nil, nil, getBucketLifecycle},
-		{http.MethodPut, "lifecycle", nil, payloadHeaders, putBucketLifecycle},
+		{http.MethodPut, "lifecycle", nil, lifecycleHeaders, putBucketLifecycle},
 		{http.MethodDelete, "lifecycle", nil, nil, deleteBucketLifecycle},
 		{http.MethodGet, "cors", nil, nil, getBucketCORS},
 		{http.MethodPut, "cors", nil, payloadHeaders, putBucketCORS},

@@ -114,15 +114,25 @@ func (d *keyDeletion) addErasures(tx *quire.Tx) *objectVersion {
 			tx.EraseVersion(d.key, version.writeVersions[index])
 		}
 	}
-	index := slices.IndexFunc(d.candidates, func(version *objectVersion) bool { return !d.isDeleted[version] })
-	switch {
-	case d.isReplaced || index == 0 || len(d.candidates) == 0:
-	case index > 0 && !d.candidates[index].IsDeleted:
-		return d.candidates[index]
-	case !d.candidates[0].IsDeleted:
+	promoted := d.findPromotedVersion()
+	if promoted == nil && d.isLatestDeleted() && !d.candidates[0].IsDeleted {
 		tx.DeleteWithoutMarker(d.key)
 	}
-	return nil
+	return promoted
+}
+
+// isLatestDeleted reports whether the transaction deletes the latest version, and adds no other.
+func (d *keyDeletion) isLatestDeleted() bool {
+	return !d.isReplaced && len(d.candidates) > 0 && d.isDeleted[d.candidates[0]]
+}
+
+// findPromotedVersion returns the object that becomes current, or nil.
+func (d *keyDeletion) findPromotedVersion() *objectVersion {
+	index := slices.IndexFunc(d.candidates, func(version *objectVersion) bool { return !d.isDeleted[version] })
+	if index < 0 || !d.isLatestDeleted() || d.candidates[index].IsDeleted {
+		return nil
+	}
+	return d.candidates[index]
 }
 
 // addPromotion makes version current in tx, which is at snapshot.
@@ -148,8 +158,9 @@ func replaceNullVersion(ctx context.Context, tx *quire.Tx, index versionIndex, k
 
 // versionedDelete is one attempt of a delete in a bucket with versioning.
 type versionedDelete struct {
-	request *request
-	index   versionIndex
+	request  *request
+	index    versionIndex
+	refusals *deleteRefusals
 	// deletions are by S3 key.
 	deletions map[string]*keyDeletion
 }
@@ -181,6 +192,9 @@ func (v *versionedDelete) addDeletes(ctx context.Context, tx *quire.Tx, objects 
 		if object.failure == nil {
 			object.failure = deletion.deleteVersion(version)
 		}
+	}
+	if err := v.applyRefusals(ctx, objects); err != nil {
+		return err
 	}
 	return v.addWrites(ctx, tx)
 }

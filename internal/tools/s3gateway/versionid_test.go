@@ -11,7 +11,6 @@ import (
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
-	"github.com/palisade-docs/quire/internal/testing/knownissue"
 )
 
 func (f *fixture) requireDeletedVersion(key, id string) {
@@ -131,14 +130,42 @@ func TestCompletionThatIsResentAfterARestartStatesItsVersion(t *testing.T) {
 	f.requireEqual("the id of the resend", aws.ToString(f.completeUpload(input).VersionId), id)
 }
 
-func TestKnownIssueManyChangesOfVersioningMoveTheIDNull(t *testing.T) {
-	knownissue.ExpectFailure(t, "the id of the object from the first suspension")
+func TestSuspensionAboveTheLimitIsRefused(t *testing.T) {
 	f := startFixture(t)
 	f.requireNoError(f.putVersioning(f.client, "Suspended"))
 	f.putVersion("key", "1")
-	for range 32 {
+	for range 31 {
 		f.requireNoError(f.putVersioning(f.client, "Enabled"))
 		f.requireNoError(f.putVersioning(f.client, "Suspended"))
 	}
+	f.requireNoError(f.putVersioning(f.client, "Suspended"))
+	f.requireNoError(f.putVersioning(f.client, "Enabled"))
+	f.requireCode(f.putVersioning(f.client, "Suspended"), "InvalidBucketState")
 	f.requireEqual("the id of the object from the first suspension", *f.headObject("key").VersionId, "null")
+	id := f.putVersion("key", "22")
+	f.requireEqual("the versions", f.listVersions("", "", 10).objects, []string{formatVersion("key", id, true, 2), formatVersion("key", "null", false, 1)})
+}
+
+func TestCopyStatesTheVersionOfItsCurrentSource(t *testing.T) {
+	f := startFixture(t)
+	upload, err := f.client.CreateMultipartUpload(f.ctx, &s3.CreateMultipartUploadInput{Bucket: new(bucket), Key: new("parts")})
+	f.requireNoError(err)
+	requireSourceID := func(expectedID string) {
+		f.Helper()
+		copied, err := f.client.CopyObject(f.ctx, &s3.CopyObjectInput{Bucket: new(bucket), Key: new("copy"), CopySource: new("acme/source")})
+		f.requireNoError(err)
+		part, err := f.client.UploadPartCopy(f.ctx, &s3.UploadPartCopyInput{
+			Bucket: new(bucket), Key: new("parts"), CopySource: new("acme/source"), UploadId: upload.UploadId, PartNumber: new(int32(1)),
+		})
+		f.requireNoError(err)
+		f.requireEqual("the source ids", []string{aws.ToString(copied.CopySourceVersionId), aws.ToString(part.CopySourceVersionId)}, []string{expectedID, expectedID})
+	}
+	f.putVersion("source", "1")
+	requireSourceID("")
+	f.requireNoError(f.putVersioning(f.client, "Enabled"))
+	f.putVersion("other", "1")
+	id := f.putVersion("source", "22")
+	requireSourceID(id)
+	f.undeleteObject("source")
+	requireSourceID(id)
 }

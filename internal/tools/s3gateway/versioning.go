@@ -2,6 +2,7 @@ package s3gateway
 
 import (
 	"encoding/xml"
+	"net/http"
 	"slices"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
@@ -13,14 +14,16 @@ import (
 )
 
 const (
-	versionIDHeader    = "x-amz-version-id"
-	deleteMarkerHeader = "x-amz-delete-marker"
+	versionIDHeader         = "x-amz-version-id"
+	copySourceVersionHeader = "x-amz-copy-source-version-id"
+	deleteMarkerHeader      = "x-amz-delete-marker"
 	// nullVersionID names the newest version of a key from a time when versioning was not enabled.
 	nullVersionID = "null"
 	// pendingChangeVersion marks a change until updateBucketConfig stores it. The record's own version
 	// cannot stand for it, since a restore writes the record again.
-	pendingChangeVersion     = 0
-	maxVersioningChangeCount = 64
+	pendingChangeVersion = 0
+	// maxSuspensionCount bounds the versioningChanges, on all of which the id null depends.
+	maxSuspensionCount = 32
 )
 
 // versioningChanges has the ascending versions at which versioning was enabled and suspended, in turn.
@@ -41,15 +44,15 @@ func (c versioningChanges) isEnabledSince(version quire.Version) bool {
 	return c.isEnabled() && c[len(c)-1] < version
 }
 
-// applyStatus returns c after a change at pendingChangeVersion. Beyond maxVersioningChangeCount, the oldest suspension counts as enabled.
-func (c versioningChanges) applyStatus(isEnabled bool) versioningChanges {
+// applyStatus returns c after a change at pendingChangeVersion. At the limit it refuses a suspension, so versioning stays enabled.
+func (c versioningChanges) applyStatus(isEnabled bool) (versioningChanges, error) {
+	if !isEnabled && c.isEnabled() && len(c)/2 >= maxSuspensionCount {
+		return c, newError(http.StatusConflict, "InvalidBucketState", "The bucket's versioning has been suspended %d times, which is the limit, so it stays enabled. A lifecycle rule expires its noncurrent versions.", len(c)/2)
+	}
 	for !c.isConfigured() || c.isEnabled() != isEnabled {
 		c = append(c, pendingChangeVersion)
 	}
-	if len(c) > maxVersioningChangeCount {
-		return slices.Delete(c, 1, 3)
-	}
-	return c
+	return c, nil
 }
 
 // formatLatestID is formatNewestID for a write at version that is no promotion.
@@ -82,8 +85,9 @@ func putBucketVersioning(r *request) error {
 	case !slices.Contains(document.Status.Values(), document.Status):
 		return newMalformedXMLError("The Status is %.32q; expected Enabled or Suspended.", document.Status)
 	}
-	return updateBucketConfig(r, func(config *bucketConfig) {
-		config.Versioning = config.Versioning.applyStatus(document.Status == types.BucketVersioningStatusEnabled)
+	return updateBucketConfig(r, func(config *bucketConfig) (err error) {
+		config.Versioning, err = config.Versioning.applyStatus(document.Status == types.BucketVersioningStatusEnabled)
+		return err
 	})
 }
 

@@ -334,3 +334,15 @@ func TestTokensEraseNoVersionThatAnAdministratorRetains(t *testing.T) {
 	f.requireNoError(err)
 	f.requireBody(newGetInput("team/key"), []byte("1"))
 }
+
+func TestLifecycleKeepsItsTransitionHeader(t *testing.T) {
+	f := startFixture(t)
+	rules := &types.BucketLifecycleConfiguration{Rules: []types.LifecycleRule{{Status: "Enabled", NoncurrentVersionExpiration: oneNoncurrentDay}}}
+	for _, size := range []types.TransitionDefaultMinimumObjectSize{"varies_by_storage_class", "", "all_storage_classes_128K"} {
+		_, err := f.client.PutBucketLifecycleConfiguration(f.ctx, &s3.PutBucketLifecycleConfigurationInput{Bucket: new(bucket), LifecycleConfiguration: rules, TransitionDefaultMinimumObjectSize: size})
+		f.requireNoError(err)
+		output, err := f.client.GetBucketLifecycleConfiguration(f.ctx, &s3.GetBucketLifecycleConfigurationInput{Bucket: new(bucket)})
+		f.requireNoError(err)
+		f.requireEqual("the header", output.TransitionDefaultMinimumObjectSize, cmp.Or(size, "all_storage_classes_128K"))
+	}
+}

@@ -66,7 +66,7 @@ func (s objectSource) findCopiedVersion() (*objectVersion, error) {
 	if version != nil && version.IsDeleted {
 		return nil, newError(http.StatusBadRequest, "InvalidRequest", "Version %s of the copy source is a delete marker.", s.versionID)
 	}
-	s.request.setHeader("x-amz-copy-source-version-id", s.versionID)
+	s.request.setHeader(copySourceVersionHeader, s.versionID)
 	return version, err
 }
 
@@ -114,9 +114,16 @@ func (s objectSource) statObject() (quire.ObjectInfo, error) {
 
 // setVersionHeader states the version id of info, the object that was read.
 func (s objectSource) setVersionHeader(info *quire.ObjectInfo) error {
+	id, err := s.findVersionID(info)
+	s.request.setHeader(versionIDHeader, id)
+	return err
+}
+
+// findVersionID returns the id of info, the object that was read, or "" if versioning was never configured.
+func (s objectSource) findVersionID(info *quire.ObjectInfo) (string, error) {
 	index, err := s.openIndex(info.Version)
 	if !index.changes.isConfigured() {
-		return err
+		return "", err
 	}
 	id := cmp.Or(s.versionID, index.changes.formatLatestID(info.Version))
 	boundary := &s.request.server.restoreBoundary
@@ -134,7 +141,18 @@ func (s objectSource) setVersionHeader(info *quire.ObjectInfo) error {
 		written.IsErased = false
 		id = index.changes.formatNewestID(written)
 	}
-	s.request.setHeader(versionIDHeader, id)
+	return id, err
+}
+
+// setCopySourceHeader states the version id of info, the object that is copied. findCopiedVersion has stated a requested one.
+func (s objectSource) setCopySourceHeader(info *quire.ObjectInfo) error {
+	if s.versionID != "" {
+		return nil
+	}
+	id, err := s.findVersionID(info)
+	if err == nil {
+		s.request.setHeader(copySourceVersionHeader, id)
+	}
 	return err
 }
 
