@@ -77,7 +77,7 @@ func TestUnindexedObjectsAreReported(t *testing.T) {
 		}
 		_, err := client.GetTextStatus(t.Context(), "acme/b")
 		requireError(t, err, quire.ErrNotFound)
-		for scope, expected := range map[string]string{"": "2 5 map[damaged:2 not_text:2 unsupported_format:1]", "zeta/": "1 1 map[unsupported_format:1]"} {
+		for scope, expected := range map[string]string{"": "7 5 map[damaged:2 not_text:2 unsupported_format:1]", "zeta/": "2 1 map[unsupported_format:1]"} {
 			for page, err := range client.SearchPages(t.Context(), quire.MatchText("-absent"), quire.InScope(scope), quire.WithMinVersion(version), quire.WithPageSize(1)) {
 				requireNoError(t, err)
 				requireEqual(t, "total and unindexed objects in scope "+scope, fmt.Sprint(page.Total, page.Unindexed, page.UnindexedByReason), expected)
@@ -94,7 +94,8 @@ func TestTextSearchMatchesFileNames(t *testing.T) {
 		for query, expected := range map[string]string{
 			"forecast": "plans/Q3_Forecast.DOCX plans/draft", "forec* annual": "plans/Q3_Forecast.DOCX", `"q3 forecast"`: "plans/Q3_Forecast.DOCX",
 			"budget -draft": "plans/Q3_Forecast.DOCX", "forecast -annual": "plans/draft", "muller": "plans/Müller.png",
-			"plans": "", `"docx annual"`: "", "-(png budget) -forecast": "",
+			"plans": "", `"docx annual"`: "", "-(png budget) -forecast": "plans/Müller.png", "NOT png": "plans/Q3_Forecast.DOCX plans/draft",
+			"NOT draft": "plans/Müller.png plans/Q3_Forecast.DOCX",
 		} {
 			requireEqual(t, "keys for "+query, searchKeys(t, client, "", query), expected)
 		}

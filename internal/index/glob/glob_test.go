@@ -56,6 +56,11 @@ func TestSyntax(t *testing.T) {
 		{"*.{jpg,{p,}ng}", "a.jpg a.png a.ng", "a.gif a."},
 		{"a{,/b}", "a a/b", "a/"},
 		{"{**/x,y}", "x a/x y", "a/y ax"},
+		{"{docs/,src/}**/*.md", "docs/a.md docs/x/a.md src/a.md", "a.md docsa.md"},
+		{"{docs/**,src}/*.md", "docs/a.md docs/x/a.md src/a.md", "src/x/a.md"},
+		{"a/**{/b,c}", "a/b a/x/b a/xc", "a/xb"},
+		{"{a/,b}{,c}{**/,x}d,}", "a/d,} b/d,} a/cy/d,}", "bd,} a/cd,}"},
+		{"{*,a/**}{*,/b}", "x a/b", "x/y"},
 		{`\*\{a,b}]`, "*{a,b}]", "x{a,b}]"},
 	} {
 		pattern, err := Compile(test.pattern)
@@ -76,7 +81,7 @@ func TestSyntax(t *testing.T) {
 func TestInvalidPatterns(t *testing.T) {
 	for code, patterns := range map[errcode.Code][]string{
 		errcode.InvalidArgument: {"", `a\`, "[a", "[]", "[!]", "[/]", "[b-a]", `[a-\`, "{a,b", "{a,{b}", "\xff"},
-		errcode.TooLarge:        {strings.Repeat("a", MaxPatternBytes+1), strings.Repeat("{", MaxBraceDepth+1)},
+		errcode.TooLarge:        {strings.Repeat("a", MaxPatternBytes+1), strings.Repeat("{", MaxBraceDepth+1), strings.Repeat("{a,b/}", 40) + "**/c"},
 	} {
 		for _, text := range patterns {
 			if _, err := Compile(text); !errcode.Has(err, code) {
@@ -125,8 +130,46 @@ func TestMatcherEqualsReference(t *testing.T) {
 	})
 }
 
+func TestBracesEqualTheUnionOfTheirAlternatives(t *testing.T) {
+	alternative := rapid.SampledFrom([]string{"", "a", "/", "a/", "/a", "**", "**/", "/**", "a/**", "**/a"})
+	rapid.Check(t, func(t *rapid.T) {
+		text, expansions := "", []string{""}
+		for _, group := range rapid.SliceOfN(rapid.SliceOfN(alternative, 1, 2), 1, 4).Draw(t, "groups") {
+			if len(group) == 1 && !strings.HasSuffix(text, "*") {
+				text += group[0]
+			} else {
+				text += "{" + strings.Join(group, ",") + "}"
+			}
+			var extended []string
+			for _, prefix := range expansions {
+				for _, suffix := range group {
+					extended = append(extended, prefix+suffix)
+				}
+			}
+			expansions = extended
+		}
+		if slices.ContainsFunc(expansions, func(expansion string) bool { return strings.Contains(expansion, "***") }) {
+			return
+		}
+		pattern, err := Compile(text + "b")
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, key := range rapid.SliceOfN(rapid.StringMatching("[a/]{0,4}b"), 20, 20).Draw(t, "keys") {
+			expected := slices.ContainsFunc(expansions, func(expansion string) bool {
+				expanded, _ := Compile(expansion + "b")
+				return expanded.Match(key)
+			})
+			if actual := checkKey(t, text, pattern, pattern.NewMatcher(), key); actual != expected {
+				t.Fatalf("pattern %q, key %q: match is %v; expected %v", text+"b", key, actual, expected)
+			}
+		}
+	})
+}
+
 func FuzzCompile(f *testing.F) {
 	f.Add("a/**/b*.{x,[!y]?}", "a/c/b.x")
+	f.Add("{a/,[,}]}**{/b,\\}}", "a/b")
 	f.Add(`\[[α-ω]`, "[β")
 	f.Fuzz(func(t *testing.T, text, key string) {
 		if keyspace.ValidateKey(key) != nil {

@@ -29,6 +29,19 @@ type sequence struct {
 	namePrefix string
 }
 
+// parsePattern parses text before any expansion, so that the offset of a syntax error refers to text.
+func parsePattern(text string) (sequence, error) {
+	parsed, err := (&parser{text: text}).parseSequence(0, true)
+	if err != nil {
+		return sequence{}, err
+	}
+	expanded, err := expandGlobstarBraces(text)
+	if err != nil || expanded == text {
+		return parsed, err
+	}
+	return (&parser{text: expanded}).parseSequence(0, true)
+}
+
 func (p *parser) newSyntaxError(offset int, problem string) error {
 	return errcode.New(errcode.InvalidArgument, "path pattern %.80q: %s at byte %d", p.text, problem, offset)
 }

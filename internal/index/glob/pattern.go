@@ -46,8 +46,7 @@ func Compile(text string) (*Pattern, error) {
 	case !utf8.ValidString(text):
 		return nil, errcode.New(errcode.InvalidArgument, "path pattern %.80q is not valid UTF-8", text)
 	}
-	p := parser{text: text}
-	parsed, err := p.parseSequence(0, true)
+	parsed, err := parsePattern(text)
 	if err != nil {
 		return nil, err
 	}

@@ -45,14 +45,17 @@ func (s *server) evaluateText(ctx context.Context, g *generation.Generation, e *
 }
 
 func (e *evaluation) findMatches(ctx context.Context, segments []*segment.Segment, parsed *textquery.Query) (*textMatches, error) {
-	view, workerCount := e.view, e.workerCount
-	if e.overlay != nil {
+	view, overlay, workerCount := e.view, e.overlay, e.workerCount
+	if parsed.MatchesWithoutClauses() {
+		overlay = nil // It finds rows by document or by name, and an object without text may have neither.
+	}
+	if overlay != nil {
 		workerCount = 1
 	}
 	views := view.Split(workerCount)
 	found := &textMatches{view: view, parts: make([]viewMatches, len(views))}
 	err := runInParallel(len(views), workerCount, func(index int) (err error) {
-		found.parts[index], err = findViewMatches(ctx, views[index], e.overlay, segments, parsed)
+		found.parts[index], err = findViewMatches(ctx, views[index], overlay, segments, parsed)
 		return err
 	})
 	if err != nil {

@@ -108,7 +108,7 @@ func (q referenceQuery) scoreObjects(objects []referenceObject) map[string]float
 				bodyScore += 2.2 * weight * frequency / (frequency + 0.3 + float64(lengthWeight*float64(strings.Count(object.bodyTerms, " ")-1)))
 			}
 		}
-		if q.matchClauses(hasClause[0], hasClause[1], hasClause[2]) && (object.Document != 0 || nameScore > 0) {
+		if q.matchClauses(hasClause[0], hasClause[1], hasClause[2]) {
 			scores[object.Key] = nameScore + bodyScore
 		}
 	}

@@ -97,7 +97,7 @@ func (m *viewMatches) collectRows(statistics textquery.Statistics, filter *entry
 
 // collectMatches adds the matches that filter accepts to collector.
 func (m *viewMatches) collectMatches(statistics textquery.Statistics, filter *entryFilter, collector *hitCollector) {
-	if m.bodies.Count == 0 && len(m.names) == 0 && m.namedRows == nil {
+	if m.bodies.Count == 0 && !m.bodies.IncludesUnindexed && len(m.names) == 0 && m.namedRows == nil {
 		return
 	}
 	scorer, names, firstRank := m.collectRows(statistics, filter, collector), m.names, 0

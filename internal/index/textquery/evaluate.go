@@ -74,6 +74,7 @@ func (q *Query) Evaluate(ctx context.Context, segments []*segment.Segment, scope
 	}
 	clauseCount := len(q.scoringClauses)
 	matches := &Matches{query: q, skipped: roaring.New(), Statistics: Statistics{ObjectFrequencies: make([]uint64, clauseCount)}}
+	matches.IncludesUnindexed = q.MatchesWithoutClauses()
 	if slices.ContainsFunc(scope.NamedDocuments, func(documents []uint32) bool { return len(documents) > 0 }) && q.NeedsNamedDocuments() {
 		matches.named = scope.Documents.BuildSubset(scope.NamedDocuments...)
 		matches.bodyClauses = make([]ClauseSet, matches.named.GetCount())

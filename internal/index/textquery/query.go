@@ -48,6 +48,11 @@ func (c *clause) isAtStart(terms []string) bool {
 	return terms[last] == c.terms[last] || (c.isPrefix && strings.HasPrefix(terms[last], c.terms[last]))
 }
 
+// MatchesWithoutClauses reports whether an object that has none of the clauses matches, as for "NOT draft".
+func (q *Query) MatchesWithoutClauses() bool {
+	return q.root.matchClauses(func(*clause) bool { return false })
+}
+
 // MatchBody reports whether body matches the query, without an index.
 func (q *Query) MatchBody(body []byte, contentType string) bool {
 	return q.MatchTerms(analysis.ListTerms(body, contentType))

@@ -74,6 +74,8 @@ type Matches struct {
 	// Count is the number of documents whose bodies match.
 	Count      uint64
 	Statistics Statistics
+	// IncludesUnindexed is set if an object without indexed text matches unless its name has a clause. Count omits such objects.
+	IncludesUnindexed bool
 
 	query *Query
 	parts []segmentMatches

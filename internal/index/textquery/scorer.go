@@ -2,7 +2,6 @@ package textquery
 
 import (
 	"math"
-	"math/bits"
 
 	"github.com/palisade-docs/quire/internal/index/documentset"
 )
@@ -63,23 +62,28 @@ func (m *Matches) NewScorer(total Statistics, documents *documentset.Set, visit 
 // ScoreBodies takes the documents of at most 256 objects. It returns the ascending indexes and the scores of those
 // that match if their names have no clause. The results are valid until the next call.
 func (s *Scorer) ScoreBodies(documents []uint32) (indexes []uint8, scores []float64) {
-	indexes = s.matched.SelectMembers(&s.indexBuffer, documents)
+	if s.matches.IncludesUnindexed {
+		indexes = s.indexBuffer[:0]
+		for index, document := range documents {
+			if document == 0 || s.matched.Contains(document) || s.matches.skipped.Contains(document) {
+				indexes = append(indexes, uint8(index))
+			}
+		}
+	} else {
+		indexes = s.matched.SelectMembers(&s.indexBuffer, documents)
+	}
 	scores = s.scoreBuffer[:len(indexes)]
 	for offset, index := range indexes {
-		scoreIndex, _ := s.scored.FindIndex(documents[index])
-		scores[offset] = s.scores[scoreIndex]
+		scores[offset] = s.GetBodyScore(documents[index])
 	}
 	return indexes, scores
 }
 
 // ScoreName decides an object that has nameClauses, which is not empty, in its name, and scores that name. document is one of
 // Scope.NamedDocuments, or 0 if the body is not text. A clause holds if it occurs in the name or in the body.
-// An object without indexed text needs a clause in its name that is not negated.
+// An object without indexed text has no clause in its body.
 func (s *Scorer) ScoreName(document uint32, nameClauses ClauseSet) (score float64, isMatch bool) {
 	m, clauses := s.matches, nameClauses
-	if bits.TrailingZeros64(uint64(nameClauses)) >= len(m.query.scoringClauses) && (document == 0 || m.skipped.Contains(document)) {
-		return 0, false
-	}
 	if document != 0 && m.named != nil {
 		index, _ := m.named.FindIndex(document)
 		clauses |= m.bodyClauses[index]

@@ -98,7 +98,7 @@ func (e *Expression) listScoringPhrases(isNegated bool) (phrases []*Expression) 
 }
 
 // scoreObjects returns the objects that match e, with BM25 over the text objects of objects. A phrase in
-// the name adds its inverse frequency, and an object that is not text needs such a phrase.
+// the name adds its inverse frequency. An object that is not text has no phrase in its body.
 func (e *Expression) scoreObjects(objects []Object, termsByHash map[string][]string) (matches []match) {
 	phrases := e.listScoringPhrases(false)
 	occurrenceCounts, containingCounts := make([][]int, len(objects)), make([]float64, len(phrases))
@@ -135,9 +135,7 @@ func (e *Expression) scoreObjects(objects []Object, termsByHash map[string][]str
 		if found.Score > 0 {
 			found.scoreInputs = fmt.Sprint(len(terms), occurrenceCounts[objectIndex], namedIndexes)
 		}
-		if object.IsText || len(namedIndexes) > 0 {
-			matches = append(matches, found)
-		}
+		matches = append(matches, found)
 	}
 	return matches
 }

@@ -41,7 +41,7 @@ func newIndexScript() *script {
 	}})
 	negation := &Expression{Operator: OperatorNot, Operands: []*Expression{newPhrase("x", "y")}}
 	addSearch("negation", Search{Kind: SearchText, Pattern: `NOT "x y"`, Expression: negation, PageSize: 9, Pages: []SearchPage{
-		{Version: 4, Total: 2, TotalBytes: 6, Hits: []Hit{{"d/b", 3, 2, 0}, {"d/m", 3, 4, 0}}},
+		{Version: 4, Total: 4, TotalBytes: 10, Hits: []Hit{{"d/b", 3, 2, 0}, {"d/m", 3, 4, 0}, {"d/raw", 3, 2, 0}, {"o", 1, 3, 0}}},
 	}})
 	// None of the four texts contains raw, so that word in a name scores ln(1 + 4.5/0.5).
 	addSearch("name", Search{Kind: SearchText, Pattern: "raw", Expression: newPhrase("raw"), PageSize: 9, Pages: []SearchPage{
