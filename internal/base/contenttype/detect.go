@@ -3,6 +3,7 @@ package contenttype
 import (
 	"bytes"
 	"net/http"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -48,10 +49,27 @@ func DetectType(body []byte) string {
 		return Mail
 	case strings.HasPrefix(detected, "text/"):
 		return detected
+	case detected == Binary && FindPDFStart(head) >= 0:
+		return PDF
 	case detected != PlainText && slices.ContainsFunc(head, isBinaryByte):
 		return detected
 	}
 	return PlainText
+}
+
+// maxPDFStart is the last offset at which viewers accept the header of a PDF file.
+const maxPDFStart = 1024
+
+// pdfStart matches the header of a PDF file, its comments, and the start of its first object.
+var pdfStart = regexp.MustCompile(`^%PDF-\d\.\d\s*(%[^\r\n]*\s+)*\d+\s+\d+\s+obj`)
+
+// FindPDFStart returns the offset of a PDF file in the start of body, or -1.
+func FindPDFStart(body []byte) int {
+	start := bytes.Index(body[:min(len(body), maxPDFStart+len("%PDF-"))], []byte("%PDF-"))
+	if start < 0 || !pdfStart.Match(body[start:min(len(body), start+HeadBytes)]) {
+		return -1
+	}
+	return start
 }
 
 // decodeHead converts UTF-16 to UTF-8, and applies TrimLeadingSpace.

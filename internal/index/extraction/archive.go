@@ -30,6 +30,7 @@ type archive struct {
 	visitedParts map[*zip.File]bool
 	// patternsByName maps the lower-case name of a part to its entry in patternsByPartType.
 	patternsByName map[string]string
+	styles         styleTable
 	// hasCellEscapes applies decodeCellEscapes to all character data.
 	hasCellEscapes bool
 	// reason is set by the first part that fails.
@@ -45,7 +46,7 @@ func (e *extractor) extractArchive(body []byte) SkipReason {
 	if reader == nil || hasExcessCompressedBytes(reader.File, len(body)) {
 		return Damaged
 	}
-	a := &archive{extractor: e, files: reader.File, visitedParts: map[*zip.File]bool{}}
+	a := &archive{extractor: e, files: reader.File, visitedParts: map[*zip.File]bool{}, styles: styleTable{}}
 	switch a.readPartTypes(); {
 	case a.hasPart("word/document*.xml"):
 		return a.writeParts(officeDialect, "word/document*.xml", "word/footnotes.xml", "word/endnotes.xml", "word/comments.xml",
@@ -67,9 +68,9 @@ func (e *extractor) extractArchive(body []byte) SkipReason {
 
 // writeParts writes the text of the parts that match patterns, then that of all others, and returns a.reason.
 func (a *archive) writeParts(markup dialect, patterns ...string) SkipReason {
+	a.readStyles()
 	for _, pattern := range patterns {
-		writer := markupWriter{extractor: a.extractor, dialect: markup}
-		a.visitTokens(pattern, writer.visitToken)
+		a.visitTokens(pattern, a.newMarkupWriter(markup).visitToken)
 		a.flushAsides()
 	}
 	a.writeRemainingParts(markup)

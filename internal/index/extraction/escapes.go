@@ -33,7 +33,7 @@ func (d *escapeDecoder) Transform(output, input []byte, isAtEOF bool) (outputCou
 			return outputCount, inputCount, transform.ErrShortDst
 		}
 		value := input[inputCount]
-		if value == '\\' && (d.isInString || !d.isJSON) || (value == '&' || value == '%' || value == '=') && !d.isJSON {
+		if value == '\\' && (d.isInString || !d.isJSON) || (value == '&' || value == '%' || value == '=' || value == '#' || value == '^') && !d.isJSON {
 			if !isAtEOF && len(input)-inputCount < maxEscapeBytes {
 				return outputCount, inputCount, transform.ErrShortSrc
 			}
@@ -58,6 +58,8 @@ func (d *escapeDecoder) decodeEscape(input []byte) (text string, byteCount int) 
 		text, byteCount = decodeCharacterReference(input)
 	case bytes.HasPrefix(input, []byte("%20")):
 		text, byteCount = " ", len("%20")
+	case measureQuotedEscapeCharacter(input) > 0:
+		text, byteCount = "\x1b", measureQuotedEscapeCharacter(input)
 	case input[0] != '\\':
 	case input[1] == '\\' && !d.isJSON:
 		return "", 1
@@ -77,6 +79,16 @@ func (d *escapeDecoder) decodeEscape(input []byte) (text string, byteCount int) 
 	}
 	d.hasEscape = d.hasEscape || byteCount > 0
 	return text, byteCount
+}
+
+// measureQuotedEscapeCharacter returns 0 unless input starts with a control sequence whose ESC is written as in a shell, by rsyslog or by cat -v.
+func measureQuotedEscapeCharacter(input []byte) int {
+	for _, start := range [...]string{`\033[`, `\e[`, `#033[`, `^[[`} {
+		if len(input) > len(start) && string(input[:len(start)]) == start && (input[len(start)]-'0' < 10 || input[len(start)] == 'm') {
+			return len(start) - len("[")
+		}
+	}
+	return 0
 }
 
 func (d *escapeDecoder) decodeCodePoint(input []byte, escapeBytes int) (text string, byteCount int) {
@@ -162,7 +174,7 @@ func decodeCharacterReference(input []byte) (text string, byteCount int) {
 // containsEscape reports whether an escapeDecoder would set hasEscape for text.
 func containsEscape(text []byte) bool {
 	var decoder escapeDecoder
-	for _, firstByte := range []byte(`\&%=`) {
+	for _, firstByte := range []byte(`\&%=#^`) {
 		for rest := text; !decoder.hasEscape; rest = rest[1:] {
 			index := bytes.IndexByte(rest, firstByte)
 			if index < 0 {

@@ -198,10 +198,20 @@ func FuzzExtractBody(f *testing.F) {
 	for _, test := range listExamples() {
 		f.Add(test.body)
 	}
+	for _, body := range append(listSuperscriptBodies(), "58\n"+encodedMessage+"<?xml", "A stamp\n"+encodedMessage) {
+		f.Add([]byte(body))
+	}
+	for field := range phrasesByHeaderField {
+		f.Add([]byte("From: a\n" + field + "\n\n"))
+	}
+	f.Add([]byte(`<style name="a" styleId="a"><basedOn val="a"/><vanish/></style><p><framePr dropCap="drop"/><r><rStyle val="a"/><t>a</t></r><span style-name="a"><t>b</t></span></p>`))
 	f.Add([]byte(`<numFmt numFmtId="1" formatCode="0.0%"/><cellXfs><xf numFmtId="1"/></cellXfs><si><t>a</t></si><c t="s"><v>0</v></c><c s="0"><v>1</v></c>`))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		part := string(input)
-		for _, body := range [][]byte{input, extractiontest.BuildZip("xl/workbook.xml", part, "xl/styles.xml", part, "xl/sharedStrings.xml", part, "xl/worksheets/a.xml", part)} {
+		for _, body := range [][]byte{
+			input, extractiontest.BuildZip("xl/workbook.xml", part, "xl/styles.xml", part, "xl/sharedStrings.xml", part, "xl/worksheets/a.xml", part),
+			[]byte(buildWordFile(part, part)), []byte(buildOpenDocument(part, part)),
+		} {
 			var texts [2]bytes.Buffer
 			for index := range texts {
 				e := extractor{ctx: t.Context(), output: bufio.NewWriter(&texts[index]), budget: defaultBudget, alternativeTextBytes: defaultBudget.textBytes}

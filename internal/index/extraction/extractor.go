@@ -86,7 +86,12 @@ func (e *extractor) extractBody(body []byte, variant Variant) SkipReason {
 		return e.extractMailbox(body, variant.Charset)
 	case contenttype.RTF:
 		return e.extractRTF(body, variant.Charset)
+	case mailAfterText:
+		e.extractMailAfterText(body, findMailStart(body), variant)
 	case contenttype.PDF:
+		if start := contenttype.FindPDFStart(body); start > 0 && len(contenttype.TrimLeadingSpace(body[:start])) > 0 {
+			return e.extractPDFAfterText(body, start, variant)
+		}
 		return e.extractPDF(body)
 	case contenttype.Zip:
 		return e.extractArchive(body)

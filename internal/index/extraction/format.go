@@ -11,7 +11,9 @@ import (
 
 // IsCandidate reports whether the body of descriptor must be read to index it. Others are NotText.
 func IsCandidate(descriptor *object.Descriptor) bool {
-	return contenttype.GetMediaType(descriptor.ContentType) != contenttype.Opaque && (!descriptor.IsBinary || contenttype.IsTextType(descriptor.ContentType))
+	// Releases through 0.5.0 set IsBinary for a PDF file with other bytes before its header.
+	mediaType := contenttype.GetMediaType(descriptor.ContentType)
+	return mediaType != contenttype.Opaque && (!descriptor.IsBinary || mediaType == contenttype.PDF || contenttype.IsTextType(mediaType))
 }
 
 // Variant is all that affects the text of a body besides its bytes. It is comparable.
@@ -55,21 +57,31 @@ func IsPlainText(head []byte, variant Variant) bool {
 	return detectFormat(head, variant) == contenttype.PlainText
 }
 
-// IsContainer reports whether body has a format for which contenttype.IsDocumentType holds.
+// IsContainer reports whether body has a format for which contenttype.IsDocumentType holds, possibly after other text.
 func IsContainer(body []byte, variant Variant) bool {
-	return contenttype.IsDocumentType(detectFormat(body, variant))
+	format := detectFormat(body, variant)
+	return contenttype.IsDocumentType(format) || format == mailAfterText
 }
 
-// detectFormat returns a constant of package contenttype other than XML.
+// mailAfterText is the format of a body for which findMailStart returns an offset.
+const mailAfterText = "mail after text"
+
+// detectFormat returns mailAfterText, or a constant of package contenttype other than XML.
 func detectFormat(body []byte, variant Variant) string {
 	switch detected := contenttype.DetectType(body); {
 	case contenttype.IsDocumentType(detected), detected == contenttype.RTF:
 		return detected
 	case !variant.IsText && !variant.IsHTML && !strings.HasPrefix(detected, "text/"):
 		return contenttype.Binary
+	case contenttype.FindPDFStart(body) >= 0 && !contenttype.HasLongMailHeader(body):
+		return contenttype.PDF
 	case variant.IsHTML, detected == contenttype.HTML, hasHTMLRoot(body, detected):
 		return contenttype.HTML
-	case variant.IsMail && detected != contenttype.XML, contenttype.HasLongMailHeader(body):
+	case contenttype.HasLongMailHeader(body):
+		return contenttype.Mail
+	case findMailStart(body) >= 0:
+		return mailAfterText
+	case variant.IsMail && detected != contenttype.XML:
 		return contenttype.Mail
 	}
 	return contenttype.PlainText

@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"mime"
-	"regexp"
 	"slices"
 	"unicode"
+	"unicode/utf8"
 
 	"golang.org/x/net/html"
 	"golang.org/x/net/html/atom"
@@ -18,9 +18,6 @@ import (
 const maxMetaOffset = 8 << 10
 
 const cdataStart = "<![CDATA["
-
-// ordinalSuffix omits those of one letter, which are also footnote marks.
-var ordinalSuffix = regexp.MustCompile(`^(?i:st|nd|rd|th|er|[eè]?re|i?[eè]me|n?de|s?te)(\PL|$)`)
 
 // extractHTML writes the visible text. It adds the source if that text may lack what the author wrote: after an
 // unclosed script, and in Markdown, XML or code that only starts like HTML. The content type of an object cannot
@@ -80,9 +77,12 @@ func startsWithFragment(tokenizer *html.Tokenizer) bool {
 // the input ends within a script or a style. hasAmbiguousSection is set if a CDATA section was omitted, or had tags.
 func (e *extractor) writeVisibleText(tokenizer *html.Tokenizer, allowsCDATA bool) (isHidden, hasAmbiguousSection bool) {
 	tokenizer.AllowCDATA(allowsCDATA)
-	hasFinalDigit, isAfterSuperscriptTag := false, false
-	var splitter wordSplitter
+	var boundaries boundaryWriter
+	// isStyled is set from a start tag that a style sheet is likely to apply to, until the end of the block. CSS may display
+	// inline elements apart, as it does the links of a menu. hasInitial is set after a styled capital, which may be a drop cap.
+	isStyled, hasInitial := false, false
 	defer e.flushAsides()
+	defer boundaries.flushReadings(e)
 	for kind := tokenizer.Next(); kind != html.ErrorToken && e.err == nil; kind = tokenizer.Next() {
 		if section, isCDATA := bytes.CutPrefix(tokenizer.Raw(), []byte(cdataStart)); isCDATA && !isHidden {
 			hasAmbiguousSection = hasAmbiguousSection || !allowsCDATA || bytes.ContainsAny(section, "<&")
@@ -90,31 +90,30 @@ func (e *extractor) writeVisibleText(tokenizer *html.Tokenizer, allowsCDATA bool
 		switch kind {
 		case html.TextToken:
 			if text := tokenizer.Text(); !isHidden && len(text) > 0 {
-				// An ordinal suffix continues a number, as in "21st". Another superscript is an exponent or a footnote.
-				if isAfterSuperscriptTag && (!hasFinalDigit || !ordinalSuffix.Match(text)) {
-					e.writeBreak()
-				}
-				e.writeBytes(text)
-				splitter.addText(e, text)
-				hasFinalDigit, isAfterSuperscriptTag = unicode.IsDigit(rune(text[len(text)-1])), false
+				boundaries.writeText(e, text)
+				initial, initialBytes := utf8.DecodeRune(text)
+				hasInitial = isStyled && initialBytes == len(text) && unicode.IsUpper(initial)
 			}
 		case html.StartTagToken, html.EndTagToken, html.SelfClosingTagToken:
 			name, hasAttributes := tokenizer.TagName()
 			element := atom.Lookup(name)
 			isHidden = kind == html.StartTagToken && (element == atom.Script || element == atom.Style)
-			if kind != html.EndTagToken {
-				splitter.isStyled = hasAttributes && e.writeDisplayedAttributes(tokenizer, element)
-			}
-			splitter.isAtStyledTag = splitter.isAtStyledTag || splitter.isStyled
+			hasStyle := kind != html.EndTagToken && hasAttributes && e.writeDisplayedAttributes(tokenizer, element)
 			displaysTags := kind == html.StartTagToken && (element == atom.Textarea || element == atom.Xmp || element == atom.Plaintext)
 			if !isHidden && !displaysTags {
 				tokenizer.NextIsNotRawText()
 			}
-			if kind == html.StartTagToken && element == atom.Sup {
-				isAfterSuperscriptTag = true
-			} else if !isInlineElement(element) {
-				splitter.lastWord = splitter.lastWord[:0]
+			switch isStyled = isStyled || hasStyle; {
+			case isInlineElement(element):
+				if isStyled || element == atom.Sub {
+					boundaries.markBoundary(joiningBoundary)
+				}
+			case hasInitial, isAmbiguousElement(element):
+				boundaries.markBoundary(separatingBoundary)
+			default:
+				boundaries.flushReadings(e)
 				e.writeBreak()
+				isStyled = hasStyle
 			}
 		default:
 			e.writeDecoderMark(tokenizer.Raw())
@@ -163,4 +162,9 @@ func isInlineElement(element atom.Atom) bool {
 	default:
 		return false
 	}
+}
+
+// isAmbiguousElement reports whether element is inline, but usually holds a word of its own. An unknown element is inline too.
+func isAmbiguousElement(element atom.Atom) bool {
+	return slices.Contains([]atom.Atom{0, atom.Sup, atom.Del, atom.Label, atom.Output, atom.Ruby, atom.Slot}, element)
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"io"
-	"mime"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -64,7 +63,6 @@ func releaseIfUnused(result, buffer []byte, release func()) {
 }
 
 func (e *extractor) writeHeader(header message.Header, charset string, omitsTransportFields bool) {
-	wordDecoder := mime.WordDecoder{CharsetReader: message.CharsetReader}
 nextField:
 	for fields := header.Fields(); fields.Next(); {
 		name := strings.ToLower(fields.Key())
@@ -77,12 +75,12 @@ nextField:
 		if charset != "" {
 			value = string(decodeText([]byte(value), charset))
 		}
-		decoded, _ := wordDecoder.DecodeHeader(value) // On an error, decoded is empty.
-		e.writeString(fields.Key() + ": " + cmp.Or(decoded, value) + "\n")
+		e.writeString(fields.Key() + ": " + e.decodeHeaderValue(value) + "\n")
 	}
-	_, dispositionParameters := parseContentField(header, "Content-Disposition")
-	_, typeParameters := parseContentField(header, "Content-Type")
-	e.writeString(cmp.Or(dispositionParameters["filename"], typeParameters["name"]) + "\n")
+	fileName, typeName := e.decodeFileName(header, "Content-Disposition", "filename", charset), e.decodeFileName(header, "Content-Type", "name", charset)
+	if e.writeString(fileName + "\n"); typeName != fileName {
+		e.writeString(typeName + "\n")
+	}
 }
 
 // extractEntity returns Damaged if malformed MIME makes text of the message unreadable. It sets isPartial
@@ -96,7 +94,7 @@ func (e *extractor) extractEntity(header message.Header, body []byte, charset st
 	if !e.chargeBytes(&e.budget.expandedBytes, partCostBytes+len(body)) {
 		return ""
 	}
-	mediaType, parameters := parseContentField(header, "Content-Type")
+	mediaType, parameters := parseFieldValue(header.Get("Content-Type"))
 	mediaType = cmp.Or(mediaType, "text/plain")
 	if strings.HasPrefix(mediaType, "multipart/") {
 		e.isPartial = e.isPartial || mediaType == "multipart/encrypted"

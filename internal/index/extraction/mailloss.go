@@ -13,6 +13,9 @@ import (
 // encodingField matches lower-case text, since a case-insensitive pattern has no literal prefix to search for.
 var encodingField = regexp.MustCompile(`content-transfer-encoding:\s*(base64|quoted-printable)`)
 
+// inlineEncoding matches the start of a file that uuencode or BinHex has put into the text of a message.
+var inlineEncoding = regexp.MustCompile(`begin(-base64)? [0-7]{3,4} [^\r\n]+\r?\n[!-z]{20}|binhex 4\.0\)\s+:`)
+
 // partSyntax matches the hyphens of a boundary, or the empty line after the header of a part.
 var partSyntax = regexp.MustCompile(`--|\n\r?\n`)
 
@@ -23,8 +26,11 @@ var undecodableCharset = regexp.MustCompile(`utf-7|iso-2022-(kr|cn)|hz-gb`)
 var supportedEncodings = []string{"", "7bit", "8bit", "binary", "base64", "quoted-printable"}
 
 // hasEncodedPart reports whether text contains the header of an encoded part. That happens after a damaged
-// boundary or mbox separator.
-func hasEncodedPart(text []byte) bool { return encodingField.Match(bytes.ToLower(text)) }
+// boundary or mbox separator. It also accepts an inlineEncoding.
+func hasEncodedPart(text []byte) bool {
+	text = bytes.ToLower(text)
+	return encodingField.Match(text) || (bytes.Contains(text, []byte("begin")) || bytes.Contains(text, []byte("binhex"))) && inlineEncoding.Match(text)
+}
 
 // writeUnparsedMail writes source as plain text, and sets isPartial if that leaves a part undecoded.
 func (e *extractor) writeUnparsedMail(source []byte, charset string) {

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"mime"
 	"regexp"
 	"strings"
 
@@ -52,20 +53,14 @@ func cutAtDelimiter(body []byte, boundary string) (before, after []byte, delimit
 // fieldParameter matches a name with a quoted value, or with any text up to the next semicolon.
 var fieldParameter = regexp.MustCompile(`([\w*-]+)\s*=\s*(?:"((?:[^"\\]|\\.)*)|([^;"\\]*))`)
 
-// parseContentField parses Content-Type or Content-Disposition. Like mail programs, it accepts parameters with
-// missing quotes, and takes the first of repeated ones.
-func parseContentField(header message.Header, fieldName string) (value string, parameters map[string]string) {
+// parseFieldValue parses Content-Type or Content-Disposition. Like mail programs, it accepts parameters with
+// missing quotes, and takes the first of repeated ones. It does not decode encoded words.
+func parseFieldValue(field string) (value string, parameters map[string]string) {
 	const maxParameterCount = 64
-	parseField := func(field string) (string, map[string]string, error) {
-		var singleField message.Header
-		singleField.Set("Content-Type", field)
-		return singleField.ContentType()
-	}
-	field := header.Get(fieldName)
 	if field == "" {
 		return "", nil
 	}
-	value, parameters, err := parseField(field)
+	value, parameters, err := mime.ParseMediaType(field)
 	if err == nil {
 		return value, parameters
 	}
@@ -75,7 +70,7 @@ func parseContentField(header message.Header, fieldName string) (value string, p
 			quoted, seenNames[name] = append(quoted, name+`="`+match[2]+strings.TrimSpace(match[3])+`"`), true
 		}
 	}
-	_, parameters, _ = parseField(strings.Join(quoted, ";"))
+	_, parameters, _ = mime.ParseMediaType(strings.Join(quoted, ";"))
 	value, _, _ = strings.Cut(contenttype.GetMediaType(field), " ")
 	return value, parameters
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/xml"
 	"regexp"
+	"slices"
 	"strings"
 	"unicode"
 )
@@ -18,11 +19,23 @@ type markupWriter struct {
 	numberFormat                            numberFormat
 	fieldCode                               []byte
 	hasText, isInPlaceholder, isSpreadsheet bool
+	positions                               positionTracker
+	boundaries                              boundaryWriter
+	// dropCapTagCount is the number of paragraph tags that remain between a drop cap, which is a paragraph in Word, and the rest of its word.
+	dropCapTagCount int
+}
+
+func (a *archive) newMarkupWriter(markup dialect) *markupWriter {
+	return &markupWriter{extractor: a.extractor, dialect: markup, positions: positionTracker{styles: a.styles}}
 }
 
 func (w *markupWriter) visitToken(token xml.Token) {
+	w.positions.visitToken(token)
 	switch token := token.(type) {
 	case xml.StartElement:
+		if token.Name.Local == "framePr" && slices.Contains([]string{"drop", "margin"}, getAttribute(token, "dropCap")) {
+			w.dropCapTagCount = 2
+		}
 		if w.leafRole = w.applyTag(token.Name.Local, 1); w.leafRole&roleNumberFormat != 0 {
 			w.numberFormat = numberFormat{}
 		}
@@ -43,7 +56,7 @@ func (w *markupWriter) visitToken(token xml.Token) {
 func (w *markupWriter) writeCharacterData(text []byte) {
 	switch {
 	case w.textDepth > 0:
-		w.writeBytes(text)
+		w.boundaries.writeRun(w.extractor, text, w.positions.position)
 		w.hasText = true
 	case w.leafRole&roleValue != 0:
 		w.writeNumber(w.numberFormat, string(text), false)
@@ -72,6 +85,13 @@ func (w *markupWriter) applyTag(localName string, depthChange int) elementRole {
 	}
 	if role&roleInlineBreak != 0 && w.floatingDepth == 0 && w.hiddenDepth == 0 {
 		role |= roleBreak
+	}
+	if localName == "p" && w.dropCapTagCount > 0 {
+		w.dropCapTagCount, w.hasText = w.dropCapTagCount-1, false
+		w.boundaries.markBoundary(joiningBoundary)
+	}
+	if role&roleBreak != 0 && w.hasText || role&roleAside != 0 {
+		w.boundaries.flushReadings(w.extractor)
 	}
 	if role&roleBreak != 0 && w.hasText {
 		w.writeBreak()

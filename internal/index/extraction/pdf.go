@@ -48,13 +48,13 @@ const (
 
 // writePage joins the words that are hyphenated at the end of a line.
 func (e *extractor) writePage(page pdfium.Page) {
-	e.writeString(strings.ReplaceAll(page.Text, lineEndHyphen, ""))
+	e.writeMarkedText([]byte(strings.ReplaceAll(page.Text, lineEndHyphen, "")))
 	e.writeBreak()
 	e.openAside()
 	defer e.closeAside()
 	e.writeString(page.Annotations)
 	if strings.Contains(page.Text, lineEndHyphen) {
-		e.writeAlternativeReading(func() { e.writeHyphenatedReadings(page.Text) })
+		e.writeAlternativeReading(func() { e.writeHyphenatedReadings(firstReadingReplacer.Replace(page.Text)) })
 	}
 }
 

@@ -45,7 +45,7 @@ func (e *extractor) extractPlainText(body []byte, variant Variant) {
 // isLiteralText reports whether body has the same words as its only reading.
 func isLiteralText(body []byte, variant Variant) bool {
 	return cmp.Or(variant.Charset, findXMLEncoding(body), analysis.DefaultCharset) == analysis.DefaultCharset && utf8.Valid(body) &&
-		!containsEscape(body) && !startsWithContentLines(body)
+		!containsEscape(body) && findTerminalControl(body) == len(body) && !startsWithContentLines(body)
 }
 
 func openBufferedReadings(body []byte, variant Variant) (first, alternatives io.Reader) {
@@ -77,9 +77,9 @@ func openPlainReadings(body io.Reader, head []byte, variant Variant, reopenBody 
 		if err := detectorInput.Close(); err != nil || !detector.hasEscape {
 			return nil, cmp.Or(err, io.EOF)
 		}
-		return transform.NewReader(decodeBody(reopenBody()), &escapeDecoder{}), nil
+		return transform.NewReader(transform.NewReader(decodeBody(reopenBody()), &escapeDecoder{}), terminalDecoder{}), nil
 	}}
-	return io.TeeReader(decodeBody(body), detectorInput), io.MultiReader(unescaped, asDeclared)
+	return transform.NewReader(io.TeeReader(decodeBody(body), detectorInput), terminalDecoder{}), io.MultiReader(unescaped, asDeclared)
 }
 
 // chooseDecoder returns a function that converts a body which starts with head to its first reading.

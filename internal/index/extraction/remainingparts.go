@@ -32,7 +32,7 @@ func (a *archive) writeRemainingParts(markup dialect) {
 		if a.reason != "" || a.err != nil || a.visitedParts[part] || part.UncompressedSize64 == 0 || undisplayedPart.MatchString(name) {
 			continue
 		}
-		writer := markupWriter{extractor: a.extractor, dialect: markup}
+		writer := a.newMarkupWriter(markup)
 		switch {
 		case strings.HasSuffix(name, "/content.xml"):
 			writer.dialect = embeddedObjectDialect
@@ -41,7 +41,7 @@ func (a *archive) writeRemainingParts(markup dialect) {
 		case slideMasterPart.MatchString(name):
 			writer.dialect = slideMasterDialect
 		}
-		if !a.writeUnknownPart(part, &writer) {
+		if !a.writeUnknownPart(part, writer) {
 			a.isPartial = true
 		}
 		a.writeBreak()

@@ -35,6 +35,7 @@ type rtfGroup struct {
 	// asideCount is the number of open asides.
 	asideCount int
 	font       int
+	position   textPosition
 	// fallbackCount is the number of characters after a \u that repeat it in the code page.
 	fallbackCount int
 }
@@ -55,6 +56,9 @@ type rtfParser struct {
 	skippedCount  int
 	highSurrogate rune
 	instruction   []byte
+	boundaries    boundaryWriter
+	// isDropCap is set in a paragraph that holds only the start of the next one.
+	isDropCap bool
 }
 
 // extractRTF takes charset as the default code page, or if it is UTF-8, as the encoding of the unescaped bytes above 0x7f.
@@ -104,11 +108,13 @@ func (e *extractor) parseRTF(body []byte, charset string) (reason SkipReason, ha
 				p.flushInstruction()
 			}
 			for len(p.asides.open) > p.asideCount {
+				p.boundaries.flushReadings(e)
 				p.closeAside()
 			}
 			// Text continues after the outermost group in concatenated files, and after an unescaped brace.
 			if len(p.outerGroups) == 0 {
 				reason = ""
+				p.boundaries.flushReadings(e)
 				e.writeBreak()
 			}
 		case '\\':
@@ -119,6 +125,7 @@ func (e *extractor) parseRTF(body []byte, charset string) (reason SkipReason, ha
 		}
 	}
 	p.flushText()
+	p.boundaries.flushReadings(e)
 	p.writeBreak()
 	p.flushAsides()
 	return reason, hasUnescapedText
@@ -178,7 +185,7 @@ func (p *rtfParser) parseControl() {
 		var parameter int
 		if digits := p.takeWhile(func(index int, value byte) bool { return value-'0' < 10 || index == 0 && value == '-' }); len(digits) > 0 {
 			parameter, _ = strconv.Atoi(string(digits))
-		} else if string(word) == "deleted" {
+		} else if slices.Contains([]string{"deleted", "v", "up", "dn", "super", "sub"}, string(word)) {
 			parameter = 1
 		}
 		p.input = bytes.TrimPrefix(p.input, []byte(" "))
@@ -205,13 +212,26 @@ func (p *rtfParser) parseControl() {
 
 func (p *rtfParser) applyControlWord(word []byte, parameter int) {
 	switch string(word) {
-	case "par", "line", "tab", "cell", "nestcell", "row", "page", "sect", "column", "emspace", "enspace", "bullet", "qmspace",
+	case "dropcapli", "dropcapt":
+		p.isDropCap = parameter > 0 && !p.isHidden
+	case "par":
+		if p.flushText(); p.isDropCap {
+			p.isDropCap = false
+			p.boundaries.markBoundary(joiningBoundary)
+		} else {
+			p.addText("\n")
+		}
+	case "super", "sub", "nosupersub", "up", "dn", "v":
+		p.flushText()
+		p.applyPosition(string(word), parameter)
+	case "line", "tab", "cell", "nestcell", "row", "page", "sect", "column", "emspace", "enspace", "bullet", "qmspace",
 		"mmath", "me", "mnum", "mden", "msub", "msup":
 		p.addText("\n")
 	case "footnote", "annotation", "shptxt", "dptxbxtext", "header", "headerl", "headerr", "headerf", "footer", "footerl", "footerr", "footerf":
 		if p.flushText(); string(word) != "annotation" { // Only a comment is invisible at its anchor.
 			p.addText("\n")
 		}
+		p.boundaries.flushReadings(p.extractor)
 		p.openAside()
 		p.asideCount = len(p.asides.open)
 	case "deleted":
@@ -230,6 +250,7 @@ func (p *rtfParser) applyControlWord(word []byte, parameter int) {
 		p.isMetafile = true
 	case "ffl":
 		p.flushText()
+		p.boundaries.flushReadings(p.extractor)
 		p.openAside()
 		p.asideCount, p.isInstruction = len(p.asides.open), false
 	case "fldinst", "sp":
@@ -261,10 +282,21 @@ func (p *rtfParser) applyControlWord(word []byte, parameter int) {
 		p.defaultFont, p.font = parameter, parameter
 	case "plain":
 		p.flushText()
-		p.font, p.isDeleted = p.defaultFont, false
+		p.font, p.isDeleted, p.position = p.defaultFont, false, positionBaseline
 	case "f":
 		p.flushText()
 		p.font = parameter
+	}
+}
+
+var positionsByControlWord = map[string]textPosition{"super": positionRaised, "up": positionRaised, "sub": positionLowered, "dn": positionLowered, "v": positionHidden}
+
+// applyPosition takes a parameter of 0 as the end of the position that word selects.
+func (p *rtfParser) applyPosition(word string, parameter int) {
+	if position := positionsByControlWord[word]; parameter != 0 || word == "nosupersub" {
+		p.position = position
+	} else if p.position == position {
+		p.position = positionBaseline
 	}
 }
 

@@ -28,7 +28,7 @@ func (p *rtfParser) writeGroupText(text []byte) {
 	if p.isInstruction {
 		p.instruction = append(p.instruction, text[:min(len(text), maxInstructionBytes-len(p.instruction))]...)
 	} else {
-		p.writeBytes(text)
+		p.boundaries.writeRun(p.extractor, text, p.position)
 	}
 }
 

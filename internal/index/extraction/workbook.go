@@ -75,18 +75,21 @@ func (w *workbook) readNumberFormats() {
 	})
 }
 
-// visitValues calls visit with each element named localName, and the text of its t and v elements.
+// visitValues calls visit with each element named localName, and the text of its t and v elements, with its ambiguous boundaries.
 // It writes the text outside those elements, such as a header.
 func (w *workbook) visitValues(pattern, localName string, visit func(element xml.StartElement, value []byte)) {
 	var element xml.StartElement
 	var value []byte
 	isInValue, isInPhoneticGuide := false, false
-	otherText := markupWriter{extractor: w.extractor, dialect: officeDialect}
+	otherText := w.newMarkupWriter(officeDialect)
+	var positions positionTracker
+	var previousPosition textPosition
 	defer w.flushAsides()
 	w.visitTokens(pattern, func(token xml.Token) {
 		if element.Name.Local == "" {
 			otherText.visitToken(token)
 		}
+		positions.visitToken(token)
 		switch token := token.(type) {
 		case xml.StartElement:
 			name := token.Name.Local
@@ -96,7 +99,10 @@ func (w *workbook) visitValues(pattern, localName string, visit func(element xml
 			isInValue, isInPhoneticGuide = name == "t" || name == "v", isInPhoneticGuide || name == "rPh"
 		case xml.CharData:
 			if remainingBytes := maxXMLTokenBytes - len(value); isInValue && !isInPhoneticGuide && w.chargeBytes(&remainingBytes, len(token)) {
-				value = append(value, token...)
+				if len(value) > 0 {
+					value = append(value, getPositionBoundary(previousPosition, positions.position)...)
+				}
+				value, previousPosition = append(value, token...), positions.position
 			}
 		case xml.EndElement:
 			isInValue, isInPhoneticGuide = false, isInPhoneticGuide && token.Name.Local != "rPh"
@@ -135,7 +141,7 @@ func (w *workbook) writeCell(cell xml.StartElement, value []byte) {
 }
 
 func (w *workbook) writeTextCell(format numberFormat, text []byte) {
-	if w.writeBytes(text); len(format.textDisplay.tokens) > 0 {
-		w.writeDisplayedValue(numberFormat{display: format.textDisplay}, string(text))
+	if w.writeMarkedText(text); len(format.textDisplay.tokens) > 0 {
+		w.writeDisplayedValue(numberFormat{display: format.textDisplay}, firstReadingReplacer.Replace(string(text)))
 	}
 }

@@ -8,7 +8,7 @@ func continuesRotatedWord(previous, current glyph, matrix []byte) bool {
 	const minSine = 0.1
 	sine, cosine := math.Sincos(math.Atan2(float64(decodeFloat(matrix[4:])), float64(decodeFloat(matrix))))
 	shiftX, shiftY := float64(current.left+current.right-previous.left-previous.right)/2, float64(current.top+current.bottom-previous.top-previous.bottom)/2
-	gap := max(current.left-previous.right, previous.left-current.right, current.bottom-previous.top, previous.bottom-current.top)
+	gap := getGap(previous, current)
 	tolerance := minWordGap * max(current.right-current.left, current.top-current.bottom)
 	return math.Abs(sine) > minSine && gap < tolerance && math.Abs(shiftY*cosine-shiftX*sine) < float64(tolerance)
 }

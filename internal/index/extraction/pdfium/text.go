@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
-	"unicode"
 	"unicode/utf16"
 )
 
@@ -15,6 +14,8 @@ const (
 	hyphenCode = 2
 	// rectangleBytes is the size of an FS_RECTF.
 	rectangleBytes = 16
+	// A batch of glyphs ends at the first line break after minBatchCount, or at maxBatchCount.
+	minBatchCount, maxBatchCount = 1 << 14, 1 << 16
 )
 
 var lineBreak = []uint16{'\r', '\n'}
@@ -23,55 +24,101 @@ var lineBreak = []uint16{'\r', '\n'}
 type glyph struct {
 	code                     rune
 	left, top, right, bottom float32
+	// index is the index in the text page.
+	index                uint32
+	hasAccent, isDropCap bool
 	// position is the result of getBaselinePosition for a right-to-left letter.
 	position float64
 }
 
+// textReader converts the glyphs of a text page to text.
+type textReader struct {
+	*instance
+	// address is a buffer in the module for the results of calls.
+	textPage, address uint64
+	units             []uint16
+	// run holds the glyphs since the last separator, and previous the last glyph that is none.
+	run      []glyph
+	previous glyph
+	phrase   rightToLeftPhrase
+}
+
 func (i *instance) readText(textPage uint64) string {
-	address := i.callFunction("malloc", max(rectangleBytes, matrixBytes))
-	defer i.callFunction("free", address)
-	var units []uint16
-	var run []glyph
-	var previous glyph
-	var phrase rightToLeftPhrase
-	flushRun := func() {
-		if len(run) == 0 {
-			return
-		}
-		start := len(units)
-		units = appendWords(units, run)
-		phrase.addWord(units, start, run)
-		run = run[:0]
-	}
+	r := textReader{instance: i, textPage: textPage, address: i.callFunction("malloc", max(rectangleBytes, matrixBytes, 4*float64Bytes))}
+	defer i.callFunction("free", r.address)
+	var batch []glyph
 	for index := range i.callForCount("FPDFText_CountChars", textPage) {
-		code := rune(i.callFunction("FPDFText_GetUnicode", textPage, index))
-		if code == hyphenCode {
-			code = LineEndHyphen
-		}
-		if unicode.IsSpace(code) {
-			flushRun()
-			if units = utf16.AppendRune(units, code); code == '\n' {
-				phrase.restoreWordOrder(units)
+		if current, isFound := r.readGlyph(index); isFound {
+			if batch = append(batch, current); len(batch) >= maxBatchCount || len(batch) >= minBatchCount && current.code == '\n' {
+				r.appendGlyphs(batch)
+				batch = batch[:0]
 			}
-		} else if code != 0 && i.callFunction("FPDFText_GetLooseCharBox", textPage, index, address) != 0 {
-			box, _ := i.module.Memory().Read(uint32(address), rectangleBytes)
-			current := glyph{code: code, left: decodeFloat(box), top: decodeFloat(box[4:]), right: decodeFloat(box[8:]), bottom: decodeFloat(box[12:])}
-			if isRightToLeftLetter(code) && i.callFunction("FPDFText_GetMatrix", textPage, index, address) != 0 {
-				matrix, _ := i.module.Memory().Read(uint32(address), matrixBytes)
-				current.position = getBaselinePosition(current, matrix)
-			}
-			if lineEnd := len(units) - len(lineBreak); len(run) == 0 && lineEnd > 0 && units[lineEnd-1] == uint16(previous.code) &&
-				slices.Equal(units[lineEnd:], lineBreak) && i.callFunction("FPDFText_GetMatrix", textPage, index, address) != 0 {
-				if matrix, _ := i.module.Memory().Read(uint32(address), matrixBytes); continuesRotatedWord(previous, current, matrix) {
-					units = append(units[:lineEnd], LineEndHyphen)
-				}
-			}
-			run, previous = append(run, current), current
 		}
 	}
-	flushRun()
-	phrase.restoreWordOrder(units)
-	return string(utf16.Decode(units))
+	r.appendGlyphs(batch)
+	r.flushRun()
+	r.phrase.restoreWordOrder(r.units)
+	return string(utf16.Decode(r.units))
+}
+
+// readGlyph reads no box for a separator.
+func (r *textReader) readGlyph(index uint64) (current glyph, isFound bool) {
+	current = glyph{code: rune(r.callFunction("FPDFText_GetUnicode", r.textPage, index)), index: uint32(index)}
+	if current.code == hyphenCode {
+		current.code = LineEndHyphen
+	}
+	if isSeparator(current.code) {
+		return current, true
+	}
+	if current.code == 0 || r.callFunction("FPDFText_GetLooseCharBox", r.textPage, index, r.address) == 0 {
+		return current, false
+	}
+	box, _ := r.module.Memory().Read(uint32(r.address), rectangleBytes)
+	current.left, current.top, current.right, current.bottom = decodeFloat(box), decodeFloat(box[4:]), decodeFloat(box[8:]), decodeFloat(box[12:])
+	if isRightToLeftLetter(current.code) {
+		if matrix := r.readMatrix(current); matrix != nil {
+			current.position = getBaselinePosition(current, matrix)
+		}
+	}
+	return current, true
+}
+
+// readMatrix returns the FS_MATRIX of g, which is valid until the next call, or nil.
+func (r *textReader) readMatrix(g glyph) []byte {
+	if r.callFunction("FPDFText_GetMatrix", r.textPage, uint64(g.index), r.address) == 0 {
+		return nil
+	}
+	matrix, _ := r.module.Memory().Read(uint32(r.address), matrixBytes)
+	return matrix
+}
+
+func (r *textReader) appendGlyphs(glyphs []glyph) {
+	for _, current := range r.markBoundaries(r.attachDropCaps(attachAccents(glyphs))) {
+		if isSeparator(current.code) {
+			r.flushRun()
+			if r.units = utf16.AppendRune(r.units, current.code); current.code == '\n' {
+				r.phrase.restoreWordOrder(r.units)
+			}
+			continue
+		}
+		if lineEnd := len(r.units) - len(lineBreak); len(r.run) == 0 && lineEnd > 0 && r.units[lineEnd-1] == uint16(r.previous.code) &&
+			slices.Equal(r.units[lineEnd:], lineBreak) {
+			if matrix := r.readMatrix(current); matrix != nil && continuesRotatedWord(r.previous, current, matrix) {
+				r.units = append(r.units[:lineEnd], LineEndHyphen)
+			}
+		}
+		r.run, r.previous = append(r.run, current), current
+	}
+}
+
+func (r *textReader) flushRun() {
+	if len(r.run) == 0 {
+		return
+	}
+	start := len(r.units)
+	r.units = appendWords(r.units, r.run)
+	r.phrase.addWord(r.units, start, r.run)
+	r.run = r.run[:0]
 }
 
 func decodeFloat(encoded []byte) float32 {
@@ -84,7 +131,9 @@ func appendWords(units []uint16, run []glyph) []uint16 {
 	restoreLogicalOrder(run)
 	letterSpacing := float32(math.MaxFloat32)
 	for index := 1; index < len(run); index++ {
-		letterSpacing = min(letterSpacing, max(0, run[index].left-run[index-1].right))
+		if !hasSameBox(run[index-1], run[index]) || !run[index].hasAccent {
+			letterSpacing = min(letterSpacing, max(0, run[index].left-run[index-1].right))
+		}
 	}
 	for index, current := range run {
 		if height := current.top - current.bottom; index > 0 && height > 0 && current.left-run[index-1].right-letterSpacing > minWordGap*height &&

@@ -1,0 +1,171 @@
+package extraction
+
+import (
+	"bytes"
+	"regexp"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/palisade-docs/quire/internal/index/extraction/pdfium"
+)
+
+// An ambiguous boundary lies between two adjacent letters or digits that may or may not form one word, as before a superscript.
+// The first reading separates or joins them, and an alternative reading does the opposite.
+const (
+	separatingBoundary = string(pdfium.SeparatingBoundary)
+	joiningBoundary    = string(pdfium.JoiningBoundary)
+	boundaryMarkers    = separatingBoundary + joiningBoundary
+)
+
+const (
+	// boundaryContextCount is the number of words on each side of a boundary that the alternative reading repeats.
+	boundaryContextCount = 4
+	// maxTrackedBytes bounds boundaryWriter.markedText between two writes.
+	maxTrackedBytes = 16 << 10
+	// retainedBytes is the end of markedText that remains at that limit, as context for a later boundary.
+	retainedBytes = 1 << 10
+)
+
+var (
+	firstReadingReplacer       = strings.NewReplacer(separatingBoundary, " ", joiningBoundary, "")
+	alternativeReadingReplacer = strings.NewReplacer(separatingBoundary, "", joiningBoundary, " ")
+	// ordinalSuffix omits those of one letter, which are also footnote marks.
+	ordinalSuffix = regexp.MustCompile(`^(?i:st|nd|rd|th|er|[eè]?re|i?[eè]me|n?de|s?te)(\PL|$)`)
+)
+
+// textPosition is the position of a run of text relative to its line.
+type textPosition uint8
+
+const (
+	positionBaseline textPosition = iota
+	positionLowered
+	positionRaised
+	positionHidden
+)
+
+// getPositionBoundary returns the boundary between two runs, or "". A subscript usually belongs to its word, as in a chemical formula.
+func getPositionBoundary(previous, next textPosition) string {
+	switch {
+	case previous == next:
+		return ""
+	case max(previous, next) == positionLowered:
+		return joiningBoundary
+	}
+	return separatingBoundary
+}
+
+// boundaryWriter writes text with ambiguous boundaries. Its user calls flushReadings wherever it ends a word by other means than writeText.
+type boundaryWriter struct {
+	// markedText is the text since flushReadings, with its boundaries.
+	markedText      []byte
+	pendingBoundary string
+	position        textPosition
+}
+
+// markBoundary applies to the start of the next text. A separating boundary overrides a joining one.
+func (w *boundaryWriter) markBoundary(boundary string) {
+	if boundary != "" && w.pendingBoundary != separatingBoundary {
+		w.pendingBoundary = boundary
+	}
+}
+
+// writeRun is writeText with a boundary at each change of position.
+func (w *boundaryWriter) writeRun(e *extractor, text []byte, position textPosition) {
+	if len(text) > 0 {
+		w.markBoundary(getPositionBoundary(w.position, position))
+		w.position = position
+		w.writeText(e, text)
+	}
+}
+
+func isWordPart(character rune) bool { return unicode.In(character, unicode.L, unicode.M, unicode.N) }
+
+func (w *boundaryWriter) writeText(e *extractor, text []byte) {
+	if len(text) == 0 {
+		return
+	}
+	if boundary := w.pendingBoundary; boundary != "" {
+		previous, _ := utf8.DecodeLastRune(w.markedText)
+		if next, _ := utf8.DecodeRune(text); isWordPart(previous) && isWordPart(next) {
+			if unicode.IsDigit(previous) && ordinalSuffix.Match(text) {
+				boundary = joiningBoundary
+			}
+			if w.markedText = append(w.markedText, boundary...); boundary == separatingBoundary {
+				e.writeString(" ")
+			}
+		}
+		w.pendingBoundary = ""
+	}
+	e.writeBytes(text)
+	for len(text) > 0 {
+		byteCount := min(len(text), maxTrackedBytes)
+		w.markedText, text = append(w.markedText, text[:byteCount]...), text[byteCount:]
+		if len(w.markedText) > maxTrackedBytes {
+			end := findWordStart(w.markedText, len(w.markedText)-retainedBytes)
+			e.writeBoundaryReadings(w.markedText[:end])
+			w.markedText = w.markedText[:copy(w.markedText, w.markedText[end:])]
+		}
+	}
+}
+
+// findWordStart returns the offset after the last ASCII white space in the retainedBytes before limit, or else the start of the character at limit.
+func findWordStart(text []byte, limit int) int {
+	if index := bytes.LastIndexAny(text[limit-retainedBytes:limit], " \t\r\n"); index >= 0 {
+		return limit - retainedBytes + index + 1
+	}
+	for minOffset := limit - utf8.UTFMax; limit > minOffset && !utf8.RuneStart(text[limit]); {
+		limit--
+	}
+	return limit
+}
+
+// flushReadings writes the alternative readings of the boundaries so far as an aside.
+func (w *boundaryWriter) flushReadings(e *extractor) {
+	e.writeBoundaryReadings(w.markedText)
+	w.markedText, w.pendingBoundary = w.markedText[:0], ""
+}
+
+// writeMarkedText writes both readings of text, which contains its boundaries.
+func (e *extractor) writeMarkedText(text []byte) {
+	if !hasBoundary(text) {
+		e.writeBytes(text)
+		return
+	}
+	var writer boundaryWriter
+	for index := bytes.IndexAny(text, boundaryMarkers); index >= 0 && e.err == nil; index = bytes.IndexAny(text, boundaryMarkers) {
+		end := index + len(joiningBoundary)
+		writer.writeText(e, text[:index])
+		writer.markBoundary(string(text[index:end]))
+		text = text[end:]
+	}
+	writer.writeText(e, text)
+	writer.flushReadings(e)
+}
+
+func hasBoundary(text []byte) bool {
+	return bytes.Contains(text, []byte(separatingBoundary)) || bytes.Contains(text, []byte(joiningBoundary))
+}
+
+// writeBoundaryReadings writes the alternative reading of each passage of markedText that has a boundary. It repeats no word twice.
+func (e *extractor) writeBoundaryReadings(markedText []byte) {
+	if !hasBoundary(markedText) {
+		return
+	}
+	e.openAside()
+	defer e.closeAside()
+	e.writeAlternativeReading(func() {
+		words, end := bytes.Fields(markedText), 0
+		for index, word := range words {
+			if !hasBoundary(word) {
+				continue
+			}
+			start := max(end, index-boundaryContextCount)
+			if start > end {
+				e.writeBreak()
+			}
+			end = min(len(words), index+1+boundaryContextCount)
+			e.writeString(alternativeReadingReplacer.Replace(string(bytes.Join(words[start:end], []byte(" ")))) + " ")
+		}
+	})
+}

@@ -1,0 +1,100 @@
+package extraction
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/palisade-docs/quire/internal/index/extraction/extractiontest"
+)
+
+// buildStandardPDF returns a page whose font has StandardEncoding, which includes the accents.
+func buildStandardPDF(text string) string {
+	return strings.Replace(string(extractiontest.BuildPDFFromStream("BT /F1 12 Tf 72 700 Td "+text+" ET", "", "")), "/WinAnsiEncoding", "/StandardEncodin", 1)
+}
+
+func buildWordFile(styles, document string) string {
+	return string(extractiontest.BuildZip("word/document.xml", document, "word/styles.xml", styles))
+}
+
+func buildOpenDocument(styles, content string) string {
+	return string(extractiontest.BuildZip(openDocumentManifest, "", "content.xml", content, "styles.xml", styles))
+}
+
+func expectPhrases(t *testing.T, bodies []string, phrases ...string) {
+	t.Helper()
+	for _, body := range bodies {
+		for _, phrase := range phrases {
+			expectPhrase(t, body, Variant{}, phrase)
+		}
+	}
+}
+
+func listSuperscriptBodies() []string {
+	buildRuns := func(properties string) string {
+		return "<r><t>the agreement</t></r><r>" + properties + "<t>12</t></r><r><t> ends</t></r>"
+	}
+	const spans = `<p>the agreement<span style-name="T1">12</span> ends</p>`
+	return []string{
+		buildWordFile("", "<p>"+buildRuns(`<rPr><vertAlign val="superscript"/><position val="0"/></rPr>`)+"</p>"),
+		buildWordFile("", "<p>"+buildRuns(`<rPr><position val="6"/></rPr>`)+"</p>"),
+		buildWordFile("", "<p>"+buildRuns(`<rPr><vanish/></rPr>`)+"</p>"),
+		buildWordFile(`<style styleId="B"><basedOn val="A"/></style><style styleId="A"><vertAlign val="superscript"/></style>`, "<p>"+buildRuns(`<rStyle val="B"/>`)+"</p>"),
+		string(extractiontest.BuildZip("ppt/presentation.xml", "", "ppt/slides/slide1.xml", "<p>"+buildRuns(`<rPr baseline="30000"/>`)+"</p>")),
+		string(extractiontest.BuildZip("xl/workbook.xml", "", "xl/sharedStrings.xml", "<si>"+buildRuns(`<vertAlign val="superscript"/>`)+"</si>",
+			"xl/worksheets/sheet1.xml", `<c t="s"><v>0</v></c>`)),
+		buildOpenDocument("", `<style name="T1"><text-properties text-position="33% 58%"/></style>`+spans),
+		buildOpenDocument(`<style name="A"><text-properties text-position="super 58%"/></style>`, `<style name="T1" parent-style-name="A"/>`+spans),
+		`{\rtf1 the agreement{\super 12} ends}`, `{\rtf1 the agreement\up6 12\up0  ends}`, `{\rtf1 the agreement\super 12\nosupersub  ends}`,
+		"<html>the agreement<sup>12</sup> ends", `<html>the agreement<span class=note>12</span> ends`,
+	}
+}
+
+func TestWordBeforeSuperscriptMatchesWithAndWithoutIt(t *testing.T) {
+	expectPhrases(t, append(listSuperscriptBodies(),
+		buildStandardPDF("(the agreement) Tj /F1 8 Tf 4 Ts (12) Tj /F1 12 Tf 0 Ts ( ends) Tj"),
+		buildStandardPDF("0 1 -1 0 99 300 Tm (the agreement) Tj /F1 8 Tf 4 Ts (12) Tj /F1 12 Tf 0 Ts ( ends) Tj"),
+	), "the agreement 12 ends", "the agreement12 ends")
+}
+
+func TestWordWithSubscriptMatchesWithAndWithoutIt(t *testing.T) {
+	expectPhrases(t, []string{
+		buildWordFile("", `<p><r><t>pure H</t></r><r><vertAlign val="subscript"/><t>2</t></r><r><t>O</t></r></p>`),
+		`{\rtf1 pure H{\sub 2}O}`, "<html>pure H<sub>2</sub>O", buildStandardPDF("(pure H) Tj /F1 8 Tf -2 Ts (2) Tj /F1 12 Tf 0 Ts (O) Tj"),
+	}, "pure h2o", "pure h 2 o")
+}
+
+func TestDropCapMatchesAsPartOfItsWord(t *testing.T) {
+	const lines = "14 TL (uarterly results) Tj T* (in every region) Tj T* (and so on) Tj"
+	expectPhrases(t, []string{
+		buildWordFile("", `<p><pPr><framePr dropCap="drop"/></pPr><r><position val="-9"/><t>Q</t></r></p><p><pPr><tab/></pPr><r><t>uarterly results</t></r></p>`),
+		`{\rtf1\pard\dropcapli3\dropcapt1{Q\par}\pard uarterly results\par}`,
+		`<html><div class=initial>Q</div><p>uarterly results`, "<html><x-initial>Q</x-initial>uarterly results",
+		buildStandardPDF("/F1 44 Tf (Q) Tj /F1 12 Tf 35 28 Td " + lines),
+		buildStandardPDF("35 28 Td " + lines + " /F1 44 Tf -35 0 Td (Q) Tj"),
+	}, "quarterly results", "q uarterly results")
+}
+
+func TestSeparateAccentsDoNotSplitPDFWords(t *testing.T) {
+	for text, phrase := range map[string]string{
+		`[(Die K)-83(\310)416(undigung der Soci)-55(\302)388(et)-55(\302)388(e)] TJ`: "die kundigung der societe",
+		`[(Franc)416(\313)-83(ois)] TJ`:                                              "francois",
+		// PDFium moves a raised accent to the end of the line.
+		`(die GR) Tj 39.3 3 Td (\310) Tj -2.6 -3 Td (OSSE ist) Tj`: "die grosse ist",
+		`[(Wa )278(lesa)] TJ`: "walesa",
+	} {
+		expectPhrase(t, buildStandardPDF(text), Variant{}, phrase)
+	}
+	expectTerms(t, []byte(buildStandardPDF("(a^b c~d e.f) Tj [(Y)120(.g)] TJ")), Variant{}, "a b c d e fy g")
+}
+
+func TestBoundariesOfLongParagraphsHaveBothReadings(t *testing.T) {
+	for padding := maxTrackedBytes - retainedBytes - 30; padding < maxTrackedBytes+30; padding += 7 {
+		filler := strings.Repeat("x ", padding/2)
+		expectPhrases(t, []string{"<html>" + filler + "agreement<sup>12</sup> " + filler}, "agreement 12", "agreement12")
+	}
+}
+
+func TestUniformRunsHaveOneReading(t *testing.T) {
+	body := buildWordFile(`<style styleId="A"><basedOn val="A"/></style>`, `<p><pPr><vanish/></pPr><r><t>wal</t></r><r><rStyle val="A"/><vanish val="0"/><t>rus</t></r></p>`)
+	expectTerms(t, []byte(body), Variant{}, "walrus")
+}

@@ -1,0 +1,71 @@
+package extraction
+
+import (
+	"bytes"
+	"regexp"
+	"strconv"
+
+	"github.com/palisade-docs/quire/internal/base/contenttype"
+)
+
+// maxLeadingLineCount bounds the lines of other text before a message.
+const maxLeadingLineCount = 4
+
+// mimeField matches a field without which a message has nothing to decode.
+var mimeField = regexp.MustCompile(`(?im)^(mime-version|content-transfer-encoding):`)
+
+// findMailStart returns the offset of a MIME message after the first lines of body, or -1.
+func findMailStart(body []byte) int {
+	head := body[:min(len(body), contenttype.MaxMailHeadBytes)]
+	rest := head
+	for range maxLeadingLineCount {
+		_, afterLine := contenttype.CutLine(rest[:min(len(rest), contenttype.HeadBytes)])
+		if len(afterLine) == 0 {
+			break
+		}
+		rest = rest[min(len(rest), contenttype.HeadBytes)-len(afterLine):]
+		if contenttype.HasLongMailHeader(rest) && mimeField.Match(rest) {
+			return len(head) - len(rest)
+		}
+	}
+	return -1
+}
+
+// extractMailAfterText takes the result of findMailStart. An emlx file of Apple Mail starts with the length of its message, and ends
+// with a property list. Any other text may only quote a message, so its source is written too.
+func (e *extractor) extractMailAfterText(body []byte, start int, variant Variant) {
+	message := body[start:]
+	messageBytes, err := strconv.Atoi(string(contenttype.TrimLeadingSpace(bytes.TrimSpace(body[:start]))))
+	if err == nil && messageBytes > 0 && messageBytes <= len(message) && bytes.HasPrefix(bytes.TrimSpace(message[messageBytes:]), []byte("<?xml")) {
+		e.extractEnclosedMessage(message[:messageBytes], variant.Charset, true)
+		return
+	}
+	e.writeDecodedText(body[:start], variant.Charset)
+	e.writeBreak()
+	e.nestingDepth++ // A damaged message is then written as plain text.
+	_ = e.extractMailbox(message, variant.Charset)
+	e.nestingDepth--
+	e.writeAlternativeReading(func() { e.extractPlainText(body, variant) })
+}
+
+// extractPDFAfterText takes the result of contenttype.FindPDFStart, and also writes the text around the file. If the
+// body starts as text, it may only quote a part of a PDF file, and is then plain text.
+func (e *extractor) extractPDFAfterText(body []byte, start int, variant Variant) SkipReason {
+	end := len(body)
+	if index := bytes.LastIndex(body, []byte("%%EOF")); index > start {
+		end = index + len("%%EOF")
+	}
+	reason := e.extractPDF(body[start:])
+	if contenttype.DetectType(body[:start]) == contenttype.Binary {
+		return reason
+	}
+	if reason != "" && bytes.IndexByte(body, 0) < 0 {
+		e.isPartial = e.isPartial || bytes.Contains(body, []byte("endstream"))
+		e.extractPlainText(body, variant)
+		return ""
+	}
+	e.extractPlainText(body[:start], variant)
+	e.writeBreak()
+	e.extractPlainText(body[end:], variant)
+	return reason
+}
