@@ -69,7 +69,7 @@ func TestDropCapMatchesAsPartOfItsWord(t *testing.T) {
 		buildWordFile("", `<p><pPr><framePr dropCap="drop"/></pPr><r><position val="-9"/><t>Q</t></r></p><p><pPr><tab/></pPr><r><t>uarterly results</t></r></p>`),
 		`{\rtf1\pard\dropcapli3\dropcapt1{Q\par}\pard uarterly results\par}`,
 		`<html><div class=initial>Q</div><p>uarterly results`, "<html><x-initial>Q</x-initial>uarterly results",
-		buildStandardPDF("/F1 44 Tf (Q) Tj /F1 12 Tf 35 28 Td " + lines),
+		buildStandardPDF("/F1 44 Tf (Q) Tj /F1 12 Tf 33 28 Td " + lines),
 		buildStandardPDF("35 28 Td " + lines + " /F1 44 Tf -35 0 Td (Q) Tj"),
 	}, "quarterly results", "q uarterly results")
 }

@@ -176,7 +176,7 @@ func findFirstLineStart(glyphs []glyph, initialIndex int, top float32) int {
 	initial, bestIndex := glyphs[initialIndex], -1
 	for index, letter := range glyphs {
 		height, center := letter.getHeight(), (letter.top+letter.bottom)/2
-		if minDropCapScale*height >= initial.getHeight() || center > top || center < initial.bottom || letter.left > initial.right+height+height/2 ||
+		if minDropCapScale*height >= initial.getHeight() || center-height/4 > top || center < initial.bottom || letter.left > initial.right+height+height/2 ||
 			letter.left < initial.right-height/2 || !unicode.IsLetter(letter.code) || bestIndex >= 0 && center <= glyphs[bestIndex].top {
 			continue
 		}
