@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"time"
 
 	"github.com/palisade-docs/quire"
@@ -68,15 +69,49 @@ func (s store) readLastOutcomes(version quire.Version) (*loggedOutcomes, error) 
 	return outcomes, nil
 }
 
-// addLastOutcomes adds the decisions in lastOutcomesName to a copy of m. It opens a scratch database if it needs one.
-func (s store) addLastOutcomes(m *manifest, warn func(string)) (store, *manifest, error) {
+// readFollowingOutcomes returns the decisions between version and the next commit, from the segment of that commit.
+// It returns false if there is no such segment, and nil if that lacks its decisions.
+func (s store) readFollowingOutcomes(version quire.Version) (outcomes *loggedOutcomes, hasSegment bool, err error) {
+	segments, err := s.listSegmentsFrom(version)
+	chain, _ := findChain(segments, version, version+1)
+	if err != nil || len(chain) == 0 {
+		return nil, false, err
+	}
+	content, err := s.readSegment(chain[0])
+	if err != nil {
+		return nil, false, err
+	}
+	nextVersion := chain[0].through + 1
+	if index := slices.IndexFunc(content.commits, func(commit quire.WatchEvent) bool { return commit.Version > version }); index >= 0 {
+		nextVersion = content.commits[index].Version
+	}
+	if content.outcomes != nil {
+		for index, decisionVersion := range content.outcomes.versions {
+			if version < decisionVersion && decisionVersion < nextVersion {
+				content.outcomes.versions[index] = version
+			}
+		}
+	}
+	return content.outcomes, true, nil
+}
+
+// addLastOutcomes adds the decisions that follow the state of m to a copy of m. A state that options.Time selects lasts
+// until the next commit. It opens a scratch database if it needs one.
+func (s store) addLastOutcomes(m *manifest, options Options) (_ store, _ *manifest, err error) {
 	if !m.hasOutcomes() {
 		return s, m, nil
 	}
-	outcomes, err := s.readLastOutcomes(m.version)
+	var outcomes *loggedOutcomes
+	hasSegment := false
+	if !options.Time.IsZero() {
+		outcomes, hasSegment, err = s.readFollowingOutcomes(m.version)
+	}
+	if err == nil && !hasSegment {
+		outcomes, err = s.readLastOutcomes(m.version)
+	}
 	if errors.Is(err, ErrDamaged) {
-		warn(fmt.Sprintf("%v; after a whole restore, unknown chosen ids get unavailable until `quire outcome --accept-lost`", err))
-	} else if outcomes == nil {
+		options.Warn(fmt.Sprintf("%v; after a whole restore, unknown chosen ids get unavailable until `quire outcome --accept-lost`", err))
+	} else if err != nil || outcomes == nil && !hasSegment {
 		return s, m, err
 	}
 	if s.scratch == nil {

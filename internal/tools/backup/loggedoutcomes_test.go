@@ -143,3 +143,36 @@ func TestAbortAfterTheLastCommitSurvivesARestore(t *testing.T) {
 		}
 	}
 }
+
+func TestRestoreAtATimeHasTheAbortsBeforeIt(t *testing.T) {
+	// With the short delay, lastOutcomesName never has the abort.
+	for _, delay := range []time.Duration{10 * time.Millisecond, 3 * segmentInterval} {
+		t.Run(delay.String(), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				source, files := startEmptyCluster(t, 1), newTestStore(vfs.NewMem())
+				running := startFollower(t, source, newOptions(files.fs))
+				running.waitUntilCurrent()
+				result, err := commitBody(t, source, "first", "current")
+				requireNoError(t, err)
+				running.waitUntilCurrent()
+				requireNoError(t, discardResult(source.ResolveOutcome(t.Context(), "resolved", result.Version)))
+				time.Sleep(delay)
+				options := newOptions(files.fs)
+				options.Time = time.Now()
+				time.Sleep(delay)
+				result, err = commitBody(t, source, "later", "mistake")
+				requireNoError(t, err)
+				running.waitUntilCurrent()
+				requireNoError(t, discardResult(source.ResolveOutcome(t.Context(), "other", result.Version)))
+				requireNoError(t, running.stopFollowing())
+
+				destination := startEmptyCluster(t, 1)
+				requireNoError(t, discardResult(Restore(t.Context(), destination, options)))
+				_, _ = commitBody(t, destination, "resolved", "stale")
+				requireBody(t, destination, "current")
+				requireNoError(t, discardResult(commitBody(t, destination, "later", "repeated")))
+				requireBody(t, destination, "repeated")
+			})
+		})
+	}
+}

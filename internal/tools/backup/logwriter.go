@@ -206,6 +206,9 @@ func (l *logWriter) saveSegment(ctx context.Context, events []quire.WatchEvent) 
 	if content.outcomes, err = l.outcomes.exportOutcomes(ctx, l.client, name); err != nil {
 		return err
 	}
+	if content.lastSharedVersions, err = listLastSharedVersions(ctx, l.client, name); err != nil {
+		return err
+	}
 	if content.parts, err = l.saveLogBodies(ctx, name, content.commits); err != nil {
 		return err
 	}

@@ -64,6 +64,14 @@ func appendUvarints(buffer []byte, values ...uint64) []byte {
 	return buffer
 }
 
+// decodeUvarints returns the values before the first malformed one.
+func decodeUvarints(encoded []byte) (values []uint64) {
+	for value, length := binary.Uvarint(encoded); length > 0; value, length = binary.Uvarint(encoded) {
+		values, encoded = append(values, value), encoded[length:]
+	}
+	return values
+}
+
 func (m *manifest) encodeManifest() []byte {
 	buffer := appendUvarints(nil, m.version, uint64(m.objectCount), uint64(m.byteCount))
 	if buffer = appendDigests(buffer, m.packs); m.clusterID == "" {
@@ -136,9 +144,7 @@ func decodeManifestFile(payload []byte, format uint32) (*manifest, error) {
 	reader = codec.NewReader(encodedLog)
 	m.previousVersion, m.logPosition, m.commitMark = reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint()
 	encodedVersions, _ := fields.Find(tagManifestContinued)
-	for reader = codec.NewReader(encodedVersions); len(reader.GetRemaining()) > 0 && reader.Err() == nil; {
-		m.continuedVersions = append(m.continuedVersions, reader.ReadUvarint())
-	}
+	m.continuedVersions = decodeUvarints(encodedVersions)
 	return m, cmp.Or(err, fieldsErr)
 }
 

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire"
-	"github.com/palisade-docs/quire/internal/base/keyspace"
 )
 
 // restorePoint is a version that a backup can restore: a snapshot, and the commits of chain through version.
@@ -65,7 +64,11 @@ func (s store) selectChainEnd(base *manifest) (*restorePoint, error) {
 	if err := s.checkNoHole(segments, through, math.MaxUint64); err != nil {
 		return nil, err
 	}
-	return s.buildPoint(base, chain, through)
+	point, err := s.buildPoint(base, chain, through)
+	if errors.Is(err, errDroppedBase) {
+		return s.selectVersion(segments, through)
+	}
+	return point, err
 }
 
 // checkNoHole reports a segment that ends at or below limit, and that shows that the chain ending at through continued.
@@ -111,7 +114,7 @@ func (s store) buildPoint(base *manifest, chain []segment, version quire.Version
 		point.time = time.UnixMilli(int64(chain[len(chain)-2].timeMs)).UTC()
 	}
 	content, err := s.readSegment(chain[len(chain)-1])
-	if err != nil {
+	if err = cmp.Or(err, s.checkChainStart(base, chain[0])); err != nil {
 		return nil, err
 	}
 	if err := checkLoggedVersion(chain[len(chain)-1], content, version); err != nil {
@@ -121,22 +124,6 @@ func (s store) buildPoint(base *manifest, chain []segment, version quire.Version
 		point.time = commit.Time
 	}
 	return point, nil
-}
-
-// checkLoggedVersion refuses a version in a jump of the segment name. It may be that of a commit that a recovery dropped.
-func checkLoggedVersion(name segment, content *segmentContent, version quire.Version) error {
-	previous, next := name.after, name.through
-	for _, commit := range content.commits {
-		if commit.Version <= version {
-			previous = commit.Version
-		} else {
-			next = min(next, commit.Version)
-		}
-	}
-	if previous < version && version < next && !keyspace.IsSameHistory(previous, next) {
-		return fmt.Errorf("%w %d: the cluster began another history, and the log continues from version %d to %d", ErrVersionNotRetained, version, previous, next)
-	}
-	return nil
 }
 
 // selectCommits removes the commits from content that the snapshot has, or that follow p.
@@ -159,7 +146,11 @@ func (s store) selectVersion(segments []segment, version quire.Version) (*restor
 			return nil, err
 		}
 		if chain, through := findChain(segments, base.version, version); base.version < version && version <= through {
-			return s.buildPoint(base, chain, version)
+			point, err := s.buildPoint(base, chain, version)
+			if !errors.Is(err, errDroppedBase) {
+				return point, err
+			}
+			selectionErr = err
 		}
 	}
 	return nil, selectionErr

@@ -116,6 +116,35 @@ func TestVersionWithinAJumpOfTheLogIsRefused(t *testing.T) {
 	})
 }
 
+func TestLogContinuesNoSnapshotThatARecoveryDropped(t *testing.T) {
+	for _, isKept := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			source, files, first := createSmallBackup(t)
+			requireNoError(t, discardResult(source.Put(t.Context(), "last", nil)))
+			second, err := Create(t.Context(), source, newUpdateOptions(files.fs))
+			requireNoError(t, err)
+			content := segmentContent{commits: []quire.WatchEvent{{Version: first + 2*keyspace.MinVersionJump, Time: time.Now(), Changes: []quire.Change{{Key: "absent"}}}}}
+			expectedCount := second.ObjectCount - 1
+			if isKept {
+				content.lastSharedVersions, expectedCount = []quire.Version{second.Version}, second.ObjectCount
+			}
+			name := segment{after: first, through: content.commits[0].Version, timeMs: encodeTime(time.Now())}
+			payload, err := compressData(content.encodeSegment(name))
+			requireNoError(t, errors.Join(err, files.writeFile(name.formatName(), durable.EncodeFile(segmentFormat, payload))))
+			options := newOptions(files.fs)
+			for _, options.Version = range []quire.Version{0, name.through} {
+				if summary, err := Verify(t.Context(), options); err != nil || summary.Version != name.through || summary.ObjectCount != expectedCount {
+					t.Fatalf("isKept %t: verified %+v with error %v, expected %d objects at version %d", isKept, summary, err, expectedCount, name.through)
+				}
+			}
+			if requireNoError(t, files.Remove(formatEarlierManifestName(first))); !isKept {
+				requireError(t, discardResult(Verify(t.Context(), newOptions(files.fs))), errDroppedBase)
+			}
+			requireNoError(t, verifyVersion(t, files.fs, second.Version))
+		})
+	}
+}
+
 func TestRepeatedSnapshotImpliesNoLogBeforeIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		source, files, version := createSmallBackup(t)

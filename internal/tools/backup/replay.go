@@ -45,7 +45,7 @@ func (s store) replayPoint(ctx context.Context, point *restorePoint, options Opt
 	if err != nil || options.isPartial() {
 		return replayed, m, err
 	}
-	return replayed.addLastOutcomes(m, options.Warn)
+	return replayed.addLastOutcomes(m, options)
 }
 
 // replayChain is replayPoint without the decisions that follow the last segment.

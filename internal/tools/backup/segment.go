@@ -67,6 +67,8 @@ type segmentContent struct {
 	commits []quire.WatchEvent
 	// outcomes is nil in a segment of release 0.5.0, or of a cluster of that release.
 	outcomes *loggedOutcomes
+	// lastSharedVersions has, for each jump within the segment, the last version that the new history has kept, if that is known.
+	lastSharedVersions []quire.Version
 }
 
 // needsBody reports whether the segment of change must supply its body.
@@ -97,6 +99,9 @@ func (c *segmentContent) encodeSegment(name segment) []byte {
 	if c.outcomes != nil {
 		buffer = codec.AppendField(buffer, tagSegmentOutcomes, c.outcomes.encodeOutcomes(name.after))
 	}
+	if len(c.lastSharedVersions) > 0 {
+		buffer = codec.AppendField(buffer, tagSegmentShared, appendUvarints(nil, c.lastSharedVersions...))
+	}
 	return buffer
 }
 
@@ -116,6 +121,8 @@ func decodeSegment(name segment, encoded []byte) (*segmentContent, error) {
 	if encoded, hasOutcomes := fields.Find(tagSegmentOutcomes); hasOutcomes && err == nil {
 		content.outcomes, err = decodeOutcomes(encoded, name.after)
 	}
+	encodedVersions, _ := fields.Find(tagSegmentShared)
+	content.lastSharedVersions = decodeUvarints(encodedVersions)
 	return content, err
 }
 
