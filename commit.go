@@ -59,6 +59,7 @@ func (t *Tx) prepareRequest(ctx context.Context) error {
 	}
 	request := &quirev1.CommitRequest{Reads: t.reads.buildDependencies(), Writes: t.buildWriteMessages()}
 	request.DescribesLease, request.TurnHoldMs = t.canRetry, uint32(defaultTurnHold.Milliseconds())
+	request.HeldLease = t.heldLease
 	request.IgnoresRestore = t.session.client.ignoresRestores.Load()
 	request.DependsOnVersioning = api.HasVersioningDependency(ctx)
 	request.DependsOnWrites = api.HasWriteDependency(ctx) || t.dependsOnWrites

@@ -199,6 +199,7 @@ func (t *transaction) runAttempt(ctx context.Context) (result Result, isRetryabl
 	t.attemptCount++
 	tx := t.client.Begin()
 	tx.canRetry, tx.bodies, tx.uploadsAllBodies = true, t.bodies, t.uploadsAllBodies
+	tx.heldLease = t.lease.GetLease()
 	tx.session.turn = sessionTurn{holdMs: t.computeHoldMs(), ticket: t.turnTicket, isRetry: t.conflict != nil && t.conflict.folder != ""}
 	defer t.client.startLeaseRenewals(ctx, t.gateway, t.turnTicket, t.lease, max(renewalFactor*t.attemptDuration, rangelease.DefaultTerm))()
 	startTime := time.Now()

@@ -30,6 +30,8 @@ type Tx struct {
 	isLogRequired bool
 	// canRetry is set under Transact, where an abort for the age of the snapshot is invisible.
 	canRetry bool
+	// heldLease is CommitRequest.HeldLease.
+	heldLease []byte
 	// dependsOnWrites makes the commit conflict with any newer write of a key that it writes.
 	dependsOnWrites bool
 	// err is the first invalid argument, or the reason that the Tx is unusable.

@@ -27,7 +27,7 @@ func (t *Tx) sendUntilDecided(ctx context.Context) error {
 		t.request = &quirev1.CommitRequest{
 			Id: previous.Id, Snapshot: previous.Snapshot, Reads: previous.Reads, Writes: t.buildWriteMessages(), IgnoresRestore: previous.IgnoresRestore,
 			DependsOnWrites: previous.DependsOnWrites, DependsOnVersioning: previous.DependsOnVersioning, DescribesLease: previous.DescribesLease, TurnHoldMs: previous.TurnHoldMs,
-			TurnTicket: response.TurnTicket, GuardVersion: max(response.GuardVersion, previous.GuardVersion), GuardGroup: response.GuardGroup,
+			TurnTicket: response.TurnTicket, GuardVersion: max(response.GuardVersion, previous.GuardVersion), GuardGroup: response.GuardGroup, HeldLease: previous.HeldLease,
 		}
 		if response.HasNewerWrite {
 			t.request.TurnHoldMs = min(2*previous.TurnHoldMs, uint32(rangelease.MaxTerm.Milliseconds()))

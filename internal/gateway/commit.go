@@ -78,7 +78,7 @@ func (g *Gateway) decideRequest(ctx context.Context, request *quirev1.CommitRequ
 	g.correctResentRevert(attempt, request, refusal)
 	response, err := attempt.buildResponse(request)
 	if err == nil && request.DescribesLease && attempt.outcome.Reason == certifier.ReasonConflict {
-		response.Lease, err = g.sealLease(ctx, &attempt.record)
+		response.Lease, err = g.sealLease(ctx, attempt, request.HeldLease)
 	}
 	return response, err
 }

@@ -21,6 +21,9 @@ import (
 // recordLeaseTerm covers the way from a grant to the leader.
 const recordLeaseTerm = 2 * rangelease.RenewalInterval
 
+// refusedLeaseDelay is the time between two proposals of a blocked record without a position in the queue.
+const refusedLeaseDelay = 500 * time.Millisecond
+
 var errLeasePending = errcode.New(errcode.Overloaded, "other transactions hold or await a lease on keys that this one writes; send it again")
 
 // commitLease is the range lease that a commit holds or waits for.
@@ -30,6 +33,18 @@ type commitLease struct {
 	renewals *lifetime.Group
 	// reservedMs is CommitRequest.TurnHoldMs.
 	reservedMs uint32
+	// refusalCount counts the calls of waitWithoutPosition.
+	refusalCount int
+}
+
+// waitWithoutPosition delays a blocked record for which the leader's queue has no room. After turn.MaxPollWait in
+// total it returns errLeasePending. A record that passed the lease instead would abort its holder.
+func (l *commitLease) waitWithoutPosition(ctx context.Context) error {
+	l.refusalCount++
+	if !lifetime.Sleep(ctx, lifetime.AddJitter(refusedLeaseDelay)) || time.Duration(l.refusalCount)*refusedLeaseDelay >= turn.MaxPollWait {
+		return errLeasePending
+	}
+	return nil
 }
 
 // holdRangeLease renews the lease of ticket until endRangeLease.
@@ -123,8 +138,10 @@ func (g *Gateway) leaseRecord(ctx context.Context, attempt *commitAttempt, store
 	if err != nil {
 		return err
 	}
-	if stored.leaseID = new(uint64(attempt.lease.ticket)); grant.IsRefused {
-		*stored.leaseID = 0
+	if stored.leaseID = uint64(attempt.lease.ticket); grant.IsRefused && !hasNewerWrite {
+		if err := attempt.lease.waitWithoutPosition(ctx); err != nil {
+			return err
+		}
 	}
 	if record.GuardVersion == 0 {
 		return nil

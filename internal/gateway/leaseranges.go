@@ -7,7 +7,6 @@ import (
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
-	"github.com/palisade-docs/quire/internal/ordering/certifier"
 	"github.com/palisade-docs/quire/internal/ordering/rangelease"
 	"github.com/palisade-docs/quire/internal/ordering/sequencer/sequencerpb"
 	"github.com/palisade-docs/quire/internal/rpc/auth"
@@ -39,12 +38,20 @@ func newLeaseRequest(protected, writes keyspace.RangeSet) *sequencerpb.LeaseRequ
 	}
 }
 
-// sealLease returns CommitResponse.Lease: the lease under which record would have committed. The
-// signature shows that the principal may access those ranges.
-func (g *Gateway) sealLease(ctx context.Context, record *certifier.Record) ([]byte, error) {
+// sealLease returns CommitResponse.Lease: the lease under which attempt would have committed, with the
+// widening of heldLease. The signature shows that the principal may access those ranges.
+func (g *Gateway) sealLease(ctx context.Context, attempt *commitAttempt, heldLease []byte) ([]byte, error) {
+	record := &attempt.record
 	writes := buildRangeSet(record.WriteKeys, nil)
-	request := newLeaseRequest(buildRangeSet(record.ReadKeys, record.ReadRanges).Union(writes), writes)
-	request.Principal = getTokenPrefix(ctx)
+	protected, wideningCount := buildRangeSet(record.ReadKeys, record.ReadRanges).Union(writes), uint32(0)
+	// heldLease is empty for most attempts, and has an invalid signature after a key rotation.
+	if held, err := g.openLease(ctx, heldLease); err == nil {
+		var widened keyspace.RangeSet
+		widened, wideningCount = widenLease(held, &attempt.outcome, getTokenPrefix(ctx))
+		protected = protected.Union(widened)
+	}
+	request := newLeaseRequest(protected, writes)
+	request.Principal, request.WideningCount = getTokenPrefix(ctx), wideningCount
 	message, err := request.MarshalVT()
 	return g.signMessage(ctx, sealedLeaseFormat, message), err
 }

@@ -30,8 +30,8 @@ type storedItem struct {
 	deadline, appendDeadline time.Time
 	// ticket is the turn of the commit, or 0.
 	ticket turn.Ticket
-	// leaseID, unless it is nil, is the value of sequencerpb.Order.LeaseIds for the first record.
-	leaseID *uint64
+	// leaseID, unless it is 0, is the value of sequencerpb.Order.LeaseIds for the first record.
+	leaseID uint64
 	// err is set if the bundles were not stored.
 	err error
 }
@@ -84,11 +84,11 @@ func (p *proposal) appendItem(item storedItem) pendingItem {
 	pending := pendingItem{proposal: p, offset: p.recordCount, recordCount: len(item.run.Records)}
 	p.runs, p.recordCount, p.byteCount = append(p.runs, item.run), p.recordCount+pending.recordCount, p.byteCount+item.byteCount
 	p.deadline, p.appendDeadline = selectEarlierDeadline(p.deadline, item.deadline), selectEarlierDeadline(p.appendDeadline, item.appendDeadline)
-	if item.leaseID != nil {
+	if item.leaseID != 0 {
 		if p.order.LeaseIds == nil {
 			p.order.LeaseIds = map[uint32]uint64{}
 		}
-		p.order.LeaseIds[uint32(pending.offset)] = *item.leaseID
+		p.order.LeaseIds[uint32(pending.offset)] = item.leaseID
 	}
 	if item.ticket != 0 {
 		p.order.Tickets = append(p.order.Tickets, uint64(item.ticket))

@@ -38,9 +38,7 @@ func (g *Gateway) submitCommit(ctx context.Context, attempt *commitAttempt, item
 // batch, and its record joins a later proposal.
 func (g *Gateway) storeAndPropose(ctx context.Context, attempt *commitAttempt, item batchItem, registrations []registration, otherKeys []string) (storedItem, entryResult) {
 	stored, batch := g.batcher.storeItem(item, registrations)
-	if stored.ticket = attempt.turnTicket; attempt.lease.ticket != 0 {
-		stored.leaseID = new(uint64(attempt.lease.ticket))
-	}
+	stored.ticket, stored.leaseID = attempt.turnTicket, uint64(attempt.lease.ticket)
 	if len(otherKeys) == 0 && !slices.ContainsFunc(registrations, registration.isPending) {
 		return stored, g.batcher.proposeWithBatch(stored, batch)
 	}

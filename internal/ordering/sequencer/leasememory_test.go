@@ -76,3 +76,16 @@ func TestLeaseDoesNotRetainTheBytesOfItsRequest(t *testing.T) {
 		t.Error("the lease shares the backing array of LeaseRequest.Writes")
 	}
 }
+
+func TestBlockedRecordsLeaveRoomForTheLeaseOfATransaction(t *testing.T) {
+	runWithLeaseTable(t, func(t *testing.T, table *leaseTable) {
+		id := uint64(1)
+		for table.addRequest(newWritingRequest(id, "acme", 1)) != nil {
+			id++
+		}
+		request := newWritingRequest(id, "acme", 1)
+		if request.Kind = uint32(rangelease.KindLong); table.addRequest(request) == nil {
+			t.Errorf("the table refused a transaction after %d records of its principal", id-1)
+		}
+	})
+}

@@ -75,7 +75,7 @@ func (t *leaseTable) addRequest(message *sequencerpb.LeaseRequest) *leaseWait {
 	}
 	// A repeated request may add writes, so the largest one is charged.
 	if byteCount := int64(leaseBytes + max(2*message.SizeVT(), minRangeBytes*request.CountRanges())); wait == nil || byteCount > wait.reservedBytes+maxUnchargedBytes {
-		reservation, err := t.memory.TryAdmit(admission.NewClassFlow(message.Principal, ""), byteCount)
+		reservation, err := t.memory.TryAdmit(getLeaseFlow(&request), byteCount)
 		if err != nil {
 			return nil
 		}
@@ -93,6 +93,14 @@ func (t *leaseTable) addRequest(message *sequencerpb.LeaseRequest) *leaseWait {
 		t.advanceQueue()
 	}
 	return wait
+}
+
+// getLeaseFlow separates the blocked records of a principal from its transactions, so that they leave room for those.
+func getLeaseFlow(request *rangelease.Request) admission.Flow {
+	if request.Kind == rangelease.KindRecord {
+		return admission.NewClassFlow(request.Owner, "records")
+	}
+	return admission.NewClassFlow(request.Owner, "transactions")
 }
 
 func (t *leaseTable) hasLease(id rangelease.ID) bool {

@@ -1406,6 +1406,8 @@ type CommitRequest struct {
 	TurnHoldMs uint32 `protobuf:"varint,13,opt,name=turn_hold_ms,json=turnHoldMs,proto3" json:"turn_hold_ms,omitempty"`
 	// Asks for CommitResponse.lease.
 	DescribesLease bool `protobuf:"varint,14,opt,name=describes_lease,json=describesLease,proto3" json:"describes_lease,omitempty"`
+	// The CommitResponse.lease with which this attempt took its turn. After a conflict outside it, the next one is wider.
+	HeldLease []byte `protobuf:"bytes,90,opt,name=held_lease,json=heldLease,proto3" json:"held_lease,omitempty"`
 	// Serves the request also in the range of an unfinished restore.
 	IgnoresRestore bool `protobuf:"varint,70,opt,name=ignores_restore,json=ignoresRestore,proto3" json:"ignores_restore,omitempty"`
 	// Abort if the S3 versioning of the bucket that contains the token's prefix has changed after the snapshot.
@@ -1519,6 +1521,13 @@ func (x *CommitRequest) GetDescribesLease() bool {
 		return x.DescribesLease
 	}
 	return false
+}
+
+func (x *CommitRequest) GetHeldLease() []byte {
+	if x != nil {
+		return x.HeldLease
+	}
+	return nil
 }
 
 func (x *CommitRequest) GetIgnoresRestore() bool {
@@ -6273,7 +6282,7 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\x12RenewUploadRequest\x12$\n" +
 	"\x0ehandle_or_part\x18\x01 \x01(\fR\fhandleOrPart\"0\n" +
 	"\x13RenewUploadResponse\x12\x19\n" +
-	"\blease_ms\x18\x01 \x01(\x04R\aleaseMs\"\x86\x04\n" +
+	"\blease_ms\x18\x01 \x01(\x04R\aleaseMs\"\xa5\x04\n" +
 	"\rCommitRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\x12.\n" +
@@ -6289,7 +6298,9 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"guardGroup\x12 \n" +
 	"\fturn_hold_ms\x18\r \x01(\rR\n" +
 	"turnHoldMs\x12'\n" +
-	"\x0fdescribes_lease\x18\x0e \x01(\bR\x0edescribesLease\x12'\n" +
+	"\x0fdescribes_lease\x18\x0e \x01(\bR\x0edescribesLease\x12\x1d\n" +
+	"\n" +
+	"held_lease\x18Z \x01(\fR\theldLease\x12'\n" +
 	"\x0fignores_restore\x18F \x01(\bR\x0eignoresRestore\x122\n" +
 	"\x15depends_on_versioning\x18Q \x01(\bR\x13dependsOnVersioning\"F\n" +
 	"\n" +

@@ -110,7 +110,7 @@ type Order struct {
 	// The turns whose commits should precede it. The leader waits for them for at most timeout_us.
 	Predecessors []uint64 `protobuf:"fixed64,2,rep,packed,name=predecessors,proto3" json:"predecessors,omitempty"`
 	TimeoutUs    uint32   `protobuf:"varint,3,opt,name=timeout_us,json=timeoutUs,proto3" json:"timeout_us,omitempty"`
-	// The range lease that a record ends, by the record's index. The value 0 passes all leases.
+	// The range lease that a record ends, by the record's index. The value 0, which only gateways of 0.5.0 send, passes all leases.
 	LeaseIds      map[uint32]uint64 `protobuf:"bytes,10,rep,name=lease_ids,json=leaseIds,proto3" json:"lease_ids,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -186,7 +186,9 @@ type LeaseRequest struct {
 	// The principal that is charged for the memory.
 	Principal string `protobuf:"bytes,7,opt,name=principal,proto3" json:"principal,omitempty"`
 	// The call does not wait. With ranges it registers a lease that an earlier leader had granted.
-	IsRenewal     bool `protobuf:"varint,8,opt,name=is_renewal,json=isRenewal,proto3" json:"is_renewal,omitempty"`
+	IsRenewal bool `protobuf:"varint,8,opt,name=is_renewal,json=isRenewal,proto3" json:"is_renewal,omitempty"`
+	// For gateways: how often a sealed lease was widened. The leader ignores it.
+	WideningCount uint32 `protobuf:"varint,9,opt,name=widening_count,json=wideningCount,proto3" json:"widening_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -275,6 +277,13 @@ func (x *LeaseRequest) GetIsRenewal() bool {
 		return x.IsRenewal
 	}
 	return false
+}
+
+func (x *LeaseRequest) GetWideningCount() uint32 {
+	if x != nil {
+		return x.WideningCount
+	}
+	return 0
 }
 
 type LeaseResponse struct {
@@ -963,7 +972,7 @@ const file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDesc = "" 
 	" \x03(\v2-.quire.internal.sequencer.Order.LeaseIdsEntryR\bleaseIds\x1a;\n" +
 	"\rLeaseIdsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xa3\x02\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xca\x02\n" +
 	"\fLeaseRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\rR\x04kind\x12?\n" +
@@ -974,7 +983,8 @@ const file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDesc = "" 
 	"\aterm_ms\x18\x06 \x01(\rR\x06termMs\x12\x1c\n" +
 	"\tprincipal\x18\a \x01(\tR\tprincipal\x12\x1d\n" +
 	"\n" +
-	"is_renewal\x18\b \x01(\bR\tisRenewal\"\xd3\x01\n" +
+	"is_renewal\x18\b \x01(\bR\tisRenewal\x12%\n" +
+	"\x0ewidening_count\x18\t \x01(\rR\rwideningCount\"\xd3\x01\n" +
 	"\rLeaseResponse\x12\x1d\n" +
 	"\n" +
 	"is_pending\x18\x01 \x01(\bR\tisPending\x12\x1d\n" +

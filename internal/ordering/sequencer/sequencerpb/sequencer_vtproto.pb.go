@@ -92,6 +92,7 @@ func (m *LeaseRequest) CloneVT() *LeaseRequest {
 	r.TermMs = m.TermMs
 	r.Principal = m.Principal
 	r.IsRenewal = m.IsRenewal
+	r.WideningCount = m.WideningCount
 	if rhs := m.Protected; rhs != nil {
 		tmpContainer := make([]*topologypb.KeyRange, len(rhs))
 		for k, v := range rhs {
@@ -513,6 +514,11 @@ func (m *LeaseRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WideningCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WideningCount))
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.IsRenewal {
 		i--
@@ -1322,6 +1328,9 @@ func (m *LeaseRequest) SizeVT() (n int) {
 	}
 	if m.IsRenewal {
 		n += 2
+	}
+	if m.WideningCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WideningCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2256,6 +2265,25 @@ func (m *LeaseRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRenewal = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WideningCount", wireType)
+			}
+			m.WideningCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WideningCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4437,6 +4465,25 @@ func (m *LeaseRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsRenewal = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WideningCount", wireType)
+			}
+			m.WideningCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WideningCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -246,7 +246,7 @@ class RenewUploadResponse(_message.Message):
     def __init__(self, lease_ms: _Optional[int] = ...) -> None: ...
 
 class CommitRequest(_message.Message):
-    __slots__ = ("id", "snapshot", "reads", "writes", "turn_ticket", "write_group", "depends_on_writes", "guard_version", "guard_group", "turn_hold_ms", "describes_lease", "ignores_restore", "depends_on_versioning")
+    __slots__ = ("id", "snapshot", "reads", "writes", "turn_ticket", "write_group", "depends_on_writes", "guard_version", "guard_group", "turn_hold_ms", "describes_lease", "held_lease", "ignores_restore", "depends_on_versioning")
     ID_FIELD_NUMBER: _ClassVar[int]
     SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
     READS_FIELD_NUMBER: _ClassVar[int]
@@ -258,6 +258,7 @@ class CommitRequest(_message.Message):
     GUARD_GROUP_FIELD_NUMBER: _ClassVar[int]
     TURN_HOLD_MS_FIELD_NUMBER: _ClassVar[int]
     DESCRIBES_LEASE_FIELD_NUMBER: _ClassVar[int]
+    HELD_LEASE_FIELD_NUMBER: _ClassVar[int]
     IGNORES_RESTORE_FIELD_NUMBER: _ClassVar[int]
     DEPENDS_ON_VERSIONING_FIELD_NUMBER: _ClassVar[int]
     id: str
@@ -271,9 +272,10 @@ class CommitRequest(_message.Message):
     guard_group: int
     turn_hold_ms: int
     describes_lease: bool
+    held_lease: bytes
     ignores_restore: bool
     depends_on_versioning: bool
-    def __init__(self, id: _Optional[str] = ..., snapshot: _Optional[int] = ..., reads: _Optional[_Iterable[_Union[ReadDependency, _Mapping]]] = ..., writes: _Optional[_Iterable[_Union[Write, _Mapping]]] = ..., turn_ticket: _Optional[int] = ..., write_group: _Optional[_Union[WriteGroup, _Mapping]] = ..., depends_on_writes: _Optional[bool] = ..., guard_version: _Optional[int] = ..., guard_group: _Optional[int] = ..., turn_hold_ms: _Optional[int] = ..., describes_lease: _Optional[bool] = ..., ignores_restore: _Optional[bool] = ..., depends_on_versioning: _Optional[bool] = ...) -> None: ...
+    def __init__(self, id: _Optional[str] = ..., snapshot: _Optional[int] = ..., reads: _Optional[_Iterable[_Union[ReadDependency, _Mapping]]] = ..., writes: _Optional[_Iterable[_Union[Write, _Mapping]]] = ..., turn_ticket: _Optional[int] = ..., write_group: _Optional[_Union[WriteGroup, _Mapping]] = ..., depends_on_writes: _Optional[bool] = ..., guard_version: _Optional[int] = ..., guard_group: _Optional[int] = ..., turn_hold_ms: _Optional[int] = ..., describes_lease: _Optional[bool] = ..., held_lease: _Optional[bytes] = ..., ignores_restore: _Optional[bool] = ..., depends_on_versioning: _Optional[bool] = ...) -> None: ...
 
 class WriteGroup(_message.Message):
     __slots__ = ("id", "index", "size")

@@ -1,0 +1,22 @@
+# H37: a slow transaction never committed
+
+A model-made tester found two ways. In both, every attempt of `Transact` aborted until its deadline, although it held a range lease.
+
+**The lease missed the next attempt's reads.** It covered exactly what the lost attempt had read. A listing depends on the first key of each subfolder, and a writer kept
+replacing that key; a function that follows a pointer behaves alike. The client now returns its lease with the commit (`held_lease`). After a conflict outside that lease,
+the gateway adds the deepest folder that contains both the conflict and a leased range, and keeps all earlier ranges from then on. It stays within the token's prefix.
+If only the root is such a folder, three widenings take the conflict's top-level folder first, since a lease on the root delays every tenant.
+
+Rejected: leasing each child prefix of a listing at once, which would block writers that cannot conflict and does not help a pointer; and widening in the client,
+which knows neither the token's prefix nor the hidden dependencies.
+
+**Waiting writers overflowed the table, and then passed the lease.** A blocked record without room in the queue now waits at its gateway, and is proposed again up to twice
+a second. After about 1.5 s it gets the answer of a pending wait, so the Go client resends it and other callers get `overloaded`. Records and transactions of one principal
+are separate flows of the table, so blocked writers leave room for the next transaction's lease.
+
+**Cost.** A widened lease blocks more writers. Writers beyond the queue's 3,276 entries lose their order of arrival. The request field is new: a node of 0.5.0 ignores it,
+and its gateway still lets an overflowing record pass. No stored format changes.
+
+**Tests.** `TestSlowListingCommitsWhileTheWitnessOfASubfolderChanges`, `TestSlowTransactionCommitsWhileItsReadsFollowAPointer`,
+`TestSlowTransactionCommitsBesideMoreWritersThanTheLeaseTableHolds` and `TestBlockedRecordsLeaveRoomForTheLeaseOfATransaction` fail without the fixes.
+The reproduction script `slow-listing-starves-beside-subfolder` commits at the third attempt, and `waiting-writers-pass-the-lease` at the second.
