@@ -19,4 +19,5 @@ and its gateway still lets an overflowing record pass. No stored format changes.
 
 **Tests.** `TestSlowListingCommitsWhileTheWitnessOfASubfolderChanges`, `TestSlowTransactionCommitsWhileItsReadsFollowAPointer`,
 `TestSlowTransactionCommitsBesideMoreWritersThanTheLeaseTableHolds` and `TestBlockedRecordsLeaveRoomForTheLeaseOfATransaction` fail without the fixes.
+`TestWritersBeyondTheMemoryOfTheHomeDoNotWaitForATurn` demanded the second bug. Its replacement demands that those writers are refused early, and commit after the turn.
 The reproduction script `slow-listing-starves-beside-subfolder` commits at the third attempt, and `waiting-writers-pass-the-lease` at the second.

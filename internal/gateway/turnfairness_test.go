@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/data/turn"
 	"github.com/palisade-docs/quire/internal/node"
 	"github.com/palisade-docs/quire/internal/rpc/api"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
@@ -126,8 +128,8 @@ func TestForwardedTurnWaitersFitTheMemoryOfTheHome(t *testing.T) {
 	})
 }
 
-func TestWritersBeyondTheMemoryOfTheHomeDoNotWaitForATurn(t *testing.T) {
-	const nodeCount, memoryBytes, callCount = 5, 128 << 20, 1500
+func TestWritersBeyondTheMemoryOfTheLeaderNeitherQueueNorPassATurn(t *testing.T) {
+	const nodeCount, memoryBytes, callCount, maxSendCount = 5, 128 << 20, 1500, 4
 	options := testcluster.Options{NodeCount: nodeCount, ConfigureNode: func(_ int, config *node.Config) { config.MemoryBytes = memoryBytes }}
 	runWithOptions(t, options, func(f *fixture) {
 		f.cluster.WaitUntilHealthy(time.Minute)
@@ -135,18 +137,26 @@ func TestWritersBeyondTheMemoryOfTheHomeDoNotWaitForATurn(t *testing.T) {
 			f.Fatal(err)
 		}
 		var calls sync.WaitGroup
-		defer calls.Wait()
-		var commitCount atomic.Int64
+		var commitCount, refusalCount atomic.Int64
 		for index := range callCount {
 			calls.Go(func() {
-				if _, err := api.Commit.Call(f.Context(), f.peers[index%nodeCount], newRequest(newPut(fmt.Sprint("acme/", index), ""))); err == nil {
-					commitCount.Add(1)
+				for range maxSendCount {
+					_, err := api.Commit.Call(f.Context(), f.peers[index%nodeCount], newRequest(newPut(fmt.Sprint("acme/", index), "")))
+					if err == nil {
+						commitCount.Add(1)
+						return
+					}
+					f.expectCode(err, errcode.Overloaded, "lease")
+					refusalCount.Add(1)
 				}
 			})
 		}
-		time.Sleep(1500 * time.Millisecond)
-		if commitCount.Load() == 0 {
-			f.Errorf("none of %d commits proceeded during the turn", callCount)
+		// A writer in the queue is refused only after turn.MaxPollWait, and the turn outlasts that.
+		if time.Sleep(turn.MaxPollWait - time.Millisecond); commitCount.Load() != 0 || refusalCount.Load() == 0 {
+			f.Errorf("during the turn, %d calls committed and %d were refused, expected only refusals", commitCount.Load(), refusalCount.Load())
+		}
+		if calls.Wait(); commitCount.Load() != callCount {
+			f.Errorf("%d of %d calls committed after the turn", commitCount.Load(), callCount)
 		}
 	})
 }

@@ -92,7 +92,7 @@ func (s *messageShape) estimateDecodedBytes(data []byte, limitBytes int64) int64
 }
 
 // estimateDecodedJSONBytes is estimateDecodedBytes for JSON, in which a comma or an opening bracket
-// precedes every element and every member.
+// precedes every element and every member. The struct of the request itself counts as two values.
 func estimateDecodedJSONBytes(data []byte) int64 {
-	return jsonValueBytes * int64(1+bytes.Count(data, []byte{','})+bytes.Count(data, []byte{'{'})+bytes.Count(data, []byte{'['}))
+	return jsonValueBytes * int64(2+bytes.Count(data, []byte{','})+bytes.Count(data, []byte{'{'})+bytes.Count(data, []byte{'['}))
 }
