@@ -102,7 +102,7 @@ func (r Reader) listDeletes(keyRange keyspace.Range, through keyspace.Version) (
 		switch {
 		case next.flags&flagDelete == 0:
 			result.Events = result.Events[:finalCount]
-		case next.previous.Exists():
+		case next.previous.Exists() && next.flags&flagPreviousErased == 0:
 			result.Events = append(result.Events[:finalCount], next.buildEvent(currentKey))
 		}
 		return ""

@@ -25,6 +25,7 @@ import (
 	"github.com/palisade-docs/quire/internal/rpc/admission"
 	"github.com/palisade-docs/quire/internal/rpc/admission/admissionmetrics"
 	"github.com/palisade-docs/quire/internal/rpc/api"
+	"github.com/palisade-docs/quire/internal/rpc/auth"
 	"github.com/palisade-docs/quire/internal/rpc/latewrite"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
@@ -220,7 +221,7 @@ func routeMethod[Request, Response any, RequestPointer transport.MessagePointer[
 	})
 }
 
-func (b *Backend) getEndpoints(_ context.Context, request *quirev1.GetEndpointsRequest) (*quirev1.GetEndpointsResponse, error) {
+func (b *Backend) getEndpoints(ctx context.Context, request *quirev1.GetEndpointsRequest) (*quirev1.GetEndpointsResponse, error) {
 	state := b.View.GetState()
 	// The lineage of the caller's connection may be older.
 	seen, err := topology.DecodeClientLineage(request.Lineage)
@@ -231,6 +232,9 @@ func (b *Backend) getEndpoints(_ context.Context, request *quirev1.GetEndpointsR
 		return nil, err
 	}
 	response := &quirev1.GetEndpointsResponse{ClusterId: state.Map.ClusterId, ReadWindowMs: state.Map.Settings.GetReadWindowMs(), Lineage: topology.EncodeClientLineage(state.Map.ClusterMap)}
+	if principal, isKnown := auth.GetPrincipal(ctx); isKnown {
+		response.TokenPrefix = principal.Prefix
+	}
 	for _, node := range state.Map.Nodes {
 		response.Endpoints = append(response.Endpoints, &quirev1.Endpoint{
 			NodeId: node.Id, Address: node.Address, IsCommitGateway: node.IsCommitGateway, IsDown: state.IsDown(node.Id),

@@ -137,16 +137,23 @@ export interface SearchHit {
   highlights?: { start?: number; end?: number }[];
 }
 
-export interface Usage {
+export interface Quota {
   prefix: string;
+  max_bytes?: Uint64;
+  max_object_count?: Uint64;
+}
+
+export interface Usage {
+  prefix?: string;
   bytes?: Uint64;
   object_count?: Uint64;
-  quota?: { max_bytes?: Uint64; max_object_count?: Uint64 };
+  quota?: Quota;
 }
 
 /** The response of each method that the console calls. Only Commit changes anything. */
 export interface Responses {
   "ClusterService/GetClusterStatus": ClusterStatus;
+  "ClusterService/GetEndpoints": { token_prefix?: string };
   "StatisticsService/GetStatistics": Statistics;
   "SearchService/GetIndexStatus": { version?: Uint64; partitions?: IndexPartition[] };
   "SearchService/Search": { version: Uint64; total?: Uint64; total_bytes?: Uint64; unindexed?: Uint64; unindexed_by_reason?: Record<string, Uint64>; hits?: SearchHit[]; next_page_token?: string };
@@ -156,5 +163,7 @@ export interface Responses {
   "StoreService/Commit": { outcome: { committed?: boolean; reason?: string } };
   "StoreService/Read": { snapshot: Uint64; lists: [Listing]; gets: [{ object?: ObjectInfo }] };
   "StoreService/ReadBody": { snapshot: Uint64; object: ObjectInfo; data?: string };
+  "UsageService/GetUsage": { usage: Usage };
+  "UsageService/ListQuotas": { quotas?: Quota[]; next_start?: string };
   "UsageService/ListUsage": { usages?: Usage[]; next_start?: string };
 }

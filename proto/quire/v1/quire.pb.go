@@ -3678,7 +3678,9 @@ type GetEndpointsResponse struct {
 	ReadWindowMs uint64 `protobuf:"varint,3,opt,name=read_window_ms,json=readWindowMs,proto3" json:"read_window_ms,omitempty"`
 	// Opaque. A request with this value in the header Quire-Lineage gets unavailable from a node that runs on a disk
 	// image from before the current voters.
-	Lineage       string `protobuf:"bytes,10,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	Lineage string `protobuf:"bytes,10,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	// The prefix to which the caller's token is confined, if any.
+	TokenPrefix   string `protobuf:"bytes,40,opt,name=token_prefix,json=tokenPrefix,proto3" json:"token_prefix,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3737,6 +3739,13 @@ func (x *GetEndpointsResponse) GetReadWindowMs() uint64 {
 func (x *GetEndpointsResponse) GetLineage() string {
 	if x != nil {
 		return x.Lineage
+	}
+	return ""
+}
+
+func (x *GetEndpointsResponse) GetTokenPrefix() string {
+	if x != nil {
+		return x.TokenPrefix
 	}
 	return ""
 }
@@ -6465,14 +6474,15 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12'\n" +
 	"\x0ffault_tolerance\x18\x02 \x01(\rR\x0efaultTolerance\"/\n" +
 	"\x13GetEndpointsRequest\x12\x18\n" +
-	"\alineage\x18\x01 \x01(\tR\alineage\"\xa7\x01\n" +
+	"\alineage\x18\x01 \x01(\tR\alineage\"\xca\x01\n" +
 	"\x14GetEndpointsResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x120\n" +
 	"\tendpoints\x18\x02 \x03(\v2\x12.quire.v1.EndpointR\tendpoints\x12$\n" +
 	"\x0eread_window_ms\x18\x03 \x01(\x04R\freadWindowMs\x12\x18\n" +
 	"\alineage\x18\n" +
-	" \x01(\tR\alineage\"\xa1\x01\n" +
+	" \x01(\tR\alineage\x12!\n" +
+	"\ftoken_prefix\x18( \x01(\tR\vtokenPrefix\"\xa1\x01\n" +
 	"\bEndpoint\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12*\n" +

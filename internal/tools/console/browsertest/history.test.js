@@ -105,6 +105,37 @@ test("the console shows and restores retained history", testOptions, async (suit
     await waitUntil(() => runClient(["get", "other/a"]) === "old", "the confirmed restore has committed");
   });
 
+  await suite.test("shows each version once after a retry, the restored object in the listing, and a key in its own case", async (t) => {
+    for (const text of ["old", "current"]) await commitWrites(createPut("acme/rows/z", text));
+    const page = await openPage(t, `${consoleUrl}#objects?prefix=acme/rows/`);
+    await page.route("**/ListRetentions", (route) => route.abort(), { times: 1 });
+    await page.getByRole("link", { name: "z", exact: true }).click();
+    await page.getByRole("button", { name: "Retry" }).click();
+    const items = page.getByRole("region", { name: "Versions" }).getByRole("listitem");
+    await page.getByRole("region", { name: "Versions" }).getByText("Loading…").waitFor({ state: "detached" });
+    assert.equal(await items.count(), 2);
+    const version = (await items.last().getByRole("link").innerText()).replace("Version ", "");
+    assert.equal(runClient(["get", "acme/rows/z", "--at", version]), "old");
+    await restoreItem(items.last());
+    await page.locator(".pager").getByRole("cell", { name: "3 B" }).waitFor();
+
+    await items.filter({ hasText: "current" }).filter({ hasText: "3 B" }).waitFor();
+    await commitWrites(createPut("acme/rows/z", "newer"));
+    await restoreItem(items.last());
+    const message = page.getByRole("alert").getByText("has changed since");
+    assert.equal(await message.evaluate((element) => getComputedStyle(element, "::first-letter").textTransform), "none");
+  });
+
+  await suite.test("lists no bucket marker as deleted", async (t) => {
+    runClient(["retention", "set", "bucket/", "30d"]);
+    await commitWrites({ put: { key: "bucket/", content_type: "application/x-quire-s3-bucket" } }, createPut("bucket/file", "body"));
+    await commitWrites({ delete: { key: "bucket/" } }, { delete: { key: "bucket/file" } });
+    const page = await openPage(t, `${consoleUrl}#objects?prefix=bucket/&show=deleted`);
+    const links = page.locator(".pager .history a");
+    await links.first().waitFor();
+    assert.deepEqual(await links.allTextContents(), ["file"]);
+  });
+
   await suite.test("a read-only token cannot restore", async (t) => {
     await commitWrites(createPut("acme/locked/a", "old"));
     await commitWrites({ delete: { key: "acme/locked/a" } });

@@ -43,12 +43,17 @@ test("the console of a cluster with a key", testOptions, async (suite) => {
 
   await suite.test("a token with a prefix reads only that prefix, until it is revoked", async (t) => {
     const token = runAsRoot(["token", "create", "--prefix", "acme/", "--read-only"]);
+    runAsRoot(["quota", "set", "acme/", "--objects", "4"]);
     const page = await signIn(t, token.secret);
-    await page.getByRole("alert").getByText("permission denied").waitFor();
-    await page.getByRole("link", { name: "Objects" }).click();
-    await page.getByRole("alert").getByText("outside the token's prefix").waitFor();
-    await page.getByLabel("Prefix").fill("acme/");
+    await page.getByRole("link", { name: "a.html" }).waitFor();
+    await page.getByLabel("Prefix").fill("other/");
     await page.keyboard.press("Enter");
+    await page.getByRole("alert").getByText("outside the token's prefix").waitFor();
+    await page.getByRole("link", { name: "Overview" }).click();
+    await page.getByRole("alert").getByText("permission denied").waitFor();
+    await page.getByRole("link", { name: "Tenants" }).click();
+    await page.getByText("25% of 4").waitFor();
+    await page.getByRole("link", { name: "Objects" }).click();
     await page.getByRole("link", { name: "a.html" }).click();
     assert.deepEqual(await downloadFile(page), { name: "a.html", text: "<p>first</p>" });
     runAsRoot(["token", "revoke", token.access_key_id]);

@@ -17,4 +17,15 @@ test("the console lists tenants by size, with their quotas", testOptions, async 
   assert.deepEqual(await page.locator("tbody a").allTextContents(), ["large/", "<b>small/"]);
   await page.getByRole("link", { name: "large/" }).click();
   await page.getByRole("link", { name: "large/inbox/" }).waitFor();
+  await page.getByRole("region", { name: "Total" }).getByText("50% of 10 B").waitFor();
+
+  workspace.runCommand(["put", "other/a", "-", ...endpoint], "x".repeat(23));
+  workspace.runCommand(["quota", "set", "", "--all", "--bytes", "100", ...endpoint]);
+  workspace.runCommand(["quota", "set", "empty", "--bytes", "20", ...endpoint]);
+  workspace.runCommand(["quota", "set", "parent/empty", "--bytes", "30", ...endpoint]);
+  await page.getByRole("link", { name: "Tenants", exact: true }).click();
+  await page.getByRole("region", { name: "Total" }).getByText("29% of 100 B").waitFor();
+  await page.getByRole("row").filter({ hasText: "empty/" }).getByText("0% of 20 B").waitFor();
+  await page.getByRole("link", { name: "parent/" }).click();
+  await page.getByRole("row").filter({ hasText: "parent/empty/" }).getByText("0% of 30 B").waitFor();
 });

@@ -64,6 +64,15 @@ test("the console opens and downloads the version that it names", testOptions, a
     assert.equal(await page.locator("pre").textContent(), "first");
   });
 
+  await suite.test("the suggestion of an empty search keeps its filters", async (t) => {
+    putObject("suggested/short.log", "1");
+    runClient(["search", "prefix", "suggested/", "--min-version", putObject("suggested/long.log", "12345")]);
+    const page = await openPage(t, `${consoleUrl}#search?kind=path&query=*.log&min_size=2`);
+    await page.getByRole("link", { name: "**/*.log" }).click();
+    await page.getByRole("link", { name: "suggested/long.log" }).waitFor();
+    assert.equal(await page.locator(".hits li").count(), 1);
+  });
+
   await suite.test("a snapshot that has left the read window", async (t) => {
     const unchangedPage = await openSearchPage(t, "unchanged");
     const searchPage = await openSearchPage(t, "overwritten");

@@ -3,6 +3,7 @@
 /** @import { ObjectInfo, ObjectReference, ObjectVersion, Responses } from "../types.js" */
 
 const tokenStorageKey = "quire-token";
+const prefixStorageKey = "quire-token-prefix";
 const callTimeoutMs = 15_000;
 const pollIntervalMs = 2000;
 const maxResponseAgeMs = 5000;
@@ -25,6 +26,20 @@ export function getToken() {
 /** @param {string} token is kept for this tab only; "" removes it */
 export function setToken(token) {
   sessionStorage.setItem(tokenStorageKey, token);
+  sessionStorage.removeItem(prefixStorageKey);
+}
+
+/** Returns and stores the prefix to which the token is confined, or "". @param {AbortSignal} signal */
+export async function loadTokenPrefix(signal) {
+  const { token_prefix: prefix = "" } = await callMethod("ClusterService/GetEndpoints", {}, signal);
+  sessionStorage.setItem(prefixStorageKey, prefix);
+  return prefix;
+}
+
+/** Returns the token's prefix instead of a prefix that contains it. @param {string} prefix */
+export function narrowPrefix(prefix) {
+  const tokenPrefix = sessionStorage.getItem(prefixStorageKey) ?? "";
+  return tokenPrefix.startsWith(prefix) ? tokenPrefix : prefix;
 }
 
 /** @param {string} path @param {RequestInit & { headers?: Record<string, string> }} request */

@@ -138,6 +138,7 @@ export function createPager(loadPage) {
       container.replaceChildren(createErrorMessage(error, createElement("button", { onclick: () => showPage([""], true) }, "Reload")));
     }
   }
-  void showPage(history.state?.cursors ?? [""], true);
-  return container;
+  const reloadPage = () => void showPage(history.state?.cursors ?? [""], true);
+  reloadPage();
+  return Object.assign(container, { reloadPage });
 }

@@ -7,6 +7,11 @@ export function formatCount(value = 0) {
   return Number(value).toLocaleString("en-US");
 }
 
+/** Has no separators, so that the command line accepts a copy of it. @param {Numeric} version */
+export function formatVersion(version = 0) {
+  return String(version);
+}
+
 /** Keeps three significant digits, or all digits of the integer part. @param {number} value */
 export function formatDecimal(value) {
   return value.toLocaleString("en-US", value >= 100 ? { maximumFractionDigits: 0 } : { maximumSignificantDigits: 3 });

@@ -2,12 +2,13 @@
 
 import { callMethod, restoreObject } from "./api.js";
 import { createBlock, createCard, createElement, createErrorMessage, createMessageList, createPlaceholder, createSpan } from "./dom.js";
-import { formatBytes, formatCount, formatTime } from "./format.js";
+import { formatBytes, formatTime, formatVersion } from "./format.js";
 
 /** @import { ObjectReference, ObjectVersion } from "../types.js" */
 
 const versionPageSize = 20;
 const deletedPageSize = 100;
+const bucketMarkerType = "application/x-quire-s3-bucket";
 
 /**
  * Returns a button that calls runRestore after a confirmation. If the question has changed by then, it asks the new one.
@@ -86,7 +87,7 @@ export function createVersionsCard(key, createLink, onRestore, signal) {
   /** @param {ObjectVersion} entry */
   function createVersionItem(entry) {
     const { object, principal, moved_from: movedFrom } = entry;
-    const label = `Version ${formatCount(object.version)}`;
+    const label = `Version ${formatVersion(object.version)}`;
     const summary = [formatTime(entry.time_ms), !entry.deleted && formatBytes(object.size), principal && `by ${principal}`].filter(Boolean).join(", ");
     const attributes = [summary, object.key !== key && `As ${object.key}`, movedFrom && `Moved from ${movedFrom}`];
     if (entry.deleted) return createHistoryItem(label, attributes, createSpan("badge warning", "deleted or moved"));
@@ -105,15 +106,24 @@ export function createVersionsCard(key, createLink, onRestore, signal) {
     footer.replaceChildren(createPlaceholder("Loading…"));
     try {
       const { versions = [], next_cursors: nextCursors } = await callMethod("HistoryService/ListVersions", { key, cursors, limit: versionPageSize }, signal);
+      // A retry repeats the page, so nothing may fail once its entries are shown.
+      const nextContent = nextCursors ? createElement("button", { onclick: () => appendPage(nextCursors) }, "Show older versions") : await loadRetentionNotice(key, signal);
       entries.push(...versions);
       list.append(...versions.map(createVersionItem));
-      footer.replaceChildren(nextCursors ? createElement("button", { onclick: () => appendPage(nextCursors) }, "Show older versions") : await loadRetentionNotice(key, signal));
+      footer.replaceChildren(nextContent);
     } catch (error) {
       footer.replaceChildren(createErrorMessage(error, createElement("button", { onclick: () => appendPage(cursors) }, "Retry")));
     }
   }
   void appendPage([]);
   return createCard("Versions", "", list, footer);
+}
+
+/** The S3 gateway deletes the marker of an empty bucket at the bucket's first put. @param {ObjectVersion} entry @param {AbortSignal} signal */
+async function isDeletedBucketMarker({ object: { key } }, signal) {
+  if (key.indexOf("/") !== key.length - 1) return false;
+  const { versions = [] } = await callMethod("HistoryService/ListVersions", { key, limit: 2 }, signal);
+  return versions.find((entry) => !entry.deleted)?.object.content_type === bucketMarkerType;
 }
 
 /**
@@ -127,7 +137,9 @@ export async function loadDeletedPage(prefix, start, createLink, onRestore, sign
   let nextCursor = start;
   do {
     const response = await callMethod("HistoryService/ListChanges", { prefix, start: nextCursor, deleted_only: true }, signal);
-    deletes.push(...(response.changes ?? []));
+    for (const entry of response.changes ?? []) {
+      if (!(await isDeletedBucketMarker(entry, signal))) deletes.push(entry);
+    }
     nextCursor = response.next_start ?? "";
   } while (nextCursor && deletes.length <= deletedPageSize);
   if (deletes.length > deletedPageSize) nextCursor = btoa(String.fromCharCode(...new TextEncoder().encode(deletes[deletedPageSize].object.key)));

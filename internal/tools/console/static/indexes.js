@@ -2,7 +2,7 @@
 
 import { pollMethod } from "./api.js";
 import { createBlock, createCard, createElement, createErrorMessage, createPlaceholder, createSpan, createTable } from "./dom.js";
-import { decodeBase64, formatBytes, formatCount, formatDuration, formatQuantity } from "./format.js";
+import { decodeBase64, formatBytes, formatCount, formatDuration, formatQuantity, formatVersion } from "./format.js";
 
 /** @import { Generation, IndexPartition, Responses } from "../types.js" */
 
@@ -18,7 +18,7 @@ function createBound(bound, unboundedLabel) {
 /** @param {Generation | undefined} generation */
 function createGenerationCells(generation) {
   if (!generation) return [createSpan("muted", "none"), "–"];
-  const versions = createBlock("muted", `versions ${formatCount(generation.from)} to ${formatCount(generation.through)}`);
+  const versions = createBlock("muted", `versions ${formatVersion(generation.from)} to ${formatVersion(generation.through)}`);
   const lag = createSpan(Number(generation.lag_ms) >= highLagMs ? "badge warning" : "", formatDuration(generation.lag_ms));
   return [createBlock("", formatCount(generation.number), versions), lag];
 }
@@ -55,7 +55,7 @@ function createPartitionCard({ version, partitions = [] }) {
   const numberColumns = ["Objects", "Disk", "Path generation", "Path lag", "Text generation", "Text lag"].map((label) => /** @type {[string, string]} */ ([label, "number"]));
   return createCard(
     "Index partitions",
-    `${formatQuantity(partitions.length, "partition")}; the store is at version ${formatCount(version)}`,
+    `${formatQuantity(partitions.length, "partition")}; the store is at version ${formatVersion(version)}`,
     rows.length ? createTable([["Id"], ["State"], ["Key range"], ["Builder"], ...numberColumns], rows) : createPlaceholder("No partitions"),
   );
 }

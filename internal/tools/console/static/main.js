@@ -1,7 +1,7 @@
 // Routes by the URL's fragment, and asks for a token when the node requires one.
 
-import { getToken, setToken, unauthenticatedEvent } from "./api.js";
-import { createBlock, createCard, createElement, createErrorMessage, createForm } from "./dom.js";
+import { getToken, loadTokenPrefix, setToken, unauthenticatedEvent } from "./api.js";
+import { createBlock, createCard, createElement, createErrorMessage, createForm, openRoute } from "./dom.js";
 import { createIndexesView } from "./indexes.js";
 import { createObjectsView } from "./objects.js";
 import { createOverview } from "./overview.js";
@@ -31,9 +31,13 @@ function showSignIn() {
   viewController.abort();
   // The pattern admits what an HTTP header can carry.
   const input = createElement("input", { type: "password", required: true, pattern: "\\s*[!-~]+\\s*", ariaLabel: "Token", placeholder: "Token", autocomplete: "off" });
-  const submitToken = () => {
+  const submitToken = async () => {
     setToken(input.value.trim());
-    showRoute();
+    // After an error, the view reports it.
+    const prefix = await loadTokenPrefix(new AbortController().signal).catch(() => "");
+    if (!getToken()) return;
+    if (prefix && ["", "#", "#overview"].includes(location.hash)) openRoute("#objects");
+    else showRoute();
   };
   const card = createCard(
     "Sign in",

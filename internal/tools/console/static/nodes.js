@@ -1,7 +1,7 @@
 // The nodes of a cluster: a map by zone, and a table of a few of them.
 
 import { createBlock, createCard, createElement, createPlaceholder, createSpan, createTable, refreshChildren } from "./dom.js";
-import { formatBytes, formatCount, formatDecimal, formatDuration } from "./format.js";
+import { formatBytes, formatCount, formatDecimal, formatDuration, formatVersion } from "./format.js";
 
 /** @import { ClusterStatus, NodeStatus, RequestLoad, Statistics } from "../types.js" */
 
@@ -31,7 +31,7 @@ function getRank(node) {
 /** Returns the cells that only a reporting node has. @param {NodeStatus} node @param {RequestLoad} load */
 function formatMeasurements(node, load = {}) {
   const cells = [
-    formatCount(node.applied_version),
+    formatVersion(node.applied_version),
     formatDecimal((load.commits_per_second ?? 0) + (load.reads_per_second ?? 0)),
     ...[load.mean_latency_ms, node.round_trip_ms, node.sync_latency_ms].map((milliseconds) => (milliseconds ? formatDuration(milliseconds.toFixed(2)) : "–")),
     `${Math.round(100 * (node.cpu_utilization ?? 0))}%`,

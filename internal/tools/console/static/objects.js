@@ -1,11 +1,11 @@
 // The object browser.
 
-import { ApiError, callMethod, downloadObject, readObject } from "./api.js";
+import { ApiError, callMethod, downloadObject, narrowPrefix, readObject } from "./api.js";
 import {
   createBlock, createCard, createDescriptionList, createElement, createErrorMessage, createForm, createNameLink, createPager,
   createPlaceholder, createSpan, createTable, formatRoute, openRoute,
 } from "./dom.js";
-import { decodeBase64, formatBytes, formatCount, formatTime } from "./format.js";
+import { decodeBase64, formatBytes, formatCount, formatTime, formatVersion } from "./format.js";
 import { createVersionsCard, loadDeletedPage } from "./history.js";
 
 /** @import { ObjectReference } from "../types.js" */
@@ -55,7 +55,7 @@ function createDetails({ object, data, snapshot, isLatest }, showLatest, signal)
     ["Key", createSpan("key", object.key)],
     ["Size", size < 1024 ? formatBytes(size) : `${formatBytes(size)} (${formatCount(size)} bytes)`],
     ["Content type", object.content_type ?? ""],
-    ["Version", formatCount(object.version)],
+    ["Version", formatVersion(object.version)],
     ["Written", formatTime(object.write_time_ms)],
     ["SHA-256", createElement("code", {}, Array.from(decodeBase64(object.sha256), (byte) => byte.toString(16).padStart(2, "0")).join(""))],
   ]);
@@ -87,7 +87,7 @@ function createBreadcrumbs(prefix) {
 
 /** @param {AbortSignal} signal @param {URLSearchParams} parameters */
 export function createObjectsView(signal, parameters) {
-  const prefix = parameters.get("prefix") ?? "";
+  const prefix = narrowPrefix(parameters.get("prefix") ?? "");
   const showsDeleted = parameters.get("show") === "deleted";
   /** @type {Record<string, string>} */
   const listingParameters = showsDeleted ? { prefix, show: "deleted" } : { prefix };
@@ -106,7 +106,11 @@ export function createObjectsView(signal, parameters) {
     if (!reloadsVersions) return;
     /** @param {Required<ObjectReference>} target @param {string} label */
     const createVersionLink = (target, label) => createSelectionLink(key, target, label, target.key === reference.key && target.version === reference.version);
-    versionsSlot.replaceChildren(createVersionsCard(key, createVersionLink, () => showLatest(key), signal));
+    const showRestored = () => {
+      showLatest(key);
+      if (!signal.aborted) pager.reloadPage();
+    };
+    versionsSlot.replaceChildren(createVersionsCard(key, createVersionLink, showRestored, signal));
   }
 
   /** Has no effect unless key is still selected. @param {string} key */
@@ -147,12 +151,12 @@ export function createObjectsView(signal, parameters) {
     const { snapshot, lists: [listing] } = await callMethod("StoreService/Read", { lists: [{ prefix, start, limit: pageSize }] }, signal);
     const rows = [
       ...(listing.prefixes ?? []).map((child) => [createSpan("folder", createNameLink(child.prefix, child.prefix.slice(folderLength))), "", "", ""]),
-      ...(listing.entries ?? []).map(({ key, version, size, write_time_ms }) => [createObjectLink({ key, version, snapshot }), formatBytes(size), formatCount(version), formatTime(write_time_ms)]),
+      ...(listing.entries ?? []).map(({ key, version, size, write_time_ms }) => [createObjectLink({ key, version, snapshot }), formatBytes(size), formatVersion(version), formatTime(write_time_ms)]),
     ];
     const content = rows.length
       ? createTable([["Name", "wide"], ["Size", "number"], ["Version", "number optional"], ["Written", "number optional"]], rows)
       : createPlaceholder(start || listing.next_start ? describeEmptyPage(listing.next_start) : prefix ? "No objects under this prefix" : "The store is empty");
-    return { content, summary: `At version ${formatCount(snapshot)}`, nextCursor: listing.next_start };
+    return { content, summary: `At version ${formatVersion(snapshot)}`, nextCursor: listing.next_start };
   });
 
   const input = createElement("input", { value: prefix, ariaLabel: "Prefix", placeholder: "Prefix", spellcheck: false });

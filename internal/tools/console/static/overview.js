@@ -2,7 +2,7 @@
 
 import { ApiError, pollMethod } from "./api.js";
 import { createBlock, createCard, createElement, createErrorMessage, createMessageList, createNameLink, createPlaceholder, createSpan, refreshChildren } from "./dom.js";
-import { formatCount, formatDuration, formatQuantity } from "./format.js";
+import { formatCount, formatDuration, formatQuantity, formatVersion } from "./format.js";
 import { createFolderCard, createTenantCard } from "./load.js";
 import { NodeList } from "./nodes.js";
 import { createLinearAxis, createLogarithmicAxis, Plot } from "./plot.js";
@@ -53,7 +53,7 @@ function createHealthCard(status) {
     createFigure("Nodes up", `${nodes.filter((node) => node.state === "up").length} of ${nodes.length}`),
     createFigure("Failures tolerated", `${Math.max(toleratedCount, 0)} of ${status.fault_tolerance ?? 0}`),
     createFigure("Leader", `Node ${status.leader}`),
-    createFigure("Version", formatCount(status.version)),
+    createFigure("Version", formatVersion(status.version)),
     createFigure("Shards", formatCount(status.shard_count)),
   );
   const messages = [createMessageList(severity, status.problems), createMessageList("notice", status.notices)];

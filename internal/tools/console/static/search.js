@@ -2,7 +2,7 @@
 
 import { callMethod } from "./api.js";
 import { createBlock, createCard, createElement, createForm, createPager, createPlaceholder, createSpan, formatRoute, getParentPrefix, openRoute } from "./dom.js";
-import { formatBytes, formatCount, formatQuantity, formatTime } from "./format.js";
+import { formatBytes, formatQuantity, formatTime, formatVersion } from "./format.js";
 import { buildFilterFields, createFilterInputs } from "./searchfilter.js";
 
 /** @import { Responses, SearchHit } from "../types.js" */
@@ -33,16 +33,16 @@ function createSnippet({ snippet = "", highlights = [] }) {
 /** @param {SearchHit} hit @param {string} snapshot the version of the answer */
 function createHit(hit, snapshot) {
   const href = formatRoute("objects", { prefix: getParentPrefix(hit.key), key: hit.key, version: hit.version, snapshot });
-  const attributes = createSpan("muted number", `${formatBytes(hit.size)}, ${formatTime(hit.write_time_ms ?? 0)}, version ${formatCount(hit.version)}`);
+  const attributes = createSpan("muted number", `${formatBytes(hit.size)}, ${formatTime(hit.write_time_ms ?? 0)}, version ${formatVersion(hit.version)}`);
   return createElement("li", {}, createBlock("hit-heading", createElement("a", { className: "key", href }, hit.key), attributes), createSnippet(hit));
 }
 
-/** @param {string} kind @param {string} query @param {string} scope */
-function createEmptyResult(kind, query, scope) {
+/** @param {string} kind @param {string} query @param {URLSearchParams} parameters those of the search */
+function createEmptyResult(kind, query, parameters) {
   const placeholder = createPlaceholder("No objects match");
   if (kind === "path" && !query.startsWith("**")) {
     const suggestion = `**/${query.replace(/^\//, "")}`;
-    const link = createElement("a", { className: "key", href: formatRoute("search", { kind, query: suggestion, scope }) }, suggestion);
+    const link = createElement("a", { className: "key", href: formatRoute("search", { ...Object.fromEntries(parameters), query: suggestion }) }, suggestion);
     placeholder.append(createElement("p", {}, "A pattern matches the whole key, also under a prefix, and * does not match a slash. To search every folder, use ", link));
   }
   return placeholder;
@@ -57,7 +57,7 @@ function createResults(query, emptyResult, signal) {
     if (!pageToken) firstAnswer = answer;
     return {
       content: answer.hits ? createElement("ol", { className: "hits" }, ...answer.hits.map((hit) => createHit(hit, answer.version))) : emptyResult,
-      summary: `${formatQuantity(answer.total, "object")}, ${formatBytes(answer.total_bytes)}, at version ${formatCount(answer.version)}` +
+      summary: `${formatQuantity(answer.total, "object")}, ${formatBytes(answer.total_bytes)}, at version ${formatVersion(answer.version)}` +
         (answer.unindexed ? `; ${formatQuantity(answer.unindexed, "object")} in scope searched ${answer.unindexed_by_reason?.partial ? "in part or " : ""}by name only` : ""),
       nextCursor: answer.next_page_token,
     };
@@ -85,7 +85,7 @@ export function createSearchView(signal, parameters) {
   const submitQuery = () => openRoute(formatRoute("search", { kind: kindSelect.value, query: queryInput.value, scope: scopeInput.hidden ? "" : scopeInput.value, ...filters.getValues() }));
   const form = createForm(submitQuery, kindSelect, queryInput, scopeInput, filters.orderSelect, createElement("button", { className: "primary" }, "Search"), filters.details);
   const results = query
-    ? createResults({ [kind]: query, scope, with_snippets: kind === "text", ...buildFilterFields(filters.getValues()) }, createEmptyResult(kind, query, scope), signal)
+    ? createResults({ [kind]: query, scope, with_snippets: kind === "text", ...buildFilterFields(filters.getValues()) }, createEmptyResult(kind, query, parameters), signal)
     : createPlaceholder("Search the text of the objects, or their keys by glob or prefix");
   queueMicrotask(() => queryInput.focus());
   return createCard("Search", "", form, results);

@@ -1,25 +1,25 @@
-// The folders directly under a prefix, largest first, with their quotas.
+// The quota of a prefix, and the folders directly under it, largest first, with theirs.
 
-import { callMethod } from "./api.js";
+import { callMethod, narrowPrefix } from "./api.js";
 import { createBlock, createCard, createElement, createErrorMessage, createForm, createPlaceholder, createSpan, createTable, formatRoute, openRoute } from "./dom.js";
 import { formatBytes, formatCount, formatQuantity } from "./format.js";
 
-/** @import { Usage } from "../types.js" */
+/** @import { Quota, Usage } from "../types.js" */
 
 const maxShownCount = 200;
-const warningFraction = 0.9;
+const warningPercent = 90n;
 
 /** @param {string | undefined} used @param {string | undefined} limit @param {(value: string) => string} formatLimit */
 function createQuotaCell(used, limit, formatLimit) {
   if (limit === undefined) return createSpan("muted", "none");
-  const fraction = Number(limit) ? Number(used ?? 0) / Number(limit) : 1;
-  return createSpan(fraction >= 1 ? "badge bad" : fraction >= warningFraction ? "badge warning" : "", `${Math.floor(100 * fraction)}% of ${formatLimit(limit)}`);
+  const percent = BigInt(limit) ? (100n * BigInt(used ?? 0)) / BigInt(limit) : 100n;
+  return createSpan(percent >= 100n ? "badge bad" : percent >= warningPercent ? "badge warning" : "", `${percent}% of ${formatLimit(limit)}`);
 }
 
 /** @param {Usage[]} usages */
 function createUsageTable(usages) {
-  const rows = usages.map(({ prefix, bytes, object_count, quota }) => [
-    createElement("a", { className: "key", href: formatRoute("tenants", { prefix }) }, prefix),
+  const rows = usages.map(({ prefix = "", bytes, object_count, quota }) => [
+    createElement("a", { className: "key", href: formatRoute("tenants", { prefix }) }, prefix || "All objects"),
     formatBytes(bytes),
     createQuotaCell(bytes, quota?.max_bytes, formatBytes),
     formatCount(object_count),
@@ -28,27 +28,54 @@ function createUsageTable(usages) {
   return createTable([["Prefix"], ["Size", "number"], ["Size quota", "number"], ["Objects", "number"], ["Object quota", "number"]], rows);
 }
 
+/**
+ * Returns whether prefix has a quota, and each folder directly under it that has or contains one, with its own quota.
+ * @param {string} prefix @param {AbortSignal} signal
+ */
+async function loadQuotas(prefix, signal) {
+  /** @type {Map<string, Quota | undefined>} */
+  const folderQuotas = new Map();
+  let hasOwnQuota = false;
+  let start = "";
+  do {
+    const { quotas = [], next_start = "" } = await callMethod("UsageService/ListQuotas", { prefix, start }, signal);
+    for (const quota of quotas) {
+      const folder = quota.prefix.slice(0, quota.prefix.indexOf("/", prefix.length) + 1);
+      if (quota.prefix === prefix) hasOwnQuota = true;
+      else if (folder === quota.prefix) folderQuotas.set(folder, quota);
+      else if (!folderQuotas.has(folder)) folderQuotas.set(folder, undefined);
+    }
+    start = next_start;
+  } while (start);
+  return { hasOwnQuota, folderQuotas };
+}
+
 /** Shows the largest folders after each page. @param {Element} container @param {string} prefix @param {AbortSignal} signal */
 async function loadUsages(container, prefix, signal) {
+  const { hasOwnQuota, folderQuotas: unlistedQuotas } = await loadQuotas(prefix, signal);
+  const totalCard = hasOwnQuota ? createCard("Total", "", createUsageTable([(await callMethod("UsageService/GetUsage", { prefix }, signal)).usage])) : "";
   /** @type {Usage[]} */
   let largest = [];
   let folderCount = 0;
   let start = "";
   do {
     const { usages = [], next_start = "" } = await callMethod("UsageService/ListUsage", { prefix, start }, signal);
-    largest = [...largest, ...usages].sort((first, second) => Number(second.bytes ?? 0) - Number(first.bytes ?? 0)).slice(0, maxShownCount);
-    folderCount += usages.length;
+    for (const usage of usages) unlistedQuotas.delete(usage.prefix ?? "");
+    // A listing has no folder without objects.
+    const folders = next_start ? usages : [...usages, ...Array.from(unlistedQuotas, ([folder, quota]) => ({ prefix: folder, bytes: "0", quota }))];
+    largest = [...largest, ...folders].sort((first, second) => Number(second.bytes ?? 0) - Number(first.bytes ?? 0)).slice(0, maxShownCount);
+    folderCount += folders.length;
     start = next_start;
     const summary = `${folderCount > maxShownCount ? `The largest ${maxShownCount} of ` : ""}${formatQuantity(folderCount, "folder")}${start ? " so far…" : ""}`;
-    container.replaceChildren(createCard("Tenants by size", summary, largest.length ? createUsageTable(largest) : createPlaceholder("No folders")));
+    container.replaceChildren(totalCard, createCard("Tenants by size", summary, largest.length ? createUsageTable(largest) : createPlaceholder("No folders")));
   } while (start);
 }
 
 /** @param {AbortSignal} signal @param {URLSearchParams} parameters */
 export function createTenantsView(signal, parameters) {
-  const input = createElement("input", { value: parameters.get("prefix") ?? "", ariaLabel: "Parent prefix", placeholder: "Parent prefix, such as customers/" });
+  const input = createElement("input", { value: narrowPrefix(parameters.get("prefix") ?? ""), ariaLabel: "Parent prefix", placeholder: "Parent prefix, such as customers/" });
   const form = createForm(() => openRoute(formatRoute("tenants", { prefix: input.value })), input, createElement("button", { className: "primary" }, "Show"));
-  const container = createBlock("", createPlaceholder("Loading…"));
+  const container = createBlock("stack", createPlaceholder("Loading…"));
   loadUsages(container, input.value, signal).catch((error) => container.replaceChildren(createErrorMessage(error)));
   return createBlock("stack", form, container);
 }

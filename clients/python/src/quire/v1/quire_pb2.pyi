@@ -629,16 +629,18 @@ class GetEndpointsRequest(_message.Message):
     def __init__(self, lineage: _Optional[str] = ...) -> None: ...
 
 class GetEndpointsResponse(_message.Message):
-    __slots__ = ("cluster_id", "endpoints", "read_window_ms", "lineage")
+    __slots__ = ("cluster_id", "endpoints", "read_window_ms", "lineage", "token_prefix")
     CLUSTER_ID_FIELD_NUMBER: _ClassVar[int]
     ENDPOINTS_FIELD_NUMBER: _ClassVar[int]
     READ_WINDOW_MS_FIELD_NUMBER: _ClassVar[int]
     LINEAGE_FIELD_NUMBER: _ClassVar[int]
+    TOKEN_PREFIX_FIELD_NUMBER: _ClassVar[int]
     cluster_id: str
     endpoints: _containers.RepeatedCompositeFieldContainer[Endpoint]
     read_window_ms: int
     lineage: str
-    def __init__(self, cluster_id: _Optional[str] = ..., endpoints: _Optional[_Iterable[_Union[Endpoint, _Mapping]]] = ..., read_window_ms: _Optional[int] = ..., lineage: _Optional[str] = ...) -> None: ...
+    token_prefix: str
+    def __init__(self, cluster_id: _Optional[str] = ..., endpoints: _Optional[_Iterable[_Union[Endpoint, _Mapping]]] = ..., read_window_ms: _Optional[int] = ..., lineage: _Optional[str] = ..., token_prefix: _Optional[str] = ...) -> None: ...
 
 class Endpoint(_message.Message):
     __slots__ = ("node_id", "address", "is_commit_gateway", "is_down", "is_slow")
