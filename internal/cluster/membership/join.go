@@ -14,7 +14,8 @@ type admissionRequester struct {
 	member       *Member
 	seeds        []string
 	attemptCount int
-	lastMessage  string
+	// lastMessage is the latest refusal, and loggedMessage the latest one that was logged.
+	lastMessage, loggedMessage string
 }
 
 // askNextSeed makes one attempt, and calls acceptOffer if it succeeds.
@@ -28,9 +29,13 @@ func (r *admissionRequester) askNextSeed(ctx context.Context, acceptOffer func(*
 		err = acceptOffer(offer)
 	}
 	// A seed that is down or has no cluster yet is normal while a cluster forms.
-	if err := errcode.From(err); err != nil && err.Code != errcode.Unavailable && err.Code != errcode.UnknownEndpoint && err.Message != r.lastMessage {
+	if err := errcode.From(err); err != nil && err.Code != errcode.Unavailable && err.Code != errcode.UnknownEndpoint {
+		// The first attempt may precede the leader's next dial of this address, so only a repeated refusal is logged.
+		if err.Message == r.lastMessage && err.Message != r.loggedMessage {
+			r.loggedMessage = err.Message
+			config.Logger.Warn("the seed refused to admit this node", "seed", seed, "error", err)
+		}
 		r.lastMessage = err.Message
-		config.Logger.Warn("the seed refused to admit this node", "seed", seed, "error", err)
 	}
 }
 

@@ -176,8 +176,8 @@ func validateReplacement(input Input, replaced *topologypb.Node) error {
 	if !m.hasUncountedData() && !slices.ContainsFunc(slices.Concat(p.shards, p.groups), isNeeded) {
 		return nil
 	}
-	return errcode.New(errcode.Unavailable, "the data directory is empty, but node %d at %s may have data that no running node has; start it on its own disk, "+
-		"start the nodes that are down, or run `quire cluster remove --accept-data-loss %[1]d` if its disk is gone", replaced.Id, replaced.Address)
+	return errcode.New(errcode.InvalidArgument, "the data directory is empty, but node %d at %s may have data that no running node has; start it on its own disk, "+
+		"start the nodes that are down, or run `quire cluster remove --accept-data-loss %[1]d` if its disk is gone, with --force if that lowers the fault tolerance", replaced.Id, replaced.Address)
 }
 
 // validateNodeMajority requires that the running nodes keep their majority without the node id.
@@ -239,8 +239,8 @@ func validateTolerance(current, next *topologypb.ClusterMap) error {
 		{before.getHostTolerance(previousF), after.getHostTolerance(nextF)},
 	} {
 		if pair[1] < pair[0] {
-			return errcode.New(errcode.InvalidArgument, "fault tolerance %d would fall to %d; add a node first, or run `quire cluster configure --fault-tolerance %d`",
-				pair[0], pair[1], pair[1])
+			return errcode.New(errcode.InvalidArgument, "fault tolerance %d would fall to %d; add a node first, run `quire cluster configure --fault-tolerance %d`, "+
+				"or pass --force to `quire cluster remove`", pair[0], pair[1], pair[1])
 		}
 	}
 	if previous := before.getReportedTolerance(previousF, len(current.Nodes)); reported < previous && len(next.Nodes) < len(current.Nodes) {

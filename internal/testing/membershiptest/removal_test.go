@@ -150,3 +150,15 @@ func runWithLostUploads(t *testing.T, isReplaced bool) {
 		}
 	})
 }
+
+func TestRefusedReplacementLogsItsReason(t *testing.T) {
+	runClusterWithDiskFaults(t, 0, newSeparatedOptions(6), func(t *testing.T, f *fixture) {
+		f.CutPower(3, 4, 5)
+		f.WipeDisk(3)
+		f.Restart(3)
+		time.Sleep(20 * time.Second)
+		if count := f.faults.GetLog(3).CountText("--accept-data-loss 4` if its disk is gone, with --force"); count != 1 {
+			t.Errorf("the empty node has logged its refusal %d times, expected 1", count)
+		}
+	})
+}
