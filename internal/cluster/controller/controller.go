@@ -6,6 +6,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/base/release"
 	"github.com/palisade-docs/quire/internal/cluster/environment"
 	"github.com/palisade-docs/quire/internal/cluster/heartbeat"
 	"github.com/palisade-docs/quire/internal/cluster/placement"
@@ -48,6 +49,8 @@ type Config struct {
 	ResolveSeeds func() []string
 	// LegacyEndMs is that of membership.Member.
 	LegacyEndMs uint64
+	// MaxClusterVersion is that of the node's release.
+	MaxClusterVersion release.ClusterVersion
 	// PlanNextMap defaults to placement.PlanNextMap.
 	PlanNextMap func(placement.Input) *topologypb.ClusterMap
 }
@@ -96,6 +99,7 @@ func Start(config Config) *Controller {
 	c.tasks.Start(c.runPasses)
 	c.tasks.StartPeriodic(confirmationInterval, func(ctx context.Context) {
 		c.removeSettledMembers(ctx)
+		c.acceptResumedVersions(ctx)
 		c.confirmRetainedCommits(ctx)
 		c.finishFinalization(ctx)
 	})

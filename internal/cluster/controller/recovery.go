@@ -51,7 +51,7 @@ func (c *Controller) describeVoter(ctx context.Context, request *controllerpb.De
 	response := &controllerpb.DescribeVoterResponse{
 		LeaderId: status.LeaderID, Voters: status.Voters, WaitReason: status.WaitReason, Applied: heartbeat.GetAppliedPosition(c.config.Machine, log).Encode(),
 		MissingVoters: report.MissingVoters, DormantVoters: report.DormantVoters, RetainedLogIndex: report.RetainedPosition.Index,
-		IsLastEntryOfOwnTerm: report.IsLastEntryOfOwnTerm, AheadNodeIds: report.AheadIDs,
+		IsLastEntryOfOwnTerm: report.IsLastEntryOfOwnTerm, AheadNodeIds: report.AheadIDs, MaxClusterVersion: uint32(c.config.MaxClusterVersion),
 		DamagedVoters: report.DamagedVoters, StoredCommit: topology.CommitPosition{Term: report.StoredCommit.Term, LogIndex: report.StoredCommit.Index}.Encode(),
 	}
 	for _, replica := range report.Replicas {

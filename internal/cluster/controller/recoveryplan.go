@@ -29,6 +29,8 @@ type recoveryPlan struct {
 	memberIDs, voterIDs []topology.NodeID
 	// lostIDs is the result of listLostHalf.
 	lostIDs []topology.NodeID
+	// legacyCandidateIDs is the result of listLegacyCandidates.
+	legacyCandidateIDs []topology.NodeID
 	// needsDormantVoter is set if the answering voters are a quorum only with a dormant one.
 	needsDormantVoter bool
 	// isResumption is set by resumeVoters.
@@ -110,7 +112,7 @@ func (c *Client) planRecovery(ctx context.Context) *recoveryPlan {
 		}
 		plan.retained, plan.Obstacle = describeRetainedLog(last, voters, members), survey.describeMembersAhead(last, plan.MissingVoters)
 		plan.resumed, plan.ResumeObstacle = describeRetainedLog(lastResumed, voters, members), cmp.Or(survey.describeMembersAhead(lastResumed, plan.MissingVoters), plan.ResumeObstacle)
-		plan.quorumPosition = survey.findQuorumPosition(newest)
+		plan.quorumPosition, plan.legacyCandidateIDs = survey.findQuorumPosition(newest), survey.listLegacyCandidates(configuration, plan.resumed)
 	}
 	missingIDs := slices.DeleteFunc(slices.Clone(newest.GetVoters()), func(id topology.NodeID) bool { return !slices.Contains(plan.MissingVoters, id) })
 	if plan.ResumeObstacle = cmp.Or(plan.Obstacle, plan.ResumeObstacle); plan.Obstacle == "" && 2*len(missingIDs) >= len(newest.GetVoters()) {

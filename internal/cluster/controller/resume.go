@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -38,7 +39,7 @@ func (c *Client) ResumeCluster(ctx context.Context, request *quirev1.ResumeClust
 	case plan.ResumeObstacle != "":
 		return nil, errcode.New(errcode.InvalidArgument, "cannot resume: %s", plan.ResumeObstacle)
 	}
-	if err := plan.checkConfirmation(request.LostVoters, request.StoppedEndpoints); err != nil {
+	if err := cmp.Or(plan.checkConfirmation(request.LostVoters, request.StoppedEndpoints), plan.checkNoLegacyCandidate()); err != nil {
 		return nil, err
 	}
 	if err := c.resumeVoters(ctx, plan); err != nil {

@@ -83,8 +83,7 @@ func (c *Controller) recordRecoveryGaps(ctx context.Context) error {
 				gap.LastShared = max(gap.LastShared, c.findQuorumVersion(recovery))
 				gap.HasUnconfirmedCommits = input.Watermarks.Version > gap.LastShared
 				if recovery.IsResumption {
-					// Unless a commit is lost, the retained log has the only commits with its versions, and they may be acknowledged.
-					gap.LastProven, gap.LastShared = max(gap.LastShared, keyspace.InitialVersion), input.Watermarks.Version
+					acceptKeptVersions(gap, input.Watermarks.Version)
 				} else {
 					gap.AwaitedNodeIds = c.listRevocationHolders(input.Map)
 				}
@@ -96,6 +95,12 @@ func (c *Controller) recordRecoveryGaps(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// acceptKeptVersions makes the gap of a resumption accept the versions through lastAssigned. Unless a commit is lost,
+// the retained log has the only commits with those versions, and they may be acknowledged.
+func acceptKeptVersions(gap *topologypb.VersionGap, lastAssigned keyspace.Version) {
+	gap.LastProven, gap.LastShared = max(gap.LastShared, keyspace.InitialVersion), lastAssigned
 }
 
 // findQuorumVersion returns the version at the QuorumLogIndex of recovery, or 0 if that is unknown. The log may be that of

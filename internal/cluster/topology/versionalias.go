@@ -1,6 +1,8 @@
 package topology
 
 import (
+	"slices"
+
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 )
@@ -30,10 +32,18 @@ func ResolveVersionAlias(clusterMap *topologypb.ClusterMap, alias keyspace.Versi
 		return alias
 	}
 	end := findAcceptedGapEnd(clusterMap, alias)
-	if version := SubtractCommits(clusterMap, end, end-alias); GetVersionAlias(clusterMap, version) == alias {
+	if version := SubtractCommits(clusterMap, end, end-alias); GetVersionAlias(clusterMap, version) == alias || isResumedVersion(clusterMap, version, end) {
 		return version
 	}
 	return alias
+}
+
+// isResumedVersion reports whether the resumption whose gap ends at end has kept and accepts the unproven version. Its alias
+// stays valid, since the cluster has named it for as long as a leader of release 0.5.0 refused the version.
+func isResumedVersion(clusterMap *topologypb.ClusterMap, version, end keyspace.Version) bool {
+	return !IsForeignVersion(clusterMap, version) && slices.ContainsFunc(clusterMap.VersionGaps, func(gap *topologypb.VersionGap) bool {
+		return gap.End == end && GetLastProvenVersion(gap) < version && version <= gap.LastAssigned
+	})
 }
 
 // findAcceptedGapEnd returns the first end of a gap above the foreign version that no later gap covers.

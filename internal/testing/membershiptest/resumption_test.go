@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/base/release"
 	"github.com/palisade-docs/quire/internal/node"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
@@ -282,5 +283,28 @@ func TestRecoveryRefusesAVersionThatBothHistoriesHaveAssigned(t *testing.T) {
 		if err := f.readLostVersionBesideAStaleTail(func(index int) { f.forceRecovery(index) }); !errors.Is(err, quire.ErrSnapshotTooOld) {
 			t.Errorf("the read returned %v, expected snapshot_too_old", err)
 		}
+	})
+}
+
+func TestResumeIsRefusedWhileAVoterOfTheEarlierReleaseMayLead(t *testing.T) {
+	isUpgraded := false
+	options := testcluster.Options{NodeCount: 3, ConfigureNode: func(index int, config *node.Config) {
+		if index == 1 && !isUpgraded {
+			config.Support = release.Support{Release: "0.5.0", Min: release.BaseClusterVersion, Max: release.ClusterVersion6 - 1}
+		}
+	}}
+	runCluster(t, options, func(_ *testing.T, f *fixture) {
+		f.CutPower(2)
+		f.requireCommit(f.Connect(1))
+		f.CutPower(0, 1)
+		f.restartNodes(1, 2)
+		time.Sleep(returnTimeout)
+		f.requireRefusal(f.resumeCluster(2), "voters [2] run release 0.5.0")
+		isUpgraded = true
+		f.Restart(1)
+		time.Sleep(returnTimeout)
+		f.requireNoError(f.resumeCluster(2))
+		f.requireCommit(f.Connect(2))
+		f.requireObjects()
 	})
 }

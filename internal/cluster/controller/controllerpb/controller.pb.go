@@ -215,9 +215,11 @@ type DescribeVoterResponse struct {
 	// The voter has received its last entry from the leader that created it, and its log has no uncommitted configuration.
 	IsLastEntryOfOwnTerm bool `protobuf:"varint,13,opt,name=is_last_entry_of_own_term,json=isLastEntryOfOwnTerm,proto3" json:"is_last_entry_of_own_term,omitempty"`
 	// The members, which may have stopped since, that have shown the voter a commit which no remaining voter has.
-	AheadNodeIds  []uint64 `protobuf:"varint,14,rep,packed,name=ahead_node_ids,json=aheadNodeIds,proto3" json:"ahead_node_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AheadNodeIds []uint64 `protobuf:"varint,14,rep,packed,name=ahead_node_ids,json=aheadNodeIds,proto3" json:"ahead_node_ids,omitempty"`
+	// The newest cluster version that the voter's release implements. It is 0 for release 0.5.0.
+	MaxClusterVersion uint32 `protobuf:"varint,15,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *DescribeVoterResponse) Reset() {
@@ -339,6 +341,13 @@ func (x *DescribeVoterResponse) GetAheadNodeIds() []uint64 {
 		return x.AheadNodeIds
 	}
 	return nil
+}
+
+func (x *DescribeVoterResponse) GetMaxClusterVersion() uint32 {
+	if x != nil {
+		return x.MaxClusterVersion
+	}
+	return 0
 }
 
 type DescribeMemberRequest struct {
@@ -834,7 +843,7 @@ const file_internal_cluster_controller_controllerpb_controller_proto_rawDesc = "
 	"\vlost_voters\x18\x02 \x03(\x04R\n" +
 	"lostVoters\x12,\n" +
 	"\x12dormancy_end_index\x18\x03 \x01(\x04R\x10dormancyEndIndex\x12P\n" +
-	"\x0ffenced_position\x18\x04 \x01(\v2'.quire.internal.topology.CommitPositionR\x0efencedPosition\"\xd0\x04\n" +
+	"\x0ffenced_position\x18\x04 \x01(\v2'.quire.internal.topology.CommitPositionR\x0efencedPosition\"\x80\x05\n" +
 	"\x15DescribeVoterResponse\x12\x1b\n" +
 	"\tleader_id\x18\x01 \x01(\x04R\bleaderId\x12\x16\n" +
 	"\x06voters\x18\x02 \x03(\x04R\x06voters\x12\x1f\n" +
@@ -850,7 +859,8 @@ const file_internal_cluster_controller_controllerpb_controller_proto_rawDesc = "
 	" \x03(\x04R\rdamagedVoters\x12L\n" +
 	"\rstored_commit\x18\v \x01(\v2'.quire.internal.topology.CommitPositionR\fstoredCommit\x127\n" +
 	"\x19is_last_entry_of_own_term\x18\r \x01(\bR\x14isLastEntryOfOwnTerm\x12$\n" +
-	"\x0eahead_node_ids\x18\x0e \x03(\x04R\faheadNodeIdsJ\x04\b\f\x10\r\"?\n" +
+	"\x0eahead_node_ids\x18\x0e \x03(\x04R\faheadNodeIds\x12.\n" +
+	"\x13max_cluster_version\x18\x0f \x01(\rR\x11maxClusterVersionJ\x04\b\f\x10\r\"?\n" +
 	"\x15DescribeMemberRequest\x12&\n" +
 	"\x0fknown_map_epoch\x18\x01 \x01(\x04R\rknownMapEpoch\"\x84\x02\n" +
 	"\x16DescribeMemberResponse\x12\x18\n" +
