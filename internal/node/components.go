@@ -58,7 +58,7 @@ func (n *Node) runMember(ctx context.Context) error {
 		return n.emptyDataDirectory()
 	}
 	if identity.GetHistoryCopy().GetIsPending() {
-		if err := n.copyHistory(); err != nil {
+		if err := n.copyHistory(identity.HistoryCopy.IsOptional); err != nil {
 			return err
 		}
 	}
@@ -193,7 +193,8 @@ func (n *Node) startComponents(env environment.Environment, fence *membership.Fe
 	n.discovery.Start(n.isLeader, heartbeats.HasHeardLeader, heartbeats.FetchMapFrom)
 	n.deferClose(n.discovery.Close)
 
-	garbage := collector.Start(collector.Config{Environment: env, Replica: replica, Shards: shards, Holder: holder, Blobs: blobs, Sequencer: leader, IsLeader: n.isLeader})
+	garbage := collector.Start(collector.Config{Environment: env, Replica: replica, Shards: shards, Holder: holder, Blobs: blobs, Sequencer: leader, IsLeader: n.isLeader,
+		EraseCopies: n.removeOptionalHistories})
 	n.deferClose(garbage.Close)
 
 	controllerClient := controller.NewClient(env, leader)

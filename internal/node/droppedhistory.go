@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -16,24 +17,35 @@ import (
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/cluster/membership"
 	"github.com/palisade-docs/quire/internal/data/blob"
+	"github.com/palisade-docs/quire/internal/storage/disk"
 	"github.com/palisade-docs/quire/internal/storage/durable"
 )
 
 const (
 	// droppedHistoryPrefix begins the name of a subdirectory that is the node's data directory from before it changed histories.
-	// Only the operator deletes it.
+	// Only the operator deletes it, unless the name ends with optionalHistorySuffix.
 	droppedHistoryPrefix = "dropped-history-"
+	// optionalHistorySuffix marks the result of an optional HistoryCopy, which a purge erases.
+	optionalHistorySuffix = "-uncommitted"
 	// partialHistoryDirectory gets such a name once it is complete.
 	partialHistoryDirectory = "dropped-history.partial"
 	// droppedHistoryPollInterval is the delay until the status reflects a deletion.
 	droppedHistoryPollInterval = 5 * time.Second
 )
 
+var errNoSpaceForCopy = errors.New("the disk has no room for a copy of the node's metadata")
+
 // preserveHistory returns the path of a new data directory with the node's identity, its blobs and the subdirectories copiedNames and
 // removedNames. The caller then removes the latter without opening them. A repetition after a crash keeps the first result.
 func (n *Node) preserveHistory(copiedNames []string, removedNames ...string) (string, error) {
-	return n.createDroppedHistory(n.member.GetHistoryName(), func() error {
-		return n.cloneEntries(n.config.FS, slices.Concat(copiedNames, removedNames), func(entry, path string) bool {
+	return n.preserveStoppedHistory(n.member.GetHistoryName(), 0, copiedNames, removedNames)
+}
+
+// preserveStoppedHistory is preserveHistory into the directory for historyName. It fails unless spareBytes stay free.
+func (n *Node) preserveStoppedHistory(historyName string, spareBytes uint64, copiedNames, removedNames []string) (string, error) {
+	return n.createDroppedHistory(historyName, func() error {
+		// No component runs that could free space.
+		return n.cloneEntries(disk.DisableSpaceWaits(n.config.FS), slices.Concat(copiedNames, removedNames), spareBytes, func(entry, path string) bool {
 			return slices.Contains(removedNames, entry) || blob.IsPackFile(n.config.FS, path)
 		})
 	})
@@ -44,14 +56,10 @@ func (n *Node) preserveRunningHistory(historyName string) error {
 	path, err := n.createDroppedHistory(historyName, func() error {
 		return n.disk.PauseWrites(n.tasks.GetContext(), func(fileSystem vfs.FS) error {
 			isSealedPack, err := blob.NewSealedPackFilter(fileSystem, n.getPath(blobDirectory))
-			if err == nil {
-				err = n.cloneEntries(fileSystem, []string{voterDirectory, shardDirectory}, func(_, path string) bool { return isSealedPack(path) })
-			}
 			if err != nil {
-				// The paused writes may need that space.
-				return errors.Join(err, fileSystem.RemoveAll(n.getPath(partialHistoryDirectory)))
+				return err
 			}
-			return nil
+			return n.cloneEntries(fileSystem, []string{voterDirectory, shardDirectory}, 0, func(_, path string) bool { return isSealedPack(path) })
 		})
 	})
 	if err != nil {
@@ -63,9 +71,26 @@ func (n *Node) preserveRunningHistory(historyName string) error {
 	return nil
 }
 
-// cloneEntries clones the node's blobs and the entries names of the data directory into partialHistoryDirectory.
-func (n *Node) cloneEntries(fileSystem vfs.FS, names []string, isImmutable func(entry, path string) bool) error {
-	for _, entry := range slices.Compact(slices.Sorted(slices.Values(slices.Concat([]string{keyMarkerFileName, blobDirectory}, names)))) {
+// cloneEntries clones the node's blobs and the entries names of the data directory into partialHistoryDirectory. It returns
+// errNoSpaceForCopy unless spareBytes would stay free. After any failure it removes that directory, whose space other writes may need.
+func (n *Node) cloneEntries(fileSystem vfs.FS, names []string, spareBytes uint64, isImmutable func(entry, path string) bool) (err error) {
+	defer func() {
+		if err != nil {
+			err = errors.Join(err, fileSystem.RemoveAll(n.getPath(partialHistoryDirectory)))
+		}
+	}()
+	entries, requiredBytes := slices.Compact(slices.Sorted(slices.Values(slices.Concat([]string{keyMarkerFileName, blobDirectory}, names)))), spareBytes
+	for _, entry := range entries {
+		byteCount, err := durable.MeasureCloneBytes(fileSystem, n.getPath(entry), func(path string) bool { return isImmutable(entry, path) })
+		if err != nil {
+			return err
+		}
+		requiredBytes += byteCount
+	}
+	if usage, err := fileSystem.GetDiskUsage(n.config.DataDirectory); err == nil && usage.TotalBytes > 0 && usage.AvailBytes < requiredBytes {
+		return fmt.Errorf("%w: it needs %d free bytes in %s, and has %d", errNoSpaceForCopy, requiredBytes, n.config.DataDirectory, usage.AvailBytes)
+	}
+	for _, entry := range entries {
 		err := durable.CloneTree(fileSystem, n.getPath(entry), n.getPath(partialHistoryDirectory, entry), func(path string) bool { return isImmutable(entry, path) })
 		if err != nil {
 			return err
@@ -100,14 +125,34 @@ func (n *Node) createDroppedHistory(historyName string, cloneFiles func() error)
 	return path, durable.SyncDirectory(fileSystem, n.config.DataDirectory)
 }
 
-// copyHistory carries out the identity's HistoryCopy before any component runs.
-func (n *Node) copyHistory() error {
-	path, err := n.preserveHistory([]string{voterDirectory, shardDirectory})
-	if err != nil {
+// copyHistory carries out the identity's HistoryCopy before any component runs. It skips an optional one that would make the disk refuse puts.
+func (n *Node) copyHistory(isOptional bool) error {
+	name, spareBytes := n.member.GetHistoryName(), uint64(0)
+	if isOptional {
+		usage, _ := n.config.FS.GetDiskUsage(n.config.DataDirectory) // An unknown usage has no reserve.
+		name, spareBytes = name+optionalHistorySuffix, disk.GetReservedBytes(usage)
+	}
+	switch path, err := n.preserveStoppedHistory(name, spareBytes, []string{voterDirectory, shardDirectory}, nil); {
+	case err == nil:
+		n.config.Logger.Warn("copied the log entries that a forced recovery dropped to another directory", "directory", path)
+	case isOptional && (errors.Is(err, errNoSpaceForCopy) || errors.Is(err, syscall.ENOSPC)):
+		n.config.Logger.Warn("rejoining without a copy of the last log entries, which were not committed unless a voter resumed on an old image", "error", err)
+	default:
 		return fmt.Errorf("preserve the log entries that a forced recovery dropped: %w; check the disk and start the node again", err)
 	}
-	n.config.Logger.Warn("copied the log entries that a forced recovery dropped to another directory", "directory", path)
 	return n.member.FinishHistoryCopy()
+}
+
+// removeOptionalHistories implements collector.Config.EraseCopies.
+func (n *Node) removeOptionalHistories() error {
+	paths, err := n.listDroppedHistories()
+	for _, path := range paths {
+		if strings.HasSuffix(path, optionalHistorySuffix) {
+			n.config.Logger.Info("removing a copy with uncommitted log entries, because it may have purged bytes", "directory", path)
+			err = errors.Join(err, n.config.FS.RemoveAll(path), durable.SyncDirectory(n.config.FS, n.config.DataDirectory))
+		}
+	}
+	return err
 }
 
 // listDroppedHistories returns the sorted results of preserveHistory that still exist.

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/palisade-docs/quire/internal/cluster/membership/membershippb"
 	"github.com/palisade-docs/quire/internal/cluster/tokentable"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
@@ -80,7 +78,10 @@ func (l UnappliedLog) listRevocations() (accessKeyIDs []string) {
 // stores a HistoryCopy and restarts the node, since only a directory without writers can be copied.
 func (f *Fence) requireHistoryCopy(unapplied UnappliedLog, recoveries []*membershippb.Recovery) error {
 	request := &membershippb.HistoryCopy{Term: unapplied.LastBatch.Term, LogIndex: unapplied.LastBatch.LogIndex}
-	if proto.Equal(request, f.member.getIdentity().HistoryCopy) || !slices.ContainsFunc(recoveries, func(recovery *membershippb.Recovery) bool {
+	request.IsOptional = !slices.ContainsFunc(recoveries, func(recovery *membershippb.Recovery) bool { return !recovery.IsResumption })
+	previous := f.member.getIdentity().HistoryCopy
+	isCopied := previous.GetTerm() == request.Term && previous.GetLogIndex() == request.LogIndex && !previous.GetIsPending() && (request.IsOptional || !previous.GetIsOptional())
+	if isCopied || !slices.ContainsFunc(recoveries, func(recovery *membershippb.Recovery) bool {
 		return unapplied.mayHaveDroppedCommits(topology.DecodeCommitPosition(recovery.Retained))
 	}) {
 		return nil
@@ -92,9 +93,10 @@ func (f *Fence) requireHistoryCopy(unapplied UnappliedLog, recoveries []*members
 	return err
 }
 
-// FinishHistoryCopy records that the caller has durably made the copy that the identity's HistoryCopy requests.
+// FinishHistoryCopy records that the caller has durably made the copy that the identity's HistoryCopy requests, or has skipped an optional one.
 func (m *Member) FinishHistoryCopy() error {
 	return m.updateIdentity(func(next *membershippb.Identity) {
-		next.HistoryCopy = &membershippb.HistoryCopy{Term: next.HistoryCopy.Term, LogIndex: next.HistoryCopy.LogIndex}
+		next.HistoryCopy = next.HistoryCopy.CloneVT()
+		next.HistoryCopy.IsPending = false
 	})
 }

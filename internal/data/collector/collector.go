@@ -39,6 +39,8 @@ type Config struct {
 	Sequencer *sequencer.Client
 	// IsLeader reports whether this node leads. A cycle sweeps only if that has held throughout its scan.
 	IsLeader func() bool
+	// EraseCopies removes the node's other files that may have purged bytes. It may be nil.
+	EraseCopies func() error
 }
 
 // Collector is one node's part in the collection of chunks.

@@ -38,6 +38,9 @@ func runErasures(ctx context.Context, config Config) {
 			continue
 		}
 		storeBytes, err := config.Replica.EraseGarbage(ctx)
+		if config.EraseCopies != nil {
+			err = errors.Join(err, config.EraseCopies())
+		}
 		if err = errors.Join(err, config.Holder.EraseGarbage(ctx)); err != nil && ctx.Err() == nil {
 			config.Logger.Warn("the erasure of purged bytes did not finish", "error", err)
 		}

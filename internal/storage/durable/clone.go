@@ -33,3 +33,22 @@ func CloneTree(fileSystem vfs.FS, sourcePath, targetPath string, isImmutable fun
 	}
 	return SyncDirectory(fileSystem, targetPath)
 }
+
+// MeasureCloneBytes returns the total size of the files that CloneTree would copy instead of linking.
+func MeasureCloneBytes(fileSystem vfs.FS, sourcePath string, isImmutable func(path string) bool) (byteCount uint64, err error) {
+	info, err := fileSystem.Stat(sourcePath)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return 0, nil
+	case err != nil || !info.IsDir() && isImmutable(sourcePath):
+		return 0, err
+	case !info.IsDir():
+		return uint64(info.Size()), nil
+	}
+	names, err := fileSystem.List(sourcePath)
+	for _, name := range names {
+		childBytes, childErr := MeasureCloneBytes(fileSystem, fileSystem.PathJoin(sourcePath, name), isImmutable)
+		byteCount, err = byteCount+childBytes, errors.Join(err, childErr)
+	}
+	return byteCount, err
+}

@@ -17,7 +17,7 @@ import (
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
-var droppedHistoryPattern = regexp.MustCompile(`\S+/dropped-history-[0-9a-f-]+`)
+var droppedHistoryPattern = regexp.MustCompile(`\S+/dropped-history-[0-9a-z-]+`)
 
 // findDroppedHistory returns the directory that a notice names for the node at index, or "".
 func (f *fixture) findDroppedHistory(index int) string {

@@ -244,7 +244,9 @@ type HistoryCopy struct {
 	Term     uint64 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	LogIndex uint64 `protobuf:"varint,2,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
 	// Set until the next start has made the copy.
-	IsPending     bool `protobuf:"varint,3,opt,name=is_pending,json=isPending,proto3" json:"is_pending,omitempty"`
+	IsPending bool `protobuf:"varint,3,opt,name=is_pending,json=isPending,proto3" json:"is_pending,omitempty"`
+	// Only resumptions omit the entries, so they were never committed unless a voter ran on an old image.
+	IsOptional    bool `protobuf:"varint,4,opt,name=is_optional,json=isOptional,proto3" json:"is_optional,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -296,6 +298,13 @@ func (x *HistoryCopy) GetLogIndex() uint64 {
 func (x *HistoryCopy) GetIsPending() bool {
 	if x != nil {
 		return x.IsPending
+	}
+	return false
+}
+
+func (x *HistoryCopy) GetIsOptional() bool {
+	if x != nil {
+		return x.IsOptional
 	}
 	return false
 }
@@ -1015,12 +1024,14 @@ const file_internal_cluster_membership_membershippb_membership_proto_rawDesc = "
 	"\rlegacy_end_ms\x18# \x01(\x04R\vlegacyEndMs\x1a@\n" +
 	"\x12SeedAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"]\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"~\n" +
 	"\vHistoryCopy\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1b\n" +
 	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\x12\x1d\n" +
 	"\n" +
-	"is_pending\x18\x03 \x01(\bR\tisPending\"\x86\x01\n" +
+	"is_pending\x18\x03 \x01(\bR\tisPending\x12\x1f\n" +
+	"\vis_optional\x18\x04 \x01(\bR\n" +
+	"isOptional\"\x86\x01\n" +
 	"\x06Rewind\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12=\n" +
 	"\x06answer\x18\x02 \x01(\v2%.quire.internal.membership.RecoveriesR\x06answer\x12#\n" +

@@ -136,6 +136,7 @@ func (m *HistoryCopy) CloneVT() *HistoryCopy {
 	r.Term = m.Term
 	r.LogIndex = m.LogIndex
 	r.IsPending = m.IsPending
+	r.IsOptional = m.IsOptional
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -749,6 +750,16 @@ func (m *HistoryCopy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsOptional {
+		i--
+		if m.IsOptional {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.IsPending {
 		i--
@@ -1658,6 +1669,9 @@ func (m *HistoryCopy) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LogIndex))
 	}
 	if m.IsPending {
+		n += 2
+	}
+	if m.IsOptional {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2905,6 +2919,26 @@ func (m *HistoryCopy) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsPending = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsOptional", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsOptional = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5524,6 +5558,26 @@ func (m *HistoryCopy) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsPending = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsOptional", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsOptional = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
