@@ -31,6 +31,9 @@ type Table struct {
 	hasRules        atomic.Bool
 	lastPurgeTimeMs atomic.Uint64
 	lastImport      atomic.Pointer[retentionpb.Import]
+	// undoLog grows only after EnableUndoLog. Its elements are immutable.
+	undoLog          []*retentionpb.UndoRecord
+	isUndoLogEnabled bool
 }
 
 const durationMetadataName = "duration-ms"
@@ -69,6 +72,7 @@ func (t *Table) Encode() *retentionpb.Table {
 	}
 	return &retentionpb.Table{
 		Rules: t.rules.encodeRules(), Purges: t.purges.encodeRules(), LastPurgeTimeMs: t.GetLastPurgeTimeMs(), Erasures: t.erasures.encodeErasures(), Import: t.GetImport(),
+		UndoLog: slices.Clone(t.undoLog),
 	}
 }
 
@@ -78,6 +82,7 @@ func (t *Table) ReplaceRules(encoded *retentionpb.Table) {
 	defer t.mutex.Unlock()
 	t.rules, t.purges = decodeRules(encoded.GetRules()), decodeRules(encoded.GetPurges())
 	t.erasures.replaceErasures(encoded.GetErasures())
+	t.undoLog = (&retentionpb.Table{UndoLog: encoded.GetUndoLog()}).CloneVT().UndoLog
 	t.lastImport.Store(encoded.GetImport())
 	t.lastPurgeTimeMs.Store(encoded.GetLastPurgeTimeMs())
 	t.hasRules.Store(len(t.rules) > 0)
@@ -89,6 +94,7 @@ func (t *Table) ApplyCommits(commits []object.Commit) (isChanged bool) {
 		commit := &commits[index]
 		for position := len(commit.Mutations) - 1; position >= 0 && commit.Mutations[position].Key >= keyspace.RetentionRange.Start; position-- {
 			if mutation := commit.Mutations[position]; mutation.Key < keyspace.RetentionRange.End {
+				t.recordUndo(mutation.Key, commit.Version)
 				t.applyMutation(mutation, commit)
 				t.applyImportStep(commit, mutation)
 				isChanged = true

@@ -82,6 +82,7 @@ func (s *rowSweeper) runSweep(ctx context.Context) error {
 	r := s.replica
 	err := r.writeLock.run(ctx, func() error {
 		s.unswept, s.importedRanges = s.unswept.Union(s.importedRanges), nil
+		r.trimUndoLog()
 		return nil
 	})
 	start := r.env.View.GetState().Watermarks

@@ -62,6 +62,7 @@ func (r *Replica) recoverState(ctx context.Context) error {
 	}
 	r.store, r.lacksRetentions = opened, metadata.LacksRetentions
 	r.retentions.ReplaceRules(metadata.Retentions)
+	r.retentions.EnableUndoLog()
 	held, applied := topology.DecodeRangeSet(metadata.HeldRanges), metadata.AppliedVersion
 	// This removes unfinished imports and drops.
 	if err := r.dropData(keyspace.RangeSet{keyspace.FullRange}.Subtract(held)); err != nil {

@@ -35,6 +35,9 @@ func RewindReplica(ctx context.Context, env environment.Environment, directory s
 		source.tasks.Stop()
 		state, reachedVersion := source.ranges.Load(), min(version, source.GetAppliedVersion())
 		kept := slices.DeleteFunc(slices.Clone(state.held), func(keyRange keyspace.Range) bool { return state.floors.GetMax(keyRange) > reachedVersion })
+		source.retentions.RewindToVersion(reachedVersion)
+		// The undo log covers only the versions that a range still has.
+		source.lacksRetentions = source.lacksRetentions || len(kept) == 0 && len(state.held) > 0
 		if err := errors.Join(source.copyStore(ctx, rewound, kept, reachedVersion), source.closeFiles()); err != nil {
 			return err
 		}
@@ -109,4 +112,13 @@ func (r *Replica) copyRange(ctx context.Context, target store.Store, scope expor
 		}
 	}
 	return ctx.Err()
+}
+
+// trimUndoLog drops the changes of the retentions before which no tracked range can be rewound. It needs writeLock.
+func (r *Replica) trimUndoLog() {
+	state, floor := r.ranges.Load(), r.progress.getApplied()
+	for _, keyRange := range state.tracked {
+		floor = min(floor, state.floors.GetMin(keyRange))
+	}
+	r.retentions.TrimUndoLog(floor)
 }

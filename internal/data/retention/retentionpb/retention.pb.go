@@ -33,8 +33,10 @@ type Table struct {
 	ErasureBytes       uint64  `protobuf:"varint,5,opt,name=erasure_bytes,json=erasureBytes,proto3" json:"erasure_bytes,omitempty"`
 	TenantErasureBytes uint64  `protobuf:"varint,7,opt,name=tenant_erasure_bytes,json=tenantErasureBytes,proto3" json:"tenant_erasure_bytes,omitempty"`
 	Import             *Import `protobuf:"bytes,6,opt,name=import,proto3" json:"import,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The changes that a rewind may have to undo, oldest first. Release 0.5.0 has none.
+	UndoLog       []*UndoRecord `protobuf:"bytes,20,rep,name=undo_log,json=undoLog,proto3" json:"undo_log,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Table) Reset() {
@@ -116,6 +118,109 @@ func (x *Table) GetImport() *Import {
 	return nil
 }
 
+func (x *Table) GetUndoLog() []*UndoRecord {
+	if x != nil {
+		return x.UndoLog
+	}
+	return nil
+}
+
+// UndoRecord has the part of a Table that one mutation may have changed, as it was before.
+type UndoRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The version of the mutation's commit.
+	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// rules has all rules whose prefixes begin with prefix, and purges the purge of prefix itself.
+	Prefix          string  `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Rules           []*Rule `protobuf:"bytes,3,rep,name=rules,proto3" json:"rules,omitempty"`
+	Purges          []*Rule `protobuf:"bytes,4,rep,name=purges,proto3" json:"purges,omitempty"`
+	LastPurgeTimeMs uint64  `protobuf:"varint,5,opt,name=last_purge_time_ms,json=lastPurgeTimeMs,proto3" json:"last_purge_time_ms,omitempty"`
+	Import          *Import `protobuf:"bytes,6,opt,name=import,proto3" json:"import,omitempty"`
+	// The mutation is a step of an import, and purges has all purges.
+	IsImportStep  bool `protobuf:"varint,7,opt,name=is_import_step,json=isImportStep,proto3" json:"is_import_step,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UndoRecord) Reset() {
+	*x = UndoRecord{}
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UndoRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UndoRecord) ProtoMessage() {}
+
+func (x *UndoRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UndoRecord.ProtoReflect.Descriptor instead.
+func (*UndoRecord) Descriptor() ([]byte, []int) {
+	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *UndoRecord) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *UndoRecord) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *UndoRecord) GetRules() []*Rule {
+	if x != nil {
+		return x.Rules
+	}
+	return nil
+}
+
+func (x *UndoRecord) GetPurges() []*Rule {
+	if x != nil {
+		return x.Purges
+	}
+	return nil
+}
+
+func (x *UndoRecord) GetLastPurgeTimeMs() uint64 {
+	if x != nil {
+		return x.LastPurgeTimeMs
+	}
+	return 0
+}
+
+func (x *UndoRecord) GetImport() *Import {
+	if x != nil {
+		return x.Import
+	}
+	return nil
+}
+
+func (x *UndoRecord) GetIsImportStep() bool {
+	if x != nil {
+		return x.IsImportStep
+	}
+	return false
+}
+
 // Erasure is a keyspace.Erasure that the rows may not yet show.
 type Erasure struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -130,7 +235,7 @@ type Erasure struct {
 
 func (x *Erasure) Reset() {
 	*x = Erasure{}
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[1]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -142,7 +247,7 @@ func (x *Erasure) String() string {
 func (*Erasure) ProtoMessage() {}
 
 func (x *Erasure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[1]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -155,7 +260,7 @@ func (x *Erasure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasure.ProtoReflect.Descriptor instead.
 func (*Erasure) Descriptor() ([]byte, []int) {
-	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{1}
+	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Erasure) GetName() string {
@@ -211,7 +316,7 @@ type Rule struct {
 
 func (x *Rule) Reset() {
 	*x = Rule{}
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[2]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -223,7 +328,7 @@ func (x *Rule) String() string {
 func (*Rule) ProtoMessage() {}
 
 func (x *Rule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[2]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -236,7 +341,7 @@ func (x *Rule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rule.ProtoReflect.Descriptor instead.
 func (*Rule) Descriptor() ([]byte, []int) {
-	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{2}
+	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Rule) GetPrefix() string {
@@ -320,7 +425,7 @@ type FormerDuration struct {
 
 func (x *FormerDuration) Reset() {
 	*x = FormerDuration{}
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[3]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -332,7 +437,7 @@ func (x *FormerDuration) String() string {
 func (*FormerDuration) ProtoMessage() {}
 
 func (x *FormerDuration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[3]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -345,7 +450,7 @@ func (x *FormerDuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerDuration.ProtoReflect.Descriptor instead.
 func (*FormerDuration) Descriptor() ([]byte, []int) {
-	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{3}
+	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *FormerDuration) GetDurationMs() uint64 {
@@ -390,7 +495,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[4]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -402,7 +507,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[4]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -415,7 +520,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{4}
+	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Event) GetKey() string {
@@ -525,7 +630,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[5]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -537,7 +642,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[5]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -550,7 +655,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{5}
+	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Query) GetRange() *topologypb.KeyRange {
@@ -708,7 +813,7 @@ type WriteScan struct {
 
 func (x *WriteScan) Reset() {
 	*x = WriteScan{}
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[6]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -720,7 +825,7 @@ func (x *WriteScan) String() string {
 func (*WriteScan) ProtoMessage() {}
 
 func (x *WriteScan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[6]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -733,7 +838,7 @@ func (x *WriteScan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteScan.ProtoReflect.Descriptor instead.
 func (*WriteScan) Descriptor() ([]byte, []int) {
-	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{6}
+	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *WriteScan) GetAfter() uint64 {
@@ -777,7 +882,7 @@ type VersionScan struct {
 
 func (x *VersionScan) Reset() {
 	*x = VersionScan{}
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[7]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -789,7 +894,7 @@ func (x *VersionScan) String() string {
 func (*VersionScan) ProtoMessage() {}
 
 func (x *VersionScan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[7]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -802,7 +907,7 @@ func (x *VersionScan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionScan.ProtoReflect.Descriptor instead.
 func (*VersionScan) Descriptor() ([]byte, []int) {
-	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{7}
+	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *VersionScan) GetPrefix() string {
@@ -848,7 +953,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[8]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -860,7 +965,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[8]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -873,7 +978,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{8}
+	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Result) GetEvents() []*Event {
@@ -921,7 +1026,7 @@ type RulesRequest struct {
 
 func (x *RulesRequest) Reset() {
 	*x = RulesRequest{}
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[9]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -933,7 +1038,7 @@ func (x *RulesRequest) String() string {
 func (*RulesRequest) ProtoMessage() {}
 
 func (x *RulesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[9]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -946,7 +1051,7 @@ func (x *RulesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RulesRequest.ProtoReflect.Descriptor instead.
 func (*RulesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{9}
+	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RulesRequest) GetPrefix() string {
@@ -1003,7 +1108,7 @@ type Archive struct {
 
 func (x *Archive) Reset() {
 	*x = Archive{}
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[10]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1015,7 +1120,7 @@ func (x *Archive) String() string {
 func (*Archive) ProtoMessage() {}
 
 func (x *Archive) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[10]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1028,7 +1133,7 @@ func (x *Archive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Archive.ProtoReflect.Descriptor instead.
 func (*Archive) Descriptor() ([]byte, []int) {
-	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{10}
+	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Archive) GetRows() []*ArchivedRow {
@@ -1088,7 +1193,7 @@ type ArchivedRow struct {
 
 func (x *ArchivedRow) Reset() {
 	*x = ArchivedRow{}
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[11]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1100,7 +1205,7 @@ func (x *ArchivedRow) String() string {
 func (*ArchivedRow) ProtoMessage() {}
 
 func (x *ArchivedRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[11]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1113,7 +1218,7 @@ func (x *ArchivedRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivedRow.ProtoReflect.Descriptor instead.
 func (*ArchivedRow) Descriptor() ([]byte, []int) {
-	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{11}
+	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ArchivedRow) GetKey() string {
@@ -1154,7 +1259,7 @@ type VersionInterval struct {
 
 func (x *VersionInterval) Reset() {
 	*x = VersionInterval{}
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[12]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1166,7 +1271,7 @@ func (x *VersionInterval) String() string {
 func (*VersionInterval) ProtoMessage() {}
 
 func (x *VersionInterval) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[12]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1179,7 +1284,7 @@ func (x *VersionInterval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionInterval.ProtoReflect.Descriptor instead.
 func (*VersionInterval) Descriptor() ([]byte, []int) {
-	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{12}
+	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *VersionInterval) GetFirst() uint64 {
@@ -1209,7 +1314,7 @@ type Import struct {
 
 func (x *Import) Reset() {
 	*x = Import{}
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[13]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1221,7 +1326,7 @@ func (x *Import) String() string {
 func (*Import) ProtoMessage() {}
 
 func (x *Import) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[13]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1234,7 +1339,7 @@ func (x *Import) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Import.ProtoReflect.Descriptor instead.
 func (*Import) Descriptor() ([]byte, []int) {
-	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{13}
+	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Import) GetStartVersion() uint64 {
@@ -1269,7 +1374,7 @@ var File_internal_data_retention_retentionpb_retention_proto protoreflect.FileDe
 
 const file_internal_data_retention_retentionpb_retention_proto_rawDesc = "" +
 	"\n" +
-	"3internal/data/retention/retentionpb/retention.proto\x12\x18quire.internal.retention\x1a3internal/cluster/topology/topologypb/topology.proto\"\xf2\x02\n" +
+	"3internal/data/retention/retentionpb/retention.proto\x12\x18quire.internal.retention\x1a3internal/cluster/topology/topologypb/topology.proto\"\xb3\x03\n" +
 	"\x05Table\x124\n" +
 	"\x05rules\x18\x01 \x03(\v2\x1e.quire.internal.retention.RuleR\x05rules\x126\n" +
 	"\x06purges\x18\x02 \x03(\v2\x1e.quire.internal.retention.RuleR\x06purges\x12+\n" +
@@ -1277,7 +1382,17 @@ const file_internal_data_retention_retentionpb_retention_proto_rawDesc = "" +
 	"\berasures\x18\x04 \x03(\v2!.quire.internal.retention.ErasureR\berasures\x12#\n" +
 	"\rerasure_bytes\x18\x05 \x01(\x04R\ferasureBytes\x120\n" +
 	"\x14tenant_erasure_bytes\x18\a \x01(\x04R\x12tenantErasureBytes\x128\n" +
-	"\x06import\x18\x06 \x01(\v2 .quire.internal.retention.ImportR\x06import\"\x84\x01\n" +
+	"\x06import\x18\x06 \x01(\v2 .quire.internal.retention.ImportR\x06import\x12?\n" +
+	"\bundo_log\x18\x14 \x03(\v2$.quire.internal.retention.UndoRecordR\aundoLog\"\xb9\x02\n" +
+	"\n" +
+	"UndoRecord\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
+	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x124\n" +
+	"\x05rules\x18\x03 \x03(\v2\x1e.quire.internal.retention.RuleR\x05rules\x126\n" +
+	"\x06purges\x18\x04 \x03(\v2\x1e.quire.internal.retention.RuleR\x06purges\x12+\n" +
+	"\x12last_purge_time_ms\x18\x05 \x01(\x04R\x0flastPurgeTimeMs\x128\n" +
+	"\x06import\x18\x06 \x01(\v2 .quire.internal.retention.ImportR\x06import\x12$\n" +
+	"\x0eis_import_step\x18\a \x01(\bR\fisImportStep\"\x84\x01\n" +
 	"\aErasure\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12$\n" +
@@ -1387,45 +1502,50 @@ func file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP() []by
 	return file_internal_data_retention_retentionpb_retention_proto_rawDescData
 }
 
-var file_internal_data_retention_retentionpb_retention_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_data_retention_retentionpb_retention_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_data_retention_retentionpb_retention_proto_goTypes = []any{
 	(*Table)(nil),               // 0: quire.internal.retention.Table
-	(*Erasure)(nil),             // 1: quire.internal.retention.Erasure
-	(*Rule)(nil),                // 2: quire.internal.retention.Rule
-	(*FormerDuration)(nil),      // 3: quire.internal.retention.FormerDuration
-	(*Event)(nil),               // 4: quire.internal.retention.Event
-	(*Query)(nil),               // 5: quire.internal.retention.Query
-	(*WriteScan)(nil),           // 6: quire.internal.retention.WriteScan
-	(*VersionScan)(nil),         // 7: quire.internal.retention.VersionScan
-	(*Result)(nil),              // 8: quire.internal.retention.Result
-	(*RulesRequest)(nil),        // 9: quire.internal.retention.RulesRequest
-	(*Archive)(nil),             // 10: quire.internal.retention.Archive
-	(*ArchivedRow)(nil),         // 11: quire.internal.retention.ArchivedRow
-	(*VersionInterval)(nil),     // 12: quire.internal.retention.VersionInterval
-	(*Import)(nil),              // 13: quire.internal.retention.Import
-	(*topologypb.KeyRange)(nil), // 14: quire.internal.topology.KeyRange
+	(*UndoRecord)(nil),          // 1: quire.internal.retention.UndoRecord
+	(*Erasure)(nil),             // 2: quire.internal.retention.Erasure
+	(*Rule)(nil),                // 3: quire.internal.retention.Rule
+	(*FormerDuration)(nil),      // 4: quire.internal.retention.FormerDuration
+	(*Event)(nil),               // 5: quire.internal.retention.Event
+	(*Query)(nil),               // 6: quire.internal.retention.Query
+	(*WriteScan)(nil),           // 7: quire.internal.retention.WriteScan
+	(*VersionScan)(nil),         // 8: quire.internal.retention.VersionScan
+	(*Result)(nil),              // 9: quire.internal.retention.Result
+	(*RulesRequest)(nil),        // 10: quire.internal.retention.RulesRequest
+	(*Archive)(nil),             // 11: quire.internal.retention.Archive
+	(*ArchivedRow)(nil),         // 12: quire.internal.retention.ArchivedRow
+	(*VersionInterval)(nil),     // 13: quire.internal.retention.VersionInterval
+	(*Import)(nil),              // 14: quire.internal.retention.Import
+	(*topologypb.KeyRange)(nil), // 15: quire.internal.topology.KeyRange
 }
 var file_internal_data_retention_retentionpb_retention_proto_depIdxs = []int32{
-	2,  // 0: quire.internal.retention.Table.rules:type_name -> quire.internal.retention.Rule
-	2,  // 1: quire.internal.retention.Table.purges:type_name -> quire.internal.retention.Rule
-	1,  // 2: quire.internal.retention.Table.erasures:type_name -> quire.internal.retention.Erasure
-	13, // 3: quire.internal.retention.Table.import:type_name -> quire.internal.retention.Import
-	3,  // 4: quire.internal.retention.Rule.former_durations:type_name -> quire.internal.retention.FormerDuration
-	14, // 5: quire.internal.retention.Query.range:type_name -> quire.internal.topology.KeyRange
-	6,  // 6: quire.internal.retention.Query.write_scan:type_name -> quire.internal.retention.WriteScan
-	7,  // 7: quire.internal.retention.Query.version_scan:type_name -> quire.internal.retention.VersionScan
-	4,  // 8: quire.internal.retention.Result.events:type_name -> quire.internal.retention.Event
-	10, // 9: quire.internal.retention.Result.archive:type_name -> quire.internal.retention.Archive
-	11, // 10: quire.internal.retention.Archive.rows:type_name -> quire.internal.retention.ArchivedRow
-	2,  // 11: quire.internal.retention.Archive.rules:type_name -> quire.internal.retention.Rule
-	2,  // 12: quire.internal.retention.Archive.purges:type_name -> quire.internal.retention.Rule
-	12, // 13: quire.internal.retention.Archive.versions:type_name -> quire.internal.retention.VersionInterval
-	12, // 14: quire.internal.retention.Import.versions:type_name -> quire.internal.retention.VersionInterval
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	3,  // 0: quire.internal.retention.Table.rules:type_name -> quire.internal.retention.Rule
+	3,  // 1: quire.internal.retention.Table.purges:type_name -> quire.internal.retention.Rule
+	2,  // 2: quire.internal.retention.Table.erasures:type_name -> quire.internal.retention.Erasure
+	14, // 3: quire.internal.retention.Table.import:type_name -> quire.internal.retention.Import
+	1,  // 4: quire.internal.retention.Table.undo_log:type_name -> quire.internal.retention.UndoRecord
+	3,  // 5: quire.internal.retention.UndoRecord.rules:type_name -> quire.internal.retention.Rule
+	3,  // 6: quire.internal.retention.UndoRecord.purges:type_name -> quire.internal.retention.Rule
+	14, // 7: quire.internal.retention.UndoRecord.import:type_name -> quire.internal.retention.Import
+	4,  // 8: quire.internal.retention.Rule.former_durations:type_name -> quire.internal.retention.FormerDuration
+	15, // 9: quire.internal.retention.Query.range:type_name -> quire.internal.topology.KeyRange
+	7,  // 10: quire.internal.retention.Query.write_scan:type_name -> quire.internal.retention.WriteScan
+	8,  // 11: quire.internal.retention.Query.version_scan:type_name -> quire.internal.retention.VersionScan
+	5,  // 12: quire.internal.retention.Result.events:type_name -> quire.internal.retention.Event
+	11, // 13: quire.internal.retention.Result.archive:type_name -> quire.internal.retention.Archive
+	12, // 14: quire.internal.retention.Archive.rows:type_name -> quire.internal.retention.ArchivedRow
+	3,  // 15: quire.internal.retention.Archive.rules:type_name -> quire.internal.retention.Rule
+	3,  // 16: quire.internal.retention.Archive.purges:type_name -> quire.internal.retention.Rule
+	13, // 17: quire.internal.retention.Archive.versions:type_name -> quire.internal.retention.VersionInterval
+	13, // 18: quire.internal.retention.Import.versions:type_name -> quire.internal.retention.VersionInterval
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_data_retention_retentionpb_retention_proto_init() }
@@ -1433,7 +1553,7 @@ func file_internal_data_retention_retentionpb_retention_proto_init() {
 	if File_internal_data_retention_retentionpb_retention_proto != nil {
 		return
 	}
-	file_internal_data_retention_retentionpb_retention_proto_msgTypes[5].OneofWrappers = []any{
+	file_internal_data_retention_retentionpb_retention_proto_msgTypes[6].OneofWrappers = []any{
 		(*Query_EventLimit)(nil),
 		(*Query_ChangesAfter)(nil),
 		(*Query_ResolveTimeMs)(nil),
@@ -1448,7 +1568,7 @@ func file_internal_data_retention_retentionpb_retention_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_data_retention_retentionpb_retention_proto_rawDesc), len(file_internal_data_retention_retentionpb_retention_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,86 @@
+package retention
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/data/retention/retentionpb"
+)
+
+// A forced recovery may drop commits that a replica has applied. The replica then rewinds its rows, and must also
+// undo the changes of its table: a dropped purge or shortening would erase history that the recovered cluster retains.
+
+// EnableUndoLog makes t record what RewindToVersion needs. The caller must then call TrimUndoLog regularly.
+func (t *Table) EnableUndoLog() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.isUndoLogEnabled = true
+}
+
+// TrimUndoLog drops the records that no rewind to floor or a later version needs.
+func (t *Table) TrimUndoLog(floor keyspace.Version) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.undoLog = slices.DeleteFunc(t.undoLog, func(record *retentionpb.UndoRecord) bool { return record.Version <= floor })
+}
+
+// recordUndo precedes the mutation of key at version. An erasure needs no record, since it has the version of its commit.
+func (t *Table) recordUndo(key string, version keyspace.Version) {
+	record := &retentionpb.UndoRecord{Version: version, IsImportStep: key == keyspace.HistoryImportKey || key == keyspace.HistoryHorizonsKey}
+	if prefix, isPurge := strings.CutPrefix(key, keyspace.PurgePrefix); isPurge {
+		record.Prefix = strings.Clone(prefix)
+	} else if prefix, isRequired := strings.CutPrefix(key, keyspace.RetentionRulePrefix); isRequired {
+		record.Prefix = strings.Clone(prefix)
+	} else if prefix, isVersioning := keyspace.ParseVersioningRuleKey(key); isVersioning {
+		record.Prefix = strings.Clone(prefix)
+	} else if !record.IsImportStep {
+		return
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.isUndoLogEnabled {
+		ruleStart, ruleEnd, purgeStart, purgeEnd := t.findUndoBounds(record)
+		record.Rules, record.Purges = t.rules[ruleStart:ruleEnd].encodeRules(), t.purges[purgeStart:purgeEnd].encodeRules()
+		record.LastPurgeTimeMs, record.Import = t.GetLastPurgeTimeMs(), t.GetImport()
+		t.undoLog = append(t.undoLog, record)
+	}
+}
+
+// findUndoBounds returns the indexes of the rules and of the purges that record covers. It needs mutex.
+func (t *Table) findUndoBounds(record *retentionpb.UndoRecord) (ruleStart, ruleEnd, purgeStart, purgeEnd int) {
+	if record.IsImportStep {
+		return 0, len(t.rules), 0, len(t.purges)
+	}
+	return t.rules.countRulesBelow(record.Prefix), t.rules.countRulesBelow(keyspace.NewPrefixRange(record.Prefix).End),
+		t.purges.countRulesBelow(record.Prefix), t.purges.countRulesBelow(record.Prefix + "\x00")
+}
+
+// RewindToVersion undoes the commits above version, which is at least every floor of TrimUndoLog.
+func (t *Table) RewindToVersion(version keyspace.Version) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	// A sweep may have erased rows after a record was made, and an import drops all.
+	sweptHorizons := map[string]Horizon{}
+	for _, current := range t.rules {
+		if t.GetImport().GetStartVersion() > version {
+			sweptHorizons[current.prefix] = Horizon{Version: version}
+		} else if current.oldest.Version <= version {
+			sweptHorizons[current.prefix] = current.oldest
+		}
+	}
+	for count := len(t.undoLog); count > 0 && t.undoLog[count-1].Version > version; count-- {
+		record := t.undoLog[count-1]
+		ruleStart, ruleEnd, purgeStart, purgeEnd := t.findUndoBounds(record)
+		t.rules = slices.Replace(t.rules, ruleStart, ruleEnd, decodeRules(record.Rules)...)
+		t.purges = slices.Replace(t.purges, purgeStart, purgeEnd, decodeRules(record.Purges)...)
+		t.lastPurgeTimeMs.Store(record.LastPurgeTimeMs)
+		t.lastImport.Store(record.Import)
+		t.undoLog = t.undoLog[:count-1]
+	}
+	for _, restored := range t.rules {
+		restored.oldest.raiseTo(sweptHorizons[restored.prefix])
+	}
+	t.erasures.removeErasures(func(_ keyspace.Erasure, state erasureState) bool { return state.commit.Version > version })
+	t.hasRules.Store(len(t.rules) > 0)
+}
