@@ -77,6 +77,10 @@ func (s *scheduler) recordVersionGaps(ctx context.Context, knownCount int) error
 		}
 		event := &history.Operation{Kind: history.KindEvent, Start: s.load.recorder.GetTime(), Message: "version gap"}
 		for _, gap := range status.VersionGaps[knownCount:] {
+			// The faults are within the tolerance, so the checker must excuse no refusal of a kept version.
+			if gap.LastShared != gap.LastAssigned {
+				return fmt.Errorf("the version gap %+v refuses kept versions, expected last_shared to equal last_assigned", gap)
+			}
 			event.VersionGaps = append(event.VersionGaps, history.VersionGap{LastShared: gap.LastShared, LastAssigned: gap.LastAssigned, End: gap.End})
 		}
 		s.load.recorder.recordOperation(event, nil)

@@ -57,6 +57,12 @@ func TestNoMajorityForgetsACommit(t *testing.T) {
 				f.requireMarker(2*failoverTimeout, m)
 				f.requireService(2 * failoverTimeout)
 				f.waitForRedundancy("restarting the node with the commit", func(status *quire.ClusterStatus) bool { return countDownNodes(status) == 0 })
+				// The faults are within the tolerance, so the history check must excuse no refusal of a kept version.
+				for _, gap := range f.getStatus().VersionGaps {
+					if gap.LastShared != gap.LastAssigned {
+						f.t.Errorf("the version gap %+v refuses kept versions, expected LastShared to equal LastAssigned", gap)
+					}
+				}
 			})
 		})
 	}

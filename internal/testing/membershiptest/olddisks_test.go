@@ -6,9 +6,12 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"net"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -239,22 +242,28 @@ func TestEmptiedSeedDoesNotAdmitOldImage(t *testing.T) {
 }
 
 func TestFencedVoterRevokesNoLaterRecovery(t *testing.T) {
-	runCluster(t, testcluster.Options{NodeCount: 3}, func(_ *testing.T, f *fixture) {
+	var isHolderUndialable atomic.Bool
+	configureNode := func(index int, config *node.Config) {
+		dial := config.Dial
+		config.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+			if isHolderUndialable.Load() && index != holderIndex && address == fmt.Sprint("127.0.0.1:", 7400+holderIndex) {
+				return nil, syscall.ECONNREFUSED
+			}
+			return dial(ctx, address)
+		}
+	}
+	runCluster(t, testcluster.Options{NodeCount: 3, ConfigureNode: configureNode}, func(_ *testing.T, f *fixture) {
 		retained := maps.Clone(f.bodies)
 		f.leaveCommitOnOneVoter()
 		f.bodies = retained
 		f.forceRecovery(laggingIndex)
 		f.putObjects(1)
 		f.CutPower(revertedIndex, laggingIndex)
-		// The recovered voters would return by themselves beside the fenced one, so it starts once they have stored the second recovery.
-		f.restartNodes(revertedIndex, laggingIndex)
-		var restart sync.WaitGroup
-		restart.Go(func() {
-			time.Sleep(6 * time.Second)
-			f.Restart(holderIndex)
-		})
+		// The recovered voters would return by themselves beside the fenced one, so they cannot dial it. It still reaches them.
+		isHolderUndialable.Store(true)
+		f.restartNodes(revertedIndex, laggingIndex, holderIndex)
 		f.forceRecovery(laggingIndex)
-		restart.Wait()
+		isHolderUndialable.Store(false)
 		f.waitUntilSettled(3)
 		f.requireObjects()
 	})
