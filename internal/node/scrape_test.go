@@ -93,3 +93,28 @@ func TestReadsWithUnconfirmedTokensCountAsFailed(t *testing.T) {
 		}
 	})
 }
+
+func TestSuspendedTokenCannotScrape(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := testcluster.Start(t, testcluster.Options{NodeCount: 3})
+		root := cluster.Connect(0)
+		token, err := root.CreateToken(t.Context(), quire.TokenOptions{Rights: []quire.Right{quire.RightMetrics}})
+		requireNoError(t, err)
+		time.Sleep(2 * time.Second)
+		cluster.CutPower(0, 1, 2)
+		cluster.Restart(0)
+		cluster.Restart(1)
+		time.Sleep(5 * time.Second)
+		plan, err := root.PlanRecovery(t.Context())
+		requireNoError(t, err)
+		requireNoError(t, root.ForceRecovery(t.Context(), plan, plan.SilentEndpoints...))
+		time.Sleep(5 * time.Second)
+		if statusCode, text := sendWithToken(t, cluster, "/metrics", "", token.Secret); statusCode != http.StatusServiceUnavailable || !strings.Contains(text, "is suspended") {
+			t.Errorf("the scrape returned %d %.200s, expected 503 for a suspended token", statusCode, text)
+		}
+		requireNoError(t, root.ConfirmTokens(t.Context()))
+		if statusCode, text := sendWithToken(t, cluster, "/metrics", "", token.Secret); statusCode != http.StatusOK {
+			t.Errorf("the scrape after ConfirmTokens returned %d %.200s, expected 200", statusCode, text)
+		}
+	})
+}

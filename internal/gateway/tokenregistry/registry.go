@@ -121,7 +121,7 @@ func (r *Registry) Authenticate(ctx context.Context, secret string) (auth.Princi
 }
 
 // AuthenticateScrape is Authenticate for /metrics, which must also report an outage. While the tokens cannot be
-// confirmed, one that has RightMetrics in the last known table keeps that right and no other.
+// confirmed, one that has RightMetrics in the last known table keeps that right and no other, unless that table suspends it.
 func (r *Registry) AuthenticateScrape(ctx context.Context, secret string) (auth.Principal, error) {
 	accessKeyID, _, err := r.verifySecret(secret)
 	if err != nil {
@@ -131,6 +131,9 @@ func (r *Registry) AuthenticateScrape(ctx context.Context, secret string) (auth.
 	known := r.findKnownEntry(accessKeyID)
 	if !errcode.Has(err, errcode.Unavailable) || known == nil || !auth.Rights(known.token.Load().Rights).Has(auth.RightMetrics) {
 		return principal, err
+	}
+	if err := r.confirmation.Load().checkSuspension(known.token.Load()); err != nil {
+		return auth.Principal{}, err
 	}
 	return auth.Principal{Name: auth.GetPrincipalName(accessKeyID), AccessKeyID: accessKeyID, Validity: known.validity, Rights: auth.RightMetrics}, nil
 }
