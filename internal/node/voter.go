@@ -140,7 +140,9 @@ func (n *Node) startVoter(env environment.Environment, initialMap *topologypb.Cl
 	restartGate := controller.NewRestartGate(log, machine)
 	gapGate := controller.NewGapGate(restartGate, env.View, n.member.ListRecoveriesWithGaps)
 	sequencerServer := sequencer.NewServer(env, log, machine, feedServer,
-		func() error { return cmp.Or(heartbeats.CheckMajority(), restartGate.CheckMarked()) },
+		func() error {
+			return cmp.Or(heartbeats.CheckMajority(), restartGate.CheckMarked(), n.member.CheckHistoryKept())
+		},
 		func() error {
 			return cmp.Or(restartGate.CheckMarked(), gapGate.CheckRecorded(), n.replicaGate.checkVersion(env, machine.GetVersion()))
 		})

@@ -49,6 +49,33 @@ func (m *Member) removeChoiceFiles() error {
 	return err
 }
 
+// expectChoiceFile must precede each message that names a choice file.
+func (m *Member) expectChoiceFile() error {
+	if m.getIdentity().ExpectsChoiceFile {
+		return nil
+	}
+	return m.updateIdentity(func(next *membershippb.Identity) { next.ExpectsChoiceFile = true })
+}
+
+// CheckHistoryKept returns Unavailable if the node must certify no commit, because a choice file names another history. Unlike
+// the isolation, that holds from the creation of the file, and for a sole voter too. It reads the disk only after expectChoiceFile.
+func (m *Member) CheckHistoryKept() error {
+	identity := m.getIdentity()
+	if !identity.GetExpectsChoiceFile() {
+		return nil
+	}
+	paths, err := m.listChoicePaths()
+	if err != nil {
+		return errcode.New(errcode.Unavailable, "node %d cannot list the files %s* in its data directory: %v", identity.NodeId, choiceFilePrefix, err)
+	}
+	for _, path := range paths {
+		if path != m.getChoicePath(&membershippb.Recoveries{Recoveries: identity.Recoveries}) {
+			return errcode.New(errcode.Unavailable, "node %d commits nothing, because %s discards its history", identity.NodeId, path)
+		}
+	}
+	return nil
+}
+
 // applyChoiceFiles isolates the node while a choice file names another history than its own.
 func (f *Fence) applyChoiceFiles() {
 	paths, err := f.member.listChoicePaths()
@@ -60,6 +87,9 @@ func (f *Fence) applyChoiceFiles() {
 	if index := slices.Index(paths, f.member.getChoicePath(f.getRecoveries())); index >= 0 {
 		_ = f.member.config.FS.Remove(paths[index]) // The next call retries.
 		paths = slices.Delete(paths, index, index+1)
+	}
+	if len(paths) > 0 {
+		_ = f.member.expectChoiceFile() // The next call retries.
 	}
 	if isDiscarded := len(paths) > 0; f.isHistoryDiscarded.Swap(isDiscarded) != isDiscarded {
 		if f.publishRecoveries(); isDiscarded {
@@ -101,6 +131,7 @@ func (f *Fence) mayHaveCommittedAfter(answer *membershippb.Recoveries) bool {
 
 // stopUntilChoice stops a node whose history equals that of answer through sharedVersion.
 func (m *Member) stopUntilChoice(answer *membershippb.Recoveries, sharedVersion uint64) {
+	_ = m.expectChoiceFile() // The node must stop in any case.
 	m.stopWithDivergedFile(errcode.New(errcode.Unavailable, "node %s has diverged from its cluster: `quire cluster recover` continued from a disk image that precedes "+
 		"a change of the voters, and lacks any commit that the later voters made above version %d, even after the recovery; to keep or back up those commits, "+
 		"stop the recovered nodes, delete %s, and run `quire cluster recover` if no leader is elected; "+
@@ -112,6 +143,9 @@ func (m *Member) stopUntilChoice(answer *membershippb.Recoveries, sharedVersion 
 func (f *Fence) logOtherHistory(own, answer *membershippb.Recoveries) {
 	nextStep := fmt.Sprintf("empty %s once their `quire cluster status` reports no unavailable data", f.member.config.Directory)
 	if hasExclusiveRecovery(answer.Map, answer, own) {
+		if f.member.expectChoiceFile() != nil {
+			return // The next exchange retries.
+		}
 		nextStep = "create the file " + f.member.getChoicePath(answer)
 	}
 	if _, isLogged := f.loggedSteps.LoadOrStore(nextStep, true); !isLogged {

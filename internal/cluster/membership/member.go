@@ -249,7 +249,7 @@ func (m *Member) updateIdentity(change func(*membershippb.Identity)) error {
 		ForcedRecoveryIds: previous.ForcedRecoveryIds, RevokedRecoveryIds: previous.RevokedRecoveryIds, DiscardedRecoveryIds: previous.DiscardedRecoveryIds,
 		TermEnds: previous.TermEnds, DroppedHolderAddresses: previous.DroppedHolderAddresses, SeedAddresses: previous.SeedAddresses, UnusedSeeds: previous.UnusedSeeds,
 		HasRaftLog: previous.HasRaftLog, RejoinAddress: previous.RejoinAddress, HistoryCopy: previous.HistoryCopy, PendingRevocations: previous.PendingRevocations,
-		PendingRetiredKeys: previous.PendingRetiredKeys, IsDiscarded: previous.IsDiscarded, LegacyEndMs: previous.LegacyEndMs,
+		PendingRetiredKeys: previous.PendingRetiredKeys, IsDiscarded: previous.IsDiscarded, LegacyEndMs: previous.LegacyEndMs, ExpectsChoiceFile: previous.ExpectsChoiceFile,
 	}
 	change(next)
 	if err := m.persistIdentity(next); err != nil {

@@ -118,7 +118,7 @@ func (m *Member) GetHistoryName() string {
 // ExportIdentity durably writes the node's identity, without its requests for the next start, into directory.
 func (m *Member) ExportIdentity(directory string) error {
 	identity := m.getIdentity().CloneVT()
-	identity.HistoryCopy, identity.Rewind, identity.RejoinAddress = nil, nil, ""
+	identity.HistoryCopy, identity.Rewind, identity.RejoinAddress, identity.ExpectsChoiceFile = nil, nil, "", false
 	return writeIdentity(m.config.FS, directory, identity, m.GetSupport().Min)
 }
 
@@ -140,7 +140,7 @@ func (m *Member) FinishRewind(ctx context.Context) (*membershippb.Identity, erro
 		setRecoveries(next, answer)
 		next.NodeId, next.Rewind, next.TermEnds = placement.FindNodeByDisk(answer.Map, diskID).Id, nil, nil
 		next.DroppedHolderAddresses = slices.Concat(next.DroppedHolderAddresses, listDroppedHolders(previous.Map, answer.Map))
-		next.HasRaftLog = false
+		next.HasRaftLog, next.ExpectsChoiceFile = false, false
 		setMap(next, answer.Map, answer.MapPosition)
 	})
 	return m.getIdentity(), err

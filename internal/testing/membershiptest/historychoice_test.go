@@ -230,7 +230,6 @@ func TestRunningNodesAcknowledgeNoCommitAfterTheCreationOfAChoiceFile(t *testing
 			f.requireNoError(err)
 			f.requireNoError(file.Close())
 		}
-		time.Sleep(time.Second)
 		if err := f.putObject(client); err == nil {
 			f.t.Error("a put into the discarded history succeeded, expected an error")
 		}

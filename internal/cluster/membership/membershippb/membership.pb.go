@@ -62,9 +62,11 @@ type Identity struct {
 	// The next start empties the data directory, which holds only an interrupted initialization.
 	IsDiscarded bool `protobuf:"varint,34,opt,name=is_discarded,json=isDiscarded,proto3" json:"is_discarded,omitempty"`
 	// The Unix time of the last write of the Raft log by a release before 0.5.0, or 0.
-	LegacyEndMs   uint64 `protobuf:"varint,35,opt,name=legacy_end_ms,json=legacyEndMs,proto3" json:"legacy_end_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LegacyEndMs uint64 `protobuf:"varint,35,opt,name=legacy_end_ms,json=legacyEndMs,proto3" json:"legacy_end_ms,omitempty"`
+	// The node has named or found a choice file since its last rewind, so it looks for one before each commit.
+	ExpectsChoiceFile bool `protobuf:"varint,36,opt,name=expects_choice_file,json=expectsChoiceFile,proto3" json:"expects_choice_file,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Identity) Reset() {
@@ -235,6 +237,13 @@ func (x *Identity) GetLegacyEndMs() uint64 {
 		return x.LegacyEndMs
 	}
 	return 0
+}
+
+func (x *Identity) GetExpectsChoiceFile() bool {
+	if x != nil {
+		return x.ExpectsChoiceFile
+	}
+	return false
 }
 
 // HistoryCopy preserves a Raft log with unapplied commits that a forced recovery does not retain.
@@ -995,7 +1004,7 @@ var File_internal_cluster_membership_membershippb_membership_proto protoreflect.
 
 const file_internal_cluster_membership_membershippb_membership_proto_rawDesc = "" +
 	"\n" +
-	"9internal/cluster/membership/membershippb/membership.proto\x12\x19quire.internal.membership\x1a3internal/cluster/topology/topologypb/topology.proto\"\xff\b\n" +
+	"9internal/cluster/membership/membershippb/membership.proto\x12\x19quire.internal.membership\x1a3internal/cluster/topology/topologypb/topology.proto\"\xaf\t\n" +
 	"\bIdentity\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12D\n" +
 	"\vinitial_map\x18\x02 \x01(\v2#.quire.internal.topology.ClusterMapR\n" +
@@ -1021,7 +1030,8 @@ const file_internal_cluster_membership_membershippb_membership_proto_rawDesc = "
 	"\x13pending_revocations\x18  \x03(\tR\x12pendingRevocations\x120\n" +
 	"\x14pending_retired_keys\x18! \x03(\x06R\x12pendingRetiredKeys\x12!\n" +
 	"\fis_discarded\x18\" \x01(\bR\visDiscarded\x12\"\n" +
-	"\rlegacy_end_ms\x18# \x01(\x04R\vlegacyEndMs\x1a@\n" +
+	"\rlegacy_end_ms\x18# \x01(\x04R\vlegacyEndMs\x12.\n" +
+	"\x13expects_choice_file\x18$ \x01(\bR\x11expectsChoiceFile\x1a@\n" +
 	"\x12SeedAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"~\n" +
