@@ -54,6 +54,9 @@ func (c *Controller) describeVoter(ctx context.Context, request *controllerpb.De
 		IsLastEntryOfOwnTerm: report.IsLastEntryOfOwnTerm, AheadNodeIds: report.AheadIDs, MaxClusterVersion: uint32(c.config.MaxClusterVersion),
 		DamagedVoters: report.DamagedVoters, StoredCommit: topology.CommitPosition{Term: report.StoredCommit.Term, LogIndex: report.StoredCommit.Index}.Encode(),
 	}
+	for _, start := range report.TermStarts {
+		response.TermStarts = append(response.TermStarts, topology.CommitPosition{Term: start.Term, LogIndex: start.Index}.Encode())
+	}
 	for _, replica := range report.Replicas {
 		if replica.NodeID == c.config.NodeID {
 			response.LastLogTerm, response.LastLogIndex = replica.LastPosition.Term, replica.LastPosition.Index

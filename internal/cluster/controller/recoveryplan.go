@@ -208,16 +208,36 @@ func describeRetainedLog(last consensus.LogPosition, voters map[topology.NodeID]
 	include := func(position topology.CommitPosition) {
 		retained.Version, retained.MapEpoch = max(retained.Version, position.Version), max(retained.MapEpoch, position.MapEpoch)
 	}
+	var newest *controllerpb.DescribeVoterResponse
+	for _, voter := range voters {
+		if getLastPosition(voter) == last && len(voter.GetTermStarts()) > len(newest.GetTermStarts()) {
+			newest = voter
+		}
+	}
 	for id, seen := range members {
 		if seen.Position.IsInLog(last.Term, last.Index) {
 			include(seen.Position)
 		}
-		// A log that ends in the same term is a prefix.
-		if voter := voters[id]; voter.GetLastLogTerm() == last.Term && voter.GetApplied().GetLogIndex() <= last.Index {
+		// A log that ends in the same term is a prefix, and two logs are equal up to an index at which they have one term.
+		// The term of a restarted voter's position may exceed that of every entry, and so shows neither.
+		voter := voters[id]
+		appliedIndex := voter.GetApplied().GetLogIndex()
+		appliedTerm := findEntryTerm(voter, appliedIndex)
+		if voter.GetLastLogTerm() == last.Term && appliedIndex <= last.Index || appliedTerm != 0 && appliedTerm == findEntryTerm(newest, appliedIndex) {
 			include(topology.DecodeCommitPosition(voter.GetApplied()))
 		}
 	}
 	return retained
+}
+
+// findEntryTerm returns the term of the entry at index in the log of voter, which may be nil, or 0 if that is unknown.
+func findEntryTerm(voter *controllerpb.DescribeVoterResponse, index uint64) uint64 {
+	for _, start := range voter.GetTermStarts() {
+		if start.LogIndex <= index && index <= voter.LastLogIndex {
+			return start.Term
+		}
+	}
+	return 0
 }
 
 // findRecoveryObstacle returns "" if a forced recovery would give the Raft configuration voters a leader.

@@ -10,8 +10,8 @@ import (
 )
 
 // A recovery may proceed without a minority of lost voters. Each commit is then on another voter, unless that one is an old
-// image, so a lost voter counts toward the minority that may lack acknowledged state. A voter is lost if its disk is known to
-// be gone and one more old image could hide no commit, or if the operator says so. Silence never suffices: a silent voter may be intact,
+// image, so a lost voter counts toward the minority that may lack acknowledged state. A voter is lost if its log is known to
+// be gone or damaged and one more old image could hide no commit, or if the operator says so. Silence never suffices: a silent voter may be intact,
 // beside a minority of old images.
 //
 // Further old images would lose commits unnoticed. So no node is admitted without a lost voter before a resumption has made
@@ -67,10 +67,11 @@ type lossRecovery struct {
 	resumableTime   time.Time
 }
 
-// findBounds is answers.getBounds, except that the floor of a resumption may be the log of a dormant voter.
-func (l *lossRecovery) findBounds(answers answerSet) (term uint64, floor LogPosition) {
+// findBounds is answers.getBounds, except that the floor may be the log of a dormant voter. Such a voter receives no entry, so its log
+// is the most recent one only if a leader has counted it after a resumption, and that leader's disk is an old image.
+func (answers answerSet) findBounds() (term uint64, floor LogPosition) {
 	term, floor = answers.getBounds()
-	if floor.IsBefore(l.fencedPosition) && answers.findConfirmedLeader() == nil {
+	if answers.findConfirmedLeader() == nil {
 		floor = answers.findNewestPosition(answers.findCommittedConfiguration().GetVoters())
 	}
 	return term, floor
@@ -103,6 +104,8 @@ type lossEvidence struct {
 	absentIDs, skippedIDs []uint64
 	// spareCount is the number of old images among the other voters that can hide no commit.
 	spareCount int
+	// revertedIDs is the result of listRevertedPartners with basisInactive.
+	revertedIDs []uint64
 	// report compares floor with the witnesses, which were first asked at surveyStart.
 	floor       LogPosition
 	report      WitnessReport
@@ -114,6 +117,9 @@ func (e lossEvidence) describeObstacle(now time.Time) string {
 	switch {
 	case len(e.report.AheadIDs) > 0:
 		return fmt.Sprintf("nodes %v have seen commits that no remaining voter has. Start the voters on their current disks, or restore a backup into a new cluster", e.report.AheadIDs)
+	case len(e.revertedIDs) > 0:
+		return fmt.Sprintf("one of the voters %v lacks committed entries, so it runs on an old disk image, and may have made later commits with a dormant voter. "+
+			"Start the voters on their current disks. If those are gone, run `quire cluster recover`", e.revertedIDs)
 	case len(e.report.AnsweredIDs) == 0 || e.basis == basisInactive && e.report.HasSilentNodes && now.Sub(e.surveyStart) < witnessGracePeriod:
 		return "waiting for the other nodes to report the commits that they have seen"
 	case e.basis == basisLostDisks && e.spareCount == 0:
@@ -152,6 +158,30 @@ func (answers answerSet) listSilentDormantVoters() []uint64 {
 	return slices.DeleteFunc(slices.Clone(answers.findCommittedConfiguration().GetDormantVoters()), func(id uint64) bool { return answers[id] != nil })
 }
 
+// listRevertedPartners returns the active voters that lack a committed entry, if that proves enough old images to have formed a quorum
+// with the silent dormant voters, after a resumption that left out the others. Those faults exceed the tolerance. Otherwise it returns nil.
+func (answers answerSet) listRevertedPartners() (ids []uint64) {
+	activeIDs := listActiveVoters(answers.findCommittedConfiguration())
+	var commitIndex uint64
+	for _, id := range activeIDs {
+		commitIndex = max(commitIndex, answers[id].GetCommitIndex())
+	}
+	for _, id := range activeIDs {
+		switch answer := answers[id]; {
+		case answer == nil || answer.IsDamaged:
+		case answer.LastIndex < commitIndex:
+			ids = append(ids, id)
+		case !answer.IsRecovering:
+			// A voter that a resumption leaves out has been stopped.
+			return nil
+		}
+	}
+	if len(activeIDs)-len(ids) > len(answers.listSilentDormantVoters()) {
+		return nil
+	}
+	return ids
+}
+
 // collectLossEvidence asks the witnesses if answers lack only voters that the recovery may skip. It does not require the mutex.
 func (n *Node) collectLossEvidence(ctx context.Context, recoveryStart time.Time, loss lossRecovery, answers answerSet) lossEvidence {
 	absentIDs, witnesses := n.listAbsentVoters(answers), n.config.Witnesses
@@ -160,11 +190,13 @@ func (n *Node) collectLossEvidence(ctx context.Context, recoveryStart time.Time,
 	if len(skippedIDs) == 0 || evidence.spareCount < 0 || witnesses == nil || answers.findConfirmedLeader() != nil {
 		return evidence
 	}
-	_, evidence.floor = loss.findBounds(answers)
-	if evidence.basis = n.findSkipBasis(ctx, loss, answers, absentIDs, evidence.floor); evidence.basis == basisNone {
+	_, evidence.floor = answers.findBounds()
+	if evidence.basis = n.findSkipBasis(ctx, loss, answers, absentIDs, evidence.floor, evidence.spareCount); evidence.basis == basisNone {
 		return evidence
 	}
-	evidence.absentIDs, evidence.skippedIDs = absentIDs, skippedIDs
+	if evidence.absentIDs, evidence.skippedIDs = absentIDs, skippedIDs; evidence.basis == basisInactive {
+		evidence.revertedIDs = answers.listRevertedPartners()
+	}
 	silentIDs := slices.DeleteFunc(slices.Clone(skippedIDs), func(id uint64) bool { return answers[id] != nil })
 	evidence.report = witnesses.CompareWithLog(ctx, recoveryStart, evidence.floor, silentIDs)
 	if evidence.surveyStart = loss.evidence.surveyStart; len(loss.evidence.report.AnsweredIDs) == 0 {
@@ -174,20 +206,25 @@ func (n *Node) collectLossEvidence(ctx context.Context, recoveryStart time.Time,
 }
 
 // findSkipBasis returns why a recovery with floor may do without absentIDs.
-func (n *Node) findSkipBasis(ctx context.Context, loss lossRecovery, answers answerSet, absentIDs []uint64, floor LogPosition) skipBasis {
+func (n *Node) findSkipBasis(ctx context.Context, loss lossRecovery, answers answerSet, absentIDs []uint64, floor LogPosition, spareCount int) skipBasis {
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
-	areSilentAnd := func(hasProperty func(context.Context, uint64) bool) bool {
-		return !slices.ContainsFunc(absentIDs, func(id uint64) bool { return answers[id] != nil || !hasProperty(ctx, id) })
+	isNotExcluded := func(id uint64) bool { return answers[id] != nil || !n.config.Witnesses.IsExcluded(ctx, id) }
+	mayHaveDisk := func(id uint64) bool {
+		if answers[id] != nil {
+			// A damaged log is no worse than an empty disk. Without a spare voter, describeWait has better advice for it.
+			return spareCount == 0
+		}
+		return !n.config.Witnesses.IsDiskLost(ctx, id)
 	}
 	switch {
 	case slices.ContainsFunc(absentIDs, func(id uint64) bool { return answers[id].GetAwaitsPatches() }):
 		return basisNone
 	case len(loss.confirmedIDs) > 0 && len(subtractIDs(absentIDs, loss.confirmedIDs)) == 0 && !floor.IsBefore(loss.fencedPosition):
 		return basisResumption
-	case areSilentAnd(n.config.Witnesses.IsExcluded):
+	case !slices.ContainsFunc(absentIDs, isNotExcluded):
 		return basisInactive
-	case areSilentAnd(n.config.Witnesses.IsDiskLost):
+	case !slices.ContainsFunc(absentIDs, mayHaveDisk):
 		return basisLostDisks
 	}
 	return basisNone
@@ -199,7 +236,7 @@ func (n *Node) advanceLossRecovery(answers answerSet, absentIDs []uint64) bool {
 	if len(absentIDs) == 0 && (n.config.Witnesses == nil || len(answers.listSilentDormantVoters()) == 0) {
 		return true
 	}
-	term, floor := loss.findBounds(answers)
+	term, floor := answers.findBounds()
 	evidence := loss.evidence
 	if evidence.basis == basisNone || !slices.Equal(absentIDs, evidence.absentIDs) || floor != evidence.floor || evidence.describeObstacle(time.Now()) != "" {
 		return false

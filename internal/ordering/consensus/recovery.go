@@ -82,7 +82,7 @@ func (n *Node) isSufficient(answers, previous answerSet) bool {
 
 // listAbsentVoters returns the voters whose answers are missing or worthless.
 func (n *Node) listAbsentVoters(answers answerSet) []uint64 {
-	return append(n.listMissingVoters(answers), answers.listUncountedVoters()...)
+	return slices.Sorted(slices.Values(append(n.listMissingVoters(answers), answers.listUncountedVoters()...)))
 }
 
 func (n *Node) describeMapWait() string {
@@ -161,7 +161,11 @@ func (n *Node) runQueryRound(ctx context.Context) {
 		}
 		answers[n.config.NodeID], r.loss.evidence, r.loss.needsResumption = n.describeState(), evidence, false
 		if !r.isComplete() && n.isSufficient(answers, r.answers) {
-			term, floor := r.loss.findBounds(answers)
+			term, floor := answers.findBounds()
+			if _, activeFloor := answers.getBounds(); activeFloor.IsBefore(floor) && n.getOwnPosition() == floor {
+				// No active voter reaches the floor, so this one must campaign.
+				n.forcedIndex = max(n.forcedIndex, floor.Index)
+			}
 			if !r.isAdmitted && answers.findConfirmedLeader() == nil {
 				r.restartTerm = term
 			}
@@ -263,7 +267,7 @@ func (n *Node) describeState() *consensuspb.QueryResponse {
 		Incarnation: n.incarnation.Load(), Term: n.log.State.Term, LastTerm: position.Term, LastIndex: position.Index,
 		Configurations: n.log.ListConfigurations(), IsDamaged: len(n.recovery.repairPeers) > 0, IsRecovering: !n.recovery.isComplete(), UptimeMs: n.getUptimeMs(),
 		RepairBound: n.files.GetRepairBound(), ReachableVoters: n.reachableVoters, StoredCommit: n.storedCommit,
-		SyncedTerm: n.log.GetSyncedTerm(), AwaitsPatches: n.awaitsPatches,
+		SyncedTerm: n.log.GetSyncedTerm(), AwaitsPatches: n.awaitsPatches, CommitIndex: n.commitIndex.Load(),
 	}
 }
 

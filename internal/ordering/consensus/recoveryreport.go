@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
@@ -12,6 +13,8 @@ import (
 
 // resumeAdvice names the operator's step for ConfirmLostVoters.
 const resumeAdvice = "run `quire cluster resume`, which keeps every commit that a reachable node has"
+
+const maxTermStartCount = 16
 
 // ReplicaState is what one node has reported about its log.
 type ReplicaState struct {
@@ -41,6 +44,8 @@ type RecoveryReport struct {
 	AheadIDs []uint64
 	// IsLastEntryOfOwnTerm means that the node's log is intact, ends in the node's term, and has no uncommitted configuration.
 	IsLastEntryOfOwnTerm bool
+	// TermStarts has the first stored entry of each of the log's last maxTermStartCount terms, newest first.
+	TermStarts []LogPosition
 }
 
 // describeWait returns Status.WaitReason.
@@ -90,9 +95,11 @@ func (n *Node) GetRecoveryReport() RecoveryReport {
 	r := &n.recovery
 	r.answers[n.config.NodeID] = n.describeState()
 	maps.Copy(r.heard, r.answers)
-	report := RecoveryReport{IsRecovering: n.describeWait() != "", DormantVoters: n.listDormantVoters()}
+	report := RecoveryReport{IsRecovering: n.describeWait() != "", DormantVoters: n.listDormantVoters(), TermStarts: n.listTermStarts()}
 	if report.IsRecovering {
-		report.MissingVoters = n.listMissingVoters(r.answers)
+		if report.MissingVoters = n.listMissingVoters(r.answers); len(r.loss.evidence.revertedIDs) > 0 {
+			report.MissingVoters = append(report.MissingVoters, r.answers.listSilentDormantVoters()...)
+		}
 		report.DamagedVoters, report.AheadIDs = r.answers.listUncountedVoters(), r.loss.evidence.report.AheadIDs
 	}
 	if len(r.repairPeers) > 0 && !r.isAdmitted {
@@ -106,6 +113,16 @@ func (n *Node) GetRecoveryReport() RecoveryReport {
 		report.Replicas = append(report.Replicas, ReplicaState{id, answer.Term, getLastPosition(answer), r.answers[id] != nil})
 	}
 	return report
+}
+
+func (n *Node) listTermStarts() (starts []LogPosition) {
+	baseIndex := n.log.GetBaseIndex()
+	for end := n.log.GetLastIndex() + 1; end > baseIndex && len(starts) < maxTermStartCount; {
+		term := n.log.GetTerm(end - 1)
+		end = baseIndex + uint64(sort.Search(int(end-baseIndex), func(offset int) bool { return n.log.GetTerm(baseIndex+uint64(offset)) >= term }))
+		starts = append(starts, LogPosition{term, end})
+	}
+	return starts
 }
 
 // ForceRecovery makes a node rely on the voters that it can reach, dormant ones included. It is the operator's

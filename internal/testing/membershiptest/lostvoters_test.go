@@ -1,6 +1,7 @@
 package membershiptest
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"strings"
@@ -156,6 +157,32 @@ func TestResumeContinuesWithoutADamagedLog(t *testing.T) {
 				f.requireNoLeader(3, "`quire cluster resume`")
 				f.requireNoError(f.resumeCluster(3))
 				f.waitUntilSettled(6)
+				f.requireObjects()
+			})
+		})
+	}
+}
+
+func TestFiveVotersReturnBesideADamagedLog(t *testing.T) {
+	t.Parallel()
+	for _, names := range [][]string{{"../log.tail0", "../log.tail1"}, {"metadata", "metadata.copy"}} {
+		t.Run(names[0], func(t *testing.T) {
+			runCluster(t, newFiveVoterOptions(), func(t *testing.T, f *fixture) {
+				leader, client := f.FindLeader(), f.Connect(5)
+				voters := []int{0, 1, 2, 3, 4}
+				f.requireCommit(client)
+				f.Partition([]int{leader}, slices.Delete(slices.Clone(voters), leader, leader+1))
+				ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+				defer cancel()
+				_, _ = client.Put(ctx, "unacknowledged", nil) // Only the leader appends it.
+				f.CutPower(voters...)
+				f.Heal()
+				f.removeRaftFiles(leader, names...)
+				f.restartNodes(voters...)
+				f.requireCommit(client)
+				if gaps := f.waitUntilSettled(10).VersionGaps; len(gaps) != 2 || gaps[1].LastShared != gaps[1].LastAssigned {
+					t.Errorf("the version gaps are %v, expected that of cluster init and one that refuses no commit", gaps)
+				}
 				f.requireObjects()
 			})
 		})

@@ -308,3 +308,36 @@ func TestResumeIsRefusedWhileAVoterOfTheEarlierReleaseMayLead(t *testing.T) {
 		f.requireObjects()
 	})
 }
+
+// The third voter was dormant in the image, and has the only other copy of the commit.
+func TestImageThatLacksACommittedEntryDoesNotSkipADormantVoter(t *testing.T) {
+	t.Parallel()
+	for _, isDormantVoterLost := range []bool{false, true} {
+		t.Run(fmt.Sprint("isDormantVoterLost=", isDormantVoterLost), func(t *testing.T) {
+			runCluster(t, testcluster.Options{NodeCount: 3}, func(_ *testing.T, f *fixture) {
+				running, dead := f.killMinority()
+				image := f.CopyDisk(running[0])
+				time.Sleep(5 * time.Second)
+				sharedBodies := maps.Clone(f.bodies)
+				f.Kill(running[1])
+				f.Restart(dead[0])
+				time.Sleep(returnTimeout)
+				f.requireNoError(f.resumeCluster(running[0]))
+				f.requireCommit(f.Connect(running[0]))
+				f.CutPower(0, 1, 2)
+				f.ReplaceDisk(running[0], image)
+				f.restartNodes(running...)
+				f.requireNoLeader(running[1], "runs on an old disk image, and may have made later commits with a dormant voter")
+				if isDormantVoterLost {
+					f.forceRecovery(running[1])
+					f.bodies = sharedBodies
+				} else {
+					f.Restart(dead[0])
+					f.waitUntilSettled(3)
+				}
+				f.requireCommit(f.Connect())
+				f.requireObjects()
+			})
+		})
+	}
+}

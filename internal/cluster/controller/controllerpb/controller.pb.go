@@ -218,8 +218,10 @@ type DescribeVoterResponse struct {
 	AheadNodeIds []uint64 `protobuf:"varint,14,rep,packed,name=ahead_node_ids,json=aheadNodeIds,proto3" json:"ahead_node_ids,omitempty"`
 	// The newest cluster version that the voter's release implements. It is 0 for release 0.5.0.
 	MaxClusterVersion uint32 `protobuf:"varint,15,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The term and log index of the first stored entry of each of the log's last terms, newest first.
+	TermStarts    []*topologypb.CommitPosition `protobuf:"bytes,16,rep,name=term_starts,json=termStarts,proto3" json:"term_starts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DescribeVoterResponse) Reset() {
@@ -348,6 +350,13 @@ func (x *DescribeVoterResponse) GetMaxClusterVersion() uint32 {
 		return x.MaxClusterVersion
 	}
 	return 0
+}
+
+func (x *DescribeVoterResponse) GetTermStarts() []*topologypb.CommitPosition {
+	if x != nil {
+		return x.TermStarts
+	}
+	return nil
 }
 
 type DescribeMemberRequest struct {
@@ -843,7 +852,7 @@ const file_internal_cluster_controller_controllerpb_controller_proto_rawDesc = "
 	"\vlost_voters\x18\x02 \x03(\x04R\n" +
 	"lostVoters\x12,\n" +
 	"\x12dormancy_end_index\x18\x03 \x01(\x04R\x10dormancyEndIndex\x12P\n" +
-	"\x0ffenced_position\x18\x04 \x01(\v2'.quire.internal.topology.CommitPositionR\x0efencedPosition\"\x80\x05\n" +
+	"\x0ffenced_position\x18\x04 \x01(\v2'.quire.internal.topology.CommitPositionR\x0efencedPosition\"\xca\x05\n" +
 	"\x15DescribeVoterResponse\x12\x1b\n" +
 	"\tleader_id\x18\x01 \x01(\x04R\bleaderId\x12\x16\n" +
 	"\x06voters\x18\x02 \x03(\x04R\x06voters\x12\x1f\n" +
@@ -860,7 +869,9 @@ const file_internal_cluster_controller_controllerpb_controller_proto_rawDesc = "
 	"\rstored_commit\x18\v \x01(\v2'.quire.internal.topology.CommitPositionR\fstoredCommit\x127\n" +
 	"\x19is_last_entry_of_own_term\x18\r \x01(\bR\x14isLastEntryOfOwnTerm\x12$\n" +
 	"\x0eahead_node_ids\x18\x0e \x03(\x04R\faheadNodeIds\x12.\n" +
-	"\x13max_cluster_version\x18\x0f \x01(\rR\x11maxClusterVersionJ\x04\b\f\x10\r\"?\n" +
+	"\x13max_cluster_version\x18\x0f \x01(\rR\x11maxClusterVersion\x12H\n" +
+	"\vterm_starts\x18\x10 \x03(\v2'.quire.internal.topology.CommitPositionR\n" +
+	"termStartsJ\x04\b\f\x10\r\"?\n" +
 	"\x15DescribeMemberRequest\x12&\n" +
 	"\x0fknown_map_epoch\x18\x01 \x01(\x04R\rknownMapEpoch\"\x84\x02\n" +
 	"\x16DescribeMemberResponse\x12\x18\n" +
@@ -931,12 +942,13 @@ var file_internal_cluster_controller_controllerpb_controller_proto_depIdxs = []i
 	14, // 4: quire.internal.controller.DescribeVoterRequest.fenced_position:type_name -> quire.internal.topology.CommitPosition
 	14, // 5: quire.internal.controller.DescribeVoterResponse.applied:type_name -> quire.internal.topology.CommitPosition
 	14, // 6: quire.internal.controller.DescribeVoterResponse.stored_commit:type_name -> quire.internal.topology.CommitPosition
-	14, // 7: quire.internal.controller.DescribeMemberResponse.position:type_name -> quire.internal.topology.CommitPosition
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	14, // 7: quire.internal.controller.DescribeVoterResponse.term_starts:type_name -> quire.internal.topology.CommitPosition
+	14, // 8: quire.internal.controller.DescribeMemberResponse.position:type_name -> quire.internal.topology.CommitPosition
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_controller_controllerpb_controller_proto_init() }

@@ -749,6 +749,8 @@ type QueryResponse struct {
 	SyncedTerm uint64 `protobuf:"varint,14,opt,name=synced_term,json=syncedTerm,proto3" json:"synced_term,omitempty"`
 	// With is_damaged: entries of other voters may still extend the node's log.
 	AwaitsPatches bool `protobuf:"varint,15,opt,name=awaits_patches,json=awaitsPatches,proto3" json:"awaits_patches,omitempty"`
+	// The highest index that the node knows as committed. It is 0 from release 0.5.0.
+	CommitIndex   uint64 `protobuf:"varint,16,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -879,6 +881,13 @@ func (x *QueryResponse) GetAwaitsPatches() bool {
 		return x.AwaitsPatches
 	}
 	return false
+}
+
+func (x *QueryResponse) GetCommitIndex() uint64 {
+	if x != nil {
+		return x.CommitIndex
+	}
+	return 0
 }
 
 // SnapshotPiece is one request of a snapshot transfer. The first has a base and no data.
@@ -1294,7 +1303,7 @@ const file_internal_ordering_consensus_consensuspb_consensus_proto_rawDesc = "" 
 	"\fQueryRequest\x12:\n" +
 	"\x19should_confirm_leadership\x18\x01 \x01(\bR\x17shouldConfirmLeadership\x12\x19\n" +
 	"\bmin_term\x18\x02 \x01(\x04R\aminTerm\x12\x1b\n" +
-	"\ttarget_id\x18\x03 \x01(\x04R\btargetId\"\xec\x04\n" +
+	"\ttarget_id\x18\x03 \x01(\x04R\btargetId\"\x8f\x05\n" +
 	"\rQueryResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -1313,7 +1322,8 @@ const file_internal_ordering_consensus_consensuspb_consensus_proto_rawDesc = "" 
 	"\rstored_commit\x18\r \x01(\v2\".quire.internal.consensus.PositionR\fstoredCommit\x12\x1f\n" +
 	"\vsynced_term\x18\x0e \x01(\x04R\n" +
 	"syncedTerm\x12%\n" +
-	"\x0eawaits_patches\x18\x0f \x01(\bR\rawaitsPatchesJ\x04\b\b\x10\t\"\xd1\x01\n" +
+	"\x0eawaits_patches\x18\x0f \x01(\bR\rawaitsPatches\x12!\n" +
+	"\fcommit_index\x18\x10 \x01(\x04R\vcommitIndexJ\x04\b\b\x10\t\"\xd1\x01\n" +
 	"\rSnapshotPiece\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x06R\n" +
 	"transferId\x12\x12\n" +

@@ -263,6 +263,7 @@ func (m *QueryResponse) CloneVT() *QueryResponse {
 	r.StoredCommit = m.StoredCommit.CloneVT()
 	r.SyncedTerm = m.SyncedTerm
 	r.AwaitsPatches = m.AwaitsPatches
+	r.CommitIndex = m.CommitIndex
 	if rhs := m.Configurations; rhs != nil {
 		tmpContainer := make([]*Configuration, len(rhs))
 		for k, v := range rhs {
@@ -1086,6 +1087,13 @@ func (m *QueryResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CommitIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitIndex))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.AwaitsPatches {
 		i--
 		if m.AwaitsPatches {
@@ -1828,6 +1836,9 @@ func (m *QueryResponse) SizeVT() (n int) {
 	}
 	if m.AwaitsPatches {
 		n += 2
+	}
+	if m.CommitIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CommitIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4022,6 +4033,25 @@ func (m *QueryResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AwaitsPatches = bool(v != 0)
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitIndex", wireType)
+			}
+			m.CommitIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommitIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6779,6 +6809,25 @@ func (m *QueryResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AwaitsPatches = bool(v != 0)
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitIndex", wireType)
+			}
+			m.CommitIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommitIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
