@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+
+	"github.com/palisade-docs/quire/internal/rpc/api"
 )
 
 // ListOption modifies List and Scan.
@@ -169,8 +171,14 @@ type TxOption func(*Tx)
 // The outcome is kept without a time limit.
 func WithID(id string) TxOption { return func(tx *Tx) { tx.setCallerID(id) } }
 
-// AtSnapshot makes the transaction read at version instead of a fresh snapshot.
-func AtSnapshot(version Version) TxOption { return func(tx *Tx) { tx.setSnapshot(version) } }
+// AtSnapshot makes the transaction read at version instead of a fresh snapshot. A read of an object that was erased or
+// purged before its first read fails with ErrSnapshotTooOld.
+func AtSnapshot(version Version) TxOption {
+	return func(tx *Tx) {
+		tx.setSnapshot(version)
+		tx.session.historySnapshot = api.FreshHistorySnapshot
+	}
+}
 
 // TransactOption modifies Transact.
 type TransactOption func(*transactOptions)

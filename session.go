@@ -44,6 +44,9 @@ type session struct {
 
 // sendRead sends request at the session's version. It records no dependency.
 func (s *session) sendRead(ctx context.Context, request *quirev1.ReadRequest) (*readResponse, error) {
+	if s.historySnapshot == api.FreshHistorySnapshot {
+		s.historySnapshot = api.GetHistorySnapshot(ctx)
+	}
 	request.Snapshot, request.IgnoresRestore = s.version, s.client.ignoresRestores.Load()
 	request.ReadOnly, request.HistorySnapshot = s.reads == nil, s.historySnapshot
 	if s.reads != nil {

@@ -15,6 +15,8 @@ delete of a folder is a plain transaction, and should not read hidden keys.
 under the prefix. And a tenant that was emptied through S3 keeps a bucket marker, which counted as an object; it no longer does.
 
 **Cost.** A purge of an empty bucket aborts its first upload, whose client gets `NoSuchUpload`. A purge makes one more listing. The recipe's handler needs a read-only token for the tenants, and not only for `shares/`; links made by a copy of the old recipe keep their old form.
-An upload by a bucket's owner into a deleted subdirectory stays, since its state belongs to the bucket and no token of the subdirectory can see it.
+
+**Two more triggers** were found by a model-made tester. An upload by a bucket's token into a purged subdirectory stayed, since its state belongs to the bucket. The purge now probes every enclosing scope, and
+deletes the uploads and receipts whose key lies under the prefix. And a bucket's marker counted as an object under a partial name. `TestPurgeDeletesTheUploadsOfEnclosingTokens` covers both. The tester's script `purge-leaves-uploads` passes (one run).
 
 **Tests.** `TestPurgeOfADeletedTenantDeletesItsUploads`, `TestShareLink`. The reproduction scripts `offboarding-leaves-multipart-upload` and `share-link-survives-offboarding` pass.

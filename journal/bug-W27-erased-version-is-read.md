@@ -13,10 +13,15 @@ read has a second version, `history_snapshot`, through which erasures and purges
 | `revert`, `Tx.CopyVersion` | The commit's snapshot. The commit also conflicts with later purges and erasures |
 | `--at`, `?snapshot=`, `SnapshotAt`, `ReadAt`; `get_snapshot(version)` in Python and TypeScript | A fresh version |
 | An open snapshot or transaction, a backup, an S3 get of a version that its lookup found | Its own version |
-| A request without the field: 0.5.0, `AtSnapshot` | Purges below the read floor. Erasures apply only below the pins |
+| `AtSnapshot`; a raw `Read` or `ReadBody` without the field | A fresh version |
+| A client of 0.5.0 | Purges below the read floor. Erasures apply only below the pins |
 
 **Still open.** The last row reads an erased object while the read window or a pin keeps its version. Refusing it would fail every long listing, and every 0.5.0 backup,
-of a suspended bucket, and the server cannot tell such a reader from a new one.
+of a suspended bucket, and the server cannot tell such a reader from a new one: both send the same bytes. The Python and TypeScript clients are recognized by the
+binary Connect protocol together with `Quire-Lineage`, so a raw caller with both is treated like them.
+
+**Raw reads and `AtSnapshot`** were at first in that row too. A raw caller can state that its snapshot is open, so its default is now the safe one. `AtSnapshot` was left out because most S3 writes begin
+with it; the gateway now states its history snapshot instead. Both pay one read round, and a raw listing that omits the field fails at an object that was erased between its pages.
 
 **Rejected.** Exempting the holder of a pin at exactly that version: nodes see only a summary of the pins, and a follower reads above its pin. Refusing every read of an
 erased object: a get of a busy key in a suspended bucket would starve.
@@ -25,6 +30,6 @@ erased object: a get of a busy key in a suspended bucket would starve.
 set`, and is retried. A snapshot without the field loses a purged prefix after the read window. That broke
 the listings of Python and TypeScript, which at first sent none: see [H43](bug-H43-purge-breaks-pinned-listing.md).
 
-**Tests.** `TestRevertRefusesErasedAndPurgedObjectsInTheReadWindow`, `TestOnlyOpenSnapshotsReadErasedAndPurgedObjects`, `TestPurgedVersionIsRefusedInTheReadWindow`, and
+**Tests.** `TestRevertRefusesErasedAndPurgedObjectsInTheReadWindow`, `TestOnlyOpenSnapshotsReadErasedAndPurgedObjects`, `TestPurgedVersionIsRefusedInTheReadWindow`, `TestRawReadAppliesEarlierPurgesByDefault`, and
 `PurgeOfPastVersion` in the conformance suite. The reproduction scripts `erased-version-is-read-and-reverted` and `purged-version-outlasts-read-window` pass, the second also with `--pin`, as a copy that confirms its
 purge.

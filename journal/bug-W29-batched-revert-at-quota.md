@@ -8,8 +8,12 @@
 it. A node of 0.5.0 would take that value for the end, so it needs cluster version 6.
 
 **Rejected.** Exempting a revert whose result fits: a tenant could stop each one halfway, and grow without a bound. Always deleting first: without a retention, a failure
-between the passes would lose the objects, so that case still stops at the quota.
+between the passes would lose the objects.
+
+**Without a retention** the first fix still stopped at the quota. Now each batch after the refusal also deletes, for each body that it writes, one later key that has this body and did not exist
+then. So a batch undoes whole moves, adds no usage, and leaves no body without a key. Each such batch lists the rest of the prefix until it has found them. An object that was both moved and
+edited has no partner, so many of those can still reach the quota; so can a move onto keys that the revert overwrites.
 
 **Cost.** A revert whose result exceeds the quota makes its deletes before it fails. The history keeps those objects.
 
-**Tests.** `TestBatchedRevertOfAMoveStaysWithinTheQuota`. The reproduction scripts `batched-revert-of-move-exceeds-quota` and `batched-revert-exceeds-quota` pass.
+**Tests.** `TestBatchedRevertOfAMoveStaysWithinTheQuota`, `TestBatchedRevertWithoutARetentionUndoesWholeMoves`. The reproduction scripts `batched-revert-of-move-exceeds-quota` and `batched-revert-exceeds-quota` pass.

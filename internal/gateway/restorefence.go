@@ -12,6 +12,7 @@ import (
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/ordering/certifier"
 	"github.com/palisade-docs/quire/internal/rpc/auth"
+	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
 const restoreFenceMapTimeout = 2 * time.Second
@@ -93,4 +94,23 @@ func (g *Gateway) checkCopySources(ctx context.Context, record *certifier.Record
 		}
 	}
 	return nil
+}
+
+// CommitPolicy commits a change of a retention or a quota, or a purge. A restore of all keys refuses it, since that would undo it.
+func (g *Gateway) CommitPolicy(ctx context.Context, request *quirev1.CommitRequest) (*quirev1.CommitResponse, error) {
+	response, err := g.Commit(ctx, request)
+	if err != nil || response.Outcome.GetCommitted() {
+		return response, err
+	}
+	// The read round reveals a start that this node's map lacks.
+	if _, err := g.ChooseSnapshot(ctx, 0); err != nil {
+		return nil, err
+	}
+	fences, err := g.GetRestoreFences(ctx)
+	for _, fence := range fences {
+		if fence.Prefix == "" && fence.EndVersion == 0 {
+			return nil, topology.NewRestoreFenceError(fence)
+		}
+	}
+	return response, err
 }

@@ -106,6 +106,7 @@ func (r revertPlan) planWrites(ctx context.Context, pinSource sourcePinner) erro
 	}
 	destinations := newEntryStream(r.shards, r.snapshot, w.destination, cursor.position, w.isRecursive)
 	readRange, keyCount := destinations.options.Range, 0
+	writtenBodies := bodyCounts{}
 	for ; ; keyCount++ {
 		sourceSuffix, sourceErr := sources.peekSuffix(ctx)
 		destinationSuffix, destinationErr := destinations.peekSuffix(ctx)
@@ -117,8 +118,11 @@ func (r revertPlan) planWrites(ctx context.Context, pinSource sourcePinner) erro
 			r.result.NextStart = cursor.encodeNextStart(keyspace.MaxBound)
 			break
 		}
-		if w.past.Batched && (keyCount >= maxRevertBatchKeyCount || r.writeCount >= maxRevertBatchWriteCount || r.operandBytes >= maxRevertBatchBytes) {
+		if w.past.Batched && (keyCount >= maxRevertBatchKeyCount || r.writeCount >= maxRevertBatchWriteCount || r.operandBytes >= cursor.getMaxBatchBytes()) {
 			r.result.NextStart = cursor.encodeNextStart(suffix)
+			if err := r.deleteMovedObjects(ctx, sources, destinations, writtenBodies); err != nil {
+				return err
+			}
 			break
 		}
 		old, current := sources.takeDescriptor(suffix), destinations.takeDescriptor(suffix)
@@ -126,6 +130,10 @@ func (r revertPlan) planWrites(ctx context.Context, pinSource sourcePinner) erro
 			r.result.ObjectCount++
 		} else if old != nil && object.GetUsage(old).Bytes >= object.GetUsage(current).Bytes {
 			continue
+		}
+		if cursor.pass == pairingPass && w.key == w.destination {
+			writtenBodies.addBody(old, 1)
+			writtenBodies.addBody(current, -1)
 		}
 		if err := r.revertKey(suffix, old, current); err != nil {
 			return err

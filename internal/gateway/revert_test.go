@@ -136,6 +136,31 @@ func TestBatchedRevertOfAMoveStaysWithinTheQuota(t *testing.T) {
 	})
 }
 
+func TestBatchedRevertWithoutARetentionUndoesWholeMoves(t *testing.T) {
+	runWithOptions(t, testcluster.Options{NodeCount: 1}, func(f *fixture) {
+		const keyCount = 10_100
+		ctx := f.Context()
+		version := f.putNumberedKeys("t/a/", keyCount, "")
+		f.commitWrites(newMove(&quirev1.Transfer{From: "t/a/", To: "t/z/", Recursive: true}))
+		revertUnderQuota := func(objectCount int64) (quire.RevertResult, error) {
+			_, err := f.client.SetQuota(ctx, quire.Quota{Prefix: "t/a/", MaxObjectCount: &objectCount})
+			requireErrorIs(f.T, err, nil)
+			time.Sleep(2 * time.Second)
+			return f.client.RevertPrefix(ctx, "t/", version, quire.RevertInBatches())
+		}
+		_, err := f.client.SetQuota(ctx, quire.Quota{Prefix: "t/", MaxObjectCount: new(int64(keyCount))})
+		requireErrorIs(f.T, err, nil)
+		_, err = revertUnderQuota(keyCount - 1)
+		requireErrorIs(f.T, err, quire.ErrQuotaExceeded)
+		if usage, err := f.client.GetUsage(ctx, "t/", 0); err != nil || usage.ObjectCount != keyCount {
+			f.Fatalf("after the refused batch, the usage is %+v (error %v), expected %d objects", usage, err, keyCount)
+		}
+		if result, err := revertUnderQuota(keyCount); err != nil || result.ObjectCount != keyCount || result.WrittenCount != result.DeletedCount {
+			f.Fatalf("the result is %+v (error %v), expected %d objects, and a delete for each write", result, err, keyCount)
+		}
+	})
+}
+
 func TestImportOfNestedRetentionsFromALogNeedsACurrentClient(t *testing.T) {
 	runWithOptions(t, testcluster.Options{NodeCount: 1}, func(f *fixture) {
 		f.commitWrites(newPut(keyspace.HistoryImportKey, ""))

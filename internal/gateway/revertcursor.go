@@ -20,6 +20,8 @@ const (
 	// shrinkingPass writes only the keys whose usage falls.
 	shrinkingPass
 	finalPass
+	// pairingPass replaces those two without a retention. Each batch also deletes later keys with the bodies that it writes.
+	pairingPass
 )
 
 // cursorMarker starts no key. Release 0.5.0 takes it for the end of the keys, so it requires release.ClusterVersion6.
@@ -40,7 +42,7 @@ func parseRevertCursor(start []byte) (cursor revertCursor, err error) {
 	}
 	reader := codec.NewReader(start[1:])
 	cursor = revertCursor{pass: revertPass(reader.ReadUint8()), finalStart: string(reader.ReadBytes()), position: string(reader.GetRemaining())}
-	if reader.Err() != nil || cursor.pass > finalPass || len(cursor.finalStart) > keyspace.MaxKeyBytes+1 {
+	if reader.Err() != nil || cursor.pass > pairingPass || len(cursor.finalStart) > keyspace.MaxKeyBytes+1 {
 		return cursor, errcode.New(errcode.InvalidArgument, "past.start is malformed; expected the next_start of the previous batch")
 	}
 	return cursor, nil
@@ -68,19 +70,20 @@ func (g *Gateway) hasRevertPasses() bool {
 }
 
 // beginShrinkingPass replaces a batch that reserveQuotas has refused with quotaErr by an empty one, after which the revert
-// frees space before it takes more. Without a retention it returns quotaErr, since a failure of the finalPass could then
+// frees space before it takes more. Without a retention it begins the pairingPass, since a failure of the finalPass could then
 // leave an object under neither of the keys of its move.
 func (g *Gateway) beginShrinkingPass(ctx context.Context, attempt *commitAttempt, w write, quotaErr error) error {
 	cursor, err := parseRevertCursor(w.past.Start)
 	if err != nil || !errcode.Has(quotaErr, errcode.QuotaExceeded) || !w.past.Batched || w.key != w.destination || cursor.pass != firstPass || !g.hasRevertPasses() {
 		return quotaErr
 	}
+	next := revertCursor{pass: shrinkingPass, position: cursor.position, finalStart: cursor.position}
 	if rule, err := g.shards.findRetention(ctx, w.key, g.shards.resolveAlias(w.past.Version)); err != nil {
 		return err
 	} else if rule == nil || !strings.HasPrefix(w.key, rule.Prefix) {
-		return quotaErr
+		next = revertCursor{pass: pairingPass, position: cursor.position}
 	}
-	attempt.revert = &quirev1.RevertResult{NextStart: revertCursor{pass: shrinkingPass, position: cursor.position, finalStart: cursor.position}.encodeWithMarker()}
+	attempt.revert = &quirev1.RevertResult{NextStart: next.encodeWithMarker()}
 	return nil
 }
 

@@ -26,10 +26,10 @@ func (s *Service) commitEmptyPurge(ctx context.Context, prefix string, snapshot 
 		return 0, err
 	}
 	key := keyspace.PurgePrefix + prefix
-	response, err := s.gateway.Commit(ctx, &quirev1.CommitRequest{
-		Snapshot: snapshot, IgnoresRestore: true,
-		Reads:  []*quirev1.ReadDependency{{Target: &quirev1.ReadDependency_Key{Key: key}}, {Target: &quirev1.ReadDependency_Prefix{Prefix: prefix}}},
-		Writes: []*quirev1.Write{newDelete(key), newDelete(keyspace.FormatPurgeBoundKey(rule.OldestVersion, rule.OldestTimeMs)), newDelete(keyspace.RetentionChangeKey)},
+	response, err := s.gateway.CommitPolicy(ctx, &quirev1.CommitRequest{
+		Snapshot: snapshot,
+		Reads:    []*quirev1.ReadDependency{{Target: &quirev1.ReadDependency_Key{Key: key}}, {Target: &quirev1.ReadDependency_Prefix{Prefix: prefix}}},
+		Writes:   []*quirev1.Write{newDelete(key), newDelete(keyspace.FormatPurgeBoundKey(rule.OldestVersion, rule.OldestTimeMs)), newDelete(keyspace.RetentionChangeKey)},
 	})
 	return response.GetOutcome().GetVersion(), err
 }

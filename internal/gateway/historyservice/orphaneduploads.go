@@ -2,6 +2,7 @@ package historyservice
 
 import (
 	"context"
+	"path"
 	"slices"
 	"strings"
 
@@ -16,11 +17,51 @@ var sharedHiddenRange = keyspace.NewPrefixRange(keyspace.HiddenPrefix + "/")
 // maxUploadConflictCount bounds the retries of deleteOrphanedUploads beside a client that still sends parts.
 const maxUploadConflictCount = 3
 
+// maxEnclosedUploadCount keeps the parts that one commit deletes, up to 10,000 for each upload, within its limits.
+const maxEnclosedUploadCount = 3
+
 // deleteOrphanedUploads deletes the unfinished S3 uploads under prefix while it has no object. No listing or
 // recursive delete of prefix covers them, so its next owner could complete and read them.
 func (s *Service) deleteOrphanedUploads(ctx context.Context, prefix string) error {
-	for start, conflictCount := keyspace.HiddenPrefix+prefix, 0; start != ""; {
-		request, nextStart, err := s.planUploadDeletion(ctx, prefix, start)
+	directories, err := s.listEnclosingDirectories(ctx, prefix)
+	if err != nil {
+		return err
+	}
+	for _, listedPrefix := range append(directories, keyspace.HiddenPrefix+prefix) {
+		if err := s.deleteListedUploads(ctx, prefix, listedPrefix); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// listEnclosingDirectories returns the hidden prefixes with the records and receipts of the tokens whose prefix encloses prefix.
+func (s *Service) listEnclosingDirectories(ctx context.Context, prefix string) (directories []string, err error) {
+	bucketEnd := strings.Index(prefix, "/")
+	for _, name := range [...]string{keyspace.S3UploadsDirectory, keyspace.S3ReceiptsDirectory} {
+		request := &quirev1.ReadRequest{}
+		for end := range prefix {
+			if directory := keyspace.HiddenPrefix + prefix[:end] + name; bucketEnd > 0 && end > bucketEnd && len(directory) < keyspace.MaxKeyBytes {
+				request.Lists = append(request.Lists, &quirev1.List{Prefix: directory, Recursive: true, Limit: 1})
+			}
+		}
+		response, err := s.gateway.Read(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		for index, page := range response.Lists {
+			if len(page.Entries)+len(page.NextStart) > 0 {
+				directories = append(directories, request.Lists[index].Prefix)
+			}
+		}
+	}
+	return directories, nil
+}
+
+// deleteListedUploads is deleteOrphanedUploads for the hidden keys under listedPrefix.
+func (s *Service) deleteListedUploads(ctx context.Context, prefix, listedPrefix string) error {
+	for start, conflictCount := listedPrefix, 0; start != ""; {
+		request, nextStart, err := s.planUploadDeletion(ctx, prefix, listedPrefix, start)
 		if err != nil {
 			return err
 		}
@@ -43,9 +84,9 @@ func (s *Service) deleteOrphanedUploads(ctx context.Context, prefix string) erro
 	return nil
 }
 
-// planUploadDeletion covers one page of the hidden keys of prefix from start.
-func (s *Service) planUploadDeletion(ctx context.Context, prefix, start string) (request *quirev1.CommitRequest, nextStart string, err error) {
-	response, err := s.gateway.Read(ctx, &quirev1.ReadRequest{Lists: []*quirev1.List{{Prefix: keyspace.HiddenPrefix + prefix, Recursive: true, Start: []byte(start)}}})
+// planUploadDeletion covers one page of listedPrefix from start.
+func (s *Service) planUploadDeletion(ctx context.Context, prefix, listedPrefix, start string) (request *quirev1.CommitRequest, nextStart string, err error) {
+	response, err := s.gateway.Read(ctx, &quirev1.ReadRequest{Lists: []*quirev1.List{{Prefix: listedPrefix, Recursive: true, Start: []byte(start)}}})
 	if err != nil {
 		return nil, "", err
 	}
@@ -58,6 +99,20 @@ func (s *Service) planUploadDeletion(ctx context.Context, prefix, start string) 
 		if isUploadState && strings.HasPrefix(scope, keyspace.HiddenPrefix+prefix) && !sharedHiddenRange.Contains(entry.Key) {
 			readPrefixes[scope+keyspace.S3PartsDirectory] = true
 			request.Writes = append(request.Writes, newDelete(entry.Key))
+		} else if !isUploadState || !isUploadTo(entry, prefix) {
+			continue
+		} else if strings.HasPrefix(entry.Key[len(scope):], keyspace.S3ReceiptsDirectory) {
+			request.Writes = append(request.Writes, newDelete(entry.Key))
+		} else {
+			id := path.Base(entry.Key)
+			partsPrefix := scope + keyspace.S3PartsDirectory + id + "/"
+			readPrefixes[partsPrefix] = true
+			request.Writes = append(request.Writes, newDelete(entry.Key), newDelete(scope+keyspace.S3StampsDirectory+id),
+				&quirev1.Write{Operation: &quirev1.Write_Delete{Delete: &quirev1.Delete{Key: partsPrefix, Recursive: true}}})
+			if len(readPrefixes) > maxEnclosedUploadCount {
+				response.Lists[0].NextStart = []byte(keyspace.GetSuccessor(entry.Key))
+				break
+			}
 		}
 	}
 	for readPrefix := range readPrefixes {
@@ -69,6 +124,18 @@ func (s *Service) planUploadDeletion(ctx context.Context, prefix, start string) 
 	return request, nextStart, nil
 }
 
+// isUploadTo reports whether entry is the record or receipt of an upload to a key under prefix.
+func isUploadTo(entry *quirev1.ObjectInfo, prefix string) bool {
+	bucket, _, _ := strings.Cut(entry.Key[len(keyspace.HiddenPrefix):], "/")
+	key := entry.Metadata[keyspace.S3UploadKeyName]
+	return bucket != "" && key != "" && strings.HasPrefix(bucket+"/"+key, prefix)
+}
+
+// isBucketMarker reports whether entry is empty, and has the key of a bucket.
+func isBucketMarker(entry *quirev1.ObjectInfo) bool {
+	return entry.Size == 0 && strings.Index(entry.Key, "/") == len(entry.Key)-1
+}
+
 // hasObject ignores the empty marker that an S3 delete of a bucket's last object leaves.
 func (s *Service) hasObject(ctx context.Context, prefix string, snapshot keyspace.Version) (bool, error) {
 	for list := (&quirev1.List{Prefix: prefix, Recursive: true, Limit: 2}); ; {
@@ -77,7 +144,9 @@ func (s *Service) hasObject(ctx context.Context, prefix string, snapshot keyspac
 			return false, err
 		}
 		page := response.Lists[0]
-		isFound := slices.ContainsFunc(page.Entries, func(entry *quirev1.ObjectInfo) bool { return entry.Key != prefix || entry.Size > 0 })
+		isFound := slices.ContainsFunc(page.Entries, func(entry *quirev1.ObjectInfo) bool {
+			return (entry.Key != prefix || entry.Size > 0) && !isBucketMarker(entry)
+		})
 		if list.Start = page.NextStart; isFound || len(list.Start) == 0 {
 			return isFound, nil
 		}

@@ -139,10 +139,9 @@ func newDelete(key string) *quirev1.Write {
 
 // commitWrites commits writes unless key was written after snapshot.
 func (s *Service) commitWrites(ctx context.Context, key string, snapshot keyspace.Version, writes ...*quirev1.Write) (*quirev1.Outcome, error) {
-	response, err := s.gateway.Commit(ctx, &quirev1.CommitRequest{
+	response, err := s.gateway.CommitPolicy(ctx, &quirev1.CommitRequest{
 		Snapshot: snapshot, Reads: []*quirev1.ReadDependency{{Target: &quirev1.ReadDependency_Key{Key: key}}},
-		Writes:         append(writes, newDelete(keyspace.RetentionChangeKey)),
-		IgnoresRestore: true,
+		Writes: append(writes, newDelete(keyspace.RetentionChangeKey)),
 	})
 	return response.GetOutcome(), err
 }

@@ -58,10 +58,11 @@ var policies = map[string]policy{
 	api.ListTokens.GetName():        policyUnfenced | policyUnaudited,
 	api.LookupToken.GetName():       policyUnfenced | policyUnaudited,
 
-	api.BeginHistory.GetName():     policyUnfenced,
-	api.ImportHistory.GetName():    policyUnfenced,
-	api.ImportOutcomes.GetName():   policyUnfenced,
-	api.SetRestoreFence.GetName():  policyUnfenced,
+	api.BeginHistory.GetName():    policyUnfenced,
+	api.ImportHistory.GetName():   policyUnfenced,
+	api.ImportOutcomes.GetName():  policyUnfenced,
+	api.SetRestoreFence.GetName(): policyUnfenced,
+	// Gateway.CommitPolicy applies the fence of all keys to the next three.
 	api.SetRetention.GetName():     policyUnfenced,
 	api.PurgeHistory.GetName():     policyUnfenced,
 	api.SetQuota.GetName():         policyUnfenced,

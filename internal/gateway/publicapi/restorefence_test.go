@@ -20,3 +20,19 @@ func TestUnfinishedRestoreIsUnavailableOverHTTP(t *testing.T) {
 		f.expectStatus(http.StatusNotFound, http.MethodGet, "/v1/objects/acme/absent", "")
 	})
 }
+
+func TestOnlyAWholeRestoreRefusesChangesOfPolicies(t *testing.T) {
+	runWithCluster(t, testcluster.Options{NodeCount: 1}, func(f *fixture) {
+		for prefix, expectedStatus := range map[string]int{"": http.StatusServiceUnavailable, "acme/": http.StatusOK} {
+			_, err := f.root.BeginRestoreFence(f.Context(), prefix, "backup")
+			f.requireNoError(err)
+			for method, body := range map[string]string{
+				"HistoryService/PurgeHistory": `{"prefix": "acme/"}`, "HistoryService/SetRetention": `{"prefix": "acme/"}`, "UsageService/SetQuota": `{"quota": {"prefix": "acme/"}}`,
+			} {
+				f.expectStatus(expectedStatus, http.MethodPost, "/quire.v1."+method, body, "Content-Type: application/json")
+			}
+			_, err = f.root.EndRestoreFence(f.Context(), prefix, "backup")
+			f.requireNoError(err)
+		}
+	})
+}

@@ -65,6 +65,7 @@ func newRPCHandler[Request, Response any, ResponsePointer transport.MessagePoint
 		if err := call.decodeMessage(any(request).(proto.Message)); err != nil {
 			return nil, err
 		}
+		setDefaultHistorySnapshot(request, call.body)
 		response, err := handler(ctx, request)
 		if err != nil {
 			return nil, err

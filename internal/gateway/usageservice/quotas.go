@@ -52,9 +52,8 @@ func (s *UsageService) SetQuota(ctx context.Context, request *quirev1.SetQuotaRe
 	if len(metadata) == 0 {
 		write.Operation = &quirev1.Write_Delete{Delete: &quirev1.Delete{Key: key}}
 	}
-	response, err := s.gateway.Commit(ctx, &quirev1.CommitRequest{
+	response, err := s.gateway.CommitPolicy(ctx, &quirev1.CommitRequest{
 		Snapshot: snapshot, Reads: []*quirev1.ReadDependency{{Target: &quirev1.ReadDependency_Key{Key: key}}}, Writes: []*quirev1.Write{write},
-		IgnoresRestore: true,
 	})
 	if err != nil || response.Outcome.GetCommitted() {
 		return &quirev1.SetQuotaResponse{Version: response.GetOutcome().GetVersion()}, err

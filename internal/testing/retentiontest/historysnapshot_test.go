@@ -6,6 +6,7 @@ import (
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/rpc/api"
 )
 
 // replaceVersion overwrites b/a and erases its object at version, as a put into a suspended S3 bucket does.
@@ -132,6 +133,7 @@ func TestOnlyOpenSnapshotsReadErasedAndPurgedObjects(t *testing.T) {
 			for prefix, cause := range map[string]string{"b/": "was erased", "t/": "precedes the purge"} {
 				f.requireError(getError(f.readTree(f.client, prefix, version)), quire.ErrSnapshotTooOld, cause)
 				f.requireError(getError(f.client.ReadAt(ctx, version, quire.Reads{Stats: []string{prefix + "a"}})), quire.ErrSnapshotTooOld, cause)
+				f.requireError(getError(f.client.Begin(quire.AtSnapshot(version)).Get(ctx, prefix+"a")), quire.ErrSnapshotTooOld, cause)
 				for _, snapshot := range opened {
 					if object, err := snapshot.Get(ctx, prefix+"a"); err != nil || string(object.Body) != body {
 						f.Fatalf("an open snapshot reads a wrong body under %q, or error %v", prefix, err)
@@ -141,6 +143,6 @@ func TestOnlyOpenSnapshotsReadErasedAndPurgedObjects(t *testing.T) {
 			f.passReadWindow()
 		}
 		// This read has no history_snapshot.
-		f.requireError(getError(f.client.Begin(quire.AtSnapshot(version)).Stat(ctx, "t/a")), quire.ErrSnapshotTooOld, "precedes the purge")
+		f.requireError(getError(f.client.Begin(quire.AtSnapshot(version)).Stat(api.WithHistorySnapshot(ctx, 0), "t/a")), quire.ErrSnapshotTooOld, "precedes the purge")
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"maps"
 	"strings"
 
 	"github.com/palisade-docs/quire"
@@ -45,7 +46,7 @@ func (r *restorer) visitExtraKeys(ctx context.Context, visit func(key string) er
 				return err
 			case stored.Key != expected.Key:
 				return newChangedError(expected.Key, "is absent")
-			case !isSameObject(&stored.ObjectInfo, expected):
+			case !r.isRestoredObject(&stored.ObjectInfo, expected):
 				return newChangedError(stored.Key, "has another object")
 			}
 			r.options.Progress.AddDone(1, expected.Size)
@@ -56,6 +57,23 @@ func (r *restorer) visitExtraKeys(ctx context.Context, visit func(key string) er
 		_, err = advanceTo(keyspace.MaxBound)
 	}
 	return err
+}
+
+// isRestoredObject is isSameObject that, in the restore of a prefix, leaves an object with an S3 promotion in place.
+func (r *restorer) isRestoredObject(stored, expected *quire.ObjectInfo) bool {
+	if r.options.isPartial() {
+		stored = new(removePromotion(*stored))
+	}
+	return isSameObject(stored, expected)
+}
+
+// removePromotion returns info without the id of an earlier S3 version. The restore of a prefix writes new versions.
+func removePromotion(info quire.ObjectInfo) quire.ObjectInfo {
+	if _, isPromoted := info.Metadata[keyspace.S3PromotionName]; isPromoted {
+		info.Metadata = maps.Clone(info.Metadata)
+		delete(info.Metadata, keyspace.S3PromotionName)
+	}
+	return info
 }
 
 func newChangedError(key, difference string) error {

@@ -23,6 +23,7 @@ type packBuilder struct {
 // addObject must be called in key order. It moves info from Options.Prefix to the destination.
 func (b *packBuilder) addObject(info quire.ObjectInfo) error {
 	if b.options.isPartial() {
+		info = removePromotion(info)
 		info.Key = b.options.getDestination() + info.Key[len(b.options.Prefix):]
 		if err := keyspace.ValidateKey(info.Key); err != nil {
 			return fmt.Errorf("restore into %.100q: %w", info.Key, err)

@@ -69,9 +69,9 @@ func (r *restorer) findMissing(ctx context.Context, reader *quire.Tx, objects ..
 	var missing []*quire.ObjectInfo
 	var overwrittenKey string
 	for index, stored := range stats {
-		if stored == nil || r.options.CanOverwrite && r.options.isPartial() && !isSameObject(stored, objects[index]) {
+		if stored == nil || r.options.CanOverwrite && r.options.isPartial() && !r.isRestoredObject(stored, objects[index]) {
 			missing = append(missing, objects[index])
-		} else if !isSameObject(stored, objects[index]) {
+		} else if !r.isRestoredObject(stored, objects[index]) {
 			overwrittenKey = stored.Key
 		}
 	}
@@ -212,7 +212,7 @@ func (r *restorer) copyLargeObject(ctx context.Context, original largeObject, in
 	}
 	_, err := r.writeMissing(ctx, func(tx *quire.Tx, info *quire.ObjectInfo) error {
 		source, err := tx.Stat(ctx, original.key)
-		if source.Key = info.Key; errors.Is(err, quire.ErrNotFound) || err == nil && !isSameObject(&source, info) {
+		if source.Key = info.Key; errors.Is(err, quire.ErrNotFound) || err == nil && !r.isRestoredObject(&source, info) {
 			return newChangedError(original.key, "was written by another client")
 		}
 		tx.Copy(original.key, info.Key, quire.Overwrite(), quire.RestoreChangeTime(r.completeAttributes(*info)))

@@ -101,10 +101,10 @@ func (t *writeTarget) sendCopyResult(copied digests, version quire.Version) erro
 	r := t.request
 	result := newWriteResult("CopyObjectResult", copied)
 	result.ChecksumType = copied.getChecksumType()
-	tx := r.client.Begin(quire.AtSnapshot(version))
+	ctx, tx := r.beginAtVersion(r.ctx, version)
 	defer tx.Rollback()
 	// The copy is committed, so a failure of this read only omits the optional element.
-	if info, err := tx.Stat(r.ctx, t.key); err == nil {
+	if info, err := tx.Stat(ctx, t.key); err == nil {
 		r.recordOpenDates("", &info)
 		result.LastModified = formatXMLTime(getLastModified(&info))
 	}

@@ -68,9 +68,9 @@ func (r *request) isModifiedSince(info *quire.ObjectInfo, date time.Time) (bool,
 	if isShared, err := r.mayBeOfOtherHistory(info, date); isShared || err != nil {
 		return isShared, err
 	}
-	tx := r.client.Begin(quire.AtSnapshot(info.Version - 1))
+	ctx, tx := r.beginAtVersion(r.ctx, info.Version-1)
 	defer tx.Rollback()
-	replaced, err := tx.Stat(r.ctx, info.Key)
+	replaced, err := tx.Stat(ctx, info.Key)
 	if errors.Is(err, quire.ErrNotFound) || errors.Is(err, quire.ErrSnapshotTooOld) {
 		return false, nil
 	}

@@ -82,14 +82,14 @@ func (r *request) listKeys(query listQuery) (*listResult, error) {
 	}
 	// An empty marker excludes the empty key, which is that of the bucket's marker.
 	start := query.getBoundAfter(query.marker)
-	var reader quire.Reader = r.client
+	ctx, reader := r.ctx, quire.Reader(r.client)
 	for pageItemCount := query.limit + 1; ; {
 		bound := bucketPrefix + start
 		options := []quire.ListOption{quire.StartingAt(bound[:min(len(bound), quire.MaxKeyBytes+1)]), quire.WithLimit(pageItemCount)}
 		if query.delimiter != "/" {
 			options = append(options, quire.Recursive())
 		}
-		page, err := reader.List(r.ctx, bucketPrefix+query.prefix, options...)
+		page, err := reader.List(ctx, bucketPrefix+query.prefix, options...)
 		if err != nil {
 			return nil, err
 		}
@@ -105,9 +105,9 @@ func (r *request) listKeys(query listQuery) (*listResult, error) {
 		addedCount := result.countItems() - previousCount
 		pageItemCount = max(minPageItemCount, min(pageGrowthFactor*addedCount, query.limit+1-result.countItems()))
 		if reader == quire.Reader(r.client) {
-			tx := r.client.Begin(quire.AtSnapshot(page.Version))
+			pageContext, tx := r.beginAtVersion(ctx, page.Version)
 			defer tx.Rollback()
-			reader = tx
+			ctx, reader = pageContext, tx
 		}
 	}
 	if result.countItems() == 0 {

@@ -46,7 +46,7 @@ const maxUploadMetadataBytes = keyspace.MaxMetadataBytes - 300
 // Names of the metadata that a record has in addition to that of the future object.
 const (
 	recordNamePrefix       = internalNamePrefix + "upload:"
-	recordKeyName          = recordNamePrefix + "key"
+	recordKeyName          = keyspace.S3UploadKeyName
 	recordContentTypeName  = recordNamePrefix + "content-type"
 	recordAlgorithmName    = recordNamePrefix + "checksum-algorithm"
 	recordChecksumTypeName = recordNamePrefix + "checksum-type"

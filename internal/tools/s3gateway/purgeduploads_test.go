@@ -38,3 +38,28 @@ func TestPurgeOfADeletedTenantDeletesItsUploads(t *testing.T) {
 	_, err = root.Stat(f.ctx, neighborKey)
 	f.requireNoError(err)
 }
+
+func TestPurgeDeletesTheUploadsOfEnclosingTokens(t *testing.T) {
+	f := startFixture(t)
+	requireCode := func(upload *s3.CompleteMultipartUploadInput, expected string) {
+		f.Helper()
+		_, err := f.client.ListParts(f.ctx, &s3.ListPartsInput{Bucket: upload.Bucket, Key: upload.Key, UploadId: upload.UploadId})
+		f.requireCode(err, expected)
+	}
+	var purged []*s3.CompleteMultipartUploadInput
+	for range 4 {
+		purged = append(purged, f.uploadParts(&s3.CreateMultipartUploadInput{Key: new("users/1/passport")}, []byte("part")))
+	}
+	kept := f.uploadParts(&s3.CreateMultipartUploadInput{Key: new("users/10/passport")}, []byte("part"))
+	_, err := f.native.Purge(f.ctx, "acme/users/1/")
+	f.requireNoError(err)
+	for _, upload := range purged {
+		requireCode(upload, "NoSuchUpload")
+	}
+	requireCode(kept, "")
+	f.requireEqual("the count of parts", len(f.listNativeKeys(keyspace.HiddenPrefix+"acme/"+keyspace.S3PartsDirectory)), 1)
+	// The bucket has only its marker.
+	_, err = f.native.Purge(f.ctx, "ac", quire.AllowPartialName())
+	f.requireNoError(err)
+	requireCode(kept, "NoSuchUpload")
+}

@@ -82,3 +82,28 @@ func TestVersionIDsSurviveRepeatedRestores(t *testing.T) {
 		sendRequest("GET /acme?versions&prefix=moved", "", fmt.Sprintf("<VersionId>%d<", moved.Version))
 	})
 }
+
+func TestVersionOfAPrefixRestoreKeepsItsIDAfterAPurge(t *testing.T) {
+	runWithClockFixture(t, func(f *clockFixture) {
+		sendRequest := f.connectCaller()
+		sendRequest("PUT /acme", "", "200")
+		sendRequest("PUT /acme?versioning", formatVersioning("Enabled"), "200")
+		expectedIDs := map[string]string{}
+		for _, path := range []string{"/acme/kept", "/acme/replaced"} {
+			expectedIDs[path] = sendRequest("PUT "+path, "saved", "200")
+			sendRequest("DELETE "+path+"?versionId="+sendRequest("DELETE "+path, "", "204"), "", "204")
+		}
+		options := backup.Options{FS: vfs.NewMem(), Directory: "/backup", Progress: &progress.Counters{}}
+		f.requireSuccess(backup.Create(f.Context(), f.cluster.Connect(), options))
+		sendRequest("PUT /acme/replaced", "later", "200")
+		options.Prefix, options.CanOverwrite = "acme/", true
+		f.requireSuccess(backup.Restore(f.Context(), f.cluster.Connect(), options))
+		expectedIDs["/acme/replaced"] = sendRequest("GET /acme/replaced", "", "200 saved")
+		f.requireSuccess(f.client.Purge(f.Context(), "acme/"))
+		for path, expectedID := range expectedIDs {
+			if id := sendRequest("GET "+path, "", "200 saved"); id != expectedID {
+				f.Errorf("%s has the id %q, expected %q", path, id, expectedID)
+			}
+		}
+	})
+}

@@ -28,6 +28,11 @@ var errStalled = newError(http.StatusServiceUnavailable, "ServiceUnavailable", "
 // transactionFunc must read each key that it replaces or deletes, so that a commit that arrives after a newer write aborts.
 type transactionFunc = func(ctx context.Context, tx *quire.Tx) error
 
+// beginAtVersion returns a transaction at version, and the context under which its reads ignore later erasures and purges.
+func (r *request) beginAtVersion(ctx context.Context, version quire.Version) (context.Context, *quire.Tx) {
+	return api.WithHistorySnapshot(ctx, version), r.client.Begin(quire.AtSnapshot(version))
+}
+
 // runTransaction commits function, which may run several times.
 func (r *request) runTransaction(function transactionFunc) error {
 	_, err := r.commitTransaction(function)
@@ -119,7 +124,7 @@ func (r *request) startGroup(snapshot quire.Version) *quirev1.WriteGroup {
 func (r *request) commitInGroup(invitation latewrite.Invitation, function transactionFunc) (quire.Version, error) {
 	ctx, cancel := context.WithTimeout(r.addVersioningDependency(r.ctx), transactionTimeout)
 	defer cancel()
-	tx := r.client.Begin(quire.AtSnapshot(invitation.Snapshot))
+	ctx, tx := r.beginAtVersion(ctx, invitation.Snapshot)
 	defer tx.Rollback()
 	var result quire.Result
 	err := function(ctx, tx)
@@ -170,7 +175,7 @@ func (r *request) checkAttempt(ctx context.Context, tx *quire.Tx) error {
 // commitAtKnownVersion makes one attempt, which aborts if its keys were written since the request stalled.
 // Without hasAdvanced the known version may precede the request, so a refusal at that snapshot is no answer to it.
 func (r *request) commitAtKnownVersion(ctx context.Context, function transactionFunc, hasAdvanced bool) (quire.Result, error) {
-	tx := r.client.Begin(quire.AtSnapshot(r.guard.GetKnownVersion()))
+	ctx, tx := r.beginAtVersion(ctx, r.guard.GetKnownVersion())
 	defer tx.Rollback()
 	if function(ctx, tx) != nil {
 		return quire.Result{}, errStalled

@@ -15,6 +15,7 @@ import (
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/data/retention"
+	"github.com/palisade-docs/quire/internal/testing/knownissue"
 )
 
 // connectSender returns a function that sends "METHOD PATH", and returns the response with its body unread.
@@ -108,4 +109,16 @@ func TestRunningGetOfANoncurrentVersionOutlastsItsPurge(t *testing.T) {
 			f.requireSuccess(f.client.Put(f.Context(), "clock", nil))
 		}
 	})
+}
+
+// A node of release 0.5.0 copies the metadata of a promotion in a revert.
+func TestKnownIssuePromotionThatRelease050CopiedChangesItsID(t *testing.T) {
+	const message, snapshot, replacedVersion = "the purge of its predecessor changes the id", 20, 30
+	knownissue.ExpectFailure(t, message)
+	var reverted quire.ObjectVersion
+	reverted.Key, reverted.Version = "acme/key", 40
+	reverted.Metadata = map[string]string{promotionName: (&objectVersion{ObjectVersion: reverted, number: 10, lastModified: time.UnixMilli(1)}).formatPromotion(snapshot)}
+	if newObjectVersion(reverted, replacedVersion).number != newObjectVersion(reverted, 0).number {
+		t.Error(message)
+	}
 }

@@ -12,7 +12,6 @@ import (
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
-	"github.com/palisade-docs/quire/internal/rpc/api"
 )
 
 // objectSource is the object that a read or a copy names.
@@ -94,7 +93,7 @@ func (s objectSource) beginRead(version *objectVersion) (context.Context, *quire
 	if version == nil {
 		return r.ctx, r.client.Begin()
 	}
-	return api.WithHistorySnapshot(r.ctx, version.LastVersion), r.client.Begin(quire.AtSnapshot(version.LastVersion))
+	return r.beginAtVersion(r.ctx, version.LastVersion)
 }
 
 // statObject describes the source of a get or head.
