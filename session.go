@@ -47,7 +47,7 @@ func (s *session) sendRead(ctx context.Context, request *quirev1.ReadRequest) (*
 	if s.historySnapshot == api.FreshHistorySnapshot {
 		s.historySnapshot = api.GetHistorySnapshot(ctx)
 	}
-	request.Snapshot, request.IgnoresRestore = s.version, s.client.ignoresRestores.Load()
+	request.Snapshot, request.IgnoresRestore = s.version, s.client.ignoresRestores.Load() || api.IsRestoreIgnored(ctx)
 	request.ReadOnly, request.HistorySnapshot = s.reads == nil, s.historySnapshot
 	if s.reads != nil {
 		s.gateway = s.client.router.PickTransactionGateway(s.gateway, routing.KindRead)

@@ -4,14 +4,17 @@
 
 **Cause.** A purge's horizon was its own commit.
 
-**Fix.** If the retention has no write under the prefix, the commit states that retention's horizon as its bound, and depends on the prefix. After a conflict, a failed
-query or a recent restore, it purges as before. A replica of 0.5.0 would ignore the bound, so it needs cluster version 6. The first version had no gate, and replicas of
+**Fix.** If the retention has no write under the prefix, the commit states that retention's horizon as its bound, and depends on the prefix. After a conflict, it purges as before. A replica of 0.5.0 would ignore the bound, so it needs cluster version 6. The first version had no gate, and replicas of
 the two releases would have answered differently.
+
+**Two more triggers.** A model-made tester found that the whole purge was also taken within a read window of a restore, and after a failed or slow query. A restore replaces and deletes only its own keys,
+so the first condition now applies only to those. An error now fails the purge, since the whole form cannot be undone.
 
 **Rejected.** Bounding every purge by the prefix's last write, which needs a scan of all its history. So a second purge of a prefix that had writes still moves its
 horizon.
 
-**Cost.** Two queries before a purge, for at most 2 s.
+**Cost.** Two queries before a purge, which therefore needs a replica of its prefix.
 
-**Tests.** `TestPurgeOfAnUnwrittenPrefixLeavesTheEnclosingHistory`, `TestPurgeHasNoBoundBeforeTheUpgradeIsFinalized`. The reproduction script
+**Tests.** `TestPurgeOfAnUnwrittenPrefixLeavesTheEnclosingHistory`, `TestPurgeHasNoBoundBeforeTheUpgradeIsFinalized`, `TestPurgeOfAnUnwrittenPrefixLeavesARestoredHistory`. The reproduction script
 `purge-of-unused-prefix-blocks-tenant-revert` passes.
+So does the tester's `purge-after-restore-blocks-revert` (one run).

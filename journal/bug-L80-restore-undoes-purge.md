@@ -4,8 +4,8 @@
 
 **Cause.** The three calls committed with `ignores_restore`, and the import begins by clearing the purges.
 
-**Fix.** They commit without it, so the certifier refuses them under a fence of all keys, whichever node took them. `Gateway.CommitPolicy` turns that abort into the fence's `unavailable`. It was
-`precondition_failed` for `quota set` in an earlier build, with a false cause. The fence of a prefix does not cover them, and its restore undoes none.
+**Fix.** They commit without it, so the certifier refuses them under a fence of all keys, whichever node took them. `Gateway.CommitPolicy` turns that abort into the fence's `unavailable`. Without that, `quota set` reports
+`precondition_failed` with a false cause, as 0.5.0 does. The fence of a prefix does not cover them, and its restore undoes none.
 
 **Rejected.** Checking the node's map before the commit leaves a race with the start of the fence.
 

@@ -20,4 +20,4 @@ the ids of the true ones, which are far more common, and a noncurrent version ca
 
 **Scripts.** The reproduction scripts `purge-changes-version-id`, `resent-completion-omits-version-id`, `promotion-with-full-metadata-duplicates-version` and
 `suspension-keeps-replaced-null-versions` pass.
-The tester's script `prefix-restore-changes-version-id` passes (one run).
+So do the testers' `prefix-restore-changes-version-id` and `prefix-restore-repeats-version-id` (one run each).

@@ -3,7 +3,6 @@ package historyservice
 import (
 	"context"
 	"strings"
-	"time"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
@@ -11,17 +10,13 @@ import (
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
-const emptyPurgeQueryTimeout = 2 * time.Second
-
 // commitEmptyPurge purges prefix only up to the horizon of its retention, if that has no write under prefix. The
 // states of the enclosing directories then stay readable. It returns 0 if prefix needs a whole purge.
 func (s *Service) commitEmptyPurge(ctx context.Context, prefix string, snapshot keyspace.Version) (keyspace.Version, error) {
 	if !s.hasRuleMarkers() {
 		return 0, nil
 	}
-	queryContext, cancel := context.WithTimeout(ctx, emptyPurgeQueryTimeout)
-	defer cancel()
-	rule, err := s.findUnusedRetention(queryContext, prefix, snapshot)
+	rule, err := s.findUnusedRetention(ctx, prefix, snapshot)
 	if rule == nil {
 		return 0, err
 	}
@@ -44,8 +39,8 @@ func (s *Service) findUnusedRetention(ctx context.Context, prefix string, snapsh
 		}
 	}
 	keyRange := keyspace.NewPrefixRange(prefix)
-	// The writes of a restore have no rows.
-	if oldest == nil || table.Import.GetIsInProgress() || table.Import.GetLastStepVersion() > max(oldest.OldestVersion, s.view.GetState().GetReadFloor(keyRange)) {
+	// The writes of a restore have no rows. It replaces and deletes only its own keys.
+	if oldest == nil || table.Import.GetIsInProgress() || table.Import != nil && keyRange.Overlaps(keyspace.NewPrefixRange(keyspace.RestoreMarkerPrefix)) {
 		return nil, err
 	}
 	for {

@@ -116,9 +116,9 @@ func (s *Service) commitPurge(ctx context.Context, request *quirev1.PurgeHistory
 	if err != nil {
 		return nil, err
 	}
-	// A whole purge needs no replica, and is right in every case.
-	if version, _ := s.commitEmptyPurge(ctx, request.GetPrefix(), snapshot); version != 0 {
-		return &quirev1.PurgeHistoryResponse{Version: version}, nil
+	// An error is no reason for a whole purge, which ends the enclosing directories' history for good.
+	if version, err := s.commitEmptyPurge(ctx, request.GetPrefix(), snapshot); version != 0 || err != nil {
+		return &quirev1.PurgeHistoryResponse{Version: version}, err
 	}
 	key := keyspace.PurgePrefix + request.GetPrefix()
 	outcome, err := s.commitWrites(ctx, key, snapshot, newDelete(key))

@@ -20,8 +20,11 @@ const (
 	commitTimeTimeout = 5 * time.Second
 )
 
+// FenceLister returns all restore fences that may cover version.
+type FenceLister func(ctx context.Context, version keyspace.Version) ([]*topologypb.RestoreFence, error)
+
 // ResolveTime returns the version before the first write after the time.
-func (s *Service) ResolveTime(ctx context.Context, request *quirev1.ResolveTimeRequest) (*quirev1.ResolveTimeResponse, error) {
+func (s *Service) ResolveTime(ctx context.Context, request *quirev1.ResolveTimeRequest, listFences FenceLister) (*quirev1.ResolveTimeResponse, error) {
 	keyRange, err := selectRange(request.Key, request.Prefix)
 	if err != nil {
 		return nil, err
@@ -38,7 +41,7 @@ func (s *Service) ResolveTime(ctx context.Context, request *quirev1.ResolveTimeR
 		}
 	}
 	if err == nil {
-		version, err = s.findUnfencedVersion(ctx, keyRange, version)
+		version, err = s.findUnfencedVersion(ctx, keyRange, version, listFences)
 	}
 	if err == nil {
 		version, err = s.gateway.FindAcceptedVersion(ctx, version)
@@ -47,11 +50,11 @@ func (s *Service) ResolveTime(ctx context.Context, request *quirev1.ResolveTimeR
 }
 
 // findUnfencedVersion lowers a version within a restore's fence to the start of the fence, if keyRange has no write in between.
-func (s *Service) findUnfencedVersion(ctx context.Context, keyRange keyspace.Range, version keyspace.Version) (keyspace.Version, error) {
+func (s *Service) findUnfencedVersion(ctx context.Context, keyRange keyspace.Range, version keyspace.Version, listFences FenceLister) (keyspace.Version, error) {
 	if err := s.gateway.LearnRestoreFences(ctx, version); err != nil {
 		return 0, err
 	}
-	fences, err := s.gateway.GetRestoreFences(ctx)
+	fences, err := listFences(ctx, version)
 	index := slices.IndexFunc(fences, func(fence *topologypb.RestoreFence) bool {
 		return fence.StartVersion < version && (fence.EndVersion == 0 || version < fence.EndVersion) && keyRange.Overlaps(keyspace.NewPrefixRange(fence.Prefix))
 	})
@@ -66,7 +69,7 @@ func (s *Service) findUnfencedVersion(ctx context.Context, keyRange keyspace.Ran
 			return 0, err
 		}
 		if rest.Start = string(result.NextStart); rest.Start == "" || rest.IsEmpty() {
-			return s.findUnfencedVersion(ctx, keyRange, fences[index].StartVersion)
+			return s.findUnfencedVersion(ctx, keyRange, fences[index].StartVersion, listFences)
 		}
 	}
 }

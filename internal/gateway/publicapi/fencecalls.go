@@ -74,6 +74,16 @@ type recordedFences struct {
 	fences []*topologypb.RestoreFence
 }
 
+// listFencesAt is a historyservice.FenceLister.
+func (b *Backend) listFencesAt(ctx context.Context, version keyspace.Version) ([]*topologypb.RestoreFence, error) {
+	clusterMap, err := b.GetFenceMap(ctx)
+	if err != nil || version >= topology.GetFenceHorizon(clusterMap) {
+		return clusterMap.GetRestoreFences(), err
+	}
+	recorded, err := b.listRecordedFences(ctx, clusterMap)
+	return slices.Concat(clusterMap.RestoreFences, recorded), err
+}
+
 // listRecordedFences includes the ended fences that clusterMap has dropped, and those of a restored history.
 func (b *Backend) listRecordedFences(ctx context.Context, clusterMap *topologypb.ClusterMap) ([]*topologypb.RestoreFence, error) {
 	if cached := b.recordedFences.Load(); cached != nil && cached.epoch == clusterMap.RestoreFenceEpoch {

@@ -16,7 +16,7 @@ import (
 func (s *Server) routeHistoryMethods() {
 	routeMethod(s, api.SetRetention, (*Backend).SetRetention)
 	routeMethod(s, api.ListRetentions, (*Backend).listRetentions)
-	s.objects.resolveTime = routeMethod(s, api.ResolveTime, (*Backend).ResolveTime)
+	s.objects.resolveTime = routeMethod(s, api.ResolveTime, (*Backend).resolveTime)
 	routeMethod(s, api.ListVersions, (*Backend).ListVersions)
 	routeMethod(s, api.ScanVersions, (*Backend).ScanVersions)
 	routeMethod(s, api.ListChanges, (*Backend).ListChanges)
@@ -33,6 +33,10 @@ func (b *Backend) listRetentions(ctx context.Context, request *quirev1.ListReten
 		return nil, err
 	}
 	return b.ListRetentions(ctx, request)
+}
+
+func (b *Backend) resolveTime(ctx context.Context, request *quirev1.ResolveTimeRequest) (*quirev1.ResolveTimeResponse, error) {
+	return b.ResolveTime(ctx, request, b.listFencesAt)
 }
 
 // importHistory needs the rights of the write that begins an import.

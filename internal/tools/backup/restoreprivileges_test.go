@@ -67,15 +67,15 @@ func TestRestorePrivilegesEndWithTheFence(t *testing.T) {
 	})
 }
 
-func TestQuotaCanBeSetUnderAFenceOfAllKeys(t *testing.T) {
+func TestFenceOfAllKeysRefusesAQuotaAsUnavailable(t *testing.T) {
 	runWithTenantBackup(t, func(f *tenantFixture) {
 		f.deleteTenant()
 		owner := f.connectWithRights()
 		requireNoError(f, discardResult(owner.BeginRestore(f.Context(), 1, false)))
 		requireNoError(f, discardResult(owner.BeginRestoreFence(f.Context(), "", wholeStoreSource)))
-		requireNoError(f, discardResult(f.other.SetQuota(f.Context(), quire.Quota{Prefix: "acme/", MaxObjectCount: new(int64(10))})))
-		if quotas, err := f.other.ListQuotas(f.Context(), ""); len(quotas) != 1 {
-			f.Errorf("ListQuotas returned %+v and error %v, expected one quota", quotas, err)
+		requireError(f, discardResult(f.other.SetQuota(f.Context(), quire.Quota{Prefix: "acme/", MaxObjectCount: new(int64(10))})), quire.ErrUnavailable)
+		if quotas, err := f.other.ListQuotas(f.Context(), ""); err != nil || len(quotas) != 0 {
+			f.Errorf("ListQuotas returned %+v and error %v, expected no quota", quotas, err)
 		}
 	})
 }

@@ -17,6 +17,7 @@ import (
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/rpc/api"
 	"github.com/palisade-docs/quire/internal/rpc/latewrite"
 )
 
@@ -73,9 +74,10 @@ func (r *request) newNoSuchBucketError() error {
 	return s3err.GetBucketErr(s3err.ErrNoSuchBucket, r.bucket)
 }
 
-// listFirstKeys returns 1 to limit objects from the start of the bucket, or NoSuchBucket.
+// listFirstKeys returns 1 to limit objects from the start of the bucket, or NoSuchBucket. It includes those of an unfinished
+// restore, since that of one folder must not refuse the requests for other keys.
 func (r *request) listFirstKeys(ctx context.Context, reader quire.Reader, limit int) ([]quire.ObjectInfo, error) {
-	listing, err := reader.List(ctx, r.getBucketPrefix(), quire.Recursive(), quire.WithLimit(limit))
+	listing, err := reader.List(api.WithIgnoredRestore(ctx), r.getBucketPrefix(), quire.Recursive(), quire.WithLimit(limit))
 	if err != nil {
 		return nil, err
 	}
@@ -149,7 +151,7 @@ func (r *request) commitDeletes(deleteKeys func(ctx context.Context, tx *quire.T
 			if err := deleteKeys(ctx, tx); err != nil {
 				return ignorePromotion(err)
 			}
-			witness, err := tx.Stat(ctx, witnessKey)
+			witness, err := tx.Stat(api.WithIgnoredRestore(ctx), witnessKey)
 			// A witness that others keep writing would win every conflict, whereas the listing of deleteWithMarker waits for a turn.
 			if witnessVersion = cmp.Or(witnessVersion, witness.Version); errors.Is(err, quire.ErrNotFound) || err == nil && witness.Version != witnessVersion {
 				return errWitnessDeleted

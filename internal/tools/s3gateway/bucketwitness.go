@@ -10,6 +10,7 @@ import (
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/rpc/api"
 )
 
 // bucketWitness is the record of a bucket at snapshot, or else its first key. Every deletion of the bucket
@@ -29,9 +30,13 @@ func (r *request) readBucketWitness(ctx context.Context, tx *quire.Tx) (bucketWi
 	bucketID, config := getBucketID(&info), parseBucketConfig(&info)
 	if errors.Is(err, quire.ErrNotFound) {
 		var entries []quire.ObjectInfo
-		if entries, err = r.listFirstKeys(ctx, tx, 1); err == nil {
-			info = entries[0]
+		// A restore of the whole bucket refuses this read.
+		if _, err := tx.Read(ctx, quire.Reads{Stats: []string{r.getBucketPrefix()}}); err != nil {
+			return bucketWitness{}, err
+		} else if entries, err = r.listFirstKeys(ctx, tx, 1); err != nil {
+			return bucketWitness{}, err
 		}
+		info, err = entries[0], nil
 	}
 	if err != nil {
 		return bucketWitness{}, err
@@ -106,7 +111,7 @@ func (r *request) isBucketDeletedSince(ctx context.Context, witness bucketWitnes
 	if key, isValid := r.getBucketDeletionKey(); isValid {
 		tombstone = key
 	}
-	if info, err := root.Stat(ctx, witness.key); err == nil && info.Version == witness.version {
+	if info, err := root.Stat(api.WithIgnoredRestore(ctx), witness.key); err == nil && info.Version == witness.version {
 		return false, nil
 	}
 	// Within the conflict window a commit answers at once, whereas a watch without changes waits 2 s.

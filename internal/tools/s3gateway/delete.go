@@ -179,7 +179,9 @@ func readDeletedObjects(ctx context.Context, r *request, tx *quire.Tx, objects [
 func addUnversionedDeletes(r *request, tx *quire.Tx, objects []*deletedObject) error {
 	err := errNothingToDelete
 	for _, object := range objects {
-		if object.failure = r.requireDeleteConditions(*object, object.current); object.failure == nil {
+		if object.VersionID != "" && object.VersionID != nullVersionID {
+			object.failure = s3err.GetNoSuchVersionErr(object.Key, object.VersionID)
+		} else if object.failure = r.requireDeleteConditions(*object, object.current); object.failure == nil {
 			tx.Delete(r.getBucketPrefix() + object.Key)
 			err = nil
 		}

@@ -93,3 +93,14 @@ func TestDeleteOfAnAbsentObjectIgnoresItsSizeCondition(t *testing.T) {
 	_, err := f.client.DeleteObject(f.ctx, &s3.DeleteObjectInput{Bucket: new(bucket), Key: new("absent"), IfMatchSize: new(int64(1))})
 	f.requireNoError(err)
 }
+
+func TestDeleteOfANumberedVersionSparesAnUnversionedObject(t *testing.T) {
+	f := startFixture(t)
+	number := f.putNativeVersion("key", "1")
+	_, err := f.deleteVersion("key", &number)
+	f.requireCode(err, "NoSuchVersion")
+	f.putVersion("other", "1")
+	_, failures := f.deleteObjectBatch([]types.ObjectIdentifier{{Key: new("key"), VersionId: new("7")}, {Key: new("other"), VersionId: new("null")}})
+	f.requireEqual("the failures", failures, []string{"key NoSuchVersion"})
+	f.requireNativeKeys("acme/key")
+}

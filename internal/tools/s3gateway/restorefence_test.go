@@ -15,3 +15,19 @@ func TestUnfinishedRestoreIsServiceUnavailable(t *testing.T) {
 	f.requireNoError(discardResult(f.native.EndRestoreFence(f.ctx, "", "backup")))
 	f.requireBody(newGetInput("restored"), []byte("body"))
 }
+
+func TestRestoreOfAFolderLeavesTheRestOfItsBucketAvailable(t *testing.T) {
+	f := startFixture(t)
+	f.putNativeObjects("acme/inbox/a", "acme/restored/a", "native/inbox/a", "native/a/restored", "whole/a")
+	for _, prefix := range []string{"acme/restored/", "native/a/", "whole/"} {
+		f.requireNoError(discardResult(f.native.BeginRestoreFence(f.ctx, prefix, "backup")))
+	}
+	for _, name := range []string{"acme", "native"} {
+		f.requireNoError(discardResult(f.client.HeadBucket(f.ctx, &s3.HeadBucketInput{Bucket: &name})))
+		f.requireNoError(discardResult(f.client.DeleteObject(f.ctx, &s3.DeleteObjectInput{Bucket: &name, Key: new("inbox/a")})))
+		f.requireCode(discardResult(f.client.GetObject(f.ctx, &s3.GetObjectInput{Bucket: &name, Key: new("inbox/a")})), "NoSuchKey")
+		f.requireNoError(discardResult(f.client.PutObject(f.ctx, &s3.PutObjectInput{Bucket: &name, Key: new("inbox/b")})))
+	}
+	f.requireCode(discardResult(f.deleteVersion("restored/a", nil)), "ServiceUnavailable")
+	f.requireCode(discardResult(f.client.GetBucketVersioning(f.ctx, &s3.GetBucketVersioningInput{Bucket: new("whole")})), "ServiceUnavailable")
+}
