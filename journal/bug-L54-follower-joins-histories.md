@@ -14,10 +14,14 @@ nothing showed that a version still meant the same commit.
 **Wrong guess.** The first version also ended the log at each version jump. After a forced recovery nothing would then have been restorable until the
 next snapshot was complete. The log now continues there, and a snapshot begins at once.
 
-**Remains.** A commit past the journal retention, or in a snapshot of 0.5.0, cannot be compared.
+**Three more triggers**, from a later tester, all with a snapshot that no segment follows. The follower that took the snapshot started its log before it had read the mark; it now reads it first.
+A snapshot of 0.5.0, or of a cluster that was idle past the journal retention, had no mark. The snapshot's time now stands in: a reverted cluster has assigned that version later.
+A cluster clock that is ahead of the backup's can so cause one needless snapshot.
+
+**Remains.** The reverted cluster's own commit at that version cannot be compared once it is past the journal retention. That needs a follower that is down for as long, and a cluster whose journal begins exactly at the next version.
 
 **Cost.** Up to ten short watch requests a second at low commit rates. The instants during a whole restore cannot be restored.
 
-**Tests.** `TestFollowerSavesTheHistoryOfAWholeRestore`, `TestFollowerDoesNotJoinTheLogOfARevertedCluster`. The reproduction script `follower-omits-restored-history` passes,
+**Tests.** `TestFollowerSavesTheHistoryOfAWholeRestore`, `TestFollowerDoesNotJoinTheLogOfARevertedCluster`, `TestFollowerDoesNotJoinARevertedClusterToASnapshotWithoutALog`. The reproduction script `follower-omits-restored-history` passes,
 also with `--before-marker`. With `--same-cluster` it meets the restore's new confirmation (L59), and a copy with `--yes` passes. `follower-joins-log-to-reverted-cluster` ends in a setup error, because the follower has exited before it reads the metrics.
 A copy that expects this refusal, and starts the follower again once the cluster has passed the log, passes.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"time"
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
@@ -17,6 +18,8 @@ type commitMark struct {
 	version quire.Version
 	// value is unknownMark, noCommitMark, or the time of the commit plus firstTimeMark.
 	value uint64
+	// latestTime is not before that commit. It stands in for an unknown value.
+	latestTime time.Time
 }
 
 const (
@@ -27,9 +30,19 @@ const (
 
 func newCommitMark(event quire.WatchEvent) commitMark {
 	if len(event.Changes) == 0 {
-		return commitMark{event.Version, noCommitMark}
+		return commitMark{version: event.Version, value: noCommitMark}
 	}
-	return commitMark{event.Version, firstTimeMark + encodeTime(event.Time)}
+	return commitMark{version: event.Version, value: firstTimeMark + encodeTime(event.Time)}
+}
+
+func (m *manifest) getCommitMark() commitMark { return commitMark{m.version, m.commitMark, m.time} }
+
+// matchesValue reports whether the known value may be that of m. A reverted cluster has assigned the version after latestTime.
+func (m commitMark) matchesValue(value uint64) bool {
+	if m.value == unknownMark {
+		return value >= firstTimeMark && value-firstTimeMark <= encodeTime(m.latestTime)
+	}
+	return value == m.value
 }
 
 func watchAllKeys(ctx context.Context, client *quire.Client, after quire.Version) iter.Seq2[quire.WatchEvent, error] {
@@ -59,12 +72,9 @@ func readCommitMark(ctx context.Context, client *quire.Client, version quire.Ver
 // checkCommitMarks returns errLogGap if the cluster has another commit at the version of one of marks.
 func checkCommitMarks(ctx context.Context, client *quire.Client, marks ...commitMark) error {
 	for _, mark := range slices.Compact(marks) {
-		if mark.value == unknownMark {
-			continue
-		}
 		if value, err := readCommitMark(ctx, client, mark.version); err != nil {
 			return err
-		} else if value != unknownMark && value != mark.value {
+		} else if value != unknownMark && !mark.matchesValue(value) {
 			return fmt.Errorf("%w: the cluster has another commit at version %d than the backup, so it was reverted", errLogGap, mark.version)
 		}
 	}

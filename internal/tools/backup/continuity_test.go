@@ -128,6 +128,70 @@ func TestFollowerDoesNotJoinTheLogOfARevertedCluster(t *testing.T) {
 	}
 }
 
+func TestFollowerDoesNotJoinARevertedClusterToASnapshotWithoutALog(t *testing.T) {
+	for _, isRunning := range []bool{false, true} {
+		t.Run(fmt.Sprint("running=", isRunning), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				cluster, files := testcluster.Start(t, testcluster.Options{NodeCount: 1, Seed: 1}), newTestStore(vfs.NewMem())
+				source, config := cluster.Connect(), cluster.GetClientConfig()
+				var isCutOff atomic.Bool
+				config.Dial = newRefusingDial(config.Dial, &isCutOff)
+				client, err := quire.Connect(t.Context(), config)
+				requireNoError(t, err)
+				t.Cleanup(func() { _ = client.Close() })
+				putNotes(t, source, "base/", 1)
+				disk := cluster.CopyDisk(0)
+				putNotes(t, source, "old/", 5)
+				running := startFollower(t, client, newOptions(files.fs))
+				if running.waitUntilCurrent(); !isRunning {
+					requireNoError(t, running.stopFollowing())
+					// Release 0.5.0 saves no mark.
+					m, err := files.readLatestManifest()
+					requireNoError(t, err)
+					m.commitMark = unknownMark
+					requireNoError(t, errors.Join(files.writeManifestFile(manifestName, m), files.writeManifestFile(formatEarlierManifestName(m.version), m)))
+				}
+
+				isCutOff.Store(true)
+				cluster.Kill(0)
+				cluster.ReplaceDisk(0, disk)
+				cluster.Restart(0)
+				source = cluster.Connect()
+				putNotes(t, source, "new/", 9)
+				if isCutOff.Store(false); !isRunning {
+					running = startFollower(t, cluster.Connect(), newOptions(files.fs))
+				}
+				time.Sleep(5 * time.Second)
+				requireNoError(t, running.stopFollowing())
+				requireRestoredCopy(t, files.fs, source)
+			})
+		})
+	}
+}
+
+func TestFollowerReportsAVersionThatItCanRestore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source, files, _ := createSmallBackup(t)
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		options := newOptions(files.fs)
+		options.OnSnapshot = func(Summary) {}
+		go func() {
+			defer cancel()
+			time.Sleep(3 * segmentInterval)
+			written, putErr := source.Put(ctx, "reverted/a", nil)
+			time.Sleep(3 * segmentInterval)
+			reverted, err := source.RevertPrefix(ctx, "reverted/", written.Version)
+			if err = errors.Join(putErr, err); err != nil || reverted.Version <= written.Version {
+				t.Errorf("the revert has version %d and error %v, expected a commit after version %d", reverted.Version, err, written.Version)
+			}
+		}()
+		summary, err := Follow(ctx, source, options)
+		requireNoError(t, err)
+		requireNoError(t, verifyVersion(t, files.fs, summary.Version))
+	})
+}
+
 // newRefusingDial returns a dial that fails while isCutOff is set.
 func newRefusingDial[Connection any](dial func(context.Context, string) (Connection, error), isCutOff *atomic.Bool) func(context.Context, string) (Connection, error) {
 	return func(ctx context.Context, address string) (connection Connection, err error) {

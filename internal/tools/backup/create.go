@@ -41,7 +41,14 @@ type updater struct {
 	logBytes atomic.Int64
 	// savedExport has the start time and the last version of the latest export of decisions that the log has saved.
 	savedExport atomic.Pointer[lagSample]
-	logEnd      logEnd
+	// snapshotVersion is that of the latest complete snapshot, if a follower has written or continued it.
+	snapshotVersion atomic.Uint64
+	logEnd          logEnd
+}
+
+// getLastSavedVersion precedes the position of a follower if the commits in between have no change, and so no segment.
+func (u *updater) getLastSavedVersion() quire.Version {
+	return max(u.snapshotVersion.Load(), u.logPosition.Load())
 }
 
 // Create writes one version of every object to the backup, or resumes an unfinished one.
@@ -52,7 +59,7 @@ func Create(ctx context.Context, client *quire.Client, options Options) (Summary
 		return Summary{}, err
 	}
 	defer u.lock.Close()
-	m, err := u.saveSnapshot(ctx, func(quire.Version) {})
+	m, err := u.saveSnapshot(ctx, func(commitMark) {})
 	if err != nil {
 		return Summary{}, err
 	}
@@ -80,8 +87,8 @@ func openUpdater(ctx context.Context, client *quire.Client, options Options) (*u
 	return &updater{store: files, lock: lock, options: options, client: client, clusterID: client.GetClusterID()}, nil
 }
 
-// saveSnapshot calls onStart with the version of each snapshot that it begins to write.
-func (u *updater) saveSnapshot(ctx context.Context, onStart func(quire.Version)) (*manifest, error) {
+// saveSnapshot calls onStart with the mark of each snapshot that it begins to write.
+func (u *updater) saveSnapshot(ctx context.Context, onStart func(commitMark)) (*manifest, error) {
 	var version quire.Version
 	unfinished := u.readCheckpoint()
 	if unfinished.clusterID == u.clusterID && !u.options.CanReplace && !unfinished.time.IsZero() {
@@ -168,7 +175,7 @@ func (s store) lockForWriting(canReplace bool) (io.Closer, error) {
 }
 
 // writeBackup saves the snapshot, publishes its manifest, and removes the files that no retained version names.
-func (w *writer) writeBackup(ctx context.Context, client *quire.Client, onStart func(quire.Version)) error {
+func (w *writer) writeBackup(ctx context.Context, client *quire.Client, onStart func(commitMark)) error {
 	hasMarker, err := checkRestoreState(ctx, client, w.snapshot, w.options)
 	if err != nil {
 		return err
@@ -185,9 +192,9 @@ func (w *writer) writeBackup(ctx context.Context, client *quire.Client, onStart 
 	if err := w.writeCheckpoint(checkpoint{w.snapshot.Version(), w.clusterID, w.manifest.time}); err != nil {
 		return err
 	}
-	onStart(w.snapshot.Version())
-	// Without the mark, a follower only omits a check.
+	// Without the value, a follower compares the time of the snapshot.
 	w.manifest.commitMark, _ = readCommitMark(ctx, client, w.snapshot.Version())
+	onStart(w.manifest.getCommitMark())
 	if err := w.saveObjects(ctx, client); err != nil {
 		return err
 	}

@@ -109,10 +109,11 @@ func (f *follower) waitUntilSaved(stopTime time.Time, finalErr <-chan error) (Su
 		}
 		stopVersion = cmp.Or(stopVersion, saved.version)
 		if export := f.updater.Load().savedExport.Load(); export != nil && export.time.After(stopTime) && export.version >= stopVersion {
-			if err := f.updater.Load().saveLogEnd(); err != nil {
+			u := f.updater.Load()
+			if err := u.saveLogEnd(); err != nil {
 				f.options.Warn(fmt.Sprintf("the log is complete, but a later loss of its last segments may go unnoticed: %v", err))
 			}
-			return Summary{Version: saved.version, Time: saved.time.UTC().Truncate(time.Millisecond)}, nil
+			return Summary{Version: min(saved.version, u.getLastSavedVersion()), Time: saved.time.UTC().Truncate(time.Millisecond)}, nil
 		}
 	}
 	if stopVersion != 0 {

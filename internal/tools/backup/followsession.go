@@ -77,6 +77,7 @@ func (s *followSession) resumeLog(ctx context.Context) (*manifest, error) {
 	}
 	s.hasBacklogGap = false
 	s.lag.setInitialState(lagSample{latest.time, start})
+	s.files.snapshotVersion.Store(base.version)
 	s.files.hasLogBase.Store(true)
 	s.files.logBytes.Store(int64(min(latest.version-base.version, math.MaxInt32)) * estimatedCommitBytes)
 	s.startLog(ctx, segment{after: start}, base.version, mark)
@@ -92,7 +93,7 @@ func (s store) readLastMark(point *restorePoint) (commitMark, error) {
 			return newCommitMark(content.commits[len(content.commits)-1]), nil
 		}
 	}
-	return commitMark{point.base.version, point.base.commitMark}, nil
+	return point.base.getCommitMark(), nil
 }
 
 // findBacklogStart returns the end of a log that the snapshot base has overtaken, and otherwise the version of base.
@@ -120,6 +121,7 @@ func (s *followSession) saveSnapshots(ctx context.Context) error {
 	for err == nil {
 		startTime := time.Now()
 		if base, err = s.saveSnapshotWithRetries(ctx); err == nil {
+			s.files.snapshotVersion.Store(base.version)
 			// A snapshot that overtakes the log does not save the instants in between.
 			if s.hasGap = false; !s.files.hasLogBase.Swap(true) {
 				s.lag.recordSaved(max(base.version, s.loggedVersion.Load()))
@@ -139,8 +141,8 @@ func (s *followSession) saveSnapshotWithRetries(ctx context.Context) (*manifest,
 	}
 	for delay := retryDelay; ctx.Err() == nil; delay = min(2*delay, maxDelay) {
 		s.files.logBytes.Store(0)
-		m, err := s.files.saveSnapshot(ctx, func(version quire.Version) {
-			s.startLog(ctx, segment{after: version, isFirst: true}, 0, commitMark{})
+		m, err := s.files.saveSnapshot(ctx, func(mark commitMark) {
+			s.startLog(ctx, segment{after: mark.version, isFirst: true}, 0, mark)
 		})
 		switch {
 		case err == nil:

@@ -49,10 +49,11 @@ func (u *updater) removeVersions(ctx context.Context, versions, removed []quire.
 	if err != nil || len(versions) == 0 {
 		return segments, err
 	}
-	names, err := u.List("")
+	removed, names, err := u.withdrawManifests(removed)
 	if err != nil {
 		return nil, err
 	}
+	versions = slices.Compact(slices.Sorted(slices.Values(slices.Concat(versions, removed))))
 	neededEnds := map[quire.Version]bool{}
 	for index, version := range versions {
 		limit := u.readHeldVersion(names, version)
@@ -87,7 +88,7 @@ func (u *updater) removeVersions(ctx context.Context, versions, removed []quire.
 	})
 	for _, version := range removed {
 		if err == nil {
-			err = u.Remove(formatEarlierManifestName(version))
+			err = u.Remove(formatWithdrawnName(version))
 		}
 	}
 	return slices.DeleteFunc(segments, func(name segment) bool { return isRemoved(name.through) }), err

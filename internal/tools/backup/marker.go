@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
@@ -20,6 +21,8 @@ const (
 	markerPrefix     = keyspace.RestoreMarkerPrefix
 	holdNamePrefix   = "restoring."
 	markerBodyFormat = "The restore of a backup of version %d is unfinished.\n"
+	// markerTimeFormat follows markerBodyFormat if Options.Time has selected the version.
+	markerTimeFormat = "It is the state at Unix time %d ms.\n"
 	// wholeStoreSource is the source of the fence of all keys. The marker identifies the backup.
 	wholeStoreSource = "whole store"
 	// comparedAttribute is the metadata key of a marker whose restore has passed its comparison.
@@ -93,9 +96,9 @@ func checkRestoreState(ctx context.Context, client *quire.Client, snapshot quire
 	return true, nil
 }
 
-// selectRestoredPoint is selectPoint, except that an unfinished restore of an earlier version continues by default.
+// selectRestoredPoint is selectPoint, except that an unfinished restore of an earlier version continues by default, or with its own Options.Time.
 func (r *restorer) selectRestoredPoint(ctx context.Context, markerKey string) (*restorePoint, error) {
-	if markerKey == "" || r.options.Version != 0 || !r.options.Time.IsZero() {
+	if markerKey == "" || r.options.Version != 0 {
 		return r.selectPoint(r.options)
 	}
 	marker, err := r.client.Get(ctx, markerKey)
@@ -103,7 +106,8 @@ func (r *restorer) selectRestoredPoint(ctx context.Context, markerKey string) (*
 		return nil, err
 	}
 	options := r.options
-	if _, err := fmt.Sscanf(string(marker.Body), markerBodyFormat, &options.Version); err == nil {
+	options.Time = time.Time{}
+	if _, err := fmt.Sscanf(string(marker.Body), markerBodyFormat, &options.Version); err == nil && strings.HasSuffix(string(marker.Body), r.formatMarkerTime()) {
 		if point, err := r.selectPoint(options); err == nil && point.matchesMarkerKey(markerKey) {
 			return point, nil
 		}
@@ -137,7 +141,14 @@ func (r *restorer) recordComparison(ctx context.Context) error {
 }
 
 func (r *restorer) formatMarkerBody() []byte {
-	return fmt.Appendf(nil, markerBodyFormat, r.manifest.version)
+	return append(fmt.Appendf(nil, markerBodyFormat, r.manifest.version), r.formatMarkerTime()...)
+}
+
+func (r *restorer) formatMarkerTime() string {
+	if r.options.Time.IsZero() {
+		return ""
+	}
+	return fmt.Sprintf(markerTimeFormat, encodeTime(r.options.Time))
 }
 
 // deleteKeys deletes every key under prefix, in transactions that each call checkPrecondition, unless that is nil.

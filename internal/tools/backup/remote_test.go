@@ -59,7 +59,7 @@ func TestRemoteUpdateRewritesAMissingBodyOfTheHistory(t *testing.T) {
 		requireNoError(t, files.fs.Remove(files.getFilePath(bodiesName, sha256.Sum256(body))))
 
 		u := &updater{store: store{Storage: &remoteDirectory{Storage: files.Storage}}, options: newUpdateOptions(files.fs), client: source, clusterID: source.GetClusterID()}
-		requireNoError(t, discardResult(u.saveSnapshot(t.Context(), func(quire.Version) {})))
+		requireNoError(t, discardResult(u.saveSnapshot(t.Context(), func(commitMark) {})))
 		requireNoError(t, discardResult(Verify(t.Context(), newOptions(files.fs))))
 	})
 }
@@ -72,10 +72,10 @@ func TestRemoteUpdateAnnouncesRemovalsAndChecksReusedPacks(t *testing.T) {
 		remote := &remoteDirectory{Storage: files.Storage, refusedPrefix: packsName}
 		u := &updater{store: store{Storage: remote}, options: newUpdateOptions(files.fs), client: source, clusterID: source.GetClusterID()}
 		u.options.KeepCount = 1
-		requireError(t, discardResult(u.saveSnapshot(t.Context(), func(quire.Version) {})), errNotReusable)
+		requireError(t, discardResult(u.saveSnapshot(t.Context(), func(commitMark) {})), errNotReusable)
 
 		requireNoError(t, discardResult(source.Put(t.Context(), "video", generateBody(2, len(body)))))
-		requireNoError(t, discardResult(u.saveSnapshot(t.Context(), func(quire.Version) {})))
+		requireNoError(t, discardResult(u.saveSnapshot(t.Context(), func(commitMark) {})))
 		if name := formatFileName(bodiesName, sha256.Sum256(body)); !slices.Contains(remote.announcedNames, name) {
 			t.Fatalf("the prune announced %q, expected %s among them", remote.announcedNames, name)
 		}

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -206,4 +207,19 @@ func TestDelayedFenceRequestHasNoEffect(t *testing.T) {
 		requireNoError(f, f.other.EndRestoreFenceAt(ctx, "", wholeStoreSource, snapshot))
 		requireFenced(f.T, f.other, "acme/", true)
 	})
+}
+
+func TestRestoreAtATimeResumesAfterTheBackupHasAdvanced(t *testing.T) {
+	for _, prefix := range []string{"", "acme/"} {
+		runWithTenantBackup(t, func(f *tenantFixture) {
+			source, expected, options := f.other, describeTree(f.T, f.other, "acme/"), f.options
+			options.Prefix, options.Time, options.Warn = prefix, time.Now().Add(time.Hour), func(string) {}
+			f.cluster = testcluster.Start(f.T, testcluster.Options{NodeCount: 1, HasInitialGap: true})
+			f.interruptRestore(options)
+			requireNoError(f, discardResult(source.Put(f.Context(), "acme/later", nil)))
+			f.saveBackup()
+			requireNoError(f, f.runRestore(options))
+			requireTree(f.T, f.cluster.Connect(), "acme/", expected)
+		})
+	}
 }

@@ -123,6 +123,9 @@ func (r *restorer) restoreCluster(ctx context.Context) (Summary, error) {
 }
 
 func (r *restorer) loadState(ctx context.Context) (err error) {
+	if err := r.checkNotWithdrawn(r.point); err != nil {
+		return err
+	}
 	r.store, r.manifest, err = r.replayPoint(ctx, r.point, r.options)
 	return err
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
@@ -49,7 +50,12 @@ func (r prefixRestorer) isSameCommand(source string) bool {
 	if len(fields) < sourceIDField || fields[sourceClusterField] != own[sourceClusterField] || fields[sourcePrefixField] != own[sourcePrefixField] {
 		return false
 	}
-	return r.isSameState(source) || r.options.Version == 0 && (r.options.Time.IsZero() || keyspace.HasRestoreID(source) && fields[sourceTimeField] == r.formatTimeField())
+	return r.isSameState(source) || r.options.Version == 0 && r.isSameTime(source)
+}
+
+// isSameTime reports whether r.options has no time, or that of the restore with source.
+func (r prefixRestorer) isSameTime(source string) bool {
+	return r.options.Time.IsZero() || keyspace.HasRestoreID(source) && strings.Split(source, " ")[sourceTimeField] == r.formatTimeField()
 }
 
 func restorePrefix(ctx context.Context, base *restorer) (Summary, error) {
@@ -59,9 +65,10 @@ func restorePrefix(ctx context.Context, base *restorer) (Summary, error) {
 		return Summary{}, err
 	}
 	selection := r.options
-	if selection.Version == 0 && selection.Time.IsZero() {
+	if selection.Version == 0 && r.isSameTime(activeSource) {
 		// An unfinished restore continues at its version, although the backup may have advanced.
 		_, _ = fmt.Sscan(activeSource, &selection.Version)
+		selection.Time = time.Time{}
 	}
 	if r.point, err = r.selectPoint(selection); err != nil {
 		return Summary{}, err

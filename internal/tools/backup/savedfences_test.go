@@ -124,3 +124,28 @@ func TestVersionsWithinAPrefixRestoreStayRefused(t *testing.T) {
 		})
 	}
 }
+
+func TestTimeBeforeAPrefixRestoreStaysReadableInARestoredCluster(t *testing.T) {
+	runWithTenantBackup(t, func(f *tenantFixture) {
+		setRetention(f.T, f.other, "acme/")
+		f.changeTenant()
+		time.Sleep(time.Second)
+		instant, options := time.Now(), f.getPrefixOptions()
+		time.Sleep(time.Second)
+		options.CanOverwrite = true
+		requireNoError(f, f.runRestore(options))
+		f.saveBackup()
+		destination := testcluster.Start(f.T, testcluster.Options{NodeCount: 1, HasInitialGap: true})
+		requireNoError(f, discardResult(Restore(f.Context(), destination.Connect(), f.options)))
+		client := destination.Connect()
+		version, err := client.ResolveTime(f.Context(), "acme/", instant)
+		requireNoError(f, err)
+		snapshot, err := client.SnapshotAt(f.Context(), version)
+		requireNoError(f, err)
+		defer snapshot.Close()
+		listing, err := snapshot.List(f.Context(), "acme/")
+		if err != nil || len(listing.Entries) != 2 || listing.Entries[1].Key != "acme/new" {
+			f.Fatalf("the listing is %+v with error %v, expected acme/first and acme/new", listing, err)
+		}
+	})
+}
