@@ -27,6 +27,8 @@ type recoveryPlan struct {
 	quorumPosition consensus.LogPosition
 	// memberIDs and voterIDs have answered.
 	memberIDs, voterIDs []topology.NodeID
+	// activeVoterIDs are the voters of the newest log that are not dormant.
+	activeVoterIDs []topology.NodeID
 	// lostIDs is the result of listLostHalf.
 	lostIDs []topology.NodeID
 	// legacyCandidateIDs is the result of listLegacyCandidates.
@@ -96,7 +98,7 @@ func (c *Client) planRecovery(ctx context.Context) *recoveryPlan {
 		}
 	}
 	if newest != nil {
-		plan.lostIDs = c.listLostHalf(ctx, newest.Voters, plan.voterIDs)
+		plan.lostIDs, plan.activeVoterIDs = c.listLostHalf(ctx, newest.Voters, plan.voterIDs), subtractIDs(newest.Voters, newest.DormantVoters)
 		configuration = slices.DeleteFunc(slices.Clone(newest.Voters), func(id topology.NodeID) bool { return slices.Contains(plan.lostIDs, id) })
 		if silentIDs := listIrreplaceableVoters(newest, plan.voterIDs); len(silentIDs) > 0 && plan.Leader == 0 {
 			plan.MissingVoters, plan.RetainedLogIndex = append(plan.MissingVoters, silentIDs...), max(plan.RetainedLogIndex, newest.LastLogIndex)

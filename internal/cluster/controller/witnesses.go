@@ -47,6 +47,10 @@ func (w *Witnesses) ResumeWithout(ctx context.Context, lostIDs []topology.NodeID
 		last.IsBefore(consensus.LogPosition{Term: plan.resumed.Term, Index: plan.resumed.LogIndex}) {
 		return errcode.New(errcode.Unavailable, "the survey has leader %d, missing voters %v and obstacle %q", plan.Leader, plan.MissingVoters, plan.ResumeObstacle)
 	}
+	// The recovery would fence such a voter, which the others still wait for, and which rewinds only once they have a leader.
+	if silentIDs := subtractIDs(subtractIDs(plan.activeVoterIDs, plan.voterIDs), lostIDs); len(silentIDs) > 0 {
+		return errcode.New(errcode.Unavailable, "voters %v have not answered the survey", silentIDs)
+	}
 	return client.resumeVoters(ctx, plan)
 }
 
