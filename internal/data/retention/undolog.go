@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/data/retention/retentionpb"
 )
 
@@ -83,4 +84,26 @@ func (t *Table) RewindToVersion(version keyspace.Version) {
 	}
 	t.erasures.removeErasures(func(_ keyspace.Erasure, state erasureState) bool { return state.commit.Version > version })
 	t.hasRules.Store(len(t.rules) > 0)
+}
+
+// UndoRowErasures clears, in place, the flags of rows that erasures above version have set. A copy from a peer has them while they are pending.
+func UndoRowErasures(rows []object.Entry, version keyspace.Version) error {
+	for index, entry := range rows {
+		decoded, err := decodeRow(entry)
+		if err != nil {
+			return err
+		}
+		storedFlags := decoded.flags
+		if decoded.hideErasuresAbove(version); decoded.flags == storedFlags {
+			continue
+		}
+		if decoded.flags&flagErased == 0 {
+			decoded.erasureVersion = 0
+		}
+		if decoded.flags&flagPreviousErased == 0 {
+			decoded.previousErasureVersion = 0
+		}
+		rows[index].Descriptor = decoded.appendValue(nil)
+	}
+	return nil
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/cluster/environment"
+	"github.com/palisade-docs/quire/internal/data/retention"
 	"github.com/palisade-docs/quire/internal/data/shard/store"
 	"github.com/palisade-docs/quire/internal/storage/durable"
 )
@@ -101,6 +102,9 @@ func (r *Replica) copyStore(ctx context.Context, directory string, ranges keyspa
 func (r *Replica) copyRange(ctx context.Context, target store.Store, scope exportScope) error {
 	for cursor := (store.Cursor{}); ctx.Err() == nil; {
 		entries, isDone, err := scope.readPage(r.store, cursor, r.options.TransferPageBytes)
+		if err == nil && scope.isRows {
+			err = retention.UndoRowErasures(entries, scope.through)
+		}
 		if err == nil {
 			err = scope.writePage(target, entries)
 		}
