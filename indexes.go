@@ -26,7 +26,7 @@ type IndexPartitionStatus struct {
 	// Builder and Standby are node ids. Standby is 0 if there is none.
 	Builder uint64 `json:"builder"`
 	Standby uint64 `json:"standby"`
-	// State is "following", "loading", "comparing", "rebuilding", "waiting_for_memory", "out_of_memory" or "unreachable".
+	// State is "following", "loading", "comparing", "rebuilding", "waiting_for_memory", "out_of_memory", "failed" or "unreachable".
 	State string `json:"state"`
 	// Path serves path and prefix queries. Path and Text are nil while there is no generation.
 	Path *GenerationStatus `json:"path"`

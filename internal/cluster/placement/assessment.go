@@ -17,7 +17,7 @@ type Assessment struct {
 	ToleratedFailures int
 	// FaultTolerance and TargetTolerance are as in DescribeTolerance.
 	FaultTolerance, TargetTolerance uint32
-	// Problems is empty at full redundancy. Notices need an operator, and do not reduce redundancy.
+	// Problems is empty at full redundancy, if every index partition can advance. Notices need an operator, and do not reduce redundancy.
 	Problems, Notices []string
 	Shards, Groups    SetCounts
 	StripeCount       int
@@ -63,6 +63,7 @@ func AssessRedundancy(input Input) Assessment {
 	a.Shards, a.Groups = p.assessSets(&a, p.shards, "shards"), p.assessSets(&a, p.groups, "blob groups")
 	a.RemainingChunkBytes = p.estimateRemainingBytes()
 	p.assessTolerance(&a)
+	p.assessIndexes(&a)
 	return a
 }
 

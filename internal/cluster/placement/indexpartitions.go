@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 )
 
@@ -37,8 +36,11 @@ const (
 // partitionState is an index partition of the next map with its builder's report.
 type partitionState struct {
 	*topologypb.IndexPartition
-	builder     *member
+	builder *member
+	// report is nil for a partition that is new to its builder.
+	report      *topologypb.IndexPartitionReport
 	objectCount uint64
+	stateBytes  int64
 	splitKey    []byte
 	// splitFraction of the objects lie below splitKey. It is 0 if that is unknown.
 	splitFraction float64
@@ -52,10 +54,12 @@ type partitionState struct {
 type indexPlanner struct {
 	*planner
 	partitions []*partitionState
-	// builders are the storage nodes that are up, are not stopping, and whose disks are not stalled.
+	// builders are the storage nodes that are up, are not stopping, and whose disks are not stalled. They include
+	// those that cannot write index files only if no other can.
 	builders             []*member
 	hasCatchingUpBuilder bool
-	// objectCounts and standbyCounts are by member index.
+	// objectCounts and standbyCounts are by member index, as is arrivingBytes, the memory of the partitions that this pass has moved.
+	arrivingBytes []int64
 	objectCounts  []uint64
 	standbyCounts []int
 	// A partition always splits above maxCount objects, and for balance above splitCount.
@@ -67,7 +71,10 @@ type indexPlanner struct {
 func (p *planner) planIndexPartitions() {
 	ip := &indexPlanner{
 		planner: p, builders: filterItems(p.shardPool.candidates, func(m *member) bool { return m.isDependable() && !m.isDeparting() }),
-		objectCounts: make([]uint64, len(p.members)+1), standbyCounts: make([]int, len(p.members)+1),
+		objectCounts: make([]uint64, len(p.members)+1), standbyCounts: make([]int, len(p.members)+1), arrivingBytes: make([]int64, len(p.members)+1),
+	}
+	if writable := filterItems(ip.builders, func(m *member) bool { return !m.Report.GetIsIndexUnwritable() }); len(writable) > 0 {
+		ip.builders = writable
 	}
 	if len(ip.builders) == 0 {
 		return
@@ -75,6 +82,7 @@ func (p *planner) planIndexPartitions() {
 	ip.hasCatchingUpBuilder = slices.ContainsFunc(ip.builders, func(m *member) bool { return m.IsCatchingUp })
 	ip.collectPartitions()
 	ip.replaceBuilders()
+	ip.relieveEvictedPartitions()
 	ip.resizePartitions()
 	ip.balancePartitions()
 	ip.assignStandbys()
@@ -90,6 +98,9 @@ func (p *indexPlanner) collectPartitions() {
 		report := p.findReport(partition)
 		if state.isCurrent = report.GetIsCurrent() && state.builder.IsUp; report.GetIsCurrent() || report.GetObjectCount() >= state.objectCount {
 			state.objectCount, state.splitKey, state.splitFraction = report.GetObjectCount(), report.GetSplitKey(), float64(report.GetSplitFraction())
+		}
+		if state.report, state.stateBytes = report, report.GetStateBytes(); state.isEvicted() {
+			state.splitKey, state.splitFraction = report.SplitKey, float64(report.SplitFraction)
 		}
 		if state.builder.IsUp {
 			p.addedCount += report.GetAddedObjectCount()
@@ -109,7 +120,7 @@ func (p *indexPlanner) collectPartitions() {
 }
 
 // findReport returns the last report of partition from its builder, or nil.
-func (p *indexPlanner) findReport(partition *topologypb.IndexPartition) *topologypb.IndexPartitionReport {
+func (p *planner) findReport(partition *topologypb.IndexPartition) *topologypb.IndexPartitionReport {
 	for _, report := range p.getMember(partition.Builder).Report.GetIndexPartitions() {
 		if report.Id == partition.Id {
 			return report
@@ -140,16 +151,18 @@ func (p *indexPlanner) canRebalance(partition *partitionState) bool {
 	return partition.isCurrent && p.addedCount <= p.totalCount/indexGrowthDivisor || excessCount > float64(p.maxCount/urgentExcessDivisor)
 }
 
+func (s *partitionState) hasSplitKey() bool {
+	return bytes.Compare(s.Range.Start, s.splitKey) < 0 && bytes.Compare(s.splitKey, s.Range.End) < 0
+}
+
 func (p *indexPlanner) shouldSplit(partition *partitionState) bool {
-	if partition.objectCount <= p.splitCount || !partition.builder.IsUp || len(partition.Predecessors) > 0 ||
-		bytes.Compare(partition.Range.Start, partition.splitKey) >= 0 || bytes.Compare(partition.splitKey, partition.Range.End) >= 0 {
+	if partition.objectCount <= p.splitCount || !partition.builder.IsUp || len(partition.Predecessors) > 0 || !partition.hasSplitKey() || partition.isEvicted() {
 		return false
 	}
 	if partition.objectCount > p.maxCount {
 		return true
 	}
-	isNested := bytes.IndexByte(partition.splitKey[:len(partition.splitKey)-1], keyspace.Delimiter) >= 0
-	if isNested && partition.objectCount <= p.maxCount/nestedIndexSplitRatio {
+	if isNestedKey(partition.splitKey) && partition.objectCount <= p.maxCount/nestedIndexSplitRatio {
 		return false
 	}
 	getLoadRatio := func(builder *member) float64 { return float64(p.objectCounts[builder.index]) / p.getMeanCount() }
@@ -174,16 +187,24 @@ func (p *indexPlanner) setBuilder(partition *partitionState, builder *member) {
 		partition.Standby = partition.Builder
 	}
 	partition.Builder, partition.InheritedObjectCount = builder.Id, partition.objectCount
-	partition.builder, partition.isCurrent, partition.splitKey = builder, false, nil
+	partition.builder, partition.isCurrent, partition.splitKey, partition.report = builder, false, nil, nil
+	p.arrivingBytes[builder.index] += partition.stateBytes
 }
 
 func (m *member) isDeparting() bool { return m.Report.GetIsStopping() || m.HasBuilderExited }
 
-// replaceBuilders moves the partitions of nodes that are down, are stopping or no longer store data.
+// isBlockedByDisk reports whether partition cannot advance on its builder, and may on any of p.builders.
+func (p *indexPlanner) isBlockedByDisk(partition *partitionState) bool {
+	builder, isWaiting := partition.builder, partition.report.GetObstacle() == topologypb.IndexObstacle_INDEX_OBSTACLE_DISK
+	// A stalled builder would never release the predecessors.
+	return builder.Report.GetIsDiskStalled() && (isWaiting || len(partition.Predecessors) > 0) ||
+		isWaiting && builder.Report.GetIsIndexUnwritable() && !slices.Contains(p.builders, builder)
+}
+
+// replaceBuilders moves the partitions of nodes that are down, are stopping, no longer store data or cannot write their files.
 func (p *indexPlanner) replaceBuilders() {
 	for _, partition := range p.partitions {
-		// A stalled builder would never release the predecessors.
-		isBlocked := partition.builder.Report.GetIsDiskStalled() && len(partition.Predecessors) > 0
+		isBlocked := p.isBlockedByDisk(partition)
 		if builder := partition.builder; p.shardPool.hasCandidate(builder) && builder.Silence < builderFailoverDelay && !isBlocked && !builder.isDeparting() {
 			continue
 		}
@@ -191,7 +212,8 @@ func (p *indexPlanner) replaceBuilders() {
 		if !slices.Contains(p.builders, successor) {
 			successor = slices.MinFunc(p.builders, p.compareLoads)
 		}
-		if partition.builder.IsUp && !partition.builder.HasBuilderExited && len(partition.Predecessors) == 0 {
+		// A handover would wait for a persist of the blocked builder.
+		if partition.builder.IsUp && !partition.builder.HasBuilderExited && !isBlocked && len(partition.Predecessors) == 0 {
 			p.handOverPartition(partition, successor)
 		} else {
 			p.setBuilder(partition, successor)
@@ -214,10 +236,7 @@ func (p *indexPlanner) resizePartitions() {
 		keyRange, last := partition.Range, len(resized)-1
 		switch {
 		case p.shouldSplit(partition):
-			p.objectCounts[partition.builder.index] -= partition.objectCount + 1
-			lowerCount := uint64(float64(partition.objectCount) * cmp.Or(partition.splitFraction, 0.5))
-			lower := p.derivePartition(partition, keyRange.Start, partition.splitKey, lowerCount)
-			upper := p.derivePartition(partition, partition.splitKey, keyRange.End, partition.objectCount-lowerCount)
+			lower, upper := p.splitPartition(partition)
 			smaller := upper
 			if lower.objectCount+1 < upper.objectCount {
 				smaller = lower
@@ -241,10 +260,23 @@ func (p *indexPlanner) resizePartitions() {
 	p.partitions = resized
 }
 
+// splitPartition returns the two successors of partition, which has a split key, on its nodes.
+func (p *indexPlanner) splitPartition(partition *partitionState) (lower, upper *partitionState) {
+	p.objectCounts[partition.builder.index] -= partition.objectCount + 1
+	fraction := cmp.Or(partition.splitFraction, 0.5)
+	lowerCount, lowerBytes := uint64(float64(partition.objectCount)*fraction), int64(float64(partition.stateBytes)*fraction)
+	lower = p.derivePartition(partition, partition.Range.Start, partition.splitKey, lowerCount)
+	upper = p.derivePartition(partition, partition.splitKey, partition.Range.End, partition.objectCount-lowerCount)
+	lower.stateBytes, upper.stateBytes = lowerBytes, partition.stateBytes-lowerBytes
+	return lower, upper
+}
+
 // shouldMerge reports whether two adjacent partitions are both small. A large partition does not
 // absorb an empty one, because a merged partition scans all of its keys.
 func (p *indexPlanner) shouldMerge(lower, upper *partitionState) bool {
-	return lower.isCurrent && upper.isCurrent && lower.objectCount+upper.objectCount <= p.splitCount/mergeRatio
+	limitBytes := min(lower.builder.Report.GetIndexLimitBytes(), upper.builder.Report.GetIndexLimitBytes())
+	return lower.isCurrent && upper.isCurrent && lower.objectCount+upper.objectCount <= p.splitCount/mergeRatio &&
+		(limitBytes == 0 || lower.stateBytes+upper.stateBytes < limitBytes/minEvictedSplitDivisor)
 }
 
 func describePredecessor(partition *partitionState) *topologypb.IndexPartition {
@@ -267,7 +299,7 @@ func (p *indexPlanner) derivePartition(parent *partitionState, start, end []byte
 func (p *indexPlanner) getGain(partition *partitionState, target *member) float64 {
 	gap, weight := float64(p.objectCounts[partition.builder.index])-float64(p.objectCounts[target.index]), float64(partition.objectCount+1)
 	minGap := max(minIndexImbalance*p.getMeanCount(), float64(p.splitCount)/mergeRatio, minIndexGainFactor*weight)
-	if gap <= minGap || target.isFull || partition.objectCount == 0 {
+	if gap <= minGap || target.isFull || partition.objectCount == 0 || target.Report.GetIndexLimitBytes() > 0 && !p.hasMemoryFor(target, partition.stateBytes) {
 		return 0
 	}
 	return weight * (gap - weight)
@@ -302,12 +334,14 @@ func (p *indexPlanner) balancePartitions() {
 	}
 }
 
-// assignStandbys keeps a standby that no longer stores data until the builder has loaded its copy.
+// assignStandbys keeps a standby that no longer stores data, or that shares the builder's host, until the builder has loaded its copy.
 func (p *indexPlanner) assignStandbys() {
 	var orphans []*partitionState
 	for _, partition := range p.partitions {
 		standby := p.getMember(partition.Standby)
-		if standby != partition.builder && (p.shardPool.hasCandidate(standby) || standby.IsUp && !partition.isCurrent) {
+		isMisplaced := partition.isCurrent && standby.host == partition.builder.host &&
+			slices.ContainsFunc(p.builders, func(m *member) bool { return m.host != partition.builder.host })
+		if standby != partition.builder && !isMisplaced && (p.shardPool.hasCandidate(standby) || standby.IsUp && !partition.isCurrent) {
 			p.standbyCounts[standby.index]++
 		} else {
 			orphans = append(orphans, partition)

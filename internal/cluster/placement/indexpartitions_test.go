@@ -117,3 +117,40 @@ func TestIndexPartitionsSpreadOverLargeCluster(t *testing.T) {
 	t.Logf("%d partitions after %d steps", len(m.input.Map.IndexPartitions), stepCount)
 	m.checkBalance("indexed objects", objectCounts)
 }
+
+func TestStandbyLeavesTheHostOfItsBuilder(t *testing.T) {
+	for _, isCurrent := range []bool{false, true} {
+		input := newIndexInput(t, 10, 10, 10)
+		partition := input.Map.IndexPartitions[0]
+		findNode := topology.NewMap(input.Map).FindNode
+		findNode(partition.Standby).Host, getFirstIndexReport(input).IsCurrent = findNode(partition.Builder).Host, isCurrent
+		if standby := PlanNextMap(input).IndexPartitions[0].Standby; (standby != partition.Standby) != isCurrent || standby == 0 {
+			t.Errorf("IsCurrent %t: the standby changed from %d to %d", isCurrent, partition.Standby, standby)
+		}
+	}
+}
+
+func TestStalledBuilderLosesAPartitionThatWaitsForItsDisk(t *testing.T) {
+	input := newIndexInput(t, 10, 10, 10)
+	partition := input.Map.IndexPartitions[0]
+	input.Health[partition.Builder].Report.IsDiskStalled = true
+	if builder := PlanNextMap(input).IndexPartitions[0].Builder; builder != partition.Builder {
+		t.Errorf("a partition that advances moved to node %d", builder)
+	}
+	getFirstIndexReport(input).Obstacle = topologypb.IndexObstacle_INDEX_OBSTACLE_DISK
+	if next := PlanNextMap(input).IndexPartitions[0]; next.Builder != partition.Standby || len(next.Predecessors) > 0 {
+		t.Errorf("the partition is %v, expected a failover to node %d", next, partition.Standby)
+	}
+}
+
+func TestBalanceMovesNoPartitionToANodeWithoutMemory(t *testing.T) {
+	input := newIndexInput(t, 200_000, 10_000, 10_000)
+	for _, health := range input.Health {
+		health.Report.IndexLimitBytes = 100
+	}
+	getFirstIndexReport(input).StateBytes = 1000
+	builder := input.Map.IndexPartitions[0].Builder
+	if partitions := PlanNextMap(input).IndexPartitions; partitions[0].Builder != builder || partitions[1].Builder != builder {
+		t.Errorf("the partitions are %v, expected both parts to stay on node %d", partitions, builder)
+	}
+}

@@ -1,6 +1,10 @@
 package bindings
 
-import "github.com/palisade-docs/quire/internal/base/keyspace"
+import (
+	"slices"
+
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+)
 
 // Clip returns a Set of the keys in keyRange, whose interval is the last version of s alone. It shares all leaves
 // with s except the two at its ends, and starts a lineage that copies each page on its first put.
@@ -25,3 +29,23 @@ func (s *Set) NewClippedLoader(keyRange keyspace.Range) *Loader {
 
 // GetReplacedBytes returns an upper bound of the memory that the changes of the lineage have replaced, through s.
 func (s *Set) GetReplacedBytes() int64 { return s.lineageBytes }
+
+// pruneView returns a View equal to v that refers only to the leaves of its range. The root of v keeps those of the whole Set in memory.
+func (v *View) pruneView() *View {
+	return &View{root: pruneSubtree(v.root, keyspace.FullRange, v.keyRange), version: v.version, keyRange: v.keyRange, totals: v.totals}
+}
+
+func pruneSubtree(subtree *node, subtreeRange, keyRange keyspace.Range) *node {
+	if subtree.branch == nil || keyRange.Covers(subtreeRange) {
+		return subtree
+	}
+	first := subtree.branch.findChild(keyRange.Start)
+	last := max(first, subtree.branch.findChild(keyRange.End))
+	pruned := &node{branch: &branch{separators: slices.Clone(subtree.branch.separators[first:last])}}
+	for index := first; index <= last; index++ {
+		child := pruneSubtree(subtree.branch.children[index], subtree.branch.getChildRange(index, subtreeRange), keyRange)
+		pruned.branch.children = append(pruned.branch.children, child)
+		pruned.totals.Count, pruned.totals.Bytes = pruned.totals.Count+child.totals.Count, pruned.totals.Bytes+child.totals.Bytes
+	}
+	return pruned
+}

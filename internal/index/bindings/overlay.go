@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"sync/atomic"
+	"weak"
 )
 
 // maxChangeDivisor divides the keys of a table to give the changes that cost about as much to apply as a few scans.
@@ -16,8 +17,10 @@ const (
 // Overlay represents a View as the table of a similar one, without the removed rows and with a small View of the other keys.
 // Queries then take time in proportion to their matches. It is immutable. See journal/search-tables.md.
 type Overlay struct {
-	view   *View
-	leaves []*node
+	// view is pruned. sourceRoot is the root of the View that it represents.
+	view       *View
+	sourceRoot weak.Pointer[node]
+	leaves     []*node
 
 	table        *table
 	removedRows  bitset
@@ -28,10 +31,10 @@ type Overlay struct {
 	hasSuccessor atomic.Bool
 }
 
-func newOverlay(t *table) *Overlay {
+func newOverlay(t *table, sourceRoot weak.Pointer[node]) *Overlay {
 	empty := NewLoader(t.view.version).Finish()
 	return &Overlay{
-		view: t.view, leaves: t.leaves, table: t, removedRows: newBitset(len(t.rows)),
+		view: t.view, sourceRoot: sourceRoot, leaves: t.leaves, table: t, removedRows: newBitset(len(t.rows)),
 		added: empty.GetView(t.view.version, t.view.keyRange), lineageID: empty.lineageID,
 	}
 }
@@ -39,7 +42,7 @@ func newOverlay(t *table) *Overlay {
 // DeriveOverlay returns an Overlay of view with the table of o, or nil if view differs too much from that of o.
 // view has the same key range, and may be of any version of any Set.
 func (o *Overlay) DeriveOverlay(view *View) *Overlay {
-	if view.root == o.view.root {
+	if view.root == o.sourceRoot.Value() {
 		return o
 	}
 	t, leaves := o.table, view.listLeaves()
@@ -47,7 +50,10 @@ func (o *Overlay) DeriveOverlay(view *View) *Overlay {
 	if !isComplete {
 		return nil
 	}
-	next := &Overlay{view: view, leaves: leaves, table: t, removedRows: slices.Clone(o.removedRows), removedCount: o.removedCount, lineageID: o.lineageID}
+	next := &Overlay{
+		view: view.pruneView(), sourceRoot: weak.Make(view.root), leaves: leaves, table: t,
+		removedRows: slices.Clone(o.removedRows), removedCount: o.removedCount, lineageID: o.lineageID,
+	}
 	if o.hasSuccessor.Swap(true) {
 		next.lineageID = lastID.Add(1)
 	}

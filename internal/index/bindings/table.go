@@ -4,6 +4,7 @@ import (
 	"iter"
 	"math/bits"
 	"runtime"
+	"weak"
 
 	"github.com/palisade-docs/quire/internal/index/documentset"
 )
@@ -65,11 +66,11 @@ func (v *View) CanBuildTable() bool {
 // BuildTable returns an Overlay of v whose table has all keys. It calls beginStep before every few keys, so that
 // the caller can yield its processor.
 func (v *View) BuildTable(beginStep func()) *Overlay {
-	t := newTable(v, beginStep)
+	t := newTable(v.pruneView(), beginStep)
 	positions := make([]uint32, 0, len(t.rows))
 	t.visitRecords(func(position uint32, _ record) { positions = append(positions, position) })
 	t.indexNames(positions, nil, beginStep)
-	return newOverlay(t)
+	return newOverlay(t, weak.Make(v.root))
 }
 
 // RebuildTable is BuildTable for the view of o. It tokenizes only the names that the table of o lacks.
@@ -102,7 +103,7 @@ func (o *Overlay) RebuildTable(beginStep func()) *Overlay {
 	})
 	t.names = previous.names
 	t.indexNames(addedPositions, newRows, beginStep)
-	return newOverlay(t)
+	return newOverlay(t, o.sourceRoot)
 }
 
 // newTable returns a table without names.

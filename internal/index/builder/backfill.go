@@ -48,18 +48,18 @@ func (l *lineage) runBackfill(ctx context.Context) {
 	var retries backoff
 	examiner := failureExaminer{lineage: l}
 	for l.backfillSignal.Wait(ctx) {
-		l.mutex.Lock()
-		start, missing := l.tracker.GetNewestCheckpoint(), roaring.New()
-		if start.Bindings != nil && !l.progress.isScanning {
-			missing = l.tracker.CopyMissingDocuments()
-		}
-		hasWork := !missing.IsEmpty()
-		if hasWork && l.progress.backfillStartTime.IsZero() {
-			l.progress.backfillStartTime, l.progress.backfilledCount = time.Now(), 0
-		}
-		lastFailure := l.deferred.lastFailure
-		l.mutex.Unlock()
-		if !hasWork {
+		var start coverage.Checkpoint
+		var lastFailure error
+		missing := roaring.New()
+		l.runLocked(func() {
+			if start, lastFailure = l.tracker.GetNewestCheckpoint(), l.deferred.lastFailure; start.Bindings != nil && !l.progress.isScanning {
+				missing = l.tracker.CopyMissingDocuments()
+			}
+			if !missing.IsEmpty() && l.progress.backfillStartTime.IsZero() {
+				l.progress.backfillStartTime, l.progress.backfilledCount = time.Now(), 0
+			}
+		})
+		if missing.IsEmpty() {
 			if lastFailure == nil {
 				retries = backoff{}
 			}
@@ -93,6 +93,7 @@ func (l *lineage) runBackfillPass(ctx context.Context, start coverage.Checkpoint
 		return isPostponed
 	}
 	var workers errgroup.Group
+	defer func() { _ = workers.Wait() }() // No worker may outlive a panic of the pass.
 	for remaining := l.keyRange; !remaining.IsEmpty() && !unseen.IsEmpty(); {
 		if err = l.waitForSegmentMemory(ctx); err == nil {
 			err = l.host.backfillSlots.acquire(ctx)
@@ -105,19 +106,25 @@ func (l *lineage) runBackfillPass(ctx context.Context, start coverage.Checkpoint
 		if l.isPaced() {
 			maxCount = maxPacedDocumentCount
 		}
-		batch, remaining = selectBackfillBatch(l.getCheckpoint(), remaining, unseen, maxCount, postponeDocument)
+		l.partition.runRecovering(func() {
+			batch, remaining = selectBackfillBatch(l.getCheckpoint(), remaining, unseen, maxCount, postponeDocument)
+		})
 		workers.Go(func() error {
+			defer l.partition.recoverPanic()
 			defer l.host.backfillSlots.release()
 			return l.backfillDocuments(ctx, batch)
 		})
+		if l.partition.hasPanicked.Load() {
+			return false, errDefect
+		}
 		l.paceRebuild(ctx, batch.estimateCost())
 	}
 	unseen.AndNot(postponed)
-	l.mutex.Lock()
-	l.tracker.AbandonDocuments(start, unseen)
-	l.deferred.removeDocuments(roaring.AndNot(unseen, l.tracker.SelectLiveDocuments(unseen)))
-	l.publishTextLocked(false)
-	l.mutex.Unlock()
+	l.runLocked(func() {
+		l.tracker.AbandonDocuments(start, unseen)
+		l.deferred.removeDocuments(roaring.AndNot(unseen, l.tracker.SelectLiveDocuments(unseen)))
+		l.publishTextLocked(false)
+	})
 	return !postponed.IsEmpty(), workers.Wait()
 }
 
@@ -179,18 +186,18 @@ func (l *lineage) backfillDocuments(ctx context.Context, batch backfillBatch) er
 		return fmt.Errorf("read %d descriptors at version %d: %w", len(batch.keys), batch.version, err)
 	}
 	var jobs []tokenizerJob
-	l.mutex.Lock()
-	l.tracker.MarkQueued(roaring.BitmapOf(batch.documents...))
-	for index, entry := range entries {
-		job := tokenizerJob{document: batch.documents[index], isBackfill: true, size: batch.sizes[index], tenant: getTenant(batch.keys[index]), descriptor: entry.Descriptor}
-		var descriptor object.Descriptor
-		if descriptor.DecodeHeader(job.descriptor) == nil && !isDeferred(&descriptor) && !l.deferred.documents.Contains(job.document) {
-			jobs = append(jobs, job)
-		} else if !l.deferJobLocked(job) {
-			l.tracker.MarkMissing(job.document)
+	l.runLocked(func() {
+		l.tracker.MarkQueued(roaring.BitmapOf(batch.documents...))
+		for index, entry := range entries {
+			job := tokenizerJob{document: batch.documents[index], isBackfill: true, size: batch.sizes[index], tenant: getTenant(batch.keys[index]), descriptor: entry.Descriptor}
+			var descriptor object.Descriptor
+			if descriptor.DecodeHeader(job.descriptor) == nil && !isDeferred(&descriptor) && !l.deferred.documents.Contains(job.document) {
+				jobs = append(jobs, job)
+			} else if !l.deferJobLocked(job) {
+				l.tracker.MarkMissing(job.document)
+			}
 		}
-	}
-	l.mutex.Unlock()
+	})
 	if len(jobs) > 0 {
 		l.tokenizeBatch(ctx, jobs, unlimitedDuration)
 	}

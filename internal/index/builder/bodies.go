@@ -51,6 +51,7 @@ func (l *lineage) readBodies(ctx context.Context, jobs []tokenizerJob, limiter *
 	var readers sync.WaitGroup
 	for range min(len(unread), parallelReadCount) {
 		readers.Go(func() {
+			defer l.partition.recoverPanic()
 			for index := nextIndex.Add(1) - 1; index < int64(len(unread)); index = nextIndex.Add(1) - 1 {
 				body := unread[index]
 				if body.err = errReadSkipped; failureCount.Load() < maxBatchFailureCount && ctx.Err() == nil {

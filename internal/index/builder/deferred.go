@@ -115,7 +115,7 @@ func (l *lineage) deferJobLocked(job tokenizerJob) bool {
 	// The descriptor is part of a whole page of the journal, which the job must not keep in memory.
 	job.tenant, job.descriptor = tenant, append([]byte(nil), job.descriptor...)
 	job.allowsContainer, job.needsDeferral = true, false
-	if queue.workerCount < l.host.deferredSlots.getTenantLimit() && l.tasks.Start(func(ctx context.Context) { l.drainDeferredQueue(ctx, tenant, queue) }) {
+	if queue.workerCount < l.host.deferredSlots.getTenantLimit() && l.startTask(func(ctx context.Context) { l.drainDeferredQueue(ctx, tenant, queue) }) {
 		queue.workerCount++
 	}
 	queue.documents.Add(job.document)
@@ -145,7 +145,8 @@ func (l *lineage) deferTenant(tenant string, remaining []tokenizerJob) {
 func (l *lineage) drainDeferredQueue(ctx context.Context, tenant string, queue *tenantQueue) {
 	slots := l.host.deferredSlots
 	for hasJobs := true; hasJobs && l.waitForSegmentMemory(ctx) == nil && slots.acquireSlot(ctx, tenant) == nil; slots.releaseSlot(tenant) {
-		hasJobs = l.runDeferredBatch(ctx, tenant, queue)
+		hasJobs = false
+		l.partition.runRecovering(func() { hasJobs = l.runDeferredBatch(ctx, tenant, queue) })
 	}
 }
 

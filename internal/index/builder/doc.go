@@ -11,11 +11,11 @@
 //	             (tenantcheckpoint.go publishes the versions that one tenant reaches)
 //	backfill.go  finds the bodies that were not tokenized on arrival, through their keys
 //	merge.go     merges the segments in memory; sweep.go forgets unbound content
-//	persist.go   writes segments and manifests, and merges files; scrub.go checks them
+//	persist.go   writes segments and manifests, and merges files; scrub.go checks them, and erasure.go follows a purge
 //
 // After a split, a merge or a move, handover.go keeps the old partition answering until the new
 // ones have caught up. restore.go rebuilds a past generation for a paged search whose lease has ended.
-// statelimit.go evicts partitions that do not fit in memory.
+// statelimit.go evicts partitions that do not fit in memory, and obstacles.go tells the leader why a partition does not advance.
 //
 // Invariants:
 //   - A generation equals the store at every version of its interval. Package coverage decides the
@@ -24,5 +24,5 @@
 //   - The follower never waits for text. When a queue is full or a read fails, it forgets the
 //     descriptor and the document becomes missing. A bulk rebuild, a comparison, a restart and a
 //     damaged segment all reduce to missing documents, so the backfill is the one recovery of text.
-//   - No error here is fatal to the node, and nothing here holds back a journal.
+//   - No error or panic of a partition is fatal to the node, and nothing here holds back a journal.
 package builder

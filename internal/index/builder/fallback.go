@@ -147,7 +147,7 @@ func (l *lineage) loadFallback(ctx context.Context, source generationstore.Sourc
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.fallbackRanges = append(l.fallbackRanges, keyRange)
-	l.tasks.Start(func(ctx context.Context) { l.releaseFallbackWhenSuperseded(ctx, keyRange, stored.Through) })
+	l.startTask(func(ctx context.Context) { l.releaseFallbackWhenSuperseded(ctx, keyRange, stored.Through) })
 	return nil
 }
 

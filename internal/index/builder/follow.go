@@ -53,7 +53,7 @@ func (l *lineage) followJournal(ctx context.Context) {
 				l.partition.logger.Info("the change journals have a gap; comparing the index with a snapshot", "cause", err)
 			}
 		}
-		if err == nil {
+		if l.readFailureTimer.setCondition(err != nil); err == nil {
 			retries, gapTime = backoff{}, time.Time{}
 			l.cancelUnboundJobsIfDue()
 		} else if retries.sleep(ctx) {
@@ -146,11 +146,9 @@ func (l *lineage) applyPage(buffer []bindings.Change, set *bindings.Set, page sh
 	}
 	set = set.ApplyInSteps(changes, page.Through, lease.Acquire).ReplaceDocuments(replacements)
 	l.host.growthMutex.Lock()
+	defer l.host.growthMutex.Unlock()
 	set = l.compactNearLimit(set)
-	l.mutex.Lock()
-	l.finishRoundLocked(set, page.SourceNodes, len(changes))
-	l.mutex.Unlock()
-	l.host.growthMutex.Unlock()
+	l.runLocked(func() { l.finishRoundLocked(set, page.SourceNodes, len(changes)) })
 	l.host.metrics.applySeconds.Observe(time.Since(startTime).Seconds())
 	clear(changes)
 	return changes[:0], nil

@@ -12,8 +12,8 @@ import (
 )
 
 // The state limit counts only current keys. A replaced page lives for as long as a generation, a checkpoint, a persist or a
-// query refers to it, so those pages are measured instead. While the heap is full, the indexes first give up superseded
-// generations, then stop replacing pages, and finally evict a partition. See journal/index-memory-pressure.md.
+// query refers to it, so those pages are measured instead. While the heap is full, the indexes first give up search tables and
+// superseded generations, then stop replacing pages, and finally evict a partition. See journal/index-memory-pressure.md.
 
 const (
 	// The indexes may always use the memory divided by guaranteedMemoryDivisor.
@@ -78,7 +78,7 @@ func (p *partition) waitForHeap(ctx context.Context, neededBytes int64) error {
 		if usage.getAvailableBytes() >= neededBytes {
 			return nil
 		}
-		if h.config.Catalog.EvictSupersededHalf() {
+		if h.config.Catalog.ReleaseCaches() || h.config.Catalog.EvictSupersededHalf() {
 			continue
 		}
 		if time.Since(startTime) >= usage.getEvictionDelay(neededBytes) {

@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -88,6 +89,11 @@ type Host struct {
 	rebuildLimiter *rate.Limiter
 	writers        writerCache
 	discardSignal  lifetime.Signal
+	probeSignal    lifetime.Signal
+	// writeFailureTime is nil unless a write of index files has failed.
+	writeFailureTime atomic.Pointer[time.Time]
+	// lastPurgeTimeMs is the time of the newest purge that pollPurges has seen.
+	lastPurgeTimeMs atomic.Uint64
 	// heapReliefSlot is held by the one partition that frees memory for all that wait for it.
 	heapReliefSlot semaphore
 	// growthMutex keeps two rounds from relying on the same free memory.
@@ -115,6 +121,7 @@ func Open(config Config) (*Host, error) {
 		backfillSlots: make(semaphore, min(max(2, runtime.GOMAXPROCS(0)/coresPerTokenizer), maxTokenizerCount)),
 		workers:       map[assignment]worker{}, unassignedSince: map[uint64]time.Time{}, retireTimes: map[assignment]time.Time{},
 		partitions: map[uint64]*partition{}, mapReconciled: make(chan struct{}), discardSignal: lifetime.NewSignal(), heapReliefSlot: make(semaphore, 1),
+		probeSignal: lifetime.NewSignal(),
 	}
 	h.deferredSlots = newTenantSlots(1 + max(1, runtime.GOMAXPROCS(0)/coresPerExtractor))
 	h.rebuildLimiter = newRebuildLimiter(runtime.GOMAXPROCS(0))
@@ -130,6 +137,8 @@ func Open(config Config) (*Host, error) {
 	pollMethod.Handle(config.Server, h.handlePoll)
 	handoverMethod.Handle(config.Server, h.handleHandover)
 	h.tasks.Start(h.followView)
+	h.tasks.Start(h.probeDirectory)
+	h.tasks.Start(h.pollPurges)
 	h.tasks.Start(func(ctx context.Context) {
 		for h.discardSignal.Wait(ctx) {
 			h.store.FreeDiscardedFiles(ctx)
@@ -151,6 +160,7 @@ func (h *Host) followView(ctx context.Context) {
 		state := h.config.View.GetState()
 		h.timeline.recordVersion(state.Watermarks.Version, time.Now())
 		if state.Map != reconciled {
+			h.config.Catalog.SetReadWindow(time.Duration(state.Map.Settings.GetReadWindowMs()) * time.Millisecond)
 			h.reconcileWorkers(reconciled, state.Map)
 			h.discardDroppedFiles(state.Map)
 			h.removeUnassignedFiles()

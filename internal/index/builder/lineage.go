@@ -60,6 +60,8 @@ type lineage struct {
 	// memoryMergeSlot is held during a merge in memory, and while a flush selects its inputs.
 	memoryMergeSlot       semaphore
 	isCorruptionSuspected atomic.Bool
+	// These run while the lineage waits for a persist, fails to read its shards, and has failed documents.
+	persistWaitTimer, readFailureTimer, bodyFailureTimer conditionTimer
 	// These belong to the goroutine of followJournal.
 	roundStartTime time.Time
 	feedTail       shard.FeedTail
@@ -76,7 +78,9 @@ type lineage struct {
 	documentCount uint64
 	// lastSweep is the base of the last finished sweep. It keeps its checkpoint only while that is recent.
 	lastSweep sweepBase
-	split     splitPoint
+	// sweptThrough is the version of lastSweep, and erasedPurgeTimeMs is as in the manifest.
+	sweptThrough, erasedPurgeTimeMs uint64
+	split                           splitPoint
 
 	// isServing is false while the lineage is a replacement.
 	isServing bool
@@ -123,14 +127,12 @@ func (l *lineage) start() {
 	if l.getCheckpoint().Bindings != nil {
 		l.host.metrics.recoveries.WithLabelValues(l.recovery).Inc()
 	}
-	l.mutex.Lock()
-	l.persistedStateBytes = l.getStateBytesLocked(l.tracker.GetNewestCheckpoint().Bindings)
-	l.mutex.Unlock()
+	l.runLocked(func() { l.persistedStateBytes = l.getStateBytesLocked(l.tracker.GetNewestCheckpoint().Bindings) })
 	l.backfillSignal.Send()
-	l.tasks.Start(l.followJournal)
-	l.tasks.Start(l.runBackfill)
-	l.tasks.Start(l.maintainMemory)
-	l.tasks.Start(l.maintainDisk)
+	l.startTask(l.followJournal)
+	l.startTask(l.runBackfill)
+	l.startTask(l.maintainMemory)
+	l.startTask(l.maintainDisk)
 }
 
 // close stops the lineage and releases its segments.
@@ -213,12 +215,13 @@ func (l *lineage) needsReplacement() bool {
 func (l *lineage) waitForText(ctx context.Context, version uint64) bool {
 	var nextDocument uint32
 	for {
-		l.mutex.Lock()
-		if newest := l.tracker.GetNewestCheckpoint(); nextDocument == 0 && newest.Through >= version {
-			nextDocument = newest.GetNextDocument()
-		}
-		isFinished := nextDocument != 0 && l.hasFinishedDocumentsLocked(nextDocument)
-		l.mutex.Unlock()
+		var isFinished bool
+		l.runLocked(func() {
+			if newest := l.tracker.GetNewestCheckpoint(); nextDocument == 0 && newest.Through >= version {
+				nextDocument = newest.GetNextDocument()
+			}
+			isFinished = nextDocument != 0 && l.hasFinishedDocumentsLocked(nextDocument)
+		})
 		if isFinished || !lifetime.Sleep(ctx, replacementPollInterval) {
 			return isFinished
 		}
@@ -246,6 +249,9 @@ func (l *lineage) publishTextLocked(isForced bool) {
 	if l.progress.nextDocument != 0 && l.hasFinishedDocumentsLocked(l.progress.nextDocument) {
 		l.isPersistUrgent = l.isPersistUrgent || l.progress.hasScanned
 		l.progress = recoveryProgress{}
+		if !l.partition.hasPanicked.Load() {
+			l.partition.defectTimer.setCondition(false)
+		}
 		l.diskSignal.Send()
 	}
 	if checkpoint, isFound := l.tracker.FindCompleteCheckpoint(); isFound && (isForced || checkpoint.Round != l.published[generation.KindText].round) {
@@ -254,7 +260,7 @@ func (l *lineage) publishTextLocked(isForced bool) {
 }
 
 func (l *lineage) publishLocked(kind generation.Kind, checkpoint coverage.Checkpoint, segments []*segment.Segment) {
-	if !l.isServing || checkpoint.Through < l.published[kind].through {
+	if !l.isServing || l.partition.hasPanicked.Load() || checkpoint.Through < l.published[kind].through {
 		return
 	}
 	l.host.config.Catalog.Publish(l.partition.id, kind, &generation.Generation{

@@ -54,7 +54,9 @@ func (l *lineage) exceedsMemoryBudget() bool {
 
 // waitForMemoryBudget requests persists until the lineage may grow. It returns false if ctx ends first.
 func (l *lineage) waitForMemoryBudget(ctx context.Context) bool {
+	defer l.persistWaitTimer.setCondition(false)
 	for l.exceedsMemoryBudget() {
+		l.persistWaitTimer.setCondition(true)
 		l.mutex.Lock()
 		wasUrgent := l.isPersistUrgent
 		l.isPersistUrgent = true

@@ -38,6 +38,7 @@ func (l *lineage) maintainMemory(ctx context.Context) {
 		l.host.writers.dropWriters(maxWriterIdleTime)
 		l.sweepIfDue(&nextSweep)
 		l.promoteSegments()
+		l.runLocked(func() { l.bodyFailureTimer.setCondition(!l.deferred.failed.IsEmpty()) })
 		l.updateSplitKeyIfDue(&splits)
 		if l.memoryMergeSlot.acquire(ctx) != nil {
 			return

@@ -12,7 +12,7 @@ import (
 // These are the newest one, and the newest settled one, which advances even if a range gains bodies in every round.
 func (l *lineage) publishPartialTextLocked() {
 	settled, isSettled := l.tracker.FindSettledCheckpoint()
-	if !l.isServing {
+	if !l.isServing || l.partition.hasPanicked.Load() {
 		return
 	}
 	// After a scan, the deferred documents include those that a predecessor has indexed.

@@ -44,6 +44,12 @@ type partition struct {
 	isRebuildSuspended atomic.Bool
 	// wasEvicted stays set after an eviction.
 	wasEvicted atomic.Bool
+	// eviction is nil unless the partition has been evicted with bindings, and has not loaded its keys since.
+	eviction atomic.Pointer[evictionRecord]
+	// hasPanicked is set from a panic until the lineages are closed.
+	hasPanicked atomic.Bool
+	// evictionTimer runs until the partition has loaded its keys again, and defectTimer until it has indexed their text.
+	evictionTimer, defectTimer, suspensionTimer conditionTimer
 	// timedOutNodes are the sources that the current recovery skips. It belongs to the goroutine of runLineages.
 	timedOutNodes []topology.NodeID
 	// loadingBytes is the sum of the loadingCharges.
@@ -65,13 +71,16 @@ func startPartition(
 	}
 	p.tasks.Start(func(ctx context.Context) {
 		for sources := p.requestHandovers(ctx, predecessors); ; sources = nil {
-			if p.runLineages(p.beginResidence(ctx), sources, copyHolders); ctx.Err() != nil {
+			residence := p.beginResidence(ctx)
+			if p.runRecovering(func() { p.runLineages(residence, sources, copyHolders) }); ctx.Err() != nil {
 				return
 			}
-			p.wasEvicted.Store(true)
-			p.closeLineages(true)
+			p.runRecovering(p.unloadLineages)
+			if p.hasPanicked.Swap(false) {
+				p.host.store.RemoveDirectories(func(location generationstore.Location) bool { return location.PartitionID == p.id })
+			}
 			if summary := p.summary.Load(); summary != nil {
-				p.summary.Store(&partitionSummary{objectCount: summary.objectCount, split: summary.split})
+				p.summary.Store(&partitionSummary{objectCount: summary.objectCount})
 			}
 			if !lifetime.Sleep(ctx, evictionDuration) {
 				return
@@ -81,11 +90,27 @@ func startPartition(
 	return p
 }
 
+// unloadLineages follows an eviction or a panic.
+func (p *partition) unloadLineages() {
+	if p.hasPanicked.Load() {
+		p.closeLineages(false)
+		return
+	}
+	p.wasEvicted.Store(true)
+	current := p.getCurrent()
+	if p.closeLineages(true); current != nil {
+		p.recordEviction(current.getCheckpoint().Bindings, current.tracker.GetMemoryBytes(), false)
+	}
+	p.evictionTimer.setCondition(true)
+}
+
 // runLineages loads and serves the partition until ctx ends. The caller closes the lineages.
 func (p *partition) runLineages(ctx context.Context, handedOver []generationstore.Source, copyHolders []topology.NodeID) {
 	p.timedOutNodes = nil
-	current := p.loadBestSource(ctx, handedOver, true)
-	if current == nil {
+	var current *lineage
+	if _, hasDefect := p.defectTimer.measureDuration(); hasDefect {
+		current = newLineage(p, p.getDirectory(0)) // Any copy of the files may cause the panic again.
+	} else if current = p.loadBestSource(ctx, handedOver, true); current == nil {
 		current = p.recoverLineage(ctx, copyHolders)
 	}
 	if p.wasEvicted.Load() && current.needsReplacement() {
@@ -116,12 +141,12 @@ func (p *partition) stop(shouldPersist bool) {
 func (p *partition) closeLineages(shouldPersist bool) {
 	current, replacement := p.getLineages()
 	defer p.setLineages(nil, nil)
+	defer p.host.config.Catalog.Withdraw(p.id)
 	for _, running := range []*lineage{current, replacement} {
 		if running != nil {
-			running.close(shouldPersist)
+			p.runRecovering(func() { running.close(shouldPersist && !p.hasPanicked.Load()) })
 		}
 	}
-	p.host.config.Catalog.Withdraw(p.id)
 }
 
 func (p *partition) getDirectory(lineageNumber uint64) *generationstore.Directory {

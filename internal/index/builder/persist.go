@@ -2,6 +2,7 @@ package builder
 
 import (
 	"context"
+	"errors"
 	"io"
 	"slices"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/palisade-docs/quire/internal/index/builder/builderpb"
 	"github.com/palisade-docs/quire/internal/index/builder/coverage"
 	"github.com/palisade-docs/quire/internal/index/builder/generationstore"
+	"github.com/palisade-docs/quire/internal/index/segment"
 	"github.com/palisade-docs/quire/internal/storage/throttle"
 )
 
@@ -29,6 +31,7 @@ const (
 // maintainDisk is the only writer of the lineage's directory while the lineage runs.
 func (l *lineage) maintainDisk(ctx context.Context) {
 	var retries backoff
+	var erasure erasurePass
 	persistedAt, scrubbedAt := time.Now(), time.Now()
 	for l.diskSignal.WaitWithTimeout(ctx, min(diskCheckInterval, l.getMaxPersistInterval())) {
 		isScrubDue := time.Since(scrubbedAt) >= scrubInterval
@@ -47,11 +50,14 @@ func (l *lineage) maintainDisk(ctx context.Context) {
 			err = l.flushSegments(ctx, l.host.config.Background, l.tracker.GetNewestCheckpoint)
 		}
 		if err == nil && l.getHandoverState() == handoverNone {
-			err = l.mergeFiles(ctx)
+			err = errors.Join(l.mergeFiles(ctx), l.advanceErasure(ctx, &erasure))
 		}
 		if err == nil {
 			retries = backoff{}
 			continue
+		}
+		if ctx.Err() == nil && !errors.Is(err, segment.ErrCorrupt) {
+			l.host.recordWriteFailure()
 		}
 		l.removeUnusedFiles()
 		if retries.sleep(ctx) {
@@ -112,16 +118,17 @@ func (l *lineage) flushSegments(ctx context.Context, limiter *throttle.Limiter, 
 	if err := l.memoryMergeSlot.acquire(ctx); err != nil {
 		return err
 	}
-	l.mutex.Lock()
-	checkpoint := captureCheckpoint()
-	isNewest := checkpoint.Round == l.tracker.GetNewestCheckpoint().Round
-	inputs := l.selectSegmentsLocked(func(entry *textSegment) bool {
-		return entry.file == nil && (isNewest || checkpoint.MayBind(entry.GetIDs()[0]))
+	var inputs []*textSegment
+	l.runLocked(func() {
+		checkpoint := captureCheckpoint()
+		isNewest := checkpoint.Round == l.tracker.GetNewestCheckpoint().Round
+		inputs = l.selectSegmentsLocked(func(entry *textSegment) bool {
+			return entry.file == nil && (isNewest || checkpoint.MayBind(entry.GetIDs()[0]))
+		})
+		for _, entry := range inputs {
+			entry.isFlushing = true
+		}
 	})
-	for _, entry := range inputs {
-		entry.isFlushing = true
-	}
-	l.mutex.Unlock()
 	l.memoryMergeSlot.release()
 	if len(inputs) == 0 {
 		return nil
@@ -160,6 +167,7 @@ func (l *lineage) persistGeneration(ctx context.Context, limiter *throttle.Limit
 	err := l.flushSegments(ctx, limiter, func() coverage.Checkpoint {
 		checkpoint, changeCount = l.selectCheckpointLocked(isPeriodic)
 		stateBytes = l.getStateBytesLocked(checkpoint.Bindings)
+		manifest.ErasedPurgeTimeMs = l.erasedPurgeTimeMs
 		manifest.Through, manifest.ObjectCount, manifest.IsReplacement = checkpoint.Through, checkpoint.Bindings.GetCount(), !l.isServing
 		// The manifest lists the segments of later rounds too, so the table must know their documents.
 		if changeCount == l.persistedChangeCount && l.changeCount == l.persistedChangeCount {

@@ -189,7 +189,7 @@ func (l *lineage) loadGeneration(ctx context.Context, manifest *builderpb.Manife
 		return err
 	}
 	l.tracker, l.manifest, l.rebuildCount, l.recovery = tracker, manifest, manifest.RebuildCount, recoveryJournal
-	l.persistedNextDocument = tracker.GetNextDocument()
+	l.persistedNextDocument, l.erasedPurgeTimeMs = tracker.GetNextDocument(), manifest.ErasedPurgeTimeMs
 	if set != nil {
 		l.tracker.FinishRound(set, nil)
 		l.progress.nextDocument = tracker.GetNextDocument()

@@ -65,10 +65,10 @@ func (h *Host) restoreGeneration(ctx context.Context, selector generation.Select
 }
 
 func (r *generationRestorer) retainSegments() {
-	r.lineage.mutex.Lock()
-	r.result.Segments = unwrapSegments(r.lineage.segments)
-	r.result.Retain()
-	r.lineage.mutex.Unlock()
+	r.lineage.runLocked(func() {
+		r.result.Segments = unwrapSegments(r.lineage.segments)
+		r.result.Retain()
+	})
 	r.indexed, r.added = roaring.New(), map[contenttable.ContentID]uint32{}
 	for _, reused := range r.result.Segments {
 		r.indexed.Or(reused.GetDocuments())
@@ -118,10 +118,10 @@ func (r *generationRestorer) bindEntry(ctx context.Context, entry object.Entry) 
 	if binding.Document = r.added[content]; binding.Document != 0 {
 		return binding, nil
 	}
-	r.lineage.mutex.Lock()
-	binding.Document = r.lineage.tracker.FindDocument(content)
-	isScanning := r.lineage.progress.isScanning
-	r.lineage.mutex.Unlock()
+	var isScanning bool
+	r.lineage.runLocked(func() {
+		binding.Document, isScanning = r.lineage.tracker.FindDocument(content), r.lineage.progress.isScanning
+	})
 	if r.indexed.Contains(binding.Document) {
 		return binding, nil
 	}

@@ -17,7 +17,7 @@ import (
 func TestLaterPageOutlivesItsGeneration(t *testing.T) {
 	const readWindow = 2 * time.Minute
 	for name, loseGeneration := range map[string]func(f *fixture){
-		"lease ends":       func(*fixture) { time.Sleep(generation.LeaseDuration + 15*time.Second) },
+		"a minute passes":  func(*fixture) { time.Sleep(generation.LeaseDuration + 15*time.Second) },
 		"builder restarts": func(f *fixture) { f.Restart(0) },
 		"drop":             func(f *fixture) { f.requireNoError(f.client.DropIndexes(f.t.Context())) },
 	} {
@@ -79,6 +79,23 @@ func TestLaterPageWaitsForDocumentsThatAreIndexedAgain(t *testing.T) {
 			_, err = f.client.Search(f.t.Context(), quire.MatchText("budget"), quire.InScope("acme/"), quire.WithPageToken(first.NextPageToken))
 			return !errors.Is(err, quire.ErrIndexUnavailable)
 		})
+		f.requireNoError(err)
+	})
+}
+
+func TestLaterPageOfALargeDeletedScopeWorksForTheReadWindow(t *testing.T) {
+	options := testcluster.Options{Init: quire.InitOptions{ReadWindow: 2 * time.Minute}, ConfigureNode: configureSmallMemory}
+	runClusterTest(t, options, func(f *fixture) {
+		f.putLongKeys(3) // They exceed the limit of a restore.
+		f.checkIndexes()
+		first, err := f.client.Search(f.t.Context(), quire.MatchPrefix("acme/"), quire.WithPageSize(1))
+		f.requireNoError(err)
+		for range 2 {
+			f.commit(func(tx *quire.Tx) { tx.Put("acme/other", nil) })
+			f.checkIndexes()
+		}
+		time.Sleep(100 * time.Second)
+		_, err = f.client.Search(f.t.Context(), quire.MatchPrefix("acme/"), quire.WithPageToken(first.NextPageToken))
 		f.requireNoError(err)
 	})
 }

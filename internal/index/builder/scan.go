@@ -65,8 +65,13 @@ func (l *lineage) scanSnapshot(ctx context.Context) error {
 	}
 	for !scan.remaining.IsEmpty() {
 		if err := scan.readPage(ctx); err != nil {
+			if l.partition.isEvicted.Load() && l == l.partition.getCurrent() {
+				tableBytes, _ := l.measureState()
+				l.partition.recordEviction(scan.loader.Finish(), tableBytes, true)
+			}
 			return err
 		}
+		l.readFailureTimer.setCondition(false)
 	}
 	set := scan.applySpool(scan.spool)
 	scan.charge.release()
@@ -74,6 +79,8 @@ func (l *lineage) scanSnapshot(ctx context.Context) error {
 	defer l.mutex.Unlock()
 	l.progress.isScanning, l.progress.hasScanned, l.progress.nextDocument = false, true, l.tracker.GetNextDocument()
 	l.finishRoundLocked(set, nil, scan.keyCount+1)
+	l.partition.evictionTimer.setCondition(false)
+	l.partition.eviction.Store(nil)
 	l.backfillSignal.Send()
 	return nil
 }

@@ -70,8 +70,9 @@ func (h *Host) enforceLimit(limitBytes int64) (freeBytes int64) {
 		if predecessor, countedBytes := current.findSharingPredecessor(); predecessor != nil {
 			superseded, byteCount = predecessor, byteCount-countedBytes
 		}
-		if totalBytes += byteCount; byteCount > largestBytes {
-			largest, largestBytes = running, byteCount
+		// A partition that is loading again counts with its size at the eviction. Otherwise the partitions would evict each other in turn.
+		if totalBytes += byteCount; max(byteCount, running.getEvictedBytes()) > largestBytes {
+			largest, largestBytes = running, max(byteCount, running.getEvictedBytes())
 		}
 	}
 	if totalBytes > limitBytes && largestRebuilding != nil {
@@ -123,6 +124,8 @@ func (p *partition) attemptRebuild(ctx context.Context) {
 		p.setLineages(current, nil)
 	}
 	p.setRebuildCancellation(nil)
+	p.suspensionTimer.setCondition(isSuspended)
+	defer p.suspensionTimer.setCondition(false)
 	for isSuspended && lifetime.Sleep(ctx, evictionDuration) {
 		isSuspended = p.host.enforceStateLimit() < current.getStateBytes() && !current.hasLowIDCount()
 	}

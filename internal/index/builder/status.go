@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/index/builder/generationstore"
 	"github.com/palisade-docs/quire/internal/index/generation"
@@ -21,6 +22,7 @@ const (
 	stateRebuilding       = "rebuilding"
 	stateOutOfMemory      = "out_of_memory"
 	stateWaitingForMemory = "waiting_for_memory"
+	stateFailed           = "failed"
 	stateUnreachable      = "unreachable"
 )
 
@@ -81,6 +83,10 @@ func (h *Host) handleGetStatus(context.Context, *quirev1.GetIndexStatusRequest) 
 func (p *partition) getStatus() *quirev1.IndexPartitionStatus {
 	status := &quirev1.IndexPartitionStatus{Id: p.id, State: stateLoading}
 	current, replacement := p.getLineages()
+	if _, hasDefect := p.defectTimer.measureDuration(); hasDefect && current == nil {
+		status.State = stateFailed
+		return status
+	}
 	// The state lasts through the attempts to load the keys again.
 	if p.wasEvicted.Load() && (current == nil || current.getCheckpoint().Bindings == nil) {
 		status.State = stateOutOfMemory
@@ -117,8 +123,10 @@ func (l *lineage) getStatus() *quirev1.IndexPartitionStatus {
 		Path: l.describeGenerationLocked(generation.KindPath), Text: l.describeGenerationLocked(generation.KindText),
 	}
 	memoryBytes := l.tracker.GetMemoryBytes() + int64(l.queue.byteCount)
+	var keyCount uint64
 	if set := l.tracker.GetNewestCheckpoint().Bindings; set != nil {
-		status.ObjectCount = set.GetCount()
+		// Hidden keys, such as the settings of a bucket, are no objects.
+		keyCount, status.ObjectCount = set.GetCount(), set.CountKeysBelow(keyspace.NewPrefixRange("").End)
 		memoryBytes += set.GetMemoryBytes()
 	}
 	for _, entry := range l.segments {
@@ -132,7 +140,7 @@ func (l *lineage) getStatus() *quirev1.IndexPartitionStatus {
 		if status.State = stateRebuilding; l.recovery == recoveryComparison {
 			status.State = stateComparing
 		}
-		status.Progress = l.progress.estimateProgress(status.ObjectCount, l.tracker.GetUnindexedCount(), time.Now())
+		status.Progress = l.progress.estimateProgress(keyCount, l.tracker.GetUnindexedCount(), time.Now())
 	}
 	return status
 }
@@ -154,13 +162,16 @@ func (l *lineage) describeGenerationLocked(kind generation.Kind) *quirev1.Genera
 
 // FillReport adds the partitions that this node builds to report. It never waits for a builder.
 func (h *Host) FillReport(report *topologypb.NodeReport) {
+	report.IndexLimitBytes, report.IsIndexUnwritable = h.getStateLimitBytes(), h.isUnwritable()
 	for _, running := range h.listPartitions() {
 		entry := &topologypb.IndexPartitionReport{Id: running.id}
 		if summary := running.summary.Load(); summary != nil {
 			entry.ObjectCount, entry.SplitKey, entry.SplitFraction = summary.objectCount, []byte(summary.split.key), summary.split.lowerFraction
+			entry.StateBytes = summary.stateBytes
 			entry.AddedObjectCount = running.growth.measureGrowth(summary.objectCount, time.Now())
 			entry.IsCurrent = !running.isWarmingUp() && summary.settledThrough > 0 && h.timeline.getLag(summary.settledThrough, time.Now()) <= maxCurrentLag
 		}
+		running.fillObstacle(entry)
 		report.IndexPartitions = append(report.IndexPartitions, entry)
 	}
 }
@@ -168,6 +179,7 @@ func (h *Host) FillReport(report *topologypb.NodeReport) {
 // partitionSummary is what heartbeats and metrics read, without a lock.
 type partitionSummary struct {
 	objectCount uint64
+	stateBytes  int64
 	split       splitPoint
 	// textThrough is 0 without a text generation, and never above the path generation's version.
 	textThrough uint64
@@ -179,7 +191,8 @@ func (l *lineage) publishSummaryLocked() {
 	if set := l.tracker.GetNewestCheckpoint().Bindings; set != nil && l.isServing {
 		textThrough := l.published[generation.KindText].through
 		l.partition.summary.Store(&partitionSummary{
-			objectCount: set.GetCount(), split: l.split, textThrough: textThrough, settledThrough: max(textThrough, l.settledThrough),
+			objectCount: set.GetCount(), stateBytes: l.tracker.GetMemoryBytes() + set.GetTreeBytes(), split: l.split,
+			textThrough: textThrough, settledThrough: max(textThrough, l.settledThrough),
 		})
 	}
 }

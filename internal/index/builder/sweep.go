@@ -69,21 +69,20 @@ func (l *lineage) sweepIfDue(base *sweepBase) {
 		defer lease.Release()
 		bound := base.getBoundDocuments()
 		base.bound = nil
-		l.mutex.Lock()
-		if removed := l.tracker.RemoveCanceledDocuments(base.Checkpoint, roaring.AndNot(l.deferred.canceled, bound)); !removed.IsEmpty() {
-			l.deferred.removeDocuments(removed)
-			l.publishTextLocked(false)
-		}
-		sweep := l.tracker.BeginSweep(base.Checkpoint, bound)
-		l.mutex.Unlock()
+		var sweep *coverage.Sweep
+		l.runLocked(func() {
+			if removed := l.tracker.RemoveCanceledDocuments(base.Checkpoint, roaring.AndNot(l.deferred.canceled, bound)); !removed.IsEmpty() {
+				l.deferred.removeDocuments(removed)
+				l.publishTextLocked(false)
+			}
+			sweep = l.tracker.BeginSweep(base.Checkpoint, bound)
+		})
 		for hasMore := sweep != nil; hasMore; {
 			lease.Acquire()
-			l.mutex.Lock()
-			hasMore = l.tracker.ContinueSweep(sweep, sweepStepSlotCount)
-			l.mutex.Unlock()
+			l.runLocked(func() { hasMore = l.tracker.ContinueSweep(sweep, sweepStepSlotCount) })
 		}
 		l.mutex.Lock()
-		l.sweptNextDocument = base.GetNextDocument()
+		l.sweptNextDocument, l.sweptThrough = base.GetNextDocument(), base.Through
 		l.lastSweep, base.Checkpoint = *base, coverage.Checkpoint{}
 		l.mutex.Unlock()
 	}

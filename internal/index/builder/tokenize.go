@@ -91,22 +91,25 @@ func (q *tokenizerQueue) popBatch(maxBodyBytes uint64) []tokenizerJob {
 
 // startTokenizerLocked adds a worker if documents are waiting. A worker ends when none is.
 func (l *lineage) startTokenizerLocked() {
-	if len(l.queue.jobs) > 0 && l.queue.workerCount < cap(l.host.backfillSlots) && l.tasks.Start(l.drainQueue) {
+	if len(l.queue.jobs) > 0 && l.queue.workerCount < cap(l.host.backfillSlots) && l.startTask(l.drainQueue) {
 		l.queue.workerCount++
 	}
 }
 
 func (l *lineage) drainQueue(ctx context.Context) {
 	for {
-		l.mutex.Lock()
-		if len(l.queue.jobs) == 0 || ctx.Err() != nil {
-			l.queue.workerCount--
-			l.mutex.Unlock()
+		var batch []tokenizerJob
+		l.runLocked(func() {
+			if len(l.queue.jobs) == 0 || ctx.Err() != nil {
+				l.queue.workerCount--
+				return
+			}
+			batch = l.queue.popBatch(maxBatchBytes)
+			l.startTokenizerLocked()
+		})
+		if len(batch) == 0 {
 			return
 		}
-		batch := l.queue.popBatch(maxBatchBytes)
-		l.startTokenizerLocked()
-		l.mutex.Unlock()
 		if remaining := l.tokenizeBatch(ctx, batch, maxBatchDuration); len(remaining) > 0 {
 			l.deferTenant(batch[len(batch)-len(remaining)-1].tenant, remaining)
 		}
@@ -186,7 +189,6 @@ func (l *lineage) buildSegment(
 		return nil, len(jobs), err
 	}
 	writer := l.host.writers.acquireWriter()
-	defer l.host.writers.releaseWriter(writer)
 	writer.SetSpill(l.host.config.FS, l.directory.GetSpillPath())
 	addedCount, lease := 0, l.host.config.Processors.NewLease()
 	defer lease.Release()
@@ -206,10 +208,13 @@ func (l *lineage) buildSegment(
 	}
 	if addedCount == 0 {
 		writer.Reset()
+		l.host.writers.releaseWriter(writer)
 		return nil, attemptedCount, failure
 	}
 	lease.Acquire()
-	if built, err = writer.Finish(); err != nil {
+	built, err = writer.Finish()
+	// The release is not deferred: after a panic, the writer would add its documents to the segment of another partition.
+	if l.host.writers.releaseWriter(writer); err != nil {
 		return nil, attemptedCount, errors.Join(failure, err)
 	}
 	return built, attemptedCount, failure

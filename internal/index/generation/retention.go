@@ -7,8 +7,9 @@ import (
 )
 
 const (
-	// LeaseDuration is how long a lease keeps a generation, unless the memory bound evicts it.
-	LeaseDuration = time.Minute
+	// LeaseDuration and maxLeaseDuration bound a lease, which otherwise lasts for the read window. The memory bound may end it earlier.
+	LeaseDuration    = time.Minute
+	maxLeaseDuration = 10 * time.Minute
 	// historyDuration is how long a superseded generation stays without a lease. During the first
 	// recentDuration of it, the generation is the last to be evicted.
 	historyDuration = 10 * time.Second
@@ -49,12 +50,19 @@ type entry struct {
 	successor     *Generation
 }
 
-// Lease keeps g, or its replacement, for LeaseDuration from now, if it is still in the Catalog.
+// SetReadWindow sets the duration of later leases. A page token is valid for the read window, and a large generation cannot be restored.
+func (c *Catalog) SetReadWindow(readWindow time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.leaseDuration = min(max(readWindow, LeaseDuration), maxLeaseDuration)
+}
+
+// Lease keeps g, or its replacement, for the duration of a lease from now, if it is still in the Catalog.
 func (c *Catalog) Lease(selector Selector, g *Generation, priority Priority) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if found := c.findEntry(selector, g); found != nil {
-		found.leaseExpiries[priority] = time.Now().Add(LeaseDuration)
+		found.leaseExpiries[priority] = time.Now().Add(c.leaseDuration)
 	}
 }
 

@@ -47,3 +47,23 @@ func TestFrequentSearchesScanOnlyTheRecentChanges(t *testing.T) {
 		}
 	})
 }
+
+func TestDroppedTablesAreBuiltAgainLater(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, view := newServer(nil, nil), bindings.NewLoader(1).Finish().GetView(1, keyspace.FullRange)
+		enableTables(t, s)
+		countScans := func() (scanCount int) {
+			for ; s.tables.findOverlay(generation.Selector{Range: keyspace.FullRange}, view) == nil; synctest.Wait() {
+				scanCount++
+			}
+			return scanCount
+		}
+		firstCount := countScans()
+		if !s.tables.dropTables() || s.tables.dropTables() {
+			t.Fatal("expected only the first call of dropTables to find a table")
+		}
+		if laterCount := countScans(); laterCount <= firstCount {
+			t.Errorf("the second table needed %d scans, expected over %d", laterCount, firstCount)
+		}
+	})
+}

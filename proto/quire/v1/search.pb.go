@@ -982,7 +982,7 @@ type IndexPartitionStatus struct {
 	Range   *KeyRange `protobuf:"bytes,2,opt,name=range,proto3" json:"range,omitempty"`
 	Builder uint64    `protobuf:"varint,3,opt,name=builder,proto3" json:"builder,omitempty"`
 	Standby uint64    `protobuf:"varint,4,opt,name=standby,proto3" json:"standby,omitempty"`
-	// following, loading, comparing, rebuilding, waiting_for_memory, out_of_memory or unreachable.
+	// following, loading, comparing, rebuilding, waiting_for_memory, out_of_memory, failed or unreachable.
 	State string `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
 	// The newest generations. Unset while there is none.
 	Path *GenerationStatus `protobuf:"bytes,6,opt,name=path,proto3" json:"path,omitempty"`

@@ -21,6 +21,74 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// IndexObstacle is a reason for which an index partition does not advance.
+type IndexObstacle int32
+
+const (
+	IndexObstacle_INDEX_OBSTACLE_UNSPECIFIED IndexObstacle = 0
+	// The partition is evicted.
+	IndexObstacle_INDEX_OBSTACLE_MEMORY IndexObstacle = 1
+	// A task of the builder has panicked.
+	IndexObstacle_INDEX_OBSTACLE_DEFECT IndexObstacle = 2
+	// The builder waits for a persist.
+	IndexObstacle_INDEX_OBSTACLE_DISK IndexObstacle = 3
+	// The builder fails to read the journals or a snapshot.
+	IndexObstacle_INDEX_OBSTACLE_SHARDS IndexObstacle = 4
+	// The builder fails to read or to extract some bodies.
+	IndexObstacle_INDEX_OBSTACLE_BODIES IndexObstacle = 5
+	// A rebuild is suspended.
+	IndexObstacle_INDEX_OBSTACLE_REBUILD_MEMORY IndexObstacle = 6
+)
+
+// Enum value maps for IndexObstacle.
+var (
+	IndexObstacle_name = map[int32]string{
+		0: "INDEX_OBSTACLE_UNSPECIFIED",
+		1: "INDEX_OBSTACLE_MEMORY",
+		2: "INDEX_OBSTACLE_DEFECT",
+		3: "INDEX_OBSTACLE_DISK",
+		4: "INDEX_OBSTACLE_SHARDS",
+		5: "INDEX_OBSTACLE_BODIES",
+		6: "INDEX_OBSTACLE_REBUILD_MEMORY",
+	}
+	IndexObstacle_value = map[string]int32{
+		"INDEX_OBSTACLE_UNSPECIFIED":    0,
+		"INDEX_OBSTACLE_MEMORY":         1,
+		"INDEX_OBSTACLE_DEFECT":         2,
+		"INDEX_OBSTACLE_DISK":           3,
+		"INDEX_OBSTACLE_SHARDS":         4,
+		"INDEX_OBSTACLE_BODIES":         5,
+		"INDEX_OBSTACLE_REBUILD_MEMORY": 6,
+	}
+)
+
+func (x IndexObstacle) Enum() *IndexObstacle {
+	p := new(IndexObstacle)
+	*p = x
+	return p
+}
+
+func (x IndexObstacle) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (IndexObstacle) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_cluster_topology_topologypb_topology_proto_enumTypes[0].Descriptor()
+}
+
+func (IndexObstacle) Type() protoreflect.EnumType {
+	return &file_internal_cluster_topology_topologypb_topology_proto_enumTypes[0]
+}
+
+func (x IndexObstacle) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use IndexObstacle.Descriptor instead.
+func (IndexObstacle) EnumDescriptor() ([]byte, []int) {
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{0}
+}
+
 type AccessToken_State int32
 
 const (
@@ -58,11 +126,11 @@ func (x AccessToken_State) String() string {
 }
 
 func (AccessToken_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_cluster_topology_topologypb_topology_proto_enumTypes[0].Descriptor()
+	return file_internal_cluster_topology_topologypb_topology_proto_enumTypes[1].Descriptor()
 }
 
 func (AccessToken_State) Type() protoreflect.EnumType {
-	return &file_internal_cluster_topology_topologypb_topology_proto_enumTypes[0]
+	return &file_internal_cluster_topology_topologypb_topology_proto_enumTypes[1]
 }
 
 func (x AccessToken_State) Number() protoreflect.EnumNumber {
@@ -2827,7 +2895,11 @@ type NodeReport struct {
 	Shards *ShardReports `protobuf:"bytes,14,opt,name=shards,proto3" json:"shards,omitempty"`
 	// The index partitions that the node builds.
 	IndexPartitions []*IndexPartitionReport `protobuf:"bytes,20,rep,name=index_partitions,json=indexPartitions,proto3" json:"index_partitions,omitempty"`
-	Signals         *NodeSignals            `protobuf:"bytes,40,opt,name=signals,proto3" json:"signals,omitempty"`
+	// The limit for the sum of their state_bytes.
+	IndexLimitBytes int64 `protobuf:"varint,260,opt,name=index_limit_bytes,json=indexLimitBytes,proto3" json:"index_limit_bytes,omitempty"`
+	// A write of index files has failed recently.
+	IsIndexUnwritable bool         `protobuf:"varint,261,opt,name=is_index_unwritable,json=isIndexUnwritable,proto3" json:"is_index_unwritable,omitempty"`
+	Signals           *NodeSignals `protobuf:"bytes,40,opt,name=signals,proto3" json:"signals,omitempty"`
 	// The calls of the node's gateway since its previous report.
 	HomeLatencies []*HomeLatency `protobuf:"bytes,41,rep,name=home_latencies,json=homeLatencies,proto3" json:"home_latencies,omitempty"`
 	// Why data that a forced recovery retained may be unreadable after the node's rewind. Each is a clause.
@@ -3116,6 +3188,20 @@ func (x *NodeReport) GetIndexPartitions() []*IndexPartitionReport {
 	return nil
 }
 
+func (x *NodeReport) GetIndexLimitBytes() int64 {
+	if x != nil {
+		return x.IndexLimitBytes
+	}
+	return 0
+}
+
+func (x *NodeReport) GetIsIndexUnwritable() bool {
+	if x != nil {
+		return x.IsIndexUnwritable
+	}
+	return false
+}
+
 func (x *NodeReport) GetSignals() *NodeSignals {
 	if x != nil {
 		return x.Signals
@@ -3375,6 +3461,12 @@ type IndexPartitionReport struct {
 	AddedObjectCount uint64 `protobuf:"varint,5,opt,name=added_object_count,json=addedObjectCount,proto3" json:"added_object_count,omitempty"`
 	// The fraction of the objects that lie below split_key. 0 means half.
 	SplitFraction float32 `protobuf:"fixed32,6,opt,name=split_fraction,json=splitFraction,proto3" json:"split_fraction,omitempty"`
+	// The memory of the keys and the content table. With INDEX_OBSTACLE_MEMORY it is the memory at the eviction,
+	// or 0 if that is unknown, and split_key and split_fraction divide that memory.
+	StateBytes int64         `protobuf:"varint,7,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
+	Obstacle   IndexObstacle `protobuf:"varint,8,opt,name=obstacle,proto3,enum=quire.internal.topology.IndexObstacle" json:"obstacle,omitempty"`
+	// How long the obstacle has lasted.
+	ObstacleMs    uint64 `protobuf:"varint,9,opt,name=obstacle_ms,json=obstacleMs,proto3" json:"obstacle_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3447,6 +3539,27 @@ func (x *IndexPartitionReport) GetAddedObjectCount() uint64 {
 func (x *IndexPartitionReport) GetSplitFraction() float32 {
 	if x != nil {
 		return x.SplitFraction
+	}
+	return 0
+}
+
+func (x *IndexPartitionReport) GetStateBytes() int64 {
+	if x != nil {
+		return x.StateBytes
+	}
+	return 0
+}
+
+func (x *IndexPartitionReport) GetObstacle() IndexObstacle {
+	if x != nil {
+		return x.Obstacle
+	}
+	return IndexObstacle_INDEX_OBSTACLE_UNSPECIFIED
+}
+
+func (x *IndexPartitionReport) GetObstacleMs() uint64 {
+	if x != nil {
+		return x.ObstacleMs
 	}
 	return 0
 }
@@ -4064,7 +4177,7 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
 	"\tmap_epoch\x18\x02 \x01(\x04R\bmapEpoch\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1b\n" +
-	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\"\xca\x12\n" +
+	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\"\xa8\x13\n" +
 	"\n" +
 	"NodeReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1b\n" +
@@ -4103,7 +4216,9 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\x10disk_total_bytes\x18\r \x01(\x04R\x0ediskTotalBytes\x12&\n" +
 	"\x0fis_disk_stalled\x18\x11 \x01(\bR\risDiskStalled\x12=\n" +
 	"\x06shards\x18\x0e \x01(\v2%.quire.internal.topology.ShardReportsR\x06shards\x12X\n" +
-	"\x10index_partitions\x18\x14 \x03(\v2-.quire.internal.topology.IndexPartitionReportR\x0findexPartitions\x12>\n" +
+	"\x10index_partitions\x18\x14 \x03(\v2-.quire.internal.topology.IndexPartitionReportR\x0findexPartitions\x12+\n" +
+	"\x11index_limit_bytes\x18\x84\x02 \x01(\x03R\x0findexLimitBytes\x12/\n" +
+	"\x13is_index_unwritable\x18\x85\x02 \x01(\bR\x11isIndexUnwritable\x12>\n" +
 	"\asignals\x18( \x01(\v2$.quire.internal.topology.NodeSignalsR\asignals\x12K\n" +
 	"\x0ehome_latencies\x18) \x03(\v2$.quire.internal.topology.HomeLatencyR\rhomeLatencies\x12'\n" +
 	"\x0frewind_problems\x18Z \x03(\tR\x0erewindProblems\x12O\n" +
@@ -4135,7 +4250,7 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\tRoundTrip\x12\x19\n" +
 	"\bvoter_id\x18\x01 \x01(\x04R\avoterId\x12\x1d\n" +
 	"\n" +
-	"minimum_ms\x18\x02 \x01(\x02R\tminimumMs\"\xda\x01\n" +
+	"minimum_ms\x18\x02 \x01(\x02R\tminimumMs\"\xe0\x02\n" +
 	"\x14IndexPartitionReport\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
 	"\fobject_count\x18\x02 \x01(\x04R\vobjectCount\x12\x1b\n" +
@@ -4143,7 +4258,12 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\n" +
 	"is_current\x18\x04 \x01(\bR\tisCurrent\x12,\n" +
 	"\x12added_object_count\x18\x05 \x01(\x04R\x10addedObjectCount\x12%\n" +
-	"\x0esplit_fraction\x18\x06 \x01(\x02R\rsplitFraction\"=\n" +
+	"\x0esplit_fraction\x18\x06 \x01(\x02R\rsplitFraction\x12\x1f\n" +
+	"\vstate_bytes\x18\a \x01(\x03R\n" +
+	"stateBytes\x12B\n" +
+	"\bobstacle\x18\b \x01(\x0e2&.quire.internal.topology.IndexObstacleR\bobstacle\x12\x1f\n" +
+	"\vobstacle_ms\x18\t \x01(\x04R\n" +
+	"obstacleMs\"=\n" +
 	"\n" +
 	"GroupEpoch\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12\x14\n" +
@@ -4168,7 +4288,15 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1d\n" +
 	"\n" +
 	"call_count\x18\x02 \x01(\x04R\tcallCount\x12\x19\n" +
-	"\btotal_us\x18\x03 \x01(\x04R\atotalUsBEZCgithub.com/palisade-docs/quire/internal/cluster/topology/topologypbb\x06proto3"
+	"\btotal_us\x18\x03 \x01(\x04R\atotalUs*\xd7\x01\n" +
+	"\rIndexObstacle\x12\x1e\n" +
+	"\x1aINDEX_OBSTACLE_UNSPECIFIED\x10\x00\x12\x19\n" +
+	"\x15INDEX_OBSTACLE_MEMORY\x10\x01\x12\x19\n" +
+	"\x15INDEX_OBSTACLE_DEFECT\x10\x02\x12\x17\n" +
+	"\x13INDEX_OBSTACLE_DISK\x10\x03\x12\x19\n" +
+	"\x15INDEX_OBSTACLE_SHARDS\x10\x04\x12\x19\n" +
+	"\x15INDEX_OBSTACLE_BODIES\x10\x05\x12!\n" +
+	"\x1dINDEX_OBSTACLE_REBUILD_MEMORY\x10\x06BEZCgithub.com/palisade-docs/quire/internal/cluster/topology/topologypbb\x06proto3"
 
 var (
 	file_internal_cluster_topology_topologypb_topology_proto_rawDescOnce sync.Once
@@ -4182,98 +4310,100 @@ func file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP() []by
 	return file_internal_cluster_topology_topologypb_topology_proto_rawDescData
 }
 
-var file_internal_cluster_topology_topologypb_topology_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_internal_cluster_topology_topologypb_topology_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_internal_cluster_topology_topologypb_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_internal_cluster_topology_topologypb_topology_proto_goTypes = []any{
-	(AccessToken_State)(0),       // 0: quire.internal.topology.AccessToken.State
-	(*KeyRange)(nil),             // 1: quire.internal.topology.KeyRange
-	(*ClusterMap)(nil),           // 2: quire.internal.topology.ClusterMap
-	(*VersionGap)(nil),           // 3: quire.internal.topology.VersionGap
-	(*TermEnd)(nil),              // 4: quire.internal.topology.TermEnd
-	(*OutcomeImport)(nil),        // 5: quire.internal.topology.OutcomeImport
-	(*RestoreFence)(nil),         // 6: quire.internal.topology.RestoreFence
-	(*RestartMark)(nil),          // 7: quire.internal.topology.RestartMark
-	(*ClientLineage)(nil),        // 8: quire.internal.topology.ClientLineage
-	(*MapEdits)(nil),             // 9: quire.internal.topology.MapEdits
-	(*AccessToken)(nil),          // 10: quire.internal.topology.AccessToken
-	(*TokenTable)(nil),           // 11: quire.internal.topology.TokenTable
-	(*TokenChange)(nil),          // 12: quire.internal.topology.TokenChange
-	(*TokenCreation)(nil),        // 13: quire.internal.topology.TokenCreation
-	(*TokenRevocation)(nil),      // 14: quire.internal.topology.TokenRevocation
-	(*OwnerImport)(nil),          // 15: quire.internal.topology.OwnerImport
-	(*Settings)(nil),             // 16: quire.internal.topology.Settings
-	(*Node)(nil),                 // 17: quire.internal.topology.Node
-	(*StripeSegment)(nil),        // 18: quire.internal.topology.StripeSegment
-	(*Shard)(nil),                // 19: quire.internal.topology.Shard
-	(*BlobGroup)(nil),            // 20: quire.internal.topology.BlobGroup
-	(*UploadCheck)(nil),          // 21: quire.internal.topology.UploadCheck
-	(*IndexPartition)(nil),       // 22: quire.internal.topology.IndexPartition
-	(*Pin)(nil),                  // 23: quire.internal.topology.Pin
-	(*Watermarks)(nil),           // 24: quire.internal.topology.Watermarks
-	(*TimeJump)(nil),             // 25: quire.internal.topology.TimeJump
-	(*CommitPosition)(nil),       // 26: quire.internal.topology.CommitPosition
-	(*NodeReport)(nil),           // 27: quire.internal.topology.NodeReport
-	(*NodeSignals)(nil),          // 28: quire.internal.topology.NodeSignals
-	(*RoundTrip)(nil),            // 29: quire.internal.topology.RoundTrip
-	(*IndexPartitionReport)(nil), // 30: quire.internal.topology.IndexPartitionReport
-	(*GroupEpoch)(nil),           // 31: quire.internal.topology.GroupEpoch
-	(*ShardReports)(nil),         // 32: quire.internal.topology.ShardReports
-	(*ShardReport)(nil),          // 33: quire.internal.topology.ShardReport
-	(*StripeReport)(nil),         // 34: quire.internal.topology.StripeReport
-	(*StripePiece)(nil),          // 35: quire.internal.topology.StripePiece
-	(*HomeLatency)(nil),          // 36: quire.internal.topology.HomeLatency
-	nil,                          // 37: quire.internal.topology.NodeReport.GroupBytesEntry
+	(IndexObstacle)(0),           // 0: quire.internal.topology.IndexObstacle
+	(AccessToken_State)(0),       // 1: quire.internal.topology.AccessToken.State
+	(*KeyRange)(nil),             // 2: quire.internal.topology.KeyRange
+	(*ClusterMap)(nil),           // 3: quire.internal.topology.ClusterMap
+	(*VersionGap)(nil),           // 4: quire.internal.topology.VersionGap
+	(*TermEnd)(nil),              // 5: quire.internal.topology.TermEnd
+	(*OutcomeImport)(nil),        // 6: quire.internal.topology.OutcomeImport
+	(*RestoreFence)(nil),         // 7: quire.internal.topology.RestoreFence
+	(*RestartMark)(nil),          // 8: quire.internal.topology.RestartMark
+	(*ClientLineage)(nil),        // 9: quire.internal.topology.ClientLineage
+	(*MapEdits)(nil),             // 10: quire.internal.topology.MapEdits
+	(*AccessToken)(nil),          // 11: quire.internal.topology.AccessToken
+	(*TokenTable)(nil),           // 12: quire.internal.topology.TokenTable
+	(*TokenChange)(nil),          // 13: quire.internal.topology.TokenChange
+	(*TokenCreation)(nil),        // 14: quire.internal.topology.TokenCreation
+	(*TokenRevocation)(nil),      // 15: quire.internal.topology.TokenRevocation
+	(*OwnerImport)(nil),          // 16: quire.internal.topology.OwnerImport
+	(*Settings)(nil),             // 17: quire.internal.topology.Settings
+	(*Node)(nil),                 // 18: quire.internal.topology.Node
+	(*StripeSegment)(nil),        // 19: quire.internal.topology.StripeSegment
+	(*Shard)(nil),                // 20: quire.internal.topology.Shard
+	(*BlobGroup)(nil),            // 21: quire.internal.topology.BlobGroup
+	(*UploadCheck)(nil),          // 22: quire.internal.topology.UploadCheck
+	(*IndexPartition)(nil),       // 23: quire.internal.topology.IndexPartition
+	(*Pin)(nil),                  // 24: quire.internal.topology.Pin
+	(*Watermarks)(nil),           // 25: quire.internal.topology.Watermarks
+	(*TimeJump)(nil),             // 26: quire.internal.topology.TimeJump
+	(*CommitPosition)(nil),       // 27: quire.internal.topology.CommitPosition
+	(*NodeReport)(nil),           // 28: quire.internal.topology.NodeReport
+	(*NodeSignals)(nil),          // 29: quire.internal.topology.NodeSignals
+	(*RoundTrip)(nil),            // 30: quire.internal.topology.RoundTrip
+	(*IndexPartitionReport)(nil), // 31: quire.internal.topology.IndexPartitionReport
+	(*GroupEpoch)(nil),           // 32: quire.internal.topology.GroupEpoch
+	(*ShardReports)(nil),         // 33: quire.internal.topology.ShardReports
+	(*ShardReport)(nil),          // 34: quire.internal.topology.ShardReport
+	(*StripeReport)(nil),         // 35: quire.internal.topology.StripeReport
+	(*StripePiece)(nil),          // 36: quire.internal.topology.StripePiece
+	(*HomeLatency)(nil),          // 37: quire.internal.topology.HomeLatency
+	nil,                          // 38: quire.internal.topology.NodeReport.GroupBytesEntry
 }
 var file_internal_cluster_topology_topologypb_topology_proto_depIdxs = []int32{
-	16, // 0: quire.internal.topology.ClusterMap.settings:type_name -> quire.internal.topology.Settings
-	17, // 1: quire.internal.topology.ClusterMap.nodes:type_name -> quire.internal.topology.Node
-	19, // 2: quire.internal.topology.ClusterMap.shards:type_name -> quire.internal.topology.Shard
-	18, // 3: quire.internal.topology.ClusterMap.stripe_segments:type_name -> quire.internal.topology.StripeSegment
-	20, // 4: quire.internal.topology.ClusterMap.blob_groups:type_name -> quire.internal.topology.BlobGroup
-	22, // 5: quire.internal.topology.ClusterMap.index_partitions:type_name -> quire.internal.topology.IndexPartition
-	10, // 6: quire.internal.topology.ClusterMap.access_tokens:type_name -> quire.internal.topology.AccessToken
-	10, // 7: quire.internal.topology.ClusterMap.former_tokens:type_name -> quire.internal.topology.AccessToken
-	7,  // 8: quire.internal.topology.ClusterMap.restart_marks:type_name -> quire.internal.topology.RestartMark
-	21, // 9: quire.internal.topology.ClusterMap.upload_checks:type_name -> quire.internal.topology.UploadCheck
-	3,  // 10: quire.internal.topology.ClusterMap.version_gaps:type_name -> quire.internal.topology.VersionGap
-	5,  // 11: quire.internal.topology.ClusterMap.outcome_import:type_name -> quire.internal.topology.OutcomeImport
-	6,  // 12: quire.internal.topology.ClusterMap.restore_fences:type_name -> quire.internal.topology.RestoreFence
-	4,  // 13: quire.internal.topology.VersionGap.term_ends:type_name -> quire.internal.topology.TermEnd
-	2,  // 14: quire.internal.topology.ClientLineage.map:type_name -> quire.internal.topology.ClusterMap
-	0,  // 15: quire.internal.topology.AccessToken.state:type_name -> quire.internal.topology.AccessToken.State
-	10, // 16: quire.internal.topology.TokenTable.tokens:type_name -> quire.internal.topology.AccessToken
-	13, // 17: quire.internal.topology.TokenChange.creation:type_name -> quire.internal.topology.TokenCreation
-	14, // 18: quire.internal.topology.TokenChange.revocation:type_name -> quire.internal.topology.TokenRevocation
-	15, // 19: quire.internal.topology.TokenChange.owner_import:type_name -> quire.internal.topology.OwnerImport
-	10, // 20: quire.internal.topology.TokenCreation.token:type_name -> quire.internal.topology.AccessToken
-	10, // 21: quire.internal.topology.OwnerImport.principals:type_name -> quire.internal.topology.AccessToken
-	1,  // 22: quire.internal.topology.Shard.range:type_name -> quire.internal.topology.KeyRange
-	1,  // 23: quire.internal.topology.IndexPartition.range:type_name -> quire.internal.topology.KeyRange
-	22, // 24: quire.internal.topology.IndexPartition.predecessors:type_name -> quire.internal.topology.IndexPartition
-	1,  // 25: quire.internal.topology.Pin.range:type_name -> quire.internal.topology.KeyRange
-	25, // 26: quire.internal.topology.Watermarks.time_jumps:type_name -> quire.internal.topology.TimeJump
-	23, // 27: quire.internal.topology.Watermarks.pins:type_name -> quire.internal.topology.Pin
-	4,  // 28: quire.internal.topology.Watermarks.term_ends:type_name -> quire.internal.topology.TermEnd
-	1,  // 29: quire.internal.topology.NodeReport.held_ranges:type_name -> quire.internal.topology.KeyRange
-	31, // 30: quire.internal.topology.NodeReport.copied_groups:type_name -> quire.internal.topology.GroupEpoch
-	31, // 31: quire.internal.topology.NodeReport.empty_groups:type_name -> quire.internal.topology.GroupEpoch
-	31, // 32: quire.internal.topology.NodeReport.handed_off_groups:type_name -> quire.internal.topology.GroupEpoch
-	31, // 33: quire.internal.topology.NodeReport.audited_groups:type_name -> quire.internal.topology.GroupEpoch
-	32, // 34: quire.internal.topology.NodeReport.shards:type_name -> quire.internal.topology.ShardReports
-	30, // 35: quire.internal.topology.NodeReport.index_partitions:type_name -> quire.internal.topology.IndexPartitionReport
-	28, // 36: quire.internal.topology.NodeReport.signals:type_name -> quire.internal.topology.NodeSignals
-	36, // 37: quire.internal.topology.NodeReport.home_latencies:type_name -> quire.internal.topology.HomeLatency
-	1,  // 38: quire.internal.topology.NodeReport.journal_gap_ranges:type_name -> quire.internal.topology.KeyRange
-	37, // 39: quire.internal.topology.NodeReport.group_bytes:type_name -> quire.internal.topology.NodeReport.GroupBytesEntry
-	29, // 40: quire.internal.topology.NodeSignals.round_trips:type_name -> quire.internal.topology.RoundTrip
-	33, // 41: quire.internal.topology.ShardReports.reports:type_name -> quire.internal.topology.ShardReport
-	34, // 42: quire.internal.topology.ShardReports.stripes:type_name -> quire.internal.topology.StripeReport
-	35, // 43: quire.internal.topology.StripeReport.pieces:type_name -> quire.internal.topology.StripePiece
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	17, // 0: quire.internal.topology.ClusterMap.settings:type_name -> quire.internal.topology.Settings
+	18, // 1: quire.internal.topology.ClusterMap.nodes:type_name -> quire.internal.topology.Node
+	20, // 2: quire.internal.topology.ClusterMap.shards:type_name -> quire.internal.topology.Shard
+	19, // 3: quire.internal.topology.ClusterMap.stripe_segments:type_name -> quire.internal.topology.StripeSegment
+	21, // 4: quire.internal.topology.ClusterMap.blob_groups:type_name -> quire.internal.topology.BlobGroup
+	23, // 5: quire.internal.topology.ClusterMap.index_partitions:type_name -> quire.internal.topology.IndexPartition
+	11, // 6: quire.internal.topology.ClusterMap.access_tokens:type_name -> quire.internal.topology.AccessToken
+	11, // 7: quire.internal.topology.ClusterMap.former_tokens:type_name -> quire.internal.topology.AccessToken
+	8,  // 8: quire.internal.topology.ClusterMap.restart_marks:type_name -> quire.internal.topology.RestartMark
+	22, // 9: quire.internal.topology.ClusterMap.upload_checks:type_name -> quire.internal.topology.UploadCheck
+	4,  // 10: quire.internal.topology.ClusterMap.version_gaps:type_name -> quire.internal.topology.VersionGap
+	6,  // 11: quire.internal.topology.ClusterMap.outcome_import:type_name -> quire.internal.topology.OutcomeImport
+	7,  // 12: quire.internal.topology.ClusterMap.restore_fences:type_name -> quire.internal.topology.RestoreFence
+	5,  // 13: quire.internal.topology.VersionGap.term_ends:type_name -> quire.internal.topology.TermEnd
+	3,  // 14: quire.internal.topology.ClientLineage.map:type_name -> quire.internal.topology.ClusterMap
+	1,  // 15: quire.internal.topology.AccessToken.state:type_name -> quire.internal.topology.AccessToken.State
+	11, // 16: quire.internal.topology.TokenTable.tokens:type_name -> quire.internal.topology.AccessToken
+	14, // 17: quire.internal.topology.TokenChange.creation:type_name -> quire.internal.topology.TokenCreation
+	15, // 18: quire.internal.topology.TokenChange.revocation:type_name -> quire.internal.topology.TokenRevocation
+	16, // 19: quire.internal.topology.TokenChange.owner_import:type_name -> quire.internal.topology.OwnerImport
+	11, // 20: quire.internal.topology.TokenCreation.token:type_name -> quire.internal.topology.AccessToken
+	11, // 21: quire.internal.topology.OwnerImport.principals:type_name -> quire.internal.topology.AccessToken
+	2,  // 22: quire.internal.topology.Shard.range:type_name -> quire.internal.topology.KeyRange
+	2,  // 23: quire.internal.topology.IndexPartition.range:type_name -> quire.internal.topology.KeyRange
+	23, // 24: quire.internal.topology.IndexPartition.predecessors:type_name -> quire.internal.topology.IndexPartition
+	2,  // 25: quire.internal.topology.Pin.range:type_name -> quire.internal.topology.KeyRange
+	26, // 26: quire.internal.topology.Watermarks.time_jumps:type_name -> quire.internal.topology.TimeJump
+	24, // 27: quire.internal.topology.Watermarks.pins:type_name -> quire.internal.topology.Pin
+	5,  // 28: quire.internal.topology.Watermarks.term_ends:type_name -> quire.internal.topology.TermEnd
+	2,  // 29: quire.internal.topology.NodeReport.held_ranges:type_name -> quire.internal.topology.KeyRange
+	32, // 30: quire.internal.topology.NodeReport.copied_groups:type_name -> quire.internal.topology.GroupEpoch
+	32, // 31: quire.internal.topology.NodeReport.empty_groups:type_name -> quire.internal.topology.GroupEpoch
+	32, // 32: quire.internal.topology.NodeReport.handed_off_groups:type_name -> quire.internal.topology.GroupEpoch
+	32, // 33: quire.internal.topology.NodeReport.audited_groups:type_name -> quire.internal.topology.GroupEpoch
+	33, // 34: quire.internal.topology.NodeReport.shards:type_name -> quire.internal.topology.ShardReports
+	31, // 35: quire.internal.topology.NodeReport.index_partitions:type_name -> quire.internal.topology.IndexPartitionReport
+	29, // 36: quire.internal.topology.NodeReport.signals:type_name -> quire.internal.topology.NodeSignals
+	37, // 37: quire.internal.topology.NodeReport.home_latencies:type_name -> quire.internal.topology.HomeLatency
+	2,  // 38: quire.internal.topology.NodeReport.journal_gap_ranges:type_name -> quire.internal.topology.KeyRange
+	38, // 39: quire.internal.topology.NodeReport.group_bytes:type_name -> quire.internal.topology.NodeReport.GroupBytesEntry
+	30, // 40: quire.internal.topology.NodeSignals.round_trips:type_name -> quire.internal.topology.RoundTrip
+	0,  // 41: quire.internal.topology.IndexPartitionReport.obstacle:type_name -> quire.internal.topology.IndexObstacle
+	34, // 42: quire.internal.topology.ShardReports.reports:type_name -> quire.internal.topology.ShardReport
+	35, // 43: quire.internal.topology.ShardReports.stripes:type_name -> quire.internal.topology.StripeReport
+	36, // 44: quire.internal.topology.StripeReport.pieces:type_name -> quire.internal.topology.StripePiece
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_topology_topologypb_topology_proto_init() }
@@ -4294,7 +4424,7 @@ func file_internal_cluster_topology_topologypb_topology_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_topology_topologypb_topology_proto_rawDesc), len(file_internal_cluster_topology_topologypb_topology_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -40,9 +40,11 @@ type Manifest struct {
 	// The lineage is a rebuild that has not replaced its predecessor yet.
 	IsReplacement bool `protobuf:"varint,9,opt,name=is_replacement,json=isReplacement,proto3" json:"is_replacement,omitempty"`
 	// The parts of range that the bindings lack, since their shards are lost.
-	LostRanges    []*topologypb.KeyRange `protobuf:"bytes,10,rep,name=lost_ranges,json=lostRanges,proto3" json:"lost_ranges,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LostRanges []*topologypb.KeyRange `protobuf:"bytes,10,rep,name=lost_ranges,json=lostRanges,proto3" json:"lost_ranges,omitempty"`
+	// The time of the newest purge whose words the segments no longer have.
+	ErasedPurgeTimeMs uint64 `protobuf:"varint,11,opt,name=erased_purge_time_ms,json=erasedPurgeTimeMs,proto3" json:"erased_purge_time_ms,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Manifest) Reset() {
@@ -143,6 +145,13 @@ func (x *Manifest) GetLostRanges() []*topologypb.KeyRange {
 		return x.LostRanges
 	}
 	return nil
+}
+
+func (x *Manifest) GetErasedPurgeTimeMs() uint64 {
+	if x != nil {
+		return x.ErasedPurgeTimeMs
+	}
+	return 0
 }
 
 // File is an immutable file. Its name is random, so equal names mean equal bytes on every node.
@@ -733,7 +742,7 @@ var File_internal_index_builder_builderpb_builder_proto protoreflect.FileDescrip
 
 const file_internal_index_builder_builderpb_builder_proto_rawDesc = "" +
 	"\n" +
-	".internal/index/builder/builderpb/builder.proto\x12\x1cquire.internal.index.builder\x1a3internal/cluster/topology/topologypb/topology.proto\"\xf3\x03\n" +
+	".internal/index/builder/builderpb/builder.proto\x12\x1cquire.internal.index.builder\x1a3internal/cluster/topology/topologypb/topology.proto\"\xa4\x04\n" +
 	"\bManifest\x127\n" +
 	"\x05range\x18\x01 \x01(\v2!.quire.internal.topology.KeyRangeR\x05range\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x12\x18\n" +
@@ -746,7 +755,8 @@ const file_internal_index_builder_builderpb_builder_proto_rawDesc = "" +
 	"\x0eis_replacement\x18\t \x01(\bR\risReplacement\x12B\n" +
 	"\vlost_ranges\x18\n" +
 	" \x03(\v2!.quire.internal.topology.KeyRangeR\n" +
-	"lostRanges\"J\n" +
+	"lostRanges\x12/\n" +
+	"\x14erased_purge_time_ms\x18\v \x01(\x04R\x11erasedPurgeTimeMs\"J\n" +
 	"\x04File\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1a\n" +

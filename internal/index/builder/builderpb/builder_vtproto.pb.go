@@ -33,6 +33,7 @@ func (m *Manifest) CloneVT() *Manifest {
 	r.Bindings = m.Bindings.CloneVT()
 	r.ContentTable = m.ContentTable.CloneVT()
 	r.IsReplacement = m.IsReplacement
+	r.ErasedPurgeTimeMs = m.ErasedPurgeTimeMs
 	if rhs := m.Range; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *topologypb.KeyRange }); ok {
 			r.Range = vtpb.CloneVT()
@@ -318,6 +319,11 @@ func (m *Manifest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ErasedPurgeTimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ErasedPurgeTimeMs))
+		i--
+		dAtA[i] = 0x58
 	}
 	if len(m.LostRanges) > 0 {
 		for iNdEx := len(m.LostRanges) - 1; iNdEx >= 0; iNdEx-- {
@@ -1027,6 +1033,9 @@ func (m *Manifest) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.ErasedPurgeTimeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ErasedPurgeTimeMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1544,6 +1553,25 @@ func (m *Manifest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ErasedPurgeTimeMs", wireType)
+			}
+			m.ErasedPurgeTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ErasedPurgeTimeMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3028,6 +3056,25 @@ func (m *Manifest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ErasedPurgeTimeMs", wireType)
+			}
+			m.ErasedPurgeTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ErasedPurgeTimeMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -3,8 +3,11 @@ package generationstore
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/cluster/environment"
@@ -94,6 +97,20 @@ func (s *Store) RemoveDirectories(shouldRemove func(Location) bool) {
 			}
 		}
 	}
+}
+
+// ProbeWrite writes and deletes a small file.
+func (s *Store) ProbeWrite() error {
+	if err := s.env.FS.MkdirAll(s.path, 0o700); err != nil {
+		return err
+	}
+	path := s.env.FS.PathJoin(s.path, "probe")
+	file, err := s.env.FS.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write([]byte(path))
+	return errors.Join(err, file.Close(), s.env.FS.Remove(path))
 }
 
 // ListLocalSources returns the generations with an intact manifest that overlap keyRange.

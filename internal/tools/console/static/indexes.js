@@ -38,7 +38,7 @@ function createStateCell({ state, progress }) {
 /** Returns the figures that only the builder knows. @param {IndexPartition} partition */
 function createBuilderCells(partition) {
   const cells = [formatCount(partition.object_count), formatBytes(partition.disk_bytes), ...createGenerationCells(partition.path), ...createGenerationCells(partition.text)];
-  return ["unreachable", "loading", "out_of_memory"].includes(partition.state) ? cells.map(() => "–") : cells;
+  return ["unreachable", "loading", "out_of_memory", "failed"].includes(partition.state) ? cells.map(() => "–") : cells;
 }
 
 /** @param {Responses["SearchService/GetIndexStatus"]} status */

@@ -532,7 +532,7 @@ export type IndexPartitionStatus = Message<"quire.v1.IndexPartitionStatus"> & {
   standby: bigint;
 
   /**
-   * following, loading, comparing, rebuilding, waiting_for_memory, out_of_memory or unreachable.
+   * following, loading, comparing, rebuilding, waiting_for_memory, out_of_memory, failed or unreachable.
    *
    * @generated from field: string state = 5;
    */
