@@ -143,11 +143,14 @@ func (e *extractor) writeMarkedText(text []byte) {
 	writer.flushReadings(e)
 }
 
+func isBoundary(character rune) bool { return strings.ContainsRune(boundaryMarkers, character) }
+
 func hasBoundary(text []byte) bool {
 	return bytes.Contains(text, []byte(separatingBoundary)) || bytes.Contains(text, []byte(joiningBoundary))
 }
 
-// writeBoundaryReadings writes the alternative reading of each passage of markedText that has a boundary. It repeats no word twice.
+// writeBoundaryReadings writes the alternative reading of each passage of markedText that has a boundary. The passages do not
+// overlap. A word with both kinds of boundary is whole in neither reading, so it follows them once more.
 func (e *extractor) writeBoundaryReadings(markedText []byte) {
 	if !hasBoundary(markedText) {
 		return
@@ -166,6 +169,11 @@ func (e *extractor) writeBoundaryReadings(markedText []byte) {
 			}
 			end = min(len(words), index+1+boundaryContextCount)
 			e.writeString(alternativeReadingReplacer.Replace(string(bytes.Join(words[start:end], []byte(" ")))) + " ")
+		}
+		for _, word := range words {
+			if bytes.Contains(word, []byte(separatingBoundary)) && bytes.Contains(word, []byte(joiningBoundary)) {
+				e.writeString("\n" + strings.Join(strings.FieldsFunc(string(word), isBoundary), ""))
+			}
 		}
 	})
 }

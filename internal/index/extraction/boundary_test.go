@@ -63,6 +63,10 @@ func TestWordWithSubscriptMatchesWithAndWithoutIt(t *testing.T) {
 	}, "pure h2o", "pure h 2 o")
 }
 
+func TestWordWithRaisedAndLoweredLettersMatchesWhole(t *testing.T) {
+	expectPhrase(t, "<html>L<sup>A</sup>T<sub>E</sub>X", Variant{}, "latex")
+}
+
 func TestDropCapMatchesAsPartOfItsWord(t *testing.T) {
 	const lines = "14 TL (uarterly results) Tj T* (in every region) Tj T* (and so on) Tj"
 	expectPhrases(t, []string{
@@ -85,6 +89,30 @@ func TestSeparateAccentsDoNotSplitPDFWords(t *testing.T) {
 		expectPhrase(t, buildStandardPDF(text), Variant{}, phrase)
 	}
 	expectTerms(t, []byte(buildStandardPDF("(a^b c~d e.f) Tj [(Y)120(.g)] TJ")), Variant{}, "a b c d e fy g")
+}
+
+func TestHyphenatedWordMatchesAcrossOtherText(t *testing.T) {
+	expectPhrase(t, buildStandardPDF("(the pream-) Tj 300 0 Td (Note) Tj -300 -14 Td (ble says) Tj"), Variant{}, "preamble")
+	buildPage := func(contentNumber string) string {
+		return "<</Type/Page/Parent 2 0 R/MediaBox[0 0 612 792]/Contents " + contentNumber + " 0 R/Resources<</Font<</F1 " + fontDictionary + ">>>>>>"
+	}
+	for _, footer := range []string{"", "T* (1) Tj", "T* (1 A long) Tj T* (footnote) Tj"} {
+		body := extractiontest.EncodePDF("", "<</Type/Catalog/Pages 2 0 R>>", "<</Type/Pages/Kids[3 0 R 4 0 R]/Count 2>>", buildPage("5"), buildPage("6"),
+			encodePDFStream("", "BT /F1 12 Tf 14 TL 72 99 Td (the pream-) Tj "+footer+" ET"), encodePDFStream("", "BT /F1 12 Tf 14 TL 72 750 Td (Header) Tj T* (ble says) Tj ET"))
+		expectPhrase(t, string(body), Variant{}, "preamble")
+	}
+}
+
+func FuzzInterruptedWords(f *testing.F) {
+	f.Add("ab- cd-\nef", "gh"+lineEndHyphen+"1\nij")
+	f.Fuzz(func(t *testing.T, first, second string) {
+		var words interruptedWords
+		for _, page := range []string{first, second, first} {
+			if words.joinWords(page); len(words.stems) > maxStemCount {
+				t.Fatalf("%d stems are pending, expected at most %d", len(words.stems), maxStemCount)
+			}
+		}
+	})
 }
 
 func TestBoundariesOfLongParagraphsHaveBothReadings(t *testing.T) {

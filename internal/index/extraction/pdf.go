@@ -10,9 +10,10 @@ import (
 
 func (e *extractor) extractPDF(body []byte) SkipReason {
 	hasText, hasOmission := false, false
+	var interrupted interruptedWords
 	decryptedBody, release, err := pdfium.VisitPages(e.ctx, body, &e.budget.pdf, func(page pdfium.Page) bool {
 		hasText, hasOmission = hasText || strings.TrimSpace(page.Text+page.Annotations) != "", hasOmission || page.HasOmission
-		e.writePage(page)
+		e.writePage(page, &interrupted)
 		return e.err == nil
 	})
 	defer release()
@@ -47,14 +48,18 @@ const (
 )
 
 // writePage joins the words that are hyphenated at the end of a line.
-func (e *extractor) writePage(page pdfium.Page) {
+func (e *extractor) writePage(page pdfium.Page, interrupted *interruptedWords) {
 	e.writeMarkedText([]byte(strings.ReplaceAll(page.Text, lineEndHyphen, "")))
 	e.writeBreak()
 	e.openAside()
 	defer e.closeAside()
 	e.writeString(page.Annotations)
-	if strings.Contains(page.Text, lineEndHyphen) {
-		e.writeAlternativeReading(func() { e.writeHyphenatedReadings(firstReadingReplacer.Replace(page.Text)) })
+	text := firstReadingReplacer.Replace(page.Text)
+	if strings.Contains(text, lineEndHyphen) {
+		e.writeAlternativeReading(func() { e.writeHyphenatedReadings(text) })
+	}
+	if words := interrupted.joinWords(text); words != "" {
+		e.writeAlternativeReading(func() { e.writeString(words) })
 	}
 }
 

@@ -26,7 +26,7 @@ func decodeOutput[Output any](t *testing.T, args ...string) (output Output) {
 
 func TestSearchCommands(t *testing.T) {
 	prefix := getNamespace(t) + "/"
-	putText(t, prefix+"a/budget.txt", "The annual\nbudget \x1b[31m")
+	putText(t, prefix+"a/budget.txt", "The annual\nbudget \x1b31m")
 	putText(t, prefix+"b/c/budget.txt", "Бюджет")
 	version := putText(t, prefix+"plan.txt", "budget plan")
 	minVersion := fmt.Sprint("--min-version=", version)
