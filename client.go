@@ -67,7 +67,6 @@ type Client struct {
 	retries            admission.Queue
 	renewalSlots       chan struct{}
 	unresolved         unresolvedCommits
-	consumedSources    consumedSources
 	// recoveryGateway is the last gateway whose recovery plan had no obstacle, or nil.
 	recoveryGateway atomic.Pointer[routing.Gateway]
 	// turnCommitDuration covers the recent commits of transactions in a turn.

@@ -14,7 +14,7 @@ func (c *Client) Put(ctx context.Context, key string, body []byte, options ...Pu
 
 // PutStream reads body to its end, in bounded memory, and commits it at key. To verify the size or
 // to combine the put with other writes, use Upload and Tx.PutUpload. After an error, a body that can seek
-// is at its initial offset.
+// is at its initial offset, and any other is refused by later calls.
 func (c *Client) PutStream(ctx context.Context, key string, body io.Reader, options ...PutOption) (Result, error) {
 	put := newPutWrite(key, nil, nil, options)
 	checkpointPath := put.put.checkpointPath
@@ -22,14 +22,12 @@ func (c *Client) PutStream(ctx context.Context, key string, body io.Reader, opti
 	if err := put.validateWrite(); err != nil {
 		return Result{}, err
 	}
-	rewind, err := c.openSource(body, checkpointPath)
+	source, err := openSource(body, checkpointPath)
 	if err != nil {
 		return Result{}, err
 	}
-	result, err := c.commitStream(ctx, put, body, checkpointPath)
-	if err != nil {
-		rewind()
-	}
+	result, err := c.commitStream(ctx, put, source, checkpointPath)
+	source.endUpload(err)
 	return result, err
 }
 

@@ -55,17 +55,16 @@ func (u *Upload) Release() {
 }
 
 // Upload reads body to its end and stores it, in bounded memory. An error of body is returned as
-// ErrInvalidArgument, which wraps it. After any error, a body that can seek is at its initial offset.
+// ErrInvalidArgument, which wraps it. After any error, a body that can seek is at its initial offset, and any other
+// is refused by later calls.
 func (c *Client) Upload(ctx context.Context, body io.Reader, options ...UploadOption) (*Upload, error) {
 	settings := applyOptions(options)
-	rewind, err := c.openSource(body, settings.checkpointPath)
+	source, err := openSource(body, settings.checkpointPath)
 	if err != nil {
 		return nil, err
 	}
-	upload, err := c.uploadBody(ctx, body, settings)
-	if err != nil {
-		rewind()
-	}
+	upload, err := c.uploadBody(ctx, source, settings)
+	source.endUpload(err)
 	return upload, err
 }
 

@@ -6,19 +6,18 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 
+	"github.com/palisade-docs/quire/internal/client/checkpointfile"
 	"github.com/palisade-docs/quire/internal/client/routing"
 	"github.com/palisade-docs/quire/internal/rpc/api"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
-// A checkpoint file is checkpointHeader and a line for each stored part, in body order. The Python and
+// A checkpoint file is checkpointfile.Header and a line for each stored part, in body order. The Python and
 // TypeScript clients use the same format. It is not synced, since the cluster validates it before each use.
-const (
-	checkpointHeader     = "quire-upload-checkpoint 1\n"
-	checkpointLineFormat = "%x %x\n"
-)
+const checkpointLineFormat = "%x %x\n"
 
 // checkpointPart is one line of a checkpoint file.
 type checkpointPart struct {
@@ -59,15 +58,16 @@ func (c *uploadCheckpoint) readParts() error {
 	if info, err := c.file.Stat(); err != nil || !info.Mode().IsRegular() {
 		return errors.Join(err, fmt.Errorf("%q is not a regular file", c.file.Name()))
 	}
-	header := make([]byte, len(checkpointHeader))
-	if _, err := io.ReadFull(c.file, header); errors.Is(err, io.EOF) {
-		c.appendText(checkpointHeader)
-		return nil
-	} else if string(header) != checkpointHeader {
-		return fmt.Errorf("%q is neither empty nor an upload checkpoint", c.file.Name())
+	if !checkpointfile.HasHeader(c.file) {
+		if !checkpointfile.IsTorn(c.file) {
+			return fmt.Errorf("%q is neither empty nor an upload checkpoint", c.file.Name())
+		}
+		err := c.file.Truncate(0)
+		c.appendText(checkpointfile.Header)
+		return err
 	}
-	content, err := io.ReadAll(c.file)
-	offset := int64(len(header))
+	offset := int64(len(checkpointfile.Header))
+	content, err := io.ReadAll(io.NewSectionReader(c.file, offset, math.MaxInt64))
 	for line := range bytes.Lines(content) {
 		part := checkpointPart{lineOffset: offset}
 		if _, err := fmt.Sscanf(string(line), checkpointLineFormat, &part.prefixDigest, &part.token); err != nil || line[len(line)-1] != '\n' {

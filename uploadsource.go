@@ -1,57 +1,176 @@
 package quire
 
 import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
 	"io"
-	"maps"
 	"os"
 	"reflect"
+	"runtime"
 	"sync"
 	"weak"
+
+	"github.com/palisade-docs/quire/internal/client/checkpointfile"
 )
 
-// consumedSources records the readers without Seek that a call with a checkpoint has read. A repeated call would take
-// the remainder of such a reader for a changed body, and store it.
-type consumedSources struct {
-	mutex         sync.Mutex
-	readersByPath map[string]weak.Pointer[byte]
+// maxSourceHeadBytes is how much of a repeated body is compared with that of the failed call.
+const maxSourceHeadBytes = 64 << 10
+
+// failedReads maps a readerIdentity, or the path of a checkpoint, to the failedRead of a body that could not be rewound.
+// It is global, since the repeated call may use a new Client.
+var failedReads sync.Map
+
+// failedRead describes what a failed call has read.
+type failedRead struct {
+	// isExhausted is set if the body has ended, so that its remainder is empty.
+	isExhausted bool
+	// headBytes and headDigest describe the start of the body. They are set only with a checkpoint.
+	headBytes  int
+	headDigest [sha256.Size]byte
 }
 
-// openSource refuses a body that an earlier call with checkpointPath may have advanced. The caller calls rewind after an error,
-// so that a repeated call reads the same bytes.
-func (c *Client) openSource(body io.Reader, checkpointPath string) (rewind func(), err error) {
+type readerIdentity struct {
+	readerType reflect.Type
+	pointer    weak.Pointer[byte]
+}
+
+// uploadSource is the body of one call. Its Read fails for the remainder of a body that an earlier call has read.
+type uploadSource struct {
+	body           io.Reader
+	checkpointPath string
+	// seeker is nil unless body has reported initialOffset.
+	seeker        io.Seeker
+	initialOffset int64
+	// emptyBodyErr, unless it is nil, replaces an io.EOF before the first byte.
+	emptyBodyErr error
+	// expectedHead is nil, or the start that the body has yet to match.
+	expectedHead *failedRead
+
+	head              []byte
+	hasData, hasEnded bool
+}
+
+// openSource refuses a body that an earlier call has advanced. After a success, the caller calls endUpload.
+func openSource(body io.Reader, checkpointPath string) (*uploadSource, error) {
 	if body == nil {
 		return nil, newError(CodeInvalidArgument, "body is nil")
 	}
+	source := &uploadSource{body: body, checkpointPath: checkpointPath}
 	if seeker, isSeeker := body.(io.Seeker); isSeeker {
 		// The Seek of a pipe fails.
-		if offset, err := seeker.Seek(0, io.SeekCurrent); err == nil && offset != 0 && checkpointPath != "" {
-			return nil, newError(CodeInvalidArgument, "body is at offset %d, but an upload with a checkpoint reads it from the start; seek to 0, or pass an io.SectionReader", offset)
-		} else if err == nil {
-			return func() { _, _ = seeker.Seek(offset, io.SeekStart) }, nil
+		if offset, err := seeker.Seek(0, io.SeekCurrent); err == nil {
+			source.seeker, source.initialOffset = seeker, offset
 		}
 	}
-	if checkpointPath != "" && c.consumedSources.recordReader(body, checkpointPath) {
-		if _, err := os.Stat(checkpointPath); err == nil {
-			return nil, newError(CodeInvalidArgument, "body cannot seek, and an earlier call with checkpoint %q has read it; pass a new reader of the whole body", checkpointPath)
+	if offset := source.initialOffset; offset != 0 && checkpointPath != "" {
+		return nil, newError(CodeInvalidArgument, "body is at offset %d, but an upload with a checkpoint reads it from the start; seek to 0, or pass an io.SectionReader", offset)
+	} else if offset != 0 {
+		source.emptyBodyErr = fmt.Errorf("it is at its end, offset %d; seek to its start, or pass an io.SectionReader", offset)
+	}
+	if identity, pointer := identifyReader(body); pointer != nil {
+		if earlier, isRepeated := failedReads.Load(identity); isRepeated {
+			source.emptyBodyErr = errors.New("a failed call has read it, and could not rewind it; pass a new reader of the whole body")
+			if !earlier.(failedRead).isExhausted {
+				return nil, newError(CodeInvalidArgument, "cannot read the body: %v", source.emptyBodyErr)
+			}
 		}
 	}
-	return func() {}, nil
+	if checkpointPath != "" && source.seeker == nil {
+		source.loadCheckpointHistory()
+	}
+	return source, nil
 }
 
-// recordReader reports whether body is also the previous reader of checkpointPath. Only a pointer has an identity.
-func (s *consumedSources) recordReader(body io.Reader, checkpointPath string) (isRepeated bool) {
-	value := reflect.ValueOf(body)
-	if value.Kind() != reflect.Pointer {
+// loadCheckpointHistory recognizes a new wrapper around the body of an earlier call with the same checkpoint.
+func (s *uploadSource) loadCheckpointHistory() {
+	info, err := os.Stat(s.checkpointPath)
+	if err != nil {
+		failedReads.Delete(s.checkpointPath)
+		return
+	}
+	earlier, hasFailed := failedReads.Load(s.checkpointPath)
+	if hasFailed && !earlier.(failedRead).isExhausted {
+		s.expectedHead = new(earlier.(failedRead))
+	} else if hasFailed || info.Size() > int64(len(checkpointfile.Header)) {
+		s.emptyBodyErr = s.newMismatchError()
+	}
+}
+
+func (s *uploadSource) newMismatchError() error {
+	return fmt.Errorf("it cannot seek, and may be the remainder of the body of an earlier call with checkpoint %q; pass the whole body, or delete the checkpoint", s.checkpointPath)
+}
+
+// identifyReader returns a nil pointer if body has no identity. That of a struct such as io.NopCloser is its reader's.
+func identifyReader(body io.Reader) (readerIdentity, *byte) {
+	pointer := findReaderPointer(reflect.ValueOf(body))
+	return readerIdentity{reflect.TypeOf(body), weak.Make(pointer)}, pointer
+}
+
+func findReaderPointer(value reflect.Value) *byte {
+	switch kind := value.Kind(); {
+	case kind == reflect.Pointer && value.Type().Elem().Size() > 0:
+		return (*byte)(value.UnsafePointer())
+	case kind == reflect.Interface:
+		return findReaderPointer(value.Elem())
+	case kind == reflect.Struct:
+		for _, field := range value.Fields() {
+			if field.Type().Implements(reflect.TypeFor[io.Reader]()) {
+				return findReaderPointer(field)
+			}
+		}
+	}
+	return nil
+}
+
+func (s *uploadSource) Read(buffer []byte) (int, error) {
+	count, err := s.body.Read(buffer)
+	s.hasData, s.hasEnded = s.hasData || count > 0, err == io.EOF
+	if s.checkpointPath != "" {
+		s.head = append(s.head, buffer[:min(count, maxSourceHeadBytes-len(s.head))]...)
+	}
+	if s.hasEnded && !s.hasData && s.emptyBodyErr != nil {
+		return 0, s.emptyBodyErr
+	}
+	if expected := s.expectedHead; expected != nil && (s.hasEnded || len(s.head) >= expected.headBytes) {
+		if sha256.Sum256(s.head[:min(len(s.head), expected.headBytes)]) != expected.headDigest {
+			return 0, s.newMismatchError()
+		}
+		s.expectedHead = nil
+	}
+	return count, err
+}
+
+// endUpload takes the error of the call. After one, it rewinds the body or records that it could not.
+func (s *uploadSource) endUpload(err error) {
+	if !s.hasData {
+		return
+	}
+	identity, pointer := identifyReader(s.body)
+	if err == nil || s.rewindBody() {
+		failedReads.Delete(identity)
+		failedReads.Delete(s.checkpointPath)
+		return
+	}
+	failure := failedRead{isExhausted: s.hasEnded, headBytes: len(s.head), headDigest: sha256.Sum256(s.head)}
+	if pointer != nil {
+		if _, wasRecorded := failedReads.Swap(identity, failure); !wasRecorded {
+			runtime.AddCleanup(pointer, func(identity readerIdentity) { failedReads.Delete(identity) }, identity)
+		}
+	}
+	if s.checkpointPath != "" && s.expectedHead == nil {
+		failedReads.Store(s.checkpointPath, failure)
+		// The absence of the file discards the record, and the call may have failed before it created the file.
+		if file, err := os.OpenFile(s.checkpointPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); err == nil {
+			_ = file.Close()
+		}
+	}
+}
+
+func (s *uploadSource) rewindBody() (isRewound bool) {
+	if s.seeker == nil {
 		return false
 	}
-	reader := weak.Make((*byte)(value.UnsafePointer()))
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.readersByPath == nil {
-		s.readersByPath = map[string]weak.Pointer[byte]{}
-	}
-	maps.DeleteFunc(s.readersByPath, func(_ string, earlier weak.Pointer[byte]) bool { return earlier.Value() == nil })
-	isRepeated = s.readersByPath[checkpointPath] == reader
-	s.readersByPath[checkpointPath] = reader
-	return isRepeated
+	offset, err := s.seeker.Seek(s.initialOffset, io.SeekStart)
+	return err == nil && offset == s.initialOffset
 }

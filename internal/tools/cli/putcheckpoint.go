@@ -3,9 +3,12 @@ package cli
 import (
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"os"
 	"path/filepath"
 	"time"
+
+	"github.com/palisade-docs/quire/internal/client/checkpointfile"
 )
 
 // maxCheckpointAge is the time after which the checkpoint file of an abandoned put is deleted.
@@ -28,7 +31,11 @@ func createCheckpointFile(key string) (path string, err error) {
 	if err != nil {
 		return "", err
 	}
-	return file.Name(), file.Close()
+	if !checkpointfile.HasHeader(file) {
+		// The client refuses such a file, which might be a user's. This one is a damaged checkpoint.
+		err = file.Truncate(0)
+	}
+	return file.Name(), errors.Join(err, file.Close())
 }
 
 // deleteExpiredCheckpoints ignores errors, since the next put repeats it.

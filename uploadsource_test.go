@@ -1,0 +1,104 @@
+package quire_test
+
+import (
+	"archive/tar"
+	"bytes"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/testing/testcluster"
+)
+
+// interruptedReader fails once, after its first bytes. It reports its offset, but cannot seek.
+type interruptedReader struct {
+	source    *bytes.Reader
+	hasFailed bool
+}
+
+func (r *interruptedReader) Read(buffer []byte) (int, error) {
+	if !r.hasFailed && int64(r.source.Len()) < r.source.Size() {
+		r.hasFailed = true
+		return 0, errors.New("the source failed")
+	}
+	return r.source.Read(buffer)
+}
+
+func (r *interruptedReader) Seek(offset int64, whence int) (int64, error) {
+	if whence != io.SeekCurrent {
+		return 0, errors.ErrUnsupported
+	}
+	return r.source.Seek(offset, whence)
+}
+
+func TestRepeatedPutStreamRefusesABodyThatWasNotRewound(t *testing.T) {
+	runWithCluster(t, oneNode, func(t *testing.T, cluster *testcluster.Cluster, client *quire.Client) {
+		newReader := func() io.Reader { return &interruptedReader{source: bytes.NewReader(make([]byte, 100_000))} }
+		for _, body := range []io.Reader{newReader(), io.MultiReader(newReader()), io.NopCloser(newReader())} {
+			for _, caller := range []*quire.Client{client, client, cluster.Connect(0)} {
+				_, err := caller.PutStream(t.Context(), "key", body)
+				requireError(t, err, quire.ErrInvalidArgument)
+			}
+		}
+	})
+}
+
+func TestCheckpointRefusesANewWrapperAroundTheRemainder(t *testing.T) {
+	runWithCluster(t, oneNode, func(t *testing.T, _ *testcluster.Cluster, client *quire.Client) {
+		body, path := createRandomBody(100_000), filepath.Join(t.TempDir(), "checkpoint")
+		for _, deletesCheckpoint := range []bool{false, true} {
+			stream := &interruptedReader{source: bytes.NewReader(body)}
+			for range 3 {
+				_, err := client.PutStream(t.Context(), "key", io.MultiReader(stream), quire.WithCheckpoint(path))
+				requireError(t, err, quire.ErrInvalidArgument)
+			}
+			if deletesCheckpoint {
+				requireNoError(t, os.Remove(path))
+				body = []byte("another body")
+			}
+			_, err := client.PutStream(t.Context(), "key", bytes.NewBuffer(body), quire.WithCheckpoint(path))
+			requireNoError(t, err)
+			requireEqual(t, "equality of the bodies", getText(t, client, "key") == string(body), true)
+		}
+	})
+}
+
+func TestUploadRefusesASeekableBodyAtItsEnd(t *testing.T) {
+	runWithCluster(t, oneNode, func(t *testing.T, _ *testcluster.Cluster, client *quire.Client) {
+		body := bytes.NewReader([]byte("body"))
+		upload, err := client.Upload(t.Context(), body)
+		requireNoError(t, err)
+		upload.Release()
+		_, err = client.Upload(t.Context(), body)
+		requireError(t, err, quire.ErrInvalidArgument)
+	})
+}
+
+// A tar.Reader is the body of each member in turn.
+func TestPutStreamAcceptsAReaderAgainAfterItsEnd(t *testing.T) {
+	runWithCluster(t, oneNode, func(t *testing.T, _ *testcluster.Cluster, client *quire.Client) {
+		var archive bytes.Buffer
+		writer, bodies := tar.NewWriter(&archive), []string{"refused", "second", "", "fourth"}
+		for _, body := range bodies {
+			requireNoError(t, writer.WriteHeader(&tar.Header{Name: "name", Size: int64(len(body))}))
+			_, err := writer.Write([]byte(body))
+			requireNoError(t, err)
+		}
+		reader := tar.NewReader(&archive)
+		for _, body := range bodies {
+			_, err := reader.Next()
+			requireNoError(t, err)
+			if body == "refused" {
+				_, err = client.PutStream(t.Context(), "key", reader, quire.WithSHA256([32]byte{1}))
+				requireError(t, err, quire.ErrChecksumMismatch)
+				continue
+			}
+			_, err = client.PutStream(t.Context(), "key", reader)
+			requireNoError(t, err)
+			requireEqual(t, "body", getText(t, client, "key"), body)
+		}
+	})
+}
