@@ -96,7 +96,7 @@ func newClient(config Config) (*Client, error) {
 	if err := validateConfig(config); err != nil {
 		return nil, err
 	}
-	poolConfig := transport.PoolConfig{Dial: config.Dial, Path: transport.ClientPath, CheckCall: routing.RefuseLegacyCall}
+	poolConfig := transport.PoolConfig{Dial: config.Dial, Path: transport.ClientPath, CheckCall: routing.RefuseMisreadCall}
 	if config.Token != "" {
 		poolConfig.Header = http.Header{"Authorization": {"Bearer " + config.Token}}
 	}

@@ -1,21 +1,56 @@
 package quire_test
 
 import (
+	"strings"
 	"testing"
+	"testing/synctest"
 
 	"github.com/palisade-docs/quire"
-	"github.com/palisade-docs/quire/internal/testing/knownissue"
+	"github.com/palisade-docs/quire/internal/base/release"
+	"github.com/palisade-docs/quire/internal/rpc/api"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
-// Like a node of release 0.5.0, the mock neither applies nor confirms history_snapshot.
-func TestKnownIssueClientAcceptsAReadThatIgnoredItsHistorySnapshot(t *testing.T) {
-	const message = "the client accepted a response that ignored history_snapshot"
-	knownissue.ExpectFailure(t, message)
-	runWithMock(t, func(t *testing.T, mock *mockCluster, client *quire.Client) {
-		_, err := client.SnapshotAt(t.Context(), mockSnapshot)
-		if err == nil && selectRequests[quirev1.ReadRequest](mock.takeCalls())[0].HistorySnapshot != 0 {
-			t.Error(message)
+var baseSupport = release.Support{Release: "v0.5.0", Min: release.BaseClusterVersion, Max: release.BaseClusterVersion}
+
+func TestClientSendsNoFieldThatANodeWouldIgnore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, client := t.Context(), startMockCluster(t, 1, baseSupport).connectClient(t)
+		_, snapshotErr := client.SnapshotAt(ctx, mockSnapshot)
+		_, putErr := client.Put(api.WithVersioningDependency(ctx), "key", nil)
+		for field, err := range map[string]error{
+			"ReadRequest.history_snapshot": snapshotErr, "CommitRequest.depends_on_versioning": putErr,
+			"SetRestoreFenceRequest.snapshot": client.BeginRestoreFenceAt(ctx, "acme/", "source", mockSnapshot),
+		} {
+			requireError(t, err, quire.ErrUnavailable)
+			requireEqual(t, "presence of "+field+" in "+err.Error(), strings.Contains(err.Error(), field), true)
+		}
+
+		_, err := client.Transact(ctx, func(tx *quire.Tx) error {
+			for range 2 {
+				if _, err := tx.List(ctx, "acme/"); err != nil {
+					return err
+				}
+			}
+			tx.Put("key", nil, quire.WithMetadata(map[string]string{"name": "value"}))
+			return nil
+		})
+		requireNoError(t, err)
+	})
+}
+
+func TestRequestWithANewFieldGoesToTheUpgradedNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		mock := startMockCluster(t, 3, baseSupport, baseSupport)
+		for range 10 {
+			snapshot, err := mock.connectClient(t).SnapshotAt(t.Context(), mockSnapshot)
+			requireNoError(t, err)
+			requireNoError(t, snapshot.Close())
+		}
+		for _, call := range mock.takeCalls() {
+			if _, isRead := call.request.(*quirev1.ReadRequest); isRead {
+				requireEqual(t, "index of the gateway", call.gatewayIndex, 2)
+			}
 		}
 	})
 }

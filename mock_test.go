@@ -64,7 +64,8 @@ type mockCluster struct {
 	intercept     interceptor
 }
 
-func startMockCluster(t testingT, gatewayCount int) *mockCluster {
+// startMockCluster gives the first gateways the releases of supports, and the others this one.
+func startMockCluster(t testingT, gatewayCount int, supports ...release.Support) *mockCluster {
 	m := &mockCluster{network: simnet.New(1), outcomes: map[string]*quirev1.Outcome{}}
 	for index := range gatewayCount {
 		m.addresses = append(m.addresses, fmt.Sprintf("gateway%d:7400", index))
@@ -72,6 +73,9 @@ func startMockCluster(t testingT, gatewayCount int) *mockCluster {
 	for index, address := range m.addresses {
 		server := transport.NewServer(slog.New(slog.DiscardHandler))
 		server.SetSupport(release.GetSupport)
+		if index < len(supports) {
+			server.SetSupport(func() release.Support { return supports[index] })
+		}
 		api.GetEndpoints.Handle(server, wrapHandler(m, index, "GetEndpoints", m.getEndpoints))
 		api.Read.Handle(server, wrapHandler(m, index, "Read", m.readStore))
 		api.ReadBody.Handle(server, wrapHandler(m, index, "ReadBody", m.readBody))

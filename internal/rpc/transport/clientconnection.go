@@ -8,6 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/palisade-docs/quire/internal/base/release"
 )
 
 const (
@@ -31,6 +33,8 @@ type clientConnection struct {
 	dialDone      chan struct{}
 	isEstablished atomic.Bool
 	isSilent      atomic.Bool
+	// serverSupport is nil unless the server has stated it in the handshake.
+	serverSupport atomic.Pointer[release.Support]
 
 	creationTime time.Time
 	// lastSendTime is when the last one-way request was queued, in nanoseconds since creationTime.
@@ -88,9 +92,10 @@ func (c *clientConnection) run(dialContext context.Context) {
 	c.mutex.Lock()
 	c.expectBytesLocked()
 	c.mutex.Unlock()
-	socket, serverClusterID, err := c.peer.pool.dialAndUpgrade(dialContext, c.peer, c.lane)
+	socket, header, err := c.peer.pool.dialAndUpgrade(dialContext, c.peer, c.lane)
 	if err == nil {
-		if err = c.establish(socket, serverClusterID); err != nil {
+		c.serverSupport.Store(parseSupport(header))
+		if err = c.establish(socket, header.Get(clusterIDHeader)); err != nil {
 			closeSocket(socket)
 		} else {
 			err = c.readReplies(socket)

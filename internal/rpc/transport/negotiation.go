@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/http"
@@ -81,10 +82,10 @@ func (p *Peer) recordSupport(header http.Header, refusal error) error {
 	return mismatch
 }
 
-// checkCall applies PoolConfig.CheckCall after a handshake.
-func (p *Peer) checkCall(method methodInfo) error {
-	if check, support := p.pool.config.CheckCall, p.support.Load(); check != nil && support != nil {
-		return check(method.name, *support)
+// checkCall applies PoolConfig.CheckCall after the handshake. Behind a load balancer, a peer's connections may reach different releases.
+func (c *clientConnection) checkCall(method methodInfo, request encoder) error {
+	if check := c.peer.pool.config.CheckCall; check != nil {
+		return check(method.name, request, *cmp.Or(c.serverSupport.Load(), &release.Legacy))
 	}
 	return nil
 }

@@ -100,7 +100,7 @@ func (p *Peer) call(ctx context.Context, method methodInfo, request encoder) ([]
 	meter, _ := ctx.Value(transferMeterKey{}).(*TransferMeter)
 	err := p.useConnection(method.lane, func(connection *clientConnection) (err error) {
 		if err = connection.waitUntilDialed(ctx); err == nil {
-			err = p.checkCall(method)
+			err = connection.checkCall(method, request)
 		}
 		if err == nil {
 			call, err = connection.startCallWithinBudget(ctx, method.id, request, requestBytes)

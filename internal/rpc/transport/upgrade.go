@@ -144,12 +144,12 @@ func formatUpgradeResponse(clusterID, support string) []byte {
 		protocolToken, clusterIDHeader, clusterID, supportHeader, support)
 }
 
-// dialAndUpgrade returns a socket that is ready for frames, and the server's cluster id.
-func (p *Pool) dialAndUpgrade(ctx context.Context, peer *Peer, lane Lane) (socket net.Conn, clusterID string, err error) {
+// dialAndUpgrade returns a socket that is ready for frames, and the header of the server's response.
+func (p *Pool) dialAndUpgrade(ctx context.Context, peer *Peer, lane Lane) (socket net.Conn, header http.Header, err error) {
 	target := peer.target
 	rawSocket, err := p.config.Dial(ctx, target.Address)
 	if err != nil {
-		return nil, "", err
+		return nil, nil, err
 	}
 	stopClosing := context.AfterFunc(ctx, func() { _ = rawSocket.Close() })
 	socket = rawSocket
@@ -161,8 +161,8 @@ func (p *Pool) dialAndUpgrade(ctx context.Context, peer *Peer, lane Lane) (socke
 		socket = tls.Client(newRecordSocket(rawSocket), newClientTLSConfig(baseTLS, target.Address))
 	}
 	if err = p.newUpgradeRequest(target, lane).Write(socket); err == nil {
-		header, refusal := readUpgradeResponse(socket)
-		clusterID, err = header.Get(clusterIDHeader), peer.recordSupport(header, refusal)
+		header, err = readUpgradeResponse(socket)
+		err = peer.recordSupport(header, err)
 	}
 	if !stopClosing() {
 		err = ctx.Err()
@@ -173,9 +173,9 @@ func (p *Pool) dialAndUpgrade(ctx context.Context, peer *Peer, lane Lane) (socke
 			// This is no refusal, since another program may have taken the address of a stopped node.
 			err = errors.New("the node does not use TLS; start it with --cluster-key, or connect without a cluster key or CA certificate")
 		}
-		return nil, "", fmt.Errorf("handshake: %w", err)
+		return nil, nil, fmt.Errorf("handshake: %w", err)
 	}
-	return socket, clusterID, nil
+	return socket, header, nil
 }
 
 func newClientTLSConfig(base *tls.Config, address string) *tls.Config {
