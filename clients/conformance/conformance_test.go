@@ -56,13 +56,22 @@ func TestConformance(t *testing.T) {
 		{
 			"ReadsAndWrites": testReadsAndWrites, "Refusals": testRefusals, "Conflicts": testConflicts, "OwnWrites": testOwnWrites,
 			"IdempotencyKey": testIdempotencyKey, "LargeBodies": testLargeBodies, "PagedResponses": testPagedResponses, "Search": testSearch,
-			"LeadingByteOrderMark": testLeadingByteOrderMark, "RepeatedUpload": testRepeatedUpload, "PurgeOfPastVersion": testPurgeOfPastVersion,
+			"LeadingByteOrderMark": testLeadingByteOrderMark, "RepeatedUpload": testRepeatedUpload, "RemainderOfSource": testRemainderOfSource, "PurgeOfPastVersion": testPurgeOfPastVersion,
 		},
 		{"Credentials": testCredentials, "LostResponse": testLostResponse, "UnresponsiveNode": testUnresponsiveNode},
 		{"UnknownOutcome": testUnknownOutcome, "ResumedUpload": testResumedUpload},
 		{"LateCommit": testLateCommit, "ForeignNode": testForeignNode},
 		{"PurgeDuringPinnedSnapshot": testPurgeDuringPinnedSnapshot},
 		{"LateCommitAfterOwnDelete": testLateCommitAfterOwnDelete},
+		{
+			"RefusalAfterLostResponse": testRefusalAfterLostResponse, "SearchDuringIndexFailover": testSearchDuringIndexFailover, "PageAboveNodeMemory": testPageAboveNodeMemory,
+			"NodeOfPreviousRelease": testNodeOfPreviousRelease, "UnencodableRequest": testUnencodableRequest, "SeedsOfTwoClusters": testSeedsOfTwoClusters,
+			"IsolatedNodeBehindBalancer": testIsolatedNodeBehindBalancer, "SlowCommitRequest": testSlowCommitRequest, "SlowSource": testSlowSource,
+		},
+		{"SeveralSilentNodes": testSeveralSilentNodes},
+		{"SlowLink": testSlowLink, "ManyUnknownOutcomes": testManyUnknownOutcomes},
+		{"SlowListing": testSlowConsumer("list")},
+		{"SlowDownload": testSlowConsumer("download")},
 		{"CloseDuringCommit": testCloseDuringCommit, "SlowFirstAttempt": testSlowFirstAttempt, "LegacyNode": testLegacyNode},
 	} {
 		for language := range driverCommands {
@@ -205,6 +214,12 @@ func testResumedUpload(t *testing.T, s scenario) {
 	requireNoError(t, os.WriteFile(path, []byte(other[0]+other[1][:64]+earlier[1][64:]), 0o600))
 	requireEqual(t, "line count", len(uploadBody(d, "b", 10)), 2)
 
+	// A power loss can leave the length of the file without its content.
+	for _, torn := range []string{string(make([]byte, 400)), other[0][:10]} {
+		requireNoError(t, os.WriteFile(path, []byte(torn), 0o600))
+		requireEqual(t, "line count", len(uploadBody(d, "b", 10)), 2)
+	}
+
 	requireNoError(t, os.WriteFile(path, []byte("user data"), 0o600))
 	requireCode(t, d.tryCommand(command{Operation: "transact", Steps: []step{{Operation: "upload", Key: s.prefix + "body", CheckpointPath: path}}}), "invalid_argument")
 	content, err := os.ReadFile(path)
@@ -227,6 +242,20 @@ func testRepeatedUpload(t *testing.T, s scenario) {
 				requireCode(t, result, "invalid_argument")
 			}
 		}
+	}
+}
+
+// Without a checkpoint, a client recognizes the source. With one, it also recognizes a new wrapper around it.
+func testRemainderOfSource(t *testing.T, s scenario) {
+	d := connectDriver(t, s.language, s.config)
+	for name, source := range map[string]step{
+		"stream after a failure":      {FailsOnce: true},
+		"file after a success":        {IsSeekable: true},
+		"new wrapper after a failure": {FailsOnce: true, IsWrapped: true, CheckpointPath: filepath.Join(t.TempDir(), "checkpoint")},
+		"new wrapper after a success": {IsWrapped: true, CheckpointPath: filepath.Join(t.TempDir(), "checkpoint")},
+	} {
+		source.Operation, source.Key, source.Value = "reupload", s.prefix+"body", "head"+strings.Repeat("x", 300_000)
+		requireEqual(t, "code of a "+name, d.tryCommand(command{Operation: "transact", Steps: []step{source}}).Code, "invalid_argument")
 	}
 }
 

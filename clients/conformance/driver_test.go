@@ -29,7 +29,8 @@ type clientConfig struct {
 }
 
 type command struct {
-	// Operation is transact, snapshot, resolve, search or watch.
+	// Operation is transact, snapshot, resolve, search, watch or concurrent. The last puts Count keys under Prefix in
+	// concurrent transactions, and its values are their error codes.
 	Operation      string `json:"operation"`
 	Steps          []step `json:"steps"`
 	IdempotencyKey string `json:"idempotencyKey"`
@@ -60,6 +61,10 @@ type step struct {
 	// IsSeekable and FailsOnce describe the source of "reupload". The failure follows its first read.
 	IsSeekable bool `json:"isSeekable"`
 	FailsOnce  bool `json:"failsOnce"`
+	// IsWrapped gives each upload of "reupload" its own wrapper around the source.
+	IsWrapped bool `json:"isWrapped"`
+	// Pauses inserts a pause after the first page of "list" or chunk of "download", or before the last byte of "upload".
+	Pauses bool `json:"pauses"`
 }
 
 type reply struct {

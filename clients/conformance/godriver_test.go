@@ -2,6 +2,7 @@ package conformance
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -10,6 +11,7 @@ import (
 	"io"
 	"os"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/palisade-docs/quire"
@@ -74,6 +76,21 @@ func (d *goDriver) runCommand(ctx context.Context, request command) (reply, erro
 		return reply{ID: result.ID, Version: result.Version, Values: values}, err
 	case "snapshot":
 		return d.runSnapshotReads(ctx, request)
+	case "concurrent":
+		values = make([]string, request.Count)
+		var callers sync.WaitGroup
+		for index := range values {
+			callers.Go(func() {
+				_, err := d.client.Transact(ctx, func(tx *quire.Tx) error {
+					tx.Put(fmt.Sprintf("%s%d.txt", request.Prefix, index), nil)
+					return nil
+				})
+				if failure, hasFailed := errors.AsType[*quire.Error](err); hasFailed {
+					values[index] = string(failure.Code)
+				}
+			})
+		}
+		callers.Wait()
 	case "resolve":
 		outcome, err := d.client.ResolveOutcome(ctx, request.ID, request.Version)
 		return reply{Version: outcome.Version}, err
@@ -134,6 +151,15 @@ func (r *failingReader) Read(buffer []byte) (int, error) {
 	return r.Reader.Read(buffer)
 }
 
+// pausingReader is an empty reader that runs a pause step.
+type pausingReader struct{ driver *goDriver }
+
+func (r pausingReader) Read([]byte) (int, error) { return 0, cmp.Or(r.driver.waitForLine(), io.EOF) }
+
+func (d *goDriver) waitForLine() error {
+	return errors.Join(d.encoder.Encode(reply{IsPaused: true}), d.decoder.Decode(&struct{}{}))
+}
+
 func formatEvent(version uint64, changeCount int) string {
 	return fmt.Sprintf("%d %d", version, changeCount)
 }
@@ -162,10 +188,19 @@ func (d *goDriver) runStep(ctx context.Context, tx *quire.Tx, next step) (values
 		if !next.IsSeekable {
 			source = io.MultiReader(source)
 		}
-		if operation == "reupload" {
-			_, _ = d.client.Upload(ctx, source, quire.UseCheckpoint(next.CheckpointPath))
+		if next.Pauses {
+			source = io.MultiReader(io.LimitReader(source, int64(len(body)-1)), pausingReader{d}, source)
 		}
-		upload, err := d.client.Upload(ctx, source, quire.UseCheckpoint(next.CheckpointPath))
+		uploadSource := func() (*quire.Upload, error) {
+			if next.IsWrapped {
+				return d.client.Upload(ctx, io.TeeReader(source, io.Discard), quire.UseCheckpoint(next.CheckpointPath))
+			}
+			return d.client.Upload(ctx, source, quire.UseCheckpoint(next.CheckpointPath))
+		}
+		if operation == "reupload" {
+			_, _ = uploadSource()
+		}
+		upload, err := uploadSource()
 		if err != nil {
 			return nil, err
 		}
@@ -191,7 +226,7 @@ func (d *goDriver) runStep(ctx context.Context, tx *quire.Tx, next step) (values
 func (d *goDriver) runReadStep(ctx context.Context, source quire.Reader, next step) (values []string, err error) {
 	switch next.Operation {
 	case "pause":
-		return nil, errors.Join(d.encoder.Encode(reply{IsPaused: true}), d.decoder.Decode(&struct{}{}))
+		return nil, d.waitForLine()
 	case "get":
 		object, err := source.Get(ctx, next.Key)
 		if err != nil {
@@ -202,6 +237,18 @@ func (d *goDriver) runReadStep(ctx context.Context, source quire.Reader, next st
 		info, err := source.Stat(ctx, next.Key)
 		return []string{fmt.Sprintf("%d %s %s", info.Size, info.ContentType, info.Metadata["note"])}, err
 	case "list":
+		if next.Pauses {
+			for item, err := range source.Scan(ctx, next.Key) {
+				if err == nil && len(values) == 0 {
+					err = d.waitForLine()
+				}
+				if err != nil {
+					return nil, err
+				}
+				values = append(values, item.Key)
+			}
+			return values, nil
+		}
 		var options []quire.ListOption
 		if next.Recursive {
 			options = append(options, quire.Recursive())
@@ -220,8 +267,11 @@ func (d *goDriver) runReadStep(ctx context.Context, source quire.Reader, next st
 			return nil, err
 		}
 		defer reader.Close()
-		digest := sha256.New()
-		_, err = io.Copy(digest, reader)
+		digest, body := sha256.New(), io.Reader(reader)
+		if next.Pauses {
+			body = io.MultiReader(io.LimitReader(reader, 1), pausingReader{d}, reader)
+		}
+		_, err = io.Copy(digest, body)
 		return []string{fmt.Sprintf("%x", digest.Sum(nil))}, err
 	}
 }

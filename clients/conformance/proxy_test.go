@@ -3,6 +3,7 @@ package conformance
 import (
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -26,6 +27,8 @@ type faultProxy struct {
 	target  string
 	mode    proxyMode
 	links   []*proxyLink
+	// bytesPerSecond, unless it is 0, limits each direction of each connection.
+	bytesPerSecond, forwardedBytes atomic.Int64
 }
 
 type proxyLink struct {
@@ -71,10 +74,19 @@ func startProxy(t *testing.T, target string) *faultProxy {
 	return p
 }
 
+func (p *faultProxy) readAtRate(connection net.Conn, buffer []byte) (int, error) {
+	byteCount, err := connection.Read(buffer)
+	if rate := p.bytesPerSecond.Load(); rate != 0 {
+		time.Sleep(time.Duration(byteCount) * time.Second / time.Duration(rate))
+	}
+	p.forwardedBytes.Add(int64(byteCount))
+	return byteCount, err
+}
+
 func (p *faultProxy) forwardRequests(link *proxyLink) {
 	buffer := make([]byte, 32<<10)
 	for {
-		byteCount, err := link.client.Read(buffer)
+		byteCount, err := p.readAtRate(link.client, buffer)
 		if err != nil {
 			return
 		}
@@ -96,7 +108,7 @@ func (p *faultProxy) forwardResponses(link *proxyLink) {
 	defer close(link.responses)
 	buffer := make([]byte, 32<<10)
 	for {
-		byteCount, err := link.node.Read(buffer)
+		byteCount, err := p.readAtRate(link.node, buffer)
 		if err != nil {
 			return
 		}
@@ -122,10 +134,14 @@ func (p *faultProxy) setMode(mode proxyMode) {
 
 // setTarget closes all connections, and forwards later ones to target.
 func (p *faultProxy) setTarget(target string) {
-	p.mutex.Lock()
-	p.target = target
-	p.mutex.Unlock()
+	p.redirectNewConnections(target)
 	p.resetConnections()
+}
+
+func (p *faultProxy) redirectNewConnections(target string) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.target = target
 }
 
 // resetConnections closes all connections, and forwards later ones.

@@ -7,11 +7,14 @@ import itertools
 import json
 import sys
 import threading
-from typing import Any
+from collections.abc import Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any, TypeVar
 
 import quire
 
 JsonObject = dict[str, Any]
+Item = TypeVar("Item")
 
 
 class FailingReader(io.BytesIO):
@@ -30,6 +33,28 @@ class FailingReader(io.BytesIO):
         return super().read(size)
 
 
+def wait_for_line() -> None:
+    print(json.dumps({"isPaused": True}), flush=True)
+    sys.stdin.readline()
+
+
+def insert_pause(items: Iterable[Item], step: JsonObject) -> Iterator[Item]:
+    """Pause after the first item, if step asks for that."""
+    for index, item in enumerate(items):
+        yield item
+        if index == 0 and step["pauses"]:
+            wait_for_line()
+
+
+def put_key(client: quire.Client, key: str) -> str:
+    """Return the error code."""
+    try:
+        client.run_transaction(lambda transaction: transaction.put_object(key, b""))
+    except quire.QuireError as error:
+        return error.code
+    return ""
+
+
 def close_at_next_line(client: quire.Client) -> None:
     sys.stdin.readline()
     client.close()
@@ -44,14 +69,15 @@ def run_read_step(snapshot: quire.Snapshot, step: JsonObject) -> list[str]:
         case "stat":
             info = snapshot.stat_object(key)
             return [f"{info.size} {info.content_type} {info.metadata['note']}" if info else "absent"]
+        case "list" if step["pauses"]:
+            return [entry.key for page in insert_pause(snapshot.list_pages(key), step) for entry in page.entries]
         case "list":
             listing = snapshot.list_objects(key, recursive=step["recursive"])
             return [entry.key for entry in listing.entries] + listing.prefixes
         case "download":
-            return [hashlib.sha256(b"".join(snapshot.stream_body(key))).hexdigest()]
+            return [hashlib.sha256(b"".join(insert_pause(snapshot.stream_body(key), step))).hexdigest()]
         case "pause":
-            print(json.dumps({"isPaused": True}), flush=True)
-            sys.stdin.readline()
+            wait_for_line()
             return []
         case _:
             raise RuntimeError("the transaction function failed")
@@ -66,12 +92,19 @@ def run_step(client: quire.Client, transaction: quire.Transaction, step: JsonObj
             transaction.put_object(key, b"%d" % (int(result.body) + 1 if result else 1))
         case "put":
             transaction.put_object(key, body, content_type="text/plain", metadata={"note": "é"})
+        case "upload" if step["pauses"]:
+            transaction.put_object(key, client.upload_body(insert_pause([body[:-1], body[-1:]], step)))
         case "upload" | "reupload":
             source, checkpoint_path = FailingReader(body, step), step.get("checkpointPath")
+
+            def upload_source() -> quire.Upload:
+                wrapper = iter(lambda: source.read(1000), b"")
+                return client.upload_body(wrapper if step["isWrapped"] else source, checkpoint_path=checkpoint_path)
+
             if step["operation"] == "reupload":
                 with contextlib.suppress(OSError):
-                    client.upload_body(source, checkpoint_path=checkpoint_path)
-            transaction.put_object(key, client.upload_body(source, checkpoint_path=checkpoint_path))
+                    upload_source()
+            transaction.put_object(key, upload_source())
         case "close":
             threading.Thread(target=close_at_next_line, args=[client]).start()
         case "delete":
@@ -100,6 +133,10 @@ def run_command(client: quire.Client, command: JsonObject) -> JsonObject:
         case "snapshot":
             snapshot = client.get_snapshot(version)
             values = [value for step in command["steps"] for value in run_read_step(snapshot, step)]
+        case "concurrent":
+            with ThreadPoolExecutor(command["count"]) as executor:
+                keys = [f"{command['prefix']}{index}.txt" for index in range(command["count"])]
+                values = list(executor.map(lambda key: put_key(client, key), keys))
         case "resolve":
             return {"version": str(client.resolve_outcome(command["id"], version).version)}
         case "search":
@@ -138,6 +175,8 @@ def serve_commands() -> None:
             assert repr(error.code) in repr(error), f"{error!r} lacks the code {error.code}"
             reply = {"code": error.code, "message": error.message}
             reply |= {"id": error.transaction_id, "version": str(error.snapshot)}
+        except ValueError as error:
+            reply = {"code": "invalid_argument", "message": str(error)}
         except RuntimeError as error:
             reply = {"code": "function_error", "message": str(error)}
         print(json.dumps(reply), flush=True)

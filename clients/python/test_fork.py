@@ -1,6 +1,8 @@
-"""Tests the use of a client in a forked process, against a mock node."""
+"""Tests the use of a client in a forked process and after the main thread, against a mock node."""
 
 import multiprocessing
+import subprocess
+import sys
 import threading
 import unittest
 from collections.abc import Callable
@@ -61,7 +63,19 @@ class ForkTest(unittest.TestCase):
         server = self.enterContext(ThreadingHTTPServer(("127.0.0.1", 0), MockNodeHandler))
         threading.Thread(target=server.serve_forever, args=(0.01,)).start()
         self.addCleanup(server.shutdown)
-        self.client = self.enterContext(quire.Client([f"127.0.0.1:{server.server_port}"]))
+        self.address = f"127.0.0.1:{server.server_port}"
+        self.client = self.enterContext(quire.Client([self.address]))
+
+    def test_thread_that_outlives_the_main_thread_connects(self) -> None:
+        program = f"""
+import threading, quire
+def read_key():
+    threading.main_thread().join()
+    print(bool(quire.Client([{self.address!r}]).get_snapshot().stat_object("key")))
+threading.Thread(target=read_key).start()
+"""
+        output = subprocess.check_output([sys.executable, "-c", program], text=True, timeout=HANG_TIMEOUT_SECONDS)
+        self.assertEqual(output, "True\n")
 
     def test_child_opens_its_own_connection(self) -> None:
         snapshot = self.client.get_snapshot()

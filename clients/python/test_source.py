@@ -1,11 +1,11 @@
-"""Checks the guard against repeated uploads with sources that misstate whether they can seek."""
+"""Checks the upload guard with sources that misstate whether they can seek, or have no weak references."""
 
 import io
 import tarfile
 import unittest
 
 import quire
-from quire._source import guard_source
+from quire._source import SourceGuard, retained_sources_by_id
 
 
 class ForwardOnlyReader(io.BytesIO):
@@ -16,11 +16,30 @@ class ForwardOnlyReader(io.BytesIO):
 class SourceTest(unittest.TestCase):
     def test_source_whose_rewind_fails_is_refused(self) -> None:
         source = ForwardOnlyReader(b"head and tail")
-        with self.assertRaises(TimeoutError), guard_source(source, has_checkpoint=False):
-            source.read(4)
+        with self.assertRaises(TimeoutError), SourceGuard(source, None) as chunks:
+            next(chunks)
             raise TimeoutError
-        with self.assertRaisesRegex(quire.QuireError, "open it again"), guard_source(source, has_checkpoint=False):
+        with self.assertRaisesRegex(quire.QuireError, "open it again"), SourceGuard(source, None):
             pass
+
+    def test_built_in_iterator_is_refused_until_it_is_unreferenced(self) -> None:
+        source = iter([b"head", b"tail"])
+        with self.assertRaises(TimeoutError), SourceGuard(source, None) as chunks:
+            next(chunks)
+            raise TimeoutError
+        del chunks
+        for _ in range(2):
+            with self.assertRaisesRegex(quire.QuireError, "open it again"):
+                SourceGuard(source, None)
+        del source
+        SourceGuard([], None)
+        self.assertEqual(retained_sources_by_id, {})
+
+    def test_iterable_that_yields_its_body_again_is_accepted(self) -> None:
+        for source in [b"body"], {b"body": None}.keys():
+            for _ in range(2):
+                with SourceGuard(source, None) as chunks:
+                    self.assertEqual(list(chunks), [b"body"])
 
     def test_member_of_a_tar_stream_is_accepted(self) -> None:
         stream, member = io.BytesIO(), tarfile.TarInfo("name")
@@ -32,5 +51,5 @@ class SourceTest(unittest.TestCase):
             source = archive.extractfile(next(iter(archive)))
             if source is None:
                 self.fail("the member is no file")
-            with guard_source(source, has_checkpoint=False):
-                self.assertEqual(source.read(), b"body")
+            with SourceGuard(source, None) as chunks:
+                self.assertEqual(b"".join(chunks), b"body")

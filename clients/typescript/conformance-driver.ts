@@ -13,10 +13,12 @@ interface Step {
   recursive: boolean;
   checkpointPath?: string;
   failsOnce: boolean;
+  isWrapped: boolean;
+  pauses: boolean;
 }
 
 interface Command {
-  operation: "transact" | "snapshot" | "resolve" | "search" | "watch";
+  operation: "transact" | "snapshot" | "resolve" | "search" | "watch" | "concurrent";
   steps: Step[];
   idempotencyKey: string;
   retryTimeoutMs?: number;
@@ -45,7 +47,34 @@ function* generateChunks(body: Uint8Array, failsOnce: boolean): Generator<Uint8A
   yield body.subarray(1000);
 }
 
-async function runReadStep(snapshot: Snapshot, { operation, key, recursive }: Step): Promise<string[]> {
+/** Returns an iterable that continues where the previous one has stopped, and that is no iterator itself. */
+function createResumingSource(body: Uint8Array, failsOnce: boolean): Iterable<Uint8Array> {
+  let offset = 0;
+  return {
+    *[Symbol.iterator]() {
+      while (offset < body.length) {
+        yield body.subarray(offset, (offset += 1000));
+        if (failsOnce && offset === 1000) throw new Error("the source failed");
+      }
+    },
+  };
+}
+
+async function waitForLine(): Promise<void> {
+  writeReply({ isPaused: true });
+  await lines.next();
+}
+
+/** Pauses after the first item, if pauses is set. */
+async function* insertPause<Item>(items: AsyncIterable<Item> | Iterable<Item>, pauses: boolean): AsyncGenerator<Item> {
+  for await (const item of items) {
+    yield item;
+    if (pauses) await waitForLine();
+    pauses = false;
+  }
+}
+
+async function runReadStep(snapshot: Snapshot, { operation, key, recursive, pauses }: Step): Promise<string[]> {
   switch (operation) {
     case "get":
       return [(await getText(snapshot, key)) ?? "absent"];
@@ -54,17 +83,21 @@ async function runReadStep(snapshot: Snapshot, { operation, key, recursive }: St
       return [info ? `${info.size} ${info.contentType} ${info.metadata.note}` : "absent"];
     }
     case "list": {
+      if (pauses) {
+        const keys: string[] = [];
+        for await (const page of insertPause(snapshot.listPages(key), pauses)) keys.push(...page.entries.map((entry) => entry.key));
+        return keys;
+      }
       const listing = await snapshot.listObjects(key, { recursive });
       return [...listing.entries.map((entry) => entry.key), ...listing.prefixes];
     }
     case "download": {
       const digest = createHash("sha256");
-      for await (const chunk of snapshot.streamBody(key)) digest.update(chunk);
+      for await (const chunk of insertPause(snapshot.streamBody(key), pauses)) digest.update(chunk);
       return [digest.digest("hex")];
     }
     case "pause":
-      writeReply({ isPaused: true });
-      await lines.next();
+      await waitForLine();
       return [];
     default:
       throw new Error("the transaction function failed");
@@ -72,7 +105,7 @@ async function runReadStep(snapshot: Snapshot, { operation, key, recursive }: St
 }
 
 async function runStep(client: Client, transaction: Transaction, step: Step): Promise<string[]> {
-  const { operation, key, value, repeatCount, recursive, checkpointPath, failsOnce } = step;
+  const { operation, key, value, repeatCount, recursive, checkpointPath, failsOnce, isWrapped, pauses } = step;
   const body = Buffer.from(value.repeat(Math.max(repeatCount, 1)));
   switch (operation) {
     case "increment": {
@@ -85,12 +118,13 @@ async function runStep(client: Client, transaction: Transaction, step: Step): Pr
       transaction.putObject(key, body, { contentType: "text/plain", metadata: { note: "é" } });
       break;
     case "upload":
-      transaction.putObject(key, await client.uploadBody(Readable.from([body.subarray(0, 1000), body.subarray(1000)]), { checkpointPath }));
+      transaction.putObject(key, await client.uploadBody(Readable.from(insertPause([body.subarray(0, -1), body.subarray(-1)], pauses)), { checkpointPath }));
       break;
     case "reupload": {
-      const source = generateChunks(body, failsOnce);
-      await client.uploadBody(source, { checkpointPath }).catch(() => undefined);
-      transaction.putObject(key, await client.uploadBody(source, { checkpointPath }));
+      const source = checkpointPath && !isWrapped ? generateChunks(body, failsOnce) : createResumingSource(body, failsOnce);
+      const uploadSource = () => client.uploadBody(isWrapped ? insertPause(source, false) : source, { checkpointPath });
+      await uploadSource().catch(() => undefined);
+      transaction.putObject(key, await uploadSource());
       break;
     }
     case "close":
@@ -129,6 +163,13 @@ async function runCommand(client: Client, command: Command): Promise<object> {
       const snapshot = client.getSnapshot(version);
       for (const step of command.steps) values.push(...(await runReadStep(snapshot, step)));
       break;
+    }
+    case "concurrent": {
+      const putKey = (index: number) => client.runTransaction((transaction) => {
+        transaction.putObject(`${command.prefix}${index}.txt`, "");
+      });
+      const results = await Promise.allSettled(Array.from({ length: command.count }, (_, index) => putKey(index)));
+      return { values: results.map((result) => (result.status === "rejected" ? (result.reason as QuireError).code : "")) };
     }
     case "resolve":
       return { version: (await client.resolveOutcome(command.id, version)).version };

@@ -3,7 +3,8 @@ import type { FileHandle } from "node:fs/promises";
 
 import { QuireError } from "./errors.js";
 
-const HEADER = "quire-upload-checkpoint 1\n";
+export const HEADER = "quire-upload-checkpoint 1\n";
+const MAX_TORN_BYTES = 16 << 20;
 const LINE_PATTERN = /([0-9a-f]{64}) ((?:[0-9a-f]{2})+)\n/gy;
 
 interface CheckpointPart {
@@ -26,11 +27,16 @@ export class Checkpoint {
     if (!(await file.stat()).isFile()) throw new QuireError("invalid_argument", `checkpointPath ${JSON.stringify(path)} is not a regular file`);
     const checkpoint = new Checkpoint(file);
     const header = await file.read(Buffer.alloc(HEADER.length), 0, HEADER.length);
-    if (header.bytesRead === 0) {
+    if (header.buffer.toString() !== HEADER) {
+      // After a power loss, an unsynced file may have only a prefix of HEADER and zero bytes.
+      const content = (await file.stat()).size > MAX_TORN_BYTES ? undefined : Buffer.concat([header.buffer, await file.readFile()]);
+      if (!content || !HEADER.startsWith(content.toString("latin1", 0, content.findLastIndex(Boolean) + 1))) {
+        throw new QuireError("invalid_argument", `${JSON.stringify(path)} is neither empty nor an upload checkpoint`);
+      }
+      await file.truncate(0);
       await file.appendFile(HEADER).catch(ignoreWriteError);
       return checkpoint;
     }
-    if (header.buffer.toString() !== HEADER) throw new QuireError("invalid_argument", `${JSON.stringify(path)} is neither empty nor an upload checkpoint`);
     let lineOffset = HEADER.length;
     for (const [line, prefixDigest = "", token = ""] of (await file.readFile("latin1")).matchAll(LINE_PATTERN)) {
       checkpoint.reusableParts.push({ prefixDigest: Buffer.from(prefixDigest, "hex"), token: Buffer.from(token, "hex"), lineOffset });

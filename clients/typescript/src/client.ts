@@ -1,15 +1,18 @@
 import { create, type MessageInitShape } from "@bufbuild/protobuf";
 
 import { Committer } from "./commit.js";
+import { hasCode } from "./errors.js";
 import { type Outcome, StoreService } from "./quire/v1/quire_pb.js";
-import { type Change, SearchRequestSchema, type SearchResponse, SearchService, type WatchedTransaction, WatchedTransactionSchema } from "./quire/v1/search_pb.js";
+import { type Change, type SearchRequest, SearchRequestSchema, type SearchResponse, SearchService, type WatchedTransaction, WatchedTransactionSchema } from "./quire/v1/search_pb.js";
 import { type Result, type TransactionFunction, type TransactionOptions, TransactionRunner } from "./retry.js";
-import { type ClientOptions, Router } from "./router.js";
+import { type ClientOptions, Router, waitForRetry } from "./router.js";
 import { Snapshot } from "./snapshot.js";
-import { type BodySource, type Upload, uploadBody, type UploadOptions } from "./upload.js";
+import type { BodySource } from "./source.js";
+import { type Upload, uploadBody, type UploadOptions } from "./upload.js";
 
 const DEFAULT_SEARCH_WAIT_MS = 5_000n;
 const MAX_SEARCH_WAIT_MS = 30_000n;
+const SEARCH_POLL_WAIT_MS = 5_000;
 const WATCH_WAIT_MS = 2_000n;
 const MAX_WATCH_RESPONSE_BYTES = 2 << 20;
 
@@ -47,7 +50,12 @@ export class Client {
 
   /** Calls runFunction and commits its writes. After a conflict, calls it again. */
   async runTransaction(runFunction: TransactionFunction, options: TransactionOptions = {}): Promise<Result> {
-    return new TransactionRunner(this.router, this.#committer, runFunction, options).runTransaction();
+    const runner = new TransactionRunner(this.router, this.#committer, runFunction, options);
+    try {
+      return await runner.runTransaction();
+    } finally {
+      runner.leases.stopRenewals();
+    }
   }
 
   /** Returns a reader at version. By default it includes every commit acknowledged before its first read. */
@@ -80,10 +88,25 @@ export class Client {
     const request = create(SearchRequestSchema, { ...search });
     request.maxWaitMs ||= request.minVersion ? MAX_SEARCH_WAIT_MS : DEFAULT_SEARCH_WAIT_MS;
     do {
-      const page = await this.router.sendRequest(SearchService.method.search, request, { serverWaitMs: request.maxWaitMs });
+      const page = await this.#fetchSearchPage(request);
       request.pageToken = page.nextPageToken;
       yield page;
     } while (request.pageToken.length > 0);
+  }
+
+  /** Waits for maxWaitMs in total, also if a node refuses without waiting. */
+  async #fetchSearchPage(request: SearchRequest): Promise<SearchResponse> {
+    const deadline = performance.now() + Number(request.maxWaitMs);
+    for (let attemptCount = 1; ; attemptCount++) {
+      // Short waits detect a silent node early.
+      const maxWaitMs = BigInt(Math.max(1, Math.min(SEARCH_POLL_WAIT_MS, Math.floor(deadline - performance.now()))));
+      try {
+        return await this.router.sendRequest(SearchService.method.search, { ...request, maxWaitMs }, { serverWaitMs: maxWaitMs });
+      } catch (error) {
+        if (!hasCode(error, "index_unavailable") || performance.now() >= deadline) throw error;
+      }
+      await waitForRetry(attemptCount);
+    }
   }
 
   /** Yields each transaction under prefix once, whole and in version order. */

@@ -8,9 +8,41 @@ interface Decision {
   conflictKey?: string;
 }
 
+interface UnresolvedCommit {
+  id: string;
+  snapshot: bigint;
+  written: WrittenKeys;
+  /** Set while a resolution is in flight, which all callers share. */
+  resolution?: Promise<void>;
+}
+
+/** The keys that a request writes, which include the prefixes of its recursive writes. */
+class WrittenKeys {
+  readonly #keys = new Set<string>();
+  readonly #prefixes: string[] = [];
+
+  constructor(request: CommitRequest) {
+    for (const { operation } of request.writes) {
+      if (!operation.case) continue;
+      const keys = operation.case === "move" ? [operation.value.from, operation.value.to] : ["to" in operation.value ? operation.value.to : operation.value.key];
+      for (const key of keys) this.#keys.add(key);
+      if ("recursive" in operation.value && operation.value.recursive) this.#prefixes.push(...keys);
+    }
+  }
+
+  overlapsKeys(other: WrittenKeys): boolean {
+    return this.#coversKey(other) || other.#coversKey(this);
+  }
+
+  #coversKey(other: WrittenKeys): boolean {
+    for (const key of other.#keys) if (this.#keys.has(key) || this.#prefixes.some((prefix) => key.startsWith(prefix))) return true;
+    return false;
+  }
+}
+
 /** Sends the commit requests of one client, and remembers those that may still be in flight. */
 export class Committer {
-  readonly #unresolvedSnapshots = new Map<string, bigint>();
+  readonly #unresolvedCommits = new Set<UnresolvedCommit>();
 
   constructor(private readonly router: Router) {}
 
@@ -29,17 +61,24 @@ export class Committer {
     return outcome;
   }
 
-  /** Decides every abandoned request, so that none takes effect after the next commit. */
-  async resolveEarlierCommits(): Promise<void> {
-    for (const [id, snapshot] of this.#unresolvedSnapshots) {
-      try {
-        await this.resolveOutcome(id, snapshot);
-      } catch (error) {
-        // After these errors, the request cannot commit either.
-        if (!hasCode(error, "outcome_expired", "snapshot_too_old", "invalid_argument")) throw error;
-      }
-      this.#unresolvedSnapshots.delete(id);
+  /** Decides the abandoned requests that could undo a write of request, or else any one, so that none remains. */
+  async resolveEarlierCommits(request: CommitRequest): Promise<void> {
+    if (this.#unresolvedCommits.size === 0) return;
+    const [written, commits] = [new WrittenKeys(request), [...this.#unresolvedCommits]];
+    const overlapping = commits.filter((commit) => written.overlapsKeys(commit.written));
+    const selected = overlapping.length > 0 ? overlapping : commits.filter((commit) => !commit.resolution).slice(0, 1);
+    await Promise.all(selected.map((commit) => (commit.resolution ??= this.#resolveEarlierCommit(commit))));
+  }
+
+  async #resolveEarlierCommit(commit: UnresolvedCommit): Promise<void> {
+    try {
+      await this.resolveOutcome(commit.id, commit.snapshot);
+    } catch (error) {
+      commit.resolution = undefined;
+      // After these errors, the request cannot commit either.
+      if (!hasCode(error, "outcome_expired", "snapshot_too_old", "invalid_argument")) throw error;
     }
+    this.#unresolvedCommits.delete(commit);
   }
 
   /** Errors other than outcome_unknown and outcome_expired had no effect. */
@@ -56,7 +95,7 @@ export class Committer {
       } else if (state.hasUnknownEffect) {
         error.code = "outcome_unknown";
         error.message = `transaction ${request.id} may have committed; resolve it: ${error.message}`;
-        this.#unresolvedSnapshots.set(request.id, request.snapshot);
+        this.#unresolvedCommits.add({ id: request.id, snapshot: request.snapshot, written: new WrittenKeys(request) });
       }
       throw error;
     }

@@ -5,5 +5,6 @@ export { type SearchFilter, SearchOrder, type SearchResponse, type WatchedTransa
 export type { Result, TransactionFunction, TransactionOptions } from "./retry.js";
 export type { ClientOptions } from "./router.js";
 export type { Listing, ListOptions, Snapshot, StoredObject } from "./snapshot.js";
+export type { BodySource } from "./source.js";
 export type { PutOptions, Transaction, TransferOptions } from "./transaction.js";
-export type { BodySource, Upload, UploadOptions } from "./upload.js";
+export type { Upload, UploadOptions } from "./upload.js";

@@ -5,10 +5,14 @@ import { hasCode, QuireError, validateKey } from "./errors.js";
 import { type CommitRequest, type Outcome, StoreService } from "./quire/v1/quire_pb.js";
 import { type Router, waitForRetry } from "./router.js";
 import { Transaction } from "./transaction.js";
-import { PART_BYTES, uploadBody } from "./upload.js";
+import { sendParts, UploadLeases } from "./upload.js";
 
 const MAX_EMBEDDED_BODY_BYTES = 256 << 10;
 const MAX_EMBEDDED_TOTAL_BYTES = 8 << 20;
+/** Uploading a body of at most this size does not shrink the request. */
+const MAX_HANDLE_BYTES = 256;
+/** The shortest conflict window. */
+const SLOW_COMMIT_MS = 1_000;
 
 export type TransactionFunction = (transaction: Transaction) => Promise<void> | void;
 
@@ -35,10 +39,12 @@ function computeDigest(data: string | Uint8Array): string {
  * Callers advance the id of an idempotency key only past a logged abort, so at most one of its ids commits.
  */
 export class TransactionRunner {
+  readonly leases: UploadLeases;
   readonly #keyDigest: string | undefined;
   readonly #retryTimeoutMs: number;
   readonly #handlesByDigest = new Map<string, Uint8Array>();
-  readonly #renewalTimesByHandle = new Map<Uint8Array, number>();
+  #uploadsAllBodies = false;
+  #commitTime = Infinity;
   #idNumber = 1;
   #attemptCount = 0;
 
@@ -52,6 +58,7 @@ export class TransactionRunner {
     validateKey(idempotencyKey ?? "");
     this.#keyDigest = idempotencyKey && computeDigest(idempotencyKey).slice(0, 32);
     this.#retryTimeoutMs = retryTimeoutMs;
+    this.leases = new UploadLeases(router);
   }
 
   async runTransaction(): Promise<Result> {
@@ -71,6 +78,7 @@ export class TransactionRunner {
     let deadline: number | undefined;
     for (;;) {
       this.#attemptCount++;
+      this.#commitTime = Infinity;
       const transaction = new Transaction(this.router);
       let request: CommitRequest | undefined;
       try {
@@ -81,6 +89,7 @@ export class TransactionRunner {
         if (!(error instanceof QuireError)) throw error;
         if (request && error.outcome) this.#idNumber++;
         const isRetryable = error.code === "snapshot_too_old" || (request && this.#isRetryableAbort(error));
+        if (request && isRetryable) await this.#shrinkSlowRequest(request, error);
         // The uploads of the first attempt may outlast both its snapshot and the timeout.
         deadline ??= performance.now() + this.#retryTimeoutMs;
         if (!isRetryable || performance.now() >= deadline) throw error;
@@ -97,10 +106,11 @@ export class TransactionRunner {
 
   async #commitRequest(request: CommitRequest): Promise<Result> {
     if (request.writes.length === 0) return this.#buildResult("", request.snapshot || (await this.#fetchSnapshot()));
-    await this.committer.resolveEarlierCommits();
+    await this.committer.resolveEarlierCommits(request);
     await this.#uploadLargeBodies(request);
     request.snapshot ||= await this.#fetchSnapshot();
     request.id = this.#keyDigest ? this.#getIdempotencyId() : `v${request.snapshot}.${randomBytes(12).toString("hex")}`;
+    this.#commitTime = performance.now();
     const { outcome, idReused, conflictKey } = await this.committer.obtainDecision(request);
     if (outcome.committed) return this.#buildResult(request.id, outcome.version);
     let message = `${outcome.reason}: transaction ${request.id}, attempt ${this.#attemptCount}`;
@@ -115,28 +125,23 @@ export class TransactionRunner {
     for (const { operation } of request.writes) {
       if (operation.case !== "put") continue;
       const put = operation.value;
-      if (put.body.length <= Math.min(MAX_EMBEDDED_BODY_BYTES, MAX_EMBEDDED_TOTAL_BYTES - embeddedBytes)) {
+      const maxBytes = this.#uploadsAllBodies ? MAX_HANDLE_BYTES : Math.min(MAX_EMBEDDED_BODY_BYTES, MAX_EMBEDDED_TOTAL_BYTES - embeddedBytes);
+      if (put.body.length <= maxBytes) {
         embeddedBytes += put.body.length;
         continue;
       }
       const digest = computeDigest(put.body);
-      put.uploadHandle = this.#handlesByDigest.get(digest) ?? (await uploadBody(this.router, this.#splitBody(put.body))).handle;
+      put.uploadHandle = this.#handlesByDigest.get(digest) ?? (await sendParts(this.router, this.leases, [put.body])).handle;
       put.body = new Uint8Array();
       this.#handlesByDigest.set(digest, put.uploadHandle);
     }
   }
 
-  /** Yields the parts of body, and renews the leases of the earlier uploads between them. */
-  async *#splitBody(body: Uint8Array): AsyncGenerator<Uint8Array> {
-    for (let offset = 0; offset < body.length; offset += PART_BYTES) {
-      for (const handle of this.#handlesByDigest.values()) {
-        const now = performance.now();
-        if (now < (this.#renewalTimesByHandle.get(handle) ?? now)) continue;
-        const { leaseMs } = await this.router.sendRequest(StoreService.method.renewUpload, { handleOrPart: handle });
-        this.#renewalTimesByHandle.set(handle, now + Number(leaseMs) / 3);
-      }
-      yield body.subarray(offset, offset + PART_BYTES);
-    }
+  /** Uploads the bodies of a request whose snapshot has expired in transit, as that of the next one would. */
+  async #shrinkSlowRequest(request: CommitRequest, { code, outcome }: QuireError): Promise<void> {
+    if (![code, outcome?.reason].includes("snapshot_too_old") || performance.now() - this.#commitTime < SLOW_COMMIT_MS) return;
+    this.#uploadsAllBodies = true;
+    await this.#uploadLargeBodies(request);
   }
 
   async #fetchSnapshot(): Promise<bigint> {

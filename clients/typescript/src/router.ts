@@ -1,12 +1,16 @@
 import { setTimeout as sleep } from "node:timers/promises";
 
-import type { DescMessage, DescMethodUnary, MessageInitShape, MessageShape } from "@bufbuild/protobuf";
+import { type DescMessage, type DescMethodUnary, isMessage, type MessageInitShape, type MessageShape } from "@bufbuild/protobuf";
 
 import { hasCode, NoReplyError, QuireError } from "./errors.js";
-import { ClusterService, type Endpoint, type GetEndpointsResponse } from "./quire/v1/quire_pb.js";
+import { ClusterService, type Endpoint, type GetEndpointsResponse, type ReadRequest, ReadResponseSchema } from "./quire/v1/quire_pb.js";
 import { Transport } from "./transport.js";
 
 const FIRST_ATTEMPT_TIMEOUT_MS = 3_000;
+const MIN_ATTEMPT_TIMEOUT_MS = 100;
+const TIMER_TOLERANCE_MS = 50;
+/** The transfer time of later attempts counts toward the timeout, so that a call ends on a link that always breaks. */
+const MAX_CREDITED_ATTEMPT_COUNT = 3;
 const SEED_TIMEOUT_MS = 1_000;
 const DISCOVERY_INTERVAL_MS = 30_000;
 export const TRANSIENT_CODES = ["unavailable", "overloaded"];
@@ -39,6 +43,17 @@ function sortByRank<Item>(items: readonly Item[], getRank: (item: Item) => numbe
 
 function getNodeRank(node: Endpoint): number {
   return 4 * Number(node.isDown) + 2 * Number(node.isSlow) + Number(!node.isCommitGateway);
+}
+
+/**
+ * Refuses the response to a read whose historySnapshot the node has ignored. Release 0.5.0 knows all other fields.
+ * A ReadBody needs no check, since its data must have the SHA-256 that such a read has returned.
+ */
+function checkConfirmation(address: string, request: object, response: unknown): void {
+  const { historySnapshot = 0n, snapshot = 0n } = request as Partial<ReadRequest>;
+  if (isMessage(response, ReadResponseSchema) && historySnapshot > snapshot && !response.historySnapshot) {
+    throw new QuireError("unavailable", `${address} runs release 0.5.0, which ignores the field history_snapshot; upgrade the cluster`);
+  }
 }
 
 /** Sends all calls to one node until it fails. */
@@ -85,28 +100,42 @@ export class Router {
     request: MessageInitShape<Input>,
     { serverWaitMs = 0n, decision, signal }: { serverWaitMs?: bigint; decision?: DecisionState; signal?: AbortSignal } = {},
   ): Promise<MessageShape<Output>> {
-    const deadline = performance.now() + this.#timeoutMs + Number(serverWaitMs);
-    let attemptTimeoutMs = Math.min(FIRST_ATTEMPT_TIMEOUT_MS, this.#timeoutMs);
+    let deadline = performance.now() + this.#timeoutMs + Number(serverWaitMs);
+    // A silent node fails the discovery, so it does not lengthen the wait for the next one.
+    let [discoveryTimeoutMs, requestTimeoutMs] = [FIRST_ATTEMPT_TIMEOUT_MS, FIRST_ATTEMPT_TIMEOUT_MS];
+    const silentAddresses = new Set<string>();
     for (let address = this.#address, attemptCount = 1; ; attemptCount++) {
-      const startTime = performance.now();
-      let isSent = false;
+      let [startTime, isSent] = [performance.now(), false];
+      const remainingMs = Math.min(Math.max(deadline - startTime, MIN_ATTEMPT_TIMEOUT_MS), this.#timeoutMs);
+      let timeoutMs = Math.min(discoveryTimeoutMs, remainingMs);
       try {
-        await this.#discoverNodes(address, attemptTimeoutMs, signal);
-        isSent = true;
+        await this.#discoverNodes(address, timeoutMs, signal);
+        [startTime, isSent, timeoutMs] = [performance.now(), true, Math.min(requestTimeoutMs, remainingMs) + Number(serverWaitMs)];
         this.#address = address;
-        const timeoutMs = attemptTimeoutMs + Number(serverWaitMs);
-        return await this.#transport.sendRequest(address, method, request, { timeoutMs, clusterId: this.#clusterId, lineage: this.#lineage, signal });
+        const response = await this.#transport.sendRequest(address, method, request, { timeoutMs, clusterId: this.#clusterId, lineage: this.#lineage, signal });
+        checkConfirmation(address, request, response);
+        return response;
       } catch (error) {
         if (!(error instanceof QuireError)) throw error;
         const isUnknown = hasCode(error, "outcome_unknown", "internal") || error instanceof NoReplyError;
         if (decision && isSent && isUnknown) decision.hasUnknownEffect = true;
         else if (!hasCode(error, ...TRANSIENT_CODES)) throw error;
-        attemptTimeoutMs = Math.max(attemptTimeoutMs, 2 * (performance.now() - startTime - Number(serverWaitMs)));
+        const transferMs = performance.now() - startTime - timeoutMs;
+        // A timer may fire a little early.
+        if (transferMs > -TIMER_TOLERANCE_MS) {
+          if (isSent) requestTimeoutMs *= 2;
+          if (silentAddresses.has(address)) {
+            discoveryTimeoutMs *= 2;
+            silentAddresses.clear();
+          }
+          // An attempt outlasts its timeout only while its bytes flow.
+          if (attemptCount <= MAX_CREDITED_ATTEMPT_COUNT) deadline += transferMs;
+          silentAddresses.add(address);
+        }
         this.#discoveryDeadlines.delete(address);
         this.#address = address = this.#getNextAddress(address);
         await waitForRetry(attemptCount);
-        attemptTimeoutMs = Math.min(attemptTimeoutMs, deadline - performance.now());
-        if (attemptTimeoutMs <= 0) {
+        if (performance.now() >= deadline) {
           const code = error.code === "overloaded" ? "overloaded" : "unavailable";
           throw new QuireError(code, `no response within ${this.#timeoutMs} ms: ${error.message}`, { cause: error });
         }
@@ -134,7 +163,9 @@ export class Router {
     if (clusterId !== this.#clusterId) throw new QuireError("unavailable", `${address} is in cluster ${clusterId}, not ${this.#clusterId}`);
     this.#lineage = lineage;
     if (this.#useDiscovery) {
-      this.#addresses = [...new Set([...this.#seeds, ...sortByRank(endpoints, getNodeRank).map((node) => node.address)])];
+      const downAddresses = new Set(endpoints.filter((node) => node.isDown).map((node) => node.address));
+      const addresses = new Set([...this.#seeds, ...sortByRank(endpoints, getNodeRank).map((node) => node.address)]);
+      this.#addresses = [...addresses].sort((a, b) => Number(downAddresses.has(a)) - Number(downAddresses.has(b)));
     }
     this.#discoveryDeadlines.set(address, performance.now() + DISCOVERY_INTERVAL_MS);
   }

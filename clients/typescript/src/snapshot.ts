@@ -2,11 +2,15 @@ import { createHash, randomUUID } from "node:crypto";
 
 import type { MessageInitShape } from "@bufbuild/protobuf";
 
-import { QuireError, validateKey } from "./errors.js";
+import { hasCode, QuireError, validateKey } from "./errors.js";
 import { type ListResult, type ObjectInfo, type ReadRequestSchema, type ReadResponse, StoreService } from "./quire/v1/quire_pb.js";
+import { Renewal } from "./renewal.js";
 import type { Router } from "./router.js";
 
 const PIN_DELAY_MS = 5_000;
+const PAGE_ITEM_COUNT = 1_000;
+/** The size of a response of ReadBody. */
+const CHUNK_BYTES = 4 << 20;
 /** The historySnapshot of a read that applies every erasure and purge before it. */
 const FRESH_HISTORY_SNAPSHOT = 2n ** 64n - 1n;
 
@@ -28,17 +32,26 @@ export interface Listing {
   prefixes: string[];
 }
 
-/** Keeps a version readable during a long iteration, and expires after it. */
+/** Keeps a version readable during an iteration, however slow its consumer is. */
 class Pin {
   readonly #pinId = randomUUID();
-  #renewalTime = performance.now() + PIN_DELAY_MS;
+  #renewal: Renewal | undefined;
+  #isRequested = false;
 
   constructor(private readonly router: Router, private readonly prefix: string) {}
 
-  async renewIfDue(snapshot: bigint): Promise<void> {
-    if (performance.now() < this.#renewalTime) return;
-    const { leaseMs } = await this.router.sendRequest(StoreService.method.pinSnapshot, { pinId: this.#pinId, prefix: this.prefix, snapshot });
-    this.#renewalTime = performance.now() + Number(leaseMs) / 3;
+  /** Pins snapshot from pinTime on. */
+  keepVersion(snapshot: bigint, pinTime: number): void {
+    this.#renewal ??= new Renewal(() => {
+      this.#isRequested = true;
+      return this.router.sendRequest(StoreService.method.pinSnapshot, { pinId: this.#pinId, prefix: this.prefix, snapshot });
+    }, pinTime - performance.now());
+  }
+
+  /** Never rejects, since a pin also expires. */
+  async releasePin(): Promise<void> {
+    await this.#renewal?.stopRenewal();
+    if (this.#isRequested) await this.router.sendRequest(StoreService.method.unpinSnapshot, { pinId: this.#pinId }).catch(() => undefined);
   }
 }
 
@@ -48,6 +61,8 @@ export class Snapshot {
   #version: bigint;
   /** Erasures and purges apply through this version, which the first read fixes. */
   #historySnapshot: bigint;
+  /** When an iteration needs a pin. A given version may be about to expire. */
+  #pinTime = 0;
 
   constructor(router: Router, version = 0n) {
     this.#router = router;
@@ -93,13 +108,24 @@ export class Snapshot {
   async *listPages(prefix: string, { recursive }: ListOptions = {}): AsyncGenerator<ListResult, void> {
     this.recordRead(recursive ? "prefix" : "listing", prefix);
     const pin = new Pin(this.#router, prefix);
-    for (let start: Uint8Array | undefined; ; ) {
-      const page: ListResult | undefined = (await this.#sendRead({ lists: [{ prefix, recursive, start }] })).lists[0];
-      if (!page) throw new QuireError("internal", `the response has no listing of ${JSON.stringify(prefix)}`);
-      start = page.nextStart;
-      yield page;
-      if (start.length === 0) return;
-      await pin.renewIfDue(this.#version);
+    try {
+      for (let start: Uint8Array | undefined, limit = PAGE_ITEM_COUNT; start?.length !== 0; ) {
+        let page: ListResult | undefined;
+        try {
+          [page] = (await this.#sendRead({ lists: [{ prefix, recursive, start, limit }] })).lists;
+        } catch (error) {
+          // A node with little memory refuses a page with much metadata.
+          if (!hasCode(error, "too_large") || limit === 1) throw error;
+          limit >>= 1;
+          continue;
+        }
+        if (!page) throw new QuireError("internal", `the response has no listing of ${JSON.stringify(prefix)}`);
+        start = page.nextStart;
+        if (start.length > 0) pin.keepVersion(this.#version, this.#pinTime);
+        yield page;
+      }
+    } finally {
+      void pin.releasePin();
     }
   }
 
@@ -108,11 +134,11 @@ export class Snapshot {
   }
 
   async #sendRead(request: Pick<MessageInitShape<typeof ReadRequestSchema>, "gets" | "lists">): Promise<ReadResponse> {
-    const snapshot = this.#version;
+    const [snapshot, requestTime] = [this.#version, performance.now()];
     const response = await this.#router.sendRequest(StoreService.method.read, { ...request, snapshot, historySnapshot: this.#historySnapshot });
-    this.#version ||= response.snapshot;
+    if (!this.#version) [this.#version, this.#pinTime] = [response.snapshot, requestTime + Math.min(PIN_DELAY_MS, Number(response.readWindowMs) / 6)];
     this.#historySnapshot ||= this.#version;
-    if (this.#historySnapshot === FRESH_HISTORY_SNAPSHOT && response.historySnapshot) this.#historySnapshot = response.historySnapshot;
+    if (this.#historySnapshot === FRESH_HISTORY_SNAPSHOT) this.#historySnapshot = response.historySnapshot;
     // A concurrent first read may have fixed another version.
     return snapshot !== 0n || response.snapshot === this.#version ? response : this.#sendRead(request);
   }
@@ -126,15 +152,19 @@ export class Snapshot {
   async *#readChunks({ key, size, sha256 }: ObjectInfo): AsyncGenerator<Uint8Array, void> {
     const pin = new Pin(this.#router, key);
     const digest = createHash("sha256");
-    for (let offset = 0n; offset < size; ) {
-      await pin.renewIfDue(this.#version);
-      const { data } = await this.#router.sendRequest(StoreService.method.readBody, { snapshot: this.#version, historySnapshot: this.#historySnapshot, key, offset });
-      digest.update(data);
-      offset += BigInt(data.length);
-      if (data.length === 0 || (offset >= size && !digest.digest().equals(sha256))) {
-        throw new QuireError("checksum_mismatch", `the received body of key ${JSON.stringify(key)} has a wrong SHA-256`);
+    if (size > CHUNK_BYTES) pin.keepVersion(this.#version, this.#pinTime);
+    try {
+      for (let offset = 0n; offset < size; ) {
+        const { data } = await this.#router.sendRequest(StoreService.method.readBody, { snapshot: this.#version, historySnapshot: this.#historySnapshot, key, offset });
+        digest.update(data);
+        offset += BigInt(data.length);
+        if (data.length === 0 || (offset >= size && !digest.digest().equals(sha256))) {
+          throw new QuireError("checksum_mismatch", `the received body of key ${JSON.stringify(key)} has a wrong SHA-256`);
+        }
+        yield data;
       }
-      yield data;
+    } finally {
+      void pin.releasePin();
     }
   }
 }

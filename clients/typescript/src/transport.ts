@@ -2,78 +2,130 @@ import { X509Certificate } from "node:crypto";
 import http from "node:http";
 import https from "node:https";
 
-import type { DescMessage, DescMethodUnary, MessageInitShape, MessageShape } from "@bufbuild/protobuf";
-import { ConnectError } from "@connectrpc/connect";
-import { createConnectTransport } from "@connectrpc/connect-node";
+import { create, type DescMessage, type DescMethodUnary, fromBinary, type MessageInitShape, type MessageShape, toBinary } from "@bufbuild/protobuf";
 
-import { NoReplyError, QuireError } from "./errors.js";
+import { hasCode, NoReplyError, QuireError } from "./errors.js";
 
 /** Every node certificate has this name, so a node is reachable at any address. */
 const NODE_SERVER_NAME = "node.quire.internal";
+const CONTENT_TYPE = "application/proto";
+const MIN_POOL_LIFETIME_MS = 1_000;
 
-/** A connection pool with credentials, for single unary calls. */
+/** The connections to one address. A failure retires it, since a load balancer may give new connections another node. */
+interface Pool {
+  agent: http.Agent;
+  creationTime: number;
+  requestCount: number;
+}
+
+interface AttemptOptions {
+  /** The attempt fails after this time without a sent or received byte. */
+  timeoutMs: number;
+  clusterId: string;
+  lineage: string;
+  signal?: AbortSignal;
+}
+
+/** Connection pools with credentials, for single unary calls of the Connect protocol. */
 export class Transport {
-  readonly #agent: http.Agent;
+  readonly #poolsByAddress = new Map<string, Pool>();
+  readonly #retiredPools = new Set<Pool>();
   readonly #token: string;
   #isClosed = false;
 
-  constructor(token: string, caCertificate: string | undefined) {
+  constructor(token: string, private readonly caCertificate: string | undefined) {
     this.#token = token.trim();
     if (!/^[!-~]*$/.test(this.#token)) throw new QuireError("invalid_argument", "token has a character outside printable ASCII");
-    this.#agent = caCertificate === undefined ? new http.Agent({ keepAlive: true }) : createTlsAgent(caCertificate);
+    try {
+      if (caCertificate !== undefined) new X509Certificate(caCertificate);
+    } catch (cause) {
+      throw new QuireError("invalid_argument", "caCertificate is not PEM text", { cause });
+    }
   }
 
   close(): void {
     this.#isClosed = true;
-    this.#agent.destroy();
+    for (const pool of [...this.#poolsByAddress.values(), ...this.#retiredPools]) pool.agent.destroy();
   }
 
   async sendRequest<Input extends DescMessage, Output extends DescMessage>(
     address: string,
     method: DescMethodUnary<Input, Output>,
     request: MessageInitShape<Input>,
-    { timeoutMs, clusterId, lineage, signal }: { timeoutMs: number; clusterId: string; lineage: string; signal?: AbortSignal },
+    { timeoutMs, clusterId, lineage, signal }: AttemptOptions,
   ): Promise<MessageShape<Output>> {
     if (this.#isClosed) throw new QuireError("invalid_argument", "the client is closed");
-    const headers = new Headers();
-    if (this.#token) headers.set("Authorization", `Bearer ${this.#token}`);
-    if (clusterId) headers.set("Quire-Cluster-Id", clusterId);
-    if (lineage) headers.set("Quire-Lineage", lineage);
-    const baseUrl = `${this.#agent instanceof https.Agent ? "https" : "http"}://${address}`;
-    const transport = createConnectTransport({ baseUrl, httpVersion: "1.1", acceptCompression: [], nodeOptions: { agent: this.#agent } });
-    // Connect would send its own timeout to the node, whose error at that deadline would prevent a failover.
-    const attempt = new AbortController();
-    const abortAttempt = () => {
-      attempt.abort(new Error("the request timed out"));
-    };
-    const timer = setTimeout(abortAttempt, timeoutMs);
-    signal?.addEventListener("abort", abortAttempt);
+    const body = encodeRequest(method.input, request);
+    // The node's interim responses restart the timeout while the request is in the buffers of a slow link.
+    const headers: http.OutgoingHttpHeaders = { "Content-Type": CONTENT_TYPE, "Connect-Protocol-Version": "1", "Quire-Report-Progress": "1" };
+    if (this.#token) headers.Authorization = `Bearer ${this.#token}`;
+    if (clusterId) headers["Quire-Cluster-Id"] = clusterId;
+    if (lineage) headers["Quire-Lineage"] = lineage;
+    const url = `${this.caCertificate === undefined ? "http" : "https"}://${address}/${method.parent.typeName}/${method.name}`;
+    const pool = this.#borrowPool(address);
+    let failure: QuireError | undefined;
     try {
       signal?.throwIfAborted();
-      return (await transport.unary(method, attempt.signal, undefined, headers, request)).message;
+      const response = await postBody(url, { method: "POST", agent: pool.agent, headers, timeout: timeoutMs, signal }, body);
+      return fromBinary(method.output, await readResponse(response));
     } catch (cause) {
       signal?.throwIfAborted();
-      throw convertError(address, ConnectError.from(cause));
+      throw (failure = convertError(address, cause));
     } finally {
-      clearTimeout(timer);
-      signal?.removeEventListener("abort", abortAttempt);
+      this.#returnPool(address, pool, hasCode(failure, "unavailable"));
     }
+  }
+
+  #borrowPool(address: string): Pool {
+    const pool = this.#poolsByAddress.get(address) ?? { agent: createAgent(this.caCertificate), creationTime: performance.now(), requestCount: 0 };
+    this.#poolsByAddress.set(address, pool);
+    pool.requestCount++;
+    return pool;
+  }
+
+  #returnPool(address: string, pool: Pool, hasFailed: boolean): void {
+    if (hasFailed && performance.now() - pool.creationTime >= MIN_POOL_LIFETIME_MS && this.#poolsByAddress.get(address) === pool) {
+      this.#poolsByAddress.delete(address);
+      this.#retiredPools.add(pool);
+    }
+    if (--pool.requestCount === 0 && this.#retiredPools.delete(pool)) pool.agent.destroy();
   }
 }
 
-function createTlsAgent(ca: string): https.Agent {
-  try {
-    new X509Certificate(ca);
-  } catch (cause) {
-    throw new QuireError("invalid_argument", "caCertificate is not PEM text", { cause });
-  }
+function createAgent(ca: string | undefined): http.Agent {
+  if (ca === undefined) return new http.Agent({ keepAlive: true });
   return new https.Agent({ keepAlive: true, ca, servername: NODE_SERVER_NAME, minVersion: "TLSv1.3" });
 }
 
-function convertError(address: string, cause: ConnectError): QuireError {
-  const code = cause.metadata.get("Quire-Error-Code");
-  if (code) return new QuireError(code, cause.rawMessage);
-  const syscall = (cause.cause as NodeJS.ErrnoException | undefined)?.syscall;
-  const isUnsent = syscall === "connect" || syscall === "getaddrinfo";
-  return new (isUnsent ? QuireError : NoReplyError)("unavailable", `${address}: ${cause.rawMessage}`, { cause });
+function encodeRequest<Input extends DescMessage>(schema: Input, request: MessageInitShape<Input>): Uint8Array {
+  try {
+    return toBinary(schema, create(schema, request));
+  } catch (cause) {
+    throw new QuireError("invalid_argument", `cannot encode the ${schema.name}: ${String(cause)}`, { cause });
+  }
+}
+
+function postBody(url: string, options: http.RequestOptions, body: Uint8Array): Promise<http.IncomingMessage> {
+  return new Promise((resolve, reject) => {
+    const request = (url.startsWith("https:") ? https : http).request(url, options, resolve);
+    request.on("error", reject).on("timeout", () => request.destroy(new Error("the request timed out"))).end(body);
+  });
+}
+
+/** Returns the encoded message of a success. */
+async function readResponse(response: http.IncomingMessage): Promise<Uint8Array> {
+  const chunks: Buffer[] = [];
+  for await (const chunk of response) chunks.push(chunk as Buffer);
+  const [content, code] = [Buffer.concat(chunks), response.headers["quire-error-code"]];
+  if (typeof code === "string") throw new QuireError(code, (JSON.parse(content.toString()) as { message?: string }).message ?? "");
+  if (response.statusCode !== 200 || response.headers["content-type"] !== CONTENT_TYPE) throw new Error(`HTTP ${response.statusCode} is no response of a node`);
+  return new Uint8Array(content);
+}
+
+function convertError(address: string, cause: unknown): QuireError {
+  if (cause instanceof QuireError) return cause;
+  // A name with several addresses has an error for each.
+  const errors = (cause instanceof AggregateError ? cause.errors : [cause]) as NodeJS.ErrnoException[];
+  const isUnsent = errors.every(({ syscall }) => syscall === "connect" || syscall === "getaddrinfo");
+  return new (isUnsent ? QuireError : NoReplyError)("unavailable", `${address}: ${errors.map(({ message }) => message).join("; ")}`, { cause });
 }

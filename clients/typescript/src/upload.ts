@@ -1,14 +1,16 @@
 import { createHash } from "node:crypto";
-import { open } from "node:fs/promises";
+import { type FileHandle, open } from "node:fs/promises";
+import { resolve } from "node:path";
 import { Readable } from "node:stream";
 
 import { Checkpoint } from "./checkpoint.js";
-import { hasCode, QuireError } from "./errors.js";
+import { hasCode } from "./errors.js";
 import { type FinishUploadResponse, StoreService } from "./quire/v1/quire_pb.js";
+import { Renewal } from "./renewal.js";
 import type { Router } from "./router.js";
+import { type BodySource, SourceGuard } from "./source.js";
 
 export type Upload = FinishUploadResponse;
-export type BodySource = AsyncIterable<Uint8Array> | Iterable<Uint8Array>;
 
 export interface UploadOptions {
   /**
@@ -18,19 +20,30 @@ export interface UploadOptions {
   checkpointPath?: string;
 }
 
-export const PART_BYTES = 4 << 20;
+const PART_BYTES = 4 << 20;
 
-/** The streams and iterators that an upload has begun to read. A repeated upload would store only their remainder. */
-const consumedSources = new WeakSet<BodySource>();
+/** Renews the leases of its uploads until stopRenewals. */
+export class UploadLeases {
+  readonly #renewals: Renewal[] = [];
 
-async function* splitParts(source: BodySource): AsyncGenerator<Uint8Array> {
-  if (consumedSources.has(source)) throw new QuireError("invalid_argument", "an earlier upload has read source; create the stream or iterator again");
-  if (source instanceof Readable || source instanceof ReadableStream || (typeof source === "object" && "next" in source)) consumedSources.add(source);
+  constructor(private readonly router: Router) {}
+
+  addLease(firstPart: Uint8Array, leaseMs: bigint): Renewal {
+    const renewal = new Renewal(() => this.router.sendRequest(StoreService.method.renewUpload, { handleOrPart: firstPart }), Number(leaseMs) / 3);
+    this.#renewals.push(renewal);
+    return renewal;
+  }
+
+  stopRenewals(): void {
+    for (const renewal of this.#renewals) void renewal.stopRenewal();
+  }
+}
+
+async function* splitParts(chunks: BodySource, onChunk: () => Promise<void> | undefined): AsyncGenerator<Uint8Array> {
   let part = new Uint8Array(PART_BYTES);
   let length = 0;
-  for await (let chunk of source) {
-    // A stream with an encoding yields strings, which its type does not show.
-    if (!(chunk instanceof Uint8Array)) throw new QuireError("invalid_argument", `source yields a ${typeof chunk}; expected a Uint8Array`);
+  for await (let chunk of chunks) {
+    await onChunk();
     while (chunk.length > 0) {
       const head = chunk.subarray(0, PART_BYTES - length);
       part.set(head, length);
@@ -46,36 +59,45 @@ async function* splitParts(source: BodySource): AsyncGenerator<Uint8Array> {
 }
 
 export async function uploadBody(router: Router, source: BodySource, { checkpointPath }: UploadOptions = {}): Promise<Upload> {
-  if (checkpointPath === undefined) return sendParts(router, source);
+  const path = checkpointPath === undefined ? undefined : resolve(checkpointPath);
+  const [guard, leases] = [new SourceGuard(source, path), new UploadLeases(router)];
   // A stream can fail before the iteration adds its listener. The iteration then throws that error.
   if (source instanceof Readable) source.on("error", () => undefined);
-  const file = await open(checkpointPath, "a+", 0o600);
+  let file: FileHandle | undefined;
+  let upload: Upload | undefined;
   try {
-    return await sendParts(router, source, await Checkpoint.readFile(file, checkpointPath));
+    let checkpoint: Checkpoint | undefined;
+    if (path !== undefined) {
+      await guard.loadCheckpointHistory();
+      file = await open(path, "a+", 0o600);
+      checkpoint = await Checkpoint.readFile(file, path);
+    }
+    return (upload = await sendParts(router, leases, guard.readChunks(), checkpoint));
   } finally {
-    await file.close();
+    leases.stopRenewals();
+    guard.endUpload(!upload);
+    await file?.close();
   }
 }
 
-async function sendParts(router: Router, source: BodySource, checkpoint?: Checkpoint): Promise<Upload> {
+export async function sendParts(router: Router, leases: UploadLeases, chunks: BodySource, checkpoint?: Checkpoint): Promise<Upload> {
   const digest = createHash("sha256");
   const parts: Uint8Array[] = [];
   let expectedSize = 0n;
-  let renewalTime = performance.now();
-  let leaseMs = checkpoint?.reusableParts.length ? await renewCheckpoint(router, checkpoint) : 0n;
-  for await (const data of splitParts(source)) {
+  const firstReusablePart = checkpoint?.reusableParts[0]?.token;
+  const reusableLeaseMs = firstReusablePart && (await renewCheckpoint(router, checkpoint));
+  let renewal = reusableLeaseMs ? leases.addLease(firstReusablePart, reusableLeaseMs) : undefined;
+  for await (const data of splitParts(chunks, () => renewal?.renewIfDue())) {
     const prefixDigest = digest.update(data).copy().digest();
     expectedSize += BigInt(data.length);
     let part = await checkpoint?.reusePart(prefixDigest);
     if (!part) {
-      ({ part, leaseMs } = await router.sendRequest(StoreService.method.uploadPart, { data, previousPart: parts.at(-1) }));
+      const response = await router.sendRequest(StoreService.method.uploadPart, { data, previousPart: parts.at(-1) });
+      part = response.part;
+      if (parts.length === 0) renewal = leases.addLease(part, response.leaseMs);
       await checkpoint?.appendPart(prefixDigest, part);
     }
     parts.push(part);
-    if (performance.now() - renewalTime > Number(leaseMs) / 3) {
-      renewalTime = performance.now();
-      await router.sendRequest(StoreService.method.renewUpload, { handleOrPart: part });
-    }
   }
   return router.sendRequest(StoreService.method.finishUpload, { parts, expectedSize, expectedSha256: digest.digest() });
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/rpc/latewrite"
+	"github.com/palisade-docs/quire/internal/rpc/slowlink"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
 )
 
@@ -33,6 +34,10 @@ const (
 	// The memory per byte of a response's binary encoding: its messages, its encoding and its compression.
 	binaryResponseFactor = 3
 	jsonResponseFactor   = 6
+
+	// progressHeader asks for the status 102 at progressInterval while the body of the request arrives.
+	progressHeader   = "Quire-Report-Progress"
+	progressInterval = 250 * time.Millisecond
 )
 
 // rpcBody is the unread body of a gRPC or JSON call. Connect would read, decompress and decode it
@@ -47,14 +52,21 @@ type rpcBody struct {
 	isJSON, hasEnvelope bool
 	receivedBytes       int
 	startTime           time.Time
+	// progressWriter is nil unless the caller has set progressHeader.
+	progressWriter http.ResponseWriter
+	lastReportTime time.Time
 }
 
 func newRPCBody(writer http.ResponseWriter, request *http.Request) *rpcBody {
 	contentType := strings.ToLower(request.Header.Get("Content-Type"))
-	return &rpcBody{
+	body := &rpcBody{
 		request: request, source: request.Body, controller: http.NewResponseController(writer), startTime: time.Now(),
 		isJSON: strings.Contains(contentType, "json"), hasEnvelope: strings.HasPrefix(contentType, "application/grpc"),
 	}
+	if request.Header.Get(progressHeader) == "1" && request.ProtoMajor == 1 && request.ProtoMinor == 1 {
+		body.progressWriter, body.lastReportTime = writer, body.startTime
+	}
+	return body
 }
 
 // trackProgress reports each read to guard. The change journal cannot be checked until the keys are decoded.
@@ -79,7 +91,18 @@ func (b *rpcBody) Read(destination []byte) (int, error) {
 	if b.receivedBytes += count; err == io.EOF {
 		_ = b.controller.SetReadDeadline(time.Time{})
 	}
+	if b.progressWriter != nil && count > 0 && time.Since(b.lastReportTime) >= progressInterval {
+		b.reportProgress()
+	}
 	return count, err
+}
+
+// reportProgress sends an interim response. The caller cannot otherwise tell a request in the buffers of a slow link from a silent node.
+func (b *rpcBody) reportProgress() {
+	_ = b.controller.SetWriteDeadline(time.Now().Add(slowlink.ResponseTimeout))
+	b.progressWriter.WriteHeader(http.StatusProcessing)
+	_ = b.controller.SetWriteDeadline(time.Now().Add(slowlink.HandlerTimeout))
+	b.lastReportTime = time.Now()
 }
 
 // decodeMessage reserves memory before each step that allocates it.

@@ -10,6 +10,7 @@ from typing import BinaryIO, NamedTuple
 from quire._errors import QuireError
 
 HEADER = b"quire-upload-checkpoint 1\n"
+MAX_TORN_BYTES = 16 << 20
 LINE_PATTERN = re.compile(rb"([0-9a-f]{64}) ((?:[0-9a-f]{2})+)\n")
 
 
@@ -29,11 +30,14 @@ class Checkpoint:
         if not stat.S_ISREG(os.fstat(file.fileno()).st_mode):
             raise QuireError("invalid_argument", f"checkpoint_path {file.name!r} is not a regular file")
         file.seek(0)
-        if not (header := file.read(len(HEADER))):
+        if (header := file.read(len(HEADER))) != HEADER:
+            # After a power loss, an unsynced file may have only a prefix of HEADER and zero bytes.
+            content = header + file.read(MAX_TORN_BYTES + 1 - len(header))
+            if len(content) > MAX_TORN_BYTES or not HEADER.startswith(content.rstrip(b"\0")):
+                raise QuireError("invalid_argument", f"{file.name!r} is neither empty nor an upload checkpoint")
+            file.truncate(0)
             self._append_bytes(HEADER)
             return
-        if header != HEADER:
-            raise QuireError("invalid_argument", f"{file.name!r} is neither empty nor an upload checkpoint")
         content, offset = header + file.read(), len(header)
         while match := LINE_PATTERN.match(content, offset):
             prefix_digest, token = (bytes.fromhex(field.decode()) for field in match.groups())

@@ -2,24 +2,28 @@
 
 import copy
 import functools
+import itertools
 import os
+import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Self
 
 from quire._checkpoint import Checkpoint
 from quire._commit import Committer
+from quire._errors import QuireError
 from quire._retry import Result, TransactionRunner
-from quire._router import Router
+from quire._router import Router, wait_for_retry
 from quire._snapshot import Snapshot
-from quire._source import BinaryReader, guard_source
+from quire._source import BinaryReader, SourceGuard
 from quire._transaction import Transaction
 from quire._transport import Transport
-from quire._upload import Upload, renew_upload, upload_body
+from quire._upload import Upload, UploadLeases, renew_upload, upload_body
 from quire.v1.quire_pb2 import Outcome
 from quire.v1.search_pb2 import SearchRequest, SearchResponse, WatchedTransaction, WatchRequest, WatchResponse
 
 DEFAULT_SEARCH_WAIT_MS = 5_000
 MAX_SEARCH_WAIT_MS = 30_000
+SEARCH_POLL_WAIT_MS = 5_000
 WATCH_WAIT_MS = 2_000
 MAX_WATCH_RESPONSE_BYTES = 2 << 20
 
@@ -70,7 +74,8 @@ class Client:
         At most one call per idempotency_key ever commits, and later calls return its result.
         """
         runner = TransactionRunner(self._router, self._committer, function, idempotency_key, retry_timeout)
-        return runner.run_transaction()
+        with runner.leases:
+            return runner.run_transaction()
 
     def get_snapshot(self, version: int = 0) -> Snapshot:
         """Return a reader at version. With 0, it includes every commit acknowledged before its first read."""
@@ -93,11 +98,12 @@ class Client:
         sends only from the first part that is absent or differs. The caller deletes the file after the commit.
         A failed call rewinds a seekable source. Any other file or iterator serves only one call.
         """
-        with guard_source(source, checkpoint_path is not None):
-            if checkpoint_path is None:
-                return upload_body(self._router, source)
-            with open(checkpoint_path, "a+b", buffering=0, opener=functools.partial(os.open, mode=0o600)) as file:
-                return upload_body(self._router, source, Checkpoint(file))
+        path = None if checkpoint_path is None else os.path.abspath(checkpoint_path)
+        with SourceGuard(source, path) as chunks, UploadLeases(self._router) as leases:
+            if path is None:
+                return upload_body(self._router, leases, chunks)
+            with open(path, "a+b", buffering=0, opener=functools.partial(os.open, mode=0o600)) as file:
+                return upload_body(self._router, leases, chunks, Checkpoint(file))
 
     def renew_upload(self, upload: Upload) -> None:
         """Restart the lease of an uncommitted upload."""
@@ -109,11 +115,24 @@ class Client:
         if not request.max_wait_ms:
             request.max_wait_ms = MAX_SEARCH_WAIT_MS if request.min_version else DEFAULT_SEARCH_WAIT_MS
         while True:
-            page = self._router.send_request(request, SearchResponse, server_wait_ms=request.max_wait_ms)
+            page = self._fetch_search_page(copy.deepcopy(request))
             request.page_token = page.next_page_token
             yield page
             if not request.page_token:
                 return
+
+    def _fetch_search_page(self, request: SearchRequest) -> SearchResponse:
+        """Wait for max_wait_ms in total, also if a node refuses without waiting."""
+        deadline, attempt_counts = time.monotonic() + request.max_wait_ms / 1000, itertools.count(1)
+        while True:
+            # Short waits detect a silent node early.
+            request.max_wait_ms = max(1, min(SEARCH_POLL_WAIT_MS, int((deadline - time.monotonic()) * 1000)))
+            try:
+                return self._router.send_request(request, SearchResponse, server_wait_ms=request.max_wait_ms)
+            except QuireError as error:
+                if error.code != "index_unavailable" or time.monotonic() >= deadline:
+                    raise
+            wait_for_retry(next(attempt_counts))
 
     def watch_prefix(self, prefix: str, *, after: int = 0, with_progress: bool = False) -> Iterator[WatchedTransaction]:
         """Yield each transaction under prefix above version `after` once, whole and in version order.

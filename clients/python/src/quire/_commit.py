@@ -1,8 +1,30 @@
 """Obtains the decision of one commit request."""
 
+import random
+
 from quire._errors import QuireError
 from quire._router import TRANSIENT_CODES, DecisionState, Router
 from quire.v1 import quire_pb2 as pb
+
+
+class WrittenKeys:
+    """The keys that a request writes, which include the prefixes of its recursive writes."""
+
+    def __init__(self, request: pb.CommitRequest) -> None:
+        self._keys: set[str] = set()
+        prefixes: set[str] = set()
+        for write in request.writes:
+            keys = {write.put.key, write.delete.key, getattr(write.move, "from"), write.move.to, write.copy.to} - {""}
+            self._keys |= keys
+            if write.delete.recursive or write.move.recursive or write.copy.recursive:
+                prefixes |= keys
+        self._prefixes = tuple(prefixes)
+
+    def overlaps_keys(self, other: "WrittenKeys") -> bool:
+        return not self._keys.isdisjoint(other._keys) or self._covers_key(other) or other._covers_key(self)
+
+    def _covers_key(self, other: "WrittenKeys") -> bool:
+        return bool(self._prefixes) and any(key.startswith(self._prefixes) for key in other._keys)
 
 
 class Committer:
@@ -10,7 +32,8 @@ class Committer:
 
     def __init__(self, router: Router) -> None:
         self._router = router
-        self._unresolved_snapshots: dict[str, int] = {}
+        # The values are the snapshots and the written keys.
+        self._unresolved_commits: dict[str, tuple[int, WrittenKeys]] = {}
 
     def get_outcome(self, transaction_id: str) -> pb.Outcome | None:
         try:
@@ -24,16 +47,25 @@ class Committer:
         request = pb.ResolveOutcomeRequest(id=transaction_id, snapshot=snapshot)
         return self._router.send_request(request, pb.ResolveOutcomeResponse, decision=DecisionState()).outcome
 
-    def resolve_earlier_commits(self) -> None:
-        """Decide every abandoned request, so that none takes effect after the next commit."""
-        for transaction_id, snapshot in self._unresolved_snapshots.copy().items():
+    def resolve_earlier_commits(self, request: pb.CommitRequest) -> None:
+        """Decide the abandoned requests that could undo a write of request, or else any one, so that none remains.
+
+        Threads share the work without a lock, by taking the ids in a random order.
+        """
+        if not (unresolved := self._unresolved_commits.copy()):
+            return
+        written = WrittenKeys(request)
+        ids = [transaction_id for transaction_id, (_, other) in unresolved.items() if written.overlaps_keys(other)]
+        for transaction_id in random.sample(ids or list(unresolved), len(ids) or 1):
+            if transaction_id not in self._unresolved_commits:
+                continue
             try:
-                self.resolve_outcome(transaction_id, snapshot)
+                self.resolve_outcome(transaction_id, unresolved[transaction_id][0])
             except QuireError as error:
                 # After these errors, the request cannot commit either.
                 if error.code not in ("outcome_expired", "snapshot_too_old", "invalid_argument"):
                     raise
-            self._unresolved_snapshots.pop(transaction_id, None)
+            self._unresolved_commits.pop(transaction_id, None)
 
     def obtain_decision(self, request: pb.CommitRequest) -> pb.CommitResponse:
         """Return a response with an outcome. Errors other than outcome_unknown and outcome_expired had no effect."""
@@ -49,10 +81,10 @@ class Committer:
             elif state.has_unknown_effect:
                 error.code = "outcome_unknown"
                 error.message = f"transaction {request.id} may have committed; resolve it: {error.message}"
-                self._unresolved_snapshots[request.id] = request.snapshot
+                self._unresolved_commits[request.id] = request.snapshot, WrittenKeys(request)
             raise
         except BaseException:  # For example KeyboardInterrupt, with the request in flight.
-            self._unresolved_snapshots[request.id] = request.snapshot
+            self._unresolved_commits[request.id] = request.snapshot, WrittenKeys(request)
             raise
 
     def _send_or_resolve(self, request: pb.CommitRequest, state: DecisionState) -> pb.CommitResponse:

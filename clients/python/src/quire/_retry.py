@@ -2,20 +2,25 @@
 
 import hashlib
 import inspect
+import math
 import secrets
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from dataclasses import dataclass
 
 from quire._commit import Committer
 from quire._errors import QuireError
 from quire._router import Router, wait_for_retry
 from quire._transaction import Transaction
-from quire._upload import PART_BYTES, renew_upload, upload_body
+from quire._upload import UploadLeases, upload_body
 from quire.v1 import quire_pb2 as pb
 
 MAX_EMBEDDED_BODY_BYTES = 256 << 10
 MAX_EMBEDDED_TOTAL_BYTES = 8 << 20
+# Uploading a body of at most this size does not shrink the request.
+MAX_HANDLE_BYTES = 256
+# The shortest conflict window.
+SLOW_COMMIT_SECONDS = 1.0
 
 
 @dataclass(frozen=True)
@@ -48,7 +53,9 @@ class TransactionRunner:
         self._retry_timeout = retry_timeout
         self._attempt_count = 0
         self._handles_by_digest: dict[bytes, bytes] = {}
-        self._renewal_times_by_handle: dict[bytes, float] = {}
+        self._uploads_all_bodies = False
+        self._commit_time = math.inf
+        self.leases = UploadLeases(router)
 
     def run_transaction(self) -> Result:
         if not self._key_digest:
@@ -70,7 +77,7 @@ class TransactionRunner:
         deadline = None
         while True:
             self._attempt_count += 1
-            transaction, request = Transaction(self._router), None
+            transaction, request, self._commit_time = Transaction(self._router), None, math.inf
             try:
                 value = self._function(transaction)
                 if inspect.isawaitable(value) or inspect.isgenerator(value):
@@ -89,6 +96,8 @@ class TransactionRunner:
                     is_retryable = error.code in ("snapshot_too_old", "id_reused")
                 if request is not None and error.outcome:
                     self._id_number += 1
+                if request is not None and is_retryable:
+                    self._shrink_slow_request(request, error)
                 # The uploads of the first attempt may outlast both its snapshot and the timeout.
                 deadline = deadline or time.monotonic() + self._retry_timeout
                 if not is_retryable or time.monotonic() >= deadline:
@@ -98,10 +107,11 @@ class TransactionRunner:
     def _commit_request(self, request: pb.CommitRequest) -> Result:
         if not request.writes:
             return Result("", request.snapshot or self._fetch_snapshot(), self._attempt_count)
-        self._committer.resolve_earlier_commits()
+        self._committer.resolve_earlier_commits(request)
         self._upload_large_bodies(request)
         request.snapshot = request.snapshot or self._fetch_snapshot()
         request.id = self._get_idempotency_id() if self._key_digest else f"v{request.snapshot}.{secrets.token_hex(12)}"
+        self._commit_time = time.monotonic()
         response = self._committer.obtain_decision(request)
         if response.outcome.committed:
             return Result(request.id, response.outcome.version, self._attempt_count)
@@ -116,21 +126,21 @@ class TransactionRunner:
         embedded_bytes = 0
         for write in request.writes:
             body = write.put.body
-            if len(body) <= min(MAX_EMBEDDED_BODY_BYTES, MAX_EMBEDDED_TOTAL_BYTES - embedded_bytes):
+            max_bytes = min(MAX_EMBEDDED_BODY_BYTES, MAX_EMBEDDED_TOTAL_BYTES - embedded_bytes)
+            if len(body) <= (MAX_HANDLE_BYTES if self._uploads_all_bodies else max_bytes):
                 embedded_bytes += len(body)
                 continue
             digest = hashlib.sha256(body).digest()
             if digest not in self._handles_by_digest:
-                self._handles_by_digest[digest] = upload_body(self._router, self._split_body(body)).handle
+                self._handles_by_digest[digest] = upload_body(self._router, self.leases, [body]).handle
             write.put.body, write.put.upload_handle = b"", self._handles_by_digest[digest]
 
-    def _split_body(self, body: bytes) -> Iterator[bytes]:
-        """Yield the parts of body, and renew the leases of the earlier uploads between them."""
-        for offset in range(0, len(body), PART_BYTES):
-            for handle in self._handles_by_digest.values():
-                if (now := time.monotonic()) >= self._renewal_times_by_handle.get(handle, now):
-                    self._renewal_times_by_handle[handle] = now + renew_upload(self._router, handle) / 1000 / 3
-            yield body[offset : offset + PART_BYTES]
+    def _shrink_slow_request(self, request: pb.CommitRequest, error: QuireError) -> None:
+        """Upload the bodies of a request whose snapshot has expired in transit, as that of the next one would."""
+        is_expired = "snapshot_too_old" in (error.code, error.outcome and error.outcome.reason)
+        if is_expired and time.monotonic() - self._commit_time >= SLOW_COMMIT_SECONDS:
+            self._uploads_all_bodies = True
+            self._upload_large_bodies(request)
 
     def _fetch_snapshot(self) -> int:
         return self._router.send_request(pb.ReadRequest(), pb.ReadResponse).snapshot

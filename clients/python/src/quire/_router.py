@@ -1,19 +1,24 @@
 """Discovery, resends and failover."""
 
+import contextlib
+import functools
 import random
 import re
+import threading
 import time
-from collections.abc import Sequence
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
 from google.protobuf.message import Message
 
 from quire._errors import QuireError
 from quire._transport import NoReplyError, Response, Transport
-from quire.v1.quire_pb2 import GetEndpointsRequest, GetEndpointsResponse
+from quire.v1.quire_pb2 import GetEndpointsRequest, GetEndpointsResponse, ReadRequest, ReadResponse
 
 FIRST_ATTEMPT_TIMEOUT_SECONDS = 3.0
+MIN_ATTEMPT_TIMEOUT_SECONDS = 0.1
+# The transfer time of later attempts counts toward the timeout, so that a call ends on a link that always breaks.
+MAX_CREDITED_ATTEMPT_COUNT = 3
 SEED_TIMEOUT_SECONDS = 1.0
 DISCOVERY_INTERVAL_SECONDS = 30.0
 TRANSIENT_CODES = ("unavailable", "overloaded")
@@ -30,6 +35,26 @@ def wait_for_retry(attempt_count: int) -> None:
     time.sleep(random.uniform(0, 0.002 * 2 ** min(attempt_count, 8)))
 
 
+def start_thread(function: Callable[[], None]) -> threading.Thread | None:
+    """Return None if no thread can start, as after the main thread has ended in some versions of Python."""
+    thread = threading.Thread(target=function, name="quire", daemon=True)
+    with contextlib.suppress(RuntimeError):
+        thread.start()
+        return thread
+    return None
+
+
+def check_confirmation(address: str, request: Message, response: Message) -> None:
+    """Refuse the response to a read whose history_snapshot the node has ignored. Release 0.5.0 knows all other fields.
+
+    A ReadBody needs no check, since its data must have the SHA-256 that such a read has returned.
+    """
+    is_required = isinstance(request, ReadRequest) and request.history_snapshot > request.snapshot
+    if is_required and isinstance(response, ReadResponse) and not response.history_snapshot:
+        message = f"{address} runs release 0.5.0, which ignores the field history_snapshot; upgrade the cluster"
+        raise QuireError("unavailable", message)
+
+
 class Router:
     """Sends all calls to one node until it fails. Threads share it without a lock: a race costs one attempt."""
 
@@ -44,8 +69,7 @@ class Router:
         self._seeds = self._addresses = list(dict.fromkeys(random.sample(seeds, len(seeds))))
         self._discovery_deadlines: dict[str, float] = {}
         self._cluster_id = self._lineage = ""
-        with ThreadPoolExecutor() as executor:
-            ids_by_seed = dict(zip(self._seeds, executor.map(self._fetch_cluster_id, self._seeds), strict=True))
+        ids_by_seed = self._fetch_cluster_ids()
         cluster_ids = set(ids_by_seed.values()) - {""}
         if len(cluster_ids) > 1:
             raise QuireError("invalid_argument", f"endpoints belong to different clusters: {sorted(cluster_ids)}")
@@ -65,31 +89,43 @@ class Router:
         """Resend an idempotent request until a node gives a final response or the timeout passes."""
         server_wait = server_wait_ms / 1000
         deadline = time.monotonic() + self.timeout + server_wait
-        attempt_timeout = min(FIRST_ATTEMPT_TIMEOUT_SECONDS, self.timeout)
+        # A silent node fails the discovery, so it does not lengthen the wait for the next one.
+        discovery_timeout = request_timeout = FIRST_ATTEMPT_TIMEOUT_SECONDS
         address, attempt_count = self._address, 0
+        silent_addresses: set[str] = set()
         while True:
             start_time, is_sent = time.monotonic(), False
+            remaining_time = min(max(deadline - start_time, MIN_ATTEMPT_TIMEOUT_SECONDS), self.timeout)
+            timeout = min(discovery_timeout, remaining_time)
             try:
-                self._discover_nodes(address, attempt_timeout)
-                is_sent = True
+                self._discover_nodes(address, timeout)
+                start_time, is_sent = time.monotonic(), True
+                timeout = min(request_timeout, remaining_time) + server_wait
                 self._address = address
-                return self._transport.send_request(
-                    address, request, response_type, attempt_timeout + server_wait, self._build_headers()
-                )
+                response = self._transport.send_request(address, request, response_type, timeout, self._build_headers())
+                check_confirmation(address, request, response)
+                return response
             except QuireError as error:
                 is_unknown = isinstance(error, NoReplyError) or error.code in ("outcome_unknown", "internal")
                 if decision and is_sent and is_unknown:
                     decision.has_unknown_effect = True
                 elif error.code not in TRANSIENT_CODES:
                     raise
-                if time.monotonic() - start_time >= attempt_timeout:
-                    attempt_timeout *= 2
+                if (transfer_time := time.monotonic() - start_time - timeout) >= 0:
+                    if is_sent:
+                        request_timeout *= 2
+                    if address in silent_addresses:
+                        discovery_timeout *= 2
+                        silent_addresses.clear()
+                    if attempt_count < MAX_CREDITED_ATTEMPT_COUNT:
+                        # An attempt outlasts its timeout only while its bytes flow.
+                        deadline += transfer_time
+                    silent_addresses.add(address)
                 self._discovery_deadlines.pop(address, None)
                 self._address = address = self._get_next_address(address)
                 attempt_count += 1
                 wait_for_retry(attempt_count)
-                attempt_timeout = min(attempt_timeout, deadline - time.monotonic())
-                if attempt_timeout <= 0:
+                if time.monotonic() >= deadline:
                     code = "overloaded" if error.code == "overloaded" else "unavailable"
                     raise QuireError(code, f"no response within {self.timeout} s: {error.message}") from error
 
@@ -106,11 +142,21 @@ class Router:
         request = GetEndpointsRequest(lineage=self._lineage)
         return self._transport.send_request(address, request, GetEndpointsResponse, timeout, self._build_headers())
 
-    def _fetch_cluster_id(self, address: str) -> str:
-        try:
-            return self._fetch_endpoints(address, SEED_TIMEOUT_SECONDS).cluster_id
-        except QuireError:
-            return ""
+    def _fetch_cluster_ids(self) -> dict[str, str]:
+        """Return the cluster id of each seed, or "" for one that has failed."""
+        ids_by_seed = dict.fromkeys(self._seeds, "")
+
+        def fetch_cluster_id(seed: str) -> None:
+            with contextlib.suppress(QuireError):
+                ids_by_seed[seed] = self._fetch_endpoints(seed, SEED_TIMEOUT_SECONDS).cluster_id
+
+        threads = {seed: start_thread(functools.partial(fetch_cluster_id, seed)) for seed in self._seeds}
+        for seed, thread in threads.items():
+            if thread:
+                thread.join()
+            else:
+                fetch_cluster_id(seed)
+        return ids_by_seed
 
     def _discover_nodes(self, address: str, timeout: float) -> None:
         """Verify the cluster of a node without a recent success, and update the lineage and the addresses."""
@@ -127,5 +173,7 @@ class Router:
         if self._use_discovery:
             nodes = random.sample(list(response.endpoints), len(response.endpoints))
             nodes.sort(key=lambda node: (node.is_down, node.is_slow, not node.is_commit_gateway))
-            self._addresses = list(dict.fromkeys(self._seeds + [node.address for node in nodes]))
+            down_addresses = {node.address for node in nodes if node.is_down}
+            addresses = dict.fromkeys(self._seeds + [node.address for node in nodes])
+            self._addresses = sorted(addresses, key=down_addresses.__contains__)
         self._discovery_deadlines[address] = time.monotonic() + DISCOVERY_INTERVAL_SECONDS

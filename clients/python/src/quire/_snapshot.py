@@ -1,17 +1,23 @@
 """Reads at one version."""
 
+import contextlib
 import hashlib
 import os
 import secrets
 import time
 from collections.abc import Iterator
 from dataclasses import dataclass
+from typing import Self
 
 from quire._errors import QuireError
+from quire._renewal import Renewal, attempt_renewal
 from quire._router import Router
 from quire.v1 import quire_pb2 as pb
 
 PIN_DELAY_SECONDS = 5.0
+PAGE_ITEM_COUNT = 1000
+# The size of a response of ReadBody.
+CHUNK_BYTES = 4 << 20
 # The history_snapshot of a read that applies every erasure and purge before it.
 FRESH_HISTORY_SNAPSHOT = 2**64 - 1
 
@@ -24,18 +30,39 @@ class Listing:
 
 
 class Pin:
-    """Keeps a version readable during a long iteration, and expires after it."""
+    """A context that keeps a version readable during an iteration, however slow its consumer is."""
 
     def __init__(self, router: Router, prefix: str) -> None:
         self._router = router
         self._request = pb.PinSnapshotRequest(pin_id=secrets.token_hex(16), prefix=prefix)
-        self._renewal_time = time.monotonic() + PIN_DELAY_SECONDS
+        self._renewal: Renewal | None = None
+        self._is_requested = False
 
-    def renew_if_due(self, version: int) -> None:
-        if time.monotonic() >= self._renewal_time:
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        if self._renewal:
+            self._renewal.stop_renewal()
+
+    def keep_version(self, version: int, pin_time: float) -> None:
+        """Pin version from pin_time on."""
+        if not self._renewal:
             self._request.snapshot = version
-            lease_ms = self._router.send_request(self._request, pb.PinSnapshotResponse).lease_ms
-            self._renewal_time = time.monotonic() + lease_ms / 1000 / 3
+            delay = pin_time - time.monotonic()
+            self._renewal = Renewal(lambda: attempt_renewal(self._renew_pin), delay, self._release_pin)
+        self._renewal.renew_without_thread()
+
+    def _renew_pin(self) -> int:
+        self._is_requested = True
+        return self._router.send_request(self._request, pb.PinSnapshotResponse).lease_ms
+
+    def _release_pin(self) -> None:
+        if self._is_requested:
+            with contextlib.suppress(QuireError):  # The pin then expires.
+                self._router.send_request(
+                    pb.UnpinSnapshotRequest(pin_id=self._request.pin_id), pb.UnpinSnapshotResponse
+                )
 
 
 class Snapshot:
@@ -46,6 +73,8 @@ class Snapshot:
         self._version = version
         # Erasures and purges apply through this version, which the first read fixes. 0 stands for _version.
         self._history_snapshot = FRESH_HISTORY_SNAPSHOT if version else 0
+        # When an iteration needs a pin. A given version may be about to expire.
+        self._pin_time = time.monotonic()
         self._creator_pid = os.getpid()
 
     @property
@@ -80,14 +109,23 @@ class Snapshot:
     def list_pages(self, prefix: str, *, recursive: bool = False) -> Iterator[pb.ListResult]:
         """Yield the pages of list_objects. A transaction depends on the whole listing, also if it stops early."""
         self._record_read(pb.ReadDependency(prefix=prefix) if recursive else pb.ReadDependency(listing=prefix))
-        pin, query = Pin(self._router, prefix), pb.List(prefix=prefix, recursive=recursive)
-        while True:
-            page = self._send_read(pb.ReadRequest(lists=[query])).lists[0]
-            query.start = page.next_start
-            yield page
-            if not query.start:
-                return
-            pin.renew_if_due(self._version)
+        query = pb.List(prefix=prefix, recursive=recursive, limit=PAGE_ITEM_COUNT)
+        with Pin(self._router, prefix) as pin:
+            while True:
+                try:
+                    page = self._send_read(pb.ReadRequest(lists=[query])).lists[0]
+                except QuireError as error:
+                    # A node with little memory refuses a page with much metadata.
+                    if error.code != "too_large" or query.limit == 1:
+                        raise
+                    query.limit //= 2
+                    continue
+                query.start = page.next_start
+                if query.start:
+                    pin.keep_version(self._version, self._pin_time)
+                yield page
+                if not query.start:
+                    return
 
     def _record_read(self, dependency: pb.ReadDependency) -> None:
         """Transaction overrides this hook."""
@@ -99,9 +137,12 @@ class Snapshot:
             raise QuireError("invalid_argument", message)
         request.snapshot = self._version
         request.history_snapshot = self._history_snapshot or request.snapshot
+        request_time = time.monotonic()
         response = self._router.send_request(request, pb.ReadResponse)
-        self._version = self._version or response.snapshot
-        if self._history_snapshot == FRESH_HISTORY_SNAPSHOT and response.history_snapshot:
+        if not self._version:
+            self._version = response.snapshot
+            self._pin_time = request_time + min(PIN_DELAY_SECONDS, response.read_window_ms / 1000 / 6)
+        if self._history_snapshot == FRESH_HISTORY_SNAPSHOT:
             self._history_snapshot = response.history_snapshot
         # Another thread may have fixed the version meanwhile.
         return response if request.snapshot or response.snapshot == self._version else self._send_read(request)
@@ -112,14 +153,17 @@ class Snapshot:
         return result if result.HasField("object") else None
 
     def _read_chunks(self, info: pb.ObjectInfo) -> Iterator[bytes]:
-        pin, digest, offset = Pin(self._router, info.key), hashlib.sha256(), 0
-        while offset < info.size:
-            pin.renew_if_due(self._version)
-            request = pb.ReadBodyRequest(snapshot=self._version, key=info.key, offset=offset)
-            request.history_snapshot = self._history_snapshot or request.snapshot
-            data = self._router.send_request(request, pb.ReadBodyResponse).data
-            digest.update(data)
-            offset += len(data)
-            if not data or (offset >= info.size and digest.digest() != info.sha256):
-                raise QuireError("checksum_mismatch", f"the received body of key {info.key!r} has a wrong SHA-256")
-            yield data
+        digest, offset = hashlib.sha256(), 0
+        with Pin(self._router, info.key) as pin:
+            while offset < info.size:
+                if info.size > CHUNK_BYTES:
+                    pin.keep_version(self._version, self._pin_time)
+                request = pb.ReadBodyRequest(snapshot=self._version, key=info.key, offset=offset)
+                request.history_snapshot = self._history_snapshot or request.snapshot
+                data = self._router.send_request(request, pb.ReadBodyResponse).data
+                digest.update(data)
+                offset += len(data)
+                if not data or (offset >= info.size and digest.digest() != info.sha256):
+                    message = f"the received body of key {info.key!r} has a wrong SHA-256"
+                    raise QuireError("checksum_mismatch", message)
+                yield data

@@ -9,6 +9,7 @@ import httpx
 from google.protobuf.message import DecodeError, Message
 
 from quire._errors import QuireError
+from quire._pools import ConnectionPools
 from quire.v1 import quire_pb2, search_pb2
 
 Response = TypeVar("Response", bound=Message)
@@ -16,6 +17,13 @@ Response = TypeVar("Response", bound=Message)
 # Every node certificate has this name, so a node is reachable at any address.
 NODE_SERVER_NAME = "node.quire.internal"
 CONTENT_TYPE = "application/proto"
+HEADERS = {
+    "Content-Type": CONTENT_TYPE,
+    "Connect-Protocol-Version": "1",
+    "Accept-Encoding": "identity",
+    # The node's interim responses restart the timeout while the request is in the buffers of a slow link.
+    "Quire-Report-Progress": "1",
+}
 PATHS_BY_REQUEST_TYPE = {
     method.input_type.full_name: f"/{service.full_name}/{method.name}"
     for schema in (quire_pb2.DESCRIPTOR, search_pb2.DESCRIPTOR)
@@ -28,7 +36,7 @@ class NoReplyError(QuireError):
     """A request that may have reached a node got no valid response."""
 
 
-def create_pool(token: str, ca_certificate: str | None) -> httpx.Client:
+def create_tls_context(ca_certificate: str | None) -> ssl.SSLContext:
     tls_context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     tls_context.minimum_version = ssl.TLSVersion.TLSv1_3
     if ca_certificate is not None:
@@ -36,47 +44,56 @@ def create_pool(token: str, ca_certificate: str | None) -> httpx.Client:
             tls_context.load_verify_locations(cadata=ca_certificate)
         except (ssl.SSLError, TypeError, ValueError) as error:
             raise QuireError("invalid_argument", f"ca_certificate is not PEM text: {error}") from error
-    headers = {"Content-Type": CONTENT_TYPE, "Connect-Protocol-Version": "1", "Accept-Encoding": "identity"}
-    if token:
-        headers["Authorization"] = f"Bearer {token}"
-    # Each watch occupies a connection, so a connection limit would block commits.
-    limits = httpx.Limits(max_connections=None, keepalive_expiry=30)
-    return httpx.Client(headers=headers, verify=tls_context, limits=limits, trust_env=False)
+    return tls_context
 
 
 class Transport:
-    """Credentials, and one connection pool per process."""
+    """Credentials, and the connection pools of each process."""
 
     def __init__(self, token: str, ca_certificate: str | None) -> None:
-        self._token = token.strip()
-        if not re.fullmatch(r"[!-~]*", self._token):
+        token = token.strip()
+        if not re.fullmatch(r"[!-~]*", token):
             raise QuireError("invalid_argument", "token has a character outside printable ASCII")
+        self._headers = HEADERS | ({"Authorization": f"Bearer {token}"} if token else {})
         self._ca_certificate = ca_certificate
         self._scheme = "http" if ca_certificate is None else "https"
         # A forked process neither uses nor closes an inherited pool: the parent reads from its sockets, and its locks
         # may have been held at the fork. The reference prevents finalizers from closing reused file descriptors.
-        self._pools_by_pid = {os.getpid(): create_pool(self._token, ca_certificate)}
+        self._pools_by_pid = {os.getpid(): ConnectionPools(create_tls_context(ca_certificate))}
         self._is_closed = False
 
     def close(self) -> None:
         self._is_closed = True
-        if pool := self._pools_by_pid.get(os.getpid()):
-            pool.close()
+        if pools := self._pools_by_pid.get(os.getpid()):
+            pools.close()
 
-    def _get_pool(self) -> httpx.Client:
+    def _get_pools(self) -> ConnectionPools:
         if self._is_closed:
             raise QuireError("invalid_argument", "the client is closed")
         pid = os.getpid()
         if pid not in self._pools_by_pid:
             # setdefault is atomic. A lock could be inherited in the locked state.
-            self._pools_by_pid.setdefault(pid, create_pool(self._token, self._ca_certificate))
+            self._pools_by_pid.setdefault(pid, ConnectionPools(create_tls_context(self._ca_certificate)))
         return self._pools_by_pid[pid]
 
     def send_request(
         self, address: str, request: Message, response_type: type[Response], timeout: float, headers: dict[str, str]
     ) -> Response:
+        """Fail after timeout seconds in which no byte has been sent or received."""
+        with self._get_pools().borrow_pool(address) as pool:
+            return self._post_request(pool, address, request, response_type, timeout, self._headers | headers)
+
+    def _post_request(
+        self,
+        pool: httpx.Client,
+        address: str,
+        request: Message,
+        response_type: type[Response],
+        timeout: float,
+        headers: dict[str, str],
+    ) -> Response:
         try:
-            response = self._get_pool().post(
+            response = pool.post(
                 f"{self._scheme}://{address}{PATHS_BY_REQUEST_TYPE[request.DESCRIPTOR.full_name]}",
                 content=request.SerializeToString(),
                 headers=headers,

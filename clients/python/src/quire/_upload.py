@@ -1,13 +1,16 @@
 """Streaming uploads."""
 
+import functools
 import hashlib
+import math
 import time
 from collections.abc import Iterable, Iterator
+from typing import Self
 
 from quire._checkpoint import Checkpoint
 from quire._errors import QuireError
+from quire._renewal import Renewal, attempt_renewal
 from quire._router import Router
-from quire._source import BinaryReader
 from quire.v1 import quire_pb2 as pb
 
 Upload = pb.FinishUploadResponse
@@ -15,9 +18,44 @@ Upload = pb.FinishUploadResponse
 PART_BYTES = 4 << 20
 
 
-def split_parts(source: BinaryReader | Iterable[bytes]) -> Iterator[bytes]:
+class UploadLeases:
+    """A context that renews the leases of its uploads."""
+
+    def __init__(self, router: Router) -> None:
+        self._router = router
+        self._renewal_times_by_part: dict[bytes, float] = {}
+        self._renewal: Renewal | None = None
+        self._interval = math.inf
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self._renewal_times_by_part.clear()
+        if self._renewal:
+            self._renewal.stop_renewal()
+
+    def add_lease(self, first_part: bytes, lease_ms: int) -> None:
+        self._interval = lease_ms / 1000 / 3
+        self._renewal_times_by_part[first_part] = time.monotonic() + self._interval
+        self._renewal = self._renewal or Renewal(self._renew_due_leases, self._interval)
+
+    def renew_without_thread(self) -> None:
+        if self._renewal:
+            self._renewal.renew_without_thread()
+
+    def _renew_due_leases(self) -> float:
+        times = self._renewal_times_by_part
+        for part in list(times):
+            if time.monotonic() >= times.get(part, math.inf):
+                delay = attempt_renewal(functools.partial(renew_upload, self._router, part))
+                times[part] = time.monotonic() + delay
+        return min(self._interval, min(times.copy().values(), default=math.inf) - time.monotonic())
+
+
+def split_parts(chunks: Iterable[bytes]) -> Iterator[bytes]:
     buffer = bytearray()
-    for chunk in iter(lambda: source.read(PART_BYTES), b"") if isinstance(source, BinaryReader) else source:
+    for chunk in chunks:
         remainder = memoryview(chunk)
         while remainder:
             free_bytes = PART_BYTES - len(buffer)
@@ -30,24 +68,27 @@ def split_parts(source: BinaryReader | Iterable[bytes]) -> Iterator[bytes]:
         yield bytes(buffer)
 
 
-def upload_body(router: Router, source: BinaryReader | Iterable[bytes], checkpoint: Checkpoint | None = None) -> Upload:
-    digest, size, renewal_time = hashlib.sha256(), 0, time.monotonic()
-    lease_ms = renew_checkpoint(router, checkpoint) if checkpoint and checkpoint.reusable_parts else 0
+def upload_body(
+    router: Router, leases: UploadLeases, chunks: Iterable[bytes], checkpoint: Checkpoint | None = None
+) -> Upload:
+    digest, size = hashlib.sha256(), 0
+    if checkpoint and checkpoint.reusable_parts and (lease_ms := renew_checkpoint(router, checkpoint)):
+        leases.add_lease(checkpoint.reusable_parts[0].token, lease_ms)
     parts: list[bytes] = []
-    for data in split_parts(source):
+    for data in split_parts(chunks):
         digest.update(data)
         size += len(data)
         part = checkpoint.reuse_part(digest.digest()) if checkpoint else None
         if part is None:
             request = pb.UploadPartRequest(data=data, previous_part=parts[-1] if parts else b"")
             response = router.send_request(request, pb.UploadPartResponse)
-            part, lease_ms = response.part, response.lease_ms
+            part = response.part
+            if not parts:
+                leases.add_lease(part, response.lease_ms)
             if checkpoint:
                 checkpoint.append_part(digest.digest(), part)
         parts.append(part)
-        if time.monotonic() - renewal_time > lease_ms / 1000 / 3:
-            renewal_time = time.monotonic()
-            renew_upload(router, part)
+        leases.renew_without_thread()
     finish_request = pb.FinishUploadRequest(parts=parts, expected_size=size, expected_sha256=digest.digest())
     return router.send_request(finish_request, Upload)
 
