@@ -101,6 +101,7 @@ type transaction struct {
 	retrySlot admission.Ticket
 	// uploadsAllBodies is set once a snapshot has expired during a slow commit, as it would again.
 	uploadsAllBodies bool
+	uploadedKeys     uploadedKeys
 	// transitExpiryCount counts the attempts whose snapshot expired with their request on a slow link.
 	transitExpiryCount int
 }
@@ -208,6 +209,9 @@ func (t *transaction) runAttempt(ctx context.Context) (result Result, isRetryabl
 		tx.id = t.ids.getID()
 	}
 	functionErr := t.function(tx)
+	if err := t.uploadedKeys.checkAttempt(tx.writes); functionErr == nil {
+		functionErr = err
+	}
 	functionEndTime := time.Now()
 	var uploadDuration time.Duration
 	if functionErr == nil {

@@ -174,3 +174,27 @@ func (s *uploadSource) rewindBody() (isRewound bool) {
 	offset, err := s.seeker.Seek(s.initialOffset, io.SeekStart)
 	return err == nil && offset == s.initialOffset
 }
+
+// uploadedKeys holds the keys at which the attempts of one Transact have put an Upload that is not empty.
+type uploadedKeys map[string]struct{}
+
+// checkAttempt refuses an empty Upload at such a key. The function has then uploaded from a stream that its earlier run exhausted.
+func (keys *uploadedKeys) checkAttempt(writes []write) (err error) {
+	for _, next := range writes {
+		if next.put == nil || next.put.upload == nil || next.put.upload.Size > 0 {
+			continue
+		}
+		if _, wasUploaded := (*keys)[next.key]; wasUploaded {
+			err = newError(CodeInvalidArgument, "the Upload for key %q is empty, unlike that of an earlier attempt; call Upload before Transact, or Put an empty body", next.key)
+		}
+	}
+	for _, next := range writes {
+		if next.put != nil && next.put.upload != nil && next.put.upload.Size > 0 {
+			if *keys == nil {
+				*keys = uploadedKeys{}
+			}
+			(*keys)[next.key] = struct{}{}
+		}
+	}
+	return err
+}

@@ -25,6 +25,7 @@ const (
 
 // cluster is a set of node processes with a cluster key, which devcluster does not support.
 type cluster struct {
+	directory  string
 	config     clientConfig
 	rootClient *quire.Client
 	processes  map[string]*exec.Cmd
@@ -35,28 +36,17 @@ type cluster struct {
 }
 
 func startCluster(t *testing.T, key *auth.ClusterKey, nodeCount int, options quire.InitOptions) *cluster {
-	directory := t.TempDir()
-	keyPath := filepath.Join(directory, "cluster.key")
-	requireNoError(t, os.WriteFile(keyPath, key.Marshal(), 0o600))
 	basePort, err := devcluster.FindFreePorts(nodeCount)
 	requireNoError(t, err)
-	c := &cluster{processes: map[string]*exec.Cmd{}, config: clientConfig{
+	c := &cluster{directory: t.TempDir(), processes: map[string]*exec.Cmd{}, config: clientConfig{
 		Token: key.GetRootToken(), CACertificate: string(key.GetCertificatePEM()), TimeoutMs: int(hangTimeout.Milliseconds()), UseDiscovery: true,
 	}}
+	requireNoError(t, os.WriteFile(c.getKeyPath(), key.Marshal(), 0o600))
 	for index := range nodeCount {
 		c.config.Endpoints = append(c.config.Endpoints, fmt.Sprintf("127.0.0.1:%d", basePort+index))
 	}
 	for index, endpoint := range c.config.Endpoints {
-		name, output := fmt.Sprintf("node-%d", index), new(strings.Builder)
-		process := exec.Command(os.Args[0], "server", "--data-dir", filepath.Join(directory, name), "--listen", endpoint, "--host", name)
-		process.Env, process.Stderr = append(os.Environ(), "QUIRE_CLUSTER_KEY="+keyPath), output
-		requireNoError(t, process.Start())
-		t.Cleanup(func() {
-			if killProcess(process); t.Failed() {
-				t.Logf("log of %s:\n%s", name, output)
-			}
-		})
-		c.processes[endpoint] = process
+		c.startNode(t, fmt.Sprint("node-", index), endpoint)
 	}
 	waitUntil(t, func() error {
 		if _, err := quire.InitCluster(t.Context(), c.config.buildGoConfig(), options); !errors.Is(err, quire.ErrAlreadyExists) {
@@ -68,6 +58,21 @@ func startCluster(t *testing.T, key *auth.ClusterKey, nodeCount int, options qui
 	requireNoError(t, err)
 	t.Cleanup(func() { c.rootClient.Close() })
 	return c
+}
+
+func (c *cluster) getKeyPath() string { return filepath.Join(c.directory, "cluster.key") }
+
+// startNode uses name for the host and the data directory.
+func (c *cluster) startNode(t *testing.T, name, endpoint string, flags ...string) {
+	process, output := exec.Command(os.Args[0], "server", "--data-dir", filepath.Join(c.directory, name), "--listen", endpoint, "--host", name), new(strings.Builder)
+	process.Args, process.Env, process.Stderr = append(process.Args, flags...), append(os.Environ(), "QUIRE_CLUSTER_KEY="+c.getKeyPath()), output
+	requireNoError(t, process.Start())
+	t.Cleanup(func() {
+		if killProcess(process); t.Failed() {
+			t.Logf("log of %s:\n%s", name, output)
+		}
+	})
+	c.processes[endpoint] = process
 }
 
 // waitForHealthyLeader returns the leader's endpoint once the cluster has full redundancy.

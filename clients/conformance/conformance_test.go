@@ -67,6 +67,7 @@ func TestConformance(t *testing.T) {
 			"RefusalAfterLostResponse": testRefusalAfterLostResponse, "SearchDuringIndexFailover": testSearchDuringIndexFailover, "PageAboveNodeMemory": testPageAboveNodeMemory,
 			"NodeOfPreviousRelease": testNodeOfPreviousRelease, "UnencodableRequest": testUnencodableRequest, "SeedsOfTwoClusters": testSeedsOfTwoClusters,
 			"IsolatedNodeBehindBalancer": testIsolatedNodeBehindBalancer, "SlowCommitRequest": testSlowCommitRequest, "SlowSource": testSlowSource,
+			"UploadInRepeatedFunction": testUploadInRepeatedFunction,
 		},
 		{"SeveralSilentNodes": testSeveralSilentNodes},
 		{"SlowLink": testSlowLink, "ManyUnknownOutcomes": testManyUnknownOutcomes},
@@ -82,6 +83,11 @@ func TestConformance(t *testing.T) {
 			})
 		}
 	}
+	groups.Go(func() {
+		for name, runTest := range map[string]func(*testing.T, *auth.ClusterKey){"Restore": testRestore, "KeyRotation": testKeyRotation, "OldDiskImage": testOldDiskImage} {
+			t.Run(name, func(t *testing.T) { runTest(t, key) })
+		}
+	})
 	groups.Wait()
 	t.Run("LeaderKill", func(t *testing.T) { testLeaderKill(t, c) })
 }
@@ -257,6 +263,12 @@ func testRemainderOfSource(t *testing.T, s scenario) {
 		source.Operation, source.Key, source.Value = "reupload", s.prefix+"body", "head"+strings.Repeat("x", 300_000)
 		requireEqual(t, "code of a "+name, d.tryCommand(command{Operation: "transact", Steps: []step{source}}).Code, "invalid_argument")
 	}
+}
+
+// The function uploads through a new wrapper in each attempt, so that only the client's retry can tell.
+func testUploadInRepeatedFunction(t *testing.T, s scenario) {
+	request := s.newTransaction("get ~/other", "drain ~/body content", "pause").withFirstPauseHandler(func() { s.putObject(t, s.prefix+"other", "") })
+	requireCode(t, connectDriver(t, s.language, s.config).tryCommand(request), "invalid_argument")
 }
 
 // A first attempt that outlasts the retry timeout, as a slow upload does, is repeated. It has two uploads, so that one is renewed.

@@ -50,6 +50,7 @@ type command struct {
 
 // step is one statement of a transaction function. "pause" sends a reply with IsPaused, and waits for a line.
 // "close" closes the client in the background at the next line. "reupload" passes one source to two uploads, and puts the second.
+// "drain" uploads what is left of a stream that all its attempts share.
 type step struct {
 	Operation string `json:"operation"`
 	Key       string `json:"key"`
@@ -161,6 +162,17 @@ func (c command) withIdempotencyKey(key string) command {
 func (c command) withPauseHandler(onPause func()) command {
 	c.onPause = onPause
 	return c
+}
+
+// withFirstPauseHandler skips onPause in later attempts. Unlike with sync.OnceFunc, it may fail the test.
+func (c command) withFirstPauseHandler(onPause func()) command {
+	hasPaused := false
+	return c.withPauseHandler(func() {
+		if !hasPaused {
+			hasPaused = true
+			onPause()
+		}
+	})
 }
 
 // killProcess accepts a process that has exited.

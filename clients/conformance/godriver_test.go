@@ -22,6 +22,8 @@ type goDriver struct {
 	client  *quire.Client
 	decoder *json.Decoder
 	encoder *json.Encoder
+	// stream is the source of the step "drain".
+	stream io.Reader
 }
 
 func serveCommands() {
@@ -181,6 +183,13 @@ func (d *goDriver) runStep(ctx context.Context, tx *quire.Tx, next step) (values
 		tx.Put(next.Key, []byte(strconv.Itoa(count+1)))
 	case operation == "put":
 		tx.Put(next.Key, body, quire.WithContentType("text/plain"), quire.WithMetadata(map[string]string{"note": "é"}))
+	case operation == "drain":
+		d.stream = cmp.Or(d.stream, io.MultiReader(bytes.NewReader(body)))
+		upload, err := d.client.Upload(ctx, io.MultiReader(d.stream))
+		if err != nil {
+			return nil, err
+		}
+		tx.PutUpload(next.Key, upload)
 	case operation == "close":
 		go func() { _, _ = d.decoder.Decode(&struct{}{}), d.client.Close() }()
 	case operation == "upload", operation == "reupload":

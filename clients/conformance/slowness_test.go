@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -85,7 +84,7 @@ func (i *interceptor) waitForCalls(t *testing.T, methodName string, callCount in
 func testSlowSource(t *testing.T, s scenario) {
 	d, node := s.connectThroughInterceptor(t, shortenLeases)
 	request := command{Operation: "transact", Steps: []step{{Operation: "upload", Key: s.prefix + "body", Value: "x", RepeatCount: 5 << 20, Pauses: true}}}
-	d.runCommand(request.withPauseHandler(sync.OnceFunc(func() { node.waitForCalls(t, api.RenewUpload.GetName(), 3) })))
+	d.runCommand(request.withFirstPauseHandler(func() { node.waitForCalls(t, api.RenewUpload.GetName(), 3) }))
 	requireNoError(t, s.checkBody(t, s.prefix+"body", strings.Repeat("x", 5<<20)))
 }
 

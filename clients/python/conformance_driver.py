@@ -16,6 +16,8 @@ import quire
 JsonObject = dict[str, Any]
 Item = TypeVar("Item")
 
+streams_by_key: dict[str, io.BytesIO] = {}
+
 
 class FailingReader(io.BytesIO):
     def __init__(self, body: bytes, step: JsonObject) -> None:
@@ -105,6 +107,9 @@ def run_step(client: quire.Client, transaction: quire.Transaction, step: JsonObj
                 with contextlib.suppress(OSError):
                     upload_source()
             transaction.put_object(key, upload_source())
+        case "drain":
+            stream = streams_by_key.setdefault(key, io.BytesIO(body))
+            transaction.put_object(key, client.upload_body(iter(stream.read, b"")))
         case "close":
             threading.Thread(target=close_at_next_line, args=[client]).start()
         case "delete":

@@ -31,6 +31,8 @@ interface Command {
 }
 
 const lines = createInterface({ input: process.stdin })[Symbol.asyncIterator]();
+/** The source of the step "drain". */
+let stream: Iterable<Uint8Array> | undefined;
 
 function writeReply(reply: object): void {
   console.log(JSON.stringify(reply, (_, value: unknown) => (typeof value === "bigint" ? value.toString() : value)));
@@ -127,6 +129,9 @@ async function runStep(client: Client, transaction: Transaction, step: Step): Pr
       transaction.putObject(key, await uploadSource());
       break;
     }
+    case "drain":
+      transaction.putObject(key, await client.uploadBody(insertPause((stream ??= createResumingSource(body, false)), false)));
+      break;
     case "close":
       void lines.next().then(() => {
         client.close();

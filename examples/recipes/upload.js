@@ -38,11 +38,14 @@ export async function uploadFile(token, key, file, onProgress = () => {}) {
   }
   const { handle } = await callStore("FinishUpload", { parts, expected_size: file.size });
 
-  // A resend with the same id and snapshot gets the same outcome.
-  const { snapshot } = await callStore("Read", {});
-  const nonce = Array.from(crypto.getRandomValues(new Uint8Array(12)), (byte) => byte.toString(16).padStart(2, "0")).join("");
   const writes = [{ put: { key, upload_handle: handle, content_type: file.type } }];
-  const { outcome } = await callStore("Commit", { id: `v${snapshot}.${nonce}`, snapshot, reads: [{ key }], writes });
-  if (!outcome.committed) throw new Error(`the commit of ${key} was aborted: ${outcome.reason}`);
-  return outcome.version;
+  for (const deadline = Date.now() + retryTimeoutMs; ; ) {
+    // A resend with the same id and snapshot gets the same outcome.
+    const { snapshot } = await callStore("Read", {});
+    const nonce = Array.from(crypto.getRandomValues(new Uint8Array(12)), (byte) => byte.toString(16).padStart(2, "0")).join("");
+    const { outcome } = await callStore("Commit", { id: `v${snapshot}.${nonce}`, snapshot, reads: [{ key }], writes });
+    if (outcome.committed) return outcome.version;
+    // The snapshot expires if the commit is delayed. A conflict means that somebody else has written the key.
+    if (outcome.reason !== "snapshot_too_old" || Date.now() > deadline) throw new Error(`the commit of ${key} was aborted: ${outcome.reason}`);
+  }
 }

@@ -77,7 +77,7 @@ func TestBrowserUploadResumesThroughAnotherGateway(t *testing.T) {
 		result, _ := io.ReadAll(request.Body)
 		results <- string(result)
 	})
-	var partCount atomic.Int64
+	var partCount, commitCount atomic.Int64
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if request.URL.Path == "/v1/uploads/parts" && partCount.Add(1) == 2 {
 			// The node with index 1 has received the first part.
@@ -85,6 +85,11 @@ func TestBrowserUploadResumesThroughAnotherGateway(t *testing.T) {
 				t.Error(err)
 			}
 			panic(http.ErrAbortHandler)
+		}
+		if request.URL.Path == "/quire.v1.StoreService/Commit" && commitCount.Add(1) == 1 {
+			// A node gives this answer to a commit that was delayed beyond the conflict window.
+			fmt.Fprint(writer, `{"outcome": {"reason": "snapshot_too_old"}}`)
+			return
 		}
 		mux.ServeHTTP(writer, request)
 	}))

@@ -76,10 +76,11 @@ export class TransactionRunner {
 
   async #runAttempts(): Promise<Result> {
     let deadline: number | undefined;
+    const uploadedKeys = new Set<string>();
     for (;;) {
       this.#attemptCount++;
       this.#commitTime = Infinity;
-      const transaction = new Transaction(this.router);
+      const transaction = new Transaction(this.router, uploadedKeys);
       let request: CommitRequest | undefined;
       try {
         await this.runFunction(transaction);

@@ -2,6 +2,7 @@ import { create, type MessageInitShape } from "@bufbuild/protobuf";
 
 import { QuireError, validateKey } from "./errors.js";
 import { type CommitRequest, CommitRequestSchema, type WriteSchema } from "./quire/v1/quire_pb.js";
+import type { Router } from "./router.js";
 import { type ReadKind, Snapshot } from "./snapshot.js";
 import type { Upload } from "./upload.js";
 
@@ -28,9 +29,20 @@ export class Transaction extends Snapshot {
   readonly #writtenPrefixes = new Set<string>();
   #isFinished = false;
 
+  /** @internal The attempts share uploadedKeys, the keys at which one has put an Upload that is not empty. */
+  constructor(router: Router, private readonly uploadedKeys: Set<string>) {
+    super(router);
+  }
+
   /** Writes a copy of body, which has any size. A string is encoded as UTF-8. */
   putObject(key: string, body: Uint8Array | string | Upload, { contentType, metadata }: PutOptions = {}): void {
-    this.#addWrite({ case: "put", value: { key, contentType, metadata: { ...metadata }, ...convertBody(body) } }, [key]);
+    const content = convertBody(body);
+    if (content.uploadHandle && (body as Upload).size > 0n) this.uploadedKeys.add(key);
+    else if (content.uploadHandle && this.uploadedKeys.has(key)) {
+      // The function has uploaded from a stream that its earlier run exhausted.
+      throw new QuireError("invalid_argument", `the Upload for key ${JSON.stringify(key)} is empty, unlike an earlier one; upload before runTransaction, or put ""`);
+    }
+    this.#addWrite({ case: "put", value: { key, contentType, metadata: { ...metadata }, ...content } }, [key]);
   }
 
   /** Deletes key, which may be absent. */

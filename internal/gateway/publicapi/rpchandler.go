@@ -7,11 +7,13 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/rpc/admission"
 	"github.com/palisade-docs/quire/internal/rpc/api"
 	"github.com/palisade-docs/quire/internal/rpc/latewrite"
 	"github.com/palisade-docs/quire/internal/rpc/slowlink"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
+	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
 // Messages of at least minCodecBytes, and compressed ones, are decoded and encoded in a codec slot.
@@ -66,6 +68,9 @@ func newRPCHandler[Request, Response any, ResponsePointer transport.MessagePoint
 			return nil, err
 		}
 		setDefaultHistorySnapshot(request, call.body)
+		if watch, isWatch := any(request).(*quirev1.WatchRequest); isWatch && watch.IncludesHidden && watch.Prefix == "" {
+			return nil, errcode.New(errcode.InvalidArgument, "includes_hidden needs the Go client, since hidden keys are not UTF-8 and no gRPC or JSON string can hold them; omit it")
+		}
 		response, err := handler(ctx, request)
 		if err != nil {
 			return nil, err

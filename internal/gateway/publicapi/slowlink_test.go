@@ -4,7 +4,10 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"net/http/httptrace"
+	"net/textproto"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -39,6 +42,28 @@ func TestSlowResponseEndsOnlyIfItStalls(t *testing.T) {
 		}
 		if _, err := io.Copy(io.Discard, stalledBody); !errors.Is(err, io.ErrUnexpectedEOF) {
 			f.Errorf("the stalled download ended with %v, expected %v", err, io.ErrUnexpectedEOF)
+		}
+	})
+}
+
+func TestSlowRequestGetsInterimResponsesOnlyIfItAsks(t *testing.T) {
+	runWithCluster(t, testcluster.Options{NodeCount: 1}, func(f *fixture) {
+		for value, expectedCount := range map[string]int32{"0": 0, "1": 3} {
+			body, writer := io.Pipe()
+			go func() {
+				for _, text := range []string{"{", " ", "}"} {
+					time.Sleep(time.Second)
+					_, _ = io.WriteString(writer, text)
+				}
+				writer.Close()
+			}()
+			var interimCount atomic.Int32
+			request := f.newRequest(http.MethodPost, "/quire.v1.StoreService/Read", body, "Content-Type: application/json", "Quire-Report-Progress: "+value)
+			trace := &httptrace.ClientTrace{Got1xxResponse: func(int, textproto.MIMEHeader) error { interimCount.Add(1); return nil }}
+			f.getField(f.sendRequest(request.WithContext(httptrace.WithClientTrace(request.Context(), trace))), "snapshot")
+			if interimCount.Load() != expectedCount {
+				f.Errorf("Quire-Report-Progress: %s got %d interim responses, expected %d", value, interimCount.Load(), expectedCount)
+			}
 		}
 	})
 }

@@ -75,9 +75,10 @@ class TransactionRunner:
 
     def _run_attempts(self) -> Result:
         deadline = None
+        uploaded_keys: set[str] = set()
         while True:
             self._attempt_count += 1
-            transaction, request, self._commit_time = Transaction(self._router), None, math.inf
+            transaction, request, self._commit_time = Transaction(self._router, uploaded_keys), None, math.inf
             try:
                 value = self._function(transaction)
                 if inspect.isawaitable(value) or inspect.isgenerator(value):

@@ -16,8 +16,10 @@ class Transaction(Snapshot):
     With `recursive`, the keys of a write are prefixes that end with "/".
     """
 
-    def __init__(self, router: Router) -> None:
+    def __init__(self, router: Router, uploaded_keys: set[str]) -> None:
+        """The attempts share uploaded_keys, the keys at which one has put an Upload that is not empty."""
         super().__init__(router)
+        self._uploaded_keys = uploaded_keys
         self._reads: dict[bytes, pb.ReadDependency] = {}
         self._writes: list[pb.Write] = []
         self._written_keys: set[str] = set()
@@ -30,6 +32,12 @@ class Transaction(Snapshot):
         """Write body, which has any size. An empty content_type is detected."""
         put = pb.Put(key=key, content_type=content_type, metadata=metadata)
         if isinstance(body, Upload):
+            if body.size:
+                self._uploaded_keys.add(key)
+            elif key in self._uploaded_keys:
+                # The function has uploaded from a stream that its earlier run exhausted.
+                message = f"the Upload for key {key!r} is empty, unlike an earlier one"
+                raise QuireError("invalid_argument", f"{message}; upload before run_transaction, or put empty bytes")
             put.upload_handle = body.handle
         else:
             put.body = body
