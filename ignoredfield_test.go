@@ -48,7 +48,7 @@ func TestRequestWithANewFieldGoesToTheUpgradedNode(t *testing.T) {
 			requireNoError(t, snapshot.Close())
 		}
 		for _, call := range mock.takeCalls() {
-			if _, isRead := call.request.(*quirev1.ReadRequest); isRead {
+			if read, isRead := call.request.(*quirev1.ReadRequest); isRead && read.HistorySnapshot != 0 {
 				requireEqual(t, "index of the gateway", call.gatewayIndex, 2)
 			}
 		}

@@ -19,6 +19,9 @@ Shortening such responses was tried, and undone: it gave [wrong answers](bug-tra
 No response serves both kinds of client. Their requests are identical, since gRPC does not send the limit. 4 MiB of data exceed the default limit, and less means the end of the body.
 Likewise, a whole transaction exceeds it, and a part is taken for the whole.
 
+A second model-made reader looked for a gap in that argument, and found none. Compression does not help, since libraries also limit the decompressed message and a body may be incompressible.
+A unary call has one message, and a trailer that marks a short one is ignored by the callers that need it. A new method would not serve the existing calls.
+
 Search responses, and the metadata of up to 1,000 gets, are not trimmed; their callers choose the counts.
 
 ## Costs
