@@ -7,7 +7,6 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
-	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 )
 
 // maxLagVersions is how many commits the log and the bundles are kept for a replica that is not
@@ -19,13 +18,13 @@ const maxLagVersions = 1_000_000
 //
 // Every shard must be durable through it on a write quorum of replicas in distinct failure domains. Beyond
 // that, a lagging or absent replica holds it back for up to maxLagVersions and the journal retention, and one with a stalled
-// disk for the read window.
+// disk for the read window. So does an absent one once a disk is short of space. A failure domain of abandoned nodes alone is not required.
 func ComputeFeedFloor(input Input) keyspace.Version {
 	clusterMap, watermarks, health := input.Map, input.Watermarks, input.Health
 	floor := watermarks.Version
 	lagLimit := topology.SubtractCommits(clusterMap, watermarks.Version, maxLagVersions)
-	retention := time.Duration(clusterMap.Settings.JournalRetentionMs) * time.Millisecond
 	p := newPlanner(input, clusterMap)
+	remainingStorage := filterItems(p.members, func(m *member) bool { return m.IsStorage && !p.isAbandoned(m) })
 	durableVersions := make([]keyspace.Version, len(p.members)+1)
 	for _, shard := range clusterMap.Shards {
 		ranges, replicas := p.stripes.GetShardRanges(shard.Id), p.getMembers(shard.Replicas)
@@ -36,7 +35,8 @@ func ComputeFeedFloor(input Input) keyspace.Version {
 		}
 		slices.SortFunc(replicas, func(a, b *member) int { return cmp.Compare(durableVersions[b.index], durableVersions[a.index]) })
 		quorum := GetWriteQuorum(clusterMap.FaultTolerance, len(replicas))
-		for quorum < len(replicas) && !p.spansDomains(replicas[:quorum], quorum, replicas, p.requiredHostCount) {
+		for quorum < len(replicas) && !p.spansDomains(replicas[:quorum], quorum, replicas, p.requiredHostCount) &&
+			!p.spansDomains(replicas[:quorum], quorum, remainingStorage, p.requiredHostCount) {
 			quorum++
 		}
 		floor = min(floor, durableVersions[replicas[quorum-1].index])
@@ -45,7 +45,7 @@ func ComputeFeedFloor(input Input) keyspace.Version {
 			nodeHealth, isMember := health[id]
 			// A replica below the floor has to copy its ranges anyway.
 			durable := nodeHealth.Report.GetDurableVersion()
-			if isMember && !nodeHealth.isAbandoned(watermarks) && nodeHealth.Silence < retention && (nodeHealth.Report == nil || durable >= watermarks.FeedFloor) {
+			if isMember && !p.isAbandoned(p.getMember(id)) && (nodeHealth.Report == nil || durable >= watermarks.FeedFloor) {
 				floor = min(floor, max(durable, lagLimit))
 			}
 		}
@@ -53,8 +53,16 @@ func ComputeFeedFloor(input Input) keyspace.Version {
 	return max(floor, watermarks.FeedFloor)
 }
 
-// isAbandoned reports whether a stalled disk has kept the member's replica a read window behind. The bundles that wait
-// for it would fill the other disks.
-func (h *NodeHealth) isAbandoned(watermarks *topologypb.Watermarks) bool {
-	return h.Report.GetIsDiskStalled() && h.Report.DurableVersion < watermarks.GetReadFloor()
+// isAbandoned reports whether the bundles that wait for m would fill the other disks.
+func (p *planner) isAbandoned(m *member) bool {
+	return p.isStalledForReadWindow(m) || p.isAbsentBesideFullDisk(m) || m.Silence >= time.Duration(getSettings(p.next).JournalRetentionMs)*time.Millisecond
+}
+
+func (p *planner) isStalledForReadWindow(m *member) bool {
+	return m.Report.GetIsDiskStalled() && m.Report.DurableVersion < p.Watermarks.GetReadFloor()
+}
+
+// isAbsentBesideFullDisk reports whether m has been down for the read window, and a storage node is short of space.
+func (p *planner) isAbsentBesideFullDisk(m *member) bool {
+	return p.isShortOfSpace && !m.IsUp && m.Silence >= time.Duration(getSettings(p.next).ReadWindowMs)*time.Millisecond
 }

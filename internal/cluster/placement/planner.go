@@ -79,6 +79,8 @@ type planner struct {
 	requiredHostCount, targetHostCount int
 	// storageCount counts the storage nodes, and includes the failed ones.
 	storageCount int
+	// isShortOfSpace means that a running storage node has less than twice its reserve.
+	isShortOfSpace bool
 
 	// stripes answers for the stripes of next, and for nothing else.
 	stripes *topology.Map
@@ -166,6 +168,7 @@ func newPlanner(input Input, next *topologypb.ClusterMap) *planner {
 		}
 		p.members, p.membersByID[node.Id] = append(p.members, m), m
 		p.zoneSizes[m.zone]++
+		p.isShortOfSpace = p.isShortOfSpace || m.IsUp && m.IsStorage && usage.AvailBytes < 2*disk.GetReservedBytes(usage)
 	}
 	if isSingleHost(next.Nodes) {
 		for _, m := range p.members {

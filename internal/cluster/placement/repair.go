@@ -46,7 +46,10 @@ func (p *planner) isFit(set *replicaSet, m *member) bool {
 		return false
 	}
 	// Where the write quorum needs every replica, the feed floor never passes an abandoned one.
-	if set.shard != nil && m.IsUp && m.isAbandoned(p.Watermarks) {
+	if set.shard != nil && m.IsUp && p.isStalledForReadWindow(m) {
+		return false
+	}
+	if set.shard != nil && p.isAbsentBesideFullDisk(m) && GetWriteQuorum(p.Map.FaultTolerance, len(set.members)) == len(set.members) {
 		return false
 	}
 	return set.pool.hasCandidate(m) && !set.isBlockedByFullMember(m)

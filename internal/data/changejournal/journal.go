@@ -41,6 +41,8 @@ type Config struct {
 	Logger    *slog.Logger
 	// MaxBytes bounds the disk space, except for what the store needs. The default is DefaultMaxBytes.
 	MaxBytes int64
+	// SegmentBytes is the unit in which Trim frees space. The default is an eighth of MaxBytes, and at most maxSegmentBytes.
+	SegmentBytes int64
 	// MemoryBytes bounds the written commits that stay in memory for readers. The default is at most 64 MiB.
 	MemoryBytes int
 	// Observed, unless it is nil, is stored with each block, and restored by Open.
@@ -147,7 +149,7 @@ func Open(config Config, replayAfter keyspace.Version, replay func(Block) error)
 	j.resetIndex(0)
 	var err error
 	j.log, err = wal.Open(wal.Options{
-		FS: config.FS, Directory: config.Directory, SegmentBytes: int(min(maxSegmentBytes, config.MaxBytes/8)), Recycle: true, SkipReplay: true,
+		FS: config.FS, Directory: config.Directory, SegmentBytes: int(min(maxSegmentBytes, cmp.Or(config.SegmentBytes, config.MaxBytes/8))), Recycle: true, SkipReplay: true,
 	}, nil)
 	if err == nil {
 		if err = j.replaySegments(replayAfter, replay); err != nil {
@@ -232,6 +234,19 @@ func (j *Journal) GetEvictedThrough() keyspace.Version {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
 	return j.evictedThrough
+}
+
+// GetNextSegmentEnd returns the lowest version above floor through which Trim frees a segment, or else the last version.
+func (j *Journal) GetNextSegmentEnd(floor keyspace.Version) keyspace.Version {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	next := j.through
+	for _, end := range j.segmentEnds {
+		if end > floor {
+			next = min(next, end)
+		}
+	}
+	return next
 }
 
 // listSegments returns the segments with sizes that include the pinned segments of the bundle log.

@@ -21,7 +21,11 @@ import (
 // is a further journal with the earlier retained commits of some ranges, copied from a peer. The store
 // never depends on a backfill, so a range is held before its backfill exists.
 
-const backfillDirectory = "backfills"
+const (
+	backfillDirectory = "backfills"
+	// backfillSegmentDivisor makes the segments small enough that each of many backfills can lose only its oldest commits.
+	backfillSegmentDivisor = 256
+)
 
 var allKeys = keyspace.RangeSet{keyspace.FullRange}
 
@@ -40,7 +44,7 @@ type backfillState struct {
 	backfills []backfill
 	// layers divide backfills into groups with disjoint ranges, and keep the order of those that overlap.
 	layers []backfillLayer
-	// evictedThrough is the highest version that was dropped for getMaxBackfillBytes.
+	// evictedThrough is the highest version that was dropped for getMaxCombinedJournalBytes.
 	evictedThrough keyspace.Version
 	// lostGaps is the part of getJournalGaps that every other member lacked at the last attempt.
 	lostGaps versionmap.Map
@@ -91,8 +95,10 @@ func (r *Replica) updateBackfills(change func(next *backfillState)) {
 	r.backfills.Store(&next)
 }
 
-func (r *Replica) getMaxBackfillBytes() int64 {
-	return r.options.JournalMaxBytes / 2
+// getMaxCombinedJournalBytes bounds the journal and the backfills together. It exceeds JournalMaxBytes, because each
+// backfill repeats the headers of the commits that it shares with others.
+func (r *Replica) getMaxCombinedJournalBytes() int64 {
+	return r.options.JournalMaxBytes * 3 / 2
 }
 
 // getJournalFloor returns the version through which commits have expired or exceeded a byte limit.
@@ -128,7 +134,10 @@ func (r *Replica) getJournalGaps(ranges keyspace.RangeSet) versionmap.Map {
 
 func (r *Replica) openBackfill(name string) (backfill, error) {
 	b := backfill{path: r.env.FS.PathJoin(r.getPath(backfillDirectory), name)}
-	config := changejournal.Config{FS: r.env.FS, Directory: b.path, Logger: r.env.Logger, MaxBytes: r.getMaxBackfillBytes(), MemoryBytes: 1}
+	config := changejournal.Config{
+		FS: r.env.FS, Directory: b.path, Logger: r.env.Logger, MemoryBytes: 1,
+		MaxBytes: r.getMaxCombinedJournalBytes(), SegmentBytes: r.options.JournalMaxBytes / backfillSegmentDivisor,
+	}
 	var err error
 	b.Journal, err = changejournal.Open(config, math.MaxUint64, nil)
 	return b, err
@@ -171,25 +180,33 @@ func (r *Replica) removeBackfill(b backfill) error {
 	return errors.Join(b.Close(), r.env.FS.RemoveAll(b.path))
 }
 
-// trimBackfills drops the commits through the floor, and the oldest backfills beyond getMaxBackfillBytes.
+// trimBackfills drops the commits through the floor, and raises that while getMaxCombinedJournalBytes is exceeded.
 func (r *Replica) trimBackfills() error {
-	floor, remainingBytes := r.getJournalFloor(), r.getMaxBackfillBytes()
-	for _, b := range r.backfills.Load().backfills {
-		if err := b.Trim(floor, math.MaxUint64); err != nil {
-			return err
+	// The journal itself may exceed its limit for the store's sake, which is no reason to drop more of the backfills.
+	maxBytes := r.getMaxCombinedJournalBytes() - min(r.journal.GetDiskBytes(), r.options.JournalMaxBytes)
+	for {
+		floor, nextFloor, byteCount := r.getJournalFloor(), keyspace.Version(math.MaxUint64), int64(0)
+		for _, b := range r.backfills.Load().backfills {
+			if err := b.Trim(floor, math.MaxUint64); err != nil {
+				return err
+			}
+			if b.GetThrough() > floor {
+				nextFloor, byteCount = min(nextFloor, b.GetNextSegmentEnd(floor)), byteCount+b.GetDiskBytes()
+				continue
+			}
+			r.updateBackfills(func(next *backfillState) {
+				next.backfills = slices.DeleteFunc(next.backfills, func(other backfill) bool { return other.Journal == b.Journal })
+				next.evictedThrough = max(next.evictedThrough, b.GetThrough())
+			})
+			if err := r.removeBackfill(b); err != nil {
+				return err
+			}
 		}
-		if remainingBytes -= b.GetDiskBytes(); remainingBytes >= 0 && b.GetThrough() > floor {
-			continue
+		if byteCount <= maxBytes {
+			return nil
 		}
-		r.updateBackfills(func(next *backfillState) {
-			next.backfills = slices.DeleteFunc(next.backfills, func(other backfill) bool { return other.Journal == b.Journal })
-			next.evictedThrough = max(next.evictedThrough, b.GetThrough())
-		})
-		if err := r.removeBackfill(b); err != nil {
-			return err
-		}
+		r.updateBackfills(func(next *backfillState) { next.evictedThrough = nextFloor })
 	}
-	return nil
 }
 
 // copyBackfill stores the commits of ranges through the given version, from the oldest that source retains.

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"errors"
+	"math/rand/v2"
 	"path"
 	"testing"
 	"time"
@@ -247,4 +248,38 @@ func TestSourceBehindTheFeedFillsTheGapsThatItReaches(t *testing.T) {
 			return c.replicas[2].getJournalGaps(keyspace.RangeSet{lower}).GetMax(lower) == 0
 		})
 	})
+}
+
+func TestMoveKeepsAJournalThatIsNearItsLimit(t *testing.T) {
+	const maxBytes, descriptorBytes = 1 << 20, 2000
+	for _, sourceCount := range []int{1, 2} {
+		shards := []shardSpec{newShard("", 1), newShard("b", 1), newShard("c", topology.NodeID(sourceCount)), newShard("d", topology.NodeID(sourceCount))}
+		runCluster(t, 3, shards, func(_ *testing.T, c *testCluster) {
+			c.options.JournalMaxBytes, c.options.TransferPageBytes = maxBytes, 8<<10
+			for id := range topology.NodeID(3) {
+				c.startNode(id+1, c.cutPower(id+1))
+			}
+			// Each source gets seven eighths of its limit.
+			var versions []keyspace.Version
+			random, descriptor := rand.NewChaCha8([32]byte{}), make([]byte, descriptorBytes)
+			for index := range sourceCount * 7 * maxBytes / 8 / descriptorBytes {
+				// The journal cannot compress a random descriptor.
+				_, _ = random.Read(descriptor)
+				versions = append(versions, c.put(string(rune('a'+index%4)), string(descriptor)))
+			}
+			c.fillAndTruncate(0)
+			for _, shard := range shards {
+				shard.replicas[0] = 3
+				c.setShards(shards...)
+				c.waitUntilConverged()
+			}
+			if sourceCount == 1 {
+				c.checkChanges(3, keyspace.InitialVersion)
+				return
+			}
+			// The two journals exceed the limit of one node, which keeps the newer commits.
+			c.checkChanges(3, versions[len(versions)/2])
+			c.waitUntil("the oldest commits are dropped", func() bool { return c.replicas[3].getJournalFloor() > versions[0] })
+		})
+	}
 }
