@@ -13,6 +13,8 @@
 Searching the whole head for `%PDF-` was rejected: a tar file or a message with a raw attachment would become that one PDF file.
 
 **Cost.** Indexes are rebuilt. Releases through 0.5.0 stored a binary PDF file with leading bytes as binary, and the index reads no such body. It now does if the content type is `application/pdf`.
+A rolling upgrade from 0.5.0 on processes first found only 6 of 9 files: a new version replaces the segments, but the loaded keys still had no document.
+A builder that loads such a key now compares its partition with the store once (`hasUnreadPDF`).
 With another type the object stays `not_text` until it is written again.
 
 **Tests.** `encodedtext_test.go` failed before the fix, and the three scripts pass.

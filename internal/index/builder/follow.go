@@ -1,14 +1,18 @@
 package builder
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"maps"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/base/contenttype"
 	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/data/shard"
+	"github.com/palisade-docs/quire/internal/index/attributes"
 	"github.com/palisade-docs/quire/internal/index/bindings"
 )
 
@@ -38,7 +42,7 @@ func (l *lineage) followJournal(ctx context.Context) {
 	var changes []bindings.Change
 	// gapTime is the time of the first ErrJournalGap since the last success, or zero.
 	var gapTime time.Time
-	for needsScan := l.getCheckpoint().Bindings == nil || l.isScanCheaper(ctx); ctx.Err() == nil; {
+	for needsScan := l.getCheckpoint().Bindings == nil || hasUnreadPDF(l.getCheckpoint().Bindings) || l.isScanCheaper(ctx); ctx.Err() == nil; {
 		var err error
 		if needsScan {
 			err = l.scanSnapshot(ctx)
@@ -60,6 +64,18 @@ func (l *lineage) followJournal(ctx context.Context) {
 			l.partition.logger.Warn("the index cannot advance", "through", l.getThrough(), "error", err)
 		}
 	}
+}
+
+// hasUnreadPDF reports whether set binds a declared PDF file to no document, as release 0.5.0 does if it took the body for
+// binary. A new extraction.Version replaces only the segments, so such a key needs a scan.
+func hasUnreadPDF(set *bindings.Set) (isFound bool) {
+	_, version := set.GetInterval()
+	encodedType := []byte(attributes.EncodeContentType(contenttype.PDF))
+	set.GetView(version, keyspace.FullRange).VisitEntries("", func(entry bindings.Entry) bool {
+		isFound = entry.GetDocument() == 0 && bytes.HasPrefix(entry.GetAttributes(), encodedType)
+		return !isFound
+	})
+	return isFound
 }
 
 // isScanCheaper reports whether a scan fits in memory beside the bindings, and reads less than a replay would.

@@ -176,7 +176,7 @@ func (p *rtfParser) flushText() {
 // textDestinations are the optional destinations that hold text of the document.
 var textDestinations = [][]byte{
 	[]byte(`\footnote`), []byte(`\shpinst`), []byte(`\annotation`), []byte(`\fldinst`), []byte(`\do\`),
-	[]byte(`\moMath`), []byte(`\formfield`), []byte(`\ffl `),
+	[]byte(`\moMath`), []byte(`\formfield`), []byte(`\ffl `), []byte(`\ud{`), []byte(`\ud `), []byte(`\ud\`), []byte(`\shptxt`), []byte(`\dptxbxtext`),
 }
 
 // parseControl consumes what follows a backslash.
@@ -248,6 +248,8 @@ func (p *rtfParser) applyControlWord(word []byte, parameter int) {
 		p.isHidden, p.isPartial = true, true
 	case "wmetafile", "emfblip":
 		p.isMetafile = true
+	case "ud":
+		p.addText("\n") // It repeats the preceding text, with the characters that the code page lacks.
 	case "ffl":
 		p.flushText()
 		p.boundaries.flushReadings(p.extractor)

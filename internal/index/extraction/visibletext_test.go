@@ -60,14 +60,15 @@ func TestTextOutsideParagraphsIsExtracted(t *testing.T) {
 		string(buildPackage("ppt/charts/chart1.xml", `<numFmt formatCode='0 "tons"' sourceLinked="0"/>`)):                                 "tons",
 		string(buildPackage("Object 1/content.xml", `<text> tons</text><chart-properties regression-name="Trend"/>`)):                     "tons trend",
 		string(buildPackage("Object 1/content.xml", `<spreadsheet><table name="Plan"/></spreadsheet>`)):                                   "plan",
+		`{\rtf1 {\upr{a ???}{\*\ud{a \u1084?\u1080?\u1088?}}}}`:                                                                           "a мир",
 		`{\rtf1 a{\mmath{\*\moMath{\mf{\mnum{\mr one}}{\mden{\mr two}}}}}}`:                                                               "a one two",
 		`{\rtf1 a{\*\fldinst FORMDROPDOWN {\*\formfield{\*\ffname no}{\*\ffl one}{\*\ffl two}}}}`:                                         "a one two",
 		`{\rtf1 a{\pict{\*\picprop b}\emfblip{\*\blipuid 00}` + hex.EncodeToString([]byte(buildEMF())) + `}b}`:                            "ab",
 		`<html><input value=one><input value=no type=hidden><input placeholder=two><img alt=three>`:                                       "one two three",
-		`<html><textarea>a <one></textarea>`:                                                                "a one",
-		`<html><a href=a>Home</a><a href=b>About</a>`:                                                       "homeabout home about",
-		buildPDFPage("", "BT /F1 10 Tf 0 1 -1 0 99 300 Tm (Axis) Tj 18.9 0 Td (w) Tj 7.2 0 Td (ord) Tj ET"): "axisword",
-		buildPDFPage("", "9 0 0 9 0 0 cm BI /W 1/H 1/BPC 8/CS/G ID a EI"):                                   "readable",
+		`<html><textarea>a <one></textarea>`:                                                                                              "a one",
+		`<html><a href=a>Home</a><a href=b>About</a>`:                                                                                     "homeabout home about",
+		buildPDFPage("", "BT /F1 10 Tf 0 1 -1 0 99 300 Tm (Axis) Tj 18.9 0 Td (w) Tj 7.2 0 Td (ord) Tj ET"):                               "axisword",
+		buildPDFPage("", "9 0 0 9 0 0 cm BI /W 1/H 1/BPC 8/CS/G ID a EI"):                                                                 "readable",
 	} {
 		expectPhrase(t, body, Variant{}, phrase)
 	}
