@@ -3,6 +3,8 @@ package consensus_test
 import (
 	"testing"
 	"time"
+
+	"github.com/palisade-docs/quire/internal/testing/knownissue"
 )
 
 // A first start on an old image skips the recovery, and so has the memory of a machine snapshot.
@@ -26,6 +28,32 @@ func TestRevertToMachineSnapshotFormsNoMajority(t *testing.T) {
 		c.restartNodes(leaderID)
 		c.commitValues(1, 0)
 		c.waitForCatchUp(1, 2, 3)
+	})
+}
+
+// Neither the clock nor the memory of the reverted voter shows that it had acknowledged the last entries.
+func TestKnownIssueShortRevertToAMachineSnapshotFormsAMajority(t *testing.T) {
+	knownissue.ExpectFailure(t, "leads without the acknowledged entries")
+	runCluster(t, 3, 3, func(t *testing.T, c *cluster) {
+		c.commitValues(2, 0)
+		c.waitForCatchUp(1, 2, 3)
+		leaderID := c.findLeader()
+		followerIDs := c.listRunningExcept(leaderID)
+		revertedID, laggingID := followerIDs[0], followerIDs[1]
+		image := c.copyDisk(revertedID)
+		c.setIsolated(true, laggingID)
+		c.commitValues(3, 0)
+		c.cutPower(leaderID, revertedID)
+		c.Network.ResetConnections(c.Environments[laggingID].View.GetState().Map.FindNode(laggingID).Address)
+		c.disks[revertedID] = image
+		c.startFresh(revertedID)
+		c.setIsolated(false, laggingID)
+		time.Sleep(20 * time.Second)
+		for _, id := range followerIDs {
+			if c.getMember(id).IsLeader() {
+				t.Errorf("node %d leads without the acknowledged entries", id)
+			}
+		}
 	})
 }
 
