@@ -54,7 +54,7 @@ const (
 // runMember starts the components, and then follows the node's entry in the map until ctx ends.
 func (n *Node) runMember(ctx context.Context) error {
 	identity, err := n.member.WaitForIdentity(ctx)
-	if identity.GetIsDiscarded() {
+	if identity.GetIsDiscarded() && identity.Map.NeedsInitialGap {
 		return n.emptyDataDirectory()
 	}
 	if identity.GetHistoryCopy().GetIsPending() {
@@ -62,7 +62,7 @@ func (n *Node) runMember(ctx context.Context) error {
 			return err
 		}
 	}
-	if identity.GetRejoinAddress() != "" {
+	if identity.GetRejoinAddress() != "" || identity.GetIsDiscarded() {
 		return n.abandonHistory()
 	}
 	if identity.GetRewind() != nil {

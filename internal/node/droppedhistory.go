@@ -192,7 +192,7 @@ func (n *Node) abandonHistory() error {
 	if err != nil {
 		return err
 	}
-	return fmt.Errorf("the files of an old disk image are now in %s; %w", path, n.emptyDataDirectory())
+	return fmt.Errorf("the files of the abandoned history are now in %s; %w", path, n.emptyDataDirectory())
 }
 
 // emptyDataDirectory removes the identity last, and then returns ErrRestartRequired.

@@ -99,6 +99,11 @@ func (n *Node) getAppliedVersion() keyspace.Version {
 	return 0
 }
 
+func (n *Node) mayHaveSeenCommit() bool {
+	view := n.view.Load()
+	return view == nil || max(n.getAppliedVersion(), view.Observed.GetPosition().Version) > keyspace.InitialVersion
+}
+
 func (n *Node) startVoter(env environment.Environment, initialMap *topologypb.ClusterMap) (err error) {
 	metrics := &revocableRegisterer{Registerer: env.Metrics}
 	env.Metrics, env.OnFatal = metrics, n.newVoterFailureHandler(env)

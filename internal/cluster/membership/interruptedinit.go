@@ -13,7 +13,8 @@ import (
 )
 
 // A cluster accepts no commit before its first leader has changed the map. So a directory that knows no later map holds
-// nothing, and a repeated InitCluster may empty it. See journal/bug-shards-1-interrupted-init.md.
+// nothing, and a repeated InitCluster may empty it. A cluster with CountFromOne needs no such change, so its nodes must show
+// no commit either. Damage can hide one, so they keep their files in a dropped history. See journal/bug-shards-1-interrupted-init.md.
 
 var discardInitMethod = transport.NewMethod[membershippb.DiscardInitRequest, membershippb.Empty]("membership.DiscardInit", transport.LaneRead)
 
@@ -24,7 +25,11 @@ func (m *Member) listUnstartedMembers() (addresses []string, err error) {
 	m.mutex.Lock()
 	clusterMap, isInitRunning := m.identity.GetMap(), time.Since(m.adoptionTime) < callTimeout
 	m.mutex.Unlock()
-	if isInitRunning || !clusterMap.GetNeedsInitialGap() || m.describeLineage().Map.Epoch != 1 || len(unapplied.Maps) > 1 {
+	if isInitRunning || m.describeLineage().Map.Epoch != 1 || len(unapplied.Maps) > 1 {
+		return nil, nil
+	}
+	hasTokens := unapplied.AppliedTokens != nil && unapplied.AppliedTokens.GetRevision() != 0
+	if !clusterMap.NeedsInitialGap && (!unapplied.hasOnlyRestartMarks() || hasTokens || m.config.MayHaveSeenCommit()) {
 		return nil, nil
 	}
 	for _, node := range clusterMap.Nodes {

@@ -119,6 +119,7 @@ func (m *Member) GetHistoryName() string {
 func (m *Member) ExportIdentity(directory string) error {
 	identity := m.getIdentity().CloneVT()
 	identity.HistoryCopy, identity.Rewind, identity.RejoinAddress, identity.ExpectsChoiceFile = nil, nil, "", false
+	identity.IsDiscarded = false
 	return writeIdentity(m.config.FS, directory, identity, m.GetSupport().Min)
 }
 

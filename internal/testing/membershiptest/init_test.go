@@ -57,6 +57,36 @@ func TestRepeatedInitCompletesAnInterruptedOne(t *testing.T) {
 	}
 }
 
+func TestRepeatedInitCompletesAnInterruptedOneThatCountsFromOne(t *testing.T) {
+	runCluster(t, testcluster.Options{NodeCount: 3}, func(t *testing.T, f *fixture) {
+		initCluster := func() error {
+			_, err := quire.InitCluster(t.Context(), f.GetClientConfig(), quire.InitOptions{CountFromOne: true})
+			return err
+		}
+		restartWithEmptyDisks := func(indexes ...int) {
+			f.CutPower(0, 1, 2)
+			for _, index := range indexes {
+				f.WipeDisk(index)
+			}
+			f.restartNodes(0, 1, 2)
+			time.Sleep(time.Second)
+		}
+		restartWithEmptyDisks(0, 1, 2)
+		// The reply then precedes the first election.
+		f.Network.SetDelay(10*time.Millisecond, 0)
+		f.requireNoError(initCluster())
+		restartWithEmptyDisks(1, 2)
+		f.requireNoError(initCluster())
+		f.waitUntilSettled(3)
+		f.requireCommit(f.Connect())
+		time.Sleep(time.Second)
+		restartWithEmptyDisks(1, 2)
+		if err := initCluster(); !errors.Is(err, quire.ErrAlreadyExists) {
+			t.Errorf("InitCluster beside a node with a commit returned %v, expected already_exists", err)
+		}
+	})
+}
+
 func TestRepeatedInitDiscardsNoClusterThatHadALeader(t *testing.T) {
 	for name, wipedIndex := range map[string]int{"first node survives": 2, "last node survives": 0} {
 		t.Run(name, func(t *testing.T) {
