@@ -25,7 +25,15 @@ The files are the same in both cases. The first form of the fix refused those ve
 
 So a resumption accepts them, and `last_proven` keeps the stricter bound for rewinds. **This leaves a case open:** `resume` beside an old image, with a deposed leader's uncommitted tail as the newest log.
 Those entries take lost versions, and a read there answers from the new history, as in 0.5.0. The automatic return needs two old images for it. `cluster recover` refuses those versions.
-Refusing them only until every member has rejoined or is retired would narrow the case, and was not built.
+
+The client's version is all that a read presents, so the two cases can only be separated if no two terms assign one version. A prototype did that: each new term skipped 2^20 versions, and a resumption refused the skipped ones.
+The expected failure then passed 3 of 3 runs, and so did `TestReturnKeepsTheVersionOfTheLastCommit`. It was not kept. Versions would no longer be consecutive across any election, which the history checker demands (`dense_versions`):
+the skip alone failed 17 tests of the membership and healing suites. Lags, the feed floor and aliases count commits by subtracting versions, and the skip must exceed a bound on a leader's uncommitted transactions, which does not exist yet.
+
+| Other option | Verdict |
+|---|---|
+| Refuse `cluster resume` if the newest log has an unproven tail | Rejected on paper. Under load it nearly always has, and `cluster recover` then refuses acknowledged versions within f |
+| Refuse those versions until every member has rejoined or is retired | Rejected on paper. It does the same beside a dead voter, and an empty disk ends the wait without evidence |
 
 ## Wrong guesses
 
@@ -35,8 +43,8 @@ Refusing them only until every member has rejoined or is retired would narrow th
 
 ## Cost
 
-The return takes 5.5 s longer. The indexes are rebuilt, uploads must start again, and each return uses one of about 250 full-width gaps. A returning voter with unretained entries makes a `dropped-history-*` directory.
-Release 0.5.0 ignores the new fields safely, so none needs a cluster version.
+The return takes 5.5 s longer. The indexes are rebuilt, uploads must start again, and each return uses one of about 250 full-width gaps. A returning voter with unretained entries makes a [`dropped-history-*` directory](bug-SEC21-H44-copy-of-an-uncommitted-tail.md).
+No new field needs a cluster version, but a leader of 0.5.0 [records another gap](bug-W55-mixed-resume-refuses-versions.md).
 
 ## Evidence
 

@@ -29,7 +29,15 @@ whose heartbeat shows that it has committed its revocations. `quire token confir
 | End the wait when the member is removed | Rejected on paper. An empty disk at its address removes it, without any check of the tokens |
 | Answer `unauthenticated` | Rejected on paper. Clients treat that as final, and most suspended tokens are valid |
 
-The cost is that tenants stay down after a recovery with a dead member, until one more command. A suspended token can still scrape `/metrics`, as during an outage.
+The cost is that tenants stay down after a recovery with a dead member, until one more command.
+
+## The remaining ways (KS3)
+
+| Case | Verdict |
+|---|---|
+| A suspended token scraped `/metrics`, because the suspension passed for an outage | Fixed; `TestSuspendedTokenCannotScrape` fails without it. Monitoring with a token now also stops until the suspension ends. A node that restarts without a leader knows no suspension, and serves its stored scrape tokens as in any outage |
+| `token confirm` revives a token whose revocation only lost disks had | Open. The remaining disks equal those of a cluster in which nobody revoked it, and the command is the operator's statement that this is so. `TestKnownIssueConfirmationRevivesATokenWhoseRevocationIsLost` shows it |
+| Images start with their own old key file, and accept the retired key | Open, as a case of more than f old images. Disk and key file equal those of a cluster that never rotated |
 
 ## Evidence
 

@@ -17,6 +17,9 @@ An empty node gets a new disk id at each start, so it can only join as a new mem
 
 A cluster accepts no commit before its first leader has recorded the initial version gap in the map. A node discards its identity only if neither its stored map, its applied map nor its log has a later map, the command lists all
 members of that map, and one of them is empty. An identity that the process received in the last 5 s may belong to a running command, and stays. The node records the decision, restarts in place and removes
-the identity last, so a further crash repeats the step. The client's retry then initializes the nodes. With `CountFromOne` there is no gap, and the manual step remains.
+the identity last, so a further crash repeats the step. The client's retry then initializes the nodes. 
 
-**Tests.** `TestRepeatedInitCompletesAnInterruptedOne`, `TestRepeatedInitDiscardsNoClusterThatHadALeader`.
+With `CountFromOne` there is no gap, and the manual step remained (KH23). Such a node now qualifies if it has also seen no commit, transaction or token. Damage could hide one, so it moves its files to `dropped-history-*` instead of deleting them.
+A first map change in those clusters too was rejected on paper, since it shifts the epochs of every test cluster. The second `cluster init` itself stays: it is the repetition of an interrupted command.
+
+**Tests.** `TestRepeatedInitCompletesAnInterruptedOne`, `TestRepeatedInitCompletesAnInterruptedOneThatCountsFromOne`, `TestRepeatedInitDiscardsNoClusterThatHadALeader`.

@@ -1,0 +1,22 @@
+# A leader of 0.5.0 refused the versions that a resumption had kept
+
+Found by a model-made tester, as a regression of [L38's fix](bug-L38-versions-assigned-twice.md). During an upgrade, a voter of 0.5.0 had the longest log after `cluster resume`, and was elected.
+A read at the last acknowledged version gave `snapshot_too_old`, also after the upgrade.
+
+**Cause.** That release ignores `Recovery.is_resumption`, and records the gap of a forced recovery.
+
+**Fix.** `cluster resume` is refused while a voter of 0.5.0 could win the election, and says to restart it on the new release. A leader of this release also corrects such a gap.
+The aliases that the cluster named meanwhile stay valid.
+
+| Option | Verdict |
+|---|---|
+| Give the old leader the right version in `Recovery.retained` | Rejected on paper. Nobody knows the version of an entry before it is applied, and a higher one accepts lost versions |
+| Let a new voter take the leadership at once | Rejected on paper. 0.5.0 accepts no request for a transfer, and a campaign under load deposes the leader without winning |
+| Refuse the automatic return too | Rejected. Five voters must return beside one empty disk |
+
+**What remains.** After an automatic return with such a leader, those versions are refused until a voter of this release leads. The error names an alias. No test runs two releases through that return.
+
+**Cost.** While releases are mixed, `cluster resume` may need a restart of the remaining voters on the new release.
+
+**Tests.** `TestResumeIsRefusedWhileAVoterOfTheEarlierReleaseMayLead` fails without the refusal. `TestLegacyGapOfAResumptionIsCorrected` checks the correction on a map, not in a cluster.
+The reproduction script `mixed-resume-refuses-acknowledged-versions` now meets the refusal. A copy that expects it and upgrades that voter passed 3 of 3 runs.
