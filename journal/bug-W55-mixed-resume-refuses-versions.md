@@ -18,5 +18,5 @@ The aliases that the cluster named meanwhile stay valid.
 
 **Cost.** While releases are mixed, `cluster resume` may need a restart of the remaining voters on the new release.
 
-**Tests.** `TestResumeIsRefusedWhileAVoterOfTheEarlierReleaseMayLead` fails without the refusal. `TestLegacyGapOfAResumptionIsCorrected` checks the correction on a map, not in a cluster.
+**Tests.** `TestResumeIsRefusedWhileAVoterOfTheEarlierReleaseMayLead` fails without the refusal. `TestLeaderCorrectsALegacyGapOfAResumption` plants such a gap, and fails without the correction. `TestLegacyGapOfAResumptionIsCorrected` checks the aliases.
 The reproduction script `mixed-resume-refuses-acknowledged-versions` now meets the refusal. A copy that expects it and upgrades that voter passed 3 of 3 runs.

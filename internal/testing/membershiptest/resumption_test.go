@@ -15,6 +15,8 @@ import (
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/release"
+	"github.com/palisade-docs/quire/internal/cluster/placement"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/node"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
@@ -340,4 +342,36 @@ func TestImageThatLacksACommittedEntryDoesNotSkipADormantVoter(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The planner gives the gap the form in which a leader of release 0.5.0 records it.
+func TestLeaderCorrectsALegacyGapOfAResumption(t *testing.T) {
+	var isLegacyGapDue atomic.Bool
+	planNextMap := func(input placement.Input) *topologypb.ClusterMap {
+		if !isLegacyGapDue.Swap(false) {
+			return placement.PlanNextMap(input)
+		}
+		next := input.Map.CloneVT()
+		gap := next.VersionGaps[1]
+		next.Epoch, gap.LastShared, gap.LastProven = next.Epoch+1, gap.LastAssigned-1, 0
+		return next
+	}
+	options := testcluster.Options{NodeCount: 3, ConfigureNode: func(_ int, config *node.Config) { config.PlanNextMap = planNextMap }}
+	runCluster(t, options, func(t *testing.T, f *fixture) {
+		last, err := f.Connect().Put(t.Context(), "last", nil)
+		f.requireNoError(err)
+		time.Sleep(time.Second)
+		f.CutPower(0, 1, 2)
+		f.restartNodes(1, 2)
+		time.Sleep(returnTimeout)
+		f.requireNoError(f.resumeCluster(1))
+		client := f.Connect(1)
+		f.requireCommit(client)
+		isLegacyGapDue.Store(true)
+		if time.Sleep(returnTimeout); isLegacyGapDue.Load() {
+			t.Fatal("the planner has not run")
+		}
+		_, err = client.ReadAt(t.Context(), last.Version, quire.Reads{Gets: []string{"last"}})
+		f.requireNoError(err)
+	})
 }
