@@ -10,6 +10,7 @@ import (
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/rpc/api"
 )
 
 // commitMark identifies the commit of a version. A cluster that was reverted to a copy of its disks reuses the version
@@ -101,6 +102,8 @@ func pinOldestVersion(ctx context.Context, client *quire.Client) *quire.Snapshot
 	if err != nil {
 		return nil
 	}
+	// These calls read no object. A fresh history_snapshot would exclude the nodes of release 0.5.0.
+	ctx = api.WithHistorySnapshot(ctx, keyspace.InitialVersion)
 	expired, readable := current.Version-min(current.Version, keyspace.MinVersionJump), current.Version
 	for readable-expired > 1 {
 		middle := expired + (readable-expired)/2

@@ -15,6 +15,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/clock"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/rpc/api"
 	"github.com/palisade-docs/quire/internal/storage/durable"
 )
 
@@ -172,7 +173,7 @@ func (l *logWriter) pinVersion(ctx context.Context, version quire.Version) {
 	if l.pin != nil && l.pin.Version() == version {
 		return
 	}
-	if pin, err := l.client.SnapshotAt(ctx, version); err == nil {
+	if pin, err := l.client.SnapshotAt(api.WithHistorySnapshot(ctx, version), version); err == nil {
 		l.replacePin(pin)
 	}
 }
