@@ -17,10 +17,13 @@ A confirmation in the response, which the tester suggested, comes too late for a
 For 0.5.0, the frozen table lists what the release knows, so a field that is added later is refused without anyone remembering it. `isSafeToIgnore` exempts the flags that waive a check which 0.5.0 lacks, and a `history_snapshot` that is not above the snapshot.
 The check covers the node that gets the request. A replica of 0.5.0 behind an upgraded gateway still answers as that release does.
 
-**Cost.** The new CLI no longer backs up a cluster of 0.4.0. Until one node is upgraded, new clients cannot read past versions or restore, and a new `quire-s3` cannot write with a token inside a bucket. A node walks the tags of each request once more; that was not measured.
+**Cost.** The new CLI no longer backs up a cluster of 0.4.0. Until one node is upgraded, new clients cannot read past versions, back up history or restore, and a new `quire-s3` cannot write with a token inside a bucket. A node walks the tags of each request once more; that was not measured.
 A later client must omit even an advisory field for a node of 0.6.0, whose release its handshake states.
 
 **Tests.** The conformance case `LegacyNode`, which failed in all three languages, and `TestNodeRefusesAFieldOfALaterRelease`. The mocks of the Go and Python tests passed for 0.4.0, and now state a release.
 `TestClientSendsNoFieldThatANodeWouldIgnore`, `TestRequestWithANewFieldGoesToTheUpgradedNode` and the case `NodeOfPreviousRelease` cover 0.5.0. The reproduction script `new-client-drops-filter-on-old-cluster` passed on a real 0.4.0.
 
 Reading the client showed that it also dropped `depends_on_versioning` itself, when it resent a commit after a newer write: `TestResendAfterANewerWriteKeepsTheVersioningDependency`.
+
+On three real nodes of 0.5.0, reads at a past version were refused in all three languages, and succeeded once one node was upgraded. That run also refused a plain backup, whose pins asked for a fresh `history_snapshot`
+that they do not need: `TestBackupOfThePreviousReleaseSendsNoFieldThatItIgnores`.

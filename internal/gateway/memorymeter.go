@@ -99,9 +99,16 @@ func (m *memoryMeter) chargeMetadata(metadata map[string]string) error {
 	if len(metadata) == 0 {
 		return nil
 	}
+	return m.chargeAllocatedBytes(measureMetadataBytes(metadata))
+}
+
+func measureMetadataBytes(metadata map[string]string) int {
+	if len(metadata) == 0 {
+		return 0
+	}
 	byteCount := 2 * MetadataEntryBytes
 	for name, value := range metadata {
 		byteCount += MetadataEntryBytes + len(name) + len(value)
 	}
-	return m.chargeAllocatedBytes(byteCount)
+	return byteCount
 }

@@ -29,6 +29,8 @@ const (
 	// maxAttachedBytes is shared by the bodies of one response.
 	maxAttachedBytes    = 4 << 20
 	maxParallelRequests = 16
+	// metadataMemoryDivisor is the ratio of a request's memory to the decoded metadata of its pages.
+	metadataMemoryDivisor = 4
 )
 
 // Read performs gets and listings at one snapshot.
@@ -121,7 +123,7 @@ func (g *Gateway) readMetered(ctx context.Context, memory *memoryMeter, request 
 		if err != nil {
 			return err
 		}
-		if response.Lists[index], err = encodePage(memory, request.Lists[index], page); err == nil && isSealed {
+		if response.Lists[index], err = encodePage(memory, request.Lists[index], page, admission.GetMaxRequestMemory(ctx)/metadataMemoryDivisor/len(request.Lists)); err == nil && isSealed {
 			response.Lists[index].SealedTails, err = g.sealer.sealTails(snapshot, page)
 			response.Lists[index].SealSuffix = encodeSealSuffix(snapshot)
 		}
@@ -216,13 +218,19 @@ func (g *Gateway) listPage(ctx context.Context, shards shardReader, memory *memo
 	return g.listWithinReservation(ctx, shards, memory, snapshot, options)
 }
 
-func encodePage(memory *memoryMeter, list *quirev1.List, page shard.Page) (result *quirev1.ListResult, err error) {
+// encodePage ends the page early once its decoded metadata exceeds maxMetadataBytes.
+func encodePage(memory *memoryMeter, list *quirev1.List, page shard.Page, maxMetadataBytes int) (result *quirev1.ListResult, err error) {
 	if err := memory.chargeAllocatedBytes(measurePageBytes(page)); err != nil {
 		return nil, err
 	}
 	result = &quirev1.ListResult{NextStart: []byte(page.NextStart), PackedEntries: page.PackedEntries}
-	if result.Entries, err = describeEntries(memory, page.Entries); err != nil {
+	if result.Entries, err = describeEntries(memory, page.Entries, maxMetadataBytes); err != nil {
 		return nil, err
+	}
+	if entryCount := len(result.Entries); entryCount < len(page.Entries) {
+		nextStart := page.Entries[entryCount].Key
+		witnessCount, _ := slices.BinarySearch(page.Witnesses, nextStart)
+		result.NextStart, page.Witnesses = []byte(nextStart), page.Witnesses[:witnessCount]
 	}
 	for _, witness := range page.Witnesses {
 		childPrefix, _ := keyspace.GetChildPrefix(list.GetPrefix(), witness)
@@ -231,7 +239,7 @@ func encodePage(memory *memoryMeter, list *quirev1.List, page shard.Page) (resul
 	return result, nil
 }
 
-func describeEntries(memory *memoryMeter, entries []object.Entry) ([]*quirev1.ObjectInfo, error) {
+func describeEntries(memory *memoryMeter, entries []object.Entry, maxMetadataBytes int) ([]*quirev1.ObjectInfo, error) {
 	messages, infos := make([]*quirev1.ObjectInfo, len(entries)), make([]objectInfo, len(entries))
 	for index, entry := range entries {
 		var descriptor object.Descriptor
@@ -239,6 +247,9 @@ func describeEntries(memory *memoryMeter, entries []object.Entry) ([]*quirev1.Ob
 			return nil, err
 		}
 		messages[index] = infos[index].fill(entry, &descriptor)
+		if maxMetadataBytes -= measureMetadataBytes(descriptor.Metadata); maxMetadataBytes < 0 {
+			return messages[:index+1], nil
+		}
 	}
 	return messages, nil
 }

@@ -16,12 +16,20 @@ MIN_POOL_LIFETIME_SECONDS = 1.0
 MAX_UNSENT_BYTES = 32 << 10
 
 
+def list_socket_options() -> list[tuple[int, int, int]]:
+    """Return no option that the system lacks, since that would fail every connection."""
+    with contextlib.suppress(AttributeError, OSError), socket.socket() as probe:
+        option = (socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, MAX_UNSENT_BYTES)
+        probe.setsockopt(*option)
+        return [option]
+    return []
+
+
 class Pool:
     def __init__(self, tls_context: ssl.SSLContext) -> None:
         # Each watch occupies a connection, so a connection limit would block commits.
         limits = httpx.Limits(max_connections=None, keepalive_expiry=30)
-        option = getattr(socket, "TCP_NOTSENT_LOWAT", None)
-        options = [(socket.IPPROTO_TCP, option, MAX_UNSENT_BYTES)] if option else []
+        options = list_socket_options()
         transport = httpx.HTTPTransport(verify=tls_context, limits=limits, trust_env=False, socket_options=options)
         self.client = httpx.Client(transport=transport, trust_env=False)
         self.creation_time = time.monotonic()
