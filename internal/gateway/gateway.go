@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"sync/atomic"
+	"time"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
@@ -52,6 +53,8 @@ type Gateway struct {
 
 	quotas      *quota.Enforcer
 	tokenScopes atomic.Pointer[tokenScopes]
+	// outageEndTime is when waitForTurnReplica last reached a leader after a period without one, or nil.
+	outageEndTime atomic.Pointer[time.Time]
 
 	bundleEncoder feed.BundleEncoder
 }

@@ -127,7 +127,7 @@ func (g *Gateway) takeTurnAtHome(ctx context.Context, request *gatewaypb.TakeTur
 	}
 	state, _ := g.waitForTicket(ctx, request.Name, ticket, g.GetKnownVersion(), time.Duration(request.TimeoutMs)*time.Millisecond)
 	if ctx.Err() != nil {
-		g.config.Turns.EndTurn(ticket, 0, false)
+		g.config.Turns.CancelRequest(ticket)
 	}
 	return &quirev1.TakeTurnResponse{Ticket: uint64(ticket), IsPending: state == turn.StateWaiting}, nil
 }

@@ -142,7 +142,9 @@ func (g *Gateway) handleForwardedRead(ctx context.Context, request *gatewaypb.Fo
 // readAtHome takes the turn on this node.
 func (g *Gateway) readAtHome(ctx context.Context, request *quirev1.ReadRequest, shouldSeal bool) (response *quirev1.ReadResponse, err error) {
 	list, turns := request.Lists[0], g.config.Turns
-	if !g.config.Shards.IsLocalCurrent(list.Prefix) {
+	if isCurrent, err := g.waitForTurnReplica(ctx, list.Prefix); err != nil {
+		return nil, err
+	} else if !isCurrent {
 		return g.readWithoutTurn(ctx, request)
 	}
 	ticket, position := turn.Ticket(request.TurnTicket), 1
@@ -191,7 +193,12 @@ func (g *Gateway) readAtHome(ctx context.Context, request *quirev1.ReadRequest, 
 		}
 	}
 	if err = cmp.Or(err, ctx.Err()); err != nil {
-		turns.EndTurn(ticket, 0, false)
+		// A caller cancels the slower of two hedged calls. One that knows its ticket ends the turn itself if it gives up.
+		if request.TurnTicket == 0 {
+			turns.CancelRequest(ticket)
+		} else if ctx.Err() == nil {
+			turns.EndTurn(ticket, 0, false)
+		}
 		return nil, err
 	}
 	response.TurnTicket, response.MayBeStale = uint64(ticket), request.MinSnapshot != 0 && !response.TurnPending

@@ -66,6 +66,8 @@ type turn struct {
 	isRetry, isRefused bool
 	callerDeadline     time.Time
 	onEnd              func()
+	// extraCopyCount counts the requests that share the turn, less one.
+	extraCopyCount int
 	// deadline is set by the grant, and snapshot when the holder learns of it.
 	deadline time.Time
 	snapshot keyspace.Version

@@ -86,8 +86,8 @@ func (t *Table) RequestTurn(request Request) (ticket Ticket, position int, err e
 	for request.ID == 0 && p.turns[own.ticket] != nil {
 		own.ticket = newTicket(t.nodeID, request)
 	}
-	if p.turns[own.ticket] != nil {
-		if request.OnEnd != nil {
+	if first := p.turns[own.ticket]; first != nil {
+		if first.extraCopyCount++; request.OnEnd != nil {
 			request.OnEnd()
 		}
 		return own.ticket, 1, nil
@@ -186,6 +186,17 @@ func (t *Table) EndTurn(ticket Ticket, version keyspace.Version, isReader bool) 
 			p.countReader(own.queue)
 		}
 		p.endTurn(own, version)
+	}
+}
+
+// CancelRequest reverts one call of RequestTurn. It ends the turn unless another copy of the request shares it.
+func (t *Table) CancelRequest(ticket Ticket) {
+	p := t.lockPartition(uint64(ticket))
+	defer p.mutex.Unlock()
+	if own := p.turns[ticket]; own != nil && own.extraCopyCount > 0 {
+		own.extraCopyCount--
+	} else if own != nil {
+		p.endTurn(own, 0)
 	}
 }
 
