@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
@@ -51,6 +52,8 @@ func (s *session) sendReadInTurn(ctx context.Context, options *routing.Options, 
 		request.TimeoutMs = uint32(min(max(time.Until(deadline).Milliseconds(), 1), math.MaxUint32))
 	}
 	options.Gateway, options.IsForHome, options.Kind = s.client.router.PickHome(request.Lists[0].Prefix), true, routing.KindUnmeasured
+	tenant, _, _ := strings.Cut(request.Lists[0].Prefix, "/")
+	options.BacklogFlow = tenant + "/"
 	readAtHome := s.pollHome
 	if options.Gateway.IsOtherMember() {
 		readAtHome = s.readBesideSnapshot
@@ -90,7 +93,8 @@ func (s *session) pollHome(ctx context.Context, options *routing.Options, reques
 	startTime := time.Now()
 	for method := api.Read; ; method = api.ReadPending {
 		response, err := sendRequest(ctx, s.client, options, method.Call, request)
-		if err != nil {
+		// The later calls of an admitted transaction wait for no other.
+		if options.BacklogFlow = ""; err != nil {
 			return nil, err
 		}
 		if response.IsForwarded {

@@ -11,6 +11,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/data/retention"
 	"github.com/palisade-docs/quire/internal/data/shard"
+	"github.com/palisade-docs/quire/internal/data/turn"
 	"github.com/palisade-docs/quire/internal/rpc/admission"
 	"github.com/palisade-docs/quire/internal/rpc/admission/admissionmetrics"
 	"github.com/palisade-docs/quire/internal/rpc/api"
@@ -90,7 +91,7 @@ func newQueues(registerer prometheus.Registerer, memoryBytes int64) queues {
 	created := queues{
 		requests:    &admission.Queue{Name: "request slots", Capacity: requestSlotCount, MaxDelay: maxReadDelay, HasExpiry: true},
 		remoteReads: &admission.Queue{Name: "remote read slots", Capacity: remoteReadSlotCount, MaxDelay: maxReadDelay, HasExpiry: true},
-		turnSlots:   &admission.Queue{Name: "turn slots", Capacity: int64(turnSlotsPerProcessor * runtime.GOMAXPROCS(0)), MaxDelay: maxTurnDelay, HasExpiry: true, MinExpiry: turnSlotExpiry},
+		turnSlots:   &admission.Queue{Name: turn.SlotQueueName, Capacity: int64(turnSlotsPerProcessor * runtime.GOMAXPROCS(0)), MaxDelay: maxTurnDelay, HasExpiry: true, MinExpiry: turnSlotExpiry},
 		turnCalls:   &admission.Queue{Name: "turn call bytes", Capacity: memoryBytes / turnCallMemoryDivisor},
 		largePages:  &admission.Queue{Name: "large page slots", Capacity: admission.ComputeSlotCapacity(int64(max(2, runtime.GOMAXPROCS(0)/2))), MaxDelay: maxLargePageDelay, HasExpiry: true},
 		commits:     &admission.Queue{Name: "commit operations", Capacity: commitOperationCount, MaxDelay: maxCommitDelay},

@@ -63,6 +63,8 @@ type Options struct {
 	// IsForHome repeats the request at an overloaded gateway, and does not hedge one that is answering
 	// other calls, because any other gateway would forward the request there.
 	IsForHome bool
+	// BacklogFlow, unless it is empty, orders the call behind the earlier ones of that flow that its gateway has refused for saturation.
+	BacklogFlow string
 	// HasUnknownEffect is set by Call if a failed attempt may have taken effect.
 	HasUnknownEffect bool
 	// IsCongested is set by Call if it timed out at nodes that are reachable and report no lasting outage.
@@ -96,6 +98,9 @@ type call[Request, Response any] struct {
 	request *Request
 	hedges  sync.WaitGroup
 	meter   transport.TransferMeter
+	// backlogFlow is that of options, and backlogDeadline the call's rank in the backlog.
+	backlogFlow     string
+	backlogDeadline time.Time
 
 	mutex   sync.Mutex
 	options Options
@@ -138,6 +143,10 @@ func Call[Request, Response any](ctx context.Context, router *Router, options *O
 	c.records = c.inlineRecords[:0]
 	now := time.Now()
 	c.deadline, c.hedgeTime = now.Add(router.timeout+options.ServerWait), now
+	c.backlogFlow, c.backlogDeadline = options.BacklogFlow, c.deadline
+	if deadline, isSet := ctx.Deadline(); isSet && deadline.Before(c.deadline) {
+		c.backlogDeadline = deadline
+	}
 	if options.Progress != nil {
 		c.seenProgress = options.Progress.Load()
 	}
@@ -180,8 +189,10 @@ func Call[Request, Response any](ctx context.Context, router *Router, options *O
 func (c *call[Request, Response]) runAttempts(target *Gateway) {
 	for backoff := time.Duration(0); ; backoff = min(max(2*backoff, minRetryBackoff), maxRetryBackoff) {
 		var overloaded *Gateway
+		var err error
 		if target != nil {
-			response, err := c.send(c.ctx, target.peer, c.request)
+			var response *Response
+			response, err = c.sendInOrder(target)
 			if isFinal := c.endAttempt(target, response, err); isFinal {
 				return
 			}
@@ -189,7 +200,7 @@ func (c *call[Request, Response]) runAttempts(target *Gateway) {
 				overloaded, backoff = target, max(backoff, minRetryBackoff)
 			}
 		}
-		failover, mayRetry := c.waitForRetry(backoff, overloaded)
+		failover, mayRetry := c.waitForRetry(backoff, overloaded, err)
 		if !mayRetry {
 			return
 		}
@@ -215,18 +226,40 @@ func (c *call[Request, Response]) runAttempts(target *Gateway) {
 	}
 }
 
+// sendInOrder returns errBehindBacklog if an earlier call has taken the attempt.
+func (c *call[Request, Response]) sendInOrder(target *Gateway) (*Response, error) {
+	key := backlogKey{target, c.backlogFlow}
+	if key.flow != "" && c.router.backlog.passAttempt(key, c.backlogDeadline) {
+		return nil, errBehindBacklog
+	}
+	response, err := c.send(c.ctx, target.peer, c.request)
+	if key.flow != "" && err == nil {
+		c.router.backlog.recordSuccess(key)
+	}
+	return response, err
+}
+
 // waitForRetry returns false if the call has ended. overloaded is the gateway that has just refused for
-// its load, or nil. While the budget is empty, the next attempt must go to failover.
-func (c *call[Request, Response]) waitForRetry(backoff time.Duration, overloaded *Gateway) (failover *Gateway, mayRetry bool) {
-	for ; lifetime.Sleep(c.ctx, lifetime.AddJitter(backoff)) && !c.router.IsClosed(); backoff = min(4*backoff, maxBudgetBackoff) {
-		if overloaded == nil || c.router.takeRetry(&overloaded.budget) {
+// its load with refusal, or nil. While the budget is empty, the next attempt must go to failover.
+func (c *call[Request, Response]) waitForRetry(backoff time.Duration, overloaded *Gateway, refusal error) (failover *Gateway, mayRetry bool) {
+	var released <-chan struct{}
+	if key := (backlogKey{overloaded, c.backlogFlow}); key.flow != "" && isSaturationError(refusal) {
+		waiter := c.router.backlog.addWaiter(key, c.backlogDeadline, !errors.Is(refusal, errBehindBacklog))
+		defer c.router.backlog.removeWaiter(key, waiter)
+		released = waiter.released
+	}
+	for ; ; backoff = min(4*backoff, maxBudgetBackoff) {
+		isReleased := waitForRelease(c.ctx, released, lifetime.AddJitter(backoff))
+		if c.ctx.Err() != nil || c.router.IsClosed() {
+			return nil, false
+		}
+		if isReleased || overloaded == nil || c.router.takeRetry(&overloaded.budget) {
 			return nil, true
 		}
 		if failover = c.pickFailover(overloaded); failover != nil {
 			return failover, true
 		}
 	}
-	return nil, false
 }
 
 // pickFailover returns an untried commit gateway without a recent overload, or nil.

@@ -39,6 +39,7 @@ type Router struct {
 	locations        atomic.Pointer[shardLocations]
 	locationRequests lifetime.Signal
 	budget           retryBudget
+	backlog          backlog
 	trials           trialLimiter
 	reads            readCounter
 	hedges           transport.HedgePolicy

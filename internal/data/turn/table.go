@@ -16,6 +16,8 @@ const (
 	MaxHold = 2 * time.Second
 	// MaxPollWait bounds the wait of one read for a turn.
 	MaxPollWait = 2 * time.Second
+	// SlotQueueName is in the message with which a saturated home refuses a turn. Clients recognize it.
+	SlotQueueName = "turn slots"
 	// A write that is never applied delays the next turn for minWriteTimeout, or twice its MaxWait.
 	minWriteTimeout = 250 * time.Millisecond
 	// partitionCount divides 65,536, so that a ticket selects the partition of its name.
