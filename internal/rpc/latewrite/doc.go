@@ -7,5 +7,6 @@
 // snapshot, every write that it makes later either follows the commit or aborts it.
 //
 // A partition or a proxy can hide a disconnect. So a request that has stalled also gives way to every
-// concurrent write of its keys, except those that reached its gateway first. No decision uses a wall clock.
+// concurrent write of its keys, except those that reached its gateway first.
+// The wall clock only adds stalls: it reveals a suspend that has stopped the monotonic clock.
 package latewrite

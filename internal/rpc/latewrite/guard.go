@@ -6,6 +6,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/base/clock"
 	"github.com/palisade-docs/quire/internal/base/errcode"
 )
 
@@ -23,6 +24,9 @@ type Guard struct {
 	connection     net.Conn
 	stallThreshold time.Duration
 
+	// stepInstant is when the step began, or the creation of the Guard in the first. Its age includes a suspend.
+	wallClock     clock.Clock
+	stepInstant   clock.Instant
 	stepStartTime time.Time
 	// hasStalled is never reset: a proxy may forward a buffered body at any rate after the caller has timed out.
 	hasStalled   bool
@@ -32,15 +36,15 @@ type Guard struct {
 // NewGuard returns the guard of a request that began at arrivalTime. connection is that of the caller, or nil if it is unknown,
 // and knownVersion was committed by then, or is 0.
 func NewGuard(connection net.Conn, stallThreshold time.Duration, arrivalTime time.Time, knownVersion uint64) *Guard {
-	return &Guard{connection: connection, stallThreshold: stallThreshold, stepStartTime: arrivalTime, knownVersion: knownVersion}
+	g := &Guard{connection: connection, stallThreshold: stallThreshold, stepStartTime: arrivalTime, knownVersion: knownVersion}
+	g.stepInstant = g.wallClock.ReadInstant()
+	return g
 }
 
 // endStep records whether the current step has stalled, and begins the next.
 func (g *Guard) endStep() {
-	duration := time.Since(g.stepStartTime)
-	if g.stepStartTime = g.stepStartTime.Add(duration); duration > g.stallThreshold {
-		g.hasStalled = true
-	}
+	now, instant := time.Now(), g.wallClock.ReadInstant()
+	g.hasStalled, g.stepStartTime, g.stepInstant = g.HasStalled(), now, instant
 }
 
 // GetStallDeadline returns the time after which the current step counts as stalled.
@@ -48,7 +52,7 @@ func (g *Guard) GetStallDeadline() time.Time { return g.stepStartTime.Add(g.stal
 
 // HasStalled reports whether the current step or an earlier one has stalled.
 func (g *Guard) HasStalled() bool {
-	return g.hasStalled || time.Since(g.stepStartTime) > g.stallThreshold
+	return g.hasStalled || max(time.Since(g.stepStartTime), g.wallClock.GetAge(g.stepInstant)) > g.stallThreshold
 }
 
 // GetKnownVersion returns the version through which the request may replace every write of its keys.

@@ -3,6 +3,8 @@ package latewrite
 import (
 	"sync"
 	"time"
+
+	"github.com/palisade-docs/quire/internal/base/clock"
 )
 
 const (
@@ -17,6 +19,8 @@ const (
 
 // PauseDetector finds the requests that may have arrived while the process did not run. The zero value is ready for use.
 type PauseDetector struct {
+	wallClock clock.Clock
+
 	mutex sync.Mutex
 	// beforePause is the last observation before the latest pause, which ended at resumeTime.
 	latest, beforePause observation
@@ -26,6 +30,7 @@ type PauseDetector struct {
 
 type observation struct {
 	time    time.Time
+	instant clock.Instant
 	version uint64
 }
 
@@ -34,19 +39,20 @@ type observation struct {
 func (p *PauseDetector) EstimateArrival(knownVersion uint64, stallThreshold time.Duration) (time.Time, uint64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	now := time.Now()
-	if !p.latest.time.IsZero() && now.Sub(p.latest.time) > shortPauseThreshold {
+	now, instant := time.Now(), p.wallClock.ReadInstant()
+	gap := instant.Sub(p.latest.instant)
+	if !p.latest.time.IsZero() && gap > shortPauseThreshold {
 		p.shortPauseEndTime = now
 	}
 	hasBacklog := func(at time.Time) bool { return !p.resumeTime.IsZero() && at.Sub(p.resumeTime) < backlogDuration }
-	if !p.latest.time.IsZero() && stallThreshold > PauseCheckInterval && now.Sub(p.latest.time) > stallThreshold {
+	if !p.latest.time.IsZero() && stallThreshold > PauseCheckInterval && gap > stallThreshold {
 		if !hasBacklog(p.latest.time) {
 			p.beforePause = p.latest
 		}
 		p.resumeTime = now
 	}
-	if p.latest = (observation{now, knownVersion}); hasBacklog(now) {
-		return p.beforePause.time, p.beforePause.version
+	if p.latest = (observation{now, instant, knownVersion}); hasBacklog(now) {
+		return now.Add(-instant.Sub(p.beforePause.instant)), p.beforePause.version
 	}
 	return now, knownVersion
 }
