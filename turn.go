@@ -15,6 +15,7 @@ import (
 	"github.com/palisade-docs/quire/internal/client/routing"
 	"github.com/palisade-docs/quire/internal/data/turn"
 	"github.com/palisade-docs/quire/internal/rpc/api"
+	"github.com/palisade-docs/quire/internal/rpc/transport"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
@@ -26,6 +27,8 @@ const (
 	congestedHoldFactor = 4
 	// A later turn is requested for twice the duration of the last attempt, plus turnHoldMargin.
 	turnHoldMargin = 20 * time.Millisecond
+	// maxTimeoutErrorMs bounds the excess of ReadRequest.TimeoutMs over the time that is left.
+	maxTimeoutErrorMs = 20
 )
 
 // sessionTurn is the turn of one attempt of Transact.
@@ -49,7 +52,7 @@ func (s *session) sendReadInTurn(ctx context.Context, options *routing.Options, 
 	}
 	request.TurnHoldMs, request.TurnRetry, request.TurnId = s.turn.holdMs, s.turn.isRetry, rand.Uint32()
 	if deadline, isSet := ctx.Deadline(); isSet {
-		request.TimeoutMs = uint32(min(max(time.Until(deadline).Milliseconds(), 1), math.MaxUint32))
+		request.TimeoutMs = computeTimeoutMs(deadline)
 	}
 	options.Gateway, options.IsForHome, options.Kind = s.client.router.PickHome(request.Lists[0].Prefix), true, routing.KindUnmeasured
 	tenant, _, _ := strings.Cut(request.Lists[0].Prefix, "/")
@@ -92,7 +95,7 @@ func (s *session) readBesideSnapshot(ctx context.Context, options *routing.Optio
 func (s *session) pollHome(ctx context.Context, options *routing.Options, request *quirev1.ReadRequest) (*quirev1.ReadResponse, error) {
 	startTime := time.Now()
 	for method := api.Read; ; method = api.ReadPending {
-		response, err := sendRequest(ctx, s.client, options, method.Call, request)
+		response, err := sendRequest(ctx, s.client, options, withCurrentTimeout(method.Call), request)
 		// The later calls of an admitted transaction wait for no other.
 		if options.BacklogFlow = ""; err != nil {
 			return nil, err
@@ -110,6 +113,23 @@ func (s *session) pollHome(ctx context.Context, options *routing.Options, reques
 		// At a fixed interval, the polls of a long queue would take the time in which its home could serve it.
 		options.ServerWait = min(2*time.Since(startTime), turn.MaxPollWait)
 		request.TurnTicket, request.TurnWaitMs = response.TurnTicket, uint32(options.ServerWait.Milliseconds())
+	}
+}
+
+func computeTimeoutMs(deadline time.Time) uint32 {
+	return uint32(min(max(time.Until(deadline).Milliseconds(), 1), math.MaxUint32))
+}
+
+// withCurrentTimeout makes each attempt of send state the time that is left by then. A saturated home would otherwise
+// spend its capacity on transactions that cannot commit.
+func withCurrentTimeout(send routing.SendFunc[quirev1.ReadRequest, quirev1.ReadResponse]) routing.SendFunc[quirev1.ReadRequest, quirev1.ReadResponse] {
+	return func(ctx context.Context, peer *transport.Peer, request *quirev1.ReadRequest) (*quirev1.ReadResponse, error) {
+		if deadline, isSet := ctx.Deadline(); isSet && int64(request.TimeoutMs)-int64(computeTimeoutMs(deadline)) > maxTimeoutErrorMs {
+			// A hedge may be reading the message.
+			request = request.CloneVT()
+			request.TimeoutMs = computeTimeoutMs(deadline)
+		}
+		return send(ctx, peer, request)
 	}
 }
 

@@ -142,6 +142,10 @@ func (g *Gateway) handleForwardedRead(ctx context.Context, request *gatewaypb.Fo
 // readAtHome takes the turn on this node.
 func (g *Gateway) readAtHome(ctx context.Context, request *quirev1.ReadRequest, shouldSeal bool) (response *quirev1.ReadResponse, err error) {
 	list, turns := request.Lists[0], g.config.Turns
+	var deadline time.Time
+	if request.TimeoutMs != 0 {
+		deadline = time.Now().Add(time.Duration(request.TimeoutMs) * time.Millisecond)
+	}
 	if isCurrent, err := g.waitForTurnReplica(ctx, list.Prefix); err != nil {
 		return nil, err
 	} else if !isCurrent {
@@ -149,7 +153,7 @@ func (g *Gateway) readAtHome(ctx context.Context, request *quirev1.ReadRequest, 
 	}
 	ticket, position := turn.Ticket(request.TurnTicket), 1
 	if ticket == 0 {
-		slot, err := g.admitTurn(ctx, request)
+		slot, err := g.admitTurn(ctx, request, deadline)
 		if err != nil {
 			return nil, err
 		}
@@ -161,10 +165,7 @@ func (g *Gateway) readAtHome(ctx context.Context, request *quirev1.ReadRequest, 
 		}()
 		turnRequest := turn.Request{
 			Name: list.Prefix, ID: request.TurnId, Hold: time.Duration(request.TurnHoldMs) * time.Millisecond,
-			IsRetry: request.TurnRetry, OnEnd: releaseSlot,
-		}
-		if request.TimeoutMs != 0 {
-			turnRequest.Deadline = time.Now().Add(time.Duration(request.TimeoutMs) * time.Millisecond)
+			IsRetry: request.TurnRetry, OnEnd: releaseSlot, Deadline: deadline,
 		}
 		if ticket, position, err = turns.RequestTurn(turnRequest); err != nil && request.TimeoutMs != 0 {
 			return &quirev1.ReadResponse{TurnRefusal: errcode.From(err).Message}, nil
@@ -206,11 +207,12 @@ func (g *Gateway) readAtHome(ctx context.Context, request *quirev1.ReadRequest, 
 }
 
 // admitTurn takes a turn slot only on a busy node, since a slot also covers the time that the client spends elsewhere.
-func (g *Gateway) admitTurn(ctx context.Context, request *quirev1.ReadRequest) (admission.Ticket, error) {
+// It gives none to a transaction that would miss deadline, unless that is the zero time.
+func (g *Gateway) admitTurn(ctx context.Context, request *quirev1.ReadRequest, deadline time.Time) (admission.Ticket, error) {
 	if !g.config.IsBusy() {
 		return admission.Ticket{}, nil
 	}
-	return g.turnSlots.WaitForAdmission(ctx, admission.NewFlow(getPrincipalName(ctx), api.GetFirstKey(request)), 1)
+	return g.turnSlots.WaitWithDeadline(ctx, admission.NewFlow(getPrincipalName(ctx), api.GetFirstKey(request)), 1, deadline)
 }
 
 // waitForTurn returns the snapshot of a granted turn, which is at least minSnapshot, or fresh for 0.

@@ -30,7 +30,13 @@ func (w *waiter) missesDeadline(endTime time.Time) bool {
 // once if a request ahead has waited for half of MaxDelay, and as soon as the work cannot end by
 // the deadline of ctx. A queue without MaxDelay never returns Overloaded.
 func (q *Queue) WaitForAdmission(ctx context.Context, flow Flow, cost int64) (Ticket, error) {
-	ticket, queued, err := q.admitOrEnqueue(ctx, flow, cost)
+	deadline, _ := ctx.Deadline()
+	return q.WaitWithDeadline(ctx, flow, cost, deadline)
+}
+
+// WaitWithDeadline is WaitForAdmission for work that must end by deadline instead of that of ctx. The zero time is no deadline.
+func (q *Queue) WaitWithDeadline(ctx context.Context, flow Flow, cost int64, deadline time.Time) (Ticket, error) {
+	ticket, queued, err := q.admitOrEnqueue(flow, cost, deadline)
 	if queued == nil {
 		return ticket, err
 	}
@@ -105,7 +111,7 @@ func (q *Queue) waitInQueue(ctx context.Context, queued *waiter) (Ticket, error)
 	return Ticket{}, err
 }
 
-func (q *Queue) admitOrEnqueue(ctx context.Context, flow Flow, cost int64) (Ticket, *waiter, error) {
+func (q *Queue) admitOrEnqueue(flow Flow, cost int64, deadline time.Time) (Ticket, *waiter, error) {
 	q.lockAndExpire()
 	defer q.mutex.Unlock()
 	if err := q.CheckCost(cost); err != nil {
@@ -118,7 +124,7 @@ func (q *Queue) admitOrEnqueue(ctx context.Context, flow Flow, cost int64) (Tick
 	defer q.updateAccount(owner)
 	queued := &waiter{cost: cost, queuedAt: time.Now(), flow: owner}
 	if q.MaxDelay > 0 {
-		queued.deadline, _ = ctx.Deadline()
+		queued.deadline = deadline
 		if delay := q.estimateDelay(queued); delay > q.MaxDelay/2 || queued.missesDeadline(queued.queuedAt.Add(delay+owner.holdTime)) {
 			return Ticket{}, nil, q.refuseRequest("has a delay of " + delay.Round(time.Millisecond).String())
 		}
