@@ -10,8 +10,14 @@ number of nodes. The overrun is about 16 MiB, or one large commit for each gatew
 An unconditional minimum was rejected, since a token without a prefix can name any number of tenants. Large erasing commits of one prefix now run one at a time on a gateway.
 `TestConcurrentErasuresStayNearTheirLimit` and `TestOverrunOfOneTenantLeavesAShareForOthers` show it, and `concurrent-erasures-exclude-other-tenants` passes.
 
-**Slow parts held all the memory for transfers,** because `POST /v1/uploads/parts` reserves a whole part before it reads. Parts now get 70% of it, so downloads and puts continue.
-A node of 1 GiB receives 17 parts at once, not 25. `TestSlowPartsLeaveMemoryForOtherTransfers` shows it, and `slow-upload-parts-exclude-other-tenants` passes, with 13 of its 30 slow parts refused.
+**Slow parts held all the memory for transfers,** because `POST /v1/uploads/parts` reserved a whole part before it read. A first fix gave parts 70% of that memory. Downloads and puts then
+continued, but 17 slow parts for each GiB still excluded the parts of other tokens. A buffer that only grows was rejected, since parts that grow together deadlock.
 
-**Still open:** slow parts of many tokens exclude the parts of another (`TestKnownIssueSlowPartsExcludeOtherParts`). A buffer that grows with the received bytes was rejected:
-a part cannot end early, so parts that grow together deadlock. A fix must spool a part to disk, or store it as several chunks.
+A part now takes the path of `POST /v1/uploads`: its buffer grows with the received bytes, and is stored as a chunk when memory is short. The gateway joins those chunks into one part token.
+Spooling to disk was rejected: it needs a budget of its own, and fails on a full disk.
+
+The cost: under memory pressure, an object has smaller chunks, and a part token grows by about 25 characters for each, at most 128. The token counts the extra chunks of its upload.
+After 7,000, parts are reserved whole again, which bounds the descriptor. A node of 0.5.0 accepts joined tokens, since it copies their chunks unparsed; that is from reading.
+
+`TestSlowPartsLeaveMemoryForOtherTransfers`, `TestSlowPartsExcludeNoOtherPart` and `TestSlowPartsBeyondTheMemoryOfANodeFormTheirBodies` show it.
+`slow-upload-parts-exclude-other-tenants` passes, and none of its 30 slow parts is refused; the first fix refused 13.

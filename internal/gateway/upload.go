@@ -23,8 +23,12 @@ import (
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
-// maxPartCount bounds the size of a descriptor. An object of the maximum size has 12,800 full parts.
-const maxPartCount = 20_000
+const (
+	// An object of the maximum size has 12,800 full parts.
+	maxPartCount = 20_000
+	// maxChunkCount bounds the size of a descriptor. It leaves room for the chunks that JoinParts adds.
+	maxChunkCount = maxPartCount + 7500
+)
 
 // resumableHash is SHA-256 with its state exposed. Each part's token carries the state before and
 // after its bytes, so parts are hashed in parallel on any gateways, and FinishUpload checks that the
@@ -131,7 +135,7 @@ func (g *Gateway) beginPart(ctx context.Context, request *quirev1.UploadPartRequ
 	if topology.IsLeaseExpired(g.config.View.GetState().Watermarks, previous.LeaseEpoch) {
 		return nil, errcode.New(errcode.UploadExpired, "the upload was not renewed for %d ms; upload the body again", g.getLeaseMs())
 	}
-	part := &gatewaypb.UploadToken{LeaseEpoch: previous.LeaseEpoch, StartState: previous.EndState}
+	part := &gatewaypb.UploadToken{LeaseEpoch: previous.LeaseEpoch, StartState: previous.EndState, ExtraChunkCount: previous.ExtraChunkCount}
 	if len(request.Sha256State) > 0 {
 		part.StartState = request.Sha256State
 	}
@@ -186,7 +190,10 @@ func (g *Gateway) FinishUpload(ctx context.Context, request *quirev1.FinishUploa
 		return nil, err
 	}
 	handle.Sha256 = digest.Sum(nil)
-	_, size := decodeTokenChunks(handle)
+	chunks, size := decodeTokenChunks(handle)
+	if len(chunks) > maxChunkCount {
+		return nil, errcode.New(errcode.TooLarge, "the parts are stored in %d chunks; the limit is %d", len(chunks), maxChunkCount)
+	}
 	if size > keyspace.MaxObjectBytes {
 		return nil, errcode.New(errcode.TooLarge, "the body has %d bytes; the limit is %d", size, uint64(keyspace.MaxObjectBytes))
 	}

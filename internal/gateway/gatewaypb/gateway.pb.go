@@ -27,7 +27,7 @@ type UploadToken struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// All parts of an upload have the lease epoch of the first.
 	LeaseEpoch uint64 `protobuf:"varint,1,opt,name=lease_epoch,json=leaseEpoch,proto3" json:"lease_epoch,omitempty"`
-	// Encoded object.ChunkRef values: one for a part, all for a handle.
+	// Encoded object.ChunkRef values: usually one for a part, all for a handle.
 	Chunks []byte `protobuf:"bytes,2,opt,name=chunks,proto3" json:"chunks,omitempty"`
 	// From the first bytes of the body.
 	DetectedType string `protobuf:"bytes,3,opt,name=detected_type,json=detectedType,proto3" json:"detected_type,omitempty"`
@@ -39,9 +39,11 @@ type UploadToken struct {
 	// For a part: its share of the bytes that decide the type, unless it has all of them.
 	Head []byte `protobuf:"bytes,14,opt,name=head,proto3" json:"head,omitempty"`
 	// The types that earlier releases detect, which are part of their write digests. See package writedigest.
-	LegacyTypes   []string `protobuf:"bytes,15,rep,name=legacy_types,json=legacyTypes,proto3" json:"legacy_types,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LegacyTypes []string `protobuf:"bytes,15,rep,name=legacy_types,json=legacyTypes,proto3" json:"legacy_types,omitempty"`
+	// For a part: how many more chunks than parts the upload has through this one.
+	ExtraChunkCount uint32 `protobuf:"varint,16,opt,name=extra_chunk_count,json=extraChunkCount,proto3" json:"extra_chunk_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *UploadToken) Reset() {
@@ -128,6 +130,13 @@ func (x *UploadToken) GetLegacyTypes() []string {
 		return x.LegacyTypes
 	}
 	return nil
+}
+
+func (x *UploadToken) GetExtraChunkCount() uint32 {
+	if x != nil {
+		return x.ExtraChunkCount
+	}
+	return 0
 }
 
 // BeginWriteRequest registers a commit at the home of a folder that it writes into.
@@ -621,7 +630,7 @@ var File_internal_gateway_gatewaypb_gateway_proto protoreflect.FileDescriptor
 
 const file_internal_gateway_gatewaypb_gateway_proto_rawDesc = "" +
 	"\n" +
-	"(internal/gateway/gatewaypb/gateway.proto\x12\x16quire.internal.gateway\x1a\x1aproto/quire/v1/quire.proto\"\xf8\x01\n" +
+	"(internal/gateway/gatewaypb/gateway.proto\x12\x16quire.internal.gateway\x1a\x1aproto/quire/v1/quire.proto\"\xa4\x02\n" +
 	"\vUploadToken\x12\x1f\n" +
 	"\vlease_epoch\x18\x01 \x01(\x04R\n" +
 	"leaseEpoch\x12\x16\n" +
@@ -632,7 +641,8 @@ const file_internal_gateway_gatewaypb_gateway_proto_rawDesc = "" +
 	"\tend_state\x18\x05 \x01(\fR\bendState\x12\x16\n" +
 	"\x06sha256\x18\x06 \x01(\fR\x06sha256\x12\x12\n" +
 	"\x04head\x18\x0e \x01(\fR\x04head\x12!\n" +
-	"\flegacy_types\x18\x0f \x03(\tR\vlegacyTypes\"\xb6\x01\n" +
+	"\flegacy_types\x18\x0f \x03(\tR\vlegacyTypes\x12*\n" +
+	"\x11extra_chunk_count\x18\x10 \x01(\rR\x0fextraChunkCount\"\xb6\x01\n" +
 	"\x11BeginWriteRequest\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\tR\x06folder\x12\x14\n" +
 	"\x05names\x18\x02 \x03(\tR\x05names\x12\x16\n" +

@@ -29,6 +29,7 @@ func (m *UploadToken) CloneVT() *UploadToken {
 	r := new(UploadToken)
 	r.LeaseEpoch = m.LeaseEpoch
 	r.DetectedType = m.DetectedType
+	r.ExtraChunkCount = m.ExtraChunkCount
 	if rhs := m.Chunks; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -272,6 +273,13 @@ func (m *UploadToken) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ExtraChunkCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExtraChunkCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
 	}
 	if len(m.LegacyTypes) > 0 {
 		for iNdEx := len(m.LegacyTypes) - 1; iNdEx >= 0; iNdEx-- {
@@ -811,6 +819,9 @@ func (m *UploadToken) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.ExtraChunkCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExtraChunkCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1268,6 +1279,25 @@ func (m *UploadToken) UnmarshalVT(dAtA []byte) error {
 			}
 			m.LegacyTypes = append(m.LegacyTypes, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExtraChunkCount", wireType)
+			}
+			m.ExtraChunkCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExtraChunkCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2522,6 +2552,25 @@ func (m *UploadToken) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.LegacyTypes = append(m.LegacyTypes, stringValue)
 			iNdEx = postIndex
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExtraChunkCount", wireType)
+			}
+			m.ExtraChunkCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExtraChunkCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -56,8 +56,6 @@ type objectServer struct {
 	takeTurn      handlerFunc[quirev1.TakeTurnRequest, quirev1.TakeTurnResponse]
 	endTurn       handlerFunc[quirev1.EndTurnRequest, quirev1.EndTurnResponse]
 	getBackend    func() (*Backend, error)
-	// wholeParts bounds the share of buffers that parts hold for as long as their callers take to send them.
-	wholeParts *admission.Queue
 	// memory counts the bytes of requests, and buffers those of bodies that wait for their callers.
 	memory, buffers   *admission.Queue
 	streamWindowBytes int64

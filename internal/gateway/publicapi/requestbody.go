@@ -114,23 +114,6 @@ func (b *requestBody) readPart(ctx context.Context) (bufferedPart, error) {
 	return part, nil
 }
 
-// readSinglePart is readPart for a body that must be one part.
-func (b *requestBody) readSinglePart(ctx context.Context) (bufferedPart, error) {
-	if b.size < 0 {
-		return bufferedPart{}, errcode.New(errcode.InvalidArgument, "a part needs the header Content-Length")
-	} else if b.size > chunkBytes {
-		return bufferedPart{}, errcode.New(errcode.TooLarge, "the body has %d bytes; a part has at most %d", b.size, chunkBytes)
-	}
-	// This reserves the whole buffer before the first read.
-	b.shortPartCount = maxShortPartCount
-	part, err := b.readPart(ctx)
-	if err == nil {
-		// A part of chunkBytes may end before io.EOF is read.
-		_ = b.controller.SetReadDeadline(time.Time{})
-	}
-	return part, err
-}
-
 func (b *requestBody) allocatePart(ctx context.Context, maxBytes int64) (part bufferedPart, err error) {
 	if b.isFast {
 		// After a refusal the part starts small.

@@ -103,8 +103,7 @@ func NewServer(config Config) *Server {
 		getBackend: s.getBackend, memory: s.memory, streamWindowBytes: int64(s.GetStreamWindowBytes()),
 		buffers: newMemoryQueue("transfer bytes", config.MemoryBytes/transferMemoryDivisor, maxTransferDelay),
 	}
-	s.objects.wholeParts = &admission.Queue{Name: "upload part bytes", Capacity: s.objects.buffers.Capacity * wholePartPercent / 100, MaxDelay: maxTransferDelay}
-	admissionmetrics.RegisterQueues(config.Metrics, s.memory, s.codecs, s.objects.buffers, s.objects.wholeParts)
+	admissionmetrics.RegisterQueues(config.Metrics, s.memory, s.codecs, s.objects.buffers)
 	admissionmetrics.RegisterScheduler(config.Metrics, s.scheduler)
 	s.framed.SetAdmission(s.admitFramedCall)
 	s.mux.Handle(transport.ClientPath, s.framed)

@@ -5,12 +5,13 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/palisade-docs/quire"
-	"github.com/palisade-docs/quire/internal/testing/knownissue"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
@@ -73,8 +74,7 @@ func TestSlowPartsLeaveMemoryForOtherTransfers(t *testing.T) {
 	})
 }
 
-func TestKnownIssueSlowPartsExcludeOtherParts(t *testing.T) {
-	knownissue.ExpectFailure(t, "a part of another token got status 429")
+func TestSlowPartsExcludeNoOtherPart(t *testing.T) {
 	runWithCluster(t, smallNode, func(f *fixture) {
 		f.runBesideSlowParts(func() {
 			response := f.readUntilClosed(f.sendRawRequest("POST /v1/uploads/parts", maxPartBytes, "", "Expect: 100-continue", "Connection: close"), 5*time.Minute)
@@ -82,5 +82,46 @@ func TestKnownIssueSlowPartsExcludeOtherParts(t *testing.T) {
 				t.Errorf("a part of another token got status %s, expected 100", status)
 			}
 		})
+	})
+}
+
+func TestSlowPartsBeyondTheMemoryOfANodeFormTheirBodies(t *testing.T) {
+	const uploaderCount, jsonType = 24, "Content-Type: application/json"
+	runWithCluster(t, smallNode, func(f *fixture) {
+		head := generateBody(maxPartBytes)
+		var uploaders sync.WaitGroup
+		for index := range uploaderCount {
+			key := fmt.Sprint("user", index, "/video")
+			authorization := formatAuthorization(f.createToken(quire.TokenOptions{Prefix: fmt.Sprint("user", index, "/")}))
+			uploaders.Go(func() {
+				body, sender := io.Pipe()
+				go func() {
+					for piece := range slices.Chunk([]byte(head), maxPartBytes/16) {
+						_, _ = sender.Write(piece)
+						time.Sleep(time.Second)
+					}
+					_ = sender.Close()
+				}()
+				request := f.newRequest(http.MethodPost, "/v1/uploads/parts", body, authorization)
+				request.ContentLength = maxPartBytes
+				first := f.sendRequest(request)
+				if _ = body.Close(); first.status != http.StatusOK {
+					t.Errorf("the part of %q got status %d: %s", key, first.status, first.body)
+					return
+				}
+				firstPart := f.getField(first, "part")
+				lastPart := f.getField(f.expectStatus(http.StatusOK, http.MethodPost, "/v1/uploads/parts", "tail", authorization, "Quire-Previous-Part: "+firstPart), "part")
+				finished := f.expectStatus(http.StatusOK, http.MethodPost, "/quire.v1.StoreService/FinishUpload", fmt.Sprintf(`{"parts": [%q, %q]}`, firstPart, lastPart), authorization, jsonType)
+				commit := fmt.Sprintf(`{"writes": [{"put": {"key": %q, "upload_handle": %q}}]}`, key, f.getField(finished, "handle"))
+				f.expectStatus(http.StatusOK, http.MethodPost, "/quire.v1.StoreService/Commit", commit, authorization, jsonType)
+			})
+		}
+		uploaders.Wait()
+		for index := range uploaderCount {
+			if body := f.expectStatus(http.StatusOK, http.MethodGet, fmt.Sprint("/v1/objects/user", index, "/video"), "").body; body != head+"tail" {
+				t.Errorf("the object of uploader %d has %d bytes that differ from its parts", index, len(body))
+			}
+		}
+		f.expectNoReservedMemory()
 	})
 }
