@@ -3,6 +3,7 @@ package gateway_test
 import (
 	"context"
 	"fmt"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -32,6 +33,26 @@ func TestCanceledRecursiveWriteLeavesNoLease(t *testing.T) {
 			if _, err := client.Put(t.Context(), "tree/file", nil); err != nil || time.Since(startTime) > rangelease.DefaultTerm/2 {
 				t.Fatalf("after a delete with a timeout of %v, a put took %v of simulated time (error %v)", timeout, time.Since(startTime), err)
 			}
+		}
+	})
+}
+
+func TestVanishedWaitersDelayAWriterByOneTermInTotal(t *testing.T) {
+	runWithOptions(t, testcluster.Options{NodeCount: 3}, func(f *fixture) {
+		var callers sync.WaitGroup
+		for turnID := range uint32(20) {
+			// None of these callers repeats or ends its request.
+			callers.Go(func() {
+				request := &quirev1.TakeTurnRequest{Prefixes: []string{"source/"}, HoldMs: uint32(rangelease.MaxTerm.Milliseconds()), TurnId: turnID + 1}
+				if _, err := api.TakeTurn.Call(f.Context(), f.peers[0], request); err != nil {
+					f.Error(err)
+				}
+			})
+		}
+		callers.Wait()
+		startTime := time.Now()
+		if _, err := f.client.Put(f.Context(), "source/key", nil); err != nil || time.Since(startTime) > rangelease.MaxTerm+2*time.Second {
+			f.Errorf("Put returned %v after %v of simulated time", err, time.Since(startTime))
 		}
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 	"weak"
 
 	"github.com/klauspost/compress/s2"
@@ -24,6 +25,8 @@ const blockBytes = 16 << 10
 const (
 	maxSmallBlockBytes    = 2 * blockBytes
 	largeBlockBudgetBytes = 32 << 20
+	// maxLargeBlockWait bounds the queue for that budget. A read has no context, so its caller may have gone long before.
+	maxLargeBlockWait = 2 * time.Second
 )
 
 var errMalformedSegment = fmt.Errorf("%w: history segment is malformed", store.ErrCorrupt)
@@ -104,6 +107,15 @@ func (c *blockCache) findBlock(source location) *sharedBlock {
 	return nil
 }
 
+func (f *fileSet) reserveLargeBlock(byteCount int64) error {
+	ctx, cancel := context.WithTimeout(context.Background(), maxLargeBlockWait)
+	defer cancel()
+	if f.largeBlockBudget.Acquire(ctx, byteCount) != nil {
+		return fmt.Errorf("other reads have held the memory for large history blocks for %v", maxLargeBlockWait)
+	}
+	return nil
+}
+
 // releaseLargeBlock drops the last block if it holds a reservation.
 func (r *blockReader) releaseLargeBlock(files *fileSet) {
 	if r.reservedBytes > 0 {
@@ -136,7 +148,7 @@ func (r *blockReader) readFrom(files *fileSet, source storedSegment, offset int)
 		}
 		if r.isAbandonable && length > maxSmallBlockBytes {
 			byteCount := min(int64(length)+int64(next.length), largeBlockBudgetBytes)
-			if err := files.largeBlockBudget.Acquire(context.Background(), byteCount); err != nil {
+			if err := files.reserveLargeBlock(byteCount); err != nil {
 				return nil, err
 			}
 			r.reservedBytes = byteCount
