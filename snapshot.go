@@ -172,7 +172,7 @@ func (s *session) getPinDelay() time.Duration {
 // startPin returns a pin with one reference, which is requested after delay.
 func (s *session) startPin(prefix string, delay time.Duration) *pin {
 	client := s.client
-	request := &quirev1.PinSnapshotRequest{PinId: rand.Text(), Snapshot: s.version, Prefix: prefix}
+	request := &quirev1.PinSnapshotRequest{PinId: rand.Text(), Snapshot: s.version, HistorySnapshot: s.historySnapshot, Prefix: prefix}
 	refusal, firstResult := new(atomic.Pointer[Error]), make(chan error, 1)
 	created := &pin{client: client, id: request.PinId, keyRange: keyspace.NewPrefixRange(prefix), refusal: refusal, firstResult: firstResult}
 	created.referenceCount.Store(1)

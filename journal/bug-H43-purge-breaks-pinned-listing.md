@@ -13,11 +13,15 @@ snapshot: its lookup has just applied the earlier erasures and purges.
 
 **Rejected.** A fresh history snapshot for every `AtSnapshot`: most S3 writes begin that way, and their first read would take another read round. [W27](bug-W27-erased-version-is-read.md) later made that the default, and exempted the gateway.
 
-**Still open.** A client of 0.5.0 sends no field, so a later purge ends its reads after the read window, despite a pin. An S3 get
-of a version that is already older than the read window was not tested beside a purge.
+**Still open.** A client of 0.5.0 sends no field, so a later purge ends its reads after the read window, despite a pin.
 
 **Cost.** The first read of `get_snapshot(version)` takes one read round, so it needs a leader.
 
 **Tests.** `PurgeDuringPinnedSnapshot` and `PurgeOfPastVersion` of the conformance suite failed for Python and TypeScript before the fix, and passed for Go.
 `TestRunningGetOfANoncurrentVersionOutlastsItsPurge` failed after 24 of 48 MiB. Its first form failed under the race detector, because it called `Serve` twice on one server.
 The reproduction script `purge-breaks-pinned-listing` passes (one run). The tester's script of slow readers got 88 of 120 MiB of the version before the fix, and all after it.
+
+**A version older than the read window** was then tried by a model-made tester: its download broke when that version was deleted. It cannot be pinned, and a replica applies every erasure once the history snapshot is
+below the read floor. A pin request now has `history_snapshot`, which the node pins instead, and the S3 gateway and `?snapshot=` state the snapshot of their lookup. That costs a get by version id one more read.
+`TestOpenReadOfARetainedVersionOutlastsItsErasure` shows it. A *purge* still ends such a read, with an error. Ignoring it needs each earlier purge of the prefix, and a replica stores only the last: after a restart it would
+take rows that an earlier purge has removed for absent objects. The tester's script `erasure-breaks-running-download` passes for both deletes, and still reports that purge (one run).

@@ -14,6 +14,7 @@ import (
 	"github.com/palisade-docs/quire/internal/ordering/certifier"
 	"github.com/palisade-docs/quire/internal/ordering/certifier/certifierpb"
 	"github.com/palisade-docs/quire/internal/rpc/admission"
+	"github.com/palisade-docs/quire/internal/rpc/api"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
@@ -80,7 +81,15 @@ func (g *Gateway) PinSnapshot(ctx context.Context, request *quirev1.PinSnapshotR
 	if err != nil {
 		return nil, err
 	}
-	return &quirev1.PinSnapshotResponse{LeaseMs: pinLeaseMs}, g.shards.ignoreIfRetained(ctx, pinErr, request.Prefix, pin.Version)
+	err = g.shards.ignoreIfRetained(ctx, pinErr, request.Prefix, pin.Version)
+	if err == nil && pinErr != nil && request.HistorySnapshot > request.Snapshot && request.HistorySnapshot != api.FreshHistorySnapshot {
+		// The retention still keeps the version if this pin is too late.
+		pin.Version = request.HistorySnapshot
+		if pinErr, versionErr := g.setPin(ctx, class, pin); !errcode.Has(cmp.Or(versionErr, pinErr), errcode.SnapshotTooOld) {
+			err = cmp.Or(versionErr, pinErr)
+		}
+	}
+	return &quirev1.PinSnapshotResponse{LeaseMs: pinLeaseMs}, err
 }
 
 // setPin returns versionErr for a version that no retention can make readable. An imported one cannot be pinned.

@@ -175,6 +175,9 @@ func (p *planner) applyWrites(ctx context.Context, writes []write) error {
 			return newWriteLimitError()
 		}
 	}
+	if err := p.planVersioningRules(ctx, writes); err != nil {
+		return err
+	}
 	return versionPlan{p}.planErasures(ctx, writes)
 }
 

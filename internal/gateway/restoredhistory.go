@@ -64,9 +64,9 @@ func (g *Gateway) ReadEntries(ctx context.Context, keys []string) (snapshot keys
 	return snapshot, entriesByKey, err
 }
 
-// CommitArchive commits a page of imported history with the sorted mutations, unless one of their keys or
-// keyspace.HistoryImportKey was written after snapshot.
-func (g *Gateway) CommitArchive(ctx context.Context, snapshot keyspace.Version, mutations []object.Mutation, archive []byte) (isCommitted bool, err error) {
+// CommitArchive commits a page of imported history with the sorted mutations, unless one of readKeys was written after
+// snapshot. They include the keys of mutations, and those whose chunks the page copies.
+func (g *Gateway) CommitArchive(ctx context.Context, snapshot keyspace.Version, readKeys []string, mutations []object.Mutation, archive []byte) (isCommitted bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, largePrepareTimeout)
 	defer cancel()
 	attempt := &commitAttempt{principalName: getPrincipalName(ctx), archive: archive, changeTime: g.newChangeTime(ctx, 0)}
@@ -78,7 +78,7 @@ func (g *Gateway) CommitArchive(ctx context.Context, snapshot keyspace.Version, 
 	if err := checkSpace(g.config.View.GetState(), written); err != nil {
 		return false, err
 	}
-	record.Snapshot, record.ReadKeys = snapshot, sortDistinct(append(slices.Clone(record.WriteKeys), keyspace.HistoryImportKey))
+	record.Snapshot, record.ReadKeys = snapshot, sortDistinct(slices.Clone(readKeys))
 	record.IgnoresRestore = true
 	attempt.generateID(ctx)
 	err = g.submitMutations(ctx, attempt, mutations)

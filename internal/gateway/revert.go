@@ -143,7 +143,8 @@ func (r revertPlan) planWrites(ctx context.Context, pinSource sourcePinner) erro
 		return errcode.New(errcode.NotFound, "%q has no object at version %d", w.key, w.past.Version)
 	}
 	// A purge or an erasure after the snapshot aborts the commit.
-	r.reads.ranges, r.reads.keys = append(r.reads.ranges, readRange), append(r.reads.keys, keyspace.RetentionChangeKey)
+	r.reads.ranges = append(r.reads.ranges, readRange)
+	r.dependOnRules(w.key, keyspace.RetentionRulePrefix, keyspace.PurgePrefix)
 	if r.result.WrittenCount > maxErasureDependencyCount {
 		r.reads.ranges = append(r.reads.ranges, keyspace.GetErasureConflictRange(w.key))
 	}

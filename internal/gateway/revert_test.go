@@ -174,3 +174,30 @@ func TestImportOfNestedRetentionsFromALogNeedsACurrentClient(t *testing.T) {
 		requireErrorIs(f.T, errors.Join(importRules(0, false), importRules(1, true)), nil)
 	})
 }
+
+func TestImportConflictsWithAWriteOfItsSource(t *testing.T) {
+	runWithOptions(t, testcluster.Options{NodeCount: 3}, func(f *fixture) {
+		f.commitWrites(newPut(keyspace.HistoryImportKey, ""), newPut("key", ""))
+		page, err := (&retentionpb.Archive{Rows: []*retentionpb.ArchivedRow{{Key: "key", Version: 1, SourceKey: "source"}}}).MarshalVT()
+		requireErrorIs(f.T, err, nil)
+		leader := f.cluster.FindLeader()
+		follower, client := (leader+1)%3, f.cluster.Connect(leader)
+		f.cluster.Network.SetSendDelay(f.cluster.GetAddress(follower), 50*time.Millisecond)
+		measureImport := func() time.Duration {
+			startTime := time.Now()
+			_, err := api.ImportHistory.Call(f.Context(), f.peers[follower], &quirev1.ImportHistoryRequest{Page: page})
+			requireErrorIs(f.T, err, nil)
+			return time.Since(startTime)
+		}
+		// The first call opens connections.
+		measureImport()
+		undisturbed, slowest := measureImport(), time.Duration(0)
+		for delay := time.Duration(0); delay < undisturbed; delay += 20 * time.Millisecond {
+			time.AfterFunc(delay, func() { _, _ = client.Put(f.Context(), "source", nil) })
+			slowest = max(slowest, measureImport())
+		}
+		if slowest < undisturbed*3/2 {
+			f.Errorf("the slowest import took %v of simulated time, and the first %v; expected a repetition", slowest, undisturbed)
+		}
+	})
+}

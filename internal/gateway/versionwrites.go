@@ -55,7 +55,7 @@ func (v versionPlan) loadSources(ctx context.Context, writes []write, pinSource 
 	if len(copies) == 0 {
 		return err
 	}
-	v.reads.keys = append(v.reads.keys, keyspace.RetentionChangeKey)
+	v.dependOnRules(findCommonPrefix(copies), keyspace.RetentionRulePrefix, keyspace.PurgePrefix)
 	for group := range slices.Chunk(copies, maxParallelVersionReads) {
 		var reads errgroup.Group
 		for _, w := range group {
@@ -113,7 +113,7 @@ func (v versionPlan) planErasures(ctx context.Context, writes []write) error {
 	if err := cmp.Or(v.checkRetentions(ctx, erasures), v.checkNoncurrent(ctx, erasures)); err != nil {
 		return err
 	}
-	v.reads.keys = append(v.reads.keys, keyspace.RetentionChangeKey)
+	v.dependOnRules(findCommonPrefix(erasures), keyspace.RetentionRulePrefix)
 	for _, w := range erasures {
 		for _, hiddenKey := range [...]string{keyspace.NewErasure(w.key, w.version).FormatKey(), keyspace.FormatErasureConflictKey(w.key)} {
 			hiddenKey, err := v.internKey(hiddenKey)
@@ -161,8 +161,7 @@ func (v versionPlan) checkNoncurrent(ctx context.Context, erasures []*write) err
 
 // checkRetentions refuses the erasure of an object under an administrator's retention. erasures are in key order.
 func (v versionPlan) checkRetentions(ctx context.Context, erasures []*write) error {
-	first, last := erasures[0].key, erasures[len(erasures)-1].key
-	prefix := strings.ToValidUTF8(first[:keyspace.GetCommonPrefixLength(first, last)], "")
+	prefix := strings.ToValidUTF8(findCommonPrefix(erasures), "")
 	var protected []*write
 	addedBytes := uint64(0)
 	for _, w := range erasures {

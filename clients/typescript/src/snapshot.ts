@@ -41,10 +41,10 @@ class Pin {
   constructor(private readonly router: Router, private readonly prefix: string) {}
 
   /** Pins snapshot from pinTime on. */
-  keepVersion(snapshot: bigint, pinTime: number): void {
+  keepVersion(snapshot: bigint, historySnapshot: bigint, pinTime: number): void {
     this.#renewal ??= new Renewal(() => {
       this.#isRequested = true;
-      return this.router.sendRequest(StoreService.method.pinSnapshot, { pinId: this.#pinId, prefix: this.prefix, snapshot });
+      return this.router.sendRequest(StoreService.method.pinSnapshot, { pinId: this.#pinId, prefix: this.prefix, snapshot, historySnapshot });
     }, pinTime - performance.now());
   }
 
@@ -121,7 +121,7 @@ export class Snapshot {
         }
         if (!page) throw new QuireError("internal", `the response has no listing of ${JSON.stringify(prefix)}`);
         start = page.nextStart;
-        if (start.length > 0) pin.keepVersion(this.#version, this.#pinTime);
+        if (start.length > 0) pin.keepVersion(this.#version, this.#historySnapshot, this.#pinTime);
         yield page;
       }
     } finally {
@@ -152,7 +152,7 @@ export class Snapshot {
   async *#readChunks({ key, size, sha256 }: ObjectInfo): AsyncGenerator<Uint8Array, void> {
     const pin = new Pin(this.#router, key);
     const digest = createHash("sha256");
-    if (size > CHUNK_BYTES) pin.keepVersion(this.#version, this.#pinTime);
+    if (size > CHUNK_BYTES) pin.keepVersion(this.#version, this.#historySnapshot, this.#pinTime);
     try {
       for (let offset = 0n; offset < size; ) {
         const { data } = await this.#router.sendRequest(StoreService.method.readBody, { snapshot: this.#version, historySnapshot: this.#historySnapshot, key, offset });

@@ -9,7 +9,7 @@ const (
 	retentionPrefix = HiddenPrefix + "/retention/"
 	// RetentionRulePrefix followed by a prefix is an empty object whose metadata has that prefix's retention.
 	RetentionRulePrefix = retentionPrefix + "rules/"
-	// RetentionChangeKey never exists. Each commit of SetRetention or a purge deletes it, and each erasure and revert depends on it.
+	// RetentionChangeKey never exists. Each commit of SetRetention or a purge deletes it, because the erasures of release 0.5.0 depend on it.
 	RetentionChangeKey = retentionPrefix + "changed"
 	// RetentionInheritanceKey never exists. From cluster version 6, each commit of SetRetention deletes it, and so makes
 	// nested retentions share their history.

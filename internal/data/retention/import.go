@@ -99,11 +99,26 @@ func (t *Table) ListImportedRows(commits []object.Commit) (rows []object.Entry) 
 	return rows
 }
 
+// isConsistent reports whether an export can have written r.
+func (r *row) isConsistent() bool {
+	if r.flags&flagErasureVersions != 0 {
+		return false
+	} else if r.flags&flagPrevious == 0 {
+		return r.flags&flagPreviousErased == 0
+	}
+	return r.previous.Version < r.version
+}
+
 // AttachBody completes the header in archived with the body of source, the entry of its SourceKey.
 func AttachBody(archived *retentionpb.ArchivedRow, source object.Entry) error {
 	var restored, body object.Descriptor
 	decoded, err := decodeArchivedRow(archived)
-	if IsCurrentVersion(archived) || err == nil && !decoded.previous.Exists() {
+	if IsCurrentVersion(archived) {
+		return nil
+	} else if err == nil && !decoded.isConsistent() {
+		return errcode.New(errcode.InvalidArgument, "the row of key %q at version %d has the flags %#x and replaces version %d; expected an earlier version, and a replaced object for each flag of one",
+			archived.Key, archived.Version, decoded.flags, decoded.previous.Version)
+	} else if err == nil && !decoded.previous.Exists() {
 		return nil
 	}
 	if err = cmp.Or(err, restored.DecodeHeader(decoded.previous.Descriptor)); err != nil {

@@ -3,6 +3,7 @@ package retention
 import (
 	"slices"
 
+	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/data/retention/retentionpb"
 )
@@ -13,7 +14,7 @@ import (
 //   - A new rule starts with the oldest horizon of the enclosing ones.
 //   - A rule lasts as long as any enclosing retention of an administrator, even after its own removal.
 //
-// The functions of this file need Table.mutex.
+// The methods of this file need Table.mutex.
 
 // findEnclosingDuration returns the longest duration that an administrator has set for a shorter prefix of prefix.
 func (t *Table) findEnclosingDuration(prefix string) (durationMs uint64) {
@@ -42,6 +43,7 @@ func (t *Table) updateDurations(prefix string, commit Horizon, isInheriting bool
 			}
 		default:
 			nested.formerDurations = append(nested.formerDurations, &retentionpb.FormerDuration{DurationMs: nested.durationMs, EndTimeMs: commit.TimeMs})
+			nested.compactFormerDurations(t.jumpsTimeMs, t.jumps)
 		}
 		nested.durationMs, nested.updateTimeMs = nested.getLongestDuration(), commit.TimeMs
 	}
@@ -86,4 +88,28 @@ func (t *Table) importInheritance(prefix string) {
 		own.inheritedDurationMs = durationMs
 		own.durationMs = own.getLongestDuration()
 	}
+}
+
+// NewEnclosingRulesRequest selects the rules that enclose prefix, and its own.
+func NewEnclosingRulesRequest(prefix string, through keyspace.Version) *retentionpb.RulesRequest {
+	return &retentionpb.RulesRequest{Prefix: prefix, Through: through, Limit: uint32(len(prefix) + 1)}
+}
+
+// CheckEnclosingRules returns PreconditionFailed if change, without inheritance, shortens the rule of prefix below an enclosing
+// retention that lacks a part of its history. rules answers NewEnclosingRulesRequest.
+func CheckEnclosingRules(rules []*retentionpb.Rule, prefix string, change func(*retentionpb.Rule)) error {
+	index := slices.IndexFunc(rules, func(candidate *retentionpb.Rule) bool { return candidate.Prefix == prefix })
+	if index < 0 {
+		return nil
+	}
+	own := rules[index].CloneVT()
+	change(own)
+	remainingMs := max(own.RequiredDurationMs, own.VersioningDurationMs, own.InheritedDurationMs)
+	for _, enclosing := range rules[:index] {
+		if min(own.DurationMs, enclosing.RequiredDurationMs) > remainingMs && enclosing.OldestVersion > own.OldestVersion && enclosing.OldestTimeMs > own.OldestTimeMs {
+			return errcode.New(errcode.PreconditionFailed, "the retention of %q has no history before %s, so a shorter one of %q would erase what it should keep; run `quire cluster finalize-upgrade` first",
+				enclosing.Prefix, FormatTime(enclosing.OldestTimeMs), own.Prefix)
+		}
+	}
+	return nil
 }

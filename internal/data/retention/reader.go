@@ -110,7 +110,8 @@ func (r Reader) findEntry(version keyspace.Version, key string) (entry object.En
 	entry.Key = key
 	err = r.visitRows(store.RowSelection{Range: GetKeyRange(key), After: version, Through: r.AppliedVersion}, func(_ string, first *row) string {
 		if next.version, next.timeMs = first.version, first.timeMs; first.hasValueAt(version) {
-			entry.Version, entry.Descriptor, next.flags = first.previous.Version, bytes.Clone(first.previous.Descriptor), first.flags
+			entry.Version, entry.Descriptor = first.previous.Version, bytes.Clone(first.previous.Descriptor)
+			next.flags, next.previous.Version = first.flags, first.previous.Version
 		}
 		return keyspace.MaxBound
 	})

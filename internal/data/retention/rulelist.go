@@ -1,6 +1,7 @@
 package retention
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 	"sort"
@@ -23,6 +24,9 @@ func (h *Horizon) raiseTo(other Horizon) {
 }
 
 func (h Horizon) retainsRow(r *row) bool { return r.version > h.Version && r.timeMs >= h.TimeMs }
+
+// maxFormerDurationCount bounds the changes of a rule that are kept one by one. A bucket's token can make any number.
+const maxFormerDurationCount = 64
 
 // rule is a retentionpb.Rule.
 type rule struct {
@@ -81,6 +85,26 @@ func (r *rule) mergeFormerDurations(timeMs uint64, jumps topology.TimeJumps) {
 	for ; len(r.formerDurations) > 0 && r.formerDurations[0].EndTimeMs < timeMs; r.formerDurations = r.formerDurations[1:] {
 		r.oldest.TimeMs = max(r.oldest.TimeMs, jumps.SubtractDuration(r.formerDurations[0].EndTimeMs, r.formerDurations[0].DurationMs))
 	}
+}
+
+// compactFormerDurations replaces the changes between the last sweep and jumpsTimeMs by three, once they exceed
+// maxFormerDurationCount. The horizon stays the same, and rewindToTime yields no shorter duration.
+func (r *rule) compactFormerDurations(jumpsTimeMs uint64, jumps topology.TimeJumps) {
+	countEndedBefore := func(timeMs uint64) int {
+		return sort.Search(len(r.formerDurations), func(index int) bool { return r.formerDurations[index].EndTimeMs >= timeMs })
+	}
+	startIndex, endIndex := countEndedBefore(r.sweepTimeMs), countEndedBefore(jumpsTimeMs)
+	if endIndex-startIndex <= maxFormerDurationCount {
+		return
+	}
+	replaced := r.formerDurations[startIndex:endIndex]
+	longestMs := slices.MaxFunc(replaced, func(a, b *retentionpb.FormerDuration) int { return cmp.Compare(a.DurationMs, b.DurationMs) }).DurationMs
+	strictest := slices.MaxFunc(replaced, func(a, b *retentionpb.FormerDuration) int {
+		return cmp.Compare(jumps.SubtractDuration(a.EndTimeMs, a.DurationMs), jumps.SubtractDuration(b.EndTimeMs, b.DurationMs))
+	})
+	r.formerDurations = slices.Concat(r.formerDurations[:startIndex], []*retentionpb.FormerDuration{
+		{DurationMs: longestMs, EndTimeMs: strictest.EndTimeMs}, strictest, {DurationMs: longestMs, EndTimeMs: replaced[len(replaced)-1].EndTimeMs},
+	}, r.formerDurations[endIndex:])
 }
 
 func (r *rule) getHorizon(nowMs uint64, jumps topology.TimeJumps) Horizon {

@@ -74,7 +74,7 @@ func (s *Service) tryImport(ctx context.Context, request *quirev1.ImportHistoryR
 			readKeys = append(readKeys, row.SourceKey)
 		}
 	}
-	snapshot, entries, err := s.gateway.ReadEntries(ctx, readKeys)
+	snapshot, entries, err := s.gateway.ReadEntries(ctx, slices.Clone(readKeys))
 	if err != nil {
 		return false, err
 	}
@@ -101,7 +101,7 @@ func (s *Service) tryImport(ctx context.Context, request *quirev1.ImportHistoryR
 	for index, key := range writtenKeys {
 		mutations[index] = object.Mutation{Key: key, Descriptor: entries[key].Descriptor}
 	}
-	return s.gateway.CommitArchive(ctx, snapshot, mutations, encodedPage)
+	return s.gateway.CommitArchive(ctx, snapshot, readKeys, mutations, encodedPage)
 }
 
 // refuseReplayedNesting returns an error if a backup's log has changed one of two nested rules. Those of its snapshot

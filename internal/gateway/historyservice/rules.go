@@ -3,7 +3,6 @@ package historyservice
 import (
 	"cmp"
 	"context"
-	"slices"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
@@ -148,18 +147,9 @@ func (s *Service) commitWrites(ctx context.Context, key string, snapshot keyspac
 
 // checkEnclosingRetentions refuses to shorten a retention below an enclosing one that lacks a part of its history.
 func (s *Service) checkEnclosingRetentions(ctx context.Context, request *quirev1.SetRetentionRequest, snapshot keyspace.Version) error {
-	// The rules of a prefix start with the enclosing ones and its own.
-	table, err := s.shards.ListRetentions(ctx, &retentionpb.RulesRequest{Prefix: request.GetPrefix(), Through: snapshot, Limit: uint32(len(request.GetPrefix()) + 1)})
-	index := slices.IndexFunc(table.GetRules(), func(rule *retentionpb.Rule) bool { return rule.Prefix == request.GetPrefix() })
-	if index < 0 || table.Rules[index].RequiredDurationMs <= request.DurationMs {
+	table, err := s.shards.ListRetentions(ctx, retention.NewEnclosingRulesRequest(request.GetPrefix(), snapshot))
+	if err != nil {
 		return err
 	}
-	own, remainingMs := table.Rules[index], max(request.DurationMs, table.Rules[index].VersioningDurationMs)
-	for _, enclosing := range table.Rules[:index] {
-		if enclosing.RequiredDurationMs > remainingMs && enclosing.OldestVersion > own.OldestVersion && enclosing.OldestTimeMs > own.OldestTimeMs {
-			return errcode.New(errcode.PreconditionFailed, "the retention of %q has no history before %s, so a shorter one of %q would erase what it should keep; run `quire cluster finalize-upgrade` first",
-				enclosing.Prefix, retention.FormatTime(enclosing.OldestTimeMs), own.Prefix)
-		}
-	}
-	return nil
+	return retention.CheckEnclosingRules(table.Rules, request.GetPrefix(), func(changed *retentionpb.Rule) { changed.RequiredDurationMs = request.DurationMs })
 }

@@ -1,6 +1,7 @@
 package publicapi
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"fmt"
@@ -75,7 +76,7 @@ func (o *objectServer) getObject(writer http.ResponseWriter, request *http.Reque
 	if attached := response.Gets[0].Body; !isGet || !isPartial && uint64(len(attached)) == object.Size {
 		err = body.writeData(attached)
 	} else {
-		err = o.streamBody(request.Context(), body, response.Snapshot, read.Snapshot == 0)
+		err = o.streamBody(request.Context(), body, response, read.Snapshot == 0)
 	}
 	if err != nil && body.hasHeader {
 		// Breaking the connection is the only way left to report that the body is incomplete.
@@ -137,11 +138,12 @@ func (w *bodyWriter) writeData(data []byte) error {
 }
 
 // streamBody writes the selected range while it fetches the next chunks.
-func (o *objectServer) streamBody(ctx context.Context, body *bodyWriter, snapshot uint64, isFresh bool) error {
-	chunks := &chunkPrefetcher{server: o, object: body.object, snapshot: snapshot, unfetched: body.selected}
+func (o *objectServer) streamBody(ctx context.Context, body *bodyWriter, read *quirev1.ReadResponse, isFresh bool) error {
+	snapshot, historySnapshot := read.Snapshot, cmp.Or(read.HistorySnapshot, read.Snapshot)
+	chunks := &chunkPrefetcher{server: o, object: body.object, snapshot: snapshot, historySnapshot: historySnapshot, unfetched: body.selected}
 	// A snapshot of unknown age may expire between two fetches.
 	isUrgent := !isFresh && uint64(chunks.getNextLength()) < body.selected.end-body.selected.start
-	releasePin, err := o.holdPin(ctx, body.object.Key, snapshot, isUrgent)
+	releasePin, err := o.holdPin(ctx, body.object.Key, snapshot, historySnapshot, isUrgent)
 	if err != nil {
 		return err
 	}

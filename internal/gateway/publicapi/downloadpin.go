@@ -14,14 +14,14 @@ const unpinTimeout = time.Second
 
 // holdPin keeps key readable at snapshot until release is called. Unless isUrgent, it creates the pin only
 // after a third of the read window, so a short download costs no log entry.
-func (o *objectServer) holdPin(ctx context.Context, key string, snapshot uint64, isUrgent bool) (release func(), err error) {
+func (o *objectServer) holdPin(ctx context.Context, key string, snapshot, historySnapshot uint64, isUrgent bool) (release func(), err error) {
 	backend, err := o.getBackend()
 	if err != nil {
 		return nil, err
 	}
 	// A request that was canceled could reach the log after the removal.
 	pinContext := gateway.MarkDownload(context.WithoutCancel(ctx))
-	request := &quirev1.PinSnapshotRequest{PinId: rand.Text(), Snapshot: snapshot, Prefix: key}
+	request := &quirev1.PinSnapshotRequest{PinId: rand.Text(), Snapshot: snapshot, HistorySnapshot: historySnapshot, Prefix: key}
 	delay, mayExist := getRenewalDelay(backend.View.GetState().Map.Settings.ReadWindowMs), isUrgent
 	if isUrgent {
 		response, err := callWithRetry(gateway.MarkDownload(ctx), o.pinSnapshot, request)

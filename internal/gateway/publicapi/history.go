@@ -130,7 +130,7 @@ func (b *Backend) commitAndRecordOwner(ctx context.Context, request *quirev1.Com
 	if err := b.checkControlWrites(ctx, request.Writes); err != nil {
 		return nil, err
 	}
-	return b.Commit(ctx, request)
+	return b.commitWithAudit(ctx, request)
 }
 
 func (b *Backend) resolveAndRecordOwner(ctx context.Context, request *quirev1.ResolveOutcomeRequest) (*quirev1.ResolveOutcomeResponse, error) {

@@ -25,11 +25,11 @@ type fetchedChunk struct {
 
 // chunkPrefetcher reads a range of a body ahead of its writer, as far as memory allows.
 type chunkPrefetcher struct {
-	server    *objectServer
-	object    *quirev1.ObjectInfo
-	snapshot  uint64
-	unfetched byteRange
-	pending   []*fetchedChunk
+	server                    *objectServer
+	object                    *quirev1.ObjectInfo
+	snapshot, historySnapshot uint64
+	unfetched                 byteRange
+	pending                   []*fetchedChunk
 }
 
 func (p *chunkPrefetcher) writeChunks(ctx context.Context, body *bodyWriter) error {
@@ -70,7 +70,7 @@ func (p *chunkPrefetcher) getNextLength() int64 {
 
 // startFetch reads as many bytes as ticket holds.
 func (p *chunkPrefetcher) startFetch(ctx context.Context, ticket admission.Ticket) {
-	request := &quirev1.ReadBodyRequest{Snapshot: p.snapshot, HistorySnapshot: p.snapshot, Key: p.object.Key, Offset: p.unfetched.start, Length: uint64(ticket.GetCost())}
+	request := &quirev1.ReadBodyRequest{Snapshot: p.snapshot, HistorySnapshot: p.historySnapshot, Key: p.object.Key, Offset: p.unfetched.start, Length: uint64(ticket.GetCost())}
 	chunk := &fetchedChunk{ticket: ticket, done: make(chan struct{})}
 	p.pending, p.unfetched.start = append(p.pending, chunk), request.Offset+request.Length
 	go func() {

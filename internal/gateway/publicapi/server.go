@@ -45,7 +45,8 @@ type Backend struct {
 	NodeID topology.NodeID
 	View   *topology.View
 
-	recordedFences atomic.Pointer[recordedFences]
+	auditedErasures auditedErasures
+	recordedFences  atomic.Pointer[recordedFences]
 }
 
 // Searcher answers queries from the indexes.

@@ -142,3 +142,22 @@ func TestAuditLogStoresNoMisplacedSecret(t *testing.T) {
 		}
 	})
 }
+
+func TestErasuresAndLifecycleChangesHaveAuditRecords(t *testing.T) {
+	runFixture(t, 1, func(f *fixture) {
+		f.enableVersioning("b/", time.Hour)
+		for range 2 {
+			for range 3 {
+				f.replaceVersion(f.putText("b/a", "old"), "new")
+			}
+			time.Sleep(time.Minute)
+		}
+		f.enableVersioning("b/", time.Minute)
+		var requests []string
+		for action, err := range f.client.ListAdminActions(f.Context(), quire.ActionFilter{}) {
+			requests = append(requests, fmt.Sprintf("%s %s %s", requireValue(action, err).Principal, action.Request, action.Result))
+		}
+		const erasure = `root {"erases_versions_in":["b/"]} ok`
+		f.requireLines(requests, erasure, erasure, `root {"versioning_duration_ms":{"b/":60000}} ok`)
+	})
+}

@@ -1,6 +1,7 @@
 package retentiontest
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -144,5 +145,25 @@ func TestOnlyOpenSnapshotsReadErasedAndPurgedObjects(t *testing.T) {
 		}
 		// This read has no history_snapshot.
 		f.requireError(getError(f.client.Begin(quire.AtSnapshot(version)).Stat(api.WithHistorySnapshot(ctx, 0), "t/a")), quire.ErrSnapshotTooOld, "precedes the purge")
+	})
+}
+
+func TestOpenReadOfARetainedVersionOutlastsItsErasure(t *testing.T) {
+	runFixture(t, 1, func(f *fixture) {
+		ctx, body := f.Context(), f.generateBody(2<<20)
+		f.enableVersioning("b/", time.Hour)
+		erased := f.putText("b/a", body)
+		f.putText("b/a", "new")
+		f.passReadWindow()
+		snapshot := requireValue(f.client.SnapshotAt(ctx, erased))
+		defer snapshot.Close()
+		requireValue(0, f.eraseVersion("b/a", erased))
+		f.passReadWindow()
+		time.Sleep(10 * time.Minute)
+		if object, err := snapshot.Get(ctx, "b/a"); err != nil || string(object.Body) != body {
+			f.Fatalf("the open snapshot reads a wrong body, or error %v", err)
+		}
+		f.requireError(getError(f.readTree(f.client, "b/", erased)), quire.ErrSnapshotTooOld, "was erased")
+		f.requireError(getError(f.client.ReadAt(ctx, erased, quire.Reads{Stats: []string{"b/a"}})), quire.ErrSnapshotTooOld, fmt.Sprint("got at version ", erased))
 	})
 }

@@ -51,6 +51,30 @@ func TestRetentionIsNotShortenedBelowANewerOneBeforeTheUpgradeIsFinalized(t *tes
 	})
 }
 
+func TestShorterLifecycleSparesAWiderRetentionFromBeforeTheUpgrade(t *testing.T) {
+	runFixtureOnRelease(t, 1, release.Support{Release: "0.5.0", Min: release.BaseClusterVersion, Max: release.BaseClusterVersion}, func(f *fixture) {
+		f.enableVersioning("b/", time.Hour)
+		version := f.putText("b/a", "retained")
+		f.putText("b/a", "new")
+		time.Sleep(time.Second)
+		f.setRetention("", time.Hour)
+		f.requireError(f.putVersioningRule("b/", time.Minute), quire.ErrPermissionDenied, "finalize-upgrade")
+		f.support = release.GetSupport()
+		f.cluster.CutPower(0)
+		f.cluster.Restart(0)
+		f.cluster.WaitUntilHealthy(time.Minute)
+		// The leader learns the new release from a heartbeat.
+		time.Sleep(10 * time.Second)
+		if clusterVersion := requireValue(f.client.FinalizeUpgrade(f.Context())); clusterVersion < int(release.ClusterVersion6) {
+			f.Fatalf("the cluster version is %d after the upgrade", clusterVersion)
+		}
+		time.Sleep(time.Second)
+		f.enableVersioning("b/", time.Minute)
+		time.Sleep(10 * time.Minute)
+		f.requireTree("b/", version, tree{"b/a": "retained"})
+	})
+}
+
 func TestPurgeHasNoBoundBeforeTheUpgradeIsFinalized(t *testing.T) {
 	runFixtureOnRelease(t, 1, release.Support{Release: "0.5.0", Min: release.BaseClusterVersion, Max: release.BaseClusterVersion}, func(f *fixture) {
 		f.setRetention("t/", time.Hour)

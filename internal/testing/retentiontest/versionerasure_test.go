@@ -1,6 +1,7 @@
 package retentiontest
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -14,10 +15,14 @@ import (
 )
 
 func (f *fixture) enableVersioning(bucketPrefix string, duration time.Duration) {
+	requireValue(0, f.putVersioningRule(bucketPrefix, duration))
+}
+
+func (f *fixture) putVersioningRule(bucketPrefix string, duration time.Duration) error {
 	client := requireValue(quire.Connect(api.WithHiddenWrites(f.Context()), f.cluster.GetClientConfig()))
 	defer client.Close()
 	metadata := retention.FormatRuleMetadata(uint64(duration.Milliseconds()))
-	requireValue(client.Put(f.Context(), keyspace.VersioningRulePrefix+bucketPrefix, nil, quire.WithMetadata(metadata)))
+	return getError(client.Put(f.Context(), keyspace.VersioningRulePrefix+bucketPrefix, nil, quire.WithMetadata(metadata)))
 }
 
 func (f *fixture) eraseVersion(key string, version quire.Version) error {
@@ -121,8 +126,9 @@ func TestVersionWritesConflictWithErasuresAndNewRetentions(t *testing.T) {
 		f.requireError(getError(tx.Commit(f.Context())), quire.ErrConflict, "")
 
 		tx = f.client.Begin(quire.AtSnapshot(f.putText("clock", "")))
-		// The plan ignores this retention, as it would one of "b/" that its replica has not yet applied.
-		f.setRetention("other/", time.Hour)
+		// The plan sees no retention, as if its replica had not yet applied the first.
+		f.setRetention("b/", time.Hour)
+		f.setRetention("b/", 0)
 		tx.EraseVersion("b/a", second)
 		f.requireError(getError(tx.Commit(f.Context())), quire.ErrConflict, "")
 	})
@@ -141,6 +147,36 @@ func TestErasureSurvivesTheReplacementOfEveryReplica(t *testing.T) {
 			f.cluster.WaitUntilHealthy(5 * time.Minute)
 			f.passReadWindow()
 			f.requireScan(quire.VersionScan{Key: "b/a"}, "b/a=3", "b/a=1")
+		}
+	})
+}
+
+func TestVersionWritesConflictOnlyWithTheirOwnRetentionsAndPurges(t *testing.T) {
+	runFixture(t, 1, func(f *fixture) {
+		f.enableVersioning("b/", time.Hour)
+		for index, test := range []struct {
+			prefix                          string
+			isPurge, isErasure, hasConflict bool
+		}{
+			{"other/", false, true, false}, {"b/other/", false, true, false}, {"b/other/", true, false, false}, {"b/other/", false, false, false},
+			{"b/", false, true, true}, {"", false, true, true}, {"b/dir/key", false, true, true}, {"b/", false, false, true}, {"b/dir/", true, false, true},
+		} {
+			version := f.putText("b/dir/key", "old")
+			f.putText("b/dir/key", "new")
+			tx := f.client.Begin()
+			if requireValue(tx.GetSnapshot(f.Context())); test.isPurge {
+				requireValue(f.client.Purge(f.Context(), test.prefix))
+			} else {
+				f.setRetention(test.prefix, 0)
+			}
+			if test.isErasure {
+				tx.EraseVersion("b/dir/key", version)
+			} else {
+				tx.CopyVersion("b/dir/key", version, "b/copy", quire.Overwrite())
+			}
+			if _, err := tx.Commit(f.Context()); errors.Is(err, quire.ErrConflict) != test.hasConflict || err != nil && !test.hasConflict {
+				f.Errorf("case %d, %+v: the error is %v", index, test, err)
+			}
 		}
 	})
 }

@@ -260,11 +260,13 @@ func (f *fixture) listNativeKeys(prefix string) (keys []string) {
 	return keys
 }
 
-// requireNativeKeys checks every key in the cluster, hidden or not, apart from date records, and the records and receipts
+// requireNativeKeys checks every key in the cluster, hidden or not, apart from date and audit records, and the records and receipts
 // of the buckets that have an expected key.
 func (f *fixture) requireNativeKeys(expected ...string) {
 	f.Helper()
-	hiddenKeys := slices.DeleteFunc(f.listNativeKeys(keyspace.HiddenPrefix), func(key string) bool { return strings.HasPrefix(key, keyspace.HiddenPrefix+"/dates/") })
+	hiddenKeys := slices.DeleteFunc(f.listNativeKeys(keyspace.HiddenPrefix), func(key string) bool {
+		return strings.HasPrefix(key, keyspace.HiddenPrefix+"/dates/") || strings.HasPrefix(key, keyspace.ActionPrefix)
+	})
 	for _, key := range expected {
 		name, _, _ := strings.Cut(key, "/")
 		recordKey := keyspace.HiddenPrefix + name + "/"

@@ -12,6 +12,7 @@ import (
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/rpc/api"
 )
 
 // objectSource is the object that a read or a copy names.
@@ -39,20 +40,25 @@ func (s objectSource) findVersion() (*objectVersion, error) {
 		return nil, nil
 	}
 	r := s.request
+	latest, err := r.client.Read(r.ctx, quire.Reads{Stats: []string{s.key}})
+	if err != nil {
+		return nil, err
+	}
 	index, err := s.openIndex(0)
 	if err == nil && (s.versionID == nullVersionID || !index.changes.isConfigured()) {
 		// These two answers depend on the latest change of the versioning.
-		var latest *quire.ReadResults
-		if latest, err = r.client.Read(r.ctx, quire.Reads{Stats: []string{s.key}}); err == nil {
-			index, err = s.openIndex(latest.Version)
-		}
+		index, err = s.openIndex(latest.Version)
 	}
+	index.snapshot = latest.Version
 	if err != nil || !index.changes.isConfigured() && s.versionID == nullVersionID {
 		return nil, err
 	}
 	if index.changes.isConfigured() {
-		if version, err := index.findVersion(r.ctx, s.key, s.versionID); version != nil || err != nil {
-			return version, err
+		if version, err := index.findVersion(r.ctx, s.key, s.versionID); err != nil {
+			return nil, err
+		} else if version != nil {
+			version.lookupSnapshot = index.snapshot
+			return version, nil
 		}
 	}
 	_, key, _ := strings.Cut(s.key, "/")
@@ -93,7 +99,7 @@ func (s objectSource) beginRead(version *objectVersion) (context.Context, *quire
 	if version == nil {
 		return r.ctx, r.client.Begin()
 	}
-	return r.beginAtVersion(r.ctx, version.LastVersion)
+	return api.WithHistorySnapshot(r.ctx, version.lookupSnapshot), r.client.Begin(quire.AtSnapshot(version.LastVersion))
 }
 
 // statObject describes the source of a get or head.

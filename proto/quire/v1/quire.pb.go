@@ -283,8 +283,7 @@ type ReadRequest struct {
 	// The read begins no transaction, so it need not wait while many commits are in progress.
 	ReadOnly bool `protobuf:"varint,80,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
 	// The read fails for an object that was erased or purged after `snapshot` and through this version. The maximum
-	// value takes a fresh one. With 0, an erasure applies once no read window or pin keeps `snapshot`, and a purge once
-	// it has left the read window.
+	// value takes a fresh one, and so does 0 over HTTP and gRPC. To continue an open snapshot, repeat its version here.
 	HistorySnapshot uint64 `protobuf:"varint,81,opt,name=history_snapshot,json=historySnapshot,proto3" json:"history_snapshot,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -3218,9 +3217,11 @@ type PinSnapshotRequest struct {
 	PinId    string `protobuf:"bytes,1,opt,name=pin_id,json=pinId,proto3" json:"pin_id,omitempty"`
 	Snapshot uint64 `protobuf:"varint,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	// The pin covers the keys under this prefix.
-	Prefix        string `protobuf:"bytes,3,opt,name=prefix,proto3" json:"prefix,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Prefix string `protobuf:"bytes,3,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// That of the reads. If only a retention keeps `snapshot`, this version is pinned instead, so they see no later erasure.
+	HistorySnapshot uint64 `protobuf:"varint,81,opt,name=history_snapshot,json=historySnapshot,proto3" json:"history_snapshot,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PinSnapshotRequest) Reset() {
@@ -3272,6 +3273,13 @@ func (x *PinSnapshotRequest) GetPrefix() string {
 		return x.Prefix
 	}
 	return ""
+}
+
+func (x *PinSnapshotRequest) GetHistorySnapshot() uint64 {
+	if x != nil {
+		return x.HistorySnapshot
+	}
+	return 0
 }
 
 type PinSnapshotResponse struct {
@@ -6444,11 +6452,12 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\"E\n" +
 	"\x16ResolveOutcomeResponse\x12+\n" +
-	"\aoutcome\x18\x01 \x01(\v2\x11.quire.v1.OutcomeR\aoutcome\"_\n" +
+	"\aoutcome\x18\x01 \x01(\v2\x11.quire.v1.OutcomeR\aoutcome\"\x8a\x01\n" +
 	"\x12PinSnapshotRequest\x12\x15\n" +
 	"\x06pin_id\x18\x01 \x01(\tR\x05pinId\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\x12\x16\n" +
-	"\x06prefix\x18\x03 \x01(\tR\x06prefix\"0\n" +
+	"\x06prefix\x18\x03 \x01(\tR\x06prefix\x12)\n" +
+	"\x10history_snapshot\x18Q \x01(\x04R\x0fhistorySnapshot\"0\n" +
 	"\x13PinSnapshotResponse\x12\x19\n" +
 	"\blease_ms\x18\x01 \x01(\x04R\aleaseMs\"-\n" +
 	"\x14UnpinSnapshotRequest\x12\x15\n" +

@@ -1138,6 +1138,7 @@ func (m *PinSnapshotRequest) CloneVT() *PinSnapshotRequest {
 	r.PinId = m.PinId
 	r.Snapshot = m.Snapshot
 	r.Prefix = m.Prefix
+	r.HistorySnapshot = m.HistorySnapshot
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -5028,6 +5029,13 @@ func (m *PinSnapshotRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HistorySnapshot != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HistorySnapshot))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x88
+	}
 	if len(m.Prefix) > 0 {
 		i -= len(m.Prefix)
 		copy(dAtA[i:], m.Prefix)
@@ -8795,6 +8803,9 @@ func (m *PinSnapshotRequest) SizeVT() (n int) {
 	l = len(m.Prefix)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HistorySnapshot != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HistorySnapshot))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -16950,6 +16961,25 @@ func (m *PinSnapshotRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Prefix = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 81:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistorySnapshot", wireType)
+			}
+			m.HistorySnapshot = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HistorySnapshot |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -30317,6 +30347,25 @@ func (m *PinSnapshotRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Prefix = stringValue
 			iNdEx = postIndex
+		case 81:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistorySnapshot", wireType)
+			}
+			m.HistorySnapshot = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HistorySnapshot |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -45,10 +45,10 @@ class Pin:
         if self._renewal:
             self._renewal.stop_renewal()
 
-    def keep_version(self, version: int, pin_time: float) -> None:
+    def keep_version(self, version: int, history_snapshot: int, pin_time: float) -> None:
         """Pin version from pin_time on."""
         if not self._renewal:
-            self._request.snapshot = version
+            self._request.snapshot, self._request.history_snapshot = version, history_snapshot
             delay = pin_time - time.monotonic()
             self._renewal = Renewal(lambda: attempt_renewal(self._renew_pin), delay, self._release_pin)
         self._renewal.renew_without_thread()
@@ -122,7 +122,7 @@ class Snapshot:
                     continue
                 query.start = page.next_start
                 if query.start:
-                    pin.keep_version(self._version, self._pin_time)
+                    pin.keep_version(self._version, self._history_snapshot, self._pin_time)
                 yield page
                 if not query.start:
                     return
@@ -157,7 +157,7 @@ class Snapshot:
         with Pin(self._router, info.key) as pin:
             while offset < info.size:
                 if info.size > CHUNK_BYTES:
-                    pin.keep_version(self._version, self._pin_time)
+                    pin.keep_version(self._version, self._history_snapshot, self._pin_time)
                 request = pb.ReadBodyRequest(snapshot=self._version, key=info.key, offset=offset)
                 request.history_snapshot = self._history_snapshot or request.snapshot
                 data = self._router.send_request(request, pb.ReadBodyResponse).data

@@ -557,14 +557,16 @@ class ResolveOutcomeResponse(_message.Message):
     def __init__(self, outcome: _Optional[_Union[Outcome, _Mapping]] = ...) -> None: ...
 
 class PinSnapshotRequest(_message.Message):
-    __slots__ = ("pin_id", "snapshot", "prefix")
+    __slots__ = ("pin_id", "snapshot", "prefix", "history_snapshot")
     PIN_ID_FIELD_NUMBER: _ClassVar[int]
     SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
     PREFIX_FIELD_NUMBER: _ClassVar[int]
+    HISTORY_SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
     pin_id: str
     snapshot: int
     prefix: str
-    def __init__(self, pin_id: _Optional[str] = ..., snapshot: _Optional[int] = ..., prefix: _Optional[str] = ...) -> None: ...
+    history_snapshot: int
+    def __init__(self, pin_id: _Optional[str] = ..., snapshot: _Optional[int] = ..., prefix: _Optional[str] = ..., history_snapshot: _Optional[int] = ...) -> None: ...
 
 class PinSnapshotResponse(_message.Message):
     __slots__ = ("lease_ms",)
