@@ -10,3 +10,4 @@ upgrade. The shared key is still written, for its nodes.
 **Cost.** Up to 96 more read keys for an erasure, and 192 for a promotion or a revert; not measured. A batch depends on all rules under its keys' common prefix.
 
 **Tests.** `TestVersionWritesConflictOnlyWithTheirOwnRetentionsAndPurges`. `TestVersionWritesConflictWithErasuresAndNewRetentions` had used another prefix's retention to stand for one that a replica has not applied. It now sets and removes one of its own prefix.
+`TestConflictsWithErasuresAndPurgesNameNoHiddenKey` likewise purges under the reverted prefix.

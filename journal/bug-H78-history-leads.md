@@ -9,4 +9,4 @@
 | `ImportHistory` accepts inconsistent rows | True, from root or a running restore. It now refuses a row that replaces a version at or above its own, erases an absent object, or has a cluster's erasure versions. It does not compare rows with each other, since a backup of 0.5.0 with [L41](bug-L41-erasure-without-version.md) must still restore. `TestImportRefusesInconsistentRows` |
 | A revert whose pin is refused reads the live store | Already fixed with L34: such a revert reads only history, from a replica that has checked its lag |
 | `importRows` copies nothing for a forgotten retention | Already prevented by L41's fix. A collection pins all keys at a version before the revert, which precedes the removal. `FinishSweep` forgets no rule under a pin that precedes its sweep |
-| The sweep is quadratic in purges | Not reproduced. One simulated node took 1.0, 2.0 and 6.7 s of processor time in all for 5,000, 20,000 and 80,000 purged folders. With 2 KB objects in 20,000 folders, the sweeps took 0.2 s. Those runs did not establish that the rows were in files, where each purge adds to a mask that is copied |
+| The sweep is quadratic in purges | True once the rows are in files, where each range copied the mask of all earlier ones; with rows in memory it did not show. Now 1,024 ranges share one erasure. In single simulated runs, the sweeps of 5,000 and 20,000 purged folders took 1.4 and 7.9 s of processor time before, and 0.5 and 1.7 s after. No test bounds that time. `TestOneErasureCoversSeveralRangesAndNoKeyBetweenThem` checks the shared erasure |

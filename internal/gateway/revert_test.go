@@ -74,7 +74,7 @@ func TestConflictsWithErasuresAndPurgesNameNoHiddenKey(t *testing.T) {
 		requireConflict(newRevert("b/", &quirev1.PastSource{Version: first}), "b/")
 		requireConflict(newRevert("b/", &quirev1.PastSource{Version: second}), "b/01000")
 		snapshot = f.commitWrites(newPut("other", ""))
-		_, err := f.client.Purge(f.Context(), "c/")
+		_, err := f.client.Purge(f.Context(), "b/unwritten/")
 		requireErrorIs(f.T, err, nil)
 		requireConflict(newRevert("b/", &quirev1.PastSource{Version: second}), "")
 	})

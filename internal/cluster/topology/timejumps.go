@@ -39,6 +39,27 @@ func (j TimeJumps) AddJump(endMs, lengthMs uint64, clusterVersion release.Cluste
 	return jumps
 }
 
+// MarkReversed returns j with IsReversed in each jump that ends after wallTimeMs.
+func (j TimeJumps) MarkReversed(wallTimeMs uint64) TimeJumps {
+	for index := len(j) - 1; index >= 0 && j[index].EndMs > wallTimeMs; index-- {
+		if jump := j[index]; !jump.IsReversed {
+			j = slices.Clone(j)
+			j[index] = &topologypb.TimeJump{EndMs: jump.EndMs, LengthMs: jump.LengthMs, IsReversed: true}
+		}
+	}
+	return j
+}
+
+// FindReversedJump returns the jump with IsReversed that has skipped timeMs, or nil.
+func (j TimeJumps) FindReversedJump(timeMs uint64) *topologypb.TimeJump {
+	for _, jump := range j {
+		if jump.IsReversed && jump.EndMs-jump.LengthMs < timeMs && timeMs < jump.EndMs {
+			return jump
+		}
+	}
+	return nil
+}
+
 // getGridMs returns a power of two, so that each grid contains those of longer durations.
 func getGridMs(durationMs uint64) uint64 { return 1 << (bits.Len64(durationMs/gridDivisor|1) - 1) }
 

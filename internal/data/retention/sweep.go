@@ -38,7 +38,12 @@ type Expiry struct {
 	TimeMs uint64
 	// The keys of one span are under the same rules, so their rows expire in the order of their versions.
 	spans []versionmap.Span
+	// closedCount is the number of spans that no later row may extend.
+	closedCount int
 }
+
+// BeginRange precedes the rows of another range. The keys between the two ranges keep their rows.
+func (e *Expiry) BeginRange() { e.closedCount = len(e.spans) }
 
 // FilterRows returns the rows that have not expired. The rows of all calls ascend.
 func (e *Expiry) FilterRows(rows []object.Entry) (retained []object.Entry, err error) {
@@ -67,7 +72,7 @@ func (e *Expiry) addRow(key string, candidate *row) (isExpired bool) {
 		return false
 	}
 	span := versionmap.Span{Range: GetKeyRange(key), Version: candidate.version}
-	if count := len(e.spans); count > 0 {
+	if count := len(e.spans); count > e.closedCount {
 		if last := e.spans[count-1]; t.rules.matchesAlike(last.Range.Start, key) && t.purges.matchesAlike(last.Range.Start, key) {
 			e.spans, span.Range.Start, span.Version = e.spans[:count-1], last.Range.Start, max(span.Version, last.Version)
 		} else {

@@ -23,6 +23,8 @@ const (
 	// erasureDelay, in log time, exceeds the time from a commit's read of a row to its log entry.
 	erasureDelay       = 2 * time.Minute
 	expiryPollInterval = time.Second
+	// maxSweepBatchCount is the number of ranges whose rows one erasure removes.
+	maxSweepBatchCount = 1024
 )
 
 // rowSweeper erases the rows that no retention needs.
@@ -106,9 +108,9 @@ func (s *rowSweeper) runSweep(ctx context.Context) error {
 	state := r.ranges.Load()
 	s.unswept = s.unswept.Intersect(state.tracked)
 	var swept keyspace.RangeSet
-	for _, keyRange := range s.unswept.Intersect(state.held).Subtract(state.floors.GetRangesBelow(decided.Version)) {
-		if err := s.eraseExpiredRows(ctx, keyRange, start); err == nil {
-			swept = append(swept, keyRange)
+	for batch := range slices.Chunk(s.unswept.Intersect(state.held).Subtract(state.floors.GetRangesBelow(decided.Version)), maxSweepBatchCount) {
+		if erased, err := s.eraseExpiredRows(ctx, batch, start); err == nil {
+			swept = append(swept, erased...)
 		} else if !errcode.Has(err, errcode.Unavailable) {
 			return err
 		}
@@ -137,18 +139,27 @@ func (r *Replica) buildErasureOptions(timeMs uint64) retention.ErasureOptions {
 	}
 }
 
-func (s *rowSweeper) eraseExpiredRows(ctx context.Context, keyRange keyspace.Range, start *topologypb.Watermarks) error {
+// eraseExpiredRows returns those of ranges that were available. They share one erasure, whose cost grows with all earlier ones.
+func (s *rowSweeper) eraseExpiredRows(ctx context.Context, ranges keyspace.RangeSet, start *topologypb.Watermarks) (swept keyspace.RangeSet, err error) {
 	r := s.replica
 	expiry := retention.Expiry{Table: &r.retentions, TimeMs: start.CommitTimeMs}
-	err := r.scanExport(ctx, exportScope{keyRange: keyRange, through: start.Version, isRows: true}, func(rows []object.Entry) error {
-		retained, err := expiry.FilterRows(rows)
-		return cmp.Or(err, s.storeErasures(ctx, retained, start))
-	})
-	through, hasRows := expiry.BuildErasure()
-	if err != nil || !hasRows {
-		return err
+	for _, keyRange := range ranges {
+		expiry.BeginRange()
+		err := r.scanExport(ctx, exportScope{keyRange: keyRange, through: start.Version, isRows: true}, func(rows []object.Entry) error {
+			retained, err := expiry.FilterRows(rows)
+			return cmp.Or(err, s.storeErasures(ctx, retained, start))
+		})
+		if err == nil {
+			swept = append(swept, keyRange)
+		} else if !errcode.Has(err, errcode.Unavailable) {
+			return nil, err
+		}
 	}
-	return s.changeRows(ctx, start, func(target store.Rows) error {
+	through, hasRows := expiry.BuildErasure()
+	if !hasRows {
+		return swept, nil
+	}
+	return swept, s.changeRows(ctx, start, func(target store.Rows) error {
 		target.EraseRows(through)
 		return nil
 	})

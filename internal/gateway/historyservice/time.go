@@ -40,6 +40,9 @@ func (s *Service) ResolveTime(ctx context.Context, request *quirev1.ResolveTimeR
 			break
 		}
 	}
+	if err == nil && version < through {
+		err = s.checkClockSteps(request.TimeMs)
+	}
 	if err == nil {
 		version, err = s.findUnfencedVersion(ctx, keyRange, version, listFences)
 	}
@@ -47,6 +50,16 @@ func (s *Service) ResolveTime(ctx context.Context, request *quirev1.ResolveTimeR
 		version, err = s.gateway.FindAcceptedVersion(ctx, version)
 	}
 	return &quirev1.ResolveTimeResponse{Version: version}, err
+}
+
+// checkClockSteps refuses a time that a wrong forward step of the clocks has skipped. The commits at that time have later ones.
+func (s *Service) checkClockSteps(timeMs uint64) error {
+	jump := topology.TimeJumps(s.view.GetState().Watermarks.TimeJumps).FindReversedJump(timeMs)
+	if jump == nil {
+		return nil
+	}
+	return errcode.New(errcode.InvalidArgument, "the cluster's clocks stepped from %s to %s and back, so no commit has the time %s; use a version, or a time that `quire versions` prints",
+		retention.FormatTime(jump.EndMs-jump.LengthMs), retention.FormatTime(jump.EndMs), retention.FormatTime(timeMs))
 }
 
 // findUnfencedVersion lowers a version within a restore's fence to the start of the fence, if keyRange has no write in between.

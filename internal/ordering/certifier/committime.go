@@ -1,6 +1,9 @@
 package certifier
 
-import "github.com/palisade-docs/quire/internal/cluster/topology"
+import (
+	"github.com/palisade-docs/quire/internal/base/release"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+)
 
 // slewDivisor is the ratio of log time to commit time while commit time is ahead of the wall clocks.
 const slewDivisor = 16
@@ -15,6 +18,9 @@ func (s *state) advanceCommitTime(entryTime EntryTime) {
 	// Concurrent proposals and a new leader's clock cause smaller differences, which must not move the time.
 	if entryTime.WallTimeMs != 0 && entryTime.WallTimeMs+maxElapsedMs < marks.CommitTimeMs {
 		marks.CommitTimeMs += (marks.LogTimeMs%slewDivisor + entryTime.ElapsedMs) / slewDivisor
+		if topology.GetClusterVersion(s.Map) >= release.ClusterVersion6 {
+			marks.TimeJumps = topology.TimeJumps(marks.TimeJumps).MarkReversed(entryTime.WallTimeMs + minTimeJumpMs)
+		}
 	}
 	if expectedMs := marks.CommitTimeMs + entryTime.ElapsedMs; marks.CommitTimeMs != 0 && entryTime.WallTimeMs >= expectedMs+minTimeJumpMs {
 		marks.TimeJumps = topology.TimeJumps(marks.TimeJumps).AddJump(entryTime.WallTimeMs, entryTime.WallTimeMs-expectedMs, topology.GetClusterVersion(s.Map))

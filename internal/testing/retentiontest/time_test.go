@@ -47,3 +47,35 @@ func TestManyOutagesExpireNothing(t *testing.T) {
 		f.requireTree("t/", version, tree{"t/a": "0"})
 	})
 }
+
+func TestTimeThatAReversedClockStepSkippedIsRefused(t *testing.T) {
+	runFixture(t, 1, func(f *fixture) {
+		f.setRetention("t/", 48*time.Hour)
+		putAndWait := func(text string) (quire.Version, time.Time) {
+			version := f.putText("t/a", text)
+			time.Sleep(time.Minute)
+			return version, time.Now().Add(-30 * time.Second)
+		}
+		_, earlyTime := putAndWait("before")
+		f.cluster.CutPower(0)
+		time.Sleep(time.Hour)
+		outageTime := time.Now().Add(-time.Minute)
+		f.cluster.Restart(0)
+		f.cluster.WaitUntilHealthy(time.Minute)
+		for _, offset := range []time.Duration{24 * time.Hour, 0} {
+			f.clockOffset.Store(int64(offset))
+			time.Sleep(time.Minute)
+		}
+		version, skippedTime := putAndWait("after")
+		putAndWait("last")
+		f.requireError(getError(f.client.ResolveTime(f.Context(), "t/", skippedTime)), quire.ErrInvalidArgument, "and back")
+		for _, instant := range []time.Time{earlyTime, outageTime} {
+			f.requireTree("t/", requireValue(f.client.ResolveTime(f.Context(), "t/", instant)), tree{"t/a": "before"})
+		}
+		for written, err := range f.client.ListVersions(f.Context(), "t/a") {
+			if requireValue(written, err).Version == version {
+				f.requireTree("t/", requireValue(f.client.ResolveTime(f.Context(), "t/", written.Time)), tree{"t/a": "after"})
+			}
+		}
+	})
+}

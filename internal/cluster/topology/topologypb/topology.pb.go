@@ -2718,9 +2718,12 @@ func (x *Watermarks) GetTermEnds() []*TermEnd {
 
 // TimeJump is a rise of commit time, to end_ms, that exceeds that of log time by length_ms.
 type TimeJump struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	EndMs         uint64                 `protobuf:"varint,1,opt,name=end_ms,json=endMs,proto3" json:"end_ms,omitempty"`
-	LengthMs      uint64                 `protobuf:"varint,2,opt,name=length_ms,json=lengthMs,proto3" json:"length_ms,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	EndMs    uint64                 `protobuf:"varint,1,opt,name=end_ms,json=endMs,proto3" json:"end_ms,omitempty"`
+	LengthMs uint64                 `protobuf:"varint,2,opt,name=length_ms,json=lengthMs,proto3" json:"length_ms,omitempty"`
+	// The clocks have since stepped back to before end_ms, so later commits were made at times within the jump.
+	// It requires cluster version 6.
+	IsReversed    bool `protobuf:"varint,3,opt,name=is_reversed,json=isReversed,proto3" json:"is_reversed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2767,6 +2770,13 @@ func (x *TimeJump) GetLengthMs() uint64 {
 		return x.LengthMs
 	}
 	return 0
+}
+
+func (x *TimeJump) GetIsReversed() bool {
+	if x != nil {
+		return x.IsReversed
+	}
+	return false
 }
 
 // CommitPosition states that the entries which produced version and map_epoch lie at or below
@@ -4169,10 +4179,12 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"lastGapEnd\x12\x1d\n" +
 	"\n" +
 	"entry_term\x18\x1e \x01(\x04R\tentryTerm\x12=\n" +
-	"\tterm_ends\x18\x1f \x03(\v2 .quire.internal.topology.TermEndR\btermEnds\">\n" +
+	"\tterm_ends\x18\x1f \x03(\v2 .quire.internal.topology.TermEndR\btermEnds\"_\n" +
 	"\bTimeJump\x12\x15\n" +
 	"\x06end_ms\x18\x01 \x01(\x04R\x05endMs\x12\x1b\n" +
-	"\tlength_ms\x18\x02 \x01(\x04R\blengthMs\"x\n" +
+	"\tlength_ms\x18\x02 \x01(\x04R\blengthMs\x12\x1f\n" +
+	"\vis_reversed\x18\x03 \x01(\bR\n" +
+	"isReversed\"x\n" +
 	"\x0eCommitPosition\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
 	"\tmap_epoch\x18\x02 \x01(\x04R\bmapEpoch\x12\x12\n" +

@@ -847,6 +847,7 @@ func (m *TimeJump) CloneVT() *TimeJump {
 	r := new(TimeJump)
 	r.EndMs = m.EndMs
 	r.LengthMs = m.LengthMs
+	r.IsReversed = m.IsReversed
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3714,6 +3715,16 @@ func (m *TimeJump) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsReversed {
+		i--
+		if m.IsReversed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.LengthMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LengthMs))
 		i--
@@ -5814,6 +5825,9 @@ func (m *TimeJump) SizeVT() (n int) {
 	}
 	if m.LengthMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LengthMs))
+	}
+	if m.IsReversed {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12782,6 +12796,26 @@ func (m *TimeJump) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsReversed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsReversed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -22141,6 +22175,26 @@ func (m *TimeJump) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsReversed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsReversed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
