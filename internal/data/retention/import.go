@@ -113,12 +113,13 @@ func (r *row) isConsistent() bool {
 func AttachBody(archived *retentionpb.ArchivedRow, source object.Entry) error {
 	var restored, body object.Descriptor
 	decoded, err := decodeArchivedRow(archived)
-	if IsCurrentVersion(archived) {
+	switch {
+	case IsCurrentVersion(archived):
 		return nil
-	} else if err == nil && !decoded.isConsistent() {
+	case err == nil && !decoded.isConsistent():
 		return errcode.New(errcode.InvalidArgument, "the row of key %q at version %d has the flags %#x and replaces version %d; expected an earlier version, and a replaced object for each flag of one",
 			archived.Key, archived.Version, decoded.flags, decoded.previous.Version)
-	} else if err == nil && !decoded.previous.Exists() {
+	case err == nil && !decoded.previous.Exists():
 		return nil
 	}
 	if err = cmp.Or(err, restored.DecodeHeader(decoded.previous.Descriptor)); err != nil {

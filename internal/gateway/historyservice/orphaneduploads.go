@@ -92,27 +92,28 @@ func (s *Service) planUploadDeletion(ctx context.Context, prefix, listedPrefix, 
 	}
 	request = &quirev1.CommitRequest{Snapshot: response.Snapshot}
 	// A new part conflicts, since it would outlive the record of its upload.
-	readPrefixes := map[string]bool{prefix: true}
+	readPrefixes, enclosedCount := map[string]bool{prefix: true}, 0
 	for _, entry := range response.Lists[0].Entries {
 		// A partial name such as "acme/." also matches the state of the uploads to all of "acme/".
 		scope, isUploadState := keyspace.ParseS3UploadScope(entry.Key)
-		if isUploadState && strings.HasPrefix(scope, keyspace.HiddenPrefix+prefix) && !sharedHiddenRange.Contains(entry.Key) {
+		switch {
+		case !isUploadState || sharedHiddenRange.Contains(entry.Key):
+		case strings.HasPrefix(scope, keyspace.HiddenPrefix+prefix):
 			readPrefixes[scope+keyspace.S3PartsDirectory] = true
 			request.Writes = append(request.Writes, newDelete(entry.Key))
-		} else if !isUploadState || !isUploadTo(entry, prefix) {
-			continue
-		} else if strings.HasPrefix(entry.Key[len(scope):], keyspace.S3ReceiptsDirectory) {
+		case !isUploadTo(entry, prefix):
+		case strings.HasPrefix(entry.Key[len(scope):], keyspace.S3ReceiptsDirectory):
 			request.Writes = append(request.Writes, newDelete(entry.Key))
-		} else {
+		default:
 			id := path.Base(entry.Key)
 			partsPrefix := scope + keyspace.S3PartsDirectory + id + "/"
-			readPrefixes[partsPrefix] = true
+			readPrefixes[partsPrefix], enclosedCount = true, enclosedCount+1
 			request.Writes = append(request.Writes, newDelete(entry.Key), newDelete(scope+keyspace.S3StampsDirectory+id),
 				&quirev1.Write{Operation: &quirev1.Write_Delete{Delete: &quirev1.Delete{Key: partsPrefix, Recursive: true}}})
-			if len(readPrefixes) > maxEnclosedUploadCount {
-				response.Lists[0].NextStart = []byte(keyspace.GetSuccessor(entry.Key))
-				break
-			}
+		}
+		if enclosedCount == maxEnclosedUploadCount {
+			response.Lists[0].NextStart = []byte(keyspace.GetSuccessor(entry.Key))
+			break
 		}
 	}
 	for readPrefix := range readPrefixes {
