@@ -175,7 +175,7 @@ func (g *Gateway) certifyRequest(ctx context.Context, request *quirev1.CommitReq
 // chooseCommitSnapshot opens the sealed sources of writes, and is otherwise ChooseSnapshot. A version that
 // a replica has sealed or applied is not in the future, even if this node has not heard of it from the leader.
 func (g *Gateway) chooseCommitSnapshot(ctx context.Context, requested keyspace.Version, writes []write) (keyspace.Version, error) {
-	isSealed, err := g.sealer.openSources(requested, writes, g.shards.writes)
+	isSealed, err := g.sealer.openSources(requested, writes, g.shards.writes, len(g.config.View.GetState().Map.RetiredKeys) > 0)
 	if err != nil {
 		return 0, err
 	}

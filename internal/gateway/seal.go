@@ -83,15 +83,18 @@ func (s *descriptorSealer) sealTails(snapshot keyspace.Version, page shard.Page)
 }
 
 // openSources verifies the sealed sources of writes, and sets the source of each that is known to be unchanged from
-// its seal through snapshot. It reports whether a seal has the version snapshot itself.
-func (s *descriptorSealer) openSources(snapshot keyspace.Version, writes []write, recentWrites *recency.Table) (isSnapshotSealed bool, err error) {
+// its seal through snapshot. It reports whether a seal has the version snapshot itself. With hasRetiredKeys it ignores
+// a seal that it cannot verify, so that the source is read.
+func (s *descriptorSealer) openSources(snapshot keyspace.Version, writes []write, recentWrites *recency.Table, hasRetiredKeys bool) (isSnapshotSealed bool, err error) {
 	for index := range writes {
 		w := &writes[index]
 		if len(w.sealedSource) == 0 {
 			continue
 		}
 		source, version := s.openSeal(snapshot, w.key, w.sealedSource)
-		if source == nil || w.isRecursive {
+		if source == nil && hasRetiredKeys {
+			continue
+		} else if source == nil || w.isRecursive {
 			return false, errcode.New(errcode.InvalidArgument, "writes[%d]: sealed_source was not issued for key %q at or before snapshot %d", index, w.key, snapshot)
 		}
 		if version == snapshot || version >= recentWrites.FindOldestEquivalentVersion(snapshot, w.key) {

@@ -57,6 +57,13 @@ func (n *Node) hasSeveralKeys() bool {
 	return n.keyring != nil && len(n.keyring.GetSecrets().AccessTokens) > 1
 }
 
+func (n *Node) getActiveKey(clusterID string) uint64 {
+	if n.keyring == nil {
+		return 0
+	}
+	return n.keyring.GetActiveFingerprint(clusterID)
+}
+
 func (n *Node) getKeyPolicy(clusterMap *topologypb.ClusterMap) auth.KeyPolicy {
 	return auth.KeyPolicy{
 		ClusterID: clusterMap.GetClusterId(), Active: clusterMap.GetActiveKey(), Previous: clusterMap.GetPreviousKey(),

@@ -136,6 +136,7 @@ func (n *Node) openDirectoryAndServe() error {
 		Node:    &topologypb.Node{Address: config.AdvertiseAddress, Host: config.Host, Zone: config.Zone, DeclaredRole: config.Role, BootId: config.BootID},
 		Support: config.Support, GetAppliedMap: n.getAppliedMap, GetAppliedVersion: n.getAppliedVersion, ReadUnappliedLog: n.readUnappliedLog, OnFatal: n.recordError,
 		PreserveHistory: n.preserveRunningHistory, MayHaveSeenCommit: n.mayHaveSeenCommit,
+		GetActiveKey: n.getActiveKey,
 	})
 	if err != nil {
 		return err

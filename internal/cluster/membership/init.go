@@ -39,6 +39,9 @@ func (m *Member) InitCluster(ctx context.Context, request *quirev1.InitClusterRe
 	if err != nil {
 		return nil, err
 	}
+	if m.config.GetActiveKey != nil {
+		initialMap.ActiveKey = m.config.GetActiveKey(initialMap.ClusterId)
+	}
 	initialMap.NeedsInitialGap = !request.CountFromOne
 	initialMap.ClusterVersion = uint32(m.findCommonClusterVersion(request.Endpoints))
 	offer := &membershippb.Identity{InitialMap: initialMap, Map: initialMap}

@@ -41,6 +41,8 @@ type Config struct {
 	Directory string
 	// Support defaults to that of this program.
 	Support release.Support
+	// GetActiveKey, unless it is nil, returns the fingerprint that the node's cluster key has in a cluster, or 0.
+	GetActiveKey func(clusterID string) uint64
 	// Node has the address, host, zone and declared role.
 	Node *topologypb.Node
 	// Seeds are the addresses that a node asks for admission, and once it has an identity, for a newer map.

@@ -106,6 +106,7 @@ func PlanNextMap(input Input) *topologypb.ClusterMap {
 		p.setStripes(topology.DecodeStripes(next))
 	}
 	p.recordUnreadableData()
+	p.recordActiveKey()
 	p.assignRoles()
 	p.createPools()
 	p.finishMoves()

@@ -159,3 +159,8 @@ func (r *Keyring) GetFingerprints() (active uint64, stored []uint64) {
 	}
 	return state.secrets.AccessTokens[0].GetFingerprint(), stored
 }
+
+// GetActiveFingerprint returns the fingerprint that the active key has in the cluster clusterID.
+func (r *Keyring) GetActiveFingerprint(clusterID string) uint64 {
+	return KeyPolicy{ClusterID: clusterID}.getFingerprint(r.state.Load().keys[0])
+}

@@ -58,8 +58,32 @@ func (r *Keyring) NewServerTLS() *tls.Config {
 	return config
 }
 
-// GetPeerTLS returns the current configuration for dialing peers.
-func (r *Keyring) GetPeerTLS() *tls.Config { return r.state.Load().tls.peerClient }
+// GetPeerTLS returns the current configuration for one dial of a peer. Outside a rotation, it presents the certificate of
+// the key that the peer has presented: on an old image, the map may name a key that the cluster has since retired.
+func (r *Keyring) GetPeerTLS() *tls.Config {
+	state := r.state.Load()
+	if len(state.keys) == 1 || state.policy.Previous != 0 {
+		return state.tls.peerClient
+	}
+	config, index := state.tls.peerClient.Clone(), 0
+	config.VerifyConnection = func(connection tls.ConnectionState) error {
+		index = max(0, state.findAuthority(&connection))
+		return nil
+	}
+	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+		return &state.credentials[index].certificate, nil
+	}
+	return config
+}
+
+// findAuthority returns the index of the key that has issued the other side's certificate, or -1.
+func (s *keyringState) findAuthority(connection *tls.ConnectionState) int {
+	if connection == nil || len(connection.VerifiedChains) == 0 {
+		return -1
+	}
+	chain := connection.VerifiedChains[0]
+	return slices.IndexFunc(s.keys, func(key *ClusterKey) bool { return key.certificate.Equal(chain[len(chain)-1]) })
+}
 
 func (k *ClusterKey) issueNodeCertificate(hosts []string) (tls.Certificate, error) {
 	privateKey, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
@@ -109,14 +133,9 @@ func newBaseConfig() *tls.Config {
 // AuthenticatePeer returns a context that ends with the key of the caller's node certificate, or nil if the caller
 // has presented none of an accepted key. connection is nil for plaintext.
 func (r *Keyring) AuthenticatePeer(connection *tls.ConnectionState) context.Context {
-	if connection == nil || len(connection.VerifiedChains) == 0 {
-		return nil
-	}
-	state, chain := r.state.Load(), connection.VerifiedChains[0]
-	for index, key := range state.keys {
-		if key.certificate.Equal(chain[len(chain)-1]) {
-			return state.credentials[index].validity
-		}
+	state := r.state.Load()
+	if index := state.findAuthority(connection); index >= 0 {
+		return state.credentials[index].validity
 	}
 	return nil
 }

@@ -113,6 +113,58 @@ func TestKeyRotationFailsNoRequest(t *testing.T) {
 	})
 }
 
+func TestOrderOfTheKeyFileSelectsNoKey(t *testing.T) {
+	testOrderOfTheKeyFile(t, func(*rotationFixture) {})
+	// The map first names another key, as after a restart with a new one.
+	testOrderOfTheKeyFile(t, func(f *rotationFixture) {
+		f.previousKey, f.nextKey = f.nextKey, f.previousKey
+		f.CutPower(0, 1, 2)
+		f.writeKeyFiles(auth.ClusterKeys{f.previousKey}, 0, 1, 2)
+		for index := range 3 {
+			f.Restart(index)
+		}
+		time.Sleep(20 * time.Second)
+	})
+}
+
+func testOrderOfTheKeyFile(t *testing.T, prepare func(*rotationFixture)) {
+	synctest.Test(t, func(t *testing.T) {
+		f, ctx := startRotationFixture(t), t.Context()
+		prepare(f)
+		token, err := f.Connect().CreateToken(ctx, quire.TokenOptions{})
+		requireNoError(t, err)
+		f.writeKeyFiles(auth.ClusterKeys{f.nextKey, f.previousKey}, 0, 1, 2)
+		for index := range 3 {
+			f.Restart(index)
+			f.WaitUntilHealthy(time.Minute)
+		}
+		root := f.Connect()
+		_, err = root.CreateToken(ctx, quire.TokenOptions{})
+		requireNoError(t, err)
+		time.Sleep(time.Second)
+		_, err = f.connectWithToken(token.Secret, f.previousKey)
+		requireNoError(t, err)
+		if ids, err := root.RotateKey(ctx); err != nil || len(ids) != 2 {
+			t.Fatalf("RotateKey returned tokens %v and error %v, expected both", ids, err)
+		}
+	})
+}
+
+func TestImageFromBeforeARotationRejoinsWithBothKeys(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, ctx := startRotationFixture(t), t.Context()
+		root, image := f.Connect(), f.CopyDisk(2)
+		f.writeKeyFiles(auth.ClusterKeys{f.previousKey, f.nextKey}, 0, 1, 2)
+		_, err := root.RotateKey(ctx)
+		requireNoError(t, errors.Join(err, root.RetirePreviousKey(ctx)))
+		f.Kill(2)
+		f.ReplaceDisk(2, image)
+		f.Restart(2)
+		time.Sleep(10 * time.Second)
+		f.WaitUntilHealthy(time.Minute)
+	})
+}
+
 func TestRetiredKeyIsRefused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, ctx := startRotationFixture(t), t.Context()

@@ -1,7 +1,10 @@
 package backup
 
 import (
+	"crypto/sha256"
+	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -9,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/ordering/certifier"
 	"github.com/palisade-docs/quire/internal/storage/durable"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
@@ -175,4 +179,25 @@ func TestRestoreAtATimeHasTheAbortsBeforeIt(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestCommitOfAnIDReplacesItsDroppedAbort(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source, files := startEmptyCluster(t, 1), newTestStore(vfs.NewMem())
+		requireNoError(t, discardResult(commitBody(t, source, "resent", "current")))
+		requireNoError(t, discardResult(Create(t.Context(), source, newOptions(files.fs))))
+		m, err := files.readLatestManifest()
+		requireNoError(t, err)
+		abortPage, err := files.readOutcomePage(m.outcomePages[0])
+		requireNoError(t, err)
+		abortPage[len(abortPage)-1] = byte(certifier.ReasonResolved)
+		m.outcomePages = slices.Insert(m.outcomePages, 0, sha256.Sum256(abortPage))
+		requireNoError(t, errors.Join(files.writeFile(formatFileName(bodiesName, m.outcomePages[0]), abortPage), files.writeManifestFile(manifestName, m)))
+
+		destination := startEmptyCluster(t, 1)
+		requireNoError(t, discardResult(Restore(t.Context(), destination, newOptions(files.fs))))
+		requireNoError(t, discardResult(destination.Put(t.Context(), "key", []byte("later"))))
+		requireNoError(t, discardResult(commitBody(t, destination, "resent", "current")))
+		requireBody(t, destination, "later")
+	})
 }

@@ -89,21 +89,29 @@ func (r *restorer) restoreOutcomes(ctx context.Context) error {
 	return r.client.FinishOutcomeImport(ctx)
 }
 
+// importOutcomePages imports the commits first. A backup may also have an abort of the same id, which a recovery has dropped.
 func (r *restorer) importOutcomePages(ctx context.Context) error {
 	hasDecisions, hasOwners := false, false
-	for _, name := range r.manifest.outcomePages {
-		if name == suspensionPageName {
-			continue
+	for _, selectsCommits := range []bool{true, false} {
+		for _, name := range r.manifest.outcomePages {
+			if name == suspensionPageName {
+				continue
+			}
+			page, err := r.readOutcomePage(name)
+			isOwnerPage := bytes.HasPrefix(page, []byte{api.OwnerPageFormat})
+			hasDecisions, hasOwners = hasDecisions || !isOwnerPage, hasOwners || isOwnerPage
+			if bytes.HasPrefix(page, []byte{api.DecisionPageFormat}) {
+				page = api.SelectDecisions(page, selectsCommits)
+			} else if selectsCommits {
+				page = nil
+			}
+			if err == nil && page != nil {
+				err = r.client.ImportOutcomes(ctx, page)
+			}
+			if err != nil {
+				return err
+			}
 		}
-		page, err := r.readOutcomePage(name)
-		if err == nil {
-			err = r.client.ImportOutcomes(ctx, page)
-		}
-		if err != nil {
-			return err
-		}
-		isOwnerPage := bytes.HasPrefix(page, []byte{api.OwnerPageFormat})
-		hasDecisions, hasOwners = hasDecisions || !isOwnerPage, hasOwners || isOwnerPage
 	}
 	if hasDecisions && !hasOwners {
 		page := api.UnknownOwnersPage
