@@ -14,9 +14,9 @@ The log is part of the checkpoint and of the table's transfer, so a replica that
 | Take the table from a peer | Rejected. With separate storage nodes, every replica rewinds |
 | Rebuild it from the keys | Rejected. Only some replicas have those keys, and they hold no horizons |
 
-**Cost.** One record for each change of a retention or purge, for the read window or the life of a pin. A change of an enclosing prefix records all rules under it. Release 0.5.0 ignores the field, so a change that it applied is not undone.
+**Cost.** One record for each change of a retention or purge, for the read window or the life of a pin. A change of an enclosing prefix records all rules under it. The first form copied each rule's former durations into every record, so a bucket that changed its lifecycle often made the checkpoint quadratic. Release 0.5.0 ignores the field, so a change that it applied is not undone.
 
-**Tests.** `TestRewindUndoesDroppedChangesOfTheRetentions` fails without the fix, and `TestRewindUndoesOnlyLaterErasures` covers the erasures. The undo of a dropped restore step has no test.
+**Tests.** `TestRewindUndoesDroppedChangesOfTheRetentions` fails without the fix, and `TestRewindUndoesOnlyLaterErasures` covers the erasures. `TestRewindRestoresEachEarlierTable` compares 400 rewinds with the tables of their versions, and bounds the size. The undo of a dropped restore step has no test.
 The reproduction script `rewound-replica-keeps-erasure` passed plain, with `--purge` and with `--spread`, once each.
 
 ## What stays open

@@ -94,9 +94,10 @@ func (t *Table) ApplyCommits(commits []object.Commit) (isChanged bool) {
 		commit := &commits[index]
 		for position := len(commit.Mutations) - 1; position >= 0 && commit.Mutations[position].Key >= keyspace.RetentionRange.Start; position-- {
 			if mutation := commit.Mutations[position]; mutation.Key < keyspace.RetentionRange.End {
-				t.recordUndo(mutation.Key, commit.Version)
+				record := t.beginUndoRecord(mutation.Key, commit.Version)
 				t.applyMutation(mutation, commit)
 				t.applyImportStep(commit, mutation)
+				t.finishUndoRecord(record)
 				isChanged = true
 			}
 		}

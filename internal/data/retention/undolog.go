@@ -2,6 +2,7 @@ package retention
 
 import (
 	"slices"
+	"sort"
 	"strings"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
@@ -26,8 +27,8 @@ func (t *Table) TrimUndoLog(floor keyspace.Version) {
 	t.undoLog = slices.DeleteFunc(t.undoLog, func(record *retentionpb.UndoRecord) bool { return record.Version <= floor })
 }
 
-// recordUndo precedes the mutation of key at version. An erasure needs no record, since it has the version of its commit.
-func (t *Table) recordUndo(key string, version keyspace.Version) {
+// beginUndoRecord precedes the mutation of key at version, and may return nil. An erasure needs no record, since it has the version of its commit.
+func (t *Table) beginUndoRecord(key string, version keyspace.Version) *retentionpb.UndoRecord {
 	record := &retentionpb.UndoRecord{Version: version, IsImportStep: key == keyspace.HistoryImportKey || key == keyspace.HistoryHorizonsKey}
 	if prefix, isPurge := strings.CutPrefix(key, keyspace.PurgePrefix); isPurge {
 		record.Prefix = strings.Clone(prefix)
@@ -36,16 +37,46 @@ func (t *Table) recordUndo(key string, version keyspace.Version) {
 	} else if prefix, isVersioning := keyspace.ParseVersioningRuleKey(key); isVersioning {
 		record.Prefix = strings.Clone(prefix)
 	} else if !record.IsImportStep {
+		return nil
+	}
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	if !t.isUndoLogEnabled {
+		return nil
+	}
+	ruleStart, ruleEnd, purgeStart, purgeEnd := t.findUndoBounds(record)
+	record.Rules, record.Purges = t.rules[ruleStart:ruleEnd].encodeRules(), t.purges[purgeStart:purgeEnd].encodeRules()
+	record.LastPurgeTimeMs, record.Import = t.GetLastPurgeTimeMs(), t.GetImport()
+	return record
+}
+
+// finishUndoRecord follows that mutation. It omits the former durations that the rule still has, since the encoded
+// log would otherwise grow with the square of the changes.
+func (t *Table) finishUndoRecord(record *retentionpb.UndoRecord) {
+	if record == nil {
 		return
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.isUndoLogEnabled {
-		ruleStart, ruleEnd, purgeStart, purgeEnd := t.findUndoBounds(record)
-		record.Rules, record.Purges = t.rules[ruleStart:ruleEnd].encodeRules(), t.purges[purgeStart:purgeEnd].encodeRules()
-		record.LastPurgeTimeMs, record.Import = t.GetLastPurgeTimeMs(), t.GetImport()
-		t.undoLog = append(t.undoLog, record)
+	for _, previous := range record.Rules {
+		count, current := len(previous.FormerDurations), t.rules.findRule(previous.Prefix)
+		if count > 0 && current != nil && len(current.formerDurations) >= count && current.formerDurations[count-1] == previous.FormerDurations[count-1] {
+			previous.FormerDurations = nil
+		}
 	}
+	t.undoLog = append(t.undoLog, record)
+}
+
+// decodeUndoneRules returns the rules of record with the former durations that finishUndoRecord has omitted. It needs mutex.
+func (t *Table) decodeUndoneRules(record *retentionpb.UndoRecord) ruleList {
+	rules := decodeRules(record.Rules)
+	for _, restored := range rules {
+		if current := t.rules.findRule(restored.prefix); current != nil && len(restored.formerDurations) == 0 {
+			count := sort.Search(len(current.formerDurations), func(index int) bool { return current.formerDurations[index].EndTimeMs > restored.updateTimeMs })
+			restored.formerDurations = current.formerDurations[:count:count]
+		}
+	}
+	return rules
 }
 
 // findUndoBounds returns the indexes of the rules and of the purges that record covers. It needs mutex.
@@ -73,7 +104,7 @@ func (t *Table) RewindToVersion(version keyspace.Version) {
 	for count := len(t.undoLog); count > 0 && t.undoLog[count-1].Version > version; count-- {
 		record := t.undoLog[count-1]
 		ruleStart, ruleEnd, purgeStart, purgeEnd := t.findUndoBounds(record)
-		t.rules = slices.Replace(t.rules, ruleStart, ruleEnd, decodeRules(record.Rules)...)
+		t.rules = slices.Replace(t.rules, ruleStart, ruleEnd, t.decodeUndoneRules(record)...)
 		t.purges = slices.Replace(t.purges, purgeStart, purgeEnd, decodeRules(record.Purges)...)
 		t.lastPurgeTimeMs.Store(record.LastPurgeTimeMs)
 		t.lastImport.Store(record.Import)

@@ -1,10 +1,15 @@
 package retention
 
 import (
+	"cmp"
+	"math/rand/v2"
 	"testing"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/data/retention/retentionpb"
 )
 
 func TestRewindUndoesOnlyLaterErasures(t *testing.T) {
@@ -27,5 +32,40 @@ func TestRewindUndoesOnlyLaterErasures(t *testing.T) {
 		if err != nil || decodeErr != nil || (stored.checkNotErased("key") != nil) != isErased {
 			t.Errorf("a rewind to version %d leaves %+v (errors %v and %v), expected isErased=%t", version, stored, err, decodeErr, isErased)
 		}
+	}
+}
+
+func TestRewindRestoresEachEarlierTable(t *testing.T) {
+	const commitCount = 400
+	random := rand.New(rand.NewPCG(1, 2))
+	var table Table
+	table.EnableUndoLog()
+	encodeWithoutLog := func(source *Table) *retentionpb.Table {
+		encoded := cmp.Or(source.Encode(), new(retentionpb.Table)).CloneVT()
+		encoded.UndoLog = nil
+		return encoded
+	}
+	expected := []*retentionpb.Table{encodeWithoutLog(&table)}
+	for version := keyspace.Version(1); version <= commitCount; version++ {
+		key := []string{keyspace.PurgePrefix, keyspace.RetentionRulePrefix, keyspace.VersioningRulePrefix}[random.IntN(3)] + []string{"a/", "a/b/", "c/"}[random.IntN(3)]
+		mutation := object.Mutation{Key: key}
+		if random.IntN(10) > 0 {
+			mutation.Descriptor = (&object.Descriptor{Metadata: FormatRuleMetadata(1 + random.Uint64N(1000))}).Append(nil)
+		}
+		table.ApplyCommits([]object.Commit{{Version: version, TimeMs: 1000 + version, Mutations: []object.Mutation{mutation}}})
+		expected = append(expected, encodeWithoutLog(&table))
+	}
+	if byteCount := table.Encode().SizeVT(); byteCount > 120*commitCount {
+		t.Errorf("the table has %d bytes after %d commits, expected at most 120 for each", byteCount, commitCount)
+	}
+	for version := range keyspace.Version(commitCount) {
+		var rewound Table
+		rewound.ReplaceRules(table.Encode())
+		if rewound.RewindToVersion(version); !proto.Equal(encodeWithoutLog(&rewound), expected[version]) {
+			t.Fatalf("the table at version %d is %v, expected %v", version, encodeWithoutLog(&rewound), expected[version])
+		}
+	}
+	if table.TrimUndoLog(commitCount); len(table.Encode().UndoLog) > 0 {
+		t.Errorf("the trimmed log has %d records, expected none", len(table.Encode().UndoLog))
 	}
 }

@@ -130,7 +130,8 @@ type UndoRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The version of the mutation's commit.
 	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	// rules has all rules whose prefixes begin with prefix, and purges the purge of prefix itself.
+	// rules has all rules whose prefixes begin with prefix, and purges the purge of prefix itself. A rule without
+	// former_durations had those of its successor that end by its update_time_ms.
 	Prefix          string  `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	Rules           []*Rule `protobuf:"bytes,3,rep,name=rules,proto3" json:"rules,omitempty"`
 	Purges          []*Rule `protobuf:"bytes,4,rep,name=purges,proto3" json:"purges,omitempty"`
