@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/testing/knownissue"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
@@ -62,6 +63,19 @@ func TestCheckpointRefusesANewWrapperAroundTheRemainder(t *testing.T) {
 			_, err := client.PutStream(t.Context(), "key", bytes.NewBuffer(body), quire.WithCheckpoint(path))
 			requireNoError(t, err)
 			requireEqual(t, "equality of the bodies", getText(t, client, "key") == string(body), true)
+		}
+	})
+}
+
+func TestKnownIssueNewWrapperAroundAHalfReadStreamStoresTheRemainder(t *testing.T) {
+	const message = "the repeated call stored the remainder"
+	knownissue.ExpectFailure(t, message)
+	runWithCluster(t, oneNode, func(t *testing.T, _ *testcluster.Cluster, client *quire.Client) {
+		stream := &interruptedReader{source: bytes.NewReader(make([]byte, 100_000))}
+		_, err := client.PutStream(t.Context(), "key", io.MultiReader(stream))
+		requireError(t, err, quire.ErrInvalidArgument)
+		if _, err = client.PutStream(t.Context(), "key", io.MultiReader(stream)); err == nil {
+			t.Error(message)
 		}
 	})
 }

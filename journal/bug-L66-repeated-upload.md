@@ -19,6 +19,7 @@ Rewinding alone misses an upload that succeeded and is repeated after a failed c
 
 **Limits.** Without a checkpoint, a new wrapper around a half-read stream yields the same calls and bytes as a new, shorter body, so no rule can separate them. Remembering the start of a failed body for each key was rejected:
 it would refuse the next, different file of that name. Closing the source does not reach through a wrapper. With a checkpoint, a remainder passes only if it begins like the whole, as in a file of zeros. `ExpectSize` catches both in Go.
+`TestKnownIssueNewWrapperAroundAHalfReadStreamStoresTheRemainder` shows the first.
 
 **Cost.** A program that uploads from an offset with a checkpoint needs an `io.SectionReader`. A pooled Go reader, or a Python or TypeScript iterable that could start again, needs a new wrapper after a failure.
 A checkpoint whose failed call is never repeated leaves about 100 bytes in the process.

@@ -12,6 +12,9 @@ import (
 )
 
 func TestSmallNodeShortensAPageWithManyMetadataEntries(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes a minute under the race detector")
+	}
 	runWithCluster(t, smallNodeOptions, func(f *fixture) {
 		metadata := map[string]string{}
 		for index := range 1200 {
