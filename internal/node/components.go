@@ -196,6 +196,7 @@ func (n *Node) startComponents(env environment.Environment, fence *membership.Fe
 	garbage := collector.Start(collector.Config{Environment: env, Replica: replica, Shards: shards, Holder: holder, Blobs: blobs, Sequencer: leader, IsLeader: n.isLeader,
 		EraseCopies: n.removeOptionalHistories})
 	n.deferClose(garbage.Close)
+	n.collector.Store(garbage)
 
 	controllerClient := controller.NewClient(env, leader)
 	revocations := tokenregistry.OpenRevocationLog(env.FS, n.getPath(tokenDirectory), n.config.Logger)

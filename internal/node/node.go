@@ -23,6 +23,7 @@ import (
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/data/blob"
+	"github.com/palisade-docs/quire/internal/data/collector"
 	"github.com/palisade-docs/quire/internal/gateway/publicapi"
 	"github.com/palisade-docs/quire/internal/ordering/consensus/logstore"
 	"github.com/palisade-docs/quire/internal/rpc/auth"
@@ -59,6 +60,8 @@ type Node struct {
 	isStopping atomic.Bool
 	// aggregator is nil until the components have started.
 	aggregator atomic.Pointer[statistics.Aggregator]
+	// collector is nil until the components have started.
+	collector atomic.Pointer[collector.Collector]
 	// voterDamage receives at most one error from each run of the voter.
 	voterDamage chan error
 	// hasStoppedVoter is set once a voter of this process has stopped, and may have lost state.

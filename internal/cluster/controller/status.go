@@ -49,6 +49,9 @@ func (c *Controller) getStatus(ctx context.Context, _ *quirev1.GetClusterStatusR
 			MoveCount: uint64(shards.MovingCount + groups.MovingCount), RemainingBodyBytes: assessment.RemainingChunkBytes,
 		},
 	}
+	if c.config.ListCollectionNotices != nil {
+		response.Notices = append(response.Notices, c.config.ListCollectionNotices()...)
+	}
 	reportRestoreFences(response, clusterMap)
 	reportLostOutcomes(response, clusterMap)
 	for _, node := range clusterMap.Nodes {

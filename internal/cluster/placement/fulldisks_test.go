@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 )
 
 func TestReplicaThatCannotStoreItsLostCopyIsReplaced(t *testing.T) {
@@ -75,6 +76,33 @@ func TestStalledReplicaThatHoldsTheFeedFloorIsReplaced(t *testing.T) {
 		m.input.Watermarks.ReadFloor = report.DurableVersion + lag
 		if shard := PlanNextMap(m.input).Shards[0]; (lag > 0) != (slices.Contains(shard.Leaving, id) && len(shard.Joining) == 1) {
 			t.Errorf("with node %d at %d versions below the read floor, the next map has shard %v", id, lag, shard)
+		}
+	}
+}
+
+func TestOnlyTheSecondWorkingReplicaIsCopiedIntoTheReserve(t *testing.T) {
+	const totalBytes, reservedBytes = 1000 << 20, 100 << 20
+	for _, c := range []struct {
+		downCount, expectedJoiningCount int
+		freeBytes, shardBytes           uint64
+	}{
+		{downCount: 2, freeBytes: reservedBytes - 1, expectedJoiningCount: 1}, {downCount: 1, freeBytes: reservedBytes - 1},
+		{downCount: 2, freeBytes: reservedBytes / 2}, {downCount: 2, freeBytes: reservedBytes - 1, shardBytes: reservedBytes / 2},
+	} {
+		m := newModel(t, 1, 5, 1, new(uint32(2)))
+		m.settle()
+		shard := m.input.Map.Shards[0]
+		shard.InheritedBytes = c.shardBytes
+		for _, health := range m.input.Health {
+			health.Report.DiskTotalBytes, health.Report.DiskFreeBytes, health.Report.Shards = totalBytes, c.freeBytes, nil
+		}
+		for _, id := range shard.Replicas[:c.downCount] {
+			m.input.Health[id] = NodeHealth{Silence: time.Hour}
+		}
+		m.input.Map = PlanNextMap(m.input)
+		first, second := m.input.Map.Shards[0], PlanNextMap(m.input).Shards[0]
+		if len(first.Joining) != c.expectedJoiningCount || second.MoveEpoch != first.MoveEpoch {
+			t.Errorf("%+v: the next two maps have the shards %v and %v", c, first, second)
 		}
 	}
 }

@@ -83,7 +83,9 @@ func (p *planner) finishMove(set *replicaSet) {
 		set.endMove(set.getFinalMembers(), rule)
 		return
 	}
-	canJoin := func(m *member) bool { return set.pool.hasCandidate(m) && m.canStoreData() }
+	canJoin := func(m *member) bool {
+		return set.pool.hasCandidate(m) && (m.canStoreData() || m.isDiskWritable() && len(set.joining) == 1 && set.blocksCollection())
+	}
 	isObsolete := !isEvery(set.joining, canJoin) || len(set.getFinalMembers()) < min(len(set.members), set.pool.copyCount)
 	// While the members cannot supply the data, a joining node may have the last copy.
 	if (isObsolete || !p.canFinishMove(set, set.joining, set.leaving, (*member).isResponsive)) && set.getMargin(set.members) >= 0 {

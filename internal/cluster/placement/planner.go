@@ -44,7 +44,7 @@ type member struct {
 	isFailed bool
 	// isStarting means that the node has had no time to report yet.
 	isStarting bool
-	// isFull means that the node has only reserved disk space, and receives no data.
+	// isFull means that the node has only reserved disk space, and receives no data except through chooseFullTarget.
 	isFull bool
 }
 
@@ -55,8 +55,10 @@ func (m *member) isUp() bool { return m.IsUp }
 
 func (m *member) acceptsData() bool { return m.canStoreData() && !m.HasExited }
 
-func (m *member) canStoreData() bool {
-	return !m.isFull && !m.Report.GetIsDiskStalled() && !m.Report.GetIsStopping()
+func (m *member) canStoreData() bool { return !m.isFull && m.isDiskWritable() }
+
+func (m *member) isDiskWritable() bool {
+	return !m.Report.GetIsDiskStalled() && !m.Report.GetIsStopping()
 }
 
 // isMember is false for a retired id.

@@ -77,6 +77,9 @@ func (p *planner) repairSet(set *replicaSet) {
 		if isBusy {
 			return
 		}
+		if target == nil && len(joining) == 0 && set.blocksCollection() {
+			target = set.chooseFullTarget(kept)
+		}
 		if target == nil {
 			break
 		}

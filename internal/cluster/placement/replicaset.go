@@ -22,8 +22,8 @@ type replicaSet struct {
 	// pendingHandoffs are former members of a group that may have items which the members lack.
 	pendingHandoffs []*member
 	weight          float64
-	// chunkBytes is the size of a group. Only collectSets sets it.
-	chunkBytes uint64
+	// chunkBytes is the size of a group, and shardBytes that of a shard. Only collectSets sets them.
+	chunkBytes, shardBytes uint64
 	// A member in avoidedZone has the cost avoidedZoneCost.
 	avoidedZone, avoidedZoneCost int
 	// isReserved excludes the set from balancing in this pass.
@@ -71,7 +71,7 @@ func (p *planner) getGroupPool(group *topologypb.BlobGroup) *pool {
 func (p *planner) collectSets(sizes shardSizes) {
 	for _, shard := range p.next.Shards {
 		set := p.newShardSet(shard)
-		set.weight = sizes.getWeight(shard)
+		set.weight, set.shardBytes = sizes.getWeight(shard), sizes.byteCounts[shard.Id]
 		p.shards = append(p.shards, set)
 		p.accountSet(set, 1)
 	}

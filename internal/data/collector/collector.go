@@ -100,6 +100,19 @@ func Start(config Config) *Collector {
 // Close stops the background work.
 func (c *Collector) Close() { c.tasks.Stop() }
 
+// ListNotices returns the sentences for the cluster's status. A nil Collector is allowed.
+func (c *Collector) ListNotices() []string {
+	if c == nil {
+		return nil
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.schedule == nil {
+		return nil
+	}
+	return c.schedule.listNotices()
+}
+
 func (c *Collector) handleHint(_ context.Context, request *collectorpb.HintRequest) (*collectorpb.Empty, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

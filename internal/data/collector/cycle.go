@@ -27,6 +27,8 @@ const (
 	idsPerSweepTask = 1 << 20
 )
 
+var errTooFewScans = errors.New("too few replicas can scan")
+
 // cycle is one collection, as the leader sees it.
 type cycle struct {
 	*Collector
@@ -105,7 +107,7 @@ func (s *scanCoverage) assignShards(parts []topology.ShardPart, isUsable func(to
 			}
 		}
 		if requiredCount > 0 {
-			return nil, fmt.Errorf("too few of the replicas %v of shard %d can scan it: %d more are required", part.Shard.Replicas, part.Shard.Id, requiredCount)
+			return nil, fmt.Errorf("%w: shard %d needs %d more of its replicas %v", errTooFewScans, part.Shard.Id, requiredCount, part.Shard.Replicas)
 		}
 	}
 	return assigned, nil

@@ -1,7 +1,10 @@
 package collector
 
 import (
+	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/cluster/topology"
@@ -16,6 +19,8 @@ const (
 	// maxCycleInterval bounds the life of garbage whose hint was lost with a gateway.
 	maxCycleInterval  = 6 * time.Hour
 	maxThresholdCount = 1024
+	// minReportedFailureCount consecutive cycles must fail before the status names them, unless the last one timed out.
+	minReportedFailureCount = 3
 )
 
 // thresholds is an ascending list of floors at which garbage may appear.
@@ -57,6 +62,9 @@ type schedule struct {
 	auditFloor    uint64
 	earliestAudit time.Time
 	cycleTimeout  time.Duration
+	// failedCount counts the cycles since the last successful one, and lastResult is that of the newest.
+	failedCount int
+	lastResult  cycleResult
 }
 
 // newSchedule assumes every hint that an earlier leader may have had.
@@ -109,8 +117,11 @@ func (s *schedule) beginCycle(state *topology.State) {
 
 func (s *schedule) endCycle(state *topology.State, result cycleResult, now time.Time) {
 	s.missedHolders, s.latest = result.missedHolders, now.Add(maxCycleInterval)
-	if result.err != nil {
+	if s.lastResult = result; result.err != nil {
 		s.latest = now
+		s.failedCount++
+	} else {
+		s.failedCount = 0
 	}
 	if result.hasTimedOut {
 		s.cycleTimeout = min(2*s.cycleTimeout, maxCycleTimeout)
@@ -118,4 +129,19 @@ func (s *schedule) endCycle(state *topology.State, result cycleResult, now time.
 	pause := time.Duration(result.maxScannedBytes/meanScanRate) * time.Second
 	s.earliestAudit = now.Add(min(pause, maxPause))
 	s.earliest = now.Add(min(max(pause, getMinPause(state)), maxPause))
+}
+
+// listNotices describes a collection that keeps failing, and the operator's next step.
+func (s *schedule) listNotices() []string {
+	result, remedy := s.lastResult, "check the nodes that the error names, and the leader's log"
+	switch {
+	case result.err == nil || s.failedCount < minReportedFailureCount && !result.hasTimedOut:
+		return nil
+	case result.hasTimedOut:
+		remedy = fmt.Sprintf("the next one has a timeout of %v, and runs faster under less load", s.cycleTimeout)
+	case errors.Is(result.err, errTooFewScans):
+		remedy = "start a replica of that shard, or let it be repaired: add a node, or free space on a full disk"
+	}
+	cause := strings.ReplaceAll(result.err.Error(), "\n", "; ")
+	return []string{fmt.Sprintf("the last %d garbage collections have failed, so deletes free no space of bodies: %s; %s", s.failedCount, cause, remedy)}
 }

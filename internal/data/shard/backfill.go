@@ -248,6 +248,10 @@ func (r *Replica) copyBackfill(ctx context.Context, source topology.NodeID, rang
 
 // appendToBackfill writes block at the rate of background work. After a gap, b restarts with block.
 func (r *Replica) appendToBackfill(ctx context.Context, b backfill, block changejournal.Block) error {
+	// The reserve is for deletes, and for the copy of a shard that the collector needs.
+	if freeBytes, reservedBytes := r.env.Disk.EstimateSpace(); freeBytes < reservedBytes {
+		return sourceError{errSpaceTimeout}
+	}
 	if b.GetThrough() != block.After {
 		if err := b.Restart(block.After); err != nil {
 			return err
