@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -125,7 +126,10 @@ func (n *Node) openDirectoryAndServe() error {
 		return fmt.Errorf("create data directory %s: %w", config.DataDirectory, err)
 	}
 	lock, err := config.FS.Lock(n.getPath("LOCK"))
-	if err != nil {
+	if errors.Is(err, syscall.EIO) {
+		// A replacement of the file would not exclude a process that has locked it.
+		return fmt.Errorf("the lock file is unreadable; delete it if no other process uses %s: %w", config.DataDirectory, err)
+	} else if err != nil {
 		return fmt.Errorf("data directory %s is in use by another process: %w", config.DataDirectory, err)
 	}
 	n.closers = append(n.closers, lock.Close)

@@ -29,7 +29,12 @@ func (g *Guard) Create(name string, category vfs.DiskWriteCategory) (vfs.File, e
 
 // OpenReadWrite implements vfs.FS.
 func (g *Guard) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
-	return g.openForWriting(name, func() (vfs.File, error) { return g.FS.OpenReadWrite(name, category, options...) })
+	return g.openForWriting(name, func() (vfs.File, error) { return g.openReadWriteOrDefer(name, category, options) })
+}
+
+// openReadWriteOrDefer is OpenReadWrite of the underlying file system, through openOrDefer.
+func (g *Guard) openReadWriteOrDefer(name string, category vfs.DiskWriteCategory, options []vfs.OpenOption) (vfs.File, error) {
+	return openOrDefer(g.FS, name, func() (vfs.File, error) { return g.FS.OpenReadWrite(name, category, options...) })
 }
 
 // ReuseForWrite implements vfs.FS.
@@ -40,7 +45,7 @@ func (g *Guard) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCat
 // Open implements vfs.FS.
 func (g *Guard) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
 	defer g.beginOperation().Add(-1)
-	opened, err := g.FS.Open(name, options...)
+	opened, err := openOrDefer(g.FS, name, func() (vfs.File, error) { return g.FS.Open(name, options...) })
 	return g.wrapFile(name, opened, err)
 }
 

@@ -30,5 +30,5 @@ func (fs nonWaitingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.
 }
 
 func (fs nonWaitingFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
-	return fs.openForWriting(name, func() (vfs.File, error) { return fs.FS.OpenReadWrite(name, category, options...) })
+	return fs.openForWriting(name, func() (vfs.File, error) { return fs.openReadWriteOrDefer(name, category, options) })
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -60,10 +61,10 @@ func (l *Log) startSegment(number uint64) error {
 	if err := l.writeHeaderCopies(header); err != nil {
 		return l.fail(err)
 	}
-	sparePath := l.getPath(number, spareSuffix)
+	sparePath, isReused := l.getPath(number, spareSuffix), false
 	l.mutex.Lock()
 	if count := len(l.sparePaths); count > 0 {
-		sparePath, l.sparePaths = l.sparePaths[count-1], l.sparePaths[:count-1]
+		sparePath, l.sparePaths, isReused = l.sparePaths[count-1], l.sparePaths[:count-1], true
 	}
 	l.mutex.Unlock()
 
@@ -76,7 +77,11 @@ func (l *Log) startSegment(number uint64) error {
 	}
 	if _, err := file.WriteAt(header.encode(), 0); err != nil {
 		// A spare with an unreadable first sector would fail this write at every start.
-		return l.handleWriteError(describe(errors.Join(err, file.Close(), l.options.FS.Remove(sparePath))))
+		removalErr := errors.Join(file.Close(), l.options.FS.Remove(sparePath))
+		if isReused && removalErr == nil && errors.Is(err, syscall.EIO) {
+			return l.startSegment(number)
+		}
+		return l.handleWriteError(describe(errors.Join(err, removalErr)))
 	}
 	if err = file.SyncData(); err == nil {
 		err = l.options.FS.Rename(sparePath, l.getPath(number, segmentSuffix))

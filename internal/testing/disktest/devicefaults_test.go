@@ -3,6 +3,7 @@ package disktest
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"path"
 	"strings"
 	"syscall"
@@ -89,6 +90,27 @@ func TestUnreadableFiles(t *testing.T) {
 				f.damageNodesInTurn(pattern, func(round, victim int) damageFunction {
 					// Odd rounds spare the header of a large file.
 					return newUnreadableDamage(&devices[victim], round%2*5000)
+				})
+			})
+		})
+	}
+}
+
+// Files of every kind return EIO at their open, on every node in turn.
+func TestUnopenableFiles(t *testing.T) {
+	t.Parallel()
+	patterns := map[string]string{"raft_tail_marker": "voter/log.tail0", "store_manifest": "shard/store/manifest", "chunk_store": "blob/chunks"}
+	maps.Copy(patterns, filePatterns)
+	for name, pattern := range patterns {
+		t.Run(name, func(t *testing.T) {
+			options := scenario.Options{NodeCount: 3, Seed: 22}
+			devices := addDevices(&options)
+			runScenario(t, options, func(_ *testing.T, f *fixture) {
+				f.damageNodesInTurn(pattern, func(_, victim int) damageFunction {
+					return func(_ vfs.FS, name string, _ []byte) error {
+						devices[victim].SetUnopenable(name)
+						return nil
+					}
 				})
 			})
 		})

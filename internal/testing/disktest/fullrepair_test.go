@@ -34,8 +34,7 @@ func TestDeletesFreeFullDisksBesideTwoDeadNodes(t *testing.T) {
 				for index := range 5 {
 					c.GetDisk(index).Fill(freeBytes)
 				}
-				c.Kill(3)
-				c.Kill(4)
+				c.requireNoError(c.Kill(3, 4))
 				time.Sleep(15 * time.Second)
 				_, err := c.client.DeletePrefix(t.Context(), "objects/")
 				c.requireNoError(err)

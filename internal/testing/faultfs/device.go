@@ -4,8 +4,10 @@ import (
 	"errors"
 	"io/fs"
 	"maps"
+	"os"
 	"strings"
 	"sync"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -28,6 +30,7 @@ type inode struct {
 	// dirtyPages, and a write moves a page from failedPages to dirtyPages.
 	dirtyPages, failedPages map[int64][]byte
 	unreadableOffsets       []int64
+	isUnopenable            bool
 }
 
 // getInode creates the inode if needed. The caller holds d.mutex.
@@ -53,6 +56,13 @@ func (d *Device) FailReads(shouldFail func(path string, offset int64) bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.shouldFailRead = shouldFail
+}
+
+// SetUnopenable makes every open of the file return EIO, until the file is removed.
+func (d *Device) SetUnopenable(path string) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.getInode(path).isUnopenable = true
 }
 
 // SetUnreadable makes every read that includes the byte at offset return EIO, until the file is removed.
@@ -107,6 +117,9 @@ func (m *mountedFS) wrapFile(path string, opened vfs.File, err error) (vfs.File,
 	}
 	m.device.mutex.Lock()
 	defer m.device.mutex.Unlock()
+	if m.device.getInode(path).isUnopenable {
+		return nil, errors.Join(&os.PathError{Op: "open", Path: path, Err: syscall.EIO}, opened.Close())
+	}
 	return &file{File: opened, device: m.device, inode: m.device.getInode(path)}, nil
 }
 

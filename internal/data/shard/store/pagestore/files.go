@@ -70,6 +70,8 @@ type dataFile struct {
 	// length and writebackLength describe the current use of the file, under the store's ioLock.
 	length, writebackLength int
 	isUnsynced              bool
+	// hasFailedOpen excludes the file from reuse.
+	hasFailedOpen bool
 	// referenceEpoch is the last argument of markReferenced.
 	referenceEpoch uint64
 }
@@ -122,7 +124,9 @@ func (f *fileSet) addFile(number uint32) (*dataFile, error) {
 	if err != nil {
 		return nil, err
 	}
-	added := &dataFile{number: number, handle: handle, referenceCount: 1}
+	// disk.Guard reports EIO of the open at the first read.
+	_, err = handle.ReadAt(nil, 0)
+	added := &dataFile{number: number, handle: handle, referenceCount: 1, hasFailedOpen: errors.Is(err, syscall.EIO)}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.files[number], f.lastNumber = added, max(f.lastNumber, number)
@@ -277,7 +281,7 @@ func (f *fileSet) releaseFiles(numbers []uint32) (surplus []*dataFile) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for _, number := range numbers {
-		if file := f.files[number]; f.isRetired(number) {
+		if file := f.files[number]; f.isRetired(number) || file.hasFailedOpen {
 			surplus = append(surplus, file)
 			delete(f.files, number)
 		} else {
