@@ -4,25 +4,20 @@ Model-made testers tried each group of fixes on real processes. What they found 
 
 ## Finds
 
-The first four are regressions of [L38's fix](bug-L38-versions-assigned-twice.md), which made a return without a voter a forced recovery. It stays, since the old bug gave two listings at one version.
+W55 and H45 are regressions of [L38's fix](bug-L38-versions-assigned-twice.md), which made a return without a voter a forced recovery. It stays, since the old bug gave two listings at one version.
 
 | Id | Trigger and effect | Cause, and a suggested fix |
 |---|---|---|
-| W55 | A voter of 0.5.0 is elected after `resume`. The last acknowledged version is refused for good, 3 of 3 runs | That leader ignores `Recovery.is_resumption`. A new leader could raise `LastShared` in such gaps |
-| SEC21 | The old leader returns after `resume` with an uncommitted entry, and copies its data. A purge leaves that copy, 3 of 5 | `requireHistoryCopy` also applies to resumptions. Save only the log entries |
-| H44 | Without room for that copy the node fills its disk and hangs, and the status blames another history, 2 of 3 | The copy is made on the file system that blocks at ENOSPC. Check the space first |
+| W55 | A voter of 0.5.0 is elected after an automatic return. The last acknowledged versions are refused until a voter of this release leads, in 2 of 20 random mixed rounds | [The rest is fixed](bug-W55-mixed-resume-refuses-versions.md). That leader accepts no request to hand over |
 | H45 | After any such return, `backup --keep` spares every earlier snapshot, with a warning | `isOwnVersion` takes each version gap for another history. Store in the manifest whether the cluster accepts the version |
-| H46 | An empty node that L33's check refuses never logs why. The advised removal may also need `--force` | `askNextSeed` logs no `unavailable` |
 
 ## Tests that need repair
 
-- `TestFencedVoterRevokesNoLaterRecovery` no longer detects its bug since H21's fix changed its setup: it passes with `continue` for `break` in `revokeRecoveries`. Other delays do not help; try a partition.
-- `recordVersionGaps` of the chaos runner and `TestNoMajorityForgetsACommit` trust the cluster's `LastShared`. Within f they should require it to equal `LastAssigned`.
 - `TestBackupOfAClusterWithoutOutcomeExportChangesNoFile` accepts any `unavailable`, and should check the message.
 
 ## Unexplained runs and leads
 
-- Five voters with one empty disk had no leader for over 48 s after a voter was paused during the automatic return. Its logs were lost, and 82 reruns passed.
+- Five voters with one empty disk had no leader for over 48 s after a voter was paused during the automatic return. Its logs were lost, and [no rerun has shown it](bug-H60-resumption-without-a-slow-voter.md).
 - A 6-minute run of the disk checker filled its disks and ended unhealthy. One run of a resumed replica gave only transport errors. Neither was examined.
 - With one node of 0.5.0 in the cluster, L45 still showed through a new S3 gateway, in one run.
 - By reading: a follower that resumes from a snapshot without a commit mark may join a reverted history; a wider retention from before `finalize-upgrade` is not inherited when a lifecycle is later shortened;
