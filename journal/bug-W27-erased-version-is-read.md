@@ -21,7 +21,12 @@ of a suspended bucket, and the server cannot tell such a reader from a new one: 
 binary Connect protocol together with `Quire-Lineage`, so a raw caller with both is treated like them.
 
 **Raw reads and `AtSnapshot`** were at first in that row too. A raw caller can state that its snapshot is open, so its default is now the safe one. `AtSnapshot` was left out because most S3 writes begin
-with it; the gateway now states its history snapshot instead. Both pay one read round, and a raw listing that omits the field fails at an object that was erased between its pages.
+with it; the gateway now states its history snapshot instead. Both pay one read round.
+
+**A bug in that fix.** At first every raw read without the field was new, so a paged listing or download that follows the manual failed after one put into a suspended bucket. A model-made tester found that within
+minutes. A request with a `start` or an `offset` now counts as a continuation, and so does one whose principal took that snapshot from the same node, among its last 32,768 or more. So a raw caller that states a
+`start` or an `offset` can still read an erased object, like a client of 0.5.0. And behind a load balancer, a first get of an object that was erased since the snapshot fails unless it sets the field.
+`TestRawReadOfAnOpenSnapshotIgnoresALaterPurge` shows it, and the tester's script `raw-reads-break-beside-s3-put` passes.
 
 **Rejected.** Exempting the holder of a pin at exactly that version: nodes see only a summary of the pins, and a follower reads above its pin. Refusing every read of an
 erased object: a get of a busy key in a suspended bucket would starve.

@@ -57,6 +57,15 @@ func (s *entryStream) peekSuffix(ctx context.Context) (string, error) {
 	return s.entries[0].Key[len(s.options.Prefix):], nil
 }
 
+// skipToSuffix consumes the entries below suffix, without loading them.
+func (s *entryStream) skipToSuffix(suffix string) {
+	key := s.options.Prefix + suffix
+	for len(s.entries) > 0 && s.entries[0].Key < key {
+		s.entries = s.entries[1:]
+	}
+	s.options.Range.Start = max(s.options.Range.Start, key)
+}
+
 // takeDescriptor consumes the next entry if it has suffix, and otherwise returns nil.
 func (s *entryStream) takeDescriptor(suffix string) (descriptor []byte) {
 	if len(s.entries) > 0 && s.entries[0].Key[len(s.options.Prefix):] == suffix {
@@ -118,7 +127,7 @@ func (r revertPlan) planWrites(ctx context.Context, pinSource sourcePinner) erro
 			r.result.NextStart = cursor.encodeNextStart(keyspace.MaxBound)
 			break
 		}
-		if w.past.Batched && (keyCount >= maxRevertBatchKeyCount || r.writeCount >= maxRevertBatchWriteCount || r.operandBytes >= cursor.getMaxBatchBytes()) {
+		if w.past.Batched && (keyCount >= maxRevertBatchKeyCount || r.isBatchFull(cursor.pass)) {
 			r.result.NextStart = cursor.encodeNextStart(suffix)
 			if err := r.deleteMovedObjects(ctx, sources, destinations, writtenBodies); err != nil {
 				return err

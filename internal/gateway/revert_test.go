@@ -3,6 +3,7 @@ package gateway_test
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -141,7 +142,7 @@ func TestBatchedRevertWithoutARetentionUndoesWholeMoves(t *testing.T) {
 		const keyCount = 10_100
 		ctx := f.Context()
 		version := f.putNumberedKeys("t/a/", keyCount, "")
-		f.commitWrites(newMove(&quirev1.Transfer{From: "t/a/", To: "t/z/", Recursive: true}))
+		f.commitWrites(newMove(&quirev1.Transfer{From: "t/a/", To: "t/" + strings.Repeat("z", 500) + "/", Recursive: true}))
 		revertUnderQuota := func(objectCount int64) (quire.RevertResult, error) {
 			_, err := f.client.SetQuota(ctx, quire.Quota{Prefix: "t/a/", MaxObjectCount: &objectCount})
 			requireErrorIs(f.T, err, nil)
@@ -150,7 +151,7 @@ func TestBatchedRevertWithoutARetentionUndoesWholeMoves(t *testing.T) {
 		}
 		_, err := f.client.SetQuota(ctx, quire.Quota{Prefix: "t/", MaxObjectCount: new(int64(keyCount))})
 		requireErrorIs(f.T, err, nil)
-		_, err = revertUnderQuota(keyCount - 1)
+		_, err = revertUnderQuota(keyCount / 2)
 		requireErrorIs(f.T, err, quire.ErrQuotaExceeded)
 		if usage, err := f.client.GetUsage(ctx, "t/", 0); err != nil || usage.ObjectCount != keyCount {
 			f.Fatalf("after the refused batch, the usage is %+v (error %v), expected %d objects", usage, err, keyCount)

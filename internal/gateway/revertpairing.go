@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"maps"
@@ -28,25 +27,28 @@ func (c bodyCounts) addBody(descriptor []byte, count int) {
 	}
 }
 
-// getMaxBatchBytes leaves room for the deletes of the pairingPass, whose keys may be longer.
-func (c revertCursor) getMaxBatchBytes() int {
-	if c.pass == pairingPass {
-		return maxRevertBatchBytes / 4
+// isBatchFull leaves room in the pairingPass for the delete of a longest key for each write.
+func (r revertPlan) isBatchFull(pass revertPass) bool {
+	byteCount := r.operandBytes
+	if pass == pairingPass {
+		byteCount += int(r.result.WrittenCount) * keyspace.MaxKeyBytes
 	}
-	return maxRevertBatchBytes
+	return r.writeCount >= maxRevertBatchWriteCount || byteCount >= maxRevertBatchBytes
 }
 
 // deleteMovedObjects consumes the streams after a batch. For each of writtenBodies, it deletes one later key that has this body
 // and that the revert would delete anyway. So the batch undoes whole moves, and no body is ever without a key.
 func (r revertPlan) deleteMovedObjects(ctx context.Context, sources, destinations *entryStream, writtenBodies bodyCounts) error {
 	maps.DeleteFunc(writtenBodies, func(_ [sha256.Size]byte, count int) bool { return count < 0 })
-	for len(writtenBodies) > 0 && r.operandBytes < maxRevertBatchBytes {
-		sourceSuffix, sourceErr := sources.peekSuffix(ctx)
-		destinationSuffix, destinationErr := destinations.peekSuffix(ctx)
-		if err := cmp.Or(sourceErr, destinationErr); err != nil || destinationSuffix == keyspace.MaxBound {
+	for len(writtenBodies) > 0 {
+		suffix, err := destinations.peekSuffix(ctx)
+		if err != nil || suffix == keyspace.MaxBound {
 			return err
 		}
-		suffix := min(sourceSuffix, destinationSuffix)
+		sources.skipToSuffix(suffix)
+		if _, err := sources.peekSuffix(ctx); err != nil {
+			return err
+		}
 		old, current := sources.takeDescriptor(suffix), destinations.takeDescriptor(suffix)
 		if digest, isPresent := parseBodyDigest(current); old == nil && isPresent && writtenBodies[digest] > 0 {
 			writtenBodies.addBody(current, -1)

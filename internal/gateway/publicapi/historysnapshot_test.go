@@ -30,3 +30,23 @@ func TestRawReadAppliesEarlierPurgesByDefault(t *testing.T) {
 		f.expectStatus(http.StatusOK, http.MethodPost, "/quire.v1.StoreService/Read", string(encoded), "Content-Type: application/proto", api.LineageHeader+": "+lineage)
 	})
 }
+
+func TestRawReadOfAnOpenSnapshotIgnoresALaterPurge(t *testing.T) {
+	runWithCluster(t, testcluster.Options{NodeCount: 1}, func(f *fixture) {
+		expectStatus := func(expected int, method, body string) reply {
+			f.Helper()
+			return f.expectStatus(expected, http.MethodPost, "/quire.v1.StoreService/"+method, body, "Content-Type: application/json")
+		}
+		// The node has not given out this version, as if the caller had it from another node.
+		foreign, err := f.root.Put(f.Context(), "acme/key", []byte("purged"))
+		f.requireNoError(err)
+		f.putText("other", "")
+		opened := f.getField(expectStatus(http.StatusOK, "Read", "{}"), "snapshot")
+		f.putText("acme/key", "new")
+		_, err = f.root.Purge(f.Context(), "acme/")
+		f.requireNoError(err)
+		expectStatus(http.StatusOK, "ReadBody", fmt.Sprintf(`{"snapshot": %s, "key": "acme/key"}`, opened))
+		expectStatus(http.StatusOK, "ReadBody", fmt.Sprintf(`{"snapshot": %d, "key": "acme/key", "offset": 1}`, foreign.Version))
+		expectStatus(http.StatusOK, "Read", fmt.Sprintf(`{"snapshot": %d, "lists": [{"prefix": "acme/", "start": "YWNtZS9h"}]}`, foreign.Version))
+	})
+}

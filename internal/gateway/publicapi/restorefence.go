@@ -55,21 +55,21 @@ func fenceHandler[Request, Response any](s *Server, methodName string, handler h
 	}
 }
 
-// isPointRead reports whether request reads only single keys.
+// isPointRead reports whether request reads only single keys, and continues no transaction or snapshot that began at its version.
 func isPointRead(request any) bool {
 	switch request := request.(type) {
 	case *quirev1.ReadRequest:
-		return len(request.Lists) == 0
+		return len(request.Lists) == 0 && (request.Snapshot == 0 || request.HistorySnapshot != request.Snapshot)
 	case *quirev1.ScanVersionsRequest:
 		return request.Key != ""
 	case *quirev1.ReadBodyRequest:
-		return true
+		return request.Snapshot == 0 || request.HistorySnapshot != request.Snapshot
 	}
 	return false
 }
 
-// hasEveryObject reports whether a point read found each of its keys. An ended fence refuses only absences and listings,
-// which may stem from the unfinished copy. The objects that a restore wrote or replaced are read at versions within it.
+// hasEveryObject reports whether a point read found each of its keys. An ended fence refuses an absence, which may stem from
+// the unfinished copy. The objects that a restore wrote or replaced are read at versions within it.
 func hasEveryObject(response any) bool {
 	read, _ := response.(*quirev1.ReadResponse)
 	return !slices.ContainsFunc(read.GetGets(), func(result *quirev1.GetResult) bool { return result.GetObject() == nil })

@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"testing"
 
+	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
@@ -34,5 +35,28 @@ func TestOnlyAWholeRestoreRefusesChangesOfPolicies(t *testing.T) {
 			_, err = f.root.EndRestoreFence(f.Context(), prefix, "backup")
 			f.requireNoError(err)
 		}
+	})
+}
+
+func TestSnapshotWithinAnEndedRestoreReadsNoPartOfIt(t *testing.T) {
+	runWithCluster(t, testcluster.Options{NodeCount: 1}, func(f *fixture) {
+		ctx, restorer := f.Context(), f.cluster.Connect()
+		restorer.IgnoreRestoreFences()
+		f.putText("acme/second", "replaced")
+		_, err := f.root.BeginRestoreFence(ctx, "acme/", "backup")
+		f.requireNoError(err)
+		written, err := restorer.Put(ctx, "acme/first", []byte("restored"))
+		f.requireNoError(err)
+		tx := f.root.Begin()
+		_, err = tx.GetSnapshot(ctx)
+		f.requireNoError(err)
+		_, err = restorer.Put(ctx, "acme/second", []byte("restored"))
+		f.requireNoError(err)
+		_, err = f.root.EndRestoreFence(ctx, "acme/", "backup")
+		f.requireNoError(err)
+		_, err = tx.Get(ctx, "acme/second")
+		f.expectError("the get of a transaction", err, quire.ErrSnapshotTooOld)
+		_, err = f.root.ReadAt(ctx, written.Version, quire.Reads{Stats: []string{"acme/first"}})
+		f.requireNoError(err)
 	})
 }

@@ -77,24 +77,6 @@ func (s scope) confineVersions(request *quirev1.ListVersionsRequest) error {
 	return s.checkKey("key", request.Key)
 }
 
-// setDefaultHistorySnapshot makes a read at a stated version apply every erasure and purge before it. It exempts the requests
-// of the Python and TypeScript clients, since those of release 0.5.0 cannot state that their snapshot is already open.
-func setDefaultHistorySnapshot(request any, body *rpcBody) {
-	if !body.isJSON && !body.hasEnvelope && body.request.Header.Get(api.LineageHeader) != "" {
-		return
-	}
-	switch request := request.(type) {
-	case *quirev1.ReadRequest:
-		if request.Snapshot != 0 {
-			request.HistorySnapshot = cmp.Or(request.HistorySnapshot, api.FreshHistorySnapshot)
-		}
-	case *quirev1.ReadBodyRequest:
-		if request.Snapshot != 0 {
-			request.HistorySnapshot = cmp.Or(request.HistorySnapshot, api.FreshHistorySnapshot)
-		}
-	}
-}
-
 // resolveSnapshotParameter returns the version that the query parameter "snapshot" names for key, or 0 without one.
 func (o *objectServer) resolveSnapshotParameter(ctx context.Context, key string, query url.Values) (keyspace.Version, error) {
 	text := query.Get("snapshot")

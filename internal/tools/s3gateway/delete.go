@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -150,8 +151,10 @@ func (r *request) deleteBatch(objects []deletedObject) (failures []error, err er
 	return failures, err
 }
 
-// readDeletedObjects sets the field current of objects, and returns the index of the bucket at the snapshot of tx.
+// readDeletedObjects sets the field current of the objects without a version number, and returns the index of the bucket at the snapshot of tx.
 func readDeletedObjects(ctx context.Context, r *request, tx *quire.Tx, objects []*deletedObject) (versionIndex, error) {
+	// The delete of a numbered version depends on its key only if that version is the latest. See keyDeletion.addErasures.
+	objects = slices.DeleteFunc(slices.Clone(objects), func(object *deletedObject) bool { return parseVersionNumber(object.VersionID) != 0 })
 	keys := make([]string, len(objects), len(objects)+1)
 	for index, object := range objects {
 		keys[index] = r.getBucketPrefix() + object.Key

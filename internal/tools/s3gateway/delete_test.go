@@ -2,6 +2,7 @@ package s3gateway
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"testing"
 	"time"
@@ -84,6 +85,28 @@ func TestDeleteKeepsItsKeyLockWhenItsWitnessIsRewritten(t *testing.T) {
 		f.requireSuccess(nil, <-putResult)
 		if _, err := f.client.Stat(f.Context(), "acme/key"); err != nil {
 			f.Errorf("the put that followed the delete is lost: %v", err)
+		}
+	})
+}
+
+func TestVersionDeleteConflictsWithAPutOnlyIfItNamesTheLatestVersion(t *testing.T) {
+	runWithClockFixture(t, func(f *clockFixture) {
+		sendRequest := f.connectCaller()
+		sendRequest("PUT /acme", "", "200")
+		sendRequest("PUT /acme?versioning", formatVersioning("Enabled"), "200")
+		for _, isLatest := range []bool{false, true} {
+			ids := map[bool]string{false: sendRequest("PUT /acme/key", "old", "200")}
+			ids[true] = sendRequest("PUT /acme/key", "latest", "200")
+			r, tx, objects := f.newRequest(), f.server.callers.root.Begin(), []*deletedObject{{Key: "key", VersionID: ids[isLatest]}}
+			r.bucket = "acme"
+			index, err := readDeletedObjects(f.Context(), r, tx, objects)
+			f.requireSuccess(nil, err)
+			deletion := &versionedDelete{request: r, index: index, refusals: &deleteRefusals{}, deletions: map[string]*keyDeletion{}}
+			f.requireSuccess(nil, ignorePromotion(deletion.addDeletes(f.Context(), tx, objects)))
+			sendRequest("PUT /acme/key", "concurrent", "200")
+			if _, err := tx.Commit(f.Context()); errors.Is(err, quire.ErrConflict) != isLatest || err != nil && !isLatest {
+				f.Errorf("with isLatest=%t, the error is %v", isLatest, err)
+			}
 		}
 	})
 }

@@ -115,6 +115,9 @@ func (d *keyDeletion) addErasures(tx *quire.Tx) *objectVersion {
 		}
 	}
 	promoted := d.findPromotedVersion()
+	if d.isLatestDeleted() {
+		tx.DependOnKey(d.key)
+	}
 	if promoted == nil && d.isLatestDeleted() && !d.candidates[0].IsDeleted {
 		tx.DeleteWithoutMarker(d.key)
 	}
