@@ -18,7 +18,7 @@ func (c *Client) BeginRestoreFence(ctx context.Context, prefix, source string) (
 }
 
 // EndRestoreFence ends the fence of prefix and source, and reports whether it was active. An empty source matches any.
-// Reads of prefix at the versions of the restore then fail with ErrSnapshotTooOld, except gets that state such a version and find their objects.
+// Reads of prefix at the versions of the restore then fail with ErrSnapshotTooOld, except a get of one object that states such a version.
 func (c *Client) EndRestoreFence(ctx context.Context, prefix, source string) (wasActive bool, err error) {
 	response, err := invokeChange(ctx, c, api.SetRestoreFence.Call, &quirev1.SetRestoreFenceRequest{Prefix: prefix, Source: source, IsEnded: true})
 	return response.GetWasActive(), err

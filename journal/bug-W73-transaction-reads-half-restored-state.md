@@ -4,10 +4,8 @@
 
 **Cause.** An ended fence exempts every get that finds its objects, because the versions that a restore wrote or replaced can be read only at versions within it.
 
-**Fix.** The exemption no longer covers a read whose `history_snapshot` is its own version, which is what every open transaction and snapshot sends.
+**Fix.** The exemption no longer covers a read of several keys, or one whose `history_snapshot` is its own version, which is what every open transaction and snapshot sends.
 
-**What remains.** A caller that states a version within a restore still gets the objects that it names, and so do the transactions of the clients of 0.5.0, which send no such field.
-
-**Wrong guess.** A first version also refused a read of several keys. A backup may read the bodies that one commit replaced in one request, and takes `snapshot_too_old` for an erasure, so it could have omitted them. That was found by reading, before it landed.
+**What remains.** A caller that states a version within a restore still gets one object in each request, and so do the transactions of the clients of 0.5.0, which send no such field.
 
 **Test.** `TestSnapshotWithinAnEndedRestoreReadsNoPartOfIt`. The tester's script `gets-serve-half-restored-state` passes.

@@ -55,11 +55,11 @@ func fenceHandler[Request, Response any](s *Server, methodName string, handler h
 	}
 }
 
-// isPointRead reports whether request reads only single keys, and continues no transaction or snapshot that began at its version.
+// isPointRead reports whether request reads only one key, and continues no transaction or snapshot that began at its version.
 func isPointRead(request any) bool {
 	switch request := request.(type) {
 	case *quirev1.ReadRequest:
-		return len(request.Lists) == 0 && (request.Snapshot == 0 || request.HistorySnapshot != request.Snapshot)
+		return len(request.Lists) == 0 && len(request.Gets) <= 1 && (request.Snapshot == 0 || request.HistorySnapshot != request.Snapshot)
 	case *quirev1.ScanVersionsRequest:
 		return request.Key != ""
 	case *quirev1.ReadBodyRequest:

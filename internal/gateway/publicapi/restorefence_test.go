@@ -56,6 +56,8 @@ func TestSnapshotWithinAnEndedRestoreReadsNoPartOfIt(t *testing.T) {
 		f.requireNoError(err)
 		_, err = tx.Get(ctx, "acme/second")
 		f.expectError("the get of a transaction", err, quire.ErrSnapshotTooOld)
+		_, err = f.root.ReadAt(ctx, written.Version, quire.Reads{Stats: []string{"acme/first", "acme/second"}})
+		f.expectError("the read of two keys", err, quire.ErrSnapshotTooOld)
 		_, err = f.root.ReadAt(ctx, written.Version, quire.Reads{Stats: []string{"acme/first"}})
 		f.requireNoError(err)
 	})
