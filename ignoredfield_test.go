@@ -54,3 +54,13 @@ func TestRequestWithANewFieldGoesToTheUpgradedNode(t *testing.T) {
 		}
 	})
 }
+
+func TestPinOfAnOpenSnapshotReachesANodeOfThePreviousRelease(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		mock := startMockCluster(t, 1, baseSupport)
+		snapshot, err := mock.connectClient(t).SnapshotAt(api.WithHistorySnapshot(t.Context(), mockSnapshot), mockSnapshot)
+		requireNoError(t, err)
+		requireEqual(t, "count of pin requests", len(selectRequests[quirev1.PinSnapshotRequest](mock.takeCalls())), 1)
+		requireNoError(t, snapshot.Close())
+	})
+}

@@ -32,7 +32,7 @@ func isBaseNumber(typeName protoreflect.FullName, number int32) bool {
 // isSafeToIgnore reports whether a node that ignores field still does what message asks.
 func isSafeToIgnore(message protoreflect.Message, field protoreflect.FieldDescriptor) bool {
 	switch field.FullName() {
-	case "quire.v1.ReadRequest.history_snapshot", "quire.v1.ReadBodyRequest.history_snapshot":
+	case "quire.v1.ReadRequest.history_snapshot", "quire.v1.ReadBodyRequest.history_snapshot", "quire.v1.PinSnapshotRequest.history_snapshot":
 		// No erasure or purge is after the snapshot and through such a version.
 		return message.Get(field).Uint() <= message.Get(message.Descriptor().Fields().ByName("snapshot")).Uint()
 	case "quire.v1.PurgeHistoryRequest.allow_partial_name", "quire.v1.PurgeHistoryRequest.allow_whole_store", "quire.v1.BeginHistoryRequest.allow_erasure",

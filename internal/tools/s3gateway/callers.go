@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/base/release"
 	"github.com/palisade-docs/quire/internal/rpc/api"
 )
 
@@ -50,11 +51,25 @@ type callerCache struct {
 	maxIdleClientCount int
 	// historyStart is the latest that root has read.
 	historyStart atomic.Pointer[historyStart]
-	// hasErasureMarks is set once root has seen release.ClusterVersion6.
-	hasErasureMarks atomic.Bool
+	// hasClusterVersion6 is set once root has seen release.ClusterVersion6.
+	hasClusterVersion6 atomic.Bool
 
 	mutex   sync.Mutex
 	callers map[string]*caller
+}
+
+// isUpgradeFinalized reports whether the cluster has release.ClusterVersion6. Until it has, each call takes a read round.
+func (c *callerCache) isUpgradeFinalized(ctx context.Context) (bool, error) {
+	if c.hasClusterVersion6.Load() {
+		return true, nil
+	}
+	// This is the cheapest call that states the cluster version.
+	list, err := c.root.ListRestoreFences(ctx)
+	if err != nil || release.ClusterVersion(list.ClusterVersion) < release.ClusterVersion6 {
+		return false, err
+	}
+	c.hasClusterVersion6.Store(true)
+	return true, nil
 }
 
 func connectCallerCache(ctx context.Context, config quire.Config) (*callerCache, error) {

@@ -8,7 +8,6 @@ import (
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
-	"github.com/palisade-docs/quire/internal/base/release"
 )
 
 // errTooManyErasures ends an attempt that must first erase deleteRefusals.supersededWrites.
@@ -92,7 +91,7 @@ func (v *versionedDelete) findExposedVersion(ctx context.Context, deletion *keyD
 			deletedNumbers = append(deletedNumbers, version.number)
 		}
 	}
-	if len(deletedNumbers) == 0 || deletion.isReplaced && changes.isSuspended() || callers.hasErasureMarks.Load() {
+	if len(deletedNumbers) == 0 || deletion.isReplaced && changes.isSuspended() || callers.hasClusterVersion6.Load() {
 		return nil, nil
 	}
 	for version, err := range v.index.scanKey(ctx, deletion.key) {
@@ -104,11 +103,9 @@ func (v *versionedDelete) findExposedVersion(ctx context.Context, deletion *keyD
 		if promoted := deletion.findPromotedVersion(); version.number > slices.Max(deletedNumbers) || version.isPromotedWithNumber || promoted != nil && promoted.number == version.number {
 			break
 		}
-		status, err := callers.root.GetClusterStatus(ctx)
-		if err != nil || status.ClusterVersion < int(release.ClusterVersion6) {
+		if isFinalized, err := callers.isUpgradeFinalized(ctx); !isFinalized {
 			return version, err
 		}
-		callers.hasErasureMarks.Store(true)
 		break
 	}
 	return nil, nil

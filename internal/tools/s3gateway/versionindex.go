@@ -38,8 +38,8 @@ type objectVersion struct {
 	isLatest, isNull bool
 	// isPromotedWithNumber outlasts the write that took the id null from this version.
 	isPromotedWithNumber bool
-	// lookupSnapshot is set by objectSource.findVersion.
-	lookupSnapshot quire.Version
+	// historySnapshot is that of the reads of a result of objectSource.findVersion.
+	historySnapshot quire.Version
 }
 
 // nullTracker assigns the id null, to the writes of one key from the newest. That id belongs to the newest version from a

@@ -57,8 +57,12 @@ func (s objectSource) findVersion() (*objectVersion, error) {
 		if version, err := index.findVersion(r.ctx, s.key, s.versionID); err != nil {
 			return nil, err
 		} else if version != nil {
-			version.lookupSnapshot = index.snapshot
-			return version, nil
+			// A node of release 0.5.0 can serve no read with a later history snapshot.
+			isFinalized, err := r.server.callers.isUpgradeFinalized(r.ctx)
+			if version.historySnapshot = version.LastVersion; isFinalized {
+				version.historySnapshot = index.snapshot
+			}
+			return version, err
 		}
 	}
 	_, key, _ := strings.Cut(s.key, "/")
@@ -99,7 +103,7 @@ func (s objectSource) beginRead(version *objectVersion) (context.Context, *quire
 	if version == nil {
 		return r.ctx, r.client.Begin()
 	}
-	return api.WithHistorySnapshot(r.ctx, version.lookupSnapshot), r.client.Begin(quire.AtSnapshot(version.LastVersion))
+	return api.WithHistorySnapshot(r.ctx, version.historySnapshot), r.client.Begin(quire.AtSnapshot(version.LastVersion))
 }
 
 // statObject describes the source of a get or head.
