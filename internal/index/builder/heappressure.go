@@ -25,6 +25,10 @@ const (
 	// A partition is evicted when the heap has been full for minEvictionDelay, or for maxEvictionDelay if freeing the replaced pages would suffice.
 	minEvictionDelay = time.Second
 	maxEvictionDelay = 30 * time.Second
+	// While the heap exceeds its soft limit by the memory divided by overloadDivisor, the indexes wait for up to
+	// maxOverloadDelay after each growth by the memory divided by minCopyDivisor.
+	overloadDivisor  = 8
+	maxOverloadDelay = 5 * time.Second
 )
 
 // heapUsage is a measurement of the process.
@@ -38,6 +42,8 @@ type heapUsage struct {
 func (u heapUsage) getAvailableBytes() int64 {
 	return max(u.freeBytes, u.memoryBytes/guaranteedMemoryDivisor-u.indexBytes)
 }
+
+func (u heapUsage) isOverloaded() bool { return u.freeBytes < -u.memoryBytes/overloadDivisor }
 
 // getEvictionDelay returns how long to wait for neededBytes to become available.
 func (u heapUsage) getEvictionDelay(neededBytes int64) time.Duration {
@@ -62,9 +68,32 @@ func (h *Host) measureHeap() heapUsage {
 	return usage
 }
 
+// waitDuringOverload slows the indexes, also within their guaranteed memory, while a burst of commits takes the process near its limit.
+func (h *Host) waitDuringOverload(ctx context.Context) error {
+	usage := h.measureHeap()
+	baseBytes := h.overloadBaseBytes.Load()
+	if !usage.isOverloaded() || usage.indexBytes < baseBytes {
+		h.overloadBaseBytes.Store(usage.indexBytes)
+		return nil
+	}
+	if usage.indexBytes <= baseBytes+usage.memoryBytes/minCopyDivisor {
+		return nil
+	}
+	defer h.overloadBaseBytes.Store(usage.indexBytes)
+	for startTime := time.Now(); h.measureHeap().isOverloaded() && time.Since(startTime) < maxOverloadDelay; {
+		if !lifetime.Sleep(ctx, heapPollInterval) {
+			return context.Cause(ctx)
+		}
+	}
+	return nil
+}
+
 // waitForHeap waits until the indexes may grow by neededBytes. It fails if ctx ends, as it does at the partition's eviction.
 func (p *partition) waitForHeap(ctx context.Context, neededBytes int64) error {
 	h := p.host
+	if err := h.waitDuringOverload(ctx); err != nil {
+		return err
+	}
 	if h.measureHeap().getAvailableBytes() >= neededBytes {
 		return nil
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/data/shard"
 	"github.com/palisade-docs/quire/internal/index/bindings"
+	"github.com/palisade-docs/quire/internal/index/builder/contenttable"
 	"github.com/palisade-docs/quire/internal/index/generation"
 )
 
@@ -97,5 +98,24 @@ func TestFullHeapWaitsForReplacedPagesBeforeItEvictsAPartition(t *testing.T) {
 		if err := owner.waitForHeap(ctx, 0); !errors.Is(err, errEvicted) || held.Load() == nil {
 			t.Errorf("the wait returned %v while the copies were held, expected errEvicted", err)
 		}
+	})
+}
+
+func TestOverloadedHeapSlowsOnlyAGrowingIndex(t *testing.T) {
+	const memoryBytes = 64 << 20
+	defer heapsize.SetMemoryLimit(heapsize.GetMemoryLimit())
+	heapsize.SetMemoryLimit(memoryBytes)
+	synctest.Test(t, func(t *testing.T) {
+		l, otherBytes := newIdleLineage(), make([]byte, memoryBytes)
+		l.bindLongKeys(4000, contenttable.ContentID{})
+		runtime.GC()
+		for _, expected := range []time.Duration{maxOverloadDelay, 0} {
+			startTime := time.Now()
+			if err := l.host.waitDuringOverload(t.Context()); err != nil || time.Since(startTime) != expected {
+				t.Errorf("the wait took %v and returned %v, expected %v", time.Since(startTime), err, expected)
+			}
+		}
+		runtime.KeepAlive(otherBytes)
+		runtime.KeepAlive(l)
 	})
 }

@@ -94,6 +94,8 @@ type Host struct {
 	writeFailureTime atomic.Pointer[time.Time]
 	// lastPurgeTimeMs is the time of the newest purge that pollPurges has seen.
 	lastPurgeTimeMs atomic.Uint64
+	// overloadBaseBytes is the memory of the indexes from which waitDuringOverload measures their growth.
+	overloadBaseBytes atomic.Int64
 	// heapReliefSlot is held by the one partition that frees memory for all that wait for it.
 	heapReliefSlot semaphore
 	// growthMutex keeps two rounds from relying on the same free memory.
