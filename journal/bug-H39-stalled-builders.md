@@ -11,6 +11,15 @@
 A handover instead of a failover was rejected: it waits 30 s for a persist of the stalled node. A node with failed writes probes its directory every 5 s, and receives no partition until 30 s after the last failure,
 so the balancer does not return it. If no node can write, nothing moves and the status says so.
 
-**Cost.** Twice as many leased generations, within the same memory bound. **What remains:** that bound may still end a lease on a small, busy node. A scope that exceeds the limits of a restore then gets `snapshot_too_old` within the read window.
+**Cost.** Twice as many leased generations, within the same memory bound. **What remains:** that bound may still end a lease on a small, busy node. A scope that exceeds the limits of a restore then gets `snapshot_too_old` within the read window
+(`TestKnownIssueLaterPageOfALargeScopeFailsWithoutItsLease`). A fix needs a restore that streams the scope instead of holding it; that was not attempted.
 
 **Tests.** `TestUnwritableBuilderLosesItsPartition`, `TestStalledBuilderLosesAPartitionThatWaitsForItsDisk`, `TestStandbyLeavesTheHostOfItsBuilder` and `TestLaterPageOfALargeDeletedScopeWorksForTheReadWindow`.
+
+`stalled-builder-keeps-partition --unwritable` passes too.
+
+## Two leads that are no bugs
+
+- **A builder that sends heartbeats but accepts no connection.** With its port dropped by nftables, the leader counted it as down, and searches worked after 14.6 s. `TestMemberThatBecomesUndialableStopsNoSearch` covers it.
+- **An index that was persisted ahead of its replica, after a return with lost voters.** `TestIndexOmitsACommitThatAResumptionLost` builds that state and passes. A resumption changes the drop id, and a rewind deletes the index directory.
+  The test also passed with both removed, probably because the version gap forces a comparison with the store, so it does not guard either mechanism alone.

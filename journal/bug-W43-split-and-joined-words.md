@@ -27,7 +27,7 @@ Files from pdfLaTeX, LibreOffice (PDF, docx, odt, RTF, HTML) and groff were comp
 - TeX draws the stroke of `ł` with the code of a space, and a dot below with a period.
 - PDFium puts a line break before some superscripts, as in `n<sup>th</sup>`.
 
-On 113 PDF manuals of TeX Live, 98 of the 60,131 distinct words that `pdftotext` finds were missing before, and 63 with the first fix. That run showed two more cases, both fixed:
+On 113 PDF manuals of TeX Live, 98 of the 60,131 distinct words that `pdftotext` finds were missing before, 63 with the first fix, and 60 now, none of them newly. That run showed two more cases, both fixed:
 `LaTeX` with raised and lowered letters was whole in neither reading, and a hyphenated word was split by a margin note or a page break (`pdfhyphens.go`, which guesses the continuation).
 Most other differences that were examined are logos such as `XeTeX`, and words that `pdftotext` joins or splits wrongly.
 

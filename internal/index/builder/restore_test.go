@@ -10,6 +10,7 @@ import (
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/index/generation"
 	"github.com/palisade-docs/quire/internal/node"
+	"github.com/palisade-docs/quire/internal/testing/knownissue"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
@@ -95,6 +96,25 @@ func TestLaterPageOfALargeDeletedScopeWorksForTheReadWindow(t *testing.T) {
 			f.checkIndexes()
 		}
 		time.Sleep(100 * time.Second)
+		_, err = f.client.Search(f.t.Context(), quire.MatchPrefix("acme/"), quire.WithPageToken(first.NextPageToken))
+		f.requireNoError(err)
+	})
+}
+
+// The restart stands for any early end of a lease, as by the memory bound of the catalog.
+func TestKnownIssueLaterPageOfALargeScopeFailsWithoutItsLease(t *testing.T) {
+	knownissue.ExpectFailure(t, "bytes of memory")
+	options := testcluster.Options{Init: quire.InitOptions{ReadWindow: 2 * time.Minute}, ConfigureNode: configureSmallMemory}
+	runSerialClusterTest(t, options, func(f *fixture) {
+		f.putLongKeys(3)
+		f.checkIndexes()
+		first, err := f.client.Search(f.t.Context(), quire.MatchPrefix("acme/"), quire.WithPageSize(1))
+		f.requireNoError(err)
+		f.commit(func(tx *quire.Tx) { tx.Put("acme/other", nil) })
+		f.checkIndexes()
+		f.Stop(0)
+		f.Restart(0)
+		f.checkIndexes()
 		_, err = f.client.Search(f.t.Context(), quire.MatchPrefix("acme/"), quire.WithPageToken(first.NextPageToken))
 		f.requireNoError(err)
 	})
