@@ -26,3 +26,11 @@ A first version still ran out of memory, because the record decoder retained the
 Such reads remain slow, since each visits 117 MB of records: in the script, 344 of 6,000 succeeded within 8 s. Other tenants' reads of
 large history blocks wait in the same queue, and a canceled request does not leave it. In history from earlier releases, a large block
 may be decoded again for each small record in it. The format is unchanged.
+
+## KH15: the queue had no bound
+
+A store read has no context, so reads whose callers had gone stayed in that queue, and delayed all later ones. A wait now ends after 2 s, and the replica answers `unavailable`.
+`TestReadLeavesTheQueueForLargeHistoryBlocks` shows it. The script was not available for a rerun.
+
+The reads stay slow, and tenants still share the queue (`TestKnownIssueReadOfAnOldVersionVisitsTheDeletesOfAbsentKeys`). Keeping the reservation for a whole read was considered, and by estimate gives
+no more reads a second, since it ends the sharing of decoded blocks. A fix must keep the deletes of absent keys out of the records that a get visits, which changes the stored format.

@@ -212,6 +212,10 @@ func (g *Gateway) admitTurn(ctx context.Context, request *quirev1.ReadRequest, d
 	if !g.config.IsBusy() {
 		return admission.Ticket{}, nil
 	}
+	if !deadline.IsZero() {
+		// The queue predicts the mean duration, which half of the transactions exceed.
+		deadline = deadline.Add(-time.Until(deadline) / 2)
+	}
 	return g.turnSlots.WaitWithDeadline(ctx, admission.NewFlow(getPrincipalName(ctx), api.GetFirstKey(request)), 1, deadline)
 }
 

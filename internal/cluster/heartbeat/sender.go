@@ -121,7 +121,7 @@ func (s *Sender) sendRound() (memberCount int) {
 		s.stalledAt = time.Time{}
 	}
 	report.Signals = s.meter.takeSignals(s.env.Disk.TakeSyncTotals(), time.Duration(report.CpuSeconds*float64(time.Second)), time.Now())
-	s.isBusy.Store(report.Signals.CpuUtilization >= minBusyUtilization)
+	s.isBusy.Store(showsSaturation(report.Signals))
 	if time.Since(s.shardsReportedAt) < shardReportInterval {
 		report.Shards = nil
 	} else {
@@ -277,8 +277,16 @@ func (s *Sender) fetchMap(ctx context.Context, method mapMethod, source *transpo
 	view.SetMap(indexed)
 }
 
-// minBusyUtilization is low, because the kernel's network stack may take half of a saturated machine.
-const minBusyUtilization = 0.45
+const (
+	// minBusyUtilization is low, because the kernel's network stack may take half of a saturated machine.
+	minBusyUtilization = 0.45
+	// A process whose host withholds processor time saturates at any utilization. Its goroutines then wait for each other.
+	minBusySchedulerDelayMs = 1
+)
 
-// IsBusy reports whether the process has used minBusyUtilization of its processors in about the last second.
+func showsSaturation(signals *topologypb.NodeSignals) bool {
+	return signals.CpuUtilization >= minBusyUtilization || signals.SchedulerDelayMs >= minBusySchedulerDelayMs
+}
+
+// IsBusy reports whether the process's processors may have been saturated in about the last second.
 func (s *Sender) IsBusy() bool { return s.isBusy.Load() }
