@@ -103,7 +103,7 @@ func TestLaterPageOfALargeDeletedScopeWorksForTheReadWindow(t *testing.T) {
 
 // The restart stands for any early end of a lease, as by the memory bound of the catalog.
 func TestKnownIssueLaterPageOfALargeScopeFailsWithoutItsLease(t *testing.T) {
-	knownissue.ExpectFailure(t, "bytes of memory")
+	knownissue.ExpectFailure(t, "snapshot_too_old")
 	options := testcluster.Options{Init: quire.InitOptions{ReadWindow: 2 * time.Minute}, ConfigureNode: configureSmallMemory}
 	runSerialClusterTest(t, options, func(f *fixture) {
 		f.putLongKeys(3)
