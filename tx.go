@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
-	"github.com/palisade-docs/quire/internal/rpc/api"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
@@ -234,9 +233,6 @@ func (t *Tx) recordError(err error) {
 
 // openSession brings the overlay up to date.
 func (t *Tx) openSession(ctx context.Context) (*session, error) {
-	if version := api.GetHistorySnapshot(ctx); t.session.historySnapshot == 0 && version != api.FreshHistorySnapshot {
-		t.session.historySnapshot = version
-	}
 	switch {
 	case t.err != nil:
 		return nil, t.err

@@ -219,7 +219,7 @@ func (n *Node) startComponents(env environment.Environment, fence *membership.Fe
 	n.public.SetBackend(&publicapi.Backend{
 		Gateway: commitGateway, Client: controllerClient, Registry: tokens, Aggregator: aggregator, NodeID: env.NodeID, View: routingEnv.View,
 		Service:      historyservice.New(commitGateway, shards, routingEnv.View),
-		ActionLog:    actionlog.New(commitGateway, shards, routingEnv.View, actionlog.NewSpool(env.FS, env.Disk, n.getPath(actionDirectory), env.Logger), env.Logger),
+		ActionLog:    actionlog.New(commitGateway, shards, routingEnv, actionlog.NewSpool(env.FS, env.Disk, n.getPath(actionDirectory), env.Logger)),
 		UsageService: usageservice.New(commitGateway, shards),
 		Searcher:     query.NewCoordinator(routingEnv, shards, blobs, extractor, commitGateway.ChooseSnapshot), IndexAdmin: builder.NewAdmin(env),
 	})

@@ -3,7 +3,6 @@ package actionlog
 import (
 	"context"
 	"errors"
-	"log/slog"
 	"strings"
 	"sync"
 	"time"
@@ -11,6 +10,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/cluster/environment"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/data/shard"
 	"github.com/palisade-docs/quire/internal/gateway"
@@ -34,9 +34,8 @@ var errUnused = errors.New("the audit log has not begun")
 type ActionLog struct {
 	gateway *gateway.Gateway
 	shards  *shard.Router
-	view    *topology.View
+	env     environment.Environment
 	spool   *Spool
-	logger  *slog.Logger
 	queue   chan queuedRecord
 }
 
@@ -46,8 +45,10 @@ type queuedRecord struct {
 }
 
 // New returns an ActionLog, which commits nothing outside RunCommits.
-func New(commitGateway *gateway.Gateway, shards *shard.Router, view *topology.View, spool *Spool, logger *slog.Logger) *ActionLog {
-	return &ActionLog{gateway: commitGateway, shards: shards, view: view, spool: spool, logger: logger, queue: make(chan queuedRecord, maxBatchCount)}
+func New(commitGateway *gateway.Gateway, shards *shard.Router, env environment.Environment, spool *Spool) *ActionLog {
+	l := &ActionLog{gateway: commitGateway, shards: shards, env: env, spool: spool, queue: make(chan queuedRecord, maxBatchCount)}
+	spoolActionMethod.Handle(env.Server, l.handleSpoolAction)
+	return l
 }
 
 // RunAction makes the intent of a call durable, calls run, and records its result. After an error, it has not called run.
@@ -67,6 +68,11 @@ func (l *ActionLog) RunAction(ctx context.Context, method, request string, start
 	} else if err != nil {
 		return errcode.New(errcode.Unavailable, "%s has not run, because neither the cluster nor this node can store its audit record: %v", method, err)
 	}
+	var holders []topology.NodeID
+	if isSpooled {
+		holders = l.listCopyHolders()
+		l.copySpoolChange(ctx, holders, intent, false)
+	}
 	final := intent
 	if final.Result = run(); final.Result == intentResult {
 		return nil
@@ -75,13 +81,18 @@ func (l *ActionLog) RunAction(ctx context.Context, method, request string, start
 	case !isSpooled:
 		resultContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), recordTimeout)
 		defer cancel()
-		_, err = l.storeRecord(resultContext, final)
+		if isSpooled, err = l.storeRecord(resultContext, final); isSpooled {
+			l.copySpoolChange(ctx, l.listCopyHolders(), final, false)
+		}
 	case final.Result != string(errcode.Unavailable) || l.spool.removeRecord(intent) != nil:
 		// Clients repeat a call for as long as it is unavailable, so those attempts leave the spool instead.
 		err = l.spool.addRecord(final)
+		l.copySpoolChange(ctx, holders, final, false)
+	default:
+		l.copySpoolChange(ctx, holders, intent, true)
 	}
 	if err != nil {
-		l.logger.Warn("the audit log lacks the result of an administrative call", "method", method, "result", final.Result, "error", err)
+		l.env.Logger.Warn("the audit log lacks the result of an administrative call", "method", method, "result", final.Result, "error", err)
 	}
 	return nil
 }
@@ -100,7 +111,7 @@ func (l *ActionLog) storeRecord(ctx context.Context, next record) (isSpooled boo
 		}
 	case <-ctx.Done():
 	}
-	next.key.assignOnce(l.view.GetState().Watermarks.GetVersion())
+	next.key.assignOnce(l.env.View.GetState().Watermarks.GetVersion())
 	return true, l.spool.addRecord(next)
 }
 

@@ -83,7 +83,7 @@ func (l *ActionLog) commitBatch(ctx context.Context, batch []record) error {
 	if err != nil || len(request.Writes) == 0 {
 		return err
 	}
-	marks := l.view.GetState().Watermarks
+	marks := l.env.View.GetState().Watermarks
 	for _, stored := range oldest.Lists[0].Entries {
 		if parseTimeMs(stored.Key) < topology.TimeJumps(marks.TimeJumps).SubtractDuration(marks.CommitTimeMs, retentionMs) {
 			request.Writes = append(request.Writes, &quirev1.Write{Operation: &quirev1.Write_Delete{Delete: &quirev1.Delete{Key: stored.Key}}})

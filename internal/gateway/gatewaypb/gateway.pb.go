@@ -626,6 +626,104 @@ func (x *TakeTurnAtHomeRequest) GetPrincipal() string {
 	return ""
 }
 
+// SpoolActionRequest copies a change of a node's spool of audit records to another node.
+type SpoolActionRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// The record, in JSON.
+	Record        []byte `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
+	IsRemoval     bool   `protobuf:"varint,3,opt,name=is_removal,json=isRemoval,proto3" json:"is_removal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SpoolActionRequest) Reset() {
+	*x = SpoolActionRequest{}
+	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SpoolActionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SpoolActionRequest) ProtoMessage() {}
+
+func (x *SpoolActionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SpoolActionRequest.ProtoReflect.Descriptor instead.
+func (*SpoolActionRequest) Descriptor() ([]byte, []int) {
+	return file_internal_gateway_gatewaypb_gateway_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *SpoolActionRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *SpoolActionRequest) GetRecord() []byte {
+	if x != nil {
+		return x.Record
+	}
+	return nil
+}
+
+func (x *SpoolActionRequest) GetIsRemoval() bool {
+	if x != nil {
+		return x.IsRemoval
+	}
+	return false
+}
+
+type SpoolActionResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SpoolActionResponse) Reset() {
+	*x = SpoolActionResponse{}
+	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SpoolActionResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SpoolActionResponse) ProtoMessage() {}
+
+func (x *SpoolActionResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SpoolActionResponse.ProtoReflect.Descriptor instead.
+func (*SpoolActionResponse) Descriptor() ([]byte, []int) {
+	return file_internal_gateway_gatewaypb_gateway_proto_rawDescGZIP(), []int{10}
+}
+
 var File_internal_gateway_gatewaypb_gateway_proto protoreflect.FileDescriptor
 
 const file_internal_gateway_gatewaypb_gateway_proto_rawDesc = "" +
@@ -674,7 +772,13 @@ const file_internal_gateway_gatewaypb_gateway_proto_rawDesc = "" +
 	"\aturn_id\x18\x03 \x01(\aR\x06turnId\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x04 \x01(\rR\ttimeoutMs\x12\x1c\n" +
-	"\tprincipal\x18\x05 \x01(\tR\tprincipalB;Z9github.com/palisade-docs/quire/internal/gateway/gatewaypbb\x06proto3"
+	"\tprincipal\x18\x05 \x01(\tR\tprincipal\"]\n" +
+	"\x12SpoolActionRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +
+	"\x06record\x18\x02 \x01(\fR\x06record\x12\x1d\n" +
+	"\n" +
+	"is_removal\x18\x03 \x01(\bR\tisRemoval\"\x15\n" +
+	"\x13SpoolActionResponseB;Z9github.com/palisade-docs/quire/internal/gateway/gatewaypbb\x06proto3"
 
 var (
 	file_internal_gateway_gatewaypb_gateway_proto_rawDescOnce sync.Once
@@ -688,7 +792,7 @@ func file_internal_gateway_gatewaypb_gateway_proto_rawDescGZIP() []byte {
 	return file_internal_gateway_gatewaypb_gateway_proto_rawDescData
 }
 
-var file_internal_gateway_gatewaypb_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_gateway_gatewaypb_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_gateway_gatewaypb_gateway_proto_goTypes = []any{
 	(*UploadToken)(nil),           // 0: quire.internal.gateway.UploadToken
 	(*BeginWriteRequest)(nil),     // 1: quire.internal.gateway.BeginWriteRequest
@@ -699,17 +803,19 @@ var file_internal_gateway_gatewaypb_gateway_proto_goTypes = []any{
 	(*EndCommitResponse)(nil),     // 6: quire.internal.gateway.EndCommitResponse
 	(*ForwardedReadRequest)(nil),  // 7: quire.internal.gateway.ForwardedReadRequest
 	(*TakeTurnAtHomeRequest)(nil), // 8: quire.internal.gateway.TakeTurnAtHomeRequest
-	(*v1.ReadRequest)(nil),        // 9: quire.v1.ReadRequest
+	(*SpoolActionRequest)(nil),    // 9: quire.internal.gateway.SpoolActionRequest
+	(*SpoolActionResponse)(nil),   // 10: quire.internal.gateway.SpoolActionResponse
+	(*v1.ReadRequest)(nil),        // 11: quire.v1.ReadRequest
 }
 var file_internal_gateway_gatewaypb_gateway_proto_depIdxs = []int32{
-	1, // 0: quire.internal.gateway.BeginWritesRequest.writes:type_name -> quire.internal.gateway.BeginWriteRequest
-	2, // 1: quire.internal.gateway.BeginWritesResponse.results:type_name -> quire.internal.gateway.BeginWriteResponse
-	9, // 2: quire.internal.gateway.ForwardedReadRequest.read:type_name -> quire.v1.ReadRequest
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	1,  // 0: quire.internal.gateway.BeginWritesRequest.writes:type_name -> quire.internal.gateway.BeginWriteRequest
+	2,  // 1: quire.internal.gateway.BeginWritesResponse.results:type_name -> quire.internal.gateway.BeginWriteResponse
+	11, // 2: quire.internal.gateway.ForwardedReadRequest.read:type_name -> quire.v1.ReadRequest
+	3,  // [3:3] is the sub-list for method output_type
+	3,  // [3:3] is the sub-list for method input_type
+	3,  // [3:3] is the sub-list for extension type_name
+	3,  // [3:3] is the sub-list for extension extendee
+	0,  // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_gateway_gatewaypb_gateway_proto_init() }
@@ -723,7 +829,7 @@ func file_internal_gateway_gatewaypb_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_gateway_gatewaypb_gateway_proto_rawDesc), len(file_internal_gateway_gatewaypb_gateway_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

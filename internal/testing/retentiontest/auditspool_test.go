@@ -34,6 +34,27 @@ func TestAdministrativeCallsOnFullDisksKeepTheirRecordsAcrossAPowerLoss(t *testi
 	})
 }
 
+func TestSpooledRecordOutlastsTheDiskOfItsNode(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cluster := scenario.StartCluster(t, 256<<20, testcluster.Options{NodeCount: 3})
+		f := &fixture{T: t, cluster: cluster.Cluster, client: cluster.Connect()}
+		token := requireValue(f.client.CreateToken(f.Context(), quire.TokenOptions{}))
+		f.setRetention("a/", time.Hour)
+		for index := range 3 {
+			cluster.GetDisk(index).Fill(0)
+		}
+		time.Sleep(5 * time.Second)
+		requireValue(0, f.cluster.Connect(0).RevokeToken(f.Context(), token.AccessKeyID))
+		f.cluster.CutPower(0)
+		for index := range 3 {
+			cluster.GetDisk(index).Unfill()
+		}
+		time.Sleep(time.Minute)
+		f.requireLines(requireValue(f.listActions(f.client, quire.ActionFilter{})), "root SetRetention ok", "root RevokeToken ok")
+	})
+}
+
 func TestResumeWithoutALeaderHasARecord(t *testing.T) {
 	runFixture(t, 3, func(f *fixture) {
 		f.setRetention("a/", time.Hour)
