@@ -194,7 +194,7 @@ func (n *Node) startComponents(env environment.Environment, fence *membership.Fe
 	n.deferClose(n.discovery.Close)
 
 	garbage := collector.Start(collector.Config{Environment: env, Replica: replica, Shards: shards, Holder: holder, Blobs: blobs, Sequencer: leader, IsLeader: n.isLeader,
-		EraseCopies: n.removeOptionalHistories})
+		EraseCopies: n.erasePurgedCopies})
 	n.deferClose(garbage.Close)
 	n.collector.Store(garbage)
 

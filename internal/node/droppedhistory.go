@@ -155,6 +155,17 @@ func (n *Node) removeOptionalHistories() error {
 	return err
 }
 
+// minRetirementBytes exceeds a segment of the Raft log, which must not wait for space.
+const minRetirementBytes = 64 << 20
+
+// erasePurgedCopies is collector.Config.EraseCopies. The entries of the Raft log have the names of keys.
+func (n *Node) erasePurgedCopies() error {
+	if running := n.voter.Load(); running != nil && n.disk.AdmitPuts(minRetirementBytes) {
+		running.log.RetireFiles()
+	}
+	return n.removeOptionalHistories()
+}
+
 // listDroppedHistories returns the sorted results of preserveHistory that still exist.
 func (n *Node) listDroppedHistories() (paths []string, err error) {
 	names, err := n.config.FS.List(n.config.DataDirectory)

@@ -141,6 +141,9 @@ func (n *Node) runWriter(ctx context.Context) {
 	}
 }
 
+// RetireFiles makes the present entries leave the disk once they are compacted. Without it, their segment stays until it is full, and is then reused.
+func (n *Node) RetireFiles() { n.files.RetireFiles() }
+
 // compactLog drops the entries that the state machine's checkpoint covers.
 func (n *Node) compactLog(context.Context) {
 	checkpointIndex := n.config.Machine.GetCheckpointIndex()

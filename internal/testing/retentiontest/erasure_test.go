@@ -1,6 +1,7 @@
 package retentiontest
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -100,5 +101,23 @@ func TestForwardClockStepExpiresNothing(t *testing.T) {
 		f.setRetention("t/", 2*time.Hour)
 		time.Sleep(5 * time.Minute)
 		f.requireTree("t/", version, tree{"t/a": body})
+	})
+}
+
+func TestPurgeErasesTheNamesOfDeletedKeys(t *testing.T) {
+	runFixture(t, 1, func(f *fixture) {
+		const name = "name-of-a-purged-file"
+		f.setRetention("t/", 24*time.Hour)
+		for index := range 50 {
+			f.putText(fmt.Sprintf("t/purged/%d-%s", index, name), f.generateBody(3000))
+			f.putText(fmt.Sprint("t/kept/", index), "kept")
+		}
+		requireValue(f.client.DeletePrefix(f.Context(), "t/purged/"))
+		requireValue(f.client.Purge(f.Context(), "t/purged/"))
+		f.waitUntilErased(30*time.Minute, name)
+		f.cluster.CutPower(0)
+		f.cluster.Restart(0)
+		f.cluster.WaitUntilHealthy(time.Minute)
+		requireValue(f.client.Get(f.Context(), "t/kept/0"))
 	})
 }

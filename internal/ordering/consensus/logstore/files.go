@@ -47,12 +47,22 @@ type Files struct {
 	// repairBound is newer than that of metadata while isRepairBoundPending.
 	repairBound          atomic.Pointer[consensuspb.Position]
 	isRepairBoundPending atomic.Bool
+	// isRetirementPending is set between RetireFiles and the next WriteBatch.
+	isRetirementPending atomic.Bool
 }
+
+// RetireFiles makes the next WriteBatch start a segment. The earlier entries then leave the disk with their compaction.
+func (f *Files) RetireFiles() { f.isRetirementPending.Store(true) }
 
 // WriteBatch makes the writes of batch durable.
 func (f *Files) WriteBatch(batch *Batch) error {
 	if f.isRepairBoundPending.Swap(false) || f.GetRetainedDamage() != nil {
 		if err := f.updateMetadata(func(*consensuspb.LogMetadata) {}); err != nil {
+			return err
+		}
+	}
+	if f.isRetirementPending.Swap(false) {
+		if err := f.wal.RetireFiles(); err != nil {
 			return err
 		}
 	}

@@ -1,0 +1,22 @@
+# KS4: a purge left the names of deleted keys in the Raft log
+
+**Found by** a model-made reading of the manual, which admitted it. In the simulation, 300 deleted and purged names were still in every voter's first segment after two hours, and in no other file.
+
+**Cause.** Compaction removes only whole segments of 32 MiB, which a quiet cluster takes long to fill, and their files are then reused.
+
+**Fix.** Each pass of the erasure that follows a purge makes the voter start a new segment, and reuse no earlier file. The next compaction removes them. The log's own writer rotates, before a batch, as it does
+for a full segment. A nearly full disk skips this, since the log must not wait for space.
+
+**What remains.**
+
+| Place | Why |
+|---|---|
+| Page bounds | A bound may be the start of a deleted key. The run above showed none, and no fix was tried |
+| Quarantined files, `dropped-history-*` | They may be the only copy of other keys, and a damaged file cannot be rewritten without a part of it. A quarantined shard store is removed once it is replaced |
+| Backups | The cluster has no access to them |
+| Keys that an object was moved or copied to or from | They may belong to another tenant, whose retention a purge of this prefix must not override |
+| The audit log | It names the purged prefix, which is its purpose |
+
+**Cost.** For 48 hours after a purge, a voter allocates a new segment at most every five minutes. Not measured.
+
+**Test.** `TestPurgeErasesTheNamesOfDeletedKeys`. It was not run on real processes.
