@@ -19,6 +19,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/release"
 	"github.com/palisade-docs/quire/internal/node"
 	"github.com/palisade-docs/quire/internal/storage/durable"
+	"github.com/palisade-docs/quire/internal/testing/knownissue"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
@@ -99,30 +100,41 @@ func TestMigrationSurvivesACrash(t *testing.T) {
 }
 
 func TestClockStepDuringAnUpgradeRepeatsTimes(t *testing.T) {
+	for _, clockStep := range []time.Duration{0, -time.Hour} {
+		checkClockStepDuringUpgrade(t, clockStep, 0)
+	}
+}
+
+func TestKnownIssueCopyWithoutFileTimesHidesAClockStepDuringAnUpgrade(t *testing.T) {
+	knownissue.ExpectFailure(t, "the repeated times are []")
+	checkClockStepDuringUpgrade(t, -time.Hour, time.Hour)
+}
+
+// checkClockStepDuringUpgrade starts data directories whose file times are fileAge before the last time of their cluster.
+func checkClockStepDuringUpgrade(t *testing.T, clockStep, fileAge time.Duration) {
 	archive, err := zip.OpenReader("testdata/0.4.0.zip")
 	requireNoError(t, err)
 	defer archive.Close()
-	for _, clockStep := range []time.Duration{0, -time.Hour} {
-		synctest.Test(t, func(t *testing.T) {
-			cluster := testcluster.Start(t, testcluster.Options{NodeCount: nodeCount, ConfigureNode: func(_ int, config *node.Config) {
-				config.Clock = func() time.Time { return time.Now().Add(clockStep) }
-			}})
-			for index := range nodeCount {
-				cluster.ReplaceDisk(index, extractDirectory(t, archive, strconv.Itoa(index), testcluster.DataDirectory))
-			}
-			stopTime := time.Now()
-			for index := range nodeCount {
-				cluster.Restart(index)
-			}
-			client := cluster.Connect()
-			first, err := client.Put(t.Context(), "first", nil)
-			requireNoError(t, err)
-			times, _, err := client.ListRepeatedTimes(t.Context())
-			requireNoError(t, err)
-			if clockStep == 0 && len(times) > 0 || clockStep != 0 && (len(times) != 1 ||
-				times[0].LastVersion >= first.Version || times[0].Last.Before(stopTime) || times[0].First.After(time.Now().Add(clockStep))) {
-				t.Errorf("the repeated times are %+v after a clock step of %v at %v, before version %d", times, clockStep, stopTime, first.Version)
-			}
-		})
-	}
+	synctest.Test(t, func(t *testing.T) {
+		cluster := testcluster.Start(t, testcluster.Options{NodeCount: nodeCount, ConfigureNode: func(_ int, config *node.Config) {
+			config.Clock = func() time.Time { return time.Now().Add(clockStep) }
+		}})
+		for index := range nodeCount {
+			cluster.ReplaceDisk(index, extractDirectory(t, archive, strconv.Itoa(index), testcluster.DataDirectory))
+		}
+		time.Sleep(fileAge)
+		stopTime := time.Now()
+		for index := range nodeCount {
+			cluster.Restart(index)
+		}
+		client := cluster.Connect()
+		first, err := client.Put(t.Context(), "first", nil)
+		requireNoError(t, err)
+		times, _, err := client.ListRepeatedTimes(t.Context())
+		requireNoError(t, err)
+		if clockStep == 0 && len(times) > 0 || clockStep != 0 && (len(times) != 1 ||
+			times[0].LastVersion >= first.Version || times[0].Last.Before(stopTime) || times[0].First.After(time.Now().Add(clockStep))) {
+			t.Errorf("the repeated times are %+v after a clock step of %v at %v, before version %d", times, clockStep, stopTime, first.Version)
+		}
+	})
 }
