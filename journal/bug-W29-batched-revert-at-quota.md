@@ -16,4 +16,4 @@ edited has no partner, so many of those can still reach the quota; so can a move
 
 **Cost.** A revert whose result exceeds the quota makes its deletes before it fails. The history keeps those objects.
 
-**Tests.** `TestBatchedRevertOfAMoveStaysWithinTheQuota`, `TestBatchedRevertWithoutARetentionUndoesWholeMoves`. The reproduction scripts `batched-revert-of-move-exceeds-quota` and `batched-revert-exceeds-quota` pass.
+**Tests.** `TestBatchedRevertOfAMoveStaysWithinTheQuota`, `TestBatchedRevertWithoutARetentionUndoesWholeMoves`. `TestKnownIssueBatchedRevertOfEditedMovesStopsAtTheQuota` shows the open case. The reproduction scripts `batched-revert-of-move-exceeds-quota` and `batched-revert-exceeds-quota` pass.

@@ -16,6 +16,7 @@ import (
 	"github.com/palisade-docs/quire/internal/data/retention"
 	"github.com/palisade-docs/quire/internal/data/retention/retentionpb"
 	"github.com/palisade-docs/quire/internal/rpc/api"
+	"github.com/palisade-docs/quire/internal/testing/knownissue"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
@@ -200,5 +201,20 @@ func TestImportConflictsWithAWriteOfItsSource(t *testing.T) {
 		if slowest < undisturbed*3/2 {
 			f.Errorf("the slowest import took %v of simulated time, and the first %v; expected a repetition", slowest, undisturbed)
 		}
+	})
+}
+
+func TestKnownIssueBatchedRevertOfEditedMovesStopsAtTheQuota(t *testing.T) {
+	knownissue.ExpectFailure(t, "quota_exceeded")
+	runWithOptions(t, testcluster.Options{NodeCount: 1}, func(f *fixture) {
+		const keyCount = 10_100
+		version := f.putNumberedKeys("t/a/", keyCount, "")
+		f.commitWrites(newMove(&quirev1.Transfer{From: "t/a/", To: "t/z/", Recursive: true}))
+		f.putNumberedKeys("t/z/", keyCount, "edited")
+		_, err := f.client.SetQuota(f.Context(), quire.Quota{Prefix: "t/", MaxObjectCount: new(int64(keyCount))})
+		requireErrorIs(f.T, err, nil)
+		time.Sleep(2 * time.Second)
+		_, err = f.client.RevertPrefix(f.Context(), "t/", version, quire.RevertInBatches())
+		requireErrorIs(f.T, err, nil)
 	})
 }
