@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 )
@@ -25,6 +26,30 @@ func TestManyChangesOfADurationTakeBoundedMemory(t *testing.T) {
 		pastIndex := 1 + random.Uint64N(index+1)
 		if earlier, isKnown := changed.rewindToTime(startMs + pastIndex); !isKnown || earlier.getHorizon(startMs+pastIndex, nil).TimeMs > horizonsMs[pastIndex] {
 			t.Fatalf("change %d: before change %d, the rule is %+v, expected a horizon of at most %d", index, pastIndex, earlier, horizonsMs[pastIndex])
+		}
+	}
+}
+
+func TestTransferRaisesTheHorizonOfARuleThatItsSourceLacks(t *testing.T) {
+	var source, receiver Table
+	applyRule := func(table *Table, version uint64, prefix string) {
+		table.ApplyCommits([]object.Commit{{Version: version, TimeMs: version, Mutations: []object.Mutation{{Key: keyspace.RetentionInheritanceKey}, newRuleMutation(prefix, 100)}}})
+	}
+	for _, table := range []*Table{&source, &receiver} {
+		applyRule(table, 1, "a/")
+		applyRule(table, 2, "a/other/")
+	}
+	const erasedVersion = 50
+	if !source.expireRow("a/moved/key", &row{version: erasedVersion, timeMs: erasedVersion}, 200) {
+		t.Fatal("the source retains the row")
+	}
+	moved := keyspace.NewPrefixRange("a/moved/")
+	horizons := source.ExportHorizons(moved)
+	applyRule(&receiver, 300, "a/moved/")
+	receiver.ImportHorizons(moved, horizons)
+	for prefix, expected := range map[string]uint64{"a/": erasedVersion, "a/moved/": erasedVersion, "a/other/": 1} {
+		if actual := receiver.rules.findRule(prefix).oldest.Version; actual != expected {
+			t.Errorf("the horizon of %q is version %d, expected %d", prefix, actual, expected)
 		}
 	}
 }

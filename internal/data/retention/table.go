@@ -1,6 +1,7 @@
 package retention
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"strconv"
@@ -216,13 +217,23 @@ func (t *Table) ExportHorizons(keyRange keyspace.Range) (rules []*retentionpb.Ru
 	return rules
 }
 
-// ImportHorizons takes the result of ExportHorizons of a replica that has applied no more commits than this one.
-func (t *Table) ImportHorizons(rules []*retentionpb.Rule) {
+// ImportHorizons takes the result of ExportHorizons for keyRange, of a replica that has applied no more commits than this one.
+func (t *Table) ImportHorizons(keyRange keyspace.Range, rules []*retentionpb.Rule) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for _, imported := range decodeRules(rules) {
-		if own := t.rules.findRule(imported.prefix); own != nil {
-			own.oldest.raiseTo(imported.oldest)
+	imported := decodeRules(rules)
+	for own := range t.rules.matchRange(keyRange) {
+		// A later commit may have begun own with the horizon of an enclosing rule. Each erasure of a row has raised all of those.
+		var lowest *Horizon
+		for exported := range imported.matchKey(own.prefix) {
+			lowest = cmp.Or(lowest, new(exported.oldest))
+			lowest.Version, lowest.TimeMs = min(lowest.Version, exported.oldest.Version), min(lowest.TimeMs, exported.oldest.TimeMs)
+			if exported.prefix == own.prefix && exported.durationMs > 0 {
+				break
+			}
+		}
+		if lowest != nil {
+			own.oldest.raiseTo(*lowest)
 		}
 	}
 }

@@ -209,7 +209,7 @@ func (c *reconciler) importPage(ctx context.Context, t *transfer) (isDone bool, 
 		}
 		err = c.writeLock.run(ctx, func() error {
 			if !c.hasImportAfter(t.through) {
-				c.retentions.ImportHorizons(response.Horizons)
+				c.retentions.ImportHorizons(t.remaining, response.Horizons)
 			}
 			return nil
 		})
