@@ -21,3 +21,7 @@ and its gateway still lets an overflowing record pass. No stored format changes.
 `TestSlowTransactionCommitsBesideMoreWritersThanTheLeaseTableHolds` and `TestBlockedRecordsLeaveRoomForTheLeaseOfATransaction` fail without the fixes.
 `TestWritersBeyondTheMemoryOfTheHomeDoNotWaitForATurn` demanded the second bug. Its replacement demands that those writers are refused early, and commit after the turn.
 The reproduction script `slow-listing-starves-beside-subfolder` commits at the third attempt, and `waiting-writers-pass-the-lease` at the second.
+The first script's pointer scenario commits at the third attempt too.
+
+At four times the second script's rate, with 20,000 waiting puts on an overloaded machine, two of four runs committed at the second attempt. One needed a third, because the leader was marked as slow
+and handed over, which loses a lease until its next renewal. One committed none of 4 attempts in 45 s. Its logs were not kept, so that cause is only a guess for it.

@@ -16,4 +16,4 @@ has none, and an appended entry can commit after it.
 The reservations are in memory, so a node that has restarted counts as another node; the manual now says so.
 
 **Tests.** `TestCommitWithAnUnknownOutcomeKeepsItsShareOfAQuota` fails without the fix, and `TestQuotaOfAnUndecidedCommitIsReleased` covers the three ends of a reservation.
-The reproduction script `quota-exceeded-through-one-node` passes.
+The reproduction script `quota-exceeded-through-one-node` failed before, and passed twice after.
