@@ -31,6 +31,7 @@ p99 of 6 s. At 1,000/s it was lower in both. Runs of one build differed by more,
 **The header.** The unsynced file survives a kill as the header did, so [damage to the last record](bug-L12-damaged-last-record.md) is still reported. After a power
 loss, each record still proves the syncs before it. Only a loss of up to 256 KiB as a whole now passes for a torn tail, where it was one sync's
 records. Holders compare inventories at each start, so that copy is repaired either way. A sole copy syncs its header as before.
+The bundle log has since [stopped deferring](bug-L86-lost-bundle-tail-unreported.md).
 **Wrong guess:** that the second page also costs measurable time.
 
 **Checkpoints** of nodes that were loaded together began together each minute. Each node now moves to a phase that depends on its id, and so do the persists of each index partition. Checkpoint steps were paced

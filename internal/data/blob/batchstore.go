@@ -64,7 +64,7 @@ func openBatchStore(env environment.Environment, directory string, onDamage func
 	// With one size, the members of a group would rotate at the same batch.
 	segmentBytes := batchSegmentBytes - topology.GetNodePhase(env.NodeID, batchSegmentBytes/16)
 	options := wal.Options{
-		FS: env.FS, Directory: directory, SegmentBytes: segmentBytes, Recycle: true, Salvage: true, DeferHeaders: true,
+		FS: env.FS, Directory: directory, SegmentBytes: segmentBytes, Recycle: true, Salvage: true,
 		IsSoleCopy: func() bool { return mayHoldSoleCopy(env) },
 		OnDamage: func(segment uint64, err error) {
 			s.unindexed.addSegment(segment, err)

@@ -90,7 +90,7 @@ type Options struct {
 	// new durable length. Otherwise a power loss may erase the proof that the last records were synced.
 	IsSoleCopy func() bool
 	// DeferHeaders saves the header's page in most syncs. After a power loss, a loss of the last 256 KiB as a whole
-	// may then pass for a torn tail, so it suits a log that is compared with its peers at each start, or has another proof of its length.
+	// may then pass for a torn tail, so it suits only a log that has another proof of its length.
 	DeferHeaders bool
 	// NeedsHeader, if set, is called for each sync. If it returns true, that sync defers no header.
 	NeedsHeader func() bool

@@ -52,7 +52,7 @@ func Open(options Options, replay func(position Position, payload []byte) error)
 	}
 	if options.DeferHeaders {
 		// Without the file, each sync writes the header.
-		if file, err := l.openSyncProof(); err == nil {
+		if file, err := options.FS.OpenReadWrite(l.getSyncProofPath(), vfs.WriteCategoryUnspecified); err == nil {
 			l.syncProof = file
 		}
 	}
@@ -106,7 +106,8 @@ func (l *Log) recoverSegment(number uint64, isLast bool, headerCopy *segmentHead
 		return err
 	}
 	defer file.Close()
-	if isLast && l.options.DeferHeaders {
+	// The last process may have deferred headers even if this one does not.
+	if isLast {
 		if err := l.restoreDeferredHeader(file, number); err != nil {
 			return fmt.Errorf("recover segment %d: %w", number, err)
 		}

@@ -211,8 +211,8 @@ func checkDamageToTheLastSyncedRecord(t *testing.T, defersHeaders bool) {
 			for _, content := range [][]byte{flipped, zeroed, flipped[:offset]} {
 				image := fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: unsyncedPercent, RNG: rand.New(rand.NewPCG(1, 1))})
 				replaceFile(t, image, firstSegmentPath, content)
-				for range 2 {
-					_, _, err := openLog(Options{FS: image, DeferHeaders: defersHeaders})
+				for _, nextDefersHeaders := range []bool{false, defersHeaders} {
+					_, _, err := openLog(Options{FS: image, DeferHeaders: nextDefersHeaders})
 					requireErrorIs(t, err, ErrCorrupt)
 				}
 			}

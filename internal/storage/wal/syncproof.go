@@ -10,8 +10,8 @@ const (
 	maxDeferredHeaderBytes = 256 << 10
 )
 
-func (l *Log) openSyncProof() (vfs.File, error) {
-	return l.options.FS.OpenReadWrite(l.options.FS.PathJoin(l.options.Directory, syncProofName), vfs.WriteCategoryUnspecified)
+func (l *Log) getSyncProofPath() string {
+	return l.options.FS.PathJoin(l.options.Directory, syncProofName)
 }
 
 // deferHeader reports whether the proof file now has the synced length of active, whose header then needs no write.
@@ -29,7 +29,7 @@ func (l *Log) deferHeader(active *segment, previousLength, length uint32) bool {
 // restoreDeferredHeader writes the header that the last process has deferred for the segment in file, if both are readable.
 func (l *Log) restoreDeferredHeader(file vfs.File, number uint64) (err error) {
 	var proof segmentHeader
-	if proofFile, openErr := l.openSyncProof(); openErr == nil {
+	if proofFile, openErr := l.options.FS.Open(l.getSyncProofPath()); openErr == nil {
 		defer proofFile.Close()
 		// After a power loss the file may have any content.
 		proof, _ = readSegmentHeader(proofFile, number)
