@@ -34,7 +34,7 @@ type Holder struct {
 	chunkAdmission, batchAdmission *diskQueues
 	servedBatches, fetchedBatches  largeBatchBudget
 
-	indexDamaged, scrubRequested, compactionRequested, rereadRequested lifetime.Signal
+	indexDamaged, scrubRequested, compactionRequested, groupReleased, rereadRequested lifetime.Signal
 	// damagedItemCount limits logging when a whole pack is lost.
 	damagedItemCount atomic.Uint64
 
@@ -61,6 +61,7 @@ func OpenHolder(env environment.Environment, directory string) (*Holder, error) 
 		env: env, directory: directory, metrics: newHolderMetrics(env.Metrics), tasks: lifetime.NewGroup(), cache: newBatchCache(),
 		indexDamaged: lifetime.NewSignal(), scrubRequested: lifetime.NewSignal(), newGroups: newGroupTracker{invalidated: lifetime.NewSignal()},
 		compactionRequested: lifetime.NewSignal(),
+		groupReleased:       lifetime.NewSignal(),
 		rereadRequested:     lifetime.NewSignal(), unindexedQuorumLock: make(chan struct{}, 1), groups: map[uint64]*groupState{},
 		chunkAdmission: newDiskQueues(env.GetMemoryBytes(), chunkWriteMemoryDivisor), batchAdmission: newDiskQueues(env.GetMemoryBytes(), batchWriteMemoryDivisor),
 		servedBatches: newLargeBatchBudget(env.GetMemoryBytes()), fetchedBatches: newLargeBatchBudget(env.GetMemoryBytes()),
@@ -164,15 +165,19 @@ func (h *Holder) useInventory(kind blobpb.Kind, operation func(inventory) error)
 // maintainChunks rebuilds a damaged index, and frees the space of swept chunks and dropped groups.
 func (h *Holder) maintainChunks(ctx context.Context) {
 	// quiet fires once no garbage has appeared, and no compaction has failed, for two read windows.
-	var quiet <-chan time.Time
+	// settled fires as long after the last release of a group, however many deletes follow.
+	var quiet, settled <-chan time.Time
+	startTimer := func() <-chan time.Time {
+		readWindowMs := cmp.Or(h.env.View.GetState().Map.Settings.GetReadWindowMs(), topology.NewDefaultSettings().ReadWindowMs)
+		return time.After(2 * time.Duration(readWindowMs) * time.Millisecond)
+	}
 	compactPacks := func(livePercent int64) {
 		err := h.useChunks(func(chunks *chunkStore) error { return chunks.compactPacks(ctx, livePercent) })
 		if err != nil && ctx.Err() == nil {
 			h.env.Logger.Warn("compaction of chunk packs failed", "error", err)
 		}
 		if err != nil || livePercent != quietMaxLivePercent {
-			readWindowMs := cmp.Or(h.env.View.GetState().Map.Settings.GetReadWindowMs(), topology.NewDefaultSettings().ReadWindowMs)
-			quiet = time.After(2 * time.Duration(readWindowMs) * time.Millisecond)
+			quiet = startTimer()
 		}
 	}
 	for {
@@ -181,6 +186,11 @@ func (h *Holder) maintainChunks(ctx context.Context) {
 			return
 		case <-h.compactionRequested:
 			compactPacks(maxLivePercent)
+		case <-h.groupReleased:
+			compactPacks(maxLivePercent)
+			settled = startTimer()
+		case <-settled:
+			compactPacks(quietMaxLivePercent)
 		case <-quiet:
 			compactPacks(quietMaxLivePercent)
 		case <-h.indexDamaged:

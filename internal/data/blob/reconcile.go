@@ -282,7 +282,7 @@ func (h *Holder) releaseGroup(ctx context.Context, groupID uint64, group *topolo
 			return err
 		}
 	}
-	defer h.compactionRequested.Send()
+	defer h.groupReleased.Send()
 	var errs []error
 	for _, kind := range itemKinds {
 		errs = append(errs, h.useInventory(kind, func(store inventory) error { return store.dropGroup(groupID) }))

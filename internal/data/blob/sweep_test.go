@@ -13,6 +13,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
 )
 
 func listSortedIDs(chunks []storedChunk) (ids []object.ChunkID) {
@@ -44,6 +45,38 @@ func TestSweepFreesSpaceAndKeepsLiveAndLeasedChunks(t *testing.T) {
 			f.waitForLocalChunks(id, slices.Concat(live, leased))
 			f.requireChunks(id, slices.Concat(live, leased))
 		}
+	})
+}
+
+func TestSpaceOfAReleasedGroupReturnsUnderSteadyDeletes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const chunkBytes = 10000
+		f := newFixture(t, 2, newGroup(1, 1, 1))
+		moved := f.putChunks(1, 1, 20, chunkBytes)
+		clusterMap := f.changeGroup([]uint64{1}, nil)
+		clusterMap.BlobGroups[0].IsSealed = true
+		clusterMap.BlobGroups = append(clusterMap.BlobGroups, newGroup(2, 1, 1))
+		f.SetMap(clusterMap)
+		kept := f.putChunks(1, 1, 80, chunkBytes)
+		// The deletes then leave the pack of both groups as it is.
+		_, err := f.holders[1].chunks.packs.Rotate()
+		requireNoError(t, err)
+		for _, change := range [][2][]uint64{{{1}, {2}}, {{2}, nil}} {
+			next := f.changeGroup(change[0], change[1])
+			next.BlobGroups = append(next.BlobGroups[:1], newGroup(2, 1, 1))
+			f.SetMap(next)
+			f.waitForLocalChunks(2, moved)
+		}
+		readWindow := time.Duration(topology.NewDefaultSettings().ReadWindowMs) * time.Millisecond
+		for epoch := range uint64(12) {
+			f.putChunks(1, epoch+2, 1, 100)
+			requireNoError(t, f.clients[1].Sweep(t.Context(), 2, epoch+3, listSortedIDs(kept)))
+			time.Sleep(readWindow / 2)
+		}
+		if byteCount := f.getPackBytes(1); byteCount > 85*chunkBytes {
+			t.Errorf("the packs have %d bytes, expected about %d", byteCount, 80*chunkBytes)
+		}
+		f.requireChunks(1, kept)
 	})
 }
 
