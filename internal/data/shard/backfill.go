@@ -302,15 +302,15 @@ func (r *Replica) readJournals(ctx context.Context, ranges keyspace.RangeSet, af
 	}
 	gapErr := errcode.New(errcode.Unavailable, "node %d has not yet copied the changes of range %v after version %d", r.env.NodeID, ranges.GetEnvelope(), after)
 	if isUnreadable {
-		gapErr = errcode.New(errcode.Unavailable, "the disk of node %d returns EIO for the changes of range %v after version %d", r.env.NodeID, ranges.GetEnvelope(), after)
+		gapErr = errcode.New(errcode.Unavailable, "the disk of node %d returns EIO or was too full for the changes of range %v after version %d", r.env.NodeID, ranges.GetEnvelope(), after)
 	}
 	gapErr.OldestVersion = start
 	return changejournal.Page{}, gapErr
 }
 
-// hasUnreadableCommits reports whether EIO may hide commits above after in the journal or a backfill.
+// hasUnreadableCommits reports whether EIO or a skipped replay may hide commits above after in the journal or a backfill.
 func (r *Replica) hasUnreadableCommits(state *backfillState, after keyspace.Version) bool {
-	return state.hasSkippedBackfill || r.journal.HasUnreadableCommits(after) ||
+	return state.hasSkippedBackfill || r.skipsReplay || r.journal.HasUnreadableCommits(after) ||
 		slices.ContainsFunc(state.backfills, func(b backfill) bool { return b.HasUnreadableCommits(after) })
 }
 

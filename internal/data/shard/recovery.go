@@ -80,7 +80,7 @@ func (r *Replica) recoverState(ctx context.Context) error {
 	// The next start could repeat this replay only from a journal without a gap.
 	start := metadata.AppliedVersion
 	isRepeatable := start > 0 && r.journal.GetThrough() == applied && len(held.Subtract(r.journal.GetStarts().GetRangesBelow(start+1))) == 0
-	isCheckpointBlocked := r.getSkippedBytes() > 0
+	isCheckpointBlocked := r.getSkippedBytes() > 0 || r.skipsReplay
 	isRebuiltFromJournal := start == 0 && applied > keyspace.InitialVersion && r.journal.GetThrough() == applied
 	if isCheckpointBlocked || quarantine.HasDirectory() && !isRebuiltFromJournal || r.journal.GetSegmentDamage() != nil {
 		r.incompleteRecovery = &incompleteRecovery{recoveredVersion: applied}
@@ -175,7 +175,7 @@ func (r *Replica) replayJournal(held keyspace.RangeSet, applied keyspace.Version
 	}
 	var err error
 	r.journal, err = changejournal.Open(config, applied, func(block changejournal.Block) error {
-		if block.After > applied || block.Through <= applied || len(held.Subtract(block.Ranges)) > 0 {
+		if r.skipsReplay || block.After > applied || block.Through <= applied || len(held.Subtract(block.Ranges)) > 0 {
 			return nil
 		}
 		_, commits := changejournal.SplitCommits(block.Commits, applied)

@@ -158,13 +158,20 @@ type Replica struct {
 	surplusRangeCount atomic.Uint64
 	shardReports      atomic.Pointer[topologypb.ShardReports]
 
+	// skipsReplay makes the start treat the journal as unreadable, because its replay does not fit into the memory.
+	skipsReplay bool
+
 	appendSignal, flushSignal, reconcileSignal, backfillSignal, damageScanSignal lifetime.Signal
 }
 
 // RecoverReplica restores the replica in directory to its last durable version. The caller then calls Start or Close.
 func RecoverReplica(env environment.Environment, directory string, options Options) (*Replica, error) {
 	for deadline := time.Now().Add(startRereadTimeout); ; time.Sleep(startRereadDelay) {
-		r, err := openReplica(env, directory, options)
+		r, err := openReplica(env, directory, options, false)
+		if errors.Is(err, errReplayMemory) && hasReplicaPeers(env) {
+			env.Logger.Error("shard replica starts from its checkpoint, and keeps its journal until it has caught up from other replicas", "error", err)
+			return openReplica(env, directory, options, true)
+		}
 		if err != nil || !r.hasStartReadError || time.Now().After(deadline) {
 			return r, err
 		}
@@ -175,7 +182,7 @@ func RecoverReplica(env environment.Environment, directory string, options Optio
 	}
 }
 
-func openReplica(env environment.Environment, directory string, options Options) (*Replica, error) {
+func openReplica(env environment.Environment, directory string, options Options, skipsReplay bool) (*Replica, error) {
 	if options.OpenStore == nil {
 		options.OpenStore = openPageStore
 	}
@@ -183,7 +190,7 @@ func openReplica(env environment.Environment, directory string, options Options)
 	options.JournalMaxBytes = cmp.Or(options.JournalMaxBytes, changejournal.DefaultMaxBytes)
 	options.MinDeferredBytes = cmp.Or(options.MinDeferredBytes, 32<<20)
 	r := &Replica{
-		openTime: time.Now(), scanSlots: newScanSlots(),
+		openTime: time.Now(), scanSlots: newScanSlots(), skipsReplay: skipsReplay,
 		env: env, options: options, directory: directory, tasks: lifetime.NewGroup(),
 		checkpointLock: newLock(), journalLock: newLock(), trimLock: newLock(), writeLock: newLock(),
 		appendSignal: lifetime.NewSignal(), reconcileSignal: lifetime.NewSignal(), backfillSignal: lifetime.NewSignal(),

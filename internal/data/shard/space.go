@@ -13,6 +13,9 @@ import (
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/cluster/environment"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/data/changejournal"
 	"github.com/palisade-docs/quire/internal/data/shard/store"
 	"github.com/palisade-docs/quire/internal/storage/disk"
@@ -138,7 +141,16 @@ func (r *Replica) checkReplayMemory() error {
 	if !canDefer || deferring.GetMemoryBytes() <= maxBytes || r.env.Disk.HasRoomForEviction() {
 		return nil
 	}
-	return fmt.Errorf("the disk is full, so the replay of the journal needs over %d MiB of memory; free disk space or raise --memory-mib, and start the node again", maxBytes>>20)
+	return fmt.Errorf("%w, which allows it %d MiB; free disk space or raise --memory-mib, and start the node again", errReplayMemory, maxBytes>>20)
+}
+
+var errReplayMemory = errors.New("the disk is full, so the replay of the journal exceeds the memory of the node")
+
+// hasReplicaPeers reports whether each shard of the node has another replica in its map.
+func hasReplicaPeers(env environment.Environment) bool {
+	return !slices.ContainsFunc(env.View.GetState().Map.Shards, func(shard *topologypb.Shard) bool {
+		return slices.Equal(shard.Replicas, []topology.NodeID{env.NodeID})
+	})
 }
 
 // waitForImportSpace delays a page of an import unless a checkpoint would leave half of the reserve free. Its timeout

@@ -221,6 +221,45 @@ func TestReplayOnAFullDiskStopsBeforeItExceedsTheMemory(t *testing.T) {
 	})
 }
 
+func TestReplicaWithPeersStartsWithoutAReplayThatExceedsTheMemory(t *testing.T) {
+	for _, isPeerDestroyed := range []bool{false, true} {
+		runCluster(t, 2, []shardSpec{newShard("", 1, 2)}, func(t *testing.T, c *testCluster) {
+			const descriptorBytes = 1 << 20
+			c.waitUntilConverged()
+			for index := range 5 * replayBatchBytes / 4 / descriptorBytes {
+				c.put(fmt.Sprint(index), strings.Repeat("d", descriptorBytes))
+			}
+			c.waitUntilConverged()
+			c.truncateFeed(c.log.getVersion())
+			image := c.cutPower(1)
+			if isPeerDestroyed {
+				c.cutPower(2)
+			}
+			env := c.RestartNode(1, image)
+			usage := &reportedUsageFS{FS: vfs.NewMem()}
+			env.MemoryBytes, env.Disk = replayBatchBytes, disk.NewGuard(disk.Config{FS: usage, Logger: slog.New(slog.DiscardHandler)})
+			env.Disk.StartMonitoring()
+			defer env.Disk.Stop()
+			c.options.OpenStore = pagestore.Options{CacheBytes: 64 << 10}.Open
+			c.Environments[1] = env
+			c.openReplica(1)
+			if applied := c.replicas[1].progress.getApplied(); applied >= c.log.getVersion() {
+				t.Errorf("the replica has applied version %d, expected that of its checkpoint", applied)
+			}
+			usage.availableBytes.Store(4 << 30)
+			if isPeerDestroyed {
+				// The journal has the only copy, and must survive until a start that can replay it.
+				c.updateWatermarks(func(marks *topologypb.Watermarks) { marks.JournalFloor = c.log.getVersion() })
+				time.Sleep(3 * checkpointInterval)
+				c.startNode(1, c.cutPower(1))
+			} else {
+				c.waitUntilConverged()
+			}
+			c.checkReplica(1, c.log.getVersion(), keyspace.FullRange)
+		})
+	}
+}
+
 func TestImportWithoutSpaceLetsItsSourceReclaimOldVersions(t *testing.T) {
 	runCluster(t, 2, []shardSpec{newShard("", 1, 2), newShard("k", 2)}, func(t *testing.T, c *testCluster) {
 		c.put("k1", "old")
