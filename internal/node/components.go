@@ -193,7 +193,11 @@ func (n *Node) startComponents(env environment.Environment, fence *membership.Fe
 	n.discovery.Start(n.isLeader, heartbeats.HasHeardLeader, heartbeats.FetchMapFrom)
 	n.deferClose(n.discovery.Close)
 
-	garbage := collector.Start(collector.Config{Environment: env, Replica: replica, Shards: shards, Holder: holder, Blobs: blobs, Sequencer: leader, IsLeader: n.isLeader,
+	dropIndexes := func(ctx context.Context) error {
+		_, err := builder.NewAdmin(env).DropIndexes(ctx, nil)
+		return err
+	}
+	garbage := collector.Start(collector.Config{DropIndexes: dropIndexes, Environment: env, Replica: replica, Shards: shards, Holder: holder, Blobs: blobs, Sequencer: leader, IsLeader: n.isLeader,
 		EraseCopies: n.erasePurgedCopies})
 	n.deferClose(garbage.Close)
 	n.collector.Store(garbage)

@@ -156,7 +156,7 @@ func (n *Node) startVoter(env environment.Environment, initialMap *topologypb.Cl
 		Environment: env, Log: log, Machine: machine, Sequencer: sequencerServer, Feed: feedServer, Heartbeats: heartbeats, PlanNextMap: n.config.PlanNextMap,
 		RestartGate: restartGate, GapGate: gapGate, CheckLeaderMap: n.member.CheckLeaderMap, VerifyAddress: n.member.VerifyAddress, ResolveSeeds: n.member.ResolveSeeds,
 		LegacyEndMs: n.member.GetLegacyEndMs(), MaxClusterVersion: n.member.GetSupport().Max,
-		ListCollectionNotices: func() []string { return n.collector.Load().ListNotices() },
+		DescribeCollection: func() (problems, notices []string) { return n.collector.Load().DescribeStatus() },
 	}).Close)
 	n.voter.Store(started)
 	return nil

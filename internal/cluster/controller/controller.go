@@ -51,8 +51,8 @@ type Config struct {
 	LegacyEndMs uint64
 	// MaxClusterVersion is that of the node's release.
 	MaxClusterVersion release.ClusterVersion
-	// ListCollectionNotices is collector.Collector.ListNotices, or nil.
-	ListCollectionNotices func() []string
+	// DescribeCollection is collector.Collector.DescribeStatus, or nil.
+	DescribeCollection func() (problems, notices []string)
 	// PlanNextMap defaults to placement.PlanNextMap.
 	PlanNextMap func(placement.Input) *topologypb.ClusterMap
 }

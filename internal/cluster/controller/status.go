@@ -49,8 +49,10 @@ func (c *Controller) getStatus(ctx context.Context, _ *quirev1.GetClusterStatusR
 			MoveCount: uint64(shards.MovingCount + groups.MovingCount), RemainingBodyBytes: assessment.RemainingChunkBytes,
 		},
 	}
-	if c.config.ListCollectionNotices != nil {
-		response.Notices = append(response.Notices, c.config.ListCollectionNotices()...)
+	if c.config.DescribeCollection != nil {
+		problems, notices := c.config.DescribeCollection()
+		response.Problems, response.Notices = append(response.Problems, problems...), append(response.Notices, notices...)
+		response.Healthy = len(response.Problems) == 0
 	}
 	reportRestoreFences(response, clusterMap)
 	reportLostOutcomes(response, clusterMap)

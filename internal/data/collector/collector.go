@@ -26,6 +26,7 @@ var (
 	markMethod    = transport.NewMethod[collectorpb.MarkRequest, collectorpb.MarkResponse]("collector.Mark", transport.LaneBulk)
 	sweepMethod   = transport.NewMethod[collectorpb.SweepRequest, collectorpb.SweepResponse]("collector.Sweep", transport.LaneBulk)
 	fetchMethod   = transport.NewMethod[collectorpb.FetchRequest, collectorpb.FetchResponse]("collector.Fetch.v2", transport.LaneBulk)
+	reseedMethod  = transport.NewMethod[collectorpb.ReseedRequest, collectorpb.Empty]("collector.Reseed", transport.LaneBulk)
 	releaseMethod = transport.NewMethod[collectorpb.ReleaseRequest, collectorpb.Empty]("collector.Release", transport.LaneBulk)
 )
 
@@ -41,6 +42,8 @@ type Config struct {
 	IsLeader func() bool
 	// EraseCopies removes the node's other files that may have purged bytes. It may be nil.
 	EraseCopies func() error
+	// DropIndexes deletes the indexes of the cluster, which then rebuild.
+	DropIndexes func(context.Context) error
 }
 
 // Collector is one node's part in the collection of chunks.
@@ -81,6 +84,7 @@ func Start(config Config) *Collector {
 	hintMethod.Handle(config.Server, c.handleHint)
 	markMethod.Handle(config.Server, c.handleMark)
 	sweepMethod.Handle(config.Server, c.handleSweep)
+	reseedMethod.Handle(config.Server, c.handleReseed)
 	fetchMethod.Handle(config.Server, c.marks.handleFetch)
 	releaseMethod.HandleInOrder(config.Server, func(request *collectorpb.ReleaseRequest) { c.marks.releaseCycle(request.CycleId) })
 	c.tasks.Start(c.checkReplacements)
@@ -100,17 +104,20 @@ func Start(config Config) *Collector {
 // Close stops the background work.
 func (c *Collector) Close() { c.tasks.Stop() }
 
-// ListNotices returns the sentences for the cluster's status. A nil Collector is allowed.
-func (c *Collector) ListNotices() []string {
+// DescribeStatus returns the sentences for the cluster's status. A nil Collector is allowed.
+func (c *Collector) DescribeStatus() (problems, notices []string) {
 	if c == nil {
-		return nil
+		return nil, nil
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.schedule == nil {
-		return nil
+		return nil, nil
 	}
-	return c.schedule.listNotices()
+	if c.schedule.difference != "" {
+		problems = []string{c.schedule.difference}
+	}
+	return problems, c.schedule.listNotices()
 }
 
 func (c *Collector) handleHint(_ context.Context, request *collectorpb.HintRequest) (*collectorpb.Empty, error) {

@@ -42,6 +42,7 @@ type cycle struct {
 	// These describe the successful mark tasks.
 	markTasks []*collectorpb.MarkTask
 	idCount   uint64
+	digests   shardDigests
 	result    cycleResult
 }
 
@@ -53,6 +54,8 @@ type cycleResult struct {
 	missedHolders []topology.NodeID
 	// maxScannedBytes is the work of the largest mark task.
 	maxScannedBytes uint64
+	// difference is empty, or describes replicas whose keys differ.
+	difference string
 }
 
 // runCycle marks and sweeps at the watermarks of state.
@@ -67,6 +70,7 @@ func (c *Collector) runCycle(ctx context.Context, state *topology.State, timeout
 	}()
 	result := &current.result
 	if result.err = current.runPinned(ctx, current.markShards); result.err == nil {
+		current.repairDifferences(ctx)
 		result.missedHolders, result.err = current.sweepGroups(ctx)
 	}
 	result.hasTimedOut = errors.Is(ctx.Err(), context.DeadlineExceeded)
@@ -120,6 +124,7 @@ func (c *cycle) markShards(ctx context.Context) error {
 	var lastErr error
 	var coverage scanCoverage
 	hasFailed := map[topology.NodeID]bool{}
+	c.digests = shardDigests{}
 	for taskCount := uint32(0); ; {
 		clusterMap := c.config.View.GetState().Map
 		parts := clusterMap.SplitByShard(keyspace.RangeSet{keyspace.FullRange}.Subtract(coverage.counter.GetRanges(minScanCount)))
@@ -130,11 +135,16 @@ func (c *cycle) markShards(ctx context.Context) error {
 		if len(assigned) == 0 {
 			return nil
 		}
+		var compared map[topology.NodeID]comparedParts
+		if taskCount == 0 {
+			// Only the first tasks scan each shard as a whole.
+			compared = listComparedParts(parts)
+		}
 		var calls sync.WaitGroup
 		for id, ranges := range assigned {
 			request := &collectorpb.MarkRequest{
 				CycleId: c.id, TaskIndex: taskCount, LogIndex: c.marks.LogIndex, Version: c.marks.Version, LeaseFloor: max(topology.GetSweepFloor(c.marks), c.marks.CheckedLeaseEpoch),
-				Ranges: topology.EncodeRangeSet(ranges),
+				Ranges: topology.EncodeRangeSet(ranges), ComparedParts: compared[id].encoded,
 			}
 			taskCount++
 			calls.Go(func() {
@@ -149,7 +159,9 @@ func (c *cycle) markShards(ctx context.Context) error {
 					return
 				}
 				coverage.addScan(id, ranges.Subtract(topology.DecodeRangeSet(response.MissedRanges)))
-				c.markTasks = append(c.markTasks, &collectorpb.MarkTask{NodeId: id, TaskIndex: request.TaskIndex})
+				task := &collectorpb.MarkTask{NodeId: id, TaskIndex: request.TaskIndex}
+				c.markTasks = append(c.markTasks, task)
+				c.digests.addResponse(task, compared[id], response)
 				c.idCount += response.IdCount
 				c.result.maxScannedBytes = max(c.result.maxScannedBytes, response.ScannedBytes)
 			})

@@ -81,13 +81,21 @@ func (s *markStore) releaseExpired() {
 	maps.DeleteFunc(s.results, func(_ taskKey, result markResult) bool { return time.Now().After(result.expiry) })
 }
 
+func (s *markStore) getResult(key taskKey) (markResult, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	result, exists := s.results[key]
+	if !exists {
+		return result, errcode.New(errcode.Unavailable, "the node has no marks of task %d of cycle %x", key.index, key.cycleID)
+	}
+	return result, nil
+}
+
 // handleFetch returns one page of the ids of the requested groups, in the order of the request.
 func (s *markStore) handleFetch(_ context.Context, request *collectorpb.FetchRequest) (*collectorpb.FetchResponse, error) {
-	s.mutex.Lock()
-	result, exists := s.results[taskKey{request.CycleId, request.TaskIndex}]
-	s.mutex.Unlock()
-	if !exists {
-		return nil, errcode.New(errcode.Unavailable, "the node has no marks of task %d of cycle %x", request.TaskIndex, request.CycleId)
+	result, err := s.getResult(taskKey{request.CycleId, request.TaskIndex})
+	if err != nil {
+		return nil, err
 	}
 	response := &collectorpb.FetchResponse{}
 	offset, capacity := request.Offset, idsPerPage
@@ -149,6 +157,7 @@ func (c *Collector) markRanges(ctx context.Context, request *collectorpb.MarkReq
 	}
 	marks, response := markSet{}, &collectorpb.MarkResponse{}
 	var descriptor object.Descriptor
+	digester := newKeyDigester(request.ComparedParts)
 	for _, keyRange := range topology.DecodeRangeSet(request.Ranges) {
 		err := c.config.Replica.ScanDescriptors(ctx, keyRange, request.Version, func(encoded []byte) error {
 			c.scannedCount.Inc()
@@ -160,12 +169,15 @@ func (c *Collector) markRanges(ctx context.Context, request *collectorpb.MarkReq
 				}
 			}
 			return err
-		})
+		}, digester.addEntry)
 		if errcode.Has(err, errcode.Unavailable) && !c.config.View.GetState().Map.GetAssignedRanges(c.config.NodeID).Covers(keyRange) {
 			response.MissedRanges = append(response.MissedRanges, topology.EncodeRange(keyRange))
 		} else if err != nil {
 			return nil, err
 		}
+	}
+	if len(response.MissedRanges) == 0 {
+		response.Digests = digester.digests
 	}
 	for groupID, ids := range marks {
 		marks[groupID] = sortDistinct(ids)

@@ -65,6 +65,8 @@ type schedule struct {
 	// failedCount counts the cycles since the last successful one, and lastResult is that of the newest.
 	failedCount int
 	lastResult  cycleResult
+	// difference is that of the last successful cycle. Cycles repeat while it is not empty.
+	difference string
 }
 
 // newSchedule assumes every hint that an earlier leader may have had.
@@ -121,7 +123,10 @@ func (s *schedule) endCycle(state *topology.State, result cycleResult, now time.
 		s.latest = now
 		s.failedCount++
 	} else {
-		s.failedCount = 0
+		s.failedCount, s.difference = 0, result.difference
+	}
+	if s.difference != "" {
+		s.latest = now
 	}
 	if result.hasTimedOut {
 		s.cycleTimeout = min(2*s.cycleTimeout, maxCycleTimeout)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/data/shard/shardpb"
 	"github.com/palisade-docs/quire/internal/data/shard/store"
@@ -46,6 +47,22 @@ func (r *Replica) reportCorruption(err error) {
 		r.env.Logger.Error("shard store is damaged; its ranges will be copied from other replicas unless it becomes readable", "error", err)
 		r.reconcileSignal.Send()
 	}
+}
+
+// ResetForMissingKeys makes the replica copy its ranges and the retentions from other replicas, which have keys that it lacks.
+// It returns true once the replica has stopped serving its old content, and false if ctx ends or another call is waiting for that.
+func (r *Replica) ResetForMissingKeys(ctx context.Context) (isReset bool) {
+	if r.isMissingKeys.Swap(true) {
+		return false
+	}
+	r.env.Logger.Error("shard replica lacks keys that two other replicas have; its ranges will be copied from them")
+	r.reconcileSignal.Send()
+	for r.isMissingKeys.Load() {
+		if !lifetime.Sleep(ctx, minReconcileDelay) {
+			return false
+		}
+	}
+	return true
 }
 
 func (r *Replica) getSkippedBytes() int64 {

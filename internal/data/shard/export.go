@@ -148,7 +148,9 @@ func (r *Replica) scanExport(ctx context.Context, scope exportScope, visit func(
 //
 // It fails with SnapshotTooOld if the floor passes version, because a descriptor that was moved
 // behind the scan could then be missed. A caller whose scan may outlast the read window pins version.
-func (r *Replica) ScanDescriptors(ctx context.Context, keyRange keyspace.Range, version keyspace.Version, visit func(descriptor []byte) error) error {
+//
+// It calls visitCurrent once for each key that exists at version.
+func (r *Replica) ScanDescriptors(ctx context.Context, keyRange keyspace.Range, version keyspace.Version, visit func(descriptor []byte) error, visitCurrent func(object.Entry)) error {
 	// Floors that lag behind the watermarks would make the scan report versions that are garbage.
 	if err := r.waitForVersion(ctx, version); err != nil {
 		return err
@@ -174,8 +176,26 @@ func (r *Replica) ScanDescriptors(ctx context.Context, keyRange keyspace.Range, 
 	if err != nil {
 		return err
 	}
+	var newest object.Entry
+	finishKey := func() {
+		if newest.Exists() {
+			visitCurrent(newest)
+		}
+	}
 	// This comes last, because its check of the floor must also cover the scan of the rows. See rowSweeper.runSweep.
-	return r.scanExport(ctx, exportScope{keyRange: keyRange, through: version}, visitPage)
+	err = r.scanExport(ctx, exportScope{keyRange: keyRange, through: version}, func(entries []object.Entry) error {
+		for _, entry := range entries {
+			if entry.Key != newest.Key {
+				finishKey()
+				newest = entry
+			} else if entry.Version > newest.Version {
+				newest = entry
+			}
+		}
+		return visitPage(entries)
+	})
+	finishKey()
+	return err
 }
 
 // EstimateRange returns the approximate stored size of keyRange with its rows, and a key above its start that

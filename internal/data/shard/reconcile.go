@@ -83,7 +83,7 @@ func (c *reconciler) getMissingRanges() keyspace.RangeSet {
 }
 
 func (c *reconciler) needsReseeding() bool {
-	return c.isDamaged.Load() || c.feedFloor.Load() > c.progress.getApplied() || c.needsResetForSpace()
+	return c.isDamaged.Load() || c.isMissingKeys.Load() || c.feedFloor.Load() > c.progress.getApplied() || c.needsResetForSpace()
 }
 
 // canImport reports whether the replica can follow the feed, and any damage is confined to known ranges.
@@ -257,6 +257,8 @@ func (c *reconciler) clearForReseeding(ctx context.Context) (isCleared bool, err
 			c.stopHolding(held)
 			c.stopTrackingUnheld()
 			c.isStalled.Store(false)
+			// The commits that it missed may have changed the retentions too.
+			c.lacksRetentions = c.isMissingKeys.Swap(false) || c.lacksRetentions
 			defer c.isDamaged.Store(false)
 			return c.store.Reset()
 		})

@@ -158,6 +158,8 @@ type Replica struct {
 	surplusRangeCount atomic.Uint64
 	shardReports      atomic.Pointer[topologypb.ShardReports]
 
+	// isMissingKeys is set from ResetForMissingKeys until the reset of the store.
+	isMissingKeys atomic.Bool
 	// skipsReplay makes the start treat the journal as unreadable, because its replay does not fit into the memory.
 	skipsReplay bool
 

@@ -101,7 +101,7 @@ func (c *testCluster) scanDescriptors(id topology.NodeID, version keyspace.Versi
 	err := c.replicas[id].ScanDescriptors(c.t.Context(), keyspace.FullRange, version, func(descriptor []byte) error {
 		descriptors = append(descriptors, string(descriptor))
 		return nil
-	})
+	}, func(object.Entry) {})
 	if err != nil {
 		c.t.Fatal(err)
 	}

@@ -48,7 +48,9 @@ func TestCollectionWithOneWrongReplica(t *testing.T) {
 				client := f.ConnectClient(1)
 				objects := f.putObjects(client, 8, noteBytes)
 				garbage := f.putObjects(client, 1, noteBytes)
-				f.plantMissingCommits(victim, objects[len(objects)-1].version, isEmpty)
+				f.plantMissingCommits(victim, garbage[0].version, isEmpty)
+				// The first cycle repairs the replica, so the leases must have ended before it.
+				time.Sleep(3 * scenario.UploadLease)
 				_ = f.Cluster.Restart(victim)
 				f.Cluster.WaitUntilHealthy(scenario.FailoverTimeout)
 				f.deleteObjects(client, garbage)
@@ -56,10 +58,29 @@ func TestCollectionWithOneWrongReplica(t *testing.T) {
 				if count := f.SumMetric(sweptMetric, 1); count == 0 {
 					t.Error("no chunk was swept, expected that of the deleted object")
 				}
+				if f.Cluster.GetLog(victim).CountText("lacks keys") == 0 {
+					t.Error("no cycle used the scan of the wrong replica")
+				}
 				f.Cluster.WipeDisk(victim)
 				f.requireObjects(client, objects)
 				_ = f.Cluster.Restart(victim)
 			})
 		})
 	}
+}
+
+// The next collection finds a replica that wrongly counts as complete, which then copies its ranges and the retentions.
+func TestReplicaThatLacksKeysIsCopiedAgain(t *testing.T) {
+	runScenario(t, scenario.Options{NodeCount: 3, Seed: 6}, func(_ *testing.T, f *fixture) {
+		const victim = 0
+		f.Load.StopWorkers()
+		f.Cluster.Stop(victim)
+		client := f.ConnectClient(1)
+		objects := f.putObjects(client, 8, noteBytes)
+		f.plantMissingCommits(victim, objects[len(objects)-1].version, true)
+		_ = f.Cluster.Restart(victim)
+		f.WaitUntil("the replica is reported", 2*collectionTimeout, func() bool { return f.Cluster.GetLog(victim).CountText("lacks keys") > 0 })
+		f.Cluster.WaitUntilHealthy(collectionTimeout)
+		f.requireObjects(f.ConnectClient(victim), objects)
+	})
 }

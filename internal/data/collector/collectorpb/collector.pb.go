@@ -83,10 +83,12 @@ type MarkRequest struct {
 	CycleId   uint64                 `protobuf:"fixed64,1,opt,name=cycle_id,json=cycleId,proto3" json:"cycle_id,omitempty"`
 	TaskIndex uint32                 `protobuf:"varint,2,opt,name=task_index,json=taskIndex,proto3" json:"task_index,omitempty"`
 	// log_index, version and lease_floor come from one Watermarks message.
-	LogIndex      uint64                 `protobuf:"varint,3,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
-	Version       uint64                 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
-	LeaseFloor    uint64                 `protobuf:"varint,5,opt,name=lease_floor,json=leaseFloor,proto3" json:"lease_floor,omitempty"`
-	Ranges        []*topologypb.KeyRange `protobuf:"bytes,6,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	LogIndex   uint64                 `protobuf:"varint,3,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	Version    uint64                 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
+	LeaseFloor uint64                 `protobuf:"varint,5,opt,name=lease_floor,json=leaseFloor,proto3" json:"lease_floor,omitempty"`
+	Ranges     []*topologypb.KeyRange `protobuf:"bytes,6,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	// Disjoint subsets of ranges, each in one shard, for which the response has a digest.
+	ComparedParts []*ComparedPart `protobuf:"bytes,7,rep,name=compared_parts,json=comparedParts,proto3" json:"compared_parts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -163,19 +165,126 @@ func (x *MarkRequest) GetRanges() []*topologypb.KeyRange {
 	return nil
 }
 
+func (x *MarkRequest) GetComparedParts() []*ComparedPart {
+	if x != nil {
+		return x.ComparedParts
+	}
+	return nil
+}
+
+type ComparedPart struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ranges        []*topologypb.KeyRange `protobuf:"bytes,1,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ComparedPart) Reset() {
+	*x = ComparedPart{}
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ComparedPart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ComparedPart) ProtoMessage() {}
+
+func (x *ComparedPart) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ComparedPart.ProtoReflect.Descriptor instead.
+func (*ComparedPart) Descriptor() ([]byte, []int) {
+	return file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ComparedPart) GetRanges() []*topologypb.KeyRange {
+	if x != nil {
+		return x.Ranges
+	}
+	return nil
+}
+
+// KeyDigest describes the keys that exist at the version of a MarkRequest.
+type KeyDigest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	KeyCount uint64                 `protobuf:"varint,1,opt,name=key_count,json=keyCount,proto3" json:"key_count,omitempty"`
+	// The sum of a hash of each key and its version.
+	HashSum       uint64 `protobuf:"fixed64,2,opt,name=hash_sum,json=hashSum,proto3" json:"hash_sum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyDigest) Reset() {
+	*x = KeyDigest{}
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyDigest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyDigest) ProtoMessage() {}
+
+func (x *KeyDigest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyDigest.ProtoReflect.Descriptor instead.
+func (*KeyDigest) Descriptor() ([]byte, []int) {
+	return file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *KeyDigest) GetKeyCount() uint64 {
+	if x != nil {
+		return x.KeyCount
+	}
+	return 0
+}
+
+func (x *KeyDigest) GetHashSum() uint64 {
+	if x != nil {
+		return x.HashSum
+	}
+	return 0
+}
+
 type MarkResponse struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	IdCount      uint64                 `protobuf:"varint,1,opt,name=id_count,json=idCount,proto3" json:"id_count,omitempty"`
 	ScannedBytes uint64                 `protobuf:"varint,2,opt,name=scanned_bytes,json=scannedBytes,proto3" json:"scanned_bytes,omitempty"`
 	// The requested ranges that have moved to other nodes, and whose scan is incomplete.
-	MissedRanges  []*topologypb.KeyRange `protobuf:"bytes,3,rep,name=missed_ranges,json=missedRanges,proto3" json:"missed_ranges,omitempty"`
+	MissedRanges []*topologypb.KeyRange `protobuf:"bytes,3,rep,name=missed_ranges,json=missedRanges,proto3" json:"missed_ranges,omitempty"`
+	// One for each of compared_parts. Empty if a range was missed, and from releases through 0.5.0.
+	Digests       []*KeyDigest `protobuf:"bytes,4,rep,name=digests,proto3" json:"digests,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MarkResponse) Reset() {
 	*x = MarkResponse{}
-	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[2]
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -187,7 +296,7 @@ func (x *MarkResponse) String() string {
 func (*MarkResponse) ProtoMessage() {}
 
 func (x *MarkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[2]
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -200,7 +309,7 @@ func (x *MarkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkResponse.ProtoReflect.Descriptor instead.
 func (*MarkResponse) Descriptor() ([]byte, []int) {
-	return file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP(), []int{2}
+	return file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *MarkResponse) GetIdCount() uint64 {
@@ -224,6 +333,13 @@ func (x *MarkResponse) GetMissedRanges() []*topologypb.KeyRange {
 	return nil
 }
 
+func (x *MarkResponse) GetDigests() []*KeyDigest {
+	if x != nil {
+		return x.Digests
+	}
+	return nil
+}
+
 // MarkTask names the result of a MarkRequest.
 type MarkTask struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -235,7 +351,7 @@ type MarkTask struct {
 
 func (x *MarkTask) Reset() {
 	*x = MarkTask{}
-	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[3]
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -247,7 +363,7 @@ func (x *MarkTask) String() string {
 func (*MarkTask) ProtoMessage() {}
 
 func (x *MarkTask) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[3]
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -260,7 +376,7 @@ func (x *MarkTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkTask.ProtoReflect.Descriptor instead.
 func (*MarkTask) Descriptor() ([]byte, []int) {
-	return file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP(), []int{3}
+	return file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *MarkTask) GetNodeId() uint64 {
@@ -295,7 +411,7 @@ type SweepRequest struct {
 
 func (x *SweepRequest) Reset() {
 	*x = SweepRequest{}
-	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[4]
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -307,7 +423,7 @@ func (x *SweepRequest) String() string {
 func (*SweepRequest) ProtoMessage() {}
 
 func (x *SweepRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[4]
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -320,7 +436,7 @@ func (x *SweepRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SweepRequest.ProtoReflect.Descriptor instead.
 func (*SweepRequest) Descriptor() ([]byte, []int) {
-	return file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP(), []int{4}
+	return file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SweepRequest) GetCycleId() uint64 {
@@ -375,7 +491,7 @@ type SweepResponse struct {
 
 func (x *SweepResponse) Reset() {
 	*x = SweepResponse{}
-	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[5]
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -387,7 +503,7 @@ func (x *SweepResponse) String() string {
 func (*SweepResponse) ProtoMessage() {}
 
 func (x *SweepResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[5]
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -400,7 +516,7 @@ func (x *SweepResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SweepResponse.ProtoReflect.Descriptor instead.
 func (*SweepResponse) Descriptor() ([]byte, []int) {
-	return file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP(), []int{5}
+	return file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SweepResponse) GetMissedHolders() []uint64 {
@@ -423,7 +539,7 @@ type FetchRequest struct {
 
 func (x *FetchRequest) Reset() {
 	*x = FetchRequest{}
-	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[6]
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -435,7 +551,7 @@ func (x *FetchRequest) String() string {
 func (*FetchRequest) ProtoMessage() {}
 
 func (x *FetchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[6]
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -448,7 +564,7 @@ func (x *FetchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchRequest.ProtoReflect.Descriptor instead.
 func (*FetchRequest) Descriptor() ([]byte, []int) {
-	return file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP(), []int{6}
+	return file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FetchRequest) GetCycleId() uint64 {
@@ -490,7 +606,7 @@ type GroupMarks struct {
 
 func (x *GroupMarks) Reset() {
 	*x = GroupMarks{}
-	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[7]
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -502,7 +618,7 @@ func (x *GroupMarks) String() string {
 func (*GroupMarks) ProtoMessage() {}
 
 func (x *GroupMarks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[7]
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -515,7 +631,7 @@ func (x *GroupMarks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupMarks.ProtoReflect.Descriptor instead.
 func (*GroupMarks) Descriptor() ([]byte, []int) {
-	return file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP(), []int{7}
+	return file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GroupMarks) GetGroupId() uint64 {
@@ -542,7 +658,7 @@ type FetchResponse struct {
 
 func (x *FetchResponse) Reset() {
 	*x = FetchResponse{}
-	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[8]
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -554,7 +670,7 @@ func (x *FetchResponse) String() string {
 func (*FetchResponse) ProtoMessage() {}
 
 func (x *FetchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[8]
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -567,7 +683,7 @@ func (x *FetchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchResponse.ProtoReflect.Descriptor instead.
 func (*FetchResponse) Descriptor() ([]byte, []int) {
-	return file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP(), []int{8}
+	return file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FetchResponse) GetGroups() []*GroupMarks {
@@ -584,6 +700,59 @@ func (x *FetchResponse) GetIsLast() bool {
 	return false
 }
 
+// ReseedRequest makes a replica copy its ranges again, because the digests of that task lacked keys.
+type ReseedRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	CycleId       uint64                 `protobuf:"fixed64,1,opt,name=cycle_id,json=cycleId,proto3" json:"cycle_id,omitempty"`
+	TaskIndex     uint32                 `protobuf:"varint,2,opt,name=task_index,json=taskIndex,proto3" json:"task_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReseedRequest) Reset() {
+	*x = ReseedRequest{}
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReseedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReseedRequest) ProtoMessage() {}
+
+func (x *ReseedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReseedRequest.ProtoReflect.Descriptor instead.
+func (*ReseedRequest) Descriptor() ([]byte, []int) {
+	return file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ReseedRequest) GetCycleId() uint64 {
+	if x != nil {
+		return x.CycleId
+	}
+	return 0
+}
+
+func (x *ReseedRequest) GetTaskIndex() uint32 {
+	if x != nil {
+		return x.TaskIndex
+	}
+	return 0
+}
+
 type ReleaseRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	CycleId       uint64                 `protobuf:"fixed64,1,opt,name=cycle_id,json=cycleId,proto3" json:"cycle_id,omitempty"`
@@ -593,7 +762,7 @@ type ReleaseRequest struct {
 
 func (x *ReleaseRequest) Reset() {
 	*x = ReleaseRequest{}
-	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[9]
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -605,7 +774,7 @@ func (x *ReleaseRequest) String() string {
 func (*ReleaseRequest) ProtoMessage() {}
 
 func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[9]
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -618,7 +787,7 @@ func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP(), []int{9}
+	return file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReleaseRequest) GetCycleId() uint64 {
@@ -636,7 +805,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[10]
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -648,7 +817,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[10]
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -661,7 +830,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP(), []int{10}
+	return file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP(), []int{13}
 }
 
 var File_internal_data_collector_collectorpb_collector_proto protoreflect.FileDescriptor
@@ -671,7 +840,7 @@ const file_internal_data_collector_collectorpb_collector_proto_rawDesc = "" +
 	"3internal/data/collector/collectorpb/collector.proto\x12\x18quire.internal.collector\x1a3internal/cluster/topology/topologypb/topology.proto\"d\n" +
 	"\vHintRequest\x12'\n" +
 	"\x0fremoval_version\x18\x01 \x01(\x04R\x0eremovalVersion\x12,\n" +
-	"\x12upload_epoch_bound\x18\x02 \x01(\x04R\x10uploadEpochBound\"\xda\x01\n" +
+	"\x12upload_epoch_bound\x18\x02 \x01(\x04R\x10uploadEpochBound\"\xa9\x02\n" +
 	"\vMarkRequest\x12\x19\n" +
 	"\bcycle_id\x18\x01 \x01(\x06R\acycleId\x12\x1d\n" +
 	"\n" +
@@ -680,11 +849,18 @@ const file_internal_data_collector_collectorpb_collector_proto_rawDesc = "" +
 	"\aversion\x18\x04 \x01(\x04R\aversion\x12\x1f\n" +
 	"\vlease_floor\x18\x05 \x01(\x04R\n" +
 	"leaseFloor\x129\n" +
-	"\x06ranges\x18\x06 \x03(\v2!.quire.internal.topology.KeyRangeR\x06ranges\"\x96\x01\n" +
+	"\x06ranges\x18\x06 \x03(\v2!.quire.internal.topology.KeyRangeR\x06ranges\x12M\n" +
+	"\x0ecompared_parts\x18\a \x03(\v2&.quire.internal.collector.ComparedPartR\rcomparedParts\"I\n" +
+	"\fComparedPart\x129\n" +
+	"\x06ranges\x18\x01 \x03(\v2!.quire.internal.topology.KeyRangeR\x06ranges\"C\n" +
+	"\tKeyDigest\x12\x1b\n" +
+	"\tkey_count\x18\x01 \x01(\x04R\bkeyCount\x12\x19\n" +
+	"\bhash_sum\x18\x02 \x01(\x06R\ahashSum\"\xd5\x01\n" +
 	"\fMarkResponse\x12\x19\n" +
 	"\bid_count\x18\x01 \x01(\x04R\aidCount\x12#\n" +
 	"\rscanned_bytes\x18\x02 \x01(\x04R\fscannedBytes\x12F\n" +
-	"\rmissed_ranges\x18\x03 \x03(\v2!.quire.internal.topology.KeyRangeR\fmissedRanges\"B\n" +
+	"\rmissed_ranges\x18\x03 \x03(\v2!.quire.internal.topology.KeyRangeR\fmissedRanges\x12=\n" +
+	"\adigests\x18\x04 \x03(\v2#.quire.internal.collector.KeyDigestR\adigests\"B\n" +
 	"\bMarkTask\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1d\n" +
 	"\n" +
@@ -713,7 +889,11 @@ const file_internal_data_collector_collectorpb_collector_proto_rawDesc = "" +
 	"\x03ids\x18\x02 \x01(\fR\x03ids\"f\n" +
 	"\rFetchResponse\x12<\n" +
 	"\x06groups\x18\x01 \x03(\v2$.quire.internal.collector.GroupMarksR\x06groups\x12\x17\n" +
-	"\ais_last\x18\x02 \x01(\bR\x06isLast\"+\n" +
+	"\ais_last\x18\x02 \x01(\bR\x06isLast\"I\n" +
+	"\rReseedRequest\x12\x19\n" +
+	"\bcycle_id\x18\x01 \x01(\x06R\acycleId\x12\x1d\n" +
+	"\n" +
+	"task_index\x18\x02 \x01(\rR\ttaskIndex\"+\n" +
 	"\x0eReleaseRequest\x12\x19\n" +
 	"\bcycle_id\x18\x01 \x01(\x06R\acycleId\"\a\n" +
 	"\x05EmptyBDZBgithub.com/palisade-docs/quire/internal/data/collector/collectorpbb\x06proto3"
@@ -730,31 +910,37 @@ func file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP() []by
 	return file_internal_data_collector_collectorpb_collector_proto_rawDescData
 }
 
-var file_internal_data_collector_collectorpb_collector_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_data_collector_collectorpb_collector_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_data_collector_collectorpb_collector_proto_goTypes = []any{
 	(*HintRequest)(nil),         // 0: quire.internal.collector.HintRequest
 	(*MarkRequest)(nil),         // 1: quire.internal.collector.MarkRequest
-	(*MarkResponse)(nil),        // 2: quire.internal.collector.MarkResponse
-	(*MarkTask)(nil),            // 3: quire.internal.collector.MarkTask
-	(*SweepRequest)(nil),        // 4: quire.internal.collector.SweepRequest
-	(*SweepResponse)(nil),       // 5: quire.internal.collector.SweepResponse
-	(*FetchRequest)(nil),        // 6: quire.internal.collector.FetchRequest
-	(*GroupMarks)(nil),          // 7: quire.internal.collector.GroupMarks
-	(*FetchResponse)(nil),       // 8: quire.internal.collector.FetchResponse
-	(*ReleaseRequest)(nil),      // 9: quire.internal.collector.ReleaseRequest
-	(*Empty)(nil),               // 10: quire.internal.collector.Empty
-	(*topologypb.KeyRange)(nil), // 11: quire.internal.topology.KeyRange
+	(*ComparedPart)(nil),        // 2: quire.internal.collector.ComparedPart
+	(*KeyDigest)(nil),           // 3: quire.internal.collector.KeyDigest
+	(*MarkResponse)(nil),        // 4: quire.internal.collector.MarkResponse
+	(*MarkTask)(nil),            // 5: quire.internal.collector.MarkTask
+	(*SweepRequest)(nil),        // 6: quire.internal.collector.SweepRequest
+	(*SweepResponse)(nil),       // 7: quire.internal.collector.SweepResponse
+	(*FetchRequest)(nil),        // 8: quire.internal.collector.FetchRequest
+	(*GroupMarks)(nil),          // 9: quire.internal.collector.GroupMarks
+	(*FetchResponse)(nil),       // 10: quire.internal.collector.FetchResponse
+	(*ReseedRequest)(nil),       // 11: quire.internal.collector.ReseedRequest
+	(*ReleaseRequest)(nil),      // 12: quire.internal.collector.ReleaseRequest
+	(*Empty)(nil),               // 13: quire.internal.collector.Empty
+	(*topologypb.KeyRange)(nil), // 14: quire.internal.topology.KeyRange
 }
 var file_internal_data_collector_collectorpb_collector_proto_depIdxs = []int32{
-	11, // 0: quire.internal.collector.MarkRequest.ranges:type_name -> quire.internal.topology.KeyRange
-	11, // 1: quire.internal.collector.MarkResponse.missed_ranges:type_name -> quire.internal.topology.KeyRange
-	3,  // 2: quire.internal.collector.SweepRequest.tasks:type_name -> quire.internal.collector.MarkTask
-	7,  // 3: quire.internal.collector.FetchResponse.groups:type_name -> quire.internal.collector.GroupMarks
-	4,  // [4:4] is the sub-list for method output_type
-	4,  // [4:4] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	14, // 0: quire.internal.collector.MarkRequest.ranges:type_name -> quire.internal.topology.KeyRange
+	2,  // 1: quire.internal.collector.MarkRequest.compared_parts:type_name -> quire.internal.collector.ComparedPart
+	14, // 2: quire.internal.collector.ComparedPart.ranges:type_name -> quire.internal.topology.KeyRange
+	14, // 3: quire.internal.collector.MarkResponse.missed_ranges:type_name -> quire.internal.topology.KeyRange
+	3,  // 4: quire.internal.collector.MarkResponse.digests:type_name -> quire.internal.collector.KeyDigest
+	5,  // 5: quire.internal.collector.SweepRequest.tasks:type_name -> quire.internal.collector.MarkTask
+	9,  // 6: quire.internal.collector.FetchResponse.groups:type_name -> quire.internal.collector.GroupMarks
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_data_collector_collectorpb_collector_proto_init() }
@@ -768,7 +954,7 @@ func file_internal_data_collector_collectorpb_collector_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_data_collector_collectorpb_collector_proto_rawDesc), len(file_internal_data_collector_collectorpb_collector_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
