@@ -21,8 +21,11 @@ would both be wrong once a wrong one had seeded a new one. Comparing the replica
 
 **Costs and limits.** A collection reads three times as many descriptors, and its marks take three times the memory. Nothing is collected while two of a shard's three replicas are down.
 A cycle used to end after an hour with nothing kept, so its timeout now doubles whenever it is exceeded. A leader on 0.5.0 still trusts one replica during a rolling upgrade.
-A replica that 0.5.0 has already made empty is not detected: it deletes nothing, but answers wrongly until its directory is emptied.
+A replica that 0.5.0 has already made empty is [found by the next collection](bug-W84-emptied-replica-not-detected.md).
 
 **Tests.** `TestCollectionWithOneWrongReplica` plants an empty and a stale replica, and loses the bodies with the old collector. `TestMarkingFailsWithTheScanOfOneReplica`,
 `TestZeroAfterBlockDoesNotContinueAnEmptyStore` and `TestInvalidBlocksAreNeitherWrittenNorReplayed` cover the parts. The reproduction script `purge-then-damage-loses-objects` passes,
 also when 0.5.0 writes the blocks and the fixed build restarts on them. Its first run was a setup error, because a Go module was not yet downloaded.
+
+**Progress of a cycle.** A later review left that as it is. Marks are valid only while their pin has not lapsed, and a cycle fails when it may have, or when the leader changes. So there is nothing that a later cycle could keep.
+A new leader starts again at one hour. The status now [names a timeout](bug-H83-full-disks-never-collected.md).

@@ -188,7 +188,7 @@ func (c *reconciler) importPage(ctx context.Context, t *transfer) (isDone bool, 
 	}
 	entries, entriesErr := decodeEntries(response.Entries)
 	floors, floorsErr := versionmap.Decode(response.Floors)
-	if err := errors.Join(entriesErr, floorsErr, c.waitForTransferBytes(ctx, c.env.NodeID, t.remaining.Start, len(response.Entries))); err != nil {
+	if err := errors.Join(entriesErr, floorsErr, c.waitForTransferBytes(ctx, c.env.NodeID, t.remaining.Start, len(response.Entries)-int(response.UnpacedBytes))); err != nil {
 		return false, sourceError{err}
 	}
 	t.floors = t.floors.Raise(floors)

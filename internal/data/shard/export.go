@@ -75,7 +75,10 @@ func (r *Replica) handleExport(ctx context.Context, request *shardpb.ExportReque
 	if err != nil {
 		return nil, err
 	}
-	return response, r.waitForTransferBytes(ctx, request.LeaseOwner, keyRange.Start, len(response.Entries))
+	if r.isRepairTransfer(request.LeaseOwner, keyRange.Start) {
+		response.UnpacedBytes = uint64(r.takeRepairCredit(len(response.Entries)))
+	}
+	return response, r.waitForTransferBytes(ctx, request.LeaseOwner, keyRange.Start, len(response.Entries)-int(response.UnpacedBytes))
 }
 
 // exportScope selects the live keys or the rows of a range.

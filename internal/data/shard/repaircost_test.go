@@ -5,9 +5,11 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
+	"github.com/palisade-docs/quire/internal/storage/throttle"
 	"github.com/palisade-docs/quire/internal/testing/knownissue"
 )
 
@@ -34,6 +36,34 @@ func TestKnownIssueRepairCopiesOldVersionsBeforeItHoldsARange(t *testing.T) {
 		})
 		if ratio := sentBytes.Load() / int64(len(value)); ratio > maxRatio {
 			t.Errorf("the repair sent %d times the live data, expected at most %d", ratio, maxRatio)
+		}
+	})
+}
+
+func TestRepairUnderWritesAboveTheBackgroundRateEndsSoonerThanTheyLasted(t *testing.T) {
+	runCluster(t, 2, []shardSpec{newShard("", 1)}, func(t *testing.T, c *testCluster) {
+		const writeCount, writeInterval = 400, 100 * time.Millisecond
+		for _, id := range []uint64{1, 2} {
+			c.background = throttle.NewLimiter(32 << 10)
+			c.startNode(id, c.cutPower(id))
+		}
+		value := strings.Repeat("d", int(2*reseedRateFactor*c.background.GetRate()*writeInterval.Seconds()))
+		writeValue := func() {
+			c.put("manifest", value)
+			time.Sleep(writeInterval)
+		}
+		for range writeCount {
+			writeValue()
+		}
+		c.waitUntilConverged()
+		c.truncateFeed(c.log.getVersion())
+		c.replicas[1].takeRepairCredit(maxRepairCreditBytes)
+		c.setShards(newShard("", 1, 2))
+		for range writeCount / 2 {
+			writeValue()
+		}
+		if held, _ := c.getReport(2); !held.Covers(keyspace.FullRange) {
+			t.Errorf("the repair of %d writes has not ended after %d more", writeCount, writeCount/2)
 		}
 	})
 }

@@ -122,6 +122,8 @@ type Replica struct {
 	syncedVersion atomic.Uint64
 	// appendedBytes counts the commits that this process has applied, by changejournal.GetCommitBytes.
 	appendedBytes atomic.Int64
+	// spentCreditBytes belongs to takeRepairCredit.
+	spentCreditBytes atomic.Int64
 
 	// feedFloor is above the applied version while the feed has dropped commits that the replica needs.
 	feedFloor atomic.Uint64

@@ -12,6 +12,13 @@ import (
 // copy, and for a shard that lacks one. At the lowest background rate it would need longer than half of the absence that left it behind.
 const reseedRateFactor = 4
 
+// Each byte that a replica applies lets it export repairCreditFactor further bytes for repairs, since a value may be copied
+// as an old version and as a row, and to two targets. Unused credit is kept up to maxRepairCreditBytes.
+const (
+	repairCreditFactor   = 8
+	maxRepairCreditBytes = 32 << 20
+)
+
 func (r *Replica) isListedAsReplica(id topology.NodeID, key string) bool {
 	shard, _ := r.env.View.GetState().Map.FindShard(key)
 	return slices.Contains(shard.Replicas, id)
@@ -24,9 +31,26 @@ func (r *Replica) lacksReplica(key string) bool {
 	return slices.ContainsFunc(shard.Replicas, func(id topology.NodeID) bool { return state.Map.FindNode(id) == nil || state.IsDown(id) })
 }
 
+// isRepairTransfer reports whether the shard of key lacks a copy until its transfer to the node target ends.
+func (r *Replica) isRepairTransfer(target topology.NodeID, key string) bool {
+	return r.isListedAsReplica(target, key) || r.lacksReplica(key)
+}
+
+// takeRepairCredit returns how many of byteCount bytes of a repair need no pacing. A repair copies old versions and history
+// rows, which grow with the writes, so at a fixed rate it might never end.
+func (r *Replica) takeRepairCredit(byteCount int) int {
+	for {
+		earnedBytes, spentBytes := repairCreditFactor*r.appendedBytes.Load(), r.spentCreditBytes.Load()
+		usedBytes := max(spentBytes, earnedBytes-maxRepairCreditBytes)
+		if takenBytes := min(int64(byteCount), max(0, earnedBytes-usedBytes)); r.spentCreditBytes.CompareAndSwap(spentBytes, usedBytes+takenBytes) {
+			return int(takenBytes)
+		}
+	}
+}
+
 // waitForTransferBytes paces byteCount bytes of a transfer of the shard of key to the node target.
 func (r *Replica) waitForTransferBytes(ctx context.Context, target topology.NodeID, key string, byteCount int) error {
-	if r.isListedAsReplica(target, key) || r.lacksReplica(key) {
+	if r.isRepairTransfer(target, key) {
 		byteCount /= reseedRateFactor
 	}
 	return r.env.Background.WaitForBytes(ctx, byteCount)

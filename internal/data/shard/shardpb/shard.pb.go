@@ -990,8 +990,10 @@ type ExportResponse struct {
 	// With the last page of rows: the retentions of the range after it was read, and the version that they reflect.
 	Horizons       []*retentionpb.Rule `protobuf:"bytes,4,rep,name=horizons,proto3" json:"horizons,omitempty"`
 	AppliedVersion uint64              `protobuf:"varint,5,opt,name=applied_version,json=appliedVersion,proto3" json:"applied_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The bytes of entries that neither side paces, because the source has applied commits meanwhile.
+	UnpacedBytes  uint64 `protobuf:"varint,6,opt,name=unpaced_bytes,json=unpacedBytes,proto3" json:"unpaced_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExportResponse) Reset() {
@@ -1055,6 +1057,13 @@ func (x *ExportResponse) GetHorizons() []*retentionpb.Rule {
 func (x *ExportResponse) GetAppliedVersion() uint64 {
 	if x != nil {
 		return x.AppliedVersion
+	}
+	return 0
+}
+
+func (x *ExportResponse) GetUnpacedBytes() uint64 {
+	if x != nil {
+		return x.UnpacedBytes
 	}
 	return 0
 }
@@ -1285,13 +1294,14 @@ const file_internal_data_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
 	"cursor_key\x18\x04 \x01(\tR\tcursorKey\x12%\n" +
 	"\x0ecursor_version\x18\x05 \x01(\x04R\rcursorVersion\x12\x17\n" +
-	"\ais_rows\x18\x06 \x01(\bR\x06isRows\"\xc0\x01\n" +
+	"\ais_rows\x18\x06 \x01(\bR\x06isRows\"\xe5\x01\n" +
 	"\x0eExportResponse\x12\x18\n" +
 	"\aentries\x18\x01 \x01(\fR\aentries\x12\x17\n" +
 	"\ais_done\x18\x02 \x01(\bR\x06isDone\x12\x16\n" +
 	"\x06floors\x18\x03 \x01(\fR\x06floors\x12:\n" +
 	"\bhorizons\x18\x04 \x03(\v2\x1e.quire.internal.retention.RuleR\bhorizons\x12'\n" +
-	"\x0fapplied_version\x18\x05 \x01(\x04R\x0eappliedVersion\"o\n" +
+	"\x0fapplied_version\x18\x05 \x01(\x04R\x0eappliedVersion\x12#\n" +
+	"\runpaced_bytes\x18\x06 \x01(\x04R\funpacedBytes\"o\n" +
 	"\fUsageRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +

@@ -409,6 +409,7 @@ func (m *ExportResponse) CloneVT() *ExportResponse {
 	r := new(ExportResponse)
 	r.IsDone = m.IsDone
 	r.AppliedVersion = m.AppliedVersion
+	r.UnpacedBytes = m.UnpacedBytes
 	if rhs := m.Entries; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1483,6 +1484,11 @@ func (m *ExportResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnpacedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnpacedBytes))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.AppliedVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AppliedVersion))
 		i--
@@ -2080,6 +2086,9 @@ func (m *ExportResponse) SizeVT() (n int) {
 	}
 	if m.AppliedVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AppliedVersion))
+	}
+	if m.UnpacedBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnpacedBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4507,6 +4516,25 @@ func (m *ExportResponse) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AppliedVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnpacedBytes", wireType)
+			}
+			m.UnpacedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnpacedBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7168,6 +7196,25 @@ func (m *ExportResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AppliedVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnpacedBytes", wireType)
+			}
+			m.UnpacedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnpacedBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
