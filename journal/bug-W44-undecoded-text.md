@@ -17,4 +17,4 @@ A rolling upgrade from 0.5.0 on processes first found only 6 of 9 files: a new v
 A builder that loads such a key now compares its partition with the store once (`hasUnreadPDF`).
 With another type the object stays `not_text` until it is written again.
 
-**Tests.** `encodedtext_test.go` failed before the fix, and the three scripts pass.
+**Tests.** `encodedtext_test.go` failed before the fix, and the three scripts pass. Resaved variants of a sample then showed that the fix missed a message with CR line ends, which is corrected.

@@ -74,6 +74,7 @@ func TestLeadingTextDoesNotHideTheFormat(t *testing.T) {
 	pdf := string(extractiontest.BuildPDF(`wal\162us`)) + "\x00"
 	expectTerms(t, fmt.Appendf(nil, "%-10d\n%s<?xml version='1.0'?><plist/>", len(encodedMessage), encodedMessage), Variant{}, "from a to b walrus")
 	expectPhrases(t, []string{"Docket 7\n\n" + encodedMessage, "Docket 7\n" + pdf, "<b>Docket 7</b>" + pdf, "Docket 7" + strings.Repeat(" ", 900) + pdf}, "walrus", "docket 7")
+	expectPhrase(t, strings.ReplaceAll("Docket 7\n"+encodedMessage, "\n", "\r"), Variant{}, "walrus")
 	expectPhrases(t, []string{"\x00\x01" + pdf, "Docket 7\n" + strings.Replace(pdf, "\n", "\n%\x01\n", 1)}, "walrus")
 	if !IsCandidate(&object.Descriptor{ContentType: contenttype.PDF, IsBinary: true}) {
 		t.Error("a declared PDF file with IsBinary is not read")

@@ -12,7 +12,7 @@ import (
 const maxLeadingLineCount = 4
 
 // mimeField matches a field without which a message has nothing to decode.
-var mimeField = regexp.MustCompile(`(?im)^(mime-version|content-transfer-encoding):`)
+var mimeField = regexp.MustCompile(`(?i)(^|[\r\n])(mime-version|content-transfer-encoding):`)
 
 // findMailStart returns the offset of a MIME message after the first lines of body, or -1.
 func findMailStart(body []byte) int {
