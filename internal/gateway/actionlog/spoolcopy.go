@@ -30,7 +30,7 @@ func (l *ActionLog) listCopyHolders() (ids []topology.NodeID) {
 	// The second pass accepts a shared host.
 	for _, needsOtherHost := range [...]bool{true, false} {
 		for _, node := range clusterMap.Nodes {
-			if len(ids) < int(clusterMap.FaultTolerance) && node.Id != l.env.NodeID && !(needsOtherHost && isUsedHost[node.Host]) && !slices.Contains(ids, node.Id) && l.env.Peers.IsHealthy(node.Id) {
+			if len(ids) < int(clusterMap.FaultTolerance) && node.Id != l.env.NodeID && (!needsOtherHost || !isUsedHost[node.Host]) && !slices.Contains(ids, node.Id) && l.env.Peers.IsHealthy(node.Id) {
 				ids, isUsedHost[node.Host] = append(ids, node.Id), true
 			}
 		}
