@@ -56,7 +56,6 @@ var allowedWallClockUses = map[string]string{
 	"internal/tools/s3gateway/bucketlist.go":     "reports a constant creation date",
 	"internal/tools/s3gateway/lastmodified.go":   "compares the change time with a date that the request states",
 	"internal/tools/s3gateway/authenticate.go":   "checks the date that a presigned URL states",
-	"internal/tools/s3gateway/signinglag.go":     "refuses a write that its signing time shows to be late",
 	"internal/tools/s3gateway/daterecords.go":    "records the dates that responses state, for date conditions",
 	"internal/tools/s3gateway/dateperiods.go":    "records the periods of the dates that responses state, for date conditions",
 	"internal/base/keyspace/dateperiods.go":      "computes the period of a date, for date conditions",

@@ -79,9 +79,6 @@ func (r *request) authenticateCaller(encodedPath string) (err error) {
 		if err == nil && isStreaming {
 			r.decoder, _ = utils.ContextKeyBodyReader.Get(r.head).(middlewares.ChecksumReader)
 		}
-		if err == nil {
-			r.applySigningTime()
-		}
 	default:
 		err = s3err.GetAPIError(s3err.ErrAccessDenied)
 	}

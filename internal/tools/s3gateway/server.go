@@ -86,7 +86,6 @@ type Server struct {
 	needsSample    atomic.Bool
 	writeLocks     latewrite.KeyLocks
 	pauses         latewrite.PauseDetector
-	signingLags    signingLags
 	queues
 	// unusedRoot is the built-in account that versitygw requires. Nobody knows its keys.
 	unusedRoot middlewares.RootUserConfig
