@@ -43,15 +43,15 @@ func newLeaseRequest(protected, writes keyspace.RangeSet) *sequencerpb.LeaseRequ
 func (g *Gateway) sealLease(ctx context.Context, attempt *commitAttempt, heldLease []byte) ([]byte, error) {
 	record := &attempt.record
 	writes := buildRangeSet(record.WriteKeys, nil)
-	protected, wideningCount := buildRangeSet(record.ReadKeys, record.ReadRanges).Union(writes), uint32(0)
+	protected, missCount := buildRangeSet(record.ReadKeys, record.ReadRanges).Union(writes), uint32(0)
 	// heldLease is empty for most attempts, and has an invalid signature after a key rotation.
 	if held, err := g.openLease(ctx, heldLease); err == nil {
 		var widened keyspace.RangeSet
-		widened, wideningCount = widenLease(held, &attempt.outcome, getTokenPrefix(ctx))
+		widened, missCount = widenLease(held, &attempt.outcome, getTokenPrefix(ctx))
 		protected = protected.Union(widened)
 	}
 	request := newLeaseRequest(protected, writes)
-	request.Principal, request.WideningCount = getTokenPrefix(ctx), wideningCount
+	request.Principal, request.MissCount = getTokenPrefix(ctx), missCount
 	message, err := request.MarshalVT()
 	return g.signMessage(ctx, sealedLeaseFormat, message), err
 }

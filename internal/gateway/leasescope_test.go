@@ -12,22 +12,33 @@ import (
 func TestLeaseWidensNoFurtherThanItsConflictsAndTokenAllow(t *testing.T) {
 	for _, testCase := range []struct {
 		tokenPrefix, heldKey, conflictKey, expectedPrefix string
-		wideningCount                                     uint32
+		missCount                                         uint32
 	}{
-		{"", "acme/a/b/1", "acme/a/c/2", "acme/a/", 0},
-		{"", "acme/a", "globex/a/b", "globex/", maxLocalWideningCount - 1},
-		{"", "acme/a", "globex/a/b", "", maxLocalWideningCount},
-		{"acme", "acme/a", "acme-2/a", "acme", maxLocalWideningCount},
-		{"acme/in", "acme/index", "acme/inbox/a", "acme/in", 0},
+		{"", "acme/a/b/1", "acme/a/c/2", "acme/a/", maxExactMissCount},
+		{"", "acme/a", "globex/a/b", "globex/", maxLocalMissCount - 1},
+		{"", "acme/a", "globex/a/b", "", maxLocalMissCount},
+		{"acme", "acme/a", "acme-2/a", "acme", maxLocalMissCount},
+		{"acme/in", "acme/index", "acme/inbox/a", "acme/in", maxExactMissCount},
 	} {
 		heldRanges := keyspace.RangeSet{newKeyRange(testCase.heldKey)}
-		held := &sequencerpb.LeaseRequest{Protected: topology.EncodeRangeSet(heldRanges), WideningCount: testCase.wideningCount}
+		held := &sequencerpb.LeaseRequest{Protected: topology.EncodeRangeSet(heldRanges), MissCount: testCase.missCount}
 		expected := heldRanges.Union(keyspace.RangeSet{keyspace.NewPrefixRange(testCase.expectedPrefix)})
 		if ranges, _ := widenLease(held, &certifier.Outcome{ConflictKey: testCase.conflictKey}, testCase.tokenPrefix); !ranges.IsEqual(expected) {
 			t.Errorf("%+v leases %v, expected %v", testCase, ranges, expected)
 		}
-		if ranges, count := widenLease(held, &certifier.Outcome{ConflictKey: testCase.heldKey}, testCase.tokenPrefix); count != held.WideningCount || !heldRanges.CoversSet(ranges) {
-			t.Errorf("a conflict inside the lease of %+v leases %v with WideningCount %d", testCase, ranges, count)
+		if ranges, count := widenLease(held, &certifier.Outcome{ConflictKey: testCase.heldKey}, testCase.tokenPrefix); count != held.MissCount || !heldRanges.CoversSet(ranges) {
+			t.Errorf("a conflict inside the lease of %+v leases %v with MissCount %d", testCase, ranges, count)
+		}
+	}
+}
+
+func TestLeaseStaysExactAfterAFewConflictsOutsideIt(t *testing.T) {
+	held := &sequencerpb.LeaseRequest{Protected: topology.EncodeRangeSet(keyspace.RangeSet{newKeyRange("jobs/1")})}
+	// With a chance of 60% to lose, one transaction in 100 loses this often.
+	for range 9 {
+		var ranges keyspace.RangeSet
+		if ranges, held.MissCount = widenLease(held, &certifier.Outcome{ConflictKey: "jobs/2"}, ""); len(ranges) > 0 {
+			t.Fatalf("conflict %d adds %v to the lease, expected nothing", held.MissCount, ranges)
 		}
 	}
 }

@@ -12,6 +12,9 @@ import (
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
+// These attempts are the first with a lease on a folder, and on all keys.
+const folderLeaseAttemptCount, rootLeaseAttemptCount = 17, 31
+
 // requireSlowCommit runs a transaction that calls performReads and then takes functionDuration.
 func (f *fixture) requireSlowCommit(client *quire.Client, functionDuration time.Duration, maxAttemptCount int, performReads func(*quire.Tx) error) {
 	f.Helper()
@@ -35,7 +38,7 @@ func TestSlowListingCommitsWhileTheWitnessOfASubfolderChanges(t *testing.T) {
 			tx.Delete(fmt.Sprintf("acme/project/inbox/%06d", number))
 			tx.Put(fmt.Sprintf("acme/project/inbox/%06d", number+1), nil)
 		}).Stop()
-		f.requireSlowCommit(f.connectWithDelay(50*time.Millisecond), time.Second, 3, func(tx *quire.Tx) error {
+		f.requireSlowCommit(f.connectWithDelay(50*time.Millisecond), time.Second, folderLeaseAttemptCount, func(tx *quire.Tx) error {
 			_, err := tx.List(f.Context(), "acme/project/")
 			return err
 		})
@@ -43,7 +46,9 @@ func TestSlowListingCommitsWhileTheWitnessOfASubfolderChanges(t *testing.T) {
 }
 
 func TestSlowTransactionCommitsWhileItsReadsFollowAPointer(t *testing.T) {
-	for targetFormat, maxAttemptCount := range map[string]int{"acme/logs/%d": 3, "acme/runs/%d/output/log": 3, "%d/log": 6, "log-%d": 6} {
+	for targetFormat, maxAttemptCount := range map[string]int{
+		"acme/logs/%d": folderLeaseAttemptCount, "acme/runs/%d/output/log": folderLeaseAttemptCount, "%d/log": rootLeaseAttemptCount, "log-%d": rootLeaseAttemptCount,
+	} {
 		t.Run(targetFormat, func(t *testing.T) {
 			runWithCluster(t, func(f *fixture) {
 				writers, targetIndex := lifetime.NewGroup(), 0

@@ -187,8 +187,8 @@ type LeaseRequest struct {
 	Principal string `protobuf:"bytes,7,opt,name=principal,proto3" json:"principal,omitempty"`
 	// The call does not wait. With ranges it registers a lease that an earlier leader had granted.
 	IsRenewal bool `protobuf:"varint,8,opt,name=is_renewal,json=isRenewal,proto3" json:"is_renewal,omitempty"`
-	// For gateways: how often a sealed lease was widened. The leader ignores it.
-	WideningCount uint32 `protobuf:"varint,9,opt,name=widening_count,json=wideningCount,proto3" json:"widening_count,omitempty"`
+	// For gateways: how often the transaction of a sealed lease has lost outside its lease. The leader ignores it.
+	MissCount     uint32 `protobuf:"varint,9,opt,name=miss_count,json=missCount,proto3" json:"miss_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -279,9 +279,9 @@ func (x *LeaseRequest) GetIsRenewal() bool {
 	return false
 }
 
-func (x *LeaseRequest) GetWideningCount() uint32 {
+func (x *LeaseRequest) GetMissCount() uint32 {
 	if x != nil {
-		return x.WideningCount
+		return x.MissCount
 	}
 	return 0
 }
@@ -972,7 +972,7 @@ const file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDesc = "" 
 	" \x03(\v2-.quire.internal.sequencer.Order.LeaseIdsEntryR\bleaseIds\x1a;\n" +
 	"\rLeaseIdsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xca\x02\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xc2\x02\n" +
 	"\fLeaseRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\rR\x04kind\x12?\n" +
@@ -983,8 +983,9 @@ const file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDesc = "" 
 	"\aterm_ms\x18\x06 \x01(\rR\x06termMs\x12\x1c\n" +
 	"\tprincipal\x18\a \x01(\tR\tprincipal\x12\x1d\n" +
 	"\n" +
-	"is_renewal\x18\b \x01(\bR\tisRenewal\x12%\n" +
-	"\x0ewidening_count\x18\t \x01(\rR\rwideningCount\"\xd3\x01\n" +
+	"is_renewal\x18\b \x01(\bR\tisRenewal\x12\x1d\n" +
+	"\n" +
+	"miss_count\x18\t \x01(\rR\tmissCount\"\xd3\x01\n" +
 	"\rLeaseResponse\x12\x1d\n" +
 	"\n" +
 	"is_pending\x18\x01 \x01(\bR\tisPending\x12\x1d\n" +

@@ -92,7 +92,7 @@ func (m *LeaseRequest) CloneVT() *LeaseRequest {
 	r.TermMs = m.TermMs
 	r.Principal = m.Principal
 	r.IsRenewal = m.IsRenewal
-	r.WideningCount = m.WideningCount
+	r.MissCount = m.MissCount
 	if rhs := m.Protected; rhs != nil {
 		tmpContainer := make([]*topologypb.KeyRange, len(rhs))
 		for k, v := range rhs {
@@ -515,8 +515,8 @@ func (m *LeaseRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.WideningCount != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WideningCount))
+	if m.MissCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MissCount))
 		i--
 		dAtA[i] = 0x48
 	}
@@ -1329,8 +1329,8 @@ func (m *LeaseRequest) SizeVT() (n int) {
 	if m.IsRenewal {
 		n += 2
 	}
-	if m.WideningCount != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.WideningCount))
+	if m.MissCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MissCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2267,9 +2267,9 @@ func (m *LeaseRequest) UnmarshalVT(dAtA []byte) error {
 			m.IsRenewal = bool(v != 0)
 		case 9:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WideningCount", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field MissCount", wireType)
 			}
-			m.WideningCount = 0
+			m.MissCount = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2279,7 +2279,7 @@ func (m *LeaseRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.WideningCount |= uint32(b&0x7F) << shift
+				m.MissCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4467,9 +4467,9 @@ func (m *LeaseRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.IsRenewal = bool(v != 0)
 		case 9:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WideningCount", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field MissCount", wireType)
 			}
-			m.WideningCount = 0
+			m.MissCount = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4479,7 +4479,7 @@ func (m *LeaseRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.WideningCount |= uint32(b&0x7F) << shift
+				m.MissCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
