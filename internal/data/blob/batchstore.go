@@ -115,6 +115,17 @@ func (s *batchStore) storeItems(groupID uint64, items []*blobpb.Item) error {
 	return s.storeItemsOfGroups(func(int) uint64 { return groupID }, items)
 }
 
+// hasItems reports whether all items are durable, and not known to be damaged.
+func (s *batchStore) hasItems(groupID uint64, items []*blobpb.Item) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return !slices.ContainsFunc(items, func(item *blobpb.Item) bool {
+		id := getItemID(item)
+		entry, exists := s.entries[object.BatchRef{GroupID: groupID, BatchID: id.sequence}]
+		return !exists || entry.newestSnapshot != id.epoch
+	})
+}
+
 // hasSpaceForItems also measures a full disk, since a repair can copy more than its free space between two polls.
 func (s *batchStore) hasSpaceForItems(items []*blobpb.Item) bool {
 	if level := disk.GetSpaceLevel(s.env.Disk.GetUsage()); level != disk.SpaceReserved {

@@ -113,9 +113,12 @@ func (h *Holder) handlePut(ctx context.Context, request *blobpb.PutRequest) (*bl
 	if err := h.checkSpace(request); err != nil {
 		return nil, err
 	}
-	if isBatch && request.IsDeferred {
+	switch {
+	case isBatch && h.batches.hasItems(request.GroupId, request.Items):
+		// A write without a quorum is repeated many times, and no commit advances the floor that would reclaim its copies.
+	case isBatch && request.IsDeferred:
 		err = h.batches.storeDeferred(request.GroupId, request.Items)
-	} else {
+	default:
 		err = h.storeAtOnce(request, byteCount)
 	}
 	if err != nil {
