@@ -17,12 +17,12 @@ The SDK resent the PUT and the lease's renewal. Both runs exited with 0, and not
 a day in a versioned bucket. Conditional writes: some servers ignore them, and they cannot protect a DELETE of a file that is named by its content.
 
 **A late DELETE.** A proxy may execute a DELETE long after its connection was reset, while a successor reuses that file, whose name is its content. No client can withdraw the request.
-A prune now writes each batch of 1,000 names to a `lock.removals.*` object first, and removes that once every request was answered at its first attempt. A writer that finds such a record refuses to
-write or reuse its names for 30 minutes by the server's clock: the 15 in which a signature is valid, and as much for the signer's clock. The time starts when a record is closed, since a killed prune may have signed
-requests long after it wrote the record. A spare copy under a new name would need no time bound, but every reader and every copy of a backup would have to know it.
+A prune now writes each batch of 1,000 names to a `lock.removals.*` object first, and removes that once every request was answered at its first attempt. For 30 minutes by the server's clock, a writer that needs one of those names again
+also writes a spare copy under a random name, which readers use if the file is absent. Those are the 15 minutes in which a signature is valid, and as much for the signer's clock. The time starts when a record is closed,
+since a killed prune may have signed requests long after it wrote the record. The first version refused such a name instead, and a tester stopped a follower's whole log for 30 minutes with one `503 SlowDown`.
 A server that executes an authenticated request over 30 minutes late is outside this, and `--verify` reports the missing file.
 
-**Cost.** One more object and DELETE for each lock, two requests for each batch of a prune, and one `stat` for each change of a directory. A backup that needs a body again within 30 minutes of an interrupted prune of it fails until then. The names keep the length that 0.5.0 looks for.
+**Cost.** One more object and DELETE for each lock, two requests for each batch of a prune, and one `stat` for each change of a directory. Release 0.5.0 reads no spare copy. The names keep the length that 0.5.0 looks for.
 
-**Tests.** `TestS3Faults` (it needs MinIO), `TestFileIsNotReusedWhileItsDeleteMayTakeEffect`, `TestRemoteUpdateAnnouncesRemovalsAndChecksReusedPacks`, `TestDirectoryChangesNothingAfterTheRemovalOfItsLockFile`. No test covers `SO_LINGER`.
+**Tests.** `TestS3Faults` (it needs MinIO), `TestUnansweredDeleteIsPendingUntilItsSignatureExpires`, `TestLateDeleteRemovesNoFileThatASnapshotNeeds`, `TestDirectoryChangesNothingAfterTheRemovalOfItsLockFile`. No test covers `SO_LINGER`.
 The reproduction script `backup-sdk-retry-outlives-lock` passes, also with `--during-read`.

@@ -16,7 +16,7 @@ next snapshot was complete. The log now continues there, and a snapshot begins a
 
 **Three more triggers**, from a later tester, all with a snapshot that no segment follows. The follower that took the snapshot started its log before it had read the mark; it now reads it first.
 A snapshot of 0.5.0, or of a cluster that was idle past the journal retention, had no mark. The snapshot's time now stands in: a reverted cluster has assigned that version later.
-A cluster clock that is ahead of the backup's can so cause one needless snapshot.
+A cluster clock that is ahead of the backup's can so cause one needless snapshot. A commit without a change has no time, and is accepted: refusing it caused a false gap after an upgrade.
 
 **Remains.** The reverted cluster's own commit at that version cannot be compared once it is past the journal retention. That needs a follower that is down for as long, and a cluster whose journal begins exactly at the next version.
 

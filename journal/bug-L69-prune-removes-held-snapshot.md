@@ -5,7 +5,7 @@
 **Cause.** Neither side looked again after it had announced itself.
 
 **Fix.** A prune first renames each manifest to `expired.V`, then lists the holds, and puts a held manifest back. A restore writes its hold, and then requires its manifest, and no `expired.V` within its log.
-One of them therefore sees the other. The next prune completes or undoes an interrupted one from those names.
+One of them therefore sees the other. The next prune completes or undoes an interrupted one from those names, and so does a repeated `--remove`, which at first refused the version as absent.
 
 **Rejected.** Deleting the manifest first: after a crash, nothing would prove that its log may go. A separate marker file: it needs space, and a prune must work on a full disk.
 

@@ -9,7 +9,7 @@
 | W48 | The listing kept the old row after a restore | Only the details were loaded again | The page of the listing is too |
 | W48 | Retry showed each version twice | A second call could fail after the rows were added | Both calls precede the change |
 | W48 | The key `acme/z` was shown as `Acme/z` | CSS capitalized the first letter of each message | That rule is gone |
-| W49 | Deleted listed erased versions, which cannot be restored | `listDeletes` ignored the erasure of the deleted object | The node omits them, for every caller of `deleted_only` |
+| W49 | Deleted listed erased versions, which cannot be restored | `listDeletes` ignored the erasure of the deleted object | The node omits a key without any other retained version. Restore takes the newest one that is not erased. The first fix also hid keys with an earlier version |
 | W49 | Deleted listed a bucket's marker | The S3 gateway deletes it at the bucket's first put | The console omits a deleted key `NAME/` with the marker's content type |
 | H40 | A prefix token got "Permission denied" | The console did not know the prefix | `GetEndpoints` returns it, and Objects and Tenants open there |
 | H40 | The suggestion after an empty search dropped the filters | It named three parameters | It keeps all |

@@ -138,6 +138,7 @@ func (c *Controller) runPass(ctx context.Context) error {
 	_, err := c.changeMap(ctx, func(input placement.Input) (*topologypb.ClusterMap, error) {
 		c.lag.logChanges(c.config.Logger, input)
 		next := input.Map
+		input.TokenKeys = c.config.Machine.GetTokens().ListKeys()
 		if !time.Now().Before(c.nextPlanTime) {
 			if next = c.config.PlanNextMap(input); next != input.Map {
 				c.nextPlanTime = time.Now().Add(time.Duration(next.SizeVT()) * time.Second / maxMapBytesPerSecond)

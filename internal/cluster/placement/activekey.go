@@ -2,13 +2,18 @@ package placement
 
 import "slices"
 
-// recordActiveKey names in the map the cluster key that all running members use, outside a rotation, after an
-// upgrade or a restart with another key. A node that restarts
-// then selects that key, whatever the order of its key file.
+// recordActiveKey names a cluster key in a map that has none, as after an upgrade, or one that no running member accepts.
+// A node that restarts then selects that key, whatever the order of its key file. It is the key of the valid tokens,
+// since a restart with a wrong key file can be undone until a token is created.
 func (p *planner) recordActiveKey() {
-	key := p.Health[p.LeaderID].Report.GetActiveKey()
+	var key uint64
+	if len(p.TokenKeys) == 1 {
+		key = p.TokenKeys[0]
+	} else if len(p.TokenKeys) == 0 && p.next.ActiveKey == 0 {
+		key = p.Health[p.LeaderID].Report.GetActiveKey()
+	}
 	if key != 0 && p.next.PreviousKey == 0 && !slices.ContainsFunc(p.members, func(m *member) bool {
-		return m.IsUp && (m.Report.GetActiveKey() != key || slices.Contains(m.Report.GetStoredKeys(), p.next.ActiveKey))
+		return m.IsUp && (!slices.Contains(m.Report.GetStoredKeys(), key) || slices.Contains(m.Report.GetStoredKeys(), p.next.ActiveKey))
 	}) {
 		p.next.ActiveKey = key
 	}

@@ -29,6 +29,8 @@ type Input struct {
 	LeaderID                 topology.NodeID
 	// LeaderSeeds are the advertised addresses of the nodes in the leader's --join.
 	LeaderSeeds []string
+	// TokenKeys has the fingerprint of each cluster key that has a valid token.
+	TokenKeys []uint64
 
 	// indexed is set by a CoverageCache.
 	indexed *topology.Map

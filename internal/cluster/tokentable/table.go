@@ -133,6 +133,16 @@ func (t *Table) ListValid(revision uint64) iter.Seq[*Token] {
 	return t.listRows(validByCreation, "", revision)
 }
 
+// ListKeys returns each nonzero KeyFingerprint of the valid tokens once.
+func (t *Table) ListKeys() (fingerprints []uint64) {
+	for _, oldest := range t.listGroups(validByFingerprint, "") {
+		if oldest.KeyFingerprint != 0 {
+			fingerprints = append(fingerprints, oldest.KeyFingerprint)
+		}
+	}
+	return fingerprints
+}
+
 // ListValidOfKey returns the valid tokens whose KeyFingerprint is fingerprint.
 func (t *Table) ListValidOfKey(fingerprint uint64) iter.Seq[*Token] {
 	return t.listRows(validByFingerprint, formatSortable(fingerprint), 0)

@@ -87,9 +87,11 @@ func (r Reader) listChanges(keyRange keyspace.Range, after, through keyspace.Ver
 	})
 }
 
-// listDeletes returns the delete of each key that is absent at through, if the object that it deleted is retained.
+// listDeletes returns the delete of each key that is absent at through, if the object that it deleted, or an earlier one, is retained.
 func (r Reader) listDeletes(keyRange keyspace.Range, through keyspace.Version) (*retentionpb.Result, error) {
 	var currentKey string
+	// hasObject is set if a row of the current key has replaced an object that is not erased.
+	var hasObject bool
 	// finalCount is the number of events of the keys before the current one.
 	result, rowCount, finalCount := &retentionpb.Result{}, 0, 0
 	err := r.visitRows(store.RowSelection{Range: keyRange, Through: through}, func(key string, next *row) string {
@@ -98,11 +100,12 @@ func (r Reader) listDeletes(keyRange keyspace.Range, through keyspace.Version) (
 				result.NextStart = []byte(key)
 				return keyspace.MaxBound
 			}
+			hasObject = false
 		}
-		switch {
+		switch hasObject = hasObject || next.previous.Exists() && next.flags&flagPreviousErased == 0; {
 		case next.flags&flagDelete == 0:
 			result.Events = result.Events[:finalCount]
-		case next.previous.Exists() && next.flags&flagPreviousErased == 0:
+		case next.previous.Exists() && hasObject:
 			result.Events = append(result.Events[:finalCount], next.buildEvent(currentKey))
 		}
 		return ""

@@ -16,10 +16,11 @@ func TestDeletedObjectsExcludeErasedOnes(t *testing.T) {
 		defer pool.Close()
 		f.enableVersioning("b/", time.Hour)
 		f.putText("b/kept", "kept")
-		erased := f.putText("b/erased", "erased")
+		replaced, erased := f.putText("b/kept", "erased"), f.putText("b/erased", "erased")
 		requireValue(f.client.Delete(f.Context(), "b/kept"))
 		requireValue(f.client.Delete(f.Context(), "b/erased"))
 		requireValue(0, f.eraseVersion("b/erased", erased))
+		requireValue(0, f.eraseVersion("b/kept", replaced))
 		peer := pool.GetPeer(transport.Target{Address: f.cluster.GetAddress(0)})
 		changes := requireValue(api.ListChanges.Call(f.Context(), peer, &quirev1.ListChangesRequest{Prefix: "b/", DeletedOnly: true})).Changes
 		if len(changes) != 1 || changes[0].Object.Key != "b/kept" {

@@ -113,26 +113,41 @@ func TestKeyRotationFailsNoRequest(t *testing.T) {
 	})
 }
 
+func (f *rotationFixture) restartWithKey(key *auth.ClusterKey) {
+	f.CutPower(0, 1, 2)
+	f.writeKeyFiles(auth.ClusterKeys{key}, 0, 1, 2)
+	for index := range 3 {
+		f.Restart(index)
+	}
+	time.Sleep(20 * time.Second)
+}
+
 func TestOrderOfTheKeyFileSelectsNoKey(t *testing.T) {
-	testOrderOfTheKeyFile(t, func(*rotationFixture) {})
-	// The map first names another key, as after a restart with a new one.
-	testOrderOfTheKeyFile(t, func(f *rotationFixture) {
-		f.previousKey, f.nextKey = f.nextKey, f.previousKey
+	doNothing := func(*rotationFixture) {}
+	testOrderOfTheKeyFile(t, doNothing, doNothing)
+	// The restart with another key is undone before a token is created.
+	testOrderOfTheKeyFile(t, doNothing, func(f *rotationFixture) {
+		f.restartWithKey(f.nextKey)
 		f.CutPower(0, 1, 2)
-		f.writeKeyFiles(auth.ClusterKeys{f.previousKey}, 0, 1, 2)
+		f.writeKeyFiles(auth.ClusterKeys{f.previousKey, f.nextKey}, 0, 1, 2)
 		for index := range 3 {
 			f.Restart(index)
 		}
-		time.Sleep(20 * time.Second)
 	})
+	// The token is that of a new key.
+	testOrderOfTheKeyFile(t, func(f *rotationFixture) {
+		f.previousKey, f.nextKey = f.nextKey, f.previousKey
+		f.restartWithKey(f.previousKey)
+	}, func(*rotationFixture) { time.Sleep(5 * time.Second) })
 }
 
-func testOrderOfTheKeyFile(t *testing.T, prepare func(*rotationFixture)) {
+func testOrderOfTheKeyFile(t *testing.T, beforeToken, afterToken func(*rotationFixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		f, ctx := startRotationFixture(t), t.Context()
-		prepare(f)
+		beforeToken(f)
 		token, err := f.Connect().CreateToken(ctx, quire.TokenOptions{})
 		requireNoError(t, err)
+		afterToken(f)
 		f.writeKeyFiles(auth.ClusterKeys{f.nextKey, f.previousKey}, 0, 1, 2)
 		for index := range 3 {
 			f.Restart(index)

@@ -41,7 +41,7 @@ func (m *manifest) getCommitMark() commitMark { return commitMark{m.version, m.c
 // matchesValue reports whether the known value may be that of m. A reverted cluster has assigned the version after latestTime.
 func (m commitMark) matchesValue(value uint64) bool {
 	if m.value == unknownMark {
-		return value >= firstTimeMark && value-firstTimeMark <= encodeTime(m.latestTime)
+		return value == noCommitMark || value-firstTimeMark <= encodeTime(m.latestTime)
 	}
 	return value == m.value
 }

@@ -216,6 +216,9 @@ func (w *writer) writeBackup(ctx context.Context, client *quire.Client, onStart 
 	if w.manifest.continuedVersions, err = w.findContinuedVersions(ctx); err != nil {
 		return err
 	}
+	if w.manifest.earlierLogEnd, err = w.readLogEnd(); err != nil {
+		return err
+	}
 	if w.hasLogBase.Load() {
 		w.manifest.logPosition = w.logPosition.Load()
 	}

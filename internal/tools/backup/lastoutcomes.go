@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/palisade-docs/quire"
@@ -14,12 +15,16 @@ import (
 	"github.com/palisade-docs/quire/internal/storage/durable"
 )
 
-// lastOutcomesName has the decisions that follow the last segment: aborts, and commits without a change. Its payload
+// lastOutcomesPrefix and the end of a segment name a file with the decisions that follow the last segment of a log: aborts, and commits without a change. Its payload
 // is the first and the last version of an interval without a change, and the loggedOutcomes of that interval.
 const (
-	lastOutcomesName   = "last-outcomes"
+	lastOutcomesPrefix = "last-outcomes."
 	lastOutcomesFormat = 1
 )
+
+func formatLastOutcomesName(after quire.Version) string {
+	return lastOutcomesPrefix + strconv.FormatUint(after, 10)
+}
 
 // saveLastOutcomes saves the decisions through position, which no change separates from the last segment.
 // A failed export only delays them until the next call.
@@ -36,7 +41,7 @@ func (l *logWriter) saveLastOutcomes(ctx context.Context, position quire.Version
 	}
 	if l.lacksOutcomeExport = outcomes == nil; outcomes != nil && len(outcomes.versions) > 0 {
 		if payload := append(appendUvarints(nil, after, position), outcomes.encodeOutcomes(after)...); !bytes.Equal(payload, l.savedLastOutcomes) {
-			if err := l.writeVerifiedFile(lastOutcomesName, durable.EncodeFile(lastOutcomesFormat, payload)); err != nil {
+			if err := l.writeVerifiedFile(formatLastOutcomesName(after), durable.EncodeFile(lastOutcomesFormat, payload)); err != nil {
 				return err
 			}
 			l.savedLastOutcomes = payload
@@ -46,9 +51,24 @@ func (l *logWriter) saveLastOutcomes(ctx context.Context, position quire.Version
 	return nil
 }
 
-// readLastOutcomes returns nil unless the file lastOutcomesName belongs to the state of version.
+// removeLastOutcomes removes the file that the segment name has made redundant.
+func (l *logWriter) removeLastOutcomes(name segment) error {
+	if l.savedLastOutcomes == nil {
+		return nil
+	}
+	l.savedLastOutcomes = nil
+	return l.Remove(formatLastOutcomesName(name.after))
+}
+
+// readLastOutcomes returns nil unless a file of lastOutcomesPrefix belongs to the state of version.
 func (s store) readLastOutcomes(version quire.Version) (*loggedOutcomes, error) {
-	payload, _, err := s.readVersionedFile(lastOutcomesName, lastOutcomesFormat, lastOutcomesFormat)
+	names, err := s.List("")
+	starts := slices.DeleteFunc(listNamedVersions(names, lastOutcomesPrefix), func(after quire.Version) bool { return after > version })
+	if err != nil || len(starts) == 0 {
+		return nil, err
+	}
+	name := formatLastOutcomesName(slices.Max(starts))
+	payload, _, err := s.readVersionedFile(name, lastOutcomesFormat, lastOutcomesFormat)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	} else if err != nil {
@@ -58,7 +78,7 @@ func (s store) readLastOutcomes(version quire.Version) (*loggedOutcomes, error) 
 	after, through := reader.ReadUvarint(), reader.ReadUvarint()
 	outcomes, err := decodeOutcomes(reader.GetRemaining(), after)
 	if err != nil {
-		return nil, s.classifyDecodingError(lastOutcomesName, err)
+		return nil, s.classifyDecodingError(name, err)
 	} else if version < after || version > through {
 		return nil, nil
 	}

@@ -31,6 +31,14 @@ func TestLossOfTheLastSegmentsIsDamage(t *testing.T) {
 				requireError(t, discardResult(Restore(t.Context(), startEmptyCluster(t, 1), newOptions(files.fs))), ErrDamaged)
 				requireNoError(t, verifyVersion(t, files.fs, last.after))
 
+				if isStopped {
+					instant := time.Now()
+					time.Sleep(time.Second)
+					requireNoError(t, discardResult(source.Put(t.Context(), "later", nil)))
+					requireNoError(t, discardResult(Create(t.Context(), source, newUpdateOptions(files.fs))))
+					requireError(t, discardResult(verifyTime(t, files.fs, instant)), ErrDamaged)
+					return
+				}
 				// The next follower saves the lost commits again.
 				requireNoError(t, running.stopFollowing())
 				requireNoError(t, startFollower(t, source, newOptions(files.fs)).stopFollowing())

@@ -130,7 +130,7 @@ func TestAbortAfterTheLastCommitSurvivesARestore(t *testing.T) {
 					requireNoError(t, discardResult(source.ResolveOutcome(t.Context(), "resolved", result.Version)))
 					requireNoError(t, running.stopFollowing())
 					if isDamaged {
-						writeFile(t, files.fs, files.getPath("last-outcomes"), nil)
+						writeFile(t, files.fs, files.getPath(formatLastOutcomesName(result.Version)), nil)
 					}
 
 					destination := startEmptyCluster(t, 1)
@@ -149,7 +149,7 @@ func TestAbortAfterTheLastCommitSurvivesARestore(t *testing.T) {
 }
 
 func TestRestoreAtATimeHasTheAbortsBeforeIt(t *testing.T) {
-	// With the short delay, lastOutcomesName never has the abort.
+	// With the short delay, no file of lastOutcomesPrefix has the abort.
 	for _, delay := range []time.Duration{10 * time.Millisecond, 3 * segmentInterval} {
 		t.Run(delay.String(), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -177,6 +177,36 @@ func TestRestoreAtATimeHasTheAbortsBeforeIt(t *testing.T) {
 				requireNoError(t, discardResult(commitBody(t, destination, "later", "repeated")))
 				requireBody(t, destination, "repeated")
 			})
+		})
+	}
+}
+
+func TestResumedRestoreHasTheAbortAtTheEndOfAnEarlierLog(t *testing.T) {
+	for _, isLogEnded := range []bool{false, true} {
+		runWithTenantBackup(t, func(f *tenantFixture) {
+			source, options := f.other, f.options
+			for index, id := range []string{"resolved", "other"} {
+				running := startFollower(f.T, source, f.options)
+				result, err := commitBody(f.T, source, "before "+id, []string{"current", "mistake"}[index])
+				requireNoError(f, err)
+				running.waitUntilCurrent()
+				requireNoError(f, discardResult(source.ResolveOutcome(f.Context(), id, result.Version)))
+				if requireNoError(f, running.stopFollowing()); index == 0 {
+					options.Time, options.Warn = time.Now(), func(string) {}
+					time.Sleep(time.Second)
+				}
+				if isLogEnded {
+					f.putObject("later", id)
+					f.saveBackup()
+				}
+			}
+			f.cluster = testcluster.Start(f.T, testcluster.Options{NodeCount: 1, HasInitialGap: true})
+			f.interruptRestore(options)
+			options.Time = time.Time{}
+			requireNoError(f, f.runRestore(options))
+			destination := f.cluster.Connect()
+			_, _ = commitBody(f.T, destination, "resolved", "stale")
+			requireBody(f.T, destination, "current")
 		})
 	}
 }

@@ -86,6 +86,13 @@ func (u *updater) removeVersions(ctx context.Context, versions, removed []quire.
 		through, _, isValid := parseBodyName(name)
 		return isValid && isRemoved(through)
 	})
+	// The newest of these files may also cover a later snapshot without a change.
+	outcomeStarts := listNamedVersions(names, lastOutcomesPrefix)
+	for _, after := range outcomeStarts {
+		if err == nil && isRemoved(after+1) && !neededEnds[after] && after != slices.Max(outcomeStarts) {
+			err = u.Remove(formatLastOutcomesName(after))
+		}
+	}
 	for _, version := range removed {
 		if err == nil {
 			err = u.Remove(formatWithdrawnName(version))

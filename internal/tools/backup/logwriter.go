@@ -50,7 +50,7 @@ type logWriter struct {
 	outcomes outcomeExporter
 	// lacksOutcomeExport is set if a node of release 0.5.0 has answered the last export.
 	lacksOutcomeExport bool
-	// savedLastOutcomes is the payload that this writer last wrote to lastOutcomesName.
+	// savedLastOutcomes is the payload that this writer last wrote after its last segment, or nil.
 	savedLastOutcomes []byte
 }
 
@@ -223,6 +223,7 @@ func (l *logWriter) saveSegment(ctx context.Context, events []quire.WatchEvent) 
 		l.savedExport.Store(&export)
 		l.logPosition.Store(name.through)
 		l.logBytes.Add(int64(len(payload)))
+		err = l.removeLastOutcomes(name)
 	}
 	return err
 }

@@ -51,6 +51,8 @@ type manifest struct {
 	// previousVersion is that of the preceding snapshot, or 0 if it is unknown. logPosition is the version through which
 	// the log of a follower had continued that snapshot when this one was complete, or 0.
 	previousVersion, logPosition quire.Version
+	// earlierLogEnd is the content of logEndName when this snapshot was complete.
+	earlierLogEnd quire.Version
 	// commitMark is the value of the commitMark of version.
 	commitMark uint64
 	// continuedVersions has the last version before each jump that this history has continued without a loss, newest first.
@@ -142,7 +144,7 @@ func decodeManifestFile(payload []byte, format uint32) (*manifest, error) {
 	}
 	encodedLog, _ := fields.Find(tagManifestLog)
 	reader = codec.NewReader(encodedLog)
-	m.previousVersion, m.logPosition, m.commitMark = reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint()
+	m.previousVersion, m.logPosition, m.commitMark, m.earlierLogEnd = reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint()
 	encodedVersions, _ := fields.Find(tagManifestContinued)
 	m.continuedVersions = decodeUvarints(encodedVersions)
 	return m, cmp.Or(err, fieldsErr)
@@ -178,7 +180,7 @@ func (s store) writeManifestFile(name string, m *manifest) error {
 		encodedDecline = appendUvarints(encodedDecline, uint64(m.belowPeak[metric]), uint64(m.declineDepth[metric]))
 	}
 	payload = codec.AppendField(payload, tagManifestDecline, encodedDecline)
-	payload = codec.AppendField(payload, tagManifestLog, appendUvarints(nil, m.previousVersion, m.logPosition, m.commitMark))
+	payload = codec.AppendField(payload, tagManifestLog, appendUvarints(nil, m.previousVersion, m.logPosition, m.commitMark, m.earlierLogEnd))
 	payload = codec.AppendField(payload, tagManifestContinued, appendUvarints(nil, m.continuedVersions...))
 	return s.writeFile(name, durable.EncodeFile(manifestFormat, payload))
 }

@@ -96,19 +96,25 @@ func checkRestoreState(ctx context.Context, client *quire.Client, snapshot quire
 	return true, nil
 }
 
-// selectRestoredPoint is selectPoint, except that an unfinished restore of an earlier version continues by default, or with its own Options.Time.
+// selectRestoredPoint is selectPoint, except that an unfinished restore of an earlier version continues by default, or with its own version or time.
 func (r *restorer) selectRestoredPoint(ctx context.Context, markerKey string) (*restorePoint, error) {
-	if markerKey == "" || r.options.Version != 0 {
+	if markerKey == "" {
 		return r.selectPoint(r.options)
 	}
 	marker, err := r.client.Get(ctx, markerKey)
 	if err != nil {
 		return nil, err
 	}
+	var timeMs uint64
 	options := r.options
-	options.Time = time.Time{}
-	if _, err := fmt.Sscanf(string(marker.Body), markerBodyFormat, &options.Version); err == nil && strings.HasSuffix(string(marker.Body), r.formatMarkerTime()) {
+	options.Version, options.Time = 0, time.Time{}
+	_, _ = fmt.Sscanf(string(marker.Body), markerBodyFormat+markerTimeFormat, &options.Version, &timeMs)
+	if options.Version != 0 && cmp.Or(r.options.Version, options.Version) == options.Version && (r.options.Time.IsZero() || encodeTime(r.options.Time) == timeMs) {
 		if point, err := r.selectPoint(options); err == nil && point.matchesMarkerKey(markerKey) {
+			// The time also selects the outcomes.
+			if timeMs != 0 {
+				r.options.Time = time.UnixMilli(int64(timeMs))
+			}
 			return point, nil
 		}
 	}

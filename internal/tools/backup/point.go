@@ -102,6 +102,9 @@ func (s store) checkChainEnd(segments []segment, base *manifest, through quire.V
 		return cmp.Or(s.checkNoHole(segments, through, math.MaxUint64), s.checkLogEnd(through))
 	case next.previousVersion == base.version && next.logPosition > through:
 		return s.newHoleError(through, next.logPosition)
+	case next.previousVersion == base.version && through < next.earlierLogEnd && next.earlierLogEnd <= next.version &&
+		!slices.ContainsFunc(segments, func(name segment) bool { return name.through == next.earlierLogEnd }):
+		return s.newHoleError(through, next.earlierLogEnd)
 	}
 	return s.checkNoHole(segments, through, next.version)
 }

@@ -49,6 +49,9 @@ func (u *updater) removeNamedVersion(ctx context.Context, version, latestVersion
 	switch holdName := findHoldName(names, version); {
 	case err != nil || listErr != nil:
 		return cmp.Or(err, listErr)
+	case slices.Contains(listWithdrawnVersions(names), version) && !slices.Contains(versions, version):
+		// The prune that follows completes the removal.
+		return nil
 	case !slices.Contains(versions, version):
 		return fmt.Errorf("%w %d: %s has the snapshots %v", ErrVersionNotRetained, version, u.Locate(""), versions)
 	case version == latestVersion:
@@ -215,5 +218,11 @@ func (s store) listLargeBodies() (map[digest]bool, error) {
 			stored[parsed] = true
 		}
 	}
-	return stored, err
+	spareNames, spareErr := s.List(spareDirectoryPrefix + bodiesName)
+	for _, name := range spareNames {
+		if parsed, isValid := parseSpareName(name); isValid {
+			stored[parsed] = true
+		}
+	}
+	return stored, cmp.Or(err, spareErr)
 }

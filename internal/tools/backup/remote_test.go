@@ -2,11 +2,9 @@ package backup
 
 import (
 	"crypto/sha256"
-	"errors"
 	"io"
 	"net/url"
 	"slices"
-	"strings"
 	"testing"
 	"testing/iotest"
 	"testing/synctest"
@@ -21,23 +19,17 @@ import (
 type remoteDirectory struct {
 	storage.Storage
 	listedCount int
-	// announcedNames has the arguments of BeginRemoval. CheckReusable refuses the names under refusedPrefix, if that is set.
+	// announcedNames has the arguments of BeginRemoval, whose removals stay pending.
 	announcedNames []string
-	refusedPrefix  string
 }
-
-var errNotReusable = errors.New("the file is not reusable")
 
 func (r *remoteDirectory) BeginRemoval(names []string) (io.Closer, error) {
 	r.announcedNames = append(r.announcedNames, names...)
 	return r.Storage.BeginRemoval(names)
 }
 
-func (r *remoteDirectory) CheckReusable(name string) error {
-	if r.refusedPrefix != "" && strings.HasPrefix(name, r.refusedPrefix) {
-		return errNotReusable
-	}
-	return nil
+func (r *remoteDirectory) HasPendingRemoval(name string) bool {
+	return slices.Contains(r.announcedNames, name)
 }
 
 func (*remoteDirectory) IsRemote() bool { return true }
@@ -64,20 +56,38 @@ func TestRemoteUpdateRewritesAMissingBodyOfTheHistory(t *testing.T) {
 	})
 }
 
-func TestRemoteUpdateAnnouncesRemovalsAndChecksReusedPacks(t *testing.T) {
+func TestLateDeleteRemovesNoFileThatASnapshotNeeds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		source, files, body := startEmptyCluster(t, 1), newTestStore(vfs.NewMem()), generateBody(1, maxPackedBodyBytes+1)
-		requireNoError(t, discardResult(source.Put(t.Context(), "video", body)))
 		requireNoError(t, discardResult(Create(t.Context(), source, newOptions(files.fs))))
-		remote := &remoteDirectory{Storage: files.Storage, refusedPrefix: packsName}
+		remote := &remoteDirectory{Storage: files.Storage}
 		u := &updater{store: store{Storage: remote}, options: newUpdateOptions(files.fs), client: source, clusterID: source.GetClusterID()}
 		u.options.KeepCount = 1
-		requireError(t, discardResult(u.saveSnapshot(t.Context(), func(commitMark) {})), errNotReusable)
+		saveSnapshot := func() *manifest {
+			m, err := u.saveSnapshot(t.Context(), func(commitMark) {})
+			requireNoError(t, err)
+			return m
+		}
+		var m *manifest
+		for _, content := range [][]byte{body, generateBody(2, len(body)), body} {
+			requireNoError(t, discardResult(source.Put(t.Context(), "video", content)))
+			m = saveSnapshot()
+		}
+		if name := formatFileName(bodiesName, sha256.Sum256(body)); !remote.HasPendingRemoval(name) {
+			t.Fatalf("the prunes announced %q, expected %s among them", remote.announcedNames, name)
+		}
+		// A killed prune of an unfinished snapshot can leave its pack.
+		remote.announcedNames = append(remote.announcedNames, formatFileName(packsName, m.packs[0]))
+		saveSnapshot()
+		for _, name := range remote.announcedNames {
+			requireNoError(t, files.Remove(name))
+		}
+		requireNoError(t, discardResult(Verify(t.Context(), newOptions(files.fs))))
 
-		requireNoError(t, discardResult(source.Put(t.Context(), "video", generateBody(2, len(body)))))
-		requireNoError(t, discardResult(u.saveSnapshot(t.Context(), func(commitMark) {})))
-		if name := formatFileName(bodiesName, sha256.Sum256(body)); !slices.Contains(remote.announcedNames, name) {
-			t.Fatalf("the prune announced %q, expected %s among them", remote.announcedNames, name)
+		requireNoError(t, discardResult(source.Put(t.Context(), "video", generateBody(3, len(body)))))
+		saveSnapshot()
+		if names, err := files.List(spareDirectoryPrefix + bodiesName); err != nil || len(names) > 0 {
+			t.Fatalf("the spare bodies are %q with error %v, expected none", names, err)
 		}
 	})
 }

@@ -178,6 +178,7 @@ func (w *writer) publishManifest(ctx context.Context) error {
 		w.manifest.time = cmp.Or(previous.time, w.manifest.time)
 		// The running log may have begun at this version, so its position shows nothing about the preceding snapshot.
 		w.manifest.previousVersion, w.manifest.logPosition = previous.previousVersion, previous.logPosition
+		w.manifest.earlierLogEnd = previous.earlierLogEnd
 		if !previous.hasSameContent(w.manifest) {
 			if isInUse, err := w.isInUseByRestore(ctx, previous); isInUse || err != nil {
 				return err

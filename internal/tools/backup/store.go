@@ -29,7 +29,7 @@ const (
 	copyBufferBytes = 256 << 10
 	// maxFileBytes bounds each file but a large body.
 	maxFileBytes = 256 << 20
-	// maxRemovalBatchCount bounds the files that a killed prune keeps from being reused.
+	// maxRemovalBatchCount bounds the files whose removal a killed prune leaves pending.
 	maxRemovalBatchCount = 1000
 )
 
@@ -213,10 +213,14 @@ func (s store) writeVerifiedFile(name string, content []byte) error {
 
 // removeUnreferenced removes the backup's files in subdirectory that referenced does not name.
 func (u *updater) removeUnreferenced(ctx context.Context, subdirectory string, referenced map[digest]bool) error {
-	return u.removeMatching(ctx, subdirectory, func(name string) bool {
+	err := u.removeMatching(ctx, subdirectory, func(name string) bool {
 		parsed, isValid := parseFileName(name)
 		return isValid && !referenced[parsed]
 	})
+	if _, _, isContent := splitContentName(subdirectory + "/"); err == nil && isContent {
+		err = u.removeUnreferencedSpares(ctx, subdirectory, referenced)
+	}
+	return err
 }
 
 // removeMatching removes the files in subdirectory, finished or not, whose final names satisfy isRemoved.

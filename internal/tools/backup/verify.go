@@ -36,6 +36,9 @@ func Verify(ctx context.Context, options Options) (Summary, error) {
 }
 
 func (s store) verifyPoint(ctx context.Context, point *restorePoint, options Options) (*manifest, error) {
+	if err := s.checkNotWithdrawn(point); err != nil {
+		return nil, err
+	}
 	seenBodies := map[digest]bool{}
 	if err := s.verifyUnseenFiles(ctx, point.base, options, seenBodies); err != nil {
 		return nil, err

@@ -19,9 +19,14 @@ func formatWithdrawnName(version quire.Version) string {
 	return withdrawnManifestPrefix + strconv.FormatUint(version, 10)
 }
 
-func listWithdrawnVersions(names []string) (versions []quire.Version) {
+func listWithdrawnVersions(names []string) []quire.Version {
+	return listNamedVersions(names, withdrawnManifestPrefix)
+}
+
+// listNamedVersions returns the number of each of names that is prefix and a number.
+func listNamedVersions(names []string, prefix string) (versions []quire.Version) {
 	for _, name := range names {
-		if version, _ := strconv.ParseUint(strings.TrimPrefix(name, withdrawnManifestPrefix), 10, 64); name == formatWithdrawnName(version) {
+		if version, _ := strconv.ParseUint(strings.TrimPrefix(name, prefix), 10, 64); name == prefix+strconv.FormatUint(version, 10) {
 			versions = append(versions, version)
 		}
 	}
@@ -54,7 +59,7 @@ func (s store) withdrawManifests(removed []quire.Version) (withdrawn []quire.Ver
 	return withdrawn, names, err
 }
 
-// checkNotWithdrawn fails if a prune may be removing a file of point. The caller has written its hold.
+// checkNotWithdrawn fails if a prune may be removing a file of point. A restore calls it after it has written its hold.
 func (s store) checkNotWithdrawn(point *restorePoint) error {
 	names, err := s.List("")
 	if err != nil {

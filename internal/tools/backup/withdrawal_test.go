@@ -65,7 +65,9 @@ func TestPruneCompletesOrUndoesAnInterruptedWithdrawal(t *testing.T) {
 			if isHeld {
 				requireNoError(t, files.writeFile(formatHoldPrefix(first)+"cluster", nil))
 			}
-			pruneToCount(t, files.fs, 0)
+			options := newOptions(files.fs)
+			options.Version = first
+			requireNoError(t, discardResult(Prune(t.Context(), options)))
 			if isHeld {
 				requireVersions(t, files.fs, first, latest)
 				requireNoError(t, verifyVersion(t, files.fs, logged))

@@ -131,8 +131,8 @@ func (w *writer) savePack(ctx context.Context, objects table, encodedTable []byt
 	name, needed := sha256.Sum256(encodedTable), objects.listPackedBodies()
 	bodies := make(map[digest][]byte, len(needed))
 	if w.IsRemote() {
-		if slices.ContainsFunc(overlapping, func(pack savedPack) bool { return pack.name == name }) {
-			return w.CheckReusable(formatFileName(packsName, name))
+		if slices.ContainsFunc(overlapping, func(pack savedPack) bool { return pack.name == name }) && !w.HasPendingRemoval(formatFileName(packsName, name)) {
+			return nil
 		}
 		overlapping = nil
 	}

@@ -111,8 +111,8 @@ func (*Directory) BeginRemoval([]string) (io.Closer, error) {
 	return closerFunc(func() error { return nil }), nil
 }
 
-// CheckReusable implements Storage.
-func (*Directory) CheckReusable(string) error { return nil }
+// HasPendingRemoval implements Storage.
+func (*Directory) HasPendingRemoval(string) bool { return false }
 
 // Lock implements Storage.
 func (d *Directory) Lock() (io.Closer, error) {

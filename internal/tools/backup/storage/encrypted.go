@@ -146,8 +146,8 @@ func (e encryptedStorage) BeginRemoval(names []string) (io.Closer, error) {
 	return e.Storage.BeginRemoval(storedNames)
 }
 
-func (e encryptedStorage) CheckReusable(name string) error {
-	return e.Storage.CheckReusable(e.encryptName(name))
+func (e encryptedStorage) HasPendingRemoval(name string) bool {
+	return e.Storage.HasPendingRemoval(e.encryptName(name))
 }
 
 func (e encryptedStorage) Locate(name string) string { return e.Storage.Locate(e.encryptName(name)) }

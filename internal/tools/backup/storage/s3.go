@@ -76,12 +76,7 @@ func requireETag(err error, getETag func() *string) error {
 	return err
 }
 
-func (s *s3Storage) Exists(name string) (bool, error) {
-	if err := s.CheckReusable(name); err != nil {
-		return false, err
-	}
-	return s.checkExistence(s.ctx, name)
-}
+func (s *s3Storage) Exists(name string) (bool, error) { return s.checkExistence(s.ctx, name) }
 
 func (s *s3Storage) checkExistence(ctx context.Context, name string) (bool, error) {
 	head, err := s.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &s.bucket, Key: s.getKey(name)})

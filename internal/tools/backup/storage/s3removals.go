@@ -8,8 +8,6 @@ import (
 	"strings"
 	"sync"
 	"time"
-
-	"github.com/palisade-docs/quire/internal/base/errcode"
 )
 
 // No client can withdraw a DELETE that got no response, so a proxy may deliver it after a later run has reused the file.
@@ -48,13 +46,7 @@ func (p *pendingRemovals) getRemainingTime(name string) time.Duration {
 	return time.Until(p.deadlines[name])
 }
 
-func (s *s3Storage) CheckReusable(name string) error {
-	if remaining := s.removals.getRemainingTime(name); remaining > 0 {
-		return errcode.New(errcode.Unavailable, "the backup needs %s again, but a request to delete it got no response and may still take effect; retry in %s",
-			s.Locate(name), (remaining + time.Second).Truncate(time.Second))
-	}
-	return nil
-}
+func (s *s3Storage) HasPendingRemoval(name string) bool { return s.removals.getRemainingTime(name) > 0 }
 
 func (s *s3Storage) BeginRemoval(names []string) (io.Closer, error) {
 	recordName := removalRecordPrefix + rand.Text()
@@ -64,7 +56,7 @@ func (s *s3Storage) BeginRemoval(names []string) (io.Closer, error) {
 	s.announcedRemovals.Store(recordName, names)
 	return closerFunc(func() error {
 		s.announcedRemovals.Delete(recordName)
-		return s.closeRemovalRecord(recordName, slices.DeleteFunc(slices.Clone(names), func(name string) bool { return s.removals.getRemainingTime(name) <= 0 }))
+		return s.closeRemovalRecord(recordName, slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !s.HasPendingRemoval(name) }))
 	}), nil
 }
 

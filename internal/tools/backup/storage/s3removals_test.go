@@ -12,7 +12,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/tools/backup/storage/storagetest"
 )
 
@@ -59,17 +58,14 @@ func (b *delayingBucket) advanceClock(duration time.Duration) {
 	b.time = b.time.Add(duration)
 }
 
-func requireRefusedReuse(t *testing.T, files Storage, name string) {
+func requirePendingRemoval(t *testing.T, files Storage, name string, expected bool) {
 	t.Helper()
-	_, existsErr := files.Exists(name)
-	for _, err := range []error{existsErr, files.CheckReusable(name), files.Write(name, strings.NewReader(""))} {
-		if !errcode.Has(err, errcode.Unavailable) || !strings.Contains(err.Error(), "may still take effect") {
-			t.Fatalf("the reuse of %q has error %v, expected a refusal", name, err)
-		}
+	if files.HasPendingRemoval(name) != expected {
+		t.Fatalf("HasPendingRemoval(%q) is not %t", name, expected)
 	}
 }
 
-func TestFileIsNotReusedWhileItsDeleteMayTakeEffect(t *testing.T) {
+func TestUnansweredDeleteIsPendingUntilItsSignatureExpires(t *testing.T) {
 	storagetest.IsolateEnvironment(t)
 	t.Setenv("AWS_ACCESS_KEY_ID", "test-user")
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "test-password")
@@ -105,18 +101,18 @@ func TestFileIsNotReusedWhileItsDeleteMayTakeEffect(t *testing.T) {
 					t.Fatalf("the removal has error %v after status %d", err, test.status)
 				}
 				requireError(t, removal.Close(), nil)
-				requireRefusedReuse(t, files, "delayed")
+				requirePendingRemoval(t, files, "delayed", true)
 			})
 			for range 2 {
 				runWriter(func(files Storage) {
-					if requireRefusedReuse(t, files, "delayed"); !test.isKilled {
-						requireError(t, files.CheckReusable("answered"), nil)
+					if requirePendingRemoval(t, files, "delayed", true); !test.isKilled {
+						requirePendingRemoval(t, files, "answered", false)
 					}
 				})
 				bucket.advanceClock(requestValidity / 2)
 			}
-			runWriter(func(files Storage) { requireError(t, files.Write("delayed", strings.NewReader("")), nil) })
-			if names := slices.Collect(maps.Keys(bucket.objects)); !slices.Equal(names, []string{"delayed"}) {
+			runWriter(func(files Storage) { requirePendingRemoval(t, files, "delayed", false) })
+			if names := slices.Collect(maps.Keys(bucket.objects)); len(names) > 0 {
 				t.Fatalf("the bucket has %q, expected no record", names)
 			}
 		})

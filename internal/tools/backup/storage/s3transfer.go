@@ -101,9 +101,6 @@ func (s *s3Storage) putObject(ctx context.Context, client *s3.Client, name strin
 }
 
 func (s *s3Storage) Write(name string, content io.Reader) error {
-	if err := s.CheckReusable(name); err != nil {
-		return err
-	}
 	var part bytes.Buffer
 	if err := readPart(&part, content); err != nil {
 		return err

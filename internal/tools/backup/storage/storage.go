@@ -32,8 +32,8 @@ type Storage interface {
 	Remove(name string) error
 	// BeginRemoval must precede Remove for names that a later writer may need again, and be closed after those calls.
 	BeginRemoval(names []string) (io.Closer, error)
-	// CheckReusable fails while a removal of name by this or an earlier writer may still take effect, as do Write and Exists.
-	CheckReusable(name string) error
+	// HasPendingRemoval reports whether an announced removal of name, by this or an earlier writer, may still take effect.
+	HasPendingRemoval(name string) bool
 	// Lock excludes other writers until the result is closed, or the process ends. After ErrLockLost no change succeeds.
 	Lock() (io.Closer, error)
 	// Locate returns the path or URL under which an operator finds the file.

@@ -119,11 +119,16 @@ export function createVersionsCard(key, createLink, onRestore, signal) {
   return createCard("Versions", "", list, footer);
 }
 
+/** Returns the newest retained object of key. @param {string} key @param {AbortSignal} signal */
+async function findLastObject(key, signal) {
+  const { versions = [] } = await callMethod("HistoryService/ListVersions", { key, limit: versionPageSize }, signal);
+  return versions.find((entry) => !entry.deleted)?.object;
+}
+
 /** The S3 gateway deletes the marker of an empty bucket at the bucket's first put. @param {ObjectVersion} entry @param {AbortSignal} signal */
 async function isDeletedBucketMarker({ object: { key } }, signal) {
   if (key.indexOf("/") !== key.length - 1) return false;
-  const { versions = [] } = await callMethod("HistoryService/ListVersions", { key, limit: 2 }, signal);
-  return versions.find((entry) => !entry.deleted)?.object.content_type === bucketMarkerType;
+  return (await findLastObject(key, signal))?.content_type === bucketMarkerType;
 }
 
 /**
@@ -146,7 +151,15 @@ export async function loadDeletedPage(prefix, start, createLink, onRestore, sign
 
   const items = deletes.slice(0, deletedPageSize).map((entry) => {
     const reference = { key: entry.object.key, version: "", snapshot: getPrecedingVersion(entry) };
-    const control = createRestoreControl(() => "Restore this object?", () => restoreObject(reference, reference.key, entry, signal).then(() => onRestore(reference.key)));
+    const control = createRestoreControl(() => "Restore this object?", async () => {
+      await restoreObject(reference, reference.key, entry, signal).catch(async (error) => {
+        // The version before the delete may be erased.
+        const object = error.code === "snapshot_too_old" ? await findLastObject(reference.key, signal) : undefined;
+        if (!object) throw error;
+        return restoreObject({ key: object.key, version: object.version, snapshot: object.version }, reference.key, entry, signal);
+      });
+      onRestore(reference.key);
+    });
     return createHistoryItem(createLink(reference), [formatTime(entry.time_ms) + (entry.principal ? `, by ${entry.principal}` : "")], control);
   });
   const list = items.length ? createElement("ol", { className: "history" }, ...items) : createPlaceholder("No deleted objects are retained");
