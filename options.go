@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
-
-	"github.com/palisade-docs/quire/internal/rpc/api"
 )
 
 // ListOption modifies List and Scan.
@@ -171,14 +169,9 @@ type TxOption func(*Tx)
 // The outcome is kept without a time limit.
 func WithID(id string) TxOption { return func(tx *Tx) { tx.setCallerID(id) } }
 
-// AtSnapshot makes the transaction read at version instead of a fresh snapshot. A read of an object that was erased or
-// purged before its first read fails with ErrSnapshotTooOld.
-func AtSnapshot(version Version) TxOption {
-	return func(tx *Tx) {
-		tx.setSnapshot(version)
-		tx.session.historySnapshot = api.FreshHistorySnapshot
-	}
-}
+// AtSnapshot makes the transaction read at version instead of a fresh snapshot. It continues that snapshot: within the read
+// window, it also reads the objects that were erased or purged since. SnapshotAt and ReadAt refuse those.
+func AtSnapshot(version Version) TxOption { return func(tx *Tx) { tx.setSnapshot(version) } }
 
 // TransactOption modifies Transact.
 type TransactOption func(*transactOptions)

@@ -44,8 +44,8 @@ type session struct {
 
 // sendRead sends request at the session's version. It records no dependency.
 func (s *session) sendRead(ctx context.Context, request *quirev1.ReadRequest) (*readResponse, error) {
-	if s.historySnapshot == api.FreshHistorySnapshot {
-		s.historySnapshot = api.GetHistorySnapshot(ctx)
+	if version := api.GetHistorySnapshot(ctx); s.historySnapshot == 0 && version != api.FreshHistorySnapshot {
+		s.historySnapshot = version
 	}
 	request.Snapshot, request.IgnoresRestore = s.version, s.client.ignoresRestores.Load() || api.IsRestoreIgnored(ctx)
 	request.ReadOnly, request.HistorySnapshot = s.reads == nil, s.historySnapshot

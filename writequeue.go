@@ -63,8 +63,7 @@ func (c *Client) runQueuedWrite(ctx context.Context, run *transaction, only writ
 
 // commitInGroup makes one attempt of run as a member of the group of invitation.
 func (c *Client) commitInGroup(ctx context.Context, run *transaction, invitation latewrite.Invitation) (Result, error) {
-	tx := c.Begin()
-	tx.setSnapshot(invitation.Snapshot)
+	tx := c.Begin(AtSnapshot(invitation.Snapshot))
 	defer tx.Rollback()
 	if err := run.function(tx); err != nil {
 		return Result{}, err

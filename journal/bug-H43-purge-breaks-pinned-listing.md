@@ -11,9 +11,9 @@ and not for `AtSnapshot`, with which the S3 gateway reads a version.
 in its first read, and repeats the answer afterwards, which also closes W27 for them. The S3 gateway reads a version, for a get or a part copy, with that version as the history
 snapshot: its lookup has just applied the earlier erasures and purges.
 
-**Rejected.** A fresh history snapshot for every `AtSnapshot`: most S3 writes begin that way, and their first read would take another read round. [W27](bug-W27-erased-version-is-read.md) later made that the default, and exempted the gateway.
+**Rejected.** A fresh history snapshot for every `AtSnapshot`: most S3 writes begin that way, and their first read would take another read round.
 
-**Still open.** A client of 0.5.0 sends no field, so a later purge ends its reads after the read window, despite a pin.
+**Still open.** A client of 0.5.0 and a program's own `AtSnapshot` send no field, so a later purge ends their reads after the read window, despite a pin.
 
 **Cost.** The first read of `get_snapshot(version)` takes one read round, so it needs a leader.
 

@@ -13,15 +13,17 @@ read has a second version, `history_snapshot`, through which erasures and purges
 | `revert`, `Tx.CopyVersion` | The commit's snapshot. The commit also conflicts with later purges and erasures |
 | `--at`, `?snapshot=`, `SnapshotAt`, `ReadAt`; `get_snapshot(version)` in Python and TypeScript | A fresh version |
 | An open snapshot or transaction, a backup, an S3 get of a version that its lookup found | Its own version |
-| `AtSnapshot`; a raw `Read` or `ReadBody` without the field | A fresh version |
-| A client of 0.5.0 | Purges below the read floor. Erasures apply only below the pins |
+| A raw `Read` or `ReadBody` without the field | A fresh version |
+| A client of 0.5.0, `AtSnapshot` | Purges below the read floor. Erasures apply only below the pins |
 
 **Still open.** The last row reads an erased object while the read window or a pin keeps its version. Refusing it would fail every long listing, and every 0.5.0 backup,
 of a suspended bucket, and the server cannot tell such a reader from a new one: both send the same bytes. The Python and TypeScript clients are recognized by the
 binary Connect protocol together with `Quire-Lineage`, so a raw caller with both is treated like them.
 
-**Raw reads and `AtSnapshot`** were at first in that row too. A raw caller can state that its snapshot is open, so its default is now the safe one. `AtSnapshot` was left out because most S3 writes begin
-with it; the gateway now states its history snapshot instead. Both pay one read round.
+**Raw reads** were at first in that row too. A raw caller can state that its snapshot is open, so its default is now the safe one, for one read round.
+
+**`AtSnapshot` got that default too, and lost it again.** A model-made checker then reported over 100 reads of recent snapshots that were refused after a purge. The manual of 0.5.0 allows that ("at once, or
+when they leave the read window"), but programs use `AtSnapshot` to continue a snapshot, and it has no option to say so. `SnapshotAt` and `ReadAt` are the new reads. `TestTransactionAtARecentSnapshotOutlastsAPurge` keeps that.
 
 **A bug in that fix.** At first every raw read without the field was new, so a paged listing or download that follows the manual failed after one put into a suspended bucket. A model-made tester found that within
 minutes. A request with a `start` or an `offset` now counts as a continuation, and so does one whose principal took that snapshot from the same node, among its last 32,768 or more. So a raw caller that states a

@@ -7,7 +7,6 @@ import (
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
-	"github.com/palisade-docs/quire/internal/rpc/api"
 )
 
 // replaceVersion overwrites b/a and erases its object at version, as a put into a suspended S3 bucket does.
@@ -134,7 +133,6 @@ func TestOnlyOpenSnapshotsReadErasedAndPurgedObjects(t *testing.T) {
 			for prefix, cause := range map[string]string{"b/": "was erased", "t/": "precedes the purge"} {
 				f.requireError(getError(f.readTree(f.client, prefix, version)), quire.ErrSnapshotTooOld, cause)
 				f.requireError(getError(f.client.ReadAt(ctx, version, quire.Reads{Stats: []string{prefix + "a"}})), quire.ErrSnapshotTooOld, cause)
-				f.requireError(getError(f.client.Begin(quire.AtSnapshot(version)).Get(ctx, prefix+"a")), quire.ErrSnapshotTooOld, cause)
 				for _, snapshot := range opened {
 					if object, err := snapshot.Get(ctx, prefix+"a"); err != nil || string(object.Body) != body {
 						f.Fatalf("an open snapshot reads a wrong body under %q, or error %v", prefix, err)
@@ -144,7 +142,7 @@ func TestOnlyOpenSnapshotsReadErasedAndPurgedObjects(t *testing.T) {
 			f.passReadWindow()
 		}
 		// This read has no history_snapshot.
-		f.requireError(getError(f.client.Begin(quire.AtSnapshot(version)).Stat(api.WithHistorySnapshot(ctx, 0), "t/a")), quire.ErrSnapshotTooOld, "precedes the purge")
+		f.requireError(getError(f.client.Begin(quire.AtSnapshot(version)).Stat(ctx, "t/a")), quire.ErrSnapshotTooOld, "precedes the purge")
 	})
 }
 
@@ -165,5 +163,16 @@ func TestOpenReadOfARetainedVersionOutlastsItsErasure(t *testing.T) {
 		}
 		f.requireError(getError(f.readTree(f.client, "b/", erased)), quire.ErrSnapshotTooOld, "was erased")
 		f.requireError(getError(f.client.ReadAt(ctx, erased, quire.Reads{Stats: []string{"b/a"}})), quire.ErrSnapshotTooOld, fmt.Sprint("got at version ", erased))
+	})
+}
+
+func TestTransactionAtARecentSnapshotOutlastsAPurge(t *testing.T) {
+	runFixture(t, 1, func(f *fixture) {
+		version := f.putText("t/a", "old")
+		f.putText("t/a", "new")
+		requireValue(f.client.Purge(f.Context(), "t/"))
+		if listing, err := f.client.Begin(quire.AtSnapshot(version)).List(f.Context(), "t/"); err != nil || len(listing.Entries) != 1 || listing.Entries[0].Version != version {
+			f.Fatalf("the listing is %+v (error %v), expected the object of version %d", listing, err, version)
+		}
 	})
 }
