@@ -184,6 +184,8 @@ func TestLegalVariationPasses(t *testing.T) {
 			s.addOperation("foreign read", Operation{Kind: KindRead, Snapshot: 7, Error: ErrorSnapshotTooOld})
 			s.addOperation("foreign commit", newFailedCommit("foreign", 7, ErrorOutcomeUnknown))
 			s.addOperation("foreign resolve", Operation{Kind: KindResolve, ID: "foreign", Snapshot: 7, Error: ErrorOutcomeExpired})
+			s.addOperation("generated commit", newFailedCommit("v7.a", 7, ErrorOutcomeUnknown))
+			s.addOperation("generated lookup", Operation{Kind: KindLookup, ID: "v7.a", Error: ErrorOutcomeExpired})
 		},
 		"a concurrent resend at a stale snapshot gets the first outcome": func(s *script) {
 			s.byName["resend"].Start, s.byName["resend"].Snapshot = s.byName["move"].Start-1, 1

@@ -1,6 +1,9 @@
 package history
 
-import "slices"
+import (
+	"fmt"
+	"slices"
+)
 
 // VersionGap is a jump of the cluster's version from LastAssigned to End at a return without a voter. The cluster
 // refuses the versions above LastShared and below End.
@@ -17,8 +20,12 @@ func (c *checker) isForeignVersion(version uint64) bool {
 // isRefusedAsForeign reports whether operation got outcome_expired for a foreign snapshot, before any reply
 // had shown a decision of its id.
 func (c *checker) isRefusedAsForeign(operation *Operation) bool {
-	report := c.transactionByID[operation.ID].firstReport
-	return operation.Error == ErrorOutcomeExpired && c.isForeignVersion(operation.Snapshot) && (report == nil || report.End > operation.Start)
+	t, snapshot := c.transactionByID[operation.ID], operation.Snapshot
+	if snapshot == 0 {
+		// The lookup of a generated id has its snapshot only in the id.
+		_, _ = fmt.Sscanf(operation.ID, "v%d.", &snapshot)
+	}
+	return operation.Error == ErrorOutcomeExpired && c.isForeignVersion(snapshot) && (t.firstReport == nil || t.firstReport.End > operation.Start)
 }
 
 // skipVersionGaps returns the last version that follows version without a commit.
