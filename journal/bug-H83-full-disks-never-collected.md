@@ -16,4 +16,4 @@ After three failed cycles, or one timeout, the status has a notice with the erro
 must start a node, add one or free space, as the notice says. Deletes need that last half.
 
 **Tests.** `TestDeletesFreeFullDisksBesideTwoDeadNodes` fails without the fix, and covers the notice. `TestOnlyTheSecondWorkingReplicaIsCopiedIntoTheReserve` covers the bounds.
-In the tester's script, puts resumed 8 s after the delete, in one run.
+In the tester's script, puts resumed 8 s after the delete, in both of two runs.

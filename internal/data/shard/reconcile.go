@@ -244,8 +244,8 @@ func (c *reconciler) clearForReseeding(ctx context.Context) (isCleared bool, err
 	minVersion := c.getKnownFeedFloor()
 	c.reseedVersion = cmp.Or(c.reseedVersion, c.progress.getApplied())
 	copies := c.findCopies(ctx, held, true, c.selectReplacingRanges)
-	// The ranges of a replica at the initial version are empty, so it has nothing to keep.
-	isEmpty := c.progress.getApplied() == keyspace.InitialVersion && len(copies) > 0
+	// The ranges of a replica at the initial version are empty, so it has nothing to keep, except a journal that it has not replayed.
+	isEmpty := c.progress.getApplied() == keyspace.InitialVersion && len(copies) > 0 && !c.skipsReplay
 	if len(held.Subtract(copies)) > 0 && !isEmpty {
 		return false, nil
 	}

@@ -223,7 +223,8 @@ func TestReplayOnAFullDiskStopsBeforeItExceedsTheMemory(t *testing.T) {
 
 func TestReplicaWithPeersStartsWithoutAReplayThatExceedsTheMemory(t *testing.T) {
 	for _, isPeerDestroyed := range []bool{false, true} {
-		runCluster(t, 2, []shardSpec{newShard("", 1, 2)}, func(t *testing.T, c *testCluster) {
+		// The peer of the second shard must not justify a reset that discards the first.
+		runCluster(t, 3, []shardSpec{newShard("", 1, 2), newShard("k", 1, 3)}, func(t *testing.T, c *testCluster) {
 			const descriptorBytes = 1 << 20
 			c.waitUntilConverged()
 			for index := range 5 * replayBatchBytes / 4 / descriptorBytes {
