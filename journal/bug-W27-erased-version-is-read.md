@@ -23,7 +23,7 @@ binary Connect protocol together with `Quire-Lineage`, so a raw caller with both
 **Raw reads** were at first in that row too. A raw caller can state that its snapshot is open, so its default is now the safe one, for one read round.
 
 **`AtSnapshot` got that default too, and lost it again.** A model-made checker then reported over 100 reads of recent snapshots that were refused after a purge. The manual of 0.5.0 allows that ("at once, or
-when they leave the read window"), but programs use `AtSnapshot` to continue a snapshot, and it has no option to say so. `SnapshotAt` and `ReadAt` are the new reads. `TestTransactionAtARecentSnapshotOutlastsAPurge` keeps that.
+when they leave the read window"), but programs use `AtSnapshot` to continue a snapshot, and it has no option to say so. `SnapshotAt` and `ReadAt` are the new reads. `TestTransactionAtARecentSnapshotOutlastsAPurge` keeps that. One run of that checker for 3 minutes, with 428,106 records, was then clean.
 
 **A bug in that fix.** At first every raw read without the field was new, so a paged listing or download that follows the manual failed after one put into a suspended bucket. A model-made tester found that within
 minutes. A request with a `start` or an `offset` now counts as a continuation, and so does one whose principal took that snapshot from the same node, among its last 32,768 or more. So a raw caller that states a
