@@ -41,12 +41,16 @@ func (t *Tx) Commit(ctx context.Context) (Result, error) {
 	if t.decision.IdReused || !t.decision.Outcome.GetCommitted() {
 		return Result{}, t.buildDecisionError()
 	}
+	markUploadsCommitted(t.writes)
 	return Result{ID: t.id, Version: t.decision.Outcome.Version, Snapshot: t.session.version, Attempts: 1}, nil
 }
 
 // prepareRequest sets t.request. It uploads before it takes a snapshot, which would age meanwhile.
 func (t *Tx) prepareRequest(ctx context.Context) error {
 	if err := validateWriteCount(t.writes); err != nil {
+		return err
+	}
+	if err := checkUploadPredecessors(t.writes); err != nil {
 		return err
 	}
 	if err := t.session.client.resolveEarlierCommits(ctx, t.writes); err != nil {

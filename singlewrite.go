@@ -26,6 +26,7 @@ func (c *Client) PutStream(ctx context.Context, key string, body io.Reader, opti
 	if err != nil {
 		return Result{}, err
 	}
+	source.refuseUncommittedRemainder()
 	result, err := c.commitStream(ctx, put, source, checkpointPath)
 	source.endUpload(err)
 	return result, err

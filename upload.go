@@ -45,6 +45,9 @@ type Upload struct {
 	body         []byte
 	// head is the start of a body that DescribeBody has read. It is nil for a stored body.
 	head []byte
+	// isCommitted is nil unless the upload has read bytes of a reader that cannot seek. A later, empty
+	// upload of that reader has it as isPredecessorCommitted.
+	isCommitted, isPredecessorCommitted *atomic.Bool
 }
 
 // Release stops renewing the lease. The server reclaims the body unless a transaction has put it.
@@ -64,8 +67,12 @@ func (c *Client) Upload(ctx context.Context, body io.Reader, options ...UploadOp
 		return nil, err
 	}
 	upload, err := c.uploadBody(ctx, source, settings)
-	source.endUpload(err)
-	return upload, err
+	if err != nil {
+		source.endUpload(err)
+		return nil, err
+	}
+	source.endUncommittedUpload(upload, settings)
+	return upload, nil
 }
 
 func (c *Client) uploadBody(ctx context.Context, body io.Reader, options uploadOptions) (*Upload, error) {

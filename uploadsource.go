@@ -8,7 +8,9 @@ import (
 	"os"
 	"reflect"
 	"runtime"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"weak"
 
 	"github.com/palisade-docs/quire/internal/client/checkpointfile"
@@ -21,8 +23,10 @@ const maxSourceHeadBytes = 64 << 10
 // It is global, since the repeated call may use a new Client.
 var failedReads sync.Map
 
-// failedRead describes what a failed call has read.
+// failedRead describes what a failed call has read, or an Upload whose commit may yet fail.
 type failedRead struct {
+	// isCommitted is that of the Upload, or nil after a failed call.
+	isCommitted *atomic.Bool
 	// isExhausted is set if the body has ended, so that its remainder is empty.
 	isExhausted bool
 	// headBytes and headDigest describe the start of the body. They are set only with a checkpoint.
@@ -46,6 +50,8 @@ type uploadSource struct {
 	emptyBodyErr error
 	// expectedHead is nil, or the start that the body has yet to match.
 	expectedHead *failedRead
+	// isPredecessorCommitted is nil, or the isCommitted of the last Upload that has read bytes of body.
+	isPredecessorCommitted *atomic.Bool
 
 	head              []byte
 	hasData, hasEnded bool
@@ -69,7 +75,9 @@ func openSource(body io.Reader, checkpointPath string) (*uploadSource, error) {
 		source.emptyBodyErr = fmt.Errorf("it is at its end, offset %d; seek to its start, or pass an io.SectionReader", offset)
 	}
 	if identity, pointer := identifyReader(body); pointer != nil {
-		if earlier, isRepeated := failedReads.Load(identity); isRepeated {
+		if earlier, isRepeated := failedReads.Load(identity); isRepeated && earlier.(failedRead).isCommitted != nil {
+			source.isPredecessorCommitted = earlier.(failedRead).isCommitted
+		} else if isRepeated {
 			source.emptyBodyErr = errors.New("a failed call has read it, and could not rewind it; pass a new reader of the whole body")
 			if !earlier.(failedRead).isExhausted {
 				return nil, newError(CodeInvalidArgument, "cannot read the body: %v", source.emptyBodyErr)
@@ -146,23 +154,74 @@ func (s *uploadSource) endUpload(err error) {
 	if !s.hasData {
 		return
 	}
-	identity, pointer := identifyReader(s.body)
 	if err == nil || s.rewindBody() {
+		identity, _ := identifyReader(s.body)
 		failedReads.Delete(identity)
 		failedReads.Delete(s.checkpointPath)
 		return
 	}
 	failure := failedRead{isExhausted: s.hasEnded, headBytes: len(s.head), headDigest: sha256.Sum256(s.head)}
-	if pointer != nil {
-		if _, wasRecorded := failedReads.Swap(identity, failure); !wasRecorded {
-			runtime.AddCleanup(pointer, func(identity readerIdentity) { failedReads.Delete(identity) }, identity)
-		}
-	}
+	s.recordRead(failure)
 	if s.checkpointPath != "" && s.expectedHead == nil {
 		failedReads.Store(s.checkpointPath, failure)
 		// The absence of the file discards the record, and the call may have failed before it created the file.
 		if file, err := os.OpenFile(s.checkpointPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); err == nil {
 			_ = file.Close()
+		}
+	}
+}
+
+func (s *uploadSource) recordRead(read failedRead) {
+	if identity, pointer := identifyReader(s.body); pointer != nil {
+		if _, wasRecorded := failedReads.Swap(identity, read); !wasRecorded {
+			runtime.AddCleanup(pointer, func(identity readerIdentity) { failedReads.Delete(identity) }, identity)
+		}
+	}
+}
+
+// endUncommittedUpload replaces endUpload after a successful Client.Upload. It links an empty upload to the previous one of
+// the same reader, since only the commit can tell the next member of a tar.Reader from a repetition after a conflict.
+func (s *uploadSource) endUncommittedUpload(upload *Upload, settings uploadOptions) {
+	switch {
+	case s.seeker != nil:
+		s.endUpload(nil)
+	case s.hasData:
+		upload.isCommitted = new(atomic.Bool)
+		s.recordRead(failedRead{isCommitted: upload.isCommitted})
+		failedReads.Delete(s.checkpointPath)
+	case settings.expectedSize == nil:
+		upload.isPredecessorCommitted = s.isPredecessorCommitted
+	}
+}
+
+// refuseUncommittedRemainder is for a call that commits the body by itself.
+func (s *uploadSource) refuseUncommittedRemainder() {
+	if s.isPredecessorCommitted != nil && !s.isPredecessorCommitted.Load() {
+		s.emptyBodyErr = errors.New("an Upload that is not committed has read it; put that Upload, or Put an empty body")
+	}
+}
+
+// checkUploadPredecessors refuses an empty Upload whose reader has given its bytes to an Upload that is neither committed nor in writes.
+func checkUploadPredecessors(writes []write) error {
+	for _, next := range writes {
+		if next.put == nil || next.put.upload == nil {
+			continue
+		}
+		isCommitted := next.put.upload.isPredecessorCommitted
+		if isCommitted == nil || isCommitted.Load() || slices.ContainsFunc(writes, func(other write) bool {
+			return other.put != nil && other.put.upload != nil && other.put.upload.isCommitted == isCommitted
+		}) {
+			continue
+		}
+		return newError(CodeInvalidArgument, "the Upload for key %q is empty, and an Upload that is not committed has read the same reader; put that one, or pass ExpectSize(0)", next.key)
+	}
+	return nil
+}
+
+func markUploadsCommitted(writes []write) {
+	for _, next := range writes {
+		if next.put != nil && next.put.upload != nil && next.put.upload.isCommitted != nil {
+			next.put.upload.isCommitted.Store(true)
 		}
 	}
 }

@@ -7,6 +7,8 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/palisade-docs/quire"
@@ -114,5 +116,70 @@ func TestPutStreamAcceptsAReaderAgainAfterItsEnd(t *testing.T) {
 			requireNoError(t, err)
 			requireEqual(t, "body", getText(t, client, "key"), body)
 		}
+	})
+}
+
+func TestCommitRefusesTheEmptyRemainderOfAnUncommittedUpload(t *testing.T) {
+	runWithCluster(t, oneNode, func(t *testing.T, _ *testcluster.Cluster, client *quire.Client) {
+		stream, attemptCount := io.MultiReader(strings.NewReader("body")), 0
+		putStream := func(tx *quire.Tx) error {
+			upload, err := client.Upload(t.Context(), stream)
+			attemptCount++
+			tx.PutUpload("document-"+strconv.Itoa(attemptCount), upload)
+			return err
+		}
+		_, err := client.Transact(t.Context(), func(tx *quire.Tx) error {
+			tx.DependOnKey("counter")
+			_, err := tx.GetSnapshot(t.Context())
+			if err == nil && attemptCount == 0 {
+				_, err = client.Put(t.Context(), "counter", nil)
+			}
+			return errors.Join(err, putStream(tx))
+		})
+		requireError(t, err, quire.ErrInvalidArgument)
+		requireEqual(t, "attempt count", attemptCount, 2)
+
+		tx := client.Begin()
+		requireNoError(t, putStream(tx))
+		_, err = tx.Commit(t.Context())
+		requireError(t, err, quire.ErrInvalidArgument)
+		_, err = client.PutStream(t.Context(), "key", stream)
+		requireError(t, err, quire.ErrInvalidArgument)
+
+		// The caller may also fail before it puts the first Upload.
+		stream = io.MultiReader(strings.NewReader("body"))
+		upload, err := client.Upload(t.Context(), stream)
+		requireNoError(t, err)
+		upload.Release()
+		_, err = client.Transact(t.Context(), putStream)
+		requireError(t, err, quire.ErrInvalidArgument)
+	})
+}
+
+func TestUploadAcceptsAReusedReaderWithAnEmptyBody(t *testing.T) {
+	runWithCluster(t, oneNode, func(t *testing.T, _ *testcluster.Cluster, client *quire.Client) {
+		var buffer bytes.Buffer
+		uploadText := func(text string, options ...quire.UploadOption) *quire.Upload {
+			buffer.WriteString(text)
+			upload, err := client.Upload(t.Context(), &buffer, options...)
+			requireNoError(t, err)
+			return upload
+		}
+		commitUploads := func(uploads ...*quire.Upload) {
+			tx := client.Begin()
+			for index, upload := range uploads {
+				tx.PutUpload(strconv.Itoa(index), upload)
+			}
+			_, err := tx.Commit(t.Context())
+			requireNoError(t, err)
+		}
+		commitUploads(uploadText("same transaction"), uploadText(""), uploadText(""))
+		first, second := uploadText("earlier transaction"), uploadText("")
+		commitUploads(first)
+		commitUploads(second)
+		_, err := client.PutStream(t.Context(), "key", &buffer)
+		requireNoError(t, err)
+		uploadText("discarded").Release()
+		commitUploads(uploadText("", quire.ExpectSize(0)))
 	})
 }
