@@ -7,7 +7,7 @@ import sys
 import weakref
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
-from typing import Protocol, runtime_checkable
+from typing import Protocol, TypeGuard, cast
 
 from quire._checkpoint import HEADER
 from quire._errors import QuireError
@@ -17,16 +17,23 @@ READ_BYTES = 256 << 10
 MAX_HEAD_BYTES = 64 << 10
 
 
-@runtime_checkable
 class BinaryReader(Protocol):
     def read(self, size: int, /) -> bytes: ...
 
 
-@runtime_checkable
 class Seeker(Protocol):
     def seekable(self) -> bool: ...
     def tell(self) -> int: ...
     def seek(self, offset: int, /) -> int: ...
+
+
+# Since Python 3.12, isinstance of a protocol ignores __getattr__, by which NamedTemporaryFile delegates.
+def is_binary_reader(source: object) -> TypeGuard[BinaryReader]:
+    return hasattr(source, "read")
+
+
+def is_seeker(source: object) -> TypeGuard[Seeker]:
+    return all(hasattr(source, name) for name in ("seekable", "tell", "seek"))
 
 
 @dataclass(frozen=True)
@@ -68,9 +75,15 @@ def release_unreferenced_sources() -> None:
 def get_offset(source: object) -> int | None:
     """Return None if source cannot seek. The members of a tar stream raise instead of saying so."""
     with contextlib.suppress(Exception):
-        if isinstance(source, Seeker) and source.seekable():
+        if is_seeker(source) and source.seekable():
             return source.tell()
     return None
+
+
+def iterate_chunks(source: BinaryReader | Iterable[bytes]) -> Iterable[bytes]:
+    if is_binary_reader(source):
+        return iter(lambda: source.read(READ_BYTES), b"")
+    return cast(Iterable[bytes], source)
 
 
 class SourceGuard:
@@ -119,7 +132,7 @@ class SourceGuard:
             failed_reads_by_checkpoint_path[self._checkpoint_path] = read
 
     def _rewind_source(self) -> bool:
-        if self._offset is not None and isinstance(self._source, Seeker):
+        if self._offset is not None and is_seeker(self._source):
             # A gzip file states that it can seek, whatever it wraps.
             with contextlib.suppress(Exception):
                 self._source.seek(self._offset)
@@ -143,7 +156,7 @@ class SourceGuard:
         source, self._has_begun = self._source, True
         if not self._is_replayable:
             record_read(source, EarlierRead(is_exhausted=False))
-        for chunk in iter(lambda: source.read(READ_BYTES), b"") if isinstance(source, BinaryReader) else source:
+        for chunk in iterate_chunks(source):
             self._head += memoryview(chunk)[: MAX_HEAD_BYTES - len(self._head)]
             self._verify_head()
             yield chunk
