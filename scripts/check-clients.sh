@@ -39,6 +39,7 @@ echo "-- TypeScript"
   npm ci --ignore-scripts
   npm pack --pack-destination "$work_directory"
   npm run lint
+  node dist/transport-test.js
   # The installations get the lowest allowed version of the one dependency that has a range.
   protobuf=@bufbuild/protobuf@$(jq -r '.dependencies["@bufbuild/protobuf"] | ltrimstr("^")' package.json)
   npm install --prefix "$work_directory/typescript-package" "$protobuf" "$work_directory"/*.tgz

@@ -9,6 +9,7 @@ import { hasCode, NoReplyError, QuireError } from "./errors.js";
 /** Every node certificate has this name, so a node is reachable at any address. */
 const NODE_SERVER_NAME = "node.quire.internal";
 const CONTENT_TYPE = "application/proto";
+const WRITE_CHUNK_BYTES = 64 << 10;
 const MIN_POOL_LIFETIME_MS = 1_000;
 
 /** The connections to one address. A failure retires it, since a load balancer may give new connections another node. */
@@ -57,7 +58,14 @@ export class Transport {
     if (this.#isClosed) throw new QuireError("invalid_argument", "the client is closed");
     const body = encodeRequest(method.input, request);
     // The node's interim responses restart the timeout while the request is in the buffers of a slow link.
-    const headers: http.OutgoingHttpHeaders = { "Content-Type": CONTENT_TYPE, "Connect-Protocol-Version": "1", "Quire-Report-Progress": "1" };
+    // An HTTP proxy drops Connection, and so gets none.
+    const headers: http.OutgoingHttpHeaders = {
+      "Content-Type": CONTENT_TYPE,
+      "Content-Length": body.length,
+      "Connect-Protocol-Version": "1",
+      "Quire-Report-Progress": "1",
+      Connection: "keep-alive, Quire-Report-Progress",
+    };
     if (this.#token) headers.Authorization = `Bearer ${this.#token}`;
     if (clusterId) headers["Quire-Cluster-Id"] = clusterId;
     if (lineage) headers["Quire-Lineage"] = lineage;
@@ -66,8 +74,7 @@ export class Transport {
     let failure: QuireError | undefined;
     try {
       signal?.throwIfAborted();
-      const response = await postBody(url, { method: "POST", agent: pool.agent, headers, timeout: timeoutMs, signal }, body);
-      return fromBinary(method.output, await readResponse(response));
+      return fromBinary(method.output, await postBody(url, { method: "POST", agent: pool.agent, headers, signal }, body, timeoutMs));
     } catch (cause) {
       signal?.throwIfAborted();
       throw (failure = convertError(address, cause));
@@ -105,17 +112,39 @@ function encodeRequest<Input extends DescMessage>(schema: Input, request: Messag
   }
 }
 
-function postBody(url: string, options: http.RequestOptions, body: Uint8Array): Promise<http.IncomingMessage> {
+/** Returns the encoded message of a success. The timeout of a socket is not used, since Node.js doubles it while a write is pending. */
+function postBody(url: string, options: http.RequestOptions, body: Uint8Array, timeoutMs: number): Promise<Uint8Array> {
   return new Promise((resolve, reject) => {
-    const request = (url.startsWith("https:") ? https : http).request(url, options, resolve);
-    request.on("error", reject).on("timeout", () => request.destroy(new Error("the request timed out"))).end(body);
+    const request = (url.startsWith("https:") ? https : http).request(url, options);
+    const timer = setTimeout(() => request.destroy(new Error("the request timed out")), timeoutMs);
+    const restartTimer = () => void timer.refresh();
+    const writeChunk = (offset: number) => {
+      const endOffset = offset + WRITE_CHUNK_BYTES;
+      if (endOffset >= body.length) request.end(body.subarray(offset), restartTimer);
+      else {
+        request.write(body.subarray(offset, endOffset), (error) => {
+          if (error) return;
+          restartTimer();
+          writeChunk(endOffset);
+        });
+      }
+    };
+    request.on("error", reject).on("information", restartTimer);
+    request.on("response", (response) => void readResponse(response, restartTimer).then(resolve, reject));
+    request.on("close", () => {
+      clearTimeout(timer);
+    });
+    writeChunk(0);
   });
 }
 
-/** Returns the encoded message of a success. */
-async function readResponse(response: http.IncomingMessage): Promise<Uint8Array> {
+async function readResponse(response: http.IncomingMessage, reportProgress: () => void): Promise<Uint8Array> {
   const chunks: Buffer[] = [];
-  for await (const chunk of response) chunks.push(chunk as Buffer);
+  reportProgress();
+  for await (const chunk of response) {
+    chunks.push(chunk as Buffer);
+    reportProgress();
+  }
   const [content, code] = [Buffer.concat(chunks), response.headers["quire-error-code"]];
   if (typeof code === "string") throw new QuireError(code, (JSON.parse(content.toString()) as { message?: string }).message ?? "");
   if (response.statusCode !== 200 || response.headers["content-type"] !== CONTENT_TYPE) throw new Error(`HTTP ${response.statusCode} is no response of a node`);

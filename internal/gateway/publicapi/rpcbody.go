@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/net/http/httpguts"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
@@ -63,7 +64,9 @@ func newRPCBody(writer http.ResponseWriter, request *http.Request) *rpcBody {
 		request: request, source: request.Body, controller: http.NewResponseController(writer), startTime: time.Now(),
 		isJSON: strings.Contains(contentType, "json"), hasEnvelope: strings.HasPrefix(contentType, "application/grpc"),
 	}
-	if request.Header.Get(progressHeader) == "1" && request.ProtoMajor == 1 && request.ProtoMinor == 1 {
+	// The header is hop-by-hop, since a proxy such as nginx takes an interim response for the final one.
+	if request.Header.Get(progressHeader) == "1" && request.ProtoMajor == 1 && request.ProtoMinor == 1 &&
+		httpguts.HeaderValuesContainsToken(request.Header["Connection"], progressHeader) {
 		body.progressWriter, body.lastReportTime = writer, body.startTime
 	}
 	return body

@@ -48,7 +48,12 @@ func TestSlowResponseEndsOnlyIfItStalls(t *testing.T) {
 
 func TestSlowRequestGetsInterimResponsesOnlyIfItAsks(t *testing.T) {
 	runWithCluster(t, testcluster.Options{NodeCount: 1}, func(f *fixture) {
-		for value, expectedCount := range map[string]int32{"0": 0, "1": 3} {
+		// An HTTP proxy replaces Connection, and may forward the other header.
+		for headers, expectedCount := range map[[2]string]int32{
+			{"Quire-Report-Progress: 0", "Connection: Quire-Report-Progress"}:             0,
+			{"Quire-Report-Progress: 1", "Connection: keep-alive"}:                        0,
+			{"Quire-Report-Progress: 1", "Connection: keep-alive, quire-report-progress"}: 3,
+		} {
 			body, writer := io.Pipe()
 			go func() {
 				for _, text := range []string{"{", " ", "}"} {
@@ -58,11 +63,11 @@ func TestSlowRequestGetsInterimResponsesOnlyIfItAsks(t *testing.T) {
 				writer.Close()
 			}()
 			var interimCount atomic.Int32
-			request := f.newRequest(http.MethodPost, "/quire.v1.StoreService/Read", body, "Content-Type: application/json", "Quire-Report-Progress: "+value)
+			request := f.newRequest(http.MethodPost, "/quire.v1.StoreService/Read", body, "Content-Type: application/json", headers[0], headers[1])
 			trace := &httptrace.ClientTrace{Got1xxResponse: func(int, textproto.MIMEHeader) error { interimCount.Add(1); return nil }}
 			f.getField(f.sendRequest(request.WithContext(httptrace.WithClientTrace(request.Context(), trace))), "snapshot")
 			if interimCount.Load() != expectedCount {
-				f.Errorf("Quire-Report-Progress: %s got %d interim responses, expected %d", value, interimCount.Load(), expectedCount)
+				f.Errorf("%q got %d interim responses, expected %d", headers, interimCount.Load(), expectedCount)
 			}
 		}
 	})

@@ -23,6 +23,8 @@ HEADERS = {
     "Accept-Encoding": "identity",
     # The node's interim responses restart the timeout while the request is in the buffers of a slow link.
     "Quire-Report-Progress": "1",
+    # An HTTP proxy drops this, and so gets no interim response.
+    "Connection": "keep-alive, Quire-Report-Progress",
 }
 PATHS_BY_REQUEST_TYPE = {
     method.input_type.full_name: f"/{service.full_name}/{method.name}"
