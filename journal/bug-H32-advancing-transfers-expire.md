@@ -14,7 +14,7 @@ A timeout that grows with the size was rejected, since it would wait a minute fo
 Connect's library for Node.js exposes no socket, so TypeScript now posts with `node:http`, as Python does with `httpx`.
 
 **Cost.** A Python thread for each upload, and for each listing or download of several requests. An unfinished generator holds its pin until it is closed or collected. A slow upload to a node of 0.5.0 still relies on doubling timeouts.
-An HTTP proxy that streams requests must pass or drop interim responses.
+The interim responses broke uploads through nginx, which is [H72](bug-H72-uploads-behind-nginx.md).
 
 **Tests.** Each case failed in both languages. `TestSlowRequestGetsInterimResponsesOnlyIfItAsks` covers the node. The reproduction scripts `advancing-listing-loses-its-pin`, `advancing-upload-expires`,
 `python-commit-never-arrives-on-slow-link` (94 s) and `typescript-transfer-fails-on-slow-link` passed.

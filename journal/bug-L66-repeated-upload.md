@@ -11,7 +11,7 @@ Of 30 MiB, Go committed 10 and Python 18, with a valid digest. TypeScript upload
 |---|---|
 | Seekable (Go, Python) | A failed call seeks back, and verifies that. An offset other than 0 is refused with a checkpoint, or if no byte follows |
 | Any other but a list or array, which a failed call has read in part | Refused. The clients remember it by a weak reference, and Python a built-in iterator by its reference count |
-| The same, read to its end | Refused if it is now empty. Go remembers only failed calls, since a `tar.Reader` is the body of each member, also of an empty one |
+| The same, read to its end | Refused if it is now empty. Go remembers only failed calls and [uncommitted uploads](bug-L78-empty-upload-after-conflict.md), since a `tar.Reader` is the body of each member, also of an empty one |
 | A new wrapper, with the same checkpoint | Refused unless it begins with the 64 KiB that the failed call has read, or if it is empty and the checkpoint is not |
 | A new wrapper in a transaction function that runs again | An empty upload is refused at a key where an earlier attempt put one with bytes |
 
