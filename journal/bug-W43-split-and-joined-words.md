@@ -37,6 +37,6 @@ Most other differences that were examined are logos such as `XeTeX`, and words t
 | Always separate a superscript | Rejected. `m2`, `H2O` and `1st` would be lost |
 
 **Cost.** Every index is rebuilt at the upgrade, since `extraction.Version` changed. Words near a boundary count twice for the ranking, and the unlikely reading matches too (`Along` for the drop cap of `A long`).
-A word with several boundaries has at most three readings. A PDF drop cap of several letters is not attached.
+[W80](bug-W80-boundaries-flip-together.md) added further readings. A PDF drop cap of several letters is not attached.
 
 **Tests.** `boundary_test.go`; each failed before. `drop-cap-splits-word` first failed with the fix, since the initial's top lay just below the center of the first line. All three scripts pass now.

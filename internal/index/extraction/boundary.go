@@ -11,7 +11,7 @@ import (
 )
 
 // An ambiguous boundary lies between two adjacent letters or digits that may or may not form one word, as before a superscript.
-// The first reading separates or joins them, and an alternative reading does the opposite.
+// The first reading separates or joins them, and writeBoundaryReadings adds the alternatives.
 const (
 	separatingBoundary = string(pdfium.SeparatingBoundary)
 	joiningBoundary    = string(pdfium.JoiningBoundary)
@@ -19,8 +19,6 @@ const (
 )
 
 const (
-	// boundaryContextCount is the number of words on each side of a boundary that the alternative reading repeats.
-	boundaryContextCount = 4
 	// maxTrackedBytes bounds boundaryWriter.markedText between two writes.
 	maxTrackedBytes = 16 << 10
 	// retainedBytes is the end of markedText that remains at that limit, as context for a later boundary.
@@ -28,8 +26,7 @@ const (
 )
 
 var (
-	firstReadingReplacer       = strings.NewReplacer(separatingBoundary, " ", joiningBoundary, "")
-	alternativeReadingReplacer = strings.NewReplacer(separatingBoundary, "", joiningBoundary, " ")
+	firstReadingReplacer = strings.NewReplacer(separatingBoundary, " ", joiningBoundary, "")
 	// ordinalSuffix omits those of one letter, which are also footnote marks.
 	ordinalSuffix = regexp.MustCompile(`^(?i:st|nd|rd|th|er|[eè]?re|i?[eè]me|n?de|s?te)(\PL|$)`)
 )
@@ -147,33 +144,4 @@ func isBoundary(character rune) bool { return strings.ContainsRune(boundaryMarke
 
 func hasBoundary(text []byte) bool {
 	return bytes.Contains(text, []byte(separatingBoundary)) || bytes.Contains(text, []byte(joiningBoundary))
-}
-
-// writeBoundaryReadings writes the alternative reading of each passage of markedText that has a boundary. The passages do not
-// overlap. A word with both kinds of boundary is whole in neither reading, so it follows them once more.
-func (e *extractor) writeBoundaryReadings(markedText []byte) {
-	if !hasBoundary(markedText) {
-		return
-	}
-	e.openAside()
-	defer e.closeAside()
-	e.writeAlternativeReading(func() {
-		words, end := bytes.Fields(markedText), 0
-		for index, word := range words {
-			if !hasBoundary(word) {
-				continue
-			}
-			start := max(end, index-boundaryContextCount)
-			if start > end {
-				e.writeBreak()
-			}
-			end = min(len(words), index+1+boundaryContextCount)
-			e.writeString(alternativeReadingReplacer.Replace(string(bytes.Join(words[start:end], []byte(" ")))) + " ")
-		}
-		for _, word := range words {
-			if bytes.Contains(word, []byte(separatingBoundary)) && bytes.Contains(word, []byte(joiningBoundary)) {
-				e.writeString("\n" + strings.Join(strings.FieldsFunc(string(word), isBoundary), ""))
-			}
-		}
-	})
 }

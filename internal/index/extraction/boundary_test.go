@@ -1,6 +1,8 @@
 package extraction
 
 import (
+	"fmt"
+	"math"
 	"strings"
 	"testing"
 
@@ -125,4 +127,37 @@ func TestBoundariesOfLongParagraphsHaveBothReadings(t *testing.T) {
 func TestUniformRunsHaveOneReading(t *testing.T) {
 	body := buildWordFile(`<style styleId="A"><basedOn val="A"/></style>`, `<p><pPr><vanish/></pPr><r><t>wal</t></r><r><rStyle val="A"/><vanish val="0"/><t>rus</t></r></p>`)
 	expectTerms(t, []byte(body), Variant{}, "walrus")
+}
+
+func TestPhraseMatchesWithMixedBoundaryReadings(t *testing.T) {
+	expectPhrases(t, []string{"<html>the old building in town emits 12 kg CO<sub>2</sub> per m<sup>2</sup> each year<sup>1</sup> now"},
+		"the old building in town emits 12 kg co2 per m2", "co 2 per m 2", "co2 per m2 each year 1")
+	expectPhrase(t, "<html>a new L<sup>A</sup>T<sub>E</sub>X release", Variant{}, "new latex release")
+	expectPhrases(t, []string{
+		`<html><a class=item>Home</a><a class=item><u>P</u>roducts</a><a class=item>Contact</a>`,
+		`<html><nav class=menu><a>Home</a><a>P<u class=key>r</u>oducts</a><a>Contact</a><sup>1</sup>`,
+	}, "home", "products", "contact")
+}
+
+func TestRotatedPDFTextKeepsItsPunctuationAndAccents(t *testing.T) {
+	for degrees := 0; degrees < 360; degrees += 15 {
+		sine, cosine := math.Sincos(float64(degrees) * math.Pi / 180)
+		matrix := fmt.Sprintf("%f %f %f %f 300 400 Tm ", cosine, sine, -sine, cosine)
+		expectTerms(t, []byte(buildStandardPDF(matrix+"(maria.keller,a^b c~d the lake) Tj")), Variant{}, "maria keller a b c d the lake")
+		expectPhrase(t, buildStandardPDF(matrix+`[(Die K)-83(\310)416(undigung)] TJ`), Variant{}, "die kundigung")
+	}
+}
+
+func TestHyphenWithinAPDFLineJoinsNoWords(t *testing.T) {
+	expectTerms(t, []byte(buildStandardPDF("14 TL (All in- and outbound are) Tj T* (valid) Tj")), Variant{}, "all in and outbound are valid")
+}
+
+func TestPDFLettersDrawnAfterTheirLineStayInTheirWords(t *testing.T) {
+	for _, text := range []string{
+		"[(with Nguy)-556(n and Vi)-556(t today)] TJ 52.68 0 Td [(e)-3669(e)] TJ -52.68 -14 Td (again) Tj",
+		"8.664 0 Td (ith Nguyen and Viet today) Tj -8.664 0 Td (w) Tj 0 -14 Td (again) Tj",
+		"[(w)-222(th Nguyen and Viet toda)] TJ 8.664 0 Td [(i)-10618(y)] TJ -8.664 -14 Td (again) Tj",
+	} {
+		expectTerms(t, []byte(buildStandardPDF(text)), Variant{}, "with nguyen and viet today again")
+	}
 }

@@ -87,3 +87,19 @@ func TestTextThatQuotesAFormatKeepsItsWords(t *testing.T) {
 		"An example\n\nFrom: a\nTo: b\nMIME-Version: 1.0\nX-Note: and otter\n\ntext",
 	}, "and otter")
 }
+
+func TestTextThatQuotesAPDFFileKeepsItsFormatAndLaterWords(t *testing.T) {
+	pdf := string(extractiontest.BuildPDF("a"))
+	expectPhrases(t, []string{
+		"Example:\n" + pdf + "an otter ends with %%EOF",
+		"Example:\n" + strings.Replace(pdf, "%%EOF", "an otter", 1),
+		"Example:\n" + strings.Replace(pdf, "startxref", "%\x00\nstartxref", 1) + "an otter ends with %%EOF",
+		"Example:\n" + pdf + "an otter\x00",
+		"<html>an ot<b>ter</b><pre>%PDF-1.4\n1 0 obj\n</pre>",
+		"<html><pre>" + pdf + "</pre>an ot<b>ter</b>",
+	}, "an otter")
+	binaryPDF := strings.Replace(pdf, "startxref", "%\x00\nstartxref", 1)
+	if _, err := extractTerms(t, "Spool\n"+binaryPDF+"an otter\n"+binaryPDF); !errors.Is(err, Partial) {
+		t.Errorf("two binary PDF files in one body gave the error %v, expected Partial", err)
+	}
+}

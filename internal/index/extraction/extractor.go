@@ -77,7 +77,12 @@ func writeTextWithBudget(ctx context.Context, output io.Writer, body []byte, var
 
 // extractBody returns an empty reason on success. The reason means nothing once e.err is set.
 func (e *extractor) extractBody(body []byte, variant Variant) SkipReason {
-	switch detectFormat(body, variant) {
+	return e.extractFormat(body, variant, detectFormat(body, variant))
+}
+
+// extractFormat is extractBody with a result of detectFormat.
+func (e *extractor) extractFormat(body []byte, variant Variant, format string) SkipReason {
+	switch format {
 	case contenttype.PlainText:
 		e.extractPlainText(body, variant)
 	case contenttype.HTML:

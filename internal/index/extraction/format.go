@@ -75,6 +75,14 @@ func detectFormat(body []byte, variant Variant) string {
 		return contenttype.Binary
 	case contenttype.FindPDFStart(body) >= 0 && !contenttype.HasLongMailHeader(body):
 		return contenttype.PDF
+	default:
+		return detectTextFormat(body, variant, detected)
+	}
+}
+
+// detectTextFormat is detectFormat for a body that is text, and has the result detected of contenttype.DetectType.
+func detectTextFormat(body []byte, variant Variant, detected string) string {
+	switch {
 	case variant.IsHTML, detected == contenttype.HTML, hasHTMLRoot(body, detected):
 		return contenttype.HTML
 	case contenttype.HasLongMailHeader(body):

@@ -48,22 +48,26 @@ func (e *extractor) extractMailAfterText(body []byte, start int, variant Variant
 	e.writeAlternativeReading(func() { e.extractPlainText(body, variant) })
 }
 
-// extractPDFAfterText takes the result of contenttype.FindPDFStart, and also writes the text around the file. If the
-// body starts as text, it may only quote a part of a PDF file, and is then plain text.
+// extractPDFAfterText takes the result of contenttype.FindPDFStart, and also writes the text around the file. A body that
+// starts as text may only quote a PDF file, so all of it is written in its own format unless the file has a zero byte.
 func (e *extractor) extractPDFAfterText(body []byte, start int, variant Variant) SkipReason {
-	end := len(body)
-	if index := bytes.LastIndex(body, []byte("%%EOF")); index > start {
-		end = index + len("%%EOF")
-	}
 	reason := e.extractPDF(body[start:])
 	if contenttype.DetectType(body[:start]) == contenttype.Binary {
 		return reason
 	}
-	if reason != "" && bytes.IndexByte(body, 0) < 0 {
-		e.isPartial = e.isPartial || bytes.Contains(body, []byte("endstream"))
-		e.extractPlainText(body, variant)
-		return ""
+	end := bytes.LastIndexByte(body, 0) + 1
+	hasStream := bytes.Contains(body[start:], []byte("endstream"))
+	if end <= start || !hasStream {
+		e.isPartial = e.isPartial || reason != "" && hasStream
+		return e.extractFormat(body, variant, detectTextFormat(body, variant, contenttype.DetectType(body)))
 	}
+	if index := bytes.Index(body[end:], []byte("%%EOF")); index >= 0 {
+		end += index + len("%%EOF")
+	} else if index = bytes.LastIndex(body, []byte("%%EOF")); index > start {
+		end = index + len("%%EOF")
+	}
+	// A second file, and the text before it, are not read.
+	e.isPartial = e.isPartial || bytes.Contains(body[start+1:], []byte("%PDF-"))
 	e.extractPlainText(body[:start], variant)
 	e.writeBreak()
 	e.extractPlainText(body[end:], variant)

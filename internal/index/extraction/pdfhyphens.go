@@ -3,6 +3,8 @@ package extraction
 import (
 	"regexp"
 	"strings"
+
+	"github.com/palisade-docs/quire/internal/index/extraction/pdfium"
 )
 
 const (
@@ -13,8 +15,8 @@ const (
 )
 
 var (
-	// interruptedStem matches the letters before a hyphen that no lower-case letter follows directly.
-	interruptedStem  = regexp.MustCompile(`([\pL\pM]{2,40})(?:-(?:\s|$)|` + lineEndHyphen + `(?:\P{Ll}|$))`)
+	// interruptedStem matches the letters before a hyphen that ends a line or precedes a pdfium.WideGap.
+	interruptedStem  = regexp.MustCompile(`([\pL\pM]{2,40})(?:-(?:` + string(pdfium.WideGap) + `|\s*$)|` + lineEndHyphen + `(?:\P{Ll}|$))`)
 	wordContinuation = regexp.MustCompile(`^\s*(\p{Ll}[\pL\pM]{1,40})`)
 )
 

@@ -23,11 +23,11 @@ func getCombiningMark(code rune) rune {
 }
 
 // attachAccents replaces each accent that is a separate glyph over a letter by a combining mark after that letter.
-func attachAccents(glyphs []glyph) []glyph {
+func (r *textReader) attachAccents(glyphs []glyph) []glyph {
 	marksByLetter, isAttached := map[int][]rune{}, map[int]bool{}
 	for index, accent := range glyphs {
 		if mark := getCombiningMark(accent.code); mark != 0 {
-			if letterIndex := findAccentedLetter(glyphs, index); letterIndex >= 0 {
+			if letterIndex := r.findAccentedLetter(glyphs, index); letterIndex >= 0 {
 				marksByLetter[letterIndex], isAttached[index] = append(marksByLetter[letterIndex], mark), true
 			}
 		}
@@ -50,9 +50,9 @@ func attachAccents(glyphs []glyph) []glyph {
 }
 
 // findAccentedLetter returns the index of the letter that overlaps most with glyphs[accentIndex], by over half of the smaller box, or -1.
-func findAccentedLetter(glyphs []glyph, accentIndex int) int {
-	accent, distance := glyphs[accentIndex], maxAccentDistance
-	isPunctuation := accent.code == '.' || accent.code == ','
+func (r *textReader) findAccentedLetter(glyphs []glyph, accentIndex int) int {
+	code, distance := glyphs[accentIndex].code, maxAccentDistance
+	isPunctuation := code == '.' || code == ','
 	if isPunctuation {
 		distance = maxDotDistance
 	}
@@ -60,8 +60,12 @@ func findAccentedLetter(glyphs []glyph, accentIndex int) int {
 	bestIndex, bestArea := -1, float32(0)
 	for index := max(0, accentIndex-distance); index < min(len(glyphs), accentIndex+distance); index++ {
 		letter := glyphs[index]
+		if getGap(letter, glyphs[accentIndex]) >= 0 || !unicode.IsLetter(letter.code) || getCombiningMark(letter.code) != 0 {
+			continue
+		}
+		letter, accent := r.removeRotation(letter), r.removeRotation(glyphs[accentIndex])
 		width, height := min(letter.right, accent.right)-max(letter.left, accent.left), min(letter.top, accent.top)-max(letter.bottom, accent.bottom)
-		if width <= 0 || height <= 0 || !unicode.IsLetter(letter.code) || getCombiningMark(letter.code) != 0 {
+		if width <= 0 || height <= 0 {
 			continue
 		}
 		// Kerning also moves punctuation under a letter, but not below its baseline.

@@ -14,7 +14,12 @@ const (
 	JoiningBoundary    = '\ufdd1'
 )
 
+// WideGap stands in the text of a page after a hyphen that more than a word space separates from the rest of its line, such as a margin note.
+const WideGap = '\t'
+
 const (
+	// minWideGap is the width of a WideGap in line heights.
+	minWideGap = 0.65
 	// minBaselineShift is the offset of a superscript or a subscript, and maxBaselineShift that of the next line, in line heights.
 	minBaselineShift, maxBaselineShift = 0.08, 0.7
 	// minDropCapScale is the height of a drop cap in line heights.
@@ -27,6 +32,8 @@ const (
 func isSeparator(code rune) bool {
 	return unicode.IsSpace(code) || code == SeparatingBoundary || code == JoiningBoundary
 }
+
+func isLineBreak(g glyph) bool { return g.code == '\n' }
 
 func isAlphanumeric(code rune) bool { return unicode.IsLetter(code) || unicode.IsDigit(code) }
 
@@ -86,6 +93,9 @@ func (r *textReader) markBoundaries(glyphs []glyph) []glyph {
 // findBoundary returns 0 if separators, which lie between previous and current, are correct.
 func (r *textReader) findBoundary(previous, current glyph, separators []glyph) rune {
 	height, gap := max(previous.getHeight(), current.getHeight()), getGap(previous, current)
+	if previous.code == '-' && len(separators) > 0 && gap > minWideGap*previous.getHeight() && !slices.ContainsFunc(separators, isLineBreak) {
+		return WideGap
+	}
 	if previous.isDropCap || current.isDropCap || gap >= minWordGap*height || !isAlphanumeric(previous.code) || !isAlphanumeric(current.code) ||
 		isRightToLeftLetter(previous.code) && isRightToLeftLetter(current.code) {
 		return 0
@@ -98,8 +108,13 @@ func (r *textReader) findBoundary(previous, current glyph, separators []glyph) r
 		}
 	}
 	// PDFium generates white space around an accent. TeX draws the stroke of "ł" with the code of a space.
+	if len(separators) == 0 {
+		return 0
+	}
+	previous, current = r.removeRotation(previous), r.removeRotation(current)
+	height, gap = max(previous.getHeight(), current.getHeight()), getGap(previous, current)
 	hasStroke := unicode.ToLower(current.code) == 'l' && len(separators) == 1 && gap < minWordGap*height/4
-	if len(separators) > 0 && current.left > previous.left && (previous.hasAccent || current.hasAccent || hasStroke) {
+	if gap < minWordGap*height && current.left > previous.left && (previous.hasAccent || current.hasAccent || hasStroke) {
 		return JoiningBoundary
 	}
 	return 0
@@ -107,14 +122,7 @@ func (r *textReader) findBoundary(previous, current glyph, separators []glyph) r
 
 // findScriptBoundary returns 0 unless current continues the line of previous on another baseline.
 func (r *textReader) findScriptBoundary(previous, current glyph) rune {
-	matrix := r.readMatrix(current)
-	if matrix == nil {
-		return 0
-	}
-	a, b := float64(decodeFloat(matrix)), float64(decodeFloat(matrix[4:]))
-	// The conversions forbid a fused multiply-add, whose rounding differs by architecture.
-	scale := math.Sqrt(float64(a*a) + float64(b*b))
-	cosine, sine := a/scale, b/scale
+	cosine, sine := r.readDirection(current)
 	getSize := func(g glyph) float64 {
 		return float64(math.Abs(cosine)*float64(g.getHeight())) + float64(math.Abs(sine)*float64(g.right-g.left))
 	}

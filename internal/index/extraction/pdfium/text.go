@@ -93,7 +93,7 @@ func (r *textReader) readMatrix(g glyph) []byte {
 }
 
 func (r *textReader) appendGlyphs(glyphs []glyph) {
-	for _, current := range r.markBoundaries(r.attachDropCaps(attachAccents(glyphs))) {
+	for _, current := range r.markBoundaries(r.attachDropCaps(r.sortLines(r.attachAccents(glyphs)))) {
 		if isSeparator(current.code) {
 			r.flushRun()
 			if r.units = utf16.AppendRune(r.units, current.code); current.code == '\n' {
