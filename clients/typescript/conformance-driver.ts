@@ -119,9 +119,13 @@ async function runStep(client: Client, transaction: Transaction, step: Step): Pr
     case "put":
       transaction.putObject(key, body, { contentType: "text/plain", metadata: { note: "é" } });
       break;
-    case "upload":
-      transaction.putObject(key, await client.uploadBody(Readable.from(insertPause([body.subarray(0, -1), body.subarray(-1)], pauses)), { checkpointPath }));
+    case "upload": {
+      // At offset 1000, the second chunk of a large body begins inside a part and crosses its end.
+      const splitOffset = pauses ? -1 : 1000;
+      const chunks = insertPause([body.subarray(0, splitOffset), body.subarray(splitOffset)], pauses);
+      transaction.putObject(key, await client.uploadBody(Readable.from(chunks), { checkpointPath }));
       break;
+    }
     case "reupload": {
       const source = checkpointPath && !isWrapped ? generateChunks(body, failsOnce) : createResumingSource(body, failsOnce);
       const uploadSource = () => client.uploadBody(isWrapped ? insertPause(source, false) : source, { checkpointPath });

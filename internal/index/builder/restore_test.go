@@ -16,14 +16,22 @@ import (
 
 // A later page must equal the one that was read while its generation still existed, scores included.
 func TestLaterPageOutlivesItsGeneration(t *testing.T) {
-	const readWindow = 2 * time.Minute
-	for name, loseGeneration := range map[string]func(f *fixture){
-		"a minute passes":  func(*fixture) { time.Sleep(generation.LeaseDuration + 15*time.Second) },
-		"builder restarts": func(f *fixture) { f.Restart(0) },
-		"drop":             func(f *fixture) { f.requireNoError(f.client.DropIndexes(f.t.Context())) },
+	// A lease ends within the read window only if that exceeds maxLeaseDuration of package generation.
+	const maxLeaseDuration = 10 * time.Minute
+	for name, test := range map[string]struct {
+		readWindow     time.Duration
+		loseGeneration func(f *fixture)
+	}{
+		"a minute passes":  {2 * time.Minute, func(*fixture) { time.Sleep(generation.LeaseDuration + 15*time.Second) }},
+		"lease ends":       {maxLeaseDuration + time.Minute, func(*fixture) { time.Sleep(maxLeaseDuration + 15*time.Second) }},
+		"builder restarts": {2 * time.Minute, func(f *fixture) { f.Restart(0) }},
+		"drop":             {2 * time.Minute, func(f *fixture) { f.requireNoError(f.client.DropIndexes(f.t.Context())) }},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runClusterTest(t, testcluster.Options{Init: quire.InitOptions{ReadWindow: readWindow}}, func(f *fixture) {
+			if testing.Short() && test.readWindow > maxLeaseDuration {
+				t.Skip("simulates over 30 minutes")
+			}
+			runClusterTest(t, testcluster.Options{Init: quire.InitOptions{ReadWindow: test.readWindow}}, func(f *fixture) {
 				f.populate()
 				f.commit(func(tx *quire.Tx) { tx.CopyPrefix("acme/b/", "acme/copy/") })
 				f.checkIndexes()
@@ -45,7 +53,7 @@ func TestLaterPageOutlivesItsGeneration(t *testing.T) {
 				f.checkIndexes()
 				f.commit(func(tx *quire.Tx) { tx.DeletePrefix("acme/copy/") })
 				f.checkIndexes()
-				loseGeneration(f)
+				test.loseGeneration(f)
 				f.checkIndexes()
 				for index, readSecondPage := range readSecondPages {
 					actual, err := readSecondPage()
@@ -53,7 +61,7 @@ func TestLaterPageOutlivesItsGeneration(t *testing.T) {
 						f.t.Errorf("query %d returned page %+v, expected %+v", index, actual, expectedPages[index])
 					}
 				}
-				time.Sleep(2 * readWindow)
+				time.Sleep(2 * test.readWindow)
 				if _, err := readSecondPages[0](); !errors.Is(err, quire.ErrSnapshotTooOld) {
 					f.t.Errorf("a page past its lease and the read window returned error %v, expected ErrSnapshotTooOld", err)
 				}

@@ -209,11 +209,14 @@ func checkDamageToTheLastSyncedRecord(t *testing.T, defersHeaders bool) {
 			flipped[offset] ^= 1
 			clear(zeroed[offset:])
 			for _, content := range [][]byte{flipped, zeroed, flipped[:offset]} {
-				image := fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: unsyncedPercent, RNG: rand.New(rand.NewPCG(1, 1))})
-				replaceFile(t, image, firstSegmentPath, content)
-				for _, nextDefersHeaders := range []bool{false, defersHeaders} {
-					_, _, err := openLog(Options{FS: image, DeferHeaders: nextDefersHeaders})
-					requireErrorIs(t, err, ErrCorrupt)
+				// The first Open can restore the header, so each value of DeferHeaders needs its own image.
+				for _, firstDefersHeaders := range slices.Compact([]bool{false, defersHeaders}) {
+					image := fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: unsyncedPercent, RNG: rand.New(rand.NewPCG(1, 1))})
+					replaceFile(t, image, firstSegmentPath, content)
+					for _, nextDefersHeaders := range []bool{firstDefersHeaders, defersHeaders} {
+						_, _, err := openLog(Options{FS: image, DeferHeaders: nextDefersHeaders})
+						requireErrorIs(t, err, ErrCorrupt)
+					}
 				}
 			}
 		}

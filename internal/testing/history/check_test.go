@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-const generatedID = "v2.0123456789abcdef01234567"
+const generatedID, foreignGeneratedID = "v2.0123456789abcdef01234567", "v7.0123456789abcdef01234567"
 
 func TestValidHistoryPasses(t *testing.T) {
 	s := newValidScript()
@@ -135,6 +135,10 @@ func TestDoctoredHistoryFails(t *testing.T) {
 		{"a forced recovery expires the outcome of a chosen id", RuleExpiry, "resend", func(s *script, o operations) {
 			s.versionGaps, o["resend"].Outcome, o["resend"].Error = []VersionGap{{LastShared: 1, LastAssigned: 6, End: 100}}, nil, ErrorOutcomeExpired
 		}},
+		{"a version gap expires a chosen id that resembles a generated one", RuleExpiry, "chosen lookup", func(s *script, o operations) {
+			s.versionGaps, o["final"].Snapshot = []VersionGap{{LastShared: 6, LastAssigned: 6, End: 100}}, 100
+			s.addOperation("chosen lookup", Operation{Kind: KindLookup, ID: "v7.a", Error: ErrorOutcomeExpired})
+		}},
 		{"a commit expires early", RuleExpiry, "abort", func(_ *script, o operations) { o["abort"].Outcome.Reason = ReasonSnapshotTooOld }},
 		{"the outcome of a chosen id expires", RuleExpiry, "resend", func(_ *script, o operations) {
 			o["resend"].Outcome, o["resend"].Error, o["resend"].End = nil, ErrorOutcomeExpired, 2*time.Hour
@@ -184,8 +188,8 @@ func TestLegalVariationPasses(t *testing.T) {
 			s.addOperation("foreign read", Operation{Kind: KindRead, Snapshot: 7, Error: ErrorSnapshotTooOld})
 			s.addOperation("foreign commit", newFailedCommit("foreign", 7, ErrorOutcomeUnknown))
 			s.addOperation("foreign resolve", Operation{Kind: KindResolve, ID: "foreign", Snapshot: 7, Error: ErrorOutcomeExpired})
-			s.addOperation("generated commit", newFailedCommit("v7.a", 7, ErrorOutcomeUnknown))
-			s.addOperation("generated lookup", Operation{Kind: KindLookup, ID: "v7.a", Error: ErrorOutcomeExpired})
+			s.addOperation("generated commit", newFailedCommit(foreignGeneratedID, 7, ErrorOutcomeUnknown))
+			s.addOperation("generated lookup", Operation{Kind: KindLookup, ID: foreignGeneratedID, Error: ErrorOutcomeExpired})
 		},
 		"a concurrent resend at a stale snapshot gets the first outcome": func(s *script) {
 			s.byName["resend"].Start, s.byName["resend"].Snapshot = s.byName["move"].Start-1, 1

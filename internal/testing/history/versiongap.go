@@ -21,7 +21,7 @@ func (c *checker) isForeignVersion(version uint64) bool {
 // had shown a decision of its id.
 func (c *checker) isRefusedAsForeign(operation *Operation) bool {
 	t, snapshot := c.transactionByID[operation.ID], operation.Snapshot
-	if snapshot == 0 {
+	if snapshot == 0 && generatedIDPattern.MatchString(operation.ID) {
 		// The lookup of a generated id has its snapshot only in the id.
 		_, _ = fmt.Sscanf(operation.ID, "v%d.", &snapshot)
 	}

@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"net/http/httptest"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -27,6 +28,11 @@ func TestBackupOfAClusterWithoutOutcomeExportChangesNoFile(t *testing.T) {
 	fileSystem := vfs.NewMem()
 	_, err = Create(t.Context(), client, newOptions(fileSystem))
 	requireError(t, err, quire.ErrUnavailable)
+	for _, expected := range []string{"release 0.4.0 or earlier", "use a client of its release"} {
+		if !strings.Contains(err.Error(), expected) {
+			t.Errorf("the error is %q, expected it to contain %q", err, expected)
+		}
+	}
 	if names, _ := fileSystem.List(testDirectory); len(names) > 0 {
 		t.Errorf("the refused backup created %q", names)
 	}
