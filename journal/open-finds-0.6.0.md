@@ -11,10 +11,6 @@ W55 and H45 are regressions of [L38's fix](bug-L38-versions-assigned-twice.md), 
 | W55 | A voter of 0.5.0 is elected after an automatic return. The last acknowledged versions are refused until a voter of this release leads, in 2 of 20 random mixed rounds | [The rest is fixed](bug-W55-mixed-resume-refuses-versions.md). That leader accepts no request to hand over |
 | H45 | After any such return, `backup --keep` spares every earlier snapshot, with a warning | `isOwnVersion` takes each version gap for another history. Store in the manifest whether the cluster accepts the version |
 
-## Tests that need repair
-
-- `TestBackupOfAClusterWithoutOutcomeExportChangesNoFile` accepts any `unavailable`, and should check the message.
-
 ## Unexplained runs and leads
 
 - Five voters with one empty disk had no leader for over 48 s after a voter was paused during the automatic return. Its logs were lost, and [no rerun has shown it](bug-H60-resumption-without-a-slow-voter.md).

@@ -440,3 +440,35 @@ follow an API, or only add cases. No seed, timeout, bound or workload size of a 
 | Crash cases of the log | Each mode runs in full | Held |
 | A slow commit on a new connection | Both kinds of connection run | With the former timing it failed 5 of 20 runs: the delay included the dial, so the delete came within the stall threshold, where either order is allowed. It now counts from the request |
 | Five files that could use the wall clock | `TestNoDecisionUsesTheWallClock` | Only named declarations may, which report stored times or choose a phase |
+
+## The changes through 548194d9
+
+This review is model-made, by a model that wrote none of the changes. It read every change to an existing test or checker from 8e74929c through 548194d9, except those of voter recovery,
+and five earlier changes that had no verdict. The changes that are not listed add cases, follow an API, move code, or turn a known issue into a test with the same assertions.
+"Mutant" means that the test ran on a copy of the product with the named defect. Nobody else has checked the restored forms.
+
+| Change | Verdict |
+|---|---|
+| The TypeScript driver split an upload before its last byte, not after byte 1,000 | **Weaker**, and restored: a mutant that overfills a part passed, and now fails. Only an upload with a pause splits at the end |
+| `TestLaterPageOutlivesItsGeneration` lost the case of an ended lease, since a lease now lasts for the read window | **Weaker**, and restored with a window of 11 minutes, except with `-short`. A mutant that restores no generation passed the replacement, and fails this case |
+| `TestDamageToTheLastSyncedRecordIsReported` first reopened the log without `DeferHeaders` | **Narrower**, and restored: both orders run |
+| The test of search failover returned from three nodes to six with separate roles | The same limits, but the builder was no longer a voter. Both layouts now run |
+| `TestBackupOfAClusterWithoutOutcomeExportChangesNoFile` accepted any `unavailable` | **Weaker**, and now checks the message. That comes from the client, so the test no longer reaches the backup's own refusal of release 0.2.0 |
+| The checker accepts `outcome_expired` for the lookup of an id whose snapshot is in a version gap | **Weaker**, and [justified](#a-lookup-in-a-version-gap). It also excused a chosen id such as `v7.a`. It now demands the generated form |
+| Tests of lease widening allow 17 and 31 attempts, not 3 and 6 | **Weaker**; the former limits fail. They follow a deliberate change, since early widening starved other transactions |
+| The test of an S3 write that is delayed as a whole became a known issue | **Weaker**, since its fix was undone. The README lists the bug |
+| `requireNativeKeys` ignores audit records | **Narrower**; the former check fails in two tests, because the gateway now writes such records |
+| Two tests replace the known issue of a backup's late DELETE | As strict for each layer: the storage reports the pending removal, and the backup survives it. No test has both layers |
+| `TestCollectionWithOneWrongReplica` waits for the leases before the restart | Stricter. A mutant that uses only the wrong replica's marks fails both cases, and failed one of the former two |
+| Writers beyond the leader's memory are refused, and do not pass a turn; a fence of all keys refuses a quota | Justified: the former tests demanded bugs. The first also demands that all 1,500 writers commit |
+| Two tests get their conflict from an overlapping prefix | As strict. The conflict with an unrelated prefix was a bug, and a new test has both kinds |
+| Search models and totals let a negation match objects without text; a 33rd suspension of versioning is refused | They follow intended changes, and stay exact |
+| `TestSearchCommands` has another escape sequence | As strict: a mutant that prints control characters fails |
+| The test of ignored fields, the browser upload, the console's token test, the replay beside a second shard, and interim responses | As strict or stricter. The first now has a mock of release 0.5.0, and three fields |
+| `.ci/run` checks the data of every release; the cost test bounds `feed.Fetch`; the simulated disk lost its atomic truncation | Stricter |
+| `TestRecoveryPaths` also deletes files before the kill | Stricter: its three cases keep their assertions, and three more have the default planner |
+
+### A lookup in a version gap
+
+The load subtracts up to 7 from the newest version, so a snapshot can fall into a gap. The manual of 0.5.0 already gives `outcome_expired` for a generated id of another history.
+The reply is still a violation outside a gap, or after a reported decision. A mutant of the checker without the condition of the gap fails its tests. The review did not have the history of the failed run.
