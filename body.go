@@ -188,7 +188,7 @@ func (r *BodyReader) prefetchPieces() {
 	for len(r.pieces) < prefetchPieceCount && r.nextOffset < r.endOffset {
 		length := min(pieceBytes-r.nextOffset%pieceBytes, r.endOffset-r.nextOffset)
 		request := &quirev1.ReadBodyRequest{Snapshot: r.Version, Key: r.storedKey, Offset: uint64(r.nextOffset), Length: uint64(length)}
-		request.IgnoresRestore, request.HistorySnapshot = r.session.client.ignoresRestores.Load(), r.session.historySnapshot
+		request.IgnoresRestore, request.HistorySnapshot = r.session.client.ignoresRestores.Load() || api.IsRestoreIgnored(ctx), r.session.historySnapshot
 		if r.storedKey == "" {
 			request.Snapshot, request.UploadHandle = 0, r.uploadHandle
 		}

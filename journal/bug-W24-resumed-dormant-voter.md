@@ -29,3 +29,6 @@ The gap keeps their versions from reuse. `TestKnownIssueImageAndLeftOutVoterSkip
 **Test.** `TestDormantVoterIsNotSkippedWhileAMemberHasLaterCommits` fails without the fix, with a resumption and with two old images. The wait of reads for the mark has no test of its own.
 `TestImageThatLacksACommittedEntryDoesNotSkipADormantVoter` fails without the comparison of the logs, and passed 80 of 80 runs with the floor of `TestDormantVoterWithTheMostRecentLogSetsTheFloor`.
 The reproduction script `resumed-dormant-voter-is-skipped` passed in both runs.
+
+**`cluster resume` beside a proven old image.** A tester found that the status still advised `resume` in the new wait, and that it ran: it dropped commits without suspending tokens, so a revoked one wrote again.
+The voters now report the proof, which makes it an obstacle to `resume`. `TestImageThatLacksACommittedEntryDoesNotSkipADormantVoter` requires the refusal.

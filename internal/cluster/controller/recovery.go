@@ -52,7 +52,7 @@ func (c *Controller) describeVoter(ctx context.Context, request *controllerpb.De
 		LeaderId: status.LeaderID, Voters: status.Voters, WaitReason: status.WaitReason, Applied: heartbeat.GetAppliedPosition(c.config.Machine, log).Encode(),
 		MissingVoters: report.MissingVoters, DormantVoters: report.DormantVoters, RetainedLogIndex: report.RetainedPosition.Index,
 		IsLastEntryOfOwnTerm: report.IsLastEntryOfOwnTerm, AheadNodeIds: report.AheadIDs, MaxClusterVersion: uint32(c.config.MaxClusterVersion),
-		DamagedVoters: report.DamagedVoters, StoredCommit: topology.CommitPosition{Term: report.StoredCommit.Term, LogIndex: report.StoredCommit.Index}.Encode(),
+		RevertedVoters: report.RevertedIDs, DamagedVoters: report.DamagedVoters, StoredCommit: topology.CommitPosition{Term: report.StoredCommit.Term, LogIndex: report.StoredCommit.Index}.Encode(),
 	}
 	for _, start := range report.TermStarts {
 		response.TermStarts = append(response.TermStarts, topology.CommitPosition{Term: start.Term, LogIndex: start.Index}.Encode())

@@ -87,6 +87,9 @@ func (c *Client) planRecovery(ctx context.Context) *recoveryPlan {
 			getLastPosition(newest) == getLastPosition(answer) && newest.Applied.GetLogIndex() < answer.Applied.GetLogIndex() {
 			newest = answer
 		}
+		if len(answer.RevertedVoters) > 0 && plan.ResumeObstacle == "" {
+			plan.ResumeObstacle = fmt.Sprintf("one of the voters %v runs on an old disk image, so only `quire cluster recover` continues, which may drop commits", answer.RevertedVoters)
+		}
 		if len(answer.AheadNodeIds) > 0 {
 			// That voter would refuse to continue, and the recovery would keep out the voter with those commits.
 			plan.ResumeObstacle = fmt.Sprintf("voter %d knows that nodes %v have seen committed entries that no reachable voter has; "+

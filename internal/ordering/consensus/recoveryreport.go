@@ -42,6 +42,8 @@ type RecoveryReport struct {
 	RetainedPosition LogPosition
 	// AheadIDs is that of the latest WitnessReport, while the node is recovering.
 	AheadIDs []uint64
+	// RevertedIDs has voters of which one provably runs on an old image, while a dormant voter is silent.
+	RevertedIDs []uint64
 	// IsLastEntryOfOwnTerm means that the node's log is intact, ends in the node's term, and has no uncommitted configuration.
 	IsLastEntryOfOwnTerm bool
 	// TermStarts has the first stored entry of each of the log's last maxTermStartCount terms, newest first.
@@ -97,7 +99,7 @@ func (n *Node) GetRecoveryReport() RecoveryReport {
 	maps.Copy(r.heard, r.answers)
 	report := RecoveryReport{IsRecovering: n.describeWait() != "", DormantVoters: n.listDormantVoters(), TermStarts: n.listTermStarts()}
 	if report.IsRecovering {
-		if report.MissingVoters = n.listMissingVoters(r.answers); len(r.loss.evidence.revertedIDs) > 0 {
+		if report.MissingVoters, report.RevertedIDs = n.listMissingVoters(r.answers), r.loss.evidence.revertedIDs; len(report.RevertedIDs) > 0 {
 			report.MissingVoters = append(report.MissingVoters, r.answers.listSilentDormantVoters()...)
 		}
 		report.DamagedVoters, report.AheadIDs = r.answers.listUncountedVoters(), r.loss.evidence.report.AheadIDs

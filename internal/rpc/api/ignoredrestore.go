@@ -4,7 +4,7 @@ import "context"
 
 type ignoredRestoreKey struct{}
 
-// WithIgnoredRestore returns a context in which the Go client's gets and listings set ignores_restore.
+// WithIgnoredRestore returns a context in which the Go client's gets, downloads and listings set ignores_restore.
 func WithIgnoredRestore(ctx context.Context) context.Context {
 	return context.WithValue(ctx, ignoredRestoreKey{}, true)
 }

@@ -330,6 +330,7 @@ func TestImageThatLacksACommittedEntryDoesNotSkipADormantVoter(t *testing.T) {
 				f.ReplaceDisk(running[0], image)
 				f.restartNodes(running...)
 				f.requireNoLeader(running[1], "runs on an old disk image, and may have made later commits with a dormant voter")
+				f.requireRefusal(f.resumeCluster(running[1]), "only `quire cluster recover` continues")
 				if isDormantVoterLost {
 					f.forceRecovery(running[1])
 					f.bodies = sharedBodies

@@ -7,6 +7,7 @@ import (
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/rpc/api"
 )
 
 // Last-Modified is the change time in whole seconds, so two versions of a key can share a date, and
@@ -68,7 +69,7 @@ func (r *request) isModifiedSince(info *quire.ObjectInfo, date time.Time) (bool,
 	if isShared, err := r.mayBeOfOtherHistory(info, date); isShared || err != nil {
 		return isShared, err
 	}
-	ctx, tx := r.beginAtVersion(r.ctx, info.Version-1)
+	ctx, tx := r.beginAtVersion(api.WithIgnoredRestore(r.ctx), info.Version-1)
 	defer tx.Rollback()
 	replaced, err := tx.Stat(ctx, info.Key)
 	if errors.Is(err, quire.ErrNotFound) || errors.Is(err, quire.ErrSnapshotTooOld) {

@@ -292,7 +292,7 @@ func (r *request) copyPart() error {
 		if length = min(length, info.Size-offset); length > maxPartBytes {
 			return nil, s3err.GetEntityTooLargeErr(length, maxPartBytes)
 		}
-		body, err := tx.OpenRange(r.ctx, sourceKey, offset, length)
+		body, err := tx.OpenRange(ctx, sourceKey, offset, length)
 		if err != nil {
 			return nil, err
 		}

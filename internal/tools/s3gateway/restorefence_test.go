@@ -31,3 +31,16 @@ func TestRestoreOfAFolderLeavesTheRestOfItsBucketAvailable(t *testing.T) {
 	f.requireCode(discardResult(f.deleteVersion("restored/a", nil)), "ServiceUnavailable")
 	f.requireCode(discardResult(f.client.GetBucketVersioning(f.ctx, &s3.GetBucketVersioningInput{Bucket: new("whole")})), "ServiceUnavailable")
 }
+
+func TestVersionThatARestoreReplacedIsReadableBeforeTheFinalization(t *testing.T) {
+	f := startFixture(t, withBaseClusterVersion)
+	f.requireNoError(f.putVersioning(f.client, "Enabled"))
+	replacedID := f.putVersion("folder/a", "replaced")
+	f.requireNoError(discardResult(f.native.BeginRestoreFence(f.ctx, "acme/folder/", "backup")))
+	f.native.IgnoreRestoreFences()
+	for _, key := range []string{"acme/folder/first", "acme/folder/a"} {
+		f.requireNoError(discardResult(f.native.Put(f.ctx, key, []byte("restored"))))
+	}
+	f.requireNoError(discardResult(f.native.EndRestoreFence(f.ctx, "acme/folder/", "")))
+	f.requireBody(newVersionInput("folder/a", replacedID), []byte("replaced"))
+}

@@ -103,7 +103,8 @@ func (s objectSource) beginRead(version *objectVersion) (context.Context, *quire
 	if version == nil {
 		return r.ctx, r.client.Begin()
 	}
-	return api.WithHistorySnapshot(r.ctx, version.historySnapshot), r.client.Begin(quire.AtSnapshot(version.LastVersion))
+	// findVersion has passed the fences. A version that a restore replaced is readable only within that restore.
+	return api.WithIgnoredRestore(api.WithHistorySnapshot(r.ctx, version.historySnapshot)), r.client.Begin(quire.AtSnapshot(version.LastVersion))
 }
 
 // statObject describes the source of a get or head.

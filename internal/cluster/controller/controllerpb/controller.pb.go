@@ -219,9 +219,11 @@ type DescribeVoterResponse struct {
 	// The newest cluster version that the voter's release implements. It is 0 for release 0.5.0.
 	MaxClusterVersion uint32 `protobuf:"varint,15,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
 	// The term and log index of the first stored entry of each of the log's last terms, newest first.
-	TermStarts    []*topologypb.CommitPosition `protobuf:"bytes,16,rep,name=term_starts,json=termStarts,proto3" json:"term_starts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TermStarts []*topologypb.CommitPosition `protobuf:"bytes,16,rep,name=term_starts,json=termStarts,proto3" json:"term_starts,omitempty"`
+	// The logs prove that one of these voters runs on an old image, and a dormant voter does not answer.
+	RevertedVoters []uint64 `protobuf:"varint,17,rep,packed,name=reverted_voters,json=revertedVoters,proto3" json:"reverted_voters,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *DescribeVoterResponse) Reset() {
@@ -355,6 +357,13 @@ func (x *DescribeVoterResponse) GetMaxClusterVersion() uint32 {
 func (x *DescribeVoterResponse) GetTermStarts() []*topologypb.CommitPosition {
 	if x != nil {
 		return x.TermStarts
+	}
+	return nil
+}
+
+func (x *DescribeVoterResponse) GetRevertedVoters() []uint64 {
+	if x != nil {
+		return x.RevertedVoters
 	}
 	return nil
 }
@@ -852,7 +861,7 @@ const file_internal_cluster_controller_controllerpb_controller_proto_rawDesc = "
 	"\vlost_voters\x18\x02 \x03(\x04R\n" +
 	"lostVoters\x12,\n" +
 	"\x12dormancy_end_index\x18\x03 \x01(\x04R\x10dormancyEndIndex\x12P\n" +
-	"\x0ffenced_position\x18\x04 \x01(\v2'.quire.internal.topology.CommitPositionR\x0efencedPosition\"\xca\x05\n" +
+	"\x0ffenced_position\x18\x04 \x01(\v2'.quire.internal.topology.CommitPositionR\x0efencedPosition\"\xf3\x05\n" +
 	"\x15DescribeVoterResponse\x12\x1b\n" +
 	"\tleader_id\x18\x01 \x01(\x04R\bleaderId\x12\x16\n" +
 	"\x06voters\x18\x02 \x03(\x04R\x06voters\x12\x1f\n" +
@@ -871,7 +880,8 @@ const file_internal_cluster_controller_controllerpb_controller_proto_rawDesc = "
 	"\x0eahead_node_ids\x18\x0e \x03(\x04R\faheadNodeIds\x12.\n" +
 	"\x13max_cluster_version\x18\x0f \x01(\rR\x11maxClusterVersion\x12H\n" +
 	"\vterm_starts\x18\x10 \x03(\v2'.quire.internal.topology.CommitPositionR\n" +
-	"termStartsJ\x04\b\f\x10\r\"?\n" +
+	"termStarts\x12'\n" +
+	"\x0freverted_voters\x18\x11 \x03(\x04R\x0erevertedVotersJ\x04\b\f\x10\r\"?\n" +
 	"\x15DescribeMemberRequest\x12&\n" +
 	"\x0fknown_map_epoch\x18\x01 \x01(\x04R\rknownMapEpoch\"\x84\x02\n" +
 	"\x16DescribeMemberResponse\x12\x18\n" +
