@@ -111,7 +111,11 @@ func (p *partition) waitForHeap(ctx context.Context, neededBytes int64) error {
 			continue
 		}
 		if time.Since(startTime) >= usage.getEvictionDelay(neededBytes) {
-			h.enforceLimit(0)
+			excessBytes := neededBytes - usage.getAvailableBytes()
+			if p.getEvictedBytes() > 0 {
+				excessBytes -= usage.memoryBytes / minCopyDivisor // The buffers of its scan are not among its bytes.
+			}
+			h.enforceLimit(0, func(int64) int64 { return excessBytes })
 			startTime = time.Now().Add(closeTimeout)
 		}
 		if !lifetime.Sleep(ctx, heapPollInterval) {

@@ -1,6 +1,7 @@
 package builder
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -118,4 +119,36 @@ func TestOverloadedHeapSlowsOnlyAGrowingIndex(t *testing.T) {
 		runtime.KeepAlive(otherBytes)
 		runtime.KeepAlive(l)
 	})
+}
+
+func TestFullHeapEvictsALoadingPartitionOnlyIfThatFreesEnough(t *testing.T) {
+	const memoryBytes, keyCount = 64 << 20, 20_000
+	defer heapsize.SetMemoryLimit(heapsize.GetMemoryLimit())
+	heapsize.SetMemoryLimit(memoryBytes)
+	for _, loadingBytes := range []int64{0, memoryBytes / 4} {
+		synctest.Test(t, func(t *testing.T) {
+			l, otherBytes := newIdleLineage(), make([]byte, memoryBytes)
+			host, resident, loading := l.host, l.partition, &partition{host: l.host, logger: slog.New(slog.DiscardHandler)}
+			host.config.Catalog, host.heapReliefSlot, host.partitions = generation.NewCatalog(), make(semaphore, 1), map[uint64]*partition{0: resident, 1: loading}
+			defer host.config.Catalog.Close()
+			resident.logger, resident.current = loading.logger, l
+			loader := bindings.NewLoader(2)
+			for number := range keyCount {
+				loader.Add(bindings.Binding{Key: fmt.Sprintf("%01000d", number), Version: 1})
+			}
+			l.finishRoundLocked(loader.Finish(), nil, keyCount)
+			loading.eviction.Store(&evictionRecord{stateBytes: memoryBytes})
+			loading.loadingBytes.Store(loadingBytes)
+			ctx, cancel := context.WithCancel(resident.beginResidence(t.Context()))
+			defer cancel()
+			context.AfterFunc(loading.beginResidence(ctx), cancel)
+			runtime.GC()
+			err := resident.waitForHeap(ctx, 0)
+			if isExpected := loadingBytes > 0; loading.isEvicted.Load() != isExpected || resident.isEvicted.Load() == isExpected {
+				t.Errorf("with %d loading bytes the wait returned %v, and isEvicted is %v for the loading partition and %v for the resident one",
+					loadingBytes, err, loading.isEvicted.Load(), resident.isEvicted.Load())
+			}
+			runtime.KeepAlive(otherBytes)
+		})
+	}
 }

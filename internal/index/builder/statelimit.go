@@ -45,16 +45,19 @@ func (l *lineage) measureState() (tableBytes, treeBytes int64) {
 	return l.tracker.GetMemoryBytes(), l.tracker.GetNewestCheckpoint().Bindings.GetTreeBytes()
 }
 
-func (h *Host) enforceStateLimit() (freeBytes int64) { return h.enforceLimit(h.getStateLimitBytes()) }
+func (h *Host) enforceStateLimit() (freeBytes int64) {
+	limitBytes := h.getStateLimitBytes()
+	return h.enforceLimit(limitBytes, func(totalBytes int64) int64 { return totalBytes - limitBytes })
+}
 
 // enforceLimit suspends the largest rebuild, or else evicts a predecessor whose successor has loaded, or else the
 // largest partition, if the limit is exceeded.
-// It returns the limit minus the bytes in use.
-func (h *Host) enforceLimit(limitBytes int64) (freeBytes int64) {
+// It returns the limit minus the bytes in use. getExcessBytes returns how many of those must be freed.
+func (h *Host) enforceLimit(limitBytes int64, getExcessBytes func(totalBytes int64) int64) (freeBytes int64) {
 	h.evictionMutex.Lock()
 	defer h.evictionMutex.Unlock()
-	var largest, largestRebuilding, superseded *partition
-	var totalBytes, largestBytes, largestRebuildBytes int64
+	var largest, largestReloading, largestRebuilding, superseded *partition
+	var totalBytes, largestBytes, reloadingBytes, largestRecordedBytes, largestRebuildBytes int64
 	for _, running := range h.listPartitions() {
 		if running.isEvicted.Load() {
 			continue
@@ -70,10 +73,19 @@ func (h *Host) enforceLimit(limitBytes int64) (freeBytes int64) {
 		if predecessor, countedBytes := current.findSharingPredecessor(); predecessor != nil {
 			superseded, byteCount = predecessor, byteCount-countedBytes
 		}
-		// A partition that is loading again counts with its size at the eviction. Otherwise the partitions would evict each other in turn.
-		if totalBytes += byteCount; max(byteCount, running.getEvictedBytes()) > largestBytes {
-			largest, largestBytes = running, max(byteCount, running.getEvictedBytes())
+		if totalBytes += byteCount; byteCount > largestBytes {
+			largest, largestBytes = running, byteCount
 		}
+		if recordedBytes := running.getEvictedBytes(); recordedBytes > 0 {
+			if reloadingBytes += byteCount; recordedBytes > largestRecordedBytes {
+				largestReloading, largestRecordedBytes = running, recordedBytes
+			}
+		}
+	}
+	// A partition that is loading again counts with its size at the eviction. Otherwise the partitions would evict each other in turn.
+	// If evicting all such partitions would not free enough, they would be evicted forever while the others cannot advance.
+	if largestRecordedBytes > largestBytes && reloadingBytes >= getExcessBytes(totalBytes) {
+		largest, largestBytes = largestReloading, largestRecordedBytes
 	}
 	if totalBytes > limitBytes && largestRebuilding != nil {
 		largestRebuilding.logger.Warn("the rebuild waits, since the node has no memory for a second index; add memory or nodes, or use `quire index drop`",
