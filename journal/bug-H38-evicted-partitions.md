@@ -22,7 +22,7 @@ That key is a bound of the tenant that holds the median of the memory.
 | The partition held under an eighth of the limit | Does not split, which bounds the number of partitions. It moves it if it fits elsewhere |
 
 A move for balance needs free memory on its target, and no merge creates a partition of an eighth of the limit. Both would otherwise undo the repair.
-A partition that loads again counts with its size at the eviction, so it is the next victim too, and its neighbors keep answering.
+A partition that loads again counts with its size at the eviction, so it is the next victim too, and its neighbors keep answering. [H79](bug-H79-empty-partitions-stay-evicted.md) limits this rule.
 
 `cluster status` has a problem for an evicted partition at once, and for one that has waited 30 s for its disk or its shards. A suspended rebuild and unreadable bodies are notices.
 
