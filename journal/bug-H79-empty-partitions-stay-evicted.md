@@ -15,5 +15,5 @@ Nothing was freed, and the resident partitions could not apply the deletions. Th
 
 **Cost.** If the heap is full without the loading partitions, a resident one is evicted, as before H38.
 
-**Test.** `TestFullHeapEvictsALoadingPartitionOnlyIfThatFreesEnough` failed before. The script, with 300,000 keys, showed the bug before the fix. With it and 450,000 keys, searches answered 72 s after the deletion;
+**Test.** `TestFullHeapEvictsALoadingPartitionOnlyIfThatFreesEnough` failed before. The script, with 300,000 keys, showed the bug before the fix. With it and 450,000 keys, searches answered 72 s after the deletion, or 48 s with `--tenants`;
 the tester measured 41 and 65 s for a restart, and 9 s before H38.

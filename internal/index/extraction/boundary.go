@@ -54,6 +54,12 @@ func getPositionBoundary(previous, next textPosition) string {
 
 // boundaryWriter writes text with ambiguous boundaries. Its user calls flushReadings wherever it ends a word by other means than writeText.
 type boundaryWriter struct {
+	boundaryState
+	// outerStates has the state at the anchor of each open aside.
+	outerStates []boundaryState
+}
+
+type boundaryState struct {
 	// markedText is the text since flushReadings, with its boundaries.
 	markedText      []byte
 	pendingBoundary string
@@ -121,6 +127,22 @@ func findWordStart(text []byte, limit int) int {
 func (w *boundaryWriter) flushReadings(e *extractor) {
 	e.writeBoundaryReadings(w.markedText)
 	w.markedText, w.pendingBoundary = w.markedText[:0], ""
+}
+
+// openAside opens an aside of e, whose anchor may lie within a word or a phrase.
+func (w *boundaryWriter) openAside(e *extractor) {
+	if e.openAside(); e.err == nil {
+		w.outerStates, w.boundaryState = append(w.outerStates, w.boundaryState), boundaryState{}
+	}
+}
+
+// closeAside closes an aside of e, and continues the text at its anchor.
+func (w *boundaryWriter) closeAside(e *extractor) {
+	w.flushReadings(e)
+	e.closeAside()
+	if last := len(w.outerStates) - 1; last >= 0 {
+		w.boundaryState, w.outerStates = w.outerStates[last], w.outerStates[:last]
+	}
 }
 
 // writeMarkedText writes both readings of text, which contains its boundaries.

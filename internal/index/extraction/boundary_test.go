@@ -161,3 +161,18 @@ func TestPDFLettersDrawnAfterTheirLineStayInTheirWords(t *testing.T) {
 		expectTerms(t, []byte(buildStandardPDF(text)), Variant{}, "with nguyen and viet today again")
 	}
 }
+
+func TestCommentKeepsTheBoundariesAroundItsAnchor(t *testing.T) {
+	const (
+		style, raised = `<style name="T1"><text-properties text-position="super 58%"/></style>`, `<span style-name="T1">12</span>`
+		comment       = `<annotation><p>check this</p></annotation>`
+		rtfComment    = `{\*\annotation check this}`
+	)
+	expectPhrases(t, []string{
+		buildOpenDocument("", style+"<p>the agreement"+comment+raised+" ends</p>"),
+		buildOpenDocument("", style+"<p>the "+comment+"agreement"+raised+" ends</p>"),
+		buildOpenDocument("", style+"<p>the agree"+comment+"ment"+raised+comment+" ends</p>"),
+		`{\rtf1 the agreement` + rtfComment + `{\super 12} ends}`, `{\rtf1 the ` + rtfComment + `agreement{\super 12} ends}`,
+		`{\rtf1 the agree` + rtfComment + `ment{\super 12}` + rtfComment + ` ends}`,
+	}, "the agreement 12 ends", "the agreement12 ends", "check this")
+}

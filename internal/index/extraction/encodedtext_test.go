@@ -103,3 +103,14 @@ func TestTextThatQuotesAPDFFileKeepsItsFormatAndLaterWords(t *testing.T) {
 		t.Errorf("two binary PDF files in one body gave the error %v, expected Partial", err)
 	}
 }
+
+func TestUTF8HeaderTextMatchesUnderAnotherCharsetLabel(t *testing.T) {
+	for _, field := range []string{
+		"Content-Disposition: attachment; filename*=us-ascii''K%C3%BCndigung.txt", `Content-Disposition: attachment; filename="Kündigung.txt"`,
+		`Content-Type: text/plain; charset=us-ascii; name="Kündigung.txt"`, "Subject: Kündigung.txt",
+	} {
+		for _, charset := range []string{"", "windows-1252"} {
+			expectPhrase(t, "From: a\nTo: b\n"+field+"\nContent-Type: text/plain; charset=us-ascii\n\ntext", Variant{Charset: charset}, "kundigung txt")
+		}
+	}
+}

@@ -72,10 +72,7 @@ nextField:
 			}
 		}
 		value := fields.Value()
-		if charset != "" {
-			value = string(decodeText([]byte(value), charset))
-		}
-		e.writeString(fields.Key() + ": " + e.decodeHeaderValue(value) + "\n")
+		e.writeString(fields.Key() + ": " + e.decodeHeaderValue(decodeRawHeaderText(value, charset)) + "\n")
 	}
 	fileName, typeName := e.decodeFileName(header, "Content-Disposition", "filename", charset), e.decodeFileName(header, "Content-Type", "name", charset)
 	if e.writeString(fileName + "\n"); typeName != fileName {

@@ -5,6 +5,7 @@ import (
 	"mime"
 	"regexp"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/emersion/go-message"
 )
@@ -50,8 +51,18 @@ func (e *extractor) decodeFileName(header message.Header, fieldName, parameterNa
 	_, parameters := parseFieldValue(field)
 	name := parameters[parameterName]
 	e.isPartial = e.isPartial || name == "" && extendedFileName.MatchString(field)
-	if charset != "" {
-		name = string(decodeText([]byte(name), charset))
+	return e.decodeHeaderValue(decodeRawHeaderText(name, charset))
+}
+
+// decodeRawHeaderText converts text from charset, if that is not empty. Mail programs write UTF-8 under any
+// label, so text that is valid UTF-8 and not ASCII follows unchanged.
+func decodeRawHeaderText(text, charset string) string {
+	if charset == "" {
+		return text
 	}
-	return e.decodeHeaderValue(name)
+	decoded := string(decodeText([]byte(text), charset))
+	if decoded != text && utf8.ValidString(text) && utf8.RuneCountInString(text) < len(text) {
+		return decoded + "\n" + text
+	}
+	return decoded
 }

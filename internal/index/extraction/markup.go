@@ -90,17 +90,15 @@ func (w *markupWriter) applyTag(localName string, depthChange int) elementRole {
 		w.dropCapTagCount, w.hasText = w.dropCapTagCount-1, false
 		w.boundaries.markBoundary(joiningBoundary)
 	}
-	if role&roleBreak != 0 && w.hasText || role&roleAside != 0 {
-		w.boundaries.flushReadings(w.extractor)
-	}
 	if role&roleBreak != 0 && w.hasText {
+		w.boundaries.flushReadings(w.extractor)
 		w.writeBreak()
 		w.hasText = false
 	}
 	if role&roleAside != 0 && depthChange > 0 {
-		w.openAside()
+		w.boundaries.openAside(w.extractor)
 	} else if role&roleAside != 0 {
-		w.closeAside()
+		w.boundaries.closeAside(w.extractor)
 		w.hasText = true // The surrounding text may end within a word.
 	}
 	w.isPartial = w.isPartial || role&roleUnreadable != 0

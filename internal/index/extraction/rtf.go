@@ -108,8 +108,7 @@ func (e *extractor) parseRTF(body []byte, charset string) (reason SkipReason, ha
 				p.flushInstruction()
 			}
 			for len(p.asides.open) > p.asideCount {
-				p.boundaries.flushReadings(e)
-				p.closeAside()
+				p.boundaries.closeAside(e)
 			}
 			// Text continues after the outermost group in concatenated files, and after an unescaped brace.
 			if len(p.outerGroups) == 0 {
@@ -231,8 +230,7 @@ func (p *rtfParser) applyControlWord(word []byte, parameter int) {
 		if p.flushText(); string(word) != "annotation" { // Only a comment is invisible at its anchor.
 			p.addText("\n")
 		}
-		p.boundaries.flushReadings(p.extractor)
-		p.openAside()
+		p.boundaries.openAside(p.extractor)
 		p.asideCount = len(p.asides.open)
 	case "deleted":
 		p.isDeleted = parameter != 0
@@ -252,8 +250,7 @@ func (p *rtfParser) applyControlWord(word []byte, parameter int) {
 		p.addText("\n") // It repeats the preceding text, with the characters that the code page lacks.
 	case "ffl":
 		p.flushText()
-		p.boundaries.flushReadings(p.extractor)
-		p.openAside()
+		p.boundaries.openAside(p.extractor)
 		p.asideCount, p.isInstruction = len(p.asides.open), false
 	case "fldinst", "sp":
 		p.flushText()
