@@ -13,6 +13,7 @@
 | Mark an HTML boundary only at a styled element | Rejected: a style sheet also separates the plain links of a styled menu, and the underlined letter may have a class |
 
 **Cost.** 311 PDF files of TeX Live have 9% more term occurrences. Words near a boundary count up to four times for the ranking, and more among several boundaries.
-Every word of up to five fragments is found. A phrase can still be missed if it needs two boundaries inverted and another of the same kind unchanged, or extends over eight words past an inverted one.
+Every word of up to five fragments is found. A phrase can still be missed if it needs two boundaries inverted and another of the same kind unchanged, or extends over eight words past an inverted one
+(`TestKnownIssuePhraseWithTwoOfThreeBoundariesInvertedIsMissed`). A fix needs an index with several terms at one position; that was not attempted.
 
 **Test.** `TestPhraseMatchesWithMixedBoundaryReadings` failed before. The script passes; its first run ended in a setup error, since parallel runs shared a LibreOffice profile.
