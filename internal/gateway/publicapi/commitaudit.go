@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/data/retention"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
@@ -80,15 +81,32 @@ func (b *Backend) commitWithAudit(ctx context.Context, request *quirev1.CommitRe
 	if change.DurationsMs == nil && b.auditedErasures.containsName(name) {
 		return b.Commit(ctx, request)
 	}
-	if refusal := b.RunAction(ctx, "Commit", string(encoded), false, func() string {
-		if response, err = b.Commit(ctx, request); err == nil && !response.GetOutcome().GetCommitted() {
-			return "aborted"
-		} else if err == nil {
-			b.auditedErasures.addName(name)
+	failedName := "failed " + name
+	if change.DurationsMs == nil && b.auditedErasures.containsName(failedName) {
+		// A retry needs no further record unless it may have erased a version, so its record follows the commit.
+		response, err = b.Commit(ctx, request)
+		if response.GetOutcome().GetCommitted() || errcode.Has(err, errcode.OutcomeUnknown) {
+			_ = b.RunAction(ctx, "Commit", string(encoded), false, func() string { return b.recordErasureResult(ctx, name, response, err) })
 		}
-		return describeResult(ctx, response, err)
+		return response, err
+	}
+	if refusal := b.RunAction(ctx, "Commit", string(encoded), false, func() string {
+		if response, err = b.Commit(ctx, request); !response.GetOutcome().GetCommitted() {
+			b.auditedErasures.addName(failedName)
+		}
+		return b.recordErasureResult(ctx, name, response, err)
 	}); refusal != nil {
 		return nil, refusal
 	}
 	return response, err
+}
+
+// recordErasureResult returns the result for the audit record, which covers the later commits of name if this one succeeded.
+func (b *Backend) recordErasureResult(ctx context.Context, name string, response *quirev1.CommitResponse, err error) string {
+	if err == nil && !response.GetOutcome().GetCommitted() {
+		return "aborted"
+	} else if err == nil {
+		b.auditedErasures.addName(name)
+	}
+	return describeResult(ctx, response, err)
 }

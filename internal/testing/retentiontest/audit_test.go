@@ -152,12 +152,16 @@ func TestErasuresAndLifecycleChangesHaveAuditRecords(t *testing.T) {
 			}
 			time.Sleep(time.Minute)
 		}
+		for range 3 {
+			f.requireError(f.eraseVersion("b/a", f.putText("b/a", "current")), quire.ErrPreconditionFailed, "is current")
+		}
+		f.replaceVersion(f.putText("b/a", "old"), "new")
 		f.enableVersioning("b/", time.Minute)
 		var requests []string
 		for action, err := range f.client.ListAdminActions(f.Context(), quire.ActionFilter{}) {
 			requests = append(requests, fmt.Sprintf("%s %s %s", requireValue(action, err).Principal, action.Request, action.Result))
 		}
 		const erasure = `root {"erases_versions_in":["b/"]} ok`
-		f.requireLines(requests, erasure, erasure, `root {"versioning_duration_ms":{"b/":60000}} ok`)
+		f.requireLines(requests, erasure, erasure, `root {"erases_versions_in":["b/"]} precondition_failed`, erasure, `root {"versioning_duration_ms":{"b/":60000}} ok`)
 	})
 }

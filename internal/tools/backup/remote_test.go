@@ -79,6 +79,9 @@ func TestLateDeleteRemovesNoFileThatASnapshotNeeds(t *testing.T) {
 		// A killed prune of an unfinished snapshot can leave its pack.
 		remote.announcedNames = append(remote.announcedNames, formatFileName(packsName, m.packs[0]))
 		saveSnapshot()
+		if names, err := files.List(spareDirectoryPrefix + bodiesName); err != nil || len(names) != 1 {
+			t.Fatalf("the spare bodies are %q with error %v, expected one", names, err)
+		}
 		for _, name := range remote.announcedNames {
 			requireNoError(t, files.Remove(name))
 		}

@@ -1,12 +1,14 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"io"
 	"io/fs"
 	"path"
+	"slices"
 	"strings"
 )
 
@@ -33,26 +35,36 @@ func (s store) Open(name string) (io.ReadCloser, error) {
 	if !isContent || !errors.Is(err, fs.ErrNotExist) {
 		return file, err
 	}
-	spareNames, listErr := s.List(spareDirectoryPrefix + subdirectory)
-	if listErr != nil {
-		return nil, listErr
-	}
+	spareNames, listErr := s.listSpareCopies(subdirectory, fileName)
 	for _, spareName := range spareNames {
-		if strings.HasSuffix(spareName, "-"+fileName) {
-			if file, err = s.Storage.Open(spareDirectoryPrefix + subdirectory + "/" + spareName); !errors.Is(err, fs.ErrNotExist) {
-				break
-			}
+		if file, err = s.Storage.Open(spareName); !errors.Is(err, fs.ErrNotExist) {
+			break
 		}
 	}
-	return file, err
+	return file, cmp.Or(listErr, err)
 }
 
-// Exists returns false for a file that must be written again, because its removal may still take effect.
-func (s store) Exists(name string) (bool, error) {
-	if s.HasPendingRemoval(name) {
-		return false, nil
+func (s store) listSpareCopies(subdirectory, fileName string) (spareNames []string, err error) {
+	names, err := s.List(spareDirectoryPrefix + subdirectory)
+	if err != nil {
+		return nil, err
 	}
-	return s.Storage.Exists(name)
+	for _, name := range names {
+		if strings.HasSuffix(name, "-"+fileName) {
+			spareNames = append(spareNames, spareDirectoryPrefix+subdirectory+"/"+name)
+		}
+	}
+	return spareNames, nil
+}
+
+// Exists counts a file whose removal may still take effect only if it has a spare copy for which that is not so.
+func (s store) Exists(name string) (bool, error) {
+	isPresent, err := s.Storage.Exists(name)
+	if subdirectory, fileName, _ := splitContentName(name); isPresent && s.HasPendingRemoval(name) {
+		spareNames, err := s.listSpareCopies(subdirectory, fileName)
+		return slices.ContainsFunc(spareNames, func(spareName string) bool { return !s.HasPendingRemoval(spareName) }), err
+	}
+	return isPresent, err
 }
 
 // Write first saves a spare copy of a file whose removal may still take effect.
