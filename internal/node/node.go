@@ -142,7 +142,7 @@ func (n *Node) openDirectoryAndServe() error {
 		FS: config.FS, Directory: config.DataDirectory, VoterDirectory: n.getPath(voterDirectory), Seeds: config.Seeds, Server: n.peerServer, Pool: n.newPool(), Logger: config.Logger,
 		Node:    &topologypb.Node{Address: config.AdvertiseAddress, Host: config.Host, Zone: config.Zone, DeclaredRole: config.Role, BootId: config.BootID},
 		Support: config.Support, GetAppliedMap: n.getAppliedMap, GetAppliedVersion: n.getAppliedVersion, ReadUnappliedLog: n.readUnappliedLog, OnFatal: n.recordError,
-		PreserveHistory: n.preserveRunningHistory, MayHaveSeenCommit: n.mayHaveSeenCommit,
+		PreserveHistory: n.preserveRunningHistory, HasSeenCommit: n.hasSeenCommit,
 		GetActiveKey: n.getActiveKey,
 	})
 	if err != nil {

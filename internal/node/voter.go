@@ -99,9 +99,12 @@ func (n *Node) getAppliedVersion() keyspace.Version {
 	return 0
 }
 
-func (n *Node) mayHaveSeenCommit() bool {
+func (n *Node) hasSeenCommit() (bool, error) {
 	view := n.view.Load()
-	return view == nil || max(n.getAppliedVersion(), view.Observed.GetPosition().Version) > keyspace.InitialVersion
+	if view == nil {
+		return false, errcode.New(errcode.Unavailable, "node %s has not opened its storage yet", n.config.AdvertiseAddress)
+	}
+	return max(n.getAppliedVersion(), view.Observed.GetPosition().Version) > keyspace.InitialVersion, nil
 }
 
 func (n *Node) startVoter(env environment.Environment, initialMap *topologypb.ClusterMap) (err error) {

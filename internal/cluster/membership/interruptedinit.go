@@ -29,8 +29,12 @@ func (m *Member) listUnstartedMembers() (addresses []string, err error) {
 		return nil, nil
 	}
 	hasTokens := unapplied.AppliedTokens != nil && unapplied.AppliedTokens.GetRevision() != 0
-	if !clusterMap.NeedsInitialGap && (!unapplied.hasOnlyRestartMarks() || hasTokens || m.config.MayHaveSeenCommit()) {
-		return nil, nil
+	if !clusterMap.NeedsInitialGap {
+		hasCommit, storageErr := m.config.HasSeenCommit()
+		if !unapplied.hasOnlyRestartMarks() || hasTokens || hasCommit {
+			return nil, nil
+		}
+		err = cmp.Or(err, storageErr)
 	}
 	for _, node := range clusterMap.Nodes {
 		addresses = append(addresses, node.Address)

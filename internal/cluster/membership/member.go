@@ -59,8 +59,8 @@ type Config struct {
 	ReadUnappliedLog func() (UnappliedLog, error)
 	// GetAppliedVersion returns the newest version of that voter, or 0.
 	GetAppliedVersion func() keyspace.Version
-	// MayHaveSeenCommit is false only once the node has opened its storage, and has found no version above the initial one.
-	MayHaveSeenCommit func() bool
+	// HasSeenCommit reports whether the node has a version above the initial one. It returns Unavailable until the node has opened its storage.
+	HasSeenCommit func() (bool, error)
 	// PreserveHistory durably copies the data directory of the running node, under the file name component historyName.
 	PreserveHistory func(historyName string) error
 	// OnFatal reports a failure after which the node must stop.

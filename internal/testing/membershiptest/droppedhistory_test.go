@@ -19,11 +19,16 @@ import (
 
 var droppedHistoryPattern = regexp.MustCompile(`\S+/dropped-history-[0-9a-z-]+`)
 
-// findDroppedHistory returns the directory that a notice names for the node at index, or "".
-func (f *fixture) findDroppedHistory(index int) string {
+// findDroppedHistory returns the permanent copy that a notice names for the node at index, or "".
+func (f *fixture) findDroppedHistory(index int) string { return f.findHistoryCopy(index, false) }
+
+// findHistoryCopy returns a directory that a notice names for the node at index, or "". isUncommitted selects those that a purge deletes.
+func (f *fixture) findHistoryCopy(index int, isUncommitted bool) string {
 	for _, notice := range f.getStatus().Notices {
-		if path := droppedHistoryPattern.FindString(notice); path != "" && strings.Contains(notice, f.GetAddress(index)) {
-			return path
+		for _, path := range droppedHistoryPattern.FindAllString(notice, -1) {
+			if strings.HasSuffix(path, "-uncommitted") == isUncommitted && strings.Contains(notice, f.GetAddress(index)) {
+				return path
+			}
 		}
 	}
 	return ""

@@ -3,10 +3,16 @@ package membershiptest
 import (
 	"errors"
 	"fmt"
+	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/node"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
@@ -84,6 +90,38 @@ func TestRepeatedInitCompletesAnInterruptedOneThatCountsFromOne(t *testing.T) {
 		if err := initCluster(); !errors.Is(err, quire.ErrAlreadyExists) {
 			t.Errorf("InitCluster beside a node with a commit returned %v, expected already_exists", err)
 		}
+	})
+}
+
+func TestRepeatedInitWaitsUntilANodeHasOpenedItsStorage(t *testing.T) {
+	var isOpenDelayed atomic.Bool
+	options := testcluster.Options{NodeCount: 3, ConfigureNode: func(index int, config *node.Config) {
+		var isShardOpened atomic.Bool
+		config.FS = errorfs.Wrap(config.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if index == 0 && isOpenDelayed.Load() && strings.Contains(operation.Path, "/shard/") && !isShardOpened.Swap(true) {
+				time.Sleep(2 * time.Second)
+			}
+			return nil
+		}))
+	}}
+	runCluster(t, options, func(t *testing.T, f *fixture) {
+		f.Network.SetDelay(10*time.Millisecond, 0)
+		for _, emptyIndexes := range [][]int{{0, 1, 2}, {1, 2}} {
+			f.CutPower(0, 1, 2)
+			for _, index := range emptyIndexes {
+				f.WipeDisk(index)
+			}
+			isOpenDelayed.Store(len(emptyIndexes) == 2)
+			var starts sync.WaitGroup
+			f.restartNodes(1, 2)
+			starts.Go(func() { f.Restart(0) })
+			time.Sleep(time.Second)
+			_, err := quire.InitCluster(t.Context(), f.GetClientConfig(), quire.InitOptions{CountFromOne: true})
+			starts.Wait()
+			f.requireNoError(err)
+		}
+		f.waitUntilSettled(3)
+		f.requireCommit(f.Connect())
 	})
 }
 

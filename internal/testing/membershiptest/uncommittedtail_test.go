@@ -35,7 +35,7 @@ func TestPurgeErasesTheCopyOfAnUncommittedTail(t *testing.T) {
 		f.Restart(leader)
 		f.waitUntilSettled(6)
 		const erasureDelay = 5*time.Minute + 10*time.Second
-		if time.Sleep(erasureDelay); f.findDroppedHistory(leader) == "" {
+		if time.Sleep(erasureDelay); f.findHistoryCopy(leader, true) == "" {
 			t.Fatalf("node %d has no dropped history before a purge, expected one", leader)
 		}
 		_, err := f.Connect().Purge(t.Context(), "a/")

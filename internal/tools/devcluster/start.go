@@ -114,13 +114,16 @@ func (c *Cluster) startNodes(ctx context.Context, options Options) error {
 		if err := c.initialize(ctx, options.Init); err != nil {
 			return err
 		}
+	}
+	if err := c.waitUntil(ctx, "the cluster to accept commits", c.checkReady); err != nil {
+		return err
+	}
+	// Only a leader proves a complete initialization. Until then, each start repeats it.
+	if !clusterLayout.IsInitialized {
 		clusterLayout.IsInitialized = true
 		if err := writeJSONFile(layoutPath, clusterLayout); err != nil {
 			return err
 		}
-	}
-	if err := c.waitUntil(ctx, "the cluster to accept commits", c.checkReady); err != nil {
-		return err
 	}
 	if err := c.waitForRedundancy(ctx); err != nil {
 		return err
