@@ -64,11 +64,11 @@ func (t *Table) ObserveWatermarks(marks *topologypb.Watermarks) {
 	}
 }
 
-// Encode returns nil for an empty table.
+// Encode returns nil for an empty table with an empty undo log.
 func (t *Table) Encode() *retentionpb.Table {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	if len(t.rules)+len(t.purges) == 0 && t.GetLastPurgeTimeMs() == 0 && t.GetErasureBytes() == 0 && t.GetImport() == nil {
+	if len(t.rules)+len(t.purges)+len(t.undoLog) == 0 && t.GetLastPurgeTimeMs() == 0 && t.GetErasureBytes() == 0 && t.GetImport() == nil {
 		return nil
 	}
 	return &retentionpb.Table{

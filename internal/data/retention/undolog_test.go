@@ -69,3 +69,26 @@ func TestRewindRestoresEachEarlierTable(t *testing.T) {
 		t.Errorf("the trimmed log has %d records, expected none", len(table.Encode().UndoLog))
 	}
 }
+
+// A pin on another range keeps the undo record after the sweep has forgotten the only rule.
+func TestEncodeKeepsTheUndoLogOfAnEmptyTable(t *testing.T) {
+	var table, decoded Table
+	table.EnableUndoLog()
+	key := keyspace.RetentionRulePrefix + "a/"
+	table.ApplyCommits([]object.Commit{
+		{Version: 2, TimeMs: 1000, Mutations: []object.Mutation{{Key: key, Descriptor: (&object.Descriptor{Metadata: FormatRuleMetadata(5000)}).Append(nil)}}},
+		{Version: 3, TimeMs: 2000, Mutations: []object.Mutation{{Key: key}}},
+	})
+	table.BeginSweep(3000)
+	if table.FinishSweep(3000, nil); table.HasRules() {
+		t.Fatal("FinishSweep kept the removed rule")
+	}
+	decoded.ReplaceRules(table.Encode())
+	decoded.RewindToVersion(2)
+	if rules := decoded.Encode().GetRules(); len(rules) != 1 || rules[0].DurationMs != 5000 {
+		t.Errorf("the rules at version 2 are %v, expected one with DurationMs 5000", rules)
+	}
+	if table.TrimUndoLog(3); table.Encode() != nil {
+		t.Errorf("the trimmed table encodes as %v, expected nil", table.Encode())
+	}
+}
