@@ -3,11 +3,14 @@ package node
 import (
 	"errors"
 	"fmt"
+	"math"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/palisade-docs/quire/internal/cluster/environment"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/data/blob"
 	"github.com/palisade-docs/quire/internal/data/changejournal"
 	"github.com/palisade-docs/quire/internal/data/shard"
@@ -56,6 +59,25 @@ func (n *Node) recoverStorage(env environment.Environment) (holder *blob.Holder,
 func (n *Node) getShardOptions() shard.Options {
 	return shard.Options{
 		JournalMaxBytes: min(changejournal.DefaultMaxBytes, int64(n.disk.GetUsage().TotalBytes/journalsPerDisk)), HistoryID: n.getHistoryID(),
-		BundleLogDirectory: blob.GetBundleLogDirectory(n.config.FS, n.getPath(blobDirectory)),
+		BundleLogDirectory: blob.GetBundleLogDirectory(n.config.FS, n.getPath(blobDirectory)), ResumedHistories: n.listResumedHistories(),
 	}
+}
+
+// listResumedHistories returns shard.Options.ResumedHistories.
+func (n *Node) listResumedHistories() (histories []shard.ResumedHistory) {
+	history := shard.ResumedHistory{HistoryID: n.getHistoryID(), LastProvenVersion: math.MaxUint64}
+	for _, recovery := range slices.Backward(n.member.ListRecoveriesWithGaps()) {
+		if !recovery.IsResumption {
+			break
+		}
+		provenVersion := recovery.Retained.GetVersion()
+		for _, gap := range n.member.GetStoredMap().GetVersionGaps() {
+			if gap.Id == recovery.Id {
+				provenVersion = max(provenVersion, topology.GetLastProvenVersion(gap))
+			}
+		}
+		history.HistoryID, history.LastProvenVersion = history.HistoryID-recovery.Id, min(history.LastProvenVersion, provenVersion)
+		histories = slices.Insert(histories, 0, history)
+	}
+	return histories
 }

@@ -115,8 +115,16 @@ func (c *reconciler) isRepairExpected() bool {
 	return time.Since(c.damageTime) < repairTimeout
 }
 
+// getQuarantine prefers an existing directory of Options.ResumedHistories.
 func (r *Replica) getQuarantine() durable.Quarantine {
-	return durable.Quarantine{FS: r.env.FS, Directory: r.getPath(storeDirectory), HistoryID: r.options.HistoryID}
+	quarantine := durable.Quarantine{FS: r.env.FS, Directory: r.getPath(storeDirectory)}
+	for _, history := range r.options.ResumedHistories {
+		if quarantine.HistoryID = history.HistoryID; quarantine.HasDirectory() {
+			return quarantine
+		}
+	}
+	quarantine.HistoryID = r.options.HistoryID
+	return quarantine
 }
 
 // readStoreMetadata returns nil if the store in directory is damaged.
@@ -149,6 +157,9 @@ func (r *Replica) restoreQuarantinedStore() error {
 	missing := r.env.View.GetState().Map.GetAssignedRanges(r.env.NodeID).Subtract(topology.DecodeRangeSet(replacement.GetHeldRanges()))
 	if original.AppliedVersion <= replacement.GetAppliedVersion() && len(missing.Intersect(topology.DecodeRangeSet(original.HeldRanges))) == 0 {
 		return nil
+	}
+	if isRetained, err := r.isQuarantineRetained(quarantine, original); !isRetained {
+		return err
 	}
 	r.env.Logger.Info("restoring the quarantined shard store, which is readable again", "applied_version", original.AppliedVersion)
 	return quarantine.RestoreDirectory()

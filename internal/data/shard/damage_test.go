@@ -117,6 +117,31 @@ func TestReadErrorsDuringAStartLoseNoCommit(t *testing.T) {
 	}
 }
 
+// The checkpoint precedes the last commits, which only the journal has.
+func TestQuarantinedStoreOfAResumedHistoryIsRestoredOnlyWithProvenCommits(t *testing.T) {
+	runCluster(t, 1, []shardSpec{newShard("", 1)}, func(t *testing.T, cluster *testCluster) {
+		c := &readErrorCluster{testCluster: cluster, ids: []topology.NodeID{1}, devices: make([]faultfs.Device, 1)}
+		checkpointVersion := c.fillAndTruncate(100)
+		c.restartNodes(true)
+		// The journal alone then cannot rebuild the store.
+		c.updateWatermarks(func(watermarks *topologypb.Watermarks) { watermarks.JournalFloor = checkpointVersion })
+		time.Sleep(2 * checkpointInterval)
+		c.deferEveryCheckpoint(time.Hour)
+		version := c.fillAndTruncate(20)
+		c.requireCheckpointVersion(checkpointVersion)
+		c.failReads("/store", func() { c.restartNodes(false) })
+		c.options.HistoryID, c.options.ResumedHistories = 1, []ResumedHistory{{LastProvenVersion: version - 1}}
+		c.restartNodes(true)
+		time.Sleep(2 * checkpointInterval)
+		if replica := c.replicas[1]; replica.GetAppliedVersion() == version || !replica.getQuarantine().HasDirectory() {
+			t.Fatalf("the replica has restored or removed a store with the unproven version %d", version)
+		}
+		c.options.ResumedHistories = []ResumedHistory{{LastProvenVersion: version}}
+		c.restartNodes(true)
+		c.checkReplica(1, version, keyspace.FullRange)
+	})
+}
+
 func TestFailedJournalWriteKeepsTheSyncedEntries(t *testing.T) {
 	runCluster(t, 1, []shardSpec{newShard("", 1)}, func(t *testing.T, c *testCluster) {
 		c.fillAndTruncate(20)

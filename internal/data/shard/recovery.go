@@ -147,13 +147,22 @@ func (r *Replica) openStore(directory string) (store.Store, *shardpb.Checkpoint,
 	return opened, metadata, nil
 }
 
+func (r *Replica) getJournalConfig() changejournal.Config {
+	return changejournal.Config{
+		FS: r.env.FS, Directory: r.getPath(journalDirectory), Logger: r.env.Logger, MaxBytes: r.options.JournalMaxBytes, BundleLogDirectory: r.options.BundleLogDirectory,
+	}
+}
+
+// canReplayBlock reports whether block continues the ranges held after the version applied.
+func canReplayBlock(block changejournal.Block, held keyspace.RangeSet, applied keyspace.Version) bool {
+	return block.After <= applied && block.Through > applied && len(held.Subtract(block.Ranges)) == 0
+}
+
 // replayJournal opens the journal, applies the blocks that continue the store without a gap, and
 // returns the version that the store has reached.
 func (r *Replica) replayJournal(held keyspace.RangeSet, applied keyspace.Version) (keyspace.Version, error) {
-	config := changejournal.Config{
-		FS: r.env.FS, Directory: r.getPath(journalDirectory), Logger: r.env.Logger, MaxBytes: r.options.JournalMaxBytes,
-		Observed: r.env.View.Observed, BundleLogDirectory: r.options.BundleLogDirectory,
-	}
+	config := r.getJournalConfig()
+	config.Observed = r.env.View.Observed
 	var batch []object.Commit
 	batchBytes := 0
 	// One batch is applied while the next is read, unless it is large.
@@ -175,7 +184,7 @@ func (r *Replica) replayJournal(held keyspace.RangeSet, applied keyspace.Version
 	}
 	var err error
 	r.journal, err = changejournal.Open(config, applied, func(block changejournal.Block) error {
-		if r.skipsReplay || block.After > applied || block.Through <= applied || len(held.Subtract(block.Ranges)) > 0 {
+		if r.skipsReplay || !canReplayBlock(block, held, applied) {
 			return nil
 		}
 		_, commits := changejournal.SplitCommits(block.Commits, applied)

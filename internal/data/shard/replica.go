@@ -57,6 +57,8 @@ type Options struct {
 	MinDeferredBytes int64
 	// HistoryID is that of durable.Quarantine.
 	HistoryID uint64
+	// ResumedHistories precede that of HistoryID, oldest first.
+	ResumedHistories []ResumedHistory
 	// BundleLogDirectory is that of changejournal.Config.
 	BundleLogDirectory string
 }
