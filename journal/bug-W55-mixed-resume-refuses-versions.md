@@ -15,7 +15,9 @@ The aliases that the cluster named meanwhile stay valid.
 | Refuse the automatic return too | Rejected. Five voters must return beside one empty disk |
 
 **What remains.** After an automatic return with such a leader, those versions are refused until a voter of this release leads. The error names an alias. No test runs two releases through that return.
-A model-made script with random mixes of both releases showed such a gap in 2 of 20 rounds, both automatic, and lost nothing.
+A model-made script with random mixes of both releases showed such a gap in 2 of 20 rounds, both automatic, and lost nothing. That figure understates it: a later model-made test met the gap in three consecutive automatic returns of a mixed cluster.
+Expect it whenever a voter of 0.5.0 has a longest log. In the simulator, such a voter beat a new one with an equal log in about 7 of 10 elections.
+`TestKnownIssueVoterOfTheEarlierReleaseLeadsAfterAnAutomaticReturn` shows that election. It cannot show the refusals, since its voter only reports the earlier release.
 
 **Cost.** While releases are mixed, `cluster resume` may need a restart of the remaining voters on the new release.
 

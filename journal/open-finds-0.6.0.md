@@ -8,7 +8,7 @@ W55 and H45 are regressions of [L38's fix](bug-L38-versions-assigned-twice.md), 
 
 | Id | Trigger and effect | Cause, and a suggested fix |
 |---|---|---|
-| W55 | A voter of 0.5.0 is elected after an automatic return. The last acknowledged versions are refused until a voter of this release leads, in 2 of 20 random mixed rounds | [The rest is fixed](bug-W55-mixed-resume-refuses-versions.md). That leader accepts no request to hand over |
+| W55 | A voter of 0.5.0 is elected after an automatic return. The last acknowledged versions are refused until a voter of this release leads. It showed in three consecutive automatic returns of a mixed cluster | [The rest is fixed](bug-W55-mixed-resume-refuses-versions.md). That leader accepts no request to hand over |
 | H45 | After any such return, `backup --keep` spares every earlier snapshot, with a warning | `isOwnVersion` takes each version gap for another history. Store in the manifest whether the cluster accepts the version |
 
 ## Unexplained runs and leads

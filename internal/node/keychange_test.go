@@ -11,11 +11,21 @@ import (
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/node"
 	"github.com/palisade-docs/quire/internal/rpc/auth"
+	"github.com/palisade-docs/quire/internal/testing/knownissue"
 	"github.com/palisade-docs/quire/internal/testing/simnet"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
-func TestTokensCountAsRevokedUnderAnotherClusterKey(t *testing.T) {
+func TestTokensCountAsRevokedUnderAnotherClusterKey(t *testing.T) { runKeyChanges(t, true) }
+
+// A restart with a mistaken key file and its correction are the same starts, and must keep the tokens.
+func TestKnownIssueOldClusterKeyUndoesTheRevocationOfANewOne(t *testing.T) {
+	knownissue.ExpectFailure(t, "1 tokens are listed, and Connect returned <nil>, while isValid is false")
+	runKeyChanges(t, false)
+}
+
+// runKeyChanges expects isValidAfterReturn of a token once its key has been replaced and restored, without another token in between.
+func runKeyChanges(t *testing.T, isValidAfterReturn bool) {
 	synctest.Test(t, func(t *testing.T) {
 		const address = "127.0.0.1:7400"
 		ctx, network, disk := t.Context(), simnet.New(0), vfs.NewMem()
@@ -60,7 +70,7 @@ func TestTokensCountAsRevokedUnderAnotherClusterKey(t *testing.T) {
 		firstKey, secondKey := generateKey(t), generateKey(t)
 		runWithKey(firstKey, true, nil)
 		runWithKey(secondKey, false, nil)
-		runWithKey(firstKey, true, nil)
+		runWithKey(firstKey, isValidAfterReturn, nil)
 		runWithKey(secondKey, false, func(root *quire.Client) {
 			_, err := root.CreateToken(ctx, quire.TokenOptions{Replaces: token.AccessKeyID})
 			requireNoError(t, err)
