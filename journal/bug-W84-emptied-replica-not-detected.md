@@ -14,5 +14,7 @@ For that reason a node is also spared if it alone has the most keys of another s
 **Costs and limits.** One hash for each key and collection. A new leader runs a cycle, so the replica answers wrongly until the first one after the upgrade. Nodes of 0.5.0 are not compared.
 Bodies that 0.5.0 has collected stay lost, and history rows are not compared. A crash between the reset and the drop leaves the indexes, which `quire index drop` replaces.
 
+Two wrong replicas [could copy from each other, and cause a sweep](bug-L87-two-wrong-replicas.md).
+
 **Tests.** `TestReplicaThatLacksKeysIsCopiedAgain` and `TestOnlyAReplicaWithFewerKeysThanTwoEqualOnesIsCopiedAgain`. The first cycle now repairs the planted replica of `TestCollectionWithOneWrongReplica`,
 so that test lets the upload leases end before it, and requires that it used that replica's scan. On three real processes, with such a journal planted, the node answered 404 for about 3 s, at a read window of 6 s, and correctly from then on.

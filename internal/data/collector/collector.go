@@ -28,6 +28,8 @@ var (
 	fetchMethod   = transport.NewMethod[collectorpb.FetchRequest, collectorpb.FetchResponse]("collector.Fetch.v2", transport.LaneBulk)
 	reseedMethod  = transport.NewMethod[collectorpb.ReseedRequest, collectorpb.Empty]("collector.Reseed", transport.LaneBulk)
 	releaseMethod = transport.NewMethod[collectorpb.ReleaseRequest, collectorpb.Empty]("collector.Release", transport.LaneBulk)
+
+	recordDifferenceMethod = transport.NewMethod[collectorpb.RecordDifferenceRequest, collectorpb.Empty]("collector.RecordDifference", transport.LaneBulk)
 )
 
 // Config holds the collaborators of a Collector.
@@ -85,6 +87,7 @@ func Start(config Config) *Collector {
 	markMethod.Handle(config.Server, c.handleMark)
 	sweepMethod.Handle(config.Server, c.handleSweep)
 	reseedMethod.Handle(config.Server, c.handleReseed)
+	recordDifferenceMethod.Handle(config.Server, c.handleRecordDifference)
 	fetchMethod.Handle(config.Server, c.marks.handleFetch)
 	releaseMethod.HandleInOrder(config.Server, func(request *collectorpb.ReleaseRequest) { c.marks.releaseCycle(request.CycleId) })
 	c.tasks.Start(c.checkReplacements)

@@ -113,17 +113,22 @@ func describeDifference(shardID uint64, digests []replicaDigest) string {
 	for _, digest := range digests {
 		nodeIDs, keyCounts = append(nodeIDs, digest.task.NodeId), append(keyCounts, digest.keyCount)
 	}
-	return fmt.Sprintf("the replicas of shard %d on nodes %v have different objects, %v in number, so some answer wrongly; "+
-		"if this lasts, stop each node that lacks objects, empty the data directory of one at a time, and then run `quire index drop`", shardID, nodeIDs, keyCounts)
+	return fmt.Sprintf("the replicas of shard %d on nodes %v have different objects, %v in number, so some answer wrongly and no garbage is collected; "+
+		"if this lasts, replace one node that lacks objects at a time while all others keep running, and then run `quire index drop`", shardID, nodeIDs, keyCounts)
 }
 
 // repairDifferences records the differences between replicas, and has at most one replica copied again.
 func (c *cycle) repairDifferences(ctx context.Context) {
 	problem, lacking := c.digests.compareReplicas()
+	records, differing := c.records.applyDigests(c.comparedShards, c.digests)
+	if problem == "" && len(differing) > 0 {
+		problem = describeRecordedDifference(c.comparedShards, differing)
+	}
 	if c.result.difference = problem; problem != "" {
 		c.config.Logger.Error("the replicas of a shard differ", "version", c.marks.Version, "problem", problem)
 	}
-	if lacking != nil {
+	// The replicas that lack keys must have stopped being sources before one is reset.
+	if err := c.sendDifferenceRecords(ctx, records); err == nil && lacking != nil && records.hasRetentionSource() {
 		ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 		defer cancel()
 		// The next cycle repeats a failed call.

@@ -43,7 +43,10 @@ type cycle struct {
 	markTasks []*collectorpb.MarkTask
 	idCount   uint64
 	digests   shardDigests
-	result    cycleResult
+	records   differenceRecords
+	// comparedShards are the parts to which digests refers.
+	comparedShards []topology.ShardPart
+	result         cycleResult
 }
 
 // cycleResult is what the schedule needs to know about a cycle.
@@ -54,7 +57,7 @@ type cycleResult struct {
 	missedHolders []topology.NodeID
 	// maxScannedBytes is the work of the largest mark task.
 	maxScannedBytes uint64
-	// difference is empty, or describes replicas whose keys differ.
+	// difference is empty, or describes replicas whose keys differ, or did in an earlier cycle. The cycle then has no sweep.
 	difference string
 }
 
@@ -70,8 +73,9 @@ func (c *Collector) runCycle(ctx context.Context, state *topology.State, timeout
 	}()
 	result := &current.result
 	if result.err = current.runPinned(ctx, current.markShards); result.err == nil {
-		current.repairDifferences(ctx)
-		result.missedHolders, result.err = current.sweepGroups(ctx)
+		if current.repairDifferences(ctx); result.difference == "" {
+			result.missedHolders, result.err = current.sweepGroups(ctx)
+		}
 	}
 	result.hasTimedOut = errors.Is(ctx.Err(), context.DeadlineExceeded)
 	return *result
@@ -124,7 +128,7 @@ func (c *cycle) markShards(ctx context.Context) error {
 	var lastErr error
 	var coverage scanCoverage
 	hasFailed := map[topology.NodeID]bool{}
-	c.digests = shardDigests{}
+	c.digests, c.records = shardDigests{}, differenceRecords{}
 	for taskCount := uint32(0); ; {
 		clusterMap := c.config.View.GetState().Map
 		parts := clusterMap.SplitByShard(keyspace.RangeSet{keyspace.FullRange}.Subtract(coverage.counter.GetRanges(minScanCount)))
@@ -138,7 +142,7 @@ func (c *cycle) markShards(ctx context.Context) error {
 		var compared map[topology.NodeID]comparedParts
 		if taskCount == 0 {
 			// Only the first tasks scan each shard as a whole.
-			compared = listComparedParts(parts)
+			compared, c.comparedShards = listComparedParts(parts), parts
 		}
 		var calls sync.WaitGroup
 		for id, ranges := range assigned {
@@ -162,6 +166,7 @@ func (c *cycle) markShards(ctx context.Context) error {
 				task := &collectorpb.MarkTask{NodeId: id, TaskIndex: request.TaskIndex}
 				c.markTasks = append(c.markTasks, task)
 				c.digests.addResponse(task, compared[id], response)
+				c.records[id] = decodeDifferenceRecord(response.DifferenceRecord)
 				c.idCount += response.IdCount
 				c.result.maxScannedBytes = max(c.result.maxScannedBytes, response.ScannedBytes)
 			})

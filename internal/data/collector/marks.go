@@ -176,6 +176,7 @@ func (c *Collector) markRanges(ctx context.Context, request *collectorpb.MarkReq
 			return nil, err
 		}
 	}
+	response.DifferenceRecord = encodeDifferenceRecord(c.config.Replica.GetDifferenceRecord())
 	if len(response.MissedRanges) == 0 {
 		response.Digests = digester.digests
 	}

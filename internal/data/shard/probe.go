@@ -118,7 +118,7 @@ func (r *Replica) handleProbe(ctx context.Context, request *shardpb.ProbeRequest
 	err := r.writeLock.run(ctx, func() error {
 		var held keyspace.RangeSet
 		held, response.AppliedVersion, response.DurableVersion = r.getDurableState()
-		if held = asked.Intersect(held); len(held) == 0 {
+		if held = r.selectSourceRanges(asked.Intersect(held), request); len(held) == 0 {
 			return nil
 		}
 		response.HeldRanges = topology.EncodeRangeSet(held)

@@ -266,6 +266,9 @@ func (c *reconciler) clearForReseeding(ctx context.Context) (isCleared bool, err
 	if err == nil {
 		err = c.skipToVersion(ctx, minVersion, nil)
 	}
+	if err == nil {
+		c.UpdateDifferenceRecord(func(next *DifferenceRecord) { next.LackingRanges = nil })
+	}
 	return err == nil, err
 }
 

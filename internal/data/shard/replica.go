@@ -164,6 +164,7 @@ type Replica struct {
 
 	// isMissingKeys is set from ResetForMissingKeys until the reset of the store.
 	isMissingKeys atomic.Bool
+	difference    differenceStore
 	// skipsReplay makes the start treat the journal as unreadable, because its replay does not fit into the memory.
 	skipsReplay bool
 
@@ -203,6 +204,7 @@ func openReplica(env environment.Environment, directory string, options Options,
 		flushSignal: lifetime.NewSignal(), damageScanSignal: lifetime.NewSignal(), leases: map[topology.NodeID]lease{}, olderChangesRecovered: make(chan struct{}),
 	}
 	r.backfills.Store(&backfillState{})
+	r.loadDifferenceRecord()
 	r.retained.replica, r.sweeper.replica = r, r
 	r.Turns, r.progress.promptSignal, r.progress.prompts = turn.NewTable(env.NodeID, r), lifetime.NewSignal(), map[*prompt]struct{}{}
 	if err := r.recoverState(r.tasks.GetContext()); err != nil {

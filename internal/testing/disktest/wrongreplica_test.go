@@ -6,11 +6,15 @@ import (
 	"log/slog"
 	"math"
 	"path"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/data/changejournal"
+	"github.com/palisade-docs/quire/internal/testing/knownissue"
 	"github.com/palisade-docs/quire/internal/testing/scenario"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
@@ -82,5 +86,90 @@ func TestReplicaThatLacksKeysIsCopiedAgain(t *testing.T) {
 		f.WaitUntil("the replica is reported", 2*collectionTimeout, func() bool { return f.Cluster.GetLog(victim).CountText("lacks keys") > 0 })
 		f.Cluster.WaitUntilHealthy(collectionTimeout)
 		f.requireObjects(f.ConnectClient(victim), objects)
+	})
+}
+
+// startTwoWrongReplicas empties the replicas of nodes 0 and 1, and waits until a collection has compared them with that of node 2.
+func (f *fixture) startTwoWrongReplicas() []storedObject {
+	f.Load.StopWorkers()
+	objects := f.putObjects(f.ConnectClient(2), 8, noteBytes)
+	// The leases end and the feed drops these commits, so that only a copy from node 2 can restore the objects.
+	time.Sleep(collectionTimeout)
+	for index := range 3 {
+		f.Cluster.Stop(index)
+	}
+	for index := range 3 {
+		if index < 2 {
+			f.plantMissingCommits(index, objects[len(objects)-1].version, true)
+		}
+		_ = f.Cluster.Restart(index)
+	}
+	f.Cluster.WaitForStatus(2*collectionTimeout, hasDifferenceProblem)
+	return objects
+}
+
+func hasDifferenceProblem(status *quire.ClusterStatus) bool {
+	return slices.ContainsFunc(status.Problems, func(problem string) bool { return strings.Contains(problem, "different objects") })
+}
+
+// replaceWrongReplica follows the remedy in the status. The collector then repairs the other wrong replica.
+func (f *fixture) replaceWrongReplica(index int) {
+	f.Cluster.WipeDisk(index)
+	_ = f.Cluster.Restart(index)
+	time.Sleep(collectionTimeout)
+	f.Cluster.WaitUntilHealthy(collectionTimeout)
+}
+
+// A recorded difference outlasts the leader and a power loss, and prevents sweeps while the correct replica is down.
+func TestNoSweepWithTheMarksOfTwoWrongReplicas(t *testing.T) {
+	runScenario(t, scenario.Options{NodeCount: 3, Seed: 6}, func(t *testing.T, f *fixture) {
+		objects := f.startTwoWrongReplicas()
+		f.Cluster.CutPower(false, 0, 1, 2)
+		for index := range 3 {
+			_ = f.Cluster.Restart(index)
+		}
+		// The election needs node 2. The first cycle of the new leader starts after a pause.
+		f.Cluster.WaitForStatus(collectionTimeout, func(status *quire.ClusterStatus) bool { return status.Leader != 0 })
+		f.Cluster.Stop(2)
+		time.Sleep(collectionTimeout)
+		if count := f.SumMetric(sweptMetric, 0) + f.SumMetric(sweptMetric, 1); count != 0 {
+			t.Fatalf("%v chunks were swept while the correct replica was down, expected 0", count)
+		}
+		f.Cluster.WaitForStatus(collectionTimeout, hasDifferenceProblem)
+		_ = f.Cluster.Restart(2)
+		time.Sleep(collectionTimeout)
+		f.replaceWrongReplica(0)
+		f.requireObjects(f.ConnectClient(0), objects)
+	})
+}
+
+// The remedy in the status keeps a leader, and the sweeps resume once all replicas are equal.
+func TestReplacementOfOneNodeRepairsTwoWrongReplicas(t *testing.T) {
+	for replacedIndex := range 2 {
+		t.Run(fmt.Sprintf("replacedIndex=%d", replacedIndex), func(t *testing.T) {
+			runScenario(t, scenario.Options{NodeCount: 3, Seed: 6}, func(_ *testing.T, f *fixture) {
+				objects := f.startTwoWrongReplicas()
+				f.replaceWrongReplica(replacedIndex)
+				for index := range 3 {
+					f.requireObjects(f.ConnectClient(index), objects)
+				}
+				sweptCount := f.SumMetric(sweptMetric, 2)
+				f.deleteObjects(f.ConnectClient(2), objects)
+				f.WaitUntil("a chunk is swept", collectionTimeout, func() bool { return f.SumMetric(sweptMetric, 2) > sweptCount })
+			})
+		})
+	}
+}
+
+// The digests do not show whether two replicas lack puts or the third lacks deletes, so no replica is reset.
+func TestKnownIssueTwoEqualWrongReplicasAreNotRepaired(t *testing.T) {
+	knownissue.ExpectFailure(t, "no wrong replica was reset")
+	runScenario(t, scenario.Options{NodeCount: 3, Seed: 6}, func(t *testing.T, f *fixture) {
+		f.startTwoWrongReplicas()
+		time.Sleep(collectionTimeout)
+		if f.Cluster.GetLog(0).CountText("lacks keys")+f.Cluster.GetLog(1).CountText("lacks keys") == 0 {
+			t.Fatalf("no wrong replica was reset within %v", collectionTimeout)
+		}
+		f.Cluster.WaitUntilHealthy(collectionTimeout)
 	})
 }

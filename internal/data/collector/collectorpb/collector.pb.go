@@ -277,9 +277,11 @@ type MarkResponse struct {
 	// The requested ranges that have moved to other nodes, and whose scan is incomplete.
 	MissedRanges []*topologypb.KeyRange `protobuf:"bytes,3,rep,name=missed_ranges,json=missedRanges,proto3" json:"missed_ranges,omitempty"`
 	// One for each of compared_parts. Empty if a range was missed, and from releases through 0.5.0.
-	Digests       []*KeyDigest `protobuf:"bytes,4,rep,name=digests,proto3" json:"digests,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Digests []*KeyDigest `protobuf:"bytes,4,rep,name=digests,proto3" json:"digests,omitempty"`
+	// Absent if it is empty, and from releases through 0.5.0.
+	DifferenceRecord *DifferenceRecord `protobuf:"bytes,5,opt,name=difference_record,json=differenceRecord,proto3" json:"difference_record,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *MarkResponse) Reset() {
@@ -340,6 +342,127 @@ func (x *MarkResponse) GetDigests() []*KeyDigest {
 	return nil
 }
 
+func (x *MarkResponse) GetDifferenceRecord() *DifferenceRecord {
+	if x != nil {
+		return x.DifferenceRecord
+	}
+	return nil
+}
+
+// DifferenceRecord is a shard.DifferenceRecord.
+type DifferenceRecord struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	DifferingRanges []*topologypb.KeyRange `protobuf:"bytes,1,rep,name=differing_ranges,json=differingRanges,proto3" json:"differing_ranges,omitempty"`
+	LackingRanges   []*topologypb.KeyRange `protobuf:"bytes,2,rep,name=lacking_ranges,json=lackingRanges,proto3" json:"lacking_ranges,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *DifferenceRecord) Reset() {
+	*x = DifferenceRecord{}
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DifferenceRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DifferenceRecord) ProtoMessage() {}
+
+func (x *DifferenceRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DifferenceRecord.ProtoReflect.Descriptor instead.
+func (*DifferenceRecord) Descriptor() ([]byte, []int) {
+	return file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *DifferenceRecord) GetDifferingRanges() []*topologypb.KeyRange {
+	if x != nil {
+		return x.DifferingRanges
+	}
+	return nil
+}
+
+func (x *DifferenceRecord) GetLackingRanges() []*topologypb.KeyRange {
+	if x != nil {
+		return x.LackingRanges
+	}
+	return nil
+}
+
+// RecordDifferenceRequest replaces the record of the node that ran the task.
+type RecordDifferenceRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	CycleId       uint64                 `protobuf:"fixed64,1,opt,name=cycle_id,json=cycleId,proto3" json:"cycle_id,omitempty"`
+	TaskIndex     uint32                 `protobuf:"varint,2,opt,name=task_index,json=taskIndex,proto3" json:"task_index,omitempty"`
+	Record        *DifferenceRecord      `protobuf:"bytes,3,opt,name=record,proto3" json:"record,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordDifferenceRequest) Reset() {
+	*x = RecordDifferenceRequest{}
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordDifferenceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordDifferenceRequest) ProtoMessage() {}
+
+func (x *RecordDifferenceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordDifferenceRequest.ProtoReflect.Descriptor instead.
+func (*RecordDifferenceRequest) Descriptor() ([]byte, []int) {
+	return file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *RecordDifferenceRequest) GetCycleId() uint64 {
+	if x != nil {
+		return x.CycleId
+	}
+	return 0
+}
+
+func (x *RecordDifferenceRequest) GetTaskIndex() uint32 {
+	if x != nil {
+		return x.TaskIndex
+	}
+	return 0
+}
+
+func (x *RecordDifferenceRequest) GetRecord() *DifferenceRecord {
+	if x != nil {
+		return x.Record
+	}
+	return nil
+}
+
 // MarkTask names the result of a MarkRequest.
 type MarkTask struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -351,7 +474,7 @@ type MarkTask struct {
 
 func (x *MarkTask) Reset() {
 	*x = MarkTask{}
-	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[5]
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -363,7 +486,7 @@ func (x *MarkTask) String() string {
 func (*MarkTask) ProtoMessage() {}
 
 func (x *MarkTask) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[5]
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -376,7 +499,7 @@ func (x *MarkTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkTask.ProtoReflect.Descriptor instead.
 func (*MarkTask) Descriptor() ([]byte, []int) {
-	return file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP(), []int{5}
+	return file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *MarkTask) GetNodeId() uint64 {
@@ -411,7 +534,7 @@ type SweepRequest struct {
 
 func (x *SweepRequest) Reset() {
 	*x = SweepRequest{}
-	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[6]
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -423,7 +546,7 @@ func (x *SweepRequest) String() string {
 func (*SweepRequest) ProtoMessage() {}
 
 func (x *SweepRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[6]
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -436,7 +559,7 @@ func (x *SweepRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SweepRequest.ProtoReflect.Descriptor instead.
 func (*SweepRequest) Descriptor() ([]byte, []int) {
-	return file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP(), []int{6}
+	return file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SweepRequest) GetCycleId() uint64 {
@@ -491,7 +614,7 @@ type SweepResponse struct {
 
 func (x *SweepResponse) Reset() {
 	*x = SweepResponse{}
-	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[7]
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -503,7 +626,7 @@ func (x *SweepResponse) String() string {
 func (*SweepResponse) ProtoMessage() {}
 
 func (x *SweepResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[7]
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -516,7 +639,7 @@ func (x *SweepResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SweepResponse.ProtoReflect.Descriptor instead.
 func (*SweepResponse) Descriptor() ([]byte, []int) {
-	return file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP(), []int{7}
+	return file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SweepResponse) GetMissedHolders() []uint64 {
@@ -539,7 +662,7 @@ type FetchRequest struct {
 
 func (x *FetchRequest) Reset() {
 	*x = FetchRequest{}
-	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[8]
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -551,7 +674,7 @@ func (x *FetchRequest) String() string {
 func (*FetchRequest) ProtoMessage() {}
 
 func (x *FetchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[8]
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -564,7 +687,7 @@ func (x *FetchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchRequest.ProtoReflect.Descriptor instead.
 func (*FetchRequest) Descriptor() ([]byte, []int) {
-	return file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP(), []int{8}
+	return file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FetchRequest) GetCycleId() uint64 {
@@ -606,7 +729,7 @@ type GroupMarks struct {
 
 func (x *GroupMarks) Reset() {
 	*x = GroupMarks{}
-	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[9]
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -618,7 +741,7 @@ func (x *GroupMarks) String() string {
 func (*GroupMarks) ProtoMessage() {}
 
 func (x *GroupMarks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[9]
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -631,7 +754,7 @@ func (x *GroupMarks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupMarks.ProtoReflect.Descriptor instead.
 func (*GroupMarks) Descriptor() ([]byte, []int) {
-	return file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP(), []int{9}
+	return file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GroupMarks) GetGroupId() uint64 {
@@ -658,7 +781,7 @@ type FetchResponse struct {
 
 func (x *FetchResponse) Reset() {
 	*x = FetchResponse{}
-	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[10]
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -670,7 +793,7 @@ func (x *FetchResponse) String() string {
 func (*FetchResponse) ProtoMessage() {}
 
 func (x *FetchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[10]
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -683,7 +806,7 @@ func (x *FetchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchResponse.ProtoReflect.Descriptor instead.
 func (*FetchResponse) Descriptor() ([]byte, []int) {
-	return file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP(), []int{10}
+	return file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FetchResponse) GetGroups() []*GroupMarks {
@@ -711,7 +834,7 @@ type ReseedRequest struct {
 
 func (x *ReseedRequest) Reset() {
 	*x = ReseedRequest{}
-	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[11]
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -723,7 +846,7 @@ func (x *ReseedRequest) String() string {
 func (*ReseedRequest) ProtoMessage() {}
 
 func (x *ReseedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[11]
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -736,7 +859,7 @@ func (x *ReseedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReseedRequest.ProtoReflect.Descriptor instead.
 func (*ReseedRequest) Descriptor() ([]byte, []int) {
-	return file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP(), []int{11}
+	return file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReseedRequest) GetCycleId() uint64 {
@@ -762,7 +885,7 @@ type ReleaseRequest struct {
 
 func (x *ReleaseRequest) Reset() {
 	*x = ReleaseRequest{}
-	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[12]
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -774,7 +897,7 @@ func (x *ReleaseRequest) String() string {
 func (*ReleaseRequest) ProtoMessage() {}
 
 func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[12]
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -787,7 +910,7 @@ func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP(), []int{12}
+	return file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReleaseRequest) GetCycleId() uint64 {
@@ -805,7 +928,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[13]
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -817,7 +940,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[13]
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -830,7 +953,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP(), []int{13}
+	return file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP(), []int{15}
 }
 
 var File_internal_data_collector_collectorpb_collector_proto protoreflect.FileDescriptor
@@ -855,12 +978,21 @@ const file_internal_data_collector_collectorpb_collector_proto_rawDesc = "" +
 	"\x06ranges\x18\x01 \x03(\v2!.quire.internal.topology.KeyRangeR\x06ranges\"C\n" +
 	"\tKeyDigest\x12\x1b\n" +
 	"\tkey_count\x18\x01 \x01(\x04R\bkeyCount\x12\x19\n" +
-	"\bhash_sum\x18\x02 \x01(\x06R\ahashSum\"\xd5\x01\n" +
+	"\bhash_sum\x18\x02 \x01(\x06R\ahashSum\"\xae\x02\n" +
 	"\fMarkResponse\x12\x19\n" +
 	"\bid_count\x18\x01 \x01(\x04R\aidCount\x12#\n" +
 	"\rscanned_bytes\x18\x02 \x01(\x04R\fscannedBytes\x12F\n" +
 	"\rmissed_ranges\x18\x03 \x03(\v2!.quire.internal.topology.KeyRangeR\fmissedRanges\x12=\n" +
-	"\adigests\x18\x04 \x03(\v2#.quire.internal.collector.KeyDigestR\adigests\"B\n" +
+	"\adigests\x18\x04 \x03(\v2#.quire.internal.collector.KeyDigestR\adigests\x12W\n" +
+	"\x11difference_record\x18\x05 \x01(\v2*.quire.internal.collector.DifferenceRecordR\x10differenceRecord\"\xaa\x01\n" +
+	"\x10DifferenceRecord\x12L\n" +
+	"\x10differing_ranges\x18\x01 \x03(\v2!.quire.internal.topology.KeyRangeR\x0fdifferingRanges\x12H\n" +
+	"\x0elacking_ranges\x18\x02 \x03(\v2!.quire.internal.topology.KeyRangeR\rlackingRanges\"\x97\x01\n" +
+	"\x17RecordDifferenceRequest\x12\x19\n" +
+	"\bcycle_id\x18\x01 \x01(\x06R\acycleId\x12\x1d\n" +
+	"\n" +
+	"task_index\x18\x02 \x01(\rR\ttaskIndex\x12B\n" +
+	"\x06record\x18\x03 \x01(\v2*.quire.internal.collector.DifferenceRecordR\x06record\"B\n" +
 	"\bMarkTask\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1d\n" +
 	"\n" +
@@ -910,37 +1042,43 @@ func file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP() []by
 	return file_internal_data_collector_collectorpb_collector_proto_rawDescData
 }
 
-var file_internal_data_collector_collectorpb_collector_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_data_collector_collectorpb_collector_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_data_collector_collectorpb_collector_proto_goTypes = []any{
-	(*HintRequest)(nil),         // 0: quire.internal.collector.HintRequest
-	(*MarkRequest)(nil),         // 1: quire.internal.collector.MarkRequest
-	(*ComparedPart)(nil),        // 2: quire.internal.collector.ComparedPart
-	(*KeyDigest)(nil),           // 3: quire.internal.collector.KeyDigest
-	(*MarkResponse)(nil),        // 4: quire.internal.collector.MarkResponse
-	(*MarkTask)(nil),            // 5: quire.internal.collector.MarkTask
-	(*SweepRequest)(nil),        // 6: quire.internal.collector.SweepRequest
-	(*SweepResponse)(nil),       // 7: quire.internal.collector.SweepResponse
-	(*FetchRequest)(nil),        // 8: quire.internal.collector.FetchRequest
-	(*GroupMarks)(nil),          // 9: quire.internal.collector.GroupMarks
-	(*FetchResponse)(nil),       // 10: quire.internal.collector.FetchResponse
-	(*ReseedRequest)(nil),       // 11: quire.internal.collector.ReseedRequest
-	(*ReleaseRequest)(nil),      // 12: quire.internal.collector.ReleaseRequest
-	(*Empty)(nil),               // 13: quire.internal.collector.Empty
-	(*topologypb.KeyRange)(nil), // 14: quire.internal.topology.KeyRange
+	(*HintRequest)(nil),             // 0: quire.internal.collector.HintRequest
+	(*MarkRequest)(nil),             // 1: quire.internal.collector.MarkRequest
+	(*ComparedPart)(nil),            // 2: quire.internal.collector.ComparedPart
+	(*KeyDigest)(nil),               // 3: quire.internal.collector.KeyDigest
+	(*MarkResponse)(nil),            // 4: quire.internal.collector.MarkResponse
+	(*DifferenceRecord)(nil),        // 5: quire.internal.collector.DifferenceRecord
+	(*RecordDifferenceRequest)(nil), // 6: quire.internal.collector.RecordDifferenceRequest
+	(*MarkTask)(nil),                // 7: quire.internal.collector.MarkTask
+	(*SweepRequest)(nil),            // 8: quire.internal.collector.SweepRequest
+	(*SweepResponse)(nil),           // 9: quire.internal.collector.SweepResponse
+	(*FetchRequest)(nil),            // 10: quire.internal.collector.FetchRequest
+	(*GroupMarks)(nil),              // 11: quire.internal.collector.GroupMarks
+	(*FetchResponse)(nil),           // 12: quire.internal.collector.FetchResponse
+	(*ReseedRequest)(nil),           // 13: quire.internal.collector.ReseedRequest
+	(*ReleaseRequest)(nil),          // 14: quire.internal.collector.ReleaseRequest
+	(*Empty)(nil),                   // 15: quire.internal.collector.Empty
+	(*topologypb.KeyRange)(nil),     // 16: quire.internal.topology.KeyRange
 }
 var file_internal_data_collector_collectorpb_collector_proto_depIdxs = []int32{
-	14, // 0: quire.internal.collector.MarkRequest.ranges:type_name -> quire.internal.topology.KeyRange
+	16, // 0: quire.internal.collector.MarkRequest.ranges:type_name -> quire.internal.topology.KeyRange
 	2,  // 1: quire.internal.collector.MarkRequest.compared_parts:type_name -> quire.internal.collector.ComparedPart
-	14, // 2: quire.internal.collector.ComparedPart.ranges:type_name -> quire.internal.topology.KeyRange
-	14, // 3: quire.internal.collector.MarkResponse.missed_ranges:type_name -> quire.internal.topology.KeyRange
+	16, // 2: quire.internal.collector.ComparedPart.ranges:type_name -> quire.internal.topology.KeyRange
+	16, // 3: quire.internal.collector.MarkResponse.missed_ranges:type_name -> quire.internal.topology.KeyRange
 	3,  // 4: quire.internal.collector.MarkResponse.digests:type_name -> quire.internal.collector.KeyDigest
-	5,  // 5: quire.internal.collector.SweepRequest.tasks:type_name -> quire.internal.collector.MarkTask
-	9,  // 6: quire.internal.collector.FetchResponse.groups:type_name -> quire.internal.collector.GroupMarks
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	5,  // 5: quire.internal.collector.MarkResponse.difference_record:type_name -> quire.internal.collector.DifferenceRecord
+	16, // 6: quire.internal.collector.DifferenceRecord.differing_ranges:type_name -> quire.internal.topology.KeyRange
+	16, // 7: quire.internal.collector.DifferenceRecord.lacking_ranges:type_name -> quire.internal.topology.KeyRange
+	5,  // 8: quire.internal.collector.RecordDifferenceRequest.record:type_name -> quire.internal.collector.DifferenceRecord
+	7,  // 9: quire.internal.collector.SweepRequest.tasks:type_name -> quire.internal.collector.MarkTask
+	11, // 10: quire.internal.collector.FetchResponse.groups:type_name -> quire.internal.collector.GroupMarks
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_data_collector_collectorpb_collector_proto_init() }
@@ -954,7 +1092,7 @@ func file_internal_data_collector_collectorpb_collector_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_data_collector_collectorpb_collector_proto_rawDesc), len(file_internal_data_collector_collectorpb_collector_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1198,6 +1198,59 @@ func (x *UsageResponse) GetEnd() []byte {
 	return nil
 }
 
+// DifferenceRecord is the stored form of a shard.DifferenceRecord.
+type DifferenceRecord struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	DifferingRanges []*topologypb.KeyRange `protobuf:"bytes,1,rep,name=differing_ranges,json=differingRanges,proto3" json:"differing_ranges,omitempty"`
+	LackingRanges   []*topologypb.KeyRange `protobuf:"bytes,2,rep,name=lacking_ranges,json=lackingRanges,proto3" json:"lacking_ranges,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *DifferenceRecord) Reset() {
+	*x = DifferenceRecord{}
+	mi := &file_internal_data_shard_shardpb_shard_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DifferenceRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DifferenceRecord) ProtoMessage() {}
+
+func (x *DifferenceRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_data_shard_shardpb_shard_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DifferenceRecord.ProtoReflect.Descriptor instead.
+func (*DifferenceRecord) Descriptor() ([]byte, []int) {
+	return file_internal_data_shard_shardpb_shard_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *DifferenceRecord) GetDifferingRanges() []*topologypb.KeyRange {
+	if x != nil {
+		return x.DifferingRanges
+	}
+	return nil
+}
+
+func (x *DifferenceRecord) GetLackingRanges() []*topologypb.KeyRange {
+	if x != nil {
+		return x.LackingRanges
+	}
+	return nil
+}
+
 var File_internal_data_shard_shardpb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_data_shard_shardpb_shard_proto_rawDesc = "" +
@@ -1311,7 +1364,10 @@ const file_internal_data_shard_shardpb_shard_proto_rawDesc = "" +
 	"\rUsageResponse\x12\x14\n" +
 	"\x05bytes\x18\x01 \x01(\x03R\x05bytes\x12!\n" +
 	"\fobject_count\x18\x02 \x01(\x03R\vobjectCount\x12\x10\n" +
-	"\x03end\x18\x03 \x01(\fR\x03endB<Z:github.com/palisade-docs/quire/internal/data/shard/shardpbb\x06proto3"
+	"\x03end\x18\x03 \x01(\fR\x03end\"\xaa\x01\n" +
+	"\x10DifferenceRecord\x12L\n" +
+	"\x10differing_ranges\x18\x01 \x03(\v2!.quire.internal.topology.KeyRangeR\x0fdifferingRanges\x12H\n" +
+	"\x0elacking_ranges\x18\x02 \x03(\v2!.quire.internal.topology.KeyRangeR\rlackingRangesB<Z:github.com/palisade-docs/quire/internal/data/shard/shardpbb\x06proto3"
 
 var (
 	file_internal_data_shard_shardpb_shard_proto_rawDescOnce sync.Once
@@ -1325,7 +1381,7 @@ func file_internal_data_shard_shardpb_shard_proto_rawDescGZIP() []byte {
 	return file_internal_data_shard_shardpb_shard_proto_rawDescData
 }
 
-var file_internal_data_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_data_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_data_shard_shardpb_shard_proto_goTypes = []any{
 	(*Checkpoint)(nil),          // 0: quire.internal.shard.Checkpoint
 	(*GetRequest)(nil),          // 1: quire.internal.shard.GetRequest
@@ -1342,26 +1398,29 @@ var file_internal_data_shard_shardpb_shard_proto_goTypes = []any{
 	(*ExportResponse)(nil),      // 12: quire.internal.shard.ExportResponse
 	(*UsageRequest)(nil),        // 13: quire.internal.shard.UsageRequest
 	(*UsageResponse)(nil),       // 14: quire.internal.shard.UsageResponse
-	(*topologypb.KeyRange)(nil), // 15: quire.internal.topology.KeyRange
-	(*retentionpb.Table)(nil),   // 16: quire.internal.retention.Table
-	(*retentionpb.Rule)(nil),    // 17: quire.internal.retention.Rule
+	(*DifferenceRecord)(nil),    // 15: quire.internal.shard.DifferenceRecord
+	(*topologypb.KeyRange)(nil), // 16: quire.internal.topology.KeyRange
+	(*retentionpb.Table)(nil),   // 17: quire.internal.retention.Table
+	(*retentionpb.Rule)(nil),    // 18: quire.internal.retention.Rule
 }
 var file_internal_data_shard_shardpb_shard_proto_depIdxs = []int32{
-	15, // 0: quire.internal.shard.Checkpoint.held_ranges:type_name -> quire.internal.topology.KeyRange
-	16, // 1: quire.internal.shard.Checkpoint.retentions:type_name -> quire.internal.retention.Table
-	15, // 2: quire.internal.shard.ChangesRequest.ranges:type_name -> quire.internal.topology.KeyRange
-	15, // 3: quire.internal.shard.ProbeRequest.ranges:type_name -> quire.internal.topology.KeyRange
-	15, // 4: quire.internal.shard.ProbeResponse.held_ranges:type_name -> quire.internal.topology.KeyRange
-	15, // 5: quire.internal.shard.ProbeResponse.assigned_ranges:type_name -> quire.internal.topology.KeyRange
-	15, // 6: quire.internal.shard.ProbeResponse.damaged_ranges:type_name -> quire.internal.topology.KeyRange
-	16, // 7: quire.internal.shard.ProbeResponse.retentions:type_name -> quire.internal.retention.Table
-	15, // 8: quire.internal.shard.ExportRequest.range:type_name -> quire.internal.topology.KeyRange
-	17, // 9: quire.internal.shard.ExportResponse.horizons:type_name -> quire.internal.retention.Rule
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	16, // 0: quire.internal.shard.Checkpoint.held_ranges:type_name -> quire.internal.topology.KeyRange
+	17, // 1: quire.internal.shard.Checkpoint.retentions:type_name -> quire.internal.retention.Table
+	16, // 2: quire.internal.shard.ChangesRequest.ranges:type_name -> quire.internal.topology.KeyRange
+	16, // 3: quire.internal.shard.ProbeRequest.ranges:type_name -> quire.internal.topology.KeyRange
+	16, // 4: quire.internal.shard.ProbeResponse.held_ranges:type_name -> quire.internal.topology.KeyRange
+	16, // 5: quire.internal.shard.ProbeResponse.assigned_ranges:type_name -> quire.internal.topology.KeyRange
+	16, // 6: quire.internal.shard.ProbeResponse.damaged_ranges:type_name -> quire.internal.topology.KeyRange
+	17, // 7: quire.internal.shard.ProbeResponse.retentions:type_name -> quire.internal.retention.Table
+	16, // 8: quire.internal.shard.ExportRequest.range:type_name -> quire.internal.topology.KeyRange
+	18, // 9: quire.internal.shard.ExportResponse.horizons:type_name -> quire.internal.retention.Rule
+	16, // 10: quire.internal.shard.DifferenceRecord.differing_ranges:type_name -> quire.internal.topology.KeyRange
+	16, // 11: quire.internal.shard.DifferenceRecord.lacking_ranges:type_name -> quire.internal.topology.KeyRange
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_data_shard_shardpb_shard_proto_init() }
@@ -1375,7 +1434,7 @@ func file_internal_data_shard_shardpb_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_data_shard_shardpb_shard_proto_rawDesc), len(file_internal_data_shard_shardpb_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
