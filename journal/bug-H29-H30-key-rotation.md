@@ -11,7 +11,7 @@
 
 **Rejected for H29.** Revoking only the tokens outside the accepted keys. The tokens would survive, but the next `rotate-key` would then activate the old key and retire the new one.
 
-**Wrong guesses.** The leader first recorded whichever key the nodes ran with. A tester restarted them with the next key alone, corrected the file, and lost every token again. Offering all certificates and letting TLS choose does nothing, since every authority has the same name. Recording the key only from the leader's planner left the first seconds of a cluster open.
+**Wrong guesses.** The leader first recorded whichever key the nodes ran with. A tester restarted them with the next key alone, corrected the file, and lost every token again. A second one found that a replacement during a rotation was never recorded; it now ends that rotation. A cluster without any token keeps the replaced key in its map, so the order of its file still selects the key. Offering all certificates and letting TLS choose does nothing, since every authority has the same name. Recording the key only from the leader's planner left the first seconds of a cluster open.
 
 **Cost.** No format changes: 0.5.0 knows the map's field. The key file of the systemd unit must belong to the user `quire`.
 

@@ -6,7 +6,7 @@
 
 **Fix.** The node runs a commit that erases a version or writes a versioning rule like an [administrative call](audit-log.md): its intent is durable first. That covers every protocol. The record has
 the bucket and the new duration. A successful erasure's record also stands for that principal's erasures in those buckets during up to a minute.
-A tester then got 500 records from 500 puts that a quota refused. A failure's record now covers the failures of that minute, and a success among them is recorded after its commit, so a crash in between can lose that one record.
+A tester then got 500 records from 500 puts that a quota refused. After a failure, one `outcome_unknown` record now precedes all retries of that minute, and a success among them gets its own. The first version omitted the former, and a kill then hid an erasure.
 
 **Rejected.** A record for each erasure: every put into a suspended bucket would take three commits, and leave a record for 400 days. Naming the keys: no purge erases the audit log.
 Taking the two rights from the token: S3's tools need them, and `retention set` already withholds them.

@@ -12,9 +12,10 @@ func (p *planner) recordActiveKey() {
 	} else if len(p.TokenKeys) == 0 && p.next.ActiveKey == 0 {
 		key = p.Health[p.LeaderID].Report.GetActiveKey()
 	}
-	if key != 0 && p.next.PreviousKey == 0 && !slices.ContainsFunc(p.members, func(m *member) bool {
-		return m.IsUp && (!slices.Contains(m.Report.GetStoredKeys(), key) || slices.Contains(m.Report.GetStoredKeys(), p.next.ActiveKey))
+	isRecorded := func(stored uint64) bool { return stored == p.next.ActiveKey || stored == p.next.PreviousKey }
+	if key != 0 && !slices.ContainsFunc(p.members, func(m *member) bool {
+		return m.IsUp && (!slices.Contains(m.Report.GetStoredKeys(), key) || slices.ContainsFunc(m.Report.GetStoredKeys(), isRecorded))
 	}) {
-		p.next.ActiveKey = key
+		p.next.ActiveKey, p.next.PreviousKey = key, 0
 	}
 }

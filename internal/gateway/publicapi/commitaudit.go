@@ -83,9 +83,14 @@ func (b *Backend) commitWithAudit(ctx context.Context, request *quirev1.CommitRe
 	}
 	failedName := "failed " + name
 	if change.DurationsMs == nil && b.auditedErasures.containsName(failedName) {
-		// A retry needs no further record unless it may have erased a version, so its record follows the commit.
-		response, err = b.Commit(ctx, request)
-		if response.GetOutcome().GetCommitted() || errcode.Has(err, errcode.OutcomeUnknown) {
+		// One record without a result precedes the retries of the interval, and that of a success follows it.
+		if retriedName := "retried " + name; !b.auditedErasures.containsName(retriedName) {
+			if refusal := b.RunAction(ctx, "Commit", string(encoded), false, func() string { return string(errcode.OutcomeUnknown) }); refusal != nil {
+				return nil, refusal
+			}
+			b.auditedErasures.addName(retriedName)
+		}
+		if response, err = b.Commit(ctx, request); response.GetOutcome().GetCommitted() {
 			_ = b.RunAction(ctx, "Commit", string(encoded), false, func() string { return b.recordErasureResult(ctx, name, response, err) })
 		}
 		return response, err

@@ -162,6 +162,7 @@ func TestErasuresAndLifecycleChangesHaveAuditRecords(t *testing.T) {
 			requests = append(requests, fmt.Sprintf("%s %s %s", requireValue(action, err).Principal, action.Request, action.Result))
 		}
 		const erasure = `root {"erases_versions_in":["b/"]} ok`
-		f.requireLines(requests, erasure, erasure, `root {"erases_versions_in":["b/"]} precondition_failed`, erasure, `root {"versioning_duration_ms":{"b/":60000}} ok`)
+		f.requireLines(requests, erasure, erasure, `root {"erases_versions_in":["b/"]} precondition_failed`,
+			`root {"erases_versions_in":["b/"]} outcome_unknown`, erasure, `root {"versioning_duration_ms":{"b/":60000}} ok`)
 	})
 }

@@ -123,7 +123,7 @@ func (f *rotationFixture) restartWithKey(key *auth.ClusterKey) {
 }
 
 func TestOrderOfTheKeyFileSelectsNoKey(t *testing.T) {
-	doNothing := func(*rotationFixture) {}
+	doNothing, waitForTheLeader := func(*rotationFixture) {}, func(*rotationFixture) { time.Sleep(5 * time.Second) }
 	testOrderOfTheKeyFile(t, doNothing, doNothing)
 	// The restart with another key is undone before a token is created.
 	testOrderOfTheKeyFile(t, doNothing, func(f *rotationFixture) {
@@ -138,7 +138,17 @@ func TestOrderOfTheKeyFileSelectsNoKey(t *testing.T) {
 	testOrderOfTheKeyFile(t, func(f *rotationFixture) {
 		f.previousKey, f.nextKey = f.nextKey, f.previousKey
 		f.restartWithKey(f.previousKey)
-	}, func(*rotationFixture) { time.Sleep(5 * time.Second) })
+	}, waitForTheLeader)
+	// The new key ends a rotation between two others.
+	testOrderOfTheKeyFile(t, func(f *rotationFixture) {
+		abandonedKey, err := auth.GenerateClusterKey()
+		requireNoError(t, err)
+		f.writeKeyFiles(auth.ClusterKeys{f.previousKey, abandonedKey}, 0, 1, 2)
+		_, err = f.Connect().RotateKey(f.t.Context())
+		requireNoError(t, err)
+		f.previousKey, f.nextKey = f.nextKey, f.previousKey
+		f.restartWithKey(f.previousKey)
+	}, waitForTheLeader)
 }
 
 func testOrderOfTheKeyFile(t *testing.T, beforeToken, afterToken func(*rotationFixture)) {
