@@ -1,5 +1,7 @@
 package heapsize
 
+import "sync/atomic"
+
 const (
 	// ballastPerProcessor follows the processor count because the allocation rate does.
 	ballastPerProcessor = 32 << 20
@@ -20,7 +22,8 @@ type ballastPiece [ballastPieceBytes / ballastBlockBytes]struct {
 	_ *byte
 }
 
-var ballast []*ballastPiece
+// ballast is nil until allocateBallast, which may run beside the nodes of the same process.
+var ballast atomic.Pointer[[]*ballastPiece]
 
 // computeBallastBytes follows memoryLimit too, because each byte of ballast permits one of garbage.
 func computeBallastBytes(memoryLimit int64, processorCount int) int64 {
@@ -28,10 +31,16 @@ func computeBallastBytes(memoryLimit int64, processorCount int) int64 {
 }
 
 func allocateBallast(byteCount int64) {
-	ballast = make([]*ballastPiece, byteCount/ballastPieceBytes)
-	for index := range ballast {
-		ballast[index] = new(ballastPiece)
+	pieces := make([]*ballastPiece, byteCount/ballastPieceBytes)
+	for index := range pieces {
+		pieces[index] = new(ballastPiece)
 	}
+	ballast.Store(&pieces)
 }
 
-func getBallastBytes() int64 { return int64(len(ballast)) * ballastPieceBytes }
+func getBallastBytes() int64 {
+	if pieces := ballast.Load(); pieces != nil {
+		return int64(len(*pieces)) * ballastPieceBytes
+	}
+	return 0
+}

@@ -129,6 +129,8 @@ func TestVersionWritesConflictWithErasuresAndNewRetentions(t *testing.T) {
 		// The plan sees no retention, as if its replica had not yet applied the first.
 		f.setRetention("b/", time.Hour)
 		f.setRetention("b/", 0)
+		// A plan that runs before the replica has applied the removal refuses the erasure by itself.
+		requireValue(f.client.ListRetentions(f.Context(), "b/"))
 		tx.EraseVersion("b/a", second)
 		f.requireError(getError(tx.Commit(f.Context())), quire.ErrConflict, "")
 	})
