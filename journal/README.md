@@ -515,6 +515,16 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - L64: [Python and TypeScript continued in another cluster](bug-L64-client-in-another-cluster.md)
 - L65: [The console's restore lost the current version without a warning](bug-L65-console-restore-without-retention.md)
 - L66: [A repeated upload stored only the remainder of its file](bug-L66-repeated-upload.md)
+- L67: [The loss of a log's last segments went unreported](bug-L67-lost-end-of-a-log.md)
+- L68: [A log continued a snapshot that a recovery had dropped](bug-L68-log-continues-dropped-snapshot.md)
+- L69: [A prune removed the snapshot of a restore that began while it ran](bug-L69-prune-removes-held-snapshot.md)
+- L78: [Go committed an empty body when a stream was uploaded again after a conflict](bug-L78-empty-upload-after-conflict.md)
+- L80: [A whole restore undid an acknowledged purge](bug-L80-restore-undoes-purge.md)
+- L81: [The delete of an absent version removed the current object](bug-L81-version-delete-removes-unversioned-object.md)
+- L82: [A shorter lifecycle erased history under a wider retention from before the upgrade](bug-L82-lifecycle-under-earlier-retention.md)
+- L85: [A move dropped a shard's whole change journal if that was over half of its limit](bug-L85-move-truncates-journal.md)
+- L86: [A lost end of the bundle log passed for a torn tail (L86, partly fixed)](bug-L86-lost-bundle-tail-unreported.md)
+- L87: [Two wrong replicas copied from each other, and the collector swept with their marks (L87, W85)](bug-L87-two-wrong-replicas.md)
 - SEC11: [Repeated purges erased nothing](bug-SEC11-repeated-purge.md)
 - SEC12: [An encrypted backup left plaintext in `$TMPDIR`, and named a restored prefix](bug-SEC12-backup-leaves-plaintext.md)
 - SEC13: [The privileges of a restore outlived it](bug-SEC13-restore-privileges.md)
@@ -525,10 +535,13 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - SEC18: [A second `rotate-key` reported success and activated nothing](bug-SEC18-second-rotation.md)
 - SEC19: [Tenants with an equal `turn_id` shared a lease](bug-SEC19-shared-turn-id.md)
 - SEC20: [Connections without a credential took a node to twice its memory limit](bug-SEC20-anonymous-connection-memory.md)
+- SEC21: [A resumption left a copy that no purge erased, and that could fill the disk](bug-SEC21-H44-copy-of-an-uncommitted-tail.md)
 - C9: [After a purge on full disks, no node started again (C9)](bug-C9-purge-on-full-disks-prevents-start.md)
 - C10: [A recursive delete under a retention exhausted every replica's memory (C10)](bug-C10-retained-delete-exhausts-memory.md)
 - C11: [History, usage and audited calls ran outside the memory limit](bug-C11-calls-outside-admission.md)
 - C12: [The documented number of tokens kept a small voter above its memory limit](bug-C12-token-memory.md)
+- C15: [A panic in an index builder ended the node](bug-C15-builder-panic.md)
+- C17: [A replay on a full disk stopped its node (C17)](bug-C17-replay-on-full-disk-stops-node.md)
 - W23: [A gateway that resumed from a pause backdated writes (W23)](bug-W23-paused-gateway-backdates-writes.md)
 - W24: [An old image skipped a dormant voter that had been resumed](bug-W24-resumed-dormant-voter.md)
 - W25: [Retained objects were unreadable by time or version id after a recovery](bug-W25-past-unreadable-after-recover.md)
@@ -538,6 +551,7 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - W30: [A revert to a mistyped version said that it may have committed](bug-W30-revert-to-foreign-version.md)
 - W31: [S3 version ids changed, were missing or were duplicated](bug-W31-version-ids-change.md)
 - W32: [A conflict between erasures was a 500](bug-W32-erasure-conflict-is-internal.md)
+- W33: [Writes through one node exceeded a quota after an unknown outcome](bug-W33-quota-after-unknown-outcome.md)
 - W35: [A restore from the log revived erased S3 versions](bug-W35-restore-revives-versions.md)
 - W36: [`--at` selected a wrong state](bug-W36-time-selects-wrong-state.md)
 - W37: [A copy by `aws s3 sync` restored an old state](bug-W37-copy-keeps-stale-manifest.md)
@@ -546,12 +560,30 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - W40: [An empty destination wrote to the store's root, and `1,5MB` was 15 MB](bug-W40-empty-and-ambiguous-arguments.md)
 - W41: [A node ignored the fields of a newer client](bug-W41-ignored-fields.md)
 - W42: [A Go transaction did not read its own move after `EraseVersion`](bug-W42-move-after-erasure.md)
+- W43: [Superscripts, drop caps and separate accents split or joined words](bug-W43-split-and-joined-words.md)
+- W44: [Encoded headers, leading lines and color codes hid words](bug-W44-undecoded-text.md)
+- W45: [`**/` beside a brace missed keys, and `NOT` omitted objects without indexed text](bug-W45-globstar-and-negation.md)
 - W46: [The console restored an older body than the last deleted one](bug-W46-console-restores-older-body.md)
+- W47: [Wrong and stale views of the console](bug-W47-W49-H40-console.md)
+- W49: [`index status` counted more objects than `quire usage`](bug-W49-index-object-count.md)
 - W51: [Python's `close()` hid the unknown outcome of a commit](bug-W51-close-hides-unknown-outcome.md)
 - W52: [A move lost `moved_from`](bug-W52-moved-from.md)
 - W53: [After one call of `FinalizeUpgrade`, no node could go back, and the status did not say so](bug-W53-interrupted-finalization.md)
-- W54: [`mv --batched` of a mistyped source exits with 0 (open)](bug-W54-batched-move-of-absent-source.md)
+- W54: [`mv --batched` of a mistyped source exited with 0](bug-W54-batched-move-of-absent-source.md)
+- W55: [A leader of 0.5.0 refused the versions that a resumption had kept](bug-W55-mixed-resume-refuses-versions.md)
+- W56: [`restore --at TIME` omitted aborts from before that time](bug-W56-restore-at-time-omits-aborts.md)
+- W57: [A restore reported a committed id as aborted, and never finished](bug-W57-dropped-abort-beside-commit.md)
 - W60: [An id that was aborted after the log's last commit committed after a restore](bug-W60-log-omits-last-aborts.md)
+- W61: [An empty retention table lost its undo log](bug-W61-empty-table-drops-undo-log.md)
+- W73: [A transaction that began during a prefix restore read a half-restored state](bug-W73-transaction-reads-half-restored-state.md)
+- W74: [A transfer left a new nested retention with a horizon before its rows](bug-W74-transfer-misses-nested-horizon.md)
+- W78: [Diagonal PDF text lost its periods and commas](bug-W78-diagonal-pdf-punctuation.md)
+- W79: [Text that quoted a small PDF file lost its own words](bug-W79-quoted-pdf-hides-text.md)
+- W80: [All ambiguous boundaries of a passage were inverted together](bug-W80-boundaries-flip-together.md)
+- W81: [A letter in a fallback font split its word in a PDF file](bug-W81-fallback-font-splits-words.md)
+- W82: [A hyphen within a PDF line created a word](bug-W82-suspended-hyphen-creates-word.md)
+- W83: [A comment hid the boundaries at its anchor, and a wrong label garbled UTF-8 file names in mail](bug-W83-comment-anchors-and-mail-labels.md)
+- W84: [A replica that 0.5.0 had made empty kept answering `not_found` (W84)](bug-W84-emptied-replica-not-detected.md)
 - H16: [A pause expired new upload leases and shortened the read window (H16)](bug-H16-pause-shortens-leases-and-windows.md)
 - H17: [A large table of erasures silently stopped repair (H17)](bug-H17-large-retention-table-stops-repair.md)
 - H18: [At f = 2, one stalled disk filled all others (H18)](bug-H18-stalled-replica-fills-other-disks.md)
@@ -559,24 +591,76 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - H20: [A repair copies far more than the live data (H20, partly fixed)](bug-H20-slow-repair.md)
 - H21: [After a recovery, all voters ran and elected no leader](bug-H21-recovered-voters-wait.md)
 - H22: [A purge that erased nothing blocked the tenant's reverts](bug-H22-purge-of-unused-prefix.md)
+- H23: [Deletes of versions were refused as a whole batch](bug-H23-version-deletes-refused.md)
 - H24: [`versions` never answered for a key with many erased versions](bug-H24-versions-hangs.md)
+- H25: [A supported lifecycle rule got 501 with the header that Terraform sends](bug-H25-lifecycle-transition-header.md)
 - H26: [A full `$TMPDIR` hung a backup command](bug-H26-full-temporary-directory.md)
 - H27: [Three needless refusals of a backup](bug-H27-backup-refusals.md)
+- H29: [Four failures of a key rotation](bug-H29-H30-key-rotation.md)
+- H31: [After an outage, Python and TypeScript committed nothing for minutes](bug-H31-clients-stall-after-outage.md)
+- H32: [Advancing listings, uploads and transfers of Python and TypeScript expired or timed out](bug-H32-advancing-transfers-expire.md)
+- H33: [Python, TypeScript and the browser recipe failed beside a minority of failed nodes](bug-H33-clients-fail-beside-minority.md)
+- H34: [Needless refusals of `quire put`, Python and TypeScript](bug-H34-client-refusals.md)
 - H35: [One tenant's audit reads, erasures or slow parts excluded the others](bug-H35-tenants-exclude-each-other.md)
 - H36: [One tenant's range leases stopped every commit for 20 s](bug-H36-range-leases-stall-commits.md)
+- H37: [A slow transaction never committed](bug-H37-slow-transaction-starves.md)
+- H38: [Searches evicted a partition, and an evicted one never returned](bug-H38-evicted-partitions.md)
+- H39: [A stalled builder kept its partition, standbys shared its host, and page tokens ended early](bug-H39-stalled-builders.md)
 - H41: [One foreign node failed every call of Python and TypeScript](bug-H41-foreign-node-refuses-token.md)
 - H42: [A Python or TypeScript transaction with a slow upload never committed](bug-H42-slow-upload-never-commits.md)
 - H43: [A purge broke a pinned listing of Python and TypeScript](bug-H43-purge-breaks-pinned-listing.md)
+- H45: [After a return without a voter, `--keep` removed no earlier snapshot](bug-H45-keep-after-a-resumption.md)
+- H46: [A refused replacement never logged why](bug-H46-refused-replacement-logs-nothing.md)
+- H47: [A small write overtook the large record of a lease holder](bug-H47-writer-overtakes-lease-holder.md)
+- H49: [Refusals of states that were intact](bug-H49-H55-refusals-of-restorable-states.md)
 - H50: [`--at TIME` called an intact backup damaged](bug-H50-false-log-hole.md)
 - H51: [`--prune` freed nothing on a full disk](bug-H51-prune-on-full-disk.md)
 - H52: [The hold of a prefix restore that 0.5.0 had begun was never removed](bug-H52-hold-of-earlier-release.md)
 - H53: [A follower saved nothing while a restored cluster served writes](bug-H53-follower-waits-for-stopped-restore.md)
 - H54: [After one read error of `manifest`, the versions of its log were refused](bug-H54-renamed-manifest-hides-log.md)
+- H56: [One dead node filled the other disks](bug-H56-H57-dead-node-holds-feed-floor.md)
+- H60: [An automatic return fenced a voter that the others waited for](bug-H60-resumption-without-a-slow-voter.md)
+- H61: [A repeated init answered `already_exists`, and an interrupted `quire dev` never served](bug-H61-repeated-init-reports-existing-cluster.md)
+- H62: [A quarantined store was never restored after a resumption](bug-H62-resumption-abandons-quarantine.md)
+- H70: [A watch with `includes_hidden` failed over HTTP](bug-H70-hidden-watch-over-http.md)
+- H71: [A contended `Transact` failed on nodes of 0.5.0](bug-H71-contended-transact-on-old-nodes.md)
+- H72: [Python and TypeScript could not upload through nginx](bug-H72-uploads-behind-nginx.md)
+- H73: [Python did not rewind a `NamedTemporaryFile`](bug-H73-python-file-proxies.md)
+- H75: [The restore of one folder refused S3 requests for the rest of its bucket](bug-H75-folder-restore-blocks-bucket.md)
+- H76: [A time before a prefix restore was refused in a restored cluster](bug-H76-time-before-restore-is-refused.md)
+- H77: [Purges and retentions of other tenants starved deletes of versions](bug-H77-version-writes-starve.md)
+- H78: [Unbounded changes of a duration, and the other leads about history](bug-H78-history-leads.md)
+- H79: [Partitions stayed evicted after their objects were deleted](bug-H79-empty-partitions-stay-evicted.md)
+- H83: [Beside two dead nodes, deletes freed no full disk (H83)](bug-H83-full-disks-never-collected.md)
+- H84: [A file whose open returned EIO kept its node from starting (H84)](bug-H84-eio-at-open-stops-node.md)
+- H85: [After growth, old nodes kept the space of moved bodies (H85)](bug-H85-released-groups-never-compacted.md)
+- H86: [Without a write quorum, each refused commit was stored 21 times (H86)](bug-H86-refused-commits-fill-bundle-log.md)
 - [A backfill waited for a version that its source could not reach](bug-backfill-waits-for-unreachable-version.md)
+- [A bucket's token destroyed history without an audit record](bug-KS7-erasures-without-audit.md)
+- [A clock step during the upgrade from 0.4.0 is missed in a copied data directory](bug-KW7-clock-step-without-file-times.md)
+- [A purge left the names of deleted keys in the Raft log](bug-KS4-purge-leaves-key-names.md)
+- [A put survived the deletion of its bucket if the journal could not be read](bug-KW8-put-outlasts-journal.md)
 - [A replica that copied its ranges again refused retained versions](bug-reseeding-replica-refuses-retained-version.md)
 - [A resumed leader collected the bodies of a revert](bug-resumed-leader-collects-reverted-bodies.md)
+- [A rewound replica kept the retentions of dropped commits](bug-KL11-rewind-keeps-dropped-retentions.md)
+- [A second look at the limits without a fix](inherent-limits-rechecked.md)
+- [A state with an erased or purged object cannot be listed or reverted](bug-KH23-states-with-erased-objects.md)
+- [A voter in a later term counted as ahead of a log that had its entries](bug-KH22-voter-in-a-later-term.md)
+- [A write that was delayed as a whole replaced a newer one](bug-KL8-request-delayed-as-a-whole.md)
+- [After a wrong forward step of the clocks, `--at TIME` selected an earlier state](bug-KW6-reversed-clock-step.md)
+- [An audit record was lost with one disk](bug-KL14-audit-record-on-one-disk.md)
+- [An import of long keys took a small node past its memory limit](bug-KC1-import-exceeds-memory.md)
+- [CI10 and CI11: two intermittent test failures](bug-CI10-CI11-ballast-and-retention-races.md)
 - [CI7: two requests for a turn drew the same random ticket](bug-CI7-turn-ticket-collision.md)
+- [CI8: a test probed its ports twice](bug-CI8-port-probed-twice.md)
+- [CI9: the checker refused a correct `outcome_expired`](bug-CI9-lookup-of-a-foreign-id.md)
+- [Displayed text that is not found, and text that nobody sees](bug-KW4-remaining-extraction-gaps.md)
+- [Limits of leases and queues](bug-KH16-limits-of-range-leases.md)
 - [Loosened tests, unchecked expected failures and untrue documents](bug-tests-and-documents.md)
-- [Open finds, costs and checks of the first fixes after 0.5.0](open-finds-0.6.0.md)
+- [Open finds, costs and checks of the fixes after 0.5.0](open-finds-0.6.0.md)
+- [Purged words stayed in the index files](bug-KS4-purged-words-in-indexes.md)
+- [Replies that differed from S3's](bug-KW12-s3-replies.md)
+- [The backlog of an outage or an overload failed further transactions](bug-KH7-backlog-fails-after-an-outage.md)
+- [The old cluster key undoes the revocation by a new one](bug-KS8-old-key-undoes-revocation.md)
 - [`cluster resume` refused acknowledged versions](bug-resume-refused-kept-versions.md)
 - [`cluster resume` suspended all tokens during an upgrade](bug-mixed-resume-suspended-tokens.md)

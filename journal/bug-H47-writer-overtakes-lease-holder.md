@@ -15,4 +15,4 @@ the holder in its own entry.
 **Cost.** Other entries wait while a holder's entry is compressed. They would wait for its application anyway. Without leases, an entry allocates 16 more bytes. No format changes.
 
 **Tests.** `TestWriterDoesNotOvertakeTheSlowEntryOfALeaseHolder` fails without the fix. The unchanged CLI test passed 10 of 10 runs under the race detector, in under 2 s each.
-The tester's script `review5-3-recursive-move-with-id-conflicts` had 5 of 30 aborts before and 0 of 30 after, in one run each.
+The tester's script `recursive-move-with-id-conflicts` had 5 of 30 aborts before and 0 of 30 after, in one run each.

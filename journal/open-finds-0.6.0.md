@@ -1,23 +1,38 @@
-# Open finds, costs and checks of the first fixes after 0.5.0
+# Open finds, costs and checks of the fixes after 0.5.0
 
-Model-made testers tried each group of fixes on real processes. What they found and nobody has fixed yet is here, without expected-failure tests. Causes are from reading.
+Model-made testers tried each group of fixes on real processes. The README lists the open bugs that have an expected-failure test. Those without one are here. Causes are from reading.
+
+About one fix in three was broken by its first tester, often with a regression, and several of the corrections were broken again. Fixes that refuse more, or that guess, did so most.
 
 ## Finds
 
-W55 and H45 are regressions of [L38's fix](bug-L38-versions-assigned-twice.md), which made a return without a voter a forced recovery. It stays, since the old bug gave two listings at one version.
+| Trigger and effect | Cause, and a suggested fix |
+|---|---|
+| A quarantined store is neither restored nor kept after `cluster recover`, and not restored after a resumption if it has unproven versions | [H62](bug-H62-resumption-abandons-quarantine.md) |
+| On a node of 0.5.0, a get beside the delete of an undeleted version states an id that no version has, in 80 of 600 rounds | That node returns an erased write without its promotion. `findVersionID` could derive the id from the object that it has read |
+| A purge ends the download of a version that was replaced over a read window ago | Such a version cannot be pinned |
+| KH14: text searches wait for a restarted partition's documents | Only the status reports it |
+| KC5: slow peers and chosen ids take memory outside the budget | [Analysed](bug-KH16-limits-of-range-leases.md); no fix was tried |
+| Go's `PutStream` refuses an empty tar member after an uncommitted `Upload`, and cannot take `ExpectSize(0)` | [L78's check](bug-L78-empty-upload-after-conflict.md); seen once |
 
-| Id | Trigger and effect | Cause, and a suggested fix |
-|---|---|---|
-| W55 | A voter of 0.5.0 is elected after an automatic return. The last acknowledged versions are refused until a voter of this release leads. It showed in three consecutive automatic returns of a mixed cluster | [The rest is fixed](bug-W55-mixed-resume-refuses-versions.md). That leader accepts no request to hand over |
-| H45 | After any such return, `backup --keep` spares every earlier snapshot, with a warning | `isOwnVersion` takes each version gap for another history. Store in the manifest whether the cluster accepts the version |
+## Fixes without a later tester
+
+L87 and W85, H61, H62, W61, H79, W83, the last changes to word boundaries, and the corrections of the recorded cluster key and of an erasure's audit record.
+KW6, KW8, KS4, KL14, L82, W74, H77, H78, H85, H86, KH7 and KH22 ran only in the simulator or in unit tests.
 
 ## Unexplained runs and leads
 
 - Five voters with one empty disk had no leader for over 48 s after a voter was paused during the automatic return. Its logs were lost, and [no rerun has shown it](bug-H60-resumption-without-a-slow-voter.md).
+  With mixed releases, a return beside a damaged log took up to 67 s.
 - A 6-minute run of the disk checker filled its disks and ended unhealthy. One run of a resumed replica gave only transport errors. Neither was examined.
-- With one node of 0.5.0 in the cluster, L45 still showed through a new S3 gateway, in one run.
-- By reading: a follower that resumes from a snapshot without a commit mark may join a reverted history; a wider retention from before `finalize-upgrade` is not inherited when a lifecycle is later shortened;
-  tokens that a restore imports skip the memory check; a panic in an index builder ends the node; about 11 MB of anonymous headers evict the handshakes of a 1 GiB node.
+- At four times the script's rate of puts, H37's slow transaction did not commit within 45 s in one of four runs. A prefix restore that was paused for 13 s exited with "no progress" in one of two.
+- Three restores reported slightly lower `history_bytes` than their sources. A restore seems to drop history that an outage had extended.
+- Text search misses words with hidden text inside, a mail after an HTML comment or a line of 600 bytes, and words after color codes in HTML. Each was seen once.
+- The voter model was not extended to the changed rules for dormant and damaged voters.
+- By reading, in backups: a follower with `--keep 1` may prune the only copy of a reverted history; a late DELETE of `manifest.V` has no removal record; a slower second run of a whole restore may leave hidden bodies;
+  a prune may remove a `last-outcomes.V` that a later snapshot without changes needs; tokens that a restore imports skip the memory check.
+- By reading, elsewhere: `ExportHorizons` is one unbounded message, and versioning rules have no limit; an idle cluster may keep a quota reservation; a root lease may block revocations; a failing disk can block its replacement;
+  an aborted commit keeps a purged segment on an idle cluster; about 11 MB of anonymous headers evict the handshakes of a 1 GiB node.
 
 ## The record check
 
@@ -35,4 +50,5 @@ version that the record shows was never assigned, and was not rerun. The checker
 | Commits/s with 512 clients | 24,949, 37,574, 38,660 | 33,134, 37,933, 12,318 |
 
 In the last new run the machine's processors waited 153 s for their host, against at most 5 s in the others. The other runs differ less between the commits than among themselves. Retentions and collections were not measured.
+A later series against db9c2adf kept only the servers' count of commits with 512 clients: 25,086, 36,603 and 38,946 a second for 6a3ca9fc, and 33,363, 35,084 and 39,295 for the new build. Its p99 was not recorded.
 With one empty disk, five voters return in 8.6 s instead of 2.2 s.
