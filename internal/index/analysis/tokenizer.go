@@ -17,6 +17,10 @@ const (
 	windowBytes = 64 << 10
 )
 
+// PhraseBreak is an invisible letter, the Hangul choseong filler. As a word by itself, it occupies one term
+// position, so that no phrase matches across it. Snippets show it as white space.
+const PhraseBreak = '\u115f'
+
 // Token is one occurrence of a term.
 type Token struct {
 	// Start and End delimit the word in Batch.Text.

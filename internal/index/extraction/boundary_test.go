@@ -176,3 +176,43 @@ func TestCommentKeepsTheBoundariesAroundItsAnchor(t *testing.T) {
 		`{\rtf1 the agree` + rtfComment + `ment{\super 12}` + rtfComment + ` ends}`,
 	}, "the agreement 12 ends", "the agreement12 ends", "check this")
 }
+
+func TestPDFLettersDrawnAfterALineWithASuperscriptOrSubscriptStayInTheirWords(t *testing.T) {
+	expectPhrase(t, buildStandardPDF("[(with Nguy)-556(n m)] TJ /F1 5 Tf 5 Ts (2) Tj /F1 12 Tf 0 Ts 52.68 0 Td (e) Tj"), Variant{}, "with nguyen m2")
+	for _, rise := range []string{"4", "-2"} {
+		script := "/F1 8 Tf " + rise + " Ts (2) Tj /F1 12 Tf 0 Ts "
+		expectPhrases(t, []string{
+			buildStandardPDF("[(with Nguy)-556(n m)] TJ " + script + "52.68 0 Td (e) Tj"),
+		}, "with nguyen m2", "with nguyen m 2")
+		expectPhrases(t, []string{
+			buildStandardPDF("(m) Tj " + script + "14.444 0 Td [( )-556(ach Nguy)-556(n)] TJ 3.336 0 Td [(e)-4224(e)] TJ"),
+		}, "m2 each nguyen")
+	}
+}
+
+// expectNoPhrase fails if the text of body has any of phrases.
+func expectNoPhrase(t *testing.T, body string, phrases ...string) {
+	t.Helper()
+	terms, err := extractTerms(t, body)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, phrase := range phrases {
+		if strings.Contains(" "+strings.Join(terms, " ")+" ", " "+phrase+" ") {
+			t.Errorf("the terms %q include the phrase %q, which the text does not show", terms, phrase)
+		}
+	}
+}
+
+func TestPhraseDoesNotMatchAcrossBoundaryReadings(t *testing.T) {
+	expectNoPhrase(t, "<html>first m<sup>2</sup> last", "last first")
+	expectNoPhrase(t, "<html>first CO<sub>2</sub> per m<sup>2</sup> last", "last first")
+	expectNoPhrase(t, "<html>first L<sup>A</sup>T<sub>E</sub>X last", "last first", "last la", "la at", "ex lat")
+	expectNoPhrase(t, "<html><p>first m<sup>2</sup> last<p>second m<sup>3</sup> end", "end first", "last second m3")
+	expectNoPhrase(t, `{\rtf1 first m{\super 2} last\par end{\footnote note}}`, "note first")
+}
+
+func TestPhraseDoesNotMatchAcrossHyphenReadings(t *testing.T) {
+	expectNoPhrase(t, buildStandardPDF("14 TL (first well-) Tj T* (known long-) Tj T* (term last) Tj"), "last first")
+	expectNoPhrase(t, buildStandardPDF("(the pream-) Tj 300 0 Td (Note) Tj -300 -14 Td (ble says) Tj"), "says preamble")
+}

@@ -28,6 +28,7 @@ func (e *extractor) writeBoundaryReadings(markedText []byte) {
 	e.openAside()
 	defer e.closeAside()
 	e.writeAlternativeReading(func() {
+		e.writePhraseBreak()
 		words, start, end := strings.Fields(string(markedText)), 0, 0
 		for index, word := range words {
 			if !strings.ContainsFunc(word, isBoundary) {
@@ -50,7 +51,7 @@ func (e *extractor) writePassageReadings(words []string) {
 	readings := []string{firstReadingReplacer.Replace(passage)}
 	for _, replacer := range []*strings.Replacer{joinedReadingReplacer, splitReadingReplacer, invertedReadingReplacer} {
 		if reading := replacer.Replace(passage); !slices.Contains(readings, reading) {
-			e.writeString(reading + "\n")
+			e.writeSeparateText(reading)
 			readings = append(readings, reading)
 		}
 	}
@@ -61,7 +62,7 @@ func (e *extractor) writePassageReadings(words []string) {
 		before := strings.Join(words[max(0, index-wordContextCount):index], " ")
 		after := strings.Join(words[index+1:min(len(words), index+1+wordContextCount)], " ")
 		if strings.ContainsFunc(before+after, isBoundary) {
-			e.writeString(firstReadingReplacer.Replace(before+" "+invertedReadingReplacer.Replace(word)+" "+after) + "\n")
+			e.writeSeparateText(firstReadingReplacer.Replace(before + " " + invertedReadingReplacer.Replace(word) + " " + after))
 		}
 		e.writeJoinedFragments(strings.FieldsFunc(word, isBoundary))
 	}
@@ -71,7 +72,7 @@ func (e *extractor) writePassageReadings(words []string) {
 func (e *extractor) writeJoinedFragments(fragments []string) {
 	for count := 2; count <= min(maxJoinedFragmentCount, len(fragments)-1); count++ {
 		for start := 0; start+count <= len(fragments); start++ {
-			e.writeString(strings.Join(fragments[start:start+count], "") + "\n")
+			e.writeSeparateText(strings.Join(fragments[start:start+count], ""))
 		}
 	}
 }

@@ -26,6 +26,9 @@ func expectTerms(t *testing.T, body []byte, variant Variant, expected string) {
 	}
 }
 
+// phraseBreak is the term between two readings, with the space before it.
+const phraseBreak = " " + string(analysis.PhraseBreak)
+
 const multipartHeader = "From: a\nContent-Type: multipart/mixed; boundary=b\n\n"
 
 type example struct {
@@ -80,7 +83,7 @@ func TestTextOfExamples(t *testing.T) {
 		example{"pdf after a byte order mark and a line break", append([]byte("\ufeff\r\n"), extractiontest.BuildPDF("text")...), "text"},
 		example{"pdf with character spacing", extractiontest.BuildPDFFromStream(
 			"BT /F1 10 Tf 72 700 Td (An) Tj 2.5 Tc (yw) Tj 0 Tc [250 (ord)] TJ 0 -14 Td 2 Tc (TITLE) Tj ET", "", ""), "any word title"},
-		example{"pdf with a hyphen", extractiontest.BuildPDFFromStream("BT /F1 12 Tf 72 700 Td (the fore-) Tj 0 -14 Td (cast is) Tj ET", "", ""), "the forecast is the fore cast is"},
+		example{"pdf with a hyphen", extractiontest.BuildPDFFromStream("BT /F1 12 Tf 72 700 Td (the fore-) Tj 0 -14 Td (cast is) Tj ET", "", ""), "the forecast is" + phraseBreak + " the fore cast is" + phraseBreak},
 	) {
 		t.Run(test.name, func(t *testing.T) {
 			expectTerms(t, test.body, Variant{}, test.expected)

@@ -172,6 +172,15 @@ func (e *extractor) writeAlternativeReading(writeReading func()) {
 // writeBreak separates two words.
 func (e *extractor) writeBreak() { e.writeString("\n") }
 
+// writePhraseBreak separates two words that are not adjacent in the document.
+func (e *extractor) writePhraseBreak() { e.writeString("\n" + string(analysis.PhraseBreak) + "\n") }
+
+// writeSeparateText writes text and ends its last phrase.
+func (e *extractor) writeSeparateText(text string) {
+	e.writeString(text)
+	e.writePhraseBreak()
+}
+
 // decodeText converts body to UTF-8. An empty or unknown charset means UTF-8.
 func decodeText(body []byte, charset string) []byte {
 	return decodeTextInto(make([]byte, countDecodedBytes(body, charset)), body, charset)

@@ -23,3 +23,8 @@ func TestKnownIssueLetterDrawnAfterARotatedLineSplitsItsWord(t *testing.T) {
 	knownissue.ExpectFailure(t, `expected the phrase "nguyen"`)
 	expectPhrase(t, buildStandardPDF("0 1 -1 0 99 300 Tm [(with Nguy)-556(n today)] TJ 52.68 0 Td (e) Tj"), Variant{}, "nguyen")
 }
+
+func TestKnownIssuePhraseMatchesAcrossTwoReadingsOfAWholeFile(t *testing.T) {
+	knownissue.ExpectFailure(t, "which the text does not show")
+	expectNoPhrase(t, `{\rtf1 first ü last}`, "last first")
+}

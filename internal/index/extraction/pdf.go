@@ -59,22 +59,27 @@ func (e *extractor) writePage(page pdfium.Page, interrupted *interruptedWords) {
 		e.writeAlternativeReading(func() { e.writeHyphenatedReadings(text) })
 	}
 	if words := interrupted.joinWords(text); words != "" {
-		e.writeAlternativeReading(func() { e.writeString(words) })
+		e.writeAlternativeReading(func() {
+			e.writePhraseBreak()
+			for word := range strings.FieldsSeq(words) {
+				e.writeSeparateText(word)
+			}
+		})
 	}
 }
 
 // writeHyphenatedReadings repeats text with its hyphens, since the file does not say whether one belongs to
 // the word, as in "well-known". Where two are close, it also writes the passage of each with only that hyphen.
 func (e *extractor) writeHyphenatedReadings(text string) {
-	e.writeString(strings.ReplaceAll(text, lineEndHyphen, "-"))
+	e.writePhraseBreak()
+	e.writeSeparateText(strings.ReplaceAll(text, lineEndHyphen, "-"))
 	hasHyphen := func(word string) bool { return strings.Contains(word, lineEndHyphen) }
 	words := strings.Fields(text)
 	for index, word := range words {
 		before, after := words[max(0, index-hyphenContextCount):index], words[index+1:min(len(words), index+1+hyphenContextCount)]
 		if e.err == nil && hasHyphen(word) && (slices.ContainsFunc(before, hasHyphen) || slices.ContainsFunc(after, hasHyphen)) {
 			passage := slices.Concat(before, []string{strings.ReplaceAll(word, lineEndHyphen, "-")}, after)
-			e.writeBreak()
-			e.writeString(strings.ReplaceAll(strings.Join(passage, " "), lineEndHyphen, ""))
+			e.writeSeparateText(strings.ReplaceAll(strings.Join(passage, " "), lineEndHyphen, ""))
 		}
 	}
 }

@@ -134,7 +134,7 @@ func renderSnippet(batch *analysis.Batch, spans []span) Snippet {
 	var highlights [][2]int
 	isSpacePending, highlightEnd := false, -1
 	for index, character := range excerpt {
-		if unicode.IsSpace(character) || unicode.IsControl(character) {
+		if unicode.IsSpace(character) || unicode.IsControl(character) || character == analysis.PhraseBreak {
 			isSpacePending = len(text) > 0
 			continue
 		}

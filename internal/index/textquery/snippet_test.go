@@ -34,6 +34,7 @@ func TestBuildSnippet(t *testing.T) {
 		{"東 京", "この東京都", "この[東京]都"},
 		{"b", "\xff\xfea\x00 \x00B\x00", "a [B]"},
 		{"NOT x", "one two", "one two"},
+		{"m2", "m 2\n\u115f\nm2\n\u115f\n", "m 2 [m2]"},
 		{"x", "", ""},
 		{"x y", "x " + filler + "y x", filler[:43] + "[y] [x]"},
 		{"x", strings.Repeat(filler, 400) + "x", filler[:43] + "[x]"},

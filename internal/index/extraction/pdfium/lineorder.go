@@ -44,8 +44,8 @@ func listClusters(line []glyph) (clusters []glyphCluster) {
 	return clusters
 }
 
-// sortLine returns the glyphs of a horizontal line from left to right, if that completes a word and the
-// glyphs that become adjacent have one baseline and do not overlap. Otherwise it returns line.
+// sortLine returns the glyphs of a horizontal line from left to right, if that completes a word and the glyphs that become
+// adjacent do not overlap and differ in baseline by no more than a superscript does. Otherwise it returns line.
 func (r *textReader) sortLine(line []glyph) []glyph {
 	clusters := listClusters(line)
 	comparePositions := func(a, b glyphCluster) int { return cmp.Compare(line[a.start].left, line[b.start].left) }
@@ -60,12 +60,12 @@ func (r *textReader) sortLine(line []glyph) []glyph {
 		} else if index > 0 {
 			previous, current := line[clusters[index-1].start], line[cluster.start]
 			height, gap := max(previous.getHeight(), current.getHeight()), current.left-previous.right
-			if gap < -maxKerningOverlap*height || !r.sharesHorizontalBaseline(previous, current) {
+			if gap < -maxKerningOverlap*height || !r.sharesHorizontalBaseline(previous, current, maxBaselineShift) {
 				return line
 			}
 			if gap >= minWordGap*height {
 				sorted = append(sorted, glyph{code: ' '})
-			} else if unicode.IsLetter(previous.code) && unicode.IsLetter(current.code) {
+			} else if unicode.IsLetter(previous.code) && unicode.IsLetter(current.code) && r.sharesHorizontalBaseline(previous, current, minBaselineShift) {
 				completesWord = true
 			}
 		}
@@ -77,8 +77,9 @@ func (r *textReader) sortLine(line []glyph) []glyph {
 	return append(sorted, lineEnd...)
 }
 
-func (r *textReader) sharesHorizontalBaseline(previous, current glyph) bool {
+// sharesHorizontalBaseline accepts an offset below maxShift, in heights of the taller glyph.
+func (r *textReader) sharesHorizontalBaseline(previous, current glyph, maxShift float64) bool {
 	cosine, _ := r.readDirection(current)
 	from, to := r.readFloats("FPDFText_GetCharOrigin", previous, 2), r.readFloats("FPDFText_GetCharOrigin", current, 2)
-	return cosine == 1 && math.Abs(to[1]-from[1]) < minBaselineShift*float64(current.getHeight())
+	return cosine == 1 && math.Abs(to[1]-from[1]) < maxShift*float64(max(previous.getHeight(), current.getHeight()))
 }
