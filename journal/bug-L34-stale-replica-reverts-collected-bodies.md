@@ -21,3 +21,5 @@ opinions in a heartbeat reply that is older than the call's timeout; no test cov
 `TestOnlyARecentConfirmedPositionMakesAReplicaCurrent` covers the samples. `TestRevertDoesNotReadAnExpiredVersionFromAStaleReplica` commits without the flag. The reproduction scripts
 `isolated-start-reverts-collected-bodies` and `resumed-replica-reverts-collected-bodies` pass. Of four runs of the latter with `--three-nodes`, three got `snapshot_too_old`.
 In the first, on a heavily loaded machine, the resumed node of each of its three clusters gave only transport errors. No log was kept, and the cause is unknown.
+
+**W50**, a `versions` call that listed a purged write at the end of a pause, probably had this cause. It has no test of its own. One run of the record check with its seed and flags was clean after the fix.
