@@ -39,6 +39,11 @@ KW6, KW8, KS4, KL14, L82, W74, H77, H78, H85, H86, KH7 and KH22 ran only in the 
 On b799679a, with history, S3, a follower and `resume`: three seeds on 3 nodes, two of three on 13 nodes with roles, and the flags that showed W50 were clean. The third seed on 13 nodes asked for a restore of a
 version that the record shows was never assigned, and was not rerun. The checker was corrected for retentions that follow a restored version, and a second tester confirmed that this loosens nothing.
 
+On 185756c3, with the same flags, two seeds on 13 nodes and one of two on 3 nodes were clean. In the other, two reverts wrote a key whose model expected no write. One upload had been put twice, so the two
+objects differ in their write time, which a revert compares, as in 0.5.0, and the model omits. That is from reading the record; the checker was not corrected, and the seed was not rerun.
+
+On c284804d, the reproduction scripts gave the expected result, apart from KH19's and six that stop at a refusal of this release. Adapted copies of five of those passed.
+
 ## What the fixes cost the folder transaction
 
 6a3ca9fc and e5da5b4a alternately on one otherwise idle 32-core machine: `scripts/benchmark.sh` with three nodes and 500,000 objects of 256 bytes, 20 s at 15,000/s and 12 s with 512 clients. No transaction or audit failed.
