@@ -584,6 +584,8 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - W82: [A hyphen within a PDF line created a word](bug-W82-suspended-hyphen-creates-word.md)
 - W83: [A comment hid the boundaries at its anchor, and a wrong label garbled UTF-8 file names in mail](bug-W83-comment-anchors-and-mail-labels.md)
 - W84: [A replica that 0.5.0 had made empty kept answering `not_found` (W84)](bug-W84-emptied-replica-not-detected.md)
+- W87: [A phrase matched across two readings of a passage](bug-W87-phrases-match-across-readings.md)
+- W88: [A superscript in a PDF line left its fallback-font words split](bug-W88-superscript-defeats-line-sort.md)
 - H16: [A pause expired new upload leases and shortened the read window (H16)](bug-H16-pause-shortens-leases-and-windows.md)
 - H17: [A large table of erasures silently stopped repair (H17)](bug-H17-large-retention-table-stops-repair.md)
 - H18: [At f = 2, one stalled disk filled all others (H18)](bug-H18-stalled-replica-fills-other-disks.md)
@@ -651,6 +653,7 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - [An audit record was lost with one disk](bug-KL14-audit-record-on-one-disk.md)
 - [An import of long keys took a small node past its memory limit](bug-KC1-import-exceeds-memory.md)
 - [CI10 and CI11: two intermittent test failures](bug-CI10-CI11-ballast-and-retention-races.md)
+- [CI12: a planted defect was sometimes not caught](bug-CI12-planted-defect-races-the-power-cut.md)
 - [CI7: two requests for a turn drew the same random ticket](bug-CI7-turn-ticket-collision.md)
 - [CI8: a test probed its ports twice](bug-CI8-port-probed-twice.md)
 - [CI9: the checker refused a correct `outcome_expired`](bug-CI9-lookup-of-a-foreign-id.md)

@@ -24,7 +24,7 @@ type defect struct {
 var defects = []defect{
 	{
 		"acknowledge_before_bundle_sync",
-		"data/blob/batchstore.go", "err = s.log.Sync()", "go s.log.Sync()",
+		"data/blob/batchstore.go", "err = s.log.Sync()", "_ = s.log",
 		"testing/faulttest", "TestPowerLossAtAcknowledgement/^1_of_1$", `no successful read|did not reach the expected status`,
 	},
 	{
