@@ -13,3 +13,8 @@ waits runs on the receiver's thread, so two threads can use that context at once
 
 Both minimal programs crash 5 of 5 times without the overlay, and pass 20 of 20 with it. A planted race between two goroutines that wait for timers is still
 reported. The first overlay changed only one of the two places that choose the context, and crashed at once. Only the race tests are built with it.
+
+**Again, with function timers.** A later run of CI crashed in the backup's tests with `tsan_rtl.cpp:282 "((!thr->slot_locked)) != (0)"`, although it had the overlay.
+A `time.AfterFunc` that is due when it is set also runs on the caller's thread, and the overlay covered only channels. The simulated network, the lease table and the admission queue set such timers.
+A minimal program with 16 goroutines crashed 3 of 3 times, twice with that message. The overlay now also covers every timer outside the bubble's heap: the program passes 20 of 20 times,
+and a planted race between two such functions is reported 20 of 20 times. The crash in CI left no stack, so the same cause is likely, not proven.
