@@ -6,4 +6,5 @@
 
 **Fix.** The defect omits the sync, and 200 of 200 runs catch it. The fault test and the product are unchanged.
 
-**Cost.** That defect is coarser, so CI no longer shows that the test catches a sync that is merely late. It did so in 39 of 40 runs. Nobody else has checked this change.
+**Restored.** An independent reader judged that weaker, since CI no longer showed that a test catches a sync that is merely late. `TestStalledBundleSyncAcknowledgesNothingEarly` stalls the syncs of a single node's bundle log,
+so nothing races. The former defect is back as `acknowledge_during_bundle_sync`, and that test caught it in 200 of 200 runs.

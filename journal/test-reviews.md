@@ -472,3 +472,13 @@ and five earlier changes that had no verdict. The changes that are not listed ad
 
 The load subtracts up to 7 from the newest version, so a snapshot can fall into a gap. The manual of 0.5.0 already gives `outcome_expired` for a generated id of another history.
 The reply is still a violation outside a gap, or after a reported decision. A mutant of the checker without the condition of the gap fails its tests. The review did not have the history of the failed run.
+
+## The last changes before 43b9bdf4
+
+A model that wrote none of them judged two more changes weaker. Both are restored, and so is one of the table above.
+
+| Change | Restored form |
+|---|---|
+| The planted defect `acknowledge_before_bundle_sync` omitted the sync, where it had delayed it | [Both defects are planted](bug-CI12-planted-defect-races-the-power-cut.md) |
+| `TestRewoundNodesKeepTheDroppedHistoryRunnable` ignored notices of `-uncommitted` copies after the deletion | It demands that neither kind remains |
+| `requireNativeKeys` ignored audit records in every test | Only the two tests that erase versions allow them |

@@ -3,6 +3,7 @@ package faulttest
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -33,7 +34,7 @@ func TestDeferredSyncsAcknowledgeNothingEarly(t *testing.T) {
 				var stallEnd atomic.Pointer[time.Time]
 				stallEnd.Store(new(time.Now()))
 				delaySyncs := errorfs.InjectorFunc(func(operation errorfs.Op) error {
-					if operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData {
+					if isSync(operation) {
 						time.Sleep(time.Until(*stallEnd.Load()))
 					}
 					return nil
@@ -68,4 +69,36 @@ func TestDeferredSyncsAcknowledgeNothingEarly(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A power cut at the acknowledgement races a sync that is merely late. A stalled sync of the only bundle log always loses that race.
+func TestStalledBundleSyncAcknowledgesNothingEarly(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		var stallEnd atomic.Pointer[time.Time]
+		stallEnd.Store(new(time.Now()))
+		delayBundleSyncs := errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if isSync(operation) && strings.Contains(operation.Path, "/batches/") {
+				time.Sleep(time.Until(*stallEnd.Load()))
+			}
+			return nil
+		})
+		client := testcluster.Start(t, testcluster.Options{
+			NodeCount:     1,
+			ConfigureNode: func(_ int, config *node.Config) { config.FS = errorfs.Wrap(config.FS, delayBundleSyncs) },
+		}).Connect()
+		for _, stallDuration := range []time.Duration{0, time.Millisecond, 200 * time.Millisecond} {
+			stallEnd.Store(new(time.Now().Add(stallDuration)))
+			if _, err := client.Put(t.Context(), "key", []byte("body")); err != nil {
+				t.Fatal(err)
+			}
+			if remaining := time.Until(*stallEnd.Load()); remaining > 0 {
+				t.Fatalf("a put was acknowledged %v before the bundle log could sync it", remaining)
+			}
+		}
+	})
+}
+
+func isSync(operation errorfs.Op) bool {
+	return operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData
 }

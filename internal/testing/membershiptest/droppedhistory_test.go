@@ -77,7 +77,7 @@ func TestRewoundNodesKeepTheDroppedHistoryRunnable(t *testing.T) {
 			t.Fatalf("the notices name the dropped histories %q, expected one for each storage node", paths)
 		}
 		f.requireNoError(f.GetFS(2).RemoveAll(paths[2]))
-		if time.Sleep(10 * time.Second); f.findDroppedHistory(2) != "" {
+		if time.Sleep(10 * time.Second); f.findDroppedHistory(2) != "" || f.findHistoryCopy(2, true) != "" {
 			t.Errorf("a notice still names the deleted directory %s", paths[2])
 		}
 

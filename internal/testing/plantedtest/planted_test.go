@@ -28,6 +28,11 @@ var defects = []defect{
 		"testing/faulttest", "TestPowerLossAtAcknowledgement/^1_of_1$", `no successful read|did not reach the expected status`,
 	},
 	{
+		"acknowledge_during_bundle_sync",
+		"data/blob/batchstore.go", "err = s.log.Sync()", "go s.log.Sync()",
+		"testing/faulttest", "TestStalledBundleSyncAcknowledgesNothingEarly", `before the bundle log could sync it`,
+	},
+	{
 		"acknowledge_before_deferred_bundle_sync",
 		"data/blob/handlers.go", "err = h.batches.storeDeferred(request.GroupId, request.Items)",
 		"h.tasks.Start(func(context.Context) { _ = h.batches.storeDeferred(request.GroupId, request.Items) })",

@@ -260,13 +260,11 @@ func (f *fixture) listNativeKeys(prefix string) (keys []string) {
 	return keys
 }
 
-// requireNativeKeys checks every key in the cluster, hidden or not, apart from date and audit records, and the records and receipts
+// requireNativeKeys checks every key in the cluster, hidden or not, apart from date records, and the records and receipts
 // of the buckets that have an expected key.
 func (f *fixture) requireNativeKeys(expected ...string) {
 	f.Helper()
-	hiddenKeys := slices.DeleteFunc(f.listNativeKeys(keyspace.HiddenPrefix), func(key string) bool {
-		return strings.HasPrefix(key, keyspace.HiddenPrefix+"/dates/") || strings.HasPrefix(key, keyspace.ActionPrefix)
-	})
+	hiddenKeys := slices.DeleteFunc(f.listNativeKeys(keyspace.HiddenPrefix), isDateRecord)
 	for _, key := range expected {
 		name, _, _ := strings.Cut(key, "/")
 		recordKey := keyspace.HiddenPrefix + name + "/"
@@ -276,6 +274,17 @@ func (f *fixture) requireNativeKeys(expected ...string) {
 	}
 	f.requireEqual("the set of native keys", append(f.listNativeKeys(""), hiddenKeys...), expected)
 }
+
+// requireOnlyAuditRecords is requireNativeKeys without an expected key, for a test whose erasures leave audit records.
+func (f *fixture) requireOnlyAuditRecords() {
+	f.Helper()
+	hiddenKeys := slices.DeleteFunc(f.listNativeKeys(keyspace.HiddenPrefix), func(key string) bool {
+		return isDateRecord(key) || strings.HasPrefix(key, keyspace.ActionPrefix)
+	})
+	f.requireEqual("the set of native keys", append(f.listNativeKeys(""), hiddenKeys...), []string(nil))
+}
+
+func isDateRecord(key string) bool { return strings.HasPrefix(key, keyspace.HiddenPrefix+"/dates/") }
 
 // requireReceiptCount checks the number of completion receipts, which requireNativeKeys ignores.
 func (f *fixture) requireReceiptCount(expected int) {

@@ -117,7 +117,7 @@ func TestRclone(t *testing.T) {
 	client.requireTree("earlier")
 	client.runCommand("purge", "quire:acme")
 	client.runCommand("purge", "quire:tree")
-	client.requireNativeKeys()
+	client.requireOnlyAuditRecords()
 }
 
 func TestAWSCLI(t *testing.T) {

@@ -196,7 +196,7 @@ func TestVersionsMatchAModel(t *testing.T) {
 			m.deleteBatch(remaining)
 			_, err = m.client.DeleteBucket(m.ctx, &s3.DeleteBucketInput{Bucket: new(bucket)})
 			m.requireNoError(err)
-			m.requireNativeKeys()
+			m.requireOnlyAuditRecords()
 		})
 	}
 }
