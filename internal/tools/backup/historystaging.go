@@ -80,18 +80,25 @@ func (s *bodyStager) putNeededBodies(ctx context.Context, bodies map[digest][]by
 }
 
 func (s *bodyStager) putMissing(ctx context.Context, names []digest, put func(*quire.Tx, digest)) error {
-	keys := make([]string, len(names))
+	keys := make([]string, len(names), len(names)+1)
 	for index, name := range names {
 		keys[index] = formatStagingKey(name)
 	}
+	keys = append(keys, keyspace.HistoryImportKey)
 	_, err := s.client.Transact(ctx, func(tx *quire.Tx) error {
 		stats, err := s.statWithMarker(ctx, tx, keys)
-		for index, stored := range stats {
-			if stored == nil {
-				put(tx, names[index])
+		if err != nil {
+			return err
+		} else if stats[len(names)] == nil {
+			// That run may have deleted the staged bodies already, and nothing would delete further ones.
+			return errors.New("another run of this restore has imported the history")
+		}
+		for index, name := range names {
+			if stats[index] == nil {
+				put(tx, name)
 			}
 		}
-		return err
+		return nil
 	})
 	s.options.Progress.AddDone(int64(len(names)), 0)
 	return err

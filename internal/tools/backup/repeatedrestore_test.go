@@ -194,6 +194,41 @@ func TestOvertakenWholeRunLeavesTheClusterAvailable(t *testing.T) {
 	})
 }
 
+func TestSlowerWholeRunStagesNoBodyAfterTheImport(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source, options := startEmptyCluster(t, 1), newOptions(vfs.NewMem())
+		setRetention(t, source, "a/")
+		for _, body := range []string{"replaced", "current"} {
+			requireNoError(t, discardResult(source.Put(t.Context(), "a/key", []byte(body))))
+		}
+		requireNoError(t, discardResult(Create(t.Context(), source, options)))
+		destination := startEmptyCluster(t, 1)
+		destination.IgnoreRestoreFences()
+		prepareRun := func() *restorer {
+			r := &restorer{store: newTestStore(options.FS).store, options: options, client: destination, fenceSource: wholeStoreSource}
+			t.Cleanup(func() { r.history.db.removeFiles(options.Warn) })
+			var err error
+			r.point, err = r.selectPoint(options)
+			requireNoError(t, err)
+			r.markerKey = r.point.formatMarkerKey()
+			requireNoError(t, runSteps(t.Context(), r.loadState, r.loadHistory))
+			return r
+		}
+		faster, slower := prepareRun(), prepareRun()
+		startVersion, err := destination.BeginRestore(t.Context(), faster.manifest.version, true)
+		requireNoError(t, err)
+		requireNoError(t, faster.prepareDestination(t.Context(), startVersion))
+		requireNoError(t, faster.restoreObjects(t.Context()))
+		requireNoError(t, discardResult(slower.beginHistoryImport(t.Context())))
+		requireNoError(t, faster.restoreRecordsAndHistory(t.Context()))
+		_ = slower.stageBodies(t.Context())
+		if listing, err := destination.List(t.Context(), stagingPrefix); err != nil || len(listing.Entries) > 0 {
+			t.Fatalf("the staged bodies are %+v with error %v, expected none", listing, err)
+		}
+		requireNoError(t, discardResult(Restore(t.Context(), destination, options)))
+	})
+}
+
 func TestDelayedFenceRequestHasNoEffect(t *testing.T) {
 	runWithTenantBackup(t, func(f *tenantFixture) {
 		ctx := f.Context()
