@@ -46,17 +46,31 @@ func (s store) withdrawManifests(removed []quire.Version) (withdrawn []quire.Ver
 	}
 	withdrawn = slices.Clone(removed)
 	for _, version := range listWithdrawnVersions(names) {
-		switch {
-		case slices.Contains(names, formatEarlierManifestName(version)):
-			// An interrupted Rename has left both names.
+		switch hasBothNames, isHeld := slices.Contains(names, formatEarlierManifestName(version)), findHoldName(names, version) != ""; {
+		case hasBothNames && isHeld:
+			// See reinstateManifest.
+		case hasBothNames:
 			err = errors.Join(err, s.Remove(formatWithdrawnName(version)))
-		case findHoldName(names, version) != "":
-			err = errors.Join(err, s.Rename(formatWithdrawnName(version), formatEarlierManifestName(version)), fmt.Errorf("%w at version %d", errNewHold, version))
+		case isHeld:
+			err = errors.Join(err, s.reinstateManifest(version), fmt.Errorf("%w at version %d", errNewHold, version))
 		default:
 			withdrawn = append(withdrawn, version)
 		}
 	}
 	return withdrawn, names, err
+}
+
+// reinstateManifest undoes a withdrawal. An unanswered DELETE of that may still remove the manifest from a remote
+// location, so the withdrawn name stays there until the hold ends, and the next prune can reinstate it again.
+func (s store) reinstateManifest(version quire.Version) error {
+	if !s.IsRemote() {
+		return s.Rename(formatWithdrawnName(version), formatEarlierManifestName(version))
+	}
+	content, err := s.readFile(formatWithdrawnName(version))
+	if err != nil {
+		return err
+	}
+	return s.writeFile(formatEarlierManifestName(version), content)
 }
 
 // checkNotWithdrawn fails if a prune may be removing a file of point. A restore calls it after it has written its hold.

@@ -81,3 +81,31 @@ func TestPruneCompletesOrUndoesAnInterruptedWithdrawal(t *testing.T) {
 		})
 	}
 }
+
+func TestLateDeleteOfAManifestRemovesNoHeldSnapshot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		files, first, logged, latest := saveSnapshotsWithALog(t)
+		u := &updater{store: store{Storage: &remoteDirectory{Storage: files.Storage}}, options: newOptions(files.fs)}
+		u.options.KeepCount = 1
+		pruneRemote := func() {
+			m, err := u.readLatestManifest()
+			requireNoError(t, err)
+			requireNoError(t, u.newPruner(m).pruneFiles(t.Context()))
+		}
+		holdName := formatHoldPrefix(first) + "cluster"
+		requireNoError(t, errors.Join(files.Rename(formatEarlierManifestName(first), formatWithdrawnName(first)), files.writeFile(holdName, nil)))
+		pruneRemote()
+		pruneRemote()
+		// The first DELETE of the rename arrives now.
+		requireNoError(t, files.Remove(formatEarlierManifestName(first)))
+		pruneRemote()
+		requireNoError(t, verifyVersion(t, files.fs, logged))
+
+		requireNoError(t, files.Remove(holdName))
+		pruneRemote()
+		requireVersions(t, files.fs, latest)
+		if names, err := files.List(""); err != nil || len(listWithdrawnVersions(names)) > 0 {
+			t.Fatalf("the backup has %q with error %v, expected nothing of version %d", names, err, first)
+		}
+	})
+}
