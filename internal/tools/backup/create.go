@@ -183,6 +183,9 @@ func (w *writer) writeBackup(ctx context.Context, client *quire.Client, onStart 
 	if err := w.checkNoStartingRestore(ctx); err != nil {
 		return err
 	}
+	if err := w.detectRevert(ctx); err != nil {
+		return err
+	}
 	if err := w.retainDamagedManifest(); err != nil {
 		return err
 	}

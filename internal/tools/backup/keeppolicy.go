@@ -147,6 +147,8 @@ func (u *updater) selectExpiredVersions(snapshots []*manifest, latest *manifest)
 		case !isOwnVersion(m, latest):
 			warnOfRetention("it may be of another cluster or history")
 		case index >= keptIndex:
+		case slices.Contains(names, formatRevertedName(m.version)):
+			warnOfRetention("the cluster was reverted, and may lack commits that it or its log has")
 		case after.isHalved || isNewPeak:
 			warnOfRetention("it has %d objects of %d bytes, and later versions had only %d of %d", m.objectCount, m.byteCount, m.objectCount-after.depth[0], m.byteCount-after.depth[1])
 		case holdName != "":

@@ -211,6 +211,35 @@ func TestResumedRestoreHasTheAbortAtTheEndOfAnEarlierLog(t *testing.T) {
 	}
 }
 
+func TestPruneRetainsTheAbortsAfterASnapshotWithoutAChange(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source, options := startEmptyCluster(t, 1), newUpdateOptions(vfs.NewMem())
+		options.SnapshotInterval = 5 * time.Second
+		requireNoError(t, discardResult(commitBody(t, source, "first", "current")))
+		note := putNotes(t, source, "notes/", 1)
+		running := startFollower(t, source, options)
+		running.waitUntilCurrent()
+		unchanged, err := source.RevertPrefix(t.Context(), "notes/", note.Version)
+		requireNoError(t, err)
+		time.Sleep(options.SnapshotInterval + 2*segmentInterval)
+		requireNoError(t, discardResult(source.ResolveOutcome(t.Context(), "resolved", unchanged.Version)))
+		requireNoError(t, running.stopFollowing())
+
+		later := putNotes(t, source, "later/", 1)
+		requireNoError(t, discardResult(Create(t.Context(), source, options)))
+		requireNoError(t, discardResult(source.ResolveOutcome(t.Context(), "other", later.Version)))
+		requireNoError(t, startFollower(t, source, options).stopFollowing())
+		pruneToCount(t, options.FS, 2)
+		requireVersions(t, options.FS, unchanged.Version, later.Version)
+
+		destination := startEmptyCluster(t, 1)
+		options.Version = unchanged.Version
+		requireNoError(t, discardResult(Restore(t.Context(), destination, options)))
+		_, _ = commitBody(t, destination, "resolved", "stale")
+		requireBody(t, destination, "current")
+	})
+}
+
 func TestCommitOfAnIDReplacesItsDroppedAbort(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		source, files := startEmptyCluster(t, 1), newTestStore(vfs.NewMem())

@@ -86,14 +86,20 @@ func (u *updater) removeVersions(ctx context.Context, versions, removed []quire.
 		through, _, isValid := parseBodyName(name)
 		return isValid && isRemoved(through)
 	})
-	// The newest of these files may also cover a later snapshot without a change.
-	outcomeStarts := listNamedVersions(names, lastOutcomesPrefix)
-	for _, after := range outcomeStarts {
-		if err == nil && isRemoved(after+1) && !neededEnds[after] && after != slices.Max(outcomeStarts) {
+	// The last of these files before a snapshot may also cover that, if no change is in between.
+	outcomeStarts := slices.Sorted(slices.Values(listNamedVersions(names, lastOutcomesPrefix)))
+	for index, after := range outcomeStarts {
+		mayCoverSnapshot := index+1 == len(outcomeStarts) || slices.ContainsFunc(versions, func(version quire.Version) bool {
+			return after <= version && version < outcomeStarts[index+1] && !slices.Contains(removed, version)
+		})
+		if err == nil && isRemoved(after+1) && !neededEnds[after] && !mayCoverSnapshot {
 			err = u.Remove(formatLastOutcomesName(after))
 		}
 	}
 	for _, version := range removed {
+		if err == nil && slices.Contains(names, formatRevertedName(version)) {
+			err = u.Remove(formatRevertedName(version))
+		}
 		if err == nil {
 			err = u.Remove(formatWithdrawnName(version))
 		}

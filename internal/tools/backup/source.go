@@ -44,7 +44,10 @@ func (s store) checkSource(ctx context.Context, client *quire.Client, options Op
 	case err != nil:
 		return err
 	case snapshot.Version() < lastVersion:
-		return fmt.Errorf("%w: %s has version %d, and the cluster is only at version %d", ErrOtherCluster, s.Locate(""), lastVersion, snapshot.Version())
+		if saved.clusterID != "" {
+			err = s.recordRevert(saved)
+		}
+		return errors.Join(fmt.Errorf("%w: %s has version %d, and the cluster is only at version %d", ErrOtherCluster, s.Locate(""), lastVersion, snapshot.Version()), err)
 	case snapshot.Version() == saved.version && saved.clusterID == "":
 		return s.checkAllObjects(ctx, snapshot, saved)
 	case clusterID != "" || !hasPackDirectory(names):

@@ -1,0 +1,16 @@
+# L100: `--keep` removed the only copy of the commits that a revert had dropped
+
+**Found by** a model-made tester, by reading. On real processes, a node under `backup --follow --keep 1` was reverted to a disk image. The follower noticed, took a snapshot, and pruned the log with ten acknowledged commits.
+
+**Cause.** `--keep` spared a snapshot only across a version jump, and a revert makes none. A scheduled `backup` never compared commits, and at the same version it replaced the manifest.
+
+**Fix.** A run that finds the cluster below the last saved version writes the empty file `reverted.V` for the latest snapshot. Each snapshot first compares the last saved commit with the cluster's, and does the same after a difference.
+`--keep` spares that snapshot and its log until `--remove V`. A snapshot is refused while the cluster has another commit at that version and no later one.
+
+**Rejected.** A field in the next manifest: the run that sees the revert is often refused, and the journal no longer shows it to the next one.
+
+**Remains.** No run notices a revert if the cluster has passed the saved version, and its journal has dropped that version, before the first of them. The snapshot then expires like any other. The `--keep` of 0.5.0 ignores the file.
+
+**Cost.** Each snapshot reads the last segment and makes one more watch request, and fails if that does. A refused run writes one file.
+
+**Test.** `TestKeepRetainsTheHistoryThatARevertDropped`. On real processes, the dropped version now restores, also after a refused run. Updates after a purge, and of a cluster of 0.5.0, wrote no such file.
