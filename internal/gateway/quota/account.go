@@ -35,12 +35,13 @@ type account struct {
 	checkedFloor keyspace.Version
 }
 
-// reserveFromShare admits growth without a measurement if the unmeasured growth stays within fraction of the limits.
-func (a *account) reserveFromShare(id certifier.TransactionID, growth object.Usage, fraction float64) bool {
+// reserveFromShare admits growth without a measurement if the unmeasured growth stays within fraction of the limits,
+// and the latest measurement is not before minVersion.
+func (a *account) reserveFromShare(id certifier.TransactionID, growth object.Usage, fraction float64, minVersion keyspace.Version) bool {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	share := object.Usage{Bytes: int64(fraction * float64(a.limits.Bytes)), ObjectCount: int64(fraction * float64(a.limits.ObjectCount))}
-	return a.latest.number > 0 && canGrow(a.unmeasured, growth, share) && a.reserveLocked(id, growth)
+	return a.latest.number > 0 && a.latest.version >= minVersion && canGrow(a.unmeasured, growth, share) && a.reserveLocked(id, growth)
 }
 
 // reserveMeasured admits growth, or returns QuotaExceeded if usage has no room for it. It does neither if only

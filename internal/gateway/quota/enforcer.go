@@ -3,6 +3,7 @@ package quota
 import (
 	"context"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -93,7 +94,7 @@ func (e *Enforcer) ReserveGrowth(ctx context.Context, commit Commit, writes []Wr
 	reservation := Reservation{commit: commit, growths: growths}
 	for index, next := range accounts {
 		next.finishExpired(e.view.GetState().Watermarks.GetConflictFloor())
-		if next.reserveFromShare(commit.ID, growths[next], e.getShareFraction()) {
+		if next.reserveFromShare(commit.ID, growths[next], e.getShareFraction(), e.getRestoreEnd(next.prefix)) {
 			continue
 		}
 		if err := e.reserveExactly(ctx, &reservation, next, writes); err != nil {
@@ -108,6 +109,18 @@ func (e *Enforcer) ReserveGrowth(ctx context.Context, commit Commit, writes []Wr
 
 func (e *Enforcer) updateQuotas(ctx context.Context) error {
 	return e.table.updateQuotas(ctx, e.GetQuotaVersion(), e.view.GetState().Watermarks.GetLastGapEnd(), e.leader.ReadVersion)
+}
+
+// getRestoreEnd returns a version that includes every restored object under prefix, which no account has admitted.
+// An ended fence of any prefix counts, because the map drops the older ones.
+func (e *Enforcer) getRestoreEnd(prefix string) (end keyspace.Version) {
+	for _, fence := range e.view.GetState().Map.RestoreFences {
+		if fence.EndVersion == 0 && (strings.HasPrefix(fence.Prefix, prefix) || strings.HasPrefix(prefix, fence.Prefix)) {
+			return math.MaxUint64
+		}
+		end = max(end, fence.EndVersion)
+	}
+	return end
 }
 
 // getShareFraction divides half of overshootFraction among all nodes, and half among the commit gateways. The node

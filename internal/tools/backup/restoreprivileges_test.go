@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/palisade-docs/quire"
@@ -97,4 +98,25 @@ func TestPrefixRestoreHasPrivilegesOnlyUnderItsFence(t *testing.T) {
 			return err
 		}))))
 	})
+}
+
+func TestQuotaCountsTheObjectsOfAPrefixRestoreAtOnce(t *testing.T) {
+	for _, isFinished := range []bool{false, true} {
+		t.Run(fmt.Sprint("finished_", isFinished), func(t *testing.T) {
+			runWithTenantBackup(t, func(f *tenantFixture) {
+				requireNoError(f, discardResult(f.other.SetQuota(f.Context(), quire.Quota{Prefix: "copy/", MaxBytes: new(int64(maxPackedBodyBytes))})))
+				f.putObject("copy/before", "measures the usage")
+				options := f.getPrefixOptions()
+				options.Into = "copy/acme/"
+				if isFinished {
+					requireNoError(f, f.runRestore(options))
+				} else {
+					writer := f.connectWithRights()
+					requireNoError(f, discardResult(writer.BeginRestoreFence(f.Context(), options.Into, "source")))
+					requireNoError(f, discardResult(writer.Put(f.Context(), options.Into+"key", generateBody(1, maxPackedBodyBytes))))
+				}
+				requireError(f, discardResult(f.other.Put(f.Context(), "copy/after", []byte("x"))), quire.ErrQuotaExceeded)
+			})
+		})
+	}
 }
