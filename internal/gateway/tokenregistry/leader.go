@@ -42,10 +42,21 @@ func (l Leader) Serve(server *transport.Server) {
 	fetchMethod.Handle(server, l.fetchChanges)
 	createMethod.Handle(server, l.createToken)
 	listMethod.Handle(server, l.listTokens)
-	changeMethod.Handle(server, func(ctx context.Context, change *topologypb.TokenChange) (*tokenregistrypb.TokenList, error) {
-		_, err := l.ApplyChange(ctx, change)
-		return &tokenregistrypb.TokenList{}, err
-	})
+	changeMethod.Handle(server, l.changeTokens)
+}
+
+func (l Leader) changeTokens(ctx context.Context, change *topologypb.TokenChange) (*tokenregistrypb.TokenList, error) {
+	if request := change.GetOwnerImport(); request != nil {
+		table, err := l.ReadTable(ctx)
+		if err == nil {
+			err = table.CheckImportMemory(request, l.GetMemoryLimits())
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	_, err := l.ApplyChange(ctx, change)
+	return &tokenregistrypb.TokenList{}, err
 }
 
 func sendChange(ctx context.Context, leader *sequencer.Client, isDecision bool, change *topologypb.TokenChange) error {

@@ -21,6 +21,21 @@ func measureLiveBytes() int64 {
 	return int64(statistics.HeapAlloc)
 }
 
+// newLimitedLeader returns a Leader with an empty table, whose smallest member has memoryBytes.
+func newLimitedLeader(memoryBytes int64) Leader {
+	table := tokentable.Decode(nil)
+	return Leader{
+		ReadTable: func(context.Context) (*tokentable.Table, error) { return table, nil },
+		ApplyChange: func(_ context.Context, change *topologypb.TokenChange) (_ *tokentable.Table, err error) {
+			table, err = table.ApplyChange(change, &topologypb.ClusterMap{}, 0)
+			return table, err
+		},
+		GetMemoryLimits: func() topology.MemoryLimits {
+			return topology.MemoryLimits{Voter: topology.MemoryLimit{NodeID: 1, ByteCount: 1 << 30}, StorageNode: topology.MemoryLimit{NodeID: 2, ByteCount: memoryBytes}}
+		},
+	}
+}
+
 func TestTokensAreLimitedByTheSmallestMembersMemory(t *testing.T) {
 	const memoryBytes, maxTableBytes = 8 << 20, 4 << 20
 	for name, test := range map[string]struct {
@@ -28,17 +43,7 @@ func TestTokensAreLimitedByTheSmallestMembersMemory(t *testing.T) {
 		isRevoked    bool
 	}{"valid": {0, false}, "valid with long prefixes": {1000, false}, "former": {0, true}, "former with long prefixes": {1000, true}} {
 		t.Run(name, func(t *testing.T) {
-			table, initialBytes := tokentable.Decode(nil), measureLiveBytes()
-			leader := Leader{
-				ReadTable: func(context.Context) (*tokentable.Table, error) { return table, nil },
-				ApplyChange: func(_ context.Context, change *topologypb.TokenChange) (_ *tokentable.Table, err error) {
-					table, err = table.ApplyChange(change, &topologypb.ClusterMap{}, 0)
-					return table, err
-				},
-				GetMemoryLimits: func() topology.MemoryLimits {
-					return topology.MemoryLimits{Voter: topology.MemoryLimit{NodeID: 1, ByteCount: 1 << 30}, StorageNode: topology.MemoryLimit{NodeID: 2, ByteCount: memoryBytes}}
-				},
-			}
+			initialBytes, leader := measureLiveBytes(), newLimitedLeader(memoryBytes)
 			createToken := func(index int, requestID, replacedID string) (*topologypb.AccessToken, error) {
 				token := &topologypb.AccessToken{Prefix: fmt.Sprint(index, strings.Repeat("p", test.paddingBytes), "/"), Rights: uint32(auth.RightWrite), RequestId: requestID}
 				return leader.createToken(t.Context(), &topologypb.TokenCreation{Token: token, ReplacedId: replacedID})
@@ -60,5 +65,26 @@ func TestTokensAreLimitedByTheSmallestMembersMemory(t *testing.T) {
 				t.Errorf("a replacement at the limit returned %v", err)
 			}
 		})
+	}
+}
+
+func TestImportedTokensAreLimitedByTheSmallestMembersMemory(t *testing.T) {
+	const memoryBytes, pageTokenCount = 1 << 20, 50
+	leader := newLimitedLeader(memoryBytes)
+	var pages []*topologypb.TokenChange
+	var err error
+	for err == nil && len(pages) < memoryBytes/1000/pageTokenCount {
+		request := &topologypb.OwnerImport{}
+		for range pageTokenCount {
+			request.Principals = append(request.Principals, &topologypb.AccessToken{AccessKeyId: auth.GenerateAccessKeyID()})
+		}
+		pages = append(pages, &topologypb.TokenChange{Kind: &topologypb.TokenChange_OwnerImport{OwnerImport: request}})
+		_, err = leader.changeTokens(t.Context(), pages[len(pages)-1])
+	}
+	if importedCount := (len(pages) - 1) * pageTokenCount; !errcode.Has(err, errcode.TooLarge) || importedCount < memoryBytes*45/100/950 {
+		t.Fatalf("the import returned %v after %d tokens, expected too_large above the limit of the creations", err, importedCount)
+	}
+	if _, err := leader.changeTokens(t.Context(), pages[0]); err != nil {
+		t.Errorf("a repeated page at the limit returned %v", err)
 	}
 }
