@@ -1,20 +1,34 @@
-# A quarantined store was never restored after a resumption
+# A quarantined store was abandoned after a resumption or a recovery (H62, L90, L91)
 
 A model-made review suspected it from the code, and the simulator showed it. Every replica of a shard [quarantined its store](bug-L11-read-errors-delete-data.md) after a transient read error, and `cluster resume` followed.
-No later start restored the stores, and the shard stayed unavailable. By reading, the next start also deleted them, which would be a loss.
+No later start restored the stores, and the shard stayed unavailable (H62). After `cluster recover` the next start deleted them, also on real processes (L90).
 
 **Cause.** The name of a quarantined directory has the sum of the node's recoveries, so that a dropped history is never restored. [L38's fix](bug-L38-versions-assigned-twice.md) made each resumption such a recovery.
 The replica then saw no quarantine, took its recovery for complete, and removed the directories of all histories.
 
-**Fix.** The replica also looks under the names from before its latest resumptions. It keeps such a directory and the journal until it has a replacement.
-It restores the directory if the checkpoint and the journal's continuation end at or below the last version that those resumptions have proven.
+A second path deleted a store (L91, found by a model during the fix). While a quarantined directory existed, a store that did not open counted as its incomplete replacement, and was removed. It may have been the only complete one.
 
-**Rejected on paper.** Leaving resumptions out of the name. One beside old disk images can drop commits, and a replica that could not read them has not been rewound.
+## Fix
 
-**What remains.** A store with later versions is kept and logged, but not restored, although its commits are probably retained. That needs a power loss right after a commit as well. Comparing log positions would narrow it.
-After `cluster recover` a quarantined store is still neither restored nor kept. The certifier's quarantine is unchanged, since a voter gets that state from the new leader.
+A directory of any history, also of an unknown one, stays with the journal until the replica holds all of its ranges at a current version. Nothing else deletes a store that may have data: a second one is quarantined under a numbered name.
 
-**Cost.** Such a start reads the journal's tail twice. No format changes.
+| The checkpoint and the journal's continuation end | A start with a readable store |
+|---|---|
+| At or below the last version that all later recoveries have proven | Restores it |
+| Above that version | Copies its state at that version, and takes the retained commits from the feed. The original files move to `dropped-history-shard.damaged-*` |
 
-**Tests.** `TestQuarantinedStoreIsRestoredAfterAResumption` fails without the fix. `TestQuarantinedStoreOfAResumedHistoryIsRestoredOnlyWithProvenCommits` fails without the check of the journal.
-Its first form passed without that check, since its checkpoint had every commit. Nothing was run on real processes.
+The copy changes no checkpoint and no journal block, so after any failure the node starts as before and keeps the store.
+
+**Rejected on paper.** Leaving recoveries out of the name: they can drop commits, and a replica that could not read those has not been rewound. Restoring first and rewinding in place: one damaged page would then keep a node
+from starting whose peers have everything.
+
+**What remains.** A store that has run for over a read window past the proven version has no state to rewind to. It is kept and logged, like the replicas of `TestKnownIssueRecoveryFromBeforeTheReadWindowLosesObjects`.
+By reading, a retained commit above the proven version is only in the original files if the dropped history has reclaimed its bundle. Both need `cluster recover` from old images.
+The certifier's quarantine is unchanged, since a voter gets that state from the new leader.
+
+**Cost.** Such a start reads the journal's tail up to three times. A rewind needs room for a second copy of the replica, drops its change journal, and leaves a directory for the operator to delete.
+A start at which each new store is unreadable too leaves up to four empty ones until the repair. No format changes.
+
+**Tests.** `TestQuarantinedStoreIsRestoredAfterAResumption`, `TestQuarantinedStoreIsRestoredAfterARecovery`, `TestQuarantinedStoreWithAnUnprovenVersionIsRewound` and `TestUnreadableReplacementOfAQuarantinedStoreIsKept` fail without the fix.
+`TestQuarantinedStoreOfAResumedHistoryIsRestoredOnlyWithProvenCommits` fails without the check of the journal, and `TestRewindOfAQuarantinedStoreOmitsDroppedCommits` has dropped commits and a crash between the renames.
+With six processes and a manifest that was damaged for three starts, the earlier build deleted the stores after `cluster recover`. The new one restored them in two runs with `recover` and one with `resume`. None of those needed the rewind, which ran only in the simulator.

@@ -39,6 +39,9 @@ func (n *Node) rewindStorage(ctx context.Context, identity *membershippb.Identit
 			}
 		}
 	}
+	if err := n.rewindQuarantinedStore(env); err != nil {
+		return nil, err
+	}
 	if err := shard.RewindReplica(ctx, env, n.getPath(shardDirectory), n.getShardOptions(), identity.Rewind.Version, env.FS.PathJoin(preservedPath, shardDirectory)); err != nil {
 		return nil, fmt.Errorf("discard the commits that `quire cluster recover` dropped: %w; if that lasts, empty %s to join as a new member, "+
 			"once `quire cluster status` reports no unavailable data", err, n.config.DataDirectory)
@@ -48,6 +51,15 @@ func (n *Node) rewindStorage(ctx context.Context, identity *membershippb.Identit
 	}
 	env.Logger.Warn("moved what a forced recovery dropped to another directory", "version", identity.Rewind.Version, "directory", preservedPath)
 	return n.member.FinishRewind(ctx)
+}
+
+// rewindQuarantinedStore runs shard.RewindQuarantinedStore before the replica is opened.
+func (n *Node) rewindQuarantinedStore(env environment.Environment) error {
+	preserved := durable.Quarantine{FS: env.FS, Directory: n.getPath(droppedHistoryPrefix + shardDirectory), HistoryID: n.getHistoryID()}.SelectUnusedPath()
+	if err := shard.RewindQuarantinedStore(n.tasks.GetContext(), env, n.getPath(shardDirectory), n.getShardOptions(), preserved.GetPath()); err != nil {
+		return fmt.Errorf("restore the quarantined shard store: %w", err)
+	}
+	return nil
 }
 
 // newRewindReporter returns a function that sets NodeReport.RewindProblems and DroppedHistoryPaths without any disk access.

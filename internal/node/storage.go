@@ -34,6 +34,9 @@ func (n *Node) recoverStorage(env environment.Environment) (holder *blob.Holder,
 		return nil
 	})
 	openers.Go(func() (err error) {
+		if err := n.rewindQuarantinedStore(env); err != nil {
+			return err
+		}
 		if replica, err = shard.RecoverReplica(env, n.getPath(shardDirectory), n.getShardOptions()); err != nil {
 			return fmt.Errorf("open the shard replica: %w", err)
 		}
@@ -59,17 +62,14 @@ func (n *Node) recoverStorage(env environment.Environment) (holder *blob.Holder,
 func (n *Node) getShardOptions() shard.Options {
 	return shard.Options{
 		JournalMaxBytes: min(changejournal.DefaultMaxBytes, int64(n.disk.GetUsage().TotalBytes/journalsPerDisk)), HistoryID: n.getHistoryID(),
-		BundleLogDirectory: blob.GetBundleLogDirectory(n.config.FS, n.getPath(blobDirectory)), ResumedHistories: n.listResumedHistories(),
+		BundleLogDirectory: blob.GetBundleLogDirectory(n.config.FS, n.getPath(blobDirectory)), EarlierHistories: n.listEarlierHistories(),
 	}
 }
 
-// listResumedHistories returns shard.Options.ResumedHistories.
-func (n *Node) listResumedHistories() (histories []shard.ResumedHistory) {
-	history := shard.ResumedHistory{HistoryID: n.getHistoryID(), LastProvenVersion: math.MaxUint64}
+// listEarlierHistories returns shard.Options.EarlierHistories.
+func (n *Node) listEarlierHistories() (histories []shard.EarlierHistory) {
+	history := shard.EarlierHistory{HistoryID: n.getHistoryID(), LastProvenVersion: math.MaxUint64}
 	for _, recovery := range slices.Backward(n.member.ListRecoveriesWithGaps()) {
-		if !recovery.IsResumption {
-			break
-		}
 		provenVersion := recovery.Retained.GetVersion()
 		for _, gap := range n.member.GetStoredMap().GetVersionGaps() {
 			if gap.Id == recovery.Id {

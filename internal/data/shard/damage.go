@@ -3,15 +3,11 @@ package shard
 import (
 	"context"
 	"errors"
-	"syscall"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
-	"github.com/palisade-docs/quire/internal/cluster/topology"
-	"github.com/palisade-docs/quire/internal/data/shard/shardpb"
 	"github.com/palisade-docs/quire/internal/data/shard/store"
-	"github.com/palisade-docs/quire/internal/storage/durable"
 )
 
 // A read error may be transient, and may hit every replica at once. A replica therefore keeps what it
@@ -113,56 +109,6 @@ func (c *reconciler) isRepairExpected() bool {
 		c.damageTime = time.Now()
 	}
 	return time.Since(c.damageTime) < repairTimeout
-}
-
-// getQuarantine prefers an existing directory of Options.ResumedHistories.
-func (r *Replica) getQuarantine() durable.Quarantine {
-	quarantine := durable.Quarantine{FS: r.env.FS, Directory: r.getPath(storeDirectory)}
-	for _, history := range r.options.ResumedHistories {
-		if quarantine.HistoryID = history.HistoryID; quarantine.HasDirectory() {
-			return quarantine
-		}
-	}
-	quarantine.HistoryID = r.options.HistoryID
-	return quarantine
-}
-
-// readStoreMetadata returns nil if the store in directory is damaged.
-func (r *Replica) readStoreMetadata(directory string) (*shardpb.Checkpoint, error) {
-	opened, metadata, err := r.openStore(directory)
-	if errors.Is(err, store.ErrCorrupt) {
-		r.hasStartReadError = r.hasStartReadError || errors.Is(err, syscall.EIO)
-		return nil, nil
-	} else if err != nil {
-		return nil, err
-	}
-	return metadata, opened.Close()
-}
-
-// restoreQuarantinedStore restores that store if it opens, and has a version or an assigned range that its
-// replacement lacks.
-func (r *Replica) restoreQuarantinedStore() error {
-	quarantine := r.getQuarantine()
-	if !quarantine.HasDirectory() {
-		return nil
-	}
-	original, err := r.readStoreMetadata(quarantine.GetPath())
-	if original == nil || err != nil {
-		return err
-	}
-	replacement, err := r.readStoreMetadata(quarantine.Directory)
-	if err != nil {
-		return err
-	}
-	missing := r.env.View.GetState().Map.GetAssignedRanges(r.env.NodeID).Subtract(topology.DecodeRangeSet(replacement.GetHeldRanges()))
-	if original.AppliedVersion <= replacement.GetAppliedVersion() && len(missing.Intersect(topology.DecodeRangeSet(original.HeldRanges))) == 0 {
-		return nil
-	}
-	if isRetained, err := r.isQuarantineRetained(quarantine, original); !isRetained {
-		return err
-	}
-	r.env.Logger.Info("restoring the quarantined shard store, which is readable again", "applied_version", original.AppliedVersion)
-	return quarantine.RestoreDirectory()
 }
 
 // incompleteRecovery describes a start that may have recovered less than the disk has.

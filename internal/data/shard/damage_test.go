@@ -130,13 +130,70 @@ func TestQuarantinedStoreOfAResumedHistoryIsRestoredOnlyWithProvenCommits(t *tes
 		version := c.fillAndTruncate(20)
 		c.requireCheckpointVersion(checkpointVersion)
 		c.failReads("/store", func() { c.restartNodes(false) })
-		c.options.HistoryID, c.options.ResumedHistories = 1, []ResumedHistory{{LastProvenVersion: version - 1}}
+		c.options.HistoryID, c.options.EarlierHistories = 1, []EarlierHistory{{LastProvenVersion: version - 1}}
 		c.restartNodes(true)
 		time.Sleep(2 * checkpointInterval)
-		if replica := c.replicas[1]; replica.GetAppliedVersion() == version || !replica.getQuarantine().HasDirectory() {
+		if replica := c.replicas[1]; replica.GetAppliedVersion() == version || !replica.hasQuarantinedStore() {
 			t.Fatalf("the replica has restored or removed a store with the unproven version %d", version)
 		}
-		c.options.ResumedHistories = []ResumedHistory{{LastProvenVersion: version}}
+		c.options.EarlierHistories = []EarlierHistory{{LastProvenVersion: version}}
+		c.restartNodes(true)
+		c.checkReplica(1, version, keyspace.FullRange)
+	})
+}
+
+func TestRewindOfAQuarantinedStoreOmitsDroppedCommits(t *testing.T) {
+	for _, isCheckpointed := range []bool{false, true} {
+		runCluster(t, 1, []shardSpec{newShard("", 1)}, func(t *testing.T, cluster *testCluster) {
+			c := &readErrorCluster{testCluster: cluster, ids: []topology.NodeID{1}, devices: make([]faultfs.Device, 1)}
+			checkpointVersion := c.fillAndTruncate(100)
+			c.restartNodes(true)
+			c.updateWatermarks(func(watermarks *topologypb.Watermarks) { watermarks.JournalFloor = checkpointVersion })
+			time.Sleep(2 * checkpointInterval)
+			if !isCheckpointed {
+				c.deferEveryCheckpoint(time.Hour)
+			}
+			provenVersion := c.fillAndTruncate(20) - 10
+			c.failReads("/store", func() { c.restartNodes(isCheckpointed) })
+			c.log.update(func() {
+				c.log.model.Commits, c.log.floor = c.log.model.Commits[:provenVersion-keyspace.InitialVersion], provenVersion
+			})
+			c.options.HistoryID, c.options.EarlierHistories = 1, []EarlierHistory{{LastProvenVersion: provenVersion}}
+			env := c.RestartNode(1, c.cutPower(1))
+			if err := RewindQuarantinedStore(t.Context(), env, replicaDirectory, c.options, "preserved"); err != nil {
+				t.Fatal(err)
+			}
+			if _, err := env.FS.Stat("preserved/store.damaged"); err != nil {
+				t.Errorf("the original store is not preserved: %v", err)
+			}
+			// A crash between the two renames leaves this state.
+			if err := env.FS.Rename(replicaDirectory, replicaDirectory+rewoundSuffix); err != nil {
+				t.Fatal(err)
+			}
+			if err := RewindQuarantinedStore(t.Context(), env, replicaDirectory, c.options, "unused"); err != nil {
+				t.Fatal(err)
+			}
+			c.openReplica(1)
+			c.checkReplica(1, provenVersion, keyspace.FullRange)
+			version := c.commitRandomly(15)
+			c.waitUntilConverged()
+			c.checkReplica(1, version, keyspace.FullRange)
+		})
+	}
+}
+
+// The store in use has the only copy, and becomes unreadable before the removal of an earlier quarantined one.
+func TestUnreadableReplacementOfAQuarantinedStoreIsKept(t *testing.T) {
+	runCluster(t, 1, []shardSpec{newShard("", 1)}, func(t *testing.T, cluster *testCluster) {
+		c := &readErrorCluster{testCluster: cluster, ids: []topology.NodeID{1}, devices: make([]faultfs.Device, 1)}
+		version := c.fillAndTruncate(100)
+		c.restartNodes(true)
+		c.updateWatermarks(func(watermarks *topologypb.Watermarks) { watermarks.JournalFloor = version })
+		time.Sleep(2 * checkpointInterval)
+		if err := c.Environments[1].FS.MkdirAll(c.replicas[1].getQuarantine().GetPath(), 0o700); err != nil {
+			t.Fatal(err)
+		}
+		c.failReads("/store/", func() { c.restartNodes(true) })
 		c.restartNodes(true)
 		c.checkReplica(1, version, keyspace.FullRange)
 	})

@@ -299,7 +299,7 @@ func (c *reconciler) skipToVersion(ctx context.Context, version keyspace.Version
 			return nil
 		}
 		defer c.progress.publish(version)
-		if c.getQuarantine().HasDirectory() {
+		if c.hasQuarantinedStore() {
 			// The quarantined store needs the old blocks.
 			return c.journal.ResumeAfter(version)
 		}

@@ -44,12 +44,13 @@ func (r *Replica) recoverState(ctx context.Context) error {
 	if err := durable.MakeDirectory(r.env.FS, r.directory); err != nil {
 		return err
 	}
-	if err := r.restoreQuarantinedStore(); err != nil {
+	if _, err := r.restoreQuarantinedStores(); err != nil {
 		return err
 	}
 	quarantine := r.getQuarantine()
 	opened, metadata, err := r.openStore(quarantine.Directory)
 	if errors.Is(err, store.ErrCorrupt) {
+		quarantine = r.selectUnusedQuarantine()
 		r.env.Logger.Error("shard store is damaged; starting with an empty one. A restart restores it if it is readable then", "kept_in", quarantine.GetPath(), "error", err)
 		r.isDamaged.Store(false)
 		r.hasStartReadError = errors.Is(err, syscall.EIO)
@@ -60,6 +61,34 @@ func (r *Replica) recoverState(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := r.loadStore(opened, metadata); err != nil {
+		return err
+	}
+	held, applied := r.ranges.Load().held, r.progress.getApplied()
+	r.hasStartReadError = r.hasStartReadError || errors.Is(r.journal.GetSegmentDamage(), syscall.EIO)
+	// The next start could repeat this replay only from a journal without a gap.
+	start := metadata.AppliedVersion
+	isRepeatable := start > 0 && r.journal.GetThrough() == applied && len(held.Subtract(r.journal.GetStarts().GetRangesBelow(start+1))) == 0
+	isCheckpointBlocked := r.getSkippedBytes() > 0 || r.skipsReplay
+	isRebuiltFromJournal := start == 0 && applied > keyspace.InitialVersion && r.journal.GetThrough() == applied
+	if isCheckpointBlocked || r.hasQuarantinedStore() && !isRebuiltFromJournal || r.journal.GetSegmentDamage() != nil {
+		r.incompleteRecovery = &incompleteRecovery{recoveredVersion: applied}
+	}
+	if isRepeatable || isCheckpointBlocked {
+		r.checkpoint.Store(&checkpointState{version: start, held: held})
+		r.syncedVersion.Store(applied)
+	} else if err := r.replaceCheckpoints(ctx); err != nil {
+		return err
+	}
+	if r.journal.GetThrough() != applied {
+		err = r.journal.ResumeAfter(applied)
+	}
+	r.journal.SetRanges(held)
+	return err
+}
+
+// loadStore makes opened the replica's store, and replays the journal after its checkpoint, which metadata describes.
+func (r *Replica) loadStore(opened store.Store, metadata *shardpb.Checkpoint) (err error) {
 	r.store, r.lacksRetentions = opened, metadata.LacksRetentions
 	r.retentions.ReplaceRules(metadata.Retentions)
 	r.retentions.EnableUndoLog()
@@ -76,26 +105,7 @@ func (r *Replica) recoverState(ctx context.Context) error {
 	}
 	r.ranges.Store(&rangeState{held: held, tracked: held, floors: r.store.GetFloors()})
 	r.progress.publish(applied)
-	r.hasStartReadError = r.hasStartReadError || errors.Is(r.journal.GetSegmentDamage(), syscall.EIO)
-	// The next start could repeat this replay only from a journal without a gap.
-	start := metadata.AppliedVersion
-	isRepeatable := start > 0 && r.journal.GetThrough() == applied && len(held.Subtract(r.journal.GetStarts().GetRangesBelow(start+1))) == 0
-	isCheckpointBlocked := r.getSkippedBytes() > 0 || r.skipsReplay
-	isRebuiltFromJournal := start == 0 && applied > keyspace.InitialVersion && r.journal.GetThrough() == applied
-	if isCheckpointBlocked || quarantine.HasDirectory() && !isRebuiltFromJournal || r.journal.GetSegmentDamage() != nil {
-		r.incompleteRecovery = &incompleteRecovery{recoveredVersion: applied}
-	}
-	if isRepeatable || isCheckpointBlocked {
-		r.checkpoint.Store(&checkpointState{version: start, held: held})
-		r.syncedVersion.Store(applied)
-	} else if err := r.replaceCheckpoints(ctx); err != nil {
-		return err
-	}
-	if r.journal.GetThrough() != applied {
-		err = r.journal.ResumeAfter(applied)
-	}
-	r.journal.SetRanges(held)
-	return err
+	return nil
 }
 
 // recoverOlderChanges indexes the commits that only change streams need, while the replica serves. It then

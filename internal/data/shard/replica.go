@@ -57,8 +57,8 @@ type Options struct {
 	MinDeferredBytes int64
 	// HistoryID is that of durable.Quarantine.
 	HistoryID uint64
-	// ResumedHistories precede that of HistoryID, oldest first.
-	ResumedHistories []ResumedHistory
+	// EarlierHistories precede that of HistoryID.
+	EarlierHistories []EarlierHistory
 	// BundleLogDirectory is that of changejournal.Config.
 	BundleLogDirectory string
 }
@@ -189,7 +189,8 @@ func RecoverReplica(env environment.Environment, directory string, options Optio
 	}
 }
 
-func openReplica(env environment.Environment, directory string, options Options, skipsReplay bool) (*Replica, error) {
+// newReplica returns a replica without open files.
+func newReplica(env environment.Environment, directory string, options Options) *Replica {
 	if options.OpenStore == nil {
 		options.OpenStore = openPageStore
 	}
@@ -197,7 +198,7 @@ func openReplica(env environment.Environment, directory string, options Options,
 	options.JournalMaxBytes = cmp.Or(options.JournalMaxBytes, changejournal.DefaultMaxBytes)
 	options.MinDeferredBytes = cmp.Or(options.MinDeferredBytes, 32<<20)
 	r := &Replica{
-		openTime: time.Now(), scanSlots: newScanSlots(), skipsReplay: skipsReplay,
+		openTime: time.Now(), scanSlots: newScanSlots(),
 		env: env, options: options, directory: directory, tasks: lifetime.NewGroup(),
 		checkpointLock: newLock(), journalLock: newLock(), trimLock: newLock(), writeLock: newLock(),
 		appendSignal: lifetime.NewSignal(), reconcileSignal: lifetime.NewSignal(), backfillSignal: lifetime.NewSignal(),
@@ -207,6 +208,12 @@ func openReplica(env environment.Environment, directory string, options Options,
 	r.loadDifferenceRecord()
 	r.retained.replica, r.sweeper.replica = r, r
 	r.Turns, r.progress.promptSignal, r.progress.prompts = turn.NewTable(env.NodeID, r), lifetime.NewSignal(), map[*prompt]struct{}{}
+	return r
+}
+
+func openReplica(env environment.Environment, directory string, options Options, skipsReplay bool) (*Replica, error) {
+	r := newReplica(env, directory, options)
+	r.skipsReplay = skipsReplay
 	if err := r.recoverState(r.tasks.GetContext()); err != nil {
 		r.tasks.Stop()
 		return nil, errors.Join(fmt.Errorf("open shard replica %s: %w", directory, err), r.closeFiles())

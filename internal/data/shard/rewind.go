@@ -34,11 +34,8 @@ func RewindReplica(ctx context.Context, env environment.Environment, directory s
 			return err
 		}
 		source.tasks.Stop()
-		state, reachedVersion := source.ranges.Load(), min(version, source.GetAppliedVersion())
-		kept := slices.DeleteFunc(slices.Clone(state.held), func(keyRange keyspace.Range) bool { return state.floors.GetMax(keyRange) > reachedVersion })
-		source.retentions.RewindToVersion(reachedVersion)
-		// The undo log covers only the versions that a range still has.
-		source.lacksRetentions = source.lacksRetentions || len(kept) == 0 && len(state.held) > 0
+		state := source.ranges.Load()
+		kept, reachedVersion := source.rewindRetentions(version)
 		if err := errors.Join(source.copyStore(ctx, rewound, kept, reachedVersion), source.closeFiles()); err != nil {
 			return err
 		}
@@ -60,6 +57,16 @@ func RewindReplica(ctx context.Context, env environment.Environment, directory s
 		return err
 	}
 	return env.FS.RemoveAll(dropped)
+}
+
+// rewindRetentions prepares copyStore. It returns the newest version through version that the replica has, and the held ranges that still have that state.
+func (r *Replica) rewindRetentions(version keyspace.Version) (kept keyspace.RangeSet, reachedVersion keyspace.Version) {
+	state, reachedVersion := r.ranges.Load(), min(version, r.GetAppliedVersion())
+	kept = slices.DeleteFunc(slices.Clone(state.held), func(keyRange keyspace.Range) bool { return state.floors.GetMax(keyRange) > reachedVersion })
+	r.retentions.RewindToVersion(reachedVersion)
+	// The undo log covers only the versions that a range still has.
+	r.lacksRetentions = r.lacksRetentions || len(kept) == 0 && len(state.held) > 0
+	return kept, reachedVersion
 }
 
 // GetUnrewoundDirectory returns the marker that RewindReplica creates if it omits a range of the replica in directory.

@@ -9,8 +9,10 @@ import (
 	"github.com/palisade-docs/quire/internal/testing/faultfs"
 )
 
-// Every replica quarantines its store after a transient read error, and the journal no longer begins at the first commit.
-func TestQuarantinedStoreIsRestoredAfterAResumption(t *testing.T) {
+var storageIndexes = []int{3, 4, 5}
+
+// runQuarantineCluster starts test with journals that no longer begin at the first commit. setReadErrors fails or permits the reads of all shard stores.
+func runQuarantineCluster(t *testing.T, test func(f *fixture, setReadErrors func(isFailing bool))) {
 	options := newSeparatedOptions(6)
 	options.Init.ConflictWindow, options.Init.ReadWindow, options.Init.JournalRetention = 10*time.Second, 10*time.Second, 10*time.Second
 	devices, assignRole := make([]faultfs.Device, options.NodeCount), options.ConfigureNode
@@ -19,7 +21,6 @@ func TestQuarantinedStoreIsRestoredAfterAResumption(t *testing.T) {
 		config.FS = devices[index].Mount(config.FS)
 	}
 	runCluster(t, options, func(_ *testing.T, f *fixture) {
-		storageIndexes := []int{3, 4, 5}
 		for range 3 {
 			time.Sleep(time.Minute)
 			f.putObjects(2)
@@ -27,25 +28,88 @@ func TestQuarantinedStoreIsRestoredAfterAResumption(t *testing.T) {
 				f.Restart(index)
 			}
 		}
+		test(f, func(isFailing bool) {
+			for _, index := range storageIndexes {
+				devices[index].FailReads(func(name string, _ int64) bool { return isFailing && strings.Contains(name, "/shard/store") })
+			}
+		})
+	})
+}
+
+func (f *fixture) restartStorageAfterPowerLoss() {
+	f.CutPower(storageIndexes...)
+	f.restartNodes(storageIndexes...)
+	time.Sleep(returnTimeout)
+}
+
+// Every replica quarantines its store after a transient read error.
+func TestQuarantinedStoreIsRestoredAfterAResumption(t *testing.T) {
+	runQuarantineCluster(t, func(f *fixture, setReadErrors func(bool)) {
 		f.putObjects(2)
 		time.Sleep(time.Second)
 		f.CutPower(f.listIndexesExcept()...)
-		for _, index := range storageIndexes {
-			devices[index].FailReads(func(name string, _ int64) bool { return strings.Contains(name, "/shard/store") })
-		}
+		setReadErrors(true)
 		f.restartNodes(f.listIndexesExcept(0)...)
 		time.Sleep(returnTimeout)
 		f.requireNoError(f.resumeCluster(1))
 		time.Sleep(returnTimeout)
 		// The stores must also outlast a start at which they are still unreadable.
 		for range 2 {
-			f.CutPower(storageIndexes...)
-			f.restartNodes(storageIndexes...)
-			time.Sleep(returnTimeout)
-			for _, index := range storageIndexes {
-				devices[index].FailReads(nil)
-			}
+			f.restartStorageAfterPowerLoss()
+			setReadErrors(false)
 		}
 		f.requireObjects()
 	})
+}
+
+// restartWithQuarantinedStores starts the storage nodes with unreadable stores, which are readable during runCommand and at the last start.
+func (f *fixture) restartWithQuarantinedStores(setReadErrors func(bool), runCommand func()) {
+	setReadErrors(true)
+	f.restartNodes(storageIndexes...)
+	time.Sleep(returnTimeout)
+	setReadErrors(false)
+	runCommand()
+	time.Sleep(returnTimeout)
+	for _, isFailing := range []bool{true, false} {
+		setReadErrors(isFailing)
+		f.restartStorageAfterPowerLoss()
+	}
+}
+
+func TestQuarantinedStoreIsRestoredAfterARecovery(t *testing.T) {
+	runQuarantineCluster(t, func(f *fixture, setReadErrors func(bool)) {
+		time.Sleep(time.Second)
+		f.CutPower(f.listIndexesExcept()...)
+		f.restartNodes(1, 2)
+		f.restartWithQuarantinedStores(setReadErrors, func() { f.forceRecovery(1) })
+		f.requireObjects()
+	})
+}
+
+// Only one remaining voter has the last commit, without a commit index that includes it. No storage node answers the survey.
+func TestQuarantinedStoreWithAnUnprovenVersionIsRewound(t *testing.T) {
+	for name, runCommand := range map[string]func(*fixture){
+		"resume":  func(f *fixture) { f.requireNoError(f.resumeCluster(revertedIndex)) },
+		"recover": func(f *fixture) { f.forceRecovery(revertedIndex) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runQuarantineCluster(t, func(f *fixture, setReadErrors func(bool)) {
+				time.Sleep(5 * time.Second)
+				f.CutPower(laggingIndex)
+				time.Sleep(5 * time.Second)
+				f.requireNoError(f.putObject(f.Connect(3)))
+				f.CutPower(revertedIndex)
+				time.Sleep(5 * time.Second)
+				f.CutPower(f.listIndexesExcept()...)
+				f.restartNodes(revertedIndex, laggingIndex)
+				time.Sleep(returnTimeout)
+				runCommand(f)
+				f.restartWithQuarantinedStores(setReadErrors, func() {})
+				f.requireObjects()
+				f.putObjects(2)
+				f.restartStorageAfterPowerLoss()
+				f.requireObjects()
+			})
+		})
+	}
 }
