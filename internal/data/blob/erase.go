@@ -3,6 +3,11 @@ package blob
 import (
 	"context"
 	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/data/blob/blobpb"
 )
 
 // anyGarbagePercent selects every pack that has garbage.
@@ -16,6 +21,69 @@ func (h *Holder) EraseGarbage(ctx context.Context) error {
 	if err != nil {
 		err = reportLogFailure(h.env, h.batches.log, err)
 	}
+	err = errors.Join(err, h.batches.relocateUncommittedBatches(ctx))
 	err = errors.Join(err, h.batches.reclaimBelow(h.batches.getFloor()))
 	return errors.Join(err, h.useChunks(func(chunks *chunkStore) error { return chunks.compactPacks(ctx, anyGarbagePercent) }))
+}
+
+// relocateUncommittedBatches lets reclaimBelow remove the old batches of an idle cluster. Its bundle floor never passes a batch whose
+// snapshot is the newest version. That batch may still commit, so it is copied from each closed segment that has older ones too.
+func (s *batchStore) relocateUncommittedBatches(ctx context.Context) error {
+	marks := s.env.View.GetState().Watermarks
+	floor := marks.BundleFloor
+	if floor < marks.Version {
+		return nil
+	}
+	segments := s.log.ListSegments()
+	indexedBelow := s.tracker.observeSegment(segments[len(segments)-1].Number)
+	for _, segment := range segments {
+		s.mutex.Lock()
+		isMixed := s.oldestSnapshots[segment.Number] < floor && s.newestSnapshots[segment.Number] >= floor
+		s.mutex.Unlock()
+		if !isMixed || segment.Number >= indexedBelow || slices.Contains(s.unindexed.listRetainedSegments(), segment.Number) {
+			continue
+		}
+		if err := s.relocateSegmentBatches(ctx, segment.Number, floor); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// relocateSegmentBatches appends the batches of a closed segment whose newest snapshot is at least floor to the log again, and then
+// marks the segment as garbage at floor.
+func (s *batchStore) relocateSegmentBatches(ctx context.Context, segment, floor uint64) error {
+	s.mutex.Lock()
+	refs := s.listSegmentBatches(segment, floor)
+	s.mutex.Unlock()
+	for _, ref := range refs {
+		item, err := s.readItem(ref.GroupID, itemID{sequence: ref.BatchID})
+		if item != nil {
+			err = s.storeItems(ref.GroupID, []*blobpb.Item{item})
+		}
+		if err = errors.Join(err, ctx.Err()); err != nil {
+			return err
+		}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if count := len(s.listSegmentBatches(segment, floor)); count > 0 {
+		return fmt.Errorf("segment %d of the bundle log has %d unreadable batches at or above the bundle floor %d", segment, count, floor)
+	}
+	if _, exists := s.newestSnapshots[segment]; exists {
+		s.newestSnapshots[segment] = floor - 1
+	}
+	return nil
+}
+
+// listSegmentBatches returns the intact and damaged batches in segment whose newest snapshot is at least floor. It needs s.mutex.
+func (s *batchStore) listSegmentBatches(segment, floor uint64) (refs []object.BatchRef) {
+	for _, entries := range []map[object.BatchRef]batchEntry{s.entries, s.damaged} {
+		for ref, entry := range entries {
+			if entry.position.Segment == segment && entry.newestSnapshot >= floor {
+				refs = append(refs, ref)
+			}
+		}
+	}
+	return refs
 }

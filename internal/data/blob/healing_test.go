@@ -15,6 +15,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/data/blob/blobpb"
 )
 
@@ -265,6 +266,23 @@ func TestBundleFloorRemovesOnlyGarbageSegments(t *testing.T) {
 		}
 		f.startNode(1, f.cutPower(0, 1)[1])
 		f.requireBatches(1, batches[1], batches[4])
+	})
+}
+
+func TestErasureRelocatesTheBatchesAtTheFloorOfAnIdleCluster(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 1, newGroup(1, 1, 1))
+		f.putSmallBatch(1, 4)
+		uncommitted, original := f.putSmallBatch(1, 5), f.listFiles(1, "batches", ".wal")[0]
+		f.logIndex++
+		f.SetWatermarks(&topologypb.Watermarks{LogIndex: f.logIndex, Version: 5, BundleFloor: 5})
+		synctest.Wait()
+		requireNoError(t, f.holders[1].EraseGarbage(t.Context()))
+		if paths := f.listFiles(1, "batches", ".wal"); slices.Contains(paths, original) {
+			t.Errorf("segments are %v, expected the removal of %s", paths, original)
+		}
+		f.startNode(1, f.cutPower(0, 1)[1])
+		f.requireBatches(1, uncommitted)
 	})
 }
 

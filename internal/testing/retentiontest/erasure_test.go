@@ -91,6 +91,26 @@ func TestPurgeErasesBytesFromEveryFile(t *testing.T) {
 	})
 }
 
+// The batch of the last transaction has the newest version as its snapshot, which the bundle floor of an idle cluster never passes.
+func TestAbortedCommitOfAnIdleClusterKeepsNoPurgedBytes(t *testing.T) {
+	runFixture(t, 3, func(f *fixture) {
+		ctx, body := f.Context(), f.generateBody(60)
+		f.setRetention("t/", time.Hour)
+		f.putText("t/purged/inline", body)
+		f.putText("t/kept", "kept")
+		requireValue(f.client.DeletePrefix(ctx, "t/purged/"))
+		requireValue(f.client.Purge(ctx, "t/purged/"))
+		time.Sleep(10 * time.Second)
+		tx := f.client.Begin(quire.WithID("aborted"))
+		tx.Put("t/kept", []byte("aborted"))
+		requireValue(f.client.ResolveOutcome(ctx, tx.ID(), requireValue(tx.GetSnapshot(ctx))))
+		if _, err := tx.Commit(ctx); err == nil {
+			f.Fatal("the transaction has committed after ResolveOutcome, expected an abort")
+		}
+		f.waitUntilErased(30*time.Minute, body)
+	})
+}
+
 func TestForwardClockStepExpiresNothing(t *testing.T) {
 	runFixture(t, 1, func(f *fixture) {
 		body := f.generateBody(1000)
