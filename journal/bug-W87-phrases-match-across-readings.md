@@ -15,8 +15,7 @@ The repeated readings of a PDF page with hyphens had the same mistake.
 
 **Cost.** One more term occurrence for each reading, which counts toward the document's length. A query for U+115F itself matches these documents. `extraction.Version` changed, so indexes are rebuilt.
 
-**Still open (W89).** Other text that is appended to the main text has no such break: a second reading of a whole HTML, RTF or plain text file, displayed numbers, notes and comments.
-A phrase can match across those junctions (`TestKnownIssuePhraseMatchesAcrossTwoReadingsOfAWholeFile`). A break at each of them should fix it. That was not attempted, for lack of time to have it tested.
+[W89](bug-W89-phrases-match-across-appended-text.md) extended the breaks to all appended text, and replaced `writePhraseBreak`.
 
 **Tests.** `TestPhraseDoesNotMatchAcrossBoundaryReadings` and `TestPhraseDoesNotMatchAcrossHyphenReadings` failed before. The script passes.
 Two older tests spelled out the terms at a junction, and now expect the break there. No second tester has tried this fix.

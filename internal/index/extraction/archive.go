@@ -123,6 +123,7 @@ func (a *archive) visitTokens(pattern string, visit func(xml.Token)) {
 			return
 		}
 		a.visitedParts[part] = true
+		a.endPhrase()
 		if err := a.decodePart(part, visit); errors.Is(err, TooLarge) {
 			a.reason = TooLarge
 		} else if err != nil {

@@ -64,6 +64,7 @@ type boundaryState struct {
 	markedText      []byte
 	pendingBoundary string
 	position        textPosition
+	visible         visibleReading
 }
 
 // markBoundary applies to the start of the next text. A separating boundary overrides a joining one.
@@ -78,7 +79,11 @@ func (w *boundaryWriter) writeRun(e *extractor, text []byte, position textPositi
 	if len(text) > 0 {
 		w.markBoundary(getPositionBoundary(w.position, position))
 		w.position = position
-		w.writeText(e, text)
+		if w.writeText(e, text); position == positionHidden {
+			w.visible.omitText()
+		} else {
+			w.visible.addRun(e, text, position)
+		}
 	}
 }
 
@@ -126,12 +131,13 @@ func findWordStart(text []byte, limit int) int {
 // flushReadings writes the alternative readings of the boundaries so far as an aside.
 func (w *boundaryWriter) flushReadings(e *extractor) {
 	e.writeBoundaryReadings(w.markedText)
+	w.visible.flushText(e, len(w.visible.markedText))
 	w.markedText, w.pendingBoundary = w.markedText[:0], ""
 }
 
 // openAside opens an aside of e, whose anchor may lie within a word or a phrase.
-func (w *boundaryWriter) openAside(e *extractor) {
-	if e.openAside(); e.err == nil {
+func (w *boundaryWriter) openAside(e *extractor, kind asideKind) {
+	if e.openAside(kind); e.err == nil {
 		w.outerStates, w.boundaryState = append(w.outerStates, w.boundaryState), boundaryState{}
 	}
 }

@@ -144,6 +144,8 @@ func (e *extractor) writeDisplayedValue(section numberFormat, canonical string) 
 	if len(canonical) > maxSectionBytes {
 		canonical = " " // Only the literals are missing.
 	}
+	e.openAside(asideParallel)
+	defer e.closeAside()
 	e.writeAlternativeReading(func() {
 		e.chargeBytes(&e.budget.textBytes, len(section.display.tokens)) // A token may have no output.
 		var displayed string
@@ -153,7 +155,7 @@ func (e *extractor) writeDisplayedValue(section numberFormat, canonical string) 
 			displayed = section.display.renderTime(instant)
 		}
 		if displayed != canonical {
-			e.writeAside([]byte(displayed))
+			e.writeString(displayed)
 		}
 	})
 }

@@ -21,13 +21,15 @@ func expectTerms(t *testing.T, body []byte, variant Variant, expected string) {
 	t.Helper()
 	var text bytes.Buffer
 	err := WriteText(t.Context(), &text, body, variant)
-	if actual := strings.Join(analysis.ListTerms(text.Bytes(), ""), " "); err != nil || actual != expected {
+	if actual := formatTerms(text.Bytes()); err != nil || actual != expected {
 		t.Errorf("terms %q and error %v, expected %q", actual, err, expected)
 	}
 }
 
-// phraseBreak is the term between two readings, with the space before it.
-const phraseBreak = " " + string(analysis.PhraseBreak)
+// formatTerms joins the terms of text with spaces, and shows a phrase break as "|".
+func formatTerms(text []byte) string {
+	return strings.ReplaceAll(strings.Join(analysis.ListTerms(text, ""), " "), string(analysis.PhraseBreak), "|")
+}
 
 const multipartHeader = "From: a\nContent-Type: multipart/mixed; boundary=b\n\n"
 
@@ -43,9 +45,9 @@ func listExamples() []example {
 		{"docx", buildZip(
 			"word/footnotes.xml", `<w:p><w:t>note</w:t></w:p>`,
 			"word/document.xml", `<w:p><w:r><w:t>Kün</w:t></w:r> <w:r><w:t>digung</w:t><w:tab/><w:t>R&amp;D</w:t><w:delText>old</w:delText>`+
-				`<w:instrText>PAGE</w:instrText></w:r></w:p><mc:Fallback><w:t>copy</w:t></mc:Fallback><w:p><w:t>next</w:t></w:p>`), "kundigung r d next note"},
+				`<w:instrText>PAGE</w:instrText></w:r></w:p><mc:Fallback><w:t>copy</w:t></mc:Fallback><w:p><w:t>next</w:t></w:p>`), "kundigung r d next | note"},
 		{"pptx", buildZip("ppt/presentation.xml", "", "ppt/slides/slide10.xml", `<a:p><a:t>ten</a:t></a:p>`, "ppt/slides/slide2.xml", `<a:p><a:t>two</a:t></a:p>`,
-			"ppt/slideMasters/slideMaster1.xml", `<p:sp><p:ph/><a:t>Click</a:t></p:sp>`, "ppt/notesSlides/notesSlide1.xml", `<a:p><a:t>notes</a:t></a:p>`), "two ten notes"},
+			"ppt/slideMasters/slideMaster1.xml", `<p:sp><p:ph/><a:t>Click</a:t></p:sp>`, "ppt/notesSlides/notesSlide1.xml", `<a:p><a:t>notes</a:t></a:p>`), "two | ten | notes"},
 		{"xlsx", buildZip(
 			"xl/workbook.xml", `<sheet name="Plan"/>`,
 			"xl/sharedStrings.xml", `<si><t>unused</t></si><si><r><t>bud</t></r><r><t>get</t></r><rPh><t>guide</t></rPh></si>`,
@@ -53,7 +55,7 @@ func listExamples() []example {
 				`<cellXfs><xf/><xf numFmtId="14"/><xf numFmtId="10"/><xf numFmtId="164"/></cellXfs>`,
 			"xl/worksheets/sheet1.xml", `<c t="s"><v>1</v></c><c><f>SUM(A1)</f><v>4.0999999999999996</v></c><c s="1"><v>45366</v></c>`+
 				`<c s="2"><v>0.125</v></c><c s="3"><v>2134</v></c><c t="inlineStr"><is><t>inline</t></is></c><c t="b"><v>1</v></c>`),
-			"plan budget 4 1 2024 03 15 12 50 02134 inline true 02134days"},
+			"plan | budget 4 1 2024 03 15 12 50 02134 inline true | 02134days"},
 		{"odt", buildZip("META-INF/manifest.xml", "", "content.xml",
 			`<text:tracked-changes><text:p>old</text:p></text:tracked-changes><text:h>Title</text:h><text:p>a<text:s/>b<text:span>c</text:span></text:p>`), "title a bc"},
 		{"html", []byte(`<html><style>p{}</style><script>if (a<b) hidden()</script><p><b>third</b> qu<i>arter</i><p>K&uuml;ndigung<!-- no --><td>é`), "third quarter kundigung e"},
@@ -66,8 +68,8 @@ func listExamples() []example {
 			"--b\r\nContent-Type: text/html; charset=iso-8859-1\r\nContent-Transfer-Encoding: quoted-printable\r\n\r\n<meta charset=3Dlatin1>K=FCndi=\r\ngung\r\n" +
 			"--b\r\nContent-Type: image/png\r\n\r\n\x00binary\r\n" +
 			"--b\r\nContent-Type: application/octet-stream; name=plan.docx\r\nContent-Transfer-Encoding: base64\r\n\r\n" +
-			base64.StdEncoding.EncodeToString(extractiontest.BuildDocx("attached")) + "\r\n--b--\r\n"), "from ann subject grusse kundigung plan docx attached"},
-		{"mbox", []byte("From a Mon\nFrom: a\nTo: b\n\none\n\nFrom c Tue\nFrom: c\nContent-Transfer-Encoding: base64\n\ndHdv\n"), "from a to b one from c two"},
+			base64.StdEncoding.EncodeToString(extractiontest.BuildDocx("attached")) + "\r\n--b--\r\n"), "from ann subject grusse kundigung | plan docx | attached"},
+		{"mbox", []byte("From a Mon\nFrom: a\nTo: b\n\none\n\nFrom c Tue\nFrom: c\nContent-Transfer-Encoding: base64\n\ndHdv\n"), "from a to b one | from c two"},
 		{"mail with a byte order mark", []byte("\ufeffFrom: a\nContent-Transfer-Encoding: base64\n\ndHdv"), "from a two"},
 		{"mail with a long recipient list first", []byte("To: " + strings.Repeat(",\n ", 200) + "b\nFrom: a\nContent-Transfer-Encoding: base64\n\ndHdv"), "to b from a two"},
 		{"attached mail without a sender", []byte("From: a\nContent-Type: message/rfc822\n\nContent-Transfer-Encoding: base64\n\ndHdv"), "from a two"},
@@ -83,7 +85,7 @@ func TestTextOfExamples(t *testing.T) {
 		example{"pdf after a byte order mark and a line break", append([]byte("\ufeff\r\n"), extractiontest.BuildPDF("text")...), "text"},
 		example{"pdf with character spacing", extractiontest.BuildPDFFromStream(
 			"BT /F1 10 Tf 72 700 Td (An) Tj 2.5 Tc (yw) Tj 0 Tc [250 (ord)] TJ 0 -14 Td 2 Tc (TITLE) Tj ET", "", ""), "any word title"},
-		example{"pdf with a hyphen", extractiontest.BuildPDFFromStream("BT /F1 12 Tf 72 700 Td (the fore-) Tj 0 -14 Td (cast is) Tj ET", "", ""), "the forecast is" + phraseBreak + " the fore cast is" + phraseBreak},
+		example{"pdf with a hyphen", extractiontest.BuildPDFFromStream("BT /F1 12 Tf 72 700 Td (the fore-) Tj 0 -14 Td (cast is) Tj ET", "", ""), "the forecast is | the fore cast is"},
 	) {
 		t.Run(test.name, func(t *testing.T) {
 			expectTerms(t, test.body, Variant{}, test.expected)
@@ -96,7 +98,7 @@ func TestTextOfExamples(t *testing.T) {
 func TestCharsetOfMailAppliesOnlyWhereNoneIsDeclared(t *testing.T) {
 	body := "Subject: Gr\xfc\xdfe\n" + multipartHeader + "--b\nContent-Type: text/plain; charset=iso-8859-1\n\nK\xfcndigung\n" +
 		"--b\nContent-Type: text/plain; charset=utf-8\n\nмир\n--b\n\nM\xfcller\n--b\nContent-Transfer-Encoding: Base64\n\n0LTQsA==\n--b--\n"
-	expectTerms(t, []byte(body), Variant{Charset: "windows-1252"}, "subject grusse from a kundigung мир muller да")
+	expectTerms(t, []byte(body), Variant{Charset: "windows-1252"}, "subject grusse from a kundigung | мир | muller | да")
 }
 
 func TestSkipReasons(t *testing.T) {

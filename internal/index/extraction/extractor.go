@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"strings"
 
 	"github.com/palisade-docs/quire/internal/base/contenttype"
 	"github.com/palisade-docs/quire/internal/index/analysis"
@@ -16,6 +17,9 @@ import (
 
 // MaxDocumentBytes is the size of the largest body whose text is extracted. Plain text has no limit.
 const MaxDocumentBytes = 128 << 20
+
+// phraseBreakText separates two words that are not adjacent in the document.
+const phraseBreakText = "\n" + string(analysis.PhraseBreak) + "\n"
 
 // budget is the work that remains for one body, with its attachments.
 type budget struct {
@@ -40,6 +44,8 @@ type extractor struct {
 	// isPartial is set once the text of a part of the document has been omitted.
 	isPartial bool
 	asides    asideStack
+	// isPhraseEnded puts a phrase break before the next text of the output, if hasOutput.
+	isPhraseEnded, hasOutput bool
 	// err ends the extraction, also from within an attachment. It is TooLarge or transient.
 	err error
 }
@@ -124,13 +130,13 @@ func (e *extractor) chargeBytes(remainingBytes *int, byteCount int) bool {
 
 func (e *extractor) writeBytes(text []byte) {
 	if e.chargeBytes(&e.budget.textBytes, len(text)) {
-		_, e.err = e.getWriter().Write(text)
+		_, e.err = e.prepareWriter(bytes.ContainsFunc(text, mayStartTerm)).Write(text)
 	}
 }
 
 func (e *extractor) writeString(text string) {
 	if e.chargeBytes(&e.budget.textBytes, len(text)) {
-		_, e.err = io.WriteString(e.getWriter(), text)
+		_, e.err = io.WriteString(e.prepareWriter(strings.ContainsFunc(text, mayStartTerm)), text)
 	}
 }
 
@@ -152,10 +158,16 @@ func (e *extractor) copyText(text io.Reader) {
 
 // writeAlternativeReading calls writeReading, which repeats text in another interpretation. Such readings share a
 // budget of their own. Exceeding it makes the document Partial, since its first reading is still valid.
+// Within an aside, the reading must be all of its text.
 func (e *extractor) writeAlternativeReading(writeReading func()) {
-	if e.writeBreak(); e.err != nil {
+	if len(e.asides.open) == 0 {
+		e.writeBreak()
+	}
+	if e.err != nil {
 		return
 	}
+	e.endPhrase()
+	defer e.endPhrase()
 	if e.isAlternativeReading {
 		writeReading()
 		return
@@ -171,15 +183,6 @@ func (e *extractor) writeAlternativeReading(writeReading func()) {
 
 // writeBreak separates two words.
 func (e *extractor) writeBreak() { e.writeString("\n") }
-
-// writePhraseBreak separates two words that are not adjacent in the document.
-func (e *extractor) writePhraseBreak() { e.writeString("\n" + string(analysis.PhraseBreak) + "\n") }
-
-// writeSeparateText writes text and ends its last phrase.
-func (e *extractor) writeSeparateText(text string) {
-	e.writeString(text)
-	e.writePhraseBreak()
-}
 
 // decodeText converts body to UTF-8. An empty or unknown charset means UTF-8.
 func decodeText(body []byte, charset string) []byte {

@@ -83,7 +83,10 @@ func detectFormat(body []byte, variant Variant) string {
 // detectTextFormat is detectFormat for a body that is text, and has the result detected of contenttype.DetectType.
 func detectTextFormat(body []byte, variant Variant, detected string) string {
 	switch {
-	case variant.IsHTML, detected == contenttype.HTML, hasHTMLRoot(body, detected):
+	case isHTML(body, variant, detected):
+		if findMailStart(body) >= 0 && !contenttype.HasLongMailHeader(body) {
+			return mailAfterText
+		}
 		return contenttype.HTML
 	case contenttype.HasLongMailHeader(body):
 		return contenttype.Mail
@@ -93,6 +96,10 @@ func detectTextFormat(body []byte, variant Variant, detected string) string {
 		return contenttype.Mail
 	}
 	return contenttype.PlainText
+}
+
+func isHTML(body []byte, variant Variant, detectedType string) bool {
+	return variant.IsHTML || detectedType == contenttype.HTML || hasHTMLRoot(body, detectedType)
 }
 
 // hasHTMLRoot recognizes the HTML that DetectType misses: after a byte order mark or an XML

@@ -81,6 +81,7 @@ func (e *extractor) writeVisibleText(tokenizer *html.Tokenizer, allowsCDATA bool
 	// isStyled is set from a start tag that a style sheet is likely to apply to, until the end of the block. CSS may display
 	// inline elements apart, as it does the links of a menu. hasInitial is set after a styled capital, which may be a drop cap.
 	isStyled, hasInitial := false, false
+	var invisible invisibleElement
 	defer e.flushAsides()
 	defer boundaries.flushReadings(e)
 	for kind := tokenizer.Next(); kind != html.ErrorToken && e.err == nil; kind = tokenizer.Next() {
@@ -90,7 +91,11 @@ func (e *extractor) writeVisibleText(tokenizer *html.Tokenizer, allowsCDATA bool
 		switch kind {
 		case html.TextToken:
 			if text := tokenizer.Text(); !isHidden && len(text) > 0 {
-				boundaries.writeText(e, text)
+				if boundaries.writeText(e, text); invisible.depth > 0 {
+					boundaries.visible.omitText()
+				} else {
+					boundaries.visible.addTerminalText(e, text)
+				}
 				initial, initialBytes := utf8.DecodeRune(text)
 				hasInitial = isStyled && initialBytes == len(text) && unicode.IsUpper(initial)
 			}
@@ -98,7 +103,11 @@ func (e *extractor) writeVisibleText(tokenizer *html.Tokenizer, allowsCDATA bool
 			name, hasAttributes := tokenizer.TagName()
 			element := atom.Lookup(name)
 			isHidden = kind == html.StartTagToken && (element == atom.Script || element == atom.Style)
-			hasStyle := kind != html.EndTagToken && hasAttributes && e.writeDisplayedAttributes(tokenizer, element)
+			var hasStyle, isInvisible bool
+			if kind != html.EndTagToken && hasAttributes {
+				hasStyle, isInvisible = e.writeDisplayedAttributes(tokenizer, element)
+			}
+			invisible.visitTag(kind, element, isInvisible)
 			displaysTags := kind == html.StartTagToken && (element == atom.Textarea || element == atom.Xmp || element == atom.Plaintext)
 			if !isHidden && !displaysTags {
 				tokenizer.NextIsNotRawText()
@@ -113,7 +122,7 @@ func (e *extractor) writeVisibleText(tokenizer *html.Tokenizer, allowsCDATA bool
 			default:
 				boundaries.flushReadings(e)
 				e.writeBreak()
-				isStyled = hasStyle
+				isStyled, invisible.depth = hasStyle, 0
 			}
 		default:
 			e.writeDecoderMark(tokenizer.Raw())

@@ -14,19 +14,20 @@ const maxLeadingLineCount = 4
 // mimeField matches a field without which a message has nothing to decode.
 var mimeField = regexp.MustCompile(`(?i)(^|[\r\n])(mime-version|content-transfer-encoding):`)
 
-// findMailStart returns the offset of a MIME message after the first lines of body, or -1.
+// findMailStart returns the offset of a MIME message after an HTML comment and the first lines of body, or -1.
 func findMailStart(body []byte) int {
 	head := body[:min(len(body), contenttype.MaxMailHeadBytes)]
 	rest := head
-	for range maxLeadingLineCount {
-		_, afterLine := contenttype.CutLine(rest[:min(len(rest), contenttype.HeadBytes)])
-		if len(afterLine) == 0 {
-			break
+	if bytes.HasPrefix(contenttype.TrimLeadingSpace(head), []byte("<!--")) {
+		if _, afterComment, isClosed := bytes.Cut(head, []byte("-->")); isClosed {
+			rest = afterComment
 		}
-		rest = rest[min(len(rest), contenttype.HeadBytes)-len(afterLine):]
-		if contenttype.HasLongMailHeader(rest) && mimeField.Match(rest) {
+	}
+	for lineCount := 0; lineCount <= maxLeadingLineCount && len(rest) > 0; lineCount++ {
+		if len(rest) < len(head) && contenttype.HasLongMailHeader(rest) && mimeField.Match(rest) {
 			return len(head) - len(rest)
 		}
+		_, rest = contenttype.CutLine(rest)
 	}
 	return -1
 }
@@ -40,12 +41,21 @@ func (e *extractor) extractMailAfterText(body []byte, start int, variant Variant
 		e.extractEnclosedMessage(message[:messageBytes], variant.Charset, true)
 		return
 	}
+	if isHTML(body, variant, contenttype.DetectType(body)) {
+		e.extractHTML(body, variant)
+		e.writeAlternativeReading(func() { e.extractQuotedMail(message, variant.Charset) })
+		return
+	}
 	e.writeDecodedText(body[:start], variant.Charset)
 	e.writeBreak()
-	e.nestingDepth++ // A damaged message is then written as plain text.
-	_ = e.extractMailbox(message, variant.Charset)
-	e.nestingDepth--
+	e.extractQuotedMail(message, variant.Charset)
 	e.writeAlternativeReading(func() { e.extractPlainText(body, variant) })
+}
+
+func (e *extractor) extractQuotedMail(message []byte, charset string) {
+	e.nestingDepth++ // A damaged message is then written as plain text.
+	_ = e.extractMailbox(message, charset)
+	e.nestingDepth--
 }
 
 // extractPDFAfterText takes the result of contenttype.FindPDFStart, and also writes the text around the file. A body that

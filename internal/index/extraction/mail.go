@@ -140,6 +140,7 @@ func (e *extractor) extractEntity(header message.Header, body []byte, charset st
 
 // extractPart writes the text of the decoded content of a part, and sets isPartial if some is unreadable.
 func (e *extractor) extractPart(content []byte, mediaType string, variant Variant) {
+	defer e.endPhrase()
 	defer e.writeBreak()
 	format := detectFormat(content, variant)
 	if mediaType == contenttype.Mail || format == contenttype.Mail {

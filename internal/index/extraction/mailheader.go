@@ -62,7 +62,7 @@ func decodeRawHeaderText(text, charset string) string {
 	}
 	decoded := string(decodeText([]byte(text), charset))
 	if decoded != text && utf8.ValidString(text) && utf8.RuneCountInString(text) < len(text) {
-		return decoded + "\n" + text
+		return decoded + phraseBreakText + text
 	}
 	return decoded
 }

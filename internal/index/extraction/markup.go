@@ -41,7 +41,7 @@ func (w *markupWriter) visitToken(token xml.Token) {
 		}
 		w.isSpreadsheet = w.isSpreadsheet || token.Name.Local == "spreadsheet"
 		if text := getAttributeText(token, w.isSpreadsheet); w.hiddenDepth == 0 && strings.TrimSpace(text) != "" {
-			w.writeAside([]byte(text))
+			w.writeAside(asideSeparate, []byte(text))
 		}
 	case xml.EndElement:
 		w.applyTag(token.Name.Local, -1)
@@ -66,7 +66,7 @@ func (w *markupWriter) writeCharacterData(text []byte) {
 	case w.leafRole&roleFieldCode != 0:
 		w.fieldCode = append(w.fieldCode, text[:min(len(text), maxInstructionBytes-len(w.fieldCode))]...)
 	case w.leafRole&rolePageHeader != 0:
-		w.writeAside(removePageHeaderCodes(text))
+		w.writeAside(asideSeparate, removePageHeaderCodes(text))
 	case w.leafRole&roleSetting == 0 && bytes.ContainsFunc(text, unicode.IsLetter):
 		w.isPartial = true
 	}
@@ -95,8 +95,11 @@ func (w *markupWriter) applyTag(localName string, depthChange int) elementRole {
 		w.writeBreak()
 		w.hasText = false
 	}
+	if role&rolePhraseEnd != 0 {
+		w.endPhrase()
+	}
 	if role&roleAside != 0 && depthChange > 0 {
-		w.boundaries.openAside(w.extractor)
+		w.boundaries.openAside(w.extractor, getAsideKind(localName))
 	} else if role&roleAside != 0 {
 		w.boundaries.closeAside(w.extractor)
 		w.hasText = true // The surrounding text may end within a word.

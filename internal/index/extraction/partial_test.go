@@ -57,7 +57,7 @@ func TestAttachmentsWithoutTextAreNoLoss(t *testing.T) {
 	} {
 		expectTerms(t, []byte(buildMailWithAttachment(contentType, []byte(content))), Variant{}, "from a readable")
 	}
-	expectTerms(t, []byte(multipartHeader+"This is a multi-part message in MIME format.\n--b\n\none\n--b--\nfooter\n"), Variant{}, "from a one footer")
+	expectTerms(t, []byte(multipartHeader+"This is a multi-part message in MIME format.\n--b\n\none\n--b--\nfooter\n"), Variant{}, "from a one | footer")
 }
 
 func TestDamagedDelimitersLoseNoTextSilently(t *testing.T) {
@@ -66,7 +66,7 @@ func TestDamagedDelimitersLoseNoTextSilently(t *testing.T) {
 	mailbox := "From a Mon\nFrom: a\nTo: b\n\none\n\nFrom a Mon\n" + multipartHeader +
 		"--b\nContent-Type: multipart/alternative; boundary=c\n\n--c\n\ntwo\n--c\n" + encodeWord(2) + "--c--\n--b\n" + encodeWord(3) + "--b\n\nfive\n--b--\n" +
 		"\nFrom a Mon\nFrom: a\n" + encodeWord(5) + "\nFrom a Mon\nFrom: a\nTo: b\n\nseven\n"
-	expectTerms(t, []byte(mailbox), Variant{}, "from a to b one from a two three four five from a six from a to b seven")
+	expectTerms(t, []byte(mailbox), Variant{}, "from a to b one | from a two | three | four | five | from a six | from a to b seven")
 	lineOffset := 0
 	for line := range strings.Lines(mailbox) {
 		isDelimiter := strings.HasPrefix(line, "--") || strings.HasPrefix(line, "From ") && lineOffset > 0

@@ -51,35 +51,32 @@ const (
 func (e *extractor) writePage(page pdfium.Page, interrupted *interruptedWords) {
 	e.writeMarkedText([]byte(strings.ReplaceAll(page.Text, lineEndHyphen, "")))
 	e.writeBreak()
-	e.openAside()
-	defer e.closeAside()
-	e.writeString(page.Annotations)
+	for annotation := range strings.SplitSeq(page.Annotations, pdfium.CommentEnd) {
+		e.writeAside(asideSeparate, []byte(annotation))
+	}
+	for _, line := range page.DisplacedLines {
+		e.writeSeparateReading(strings.ReplaceAll(line, lineEndHyphen, "-"))
+	}
 	text := firstReadingReplacer.Replace(page.Text)
 	if strings.Contains(text, lineEndHyphen) {
-		e.writeAlternativeReading(func() { e.writeHyphenatedReadings(text) })
+		e.writeHyphenatedReadings(text)
 	}
-	if words := interrupted.joinWords(text); words != "" {
-		e.writeAlternativeReading(func() {
-			e.writePhraseBreak()
-			for word := range strings.FieldsSeq(words) {
-				e.writeSeparateText(word)
-			}
-		})
+	for word := range strings.FieldsSeq(interrupted.joinWords(text)) {
+		e.writeSeparateReading(word)
 	}
 }
 
 // writeHyphenatedReadings repeats text with its hyphens, since the file does not say whether one belongs to
 // the word, as in "well-known". Where two are close, it also writes the passage of each with only that hyphen.
 func (e *extractor) writeHyphenatedReadings(text string) {
-	e.writePhraseBreak()
-	e.writeSeparateText(strings.ReplaceAll(text, lineEndHyphen, "-"))
+	e.writeSeparateReading(strings.ReplaceAll(text, lineEndHyphen, "-"))
 	hasHyphen := func(word string) bool { return strings.Contains(word, lineEndHyphen) }
 	words := strings.Fields(text)
 	for index, word := range words {
 		before, after := words[max(0, index-hyphenContextCount):index], words[index+1:min(len(words), index+1+hyphenContextCount)]
-		if e.err == nil && hasHyphen(word) && (slices.ContainsFunc(before, hasHyphen) || slices.ContainsFunc(after, hasHyphen)) {
+		if e.acceptsReadings() && hasHyphen(word) && (slices.ContainsFunc(before, hasHyphen) || slices.ContainsFunc(after, hasHyphen)) {
 			passage := slices.Concat(before, []string{strings.ReplaceAll(word, lineEndHyphen, "-")}, after)
-			e.writeSeparateText(strings.ReplaceAll(strings.Join(passage, " "), lineEndHyphen, ""))
+			e.writeSeparateReading(strings.ReplaceAll(strings.Join(passage, " "), lineEndHyphen, ""))
 		}
 	}
 }

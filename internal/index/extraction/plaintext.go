@@ -39,7 +39,11 @@ func (e *extractor) extractPlainText(body []byte, variant Variant) {
 	}
 	first, alternatives := openBufferedReadings(body, variant)
 	e.copyText(first)
-	e.writeAlternativeReading(func() { e.copyText(alternatives) })
+	e.writeAlternativeReading(func() {
+		// writeAlternativeReading has ended the phrase.
+		_, _ = io.CopyN(io.Discard, alternatives, int64(len(phraseBreakText)))
+		e.copyText(alternatives)
+	})
 }
 
 // isLiteralText reports whether body has the same words as its only reading.
@@ -99,7 +103,7 @@ func chooseDecoder(head []byte, charset string) func(io.Reader) io.Reader {
 	}
 }
 
-// lazyReading reads a line break and the result of openReading, which returns io.EOF if the reading does not apply.
+// lazyReading reads a phrase break and the result of openReading, which returns io.EOF if the reading does not apply.
 type lazyReading struct {
 	openReading func() (io.Reader, error)
 	text        io.Reader
@@ -111,7 +115,7 @@ func (r *lazyReading) Read(buffer []byte) (int, error) {
 		if err != nil {
 			return 0, err
 		}
-		r.text = io.MultiReader(strings.NewReader("\n"), text)
+		r.text = io.MultiReader(strings.NewReader(phraseBreakText), text)
 	}
 	return r.text.Read(buffer)
 }

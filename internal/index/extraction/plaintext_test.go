@@ -16,20 +16,20 @@ var termsByPlainText = map[string]string{
 	encodeUTF16(`["K\u00fcndigung"]`):                                     "kundigung",
 	"[\"a\\nb\"]\r\n[\"c\\td\"]":                                          "a b c d",
 	`["\ud800a\u0000b\udc00c"]`:                                           "a b c",
-	`["[\"a\\nb\"]"]`:                                                     "a nb a b",
-	`INFO message="a\nb"`:                                                 "info message a nb info message a b",
-	`C:\new`:                                                              "c new c ew",
-	`name=M\u00fcller Z\xFCrich`:                                          "name m u00fcller z xfcrich name muller zurich",
-	`<x>Z&#252;rich R&amp;D &uuml;b</x>`:                                  "x z 252 rich r amp d uuml b x x zurich r d ub x",
+	`["[\"a\\nb\"]"]`:                                                     "a nb | a b",
+	`INFO message="a\nb"`:                                                 "info message a nb | info message a b",
+	`C:\new`:                                                              "c new | c ew",
+	`name=M\u00fcller Z\xFCrich`:                                          "name m u00fcller z xfcrich | name muller zurich",
+	`<x>Z&#252;rich R&amp;D &uuml;b</x>`:                                  "x z 252 rich r amp d uuml b x | x zurich r d ub x",
 	`a&b;c\d&copy=1;\u00`:                                                 "a b c d copy 1 u00",
 	"Z\xfcrich;\x8akoda":                                                  "zurich skoda",
 	"\x84sehr gro\xdf\x93 caf\xe9\xa0\xbb":                                "sehr gross cafe",
 	strings.Repeat(" ", 5000) + "M\xfcller мир":                           "muller мир",
 
-	`K&amp;uuml;r &amp;amp;#252;b`: "k amp uuml r amp amp 252 b kur ub",
-	`K\xC3\xBCr K\\xc3\\xbcr`:      "k xc3 xbcr k xc3 xbcr kur kur",
-	`K\303\274r \399`:              "k 303 274r 399 kur 399",
-	`K%C3%BCr%20a K=C3=BCr`:        "k c3 bcr 20a k c3 bcr kur a kur",
+	`K&amp;uuml;r &amp;amp;#252;b`: "k amp uuml r amp amp 252 b | kur ub",
+	`K\xC3\xBCr K\\xc3\\xbcr`:      "k xc3 xbcr k xc3 xbcr | kur kur",
+	`K\303\274r \399`:              "k 303 274r 399 | kur 399",
+	`K%C3%BCr%20a K=C3=BCr`:        "k c3 bcr 20a k c3 bcr | kur a kur",
 	`a=FC b=41 5%C3`:               "a fc b 41 5 c3",
 
 	"BEGIN:VCALENDAR\r\nA:fore\r\n cast K\xc3\n\t\xbcr=41\r\nB:c": "begin vcalendar a forecast kur 41 b c",
@@ -40,10 +40,10 @@ var termsByPlainText = map[string]string{
 
 func TestPlainTextIsDecoded(t *testing.T) {
 	for body, expected := range termsByPlainText {
-		if actual := strings.Join(analysis.ListTerms(GetBufferedText([]byte(body), PlainVariant), ""), " "); actual != expected {
+		if actual := formatTerms(GetBufferedText([]byte(body), PlainVariant)); actual != expected {
 			t.Errorf("body %q: terms %q, expected %q", body, actual, expected)
 		}
-		expectTerms(t, []byte(buildMailWithAttachment("application/octet-stream", []byte(body))), Variant{}, "from a readable "+expected)
+		expectTerms(t, []byte(buildMailWithAttachment("application/octet-stream", []byte(body))), Variant{}, "from a readable | "+expected)
 	}
 }
 

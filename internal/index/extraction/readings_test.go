@@ -60,9 +60,9 @@ func TestNotesAndInlineTextBoxesSeparateWords(t *testing.T) {
 		`{\rtf1 walrus{\footnote x}otter}`, `{\rtf1 walrus{\shp{\*\shpinst{\shptxt x}}}otter}`,
 		buildDocument("<inline>" + textBox + "</inline>"), buildDocument("<pict>" + textBox + "</pict>"),
 	} {
-		expectPhrase(t, body, Variant{}, "walrus otter x")
+		expectPhrase(t, body, Variant{}, "walrus otter | x")
 	}
-	expectPhrase(t, buildDocument("<anchor>"+textBox+"</anchor><Fallback>"+textBox+"</Fallback>"), Variant{}, "walrusotter x")
+	expectPhrase(t, buildDocument("<anchor>"+textBox+"</anchor><Fallback>"+textBox+"</Fallback>"), Variant{}, "walrusotter | x")
 }
 
 func TestAlternativeReadingsHaveTheirOwnBudget(t *testing.T) {

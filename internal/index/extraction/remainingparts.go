@@ -41,7 +41,7 @@ func (a *archive) writeRemainingParts(markup dialect) {
 		case slideMasterPart.MatchString(name):
 			writer.dialect = slideMasterDialect
 		}
-		if !a.writeUnknownPart(part, writer) {
+		if a.endPhrase(); !a.writeUnknownPart(part, writer) {
 			a.isPartial = true
 		}
 		a.writeBreak()

@@ -35,7 +35,7 @@ func buildWMF(recordType string) string {
 
 func TestDisplayedTextOfEveryPartIsExtracted(t *testing.T) {
 	for _, test := range []struct{ name, content, expected string }{
-		{"word/charts/chart1.xml", `<f>Sheet1!A1</f><numCache><formatCode>d/m/y</formatCode><pt><v>45366</v></pt></numCache><strCache><pt><v>2024</v></pt><pt><v>Lisbon</v></pt></strCache>`, "2024 03 15 2024 lisbon 15 3 24"},
+		{"word/charts/chart1.xml", `<f>Sheet1!A1</f><numCache><formatCode>d/m/y</formatCode><pt><v>45366</v></pt></numCache><strCache><pt><v>2024</v></pt><pt><v>Lisbon</v></pt></strCache>`, "2024 03 15 2024 lisbon | 15 3 24"},
 		{"xl/charts/chartEx1.xml", `<strDim><lvl><pt>one</pt><pt>two</pt></lvl></strDim>`, "one two"},
 		{"xl/diagrams/data1.xml", `<pt><t><p><t>Pro</t><t>curement</t></p></t></pt>`, "procurement"},
 		{"xl/worksheets/sheet1.xml", `<c><f>A1</f></c><oddFooter>&amp;Lone&amp;C&amp;"Arial,Bold"&amp;12&amp;KFF0000t&amp;Bwo&amp;RR&amp;&amp;D&amp;P</oddFooter>`, "one two r d"},
@@ -53,7 +53,7 @@ func TestDisplayedTextOfEveryPartIsExtracted(t *testing.T) {
 		{"meta.xml", `<generator>Writer</generator>`, ""},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			expectTerms(t, buildPackage(test.name, test.content), Variant{}, strings.TrimSpace("readable "+test.expected))
+			expectTerms(t, buildPackage(test.name, test.content), Variant{}, strings.TrimSuffix("readable | "+test.expected, " | "))
 		})
 	}
 }

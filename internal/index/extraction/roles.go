@@ -19,6 +19,8 @@ const (
 	roleFloating
 	// roleInlineBreak is roleBreak, except within a floating or hidden element.
 	roleInlineBreak
+	// rolePhraseEnd prevents a phrase from matching across the tags of the element.
+	rolePhraseEnd
 
 	// The other roles apply to the character data that directly follows the start tag, outside roleText.
 
@@ -58,6 +60,8 @@ func getOfficeRole(localName string) elementRole {
 		return roleBreak
 	case "txbxContent":
 		return roleAside | roleInlineBreak
+	case "footnote", "endnote", "comment", "cm", "threadedComment":
+		return rolePhraseEnd
 	case "rt":
 		return roleAside
 	case "anchor":
@@ -93,6 +97,8 @@ func getOpenDocumentRole(localName string) elementRole {
 		return roleAside | roleSetting
 	case "note", "frame", "custom-shape":
 		return roleAside | roleBreak
+	case "notes", "header", "header-first", "header-left", "footer", "footer-first", "footer-left":
+		return rolePhraseEnd
 	case "ruby-text":
 		return roleAside
 	case "object-ole":
@@ -105,6 +111,17 @@ func getOpenDocumentRole(localName string) elementRole {
 		return roleValue
 	}
 	return 0
+}
+
+// getAsideKind takes the name of an element with roleAside.
+func getAsideKind(localName string) asideKind {
+	switch localName {
+	case "txbxContent", "frame", "custom-shape":
+		return asideFrame
+	case "rt", "ruby-text":
+		return asideParallel
+	}
+	return asideSeparate
 }
 
 // getEmbeddedObjectRole adds the literals of number formats, since a chart does not store the text of its axes.

@@ -230,7 +230,11 @@ func (p *rtfParser) applyControlWord(word []byte, parameter int) {
 		if p.flushText(); string(word) != "annotation" { // Only a comment is invisible at its anchor.
 			p.addText("\n")
 		}
-		p.boundaries.openAside(p.extractor)
+		kind := asideSeparate
+		if string(word) == "shptxt" || string(word) == "dptxbxtext" {
+			kind = asideFrame
+		}
+		p.boundaries.openAside(p.extractor, kind)
 		p.asideCount = len(p.asides.open)
 	case "deleted":
 		p.isDeleted = parameter != 0
@@ -250,7 +254,7 @@ func (p *rtfParser) applyControlWord(word []byte, parameter int) {
 		p.addText("\n") // It repeats the preceding text, with the characters that the code page lacks.
 	case "ffl":
 		p.flushText()
-		p.boundaries.openAside(p.extractor)
+		p.boundaries.openAside(p.extractor, asideSeparate)
 		p.asideCount, p.isInstruction = len(p.asides.open), false
 	case "fldinst", "sp":
 		p.flushText()

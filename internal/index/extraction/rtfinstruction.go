@@ -17,10 +17,10 @@ var (
 // writeFieldText writes the displayed text of the fields of Word that have it in their code instead of a result.
 func (e *extractor) writeFieldText(code []byte) {
 	if match := rubyField.FindSubmatch(code); match != nil {
-		e.writeAside(match[1])
+		e.writeAside(asideParallel, match[1])
 		e.writeBytes(match[2])
 	} else if match := buttonField.FindSubmatch(code); match != nil {
-		e.writeAside(match[1]) // LibreOffice repeats it as the result.
+		e.writeAside(asideSeparate, match[1]) // LibreOffice repeats it as the result.
 	}
 }
 
@@ -36,7 +36,7 @@ func (p *rtfParser) writeGroupText(text []byte) {
 func (p *rtfParser) flushInstruction() {
 	if text, isWordArt := bytes.CutPrefix(p.instruction, []byte("gtextUNICODE")); isWordArt {
 		p.writeBreak()
-		p.writeAside(text)
+		p.writeAside(asideSeparate, text)
 	} else {
 		p.writeFieldText(p.instruction)
 	}

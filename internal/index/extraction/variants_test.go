@@ -6,7 +6,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/palisade-docs/quire/internal/index/analysis"
 	"github.com/palisade-docs/quire/internal/index/extraction/extractiontest"
 )
 
@@ -14,7 +13,7 @@ func expectPhrase(t *testing.T, body string, variant Variant, phrase string) {
 	t.Helper()
 	var text bytes.Buffer
 	err := WriteText(t.Context(), &text, []byte(body), variant)
-	if terms := strings.Join(analysis.ListTerms(text.Bytes(), ""), " "); err != nil || !strings.Contains(" "+terms+" ", " "+phrase+" ") {
+	if terms := formatTerms(text.Bytes()); err != nil || !strings.Contains(" "+terms+" ", " "+phrase+" ") {
 		t.Errorf("body %q has the terms %q and error %v, expected the phrase %q", body, terms, err, phrase)
 	}
 }
@@ -22,7 +21,7 @@ func expectPhrase(t *testing.T, body string, variant Variant, phrase string) {
 func TestResavedFilesKeepTheirText(t *testing.T) {
 	const message = "From: a\nContent-Type: multipart/mixed;\n boundary=b\n\n--b\nContent-Transfer-Encoding: quoted-printable\n\nK=C3=BCndi=\ngung\n" +
 		"From now on\n--b\nContent-Transfer-Encoding: base64\n\ndHdv\n--b--\n"
-	const messageTerms = "from a kundigung from now on two"
+	const messageTerms = "from a kundigung from now on | two"
 	for name, convertText := range map[string]func(string) string{
 		"original":            strings.Clone,
 		"CR":                  strings.NewReplacer("\n", "\r").Replace,
@@ -36,7 +35,7 @@ func TestResavedFilesKeepTheirText(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			expectTerms(t, []byte(convertText(message)), PlainVariant, messageTerms)
-			expectTerms(t, []byte(convertText(strings.Repeat("From a Mon\n"+message+"\n", 2))), PlainVariant, messageTerms+" "+messageTerms)
+			expectTerms(t, []byte(convertText(strings.Repeat("From a Mon\n"+message+"\n", 2))), PlainVariant, messageTerms+" | "+messageTerms)
 			expectPhrase(t, convertText("{\\rtf1\\ansi\\ansicpg1252\ndie K\\'fcn\ndigung gilt\\par\nab}"), PlainVariant, "die kundigung gilt ab")
 		})
 	}
@@ -71,12 +70,12 @@ func TestTextThatOnlyStartsLikeHTMLLosesNoWord(t *testing.T) {
 
 func TestMailboxMessageWithOnlyUnknownFieldsInItsHead(t *testing.T) {
 	mailbox := "From a Mon\n" + multipartHeader + "--b\n\none\n--b--\nFrom b Mon Jan  1 10:00:00 2024\nX-Labels: " + strings.Repeat("x", 600) + "\nFrom: b\n\ntwo"
-	expectTerms(t, []byte(mailbox), Variant{}, "from a one from b two")
+	expectTerms(t, []byte(mailbox), Variant{}, "from a one | from b two")
 }
 
 func TestBinaryAttachmentKeepsItsLineEnds(t *testing.T) {
 	attachment := extractiontest.BuildZip("\r\n\r", "", "word/document.xml", "<w:t>attached</w:t>")
-	expectTerms(t, append([]byte("From: a\r\nContent-Transfer-Encoding: binary\r\nContent-Type: application/zip\r\n\r\n"), attachment...), Variant{}, "from a attached")
+	expectTerms(t, append([]byte("From: a\r\nContent-Transfer-Encoding: binary\r\nContent-Type: application/zip\r\n\r\n"), attachment...), Variant{}, "from a | attached")
 	encoded := base64.StdEncoding.EncodeToString(attachment)
-	expectTerms(t, []byte("From: a\rContent-Transfer-Encoding: base64\rContent-Type: application/zip\r\r"+encoded), Variant{}, "from a attached")
+	expectTerms(t, []byte("From: a\rContent-Transfer-Encoding: base64\rContent-Type: application/zip\r\r"+encoded), Variant{}, "from a | attached")
 }

@@ -68,7 +68,7 @@ func TestCellEscapesAreDecoded(t *testing.T) {
 		"xl/sharedStrings.xml", "<si><t>annual_x000D_\nbudget</t></si>",
 		"xl/worksheets/a.xml", `<c t="s"><v>0</v></c><c t="str"><v>_x005F_x0041_ _xD842__xDFB7_ _xZZZZ_ _x1</v></c>`,
 		"xl/comments1.xml", "<text><t>please_x000a_check</t></text>",
-	), Variant{}, "first sheet annual budget x0041 𠮷 xzzzz x1 please check")
+	), Variant{}, "first sheet | annual budget x0041 𠮷 xzzzz x1 | please check")
 }
 
 func FuzzFormatNumber(f *testing.F) {

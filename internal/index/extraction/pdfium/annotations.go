@@ -69,6 +69,9 @@ func (i *instance) readAnnotations(form, page uint64, result *Page) {
 		default:
 			line = i.readLine("FPDFAnnot_GetStringValue", annotation, contentsKey)
 			isComplete = subtype == subtypeNote || subtype == subtypeFreeText && line != ""
+			if line != "" {
+				line = CommentEnd + line + CommentEnd
+			}
 		}
 		lines.WriteString(line)
 		result.HasOmission = result.HasOmission || !isComplete && i.hasTextInAppearance(annotation)

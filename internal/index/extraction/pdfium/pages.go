@@ -31,10 +31,15 @@ type Budget struct {
 // It also replaces a line break that may lie within a rotated word.
 const LineEndHyphen = '\ufffe'
 
+// CommentEnd separates a comment from the other lines of Page.Annotations.
+const CommentEnd = "\f"
+
 // Page is the text of one page.
 type Page struct {
 	Text string
-	// Annotations has a line for each form value and each comment.
+	// DisplacedLines repeats, in the order of their positions, the lines whose words Text splits.
+	DisplacedLines []string
+	// Annotations has a line for each form value and each comment. CommentEnd surrounds that of a comment.
 	Annotations string
 	// HasOmission is set if the page may display words that Text and Annotations lack. It is also set
 	// if the file has attachments or an XFA form, or is encrypted and has an invalid cross-reference table.
@@ -92,8 +97,8 @@ func (i *instance) visitPages(file []byte, visit func(Page) bool) error {
 			return ErrDamaged
 		}
 		textPage := i.callFunction("FPDFText_LoadPage", page)
-		result := Page{Text: i.readText(textPage)}
-		result.HasOmission = hasOmission || strings.ContainsFunc(result.Text, isRightToLeftMark) || i.hasUnmappedText(textPage) ||
+		result := i.readText(textPage)
+		result.HasOmission = result.HasOmission || hasOmission || strings.ContainsFunc(result.Text, isRightToLeftMark) || i.hasUnmappedText(textPage) ||
 			i.isPictureOfText(page, result.Text)
 		if i.readAnnotations(form, page, &result); !visit(result) {
 			return nil

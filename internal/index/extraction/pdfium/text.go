@@ -41,9 +41,12 @@ type textReader struct {
 	run      []glyph
 	previous glyph
 	phrase   rightToLeftPhrase
+	// displacedLines and hasUncertainOrder are the results of collectDisplacedLines.
+	displacedLines    []string
+	hasUncertainOrder bool
 }
 
-func (i *instance) readText(textPage uint64) string {
+func (i *instance) readText(textPage uint64) Page {
 	r := textReader{instance: i, textPage: textPage, address: i.callFunction("malloc", max(rectangleBytes, matrixBytes, 4*float64Bytes))}
 	defer i.callFunction("free", r.address)
 	var batch []glyph
@@ -58,7 +61,7 @@ func (i *instance) readText(textPage uint64) string {
 	r.appendGlyphs(batch)
 	r.flushRun()
 	r.phrase.restoreWordOrder(r.units)
-	return string(utf16.Decode(r.units))
+	return Page{Text: string(utf16.Decode(r.units)), DisplacedLines: r.displacedLines, HasOmission: r.hasUncertainOrder}
 }
 
 // readGlyph reads no box for a separator.
@@ -93,7 +96,9 @@ func (r *textReader) readMatrix(g glyph) []byte {
 }
 
 func (r *textReader) appendGlyphs(glyphs []glyph) {
-	for _, current := range r.markBoundaries(r.attachDropCaps(r.sortLines(r.attachAccents(glyphs)))) {
+	glyphs = r.sortLines(r.attachAccents(glyphs))
+	r.collectDisplacedLines(glyphs)
+	for _, current := range r.markBoundaries(r.attachDropCaps(glyphs)) {
 		if isSeparator(current.code) {
 			r.flushRun()
 			if r.units = utf16.AppendRune(r.units, current.code); current.code == '\n' {
@@ -140,11 +145,14 @@ func appendWords(units []uint16, run []glyph) []uint16 {
 			!isRightToLeftMark(current.code) && !isRightToLeftMark(run[index-1].code) {
 			units = append(units, ' ')
 		}
-		if utf16.IsSurrogate(current.code) {
-			units = append(units, uint16(current.code))
-		} else {
-			units = utf16.AppendRune(units, current.code)
-		}
+		units = appendCode(units, current.code)
 	}
 	return units
+}
+
+func appendCode(units []uint16, code rune) []uint16 {
+	if utf16.IsSurrogate(code) {
+		return append(units, uint16(code))
+	}
+	return utf16.AppendRune(units, code)
 }
