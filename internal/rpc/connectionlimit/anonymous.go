@@ -15,10 +15,13 @@ const (
 	receivedByteFactor = 24
 	// maxConnectionBytes is that of a header of 64 KiB. A connection frees one header before it parses the next.
 	maxConnectionBytes = receivedByteFactor * (64 << 10)
+	// A connection above maxSmallConnectionBytes has sent more than a TLS handshake and an ordinary header.
+	maxSmallConnectionBytes = baseConnectionBytes + receivedByteFactor*(6<<10)
 )
 
 // AnonymousConnections holds the connections that have presented no credential. It closes the oldest when they
 // exceed their share of the open files or their memory, so that they cannot exclude a caller that has one.
+// While the large ones take over half of the memory, the oldest of those is closed for it instead.
 type AnonymousConnections struct {
 	Listener *Listener
 	// MaxMemoryBytes bounds their estimated memory.
@@ -28,6 +31,9 @@ type AnonymousConnections struct {
 	byAge       list.List
 	elements    map[net.Conn]*list.Element
 	memoryBytes int64
+	// largeByAge has the connections above maxSmallConnectionBytes, in the order in which they passed it. largeBytes is their memory.
+	largeByAge list.List
+	largeBytes int64
 }
 
 type anonymousConnection struct {
@@ -36,6 +42,8 @@ type anonymousConnection struct {
 	// socket is nil unless the connection is over TCP.
 	socket      *countedSocket
 	memoryBytes int64
+	// largeElement is nil unless the connection is in largeByAge.
+	largeElement *list.Element
 }
 
 // RecordState is the ConnState of an http.Server.
@@ -70,6 +78,11 @@ func (a *AnonymousConnections) chargeRead(charged *anonymousConnection, byteCoun
 		}
 		addedBytes := min(receivedByteFactor*int64(byteCount), maxConnectionBytes-charged.memoryBytes)
 		charged.memoryBytes, a.memoryBytes = charged.memoryBytes+addedBytes, a.memoryBytes+addedBytes
+		if charged.largeElement != nil {
+			a.largeBytes += addedBytes
+		} else if charged.memoryBytes > maxSmallConnectionBytes {
+			charged.largeElement, a.largeBytes = a.largeByAge.PushBack(charged), a.largeBytes+charged.memoryBytes
+		}
 	}
 	a.mutex.Unlock()
 	a.closeOldestWhile(a.exceedsMemory)
@@ -83,7 +96,11 @@ func (a *AnonymousConnections) closeOldestWhile(shouldClose func() bool) {
 	var evicted []net.Conn
 	a.mutex.Lock()
 	for a.byAge.Len() > 0 && shouldClose() {
-		evicted = append(evicted, a.removeElement(a.byAge.Front()))
+		oldest := a.byAge.Front()
+		if a.exceedsMemory() && a.largeBytes > a.MaxMemoryBytes/2 {
+			oldest = a.elements[a.largeByAge.Front().Value.(*anonymousConnection).connection]
+		}
+		evicted = append(evicted, a.removeElement(oldest))
 	}
 	a.mutex.Unlock()
 	for _, connection := range evicted {
@@ -112,6 +129,10 @@ func (a *AnonymousConnections) insertElement(added *anonymousConnection) {
 func (a *AnonymousConnections) removeElement(element *list.Element) net.Conn {
 	removed := a.byAge.Remove(element).(*anonymousConnection)
 	delete(a.elements, removed.connection)
+	if removed.largeElement != nil {
+		a.largeByAge.Remove(removed.largeElement)
+		removed.largeElement, a.largeBytes = nil, a.largeBytes-removed.memoryBytes
+	}
 	if a.memoryBytes -= removed.memoryBytes; removed.socket != nil {
 		removed.socket.anonymous.Store(nil)
 	}
