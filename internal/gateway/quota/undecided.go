@@ -35,6 +35,8 @@ func (a *account) retainGrowth(commit Commit, growth object.Usage) {
 	retained := object.Usage{Bytes: max(growth.Bytes, earlier.growth.Bytes), ObjectCount: max(growth.ObjectCount, earlier.growth.ObjectCount)}
 	a.undecided[commit.ID] = undecidedCommit{growth: retained, snapshot: max(commit.Snapshot, earlier.snapshot)}
 	a.finished = a.finished.Add(growth).Add(earlier.growth).Subtract(retained)
+	// The floor may have passed the snapshot during the send, and does not rise again on an idle cluster.
+	a.checkedFloor = min(a.checkedFloor, a.undecided[commit.ID].snapshot)
 }
 
 // finishDecided ends the retention for id, which has a decision.
