@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
@@ -28,6 +29,28 @@ func TestLeaseWidensNoFurtherThanItsConflictsAndTokenAllow(t *testing.T) {
 		}
 		if ranges, count := widenLease(held, &certifier.Outcome{ConflictKey: testCase.heldKey}, testCase.tokenPrefix); count != held.MissCount || !heldRanges.CoversSet(ranges) {
 			t.Errorf("a conflict inside the lease of %+v leases %v with MissCount %d", testCase, ranges, count)
+		}
+	}
+}
+
+func TestSummaryOfALeaseCoversNoTombstoneOfAnotherTenant(t *testing.T) {
+	for _, folderCount := range []int{1, 300} {
+		keys := []string{keyspace.FolderTombstonePrefix, keyspace.FolderTombstonePrefix + "globex/"}
+		for index := range 300 {
+			folder := fmt.Sprintf("globex/%d/", index%folderCount)
+			keys = append(keys, fmt.Sprint("globex/file", index), keyspace.FolderTombstonePrefix+folder, keyspace.FormatPrefixTombstone(folder))
+		}
+		ranges := buildRangeSet(keys, nil)
+		protected := topology.DecodeRangeSet(newLeaseRequest(ranges, nil).Protected)
+		if !protected.CoversSet(ranges) {
+			t.Errorf("the lease on %d folders lacks some of its keys", folderCount)
+		}
+		for _, key := range []string{
+			keyspace.FolderTombstonePrefix + "acme/", keyspace.FolderTombstonePrefix + "zeta/", keyspace.FormatPrefixTombstone("acme/"), keyspace.FormatEpochTombstone(1),
+		} {
+			if protected.Contains(key) {
+				t.Errorf("the lease on %d folders covers %q", folderCount, key)
+			}
 		}
 	}
 }
