@@ -9,7 +9,7 @@ A model-made review of the journal listed these. Each was examined again.
 | KH16: a waiter whose caller has vanished is still granted | All such waiters expire in parallel, so together they cost one term of at most 8 s, as one vanished holder does (`TestVanishedWaitersDelayAWriterByOneTermInTotal`, which passed unchanged). A shorter term for waiters would drop callers on slow links |
 | KH16, KH18: a write without a guard of its own gets 503 if it takes over 1 s and its key is written meanwhile | Open. See below |
 | KC5: chosen ids take 30 MB per million on each voter | That is disk, and 20 KB of memory. It follows from the promise that a resend gets its outcome however late |
-| KC5: a slow peer holds 2 MiB and one request for each lane, and peer requests are read before their limits | Not changed, and no fix was tried. The excess is bounded by the number of peers, which hold the cluster key |
+| KC5: a slow peer holds 2 MiB and one request for each lane, and peer requests are read before their limits | Open (`TestKnownIssueQueuesOfManyPausedPeersExceedTheirBudget`): eight paused peers queue 18 MiB under a budget of 4 MiB. No fix was tried, since a hard bound lets slow peers delay the requests to healthy ones. A peer request of over 64 KiB is admitted before it is read |
 
 **The 503 after 1 s** is the price of [the guard against late writes](bug-L13-stalls-and-false-refusals.md): the newer write may be the same caller's. Only a shorter wait helps, and write groups give that
 to writes that do not depend on each other. Two ways to cover the bursts of KH18 were rejected on paper:
