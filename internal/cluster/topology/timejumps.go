@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"cmp"
 	"math/bits"
 	"slices"
 
@@ -23,6 +24,9 @@ const (
 	// baseMaxTimeJumpCount is the limit of release 0.5.0, which moves the second jump to the first.
 	baseMaxTimeJumpCount = 8
 )
+
+// MinTimeJumpMs is the length of the shortest jump. It exceeds the duration of an election.
+const MinTimeJumpMs = 30_000
 
 // TimeJumps are the intervals of commit time that log time has not covered, oldest first. The slice is immutable.
 type TimeJumps []*topologypb.TimeJump
@@ -58,6 +62,32 @@ func (j TimeJumps) FindReversedJump(timeMs uint64) *topologypb.TimeJump {
 		}
 	}
 	return nil
+}
+
+func getJumpStartMs(jump *topologypb.TimeJump) uint64 { return jump.EndMs - min(jump.EndMs, jump.LengthMs) }
+
+// MergeJumps returns the union of the intervals of j and of other, which may be in any order. It omits IsReversed.
+func (j TimeJumps) MergeJumps(other TimeJumps) (merged TimeJumps) {
+	sorted := slices.Concat(j, other)
+	slices.SortFunc(sorted, func(a, b *topologypb.TimeJump) int { return cmp.Compare(getJumpStartMs(a), getJumpStartMs(b)) })
+	for _, jump := range sorted {
+		startMs, endMs := getJumpStartMs(jump), jump.EndMs
+		if count := len(merged); count > 0 && startMs <= merged[count-1].EndMs {
+			startMs, endMs, merged = getJumpStartMs(merged[count-1]), max(endMs, merged[count-1].EndMs), merged[:count-1]
+		}
+		merged = append(merged, &topologypb.TimeJump{EndMs: endMs, LengthMs: endMs - startMs})
+	}
+	return merged
+}
+
+// ClipToInterval returns the parts of the jumps that lie between startMs and endMs. It omits IsReversed.
+func (j TimeJumps) ClipToInterval(startMs, endMs uint64) (clipped TimeJumps) {
+	for _, jump := range j {
+		if firstMs, lastMs := max(getJumpStartMs(jump), startMs), min(jump.EndMs, endMs); firstMs < lastMs {
+			clipped = append(clipped, &topologypb.TimeJump{EndMs: lastMs, LengthMs: lastMs - firstMs})
+		}
+	}
+	return clipped
 }
 
 // getGridMs returns a power of two, so that each grid contains those of longer durations.

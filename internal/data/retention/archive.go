@@ -61,7 +61,7 @@ func (r Reader) exportArchive(keyRange keyspace.Range, startAfter, through keysp
 	})
 	// This order does not depend on the bounds of the pages, so snapshots share their unchanged files.
 	slices.SortStableFunc(rows, func(a, b *retentionpb.ArchivedRow) int { return strings.Compare(a.Key, b.Key) })
-	result.Archive = &retentionpb.Archive{Rows: rows, Rules: table.rules.encodeRules(), Purges: table.purges.encodeRules(), TimeMs: r.NowMs}
+	result.Archive = &retentionpb.Archive{Rows: rows, Rules: table.rules.encodeRules(), Purges: table.purges.encodeRules(), TimeMs: r.NowMs, TimeJumps: table.ListTimeJumps()}
 	return result, cmp.Or(rowsErr, liveErr)
 }
 
@@ -76,9 +76,10 @@ func (t *Table) copyHorizons(keyRange keyspace.Range, now Horizon) *Table {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 	copied := &Table{jumps: t.jumps}
+	copied.lastImport.Store(&retentionpb.Import{TimeJumps: t.GetImport().GetTimeJumps()})
 	for matching := range t.rules.matchRange(keyRange) {
 		current := *matching
-		current.oldest, current.formerDurations, current.updateTimeMs = matching.getHorizon(now.TimeMs, t.jumps), nil, 0
+		current.oldest, current.formerDurations, current.updateTimeMs = matching.getHorizon(now.TimeMs, t.getJumps()), nil, 0
 		if current.durationMs == 0 {
 			current.oldest = now
 		}
@@ -90,7 +91,7 @@ func (t *Table) copyHorizons(keyRange keyspace.Range, now Horizon) *Table {
 	return copied
 }
 
-// MergeHorizons adds the rules and purges of a page of an export to t.
+// MergeHorizons adds the rules, purges and time jumps of a page of an export to t.
 func (t *Table) MergeHorizons(page *retentionpb.Archive) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -101,6 +102,7 @@ func (t *Table) MergeHorizons(page *retentionpb.Archive) {
 			*merged = *added
 		}
 	}
+	t.jumps = t.jumps.MergeJumps(page.TimeJumps)
 	t.hasRules.Store(len(t.rules) > 0)
 }
 

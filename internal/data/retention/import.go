@@ -7,6 +7,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/data/retention/retentionpb"
 )
 
@@ -15,7 +16,7 @@ import (
 //  1. A put of keyspace.HistoryImportKey drops all rows, and suspends their expiry.
 //  2. Each commit with rows in object.TagArchive rewrites their keys, which routes it to their replicas. It also
 //     gives each current object its original version.
-//  3. Each commit of keyspace.HistoryHorizonsKey adds purges and lowers horizons, which makes the rows readable.
+//  3. Each commit of keyspace.HistoryHorizonsKey adds purges and time jumps and lowers horizons, which makes the rows readable.
 //  4. The delete of keyspace.HistoryImportKey ends the import.
 
 // GetImport describes the last import, and is nil before the first. The result is immutable.
@@ -48,7 +49,7 @@ func (t *Table) applyImportStep(commit *object.Commit, mutation object.Mutation)
 		}
 	case mutation.Key == keyspace.HistoryHorizonsKey:
 		page := decodeArchiveField(commit)
-		next.Versions = page.Versions
+		next.Versions, next.TimeJumps = page.Versions, topology.TimeJumps(page.AcceptedTimeJumps).ClipToInterval(0, commit.TimeMs)
 		t.lowerHorizons(page)
 	default:
 		return

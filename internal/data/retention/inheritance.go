@@ -43,7 +43,7 @@ func (t *Table) updateDurations(prefix string, commit Horizon, isInheriting bool
 			}
 		default:
 			nested.formerDurations = append(nested.formerDurations, &retentionpb.FormerDuration{DurationMs: nested.durationMs, EndTimeMs: commit.TimeMs})
-			nested.compactFormerDurations(t.jumpsTimeMs, t.jumps)
+			nested.compactFormerDurations(t.jumpsTimeMs, t.getJumps())
 		}
 		nested.durationMs, nested.updateTimeMs = nested.getLongestDuration(), commit.TimeMs
 	}
@@ -53,7 +53,7 @@ func (t *Table) updateDurations(prefix string, commit Horizon, isInheriting bool
 func (t *Table) inheritHorizon(added *rule, commit Horizon) {
 	oldestTimeMs := commit.TimeMs + 1
 	for enclosing := range t.rules.matchKey(added.prefix) {
-		if timeMs := enclosing.getHorizon(commit.TimeMs, t.jumps).TimeMs; enclosing.durationMs > 0 && timeMs < oldestTimeMs {
+		if timeMs := enclosing.getHorizon(commit.TimeMs, t.getJumps()).TimeMs; enclosing.durationMs > 0 && timeMs < oldestTimeMs {
 			oldestTimeMs, added.oldest = timeMs, enclosing.oldest
 			added.formerDurations = append(slices.Clone(enclosing.formerDurations), &retentionpb.FormerDuration{DurationMs: enclosing.durationMs, EndTimeMs: commit.TimeMs})
 		}
@@ -70,9 +70,9 @@ func (t *Table) isRedundant(removed *rule, timeMs uint64) bool {
 	if !removed.isOnlyInherited() || removed.updateTimeMs >= timeMs {
 		return false
 	}
-	own := removed.getHorizon(timeMs, t.jumps)
+	own := removed.getHorizon(timeMs, t.getJumps())
 	for enclosing := range t.rules.matchKey(removed.prefix) {
-		horizon := enclosing.getHorizon(timeMs, t.jumps)
+		horizon := enclosing.getHorizon(timeMs, t.getJumps())
 		hasVersions := horizon.Version <= own.Version || enclosing.oldest.TimeMs < own.TimeMs
 		if enclosing.requiredDurationMs >= removed.durationMs && horizon.TimeMs <= own.TimeMs && hasVersions {
 			return true

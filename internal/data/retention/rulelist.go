@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
-	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/data/retention/retentionpb"
 )
 
@@ -81,7 +80,7 @@ func (r *rule) rewindToTime(timeMs uint64) (earlier rule, isKnown bool) {
 }
 
 // mergeFormerDurations moves those that ended before timeMs into oldest.
-func (r *rule) mergeFormerDurations(timeMs uint64, jumps topology.TimeJumps) {
+func (r *rule) mergeFormerDurations(timeMs uint64, jumps historyJumps) {
 	for ; len(r.formerDurations) > 0 && r.formerDurations[0].EndTimeMs < timeMs; r.formerDurations = r.formerDurations[1:] {
 		r.oldest.TimeMs = max(r.oldest.TimeMs, jumps.SubtractDuration(r.formerDurations[0].EndTimeMs, r.formerDurations[0].DurationMs))
 	}
@@ -89,7 +88,7 @@ func (r *rule) mergeFormerDurations(timeMs uint64, jumps topology.TimeJumps) {
 
 // compactFormerDurations replaces the changes between the last sweep and jumpsTimeMs by three, once they exceed
 // maxFormerDurationCount. The horizon stays the same, and rewindToTime yields no shorter duration.
-func (r *rule) compactFormerDurations(jumpsTimeMs uint64, jumps topology.TimeJumps) {
+func (r *rule) compactFormerDurations(jumpsTimeMs uint64, jumps historyJumps) {
 	countEndedBefore := func(timeMs uint64) int {
 		return sort.Search(len(r.formerDurations), func(index int) bool { return r.formerDurations[index].EndTimeMs >= timeMs })
 	}
@@ -107,7 +106,7 @@ func (r *rule) compactFormerDurations(jumpsTimeMs uint64, jumps topology.TimeJum
 	}, r.formerDurations[endIndex:])
 }
 
-func (r *rule) getHorizon(nowMs uint64, jumps topology.TimeJumps) Horizon {
+func (r *rule) getHorizon(nowMs uint64, jumps historyJumps) Horizon {
 	horizon := r.oldest
 	for _, former := range r.formerDurations {
 		horizon.TimeMs = max(horizon.TimeMs, jumps.SubtractDuration(former.EndTimeMs, former.DurationMs))

@@ -20,11 +20,11 @@ func TestManyChangesOfADurationTakeBoundedMemory(t *testing.T) {
 		table.ApplyCommits([]object.Commit{{Version: index + 1, TimeMs: nowMs, Mutations: []object.Mutation{newRuleMutation("a/", durationMs)}}})
 		horizonsMs = append(horizonsMs, max(horizonsMs[index], nowMs+1-durationMs))
 		changed := table.rules[0]
-		if actualMs := changed.getHorizon(nowMs+1, nil).TimeMs; actualMs != horizonsMs[index+1] || len(changed.formerDurations) > 2*maxFormerDurationCount {
+		if actualMs := changed.getHorizon(nowMs+1, historyJumps{}).TimeMs; actualMs != horizonsMs[index+1] || len(changed.formerDurations) > 2*maxFormerDurationCount {
 			t.Fatalf("change %d: the horizon is %d with %d former durations, expected %d", index, actualMs, len(changed.formerDurations), horizonsMs[index+1])
 		}
 		pastIndex := 1 + random.Uint64N(index+1)
-		if earlier, isKnown := changed.rewindToTime(startMs + pastIndex); !isKnown || earlier.getHorizon(startMs+pastIndex, nil).TimeMs > horizonsMs[pastIndex] {
+		if earlier, isKnown := changed.rewindToTime(startMs + pastIndex); !isKnown || earlier.getHorizon(startMs+pastIndex, historyJumps{}).TimeMs > horizonsMs[pastIndex] {
 			t.Fatalf("change %d: before change %d, the rule is %+v, expected a horizon of at most %d", index, pastIndex, earlier, horizonsMs[pastIndex])
 		}
 	}

@@ -21,7 +21,7 @@ func (t *Table) BeginSweep(timeMs uint64) keyspace.RangeSet {
 	ranges := t.erasures.beginSweep(timeMs)
 	for _, list := range [...]ruleList{t.rules, t.purges} {
 		for _, next := range list {
-			next.mergeFormerDurations(next.sweepTimeMs, t.jumps)
+			next.mergeFormerDurations(next.sweepTimeMs, t.getJumps())
 			sweptVersion := next.findPurgeBefore(next.sweepTimeMs).Version
 			next.formerPurges = slices.DeleteFunc(next.formerPurges, func(commit Horizon) bool { return commit.Version < sweptVersion })
 			if next.sweepTimeMs <= next.updateTimeMs || next.durationMs > 0 && timeMs >= next.sweepTimeMs+min(next.durationMs/sweepsPerDuration, maxSweepIntervalMs) {
@@ -95,7 +95,7 @@ func (t *Table) expireRow(key string, candidate *row, timeMs uint64) (isExpired 
 		}
 	}
 	for matching := range t.rules.matchKey(key) {
-		if earlier, isKnown := matching.rewindToTime(timeMs); !isKnown || earlier.durationMs > 0 && earlier.getHorizon(timeMs, t.jumps).retainsRow(candidate) {
+		if earlier, isKnown := matching.rewindToTime(timeMs); !isKnown || earlier.durationMs > 0 && earlier.getHorizon(timeMs, t.getJumps()).retainsRow(candidate) {
 			return false
 		}
 	}
@@ -127,7 +127,7 @@ func (t *Table) FinishSweep(timeMs uint64, unswept keyspace.RangeSet) {
 // mergePurge moves the horizon of purge into the retentions that it overlaps, unless one retains earlier versions of other keys.
 func (t *Table) mergePurge(purge *rule, timeMs uint64) (isMerged bool) {
 	for matching := range t.rules.matchRange(purge.getRange()) {
-		horizon := matching.getHorizon(timeMs, t.jumps)
+		horizon := matching.getHorizon(timeMs, t.getJumps())
 		if len(matching.prefix) < len(purge.prefix) && horizon.Version < purge.oldest.Version && horizon.TimeMs <= purge.oldest.TimeMs {
 			return false
 		}

@@ -196,7 +196,7 @@ func (t *Table) ListRules(request *retentionpb.RulesRequest, nowMs uint64) (rule
 			continue
 		}
 		current := *matching
-		current.oldest = matching.getHorizon(nowMs, t.jumps)
+		current.oldest = matching.getHorizon(nowMs, t.getJumps())
 		for purge := range t.purges.matchKey(matching.prefix) {
 			current.oldest.raiseTo(purge.oldest)
 		}
@@ -251,7 +251,7 @@ func (t *Table) findCoverage(keyRange keyspace.Range, nowMs uint64) (found cover
 	defer t.mutex.RUnlock()
 	err = ErrNoRetention
 	for matching := range t.rules.matchKey(keyRange.Start) {
-		horizon := matching.getHorizon(nowMs, t.jumps)
+		horizon := matching.getHorizon(nowMs, t.getJumps())
 		isOlder := err != nil || horizon.TimeMs < found.TimeMs || horizon.TimeMs == found.TimeMs && horizon.Version < found.Version
 		if isOlder && matching.durationMs > 0 && matching.getRange().Covers(keyRange) {
 			found, err = coverage{Horizon: horizon, prefix: matching.prefix}, nil

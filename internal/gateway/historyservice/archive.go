@@ -93,6 +93,7 @@ func (s *Service) tryImport(ctx context.Context, request *quirev1.ImportHistoryR
 	if err := s.markInheritance(page.Rules); err != nil {
 		return false, err
 	}
+	s.acceptTimeJumps(page)
 	encodedPage, err := page.MarshalVT()
 	if err != nil {
 		return false, err
@@ -132,6 +133,14 @@ func (s *Service) markInheritance(rules []*retentionpb.Rule) error {
 		}
 	}
 	return nil
+}
+
+// acceptTimeJumps drops the jumps of page before cluster version 6, because all replicas must derive equal horizons.
+func (s *Service) acceptTimeJumps(page *retentionpb.Archive) {
+	if page.AcceptedTimeJumps = nil; s.hasRuleMarkers() {
+		page.AcceptedTimeJumps = topology.TimeJumps(page.TimeJumps).MergeJumps(nil)
+	}
+	page.TimeJumps = nil
 }
 
 // parseImportedPage also returns the sorted keys whose replicas need the page.

@@ -8,9 +8,6 @@ import (
 // slewDivisor is the ratio of log time to commit time while commit time is ahead of the wall clocks.
 const slewDivisor = 16
 
-// minTimeJumpMs exceeds the duration of an election.
-const minTimeJumpMs = 30_000
-
 // advanceCommitTime precedes the entry's increment of log time. After a backward step of the wall clocks, commit time
 // advances slowly until they reach it, so that times still distinguish commits. See journal/extensible-formats.md.
 func (s *state) advanceCommitTime(entryTime EntryTime) {
@@ -19,10 +16,10 @@ func (s *state) advanceCommitTime(entryTime EntryTime) {
 	if entryTime.WallTimeMs != 0 && entryTime.WallTimeMs+maxElapsedMs < marks.CommitTimeMs {
 		marks.CommitTimeMs += (marks.LogTimeMs%slewDivisor + entryTime.ElapsedMs) / slewDivisor
 		if topology.GetClusterVersion(s.Map) >= release.ClusterVersion6 {
-			marks.TimeJumps = topology.TimeJumps(marks.TimeJumps).MarkReversed(entryTime.WallTimeMs + minTimeJumpMs)
+			marks.TimeJumps = topology.TimeJumps(marks.TimeJumps).MarkReversed(entryTime.WallTimeMs + topology.MinTimeJumpMs)
 		}
 	}
-	if expectedMs := marks.CommitTimeMs + entryTime.ElapsedMs; marks.CommitTimeMs != 0 && entryTime.WallTimeMs >= expectedMs+minTimeJumpMs {
+	if expectedMs := marks.CommitTimeMs + entryTime.ElapsedMs; marks.CommitTimeMs != 0 && entryTime.WallTimeMs >= expectedMs+topology.MinTimeJumpMs {
 		marks.TimeJumps = topology.TimeJumps(marks.TimeJumps).AddJump(entryTime.WallTimeMs, entryTime.WallTimeMs-expectedMs, topology.GetClusterVersion(s.Map))
 	}
 	marks.CommitTimeMs = max(marks.CommitTimeMs, entryTime.WallTimeMs)

@@ -126,6 +126,9 @@ func (r *historyReplay) addSnapshotEvents(ctx context.Context) error {
 		return err
 	}
 	return prefetchInOrder(ctx, versions.pages, segmentPrefetchCount, r.files.readHistoryPage, func(_ digest, page *retentionpb.Archive) (err error) {
+		if len(page.TimeJumps) == 0 {
+			page.TimeJumps = retention.EstimateTimeJumps(page)
+		}
 		r.table.MergeHorizons(page)
 		r.exported.MergeHorizons(page)
 		r.exportTimeMs = max(r.exportTimeMs, page.TimeMs)
@@ -144,6 +147,9 @@ func (r *historyReplay) addSnapshotEvents(ctx context.Context) error {
 func (r *historyReplay) addLogEvents(owner segment, content *segmentContent) (err error) {
 	for _, name := range content.parts {
 		r.parts = append(r.parts, logPart{owner, name})
+	}
+	if len(content.outages) > 0 {
+		r.table.MergeHorizons(&retentionpb.Archive{TimeJumps: content.outages})
 	}
 	for _, commit := range r.point.selectCommits(content) {
 		timeMs := encodeTime(commit.Time)
@@ -240,7 +246,7 @@ func (r *historyReplay) derivePages(ctx context.Context) error {
 	checkUnversionedKey()
 	err = cmp.Or(r.addRow(rebuild.BuildCurrentVersion(), err), r.finishPage())
 	final := r.table.Encode()
-	r.horizons.Rules, r.horizons.Purges = final.GetRules(), final.GetPurges()
+	r.horizons.Rules, r.horizons.Purges, r.horizons.TimeJumps = final.GetRules(), final.GetPurges(), r.table.ListRetainedTimeJumps()
 	return err
 }
 

@@ -66,7 +66,7 @@ func (w *writer) saveHistory(ctx context.Context) error {
 		return err
 	}
 	horizons := h.horizons.Encode()
-	h.last.Rules, h.last.Purges = horizons.GetRules(), horizons.GetPurges()
+	h.last.Rules, h.last.Purges, h.last.TimeJumps = horizons.GetRules(), horizons.GetPurges(), h.horizons.ListRetainedTimeJumps()
 	return w.saveHistoryPage(&h.last)
 }
 

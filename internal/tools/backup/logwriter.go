@@ -46,6 +46,8 @@ type logWriter struct {
 	pendingBytes *semaphore.Weighted
 	// pin keeps the bodies of unsaved commits readable. It may be nil.
 	pin *quire.Snapshot
+	// lastCommitTimeMs is the time through which the outages are saved, or 0 if that is unknown.
+	lastCommitTimeMs uint64
 
 	outcomes outcomeExporter
 	// lacksOutcomeExport is set if a node of release 0.5.0 has answered the last export.
@@ -57,7 +59,7 @@ type logWriter struct {
 // writeLog returns only with an error. mark is that of the last saved commit. It closes pin, which may be nil.
 func (u *updater) writeLog(ctx context.Context, next segment, mark commitMark, pin *quire.Snapshot, onSaved func(quire.Version)) error {
 	l := &logWriter{
-		updater: u, next: next, onSaved: onSaved, pin: pin,
+		updater: u, next: next, onSaved: onSaved, pin: pin, lastCommitTimeMs: mark.getTimeMs(),
 		pending: make(chan quire.WatchEvent, maxPendingCommitCount), pendingBytes: semaphore.NewWeighted(2 * maxSegmentBytes),
 	}
 	group, ctx := errgroup.WithContext(ctx)
@@ -210,6 +212,7 @@ func (l *logWriter) saveSegment(ctx context.Context, events []quire.WatchEvent) 
 	if content.lastSharedVersions, err = listLastSharedVersions(ctx, l.client, name); err != nil {
 		return err
 	}
+	content.outages = listOutages(ctx, l.client, l.lastCommitTimeMs, content.commits)
 	if content.parts, err = l.saveLogBodies(ctx, name, content.commits); err != nil {
 		return err
 	}
@@ -219,6 +222,7 @@ func (l *logWriter) saveSegment(ctx context.Context, events []quire.WatchEvent) 
 	}
 	if err == nil {
 		l.next, l.lacksOutcomeExport = segment{after: name.through}, content.outcomes == nil
+		l.lastCommitTimeMs = name.timeMs
 		l.logEnd.segmentVersion.Store(name.through)
 		l.savedExport.Store(&export)
 		l.logPosition.Store(name.through)

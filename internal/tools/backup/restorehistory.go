@@ -137,7 +137,7 @@ func (r *restorer) importHorizons(ctx context.Context) error {
 		pages = append(pages, &retentionpb.Archive{Rules: rules})
 	}
 	for _, page := range pages {
-		page.Versions = r.history.horizons.Versions
+		page.Versions, page.TimeJumps = r.history.horizons.Versions, r.history.horizons.TimeJumps
 		if err := r.importPage(ctx, page); err != nil {
 			return err
 		}

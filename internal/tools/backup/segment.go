@@ -12,6 +12,7 @@ import (
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/codec"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
 )
 
 const (
@@ -69,6 +70,8 @@ type segmentContent struct {
 	outcomes *loggedOutcomes
 	// lastSharedVersions has, for each jump within the segment, the last version that the new history has kept, if that is known.
 	lastSharedVersions []quire.Version
+	// outages are the time jumps between the previous segment and the last commit. Release 0.5.0 has none.
+	outages topology.TimeJumps
 }
 
 // needsBody reports whether the segment of change must supply its body.
@@ -102,6 +105,9 @@ func (c *segmentContent) encodeSegment(name segment) []byte {
 	if len(c.lastSharedVersions) > 0 {
 		buffer = codec.AppendField(buffer, tagSegmentShared, appendUvarints(nil, c.lastSharedVersions...))
 	}
+	if len(c.outages) > 0 {
+		buffer = codec.AppendField(buffer, tagSegmentOutages, encodeOutages(c.outages))
+	}
 	return buffer
 }
 
@@ -122,7 +128,8 @@ func decodeSegment(name segment, encoded []byte) (*segmentContent, error) {
 		content.outcomes, err = decodeOutcomes(encoded, name.after)
 	}
 	encodedVersions, _ := fields.Find(tagSegmentShared)
-	content.lastSharedVersions = decodeUvarints(encodedVersions)
+	encodedOutages, _ := fields.Find(tagSegmentOutages)
+	content.lastSharedVersions, content.outages = decodeUvarints(encodedVersions), decodeOutages(encodedOutages)
 	return content, err
 }
 

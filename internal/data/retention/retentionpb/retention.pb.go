@@ -1103,8 +1103,13 @@ type Archive struct {
 	// Only in a backup, in pages without other fields: the versions of consecutive objects of its snapshot, each minus
 	// the previous one of the page.
 	ObjectVersionDeltas []int64 `protobuf:"zigzag64,20,rep,packed,name=object_version_deltas,json=objectVersionDeltas,proto3" json:"object_version_deltas,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The outages that do not count toward a duration, oldest first. Release 0.5.0 exports none.
+	TimeJumps []*topologypb.TimeJump `protobuf:"bytes,21,rep,name=time_jumps,json=timeJumps,proto3" json:"time_jumps,omitempty"`
+	// Only in the commit of an import: time_jumps, moved here by a gateway at cluster version 6. One of release 0.5.0
+	// passes time_jumps on as an unknown field, which only some replicas would apply.
+	AcceptedTimeJumps []*topologypb.TimeJump `protobuf:"bytes,22,rep,name=accepted_time_jumps,json=acceptedTimeJumps,proto3" json:"accepted_time_jumps,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Archive) Reset() {
@@ -1175,6 +1180,20 @@ func (x *Archive) GetTimeMs() uint64 {
 func (x *Archive) GetObjectVersionDeltas() []int64 {
 	if x != nil {
 		return x.ObjectVersionDeltas
+	}
+	return nil
+}
+
+func (x *Archive) GetTimeJumps() []*topologypb.TimeJump {
+	if x != nil {
+		return x.TimeJumps
+	}
+	return nil
+}
+
+func (x *Archive) GetAcceptedTimeJumps() []*topologypb.TimeJump {
+	if x != nil {
+		return x.AcceptedTimeJumps
 	}
 	return nil
 }
@@ -1309,8 +1328,10 @@ type Import struct {
 	LastStepVersion uint64                 `protobuf:"varint,2,opt,name=last_step_version,json=lastStepVersion,proto3" json:"last_step_version,omitempty"`
 	IsInProgress    bool                   `protobuf:"varint,3,opt,name=is_in_progress,json=isInProgress,proto3" json:"is_in_progress,omitempty"`
 	Versions        []*VersionInterval     `protobuf:"bytes,4,rep,name=versions,proto3" json:"versions,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The outages of the imported history, oldest first. They require cluster version 6.
+	TimeJumps     []*topologypb.TimeJump `protobuf:"bytes,20,rep,name=time_jumps,json=timeJumps,proto3" json:"time_jumps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Import) Reset() {
@@ -1367,6 +1388,13 @@ func (x *Import) GetIsInProgress() bool {
 func (x *Import) GetVersions() []*VersionInterval {
 	if x != nil {
 		return x.Versions
+	}
+	return nil
+}
+
+func (x *Import) GetTimeJumps() []*topologypb.TimeJump {
+	if x != nil {
+		return x.TimeJumps
 	}
 	return nil
 }
@@ -1468,14 +1496,17 @@ const file_internal_data_retention_retentionpb_retention_proto_rawDesc = "" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\tR\x05start\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12(\n" +
-	"\x10is_covering_only\x18\x05 \x01(\bR\x0eisCoveringOnly\"\xc6\x02\n" +
+	"\x10is_covering_only\x18\x05 \x01(\bR\x0eisCoveringOnly\"\xdb\x03\n" +
 	"\aArchive\x129\n" +
 	"\x04rows\x18\x01 \x03(\v2%.quire.internal.retention.ArchivedRowR\x04rows\x124\n" +
 	"\x05rules\x18\x02 \x03(\v2\x1e.quire.internal.retention.RuleR\x05rules\x126\n" +
 	"\x06purges\x18\x03 \x03(\v2\x1e.quire.internal.retention.RuleR\x06purges\x12E\n" +
 	"\bversions\x18\x04 \x03(\v2).quire.internal.retention.VersionIntervalR\bversions\x12\x17\n" +
 	"\atime_ms\x18\x05 \x01(\x04R\x06timeMs\x122\n" +
-	"\x15object_version_deltas\x18\x14 \x03(\x12R\x13objectVersionDeltas\"n\n" +
+	"\x15object_version_deltas\x18\x14 \x03(\x12R\x13objectVersionDeltas\x12@\n" +
+	"\n" +
+	"time_jumps\x18\x15 \x03(\v2!.quire.internal.topology.TimeJumpR\ttimeJumps\x12Q\n" +
+	"\x13accepted_time_jumps\x18\x16 \x03(\v2!.quire.internal.topology.TimeJumpR\x11acceptedTimeJumps\"n\n" +
 	"\vArchivedRow\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
@@ -1484,12 +1515,14 @@ const file_internal_data_retention_retentionpb_retention_proto_rawDesc = "" +
 	"source_key\x18\x04 \x01(\tR\tsourceKey\";\n" +
 	"\x0fVersionInterval\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x04R\x04last\"\xc6\x01\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\"\x88\x02\n" +
 	"\x06Import\x12#\n" +
 	"\rstart_version\x18\x01 \x01(\x04R\fstartVersion\x12*\n" +
 	"\x11last_step_version\x18\x02 \x01(\x04R\x0flastStepVersion\x12$\n" +
 	"\x0eis_in_progress\x18\x03 \x01(\bR\fisInProgress\x12E\n" +
-	"\bversions\x18\x04 \x03(\v2).quire.internal.retention.VersionIntervalR\bversionsBDZBgithub.com/palisade-docs/quire/internal/data/retention/retentionpbb\x06proto3"
+	"\bversions\x18\x04 \x03(\v2).quire.internal.retention.VersionIntervalR\bversions\x12@\n" +
+	"\n" +
+	"time_jumps\x18\x14 \x03(\v2!.quire.internal.topology.TimeJumpR\ttimeJumpsBDZBgithub.com/palisade-docs/quire/internal/data/retention/retentionpbb\x06proto3"
 
 var (
 	file_internal_data_retention_retentionpb_retention_proto_rawDescOnce sync.Once
@@ -1521,6 +1554,7 @@ var file_internal_data_retention_retentionpb_retention_proto_goTypes = []any{
 	(*VersionInterval)(nil),     // 13: quire.internal.retention.VersionInterval
 	(*Import)(nil),              // 14: quire.internal.retention.Import
 	(*topologypb.KeyRange)(nil), // 15: quire.internal.topology.KeyRange
+	(*topologypb.TimeJump)(nil), // 16: quire.internal.topology.TimeJump
 }
 var file_internal_data_retention_retentionpb_retention_proto_depIdxs = []int32{
 	3,  // 0: quire.internal.retention.Table.rules:type_name -> quire.internal.retention.Rule
@@ -1541,12 +1575,15 @@ var file_internal_data_retention_retentionpb_retention_proto_depIdxs = []int32{
 	3,  // 15: quire.internal.retention.Archive.rules:type_name -> quire.internal.retention.Rule
 	3,  // 16: quire.internal.retention.Archive.purges:type_name -> quire.internal.retention.Rule
 	13, // 17: quire.internal.retention.Archive.versions:type_name -> quire.internal.retention.VersionInterval
-	13, // 18: quire.internal.retention.Import.versions:type_name -> quire.internal.retention.VersionInterval
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	16, // 18: quire.internal.retention.Archive.time_jumps:type_name -> quire.internal.topology.TimeJump
+	16, // 19: quire.internal.retention.Archive.accepted_time_jumps:type_name -> quire.internal.topology.TimeJump
+	13, // 20: quire.internal.retention.Import.versions:type_name -> quire.internal.retention.VersionInterval
+	16, // 21: quire.internal.retention.Import.time_jumps:type_name -> quire.internal.topology.TimeJump
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_internal_data_retention_retentionpb_retention_proto_init() }

@@ -1,0 +1,26 @@
+# L95: a restore dropped the history that an outage had extended
+
+**Found by** model-made testers, as a lead: three restores reported a lower `history_bytes` than their sources. With a retention of 10 minutes and an outage of an hour, the source kept a replaced object, and
+the restored cluster refused its version at once. Release 0.5.0 does the same.
+
+**Cause.** Outages are time jumps in the source's watermarks, and no backup had them. The restore expired the rows by the plain duration, and the new cluster would have done so too.
+
+**Fix.** The jumps travel with the history.
+
+| Step | Change |
+|---|---|
+| Export | Each page has the jumps, and the snapshot saves them with its horizons |
+| Log | After 30 s without a commit, the follower exports one page and saves that interval's jumps in the segment. If the export fails or lags, the whole interval counts as an outage, so the log never waits for over 2 s |
+| Restore | Rows expire by those jumps, and the import stores them. Replicas subtract them after the cluster's own, and export both for the next generation |
+| A snapshot of 0.5.0 | It has horizons that are older than their durations. The largest difference becomes one jump |
+
+**Rejected.** Counting every idle interval of a log as an outage, which needs no new field: a quiet cluster's expired history would return with each restore. One merged list on the replicas: merging of old
+jumps ([L47](bug-L47-ninth-outage.md)) could then lower a horizon.
+
+**Limits.** A log of 0.5.0 has no outages, and a snapshot of that release hides as much of one as a young retention had left of its duration. An outage after the last saved commit counts as the age of the backup.
+Before `finalize-upgrade` the import drops the jumps, since all replicas must derive equal horizons. A cluster that restores its own backup counts its outages twice, which keeps history longer.
+
+**Cost.** New optional fields in history pages, segments and the stored table, and one export of a page after each idle interval of a follower.
+
+**Tests.** `TestRestoreKeepsTheHistoryThatAnOutageExtended` covers a snapshot, a log and a second generation. `TestIdlePeriodInALogExtendsNoHistory`, `TestHorizonSkipsOwnAndImportedJumps`,
+`TestEstimatedJumpKeepsTheHorizonsOfAnExportWithoutJumps`.
