@@ -32,6 +32,8 @@ type objectVersion struct {
 	// ObjectVersion is the newest of writeVersions.
 	quire.ObjectVersion
 	writeVersions []quire.Version
+	// previousVersion is the argument of newObjectVersion.
+	previousVersion quire.Version
 	// number and lastModified are the version and the time of the original write.
 	number           quire.Version
 	lastModified     time.Time
@@ -92,7 +94,7 @@ func (v *objectVersion) formatPromotion(snapshot quire.Version) string {
 // newObjectVersion takes the version of the key's write before written, or 0. A native copy, move or revert of a promotion by
 // release 0.5.0 has its metadata, but another key or a predecessor above its snapshot, and so is a new version.
 func newObjectVersion(written quire.ObjectVersion, previousVersion quire.Version) *objectVersion {
-	version := &objectVersion{ObjectVersion: written, writeVersions: []quire.Version{written.Version}, number: written.Version, lastModified: written.ChangeTime}
+	version := &objectVersion{ObjectVersion: written, writeVersions: []quire.Version{written.Version}, previousVersion: previousVersion, number: written.Version, lastModified: written.ChangeTime}
 	if written.IsDeleted {
 		version.lastModified = written.Time
 	} else if promotion := written.Metadata[promotionName]; promotion != "" {
@@ -104,6 +106,13 @@ func newObjectVersion(written quire.ObjectVersion, previousVersion quire.Version
 		}
 	}
 	return version
+}
+
+// undoErasure returns v as it was when a read found info, its object. A node of release 0.5.0 omits the promotion of an erased write.
+func (v *objectVersion) undoErasure(info *quire.ObjectInfo) *objectVersion {
+	written := v.ObjectVersion
+	written.IsErased, written.Metadata = false, info.Metadata
+	return newObjectVersion(written, v.previousVersion)
 }
 
 // versionIndex reads the versions of a bucket from its retained history.

@@ -111,6 +111,20 @@ func TestRunningGetOfANoncurrentVersionOutlastsItsPurge(t *testing.T) {
 	})
 }
 
+// A node of release 0.5.0 returns an erased write without its metadata.
+func TestErasedPromotionGetsTheIDOfTheObjectThatWasRead(t *testing.T) {
+	const number, snapshot = 10, 20
+	info := quire.ObjectInfo{Key: "acme/key", Version: 40}
+	erased := quire.ObjectVersion{ObjectInfo: info, IsErased: true}
+	info.Metadata = map[string]string{promotionName: (&objectVersion{ObjectVersion: erased, number: number, lastModified: time.UnixMilli(1)}).formatPromotion(snapshot)}
+	// With a predecessor above its snapshot, the write is a native copy of the promotion.
+	for previousVersion, expected := range map[quire.Version]quire.Version{snapshot: number, snapshot + 1: info.Version} {
+		if actual := newObjectVersion(erased, previousVersion).undoErasure(&info); actual.number != expected || actual.IsErased {
+			t.Errorf("with previousVersion %d the version is %+v, expected the visible number %d", previousVersion, actual, expected)
+		}
+	}
+}
+
 // A node of release 0.5.0 copies the metadata of a promotion in a revert.
 func TestKnownIssuePromotionThatRelease050CopiedChangesItsID(t *testing.T) {
 	const message, snapshot, replacedVersion = "the purge of its predecessor changes the id", 20, 30

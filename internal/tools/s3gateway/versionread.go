@@ -147,9 +147,7 @@ func (s objectSource) findVersionID(info *quire.ObjectInfo) (string, error) {
 		} else if mayBeRestored && written.Version == info.Version {
 			boundary.minOwnVersion.Store(info.Version)
 		}
-		// The write was visible when it was read.
-		written.IsErased = false
-		id = index.changes.formatNewestID(written)
+		id = index.changes.formatNewestID(written.undoErasure(info))
 	}
 	return id, err
 }
