@@ -82,8 +82,11 @@ func (g *Gateway) PinSnapshot(ctx context.Context, request *quirev1.PinSnapshotR
 		return nil, err
 	}
 	err = g.shards.ignoreIfRetained(ctx, pinErr, request.Prefix, pin.Version)
-	if err == nil && pinErr != nil && request.HistorySnapshot > request.Snapshot && request.HistorySnapshot != api.FreshHistorySnapshot {
-		// The retention still keeps the version if this pin is too late.
+	if pinErr != nil && request.HistorySnapshot > request.Snapshot && request.HistorySnapshot != api.FreshHistorySnapshot {
+		if retainedErr := g.shards.ignoreIfPurgedLater(ctx, err, request.Prefix, pin.Version, request.HistorySnapshot); retainedErr != nil {
+			return nil, retainedErr
+		}
+		// If this pin is too late, the retention decides with all purges.
 		pin.Version = request.HistorySnapshot
 		if pinErr, versionErr := g.setPin(ctx, class, pin); !errcode.Has(cmp.Or(versionErr, pinErr), errcode.SnapshotTooOld) {
 			err = cmp.Or(versionErr, pinErr)

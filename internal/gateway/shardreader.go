@@ -111,6 +111,24 @@ func (r shardReader) ignoreIfRetained(ctx context.Context, err error, prefix str
 	return r.ignoreIfOldestWrite(ctx, err, prefix, version)
 }
 
+// ignoreIfPurgedLater returns err, the result of ignoreIfRetained, unless only a purge above historySnapshot may have caused it.
+func (r shardReader) ignoreIfPurgedLater(ctx context.Context, err error, prefix string, version, historySnapshot keyspace.Version) error {
+	if !errcode.Has(err, errcode.SnapshotTooOld) {
+		return err
+	}
+	table, listErr := r.router.ListRetentions(ctx, &retentionpb.RulesRequest{Prefix: prefix, Through: version, Limit: 1, IsCoveringOnly: true, PurgeSnapshot: historySnapshot})
+	if listErr != nil || len(table.Rules) > 0 {
+		return listErr
+	} else if keyspace.ValidateKey(prefix) != nil || keyspace.IsHidden(prefix) || table.LastPurgeTimeMs == 0 {
+		return err
+	}
+	// The version may precede the history, and have written the oldest retained object of the key.
+	if _, readErr := r.getEntry(shard.WithHistoryScope(ctx, shard.HistoryScope{Snapshot: historySnapshot}), version, prefix); !errcode.Has(readErr, errcode.SnapshotTooOld) {
+		return readErr
+	}
+	return err
+}
+
 // ignoreIfOldestWrite returns tooOldErr, unless version precedes the history of key and wrote its oldest retained object.
 func (r shardReader) ignoreIfOldestWrite(ctx context.Context, tooOldErr error, key string, version keyspace.Version) error {
 	if keyspace.ValidateKey(key) != nil || keyspace.IsHidden(key) {

@@ -10,6 +10,7 @@
 //     outside versioned S3 buckets.
 //   - An erasure of one write stays in the Table until the rows have its flags, and transferred rows have them at once.
 //   - An erasure has the version of its commit, and a Reader ignores those above its HistorySnapshot.
+//   - A Reader ignores the purges above its PurgeSnapshot. Their rows stay while the store's floor is below them.
 //   - The Table keeps each erasure, purge and removed retention while the read window or a pin has an earlier version.
 //   - A Horizon moves back only in an import (import.go). Rows may therefore be derived under a later Table than that of their commit.
 //   - A row is erased only after the Horizon has passed it. A read checks the Horizon after it has read the rows.

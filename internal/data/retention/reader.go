@@ -29,6 +29,13 @@ type Reader struct {
 	NowMs          uint64
 	// HistorySnapshot is the version through which erasures apply, or 0 for all.
 	HistorySnapshot keyspace.Version
+	// PurgeSnapshot is the version through which purges apply to GetEntry and ScanUntil, or 0 for all. It must be at
+	// least the store's floors, before and after the read.
+	PurgeSnapshot keyspace.Version
+}
+
+func (r Reader) findReadCoverage(keyRange keyspace.Range) (coverage, error) {
+	return r.Table.findCoverageAtSnapshot(keyRange, r.NowMs, cmp.Or(r.PurgeSnapshot, latestSnapshot))
 }
 
 // visitRows calls visit, which is like a store.Visitor, for the selected rows.
@@ -51,7 +58,7 @@ func (r Reader) visitRows(selection store.RowSelection, visit func(key string, d
 // returns the time of the earliest write above version that it has seen, or math.MaxUint64.
 func (r Reader) readRetained(keyRange keyspace.Range, version keyspace.Version, read func() (endTimeMs uint64, err error)) error {
 	checkHorizon := func(endTimeMs uint64) error {
-		covered, err := r.Table.findCoverage(keyRange, r.NowMs)
+		covered, err := r.findReadCoverage(keyRange)
 		if err == nil && (version < covered.Version || endTimeMs < covered.TimeMs || r.Table.isReplacedByImport(version)) {
 			return covered.newVersionError(version)
 		}
@@ -70,7 +77,7 @@ func (r Reader) readRetained(keyRange keyspace.Range, version keyspace.Version, 
 // findOldestWrite returns refusal, unless version precedes the history and wrote the oldest retained object of key.
 func (r Reader) findOldestWrite(version keyspace.Version, key string, refusal error) (object.Entry, error) {
 	entry, next, err := r.findEntry(version, key)
-	covered, coverageErr := r.Table.findCoverage(GetKeyRange(key), r.NowMs)
+	covered, coverageErr := r.findReadCoverage(GetKeyRange(key))
 	if err != nil || coverageErr != nil || entry.GetOriginalVersion() != version || !covered.retainsRow(&next) {
 		return object.Entry{}, cmp.Or(err, refusal)
 	}

@@ -42,28 +42,10 @@ type rule struct {
 	sweepTimeMs uint64
 	// formerDurations has every change of the duration after startTimeMs that oldest does not reflect.
 	startTimeMs uint64
-	// formerPurges are the earlier commits of a purge that a sweep may need, oldest first. They are not stored.
+	// formerPurges are the earlier commits of a purge that a sweep or an open snapshot may need, oldest first.
 	formerPurges []Horizon
-}
-
-// listPurgeCommits yields the commits of a purge, newest first.
-func (r *rule) listPurgeCommits() iter.Seq[Horizon] {
-	return func(yield func(Horizon) bool) {
-		hasNext := yield(Horizon{Version: r.oldest.Version, TimeMs: r.updateTimeMs})
-		for index := len(r.formerPurges) - 1; hasNext && index >= 0; index-- {
-			hasNext = yield(r.formerPurges[index])
-		}
-	}
-}
-
-// findPurgeBefore returns the newest commit of a purge before timeMs, or the zero value.
-func (r *rule) findPurgeBefore(timeMs uint64) Horizon {
-	for commit := range r.listPurgeCommits() {
-		if commit.TimeMs < timeMs {
-			return commit
-		}
-	}
-	return Horizon{}
+	// hasAllPurges is the is_complete of a retentionpb.FormerPurges.
+	hasAllPurges bool
 }
 
 // rewindToTime returns the retention as it was before the commits at or after timeMs, unless that is unknown.
@@ -139,6 +121,7 @@ func decodeRules(messages []*retentionpb.Rule) (rules ruleList) {
 			oldest: Horizon{Version: message.OldestVersion, TimeMs: message.OldestTimeMs}, formerDurations: message.FormerDurations, inheritedDurationMs: message.InheritedDurationMs,
 			requiredDurationMs: message.RequiredDurationMs, versioningDurationMs: message.VersioningDurationMs, versioningStartVersion: message.VersioningStartVersion,
 		})
+		rules[len(rules)-1].decodeFormerPurges(message.FormerPurges)
 		if message.VersioningDurationMs == 0 && message.InheritedDurationMs == 0 {
 			rules[len(rules)-1].requiredDurationMs = message.DurationMs
 		}

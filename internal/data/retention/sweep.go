@@ -22,8 +22,6 @@ func (t *Table) BeginSweep(timeMs uint64) keyspace.RangeSet {
 	for _, list := range [...]ruleList{t.rules, t.purges} {
 		for _, next := range list {
 			next.mergeFormerDurations(next.sweepTimeMs, t.getJumps())
-			sweptVersion := next.findPurgeBefore(next.sweepTimeMs).Version
-			next.formerPurges = slices.DeleteFunc(next.formerPurges, func(commit Horizon) bool { return commit.Version < sweptVersion })
 			if next.sweepTimeMs <= next.updateTimeMs || next.durationMs > 0 && timeMs >= next.sweepTimeMs+min(next.durationMs/sweepsPerDuration, maxSweepIntervalMs) {
 				ranges, next.sweepTimeMs = append(ranges, next.getRange()), timeMs
 			}
@@ -36,6 +34,8 @@ func (t *Table) BeginSweep(timeMs uint64) keyspace.RangeSet {
 type Expiry struct {
 	Table  *Table
 	TimeMs uint64
+	// GetReadFloor, if set, preserves each row whose purges are above its result for the key.
+	GetReadFloor func(keyspace.Range) keyspace.Version
 	// The keys of one span are under the same rules, so their rows expire in the order of their versions.
 	spans []versionmap.Span
 	// closedCount is the number of spans that no later row may extend.
@@ -68,7 +68,11 @@ func (e *Expiry) addRow(key string, candidate *row) (isExpired bool) {
 	t := e.Table
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if !t.expireRow(key, candidate, e.TimeMs) {
+	snapshot := keyspace.Version(latestSnapshot)
+	if e.GetReadFloor != nil && len(t.purges) > 0 {
+		snapshot = e.GetReadFloor(GetKeyRange(key))
+	}
+	if !t.expireRowAtSnapshot(key, candidate, e.TimeMs, snapshot) {
 		return false
 	}
 	span := versionmap.Span{Range: GetKeyRange(key), Version: candidate.version}
@@ -86,11 +90,16 @@ func (e *Expiry) addRow(key string, candidate *row) (isExpired bool) {
 
 // expireRow needs mutex.
 func (t *Table) expireRow(key string, candidate *row, timeMs uint64) (isExpired bool) {
+	return t.expireRowAtSnapshot(key, candidate, timeMs, latestSnapshot)
+}
+
+// expireRowAtSnapshot is expireRow without the purges above snapshot.
+func (t *Table) expireRowAtSnapshot(key string, candidate *row, timeMs uint64, snapshot keyspace.Version) (isExpired bool) {
 	if t.GetImport().GetIsInProgress() {
 		return false
 	}
 	for purge := range t.purges.matchKey(key) {
-		if candidate.version <= purge.findPurgeBefore(timeMs).Version {
+		if candidate.version <= purge.findPurgeBefore(timeMs, snapshot).Version {
 			return true
 		}
 	}
@@ -120,6 +129,11 @@ func (t *Table) FinishSweep(timeMs uint64, unswept keyspace.RangeSet) {
 	t.rules = slices.DeleteFunc(slices.Clone(t.rules), func(r *rule) bool {
 		return isErased(r) || t.isRedundant(r, timeMs) && !unswept.Overlaps(r.getRange())
 	})
+	for _, purge := range t.purges {
+		if !unswept.Overlaps(purge.getRange()) {
+			purge.forgetSweptPurges()
+		}
+	}
 	t.purges = slices.DeleteFunc(t.purges, func(purge *rule) bool { return isErased(purge) && t.mergePurge(purge, timeMs) })
 	t.hasRules.Store(len(t.rules) > 0)
 }

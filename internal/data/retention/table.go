@@ -72,7 +72,7 @@ func (t *Table) Encode() *retentionpb.Table {
 		return nil
 	}
 	return &retentionpb.Table{
-		Rules: t.rules.encodeRules(), Purges: t.purges.encodeRules(), LastPurgeTimeMs: t.GetLastPurgeTimeMs(), Erasures: t.erasures.encodeErasures(), Import: t.GetImport(),
+		Rules: t.rules.encodeRules(), Purges: t.purges.encodePurges(), LastPurgeTimeMs: t.GetLastPurgeTimeMs(), Erasures: t.erasures.encodeErasures(), Import: t.GetImport(),
 		UndoLog: slices.Clone(t.undoLog),
 	}
 }
@@ -128,7 +128,9 @@ func (t *Table) applyMutation(mutation object.Mutation, source *object.Commit) {
 	defer t.mutex.Unlock()
 	if prefix, isPurge := strings.CutPrefix(mutation.Key, keyspace.PurgePrefix); isPurge {
 		purge := t.purges.findOrAddRule(prefix)
-		if purge.oldest.Version != 0 {
+		if purge.oldest.Version == 0 {
+			purge.hasAllPurges = true
+		} else {
 			purge.formerPurges = append(purge.formerPurges, Horizon{Version: purge.oldest.Version, TimeMs: purge.updateTimeMs})
 		}
 		purge.oldest.raiseTo(findPurgeBound(source))
@@ -198,7 +200,7 @@ func (t *Table) ListRules(request *retentionpb.RulesRequest, nowMs uint64) (rule
 		current := *matching
 		current.oldest = matching.getHorizon(nowMs, t.getJumps())
 		for purge := range t.purges.matchKey(matching.prefix) {
-			current.oldest.raiseTo(purge.oldest)
+			current.oldest.raiseTo(purge.getPurgeHorizon(cmp.Or(request.PurgeSnapshot, latestSnapshot)))
 		}
 		if !request.IsCoveringOnly || current.oldest.Version <= request.Through {
 			rules = append(rules, current.encodeRule())
@@ -246,7 +248,12 @@ type coverage struct {
 }
 
 // findCoverage returns ErrNoRetention, or what is readable at nowMs in all of keyRange, which is not empty.
-func (t *Table) findCoverage(keyRange keyspace.Range, nowMs uint64) (found coverage, err error) {
+func (t *Table) findCoverage(keyRange keyspace.Range, nowMs uint64) (coverage, error) {
+	return t.findCoverageAtSnapshot(keyRange, nowMs, latestSnapshot)
+}
+
+// findCoverageAtSnapshot is findCoverage without the purges above snapshot.
+func (t *Table) findCoverageAtSnapshot(keyRange keyspace.Range, nowMs uint64, snapshot keyspace.Version) (found coverage, err error) {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 	err = ErrNoRetention
@@ -258,10 +265,11 @@ func (t *Table) findCoverage(keyRange keyspace.Range, nowMs uint64) (found cover
 		}
 	}
 	for purge := range t.purges.matchRange(keyRange) {
-		if purge.oldest.Version > found.Version && purge.oldest.TimeMs >= found.TimeMs {
+		horizon := purge.getPurgeHorizon(snapshot)
+		if horizon.Version > found.Version && horizon.TimeMs >= found.TimeMs {
 			found.prefix, found.isPurge = purge.prefix, true
 		}
-		found.raiseTo(purge.oldest)
+		found.raiseTo(horizon)
 	}
 	return found, err
 }

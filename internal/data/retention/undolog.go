@@ -46,6 +46,9 @@ func (t *Table) beginUndoRecord(key string, version keyspace.Version) *retention
 	}
 	ruleStart, ruleEnd, purgeStart, purgeEnd := t.findUndoBounds(record)
 	record.Rules, record.Purges = t.rules[ruleStart:ruleEnd].encodeRules(), t.purges[purgeStart:purgeEnd].encodeRules()
+	if record.IsImportStep {
+		record.Purges = t.purges.encodePurges()
+	}
 	record.LastPurgeTimeMs, record.Import = t.GetLastPurgeTimeMs(), t.GetImport()
 	return record
 }
@@ -79,6 +82,20 @@ func (t *Table) decodeUndoneRules(record *retentionpb.UndoRecord) ruleList {
 	return rules
 }
 
+// decodeUndonePurges returns the purges of record with their former commits, which only an import's record has. It needs mutex.
+func (t *Table) decodeUndonePurges(record *retentionpb.UndoRecord) ruleList {
+	purges := decodeRules(record.Purges)
+	for _, restored := range purges {
+		if current := t.purges.findRule(restored.prefix); current != nil && !record.IsImportStep {
+			restored.hasAllPurges = current.hasAllPurges
+			restored.formerPurges = slices.DeleteFunc(current.formerPurges, func(commit Horizon) bool {
+				return commit.Version >= restored.oldest.Version && commit.TimeMs >= restored.updateTimeMs
+			})
+		}
+	}
+	return purges
+}
+
 // findUndoBounds returns the indexes of the rules and of the purges that record covers. It needs mutex.
 func (t *Table) findUndoBounds(record *retentionpb.UndoRecord) (ruleStart, ruleEnd, purgeStart, purgeEnd int) {
 	if record.IsImportStep {
@@ -105,7 +122,7 @@ func (t *Table) RewindToVersion(version keyspace.Version) {
 		record := t.undoLog[count-1]
 		ruleStart, ruleEnd, purgeStart, purgeEnd := t.findUndoBounds(record)
 		t.rules = slices.Replace(t.rules, ruleStart, ruleEnd, t.decodeUndoneRules(record)...)
-		t.purges = slices.Replace(t.purges, purgeStart, purgeEnd, decodeRules(record.Purges)...)
+		t.purges = slices.Replace(t.purges, purgeStart, purgeEnd, t.decodeUndonePurges(record)...)
 		t.lastPurgeTimeMs.Store(record.LastPurgeTimeMs)
 		t.lastImport.Store(record.Import)
 		t.undoLog = t.undoLog[:count-1]

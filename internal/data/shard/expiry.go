@@ -49,10 +49,14 @@ type erasureCutoff struct {
 // times, and one of them must not keep reporting chunks that the scan of another has released.
 func (s *rowSweeper) listRetainedValues(rows []object.Entry, version keyspace.Version) (values []object.Entry, err error) {
 	if cutoff := s.cutoff.Load(); cutoff != nil && version >= cutoff.version {
-		if rows, err = (&retention.Expiry{Table: &s.replica.retentions, TimeMs: cutoff.timeMs}).FilterRows(rows); err != nil {
+		expiry, options := retention.Expiry{Table: &s.replica.retentions, TimeMs: cutoff.timeMs}, s.replica.buildErasureOptions(cutoff.timeMs)
+		if s.replica.keepsPinnedPurges() {
+			expiry.GetReadFloor = options.GetReadFloor
+		}
+		if rows, err = expiry.FilterRows(rows); err != nil {
 			return nil, err
 		}
-		if _, err := s.replica.retentions.ApplyErasures(rows, s.replica.buildErasureOptions(cutoff.timeMs)); err != nil {
+		if _, err := s.replica.retentions.ApplyErasures(rows, options); err != nil {
 			return nil, err
 		}
 	}
@@ -129,6 +133,11 @@ func listPinnedRanges(marks *topologypb.Watermarks, version keyspace.Version) ke
 		}
 	}
 	return keyspace.NewRangeSet(ranges...)
+}
+
+// keepsPinnedPurges reports whether a pin below a purge keeps the chunks of its rows. A replica of release 0.5.0 releases them.
+func (r *Replica) keepsPinnedPurges() bool {
+	return topology.GetClusterVersion(r.env.View.GetState().Map.ClusterMap) >= release.ClusterVersion6
 }
 
 // buildErasureOptions removes the descriptors that were erased before timeMs, unless a snapshot needs them.

@@ -61,19 +61,25 @@ func (h *historyServer) checkRows(state *rangeState, keyRange keyspace.Range) er
 	return nil
 }
 
-// readRange is Replica.readStore for the rows and the live keys of keyRange. The erasures after historySnapshot
-// apply only once that is below the read floor, since their descriptors and chunks may then be gone.
+// readRange is Replica.readStore for the rows and the live keys of keyRange. The erasures and purges after
+// historySnapshot apply only once that is below the read floor, since their descriptors and chunks may then be gone.
 func (h *historyServer) readRange(keyRange keyspace.Range, historySnapshot keyspace.Version, read func(retention.Reader) error) (refusal error) {
 	r := h.replica
 	nowMs, isCurrent := h.readClockMs()
 	reader := retention.Reader{Store: r.store, Rows: r.store.GetRows(), Table: &r.retentions, AppliedVersion: r.progress.getApplied(), NowMs: nowMs}
 	if historySnapshot >= r.env.View.GetState().GetReadFloor(keyRange) {
 		reader.HistorySnapshot = historySnapshot
+		if r.keepsPinnedPurges() && historySnapshot >= r.ranges.Load().floors.GetMax(keyRange) {
+			reader.PurgeSnapshot = historySnapshot
+		}
 	}
 	err := r.readStore(
 		func(state *rangeState) error {
 			if !isCurrent || state.floors.GetMax(keyRange) > reader.AppliedVersion {
 				return errcode.New(errcode.Unavailable, "node %d is too far behind the log to serve history", r.env.NodeID)
+			} else if reader.PurgeSnapshot != 0 && state.floors.GetMax(keyRange) > reader.PurgeSnapshot {
+				// A sweep may have erased purged rows during the read. The retry applies every purge.
+				return errcode.New(errcode.Unavailable, "the read floor of node %d has passed history snapshot %d", r.env.NodeID, historySnapshot)
 			}
 			return h.checkRows(state, keyRange)
 		},

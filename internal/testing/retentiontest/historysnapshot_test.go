@@ -7,6 +7,7 @@ import (
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/rpc/api"
 )
 
 // replaceVersion overwrites b/a and erases its object at version, as a put into a suspended S3 bucket does.
@@ -163,6 +164,75 @@ func TestOpenReadOfARetainedVersionOutlastsItsErasure(t *testing.T) {
 		}
 		f.requireError(getError(f.readTree(f.client, "b/", erased)), quire.ErrSnapshotTooOld, "was erased")
 		f.requireError(getError(f.client.ReadAt(ctx, erased, quire.Reads{Stats: []string{"b/a"}})), quire.ErrSnapshotTooOld, fmt.Sprint("got at version ", erased))
+	})
+}
+
+func TestOpenReadOfARetainedVersionOutlastsItsPurges(t *testing.T) {
+	runFixture(t, 1, func(f *fixture) {
+		ctx, body := f.Context(), f.generateBody(2<<20)
+		oldest := f.putText("b/oldest", "old")
+		f.setRetention("b/", 48*time.Hour)
+		purged := f.putText("b/a", body)
+		f.putText("b/a", "new")
+		f.putText("b/oldest", "new")
+		f.passReadWindow()
+		snapshot := requireValue(f.client.SnapshotAt(ctx, purged))
+		keySnapshot := requireValue(f.client.SnapshotAt(ctx, oldest, quire.PinOnlyPrefix("b/oldest")))
+		for range 2 {
+			requireValue(f.client.Purge(ctx, "b/"))
+			f.passReadWindow()
+			time.Sleep(20 * time.Minute)
+		}
+		f.cluster.CutPower(0)
+		f.cluster.Restart(0)
+		f.cluster.WaitUntilHealthy(time.Minute)
+		if object, err := snapshot.Get(ctx, "b/a"); err != nil || string(object.Body) != body {
+			f.Fatalf("the open snapshot reads a wrong body, or error %v", err)
+		}
+		if listing, err := snapshot.List(ctx, "b/"); err != nil || len(listing.Entries) != 2 || listing.Entries[0].Version != purged {
+			f.Fatalf("the listing is %+v (error %v), expected two objects, the first of version %d", listing, err, purged)
+		}
+		f.requireError(getError(f.readTree(f.client, "b/", purged)), quire.ErrSnapshotTooOld, "")
+		f.requireError(getError(f.client.ReadAt(ctx, purged, quire.Reads{Stats: []string{"b/a"}})), quire.ErrSnapshotTooOld, "precedes the purge")
+		requireValue(0, snapshot.Close())
+		f.passReadWindow()
+		time.Sleep(10 * time.Minute)
+		if object, err := keySnapshot.Get(ctx, "b/oldest"); err != nil || string(object.Body) != "old" {
+			f.Fatalf("the open snapshot of a write before the history reads a wrong body, or error %v", err)
+		}
+		requireValue(0, keySnapshot.Close())
+		f.passReadWindow()
+		time.Sleep(2 * time.Hour)
+		if paths := f.findFiles(body[:64]); len(paths) > 0 {
+			f.Fatalf("the purged body is still in %q after the snapshot was closed", paths)
+		}
+	})
+}
+
+// The first snapshot keeps the rows, and the second one lies between two purges.
+func TestSecondPurgeRevealsNothingToASnapshotAfterTheFirst(t *testing.T) {
+	runFixture(t, 1, func(f *fixture) {
+		ctx := f.Context()
+		f.setRetention("b/", 48*time.Hour)
+		retained := f.putText("b/d/a", "retained")
+		f.putText("b/d/a", "pinned")
+		f.passReadWindow()
+		pinned := f.putText("clock", "")
+		first := requireValue(f.client.SnapshotAt(ctx, pinned))
+		defer first.Close()
+		f.putText("b/d/a", "new")
+		between := requireValue(f.client.Purge(ctx, "b/d/"))
+		requireValue(f.client.Purge(ctx, "b/d/"))
+		for range 3 {
+			f.passReadWindow()
+			time.Sleep(10 * time.Minute)
+			for _, version := range []quire.Version{retained, pinned} {
+				f.requireError(getError(f.client.ReadAt(api.WithHistorySnapshot(ctx, between), version, quire.Reads{Gets: []string{"b/d/a"}})), quire.ErrSnapshotTooOld, "")
+			}
+			f.cluster.CutPower(0)
+			f.cluster.Restart(0)
+			f.cluster.WaitUntilHealthy(time.Minute)
+		}
 	})
 }
 

@@ -311,8 +311,10 @@ type Rule struct {
 	VersioningStartVersion uint64 `protobuf:"varint,9,opt,name=versioning_start_version,json=versioningStartVersion,proto3" json:"versioning_start_version,omitempty"`
 	// That of an enclosing retention, which duration_ms includes too. It requires cluster version 6.
 	InheritedDurationMs uint64 `protobuf:"varint,10,opt,name=inherited_duration_ms,json=inheritedDurationMs,proto3" json:"inherited_duration_ms,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Only for a purge in a Table. Release 0.5.0 has none.
+	FormerPurges  *FormerPurges `protobuf:"bytes,20,opt,name=former_purges,json=formerPurges,proto3" json:"former_purges,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Rule) Reset() {
@@ -415,6 +417,75 @@ func (x *Rule) GetInheritedDurationMs() uint64 {
 	return 0
 }
 
+func (x *Rule) GetFormerPurges() *FormerPurges {
+	if x != nil {
+		return x.FormerPurges
+	}
+	return nil
+}
+
+// FormerPurges are the earlier purges of a prefix that a sweep or an open snapshot may need, oldest first.
+type FormerPurges struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Versions []uint64               `protobuf:"varint,1,rep,packed,name=versions,proto3" json:"versions,omitempty"`
+	TimesMs  []uint64               `protobuf:"varint,2,rep,packed,name=times_ms,json=timesMs,proto3" json:"times_ms,omitempty"`
+	// No purge precedes them, apart from those that the horizons of the retentions reflect.
+	IsComplete    bool `protobuf:"varint,3,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FormerPurges) Reset() {
+	*x = FormerPurges{}
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FormerPurges) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FormerPurges) ProtoMessage() {}
+
+func (x *FormerPurges) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FormerPurges.ProtoReflect.Descriptor instead.
+func (*FormerPurges) Descriptor() ([]byte, []int) {
+	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *FormerPurges) GetVersions() []uint64 {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
+}
+
+func (x *FormerPurges) GetTimesMs() []uint64 {
+	if x != nil {
+		return x.TimesMs
+	}
+	return nil
+}
+
+func (x *FormerPurges) GetIsComplete() bool {
+	if x != nil {
+		return x.IsComplete
+	}
+	return false
+}
+
 // FormerDuration applied until end_time_ms. What it had expired by then stays unreadable.
 type FormerDuration struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -426,7 +497,7 @@ type FormerDuration struct {
 
 func (x *FormerDuration) Reset() {
 	*x = FormerDuration{}
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[4]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -438,7 +509,7 @@ func (x *FormerDuration) String() string {
 func (*FormerDuration) ProtoMessage() {}
 
 func (x *FormerDuration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[4]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -451,7 +522,7 @@ func (x *FormerDuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerDuration.ProtoReflect.Descriptor instead.
 func (*FormerDuration) Descriptor() ([]byte, []int) {
-	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{4}
+	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FormerDuration) GetDurationMs() uint64 {
@@ -496,7 +567,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[5]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -508,7 +579,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[5]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -521,7 +592,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{5}
+	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Event) GetKey() string {
@@ -631,7 +702,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[6]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -643,7 +714,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[6]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -656,7 +727,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{6}
+	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Query) GetRange() *topologypb.KeyRange {
@@ -814,7 +885,7 @@ type WriteScan struct {
 
 func (x *WriteScan) Reset() {
 	*x = WriteScan{}
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[7]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -826,7 +897,7 @@ func (x *WriteScan) String() string {
 func (*WriteScan) ProtoMessage() {}
 
 func (x *WriteScan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[7]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -839,7 +910,7 @@ func (x *WriteScan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteScan.ProtoReflect.Descriptor instead.
 func (*WriteScan) Descriptor() ([]byte, []int) {
-	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{7}
+	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *WriteScan) GetAfter() uint64 {
@@ -883,7 +954,7 @@ type VersionScan struct {
 
 func (x *VersionScan) Reset() {
 	*x = VersionScan{}
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[8]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -895,7 +966,7 @@ func (x *VersionScan) String() string {
 func (*VersionScan) ProtoMessage() {}
 
 func (x *VersionScan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[8]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -908,7 +979,7 @@ func (x *VersionScan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionScan.ProtoReflect.Descriptor instead.
 func (*VersionScan) Descriptor() ([]byte, []int) {
-	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{8}
+	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *VersionScan) GetPrefix() string {
@@ -954,7 +1025,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[9]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -966,7 +1037,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[9]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -979,7 +1050,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{9}
+	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Result) GetEvents() []*Event {
@@ -1021,13 +1092,15 @@ type RulesRequest struct {
 	Limit uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
 	// Only those under which `through` may be readable.
 	IsCoveringOnly bool `protobuf:"varint,5,opt,name=is_covering_only,json=isCoveringOnly,proto3" json:"is_covering_only,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Unless it is 0, the horizons ignore the purges above this version. Release 0.5.0 applies them.
+	PurgeSnapshot uint64 `protobuf:"varint,20,opt,name=purge_snapshot,json=purgeSnapshot,proto3" json:"purge_snapshot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RulesRequest) Reset() {
 	*x = RulesRequest{}
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[10]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1039,7 +1112,7 @@ func (x *RulesRequest) String() string {
 func (*RulesRequest) ProtoMessage() {}
 
 func (x *RulesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[10]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1052,7 +1125,7 @@ func (x *RulesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RulesRequest.ProtoReflect.Descriptor instead.
 func (*RulesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{10}
+	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RulesRequest) GetPrefix() string {
@@ -1090,6 +1163,13 @@ func (x *RulesRequest) GetIsCoveringOnly() bool {
 	return false
 }
 
+func (x *RulesRequest) GetPurgeSnapshot() uint64 {
+	if x != nil {
+		return x.PurgeSnapshot
+	}
+	return 0
+}
+
 // Archive is a page of history in an export, a backup or an import. Backups store it, so its fields are permanent.
 type Archive struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1114,7 +1194,7 @@ type Archive struct {
 
 func (x *Archive) Reset() {
 	*x = Archive{}
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[11]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1126,7 +1206,7 @@ func (x *Archive) String() string {
 func (*Archive) ProtoMessage() {}
 
 func (x *Archive) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[11]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1139,7 +1219,7 @@ func (x *Archive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Archive.ProtoReflect.Descriptor instead.
 func (*Archive) Descriptor() ([]byte, []int) {
-	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{11}
+	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Archive) GetRows() []*ArchivedRow {
@@ -1213,7 +1293,7 @@ type ArchivedRow struct {
 
 func (x *ArchivedRow) Reset() {
 	*x = ArchivedRow{}
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[12]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1225,7 +1305,7 @@ func (x *ArchivedRow) String() string {
 func (*ArchivedRow) ProtoMessage() {}
 
 func (x *ArchivedRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[12]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1238,7 +1318,7 @@ func (x *ArchivedRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivedRow.ProtoReflect.Descriptor instead.
 func (*ArchivedRow) Descriptor() ([]byte, []int) {
-	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{12}
+	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ArchivedRow) GetKey() string {
@@ -1279,7 +1359,7 @@ type VersionInterval struct {
 
 func (x *VersionInterval) Reset() {
 	*x = VersionInterval{}
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[13]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1291,7 +1371,7 @@ func (x *VersionInterval) String() string {
 func (*VersionInterval) ProtoMessage() {}
 
 func (x *VersionInterval) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[13]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1304,7 +1384,7 @@ func (x *VersionInterval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionInterval.ProtoReflect.Descriptor instead.
 func (*VersionInterval) Descriptor() ([]byte, []int) {
-	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{13}
+	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *VersionInterval) GetFirst() uint64 {
@@ -1336,7 +1416,7 @@ type Import struct {
 
 func (x *Import) Reset() {
 	*x = Import{}
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[14]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1348,7 +1428,7 @@ func (x *Import) String() string {
 func (*Import) ProtoMessage() {}
 
 func (x *Import) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[14]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1361,7 +1441,7 @@ func (x *Import) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Import.ProtoReflect.Descriptor instead.
 func (*Import) Descriptor() ([]byte, []int) {
-	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{14}
+	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Import) GetStartVersion() uint64 {
@@ -1426,7 +1506,7 @@ const file_internal_data_retention_retentionpb_retention_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12$\n" +
 	"\x0ecommit_time_ms\x18\x03 \x01(\x04R\fcommitTimeMs\x12%\n" +
-	"\x0ecommit_version\x18\x04 \x01(\x04R\rcommitVersion\"\xdd\x03\n" +
+	"\x0ecommit_version\x18\x04 \x01(\x04R\rcommitVersion\"\xaa\x04\n" +
 	"\x04Rule\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x1f\n" +
 	"\vduration_ms\x18\x02 \x01(\x04R\n" +
@@ -1439,7 +1519,13 @@ const file_internal_data_retention_retentionpb_retention_proto_rawDesc = "" +
 	"\x16versioning_duration_ms\x18\b \x01(\x04R\x14versioningDurationMs\x128\n" +
 	"\x18versioning_start_version\x18\t \x01(\x04R\x16versioningStartVersion\x122\n" +
 	"\x15inherited_duration_ms\x18\n" +
-	" \x01(\x04R\x13inheritedDurationMs\"Q\n" +
+	" \x01(\x04R\x13inheritedDurationMs\x12K\n" +
+	"\rformer_purges\x18\x14 \x01(\v2&.quire.internal.retention.FormerPurgesR\fformerPurges\"f\n" +
+	"\fFormerPurges\x12\x1a\n" +
+	"\bversions\x18\x01 \x03(\x04R\bversions\x12\x19\n" +
+	"\btimes_ms\x18\x02 \x03(\x04R\atimesMs\x12\x1f\n" +
+	"\vis_complete\x18\x03 \x01(\bR\n" +
+	"isComplete\"Q\n" +
 	"\x0eFormerDuration\x12\x1f\n" +
 	"\vduration_ms\x18\x01 \x01(\x04R\n" +
 	"durationMs\x12\x1e\n" +
@@ -1490,13 +1576,14 @@ const file_internal_data_retention_retentionpb_retention_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
 	"next_start\x18\x03 \x01(\fR\tnextStart\x12;\n" +
-	"\aarchive\x18\x04 \x01(\v2!.quire.internal.retention.ArchiveR\aarchive\"\x96\x01\n" +
+	"\aarchive\x18\x04 \x01(\v2!.quire.internal.retention.ArchiveR\aarchive\"\xbd\x01\n" +
 	"\fRulesRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\tR\x05start\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12(\n" +
-	"\x10is_covering_only\x18\x05 \x01(\bR\x0eisCoveringOnly\"\xdb\x03\n" +
+	"\x10is_covering_only\x18\x05 \x01(\bR\x0eisCoveringOnly\x12%\n" +
+	"\x0epurge_snapshot\x18\x14 \x01(\x04R\rpurgeSnapshot\"\xdb\x03\n" +
 	"\aArchive\x129\n" +
 	"\x04rows\x18\x01 \x03(\v2%.quire.internal.retention.ArchivedRowR\x04rows\x124\n" +
 	"\x05rules\x18\x02 \x03(\v2\x1e.quire.internal.retention.RuleR\x05rules\x126\n" +
@@ -1536,54 +1623,56 @@ func file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP() []by
 	return file_internal_data_retention_retentionpb_retention_proto_rawDescData
 }
 
-var file_internal_data_retention_retentionpb_retention_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_data_retention_retentionpb_retention_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_data_retention_retentionpb_retention_proto_goTypes = []any{
 	(*Table)(nil),               // 0: quire.internal.retention.Table
 	(*UndoRecord)(nil),          // 1: quire.internal.retention.UndoRecord
 	(*Erasure)(nil),             // 2: quire.internal.retention.Erasure
 	(*Rule)(nil),                // 3: quire.internal.retention.Rule
-	(*FormerDuration)(nil),      // 4: quire.internal.retention.FormerDuration
-	(*Event)(nil),               // 5: quire.internal.retention.Event
-	(*Query)(nil),               // 6: quire.internal.retention.Query
-	(*WriteScan)(nil),           // 7: quire.internal.retention.WriteScan
-	(*VersionScan)(nil),         // 8: quire.internal.retention.VersionScan
-	(*Result)(nil),              // 9: quire.internal.retention.Result
-	(*RulesRequest)(nil),        // 10: quire.internal.retention.RulesRequest
-	(*Archive)(nil),             // 11: quire.internal.retention.Archive
-	(*ArchivedRow)(nil),         // 12: quire.internal.retention.ArchivedRow
-	(*VersionInterval)(nil),     // 13: quire.internal.retention.VersionInterval
-	(*Import)(nil),              // 14: quire.internal.retention.Import
-	(*topologypb.KeyRange)(nil), // 15: quire.internal.topology.KeyRange
-	(*topologypb.TimeJump)(nil), // 16: quire.internal.topology.TimeJump
+	(*FormerPurges)(nil),        // 4: quire.internal.retention.FormerPurges
+	(*FormerDuration)(nil),      // 5: quire.internal.retention.FormerDuration
+	(*Event)(nil),               // 6: quire.internal.retention.Event
+	(*Query)(nil),               // 7: quire.internal.retention.Query
+	(*WriteScan)(nil),           // 8: quire.internal.retention.WriteScan
+	(*VersionScan)(nil),         // 9: quire.internal.retention.VersionScan
+	(*Result)(nil),              // 10: quire.internal.retention.Result
+	(*RulesRequest)(nil),        // 11: quire.internal.retention.RulesRequest
+	(*Archive)(nil),             // 12: quire.internal.retention.Archive
+	(*ArchivedRow)(nil),         // 13: quire.internal.retention.ArchivedRow
+	(*VersionInterval)(nil),     // 14: quire.internal.retention.VersionInterval
+	(*Import)(nil),              // 15: quire.internal.retention.Import
+	(*topologypb.KeyRange)(nil), // 16: quire.internal.topology.KeyRange
+	(*topologypb.TimeJump)(nil), // 17: quire.internal.topology.TimeJump
 }
 var file_internal_data_retention_retentionpb_retention_proto_depIdxs = []int32{
 	3,  // 0: quire.internal.retention.Table.rules:type_name -> quire.internal.retention.Rule
 	3,  // 1: quire.internal.retention.Table.purges:type_name -> quire.internal.retention.Rule
 	2,  // 2: quire.internal.retention.Table.erasures:type_name -> quire.internal.retention.Erasure
-	14, // 3: quire.internal.retention.Table.import:type_name -> quire.internal.retention.Import
+	15, // 3: quire.internal.retention.Table.import:type_name -> quire.internal.retention.Import
 	1,  // 4: quire.internal.retention.Table.undo_log:type_name -> quire.internal.retention.UndoRecord
 	3,  // 5: quire.internal.retention.UndoRecord.rules:type_name -> quire.internal.retention.Rule
 	3,  // 6: quire.internal.retention.UndoRecord.purges:type_name -> quire.internal.retention.Rule
-	14, // 7: quire.internal.retention.UndoRecord.import:type_name -> quire.internal.retention.Import
-	4,  // 8: quire.internal.retention.Rule.former_durations:type_name -> quire.internal.retention.FormerDuration
-	15, // 9: quire.internal.retention.Query.range:type_name -> quire.internal.topology.KeyRange
-	7,  // 10: quire.internal.retention.Query.write_scan:type_name -> quire.internal.retention.WriteScan
-	8,  // 11: quire.internal.retention.Query.version_scan:type_name -> quire.internal.retention.VersionScan
-	5,  // 12: quire.internal.retention.Result.events:type_name -> quire.internal.retention.Event
-	11, // 13: quire.internal.retention.Result.archive:type_name -> quire.internal.retention.Archive
-	12, // 14: quire.internal.retention.Archive.rows:type_name -> quire.internal.retention.ArchivedRow
-	3,  // 15: quire.internal.retention.Archive.rules:type_name -> quire.internal.retention.Rule
-	3,  // 16: quire.internal.retention.Archive.purges:type_name -> quire.internal.retention.Rule
-	13, // 17: quire.internal.retention.Archive.versions:type_name -> quire.internal.retention.VersionInterval
-	16, // 18: quire.internal.retention.Archive.time_jumps:type_name -> quire.internal.topology.TimeJump
-	16, // 19: quire.internal.retention.Archive.accepted_time_jumps:type_name -> quire.internal.topology.TimeJump
-	13, // 20: quire.internal.retention.Import.versions:type_name -> quire.internal.retention.VersionInterval
-	16, // 21: quire.internal.retention.Import.time_jumps:type_name -> quire.internal.topology.TimeJump
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	15, // 7: quire.internal.retention.UndoRecord.import:type_name -> quire.internal.retention.Import
+	5,  // 8: quire.internal.retention.Rule.former_durations:type_name -> quire.internal.retention.FormerDuration
+	4,  // 9: quire.internal.retention.Rule.former_purges:type_name -> quire.internal.retention.FormerPurges
+	16, // 10: quire.internal.retention.Query.range:type_name -> quire.internal.topology.KeyRange
+	8,  // 11: quire.internal.retention.Query.write_scan:type_name -> quire.internal.retention.WriteScan
+	9,  // 12: quire.internal.retention.Query.version_scan:type_name -> quire.internal.retention.VersionScan
+	6,  // 13: quire.internal.retention.Result.events:type_name -> quire.internal.retention.Event
+	12, // 14: quire.internal.retention.Result.archive:type_name -> quire.internal.retention.Archive
+	13, // 15: quire.internal.retention.Archive.rows:type_name -> quire.internal.retention.ArchivedRow
+	3,  // 16: quire.internal.retention.Archive.rules:type_name -> quire.internal.retention.Rule
+	3,  // 17: quire.internal.retention.Archive.purges:type_name -> quire.internal.retention.Rule
+	14, // 18: quire.internal.retention.Archive.versions:type_name -> quire.internal.retention.VersionInterval
+	17, // 19: quire.internal.retention.Archive.time_jumps:type_name -> quire.internal.topology.TimeJump
+	17, // 20: quire.internal.retention.Archive.accepted_time_jumps:type_name -> quire.internal.topology.TimeJump
+	14, // 21: quire.internal.retention.Import.versions:type_name -> quire.internal.retention.VersionInterval
+	17, // 22: quire.internal.retention.Import.time_jumps:type_name -> quire.internal.topology.TimeJump
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_internal_data_retention_retentionpb_retention_proto_init() }
@@ -1591,7 +1680,7 @@ func file_internal_data_retention_retentionpb_retention_proto_init() {
 	if File_internal_data_retention_retentionpb_retention_proto != nil {
 		return
 	}
-	file_internal_data_retention_retentionpb_retention_proto_msgTypes[6].OneofWrappers = []any{
+	file_internal_data_retention_retentionpb_retention_proto_msgTypes[7].OneofWrappers = []any{
 		(*Query_EventLimit)(nil),
 		(*Query_ChangesAfter)(nil),
 		(*Query_ResolveTimeMs)(nil),
@@ -1606,7 +1695,7 @@ func file_internal_data_retention_retentionpb_retention_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_data_retention_retentionpb_retention_proto_rawDesc), len(file_internal_data_retention_retentionpb_retention_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
