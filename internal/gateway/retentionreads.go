@@ -38,8 +38,9 @@ func findCommonPrefix(writes []*write) string {
 }
 
 // planVersioningRules keeps a shorter lifecycle from erasing history that an enclosing retention should keep, and has not
-// inherited because it precedes release.ClusterVersion6.
+// inherited because it precedes release.ClusterVersion6. It also limits the memory of new rules.
 func (p *planner) planVersioningRules(ctx context.Context, writes []write) error {
+	var budget retention.RuleBudget
 	for index := range writes {
 		w := &writes[index]
 		prefix, isRule := keyspace.ParseVersioningRuleKey(w.key)
@@ -50,7 +51,12 @@ func (p *planner) planVersioningRules(ctx context.Context, writes []write) error
 		if w.body != nil {
 			durationMs, _ = retention.ParseRuleMetadata(w.body.descriptor.Metadata)
 		}
-		table, err := p.shards.router.ListRetentions(ctx, retention.NewEnclosingRulesRequest(prefix, p.snapshot))
+		request := retention.NewEnclosingRulesRequest(prefix, p.snapshot)
+		request.CountsRuleBytes = budget.NeedsRuleBytes()
+		table, err := p.shards.router.ListRetentions(ctx, request)
+		if err == nil && w.body != nil {
+			err = budget.AdmitRule(table, prefix)
+		}
 		if err != nil {
 			return err
 		}

@@ -37,7 +37,11 @@ type Table struct {
 	isUndoLogEnabled bool
 }
 
-const durationMetadataName = "duration-ms"
+const (
+	durationMetadataName = "duration-ms"
+	// maxExportedRuleCount rules take about 1 MiB with the longest prefixes.
+	maxExportedRuleCount = 1024
+)
 
 // FormatRuleMetadata returns the metadata of a key under keyspace.RetentionRulePrefix.
 func FormatRuleMetadata(durationMs uint64) map[string]string {
@@ -217,6 +221,24 @@ func (t *Table) ExportHorizons(keyRange keyspace.Range) (rules []*retentionpb.Ru
 		rules = append(rules, matching.encodeRule())
 	}
 	return rules
+}
+
+// SplitByRules returns consecutive parts of keyRange in which at most maxExportedRuleCount rules begin, so that
+// ExportHorizons of each fits a message. It returns nil if no rule applies to keyRange, which is not empty.
+func (t *Table) SplitByRules(keyRange keyspace.Range) (parts []keyspace.Range) {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	ruleCount := 0
+	for matching := range t.rules.matchRange(keyRange) {
+		if ruleCount++; ruleCount%maxExportedRuleCount == 0 && matching.prefix > keyRange.Start {
+			parts = append(parts, keyspace.Range{Start: keyRange.Start, End: matching.prefix})
+			keyRange.Start = matching.prefix
+		}
+	}
+	if ruleCount == 0 {
+		return nil
+	}
+	return append(parts, keyRange)
 }
 
 // ImportHorizons takes the result of ExportHorizons for keyRange, of a replica that has applied no more commits than this one.

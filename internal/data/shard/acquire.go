@@ -229,14 +229,20 @@ func (c *reconciler) storeEntries(t *transfer, entries []object.Entry) error {
 // importRows copies the rows of keyRange, whose live keys are complete. The rows that the replica has derived so far
 // lack the values that were not yet imported, so those are replaced too.
 func (c *reconciler) importRows(ctx context.Context, source topology.NodeID, keyRange keyspace.Range) error {
-	t, isDone := &transfer{source: source, remaining: keyRange, isRows: true}, false
+	var through keyspace.Version
+	var parts []keyspace.Range
 	err := c.writeLock.run(ctx, func() error {
-		t.through, isDone = c.progress.getApplied(), len(c.retentions.ExportHorizons(keyRange)) == 0 && !c.retentions.GetImport().GetIsInProgress()
+		if through, parts = c.progress.getApplied(), c.retentions.SplitByRules(keyRange); parts == nil && c.retentions.GetImport().GetIsInProgress() {
+			parts = []keyspace.Range{keyRange}
+		}
 		c.dropRows(keyspace.RangeSet{keyRange})
 		return nil
 	})
-	for err == nil && !isDone {
-		isDone, err = c.importPage(ctx, t)
+	for _, part := range parts {
+		t := &transfer{source: source, remaining: part, through: through, isRows: true}
+		for isDone := false; err == nil && !isDone; {
+			isDone, err = c.importPage(ctx, t)
+		}
 	}
 	return err
 }

@@ -169,8 +169,12 @@ func (h *historyServer) handleListRules(ctx context.Context, request *retentionp
 		return nil, err
 	}
 	nowMs, _ := h.readClockMs()
-	return &retentionpb.Table{
+	table := &retentionpb.Table{
 		Rules: r.retentions.ListRules(request, nowMs), LastPurgeTimeMs: r.retentions.GetLastPurgeTimeMs(), ErasureBytes: r.retentions.GetErasureBytes(),
 		TenantErasureBytes: r.retentions.GetTenantErasureBytes(request.Prefix), Import: r.retentions.GetImport(),
-	}, nil
+	}
+	if request.CountsRuleBytes {
+		table.RuleBytes = r.retentions.CountRuleBytes()
+	}
+	return table, nil
 }

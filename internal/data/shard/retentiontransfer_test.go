@@ -12,6 +12,9 @@ import (
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
+	"github.com/palisade-docs/quire/internal/data/retention"
+	"github.com/palisade-docs/quire/internal/data/shard/shardpb"
+	"github.com/palisade-docs/quire/internal/data/shard/store"
 	"github.com/palisade-docs/quire/internal/storage/throttle"
 )
 
@@ -49,6 +52,36 @@ func TestNewReplicaCopiesALargeRetentionTableInPages(t *testing.T) {
 			t.Errorf("the new replica has %d of %d purges, or the source has kept its snapshot", count, purgeCount)
 		}
 		c.checkReplica(2, c.log.getVersion(), keyspace.FullRange)
+	})
+}
+
+func TestNewReplicaCopiesTheHorizonsOfManyRulesInSeveralResponses(t *testing.T) {
+	runCluster(t, 2, []shardSpec{newShard("", 1)}, func(t *testing.T, c *testCluster) {
+		const ruleCount, prefixBytes, maxResponseBytes = 2500, 200, 300 << 10
+		descriptor := (&object.Descriptor{Metadata: retention.FormatRuleMetadata(3_600_000)}).Append(nil)
+		rules, writes := make([]object.Mutation, ruleCount), make([]object.Mutation, ruleCount)
+		for index := range rules {
+			prefix := fmt.Sprintf("%0*d/", prefixBytes, index)
+			rules[index], writes[index] = object.Mutation{Key: keyspace.RetentionRulePrefix + prefix, Descriptor: descriptor}, object.Mutation{Key: prefix + "key", Descriptor: descriptor}
+		}
+		c.commit(rules...)
+		c.commit(writes...)
+		version := c.fillAndTruncate(10)
+		for _, part := range c.replicas[1].retentions.SplitByRules(keyspace.FullRange) {
+			if response := (&shardpb.ExportResponse{Horizons: c.replicas[1].retentions.ExportHorizons(part)}); response.SizeVT() > maxResponseBytes {
+				t.Errorf("the horizons of a part have %d bytes, expected at most %d", response.SizeVT(), maxResponseBytes)
+			}
+		}
+		c.setShards(newShard("", 1, 2))
+		c.waitUntilConverged()
+		rowCount := 0
+		err := c.replicas[2].store.GetRows().ScanRows(store.RowSelection{Range: keyspace.NewPrefixRange("0"), Through: version}, func(object.Entry) string {
+			rowCount++
+			return ""
+		})
+		if err != nil || rowCount != ruleCount {
+			t.Errorf("the new replica has %d rows (error %v), expected %d", rowCount, err, ruleCount)
+		}
 	})
 }
 

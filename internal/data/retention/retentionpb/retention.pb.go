@@ -34,7 +34,9 @@ type Table struct {
 	TenantErasureBytes uint64  `protobuf:"varint,7,opt,name=tenant_erasure_bytes,json=tenantErasureBytes,proto3" json:"tenant_erasure_bytes,omitempty"`
 	Import             *Import `protobuf:"bytes,6,opt,name=import,proto3" json:"import,omitempty"`
 	// The changes that a rewind may have to undo, oldest first. Release 0.5.0 has none.
-	UndoLog       []*UndoRecord `protobuf:"bytes,20,rep,name=undo_log,json=undoLog,proto3" json:"undo_log,omitempty"`
+	UndoLog []*UndoRecord `protobuf:"bytes,20,rep,name=undo_log,json=undoLog,proto3" json:"undo_log,omitempty"`
+	// The memory of all rules, in the answer to a RulesRequest with counts_rule_bytes. It is 0 from release 0.5.0.
+	RuleBytes     uint64 `protobuf:"varint,21,opt,name=rule_bytes,json=ruleBytes,proto3" json:"rule_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -123,6 +125,13 @@ func (x *Table) GetUndoLog() []*UndoRecord {
 		return x.UndoLog
 	}
 	return nil
+}
+
+func (x *Table) GetRuleBytes() uint64 {
+	if x != nil {
+		return x.RuleBytes
+	}
+	return 0
 }
 
 // UndoRecord has the part of a Table that one mutation may have changed, as it was before.
@@ -1094,8 +1103,10 @@ type RulesRequest struct {
 	IsCoveringOnly bool `protobuf:"varint,5,opt,name=is_covering_only,json=isCoveringOnly,proto3" json:"is_covering_only,omitempty"`
 	// Unless it is 0, the horizons ignore the purges above this version. Release 0.5.0 applies them.
 	PurgeSnapshot uint64 `protobuf:"varint,20,opt,name=purge_snapshot,json=purgeSnapshot,proto3" json:"purge_snapshot,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The answer has rule_bytes.
+	CountsRuleBytes bool `protobuf:"varint,21,opt,name=counts_rule_bytes,json=countsRuleBytes,proto3" json:"counts_rule_bytes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RulesRequest) Reset() {
@@ -1168,6 +1179,13 @@ func (x *RulesRequest) GetPurgeSnapshot() uint64 {
 		return x.PurgeSnapshot
 	}
 	return 0
+}
+
+func (x *RulesRequest) GetCountsRuleBytes() bool {
+	if x != nil {
+		return x.CountsRuleBytes
+	}
+	return false
 }
 
 // Archive is a page of history in an export, a backup or an import. Backups store it, so its fields are permanent.
@@ -1483,7 +1501,7 @@ var File_internal_data_retention_retentionpb_retention_proto protoreflect.FileDe
 
 const file_internal_data_retention_retentionpb_retention_proto_rawDesc = "" +
 	"\n" +
-	"3internal/data/retention/retentionpb/retention.proto\x12\x18quire.internal.retention\x1a3internal/cluster/topology/topologypb/topology.proto\"\xb3\x03\n" +
+	"3internal/data/retention/retentionpb/retention.proto\x12\x18quire.internal.retention\x1a3internal/cluster/topology/topologypb/topology.proto\"\xd2\x03\n" +
 	"\x05Table\x124\n" +
 	"\x05rules\x18\x01 \x03(\v2\x1e.quire.internal.retention.RuleR\x05rules\x126\n" +
 	"\x06purges\x18\x02 \x03(\v2\x1e.quire.internal.retention.RuleR\x06purges\x12+\n" +
@@ -1492,7 +1510,9 @@ const file_internal_data_retention_retentionpb_retention_proto_rawDesc = "" +
 	"\rerasure_bytes\x18\x05 \x01(\x04R\ferasureBytes\x120\n" +
 	"\x14tenant_erasure_bytes\x18\a \x01(\x04R\x12tenantErasureBytes\x128\n" +
 	"\x06import\x18\x06 \x01(\v2 .quire.internal.retention.ImportR\x06import\x12?\n" +
-	"\bundo_log\x18\x14 \x03(\v2$.quire.internal.retention.UndoRecordR\aundoLog\"\xb9\x02\n" +
+	"\bundo_log\x18\x14 \x03(\v2$.quire.internal.retention.UndoRecordR\aundoLog\x12\x1d\n" +
+	"\n" +
+	"rule_bytes\x18\x15 \x01(\x04R\truleBytes\"\xb9\x02\n" +
 	"\n" +
 	"UndoRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
@@ -1576,14 +1596,15 @@ const file_internal_data_retention_retentionpb_retention_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
 	"next_start\x18\x03 \x01(\fR\tnextStart\x12;\n" +
-	"\aarchive\x18\x04 \x01(\v2!.quire.internal.retention.ArchiveR\aarchive\"\xbd\x01\n" +
+	"\aarchive\x18\x04 \x01(\v2!.quire.internal.retention.ArchiveR\aarchive\"\xe9\x01\n" +
 	"\fRulesRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\tR\x05start\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12(\n" +
 	"\x10is_covering_only\x18\x05 \x01(\bR\x0eisCoveringOnly\x12%\n" +
-	"\x0epurge_snapshot\x18\x14 \x01(\x04R\rpurgeSnapshot\"\xdb\x03\n" +
+	"\x0epurge_snapshot\x18\x14 \x01(\x04R\rpurgeSnapshot\x12*\n" +
+	"\x11counts_rule_bytes\x18\x15 \x01(\bR\x0fcountsRuleBytes\"\xdb\x03\n" +
 	"\aArchive\x129\n" +
 	"\x04rows\x18\x01 \x03(\v2%.quire.internal.retention.ArchivedRowR\x04rows\x124\n" +
 	"\x05rules\x18\x02 \x03(\v2\x1e.quire.internal.retention.RuleR\x05rules\x126\n" +

@@ -30,6 +30,7 @@ func (m *Table) CloneVT() *Table {
 	r.ErasureBytes = m.ErasureBytes
 	r.TenantErasureBytes = m.TenantErasureBytes
 	r.Import = m.Import.CloneVT()
+	r.RuleBytes = m.RuleBytes
 	if rhs := m.Rules; rhs != nil {
 		tmpContainer := make([]*Rule, len(rhs))
 		for k, v := range rhs {
@@ -406,6 +407,7 @@ func (m *RulesRequest) CloneVT() *RulesRequest {
 	r.Limit = m.Limit
 	r.IsCoveringOnly = m.IsCoveringOnly
 	r.PurgeSnapshot = m.PurgeSnapshot
+	r.CountsRuleBytes = m.CountsRuleBytes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -597,6 +599,13 @@ func (m *Table) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RuleBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RuleBytes))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
 	}
 	if len(m.UndoLog) > 0 {
 		for iNdEx := len(m.UndoLog) - 1; iNdEx >= 0; iNdEx-- {
@@ -1566,6 +1575,18 @@ func (m *RulesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CountsRuleBytes {
+		i--
+		if m.CountsRuleBytes {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.PurgeSnapshot != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PurgeSnapshot))
 		i--
@@ -2007,6 +2028,9 @@ func (m *Table) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.RuleBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RuleBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2411,6 +2435,9 @@ func (m *RulesRequest) SizeVT() (n int) {
 	}
 	if m.PurgeSnapshot != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PurgeSnapshot))
+	}
+	if m.CountsRuleBytes {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2820,6 +2847,25 @@ func (m *Table) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RuleBytes", wireType)
+			}
+			m.RuleBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RuleBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5134,6 +5180,26 @@ func (m *RulesRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CountsRuleBytes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CountsRuleBytes = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6224,6 +6290,25 @@ func (m *Table) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RuleBytes", wireType)
+			}
+			m.RuleBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RuleBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8576,6 +8661,26 @@ func (m *RulesRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CountsRuleBytes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CountsRuleBytes = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
