@@ -51,6 +51,8 @@ const S3MetadataPrefix = "s3:"
 const (
 	// S3UploadKeyName is the metadata of the record or receipt of an upload with its key, relative to the bucket.
 	S3UploadKeyName = S3MetadataPrefix + "upload:key"
+	// S3UploadIDName is the metadata that the receipt of a completion shares with the object that it wrote.
+	S3UploadIDName = S3MetadataPrefix + "upload-id"
 	// S3PromotionName is the metadata of a copy that makes an S3 version current again, with the id of that version.
 	S3PromotionName = S3MetadataPrefix + "promotion"
 	// maxPromotionBytes is the longest value of S3PromotionName that does not count toward MaxMetadataBytes.

@@ -21,7 +21,7 @@ const maxUploadConflictCount = 3
 const maxEnclosedUploadCount = 3
 
 // deleteOrphanedUploads deletes the unfinished S3 uploads under prefix while it has no object. No listing or
-// recursive delete of prefix covers them, so its next owner could complete and read them.
+// recursive delete of prefix covers them, so its next owner could complete and read them. It also deletes the receipts of replaced objects.
 func (s *Service) deleteOrphanedUploads(ctx context.Context, prefix string) error {
 	directories, err := s.listEnclosingDirectories(ctx, prefix)
 	if err != nil {
@@ -29,6 +29,8 @@ func (s *Service) deleteOrphanedUploads(ctx context.Context, prefix string) erro
 	}
 	for _, listedPrefix := range append(directories, keyspace.HiddenPrefix+prefix) {
 		if err := s.deleteListedUploads(ctx, prefix, listedPrefix); err != nil {
+			return err
+		} else if err := s.deleteReplacedReceipts(ctx, prefix, listedPrefix); err != nil {
 			return err
 		}
 	}
@@ -127,9 +129,17 @@ func (s *Service) planUploadDeletion(ctx context.Context, prefix, listedPrefix, 
 
 // isUploadTo reports whether entry is the record or receipt of an upload to a key under prefix.
 func isUploadTo(entry *quirev1.ObjectInfo, prefix string) bool {
+	key := getUploadedKey(entry)
+	return key != "" && strings.HasPrefix(key, prefix)
+}
+
+// getUploadedKey returns the key of the object of a record or receipt, or "".
+func getUploadedKey(entry *quirev1.ObjectInfo) string {
 	bucket, _, _ := strings.Cut(entry.Key[len(keyspace.HiddenPrefix):], "/")
-	key := entry.Metadata[keyspace.S3UploadKeyName]
-	return bucket != "" && key != "" && strings.HasPrefix(bucket+"/"+key, prefix)
+	if key := entry.Metadata[keyspace.S3UploadKeyName]; bucket != "" && key != "" {
+		return bucket + "/" + key
+	}
+	return ""
 }
 
 // isBucketMarker reports whether entry is empty, and has the key of a bucket.

@@ -14,7 +14,6 @@ import (
 	"github.com/palisade-docs/quire/internal/base/codec"
 	"github.com/palisade-docs/quire/internal/data/retention"
 	"github.com/palisade-docs/quire/internal/data/retention/retentionpb"
-	"github.com/palisade-docs/quire/internal/rpc/api"
 	"github.com/palisade-docs/quire/internal/tools/progress"
 )
 
@@ -208,15 +207,19 @@ func (h *historyWriter) fetchBody(ctx context.Context, body *neededBody) ([]byte
 	return nil, nil
 }
 
+// readPastBody applies the erasures and purges through the history snapshot of ctx.
 func (h *historyWriter) readPastBody(ctx context.Context, info *quire.ObjectInfo) ([]byte, error) {
-	ctx = api.WithHistorySnapshot(ctx, h.manifest.version)
 	if !isPacked(info) {
 		snapshot, err := h.client.SnapshotAt(ctx, info.Version, quire.PinOnlyPrefix(info.Key))
 		if err != nil {
 			return nil, err
 		}
 		defer snapshot.Close()
-		return nil, bodyTransfer{h.updater, snapshot, info, &progress.Counters{}}.saveBody(ctx, h.streamLimit)
+		if err = (bodyTransfer{h.updater, snapshot, info, &progress.Counters{}}).saveBody(ctx, h.streamLimit); err == nil {
+			// The open snapshot ignores a purge during the transfer.
+			_, err = h.client.ReadAt(ctx, info.Version, quire.Reads{Stats: []string{info.Key}})
+		}
+		return nil, err
 	}
 	results, err := h.client.ReadAt(ctx, info.Version, quire.Reads{Gets: []string{info.Key}})
 	if err != nil {

@@ -22,7 +22,7 @@ import (
 const (
 	internalNamePrefix = keyspace.S3MetadataPrefix
 	digestsName        = internalNamePrefix + "digests"
-	uploadIDName       = internalNamePrefix + "upload-id"
+	uploadIDName       = keyspace.S3UploadIDName
 )
 
 // digestBindingBytes is the length of the SHA-256 prefix that ties digests to their body.

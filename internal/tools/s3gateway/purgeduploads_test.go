@@ -63,3 +63,24 @@ func TestPurgeDeletesTheUploadsOfEnclosingTokens(t *testing.T) {
 	f.requireNoError(err)
 	requireCode(kept, "NoSuchUpload")
 }
+
+func TestPurgeDeletesTheReceiptsOfReplacedObjects(t *testing.T) {
+	f := startFixture(t)
+	completions := map[string]*s3.CompleteMultipartUploadInput{}
+	for _, key := range []string{"docs/current", "docs/deleted", "docs/replaced", "other/replaced"} {
+		completions[key] = f.uploadParts(&s3.CreateMultipartUploadInput{Key: new(key)}, []byte("part"))
+		_, err := f.client.CompleteMultipartUpload(f.ctx, completions[key])
+		f.requireNoError(err)
+	}
+	f.putObject("docs/replaced", []byte("body"))
+	f.putObject("other/replaced", []byte("body"))
+	_, err := f.native.Delete(f.ctx, "acme/docs/deleted")
+	f.requireNoError(err)
+	_, err = f.native.Purge(f.ctx, "acme/docs/")
+	f.requireNoError(err)
+	f.requireEqual("the count of receipts", len(f.listNativeKeys(keyspace.HiddenPrefix+"acme/"+keyspace.S3ReceiptsDirectory)), 2)
+	for key, expected := range map[string]string{"docs/current": "", "docs/deleted": "NoSuchUpload", "docs/replaced": "NoSuchUpload", "other/replaced": ""} {
+		_, err := f.client.CompleteMultipartUpload(f.ctx, completions[key])
+		f.requireCode(err, expected)
+	}
+}
