@@ -23,5 +23,4 @@ The reproduction script `purge-breaks-pinned-listing` passes (one run). The test
 
 **A version older than the read window** was then tried by a model-made tester: its download broke when that version was deleted. It cannot be pinned, and a replica applies every erasure once the history snapshot is
 below the read floor. A pin request now has `history_snapshot`, which the node pins instead, and the S3 gateway and `?snapshot=` state the snapshot of their lookup. That costs a get by version id one more read. The gateway does so only after `finalize-upgrade`: at first it did always, and [the check of W41](bug-W41-ignored-fields.md) then refused such a get, and every pin, on nodes of 0.5.0.
-`TestOpenReadOfARetainedVersionOutlastsItsErasure` shows it. A *purge* still ends such a read, with an error. Ignoring it needs each earlier purge of the prefix, and a replica stores only the last: after a restart it would
-take rows that an earlier purge has removed for absent objects. The tester's script `erasure-breaks-running-download` passes for both deletes, and still reports that purge (one run).
+`TestOpenReadOfARetainedVersionOutlastsItsErasure` shows it. The tester's script `erasure-breaks-running-download` passes for both deletes (one run). [H95](bug-H95-purge-ends-download.md) covers a purge.

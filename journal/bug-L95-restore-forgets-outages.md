@@ -23,4 +23,7 @@ Before `finalize-upgrade` the import drops the jumps, since all replicas must de
 **Cost.** New optional fields in history pages, segments and the stored table, and one export of a page after each idle interval of a follower.
 
 **Tests.** `TestRestoreKeepsTheHistoryThatAnOutageExtended` covers a snapshot, a log and a second generation. `TestIdlePeriodInALogExtendsNoHistory`, `TestHorizonSkipsOwnAndImportedJumps`,
-`TestEstimatedJumpKeepsTheHorizonsOfAnExportWithoutJumps`.
+`TestEstimatedJumpKeepsTheHorizonsOfAnExportWithoutJumps`. `TestKnownIssueExportOfRelease050HidesAPartOfAnOutage` shows the first limit.
+
+On real processes, with a retention of 90 s and an outage of 100 s, the restores of a snapshot and of a log lost the version before the fix, and kept it after. That of a snapshot by the command of 0.5.0 kept it
+if the retention was 92 s old at the outage, and still lost it at 5 s. One run each.

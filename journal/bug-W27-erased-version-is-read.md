@@ -30,6 +30,9 @@ minutes. A request with a `start` or an `offset` now counts as a continuation, a
 `start` or an `offset` can still read an erased object, like a client of 0.5.0. And behind a load balancer, a first get of an object that was erased since the snapshot fails unless it sets the field.
 `TestRawReadOfAnOpenSnapshotIgnoresALaterPurge` shows it, and the tester's script `raw-reads-break-beside-s3-put` passes.
 
+**Why `AtSnapshot` cannot decide in the client.** A client knows the snapshots that it took, so it could treat any other version as a new read. But programs pass a snapshot's version between processes, and
+those readers would fail after any put into a suspended bucket. Only the caller knows which read it means.
+
 **Rejected.** Exempting the holder of a pin at exactly that version: nodes see only a summary of the pins, and a follower reads above its pin. Refusing every read of an
 erased object: a get of a busy key in a suspended bucket would starve.
 

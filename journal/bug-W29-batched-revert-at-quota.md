@@ -14,6 +14,9 @@ between the passes would lose the objects.
 then. So a batch undoes whole moves, adds no usage, and leaves no body without a key. Each such batch lists the rest of the prefix until it has found them. An object that was both moved and
 edited has no partner, so many of those can still reach the quota; so can a move onto keys that the revert overwrites. At first the batch left too little room for the deletes of keys of 500 bytes, as a model-made tester found. It now has at most about 2,000 writes.
 
+**Why the rest stays refused.** At the quota, a batch can add a key only by deleting another. Without a retention, nothing records which current key an edited object came from. So a batch would delete
+an object whose earlier form only a later batch restores. If the revert stops between them, both forms are lost once its pin ends. Pairing by name or size is a guess with the same risk. The refusal loses nothing.
+
 **Cost.** A revert whose result exceeds the quota makes its deletes before it fails. The history keeps those objects.
 
 **Tests.** `TestBatchedRevertOfAMoveStaysWithinTheQuota`, `TestBatchedRevertWithoutARetentionUndoesWholeMoves`. `TestKnownIssueBatchedRevertOfEditedMovesStopsAtTheQuota` shows the open case. The reproduction scripts `batched-revert-of-move-exceeds-quota` and `batched-revert-exceeds-quota` pass.

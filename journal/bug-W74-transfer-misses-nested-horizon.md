@@ -7,6 +7,6 @@ last page and before the receiver takes it, the new rule inherits the receiver's
 
 **Fix.** A rule of the range that the source lacks, or has removed, gets the lowest horizon of the source's enclosing rules. Every erasure under it has raised all of those.
 
-**Not fixed.** The same tester noted that those horizons travel in one message, which grows with the retentions of the range. That was not examined.
+The same tester noted that those horizons travel in one message: see [H96](bug-C22-unbounded-versioning-rules.md).
 
 **Test.** `TestTransferRaisesTheHorizonOfARuleThatItsSourceLacks`.

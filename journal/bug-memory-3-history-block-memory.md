@@ -34,3 +34,6 @@ A store read has no context, so reads whose callers had gone stayed in that queu
 
 The reads stay slow, and tenants still share the queue (`TestKnownIssueReadOfAnOldVersionVisitsTheDeletesOfAbsentKeys`). Keeping the reservation for a whole read was considered, and by estimate gives
 no more reads a second, since it ends the sharing of decoded blocks. A fix must keep the deletes of absent keys out of the records that a get visits, which changes the stored format.
+
+Omitting those deletes is not safe either. A transfer applies new commits while it imports older values, and the record of a delete is all that ends a value which arrives later.
+So the store would have to learn which ranges may yet be imported, and an error there would revive a deleted object. That was not attempted for a slow read.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/data/retention/retentionpb"
+	"github.com/palisade-docs/quire/internal/testing/knownissue"
 )
 
 func TestHorizonSkipsOwnAndImportedJumps(t *testing.T) {
@@ -24,5 +25,15 @@ func TestEstimatedJumpKeepsTheHorizonsOfAnExportWithoutJumps(t *testing.T) {
 	page.Rules = append(page.Rules, &retentionpb.Rule{DurationMs: 200, OldestTimeMs: 300})
 	if horizonMs := (historyJumps{imported: EstimateTimeJumps(page)}).SubtractDuration(1050, 200); horizonMs != 350 {
 		t.Fatalf("the horizon 50 ms after the export is %d, expected 350", horizonMs)
+	}
+}
+
+// The retention began at time 100, and an outage lasted from 110 to 990.
+func TestKnownIssueExportOfRelease050HidesAPartOfAnOutage(t *testing.T) {
+	knownissue.ExpectFailure(t, "expected the start of the retention")
+	const startMs, durationMs = 100, 200
+	page := &retentionpb.Archive{TimeMs: 1000, Rules: []*retentionpb.Rule{{DurationMs: durationMs, OldestTimeMs: startMs}}}
+	if horizonMs := (historyJumps{imported: EstimateTimeJumps(page)}).SubtractDuration(1050, durationMs); horizonMs > startMs {
+		t.Fatalf("the horizon after 70 ms of uptime is %d, expected the start of the retention", horizonMs)
 	}
 }

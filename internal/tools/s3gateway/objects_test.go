@@ -70,6 +70,11 @@ func TestRanges(t *testing.T) {
 			input.Range = &header
 			f.requireEqual("Content-Range", *f.requireBody(input, body[bounds[0]:bounds[1]]).ContentRange, fmt.Sprintf("bytes %d-%d/%d", bounds[0], bounds[1]-1, size))
 		}
+		for _, header := range []string{"bytes=9-3", "bytes=x-", "bytes=0-1,5-6", "items=0-1"} {
+			input := newGetInput("body")
+			input.Range = &header
+			f.requireEqual("the absence of Content-Range for "+header, f.requireBody(input, body).ContentRange == nil, true)
+		}
 		f.requireBody(&s3.GetObjectInput{Bucket: new(bucket), Key: new("body"), PartNumber: new(int32(1))}, body)
 		_, err := f.client.GetObject(f.ctx, &s3.GetObjectInput{Bucket: new(bucket), Key: new("body"), Range: new(fmt.Sprintf("bytes=%d-", size))})
 		f.requireCode(err, "InvalidRange")
