@@ -64,7 +64,9 @@ func (j TimeJumps) FindReversedJump(timeMs uint64) *topologypb.TimeJump {
 	return nil
 }
 
-func getJumpStartMs(jump *topologypb.TimeJump) uint64 { return jump.EndMs - min(jump.EndMs, jump.LengthMs) }
+func getJumpStartMs(jump *topologypb.TimeJump) uint64 {
+	return jump.EndMs - min(jump.EndMs, jump.LengthMs)
+}
 
 // MergeJumps returns the union of the intervals of j and of other, which may be in any order. It omits IsReversed.
 func (j TimeJumps) MergeJumps(other TimeJumps) (merged TimeJumps) {

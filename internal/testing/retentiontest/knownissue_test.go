@@ -24,6 +24,10 @@ func TestKnownIssueReadWithoutAHistorySnapshotSeesAnErasedObject(t *testing.T) {
 func TestKnownIssuePurgeEndsAReadOfARetainedVersionBeforeTheUpgradeIsFinalized(t *testing.T) {
 	knownissue.ExpectFailure(t, "precedes the purge")
 	runFixtureOnRelease(t, 1, release.Support{Release: "0.5.0", Min: release.BaseClusterVersion, Max: release.BaseClusterVersion}, func(f *fixture) {
+		f.support = release.GetSupport()
+		f.cluster.Stop(0)
+		f.cluster.Restart(0)
+		f.cluster.WaitUntilHealthy(time.Minute)
 		f.setRetention("b/", time.Hour)
 		purged := f.putText("b/a", "old")
 		f.putText("b/a", "new")
