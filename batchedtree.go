@@ -94,7 +94,7 @@ func (w treeWrite) commitBatches(ctx context.Context, onProgress func(TreeResult
 func (w treeWrite) addWrites(tx *Tx, entries []ObjectInfo, isLastBatch bool) {
 	switch {
 	case isLastBatch && len(entries) == 0:
-		tx.addWrite(newTransferWrite(writeDelete, true, w.from, "", w.options))
+		tx.addWrite(write{kind: writeDelete, isRecursive: true, key: w.from, transferOptions: transferOptions{scope: applyOptions(w.options).scope}})
 	case isLastBatch:
 		tx.addWrite(newTransferWrite(w.kind, true, w.from, w.to, w.options))
 	case w.kind == writeDelete:

@@ -56,3 +56,17 @@ func TestBatchedMoveKeepsEachObjectOnceAtEveryVersion(t *testing.T) {
 		f.expectUsage("", 0, 22, 2, 0)
 	})
 }
+
+func TestBatchedMoveWithOverwriteEndsWithAnEmptyBatch(t *testing.T) {
+	const objectCount = 1001
+	runWithCluster(t, testcluster.Options{NodeCount: 1}, func(f *fixture) {
+		f.expectCommit(f.root, nil, func(tx *quire.Tx) {
+			for number := range objectCount {
+				tx.Put(fmt.Sprint("t/a/", number), nil)
+			}
+		})
+		if moved, err := f.root.MovePrefixInBatches(f.Context(), "t/a/", "t/b/", nil, quire.Overwrite()); err != nil || moved.ObjectCount != objectCount {
+			f.Fatalf("the move returned %+v and %v, expected %d objects", moved, err, objectCount)
+		}
+	})
+}
