@@ -9,6 +9,12 @@
 **A regression.** Until `finalize-upgrade`, the S3 gateway reads a version with just that pair, so a tester got 503 for every version that a restore had replaced. Those reads, which have passed the fence already, now set `ignores_restore`
 (`TestVersionThatARestoreReplacedIsReadableBeforeTheFinalization`).
 
-**What remains.** A caller that states a version within a restore still gets one object in each request, and so do `AtSnapshot` and the transactions of the clients of 0.5.0, which send no such field.
+**A second trigger.** Another tester saw 55 half-restored states in Go's `Transact`, whose retry is given its version and so sends no `history_snapshot`. Neither do `AtSnapshot` and the clients of 0.5.0.
+Such a get, unless it is `read_only`, now finds only an object that the next commit replaces. A restore writes each key once, so those all belong to the state before it.
+Refusing every such get was tried: the S3 gateway of 0.5.0 then answered 503 for each version that a restore had replaced. With the exception, a real gateway of that release read all nine versions of three keys.
+The cost is one more read for such a get within a restore. The Python and TypeScript clients of 0.5.0 read a restored object only from the restore's end.
 
-**Test.** `TestSnapshotWithinAnEndedRestoreReadsNoPartOfIt`. The tester's script `gets-serve-half-restored-state` passes.
+**What remains.** A caller that states a version within a restore, outside a transaction, gets one object in each request. One version is both the write of a restored object and the last of a replaced one,
+and `versions` lists both, so no rule can refuse the pair and keep each entry readable.
+
+**Test.** `TestSnapshotWithinAnEndedRestoreReadsNoPartOfIt`. The testers' scripts `gets-serve-half-restored-state` and `retried-transaction-reads-half-restored-state` pass.

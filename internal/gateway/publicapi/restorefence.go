@@ -43,13 +43,16 @@ func fenceHandler[Request, Response any](s *Server, methodName string, handler h
 				return nil, err
 			}
 		}
-		if err := backend.checkRestoreFences(ctx, request, cmp.Or(getSnapshot(response), getSnapshot(request)), func() bool {
+		var readErr error
+		if err := backend.checkRestoreFences(ctx, request, cmp.Or(getSnapshot(response), getSnapshot(request)), func() (isExempt bool) {
 			if err != nil {
 				return isPointRead(request) && !errcode.Has(err, errcode.NotFound)
+			} else if isExempt = isPointRead(request) && hasEveryObject(response); isExempt && mayContinueTransaction(request) {
+				isExempt, readErr = backend.isReplacedByNextCommit(ctx, any(request).(*quirev1.ReadRequest))
 			}
-			return isPointRead(request) && hasEveryObject(response)
+			return isExempt
 		}); err != nil {
-			return nil, err
+			return nil, cmp.Or(readErr, err)
 		}
 		return response, err
 	}
@@ -66,6 +69,24 @@ func isPointRead(request any) bool {
 		return request.Snapshot == 0 || request.HistorySnapshot != request.Snapshot
 	}
 	return false
+}
+
+// mayContinueTransaction reports whether request may be a get of a transaction that states no history_snapshot: one that was
+// given its version, or whose client is of release 0.5.0. The S3 gateway of that release reads a replaced object that way too.
+func mayContinueTransaction(request any) bool {
+	read, _ := request.(*quirev1.ReadRequest)
+	return len(read.GetGets()) > 0 && read.Snapshot != 0 && read.HistorySnapshot == 0 && !read.ReadOnly
+}
+
+// isReplacedByNextCommit reports whether the commit after the snapshot of request writes the key of its get, which exists.
+// A restore writes each key once, so all such objects are of the state before it.
+func (b *Backend) isReplacedByNextCommit(ctx context.Context, request *quirev1.ReadRequest) (bool, error) {
+	next, err := b.Read(ctx, &quirev1.ReadRequest{Snapshot: request.Snapshot + 1, ReadOnly: true, Gets: []*quirev1.Get{{Key: request.Gets[0].Key}}})
+	if err != nil {
+		return false, err
+	}
+	object := next.Gets[0].GetObject()
+	return object == nil || object.Version > request.Snapshot, nil
 }
 
 // hasEveryObject reports whether a point read found each of its keys. An ended fence refuses an absence, which may stem from

@@ -56,6 +56,12 @@ func TestSnapshotWithinAnEndedRestoreReadsNoPartOfIt(t *testing.T) {
 		f.requireNoError(err)
 		_, err = tx.Get(ctx, "acme/second")
 		f.expectError("the get of a transaction", err, quire.ErrSnapshotTooOld)
+		// A retry of Transact and a client of release 0.5.0 send the same request.
+		given := f.root.Begin(quire.AtSnapshot(written.Version))
+		_, err = given.Get(ctx, "acme/second")
+		f.requireNoError(err)
+		_, err = given.Get(ctx, "acme/first")
+		f.expectError("the get of a restored object after that of a replaced one", err, quire.ErrSnapshotTooOld)
 		_, err = f.root.ReadAt(ctx, written.Version, quire.Reads{Stats: []string{"acme/first", "acme/second"}})
 		f.expectError("the read of two keys", err, quire.ErrSnapshotTooOld)
 		_, err = f.root.ReadAt(ctx, written.Version, quire.Reads{Stats: []string{"acme/first"}})
