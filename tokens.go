@@ -178,7 +178,8 @@ func newUnknownEffectError(effect string, cause error) error {
 }
 
 // ConfirmTokens states that ListTokens returns no token whose revocation a forced recovery has dropped. The tokens that
-// precede a recovery fail with ErrUnavailable until this call, or until every member has rejoined.
+// precede a recovery fail with ErrUnavailable until this call, or until every member has rejoined. So do, until this call,
+// the tokens of a cluster key that was replaced by a restart and then put back.
 func (c *Client) ConfirmTokens(ctx context.Context) error {
 	_, err := invokeChange(ctx, c, api.ConfirmTokens.Call, &quirev1.ConfirmTokensRequest{})
 	return err

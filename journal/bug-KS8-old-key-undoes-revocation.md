@@ -1,18 +1,28 @@
 # The old cluster key undoes the revocation by a new one
 
-A model-made audit listed both parts from the manual and the journal. Both repeat in the simulator, and both stay open. No fix was attempted.
+A model-made audit listed both parts from the manual and the journal. Both repeat in the simulator. The first is fixed, and the second stays open.
 
 ## A return to the old key
 
-A restart of all nodes with a new key invalidates every token. A restart with the old key makes them valid again, unless a token was created in between.
+A restart of all nodes with a new key invalidates every token. A restart with the old key made them valid again, unless a token was created in between.
 
 The cluster sees the same starts when an operator deploys a wrong key file and corrects it. [H29's first fix](bug-H29-H30-key-rotation.md) recorded whichever key the nodes ran with, and a tester lost every token that way.
-So no rule that depends only on the starts is right for both. A token's creation is the operator's evidence that the new key is intended.
-The return also needs the operator to put the old key on the nodes, which gives its holder root access whatever happens to the tokens.
+So neither accepting nor revoking the tokens is right for both. The cluster can refuse both, as [after a recovery](bug-SEC8-recovery-revives-token.md).
 
-`TestKnownIssueOldClusterKeyUndoesTheRevocationOfANewOne` shows it. `TestTokensCountAsRevokedUnderAnotherClusterKey` requires the opposite of the same starts.
+**Fix.** Once a majority of the members runs with other keys, and no running member has a key of the tokens, the leader records the table's revision in the map. The older tokens then get `unavailable`
+under their own key, until root runs `token confirm`. The status has a notice. One node with a wrong file suspends nothing.
+
+**Cost.** One more command after a cluster has run with a wrong key file. The map has a new field, which is written only at cluster version 6.
+
+**Remains.** The old key still undoes the revocation before `finalize-upgrade`, and if the nodes return to it before a leader has committed the suspension, which the notice shows. Its holder is root in any case.
+
+**Tests.** `TestTokensCountAsRevokedUnderAnotherClusterKey` required a valid token after the return. It now requires a suspended one, and a valid one after the confirmation, and replaces the expected failure.
+`TestOneMemberWithAnotherKeySuspendsNoToken`. Three real nodes gave the same results.
 
 ## A loopback directory of release 0.3.0
 
 That release stored [nothing that depends on the key](bug-restart-without-key-serves-as-root.md). With a loopback address its directory equals that of a development cluster, which must start without a key.
 The first start of a later release with the key protects it. `TestKnownIssueLoopbackDirectoryWithoutAMarkerStartsWithoutItsKey` shows the start before that, on a directory whose marker it has deleted.
+
+The tokens in its map are no evidence either, since a development cluster can have tokens, and a cluster with a key needs none. The only safe rule would refuse the first start of every development cluster of those releases, until its
+operator states that it had no key. That is a question for each such directory, where the start that it guards needs an operator who drops `--cluster-key` in the same step as the upgrade, and exposes only loopback. It was not built.

@@ -22,6 +22,8 @@ objects would lose the first. A `spared.V` file: its loss would permit a removal
 **Given up: overwrites of equal size.** A job that rewrites every object with good bytes, and a fault that rewrites them with bad ones, give the same keys, sizes and times, and bytes that the backup cannot judge.
 A rule that spares the snapshot before the second also spares it before the first. Then `--keep` never expires anything for such a job, and `--keep 1` no longer removes a body that was overwritten and purged.
 Sparing only the first such snapshot fails as soon as a legitimate rewrite has taken that slot. `TestKnownIssueKeepRemovesTheSnapshotBeforeOverwritesOfEqualSize` shows the case.
+Refusing the prune until an operator confirms the rewrite was considered again. It needs a threshold, and a fault that rewrites less than that between two snapshots passes it, while a working set that turns over
+stops every prune and fills the disk. The two runs have equal inputs except for bytes that only their owner can judge, so no rule removes the one snapshot and keeps the other.
 
 **Cost.** After a deliberate decline of a tenth, one more snapshot stays, with a warning. A damaged manifest no longer ages out: it stops pruning until
 it is replaced or removed. The fields are optional, so 0.5.0 reads the manifests; its `--keep` ignores them.

@@ -5,33 +5,24 @@ import (
 	"log/slog"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/node"
 	"github.com/palisade-docs/quire/internal/rpc/auth"
-	"github.com/palisade-docs/quire/internal/testing/knownissue"
 	"github.com/palisade-docs/quire/internal/testing/simnet"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
-func TestTokensCountAsRevokedUnderAnotherClusterKey(t *testing.T) { runKeyChanges(t, true) }
-
-// A restart with a mistaken key file and its correction are the same starts, and must keep the tokens.
-func TestKnownIssueOldClusterKeyUndoesTheRevocationOfANewOne(t *testing.T) {
-	knownissue.ExpectFailure(t, "1 tokens are listed, and Connect returned <nil>, while isValid is false")
-	runKeyChanges(t, false)
-}
-
-// runKeyChanges expects isValidAfterReturn of a token once its key has been replaced and restored, without another token in between.
-func runKeyChanges(t *testing.T, isValidAfterReturn bool) {
+func TestTokensCountAsRevokedUnderAnotherClusterKey(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const address = "127.0.0.1:7400"
 		ctx, network, disk := t.Context(), simnet.New(0), vfs.NewMem()
 		var token quire.Token
-		// runWithKey starts the node, requires token to be listed and accepted exactly if isValid, and runs action.
-		runWithKey := func(key *auth.ClusterKey, isValid bool, action func(root *quire.Client)) {
+		// runWithKey starts the node, requires expectedErr of token, and runs action. Only a revoked token is not listed.
+		runWithKey := func(key *auth.ClusterKey, expectedErr error, action func(root *quire.Client)) {
 			t.Helper()
 			listener, err := network.Listen(address)
 			requireNoError(t, err)
@@ -60,21 +51,33 @@ func runKeyChanges(t *testing.T, isValidAfterReturn bool) {
 			if err == nil {
 				defer client.Close()
 			}
-			if len(tokens) > 0 != isValid || (err == nil) != isValid || errors.Is(err, quire.ErrUnauthenticated) == isValid {
-				t.Fatalf("%d tokens are listed, and Connect returned %v, while isValid is %v", len(tokens), err, isValid)
+			if len(tokens) == 0 != errors.Is(expectedErr, quire.ErrUnauthenticated) || !errors.Is(err, expectedErr) {
+				t.Fatalf("%d tokens are listed, and Connect returned %v, expected %v", len(tokens), err, expectedErr)
 			}
+			// The leader plans meanwhile.
+			time.Sleep(5 * time.Second)
 			if action != nil {
 				action(root)
 			}
 		}
 		firstKey, secondKey := generateKey(t), generateKey(t)
-		runWithKey(firstKey, true, nil)
-		runWithKey(secondKey, false, nil)
-		runWithKey(firstKey, isValidAfterReturn, nil)
-		runWithKey(secondKey, false, func(root *quire.Client) {
-			_, err := root.CreateToken(ctx, quire.TokenOptions{Replaces: token.AccessKeyID})
+		confirmTokens := func(root *quire.Client) { requireNoError(t, root.ConfirmTokens(ctx)) }
+		runWithKey(firstKey, nil, nil)
+		runWithKey(firstKey, nil, nil)
+		runWithKey(secondKey, quire.ErrUnauthenticated, nil)
+		runWithKey(firstKey, quire.ErrUnavailable, nil)
+		runWithKey(firstKey, quire.ErrUnavailable, confirmTokens)
+		runWithKey(firstKey, nil, nil)
+		runWithKey(secondKey, quire.ErrUnauthenticated, func(root *quire.Client) {
+			replacement, err := root.CreateToken(ctx, quire.TokenOptions{Replaces: token.AccessKeyID})
 			requireNoError(t, err)
+			client, err := quire.Connect(ctx, quire.Config{
+				Endpoints: []string{address}, Dial: network.NewDialer(testcluster.ClientAddress), Token: replacement.Secret, CACertificate: secondKey.GetCertificatePEM(),
+			})
+			requireNoError(t, err)
+			requireNoError(t, client.Close())
 		})
-		runWithKey(firstKey, false, nil)
+		runWithKey(firstKey, quire.ErrUnauthenticated, confirmTokens)
+		runWithKey(firstKey, quire.ErrUnauthenticated, nil)
 	})
 }

@@ -144,6 +144,7 @@ func (c *Controller) runPass(ctx context.Context) error {
 				c.nextPlanTime = time.Now().Add(time.Duration(next.SizeVT()) * time.Second / maxMapBytesPerSecond)
 			}
 		}
+		next = updateKeySuspension(input, next, c.config.Machine.GetTokens())
 		// The floor must suit the replicas of the map that is in force when it applies.
 		input.Map = next
 		if floor := placement.ComputeFeedFloor(input); floor != input.Watermarks.FeedFloor {

@@ -33,7 +33,7 @@ func (c *Controller) getStatus(ctx context.Context, _ *quirev1.GetClusterStatusR
 		Healthy:              len(assessment.Problems) == 0,
 		ToleratedFailures:    int32(assessment.ToleratedFailures),
 		Problems:             assessment.Problems,
-		Notices:              slices.Concat(assessment.Notices, assessUpgrade(input).listNotices(), listRotationNotices(input), listSuspensionNotices(clusterMap)),
+		Notices:              slices.Concat(assessment.Notices, assessUpgrade(input).listNotices(), listRotationNotices(input), listSuspensionNotices(clusterMap), listKeySuspensionNotices(clusterMap)),
 		ClusterVersion:       uint32(topology.GetClusterVersion(clusterMap)),
 		ShardCount:           uint64(len(clusterMap.Shards)),
 		StripeCount:          uint64(assessment.StripeCount),

@@ -55,13 +55,17 @@ func (c *Controller) getSuspensionEnd() uint64 {
 	if missing := c.config.GapGate.findMissingGap(); missing != nil && missing.Id != initialGapID {
 		return math.MaxUint64
 	}
-	if gap := findSuspendingGap(c.config.Machine.GetMap()); gap != nil {
-		return gap.End + 1
+	clusterMap := c.config.Machine.GetMap()
+	if gap := findSuspendingGap(clusterMap); gap != nil {
+		return max(gap.End+1, clusterMap.KeySuspensionEndRevision)
 	}
-	return 0
+	return clusterMap.GetKeySuspensionEndRevision()
 }
 
 func (c *Controller) confirmTokens(ctx context.Context, _ *quirev1.ConfirmTokensRequest) (*quirev1.ConfirmTokensResponse, error) {
+	if err := c.endKeySuspension(ctx); err != nil {
+		return nil, err
+	}
 	return &quirev1.ConfirmTokensResponse{}, c.removeAwaitedMembers(ctx, func(*topologypb.NodeReport) bool { return true })
 }
 

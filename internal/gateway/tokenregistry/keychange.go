@@ -10,7 +10,7 @@ import (
 )
 
 // A token counts as revoked while the nodes run with another cluster key than the one that derived its secret. It stays
-// in the table until the next token is created, so a restart with a wrong key can be undone.
+// in the table until the next token is created, so a restart with a wrong key can be undone. The leader suspends it meanwhile.
 
 const adoptionInterval = time.Second
 

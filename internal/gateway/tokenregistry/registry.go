@@ -37,12 +37,13 @@ type confirmation struct {
 	suspensionEndRevision uint64
 }
 
-// checkSuspension returns Unavailable if a forced recovery may have dropped the revocation of token.
+// checkSuspension returns Unavailable if a forced recovery may have dropped the revocation of token, or another cluster key has revoked it.
 func (c *confirmation) checkSuspension(token *topologypb.AccessToken) error {
 	if token.CreationRevision >= c.suspensionEndRevision {
 		return nil
 	}
-	return errcode.New(errcode.Unavailable, "token %s is suspended after a forced recovery, until every member has rejoined or root runs `quire token confirm`", token.AccessKeyId)
+	return errcode.New(errcode.Unavailable, "token %s is suspended after a forced recovery or a restart with another cluster key; "+
+		"`quire cluster status` says which, and root can end that with `quire token confirm`", token.AccessKeyId)
 }
 
 // hasExpired also covers the tokens that the table, which expires a bounded number in each log entry, still has.
@@ -252,7 +253,7 @@ func (r *Registry) fetchChanges(ctx context.Context) (hasMore bool, err error) {
 		return false, err
 	}
 	if foreignTokenCount := r.mirror.applyPage(page, r.listFingerprints()); foreignTokenCount > 0 {
-		r.logger.Warn("the tokens of another cluster key count as revoked; to keep them, restart with that key before creating a token", "token_count", foreignTokenCount)
+		r.logger.Warn("the tokens of another cluster key count as revoked; to keep them, restart with that key before creating a token, and run `quire token confirm`", "token_count", foreignTokenCount)
 	}
 	if len(page.Tokens) > 0 || page.IsReset {
 		r.flushSignal.Send()

@@ -168,11 +168,13 @@ func (inv *invocation) newTokenRevokeCommand() *cobra.Command {
 
 func (inv *invocation) newTokenConfirmCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "confirm", Short: "Accept the tokens that a forced recovery has suspended", Args: expectArguments(),
-		Long: `Accept the tokens that a forced recovery has suspended.
+		Use: "confirm", Short: "Accept the suspended tokens", Args: expectArguments(),
+		Long: `Accept the tokens that a forced recovery or another cluster key has suspended.
 
 "quire cluster recover" may drop a revocation, so the older tokens are suspended until every member has rejoined.
-If one will not, first revoke each token in "quire token list" that was revoked before the recovery.`,
+If one will not, first revoke each token in "quire token list" that was revoked before the recovery.
+
+A restart with another cluster key revokes all tokens. After a return to their key, they are suspended until this command.`,
 	}
 	inv.setClientAction(command, func(ctx context.Context, client *quire.Client, _ []string) error {
 		if err := client.ConfirmTokens(ctx); err != nil {

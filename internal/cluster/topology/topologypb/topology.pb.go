@@ -264,8 +264,10 @@ type ClusterMap struct {
 	PreviousKey    uint64   `protobuf:"fixed64,153,opt,name=previous_key,json=previousKey,proto3" json:"previous_key,omitempty"`
 	RetiredKeys    []uint64 `protobuf:"fixed64,154,rep,packed,name=retired_keys,json=retiredKeys,proto3" json:"retired_keys,omitempty"`
 	KeyPolicyEpoch uint64   `protobuf:"varint,155,opt,name=key_policy_epoch,json=keyPolicyEpoch,proto3" json:"key_policy_epoch,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The tokens that were created below this revision are suspended, because the members have run without their cluster key.
+	KeySuspensionEndRevision uint64 `protobuf:"varint,156,opt,name=key_suspension_end_revision,json=keySuspensionEndRevision,proto3" json:"key_suspension_end_revision,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *ClusterMap) Reset() {
@@ -553,6 +555,13 @@ func (x *ClusterMap) GetRetiredKeys() []uint64 {
 func (x *ClusterMap) GetKeyPolicyEpoch() uint64 {
 	if x != nil {
 		return x.KeyPolicyEpoch
+	}
+	return 0
+}
+
+func (x *ClusterMap) GetKeySuspensionEndRevision() uint64 {
+	if x != nil {
+		return x.KeySuspensionEndRevision
 	}
 	return 0
 }
@@ -3922,7 +3931,7 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"3internal/cluster/topology/topologypb/topology.proto\x12\x17quire.internal.topology\"2\n" +
 	"\bKeyRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\"\xc1\x0f\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"\x81\x10\n" +
 	"\n" +
 	"ClusterMap\x12\x1d\n" +
 	"\n" +
@@ -3966,7 +3975,8 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"active_key\x18\x98\x01 \x01(\x06R\tactiveKey\x12\"\n" +
 	"\fprevious_key\x18\x99\x01 \x01(\x06R\vpreviousKey\x12\"\n" +
 	"\fretired_keys\x18\x9a\x01 \x03(\x06R\vretiredKeys\x12)\n" +
-	"\x10key_policy_epoch\x18\x9b\x01 \x01(\x04R\x0ekeyPolicyEpochB\x19\n" +
+	"\x10key_policy_epoch\x18\x9b\x01 \x01(\x04R\x0ekeyPolicyEpoch\x12>\n" +
+	"\x1bkey_suspension_end_revision\x18\x9c\x01 \x01(\x04R\x18keySuspensionEndRevisionB\x19\n" +
 	"\x17_stated_fault_tolerance\"\xe4\x03\n" +
 	"\n" +
 	"VersionGap\x12\x0e\n" +

@@ -76,6 +76,7 @@ func (m *ClusterMap) CloneVT() *ClusterMap {
 	r.ActiveKey = m.ActiveKey
 	r.PreviousKey = m.PreviousKey
 	r.KeyPolicyEpoch = m.KeyPolicyEpoch
+	r.KeySuspensionEndRevision = m.KeySuspensionEndRevision
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*Node, len(rhs))
 		for k, v := range rhs {
@@ -1347,6 +1348,13 @@ func (m *ClusterMap) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xa2
 		}
+	}
+	if m.KeySuspensionEndRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeySuspensionEndRevision))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.KeyPolicyEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeyPolicyEpoch))
@@ -4983,6 +4991,9 @@ func (m *ClusterMap) SizeVT() (n int) {
 	if m.KeyPolicyEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeyPolicyEpoch))
 	}
+	if m.KeySuspensionEndRevision != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeySuspensionEndRevision))
+	}
 	if len(m.StripeSegments) > 0 {
 		for _, e := range m.StripeSegments {
 			l = e.SizeVT()
@@ -7313,6 +7324,25 @@ func (m *ClusterMap) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.KeyPolicyEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 156:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeySuspensionEndRevision", wireType)
+			}
+			m.KeySuspensionEndRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeySuspensionEndRevision |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -16622,6 +16652,25 @@ func (m *ClusterMap) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.KeyPolicyEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 156:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeySuspensionEndRevision", wireType)
+			}
+			m.KeySuspensionEndRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeySuspensionEndRevision |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1,0 +1,69 @@
+package controller
+
+import (
+	"context"
+	"slices"
+
+	"github.com/palisade-docs/quire/internal/base/release"
+	"github.com/palisade-docs/quire/internal/cluster/placement"
+	"github.com/palisade-docs/quire/internal/cluster/tokentable"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
+)
+
+// A restart with another cluster key may be a revocation of all tokens, or a wrong key file. So a return to their key leaves
+// them suspended until the operator confirms them. See journal/bug-KS8-old-key-undoes-revocation.md.
+
+// updateKeySuspension returns next, which is input.Map or its successor, with the suspension that tokens needs.
+func updateKeySuspension(input placement.Input, next *topologypb.ClusterMap, tokens *tokentable.Table) *topologypb.ClusterMap {
+	endRevision := next.KeySuspensionEndRevision
+	if topology.GetClusterVersion(next) >= release.ClusterVersion6 && runsWithoutKeys(input, tokens.ListKeys()) {
+		endRevision = tokens.GetRevision() + 1
+	} else if !hasTokenBefore(tokens, endRevision) {
+		endRevision = 0
+	}
+	return setKeySuspension(input.Map, next, endRevision)
+}
+
+// runsWithoutKeys reports whether a majority of the members runs with other keys than fingerprints, and no running member has one of them.
+func runsWithoutKeys(input placement.Input, fingerprints []uint64) bool {
+	keyedIDs := listNodes(input, func(health placement.NodeHealth) bool { return health.IsUp && health.Report.GetActiveKey() != 0 })
+	// The fingerprints of a member without a map are not yet those of this cluster, so the leader's must be known.
+	return len(fingerprints) > 0 && len(keyedIDs) > len(input.Map.Nodes)/2 && slices.Contains(keyedIDs, input.LeaderID) && !slices.ContainsFunc(keyedIDs, func(id topology.NodeID) bool {
+		report := input.Health[id].Report
+		return slices.ContainsFunc(fingerprints, func(key uint64) bool { return key == report.ActiveKey || slices.Contains(report.StoredKeys, key) })
+	})
+}
+
+func hasTokenBefore(tokens *tokentable.Table, revision uint64) bool {
+	for oldest := range tokens.ListValid(0) {
+		return oldest.CreationRevision < revision
+	}
+	return false
+}
+
+// setKeySuspension returns next with endRevision, as a successor of current if that changes it.
+func setKeySuspension(current, next *topologypb.ClusterMap, endRevision uint64) *topologypb.ClusterMap {
+	if next.KeySuspensionEndRevision == endRevision {
+		return next
+	} else if next == current {
+		next = current.CloneVT()
+		next.Epoch++
+	}
+	next.KeySuspensionEndRevision = endRevision
+	return next
+}
+
+func (c *Controller) endKeySuspension(ctx context.Context) error {
+	_, err := c.changeMap(ctx, func(input placement.Input) (*topologypb.ClusterMap, error) {
+		return setKeySuspension(input.Map, input.Map, 0), nil
+	})
+	return err
+}
+
+func listKeySuspensionNotices(clusterMap *topologypb.ClusterMap) []string {
+	if clusterMap.KeySuspensionEndRevision == 0 {
+		return nil
+	}
+	return []string{"a restart with another cluster key has revoked the tokens; to keep them, run the nodes with the key of those tokens, and then `quire token confirm`"}
+}
