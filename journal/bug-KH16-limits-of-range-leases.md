@@ -17,4 +17,6 @@ to writes that do not depend on each other. Two ways to cover the bursts of KH18
 - Exempting a write with `If-Match`, since its condition guards it. An ETag can return: the caller times out, puts the old content again, and the late write replaces that.
 - Grouping conditional puts whose body has the ETag that they require. That passes the expected-failure test, and helps no real caller.
 
+Exempting a write whose connection is still open fails behind a proxy, which may hide that its caller has gone. Exempting it when the newer write is another principal's covers no burst of one token, and needs the writer of each key.
+
 A chained record would have to validate its own reads against its predecessors in the entry, and the gateway would have to plan it on their results. That changes the certifier, and was not attempted.

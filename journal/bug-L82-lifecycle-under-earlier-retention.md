@@ -5,7 +5,7 @@ retention around it. A lifecycle rule of one day then expired the history from b
 
 **Cause.** Only `SetRetention` at cluster version 6 makes nested rules inherit, and only `SetRetention` was refused before it. A bucket's token changes its rule by an ordinary commit.
 
-**Fix.** The plan of each commit that writes a versioning rule makes the same check, `retention.CheckEnclosingRules`. If history would be lost, it adds the marker of inheritance, or before cluster version 6 refuses.
+**Fix.** The plan of each commit that writes a versioning rule makes the same check, `RuleChange.FindHistoryLoss`. If history would be lost, it adds the marker of inheritance, or before cluster version 6 refuses.
 
 **Rejected.** Adding the marker to every such commit: a newly versioned bucket would take over an enclosing retention's history, and keep it for 100 years.
 

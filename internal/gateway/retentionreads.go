@@ -37,7 +37,7 @@ func findCommonPrefix(writes []*write) string {
 	return prefix
 }
 
-// planVersioningRules keeps a shorter lifecycle from erasing history that an enclosing retention should keep, and has not
+// planVersioningRules keeps a shorter lifecycle from erasing history that an enclosing or nested retention should keep, and has not
 // inherited because it precedes release.ClusterVersion6. It also limits the memory of new rules.
 func (p *planner) planVersioningRules(ctx context.Context, writes []write) error {
 	var budget retention.RuleBudget
@@ -61,8 +61,13 @@ func (p *planner) planVersioningRules(ctx context.Context, writes []write) error
 			return err
 		}
 		p.dependOnRules(prefix, keyspace.RetentionRulePrefix)
-		refusal := retention.CheckEnclosingRules(table.Rules, prefix, func(changed *retentionpb.Rule) { changed.VersioningDurationMs = durationMs })
-		if refusal == nil {
+		refusal, err := retention.RuleChange{
+			Prefix: prefix, Apply: func(changed *retentionpb.Rule) { changed.VersioningDurationMs = durationMs },
+			Through: p.snapshot, NowMs: p.shards.view.GetState().Watermarks.CommitTimeMs, ListRules: p.shards.router.ListRetentions,
+		}.FindHistoryLoss(ctx, table.Rules)
+		if err != nil {
+			return err
+		} else if refusal == nil {
 			continue
 		} else if topology.GetClusterVersion(p.shards.view.GetState().Map.ClusterMap) < release.ClusterVersion6 {
 			// The caller's token may not read the enclosing prefix.

@@ -1,6 +1,8 @@
 package retention
 
 import (
+	"cmp"
+	"context"
 	"slices"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
@@ -11,10 +13,14 @@ import (
 // A rule has one horizon, and nested rules begin at different times. So that a key is kept as long as any of them says,
 // a commit with keyspace.RetentionInheritanceKey passes on what an enclosing rule has:
 //
-//   - A new rule starts with the oldest horizon of the enclosing ones.
+//   - A new rule starts with the oldest horizon of the enclosing ones. An administrator's rule that began otherwise
+//     gets that horizon at the next change of itself or of an enclosing rule.
 //   - A rule lasts as long as any enclosing retention of an administrator, even after its own removal.
 //
 // The methods of this file need Table.mutex.
+
+// maxClockLagMs is how far a replica's commit time may be ahead of RuleChange.NowMs.
+const maxClockLagMs = 5000
 
 // findEnclosingDuration returns the longest duration that an administrator has set for a shorter prefix of prefix.
 func (t *Table) findEnclosingDuration(prefix string) (durationMs uint64) {
@@ -26,36 +32,43 @@ func (t *Table) findEnclosingDuration(prefix string) (durationMs uint64) {
 	return durationMs
 }
 
-// updateDurations follows a change of the rule of prefix by commit.
+// updateDurations follows a change of the rule of prefix by commit. Each rule precedes its enclosing ones, whose
+// history it takes over before the change can shorten it.
 func (t *Table) updateDurations(prefix string, commit Horizon, isInheriting bool) {
-	for _, nested := range t.rules[t.rules.countRulesBelow(prefix):t.rules.countRulesBelow(keyspace.NewPrefixRange(prefix).End)] {
+	for _, nested := range slices.Backward(t.rules[t.rules.countRulesBelow(prefix):t.rules.countRulesBelow(keyspace.NewPrefixRange(prefix).End)]) {
 		isActive := nested.durationMs > 0 || nested.requiredDurationMs > 0 || nested.versioningDurationMs > 0
 		if isInheriting && isActive || nested.inheritedDurationMs > 0 {
 			nested.inheritedDurationMs = t.findEnclosingDuration(nested.prefix)
 		}
-		switch nested.durationMs {
-		case nested.getLongestDuration():
-			continue
-		case 0:
-			nested.oldest, nested.formerDurations, nested.startTimeMs = commit, nil, commit.TimeMs
-			if isInheriting {
-				t.inheritHorizon(nested, commit)
+		isNew := nested.durationMs == 0
+		if durationMs := nested.getLongestDuration(); durationMs != nested.durationMs {
+			if isNew {
+				nested.oldest, nested.formerDurations, nested.startTimeMs = commit, nil, commit.TimeMs
+			} else {
+				nested.formerDurations = append(nested.formerDurations, &retentionpb.FormerDuration{DurationMs: nested.durationMs, EndTimeMs: commit.TimeMs})
+				nested.compactFormerDurations(t.jumpsTimeMs, t.getJumps())
 			}
-		default:
-			nested.formerDurations = append(nested.formerDurations, &retentionpb.FormerDuration{DurationMs: nested.durationMs, EndTimeMs: commit.TimeMs})
-			nested.compactFormerDurations(t.jumpsTimeMs, t.getJumps())
+			nested.durationMs, nested.updateTimeMs = durationMs, commit.TimeMs
 		}
-		nested.durationMs, nested.updateTimeMs = nested.getLongestDuration(), commit.TimeMs
+		switch {
+		case !isInheriting || nested.durationMs == 0:
+		case isNew:
+			t.inheritHorizon(nested, commit, commit.TimeMs+1)
+		case nested.requiredDurationMs > 0:
+			// A rule that began without inheritance lacks history, unless its own duration sets its horizon.
+			if timeMs := nested.getHorizon(commit.TimeMs, t.getJumps()).TimeMs; timeMs > t.getJumps().SubtractDuration(commit.TimeMs, nested.durationMs) {
+				t.inheritHorizon(nested, commit, timeMs)
+			}
+		}
 	}
 }
 
-// inheritHorizon gives added, a rule that commit begins, the history that an enclosing rule has then.
-func (t *Table) inheritHorizon(added *rule, commit Horizon) {
-	oldestTimeMs := commit.TimeMs + 1
-	for enclosing := range t.rules.matchKey(added.prefix) {
-		if timeMs := enclosing.getHorizon(commit.TimeMs, t.getJumps()).TimeMs; enclosing.durationMs > 0 && timeMs < oldestTimeMs {
-			oldestTimeMs, added.oldest = timeMs, enclosing.oldest
-			added.formerDurations = append(slices.Clone(enclosing.formerDurations), &retentionpb.FormerDuration{DurationMs: enclosing.durationMs, EndTimeMs: commit.TimeMs})
+// inheritHorizon gives nested the oldest history that an enclosing rule has at commit, if that begins before oldestTimeMs.
+func (t *Table) inheritHorizon(nested *rule, commit Horizon, oldestTimeMs uint64) {
+	for enclosing := range t.rules.matchKey(nested.prefix) {
+		if timeMs := enclosing.getHorizon(commit.TimeMs, t.getJumps()).TimeMs; enclosing != nested && enclosing.durationMs > 0 && timeMs < oldestTimeMs {
+			oldestTimeMs, nested.oldest, nested.startTimeMs, nested.updateTimeMs = timeMs, enclosing.oldest, commit.TimeMs, commit.TimeMs
+			nested.formerDurations = append(slices.Clone(enclosing.formerDurations), &retentionpb.FormerDuration{DurationMs: enclosing.durationMs, EndTimeMs: commit.TimeMs})
 		}
 	}
 }
@@ -95,21 +108,50 @@ func NewEnclosingRulesRequest(prefix string, through keyspace.Version) *retentio
 	return &retentionpb.RulesRequest{Prefix: prefix, Through: through, Limit: uint32(len(prefix) + 1)}
 }
 
-// CheckEnclosingRules returns PreconditionFailed if change, without inheritance, shortens the rule of prefix below an enclosing
-// retention that lacks a part of its history. rules answers NewEnclosingRulesRequest.
-func CheckEnclosingRules(rules []*retentionpb.Rule, prefix string, change func(*retentionpb.Rule)) error {
-	index := slices.IndexFunc(rules, func(candidate *retentionpb.Rule) bool { return candidate.Prefix == prefix })
+// RuleChange is a change of the rule of Prefix by a commit without keyspace.RetentionInheritanceKey.
+type RuleChange struct {
+	Prefix string
+	Apply  func(*retentionpb.Rule)
+	// Through and NowMs are the commit's snapshot, and a recent commit time.
+	Through   keyspace.Version
+	NowMs     uint64
+	ListRules func(context.Context, *retentionpb.RulesRequest) (*retentionpb.Table, error)
+}
+
+// FindHistoryLoss returns PreconditionFailed as refusal if c shortens its rule below an enclosing or nested retention that
+// lacks a part of its history. rules answers NewEnclosingRulesRequest.
+func (c RuleChange) FindHistoryLoss(ctx context.Context, rules []*retentionpb.Rule) (refusal, err error) {
+	index := slices.IndexFunc(rules, func(candidate *retentionpb.Rule) bool { return candidate.Prefix == c.Prefix })
 	if index < 0 {
-		return nil
+		return nil, nil
 	}
 	own := rules[index].CloneVT()
-	change(own)
+	c.Apply(own)
 	remainingMs := max(own.RequiredDurationMs, own.VersioningDurationMs, own.InheritedDurationMs)
-	for _, enclosing := range rules[:index] {
-		if min(own.DurationMs, enclosing.RequiredDurationMs) > remainingMs && enclosing.OldestVersion > own.OldestVersion && enclosing.OldestTimeMs > own.OldestTimeMs {
+	checkRule := func(other *retentionpb.Rule) error {
+		if min(own.DurationMs, other.RequiredDurationMs) > remainingMs && other.OldestVersion > own.OldestVersion && other.OldestTimeMs > own.OldestTimeMs {
 			return errcode.New(errcode.PreconditionFailed, "the retention of %q has no history before %s, so a shorter one of %q would erase what it should keep; run `quire cluster finalize-upgrade` first",
-				enclosing.Prefix, FormatTime(enclosing.OldestTimeMs), own.Prefix)
+				other.Prefix, FormatTime(other.OldestTimeMs), own.Prefix)
+		}
+		return nil
+	}
+	for _, enclosing := range rules[:index] {
+		refusal = cmp.Or(refusal, checkRule(enclosing))
+	}
+	for start := keyspace.GetSuccessor(c.Prefix); refusal == nil && remainingMs < own.DurationMs; {
+		page, err := c.ListRules(ctx, &retentionpb.RulesRequest{Prefix: c.Prefix, Through: c.Through, Start: start, Limit: maxExportedRuleCount})
+		if err != nil {
+			return nil, err
+		}
+		for _, nested := range page.Rules {
+			// A horizon that the rule's own duration sets lacks nothing.
+			if start = keyspace.GetSuccessor(nested.Prefix); nested.OldestTimeMs+nested.DurationMs > c.NowMs+maxClockLagMs {
+				refusal = cmp.Or(refusal, checkRule(nested))
+			}
+		}
+		if len(page.Rules) < maxExportedRuleCount {
+			break
 		}
 	}
-	return nil
+	return refusal, nil
 }

@@ -53,3 +53,18 @@ func TestTransferRaisesTheHorizonOfARuleThatItsSourceLacks(t *testing.T) {
 		}
 	}
 }
+
+func TestTransferKeepsAHorizonThatALaterCommitHasInherited(t *testing.T) {
+	var source, receiver Table
+	for _, table := range []*Table{&source, &receiver} {
+		table.ApplyCommits([]object.Commit{
+			{Version: 10, TimeMs: 10, Mutations: []object.Mutation{newRuleMutation("a/", 1000)}},
+			{Version: 20, TimeMs: 20, Mutations: []object.Mutation{newRuleMutation("a/legal/", 1000)}},
+		})
+	}
+	receiver.ApplyCommits([]object.Commit{{Version: 30, TimeMs: 30, Mutations: []object.Mutation{{Key: keyspace.RetentionInheritanceKey}, {Key: keyspace.RetentionRulePrefix + "a/"}}}})
+	receiver.ImportHorizons(keyspace.FullRange, source.ExportHorizons(keyspace.FullRange))
+	if covered, err := receiver.findCoverage(GetKeyRange("a/legal/key"), 40); err != nil || covered.Version != 10 {
+		t.Fatalf("the history begins at version %d (error %v), expected 10", covered.Version, err)
+	}
+}

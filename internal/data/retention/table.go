@@ -247,14 +247,11 @@ func (t *Table) ImportHorizons(keyRange keyspace.Range, rules []*retentionpb.Rul
 	defer t.mutex.Unlock()
 	imported := decodeRules(rules)
 	for own := range t.rules.matchRange(keyRange) {
-		// A later commit may have begun own with the horizon of an enclosing rule. Each erasure of a row has raised all of those.
+		// A later commit may have given own the horizon of an enclosing rule. Each erasure of a row has raised all of those.
 		var lowest *Horizon
 		for exported := range imported.matchKey(own.prefix) {
 			lowest = cmp.Or(lowest, new(exported.oldest))
 			lowest.Version, lowest.TimeMs = min(lowest.Version, exported.oldest.Version), min(lowest.TimeMs, exported.oldest.TimeMs)
-			if exported.prefix == own.prefix && exported.durationMs > 0 {
-				break
-			}
 		}
 		if lowest != nil {
 			own.oldest.raiseTo(*lowest)

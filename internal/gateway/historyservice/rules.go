@@ -145,11 +145,15 @@ func (s *Service) commitWrites(ctx context.Context, key string, snapshot keyspac
 	return response.GetOutcome(), err
 }
 
-// checkEnclosingRetentions refuses to shorten a retention below an enclosing one that lacks a part of its history.
+// checkEnclosingRetentions refuses to shorten a retention below an enclosing or nested one that lacks a part of its history.
 func (s *Service) checkEnclosingRetentions(ctx context.Context, request *quirev1.SetRetentionRequest, snapshot keyspace.Version) error {
 	table, err := s.shards.ListRetentions(ctx, retention.NewEnclosingRulesRequest(request.GetPrefix(), snapshot))
 	if err != nil {
 		return err
 	}
-	return retention.CheckEnclosingRules(table.Rules, request.GetPrefix(), func(changed *retentionpb.Rule) { changed.RequiredDurationMs = request.DurationMs })
+	refusal, err := retention.RuleChange{
+		Prefix: request.GetPrefix(), Apply: func(changed *retentionpb.Rule) { changed.RequiredDurationMs = request.DurationMs },
+		Through: snapshot, NowMs: s.view.GetState().Watermarks.CommitTimeMs, ListRules: s.shards.ListRetentions,
+	}.FindHistoryLoss(ctx, table.Rules)
+	return cmp.Or(err, refusal)
 }

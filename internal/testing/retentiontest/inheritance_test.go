@@ -8,6 +8,19 @@ import (
 	"github.com/palisade-docs/quire/internal/base/release"
 )
 
+func (f *fixture) upgradeAndFinalize() {
+	f.support = release.GetSupport()
+	f.cluster.CutPower(0)
+	f.cluster.Restart(0)
+	f.cluster.WaitUntilHealthy(time.Minute)
+	// The leader learns the new release from a heartbeat.
+	time.Sleep(10 * time.Second)
+	if clusterVersion := requireValue(f.client.FinalizeUpgrade(f.Context())); clusterVersion < int(release.ClusterVersion6) {
+		f.Fatalf("the cluster version is %d after the upgrade", clusterVersion)
+	}
+	time.Sleep(time.Second)
+}
+
 func TestNestedRetentionsKeepEachOthersHistory(t *testing.T) {
 	runFixture(t, 1, func(f *fixture) {
 		body := f.generateBody(100_000)
@@ -59,19 +72,59 @@ func TestShorterLifecycleSparesAWiderRetentionFromBeforeTheUpgrade(t *testing.T)
 		time.Sleep(time.Second)
 		f.setRetention("", time.Hour)
 		f.requireError(f.putVersioningRule("b/", time.Minute), quire.ErrPermissionDenied, "finalize-upgrade")
-		f.support = release.GetSupport()
-		f.cluster.CutPower(0)
-		f.cluster.Restart(0)
-		f.cluster.WaitUntilHealthy(time.Minute)
-		// The leader learns the new release from a heartbeat.
-		time.Sleep(10 * time.Second)
-		if clusterVersion := requireValue(f.client.FinalizeUpgrade(f.Context())); clusterVersion < int(release.ClusterVersion6) {
-			f.Fatalf("the cluster version is %d after the upgrade", clusterVersion)
-		}
-		time.Sleep(time.Second)
+		f.upgradeAndFinalize()
 		f.enableVersioning("b/", time.Minute)
 		time.Sleep(10 * time.Minute)
 		f.requireTree("b/", version, tree{"b/a": "retained"})
+	})
+}
+
+func TestNestedRetentionFromBeforeTheUpgradeKeepsTheEnclosingHistory(t *testing.T) {
+	runFixtureOnRelease(t, 1, release.Support{Release: "0.5.0", Min: release.BaseClusterVersion, Max: release.BaseClusterVersion}, func(f *fixture) {
+		body := f.generateBody(100_000)
+		f.setRetention("a/", time.Hour)
+		f.enableVersioning("b/", time.Hour)
+		f.setRetention("c/", time.Hour)
+		f.putText("a/legal/contract", body)
+		version := f.putText("b/legal/contract", body)
+		f.putText("a/legal/contract", "new")
+		f.putText("b/legal/contract", "new")
+		time.Sleep(time.Second)
+		f.setRetention("a/legal/", 2*time.Hour)
+		f.setRetention("b/legal/", 2*time.Hour)
+		f.setRetention("c/short/", time.Minute)
+		f.requireError(getError(f.client.SetRetention(f.Context(), "a/", 0, quire.AllowErasure())), quire.ErrPreconditionFailed, "finalize-upgrade")
+		f.requireError(f.putVersioningRule("b/", time.Minute), quire.ErrPermissionDenied, "finalize-upgrade")
+		time.Sleep(2 * time.Minute)
+		f.setRetention("c/", 0)
+		f.upgradeAndFinalize()
+		f.setRetention("a/", 0)
+		f.enableVersioning("b/", time.Minute)
+		f.passReadWindow()
+		time.Sleep(10 * time.Minute)
+		for _, prefix := range []string{"a/legal/", "b/legal/"} {
+			f.requireTree(prefix, version, tree{prefix + "contract": body})
+		}
+		f.requireError(getError(f.readTree(f.client, "b/", version)), quire.ErrSnapshotTooOld, "outside the retention")
+	})
+}
+
+func TestRetentionOfAVersionedBucketTakesOverTheEnclosingHistory(t *testing.T) {
+	runFixture(t, 1, func(f *fixture) {
+		f.setRetention("", time.Hour)
+		purged := f.putText("b/purged/a", "purged")
+		version := f.putText("b/kept/a", "retained")
+		f.putText("b/purged/a", "new")
+		f.putText("b/kept/a", "new")
+		requireValue(f.client.Purge(f.Context(), "b/purged/"))
+		f.enableVersioning("b/", time.Minute)
+		time.Sleep(10 * time.Minute)
+		f.setRetention("b/", 2*time.Hour)
+		f.setRetention("", 0)
+		f.passReadWindow()
+		time.Sleep(10 * time.Minute)
+		f.requireTree("b/kept/", version, tree{"b/kept/a": "retained"})
+		f.requireError(getError(f.readTree(f.client, "b/purged/", purged)), quire.ErrSnapshotTooOld, "precedes the purge")
 	})
 }
 
