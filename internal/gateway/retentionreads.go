@@ -67,7 +67,8 @@ func (p *planner) planVersioningRules(ctx context.Context, writes []write) error
 		}.FindHistoryLoss(ctx, table.Rules)
 		if err != nil {
 			return err
-		} else if refusal == nil {
+		}
+		if refusal == nil {
 			continue
 		} else if topology.GetClusterVersion(p.shards.view.GetState().Map.ClusterMap) < release.ClusterVersion6 {
 			// The caller's token may not read the enclosing prefix.
