@@ -13,9 +13,10 @@ The first form counted any member with another recovery, and so blocked one of t
 With five voters the proven images and the silent dormant voters must be a quorum, so this wait always exceeds f. It catches each image that precedes B's failure by more than about two log entries.
 
 The test of that found another defect in 1 of 10 runs. C ran and had the commits, but had lost the commit index that ends its dormancy. Its log did not count, B was elected without it, and B then exited as diverged.
-A dormant voter with the most recent log now sets the floor and may campaign: it receives no entry unless a leader has counted it. The model has no resumption beside a dormant voter, so neither rule is model-checked.
+A dormant voter with the most recent log now sets the floor and may campaign: it receives no entry unless a leader has counted it. [The model](bug-L93-stored-resumption-skips-dormant-voter.md#the-model) checks that floor, but not the comparison of the logs.
 
 **Still open.** An image from the moment of B's failure, or from the wait before `cluster resume`, gives A and B exactly the files of two voters that restart beside a dead one. They elect a leader without the commits, which stay on C.
+No rule can separate those two states, since neither running voter has a byte that differs. [If either has stored the resumption](bug-L93-stored-resumption-skips-dormant-voter.md), they wait for C.
 The gap keeps their versions from reuse. `TestKnownIssueImageAndLeftOutVoterSkipAResumedDormantVoter` shows it.
 
 | Option | Verdict |

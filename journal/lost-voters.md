@@ -62,7 +62,7 @@ A lost voter takes every step, so it also stands for a process that outlives its
 Without the fence, five voters lose a commit: A replicates to B, B is reverted and hears C, A replicates to C and commits, and B, D and E elect B.
 
 The fence raised the states of the five-voter bounds from 6.9 to 10.9 million. Dropping from a state's key the fields that only a later restart reads more than paid for that: all safe bounds took 249 s against 785 s, in one run each on a busy machine.
-The model of membership changes has no lost voters.
+The model of membership changes has lost voters only in [a resumption beside a dormant one](bug-L93-stored-resumption-skips-dormant-voter.md#the-model).
 
 **Five voters with a lost one and two restarts.** With two terms, the first model found a violation after 58 million states: B hears C, A commits on C and is reverted, and B then takes
 A's answer without a fence. The model ignored every restart of a voter that may be lost. The code does not: an answer with a new incarnation fails the round. The model now keeps such a round only

@@ -130,6 +130,7 @@ func (n *Node) startVoter(env environment.Environment, initialMap *topologypb.Cl
 		Environment: env, Directory: n.getPath(voterDirectory, "log"), Machine: machine,
 		InitialVoters: topology.NewMap(initialMap).GetVoterIDs(), IsFirstStart: n.member.IsFirstStart && !n.hasStoppedVoter,
 		Witnesses: &n.witnesses, DescribeMapWait: n.discovery.DescribeWait, Patches: n.logPatches, IsLogExpected: n.member.HasRaftLog(),
+		GetLastForcedRecovery: n.getLastForcedRecovery,
 	})
 	n.logPatches = logstore.Patches{}
 	if err != nil {
@@ -163,4 +164,14 @@ func (n *Node) startVoter(env environment.Environment, initialMap *topologypb.Cl
 	}).Close)
 	n.voter.Store(started)
 	return nil
+}
+
+// getLastForcedRecovery implements consensus.Config.GetLastForcedRecovery.
+func (n *Node) getLastForcedRecovery() (voterIDs []uint64, retainedIndex uint64) {
+	recoveries := n.member.ListRecoveriesWithGaps()
+	if len(recoveries) == 0 {
+		return nil, 0
+	}
+	last := recoveries[len(recoveries)-1]
+	return last.VoterIds, last.Retained.GetLogIndex()
 }

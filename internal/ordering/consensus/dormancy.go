@@ -88,6 +88,20 @@ func (n *Node) listDormantVoters() []uint64 {
 	return slices.DeleteFunc(slices.Clone(n.configuration.Voters), func(id uint64) bool { return !n.isDormant(id) })
 }
 
+// listForcedDormantVoters returns the dormant voters that a leader may have counted after a forced recovery. The exemption from
+// a recovery's answers applies to them again once a later configuration is committed.
+func (n *Node) listForcedDormantVoters(answers answerSet) []uint64 {
+	committed := answers.findCommittedConfiguration()
+	if n.config.GetLastForcedRecovery == nil || len(committed.GetDormantVoters()) == 0 {
+		return nil
+	}
+	voterIDs, retainedIndex := n.config.GetLastForcedRecovery()
+	if committed.Index > retainedIndex {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(committed.DormantVoters), func(id uint64) bool { return !slices.Contains(voterIDs, id) })
+}
+
 // waitForDormancyEnds returns once a leader has ended the dormancy of each voter that answers, and has had the time
 // to tell the others of that commit. Without this node they could not end it.
 func (n *Node) waitForDormancyEnds(ctx context.Context) {

@@ -104,7 +104,7 @@ type lossEvidence struct {
 	absentIDs, skippedIDs []uint64
 	// spareCount is the number of old images among the other voters that can hide no commit.
 	spareCount int
-	// revertedIDs is the result of listRevertedPartners with basisInactive.
+	// revertedIDs is the result of listRevertedPartners with basisInactive, or if only dormant voters are absent.
 	revertedIDs []uint64
 	// report compares floor with the witnesses, which were first asked at surveyStart.
 	floor       LogPosition
@@ -191,10 +191,13 @@ func (n *Node) collectLossEvidence(ctx context.Context, recoveryStart time.Time,
 		return evidence
 	}
 	_, evidence.floor = answers.findBounds()
-	if evidence.basis = n.findSkipBasis(ctx, loss, answers, absentIDs, evidence.floor, evidence.spareCount); evidence.basis == basisNone {
+	if evidence.basis = n.findSkipBasis(ctx, loss, answers, absentIDs, evidence.floor, evidence.spareCount); evidence.basis != basisNone {
+		evidence.absentIDs, evidence.skippedIDs = absentIDs, skippedIDs
+	} else if len(subtractIDs(absentIDs, answers.listSilentDormantVoters())) > 0 {
 		return evidence
 	}
-	if evidence.absentIDs, evidence.skippedIDs = absentIDs, skippedIDs; evidence.basis == basisInactive {
+	// While the recovery waits only for listForcedDormantVoters, the operator must learn what forbids another resumption.
+	if evidence.basis == basisInactive || evidence.basis == basisNone {
 		evidence.revertedIDs = answers.listRevertedPartners()
 	}
 	silentIDs := slices.DeleteFunc(slices.Clone(skippedIDs), func(id uint64) bool { return answers[id] != nil })

@@ -10,7 +10,7 @@ import (
 // Leaders follow a fixed plan of configurations that differ by one voter. A configuration takes effect on
 // a node when the node knows it as committed. An old image is any prefix of the node's log, so it has an
 // old configuration too; the empty prefix stands for a lost disk. An admission is one step, because
-// model_test.go covers the restarts between its answers.
+// model_test.go covers the restarts between its answers. dormancymodel_test.go adds resumptions and damaged logs.
 
 const maxModelEntries = 7
 
@@ -27,8 +27,19 @@ type membershipBounds struct {
 	boundsPastFaults bool
 	// completesPlanFirst allows restarts and elections only once the last configuration is committed.
 	completesPlanFirst bool
+	// startsAt is the index in the plan of the configuration that is committed before any restart or election.
+	startsAt uint8
+	// leftOut is the set of voters that one resumption may leave out. They count as faulty until they have stored it.
+	leftOut uint8
+	// exceedsFaultModel allows a minority of old images in addition to those voters.
+	exceedsFaultModel bool
+	// awaitsDormantVoters restricts the admissions without a leader to those in which the dormant voters answer.
+	awaitsDormantVoters bool
+	// allowsDamage lets any node lose a suffix of its log and keep its repair bound, in addition to a minority of old images.
+	allowsDamage bool
 	// The remaining fields weaken the rule.
-	ignoresNewerConfigurations, ignoresCommittedConfiguration bool
+	ignoresDormantFloor, ignoresRepairBounds, skipsResumedVoters bool
+	ignoresNewerConfigurations, ignoresCommittedConfiguration    bool
 	// countsUntilCommitted and countsBeforeCommitted count a voter while the start or the end of its dormancy is uncommitted.
 	countsUntilCommitted, countsBeforeCommitted bool
 	// countsStalledVoters lets a follower acknowledge the end of a dormancy from its memory, and then recover as after a restart.
@@ -74,6 +85,12 @@ type membershipNode struct {
 	responders uint8
 	// isCommitted is set on a leader whose whole log is committed.
 	isCommitted, isFaulty bool
+	// forcedIndex mirrors Node.forcedIndex, and lostVoters lossRecovery.confirmedIDs. A restart clears both.
+	forcedIndex, lostVoters uint8
+	// hasResumption is set once the node has stored the resumption. An old image lacks it.
+	hasResumption bool
+	// repairBound is the position that the log had before damage, until the node has reached its floor.
+	repairBound uint8
 }
 
 func (n *membershipNode) followTerm(term uint8) {
@@ -85,7 +102,7 @@ func (n *membershipNode) followTerm(term uint8) {
 
 func (n *membershipNode) checkFloor() {
 	if n.log.getPosition() >= n.floor {
-		n.floor, n.isFaulty = 0, false
+		n.floor, n.isFaulty, n.repairBound = 0, false, 0
 	}
 }
 
@@ -94,7 +111,9 @@ type membershipState struct {
 	committed modelLog
 	// leaderTerms is the set of terms that had a leader.
 	leaderTerms, newestConfiguration, restartCount uint8
-	hasTwoLeaders, hasLostCommit                   bool
+	hasTwoLeaders, hasLostCommit, hasResumed       bool
+	// resumedConfiguration is the newest one in the log that the resumption has retained.
+	resumedConfiguration uint8
 }
 
 func (s *membershipState) findViolation() string {
@@ -114,6 +133,16 @@ func (s *membershipState) selectNodes(isSelected func(*membershipNode) bool) (no
 		}
 	}
 	return nodeSet
+}
+
+func (s *membershipState) restartNode(i int, image membershipNode) {
+	s.nodes[i] = membershipNode{role: roleAskingAll, term: image.term, log: image.log, configuration: image.configuration, isFaulty: image.isFaulty, repairBound: image.repairBound,
+		hasResumption: image.hasResumption}
+	for j := range s.nodes {
+		if s.nodes[j].role == roleCandidate {
+			s.nodes[j].responders &^= 1 << i
+		}
+	}
 }
 
 type membershipModel struct {
@@ -137,8 +166,11 @@ func (m *membershipModel) getDormantVoters(node *membershipNode) (nodeSet uint8)
 	case m.countsBeforeCommitted:
 		return m.dormant[newest]
 	}
-	for _, dormant := range m.dormant[node.configuration : newest+1] {
-		nodeSet |= dormant
+	forced := node.log.getPrefix(node.forcedIndex)
+	for configuration := node.configuration; configuration <= newest; configuration++ {
+		if forced.length == 0 || configuration > forced.getLastEntry().configuration {
+			nodeSet |= m.dormant[configuration]
+		}
 	}
 	return nodeSet
 }
@@ -147,6 +179,9 @@ func (m *membershipModel) isWithinFaultModel(s *membershipState) bool {
 	faulty, oldest := s.selectNodes(func(node *membershipNode) bool { return node.isFaulty }), s.committed.getLastEntry().configuration
 	if m.boundsPastFaults {
 		oldest = 0
+	}
+	if s.hasResumed && !m.exceedsFaultModel {
+		faulty |= m.leftOut &^ s.selectNodes(func(node *membershipNode) bool { return node.hasResumption })
 	}
 	return !slices.ContainsFunc(m.plan[oldest:s.newestConfiguration+1], func(voters uint8) bool {
 		return 2*bits.OnesCount8(faulty&voters) >= bits.OnesCount8(voters)
@@ -161,10 +196,11 @@ func (m *membershipModel) applyStep(state *membershipState, step modelStep, chan
 }
 
 func (m *membershipModel) expandState(state *membershipState) {
-	if m.completesPlanFirst && int(state.committed.getLastEntry().configuration) < len(m.plan)-1 {
+	if m.completesPlanFirst && int(state.committed.getLastEntry().configuration) < len(m.plan)-1 || state.committed.getLastEntry().configuration < m.startsAt {
 		m.expandLeader(state, 0)
 		return
 	}
+	m.expandResumption(state)
 	for i := range m.nodeCount {
 		m.expandRestarts(state, i)
 		switch state.nodes[i].role {
@@ -237,10 +273,13 @@ func (m *membershipModel) expandLeader(state *membershipState, i int) {
 		}
 	}
 	for j, follower := range state.nodes {
-		if j != i && members>>j&1 == 1 && follower.role <= roleLeader && follower.term <= leader.term {
+		// A dormant voter gets no entries, but may get a snapshot.
+		isReachable := m.getDormantVoters(leader)>>j&1 == 0 || leader.isCommitted
+		if j != i && members>>j&1 == 1 && follower.role <= roleLeader && follower.term <= leader.term && isReachable {
 			m.applyStep(state, modelStep{"replicates to", i, j}, func(s *membershipState, node, other *membershipNode) {
 				other.followTerm(node.term)
 				other.log, other.configuration = node.log, max(other.configuration, node.configuration)
+				other.hasResumption = other.hasResumption || node.hasResumption
 				other.checkFloor()
 				m.countAcknowledgement(s, node, j)
 			})
@@ -259,14 +298,9 @@ func (m *membershipModel) expandRestarts(state *membershipState, i int) {
 		return
 	}
 	restartNode := func(action string, image membershipNode) {
-		m.applyStep(state, modelStep{action, i, i}, func(s *membershipState, node, _ *membershipNode) {
-			*node = membershipNode{role: roleAskingAll, term: image.term, log: image.log, configuration: image.configuration, isFaulty: image.isFaulty}
+		m.applyStep(state, modelStep{action, i, i}, func(s *membershipState, _, _ *membershipNode) {
+			s.restartNode(i, image)
 			s.restartCount++
-			for j := range s.nodes {
-				if s.nodes[j].role == roleCandidate {
-					s.nodes[j].responders &^= 1 << i
-				}
-			}
 		})
 	}
 	current := state.nodes[i]
@@ -277,35 +311,45 @@ func (m *membershipModel) expandRestarts(state *membershipState, i int) {
 		for configuration := last.committedConfiguration; configuration <= min(last.configuration, current.configuration); configuration++ {
 			restartNode("restarts on an old image", membershipNode{term: last.term, log: log, configuration: configuration, isFaulty: true})
 		}
+		if m.allowsDamage && length < current.log.length {
+			restartNode("restarts with a damaged log", membershipNode{
+				term: current.term, log: log, configuration: last.committedConfiguration, isFaulty: current.isFaulty, repairBound: max(current.repairBound, current.log.getPosition()),
+				hasResumption: current.hasResumption,
+			})
+		}
 	}
 }
 
 func (m *membershipModel) expandAdmissions(state *membershipState, i int) {
-	admitNode := func(step modelStep, term, floor uint8) {
+	admitNode := func(step modelStep, responders, term, floor, activeFloor uint8) {
 		m.applyStep(state, step, func(_ *membershipState, node, _ *membershipNode) {
+			node.hasResumption = state.sharesResumption(responders)
 			node.followTerm(max(node.term, term))
-			node.closedTerm, node.floor = node.term, floor
+			node.closedTerm, node.floor, node.lostVoters, node.repairBound = node.term, floor, 0, min(node.repairBound, floor)
+			if activeFloor < floor && node.log.getPosition() == floor {
+				node.forcedIndex = max(node.forcedIndex, node.log.length)
+			}
 			node.checkFloor()
 		})
 	}
 	for j := range m.nodeCount {
 		leader := &state.nodes[j]
 		if leader.role == roleLeader && m.hasQuorum(leader, state.selectNodes(func(node *membershipNode) bool { return node.role <= roleLeader && node.term == leader.term })) {
-			admitNode(modelStep{"is admitted by", i, j}, leader.term, leader.log.getPosition())
+			admitNode(modelStep{"is admitted by", i, j}, 1<<i|1<<j, leader.term, leader.log.getPosition(), leader.log.getPosition())
 		}
 	}
 	for responders := range uint8(1 << m.nodeCount) {
 		if responders>>i&1 == 0 {
 			continue
 		}
-		if term, floor, isSufficient := m.evaluateAnswers(state, i, responders); isSufficient {
-			admitNode(modelStep{"is admitted without a leader", i, i}, term, floor)
+		if term, floor, activeFloor, isSufficient := m.evaluateAnswers(state, i, responders); isSufficient {
+			admitNode(modelStep{"is admitted without a leader", i, i}, responders, term, floor, activeFloor)
 		}
 	}
 }
 
-// evaluateAnswers mirrors listMissingVoters and getBounds.
-func (m *membershipModel) evaluateAnswers(state *membershipState, asker int, responders uint8) (term, floor uint8, isSufficient bool) {
+// evaluateAnswers mirrors listAbsentVoters, listForcedDormantVoters, findBounds and getBounds.
+func (m *membershipModel) evaluateAnswers(state *membershipState, asker int, responders uint8) (term, floor, activeFloor uint8, isSufficient bool) {
 	var committed, newest, mapConfiguration uint8
 	// A seed that the asker knows as a present or former member need not answer.
 	seeds := m.seeds
@@ -327,11 +371,21 @@ func (m *membershipModel) evaluateAnswers(state *membershipState, asker int, res
 	for j, node := range state.nodes {
 		if responders>>j&1 == 1 {
 			if term = max(term, node.term); (m.plan[committed]&^m.dormant[committed])>>j&1 == 1 {
+				activeFloor = max(activeFloor, node.log.getPosition())
+			}
+			if m.plan[committed]>>j&1 == 1 && !m.ignoresDormantFloor {
 				floor = max(floor, node.log.getPosition())
 			}
 		}
 	}
-	return term, floor, required&^responders == 0
+	if state.sharesResumption(responders) && committed <= state.resumedConfiguration && !m.skipsResumedVoters {
+		required |= m.dormant[committed] &^ m.leftOut
+	}
+	absent := required&^responders | m.findUncountedVoters(state, required, responders, m.plan[committed], activeFloor)
+	if m.awaitsDormantVoters {
+		absent |= m.dormant[committed] &^ responders
+	}
+	return term, max(floor, activeFloor), activeFloor, absent&^state.nodes[asker].lostVoters == 0
 }
 
 // checkMembershipModel returns the results of exploreStates.

@@ -80,6 +80,9 @@ type Config struct {
 	// DescribeMapWait, if set, returns why the map in View may be outdated, or "" if no node that could be
 	// reached since recoveryStart has a newer one. It must not block or call the Node.
 	DescribeMapWait func(recoveryStart time.Time) string
+	// GetLastForcedRecovery, if set, returns the voters and the last retained index of the newest forced recovery or resumption
+	// that the node has stored, or zero values. It must not block or call the Node.
+	GetLastForcedRecovery func() (voterIDs []uint64, retainedIndex uint64)
 	// Witnesses, if set, lets the node recover without lost voters.
 	Witnesses Witnesses
 	// Patches is the result of FetchPatches of the previous Node on Directory, if any.

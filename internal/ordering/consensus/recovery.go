@@ -82,7 +82,7 @@ func (n *Node) isSufficient(answers, previous answerSet) bool {
 
 // listAbsentVoters returns the voters whose answers are missing or worthless.
 func (n *Node) listAbsentVoters(answers answerSet) []uint64 {
-	return slices.Sorted(slices.Values(append(n.listMissingVoters(answers), answers.listUncountedVoters()...)))
+	return slices.Sorted(slices.Values(append(n.listMissingVoters(answers), answers.listUncountedVoters(n.listForcedDormantVoters(answers)...)...)))
 }
 
 func (n *Node) describeMapWait() string {
@@ -94,9 +94,9 @@ func (n *Node) describeMapWait() string {
 
 // listMissingVoters returns the required voters without an answer. The voters of the node's map are
 // required too, since the answers may predate their promotion. One that is leaving is exempt, if the
-// logs in answers have every entry that the node knows as committed.
+// logs in answers have every entry that the node knows as committed. So is a dormant one, unless a forced recovery may have counted it.
 func (n *Node) listMissingVoters(answers answerSet) []uint64 {
-	ids, members := answers.listRequiredVoters(), n.config.View.GetState().Map.Nodes
+	ids, members := append(answers.listRequiredVoters(), n.listForcedDormantVoters(answers)...), n.config.View.GetState().Map.Nodes
 	_, floor := answers.getBounds()
 	isMapInLog := n.config.View.Observed.GetPosition().IsInLog(floor.Term, floor.Index)
 	dormantIDs := answers.findCommittedConfiguration().GetDormantVoters()

@@ -80,7 +80,10 @@ func (n *Node) describeWait() string {
 	if evidence := r.loss.evidence; len(evidence.skippedIDs) > 0 && !r.isAdmitted {
 		return fmt.Sprintf("voters %v are %s: %s", evidence.skippedIDs, evidence.basis.describeVoters(), cmp.Or(evidence.describeObstacle(time.Now()), "recovering without them"))
 	}
-	if ids := r.answers.listUncountedVoters(); len(ids) > 0 && !r.isAdmitted && len(missingVoters) == 0 {
+	if evidence := r.loss.evidence; len(evidence.report.AheadIDs)+len(evidence.revertedIDs) > 0 && !r.isAdmitted {
+		return fmt.Sprintf("voters %v have not answered: %s", missingVoters, evidence.describeObstacle(time.Now()))
+	}
+	if ids := r.answers.listUncountedVoters(n.listForcedDormantVoters(r.answers)...); len(ids) > 0 && !r.isAdmitted && len(missingVoters) == 0 {
 		return fmt.Sprintf("the damaged logs of voters %v may have had entries that no other voter has. If a voter runs on an old image, start it on its current disk. "+
 			"Otherwise those entries were not committed, so %s", ids, resumeAdvice)
 	}
@@ -102,7 +105,7 @@ func (n *Node) GetRecoveryReport() RecoveryReport {
 		if report.MissingVoters, report.RevertedIDs = n.listMissingVoters(r.answers), r.loss.evidence.revertedIDs; len(report.RevertedIDs) > 0 {
 			report.MissingVoters = append(report.MissingVoters, r.answers.listSilentDormantVoters()...)
 		}
-		report.DamagedVoters, report.AheadIDs = r.answers.listUncountedVoters(), r.loss.evidence.report.AheadIDs
+		report.DamagedVoters, report.AheadIDs = r.answers.listUncountedVoters(n.listForcedDormantVoters(r.answers)...), r.loss.evidence.report.AheadIDs
 	}
 	if len(r.repairPeers) > 0 && !r.isAdmitted {
 		report.StoredCommit = LogPosition{n.storedCommit.Term, n.storedCommit.Index}

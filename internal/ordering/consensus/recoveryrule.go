@@ -14,7 +14,7 @@ import (
 //     quorum of followers do not suffice: the leader may still count a forgotten acknowledgement.
 //   - Two answers from every other voter, with no restart between them, so that all answers held at
 //     one instant. Recovering nodes answer too, so a cluster returns from a power loss by itself.
-//     Dormant voters are exempt (dormancy.go).
+//     Dormant voters are exempt, unless a forced recovery may have counted them (dormancy.go).
 //
 // An old image also has an old configuration. So the second case needs the newest cluster map that the
 // node can find (Config.DescribeMapWait), and an answer from the voters of that map too.
@@ -96,9 +96,10 @@ func (answers answerSet) listVotersWithLostEntries(ids []uint64) []uint64 {
 }
 
 // listUncountedVoters returns the required voters whose lost entries make their answers worthless. If only a minority
-// of the voters is recovering or damaged, those are no worse than old images, and the result is nil.
-func (answers answerSet) listUncountedVoters() []uint64 {
-	ids := slices.DeleteFunc(answers.listRequiredVoters(), func(id uint64) bool {
+// of the voters is recovering or damaged, those are no worse than old images, and the result is nil. forcedDormantIDs are required too.
+func (answers answerSet) listUncountedVoters(forcedDormantIDs ...uint64) []uint64 {
+	required := answers.listRequiredVoters()
+	ids := slices.DeleteFunc(append(required, subtractIDs(forcedDormantIDs, required)...), func(id uint64) bool {
 		return answers[id] != nil && !answers[id].IsRecovering && !answers[id].IsDamaged
 	})
 	if 2*len(ids) < len(answers.findCommittedConfiguration().GetVoters()) {

@@ -97,6 +97,47 @@ func TestImageFromADormancyLosesNoCommit(t *testing.T) {
 	})
 }
 
+// The image has the resumption, but no entry of the leader that counted the dormant voter.
+func TestStoredResumptionRequiresItsDormantVoter(t *testing.T) {
+	t.Parallel()
+	for _, isVoterLost := range []bool{false, true} {
+		t.Run(fmt.Sprint("isVoterLost=", isVoterLost), func(t *testing.T) {
+			runCluster(t, testcluster.Options{NodeCount: 3}, func(t *testing.T, f *fixture) {
+				running, dead := f.killMinority()
+				f.Kill(running[1])
+				f.Restart(dead[0])
+				time.Sleep(returnTimeout)
+				resumed := make(chan error, 1)
+				go func() { resumed <- f.resumeCluster(running[0]) }()
+				time.Sleep(4 * time.Second)
+				image := f.CopyDisk(running[0])
+				f.requireNoError(<-resumed)
+				if !isVoterLost {
+					f.requireCommit(f.Connect(running[0]))
+				}
+				f.CutPower(0, 1, 2)
+				f.ReplaceDisk(running[0], image)
+				f.restartNodes(running...)
+				time.Sleep(30 * time.Second)
+				if _, err := f.Connect(running...).Stat(t.Context(), "absent"); !errors.Is(err, quire.ErrUnavailable) {
+					t.Fatalf("a read without the dormant voter returned %v, expected unavailable", err)
+				}
+				if isVoterLost {
+					f.requireNoError(f.resumeCluster(running[0]))
+					f.requireCommit(f.Connect(running...))
+					// The second resumption has not counted the dormant voter.
+					f.CutPower(running...)
+					f.restartNodes(running...)
+				} else {
+					f.Restart(dead[0])
+				}
+				f.requireCommit(f.Connect(running...))
+				f.requireObjects()
+			})
+		})
+	}
+}
+
 func TestForcedRecoveryCountsADormantVoter(t *testing.T) {
 	t.Parallel()
 	for _, restartCount := range []int{0, 1, 2} {
