@@ -5,6 +5,7 @@ import (
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/rpc/api"
 )
 
 // maxSurvivorScanCount bounds the search for the latest change that a forced recovery has kept.
@@ -73,7 +74,8 @@ func (r *request) findSurvivors(start *historyStart) (keyspace.SurvivorSeconds, 
 	}
 	completed, itemCount := *start, 0
 	completed.survivors = keyspace.SurvivorSeconds{}
-	for item, err := range r.server.callers.root.Scan(r.ctx, "", quire.Recursive()) {
+	// An unfinished restore of any prefix only removes survivors, so its fence does not matter.
+	for item, err := range r.server.callers.root.Scan(api.WithIgnoredRestore(r.ctx), "", quire.Recursive()) {
 		if err != nil {
 			return nil, err
 		}
