@@ -1,4 +1,4 @@
-# H95: a purge ended the download of a version that only a retention kept
+# H95, SEC27: a purge ended the download of a version that only a retention kept
 
 **Found by** a model-made tester, as the rest of [H43](bug-H43-purge-breaks-pinned-listing.md).
 
@@ -7,7 +7,7 @@
 **Fix.** All three now ignore a purge above the pinned history snapshot. A read does so only while the replica's floor is at or below that snapshot, before and after it has read the rows.
 It must still apply the earlier purges of the prefix, so the table stores their commits until no pin precedes them. If they are unknown, as in a table of 0.5.0, every purge applies.
 
-They were dropped by the next sweep before, despite a pin. By reading, a second purge then let a snapshot from between the two read what the first had purged.
+**SEC27.** A restart or a sweep dropped those commits before, despite a pin. In the simulation, a second purge then let a history snapshot from between the two read what the first had purged.
 
 A backup reads its bodies at a fresh history snapshot, and at its own only after an erasure. So a purge still keeps bodies out of a running backup, as `TestPurgeReachesLaterBackups` requires.
 

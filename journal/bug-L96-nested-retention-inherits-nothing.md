@@ -14,3 +14,4 @@ A transfer now gives each rule the lowest horizon of the source's rules around i
 **Cost.** A shorter lifecycle lists the retentions under its bucket. Before the finalization, a purge under the nested retention can cause that refusal needlessly.
 
 **Tests.** `TestNestedRetentionFromBeforeTheUpgradeKeepsTheEnclosingHistory`, `TestRetentionOfAVersionedBucketTakesOverTheEnclosingHistory`, `TestTransferKeepsAHorizonThatALaterCommitHasInherited`.
+The tester's two scripts pass, the first also without the finalization (one run each).

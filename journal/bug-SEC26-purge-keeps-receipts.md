@@ -12,4 +12,4 @@
 
 **Cost.** A purge lists the hidden keys of its buckets. A resend of a purged object's completion gets `NoSuchUpload`, and writes nothing.
 
-**Test.** `TestPurgeDeletesTheReceiptsOfReplacedObjects`.
+**Test.** `TestPurgeDeletesTheReceiptsOfReplacedObjects`. The tester's script passes (one run).

@@ -115,7 +115,11 @@ func (r revertPlan) planWrites(ctx context.Context, pinSource sourcePinner) erro
 	}
 	destinations := newEntryStream(r.shards, r.snapshot, w.destination, cursor.position, w.isRecursive)
 	readRange, keyCount := destinations.options.Range, 0
-	writtenBodies := bodyCounts{}
+	writtenBodies, reservedBytes := bodyCounts{}, 0
+	isIrreversible, err := r.isIrreversibleBatch(ctx)
+	if err != nil {
+		return err
+	}
 	for ; ; keyCount++ {
 		sourceSuffix, sourceErr := sources.peekSuffix(ctx)
 		destinationSuffix, destinationErr := destinations.peekSuffix(ctx)
@@ -127,9 +131,9 @@ func (r revertPlan) planWrites(ctx context.Context, pinSource sourcePinner) erro
 			r.result.NextStart = cursor.encodeNextStart(keyspace.MaxBound)
 			break
 		}
-		if w.past.Batched && (keyCount >= maxRevertBatchKeyCount || r.isBatchFull(cursor.pass)) {
+		if w.past.Batched && (keyCount >= maxRevertBatchKeyCount || r.isBatchFull(cursor.pass, reservedBytes)) {
 			r.result.NextStart = cursor.encodeNextStart(suffix)
-			if err := r.deleteMovedObjects(ctx, sources, destinations, writtenBodies); err != nil {
+			if err := r.completeMoves(ctx, cursor.pass, sources, destinations, writtenBodies); err != nil {
 				return err
 			}
 			break
@@ -140,9 +144,10 @@ func (r revertPlan) planWrites(ctx context.Context, pinSource sourcePinner) erro
 		} else if old != nil && object.GetUsage(old).Bytes >= object.GetUsage(current).Bytes {
 			continue
 		}
-		if cursor.pass == pairingPass && w.key == w.destination {
-			writtenBodies.addBody(old, 1)
-			writtenBodies.addBody(current, -1)
+		if (isIrreversible || cursor.pass == pairingPass && w.key == w.destination) && !isSameObject(old, current) {
+			if writtenBodies.addReplacement(old, current) {
+				reservedBytes += keyspace.MaxKeyBytes + len(current)
+			}
 		}
 		if err := r.revertKey(suffix, old, current); err != nil {
 			return err

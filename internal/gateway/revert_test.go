@@ -163,6 +163,42 @@ func TestBatchedRevertWithoutARetentionUndoesWholeMoves(t *testing.T) {
 	})
 }
 
+func TestStoppedRevertWithoutARetentionLosesNoMovedObject(t *testing.T) {
+	for name, isSwap := range map[string]bool{"move": false, "swap": true} {
+		t.Run(name, func(t *testing.T) {
+			runWithOptions(t, testcluster.Options{NodeCount: 1}, func(f *fixture) {
+				const keyCount = 10_100
+				moveDirectory := func(from, to string) { f.commitWrites(newMove(&quirev1.Transfer{From: from, To: to, Recursive: true})) }
+				if isSwap {
+					f.putNumberedKeys("t/a/", keyCount, "a")
+				}
+				version := f.putNumberedKeys("t/z/", keyCount, "zzz")
+				expected, err := f.client.GetUsage(f.Context(), "t/", 0)
+				requireErrorIs(f.T, err, nil)
+				if isSwap {
+					moveDirectory("t/a/", "t/m/")
+				}
+				if moveDirectory("t/z/", "t/a/"); isSwap {
+					moveDirectory("t/m/", "t/z/")
+				}
+				for past := (&quirev1.PastSource{Version: version, Batched: true}); ; {
+					response, err := api.Commit.Call(f.Context(), f.peers[0], &quirev1.CommitRequest{Writes: []*quirev1.Write{newRevert("t/", past)}})
+					requireErrorIs(f.T, err, nil)
+					if usage, err := f.client.GetUsage(f.Context(), "t/", 0); err != nil || usage.Bytes != expected.Bytes {
+						f.Fatalf("after a batch, the objects have %d bytes (error %v), expected %d", usage.Bytes, err, expected.Bytes)
+					}
+					if past.Start = response.Revert.GetNextStart(); len(past.Start) == 0 {
+						break
+					}
+				}
+				if usage, err := f.client.GetUsage(f.Context(), "t/z/", 0); err != nil || usage.Bytes != keyCount*int64(len("zzz")) {
+					f.Fatalf("t/z/ has %d bytes (error %v), expected those of its %d objects", usage.Bytes, err, keyCount)
+				}
+			})
+		})
+	}
+}
+
 func TestImportOfNestedRetentionsFromALogNeedsACurrentClient(t *testing.T) {
 	runWithOptions(t, testcluster.Options{NodeCount: 1}, func(f *fixture) {
 		f.commitWrites(newPut(keyspace.HistoryImportKey, ""))

@@ -4,10 +4,15 @@ import (
 	"context"
 	"crypto/sha256"
 	"maps"
+	"strings"
 
+	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
 )
+
+// maxDisplacementScanCount bounds the scans of one batch for objects that have replaced each other.
+const maxDisplacementScanCount = 8
 
 // bodyCounts has, by digest, how many more objects with a body a batch writes than it replaces or deletes.
 type bodyCounts map[[sha256.Size]byte]int
@@ -27,13 +32,86 @@ func (c bodyCounts) addBody(descriptor []byte, count int) {
 	}
 }
 
-// isBatchFull leaves room in the pairingPass for the delete of a longest key for each write.
-func (r revertPlan) isBatchFull(pass revertPass) bool {
-	byteCount := r.operandBytes
+// addReplacement counts the write of old over current, and reports whether the body of current may then lack a key.
+func (c bodyCounts) addReplacement(old, current []byte) (isDisplaced bool) {
+	c.addBody(old, 1)
+	c.addBody(current, -1)
+	digest, isPresent := parseBodyDigest(current)
+	return isPresent && c[digest] < 0
+}
+
+// isIrreversibleBatch reports whether the plan is a batch in place, and no retention keeps the objects that it replaces.
+func (r revertPlan) isIrreversibleBatch(ctx context.Context) (bool, error) {
+	w := r.write
+	if !w.past.Batched || !w.isRecursive || w.key != w.destination {
+		return false, nil
+	}
+	rule, err := r.shards.findRetention(ctx, w.key, r.snapshot)
+	return rule == nil || !strings.HasPrefix(w.key, rule.Prefix), err
+}
+
+// isBatchFull leaves reservedBytes for restoreDisplacedObjects, and in the pairingPass room for the delete of a longest key for each write.
+func (r revertPlan) isBatchFull(pass revertPass, reservedBytes int) bool {
+	byteCount := r.operandBytes + reservedBytes
 	if pass == pairingPass {
 		byteCount += int(r.result.WrittenCount) * keyspace.MaxKeyBytes
 	}
 	return r.writeCount >= maxRevertBatchWriteCount || byteCount >= maxRevertBatchBytes
+}
+
+// completeMoves adds the later keys that a batch must revert too, so that a revert can stop after it.
+func (r revertPlan) completeMoves(ctx context.Context, pass revertPass, sources, destinations *entryStream, writtenBodies bodyCounts) error {
+	revertedSuffixes := map[string]bool{}
+	for scanCount, hasDisplaced := 0, true; hasDisplaced; scanCount++ {
+		if scanCount == maxDisplacementScanCount {
+			return errcode.New(errcode.TooLarge, "objects under %q have replaced each other, so a batch could lose some; revert without batches, or first set a retention for that prefix", r.write.key)
+		}
+		var err error
+		// The copies of the streams start at the end of the batch.
+		if hasDisplaced, err = r.restoreDisplacedObjects(ctx, new(*sources), new(*destinations), writtenBodies, revertedSuffixes); err != nil {
+			return err
+		}
+	}
+	if pass != pairingPass {
+		return nil
+	}
+	return r.deleteMovedObjects(ctx, sources, destinations, writtenBodies)
+}
+
+// restoreDisplacedObjects consumes the streams after a batch. For each body that the batch removes, it reverts one later key
+// that needs this body. It reports whether that has removed other bodies.
+func (r revertPlan) restoreDisplacedObjects(ctx context.Context, sources, destinations *entryStream, writtenBodies bodyCounts, revertedSuffixes map[string]bool) (hasDisplaced bool, err error) {
+	missingCount := 0
+	for _, count := range writtenBodies {
+		missingCount += max(0, -count)
+	}
+	for missingCount > 0 {
+		suffix, err := sources.peekSuffix(ctx)
+		if err != nil || suffix == keyspace.MaxBound {
+			return hasDisplaced, err
+		}
+		old := sources.takeDescriptor(suffix)
+		if digest, _ := parseBodyDigest(old); writtenBodies[digest] >= 0 || revertedSuffixes[suffix] {
+			continue
+		}
+		destinations.skipToSuffix(suffix)
+		if _, err := destinations.peekSuffix(ctx); err != nil {
+			return false, err
+		}
+		current := destinations.takeDescriptor(suffix)
+		if isSameObject(old, current) {
+			continue
+		}
+		if revertedSuffixes[strings.Clone(suffix)] = true; writtenBodies.addReplacement(old, current) {
+			hasDisplaced = true
+		} else {
+			missingCount--
+		}
+		if err := r.revertKey(suffix, old, current); err != nil {
+			return false, err
+		}
+	}
+	return hasDisplaced, nil
 }
 
 // deleteMovedObjects consumes the streams after a batch. For each of writtenBodies, it deletes one later key that has this body
