@@ -64,6 +64,10 @@ func (r *historyReplay) replayHistory(ctx context.Context, restored *manifest) (
 	if err := prefetchInOrder(ctx, r.point.chain, segmentPrefetchCount, r.files.readSegment, r.addLogEvents); err != nil {
 		return err
 	}
+	// The log omits the commits without a change, which may end the point.
+	if count := len(r.horizons.Versions); count > 0 && keyspace.IsSameHistory(r.horizons.Versions[count-1].Last, r.point.version) {
+		r.horizons.Versions[count-1].Last = max(r.horizons.Versions[count-1].Last, r.point.version)
+	}
 	err = r.files.visitObjects(ctx, restored, func(info *quire.ObjectInfo) error {
 		return r.db.setValue(scratchLiveBody, info.SHA256, []byte(info.Key))
 	})

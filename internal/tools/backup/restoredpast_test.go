@@ -49,3 +49,25 @@ func TestTimeBeforeAPrefixRestoreResolvesInARestoredCluster(t *testing.T) {
 		}
 	})
 }
+
+func TestRestoredVersionWithoutAChangeIsReadable(t *testing.T) {
+	runWithTenantBackup(t, func(f *tenantFixture) {
+		setRetention(f.T, f.other, "acme/")
+		running := startFollower(f.T, f.other, f.options)
+		running.waitUntilCurrent()
+		written, err := f.other.Put(f.Context(), "acme/first", []byte("restored"))
+		requireNoError(f, err)
+		unchanged, err := f.other.RevertPrefix(f.Context(), "acme/", written.Version)
+		requireNoError(f, err)
+		f.putObject("acme/first", "later")
+		requireNoError(f, running.stopFollowing())
+
+		f.options.Version = unchanged.Version
+		destination := testcluster.Start(f.T, testcluster.Options{NodeCount: 1})
+		requireNoError(f, discardResult(Restore(f.Context(), destination.Connect(), f.options)))
+		results, err := destination.Connect().ReadAt(f.Context(), unchanged.Version, quire.Reads{Gets: []string{"acme/first"}})
+		if err != nil || string(results.Gets[0].Body) != "restored" {
+			f.Errorf("the read at version %d returned %+v and error %v, expected the restored body", unchanged.Version, results, err)
+		}
+	})
+}
