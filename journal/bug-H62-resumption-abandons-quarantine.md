@@ -22,7 +22,7 @@ The copy changes no checkpoint and no journal block, so after any failure the no
 **Rejected on paper.** Leaving recoveries out of the name: they can drop commits, and a replica that could not read those has not been rewound. Restoring first and rewinding in place: one damaged page would then keep a node
 from starting whose peers have everything.
 
-**What remains.** A store that has run for over a read window past the proven version has no state to rewind to. It is kept and logged, like the replicas of `TestKnownIssueRecoveryFromBeforeTheReadWindowLosesObjects`.
+**What remains.** A store that has run for over a read window past the proven version has no state to rewind to. It is kept and logged (`TestKnownIssueQuarantinedStoreAboveItsReadFloorIsNotRewound`).
 By reading, a retained commit above the proven version is only in the original files if the dropped history has reclaimed its bundle. Both need `cluster recover` from old images.
 The certifier's quarantine is unchanged, since a voter gets that state from the new leader.
 

@@ -35,4 +35,4 @@ The new cases take about 60 s of processor time and 2.2 GB. The model has no wit
 and [KH22](bug-KH22-voter-in-a-later-term.md) are outside it. Five voters were not explored with a resumption beside dormant ones.
 
 **Tests.** `TestStoredResumptionRequiresItsDormantVoter` fails without the fix, and `TestDamagedLogIsUncountedBesideARecoveringForcedDormantVoter` has its second part. On three processes the earlier build answered 404.
-With the first part the read got 503 until C ran, and then the object. Each ran once.
+That was one run. With the fix the read got 503 until C ran, and then the object, in both of two runs.

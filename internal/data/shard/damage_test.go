@@ -17,6 +17,7 @@ import (
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/testing/faultfs"
+	"github.com/palisade-docs/quire/internal/testing/knownissue"
 )
 
 // readErrorCluster is a cluster whose replicas all fail their reads at the same time.
@@ -180,6 +181,28 @@ func TestRewindOfAQuarantinedStoreOmitsDroppedCommits(t *testing.T) {
 			c.checkReplica(1, version, keyspace.FullRange)
 		})
 	}
+}
+
+// The dropped history has lasted for over a read window, so the store has reclaimed the state at the proven version.
+func TestKnownIssueQuarantinedStoreAboveItsReadFloorIsNotRewound(t *testing.T) {
+	knownissue.ExpectFailure(t, "the store is still quarantined")
+	runCluster(t, 1, []shardSpec{newShard("", 1)}, func(t *testing.T, cluster *testCluster) {
+		c := &readErrorCluster{testCluster: cluster, ids: []topology.NodeID{1}, devices: make([]faultfs.Device, 1)}
+		version := c.fillAndTruncate(100)
+		c.restartNodes(true)
+		c.updateWatermarks(func(watermarks *topologypb.Watermarks) { watermarks.JournalFloor, watermarks.ReadFloor = version, version })
+		time.Sleep(2 * checkpointInterval)
+		c.fillAndTruncate(1)
+		c.failReads("/store", func() { c.restartNodes(true) })
+		c.options.HistoryID, c.options.EarlierHistories = 1, []EarlierHistory{{LastProvenVersion: version - 10}}
+		env := c.RestartNode(1, c.cutPower(1))
+		if err := RewindQuarantinedStore(t.Context(), env, replicaDirectory, c.options, "preserved"); err != nil {
+			t.Fatal(err)
+		}
+		if c.openReplica(1); c.replicas[1].hasQuarantinedStore() {
+			t.Errorf("the store is still quarantined, expected its state at version %d", version-10)
+		}
+	})
 }
 
 // The store in use has the only copy, and becomes unreadable before the removal of an earlier quarantined one.
