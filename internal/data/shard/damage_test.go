@@ -190,7 +190,9 @@ func TestKnownIssueQuarantinedStoreAboveItsReadFloorIsNotRewound(t *testing.T) {
 		c := &readErrorCluster{testCluster: cluster, ids: []topology.NodeID{1}, devices: make([]faultfs.Device, 1)}
 		version := c.fillAndTruncate(100)
 		c.restartNodes(true)
-		c.updateWatermarks(func(watermarks *topologypb.Watermarks) { watermarks.JournalFloor, watermarks.ReadFloor = version, version })
+		c.updateWatermarks(func(watermarks *topologypb.Watermarks) {
+			watermarks.JournalFloor, watermarks.ReadFloor = version, version
+		})
 		time.Sleep(2 * checkpointInterval)
 		c.fillAndTruncate(1)
 		c.failReads("/store", func() { c.restartNodes(true) })
