@@ -6,4 +6,4 @@
 
 **Fix.** The scan ignores fences. It counts only objects from before the resumption, and yields a lower bound, which a partial restore can only lower. No cost.
 
-**Test.** `TestSurvivorsAreFoundDuringTheRestoreOfAnotherPrefix`.
+**Test.** `TestSurvivorsAreFoundDuringTheRestoreOfAnotherPrefix`. The tester's script passes (one run).

@@ -10,6 +10,7 @@ has a key after each batch. If such a chain exceeds eight scans or one commit, t
 **Rejected.** Writing all keys before any delete: it doubles the usage, and loses the objects of two swapped directories.
 
 **Cost.** One query for each batch. Without a retention, a batch that removes bodies has about 2,000 writes, and lists the rest of the prefix until it has found them. If they did not exist at the version, the time grows
-with the square of the keys; it was not measured. A retention avoids that, also one that is set just before the revert.
+with the square of the keys: on one busy node, the revert of 200,000 overwritten objects took 6.6 s instead of 0.9 (one run each).
+A retention avoids that, also one that is set just before the revert.
 
-**Test.** `TestStoppedRevertWithoutARetentionLosesNoMovedObject`.
+**Test.** `TestStoppedRevertWithoutARetentionLosesNoMovedObject`. The tester's script passes with an interrupt and with a quota (one run each).
