@@ -15,6 +15,8 @@ under their own key, until root runs `token confirm`. The status has a notice. O
 **Cost.** One more command after a cluster has run with a wrong key file. The map has a new field, which is written only at cluster version 6.
 
 **Remains.** The old key still undoes the revocation before `finalize-upgrade`, and if the nodes return to it before a leader has committed the suspension, which the notice shows. Its holder is root in any case.
+During a rotation, a restart with the next key alone hides the previous key's tokens, and no creation revokes them. A tester's script then got them back with both keys, and now finds them suspended.
+By reading, they are not suspended if the next key already had a token. `rotate-key --retire` names them, and `token revoke` ends them.
 
 **Tests.** `TestTokensCountAsRevokedUnderAnotherClusterKey` required a valid token after the return. It now requires a suspended one, and a valid one after the confirmation, and replaces the expected failure.
 `TestOneMemberWithAnotherKeySuspendsNoToken`. Three real nodes gave the same results.

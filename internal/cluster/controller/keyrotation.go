@@ -127,8 +127,10 @@ func planKeyRotation(input placement.Input, tokens *tokentable.Table, shouldReti
 		return input.Map, checkNoKeyIsPending(input)
 	}
 	if isRotating(input) {
-		if err := checkNoThirdKey(input, input.Map); err != nil || !shouldRetire {
+		if err := checkNoThirdKey(input, input.Map); err != nil {
 			return input.Map, err
+		} else if !shouldRetire {
+			return input.Map, checkActiveKeyIsStored(input)
 		}
 	}
 	next := input.Map.CloneVT()
@@ -184,14 +186,21 @@ func retirePreviousKey(input placement.Input, tokens *tokentable.Table, next *to
 		return errcode.New(errcode.InvalidArgument, "%d tokens, such as %v, have secrets of the previous key; "+
 			"for each, run `quire token create --replaces ID` and then `quire token revoke ID`", len(ids), ids[:min(len(ids), maxNamedTokenCount)])
 	}
-	if ids := listNodesWithoutKeys(input, next.ActiveKey); len(ids) > 0 {
-		return errcode.New(errcode.InvalidArgument, "the --cluster-key files of nodes %v lack the active key; add it", ids)
+	if err := checkActiveKeyIsStored(input); err != nil {
+		return err
 	}
 	if ids := listNodes(input, func(health placement.NodeHealth) bool { return health.Report.ActiveKey != next.ActiveKey }); len(ids) > 0 {
 		return errcode.New(errcode.Unavailable, "nodes %v have not activated the key yet", ids)
 	}
 	next.RetiredKeys = append(next.RetiredKeys[max(0, len(next.RetiredKeys)+1-maxRetiredKeyCount):], next.PreviousKey)
 	next.PreviousKey = 0
+	return nil
+}
+
+func checkActiveKeyIsStored(input placement.Input) error {
+	if ids := listNodesWithoutKeys(input, input.Map.ActiveKey); len(ids) > 0 {
+		return errcode.New(errcode.InvalidArgument, "the --cluster-key files of nodes %v lack the active key; add it", ids)
+	}
 	return nil
 }
 
