@@ -216,3 +216,13 @@ func TestPhraseDoesNotMatchAcrossHyphenReadings(t *testing.T) {
 	expectNoPhrase(t, buildStandardPDF("14 TL (first well-) Tj T* (known long-) Tj T* (term last) Tj"), "last first")
 	expectNoPhrase(t, buildStandardPDF("(the pream-) Tj 300 0 Td (Note) Tj -300 -14 Td (ble says) Tj"), "says preamble")
 }
+
+// The box of a rotated letter is as high as the letter is wide.
+func TestWideCapitalOfARotatedLineIsNoDropCap(t *testing.T) {
+	for _, matrix := range []string{"0 1 -1 0", "0 -1 1 0", "-1 0 0 -1"} {
+		text := matrix + " 300 300 Tm 14 TL (young Walter is with Willi) Tj T* (it will last till Wednesday) Tj T* (in Tirol till Tuesday) Tj"
+		for _, line := range []string{"young walter is with willi", "it will last till wednesday", "in tirol till tuesday"} {
+			expectPhrase(t, buildStandardPDF(text), Variant{}, line)
+		}
+	}
+}

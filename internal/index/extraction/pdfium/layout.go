@@ -143,19 +143,26 @@ func (r *textReader) findScriptBoundary(previous, current glyph) rune {
 func (r *textReader) attachDropCaps(glyphs []glyph) []glyph {
 	for index, searchCount := 0, 0; index < len(glyphs) && searchCount < maxDropCapCount; index++ {
 		initial := glyphs[index]
-		if initial.isDropCap || !isLargeInitial(glyphs, index) {
+		if initial.isDropCap || !isLargeInitial(glyphs, index) || !r.isUpright(initial) {
 			continue
 		}
 		searchCount++
 		const topIndex = 3
 		target := findFirstLineStart(glyphs, index, float32(r.readFloats("FPDFText_GetCharBox", initial, 4)[topIndex]))
-		if target < 0 {
+		if target < 0 || !r.isUpright(glyphs[target]) {
 			continue
 		}
 		initial.isDropCap, glyphs[index] = true, glyph{code: ' '}
 		glyphs = slices.Insert(glyphs, target, glyph{code: ' '}, initial, glyph{code: JoiningBoundary})
 	}
 	return glyphs
+}
+
+// isUpright reports whether the baseline of g runs from left to right, apart from the skew of a scan. Only then is its box as high as its line.
+func (r *textReader) isUpright(g glyph) bool {
+	const minCosine = 0.98
+	cosine, _ := r.readDirection(g)
+	return cosine >= minCosine
 }
 
 // isLargeInitial reports whether glyphs[index] is a capital that is much larger than one neighbor, and forms no word with a letter of its size.
