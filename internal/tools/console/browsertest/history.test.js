@@ -84,6 +84,19 @@ test("the console shows and restores retained history", testOptions, async (suit
     assert.throws(() => runClient(["get", "acme/race/a"]));
   });
 
+  await suite.test("a restore whose request is sent twice reports its commit", async (t) => {
+    await commitWrites(createPut("acme/resend/a", "old"));
+    await commitWrites({ delete: { key: "acme/resend/a" } });
+    const page = await openPage(t, `${consoleUrl}#objects?prefix=acme/resend/&show=deleted`);
+    await page.route("**/Commit", async (route) => {
+      await route.fetch();
+      await route.continue();
+    });
+    await restoreItem(page.getByRole("listitem"));
+    await page.getByText("Restored", { exact: true }).waitFor();
+    assert.equal(runClient(["get", "acme/resend/a"]), "old");
+  });
+
   await suite.test("warns before a restore if the retention was removed after the page or the question was shown", async (t) => {
     runClient(["retention", "set", "other/", "30d"]);
     await commitWrites(createPut("other/a", "old"));

@@ -159,7 +159,10 @@ export async function restoreObject(source, key, newestEntry, signal) {
   }
   if (!isUnchanged) throw new ApiError("conflict", `“${key}” has changed since this list was loaded. Reload the page.`);
   const copy = { from: source.key, to: key, overwrite: true, past: { version: source.snapshot } };
-  const { outcome } = await callMethod("StoreService/Commit", { snapshot, reads: [{ key }], writes: [{ copy }] }, signal).catch((error) => {
+  // A browser resends a request whose reused connection has closed. With an id, the resend gets the first outcome.
+  const nonce = Array.from(crypto.getRandomValues(new Uint8Array(12)), (byte) => byte.toString(16).padStart(2, "0")).join("");
+  const id = `v${snapshot}.${nonce}`;
+  const { outcome } = await callMethod("StoreService/Commit", { id, snapshot, reads: [{ key }], writes: [{ copy }] }, signal).catch((error) => {
     throw error.code === "unreachable" ? new ApiError("outcome_unknown", `${error.message} The restore may have committed. Reload the page.`) : error;
   });
   if (!outcome.committed) throw new ApiError(outcome.reason ?? "conflict", `The restore of “${key}” was aborted. Reload the page.`);
