@@ -60,8 +60,12 @@ func (g *Gateway) openToken(ctx context.Context, parameter string, sealed []byte
 		}
 		_, isSigned = g.verifyMessage(ctx, tokenFormatVersion, sealed)
 	}
+	// A recovery changes every signature. Its callers did nothing wrong, and an S3 client repeats no invalid request.
+	if message != nil && !isSigned && g.config.View.GetState().Map.GetRecoveryDigest() != 0 {
+		return nil, errcode.New(errcode.UploadExpired, "%s predates a recovery of the voters, or was not issued by this cluster to this principal; upload the body again", parameter)
+	}
 	if !isSigned || token.UnmarshalVT(message) != nil {
-		return nil, errcode.New(errcode.InvalidArgument, "%s was not issued by this cluster to this principal, was altered, or predates a forced recovery", parameter)
+		return nil, errcode.New(errcode.InvalidArgument, "%s was not issued by this cluster to this principal, or was altered", parameter)
 	}
 	return token, g.checkChunksSurvive(parameter, token)
 }

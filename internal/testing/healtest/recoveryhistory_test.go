@@ -87,7 +87,7 @@ func TestForcedRecoveryRefusesReferencesToTheDroppedHistory(t *testing.T) {
 		withUpload := client.Begin()
 		withUpload.PutUpload("uploaded", upload)
 		_, err = withUpload.Commit(ctx)
-		f.requireError("the commit of an upload", err, quire.ErrInvalidArgument)
+		f.requireError("the commit of an upload", err, quire.ErrUploadExpired)
 
 		event, err := f.readFirstEvent(client, retainedVersion)
 		if err != nil || event.Version != newVersion {
