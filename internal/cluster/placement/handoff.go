@@ -119,6 +119,15 @@ func (set *replicaSet) dependsOn(m *member, others []*member) bool {
 		slices.Contains(set.joining, m) && set.getMargin(set.members) < 0
 }
 
+// hasOnlyCompleteCopy reports whether m is a replica of the shard of set, and each other one that serves it lacks keys of one common range.
+func (set *replicaSet) hasOnlyCompleteCopy(m *member) bool {
+	others, lacking := filterItems(subtractItems(set.members, m), set.isServedBy), set.ranges
+	for _, other := range others {
+		lacking = lacking.Intersect(topology.DecodeRangeSet(other.Report.LackingRanges))
+	}
+	return slices.Contains(set.members, m) && len(others) > 0 && len(lacking) > 0
+}
+
 // getJournalRanges returns the part of ranges whose journal m holds and is not still copying.
 func (m *member) getJournalRanges(ranges keyspace.RangeSet) keyspace.RangeSet {
 	return ranges.Intersect(m.HeldRanges).Subtract(topology.DecodeRangeSet(m.Report.GetJournalGapRanges()))

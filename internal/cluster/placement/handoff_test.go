@@ -149,3 +149,18 @@ func TestForcedRemovalOfAPossibleOnlyCopyAcceptsItsLoss(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyReplicaThatLacksNoKeysIsNeitherRemovedNorReplaced(t *testing.T) {
+	m := newModel(t, 1, 7, 1, new(uint32(1)))
+	m.settle()
+	replicas := m.input.Map.Shards[0].Replicas
+	for _, id := range replicas[1:] {
+		m.input.Health[id].Report.LackingRanges = topology.EncodeRangeSet(topology.NewMap(m.input.Map).GetShardRanges(m.input.Map.Shards[0].Id))
+	}
+	for index, id := range replicas {
+		removalErr, replacementErr := validateRetirement(m.input, id), validateReplacement(m.input, topology.NewMap(m.input.Map).FindNode(id))
+		if isRefused := index == 0; removalErr != nil != isRefused || replacementErr != nil != isRefused {
+			t.Errorf("replica %d: the removal returned %v and the replacement %v, expected a refusal: %t", index, removalErr, replacementErr, isRefused)
+		}
+	}
+}

@@ -154,6 +154,10 @@ func validateRetirement(input Input, id topology.NodeID) error {
 		return errcode.New(errcode.InvalidArgument, "data would be lost, because the other nodes that are up may lack data of %d shards and %d blob groups; "+
 			"start the nodes that are down and drain this one, or pass --accept-data-loss if its disk is gone", shardCount, groupCount)
 	}
+	if shardCount := countIf(p.shards, func(set *replicaSet) bool { return set.hasOnlyCompleteCopy(retired) }); shardCount > 0 {
+		return errcode.New(errcode.InvalidArgument, "data would be lost, because the other replicas of %d shards lack keys that node %d may have; "+
+			"start it and repair them as the status says, or pass --accept-data-loss if its disk is gone", shardCount, id)
+	}
 	if retired.hasUncountedData() {
 		return errcode.New(errcode.InvalidArgument, "data would be lost, because node %d has chunks, bundles or blob files that are unreadable and have no known "+
 			"other copy; make its disk readable and drain it, or pass --accept-data-loss to give that data up", id)
@@ -171,7 +175,7 @@ func validateReplacement(input Input, replaced *topologypb.Node) error {
 	p := newObserver(input)
 	m := p.getMember(replaced.Id)
 	isNeeded := func(set *replicaSet) bool {
-		return set.dependsOn(m, subtractItems(set.members, m)) || set.shard != nil && set.hasOnlyJournal(m)
+		return set.dependsOn(m, subtractItems(set.members, m)) || set.shard != nil && (set.hasOnlyJournal(m) || set.hasOnlyCompleteCopy(m))
 	}
 	if !m.hasUncountedData() && !slices.ContainsFunc(slices.Concat(p.shards, p.groups), isNeeded) {
 		return nil

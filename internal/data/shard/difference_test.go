@@ -53,3 +53,13 @@ func TestResetWaitsForASourceThatLacksNoKeys(t *testing.T) {
 		c.checkReplica(1, version, keyspace.FullRange)
 	})
 }
+
+func TestReportHasTheLackingRanges(t *testing.T) {
+	runCluster(t, 1, []shardSpec{newShard("", 1)}, func(t *testing.T, c *testCluster) {
+		c.fillAndTruncate(10)
+		c.replicas[1].UpdateDifferenceRecord(func(next *DifferenceRecord) { next.LackingRanges = allKeys })
+		if _, report := c.getReport(1); len(report.LackingRanges) != 1 {
+			t.Errorf("the report has the lacking ranges %v, expected all keys", report.LackingRanges)
+		}
+	})
+}

@@ -295,6 +295,7 @@ func (r *Replica) FillReport(report *topologypb.NodeReport) {
 	held, report.AppliedVersion, report.DurableVersion = r.getDurableState()
 	held = held.Subtract(r.getDamagedRanges())
 	report.HeldRanges, report.Shards = topology.EncodeRangeSet(held), r.shardReports.Load()
+	report.LackingRanges = topology.EncodeRangeSet(r.GetDifferenceRecord().LackingRanges.Intersect(held))
 	report.SurplusRangeCount = r.surplusRangeCount.Load()
 	report.JournalGapRanges = topology.EncodeRangeSet(r.getJournalGaps(allKeys).GetNonzeroRanges().Subtract(r.backfills.Load().lostGaps.GetNonzeroRanges()))
 	// Like a write that waits for space, this must not hold the log back.

@@ -2925,6 +2925,8 @@ type NodeReport struct {
 	RewindProblems []string `protobuf:"bytes,90,rep,name=rewind_problems,json=rewindProblems,proto3" json:"rewind_problems,omitempty"`
 	// The held ranges whose retained journal entries the node is still copying.
 	JournalGapRanges []*KeyRange `protobuf:"bytes,91,rep,name=journal_gap_ranges,json=journalGapRanges,proto3" json:"journal_gap_ranges,omitempty"`
+	// The held ranges in which a comparison has found fewer keys than on another replica.
+	LackingRanges []*KeyRange `protobuf:"bytes,290,rep,name=lacking_ranges,json=lackingRanges,proto3" json:"lacking_ranges,omitempty"`
 	// The write quorum under which the node's unreadable blob data was written, or 0 for the current one.
 	UnindexedQuorum uint32 `protobuf:"varint,92,opt,name=unindexed_quorum,json=unindexedQuorum,proto3" json:"unindexed_quorum,omitempty"`
 	// A voter's seeds that never were members and do not answer. A recovery without a leader may wait for them.
@@ -3245,6 +3247,13 @@ func (x *NodeReport) GetRewindProblems() []string {
 func (x *NodeReport) GetJournalGapRanges() []*KeyRange {
 	if x != nil {
 		return x.JournalGapRanges
+	}
+	return nil
+}
+
+func (x *NodeReport) GetLackingRanges() []*KeyRange {
+	if x != nil {
+		return x.LackingRanges
 	}
 	return nil
 }
@@ -4199,7 +4208,7 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
 	"\tmap_epoch\x18\x02 \x01(\x04R\bmapEpoch\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1b\n" +
-	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\"\xa8\x13\n" +
+	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\"\xf3\x13\n" +
 	"\n" +
 	"NodeReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1b\n" +
@@ -4244,7 +4253,8 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\asignals\x18( \x01(\v2$.quire.internal.topology.NodeSignalsR\asignals\x12K\n" +
 	"\x0ehome_latencies\x18) \x03(\v2$.quire.internal.topology.HomeLatencyR\rhomeLatencies\x12'\n" +
 	"\x0frewind_problems\x18Z \x03(\tR\x0erewindProblems\x12O\n" +
-	"\x12journal_gap_ranges\x18[ \x03(\v2!.quire.internal.topology.KeyRangeR\x10journalGapRanges\x12)\n" +
+	"\x12journal_gap_ranges\x18[ \x03(\v2!.quire.internal.topology.KeyRangeR\x10journalGapRanges\x12I\n" +
+	"\x0elacking_ranges\x18\xa2\x02 \x03(\v2!.quire.internal.topology.KeyRangeR\rlackingRanges\x12)\n" +
 	"\x10unindexed_quorum\x18\\ \x01(\rR\x0funindexedQuorum\x12#\n" +
 	"\runknown_seeds\x18] \x03(\tR\funknownSeeds\x12\x1f\n" +
 	"\vis_stopping\x18^ \x01(\bR\n" +
@@ -4415,17 +4425,18 @@ var file_internal_cluster_topology_topologypb_topology_proto_depIdxs = []int32{
 	29, // 36: quire.internal.topology.NodeReport.signals:type_name -> quire.internal.topology.NodeSignals
 	37, // 37: quire.internal.topology.NodeReport.home_latencies:type_name -> quire.internal.topology.HomeLatency
 	2,  // 38: quire.internal.topology.NodeReport.journal_gap_ranges:type_name -> quire.internal.topology.KeyRange
-	38, // 39: quire.internal.topology.NodeReport.group_bytes:type_name -> quire.internal.topology.NodeReport.GroupBytesEntry
-	30, // 40: quire.internal.topology.NodeSignals.round_trips:type_name -> quire.internal.topology.RoundTrip
-	0,  // 41: quire.internal.topology.IndexPartitionReport.obstacle:type_name -> quire.internal.topology.IndexObstacle
-	34, // 42: quire.internal.topology.ShardReports.reports:type_name -> quire.internal.topology.ShardReport
-	35, // 43: quire.internal.topology.ShardReports.stripes:type_name -> quire.internal.topology.StripeReport
-	36, // 44: quire.internal.topology.StripeReport.pieces:type_name -> quire.internal.topology.StripePiece
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	2,  // 39: quire.internal.topology.NodeReport.lacking_ranges:type_name -> quire.internal.topology.KeyRange
+	38, // 40: quire.internal.topology.NodeReport.group_bytes:type_name -> quire.internal.topology.NodeReport.GroupBytesEntry
+	30, // 41: quire.internal.topology.NodeSignals.round_trips:type_name -> quire.internal.topology.RoundTrip
+	0,  // 42: quire.internal.topology.IndexPartitionReport.obstacle:type_name -> quire.internal.topology.IndexObstacle
+	34, // 43: quire.internal.topology.ShardReports.reports:type_name -> quire.internal.topology.ShardReport
+	35, // 44: quire.internal.topology.ShardReports.stripes:type_name -> quire.internal.topology.StripeReport
+	36, // 45: quire.internal.topology.StripeReport.pieces:type_name -> quire.internal.topology.StripePiece
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_topology_topologypb_topology_proto_init() }
