@@ -13,4 +13,4 @@ Both were accepted, and the node then advised emptying its disk, which had the o
 
 **What remains.** `tolerated_failures` still counts the wrong replicas, beside the problem that names them. They still answer reads, which is W86.
 
-**Tests.** `TestOnlyReplicaThatLacksNoKeysIsNeitherRemovedNorReplaced` and `TestReportHasTheLackingRanges`.
+**Tests.** `TestOnlyReplicaThatLacksNoKeysIsNeitherRemovedNorReplaced` and `TestReportHasTheLackingRanges`. The tester's script passed in its one run, with the unmounted volume. Its form with `cluster remove` was not rerun.
