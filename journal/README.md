@@ -21,6 +21,7 @@ Figures here are history, taken at the commit that added them. The current ones 
 - [Which test confirms which promise](test-coverage.md)
 - [Measurements of the S3 gateway, text search and history](interface-measurements.md)
 - [Baseline](baseline.md)
+- [Leads in backups that needed no change of the code](backup-leads.md)
 - [Roofline of the folder transaction](roofline.md), and [that of the first releases](roofline-first-releases.md)
 - [300 nodes and 60 million objects](fleet.md)
 - [PostgreSQL and etcd as peers](peers.md)
@@ -525,6 +526,14 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - L85: [A move dropped a shard's whole change journal if that was over half of its limit](bug-L85-move-truncates-journal.md)
 - L86: [A lost end of the bundle log passed for a torn tail (L86, partly fixed)](bug-L86-lost-bundle-tail-unreported.md)
 - L87: [Two wrong replicas copied from each other, and the collector swept with their marks (L87, W85)](bug-L87-two-wrong-replicas.md)
+- L92: [On an idle cluster, an aborted commit kept purged bytes in the bundle log (L92)](bug-L92-aborted-commit-keeps-purged-bytes.md)
+- L93: [Voters that knew of a resumption skipped the dormant voter that it had counted (L93)](bug-L93-stored-resumption-skips-dormant-voter.md)
+- L94: [The only correct replica was retired without `--accept-data-loss` (L94)](bug-L94-only-correct-replica-is-retired.md)
+- L95: [A restore dropped the history that an outage had extended](bug-L95-restore-forgets-outages.md)
+- L96: [Removing an enclosing retention erased the history of a nested one](bug-L96-nested-retention-inherits-nothing.md)
+- L97: [A batched revert without a retention lost moved objects if it stopped](bug-L97-stopped-revert-loses-moved-objects.md)
+- L100: [`--keep` removed the only copy of the commits that a revert had dropped](bug-L100-keep-removes-reverted-history.md)
+- L101: [A late DELETE removed the manifest that a restore held](bug-L101-late-delete-of-manifest.md)
 - SEC11: [Repeated purges erased nothing](bug-SEC11-repeated-purge.md)
 - SEC12: [An encrypted backup left plaintext in `$TMPDIR`, and named a restored prefix](bug-SEC12-backup-leaves-plaintext.md)
 - SEC13: [The privileges of a restore outlived it](bug-SEC13-restore-privileges.md)
@@ -536,12 +545,17 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - SEC19: [Tenants with an equal `turn_id` shared a lease](bug-SEC19-shared-turn-id.md)
 - SEC20: [Connections without a credential took a node to twice its memory limit](bug-SEC20-anonymous-connection-memory.md)
 - SEC21: [A resumption left a copy that no purge erased, and that could fill the disk](bug-SEC21-H44-copy-of-an-uncommitted-tail.md)
+- SEC26: [A purge left the keys and digests of completed uploads](bug-SEC26-purge-keeps-receipts.md)
+- SEC28: [A slower run of a whole restore left replaced bodies under hidden keys](bug-SEC28-slower-restore-leaves-bodies.md)
+- SEC32: [A few hundred large headers without a credential closed other handshakes](bug-SEC32-large-headers-close-handshakes.md)
 - C9: [After a purge on full disks, no node started again (C9)](bug-C9-purge-on-full-disks-prevents-start.md)
 - C10: [A recursive delete under a retention exhausted every replica's memory (C10)](bug-C10-retained-delete-exhausts-memory.md)
 - C11: [History, usage and audited calls ran outside the memory limit](bug-C11-calls-outside-admission.md)
 - C12: [The documented number of tokens kept a small voter above its memory limit](bug-C12-token-memory.md)
 - C15: [A panic in an index builder ended the node](bug-C15-builder-panic.md)
 - C17: [A replay on a full disk stopped its node (C17)](bug-C17-replay-on-full-disk-stops-node.md)
+- C22: [Versioning rules had no limit, and their horizons were one message](bug-C22-unbounded-versioning-rules.md)
+- C24: [A restore imported more tokens than a node's memory holds](bug-C24-restore-imports-too-many-tokens.md)
 - W23: [A gateway that resumed from a pause backdated writes (W23)](bug-W23-paused-gateway-backdates-writes.md)
 - W24: [An old image skipped a dormant voter that had been resumed](bug-W24-resumed-dormant-voter.md)
 - W25: [Retained objects were unreadable by time or version id after a recovery](bug-W25-past-unreadable-after-recover.md)
@@ -586,6 +600,14 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - W84: [A replica that 0.5.0 had made empty kept answering `not_found` (W84)](bug-W84-emptied-replica-not-detected.md)
 - W87: [A phrase matched across two readings of a passage](bug-W87-phrases-match-across-readings.md)
 - W88: [A superscript in a PDF line left its fallback-font words split](bug-W88-superscript-defeats-line-sort.md)
+- W89: [A phrase matched across the main text and the text appended to it](bug-W89-phrases-match-across-appended-text.md)
+- W95: [A get through a node of 0.5.0 stated an id that no version has](bug-W95-get-beside-delete-on-earlier-release.md)
+- W105: [A prune removed the aborts that followed a retained snapshot](bug-W105-prune-removes-last-outcomes.md)
+- W106: [A node exceeded a quota after the restore of a prefix](bug-W106-quota-omits-restored-objects.md)
+- W107: [`rotate-key` reported a key as active that no node had](bug-W107-rotation-reports-an-absent-key.md)
+- W115: [Words with hidden text inside, words after color codes in HTML, and late mail were missed](bug-W115-words-at-hidden-text-and-color-codes.md)
+- W125: [The rule for drop caps moved capitals between rotated PDF words](bug-W125-drop-cap-rule-in-rotated-text.md)
+- W126: [The console reported a committed restore as aborted](bug-W126-console-reports-committed-restore-as-aborted.md)
 - H16: [A pause expired new upload leases and shortened the read window (H16)](bug-H16-pause-shortens-leases-and-windows.md)
 - H17: [A large table of erasures silently stopped repair (H17)](bug-H17-large-retention-table-stops-repair.md)
 - H18: [At f = 2, one stalled disk filled all others (H18)](bug-H18-stalled-replica-fills-other-disks.md)
@@ -637,6 +659,13 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - H84: [A file whose open returned EIO kept its node from starting (H84)](bug-H84-eio-at-open-stops-node.md)
 - H85: [After growth, old nodes kept the space of moved bodies (H85)](bug-H85-released-groups-never-compacted.md)
 - H86: [Without a write quorum, each refused commit was stored 21 times (H86)](bug-H86-refused-commits-fill-bundle-log.md)
+- H95: [A purge ended the download of a version that only a retention kept](bug-H95-purge-ends-download.md)
+- H97: [One tenant's restore failed the date conditions of others](bug-H97-date-conditions-beside-a-restore.md)
+- H105: [`mv --batched --overwrite` failed after it had moved every object](bug-H105-batched-move-with-overwrite.md)
+- H106: [A restored cluster refused the restored version](bug-H106-restored-version-without-a-change.md)
+- H115: [An idle cluster could keep the quota reservation of an undecided commit](bug-H115-idle-cluster-keeps-quota-reservation.md)
+- H116: [A tenant's large lease blocked the prefix deletes of other tenants](bug-H116-lease-covers-foreign-tombstones.md)
+- H125: [An S3 put across `cluster resume` got 400](bug-H125-upload-across-a-resumption.md)
 - [A backfill waited for a version that its source could not reach](bug-backfill-waits-for-unreachable-version.md)
 - [A bucket's token destroyed history without an audit record](bug-KS7-erasures-without-audit.md)
 - [A clock step during the upgrade from 0.4.0 is missed in a copied data directory](bug-KW7-clock-step-without-file-times.md)
@@ -667,3 +696,4 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - [The old cluster key undoes the revocation by a new one](bug-KS8-old-key-undoes-revocation.md)
 - [`cluster resume` refused acknowledged versions](bug-resume-refused-kept-versions.md)
 - [`cluster resume` suspended all tokens during an upgrade](bug-mixed-resume-suspended-tokens.md)
+- KH14: [Text searches wait for a document that cannot be extracted yet](bug-KH14-text-search-waits-for-documents.md)
