@@ -5,8 +5,9 @@ But a tenant's lease for 300 puts and one recursive delete delayed another tenan
 
 **Cause.** Above 256 ranges, `SummarizeRanges` first merges the gaps whose bounds have the longest common prefix. All tombstones share a long one, so the summary covered those of other tenants, and the epoch tombstones.
 
-**Fix.** `summarizeLeaseRanges` summarizes each kind of tombstone separately, and removes the epoch tombstones afterwards.
+**Fix.** `SummarizeLeaseRanges` summarizes each kind of tombstone separately. The leader also uses it when a repeated request extends the writes of a lease.
 
 **Cost.** A lease with hundreds of folders can have about three times as many ranges, and is charged for them.
 
 **Test.** `TestSummaryOfALeaseCoversNoTombstoneOfAnotherTenant` failed before. The delete on the real node now takes 46 ms.
+`TestExtendedWritesCoverNoTombstoneOfAnotherTenant` covers the leader's case, which was not run on real nodes.

@@ -18,8 +18,6 @@ const sealedLeaseFormat = 0x80
 // epochTombstones are shared by all tokens, so a lease on them would let one tenant delay another.
 var epochTombstones = keyspace.RangeSet{keyspace.NewPrefixRange(keyspace.EpochTombstonePrefix)}
 
-var tombstoneKinds = keyspace.NewRangeSet(keyspace.NewPrefixRange(keyspace.FolderTombstonePrefix), keyspace.NewPrefixRange(keyspace.PrefixTombstonePrefix))
-
 func newKeyRange(key string) keyspace.Range {
 	return keyspace.Range{Start: key, End: keyspace.GetSuccessor(key)}
 }
@@ -35,22 +33,9 @@ func buildRangeSet(keys []string, ranges []keyspace.Range) keyspace.RangeSet {
 // newLeaseRequest returns a request of bounded size whose ranges cover protected and writes.
 func newLeaseRequest(protected, writes keyspace.RangeSet) *sequencerpb.LeaseRequest {
 	return &sequencerpb.LeaseRequest{
-		Protected: topology.EncodeRangeSet(summarizeLeaseRanges(protected)),
-		Writes:    topology.EncodeRangeSet(summarizeLeaseRanges(writes)),
+		Protected: topology.EncodeRangeSet(rangelease.SummarizeLeaseRanges(protected.Subtract(epochTombstones))),
+		Writes:    topology.EncodeRangeSet(rangelease.SummarizeLeaseRanges(writes.Subtract(epochTombstones))),
 	}
-}
-
-// summarizeLeaseRanges summarizes each kind of tombstone separately. Their keys share a long prefix, so a
-// common summary would first merge the gaps between them, which hold the tombstones of other tenants.
-func summarizeLeaseRanges(ranges keyspace.RangeSet) keyspace.RangeSet {
-	if ranges = ranges.Subtract(epochTombstones); len(ranges) <= rangelease.MaxRangeCount {
-		return ranges
-	}
-	summary := rangelease.SummarizeRanges(ranges.Subtract(tombstoneKinds)).Subtract(tombstoneKinds)
-	for _, kind := range tombstoneKinds {
-		summary = summary.Union(rangelease.SummarizeRanges(ranges.Intersect(keyspace.RangeSet{kind})))
-	}
-	return summary.Subtract(epochTombstones)
 }
 
 // sealLease returns CommitResponse.Lease: the lease under which attempt would have committed, with the

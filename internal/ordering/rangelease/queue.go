@@ -78,7 +78,7 @@ func (q *Queue) AddRequest(request Request, waitEndTime time.Time) (isNewWait bo
 		own = &lease{Request: request, isWaiting: true}
 		q.leases[own.ID], q.waiters = own, append(q.waiters, own)
 	case !own.Writes.CoversSet(request.Writes):
-		own.Writes, own.isWaiting = SummarizeRanges(own.Writes.Union(request.Writes)), true
+		own.Writes, own.isWaiting = SummarizeLeaseRanges(own.Writes.Union(request.Writes)), true
 	}
 	if own.isWaiting {
 		own.setExpiry(waitEndTime.Add(own.Term))

@@ -194,3 +194,31 @@ func TestSummaryCoversItsRangesAndNoOtherTenant(t *testing.T) {
 		}
 	}
 }
+
+func TestExtendedWritesCoverNoTombstoneOfAnotherTenant(t *testing.T) {
+	var queue Queue
+	var written keyspace.RangeSet
+	for attempt := range 2 {
+		keys := []string{keyspace.FolderTombstonePrefix + "globex/a/", keyspace.FormatPrefixTombstone("globex/a/")}
+		for index := range MaxRangeCount - len(keys) {
+			keys = append(keys, fmt.Sprintf("globex/%d-%d", attempt, index))
+		}
+		var writes keyspace.RangeSet
+		for _, key := range keys {
+			writes = writes.Union(keyspace.RangeSet{{Start: key, End: keyspace.GetSuccessor(key)}})
+		}
+		written = written.Union(writes)
+		queue.AddRequest(Request{ID: 1, Writes: writes, Term: DefaultTerm}, time.Time{})
+	}
+	writes := queue.leases[1].Writes
+	if !writes.CoversSet(written) {
+		t.Error("the lease lacks some of its writes")
+	}
+	for _, tenant := range []string{"acme/", "zeta/"} {
+		for _, key := range []string{keyspace.FolderTombstonePrefix + tenant, keyspace.FormatPrefixTombstone(tenant), keyspace.FormatEpochTombstone(1)} {
+			if writes.Contains(key) {
+				t.Errorf("the writes of the lease cover %q", key)
+			}
+		}
+	}
+}

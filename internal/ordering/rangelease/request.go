@@ -92,3 +92,18 @@ func SummarizeRanges(ranges keyspace.RangeSet) keyspace.RangeSet {
 	}
 	return summary
 }
+
+// SummarizeLeaseRanges applies SummarizeRanges to each kind of tombstone separately. Their keys share a long prefix, so a
+// common summary would first merge the gaps between them, which hold the tombstones of other tenants.
+func SummarizeLeaseRanges(ranges keyspace.RangeSet) keyspace.RangeSet {
+	if len(ranges) <= MaxRangeCount {
+		return ranges
+	}
+	var tombstoneKinds, summary keyspace.RangeSet
+	for _, prefix := range []string{keyspace.EpochTombstonePrefix, keyspace.FolderTombstonePrefix, keyspace.PrefixTombstonePrefix} {
+		kind := keyspace.RangeSet{keyspace.NewPrefixRange(prefix)}.Subtract(tombstoneKinds)
+		summary = summary.Union(SummarizeRanges(ranges.Intersect(kind)).Intersect(kind))
+		tombstoneKinds = tombstoneKinds.Union(kind)
+	}
+	return summary.Union(SummarizeRanges(ranges.Subtract(tombstoneKinds)).Subtract(tombstoneKinds))
+}
