@@ -3,6 +3,7 @@ package publicapi
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math"
 	"slices"
 	"strings"
@@ -31,6 +32,10 @@ func fenceHandler[Request, Response any](s *Server, methodName string, handler h
 		if commit, isCommit := any(request).(*quirev1.CommitRequest); isCommit && err == nil {
 			err = backend.checkRevertSource(ctx, commit)
 		}
+		var initialMap *topologypb.ClusterMap
+		if err == nil && getSnapshot(request) == 0 && !ignoresFences(request) {
+			initialMap, err = backend.GetFenceMap(ctx)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -54,8 +59,37 @@ func fenceHandler[Request, Response any](s *Server, methodName string, handler h
 		}); err != nil {
 			return nil, cmp.Or(readErr, err)
 		}
+		if initialMap != nil && hasUnstatedSnapshot(response, err) {
+			if err := backend.checkFencesEndedSince(ctx, request, initialMap); err != nil {
+				return nil, err
+			}
+		}
 		return response, err
 	}
+}
+
+// hasUnstatedSnapshot reports whether the result of a call describes objects at a snapshot that it does not state.
+func hasUnstatedSnapshot(response any, err error) bool {
+	_, isVersionList := response.(*quirev1.ListVersionsResponse)
+	return err == nil && isVersionList || errcode.Has(err, errcode.NotFound) || errcode.Has(err, errcode.AlreadyExists)
+}
+
+// checkFencesEndedSince refuses request if its fresh snapshot may lie within a fence whose end initialMap lacks.
+func (b *Backend) checkFencesEndedSince(ctx context.Context, request any, initialMap *topologypb.ClusterMap) error {
+	clusterMap, err := b.GetFenceMap(ctx)
+	if err != nil || clusterMap == initialMap {
+		return err
+	}
+	var knownEndVersion keyspace.Version
+	for _, fence := range initialMap.RestoreFences {
+		knownEndVersion = max(knownEndVersion, fence.EndVersion)
+	}
+	for _, fence := range clusterMap.RestoreFences {
+		if fence.EndVersion > knownEndVersion && fencedPrefix(fence.Prefix).overlapsRequest(request) {
+			return errcode.New(errcode.Unavailable, "a restore of prefix %q may have been unfinished during the request; it ended at version %d", fence.Prefix, fence.EndVersion)
+		}
+	}
+	return nil
 }
 
 // isPointRead reports whether request reads only one key, and continues no transaction or snapshot that began at its version.
@@ -205,11 +239,15 @@ func (b *Backend) searchAfterRestores(ctx context.Context, request *quirev1.Sear
 		if err != nil {
 			return nil, err
 		}
-		fence, err := b.findRestoreFence(ctx, request, response.Version)
-		if fence.GetEndVersion() <= request.MinVersion {
-			return response, err
+		err = b.checkRestoreFences(ctx, request, response.Version, func() bool { return false })
+		if err == nil {
+			return response, nil
 		}
-		request.MinVersion = fence.EndVersion
+		refusal, _ := errors.AsType[*errcode.Error](err)
+		if refusal == nil || refusal.OldestVersion <= request.MinVersion {
+			return nil, err
+		}
+		request.MinVersion = refusal.OldestVersion
 	}
 }
 

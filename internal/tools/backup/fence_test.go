@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -140,6 +141,43 @@ func TestNodeWithoutTheFenceReturnsNoSearchHitOfTheRestore(t *testing.T) {
 			}
 			<-ctx.Done()
 			cancel()
+		}
+	})
+}
+
+func TestSearchThatEndsWithARestoreReturnsNoPartOfIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const leaderIndex, gatewayIndex = 0, 2
+		cluster := testcluster.Start(t, testcluster.Options{NodeCount: 3, Init: quire.InitOptions{FaultTolerance: new(0)}, ConfigureNode: func(index int, config *node.Config) {
+			config.Role = []string{"voter", "storage", "gateway"}[index]
+		}})
+		restoring, other := cluster.Connect(leaderIndex), cluster.Connect(gatewayIndex)
+		restoring.IgnoreRestoreFences()
+		requireFenced(t, other, "acme/", false)
+		cluster.Network.SetSendDelay(cluster.GetAddress(gatewayIndex), 40*time.Millisecond)
+		for duration := 20 * time.Millisecond; duration < 400*time.Millisecond; duration += 20 * time.Millisecond {
+			prefix := fmt.Sprint(duration, "/")
+			version := putVersion(t, restoring, "other/key", nil)
+			time.Sleep(time.Second)
+			var calls sync.WaitGroup
+			calls.Go(func() {
+				if result, err := other.Search(t.Context(), quire.MatchPrefix(prefix), quire.WithMinVersion(version+2)); err == nil && result.Total == 1 {
+					t.Errorf("a search returned 1 of the 2 objects of a restore that took %v", duration)
+				}
+			})
+			calls.Go(func() {
+				for range other.ListVersions(t.Context(), prefix+"second") {
+					return // This is a version or a refusal.
+				}
+				t.Errorf("an object of a restore that took %v has no versions", duration)
+			})
+			time.Sleep(time.Millisecond)
+			requireNoError(t, discardResult(restoring.BeginRestoreFence(t.Context(), prefix, "backup")))
+			putVersion(t, restoring, prefix+"first", nil)
+			time.Sleep(duration)
+			putVersion(t, restoring, prefix+"second", nil)
+			requireNoError(t, discardResult(restoring.EndRestoreFence(t.Context(), prefix, "backup")))
+			calls.Wait()
 		}
 	})
 }
