@@ -4,13 +4,13 @@
 
 | Input | Cause | Fix |
 |---|---|---|
-| `bud`, a hidden run and `get`, in docx, odt, RTF or HTML | Every reading had the hidden run | `visibleReading` repeats the paragraph without it |
+| `bud`, a hidden run and `get`, in docx, odt, RTF or HTML | Every reading had the hidden run | `visibleReading` repeats the passage without it |
 | `ESC[31mfailed` in HTML | Only plain text went through `terminalDecoder` | The same reading omits the codes |
 | A base64 mail after an HTML comment, or after a line of 600 bytes | HTML was detected first, and `findMailStart` read 512 bytes of a line | It skips a leading comment, reads lines within 64 KiB, and also applies to HTML, which keeps its own reading |
 
 Omitting hidden text was rejected: an editor can show it, and a style sheet can reveal it.
 
-**Cost.** Such a paragraph counts twice for the ranking; in RTF, up to 16 KiB do. In HTML only `hidden` and an inline `display: none` or `font-size: 0` count.
-A phrase that omits hidden text is still missed if it also spans a tab, a footnote mark or a paragraph end in docx, odt or HTML.
+**Cost.** The passage counts twice for the ranking, with up to 2 KiB on each side. In HTML only `hidden` and an inline `display: none` or `font-size: 0` count.
+The reading first ended at each tab, footnote mark and paragraph end, and at each 16 KiB, which lost the phrases across them. It now ends only where a phrase does (`TestPhraseSkipsHiddenTextAcrossBreaks`).
 
 **Tests.** `TestVisibleWordsMatchAcrossHiddenText`, `TestWordsAfterColorCodesInHTMLAreExtracted` and `TestMailAfterACommentOrALongLineIsDecoded`. The upgraded node found all of them.

@@ -24,10 +24,7 @@ func (l *lineage) addBody(ctx context.Context, writer *segment.Writer, job token
 	}
 	descriptor, variant := &body.descriptor, extraction.GetVariant(&body.descriptor)
 	document, input := job.document, subprocess.Document{Size: descriptor.Size, Variant: variant}
-	extractText := func(content io.Reader) error {
-		input.Body, input.Flow = content, admission.NewClassFlow("", job.tenant)
-		return l.addExtractedText(ctx, writer, document, input)
-	}
+	input.Flow = admission.NewClassFlow("", job.tenant)
 	if !isStreamed(descriptor) {
 		switch {
 		case extraction.IsPlainText(body.content, variant):
@@ -37,13 +34,15 @@ func (l *lineage) addBody(ctx context.Context, writer *segment.Writer, job token
 		case !job.allowsContainer && extraction.IsContainer(body.content, variant):
 			return errUnexpectedContainer
 		default:
-			return extractText(bytes.NewReader(body.content))
+			input.Body = bytes.NewReader(body.content)
+			return recordSkipReason(writer, document, l.addExtractedText(ctx, writer, document, input))
 		}
 		return nil
 	}
 	openBody := func() io.Reader { return l.openChunks(ctx, descriptor, limiter) }
 	reader := bufio.NewReaderSize(openBody(), contenttype.MaxMailHeadBytes)
-	switch head, err := reader.Peek(contenttype.MaxMailHeadBytes); {
+	head, err := reader.Peek(contenttype.MaxMailHeadBytes)
+	switch {
 	case err != nil:
 		return err
 	case extraction.IsPlainText(head, variant):
@@ -51,14 +50,30 @@ func (l *lineage) addBody(ctx context.Context, writer *segment.Writer, job token
 	case extraction.IsBinary(head, variant):
 		writer.AddSkipped(document, string(extraction.NotText))
 		return nil
-	case descriptor.Size > extraction.MaxDocumentBytes:
-		writer.AddSkipped(document, string(extraction.TooLarge))
-		return nil
 	}
-	return extractText(reader)
+	head, input.Body, err = bytes.Clone(head), reader, extraction.TooLarge
+	if descriptor.Size <= extraction.MaxDocumentBytes {
+		err = l.addExtractedText(ctx, writer, document, input)
+	}
+	if errors.Is(err, extraction.TooLarge) && extraction.IsTextWithMail(head, variant) {
+		// Plain text has no limit, but leaves the message encoded.
+		if err = l.addLongText(writer, document, extraction.OpenPlainText(openBody(), head, variant, openBody)); err == nil {
+			writer.MarkPartial()
+		}
+	}
+	return recordSkipReason(writer, document, err)
 }
 
-// addExtractedText holds neither the whole body nor the whole text in memory.
+// recordSkipReason returns err unless it is a SkipReason.
+func recordSkipReason(writer *segment.Writer, document uint32, err error) error {
+	if reason, isSkipped := errors.AsType[extraction.SkipReason](err); isSkipped {
+		writer.AddSkipped(document, string(reason))
+		return nil
+	}
+	return err
+}
+
+// addExtractedText holds neither the whole body nor the whole text in memory. After an error, such as a SkipReason, document is absent.
 func (l *lineage) addExtractedText(ctx context.Context, writer *segment.Writer, document uint32, input subprocess.Document) error {
 	isPartial := false
 	text, closeText := l.host.config.Extractor.OpenText(ctx, input, func(err error) error {
@@ -74,10 +89,6 @@ func (l *lineage) addExtractedText(ctx context.Context, writer *segment.Writer, 
 		writer.AddBytes(document, head, "")
 	}
 	closeText()
-	if reason, isSkipped := errors.AsType[extraction.SkipReason](err); isSkipped {
-		writer.AddSkipped(document, string(reason))
-		return nil
-	}
 	if err == nil && isPartial {
 		writer.MarkPartial()
 	}

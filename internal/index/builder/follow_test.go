@@ -70,6 +70,19 @@ func TestLargeBodyIsStreamed(t *testing.T) {
 	})
 }
 
+func TestTextThatQuotesMailHasNoSizeLimit(t *testing.T) {
+	runClusterTest(t, testcluster.Options{}, func(f *fixture) {
+		const message = "request\nFrom: a\nTo: b\nMIME-Version: 1.0\n\n"
+		body := append(append([]byte(message), bytes.Repeat(append(bytes.Repeat([]byte(" "), 1020), "beta\n"...), 65<<10)...), "omega"...)
+		result, err := f.client.PutStream(f.t.Context(), "acme/large", bytes.NewReader(body), quire.WithContentType("text/plain"))
+		f.requireNoError(err)
+		hits, _, err := f.searchAll(quire.MatchText(`"beta omega"`), quire.WithMinVersion(result.Version))
+		if err != nil || len(hits) != 1 {
+			f.t.Fatalf("the end of the body has hits %v, error %v", hits, err)
+		}
+	})
+}
+
 func TestDeadDocumentsLeaveTheDisk(t *testing.T) {
 	runClusterTest(t, testcluster.Options{}, func(f *fixture) {
 		f.waitForStandbys(f.putNotes("acme/", 2000))

@@ -52,7 +52,8 @@ func getPositionBoundary(previous, next textPosition) string {
 	return separatingBoundary
 }
 
-// boundaryWriter writes text with ambiguous boundaries. Its user calls flushReadings wherever it ends a word by other means than writeText.
+// boundaryWriter writes text with ambiguous boundaries. Its user calls endWord wherever it ends a word by other means than writeText,
+// and flushReadings at the end of a phrase.
 type boundaryWriter struct {
 	boundaryState
 	// outerStates has the state at the anchor of each open aside.
@@ -130,8 +131,18 @@ func findWordStart(text []byte, limit int) int {
 
 // flushReadings writes the alternative readings of the boundaries so far as an aside.
 func (w *boundaryWriter) flushReadings(e *extractor) {
-	e.writeBoundaryReadings(w.markedText)
+	w.endWord(e)
+	w.flushVisibleReading(e)
+}
+
+func (w *boundaryWriter) flushVisibleReading(e *extractor) {
 	w.visible.flushText(e, len(w.visible.markedText))
+}
+
+// endWord is flushReadings, except that the visible reading continues.
+func (w *boundaryWriter) endWord(e *extractor) {
+	e.writeBoundaryReadings(w.markedText)
+	w.visible.addBreak()
 	w.markedText, w.pendingBoundary = w.markedText[:0], ""
 }
 

@@ -63,6 +63,11 @@ func IsContainer(body []byte, variant Variant) bool {
 	return contenttype.IsDocumentType(format) || format == mailAfterText
 }
 
+// IsTextWithMail reports whether a body that starts with head is plain text, apart from a message that it may only quote.
+func IsTextWithMail(head []byte, variant Variant) bool {
+	return detectFormat(head, variant) == mailAfterText && !isHTML(head, variant, contenttype.DetectType(head))
+}
+
 // mailAfterText is the format of a body for which findMailStart returns an offset.
 const mailAfterText = "mail after text"
 

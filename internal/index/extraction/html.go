@@ -120,7 +120,7 @@ func (e *extractor) writeVisibleText(tokenizer *html.Tokenizer, allowsCDATA bool
 			case hasInitial, isAmbiguousElement(element):
 				boundaries.markBoundary(separatingBoundary)
 			default:
-				boundaries.flushReadings(e)
+				boundaries.endWord(e)
 				e.writeBreak()
 				isStyled, invisible.depth = hasStyle, 0
 			}

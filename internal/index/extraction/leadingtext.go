@@ -43,7 +43,9 @@ func (e *extractor) extractMailAfterText(body []byte, start int, variant Variant
 	}
 	if isHTML(body, variant, contenttype.DetectType(body)) {
 		e.extractHTML(body, variant)
-		e.writeAlternativeReading(func() { e.extractQuotedMail(message, variant.Charset) })
+		if message = decodeQuotedHTML(body, start); contenttype.HasLongMailHeader(message) {
+			e.writeAlternativeReading(func() { e.extractQuotedMail(message, variant.Charset) })
+		}
 		return
 	}
 	e.writeDecodedText(body[:start], variant.Charset)

@@ -23,6 +23,9 @@ type markupWriter struct {
 	boundaries                              boundaryWriter
 	// dropCapTagCount is the number of paragraph tags that remain between a drop cap, which is a paragraph in Word, and the rest of its word.
 	dropCapTagCount int
+	// rootDepth counts the open elements with the name of the root element.
+	rootName  string
+	rootDepth int
 }
 
 func (a *archive) newMarkupWriter(markup dialect) *markupWriter {
@@ -91,9 +94,18 @@ func (w *markupWriter) applyTag(localName string, depthChange int) elementRole {
 		w.boundaries.markBoundary(joiningBoundary)
 	}
 	if role&roleBreak != 0 && w.hasText {
-		w.boundaries.flushReadings(w.extractor)
+		w.boundaries.endWord(w.extractor)
 		w.writeBreak()
 		w.hasText = false
+	}
+	if w.rootDepth <= 0 {
+		w.rootName, w.rootDepth = localName, 0
+	}
+	if localName == w.rootName {
+		w.rootDepth += depthChange
+	}
+	if role&(rolePhraseEnd|roleValue) != 0 || w.rootDepth == 0 {
+		w.boundaries.flushVisibleReading(w.extractor)
 	}
 	if role&rolePhraseEnd != 0 {
 		w.endPhrase()

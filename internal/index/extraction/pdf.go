@@ -56,6 +56,9 @@ func (e *extractor) writePage(page pdfium.Page, interrupted *interruptedWords) {
 	}
 	for _, line := range page.DisplacedLines {
 		e.writeSeparateReading(strings.ReplaceAll(line, lineEndHyphen, "-"))
+		if strings.Contains(line, lineEndHyphen) {
+			e.writeSeparateReading(strings.ReplaceAll(line, lineEndHyphen, ""))
+		}
 	}
 	text := firstReadingReplacer.Replace(page.Text)
 	if strings.Contains(text, lineEndHyphen) {

@@ -82,6 +82,52 @@ func TestMailAfterACommentOrALongLineIsDecoded(t *testing.T) {
 	expectPhrases(t, []string{"<html><b>lead</b>ing<pre>\n" + message}, "decoded", "leading")
 }
 
+func TestMarkupAfterAQuotedMessageIsNotExtracted(t *testing.T) {
+	const message = "From: a\nTo: b\nMIME-Version: 1.0\n\nquoted&amp;words\n"
+	const markup = `<script>markup</script><!-- markup --><div class="markup">visible</div>`
+	for _, page := range []string{
+		"<html><pre>\n" + message + "</pre>" + markup, "<!DOCTYPE html>\n" + message + markup, "<html><script>\n" + message + "</script>" + markup,
+	} {
+		if terms, err := extractTerms(t, page); err != nil || !slices.Contains(terms, "visible") || slices.Contains(terms, "markup") || slices.Contains(terms, "amp") {
+			t.Errorf("page %q has the terms %q and error %v, expected only its visible text", page, terms, err)
+		}
+	}
+	expectPhrase(t, "<html><pre>\nFrom: a\nTo: b\nContent-Transfer-Encoding: base64\n\nZGVjb2RlZA==\n</pre>visible", Variant{}, "decoded")
+}
+
+func TestPhraseSkipsHiddenTextAcrossBreaks(t *testing.T) {
+	const start = "<body><p><r><t>the bud</t></r><r><rPr><vanish/></rPr><t>secret</t></r><r><t>get</t></r>"
+	const style, span = `<style name="h"><text-properties display="none"/></style>`, `<body><p>the bud<span style-name="h">secret</span>get`
+	bodies := []string{
+		buildWordFile("", start+"<r><tab/><t>plan</t></r></p></body>"),
+		buildWordFile("", start+"<r><footnoteReference/><t> plan</t></r></p></body>"),
+		buildWordFile("", start+"</p><p><r><t>plan</t></r></p></body>"),
+		buildOpenDocument(style, span+"<note><p>aside</p></note><tab/>plan</p></body>"),
+		buildOpenDocument(style, span+"</p><p>plan</p></body>"),
+		"<html><p>the budget<b hidden>secret</b><p>plan",
+	}
+	// One of these lengths puts the phrase across the end of a tracked part.
+	for byteCount := maxTrackedBytes - retainedBytes - 20; byteCount < maxTrackedBytes-retainedBytes+20; byteCount += 2 {
+		bodies = append(bodies, "<html>"+strings.Repeat("a ", byteCount/2)+"the bud<b hidden>secret</b>get<br>plan"+strings.Repeat("<br>b", retainedBytes))
+	}
+	expectPhrases(t, bodies, "the budget plan")
+}
+
+func TestStackedLettersKeepTheirWordGaps(t *testing.T) {
+	content := "-1 0 0 -1 300 100 Tm 14 TL "
+	for _, letter := range "the supplier in town" {
+		content += strings.Replace("("+string(letter)+") Tj T* ", "( ) Tj", "", 1)
+	}
+	expectPhrase(t, buildStandardPDF(content), Variant{}, "the supplier in town")
+}
+
+func TestPhraseContinuesIntoTheNextRotatedLine(t *testing.T) {
+	for _, matrix := range []string{"0 1 -1 0", "0 -1 1 0", "-1 0 0 -1"} {
+		text := matrix + " 300 300 Tm 14 TL (the first line has a) Tj T* (break in the fore-) Tj T* (cast of today) Tj"
+		expectPhrases(t, []string{buildStandardPDF(text)}, "has a break in the forecast of today", "the fore cast")
+	}
+}
+
 func TestLetterDrawnAfterARotatedLineStaysInItsWord(t *testing.T) {
 	for _, matrix := range []string{"0 1 -1 0", "0 -1 1 0", "-1 0 0 -1", ".8 .6 -.6 .8"} {
 		line := matrix + " 300 300 Tm [(with Nguy)-556(n today)] TJ 52.68 0 Td (e) Tj"

@@ -29,6 +29,9 @@ func (r *textReader) collectDisplacedLines(glyphs []glyph) {
 	clustersByAngle := r.groupClustersByAngle(glyphs)
 	for _, angle := range slices.Sorted(maps.Keys(clustersByAngle)) {
 		lines := splitLines(clustersByAngle[angle])
+		if angle != 0 {
+			r.collectDisplacedParagraphs(lines)
+		}
 		for _, line := range lines {
 			if slices.ContainsFunc(line, func(c placedCluster) bool { return isRightToLeftLetter(c.box.code) }) {
 				// LibreOffice also maps such letters to the codes of others, so their positions do not restore the words.

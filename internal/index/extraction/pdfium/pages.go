@@ -37,7 +37,7 @@ const CommentEnd = "\f"
 // Page is the text of one page.
 type Page struct {
 	Text string
-	// DisplacedLines repeats, in the order of their positions, the lines whose words Text splits.
+	// DisplacedLines repeats, in the order of their positions, the lines and paragraphs whose words Text splits or reorders.
 	DisplacedLines []string
 	// Annotations has a line for each form value and each comment. CommentEnd surrounds that of a comment.
 	Annotations string

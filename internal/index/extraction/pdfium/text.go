@@ -140,8 +140,11 @@ func appendWords(units []uint16, run []glyph) []uint16 {
 			letterSpacing = min(letterSpacing, max(0, run[index].left-run[index-1].right))
 		}
 	}
+	stackSpacing, isStacked := measureStackSpacing(run)
 	for index, current := range run {
-		if height := current.top - current.bottom; index > 0 && height > 0 && current.left-run[index-1].right-letterSpacing > minWordGap*height &&
+		if isStacked && index > 0 && isStackedWordGap(run[index-1], current, stackSpacing) {
+			units = append(units, ' ')
+		} else if height := current.top - current.bottom; index > 0 && height > 0 && current.left-run[index-1].right-letterSpacing > minWordGap*height &&
 			!isRightToLeftMark(current.code) && !isRightToLeftMark(run[index-1].code) {
 			units = append(units, ' ')
 		}
