@@ -166,8 +166,11 @@ func TestSearchThatEndsWithARestoreReturnsNoPartOfIt(t *testing.T) {
 				}
 			})
 			calls.Go(func() {
-				for range other.ListVersions(t.Context(), prefix+"second") {
-					return // This is a version or a refusal.
+				for _, err := range other.ListVersions(t.Context(), prefix+"second") {
+					if err != nil && !errors.Is(err, quire.ErrUnavailable) {
+						t.Errorf("ListVersions returned error %v, expected a version or a refusal", err)
+					}
+					return
 				}
 				t.Errorf("an object of a restore that took %v has no versions", duration)
 			})
