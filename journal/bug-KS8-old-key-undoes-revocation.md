@@ -14,9 +14,14 @@ under their own key, until root runs `token confirm`. The status has a notice. O
 
 **Cost.** One more command after a cluster has run with a wrong key file. The map has a new field, which is written only at cluster version 6.
 
-**Remains.** The old key still undoes the revocation before `finalize-upgrade`, and if the nodes return to it before a leader has committed the suspension, which the notice shows. Its holder is root in any case.
-During a rotation, a restart with the next key alone hides the previous key's tokens, and no creation revokes them. A tester's script then got them back with both keys, and now finds them suspended.
-By reading, they are not suspended if the next key already had a token. `rotate-key --retire` names them, and `token revoke` ends them.
+**During a rotation.** A restart with the next key alone hides the previous key's tokens, and no creation revokes them. The suspension then ends at the oldest token of an accepted key, so the next key's tokens keep working
+(`TestRestartWithTheNextKeySuspendsOnlyTheTokensOfThePreviousOne`). A token that is younger than one of an accepted key is not suspended. So a restart with the previous key alone locks nobody out, and revokes nothing for good.
+
+**A regression.** A model-made tester removed the previous key from the files during a rotation, without a restart, and every token was suspended. The nodes still accepted that key, but reported only those in their files.
+They now report the others too (`TestKeyFileWithoutThePreviousKeySuspendsNoToken`).
+
+**Remains.** The old key still undoes the revocation before `finalize-upgrade`, since a node of 0.5.0 would neither enforce nor end the suspension (`TestKnownIssueOldClusterKeyRevivesTokensBeforeTheUpgradeIsFinalized`).
+So it does if the nodes return to it before a leader has committed the suspension, which the notice shows. Its holder is root in any case.
 
 **Tests.** `TestTokensCountAsRevokedUnderAnotherClusterKey` required a valid token after the return. It now requires a suspended one, and a valid one after the confirmation, and replaces the expected failure.
 `TestOneMemberWithAnotherKeySuspendsNoToken`. Three real nodes gave the same results.

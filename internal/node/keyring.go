@@ -90,7 +90,7 @@ func (n *Node) applyKeyPolicy(clusterMap *topology.Map, pool *transport.Pool) er
 func (n *Node) fillKeys(report *topologypb.NodeReport) {
 	if n.keyring != nil {
 		report.KeyPolicyEpoch = n.keyPolicyEpoch.Load()
-		report.ActiveKey, report.StoredKeys = n.keyring.GetFingerprints()
+		report.ActiveKey, report.StoredKeys, report.UnstoredKeys = n.keyring.GetFingerprints()
 	}
 }
 

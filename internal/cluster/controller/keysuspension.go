@@ -2,6 +2,7 @@ package controller
 
 import (
 	"context"
+	"math"
 	"slices"
 
 	"github.com/palisade-docs/quire/internal/base/release"
@@ -17,21 +18,44 @@ import (
 // updateKeySuspension returns next, which is input.Map or its successor, with the suspension that tokens needs.
 func updateKeySuspension(input placement.Input, next *topologypb.ClusterMap, tokens *tokentable.Table) *topologypb.ClusterMap {
 	endRevision := next.KeySuspensionEndRevision
-	if topology.GetClusterVersion(next) >= release.ClusterVersion6 && runsWithoutKeys(input, tokens.ListKeys()) {
-		endRevision = tokens.GetRevision() + 1
-	} else if !hasTokenBefore(tokens, endRevision) {
+	if topology.GetClusterVersion(next) >= release.ClusterVersion6 {
+		endRevision = max(endRevision, findRefusedTokensEnd(input, tokens))
+	}
+	if !hasTokenBefore(tokens, endRevision) {
 		endRevision = 0
 	}
 	return setKeySuspension(input.Map, next, endRevision)
 }
 
-// runsWithoutKeys reports whether a majority of the members runs with other keys than fingerprints, and no running member has one of them.
+// findRefusedTokensEnd returns the revision below which all tokens have keys that the members run without, or 0 if no token has.
+// During a rotation it excludes the tokens of the next key.
+func findRefusedTokensEnd(input placement.Input, tokens *tokentable.Table) uint64 {
+	refusedStart, acceptedStart := uint64(math.MaxUint64), tokens.GetRevision()+1
+	for _, key := range tokens.ListKeys() {
+		for oldest := range tokens.ListValidOfKey(key) {
+			if runsWithoutKeys(input, []uint64{key}) {
+				refusedStart = min(refusedStart, oldest.CreationRevision)
+			} else {
+				acceptedStart = min(acceptedStart, oldest.CreationRevision)
+			}
+			break
+		}
+	}
+	if refusedStart > acceptedStart {
+		return 0
+	}
+	return acceptedStart
+}
+
+// runsWithoutKeys reports whether a majority of the members runs with other keys than fingerprints, and no running member accepts one of them.
 func runsWithoutKeys(input placement.Input, fingerprints []uint64) bool {
 	keyedIDs := listNodes(input, func(health placement.NodeHealth) bool { return health.IsUp && health.Report.GetActiveKey() != 0 })
 	// The fingerprints of a member without a map are not yet those of this cluster, so the leader's must be known.
 	return len(fingerprints) > 0 && len(keyedIDs) > len(input.Map.Nodes)/2 && slices.Contains(keyedIDs, input.LeaderID) && !slices.ContainsFunc(keyedIDs, func(id topology.NodeID) bool {
 		report := input.Health[id].Report
-		return slices.ContainsFunc(fingerprints, func(key uint64) bool { return key == report.ActiveKey || slices.Contains(report.StoredKeys, key) })
+		return slices.ContainsFunc(fingerprints, func(key uint64) bool {
+			return key == report.ActiveKey || slices.Contains(report.StoredKeys, key) || slices.Contains(report.UnstoredKeys, key)
+		})
 	})
 }
 

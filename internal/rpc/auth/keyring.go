@@ -149,15 +149,17 @@ func (r *Keyring) publishState(policy KeyPolicy, fileKeys ClusterKeys) (err erro
 // GetSecrets returns the secrets of the accepted keys. It does not allocate.
 func (r *Keyring) GetSecrets() Secrets { return r.state.Load().secrets }
 
-// GetFingerprints identifies the active key, and the accepted keys of the key file.
-func (r *Keyring) GetFingerprints() (active uint64, stored []uint64) {
+// GetFingerprints identifies the active key, the accepted keys of the key file, and the accepted keys that have left it.
+func (r *Keyring) GetFingerprints() (active uint64, stored, unstored []uint64) {
 	state := r.state.Load()
 	for index, key := range state.keys {
-		if slices.ContainsFunc(state.fileKeys, key.isEqual) {
-			stored = append(stored, state.secrets.AccessTokens[index].GetFingerprint())
+		if fingerprint := state.secrets.AccessTokens[index].GetFingerprint(); slices.ContainsFunc(state.fileKeys, key.isEqual) {
+			stored = append(stored, fingerprint)
+		} else {
+			unstored = append(unstored, fingerprint)
 		}
 	}
-	return state.secrets.AccessTokens[0].GetFingerprint(), stored
+	return state.secrets.AccessTokens[0].GetFingerprint(), stored, unstored
 }
 
 // GetActiveFingerprint returns the fingerprint that the active key has in the cluster clusterID.

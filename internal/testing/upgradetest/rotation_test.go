@@ -23,7 +23,7 @@ type rotationFixture struct {
 	failures             chan error
 }
 
-func startRotationFixture(t *testing.T) *rotationFixture {
+func startRotationFixture(t *testing.T, nodeOptions ...func(*node.Config)) *rotationFixture {
 	previousKey, previousErr := auth.GenerateClusterKey()
 	nextKey, nextErr := auth.GenerateClusterKey()
 	requireNoError(t, errors.Join(previousErr, nextErr))
@@ -34,6 +34,9 @@ func startRotationFixture(t *testing.T) *rotationFixture {
 		ConfigureNode: func(index int, config *node.Config) {
 			config.ClusterKey = (*f.keyFiles[index].Load())[0]
 			config.ReadClusterKeys = func() (auth.ClusterKeys, error) { return *f.keyFiles[index].Load(), nil }
+			for _, applyOption := range nodeOptions {
+				applyOption(config)
+			}
 		},
 		ConfigureClient: func(config *quire.Config) {
 			config.CACertificate, config.Token = auth.ClusterKeys{previousKey, nextKey}.GetRootCredentials()
@@ -133,6 +136,8 @@ func TestOrderOfTheKeyFileSelectsNoKey(t *testing.T) {
 		for index := range 3 {
 			f.Restart(index)
 		}
+		f.WaitUntilHealthy(time.Minute)
+		requireNoError(f.t, f.Connect().ConfirmTokens(f.t.Context()))
 	})
 	// The token is that of a new key.
 	testOrderOfTheKeyFile(t, func(f *rotationFixture) {

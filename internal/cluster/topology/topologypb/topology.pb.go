@@ -2874,6 +2874,8 @@ type NodeReport struct {
 	ActiveKey      uint64   `protobuf:"fixed64,153,opt,name=active_key,json=activeKey,proto3" json:"active_key,omitempty"`
 	StoredKeys     []uint64 `protobuf:"fixed64,154,rep,packed,name=stored_keys,json=storedKeys,proto3" json:"stored_keys,omitempty"`
 	KeyPolicyEpoch uint64   `protobuf:"varint,155,opt,name=key_policy_epoch,json=keyPolicyEpoch,proto3" json:"key_policy_epoch,omitempty"`
+	// The keys of a rotation that the node still accepts, although they have left its key file.
+	UnstoredKeys []uint64 `protobuf:"fixed64,156,rep,packed,name=unstored_keys,json=unstoredKeys,proto3" json:"unstored_keys,omitempty"`
 	// The shard replica is complete through this version in held_ranges.
 	AppliedVersion uint64 `protobuf:"varint,3,opt,name=applied_version,json=appliedVersion,proto3" json:"applied_version,omitempty"`
 	// The shard replica would recover held_ranges through this version after a power loss.
@@ -3046,6 +3048,13 @@ func (x *NodeReport) GetKeyPolicyEpoch() uint64 {
 		return x.KeyPolicyEpoch
 	}
 	return 0
+}
+
+func (x *NodeReport) GetUnstoredKeys() []uint64 {
+	if x != nil {
+		return x.UnstoredKeys
+	}
+	return nil
 }
 
 func (x *NodeReport) GetAppliedVersion() uint64 {
@@ -4208,7 +4217,7 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
 	"\tmap_epoch\x18\x02 \x01(\x04R\bmapEpoch\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1b\n" +
-	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\"\xf3\x13\n" +
+	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\"\x99\x14\n" +
 	"\n" +
 	"NodeReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1b\n" +
@@ -4221,7 +4230,8 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"active_key\x18\x99\x01 \x01(\x06R\tactiveKey\x12 \n" +
 	"\vstored_keys\x18\x9a\x01 \x03(\x06R\n" +
 	"storedKeys\x12)\n" +
-	"\x10key_policy_epoch\x18\x9b\x01 \x01(\x04R\x0ekeyPolicyEpoch\x12'\n" +
+	"\x10key_policy_epoch\x18\x9b\x01 \x01(\x04R\x0ekeyPolicyEpoch\x12$\n" +
+	"\runstored_keys\x18\x9c\x01 \x03(\x06R\funstoredKeys\x12'\n" +
 	"\x0fapplied_version\x18\x03 \x01(\x04R\x0eappliedVersion\x12'\n" +
 	"\x0fdurable_version\x18\x04 \x01(\x04R\x0edurableVersion\x12B\n" +
 	"\vheld_ranges\x18\x05 \x03(\v2!.quire.internal.topology.KeyRangeR\n" +

@@ -921,6 +921,11 @@ func (m *NodeReport) CloneVT() *NodeReport {
 		copy(tmpContainer, rhs)
 		r.StoredKeys = tmpContainer
 	}
+	if rhs := m.UnstoredKeys; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.UnstoredKeys = tmpContainer
+	}
 	if rhs := m.HeldRanges; rhs != nil {
 		tmpContainer := make([]*KeyRange, len(rhs))
 		for k, v := range rhs {
@@ -3902,6 +3907,17 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd2
 	}
+	if len(m.UnstoredKeys) > 0 {
+		for iNdEx := len(m.UnstoredKeys) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.UnstoredKeys[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnstoredKeys)*8))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xe2
+	}
 	if m.KeyPolicyEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeyPolicyEpoch))
 		i--
@@ -6084,6 +6100,9 @@ func (m *NodeReport) SizeVT() (n int) {
 	}
 	if m.KeyPolicyEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeyPolicyEpoch))
+	}
+	if len(m.UnstoredKeys) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.UnstoredKeys)*8)) + len(m.UnstoredKeys)*8
 	}
 	l = len(m.BootId)
 	if l > 0 {
@@ -14322,6 +14341,58 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 156:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.UnstoredKeys = append(m.UnstoredKeys, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.UnstoredKeys) == 0 {
+					m.UnstoredKeys = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.UnstoredKeys = append(m.UnstoredKeys, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnstoredKeys", wireType)
 			}
 		case 170:
 			if wireType != 2 {
@@ -23782,6 +23853,58 @@ func (m *NodeReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 156:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.UnstoredKeys = append(m.UnstoredKeys, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.UnstoredKeys) == 0 {
+					m.UnstoredKeys = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.UnstoredKeys = append(m.UnstoredKeys, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnstoredKeys", wireType)
 			}
 		case 170:
 			if wireType != 2 {
