@@ -63,7 +63,7 @@ func (p *planner) planVersioningRules(ctx context.Context, writes []write) error
 		p.dependOnRules(prefix, keyspace.RetentionRulePrefix)
 		refusal, err := retention.RuleChange{
 			Prefix: prefix, Apply: func(changed *retentionpb.Rule) { changed.VersioningDurationMs = durationMs },
-			Through: p.snapshot, NowMs: p.shards.view.GetState().Watermarks.CommitTimeMs, ListRules: p.shards.router.ListRetentions,
+			Through: p.snapshot, Watermarks: p.shards.view.GetState().Watermarks, ListRules: p.shards.router.ListRetentions,
 		}.FindHistoryLoss(ctx, table.Rules)
 		if err != nil {
 			return err

@@ -7,6 +7,8 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/data/retention/retentionpb"
 )
 
@@ -19,7 +21,7 @@ import (
 //
 // The methods of this file need Table.mutex.
 
-// maxClockLagMs is how far a replica's commit time may be ahead of RuleChange.NowMs.
+// maxClockLagMs is how far a replica's commit time may be ahead of RuleChange.Watermarks.
 const maxClockLagMs = 5000
 
 // findEnclosingDuration returns the longest duration that an administrator has set for a shorter prefix of prefix.
@@ -112,10 +114,15 @@ func NewEnclosingRulesRequest(prefix string, through keyspace.Version) *retentio
 type RuleChange struct {
 	Prefix string
 	Apply  func(*retentionpb.Rule)
-	// Through and NowMs are the commit's snapshot, and a recent commit time.
-	Through   keyspace.Version
-	NowMs     uint64
-	ListRules func(context.Context, *retentionpb.RulesRequest) (*retentionpb.Table, error)
+	// Through is the commit's snapshot, and Watermarks are recent ones.
+	Through    keyspace.Version
+	Watermarks *topologypb.Watermarks
+	ListRules  func(context.Context, *retentionpb.RulesRequest) (*retentionpb.Table, error)
+}
+
+// isYoungerThanDuration reports whether listed has less history than its duration allows, as after its start or an extension.
+func (c RuleChange) isYoungerThanDuration(listed *retentionpb.Rule) bool {
+	return listed.OldestTimeMs > topology.TimeJumps(c.Watermarks.TimeJumps).SubtractDuration(c.Watermarks.CommitTimeMs+maxClockLagMs, listed.DurationMs)
 }
 
 // FindHistoryLoss returns PreconditionFailed as refusal if c shortens its rule below an enclosing or nested retention that
@@ -129,14 +136,16 @@ func (c RuleChange) FindHistoryLoss(ctx context.Context, rules []*retentionpb.Ru
 	c.Apply(own)
 	remainingMs := max(own.RequiredDurationMs, own.VersioningDurationMs, own.InheritedDurationMs)
 	checkRule := func(other *retentionpb.Rule) error {
-		if min(own.DurationMs, other.RequiredDurationMs) > remainingMs && other.OldestVersion > own.OldestVersion && other.OldestTimeMs > own.OldestTimeMs {
+		if min(own.DurationMs, other.RequiredDurationMs) > remainingMs && other.OldestTimeMs > own.OldestTimeMs {
 			return errcode.New(errcode.PreconditionFailed, "the retention of %q has no history before %s, so a shorter one of %q would erase what it should keep; run `quire cluster finalize-upgrade` first",
 				other.Prefix, FormatTime(other.OldestTimeMs), own.Prefix)
 		}
 		return nil
 	}
 	for _, enclosing := range rules[:index] {
-		refusal = cmp.Or(refusal, checkRule(enclosing))
+		if enclosing.OldestVersion > own.OldestVersion || c.isYoungerThanDuration(enclosing) {
+			refusal = cmp.Or(refusal, checkRule(enclosing))
+		}
 	}
 	for start := keyspace.GetSuccessor(c.Prefix); refusal == nil && remainingMs < own.DurationMs; {
 		page, err := c.ListRules(ctx, &retentionpb.RulesRequest{Prefix: c.Prefix, Through: c.Through, Start: start, Limit: maxExportedRuleCount})
@@ -145,7 +154,7 @@ func (c RuleChange) FindHistoryLoss(ctx context.Context, rules []*retentionpb.Ru
 		}
 		for _, nested := range page.Rules {
 			// A horizon that the rule's own duration sets lacks nothing.
-			if start = keyspace.GetSuccessor(nested.Prefix); nested.OldestTimeMs+nested.DurationMs > c.NowMs+maxClockLagMs {
+			if start = keyspace.GetSuccessor(nested.Prefix); c.isYoungerThanDuration(nested) {
 				refusal = cmp.Or(refusal, checkRule(nested))
 			}
 		}

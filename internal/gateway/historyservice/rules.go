@@ -153,7 +153,7 @@ func (s *Service) checkEnclosingRetentions(ctx context.Context, request *quirev1
 	}
 	refusal, err := retention.RuleChange{
 		Prefix: request.GetPrefix(), Apply: func(changed *retentionpb.Rule) { changed.RequiredDurationMs = request.DurationMs },
-		Through: snapshot, NowMs: s.view.GetState().Watermarks.CommitTimeMs, ListRules: s.shards.ListRetentions,
+		Through: snapshot, Watermarks: s.view.GetState().Watermarks, ListRules: s.shards.ListRetentions,
 	}.FindHistoryLoss(ctx, table.Rules)
 	return cmp.Or(err, refusal)
 }

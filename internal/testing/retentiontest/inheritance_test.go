@@ -109,6 +109,41 @@ func TestNestedRetentionFromBeforeTheUpgradeKeepsTheEnclosingHistory(t *testing.
 	})
 }
 
+func TestLengthenedRetentionKeepsTheOverlappingHistoryBeforeTheUpgradeIsFinalized(t *testing.T) {
+	for _, prefixes := range [][2]string{{"a/legal/", "a/"}, {"a/", "a/legal/"}} {
+		lengthened, removed := prefixes[0], prefixes[1]
+		t.Run(lengthened, func(t *testing.T) {
+			runFixtureOnRelease(t, 1, release.Support{Release: "0.5.0", Min: release.BaseClusterVersion, Max: release.BaseClusterVersion}, func(f *fixture) {
+				f.setRetention(lengthened, time.Minute)
+				f.setRetention(removed, time.Hour)
+				version := f.putText("a/legal/contract", "retained")
+				f.putText("a/legal/contract", "new")
+				time.Sleep(3 * time.Minute)
+				f.setRetention(lengthened, 2*time.Hour)
+				f.requireError(getError(f.client.SetRetention(f.Context(), removed, 0, quire.AllowErasure())), quire.ErrPreconditionFailed, "finalize-upgrade")
+				f.upgradeAndFinalize()
+				f.setRetention(removed, 0)
+				time.Sleep(10 * time.Minute)
+				f.requireTree("a/legal/", version, tree{"a/legal/contract": "retained"})
+			})
+		})
+	}
+}
+
+func TestOutageHidesNoYoungRetentionBeforeTheUpgradeIsFinalized(t *testing.T) {
+	runFixtureOnRelease(t, 1, release.Support{Release: "0.5.0", Min: release.BaseClusterVersion, Max: release.BaseClusterVersion}, func(f *fixture) {
+		f.setRetention("a/", time.Hour)
+		time.Sleep(time.Minute)
+		f.setRetention("a/legal/", time.Hour)
+		f.cluster.CutPower(0)
+		time.Sleep(2 * time.Hour)
+		f.cluster.Restart(0)
+		f.cluster.WaitUntilHealthy(time.Minute)
+		f.putText("a/legal/contract", "new")
+		f.requireError(getError(f.client.SetRetention(f.Context(), "a/", 0, quire.AllowErasure())), quire.ErrPreconditionFailed, "finalize-upgrade")
+	})
+}
+
 func TestRetentionOfAVersionedBucketTakesOverTheEnclosingHistory(t *testing.T) {
 	runFixture(t, 1, func(f *fixture) {
 		f.setRetention("", time.Hour)
