@@ -43,6 +43,9 @@ func (f *pointFlag) Set(text string) (err error) {
 	*f = pointFlag{text: text}
 	if f.instant, err = time.Parse(time.RFC3339, text); err != nil && f.version.Set(text) != nil {
 		return errors.New("expected a version, which is a positive integer, or an RFC 3339 time such as 2027-01-09T07:30:00Z")
+	} else if err == nil && f.instant.IsZero() {
+		// The options that take the time treat this one as absent.
+		return errors.New("expected a time after 0001-01-01T00:00:00Z, which is the value of an unset time")
 	}
 	return nil
 }

@@ -53,3 +53,11 @@ func TestListedVersionBeforeTheHistoryIsReadable(t *testing.T) {
 		}
 	})
 }
+
+func TestZeroTimeDoesNotSelectTheLatestState(t *testing.T) {
+	for text, isValid := range map[string]bool{"0001-01-01T00:00:00Z": false, "0001-01-01T01:00:00+01:00": false, "1970-01-01T00:00:00Z": true, "1": true} {
+		if err := new(pointFlag).Set(text); isValid != (err == nil) {
+			t.Errorf("Set(%q) returned %v, expected success: %t", text, err, isValid)
+		}
+	}
+}
