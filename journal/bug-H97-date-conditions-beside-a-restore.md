@@ -7,3 +7,6 @@
 **Fix.** The scan ignores fences. It counts only objects from before the resumption, and yields a lower bound, which a partial restore can only lower. No cost.
 
 **Test.** `TestSurvivorsAreFoundDuringTheRestoreOfAnotherPrefix`. The tester's script passes (one run).
+
+**Other errors of that scan** name the range that a replica could not read, whose bounds are keys of any tenant (found by reading). The gateway now logs them and answers with a fixed message (`TestErrorOfTheScanAsRootDoesNotReachTheCaller`).
+Its other calls as root within a request read the caller's bucket, or hidden records whose keys name no tenant, or their errors are discarded.

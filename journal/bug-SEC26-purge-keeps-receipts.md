@@ -8,7 +8,8 @@
 
 **Rejected.** Storing a hash of the key: the receipt must keep the digests, and a purge could no longer find it.
 
-**Not changed.** A date record has the key of an object that was served within minutes of its write. A running gateway removes it once its period is closed. Deleting it earlier would let a date condition match other content.
+**Not changed.** A date record has the key of an object that was served within minutes of its write. A running gateway removes it once its period is closed. Deleting it earlier would let a date condition match other content,
+and without the key no gateway could decide to remove it (`TestKnownIssueDateRecordKeepsAPurgedKeyWhileNoGatewayRuns`).
 
 **Cost.** A purge lists the hidden keys of its buckets. A resend of a purged object's completion gets `NoSuchUpload`, and writes nothing.
 

@@ -1,6 +1,7 @@
 package s3gateway
 
 import (
+	"net/http"
 	"time"
 
 	"github.com/palisade-docs/quire"
@@ -10,6 +11,8 @@ import (
 
 // maxSurvivorScanCount bounds the search for the latest change that a forced recovery has kept.
 const maxSurvivorScanCount = 100_000
+
+var errSurvivorsUnavailable = newError(http.StatusServiceUnavailable, "ServiceUnavailable", "The date condition cannot be evaluated while a part of the cluster is unavailable.")
 
 // historyStart describes the latest restore or forced recovery through version. Without one, the other fields are zero.
 type historyStart struct {
@@ -77,7 +80,9 @@ func (r *request) findSurvivors(start *historyStart) (keyspace.SurvivorSeconds, 
 	// An unfinished restore of any prefix only removes survivors, so its fence does not matter.
 	for item, err := range r.server.callers.root.Scan(api.WithIgnoredRestore(r.ctx), "", quire.Recursive()) {
 		if err != nil {
-			return nil, err
+			// The error of this scan as root may name the keys of other tenants.
+			r.server.logger.Warn("the scan for objects from before the last recovery failed", "request_id", r.id, "error", err)
+			return nil, errSurvivorsUnavailable
 		}
 		if item.Version < start.firstVersion {
 			completed.survivors.AddObject(item.Version, item.ChangeTime.Unix())
