@@ -9,7 +9,11 @@
 
 **Rejected.** A field in the next manifest: the run that sees the revert is often refused, and the journal no longer shows it to the next one.
 
-**Remains.** No run notices a revert if the cluster has passed the saved version, and its journal has dropped that version, before the first of them. The snapshot then expires like any other. The `--keep` of 0.5.0 ignores the file.
+**Past the journal retention,** which is 10 minutes by default, the cluster no longer has that commit. The snapshot then takes its newest object at or below the last saved version, and looks its write up in the previous snapshot or in the log.
+If any object has a reused version, that one has. This reads one segment, or a logarithmic number of tables (`TestKeepNoticesARevertPastTheJournalRetention`). Comparing change times was rejected: a wrong clock would spare every snapshot.
+
+**Remains.** If every object of a reused version has been replaced or deleted by then, the cluster equals one that was never reverted and made the same later writes. The snapshot then expires like any other
+(`TestKnownIssueKeepMissesARevertWhoseReusedVersionsHaveNoObjectLeft`). The `--keep` of 0.5.0 ignores the file.
 
 **Cost.** Each snapshot reads the last segment and makes one more watch request, and fails if that does. A refused run writes one file.
 

@@ -201,6 +201,9 @@ func (w *writer) writeBackup(ctx context.Context, client *quire.Client, onStart 
 	if err := w.saveObjects(ctx, client); err != nil {
 		return err
 	}
+	if err := w.checkRevertProbe(); err != nil {
+		return err
+	}
 	if err := w.saveHistory(ctx); err != nil {
 		return err
 	}

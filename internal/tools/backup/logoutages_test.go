@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"testing/synctest"
@@ -9,6 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/base/release"
+	"github.com/palisade-docs/quire/internal/node"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
@@ -77,6 +80,34 @@ func TestRestoreKeepsTheHistoryThatAnOutageExtended(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRestoreOfOutagesAwaitsTheFinalization(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cluster, options := startShortWindowCluster(t, 1), newKeyedOptions(t, vfs.NewMem())
+		source := cluster.Connect()
+		version := putReplacedObject(t, source)
+		stopForAnHour(cluster)
+		requireNoError(t, discardResult(Create(t.Context(), source, options)))
+
+		support := release.Support{Release: "0.5.0", Min: release.BaseClusterVersion, Max: release.BaseClusterVersion}
+		upgraded := testcluster.Start(t, testcluster.Options{NodeCount: 1, ConfigureNode: func(_ int, config *node.Config) { config.Support = support }})
+		upgraded.Stop(0)
+		support = release.GetSupport()
+		upgraded.Restart(0)
+		upgraded.WaitUntilHealthy(time.Minute)
+		time.Sleep(10 * time.Second)
+		destination := upgraded.Connect()
+		if _, err := Restore(t.Context(), destination, options); !errors.Is(err, quire.ErrPreconditionFailed) || errors.Is(err, ErrUnfinished) {
+			t.Fatalf("Restore returned %v, expected ErrPreconditionFailed without ErrUnfinished", err)
+		}
+		requireNoError(t, discardResult(destination.FinalizeUpgrade(t.Context())))
+		// The gateway learns the cluster version from the next map.
+		time.Sleep(time.Second)
+		requireNoError(t, discardResult(Restore(t.Context(), destination, options)))
+		describePast(t, destination, "a/", version)
+	})
 }
 
 func TestIdlePeriodInALogExtendsNoHistory(t *testing.T) {

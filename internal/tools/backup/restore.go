@@ -84,7 +84,7 @@ func (r *restorer) restoreCluster(ctx context.Context) (Summary, error) {
 	holdPath := r.generateHoldName(isResumed)
 	r.holdVersion(holdPath)
 	var startVersion quire.Version
-	if err = runSteps(ctx, r.loadVerifiedState, r.loadHistory, r.checkFenceImport); err == nil && !isResumed {
+	if err = runSteps(ctx, r.loadVerifiedState, r.loadHistory, r.checkFenceImport, r.checkOutageImport); err == nil && !isResumed {
 		var erasure []quire.RetentionOption
 		if r.options.CanErase {
 			erasure = append(erasure, quire.AllowErasure())

@@ -7,6 +7,7 @@ import (
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/release"
 	"github.com/palisade-docs/quire/internal/data/retention/retentionpb"
 )
 
@@ -27,6 +28,18 @@ func (r *restorer) loadHistory(ctx context.Context) error {
 		}
 	}
 	return r.verifyLog(ctx, r.point, r.options, seenBodies)
+}
+
+// checkOutageImport refuses a cluster that would drop the outages of the history, and so expire it early.
+func (r *restorer) checkOutageImport(ctx context.Context) error {
+	if len(r.history.horizons.GetTimeJumps()) == 0 {
+		return nil
+	}
+	list, err := r.client.ListRestoreFences(ctx)
+	if err == nil && list.ClusterVersion < uint32(release.ClusterVersion6) {
+		return &quire.Error{Code: quire.CodePreconditionFailed, Message: "an outage has extended the backup's history, which the cluster can keep only after `quire cluster finalize-upgrade`"}
+	}
+	return err
 }
 
 // restoreRecordsAndHistory writes the retentions, which are hidden records, between the rows and their horizons.

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 )
 
 // revertedPrefix and a version name an empty file. The cluster was reverted to before the end of that snapshot's log, so
@@ -27,8 +29,8 @@ func (s store) recordRevert(base *manifest) error {
 	return s.writeFile(name, nil)
 }
 
-// detectRevert calls recordRevert if the cluster has another commit at the last saved version. It refuses a snapshot
-// that would take the place of that version.
+// detectRevert calls handleRevert if the cluster has another commit at the last saved version. Past the journal retention
+// it leaves that to checkRevertProbe.
 func (w *writer) detectRevert(ctx context.Context) error {
 	base, err := w.readNewestIntactManifest()
 	if err != nil || base.clusterID == "" {
@@ -45,11 +47,93 @@ func (w *writer) detectRevert(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
-	if err := checkCommitMarks(ctx, w.client, mark); !errors.Is(err, errLogGap) {
+	switch value, err := readCommitMark(ctx, w.client, mark.version); {
+	case err != nil:
+		return err
+	case value == unknownMark:
+		w.probe = revertProbe{base: base, chain: chain, through: mark.version}
+		return nil
+	case mark.matchesValue(value):
+		return nil
+	case mark.value == unknownMark:
+		return w.recordRevert(base)
+	}
+	return w.handleRevert(base, mark.version)
+}
+
+// handleRevert calls recordRevert, and refuses a snapshot that would take the place of lastSaved.
+func (w *writer) handleRevert(base *manifest, lastSaved quire.Version) error {
+	if err := w.recordRevert(base); err != nil || w.snapshot.Version() > lastSaved {
 		return err
 	}
-	if err := w.recordRevert(base); err != nil || mark.value == unknownMark || w.snapshot.Version() > mark.version {
+	return fmt.Errorf("%w: %s has another commit at version %d, and the cluster has no later one", ErrOtherCluster, w.Locate(""), lastSaved)
+}
+
+// revertProbe finds a revert that the journal no longer shows. If any object of the snapshot has a reused version, then so has
+// the newest one at or below the last saved version, and the backup lacks its write. The zero value selects no object.
+type revertProbe struct {
+	base    *manifest
+	chain   []segment
+	through quire.Version
+	newest  quire.ObjectInfo
+}
+
+func (p *revertProbe) addObject(info *quire.ObjectInfo) {
+	if p.newest.Version < info.Version && info.Version <= p.through {
+		p.newest = *info
+	}
+}
+
+// checkRevertProbe follows the listing of the snapshot. It skips a version before a jump, and a damaged file, which an update must outlast.
+func (w *writer) checkRevertProbe() error {
+	p := &w.probe
+	if p.newest.Version == 0 || !keyspace.IsSameHistory(p.newest.Version, w.snapshot.Version()) {
+		return nil
+	}
+	var isSaved bool
+	var err error
+	if p.newest.Version <= p.base.version {
+		isSaved, err = w.hasSnapshotObject(p.base, &p.newest)
+	} else {
+		isSaved, err = w.hasLoggedObject(p.chain, &p.newest)
+	}
+	switch {
+	case isSaved || errors.Is(err, ErrDamaged):
+		return nil
+	case err != nil:
 		return err
 	}
-	return fmt.Errorf("%w: %s has another commit at version %d, and the cluster has no later one", ErrOtherCluster, w.Locate(""), mark.version)
+	return w.handleRevert(p.base, p.through)
+}
+
+// hasSnapshotObject bisects the packs of m, which are in key order.
+func (s store) hasSnapshotObject(m *manifest, info *quire.ObjectInfo) (bool, error) {
+	for packs := m.packs; len(packs) > 0; {
+		middle := len(packs) / 2
+		switch objects, err := s.readTable(packs[middle]); {
+		case err != nil:
+			return false, err
+		case objects.hasHiddenRecords() || info.Key < objects[0].Key:
+			packs = packs[:middle]
+		case info.Key > objects[len(objects)-1].Key:
+			packs = packs[middle+1:]
+		default:
+			return slices.ContainsFunc(objects, func(saved quire.ObjectInfo) bool { return isSameObject(info, &saved) }), nil
+		}
+	}
+	return false, nil
+}
+
+// hasLoggedObject reports whether chain has the write of info at its version.
+func (s store) hasLoggedObject(chain []segment, info *quire.ObjectInfo) (bool, error) {
+	index := slices.IndexFunc(chain, func(name segment) bool { return info.Version <= name.through })
+	content, err := s.readSegment(chain[index])
+	if err != nil {
+		return false, err
+	}
+	return slices.ContainsFunc(content.commits, func(commit quire.WatchEvent) bool {
+		return commit.Version == info.Version && slices.ContainsFunc(commit.Changes, func(change quire.Change) bool {
+			return change.Object != nil && isSameObject(info, change.Object)
+		})
+	}), nil
 }

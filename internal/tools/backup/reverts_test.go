@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/testing/knownissue"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
@@ -71,4 +72,98 @@ func TestKeepRetainsTheHistoryThatARevertDropped(t *testing.T) {
 			})
 		}
 	}
+}
+
+// checkKeepPastTheJournal saves commits, and then takes two snapshots after the journal has dropped those versions. If writeAfterRevert
+// is not nil, it runs on the reverted cluster in between. The result is whether the saved commits are still in the backup.
+func checkKeepPastTheJournal(t *testing.T, hasLog bool, writeAfterRevert func(*quire.Client)) (isRetained bool) {
+	const journalRetention = 30 * time.Second
+	cluster := testcluster.Start(t, testcluster.Options{NodeCount: 1, Seed: 1, Init: quire.InitOptions{ReadWindow: journalRetention, JournalRetention: journalRetention}})
+	source, files := cluster.Connect(), newTestStore(vfs.NewMem())
+	options := newUpdateOptions(files.fs)
+	options.KeepCount = 1
+	base, disk := putNotes(t, source, "base/", 1).Version, cluster.CopyDisk(0)
+	requireNoError(t, discardResult(Create(t.Context(), source, options)))
+	putNotes(t, source, "old/", 3)
+	requireNoError(t, discardResult(source.Put(t.Context(), "a", []byte("body"))))
+	moved, err := source.Transact(t.Context(), func(tx *quire.Tx) error {
+		tx.Move("a", "moved")
+		return nil
+	})
+	if requireNoError(t, err); hasLog {
+		requireNoError(t, startFollower(t, source, options).stopFollowing())
+	} else {
+		requireNoError(t, discardResult(Create(t.Context(), source, options)))
+		base = moved.Version
+	}
+	if writeAfterRevert != nil {
+		cluster.Kill(0)
+		cluster.ReplaceDisk(0, disk)
+		cluster.Restart(0)
+		source = cluster.Connect()
+		writeAfterRevert(source)
+	}
+	for range 2 {
+		putNotes(t, source, "more/", 1)
+		time.Sleep(4 * journalRetention)
+		requireNoError(t, discardResult(Create(t.Context(), source, options)))
+	}
+	versions, err := ListVersions(t.Context(), options)
+	requireNoError(t, err)
+	return slices.Contains(versions, base)
+}
+
+func TestKeepNoticesARevertPastTheJournalRetention(t *testing.T) {
+	for _, hasLog := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			if !checkKeepPastTheJournal(t, hasLog, func(source *quire.Client) { putNotes(t, source, "old/", 8) }) {
+				t.Errorf("with hasLog=%t, the snapshot with the dropped commits has expired", hasLog)
+			}
+		})
+		synctest.Test(t, func(t *testing.T) {
+			if checkKeepPastTheJournal(t, hasLog, nil) {
+				t.Errorf("with hasLog=%t, the snapshot is retained without a revert", hasLog)
+			}
+		})
+	}
+}
+
+func TestSnapshotObjectIsFoundInEachPack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source, files := startEmptyCluster(t, 1), newTestStore(vfs.NewMem())
+		setRetention(t, source, "a/")
+		for batch := range 4 {
+			requireNoError(t, discardResult(source.Transact(t.Context(), func(tx *quire.Tx) error {
+				for index := range maxPackObjectCount {
+					tx.Put(fmt.Sprint("a/", batch, "/", index), nil)
+				}
+				return nil
+			})))
+		}
+		requireNoError(t, discardResult(Create(t.Context(), source, newOptions(files.fs))))
+		saved, err := files.readNewestIntactManifest()
+		requireNoError(t, err)
+		for batch := range 4 {
+			info, err := source.Stat(t.Context(), fmt.Sprint("a/", batch, "/0"))
+			requireNoError(t, err)
+			for _, expected := range []bool{true, false} {
+				if isSaved, err := files.hasSnapshotObject(saved, &info); isSaved != expected || err != nil {
+					t.Errorf("hasSnapshotObject of %q returned %t and error %v, expected %t", info.Key, isSaved, err, expected)
+				}
+				info.Key += "-absent"
+			}
+		}
+	})
+}
+
+func TestKnownIssueKeepMissesARevertWhoseReusedVersionsHaveNoObjectLeft(t *testing.T) {
+	knownissue.ExpectFailure(t, "the snapshot with the dropped commits has expired")
+	synctest.Test(t, func(t *testing.T) {
+		if !checkKeepPastTheJournal(t, false, func(source *quire.Client) {
+			putNotes(t, source, "new/", 8)
+			putNotes(t, source, "new/", 8)
+		}) {
+			t.Error("the snapshot with the dropped commits has expired")
+		}
+	})
 }

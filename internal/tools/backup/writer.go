@@ -23,6 +23,7 @@ type writer struct {
 	// Only the goroutine that lists the snapshot writes these.
 	manifest    manifest
 	largeBodies map[digest]bool
+	probe       revertProbe
 }
 
 func (w *writer) saveObjects(ctx context.Context, client *quire.Client) error {
@@ -47,6 +48,7 @@ func (w *writer) saveObjects(ctx context.Context, client *quire.Client) error {
 		versions := versionWriter{writer: w}
 		for item, err := range scanSavedKeys(ctx, client, w.snapshot, recordSnapshot) {
 			if err == nil && !keyspace.IsHidden(item.Key) {
+				w.probe.addObject(&item.ObjectInfo)
 				err = versions.addObject(&item.ObjectInfo)
 			}
 			if err != nil {
