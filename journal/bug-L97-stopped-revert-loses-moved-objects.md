@@ -1,16 +1,24 @@
-# L97: a batched revert without a retention lost moved objects if it stopped
+# L97: a batched revert lost moved objects if it stopped
 
 **Found by** a model-made tester. A directory was moved to a name that sorts earlier. The first batches of the revert only deleted it. After an interrupt or a quota's refusal, and once the pin had ended, those objects had no key. Release 0.5.0 does the same.
 
-**Cause.** Batches follow key order, and only [the pass after a quota](bug-W29-batched-revert-at-quota.md) kept the two keys of a move together, in one direction.
+**Cause.** Batches followed key order, and only [the pass after a quota](bug-W29-batched-revert-at-quota.md) kept the two keys of a move together, in one direction.
 
-**Fix.** Without a retention, a batch that removes a body also reverts one later key that needs this body, and so on for the bodies which that replaces. So every object that existed both before the revert and at its version
-has a key after each batch. If such a chain exceeds eight scans or one commit, the batch is refused with `too_large`. The cursor is unchanged.
+**First fix.** Without a retention, each batch searched the rest of the prefix for the bodies that it removed. Model-made testers found four faults: it lost objects that were moved and edited, it lost objects under a retention
+that a purge then ended, it refused renumbered files with `too_large`, and its time was quadratic (160 s for 1,000,000 overwritten objects).
 
-**Rejected.** Writing all keys before any delete: it doubles the usage, and loses the objects of two swapped directories.
+**Fix.** A revert in place that exceeds one batch makes three passes, with or without a retention: it creates the absent keys, overwrites, and then deletes. Only the overwriting pass and the pass after a quota search for the bodies that they remove.
+That search ends after 250,000 keys, eight scans or 3 MiB of writes, and never refuses. The passes are part of the cursor, so they need cluster version 6.
 
-**Cost.** One query for each batch. Without a retention, a batch that removes bodies has about 2,000 writes, and lists the rest of the prefix until it has found them. If they did not exist at the version, the time grows
-with the square of the keys: on one busy node, the revert of 200,000 overwritten objects took 6.6 s instead of 0.9 (one run each).
-A retention avoids that, also one that is set just before the revert.
+**Still open.** A revert that stops, and whose version then expires or is purged, can lose:
 
-**Test.** `TestStoppedRevertWithoutARetentionLosesNoMovedObject`. The tester's script passes with an interrupt and with a quota (one run each).
+- objects that replaced each other, beyond the limits of that search. The first fix refused or covered these; release 0.5.0 loses them too. `TestKnownIssueStoppedRevertLosesDistantSwappedObjects` shows it;
+- after a quota's refusal, objects that were moved and edited or whose keys are that far apart, and under a retention any moved object (`TestKnownIssueStoppedRevertAtTheQuotaLosesEditedMoves`);
+- any moved object, before the upgrade is finalized.
+
+**Rejected.** Refusing large reverts without a retention: a tenant cannot set one, and the version expires within minutes. Searching only for objects whose change time differs from their write time: it depends on a clock, and misses a move by upload.
+
+**Cost.** Three scans instead of one, and a search for each overwriting batch. On one busy node, 400,000 overwritten objects took 7 s and 1,000,000 took 19 s (one run each). Before any fix, a tester measured 0.8 s for 300,000.
+A moved object counts twice in the usage until the last pass.
+
+**Tests.** `TestStoppedRevertLosesNoMovedObject`, `TestStoppedRevertLosesNoSwappedObject` and `TestBatchedRevertUndoesAPermutationOfKeys`. The testers' scripts pass (one run each).

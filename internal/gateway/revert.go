@@ -79,6 +79,8 @@ type revertPlan struct {
 	*planner
 	write  write
 	result *quirev1.RevertResult
+	// hasPasses is the result of Gateway.hasRevertPasses.
+	hasPasses bool
 }
 
 func validateRevert(w write, writeCount int) error {
@@ -116,9 +118,12 @@ func (r revertPlan) planWrites(ctx context.Context, pinSource sourcePinner) erro
 	destinations := newEntryStream(r.shards, r.snapshot, w.destination, cursor.position, w.isRecursive)
 	readRange, keyCount := destinations.options.Range, 0
 	writtenBodies, reservedBytes := bodyCounts{}, 0
-	isIrreversible, err := r.isIrreversibleBatch(ctx)
-	if err != nil {
-		return err
+	if r.hasPasses && w.past.Batched && w.key == w.destination && cursor == (revertCursor{}) {
+		if isSingleBatch, err := fitsOneBatch(ctx, *sources, *destinations); err != nil {
+			return err
+		} else if !isSingleBatch {
+			cursor.pass = creatingPass
+		}
 	}
 	for ; ; keyCount++ {
 		sourceSuffix, sourceErr := sources.peekSuffix(ctx)
@@ -139,12 +144,12 @@ func (r revertPlan) planWrites(ctx context.Context, pinSource sourcePinner) erro
 			break
 		}
 		old, current := sources.takeDescriptor(suffix), destinations.takeDescriptor(suffix)
-		if old != nil && cursor.pass != shrinkingPass {
-			r.result.ObjectCount++
-		} else if old != nil && object.GetUsage(old).Bytes >= object.GetUsage(current).Bytes {
+		if cursor.pass.skipsKey(old, current) {
 			continue
+		} else if old != nil && cursor.pass.countsObjects() {
+			r.result.ObjectCount++
 		}
-		if (isIrreversible || cursor.pass == pairingPass && w.key == w.destination) && !isSameObject(old, current) {
+		if w.key == w.destination && (cursor.pass == pairingPass || cursor.pass == overwritingPass) && !isSameObject(old, current) {
 			if writtenBodies.addReplacement(old, current) {
 				reservedBytes += keyspace.MaxKeyBytes + len(current)
 			}
@@ -163,6 +168,23 @@ func (r revertPlan) planWrites(ctx context.Context, pinSource sourcePinner) erro
 		r.reads.ranges = append(r.reads.ranges, keyspace.GetErasureConflictRange(w.key))
 	}
 	return nil
+}
+
+// fitsOneBatch reports whether the differences of the streams stay below the limits of a batch.
+func fitsOneBatch(ctx context.Context, sources, destinations entryStream) (bool, error) {
+	for keyCount, writeCount, byteCount := 0, 0, 0; ; keyCount++ {
+		sourceSuffix, sourceErr := sources.peekSuffix(ctx)
+		destinationSuffix, destinationErr := destinations.peekSuffix(ctx)
+		suffix := min(sourceSuffix, destinationSuffix)
+		if err := cmp.Or(sourceErr, destinationErr); err != nil || suffix == keyspace.MaxBound {
+			return err == nil, err
+		} else if keyCount >= maxRevertBatchKeyCount || writeCount >= maxRevertBatchWriteCount || byteCount >= maxRevertBatchBytes {
+			return false, nil
+		}
+		if old, current := sources.takeDescriptor(suffix), destinations.takeDescriptor(suffix); !isSameObject(old, current) {
+			writeCount, byteCount = writeCount+1, byteCount+len(sources.options.Prefix)+len(suffix)+len(old)
+		}
+	}
 }
 
 // replaceHistoryConflict names the object instead of the hidden key of an erasure or a change of the retentions.

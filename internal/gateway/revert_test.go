@@ -163,40 +163,121 @@ func TestBatchedRevertWithoutARetentionUndoesWholeMoves(t *testing.T) {
 	})
 }
 
-func TestStoppedRevertWithoutARetentionLosesNoMovedObject(t *testing.T) {
-	for name, isSwap := range map[string]bool{"move": false, "swap": true} {
+// revertInBatches reverts "t/", and calls checkBatch after each batch.
+func (f *fixture) revertInBatches(version keyspace.Version, checkBatch func()) {
+	for past := (&quirev1.PastSource{Version: version, Batched: true}); ; {
+		response, err := api.Commit.Call(f.Context(), f.peers[0], &quirev1.CommitRequest{Writes: []*quirev1.Write{newRevert("t/", past)}})
+		requireErrorIs(f.T, err, nil)
+		checkBatch()
+		if past.Start = response.Revert.GetNextStart(); len(past.Start) == 0 {
+			return
+		}
+	}
+}
+
+func (f *fixture) getByteCount(prefix string) int64 {
+	usage, err := f.client.GetUsage(f.Context(), prefix, 0)
+	requireErrorIs(f.T, err, nil)
+	return usage.Bytes
+}
+
+func (f *fixture) moveDirectory(from, to string) {
+	f.commitWrites(newMove(&quirev1.Transfer{From: from, To: to, Recursive: true}))
+}
+
+func TestStoppedRevertLosesNoMovedObject(t *testing.T) {
+	for _, name := range []string{"move", "edited move", "move under a retention"} {
 		t.Run(name, func(t *testing.T) {
 			runWithOptions(t, testcluster.Options{NodeCount: 1}, func(f *fixture) {
 				const keyCount = 10_100
-				moveDirectory := func(from, to string) { f.commitWrites(newMove(&quirev1.Transfer{From: from, To: to, Recursive: true})) }
-				if isSwap {
-					f.putNumberedKeys("t/a/", keyCount, "a")
-				}
-				version := f.putNumberedKeys("t/z/", keyCount, "zzz")
-				expected, err := f.client.GetUsage(f.Context(), "t/", 0)
-				requireErrorIs(f.T, err, nil)
-				if isSwap {
-					moveDirectory("t/a/", "t/m/")
-				}
-				if moveDirectory("t/z/", "t/a/"); isSwap {
-					moveDirectory("t/m/", "t/z/")
-				}
-				for past := (&quirev1.PastSource{Version: version, Batched: true}); ; {
-					response, err := api.Commit.Call(f.Context(), f.peers[0], &quirev1.CommitRequest{Writes: []*quirev1.Write{newRevert("t/", past)}})
+				if name == "move under a retention" {
+					_, err := f.client.SetRetention(f.Context(), "t/", time.Hour)
 					requireErrorIs(f.T, err, nil)
-					if usage, err := f.client.GetUsage(f.Context(), "t/", 0); err != nil || usage.Bytes != expected.Bytes {
-						f.Fatalf("after a batch, the objects have %d bytes (error %v), expected %d", usage.Bytes, err, expected.Bytes)
-					}
-					if past.Start = response.Revert.GetNextStart(); len(past.Start) == 0 {
-						break
-					}
 				}
-				if usage, err := f.client.GetUsage(f.Context(), "t/z/", 0); err != nil || usage.Bytes != keyCount*int64(len("zzz")) {
-					f.Fatalf("t/z/ has %d bytes (error %v), expected those of its %d objects", usage.Bytes, err, keyCount)
+				version := f.putNumberedKeys("t/z/", keyCount, "z")
+				if f.moveDirectory("t/z/", "t/a/"); name == "edited move" {
+					f.putNumberedKeys("t/a/", keyCount, "e")
+				}
+				f.revertInBatches(version, func() {
+					if movedCount, restoredCount := f.getByteCount("t/a/"), f.getByteCount("t/z/"); movedCount < keyCount && restoredCount < keyCount {
+						f.Fatalf("after a batch, %d objects have their new key and %d their old one, expected %d in one directory", movedCount, restoredCount, keyCount)
+					}
+				})
+				if movedCount, restoredCount := f.getByteCount("t/a/"), f.getByteCount("t/z/"); movedCount != 0 || restoredCount != keyCount {
+					f.Fatalf("%d objects have their new key and %d their old one, expected 0 and %d", movedCount, restoredCount, keyCount)
 				}
 			})
 		})
 	}
+}
+
+// revertSwap swaps two directories, and requires that each batch of their revert keeps all bytes.
+func revertSwap(t *testing.T, keyCount, unchangedCount int) {
+	runWithOptions(t, testcluster.Options{NodeCount: 1}, func(f *fixture) {
+		for index := 0; index < unchangedCount; index += 50_000 {
+			f.putNumberedKeys(fmt.Sprint("t/b", index, "/"), 50_000, "")
+		}
+		f.putNumberedKeys("t/a/", keyCount, "a")
+		version, expectedBytes := f.putNumberedKeys("t/z/", keyCount, "zzz"), f.getByteCount("t/")
+		f.moveDirectory("t/a/", "t/m/")
+		f.moveDirectory("t/z/", "t/a/")
+		f.moveDirectory("t/m/", "t/z/")
+		f.revertInBatches(version, func() {
+			if byteCount := f.getByteCount("t/"); byteCount != expectedBytes {
+				f.Fatalf("after a batch, the objects have %d bytes, expected %d", byteCount, expectedBytes)
+			}
+		})
+		if byteCount := f.getByteCount("t/z/"); byteCount != int64(keyCount*len("zzz")) {
+			f.Fatalf("t/z/ has %d bytes, expected those of its %d objects", byteCount, keyCount)
+		}
+	})
+}
+
+func TestStoppedRevertLosesNoSwappedObject(t *testing.T) { revertSwap(t, 30_000, 0) }
+
+func TestKnownIssueStoppedRevertLosesDistantSwappedObjects(t *testing.T) {
+	knownissue.ExpectFailure(t, "after a batch, the objects have")
+	revertSwap(t, 1, maxSearchedKeyCount)
+}
+
+func TestKnownIssueStoppedRevertAtTheQuotaLosesEditedMoves(t *testing.T) {
+	knownissue.ExpectFailure(t, "objects have a key")
+	runWithOptions(t, testcluster.Options{NodeCount: 1}, func(f *fixture) {
+		const keyCount = 10_100
+		version := f.putNumberedKeys("t/z/", keyCount, "z")
+		f.moveDirectory("t/z/", "t/a/")
+		f.putNumberedKeys("t/a/", keyCount, "e")
+		_, err := f.client.SetQuota(f.Context(), quire.Quota{Prefix: "t/", MaxObjectCount: new(int64(keyCount))})
+		requireErrorIs(f.T, err, nil)
+		time.Sleep(2 * time.Second)
+		f.revertInBatches(version, func() {
+			if objectCount := f.getByteCount("t/"); objectCount < keyCount {
+				f.Fatalf("after a batch, %d objects have a key, expected %d", objectCount, keyCount)
+			}
+		})
+	})
+}
+
+// maxSearchedKeyCount is the keys of one batch, and those that it searches after them.
+const maxSearchedKeyCount = 350_000
+
+func TestBatchedRevertUndoesAPermutationOfKeys(t *testing.T) {
+	runWithOptions(t, testcluster.Options{NodeCount: 1}, func(f *fixture) {
+		const keyCount = 12_007 // With a prime, each factor is a permutation that moves all bodies but the first.
+		putBodies := func(factor int) keyspace.Version {
+			writes := make([]*quirev1.Write, keyCount)
+			for index := range writes {
+				writes[index] = newPut(fmt.Sprintf("t/%05d%s", index, strings.Repeat("k", 400)), fmt.Sprint(index*factor%keyCount))
+			}
+			f.commitWrites(writes[:keyCount/2]...)
+			return f.commitWrites(writes[keyCount/2:]...)
+		}
+		version := putBodies(1)
+		putBodies(7919)
+		if result, err := f.client.RevertPrefix(f.Context(), "t/", version, quire.RevertInBatches()); err != nil || result.ObjectCount != keyCount || result.WrittenCount < keyCount-1 {
+			f.Fatalf("the result is %+v (error %v), expected %d objects and a write for each move", result, err, keyCount)
+		}
+	})
 }
 
 func TestImportOfNestedRetentionsFromALogNeedsACurrentClient(t *testing.T) {

@@ -7,12 +7,14 @@ import (
 	"github.com/palisade-docs/quire/internal/base/codec"
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/base/release"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
-// revertPass is one scan of a batched revert, in key order. Only a revert that reaches a quota has more than the first.
+// revertPass is one scan of a batched revert, in key order. A revert in place that exceeds one batch makes the creatingPass,
+// the overwritingPass and the finalPass, so that a moved object regains its old key before it loses its new one.
 type revertPass byte
 
 const (
@@ -22,7 +24,25 @@ const (
 	finalPass
 	// pairingPass replaces those two without a retention. Each batch also deletes later keys with the bodies that it writes.
 	pairingPass
+	// creatingPass writes only the absent keys.
+	creatingPass
+	// overwritingPass deletes no key.
+	overwritingPass
 )
+
+// countsObjects is true for exactly one of the passes that cover a key.
+func (p revertPass) countsObjects() bool { return p == firstPass || p == finalPass || p == pairingPass }
+
+// skipsKey reports whether p leaves the replacement of current by old to a later pass.
+func (p revertPass) skipsKey(old, current []byte) bool {
+	switch p {
+	case shrinkingPass:
+		return old != nil && object.GetUsage(old).Bytes >= object.GetUsage(current).Bytes
+	case creatingPass:
+		return current != nil
+	}
+	return p == overwritingPass && old == nil
+}
 
 // cursorMarker starts no key. Release 0.5.0 takes it for the end of the keys, so it requires release.ClusterVersion6.
 const cursorMarker = 0xff
@@ -42,7 +62,7 @@ func parseRevertCursor(start []byte) (cursor revertCursor, err error) {
 	}
 	reader := codec.NewReader(start[1:])
 	cursor = revertCursor{pass: revertPass(reader.ReadUint8()), finalStart: string(reader.ReadBytes()), position: string(reader.GetRemaining())}
-	if reader.Err() != nil || cursor.pass > pairingPass || len(cursor.finalStart) > keyspace.MaxKeyBytes+1 {
+	if reader.Err() != nil || cursor.pass > overwritingPass || len(cursor.finalStart) > keyspace.MaxKeyBytes+1 {
 		return cursor, errcode.New(errcode.InvalidArgument, "past.start is malformed; expected the next_start of the previous batch")
 	}
 	return cursor, nil
@@ -57,6 +77,10 @@ func (c revertCursor) encodeNextStart(position string) []byte {
 	switch c.position = position; {
 	case position == keyspace.MaxBound && c.pass == shrinkingPass:
 		return revertCursor{pass: finalPass, position: c.finalStart}.encodeWithMarker()
+	case position == keyspace.MaxBound && c.pass == creatingPass:
+		return revertCursor{pass: overwritingPass}.encodeWithMarker()
+	case position == keyspace.MaxBound && c.pass == overwritingPass:
+		return revertCursor{pass: finalPass}.encodeWithMarker()
 	case position == keyspace.MaxBound:
 		return nil
 	case c.pass == firstPass:
@@ -74,6 +98,9 @@ func (g *Gateway) hasRevertPasses() bool {
 // leave an object under neither of the keys of its move.
 func (g *Gateway) beginShrinkingPass(ctx context.Context, attempt *commitAttempt, w write, quotaErr error) error {
 	cursor, err := parseRevertCursor(w.past.Start)
+	if cursor.pass == creatingPass || cursor.pass == overwritingPass {
+		cursor = revertCursor{} // Those passes have skipped keys before their position.
+	}
 	if err != nil || !errcode.Has(quotaErr, errcode.QuotaExceeded) || !w.past.Batched || w.key != w.destination || cursor.pass != firstPass || !g.hasRevertPasses() {
 		return quotaErr
 	}

@@ -6,13 +6,16 @@ import (
 	"maps"
 	"strings"
 
-	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
 )
 
-// maxDisplacementScanCount bounds the scans of one batch for objects that have replaced each other.
-const maxDisplacementScanCount = 8
+// These limits end the search of one batch for objects that have replaced each other, so that the time of a revert is linear in its keys.
+const (
+	maxDisplacementScanCount = 8
+	maxDisplacementKeyCount  = 250_000
+	maxCompletedBatchBytes   = keyspace.MaxRecordBytes * 3 / 4
+)
 
 // bodyCounts has, by digest, how many more objects with a body a batch writes than it replaces or deletes.
 type bodyCounts map[[sha256.Size]byte]int
@@ -40,35 +43,26 @@ func (c bodyCounts) addReplacement(old, current []byte) (isDisplaced bool) {
 	return isPresent && c[digest] < 0
 }
 
-// isIrreversibleBatch reports whether the plan is a batch in place, and no retention keeps the objects that it replaces.
-func (r revertPlan) isIrreversibleBatch(ctx context.Context) (bool, error) {
-	w := r.write
-	if !w.past.Batched || !w.isRecursive || w.key != w.destination {
-		return false, nil
-	}
-	rule, err := r.shards.findRetention(ctx, w.key, r.snapshot)
-	return rule == nil || !strings.HasPrefix(w.key, rule.Prefix), err
-}
-
-// isBatchFull leaves reservedBytes for restoreDisplacedObjects, and in the pairingPass room for the delete of a longest key for each write.
+// isBatchFull leaves room for restoreDisplacedObjects: two thirds in the overwritingPass, and reservedBytes in the pairingPass.
+// The latter also leaves room for the delete of a longest key for each write.
 func (r revertPlan) isBatchFull(pass revertPass, reservedBytes int) bool {
-	byteCount := r.operandBytes + reservedBytes
-	if pass == pairingPass {
-		byteCount += int(r.result.WrittenCount) * keyspace.MaxKeyBytes
+	byteCount := r.operandBytes
+	switch pass {
+	case pairingPass:
+		byteCount += reservedBytes + int(r.result.WrittenCount)*keyspace.MaxKeyBytes
+	case overwritingPass:
+		return 3*byteCount >= maxCompletedBatchBytes || 3*r.writeCount >= keyspace.MaxWriteCount
 	}
 	return r.writeCount >= maxRevertBatchWriteCount || byteCount >= maxRevertBatchBytes
 }
 
 // completeMoves adds the later keys that a batch must revert too, so that a revert can stop after it.
 func (r revertPlan) completeMoves(ctx context.Context, pass revertPass, sources, destinations *entryStream, writtenBodies bodyCounts) error {
-	revertedSuffixes := map[string]bool{}
-	for scanCount, hasDisplaced := 0, true; hasDisplaced; scanCount++ {
-		if scanCount == maxDisplacementScanCount {
-			return errcode.New(errcode.TooLarge, "objects under %q have replaced each other, so a batch could lose some; revert without batches, or first set a retention for that prefix", r.write.key)
-		}
+	revertedSuffixes, remainingKeyCount := map[string]bool{}, maxDisplacementKeyCount
+	for scanCount, hasDisplaced := 0, true; hasDisplaced && scanCount < maxDisplacementScanCount; scanCount++ {
 		var err error
 		// The copies of the streams start at the end of the batch.
-		if hasDisplaced, err = r.restoreDisplacedObjects(ctx, new(*sources), new(*destinations), writtenBodies, revertedSuffixes); err != nil {
+		if hasDisplaced, err = r.restoreDisplacedObjects(ctx, new(*sources), new(*destinations), writtenBodies, revertedSuffixes, &remainingKeyCount); err != nil {
 			return err
 		}
 	}
@@ -80,12 +74,12 @@ func (r revertPlan) completeMoves(ctx context.Context, pass revertPass, sources,
 
 // restoreDisplacedObjects consumes the streams after a batch. For each body that the batch removes, it reverts one later key
 // that needs this body. It reports whether that has removed other bodies.
-func (r revertPlan) restoreDisplacedObjects(ctx context.Context, sources, destinations *entryStream, writtenBodies bodyCounts, revertedSuffixes map[string]bool) (hasDisplaced bool, err error) {
+func (r revertPlan) restoreDisplacedObjects(ctx context.Context, sources, destinations *entryStream, writtenBodies bodyCounts, revertedSuffixes map[string]bool, remainingKeyCount *int) (hasDisplaced bool, err error) {
 	missingCount := 0
 	for _, count := range writtenBodies {
 		missingCount += max(0, -count)
 	}
-	for missingCount > 0 {
+	for ; missingCount > 0 && *remainingKeyCount > 0 && r.operandBytes < maxCompletedBatchBytes && r.writeCount < keyspace.MaxWriteCount; *remainingKeyCount-- {
 		suffix, err := sources.peekSuffix(ctx)
 		if err != nil || suffix == keyspace.MaxBound {
 			return hasDisplaced, err

@@ -148,7 +148,8 @@ func TestRevertIntoAndInBatches(t *testing.T) {
 		result := requireValue(f.client.Revert(ctx, "t/00002", version, quire.RevertInto("restored/00002")))
 		f.requireTree("restored/", result.Version, tree{"restored/00001": "occupied", "restored/00002": ""})
 
-		expected := quire.RevertResult{Version: result.Version + 3, ObjectCount: objectCount, WrittenCount: objectCount, DeletedCount: objectCount}
+		// Two batches create, one finds nothing to overwrite, and two delete.
+		expected := quire.RevertResult{Version: result.Version + 5, ObjectCount: objectCount, WrittenCount: objectCount, DeletedCount: objectCount}
 		if result = requireValue(f.client.RevertPrefix(ctx, "t/", version, quire.RevertInBatches())); result != expected {
 			f.Fatalf("result is %+v, expected %+v", result, expected)
 		}
