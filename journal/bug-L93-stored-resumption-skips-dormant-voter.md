@@ -16,8 +16,7 @@ The first form no longer asked the witnesses during that wait, so the status adv
 
 **Cost.** If C dies in the seconds between the start of the command and the end of its dormancy, a restart of the others needs another `cluster resume`. No format changes. A voter of 0.5.0 still skips C.
 
-**What remains.** Neither A's image nor B may have stored the resumption, which is [W24's open case](bug-W24-resumed-dormant-voter.md). By reading, five voters have one more: a second dormant voter that missed the command
-and returns within those seconds is counted too, but not required. A loss then needs two old images, and no witness.
+**What remains.** Neither A's image nor B may have stored the resumption, which is [W24's open case](bug-W24-resumed-dormant-voter.md). A dormant voter that missed the command [is not counted](bug-L117-unnamed-dormant-voter-is-counted.md).
 
 ## The model
 

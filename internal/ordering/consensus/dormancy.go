@@ -32,13 +32,20 @@ const dormantQueryTimeout = 350 * time.Millisecond
 func (n *Node) isDormant(id uint64) bool {
 	for index := n.log.GetLastIndex(); ; {
 		configuration := n.log.GetConfiguration(index)
-		if configuration.Index > n.forcedIndex && slices.Contains(configuration.DormantVoters, id) {
+		if slices.Contains(configuration.DormantVoters, id) && (configuration.Index > n.forcedIndex || len(n.forcedVoters) > 0 && !slices.Contains(n.forcedVoters, id)) {
 			return true
 		}
 		if configuration.Index <= max(n.log.State.Commit, n.log.GetBaseIndex()) {
 			return false
 		}
 		index = configuration.Index - 1
+	}
+}
+
+// suspendDormancies makes the node count the voters of the stored recovery in spite of any dormancy through index.
+func (n *Node) suspendDormancies(index uint64) {
+	if n.forcedIndex = index; n.config.GetLastForcedRecovery != nil {
+		n.forcedVoters, _ = n.config.GetLastForcedRecovery()
 	}
 }
 

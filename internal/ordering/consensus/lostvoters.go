@@ -144,11 +144,12 @@ func (answers answerSet) countSpareVoters(lostIDs, mapVoters []uint64) int {
 
 // ConfirmLostVoters makes a node without a leader recover without the voters ids, which are silent or damaged, if it reaches a log at or
 // above fencedPosition. The caller has fenced the commits after that position. The term fence and the witnesses still apply, so it drops no
-// commit that an answering node has seen. No dormancy through dormancyEndIndex applies afterward. Call it on every voter.
+// commit that an answering node has seen. No dormancy through dormancyEndIndex applies afterward to a voter that took part. Call it on every voter.
 func (n *Node) ConfirmLostVoters(ids []uint64, fencedPosition LogPosition, dormancyEndIndex uint64) {
 	n.runLocked(func() {
 		if loss := &n.recovery.loss; n.leaderID == 0 {
-			loss.confirmedIDs, loss.fencedPosition, n.forcedIndex = slices.Clone(ids), fencedPosition, max(n.forcedIndex, dormancyEndIndex)
+			loss.confirmedIDs, loss.fencedPosition = slices.Clone(ids), fencedPosition
+			n.suspendDormancies(max(n.forcedIndex, dormancyEndIndex))
 		}
 	})
 }

@@ -163,8 +163,10 @@ type Node struct {
 	retiredVoters []uint64
 	// excludedVoters are in configuration, but not in the configuration of raft. See ExcludeLostVoters.
 	excludedVoters []uint64
-	// forcedIndex is the last index that ForceRecovery or ConfirmLostVoters retained, or 0. No dormancy through it applies.
+	// forcedIndex is the last index that ForceRecovery or ConfirmLostVoters retained, or 0. No dormancy through it applies to forcedVoters.
 	forcedIndex uint64
+	// forcedVoters took part in the stored recovery, so a restart requires their answers. An empty list stands for all voters.
+	forcedVoters []uint64
 	// reachableVoters is QueryResponse.ReachableVoters.
 	reachableVoters []uint64
 	// storedCommit is QueryResponse.StoredCommit.

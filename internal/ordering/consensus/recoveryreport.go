@@ -141,7 +141,7 @@ func (n *Node) ForceRecovery(retained LogPosition) (err error) {
 		if n.leaderID != 0 {
 			return
 		}
-		if n.forcedIndex = retained.Index; r.isComplete() {
+		if n.suspendDormancies(retained.Index); r.isComplete() {
 			return
 		}
 		r.answers[n.config.NodeID] = n.describeState()

@@ -3,6 +3,7 @@ package membershiptest
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/node"
 	"github.com/palisade-docs/quire/internal/testing/knownissue"
+	"github.com/palisade-docs/quire/internal/testing/scenario"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
@@ -132,6 +134,37 @@ func TestStoredResumptionRequiresItsDormantVoter(t *testing.T) {
 					f.Restart(dead[0])
 				}
 				f.requireCommit(f.Connect(running...))
+				f.requireObjects()
+			})
+		})
+	}
+}
+
+// A restart does not require the voter that missed the command, so no leader may count it before a commit ends its dormancy.
+func TestDormantVoterThatMissedTheCommandStaysDormant(t *testing.T) {
+	t.Parallel()
+	for name, runCommand := range map[string]func(f *fixture, index int){
+		"resume":  func(f *fixture, index int) { f.requireNoError(f.resumeCluster(index)) },
+		"recover": func(f *fixture, index int) { f.forceRecovery(index) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			var log scenario.Log
+			recordLog := func(_ int, config *node.Config) {
+				config.Logger = slog.New(slog.NewMultiHandler(config.Logger.Handler(), slog.NewTextHandler(&log, nil)))
+			}
+			runCluster(t, testcluster.Options{NodeCount: 5, ConfigureNode: recordLog}, func(t *testing.T, f *fixture) {
+				running, dead := f.killMinority()
+				f.Kill(running[2])
+				f.Restart(dead[0])
+				time.Sleep(returnTimeout)
+				runCommand(f, running[0])
+				f.requireCommit(f.Connect(running[0]))
+				time.Sleep(5 * time.Second)
+				if count := log.CountText("dormant_voters=[]"); count > 0 {
+					t.Errorf("%d configurations without a dormant voter were proposed, expected 0", count)
+				}
+				f.restartNodes(running[2], dead[1])
+				f.waitUntilSettled(5)
 				f.requireObjects()
 			})
 		})
