@@ -27,7 +27,7 @@ By reading, a retained commit above the proven version is only in the original f
 The certifier's quarantine is unchanged, since a voter gets that state from the new leader.
 
 **Cost.** Such a start reads the journal's tail up to three times. A rewind needs room for a second copy of the replica, drops its change journal, and leaves a directory for the operator to delete.
-A start at which each new store is unreadable too leaves up to four empty ones until the repair. No format changes.
+A start at which each new store is unreadable too leaves further empty ones until the repair. No format changes.
 
 **Tests.** `TestQuarantinedStoreIsRestoredAfterAResumption`, `TestQuarantinedStoreIsRestoredAfterARecovery`, `TestQuarantinedStoreWithAnUnprovenVersionIsRewound` and `TestUnreadableReplacementOfAQuarantinedStoreIsKept` fail without the fix.
 `TestQuarantinedStoreOfAResumedHistoryIsRestoredOnlyWithProvenCommits` fails without the check of the journal, and `TestRewindOfAQuarantinedStoreOmitsDroppedCommits` has dropped commits and a crash between the renames.

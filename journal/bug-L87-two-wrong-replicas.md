@@ -20,7 +20,7 @@ Excluded sources in `ReseedRequest`, as suggested, would not cover a restart or 
 **Costs.** While a difference is recorded, no garbage is collected in any shard and no handoff is audited. While the replica with the most keys is down, that shard is not repaired.
 If its disk is gone, the operator restores a backup or deletes the records. There is one new peer call and one new file, which 0.5.0 does not read. Neither is used unless replicas differ.
 
-**Open (W86).** Two equal wrong replicas are not reset automatically, because digests cannot distinguish two replicas that lack puts from one that lacks deletes. They answer wrongly until the operator replaces one
+**Open (W86).** Two equal wrong replicas are not reset automatically, because digests cannot distinguish two replicas that lack puts from one that lacks deletes. They [refuse reads](bug-W135-lacking-replica-answers-reads.md) until the operator replaces one
 (`TestKnownIssueTwoEqualWrongReplicasAreNotRepaired`). The choice of sources assumes that the replica with the most keys is correct, as it is after L30.
 
 These limits come from reading the code, and have no test. A difference that no cycle has seen protects nothing, as when the correct node is down from the upgrade on. Retention tables and history rows are not compared.

@@ -11,6 +11,6 @@ Both were accepted, and the node then advised emptying its disk, which had the o
 
 **Cost.** One field of the report, which is empty unless replicas differ. A leader of 0.5.0 ignores it.
 
-**What remains.** `tolerated_failures` still counts the wrong replicas, beside the problem that names them. They still answer reads, which is W86.
+**Later fixes.** The wrong replicas [refuse reads and lower the tolerance](bug-W135-lacking-replica-answers-reads.md), and [no move drops the correct one](bug-L116-move-drops-only-correct-replica.md).
 
 **Tests.** `TestOnlyReplicaThatLacksNoKeysIsNeitherRemovedNorReplaced` and `TestReportHasTheLackingRanges`. The tester's script passed in its one run, with the unmounted volume. Its form with `cluster remove` was not rerun.

@@ -113,7 +113,7 @@ func describeDifference(shardID uint64, digests []replicaDigest) string {
 	for _, digest := range digests {
 		nodeIDs, keyCounts = append(nodeIDs, digest.task.NodeId), append(keyCounts, digest.keyCount)
 	}
-	return fmt.Sprintf("the replicas of shard %d on nodes %v have different objects, %v in number, so some answer wrongly and no garbage is collected; "+
+	return fmt.Sprintf("the replicas of shard %d on nodes %v have different objects, %v in number, so some may have answered wrongly and no garbage is collected; "+
 		"if this lasts, replace one node that lacks objects at a time while all others keep running, and then run `quire index drop`", shardID, nodeIDs, keyCounts)
 }
 
@@ -121,6 +121,7 @@ func describeDifference(shardID uint64, digests []replicaDigest) string {
 func (c *cycle) repairDifferences(ctx context.Context) {
 	problem, lacking := c.digests.compareReplicas()
 	records, differing := c.records.applyDigests(c.comparedShards, c.digests)
+	records.setSourcelessRanges(c.config.View.GetState().Map)
 	if problem == "" && len(differing) > 0 {
 		problem = describeRecordedDifference(c.comparedShards, differing)
 	}

@@ -23,11 +23,17 @@ func encodeDifferenceRecord(record shard.DifferenceRecord) *collectorpb.Differen
 	if record.IsEmpty() {
 		return nil
 	}
-	return &collectorpb.DifferenceRecord{DifferingRanges: topology.EncodeRangeSet(record.DifferingRanges), LackingRanges: topology.EncodeRangeSet(record.LackingRanges)}
+	return &collectorpb.DifferenceRecord{
+		DifferingRanges: topology.EncodeRangeSet(record.DifferingRanges), LackingRanges: topology.EncodeRangeSet(record.LackingRanges),
+		SourcelessRanges: topology.EncodeRangeSet(record.SourcelessRanges),
+	}
 }
 
 func decodeDifferenceRecord(encoded *collectorpb.DifferenceRecord) shard.DifferenceRecord {
-	return shard.DifferenceRecord{DifferingRanges: topology.DecodeRangeSet(encoded.GetDifferingRanges()), LackingRanges: topology.DecodeRangeSet(encoded.GetLackingRanges())}
+	return shard.DifferenceRecord{
+		DifferingRanges: topology.DecodeRangeSet(encoded.GetDifferingRanges()), LackingRanges: topology.DecodeRangeSet(encoded.GetLackingRanges()),
+		SourcelessRanges: topology.DecodeRangeSet(encoded.GetSourcelessRanges()),
+	}
 }
 
 // applyDigests returns the records after the comparison of parts, and the differing ranges that all of them have.
@@ -64,6 +70,22 @@ func (records differenceRecords) applyDigests(parts []topology.ShardPart, digest
 		next[id] = shard.DifferenceRecord{DifferingRanges: differing, LackingRanges: lacking[id].Intersect(differing)}
 	}
 	return next, differing
+}
+
+// setSourcelessRanges sets that field in each record. A member of clusterMap that has not scanned may lack no keys.
+func (records differenceRecords) setSourcelessRanges(clusterMap *topology.Map) {
+	for id, record := range records {
+		for _, part := range clusterMap.SplitByShard(record.LackingRanges) {
+			lackedByAll := part.Ranges
+			for _, replicaID := range part.Shard.Replicas {
+				if clusterMap.FindNode(replicaID) != nil {
+					lackedByAll = lackedByAll.Intersect(records[replicaID].LackingRanges)
+				}
+			}
+			record.SourcelessRanges = record.SourcelessRanges.Union(lackedByAll)
+		}
+		records[id] = record
+	}
 }
 
 // hasRetentionSource reports whether some node lacks no keys, so that a replica that is reset can copy its retentions.

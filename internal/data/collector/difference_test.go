@@ -50,3 +50,19 @@ func TestDifferenceLastsUntilAllReplicasAreEqual(t *testing.T) {
 		}
 	}
 }
+
+func TestRangeIsSourcelessOnceNoMemberMayHaveAllKeys(t *testing.T) {
+	allKeys := keyspace.RangeSet{keyspace.FullRange}
+	for _, isRemoved := range []bool{false, true} {
+		clusterMap := &topologypb.ClusterMap{Nodes: []*topologypb.Node{{Id: 1}, {Id: 2}, {Id: 3}}, Shards: []*topologypb.Shard{{Id: 1, Replicas: []uint64{1, 2, 3}}}}
+		clusterMap.Shards[0].Range = topology.EncodeRange(keyspace.FullRange)
+		if isRemoved {
+			clusterMap.Nodes = clusterMap.Nodes[:2]
+		}
+		records := differenceRecords{1: {LackingRanges: allKeys}, 2: {LackingRanges: allKeys}}
+		records.setSourcelessRanges(topology.NewMap(clusterMap))
+		if sourceless := decodeDifferenceRecord(encodeDifferenceRecord(records[1])).SourcelessRanges; sourceless.IsEqual(allKeys) != isRemoved {
+			t.Errorf("isRemoved %t: SourcelessRanges is %v", isRemoved, sourceless)
+		}
+	}
+}

@@ -116,6 +116,8 @@ type incompleteRecovery struct {
 	recoveredVersion keyspace.Version
 	// targetVersion is 0, or the cluster's version when the replica had first advanced.
 	targetVersion keyspace.Version
+	// hasDamagedFiles is false if the only reason is a quarantined store.
+	hasDamagedFiles bool
 }
 
 // isRecoveryIncomplete reports whether the next start may need the quarantined store, or journal segments

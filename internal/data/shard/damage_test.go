@@ -183,6 +183,33 @@ func TestRewindOfAQuarantinedStoreOmitsDroppedCommits(t *testing.T) {
 	}
 }
 
+// Each start during the read errors leaves an empty store in quarantine.
+func TestReplicaIsRewoundOnceItsQuarantinedStoreIsReadable(t *testing.T) {
+	runCluster(t, 1, []shardSpec{newShard("", 1)}, func(t *testing.T, cluster *testCluster) {
+		c := &readErrorCluster{testCluster: cluster, ids: []topology.NodeID{1}, devices: make([]faultfs.Device, 1)}
+		version := c.fillAndTruncate(100)
+		c.restartNodes(true)
+		c.updateWatermarks(func(watermarks *topologypb.Watermarks) { watermarks.JournalFloor = version })
+		time.Sleep(2 * checkpointInterval)
+		c.failReads("/store", func() {
+			c.restartNodes(true)
+			c.restartNodes(true)
+		})
+		c.log.update(func() {
+			c.log.model.Commits, c.log.floor = c.log.model.Commits[:version-10-keyspace.InitialVersion], version-10
+		})
+		env := c.RestartNode(1, c.devices[0].Mount(c.cutPower(1)))
+		for _, isFailing := range []bool{true, false} {
+			c.devices[0].FailReads(func(path string, _ int64) bool { return isFailing && strings.Contains(path, "/store.damaged/") })
+			if err := RewindReplica(t.Context(), env, replicaDirectory, c.options, version-10, "preserved"); err != nil != isFailing {
+				t.Fatalf("RewindReplica returned %v with isFailing %t", err, isFailing)
+			}
+		}
+		c.openReplica(1)
+		c.checkReplica(1, version-10, keyspace.FullRange)
+	})
+}
+
 // The dropped history has lasted for over a read window, so the store has reclaimed the state at the proven version.
 func TestKnownIssueQuarantinedStoreAboveItsReadFloorIsNotRewound(t *testing.T) {
 	knownissue.ExpectFailure(t, "the store is still quarantined")

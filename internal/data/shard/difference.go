@@ -24,6 +24,8 @@ type DifferenceRecord struct {
 	DifferingRanges keyspace.RangeSet
 	// LackingRanges are those in which this replica had fewer keys than another. It is no source for them, or for the retentions.
 	LackingRanges keyspace.RangeSet
+	// SourcelessRanges are the LackingRanges in which every other replica lacks keys too, or has left the cluster. Only those are served to readers.
+	SourcelessRanges keyspace.RangeSet
 }
 
 // IsEmpty reports whether the record has no range.
@@ -44,7 +46,7 @@ func (r *Replica) loadDifferenceRecord() {
 	if err == nil {
 		err = stored.UnmarshalVT(payload)
 	}
-	record := DifferenceRecord{topology.DecodeRangeSet(stored.DifferingRanges), topology.DecodeRangeSet(stored.LackingRanges)}
+	record := DifferenceRecord{topology.DecodeRangeSet(stored.DifferingRanges), topology.DecodeRangeSet(stored.LackingRanges), topology.DecodeRangeSet(stored.SourcelessRanges)}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		r.env.Logger.Warn("the record of replica differences is unreadable; no chunk is swept until all replicas have been compared", "error", err)
 		record = DifferenceRecord{DifferingRanges: allKeys}
@@ -66,14 +68,32 @@ func (r *Replica) UpdateDifferenceRecord(change func(next *DifferenceRecord)) {
 		return
 	}
 	r.difference.current.Store(&next)
-	stored := &shardpb.DifferenceRecord{DifferingRanges: topology.EncodeRangeSet(next.DifferingRanges), LackingRanges: topology.EncodeRangeSet(next.LackingRanges)}
-	payload, err := stored.MarshalVT()
-	if err == nil {
-		err = durable.WriteFile(r.env.FS, r.getPath(differenceFileName), differenceFormatVersion, payload)
-	}
-	if err != nil {
+	if err := r.writeDifferenceRecord(r.directory); err != nil {
 		r.env.Logger.Warn("the write of the record of replica differences failed", "error", err)
 	}
+}
+
+// writeDifferenceRecord stores the current record for the replica in directory.
+func (r *Replica) writeDifferenceRecord(directory string) error {
+	record := r.GetDifferenceRecord()
+	stored := &shardpb.DifferenceRecord{
+		DifferingRanges: topology.EncodeRangeSet(record.DifferingRanges), LackingRanges: topology.EncodeRangeSet(record.LackingRanges),
+		SourcelessRanges: topology.EncodeRangeSet(record.SourcelessRanges),
+	}
+	payload, err := stored.MarshalVT()
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(r.env.FS, r.env.FS.PathJoin(directory, differenceFileName), differenceFormatVersion, payload)
+}
+
+// getRefusedRanges returns the ranges that readers must get from another replica, since this one lacks keys there.
+func (r *Replica) getRefusedRanges() keyspace.RangeSet {
+	record := r.difference.current.Load()
+	if len(record.SourcelessRanges) == 0 {
+		return record.LackingRanges
+	}
+	return record.LackingRanges.Subtract(record.SourcelessRanges)
 }
 
 // selectSourceRanges returns the part of held that the sender of request may copy, or count as an intact copy.

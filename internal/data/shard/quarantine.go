@@ -85,6 +85,16 @@ func (r *Replica) isRestoreUseful(quarantine durable.Quarantine, original, repla
 	return original.AppliedVersion > replacement.GetAppliedVersion() || len(originalRanges.Subtract(replacementRanges)) > 0
 }
 
+// mayNeedQuarantinedStore reports whether one does not open, or has a version or an assigned range that the replica lacks.
+func (r *Replica) mayNeedQuarantinedStore() bool {
+	current := &shardpb.Checkpoint{AppliedVersion: r.progress.getApplied(), HeldRanges: topology.EncodeRangeSet(r.ranges.Load().held)}
+	quarantines, err := r.getQuarantine().ListDirectories()
+	return err != nil || slices.ContainsFunc(quarantines, func(quarantine durable.Quarantine) bool {
+		metadata, err := r.readStoreMetadata(quarantine.GetPath())
+		return err != nil || metadata == nil || hasCommittedData(metadata) && r.isRestoreUseful(quarantine, metadata, current)
+	})
+}
+
 // restoreQuarantinedStores restores each such store that opens, passes isRestoreUseful,
 // and has only commits of the current history. It returns the stores that fail only the last condition.
 func (r *Replica) restoreQuarantinedStores() (unproven []durable.Quarantine, err error) {

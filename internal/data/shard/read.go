@@ -46,6 +46,9 @@ func (r *Replica) observeRead(startTime time.Time) {
 }
 
 func (r *Replica) newNotHeldError(keyRange keyspace.Range) error {
+	if r.getRefusedRanges().Contains(keyRange.Start) {
+		return errcode.New(errcode.Unavailable, "node %d lacks keys of range %v that another replica has; see `quire cluster status`", r.env.NodeID, keyRange)
+	}
 	return errcode.New(errcode.Unavailable, "node %d does not hold range %v", r.env.NodeID, keyRange)
 }
 
@@ -85,11 +88,15 @@ func (r *Replica) checkReadFloor(keyRange keyspace.Range, version keyspace.Versi
 	return nil
 }
 
-// checkKeys is checkRange and checkReadFloor for the key of each entry.
+// checkKeys is checkRange and checkReadFloor for the key of each entry, which must be outside getRefusedRanges.
 func (r *Replica) checkKeys(state *rangeState, entries []object.Entry, version keyspace.Version) error {
 	marks := r.env.View.GetState().Watermarks
 	isAboveAllFloors := version >= max(marks.ReadFloor, marks.LastGapEnd) && version >= state.floors.GetMax(keyspace.FullRange)
+	refused := r.getRefusedRanges()
 	for _, entry := range entries {
+		if len(refused) > 0 && refused.Contains(entry.Key) {
+			return r.newNotHeldError(retention.GetKeyRange(entry.Key))
+		}
 		if isAboveAllFloors && state.held.Contains(entry.Key) {
 			continue
 		}
@@ -150,9 +157,12 @@ func (r *Replica) getLiveEntries(version keyspace.Version, scope HistoryScope, e
 	return r.checkLiveEntries(version, scope, entries)
 }
 
-// findHeldEnd returns the end of the held range that contains key, or "" if key is not held.
+// findHeldEnd returns the end of the held range that contains key, or "" if key is not held. The ranges of getRefusedRanges count as not held.
 func (r *Replica) findHeldEnd(key string) string {
 	held := r.ranges.Load().held
+	if refused := r.getRefusedRanges(); len(refused) > 0 {
+		held = held.Subtract(refused)
+	}
 	index := sort.Search(len(held), func(index int) bool { return held[index].End > key })
 	if index == len(held) || held[index].Start > key {
 		return ""

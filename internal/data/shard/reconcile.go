@@ -267,7 +267,7 @@ func (c *reconciler) clearForReseeding(ctx context.Context) (isCleared bool, err
 		err = c.skipToVersion(ctx, minVersion, nil)
 	}
 	if err == nil {
-		c.UpdateDifferenceRecord(func(next *DifferenceRecord) { next.LackingRanges = nil })
+		c.UpdateDifferenceRecord(func(next *DifferenceRecord) { next.LackingRanges, next.SourcelessRanges = nil, nil })
 	}
 	return err == nil, err
 }

@@ -71,8 +71,8 @@ func (r *Replica) recoverState(ctx context.Context) error {
 	isRepeatable := start > 0 && r.journal.GetThrough() == applied && len(held.Subtract(r.journal.GetStarts().GetRangesBelow(start+1))) == 0
 	isCheckpointBlocked := r.getSkippedBytes() > 0 || r.skipsReplay
 	isRebuiltFromJournal := start == 0 && applied > keyspace.InitialVersion && r.journal.GetThrough() == applied
-	if isCheckpointBlocked || r.hasQuarantinedStore() && !isRebuiltFromJournal || r.journal.GetSegmentDamage() != nil {
-		r.incompleteRecovery = &incompleteRecovery{recoveredVersion: applied}
+	if hasDamagedFiles := isCheckpointBlocked || r.journal.GetSegmentDamage() != nil; hasDamagedFiles || r.hasQuarantinedStore() && !isRebuiltFromJournal {
+		r.incompleteRecovery = &incompleteRecovery{recoveredVersion: applied, hasDamagedFiles: hasDamagedFiles}
 	}
 	if isRepeatable || isCheckpointBlocked {
 		r.checkpoint.Store(&checkpointState{version: start, held: held})

@@ -74,11 +74,16 @@ func GetUnrewoundDirectory(directory string) string { return directory + ".unrew
 
 // copyStore writes ranges through version to a new replica in directory.
 func (r *Replica) copyStore(ctx context.Context, directory string, ranges keyspace.RangeSet, version keyspace.Version) (err error) {
-	if r.incompleteRecovery != nil {
+	if pending := r.incompleteRecovery; pending != nil && (pending.hasDamagedFiles || r.mayNeedQuarantinedStore()) {
 		return errors.New("some files of the shard replica are damaged or unreadable")
 	}
 	if err := durable.MakeDirectory(r.env.FS, directory); err != nil {
 		return err
+	}
+	if !r.GetDifferenceRecord().IsEmpty() {
+		if err := r.writeDifferenceRecord(directory); err != nil {
+			return err
+		}
 	}
 	target, _, err := r.openStore(r.env.FS.PathJoin(directory, storeDirectory))
 	if err != nil {

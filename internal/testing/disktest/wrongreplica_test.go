@@ -161,6 +161,25 @@ func TestReplacementOfOneNodeRepairsTwoWrongReplicas(t *testing.T) {
 	}
 }
 
+// Replicas that are recorded as lacking keys answer no reads while the correct one is a member.
+func TestWrongReplicasRefuseReads(t *testing.T) {
+	runScenario(t, scenario.Options{NodeCount: 3, Seed: 6}, func(t *testing.T, f *fixture) {
+		objects := f.startTwoWrongReplicas()
+		for index := range 3 {
+			f.requireObjects(f.ConnectClient(index), objects)
+		}
+		f.Cluster.WaitForStatus(collectionTimeout, func(status *quire.ClusterStatus) bool { return status.ToleratedFailures == 0 })
+		f.Cluster.Stop(2)
+		time.Sleep(collectionTimeout)
+		if _, err := f.Cluster.Connect(0, 1).Stat(t.Context(), objects[0].put.Key); !errors.Is(err, quire.ErrUnavailable) {
+			t.Errorf("a read without the correct replica returned %v, expected unavailable", err)
+		}
+		_ = f.Cluster.Restart(2)
+		time.Sleep(collectionTimeout)
+		f.replaceWrongReplica(0)
+	})
+}
+
 // The digests do not show whether two replicas lack puts or the third lacks deletes, so no replica is reset.
 func TestKnownIssueTwoEqualWrongReplicasAreNotRepaired(t *testing.T) {
 	knownissue.ExpectFailure(t, "no wrong replica was reset")

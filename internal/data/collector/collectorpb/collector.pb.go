@@ -351,11 +351,12 @@ func (x *MarkResponse) GetDifferenceRecord() *DifferenceRecord {
 
 // DifferenceRecord is a shard.DifferenceRecord.
 type DifferenceRecord struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	DifferingRanges []*topologypb.KeyRange `protobuf:"bytes,1,rep,name=differing_ranges,json=differingRanges,proto3" json:"differing_ranges,omitempty"`
-	LackingRanges   []*topologypb.KeyRange `protobuf:"bytes,2,rep,name=lacking_ranges,json=lackingRanges,proto3" json:"lacking_ranges,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	DifferingRanges  []*topologypb.KeyRange `protobuf:"bytes,1,rep,name=differing_ranges,json=differingRanges,proto3" json:"differing_ranges,omitempty"`
+	LackingRanges    []*topologypb.KeyRange `protobuf:"bytes,2,rep,name=lacking_ranges,json=lackingRanges,proto3" json:"lacking_ranges,omitempty"`
+	SourcelessRanges []*topologypb.KeyRange `protobuf:"bytes,3,rep,name=sourceless_ranges,json=sourcelessRanges,proto3" json:"sourceless_ranges,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *DifferenceRecord) Reset() {
@@ -398,6 +399,13 @@ func (x *DifferenceRecord) GetDifferingRanges() []*topologypb.KeyRange {
 func (x *DifferenceRecord) GetLackingRanges() []*topologypb.KeyRange {
 	if x != nil {
 		return x.LackingRanges
+	}
+	return nil
+}
+
+func (x *DifferenceRecord) GetSourcelessRanges() []*topologypb.KeyRange {
+	if x != nil {
+		return x.SourcelessRanges
 	}
 	return nil
 }
@@ -984,10 +992,11 @@ const file_internal_data_collector_collectorpb_collector_proto_rawDesc = "" +
 	"\rscanned_bytes\x18\x02 \x01(\x04R\fscannedBytes\x12F\n" +
 	"\rmissed_ranges\x18\x03 \x03(\v2!.quire.internal.topology.KeyRangeR\fmissedRanges\x12=\n" +
 	"\adigests\x18\x04 \x03(\v2#.quire.internal.collector.KeyDigestR\adigests\x12W\n" +
-	"\x11difference_record\x18\x05 \x01(\v2*.quire.internal.collector.DifferenceRecordR\x10differenceRecord\"\xaa\x01\n" +
+	"\x11difference_record\x18\x05 \x01(\v2*.quire.internal.collector.DifferenceRecordR\x10differenceRecord\"\xfa\x01\n" +
 	"\x10DifferenceRecord\x12L\n" +
 	"\x10differing_ranges\x18\x01 \x03(\v2!.quire.internal.topology.KeyRangeR\x0fdifferingRanges\x12H\n" +
-	"\x0elacking_ranges\x18\x02 \x03(\v2!.quire.internal.topology.KeyRangeR\rlackingRanges\"\x97\x01\n" +
+	"\x0elacking_ranges\x18\x02 \x03(\v2!.quire.internal.topology.KeyRangeR\rlackingRanges\x12N\n" +
+	"\x11sourceless_ranges\x18\x03 \x03(\v2!.quire.internal.topology.KeyRangeR\x10sourcelessRanges\"\x97\x01\n" +
 	"\x17RecordDifferenceRequest\x12\x19\n" +
 	"\bcycle_id\x18\x01 \x01(\x06R\acycleId\x12\x1d\n" +
 	"\n" +
@@ -1071,14 +1080,15 @@ var file_internal_data_collector_collectorpb_collector_proto_depIdxs = []int32{
 	5,  // 5: quire.internal.collector.MarkResponse.difference_record:type_name -> quire.internal.collector.DifferenceRecord
 	16, // 6: quire.internal.collector.DifferenceRecord.differing_ranges:type_name -> quire.internal.topology.KeyRange
 	16, // 7: quire.internal.collector.DifferenceRecord.lacking_ranges:type_name -> quire.internal.topology.KeyRange
-	5,  // 8: quire.internal.collector.RecordDifferenceRequest.record:type_name -> quire.internal.collector.DifferenceRecord
-	7,  // 9: quire.internal.collector.SweepRequest.tasks:type_name -> quire.internal.collector.MarkTask
-	11, // 10: quire.internal.collector.FetchResponse.groups:type_name -> quire.internal.collector.GroupMarks
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	16, // 8: quire.internal.collector.DifferenceRecord.sourceless_ranges:type_name -> quire.internal.topology.KeyRange
+	5,  // 9: quire.internal.collector.RecordDifferenceRequest.record:type_name -> quire.internal.collector.DifferenceRecord
+	7,  // 10: quire.internal.collector.SweepRequest.tasks:type_name -> quire.internal.collector.MarkTask
+	11, // 11: quire.internal.collector.FetchResponse.groups:type_name -> quire.internal.collector.GroupMarks
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_data_collector_collectorpb_collector_proto_init() }

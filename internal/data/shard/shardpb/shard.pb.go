@@ -1200,11 +1200,12 @@ func (x *UsageResponse) GetEnd() []byte {
 
 // DifferenceRecord is the stored form of a shard.DifferenceRecord.
 type DifferenceRecord struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	DifferingRanges []*topologypb.KeyRange `protobuf:"bytes,1,rep,name=differing_ranges,json=differingRanges,proto3" json:"differing_ranges,omitempty"`
-	LackingRanges   []*topologypb.KeyRange `protobuf:"bytes,2,rep,name=lacking_ranges,json=lackingRanges,proto3" json:"lacking_ranges,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	DifferingRanges  []*topologypb.KeyRange `protobuf:"bytes,1,rep,name=differing_ranges,json=differingRanges,proto3" json:"differing_ranges,omitempty"`
+	LackingRanges    []*topologypb.KeyRange `protobuf:"bytes,2,rep,name=lacking_ranges,json=lackingRanges,proto3" json:"lacking_ranges,omitempty"`
+	SourcelessRanges []*topologypb.KeyRange `protobuf:"bytes,3,rep,name=sourceless_ranges,json=sourcelessRanges,proto3" json:"sourceless_ranges,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *DifferenceRecord) Reset() {
@@ -1247,6 +1248,13 @@ func (x *DifferenceRecord) GetDifferingRanges() []*topologypb.KeyRange {
 func (x *DifferenceRecord) GetLackingRanges() []*topologypb.KeyRange {
 	if x != nil {
 		return x.LackingRanges
+	}
+	return nil
+}
+
+func (x *DifferenceRecord) GetSourcelessRanges() []*topologypb.KeyRange {
+	if x != nil {
+		return x.SourcelessRanges
 	}
 	return nil
 }
@@ -1364,10 +1372,11 @@ const file_internal_data_shard_shardpb_shard_proto_rawDesc = "" +
 	"\rUsageResponse\x12\x14\n" +
 	"\x05bytes\x18\x01 \x01(\x03R\x05bytes\x12!\n" +
 	"\fobject_count\x18\x02 \x01(\x03R\vobjectCount\x12\x10\n" +
-	"\x03end\x18\x03 \x01(\fR\x03end\"\xaa\x01\n" +
+	"\x03end\x18\x03 \x01(\fR\x03end\"\xfa\x01\n" +
 	"\x10DifferenceRecord\x12L\n" +
 	"\x10differing_ranges\x18\x01 \x03(\v2!.quire.internal.topology.KeyRangeR\x0fdifferingRanges\x12H\n" +
-	"\x0elacking_ranges\x18\x02 \x03(\v2!.quire.internal.topology.KeyRangeR\rlackingRangesB<Z:github.com/palisade-docs/quire/internal/data/shard/shardpbb\x06proto3"
+	"\x0elacking_ranges\x18\x02 \x03(\v2!.quire.internal.topology.KeyRangeR\rlackingRanges\x12N\n" +
+	"\x11sourceless_ranges\x18\x03 \x03(\v2!.quire.internal.topology.KeyRangeR\x10sourcelessRangesB<Z:github.com/palisade-docs/quire/internal/data/shard/shardpbb\x06proto3"
 
 var (
 	file_internal_data_shard_shardpb_shard_proto_rawDescOnce sync.Once
@@ -1416,11 +1425,12 @@ var file_internal_data_shard_shardpb_shard_proto_depIdxs = []int32{
 	18, // 9: quire.internal.shard.ExportResponse.horizons:type_name -> quire.internal.retention.Rule
 	16, // 10: quire.internal.shard.DifferenceRecord.differing_ranges:type_name -> quire.internal.topology.KeyRange
 	16, // 11: quire.internal.shard.DifferenceRecord.lacking_ranges:type_name -> quire.internal.topology.KeyRange
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	16, // 12: quire.internal.shard.DifferenceRecord.sourceless_ranges:type_name -> quire.internal.topology.KeyRange
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_data_shard_shardpb_shard_proto_init() }
