@@ -166,7 +166,7 @@ func (p *planner) assessNodes(a *Assessment) {
 			problems = append(problems, fmt.Sprintf("%s is handing off the data of %d blob groups; keep it running until that ends", name, handoffCounts[m]))
 		case handoffCounts[m] > 0:
 			problems = append(problems, fmt.Sprintf("%s has not reported for %v, and may have the only copy of data in %d blob groups, which were repaired from restarted nodes; "+
-				"start it, wait one upload lease for a check of that data, or run `quire cluster remove --accept-data-loss %d` if its disk is gone", name, silence, handoffCounts[m], m.Id))
+				"start it, wait a few minutes for a check of that data, or run `quire cluster remove --accept-data-loss %d` if its disk is gone", name, silence, handoffCounts[m], m.Id))
 		case m.IsUndialable:
 			problems = append(problems, name+" sends heartbeats, but the leader's calls do not reach it, so it counts as down; check its port and the network, or stop it")
 		case !m.IsUp:
@@ -175,6 +175,8 @@ func (p *planner) assessNodes(a *Assessment) {
 			problems = append(problems, name+" has a stalled disk, and syncs nothing; check the device and its free space, or stop the node so that it is repaired")
 		case m.Report.IsReplicaStuck:
 			problems = append(problems, name+" cannot fetch the next commits of its shards; check its log, and start the nodes that are down")
+		case len(m.Report.LackingRanges) > 0:
+			problems = append(problems, name+" lacks objects that another replica had; keep the other nodes running until it is repaired or replaced")
 		case len(m.Report.IncompleteGroups) > 0:
 			problems = append(problems, fmt.Sprintf("%s is checking or copying the data of %d blob groups; keep it running until that ends", name, len(m.Report.IncompleteGroups)))
 		case len(m.Report.UnverifiedGroups) > 0:

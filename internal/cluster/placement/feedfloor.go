@@ -7,6 +7,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 )
 
 // maxLagVersions is how many commits the log and the bundles are kept for a replica that is not
@@ -19,6 +20,7 @@ const maxLagVersions = 1_000_000
 // Every shard must be durable through it on a write quorum of replicas in distinct failure domains. Beyond
 // that, a lagging or absent replica holds it back for up to maxLagVersions and the journal retention, and one with a stalled
 // disk for the read window. So does an absent one once a disk is short of space. A failure domain of abandoned nodes alone is not required.
+// A failed replica does not hold it back while the audit of a handoff waits for it.
 func ComputeFeedFloor(input Input) keyspace.Version {
 	clusterMap, watermarks, health := input.Map, input.Watermarks, input.Health
 	floor := watermarks.Version
@@ -26,6 +28,9 @@ func ComputeFeedFloor(input Input) keyspace.Version {
 	p := newPlanner(input, clusterMap)
 	remainingStorage := filterItems(p.members, func(m *member) bool { return m.IsStorage && !p.isAbandoned(m) })
 	durableVersions := make([]keyspace.Version, len(p.members)+1)
+	isAuditPending := slices.ContainsFunc(clusterMap.BlobGroups, func(group *topologypb.BlobGroup) bool {
+		return len(group.PendingHandoffs) > 0 && slices.ContainsFunc(p.getMembers(group.PendingHandoffs), func(m *member) bool { return m.isMember() && m.isFailed })
+	})
 	for _, shard := range clusterMap.Shards {
 		ranges, replicas := p.stripes.GetShardRanges(shard.Id), p.getMembers(shard.Replicas)
 		for _, m := range replicas {
@@ -45,7 +50,8 @@ func ComputeFeedFloor(input Input) keyspace.Version {
 			nodeHealth, isMember := health[id]
 			// A replica below the floor has to copy its ranges anyway.
 			durable := nodeHealth.Report.GetDurableVersion()
-			if isMember && !p.isAbandoned(p.getMember(id)) && (nodeHealth.Report == nil || durable >= watermarks.FeedFloor) {
+			isAwaited := isMember && !p.isAbandoned(p.getMember(id)) && (!isAuditPending || !p.getMember(id).isFailed)
+			if isAwaited && (nodeHealth.Report == nil || durable >= watermarks.FeedFloor) {
 				floor = min(floor, max(durable, lagLimit))
 			}
 		}

@@ -119,13 +119,31 @@ func (set *replicaSet) dependsOn(m *member, others []*member) bool {
 		slices.Contains(set.joining, m) && set.getMargin(set.members) < 0
 }
 
-// hasOnlyCompleteCopy reports whether m is a replica of the shard of set, and each other one that serves it lacks keys of one common range.
-func (set *replicaSet) hasOnlyCompleteCopy(m *member) bool {
-	others, lacking := filterItems(subtractItems(set.members, m), set.isServedBy), set.ranges
-	for _, other := range others {
-		lacking = lacking.Intersect(topology.DecodeRangeSet(other.Report.LackingRanges))
+// getLackingRanges returns the ranges of the shard of set in which each of holders is recorded as lacking keys, or nil without holders.
+func (set *replicaSet) getLackingRanges(holders ...*member) keyspace.RangeSet {
+	if len(holders) == 0 {
+		return nil
 	}
-	return slices.Contains(set.members, m) && len(others) > 0 && len(lacking) > 0
+	lacking := set.ranges
+	for _, m := range holders {
+		if len(m.Report.GetLackingRanges()) == 0 {
+			return nil
+		}
+		lacking = lacking.Intersect(topology.DecodeRangeSet(m.Report.LackingRanges))
+	}
+	return lacking
+}
+
+// hasOnlyCompleteCopy reports whether each other replica that serves the shard of set lacks keys of one common range, and m is a replica or still holds that range.
+func (set *replicaSet) hasOnlyCompleteCopy(m *member) bool {
+	lacking := set.getLackingRanges(filterItems(subtractItems(set.members, m), set.isServedBy)...)
+	return len(lacking) > 0 && (slices.Contains(set.members, m) || len(lacking.Intersect(m.HeldRanges).Subtract(set.getLackingRanges(m))) > 0)
+}
+
+// dropsOnlyCompleteCopy reports whether a move to final would leave a range only to replicas that lack keys which a leaving member of the cluster may have.
+func (set *replicaSet) dropsOnlyCompleteCopy(final, leaving []*member) bool {
+	lacking := set.getLackingRanges(filterItems(final, func(m *member) bool { return set.isServedBy(m) || !slices.Contains(set.members, m) })...)
+	return len(lacking) > 0 && slices.ContainsFunc(leaving, func(m *member) bool { return m.isMember() && len(lacking.Subtract(set.getLackingRanges(m))) > 0 })
 }
 
 // getJournalRanges returns the part of ranges whose journal m holds and is not still copying.

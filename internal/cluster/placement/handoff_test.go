@@ -1,8 +1,10 @@
 package placement
 
 import (
+	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/palisade-docs/quire/internal/cluster/topology"
@@ -162,5 +164,80 @@ func TestOnlyReplicaThatLacksNoKeysIsNeitherRemovedNorReplaced(t *testing.T) {
 		if isRefused := index == 0; removalErr != nil != isRefused || replacementErr != nil != isRefused {
 			t.Errorf("replica %d: the removal returned %v and the replacement %v, expected a refusal: %t", index, removalErr, replacementErr, isRefused)
 		}
+	}
+}
+
+func TestToleranceCountsNoReplicaThatLacksKeys(t *testing.T) {
+	m := newModel(t, 1, 3, 1, nil)
+	m.settle()
+	lacking := topology.EncodeRangeSet(topology.NewMap(m.input.Map).GetShardRanges(m.input.Map.Shards[0].Id))
+	for index, expected := range []int{1, 0} {
+		m.input.Health[m.input.Map.Nodes[index].Id].Report.LackingRanges = lacking
+		if tolerance := AssessRedundancy(m.input).ToleratedFailures; tolerance != expected {
+			t.Errorf("with %d of 3 replicas lacking keys, ToleratedFailures is %d, expected %d", index+1, tolerance, expected)
+		}
+	}
+}
+
+// Node 1 is draining, so the failed node 2 remains a replica of the shards.
+func TestFailedReplicaDoesNotDelayTheAuditOfItsHandoff(t *testing.T) {
+	m := newModel(t, 1, 4, 1, new(uint32(1)))
+	m.settle()
+	m.setMap(SetDraining(m.input.Map, 1, true))
+	m.settle()
+	m.nodes[2].isRunning = false
+	group := &topologypb.BlobGroup{Id: m.input.Map.NextBlobGroupId, Epoch: 1, Members: []uint64{1, 3, 4}, WriteQuorum: 2, PendingHandoffs: []uint64{2}}
+	m.runSteps(int(2 * modelRepairDelay.Seconds()))
+	if marks := m.input.Watermarks; marks.FeedFloor == marks.Version {
+		t.Fatal("node 2 does not hold the feed floor without a handoff")
+	}
+	m.input.Map.BlobGroups = append(m.input.Map.BlobGroups, group)
+	m.input.Map.NextBlobGroupId++
+	for _, id := range group.Members {
+		m.input.Health[id].Report.AuditedGroups = []*topologypb.GroupEpoch{{GroupId: group.Id, Epoch: group.Epoch}}
+	}
+	for _, lag := range []uint64{1, 0} {
+		m.input.Health[3].Report.DurableVersion = m.input.Watermarks.Version - lag
+		m.input.Watermarks.FeedFloor = ComputeFeedFloor(m.input)
+		pending := topology.NewMap(PlanNextMap(m.input)).FindBlobGroup(group.Id).PendingHandoffs
+		if len(pending) != int(lag) {
+			t.Errorf("with a lag of %d commits in the write quorum, PendingHandoffs is %v", lag, pending)
+		}
+	}
+}
+
+func TestNoMoveDropsTheOnlyReplicaThatLacksNoKeys(t *testing.T) {
+	for correctID := uint64(1); correctID <= 3; correctID++ {
+		for _, isDraining := range []bool{false, true} {
+			m := newModel(t, 1, 3, 1, nil)
+			m.settle()
+			m.completeReport = func(report *topologypb.NodeReport) {
+				if report.NodeId != correctID {
+					report.LackingRanges = topology.EncodeRangeSet(m.nodes[report.NodeId].held)
+				}
+			}
+			m.input.Map.StatedFaultTolerance = new(uint32(0))
+			m.setMap(SetDraining(m.input.Map, correctID, isDraining))
+			m.settle()
+			for _, shard := range m.input.Map.Shards {
+				if !slices.Contains(shard.Replicas, correctID) {
+					t.Errorf("isDraining %t: shard %v lacks node %d", isDraining, shard, correctID)
+				}
+			}
+		}
+	}
+}
+
+func TestFormerReplicaWithTheOnlyCompleteCopyIsNotRemoved(t *testing.T) {
+	m := newModel(t, 1, 7, 1, new(uint32(1)))
+	m.settle()
+	shard := m.input.Map.Shards[0]
+	formerID := shard.Replicas[0]
+	shard.Replicas = shard.Replicas[1:]
+	for _, id := range shard.Replicas {
+		m.input.Health[id].Report.LackingRanges = topology.EncodeRangeSet(topology.NewMap(m.input.Map).GetShardRanges(shard.Id))
+	}
+	if err := validateRetirement(m.input, formerID); !strings.Contains(fmt.Sprint(err), "lack keys") {
+		t.Errorf("the removal of node %d returned %v, expected a refusal for the lacking keys", formerID, err)
 	}
 }

@@ -16,7 +16,7 @@ func (p *planner) getRequiredQuorum() int {
 func (p *planner) canFinishMove(set *replicaSet, joining, leaving []*member, isAvailable func(*member) bool) bool {
 	final := append(subtractItems(set.members, leaving...), joining...)
 	switch {
-	case !isEvery(joining, isAvailable) || set.shard != nil && !p.keepsShardHosts(set, final, isAvailable):
+	case !isEvery(joining, isAvailable) || set.shard != nil && (!p.keepsShardHosts(set, final, isAvailable) || set.dropsOnlyCompleteCopy(final, leaving)):
 		return false
 	case isEvery(final, isAvailable) && !slices.ContainsFunc(final, set.cannotComplete):
 		return set.shard != nil || p.keepsGroupHosts(set, final, writeRule{quorum: len(final)})
@@ -105,7 +105,8 @@ func (p *planner) checkCopies(set *replicaSet) (rule writeRule, isComplete bool)
 	}
 	copyCount := countIf(final, set.hasCopy)
 	if set.shard != nil {
-		return rule, copyCount >= max(1, min(len(final), countIf(set.members, set.hasCopy))) && p.keepsShardHosts(set, final, set.hasCopy)
+		return rule, copyCount >= max(1, min(len(final), countIf(set.members, set.hasCopy))) && p.keepsShardHosts(set, final, set.hasCopy) &&
+			!set.dropsOnlyCompleteCopy(final, set.leaving)
 	}
 	// A joining node has every write, and so has a member that has compared its inventory since the
 	// move stopped the writes. Without that, each leaving member may take a copy of a write with it.

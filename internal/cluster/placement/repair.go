@@ -98,7 +98,8 @@ func (p *planner) repairSet(set *replicaSet) {
 // findWorstMember returns the one of members that set needs least.
 func (set *replicaSet) findWorstMember(members []*member) *member {
 	return slices.MaxFunc(members, func(a, b *member) int {
-		return cmp.Or(convertBool(set.isServedBy(b))-convertBool(set.isServedBy(a)), set.countConflicts(a, members)-set.countConflicts(b, members),
+		return cmp.Or(convertBool(set.isServedBy(b))-convertBool(set.isServedBy(a)),
+			convertBool(len(set.getLackingRanges(a)) > 0)-convertBool(len(set.getLackingRanges(b)) > 0), set.countConflicts(a, members)-set.countConflicts(b, members),
 			cmp.Compare(set.pool.loads[a.index], set.pool.loads[b.index]))
 	})
 }

@@ -13,7 +13,12 @@ func (m *member) isDependable() bool { return m.IsUp && !m.IsOutdated && !m.Repo
 
 // isCompleteOn reports whether m can supply every write to set that it has acknowledged.
 func (set *replicaSet) isCompleteOn(m *member) bool {
-	return m.isDependable() && set.isServedBy(m) && (set.shard != nil || set.isVerifiedOn(m) && !slices.Contains(m.Report.IncompleteGroups, set.id))
+	if !m.isDependable() || !set.isServedBy(m) {
+		return false
+	} else if set.shard != nil {
+		return len(set.getLackingRanges(m)) == 0
+	}
+	return set.isVerifiedOn(m) && !slices.Contains(m.Report.IncompleteGroups, set.id)
 }
 
 // countToleratedFailures returns Assessment.ToleratedFailures. A node that is up and in doubt lowers it
