@@ -66,9 +66,13 @@ func (n *Node) getShardOptions() shard.Options {
 	}
 }
 
+// maxCombinedHistoryCount bounds the combinations of discarded recoveries in listEarlierHistories.
+const maxCombinedHistoryCount = 1024
+
 // listEarlierHistories returns shard.Options.EarlierHistories.
 func (n *Node) listEarlierHistories() (histories []shard.EarlierHistory) {
 	history := shard.EarlierHistory{HistoryID: n.getHistoryID(), LastProvenVersion: math.MaxUint64}
+	current := history
 	for _, recovery := range slices.Backward(n.member.ListRecoveriesWithGaps()) {
 		provenVersion := recovery.Retained.GetVersion()
 		for _, gap := range n.member.GetStoredMap().GetVersionGaps() {
@@ -78,6 +82,13 @@ func (n *Node) listEarlierHistories() (histories []shard.EarlierHistory) {
 		}
 		history.HistoryID, history.LastProvenVersion = history.HistoryID-recovery.Id, min(history.LastProvenVersion, provenVersion)
 		histories = slices.Insert(histories, 0, history)
+	}
+	// A discarded recovery has dropped nothing, but is part of the id of each store that was quarantined meanwhile.
+	histories = append(histories, current)
+	for _, id := range n.member.ListDiscardedRecoveryIDs() {
+		for _, base := range histories[:min(len(histories), maxCombinedHistoryCount)] {
+			histories = append(histories, shard.EarlierHistory{HistoryID: base.HistoryID + id, LastProvenVersion: base.LastProvenVersion})
+		}
 	}
 	return histories
 }

@@ -57,7 +57,7 @@ type Options struct {
 	MinDeferredBytes int64
 	// HistoryID is that of durable.Quarantine.
 	HistoryID uint64
-	// EarlierHistories precede that of HistoryID.
+	// EarlierHistories are those under which a store may have been quarantined.
 	EarlierHistories []EarlierHistory
 	// BundleLogDirectory is that of changejournal.Config.
 	BundleLogDirectory string

@@ -1,12 +1,14 @@
 package membershiptest
 
 import (
+	"context"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/node"
 	"github.com/palisade-docs/quire/internal/testing/faultfs"
+	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
 var storageIndexes = []int{3, 4, 5}
@@ -112,4 +114,36 @@ func TestQuarantinedStoreWithAnUnprovenVersionIsRewound(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The stores are quarantined under a recovery that the return of the former leader cancels.
+func TestQuarantinedStoreIsRestoredAfterACanceledRecovery(t *testing.T) {
+	runQuarantineCluster(t, func(f *fixture, setReadErrors func(bool)) {
+		time.Sleep(returnTimeout)
+		leader := f.FindLeader()
+		reverted, lagging := (leader+1)%3, (leader+2)%3
+		f.CutPower(append([]int{lagging}, storageIndexes...)...)
+		image := f.CopyDisk(reverted)
+		time.Sleep(6 * time.Second)
+		f.CutPower(leader, reverted)
+		f.ReplaceDisk(reverted, image)
+		f.restartNodes(f.listIndexesExcept(leader)...)
+		time.Sleep(returnTimeout)
+		admin := f.Connect(reverted)
+		plan, err := admin.PlanRecovery(f.t.Context())
+		f.requireNoError(err)
+		ctx, cancel := context.WithTimeout(f.t.Context(), 2*time.Second)
+		defer cancel()
+		_ = admin.ForceRecovery(ctx, plan, plan.SilentEndpoints...) // The timeout interrupts it before it forces a voter.
+		f.CutPower(f.listIndexesExcept()...)
+		setReadErrors(true)
+		f.restartNodes(f.listIndexesExcept()...)
+		time.Sleep(time.Minute)
+		if names, _ := f.GetFS(storageIndexes[0]).List(testcluster.DataDirectory + "/shard"); !strings.Contains(strings.Join(names, " "), "store.damaged-") {
+			f.t.Fatalf("the replica has the files %v, expected a store that is quarantined under the recovery", names)
+		}
+		setReadErrors(false)
+		f.restartStorageAfterPowerLoss()
+		f.requireObjects()
+	})
 }
