@@ -9,4 +9,4 @@ The missing voter returned, which canceled the recovery. The stores were readabl
 
 **What remains.** By reading, a store also stays in quarantine if the node's set was replaced by another that does not contain its recoveries as a prefix. Nothing deletes it while the shard is unavailable.
 
-**Test.** `TestQuarantinedStoreIsRestoredAfterACanceledRecovery` fails without the fix.
+**Test.** `TestQuarantinedStoreIsRestoredAfterACanceledRecovery` fails without the fix. The tester's script passed in its one run.

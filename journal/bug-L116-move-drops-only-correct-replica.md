@@ -8,4 +8,4 @@ Found by a model-made tester of [L94's fix](bug-L94-only-correct-replica-is-reti
 
 **Cost.** Such a drain waits until it is canceled. The shard then shrinks to the correct replica, and a second drain can copy it.
 
-**Tests.** `TestNoMoveDropsTheOnlyReplicaThatLacksNoKeys` and `TestFormerReplicaWithTheOnlyCompleteCopyIsNotRemoved` fail without the fix. On real processes with planted stores, the removal was refused and all documents stayed readable.
+**Tests.** `TestNoMoveDropsTheOnlyReplicaThatLacksNoKeys` and `TestFormerReplicaWithTheOnlyCompleteCopyIsNotRemoved` fail without the fix. On real processes with planted stores, the removal was refused and all documents stayed readable. The tester's script, with the damage of 0.5.0, passed in its one run.

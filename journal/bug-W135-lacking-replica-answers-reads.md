@@ -15,3 +15,4 @@ Each collection also records where every other replica lacks keys or has left th
 
 **Tests.** `TestWrongReplicasRefuseReads`, `TestReplicaRefusesReadsOfLackingRangesThatHaveASource`, `TestToleranceCountsNoReplicaThatLacksKeys` and `TestRewindKeepsTheDifferenceRecord` fail without the fix.
 `TestRangeIsSourcelessOnceNoMemberMayHaveAllKeys` covers the exception. On three processes with two planted stores, every node returned all documents and the tolerance was 0.
+Without the third node a read got 503, and after `cluster remove --accept-data-loss` an intact key got 200.
