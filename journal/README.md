@@ -7,7 +7,7 @@ Figures here are history, taken at the commit that added them. The current ones 
 | To learn | Read, in this order |
 |---|---|
 | Why Quire has this design | [Research](research.md), [baseline](baseline.md), [limits that no fix removes](inherent-limits.md) |
-| What bounds its speed | [Roofline](roofline.md), [peers](peers.md), [59 machines](slow-hops.md), [300 machines](full-cluster.md) |
+| What bounds its speed | [Where the time goes](where-the-time-goes.md), [roofline](roofline.md), [peers](peers.md), [59 machines](slow-hops.md), [300 machines](full-cluster.md) |
 | How it handles contention and overload | [Hot folders](hot-folders.md), [range leases](range-leases.md), [congestion collapse](congestion-collapse.md) |
 | How it survives old and lost disks | [Voter recovery](voter-recovery.md), [old configurations](old-configurations.md), [lost voters](lost-voters.md) |
 | Why a search equals a scan | [Index builder](index-builder.md), [search queries](search-queries.md) |
@@ -21,6 +21,7 @@ Figures here are history, taken at the commit that added them. The current ones 
 - [Which test confirms which promise](test-coverage.md)
 - [Measurements of the S3 gateway, text search and history](interface-measurements.md)
 - [Baseline](baseline.md)
+- [Where the time goes, by stage, node and resource](where-the-time-goes.md)
 - [Leads in backups that needed no change of the code](backup-leads.md)
 - [Roofline of the folder transaction](roofline.md), and [that of the first releases](roofline-first-releases.md)
 - [300 nodes and 60 million objects](fleet.md)

@@ -56,4 +56,17 @@ On c284804d, the reproduction scripts gave the expected result, apart from KH19'
 
 In the last new run the machine's processors waited 153 s for their host, against at most 5 s in the others. The other runs differ less between the commits than among themselves. Retentions and collections were not measured.
 A later series against db9c2adf kept only the servers' count of commits with 512 clients: 25,086, 36,603 and 38,946 a second for 6a3ca9fc, and 33,363, 35,084 and 39,295 for the new build. Its p99 was not recorded.
+
+6a3ca9fc and cc910f9b in the same way, with 2 million objects. No transaction or audit failed.
+
+| | 6a3ca9fc | cc910f9b |
+|---|---|---|
+| Seconds that the processors waited for their host | 1, 3, 48 | 3, 356, 48 |
+| p99 at 15,000/s, ms | 42, 16, 24 | 17, 4,882 at 12,197/s, 258 |
+| Server CPU per commit at that rate, µs | 623, 563, 633 | 586, 761, 675 |
+| Commits/s with 512 clients | 27,014, 37,461, 28,278 | 34,287, 21,602, 35,240 |
+| Server CPU per commit with those, µs | 539, 448, 482 | 491, 522, 463 |
+
+The closed loop shows no cost. The two high p99s of the new build came with a starved host, but the third pair had equal waits, so these runs do not exclude a worse tail.
+
 With one empty disk, five voters return in 8.6 s instead of 2.2 s.

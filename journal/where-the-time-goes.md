@@ -179,4 +179,5 @@ None of this was tried.
 3. **The tail:** the leader's collections, which double a quiet second's p99, and the largest index partitions, which made the last third of a rebuild.
 4. **A histogram for the wait before the read handler**, since most of an overloaded read is unexplained.
 
-Before any of them, alternate this build with 0.5.0 on a quiet host. [Its development builds](heap.md#result) reached 33,579 to 44,546/s at 422 to 486 µs with 2 million objects, and these runs cannot tell a regression from another host.
+The development builds of 0.5.0 [reached](heap.md#result) 33,579 to 44,546/s at 422 to 486 µs with 2 million objects. [Alternating runs](open-finds-0.6.0.md#what-the-fixes-cost-the-folder-transaction) of 0.5.0 and this build on another
+machine differed less than the runs of each, so the host is the likelier cause of the lower figures here.
