@@ -2,6 +2,7 @@ package tokentable
 
 import (
 	"iter"
+	"slices"
 	"strings"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
@@ -95,6 +96,30 @@ func (t *Table) markOwner(accessKeyID string) error {
 		t.updateRow(token, func(row *Token) { row.HasNoChosenIds = false })
 	}
 	return nil
+}
+
+// OmitCoveredPrincipals returns request without the principals that t already has, as after a backup of the same cluster.
+// It keeps those that importOwners would exempt from the check of another one.
+func (t *Table) OmitCoveredPrincipals(request *topologypb.OwnerImport) *topologypb.OwnerImport {
+	isPrefixNeeded := map[string]bool{}
+	for _, principal := range request.Principals {
+		if t.coversPrincipal(principal) {
+			continue
+		} else if principal.AccessKeyId == UnknownOwnerID {
+			return request
+		}
+		isPrefixNeeded[principal.Prefix] = true
+	}
+	request = request.CloneVT()
+	request.Principals = slices.DeleteFunc(request.Principals, func(principal *Token) bool { return !isPrefixNeeded[principal.Prefix] })
+	return request
+}
+
+// coversPrincipal reports whether an import of principal would not change the result of FindPrincipal.
+func (t *Table) coversPrincipal(principal *Token) bool {
+	known := t.FindPrincipal(principal.AccessKeyId)
+	return known != nil && known.Prefix == principal.Prefix && auth.Rights(known.Rights).Has(auth.Rights(principal.Rights)) &&
+		(known.IsSeparate || !principal.IsSeparate) && (isOwner(known) || !isOwner(principal))
 }
 
 func (t *Table) importOwners(request *topologypb.OwnerImport, restoringName string) error {

@@ -49,6 +49,8 @@ func (l Leader) changeTokens(ctx context.Context, change *topologypb.TokenChange
 	if request := change.GetOwnerImport(); request != nil {
 		table, err := l.ReadTable(ctx)
 		if err == nil {
+			request = table.OmitCoveredPrincipals(request)
+			change = &topologypb.TokenChange{Kind: &topologypb.TokenChange_OwnerImport{OwnerImport: request}}
 			err = table.CheckImportMemory(request, l.GetMemoryLimits())
 		}
 		if err != nil {

@@ -88,3 +88,23 @@ func TestImportedTokensAreLimitedByTheSmallestMembersMemory(t *testing.T) {
 		t.Errorf("a repeated page at the limit returned %v", err)
 	}
 }
+
+func TestOwnBackupOfAFullTableImportsOnlyWhatTheTableLacks(t *testing.T) {
+	leader, request := newLimitedLeader(1<<20), &topologypb.OwnerImport{}
+	for index := 0; ; index++ {
+		token := &topologypb.AccessToken{Prefix: fmt.Sprint(index, "/"), Rights: uint32(auth.RightWrite), RequestId: fmt.Sprint(index)}
+		created, err := leader.createToken(t.Context(), &topologypb.TokenCreation{Token: token})
+		if err != nil {
+			break
+		}
+		request.Principals = append(request.Principals, created.CloneVT())
+	}
+	owner := request.Principals[0]
+	owner.HasNoChosenIds = false
+	if _, err := leader.changeTokens(t.Context(), &topologypb.TokenChange{Kind: &topologypb.TokenChange_OwnerImport{OwnerImport: request}}); err != nil {
+		t.Fatal(err)
+	}
+	if table, _ := leader.ReadTable(t.Context()); table.FindPrincipal(owner.AccessKeyId).HasNoChosenIds {
+		t.Error("the import has omitted an id owner whose own row is none")
+	}
+}
