@@ -14,6 +14,9 @@ Such a get, unless it is `read_only`, now finds only an object that the next com
 Refusing every such get was tried: the S3 gateway of 0.5.0 then answered 503 for each version that a restore had replaced. With the exception, a real gateway of that release read all nine versions of three keys.
 The cost is one more read for such a get within a restore. The Python and TypeScript clients of 0.5.0 read a restored object only from the restore's end.
 
+That read failed if the restored object had been erased, so a tester got 503 from that gateway for the replaced one. The erasure of exactly that write now counts as the replacement
+(`TestObjectThatARestoreReplacedOutlastsTheErasureOfItsSuccessor`).
+
 **What remains.** A caller that states a version within a restore, outside a transaction, gets one object in each request. One version is both the write of a restored object and the last of a replaced one,
 and `versions` lists both, so no rule can refuse the pair and keep each entry readable.
 

@@ -129,6 +129,12 @@ func newErasedError(key string, writeVersion, oldestVersion keyspace.Version) er
 	return err
 }
 
+// IsErasureOf reports whether err refuses a read because the object that key got at writeVersion was erased.
+// Only the message tells that from other refusals, also of a replica of release 0.5.0.
+func IsErasureOf(err error, key string, writeVersion keyspace.Version) bool {
+	return errcode.Has(err, errcode.SnapshotTooOld) && errcode.From(err).Message == errcode.From(newErasedError(key, writeVersion, 0)).Message
+}
+
 // CheckLiveEntry returns SnapshotTooOld if a commit through snapshot has erased entry, which the live keys have at
 // an earlier version. Such an erasure is still pending, since it is above the read floor of the key.
 func (t *Table) CheckLiveEntry(entry object.Entry, snapshot keyspace.Version) error {

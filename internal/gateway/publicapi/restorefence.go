@@ -12,6 +12,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
+	"github.com/palisade-docs/quire/internal/data/retention"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
@@ -116,7 +117,9 @@ func mayContinueTransaction(request any) bool {
 // A restore writes each key once, so all such objects are of the state before it.
 func (b *Backend) isReplacedByNextCommit(ctx context.Context, request *quirev1.ReadRequest) (bool, error) {
 	next, err := b.Read(ctx, &quirev1.ReadRequest{Snapshot: request.Snapshot + 1, ReadOnly: true, Gets: []*quirev1.Get{{Key: request.Gets[0].Key}}})
-	if err != nil {
+	if retention.IsErasureOf(err, request.Gets[0].Key, request.Snapshot+1) {
+		return true, nil
+	} else if err != nil {
 		return false, err
 	}
 	object := next.Gets[0].GetObject()
