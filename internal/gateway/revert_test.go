@@ -44,17 +44,37 @@ func (f *fixture) putNumberedKeys(prefix string, keyCount int, body string) keys
 
 func TestResentBatchOfARevertSkipsNoKey(t *testing.T) {
 	runWithOptions(t, testcluster.Options{NodeCount: 1}, func(f *fixture) {
-		past := &quirev1.PastSource{Version: f.putNumberedKeys("t/", 10_001, ""), Batched: true}
-		f.putNumberedKeys("t/", 10_001, "new")
+		// With keys this long, each pass needs several batches. A later pass also reverts the keys that an earlier one
+		// has skipped, so the directories sort against the order of the passes, and each batch is checked.
+		const keyCount = 3000
+		padding := strings.Repeat("k", 900)
+		f.putNumberedKeys("t/m/"+padding, keyCount, "m")
+		past := &quirev1.PastSource{Version: f.putNumberedKeys("t/z/"+padding, keyCount, "z"), Batched: true}
+		f.moveDirectory("t/z/", "t/a/")
+		f.putNumberedKeys("t/m/"+padding, keyCount, "")
+		var revertedCounts [3]int64 // The created, overwritten and deleted keys.
+		var hasResentPartialBatch [3]bool
 		for index := 0; index == 0 || len(past.Start) > 0; index++ {
 			request := &quirev1.CommitRequest{Id: fmt.Sprint("batch-", index), Writes: []*quirev1.Write{newRevert("t/", past)}}
-			if index == 0 {
-				f.decideRequest(0, request)
+			result := f.decideRequest(0, request).Revert
+			isResent := result.GetWrittenCount()+result.GetDeletedCount() > 0
+			if isResent {
+				result = f.decideRequest(0, request).Revert
 			}
-			past.Start = f.decideRequest(0, request).Revert.GetNextStart()
+			past.Start = result.GetNextStart()
+			revertedCounts = [3]int64{f.getByteCount("t/z/"), f.getByteCount("t/m/"), keyCount - f.getByteCount("t/a/")}
+			for pass, count := range revertedCounts {
+				if pass > 0 && count > 0 && revertedCounts[pass-1] < keyCount {
+					f.Fatalf("after batch %d, the created, overwritten and deleted keys are %v, expected %d in a pass before the next one writes", index, revertedCounts, keyCount)
+				} else if isResent && count > 0 && count < keyCount {
+					hasResentPartialBatch[pass] = true
+				}
+			}
 		}
-		if info, err := f.client.Stat(f.Context(), "t/10000"); err != nil || info.Size != 0 {
-			f.Fatalf("the last key has size %d (error %v), expected its reverted size 0", info.Size, err)
+		if revertedCounts != [3]int64{keyCount, keyCount, keyCount} {
+			f.Fatalf("the created, overwritten and deleted keys are %v, expected %d each", revertedCounts, keyCount)
+		} else if hasResentPartialBatch != [3]bool{true, true, true} {
+			f.Fatalf("hasResentPartialBatch is %v, expected a resent batch that writes part of the keys in each pass", hasResentPartialBatch)
 		}
 	})
 }
