@@ -273,9 +273,8 @@ func (m *membershipModel) expandLeader(state *membershipState, i int) {
 		}
 	}
 	for j, follower := range state.nodes {
-		// A dormant voter gets no entries, but may get a snapshot.
-		isReachable := m.getDormantVoters(leader)>>j&1 == 0 || leader.isCommitted
-		if j != i && members>>j&1 == 1 && follower.role <= roleLeader && follower.term <= leader.term && isReachable {
+		// A dormant voter gets no entries, but heartbeats and snapshots, for which this step also stands.
+		if j != i && members>>j&1 == 1 && follower.role <= roleLeader && follower.term <= leader.term {
 			m.applyStep(state, modelStep{"replicates to", i, j}, func(s *membershipState, node, other *membershipNode) {
 				other.followTerm(node.term)
 				other.log, other.configuration = node.log, max(other.configuration, node.configuration)
