@@ -535,6 +535,8 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - L97: [A batched revert without a retention lost moved objects if it stopped](bug-L97-stopped-revert-loses-moved-objects.md)
 - L100: [`--keep` removed the only copy of the commits that a revert had dropped](bug-L100-keep-removes-reverted-history.md)
 - L101: [A late DELETE removed the manifest that a restore held](bug-L101-late-delete-of-manifest.md)
+- L116: [A drain dropped the only correct replica, which was then removed (L116)](bug-L116-move-drops-only-correct-replica.md)
+- L117: [A leader counted a dormant voter that had missed the resumption (L117)](bug-L117-unnamed-dormant-voter-is-counted.md)
 - SEC11: [Repeated purges erased nothing](bug-SEC11-repeated-purge.md)
 - SEC12: [An encrypted backup left plaintext in `$TMPDIR`, and named a restored prefix](bug-SEC12-backup-leaves-plaintext.md)
 - SEC13: [The privileges of a restore outlived it](bug-SEC13-restore-privileges.md)
@@ -609,6 +611,11 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - W115: [Words with hidden text inside, words after color codes in HTML, and late mail were missed](bug-W115-words-at-hidden-text-and-color-codes.md)
 - W125: [The rule for drop caps moved capitals between rotated PDF words](bug-W125-drop-cap-rule-in-rotated-text.md)
 - W126: [The console reported a committed restore as aborted](bug-W126-console-reports-committed-restore-as-aborted.md)
+- W127: [A search that ended with a restore returned a part of it](bug-W127-search-within-an-ending-restore.md)
+- W128: [A quoted message made the scripts of a page match, and large text `too_large`](bug-W128-quoted-mail-in-html-and-large-text.md)
+- W129: [Words of stacked PDF text, and phrases across rotated lines, were missed](bug-W129-rotated-and-stacked-pdf-text.md)
+- W135: [Replicas that were recorded as lacking keys still answered reads (W135)](bug-W135-lacking-replica-answers-reads.md)
+- W140: [`--at 0001-01-01T00:00:00Z` selected the latest state](bug-W140-zero-time-selects-latest.md)
 - H16: [A pause expired new upload leases and shortened the read window (H16)](bug-H16-pause-shortens-leases-and-windows.md)
 - H17: [A large table of erasures silently stopped repair (H17)](bug-H17-large-retention-table-stops-repair.md)
 - H18: [At f = 2, one stalled disk filled all others (H18)](bug-H18-stalled-replica-fills-other-disks.md)
@@ -667,6 +674,9 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - H115: [An idle cluster could keep the quota reservation of an undecided commit](bug-H115-idle-cluster-keeps-quota-reservation.md)
 - H116: [A tenant's large lease blocked the prefix deletes of other tenants](bug-H116-lease-covers-foreign-tombstones.md)
 - H125: [An S3 put across `cluster resume` got 400](bug-H125-upload-across-a-resumption.md)
+- H130: [The replacement of a dead disk was refused for the journal retention (H130)](bug-H130-failed-replica-delays-handoff-audit.md)
+- H131: [After transient read errors, a node that had to rewind never started again (H131)](bug-H131-empty-quarantines-block-rewind.md)
+- H132: [A store that was quarantined during a canceled recovery was never restored (H132)](bug-H132-quarantine-of-canceled-recovery.md)
 - [A backfill waited for a version that its source could not reach](bug-backfill-waits-for-unreachable-version.md)
 - [A bucket's token destroyed history without an audit record](bug-KS7-erasures-without-audit.md)
 - [A clock step during the upgrade from 0.4.0 is missed in a copied data directory](bug-KW7-clock-step-without-file-times.md)

@@ -1,38 +1,38 @@
 # Open finds, costs and checks of the fixes after 0.5.0
 
-Model-made testers tried each group of fixes on real processes. The README lists the open bugs that have an expected-failure test. Those without one are here. Causes are from reading.
+Model-made testers tried each group of fixes on real processes. The README lists the open bugs that have an expected-failure test. Leads and gaps without one are here.
 
 About one fix in three was broken by its first tester, often with a regression, and several of the corrections were broken again. Fixes that refuse more, or that guess, did so most.
-
-## Finds
-
-| Trigger and effect | Cause, and a suggested fix |
-|---|---|
-| A quarantined store is neither restored nor kept after `cluster recover`, and not restored after a resumption if it has unproven versions | [H62](bug-H62-resumption-abandons-quarantine.md) |
-| On a node of 0.5.0, a get beside the delete of an undeleted version states an id that no version has, in 80 of 600 rounds | That node returns an erased write without its promotion. `findVersionID` could derive the id from the object that it has read |
-| A purge ends the download of a version that was replaced over a read window ago | Such a version cannot be pinned |
-| KH14: text searches wait for a restarted partition's documents | Only the status reports it |
-| KC5: slow peers and chosen ids take memory outside the budget | [Analysed](bug-KH16-limits-of-range-leases.md); no fix was tried |
-| Go's `PutStream` refuses an empty tar member after an uncommitted `Upload`, and cannot take `ExpectSize(0)` | [L78's check](bug-L78-empty-upload-after-conflict.md); seen once |
+The [batched revert](bug-L97-stopped-revert-loses-moved-objects.md) and the [wrong replicas](bug-L87-two-wrong-replicas.md) each gave a new find in every round.
 
 ## Fixes without a later tester
 
-L87 and W85, H61, H62, W61, H79, W83, the last changes to word boundaries, and the corrections of the recorded cluster key and of an erasure's audit record.
-KW6, KW8, KS4, KL14, L82, W74, H77, H78, H85, H86, KH7 and KH22 ran only in the simulator or in unit tests.
+The last corrections of L97, L100 and L116, W125, and H116's second part. KW6, KH7, KH22, W61 and W74 got no directed test on real processes, and neither did L101, W105 or L92 beside a commit in flight.
+L91, L117, C22, H96, H115 and SEC27 ran only in the simulator or in unit tests.
 
 ## Unexplained runs and leads
 
 - Five voters with one empty disk had no leader for over 48 s after a voter was paused during the automatic return. Its logs were lost, and [no rerun has shown it](bug-H60-resumption-without-a-slow-voter.md).
-  With mixed releases, a return beside a damaged log took up to 67 s.
+  With mixed releases, a return beside a damaged log took up to 67 s. One cluster was not healthy 150 s after an emptied disk and a resumption.
 - A 6-minute run of the disk checker filled its disks and ended unhealthy. One run of a resumed replica gave only transport errors. Neither was examined.
-- At four times the script's rate of puts, H37's slow transaction did not commit within 45 s in one of four runs. A prefix restore that was paused for 13 s exited with "no progress" in one of two.
-- Three restores reported slightly lower `history_bytes` than their sources. A restore seems to drop history that an outage had extended.
-- Text search misses words with hidden text inside, a mail after an HTML comment or a line of 600 bytes, and words after color codes in HTML. Each was seen once.
-- The voter model was not extended to the changed rules for dormant and damaged voters.
-- By reading, in backups: a follower with `--keep 1` may prune the only copy of a reverted history; a late DELETE of `manifest.V` has no removal record; a slower second run of a whole restore may leave hidden bodies;
-  a prune may remove a `last-outcomes.V` that a later snapshot without changes needs; tokens that a restore imports skip the memory check.
-- By reading, elsewhere: `ExportHorizons` is one unbounded message, and versioning rules have no limit; an idle cluster may keep a quota reservation; a root lease may block revocations; a failing disk can block its replacement;
-  an aborted commit keeps a purged segment on an idle cluster; about 11 MB of anonymous headers evict the handshakes of a 1 GiB node.
+- At four times the script's rate of puts, H37's slow transaction did not commit within 45 s in one of four runs. On starved nodes of 1 GiB, commits [twice stopped for 3 s](where-the-time-goes.md#pushes).
+- Seen once each: `journal_truncated` after every store was quarantined and restored, which ten simulated variants did not show; 503 "the node is starting" right after `cluster init`;
+  a refused replacement of a wrong replica after `remove --accept-data-loss`; a replacement at f = 0 after `drain --cancel` that did not finish.
+- A failing disk did not block its replacement in seven simulated runs, whose fault may have been too mild.
+- The voter model has no survey and no witnesses, explores a resumption beside a dormant voter only with three voters, and lacks L117's change.
+- By reading, in storage: a restarted dormant voter with the most recent log counts every other dormant voter (L117); a store stays quarantined if the node's set of recoveries is replaced (H132);
+  an empty quarantined store that stays unreadable blocks a rewind (H131); a `shard.rewound` that a crash left can survive the emptying of the directory; a collection keeps no progress across its timeout.
+- By reading, in history and backups: a Go `Snapshot` of 0.5.0 still reads a half-restored state key by key; one tenant's unfinished restore may delay the expiry of everyone's S3 uploads and date records;
+  a retention on a versioned bucket may inherit and keep history from before the versioning; the sync recipe does not reload if its version is above a restored cluster's; the console reads only one page of versions when it looks for the last object.
+- By reading, elsewhere: tokens of 0.4.0 without a key fingerprint, and those of the next key during a rotation, are not suspended after a restart with another key; a recursive move to the empty prefix does not check that the derived keys are visible.
+- An HTML file of 14 MB that is dense in subscripts is now `partial`; 19 MB passed before the phrase breaks.
+- Nodes with `--role voter` held bundles with inline bodies in one run, although the manual says that they hold no data.
+- Go's `PutStream` refuses an empty tar member after an uncommitted `Upload`. That is [L78's check](bug-L78-empty-upload-after-conflict.md), and its error names `Put`.
+
+## Failed runs of CI
+
+- Run on 657b456f: `TestOrderOfTheKeyFileSelectsNoKey` expected a valid token after a return to the old key, which [KS8's fix](bug-KS8-old-key-undoes-revocation.md) suspends. Its author had not run that suite.
+- An earlier run failed in the linter, and another in [the race detector itself](bug-CI5-race-detector-crash.md).
 
 ## The record check
 
@@ -41,6 +41,11 @@ version that the record shows was never assigned, and was not rerun. The checker
 
 On 185756c3, with the same flags, two seeds on 13 nodes and one of two on 3 nodes were clean. In the other, two reverts wrote a key whose model expected no write. One upload had been put twice, so the two
 objects differ in their write time, which a revert compares, as in 0.5.0, and the model omits. That is from reading the record; the checker was not corrected, and the seed was not rerun.
+
+On 43b9bdf4 the checker was corrected for that write time, and that seed was clean. So were two of three new seeds on 3 nodes, and two of three on 13 nodes, partly on a RAM disk.
+The load average reached 245. Four runs, the other two seeds and a first run of two clean ones, exceeded the checker's 90 s for a repair, a drain or a batched revert; the overload is the likely cause, but not proven.
+One of them also found H106. Three runs failed in the checker or its setup. It now accepts the fence of an unfinished prefix restore in a backup without checking that one was running, which nobody else has reviewed.
+The rolling upgrade from 0.5.0 passed in 8 of 8 runs, on 43b9bdf4 and cbc72984.
 
 On c284804d, the reproduction scripts gave the expected result, apart from KH19's and six that stop at a refusal of this release. Adapted copies of five of those passed.
 

@@ -482,3 +482,17 @@ A model that wrote none of them judged two more changes weaker. Both are restore
 | The planted defect `acknowledge_before_bundle_sync` omitted the sync, where it had delayed it | [Both defects are planted](bug-CI12-planted-defect-races-the-power-cut.md) |
 | `TestRewoundNodesKeepTheDroppedHistoryRunnable` ignored notices of `-uncommitted` copies after the deletion | It demands that neither kind remains |
 | `requireNativeKeys` ignored audit records in every test | Only the two tests that erase versions allow them |
+
+## The changes after 43b9bdf4
+
+Each verdict is by a model that did not write the change.
+
+| Change | Verdict |
+|---|---|
+| The three restored forms above | As strict as claimed. The late sync was caught in 20 of 20 further runs |
+| Extraction tests state each phrase break; three known issues became ordinary tests | As strict or stricter |
+| A token is suspended after a return to the old key, in two tests; an upload gets `upload_expired` after a recovery | Justified: they follow intended changes. The order of a key file alone must still suspend nothing |
+| The voter model let a leader replicate to a dormant voter only with a committed log | **Weaker**: 205,111 states instead of 259,566, since heartbeats and snapshots do reach that voter. Restored, with the same verdicts |
+| Helpers and argument types in the tests of retentions, fences and token memory | As strict |
+| `TestResentBatchOfARevertSkipsNoKey`, unedited, resent an empty pass after the revert got its passes | **Weaker**: it missed W28. It now resends a partial batch of each pass, and fails with four mutants |
+| The tests of stopped reverts allow duplicates between batches, and one revert takes five commits instead of three | As strict: each batch must still leave a complete copy |
