@@ -10,7 +10,10 @@
 **Rejected.** A field in the next manifest: the run that sees the revert is often refused, and the journal no longer shows it to the next one.
 
 **Past the journal retention,** which is 10 minutes by default, the cluster no longer has that commit. The snapshot then takes its newest object at or below the last saved version, and looks its write up in the previous snapshot or in the log.
-If any object has a reused version, that one has. This reads one segment, or a logarithmic number of tables (`TestKeepNoticesARevertPastTheJournalRetention`). Comparing change times was rejected: a wrong clock would spare every snapshot.
+If any object has a reused version, that one has. This reads one segment, or a logarithmic number of tables (`TestKeepNoticesARevertPastTheJournalRetention`). Comparing change times with the time of the snapshot was rejected: a wrong clock would spare every snapshot.
+
+The lookup in a snapshot at first ignored the change time. A model-made tester repeated a dropped move after the revert, or restored one prefix. The object then equalled the saved one, and `--keep 1` removed the snapshot.
+The two stored change times must now be equal too, unless one is absent (`TestKeepNoticesARevertAfterARepeatedMove`). That depends on no clock. The saved versions of the objects were rejected for this, since a snapshot of 0.5.0 has none.
 
 **Remains.** If every object of a reused version has been replaced or deleted by then, the cluster equals one that was never reverted and made the same later writes. The snapshot then expires like any other
 (`TestKnownIssueKeepMissesARevertWhoseReusedVersionsHaveNoObjectLeft`). The `--keep` of 0.5.0 ignores the file.

@@ -118,10 +118,16 @@ func (s store) hasSnapshotObject(m *manifest, info *quire.ObjectInfo) (bool, err
 		case info.Key > objects[len(objects)-1].Key:
 			packs = packs[middle+1:]
 		default:
-			return slices.ContainsFunc(objects, func(saved quire.ObjectInfo) bool { return isSameObject(info, &saved) }), nil
+			return slices.ContainsFunc(objects, func(saved quire.ObjectInfo) bool { return isSameWrite(info, &saved) }), nil
 		}
 	}
 	return false, nil
+}
+
+// isSameWrite also compares the change times, which alone tell a repeated move or a restore of a prefix from the saved write.
+// A table of oldestFormatVersion has none.
+func isSameWrite(current, saved *quire.ObjectInfo) bool {
+	return isSameObject(current, saved) && (current.ChangeTime.IsZero() || saved.ChangeTime.IsZero() || current.ChangeTime.Equal(saved.ChangeTime))
 }
 
 // hasLoggedObject reports whether chain has the write of info at its version.

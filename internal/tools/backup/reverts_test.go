@@ -167,3 +167,48 @@ func TestKnownIssueKeepMissesARevertWhoseReusedVersionsHaveNoObjectLeft(t *testi
 		}
 	})
 }
+
+func TestKeepNoticesARevertAfterARepeatedMove(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const journalRetention = 30 * time.Second
+		cluster := testcluster.Start(t, testcluster.Options{NodeCount: 1, Seed: 1, Init: quire.InitOptions{ReadWindow: journalRetention, JournalRetention: journalRetention}})
+		source, options := cluster.Connect(), newUpdateOptions(vfs.NewMem())
+		options.KeepCount = 1
+		moveObject := func() {
+			requireNoError(t, discardResult(source.Transact(t.Context(), func(tx *quire.Tx) error {
+				tx.Move("a", "moved")
+				return nil
+			})))
+		}
+		requireNoError(t, discardResult(source.Put(t.Context(), "a", []byte("body"))))
+		disk := cluster.CopyDisk(0)
+		moveObject()
+		// Equal object counts keep the rule for a decline from retaining the snapshot.
+		for range 3 {
+			putNotes(t, source, "counter/", 1)
+		}
+		saved, err := Create(t.Context(), source, options)
+		requireNoError(t, err)
+
+		cluster.Kill(0)
+		cluster.ReplaceDisk(0, disk)
+		time.Sleep(time.Second)
+		cluster.Restart(0)
+		source = cluster.Connect()
+		moveObject()
+		for range 8 {
+			putNotes(t, source, "counter/", 1)
+		}
+		var latest Summary
+		for range 2 {
+			putNotes(t, source, "counter/", 1)
+			time.Sleep(4 * journalRetention)
+			latest, err = Create(t.Context(), source, options)
+			requireNoError(t, err)
+		}
+		versions, err := ListVersions(t.Context(), options)
+		if expected := []quire.Version{saved.Version, latest.Version}; err != nil || !slices.Equal(versions, expected) {
+			t.Errorf("ListVersions returned %v and error %v, expected %v", versions, err, expected)
+		}
+	})
+}
