@@ -103,8 +103,6 @@ func TestRestoreOfOutagesAwaitsTheFinalization(t *testing.T) {
 			t.Fatalf("Restore returned %v, expected ErrPreconditionFailed without ErrUnfinished", err)
 		}
 		requireNoError(t, discardResult(destination.FinalizeUpgrade(t.Context())))
-		// The gateway learns the cluster version from the next map.
-		time.Sleep(time.Second)
 		requireNoError(t, discardResult(Restore(t.Context(), destination, options)))
 		describePast(t, destination, "a/", version)
 	})

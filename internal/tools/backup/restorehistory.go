@@ -35,8 +35,8 @@ func (r *restorer) checkOutageImport(ctx context.Context) error {
 	if len(r.history.horizons.GetTimeJumps()) == 0 {
 		return nil
 	}
-	list, err := r.client.ListRestoreFences(ctx)
-	if err == nil && list.ClusterVersion < uint32(release.ClusterVersion6) {
+	isActive, err := r.waitForClusterVersion(ctx, release.ClusterVersion6)
+	if err == nil && !isActive {
 		return &quire.Error{Code: quire.CodePreconditionFailed, Message: "an outage has extended the backup's history, which the cluster can keep only after `quire cluster finalize-upgrade`"}
 	}
 	return err

@@ -106,8 +106,8 @@ func (r *restorer) checkFenceImport(ctx context.Context) error {
 	if len(fences) == 0 {
 		return nil
 	}
-	list, err := r.client.ListRestoreFences(ctx)
-	if err == nil && list.ClusterVersion < uint32(release.ClusterVersion6) {
+	isActive, err := r.waitForClusterVersion(ctx, release.ClusterVersion6)
+	if err == nil && !isActive {
 		return fmt.Errorf("%w: %s, and the cluster can keep that prefix unavailable only after `quire cluster finalize-upgrade`", ErrPartialState, r.point.describeFence(fences[0]))
 	}
 	return err
