@@ -80,3 +80,35 @@ func TestFeedFloorRequiresAZoneOnlyWhileItHasAStorageNode(t *testing.T) {
 		}
 	}
 }
+
+func TestLastCompleteReplicaHoldsTheFeedFloor(t *testing.T) {
+	const version, absentVersion, oldFloor = 3 * maxLagVersions, 100, 10
+	clusterMap, held := newMap(t, 3, nil), keyspace.NewRangeSet(keyspace.FullRange)
+	retention := time.Duration(clusterMap.Settings.JournalRetentionMs) * time.Millisecond
+	newHealth := func(durable keyspace.Version, silence time.Duration, lacking keyspace.RangeSet) NodeHealth {
+		report := &topologypb.NodeReport{DurableVersion: durable, LackingRanges: topology.EncodeRangeSet(lacking)}
+		return NodeHealth{IsUp: silence == 0, Silence: silence, Report: report, HeldRanges: held}
+	}
+	lacking, absent, stalled := newHealth(version, 0, held), newHealth(absentVersion, retention, nil), newHealth(absentVersion, 0, nil)
+	stalled.Report.IsDiskStalled = true
+	for name, test := range map[string]struct {
+		health   Health
+		expected keyspace.Version
+	}{
+		"absent":                   {Health{1: lacking, 2: lacking, 3: absent}, absentVersion},
+		"lagging":                  {Health{1: lacking, 2: newHealth(absentVersion, 0, nil), 3: lacking}, absentVersion},
+		"stalled":                  {Health{1: stalled, 2: lacking, 3: lacking}, absentVersion},
+		"without a report":         {Health{1: lacking, 2: lacking, 3: {Silence: retention}}, oldFloor},
+		"all absent":               {Health{1: newHealth(version, retention, held), 2: newHealth(version, retention, held), 3: absent}, absentVersion},
+		"current":                  {Health{1: lacking, 2: lacking, 3: newHealth(version, 0, nil)}, version},
+		"removed":                  {Health{1: lacking, 2: lacking}, version},
+		"below the floor":          {Health{1: lacking, 2: lacking, 3: newHealth(oldFloor-1, retention, nil)}, version},
+		"another complete replica": {Health{1: lacking, 2: newHealth(version, 0, nil), 3: absent}, version},
+		"no complete replica":      {Health{1: lacking, 2: lacking, 3: newHealth(absentVersion, retention, held)}, version},
+	} {
+		watermarks := &topologypb.Watermarks{Version: version, FeedFloor: oldFloor, ReadFloor: version}
+		if floor := ComputeFeedFloor(Input{Map: clusterMap, Watermarks: watermarks, Health: test.health}); floor != test.expected {
+			t.Errorf("%s: the feed floor is %d, expected %d", name, floor, test.expected)
+		}
+	}
+}
