@@ -13,4 +13,4 @@ A replica that is already below the floor does not. Without a recorded differenc
 **Cost.** While that replica is down, the log and the bundles grow, and the audit of a handoff waits. Nothing protects it before a collection has recorded the difference, or under a leader of 0.5.0.
 
 **Test.** `TestLastCompleteReplicaHoldsTheFeedFloor` fails without the fix. On three processes whose stores 0.5.0 had damaged, with an outage of 18 s and a retention of 10 s,
-the earlier build answered 503 after the return and the new one 200. A first run of the earlier build ended in a setup error, before the tester had corrected the script. The case of a new leader is covered only by the unit test.
+the earlier build answered 503 after the return and the new one 200. A first run of the earlier build ended in a setup error, before the tester had corrected the script. The new build also answered 200 under a leader without a report of that node, after a restart of the other two and `cluster resume`.
