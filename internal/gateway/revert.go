@@ -116,6 +116,9 @@ func (r revertPlan) planWrites(ctx context.Context, pinSource sourcePinner) erro
 		return err
 	}
 	destinations := newEntryStream(r.shards, r.snapshot, w.destination, cursor.position, w.isRecursive)
+	if cursor.pass == deduplicatingPass {
+		return r.deleteDuplicates(ctx, cursor, *sources, *destinations)
+	}
 	readRange, keyCount := destinations.options.Range, 0
 	writtenBodies, reservedBytes := bodyCounts{}, 0
 	if r.hasPasses && w.past.Batched && w.key == w.destination && cursor == (revertCursor{}) {
@@ -149,7 +152,7 @@ func (r revertPlan) planWrites(ctx context.Context, pinSource sourcePinner) erro
 		} else if old != nil && cursor.pass.countsObjects() {
 			r.result.ObjectCount++
 		}
-		if w.key == w.destination && (cursor.pass == pairingPass || cursor.pass == overwritingPass) && !isSameObject(old, current) {
+		if w.key == w.destination && (cursor.pass.isPairing() || cursor.pass == overwritingPass) && !isSameObject(old, current) {
 			if writtenBodies.addReplacement(old, current) {
 				reservedBytes += keyspace.MaxKeyBytes + len(current)
 			}
@@ -161,30 +164,33 @@ func (r revertPlan) planWrites(ctx context.Context, pinSource sourcePinner) erro
 	if keyCount == 0 && len(w.past.Start) == 0 {
 		return errcode.New(errcode.NotFound, "%q has no object at version %d", w.key, w.past.Version)
 	}
-	// A purge or an erasure after the snapshot aborts the commit.
+	r.addDependencies(readRange)
+	return nil
+}
+
+// addDependencies makes a write in readRange, a purge or an erasure after the snapshot abort the commit.
+func (r revertPlan) addDependencies(readRange keyspace.Range) {
+	w := r.write
 	r.reads.ranges = append(r.reads.ranges, readRange)
 	r.dependOnRules(w.key, keyspace.RetentionRulePrefix, keyspace.PurgePrefix)
 	if r.result.WrittenCount > maxErasureDependencyCount {
 		r.reads.ranges = append(r.reads.ranges, keyspace.GetErasureConflictRange(w.key))
 	}
-	return nil
 }
 
 // fitsOneBatch reports whether the differences of the streams stay below the limits of a batch.
 func fitsOneBatch(ctx context.Context, sources, destinations entryStream) (bool, error) {
-	for keyCount, writeCount, byteCount := 0, 0, 0; ; keyCount++ {
-		sourceSuffix, sourceErr := sources.peekSuffix(ctx)
-		destinationSuffix, destinationErr := destinations.peekSuffix(ctx)
-		suffix := min(sourceSuffix, destinationSuffix)
-		if err := cmp.Or(sourceErr, destinationErr); err != nil || suffix == keyspace.MaxBound {
-			return err == nil, err
-		} else if keyCount >= maxRevertBatchKeyCount || writeCount >= maxRevertBatchWriteCount || byteCount >= maxRevertBatchBytes {
-			return false, nil
+	keyCount, writeCount, byteCount := 0, 0, 0
+	endSuffix, err := mergeStreams(ctx, sources, destinations, func(suffix string, old, current []byte) bool {
+		if keyCount >= maxRevertBatchKeyCount || writeCount >= maxRevertBatchWriteCount || byteCount >= maxRevertBatchBytes {
+			return false
 		}
-		if old, current := sources.takeDescriptor(suffix), destinations.takeDescriptor(suffix); !isSameObject(old, current) {
+		if keyCount++; !isSameObject(old, current) {
 			writeCount, byteCount = writeCount+1, byteCount+len(sources.options.Prefix)+len(suffix)+len(old)
 		}
-	}
+		return true
+	})
+	return err == nil && endSuffix == keyspace.MaxBound, err
 }
 
 // replaceHistoryConflict names the object instead of the hidden key of an erasure or a change of the retentions.

@@ -231,6 +231,40 @@ func TestStoppedRevertLosesNoMovedObject(t *testing.T) {
 	}
 }
 
+// revertGrowthAndMove reverts 10-byte objects in t/c/ that were emptied, and 10-byte objects that were moved from t/r/ to
+// t/o/ and then given movedBody. The old state fits the quota. No batch may leave fewer than keyCount of the moved objects.
+func revertGrowthAndMove(t *testing.T, overwrittenCount int, movedBody string) {
+	runWithOptions(t, testcluster.Options{NodeCount: 1}, func(f *fixture) {
+		const keyCount, bodyBytes = 10_100, 10
+		f.putNumberedKeys("t/c/", overwrittenCount, "old text c")
+		version, expectedBytes := f.putNumberedKeys("t/r/", keyCount, "old text r"), f.getByteCount("t/")
+		f.putNumberedKeys("t/c/", overwrittenCount, "")
+		f.moveDirectory("t/r/", "t/o/")
+		f.putNumberedKeys("t/o/", keyCount, movedBody)
+		_, err := f.client.SetQuota(f.Context(), quire.Quota{Prefix: "t/", MaxBytes: &expectedBytes})
+		requireErrorIs(f.T, err, nil)
+		time.Sleep(2 * time.Second)
+		f.revertInBatches(version, func() {
+			if movedCount := (f.getByteCount("t/o/") + f.getByteCount("t/r/")) / bodyBytes; movedCount < keyCount {
+				f.Fatalf("after a batch, %d moved objects have a key, expected %d", movedCount, keyCount)
+			}
+		})
+		if byteCount, movedBytes := f.getByteCount("t/"), f.getByteCount("t/o/"); byteCount != expectedBytes || movedBytes != 0 {
+			f.Fatalf("t/ has %d bytes and t/o/ has %d, expected %d and 0", byteCount, movedBytes, expectedBytes)
+		}
+	})
+}
+
+func TestBatchedRevertDeletesItsDuplicatesAtTheQuota(t *testing.T) {
+	t.Run("refusal in the creating pass", func(t *testing.T) { revertGrowthAndMove(t, 10_050, "old text r") })
+	t.Run("refusal in the overwriting pass", func(t *testing.T) { revertGrowthAndMove(t, 10_200, "old text r") })
+}
+
+func TestKnownIssueBatchedRevertFillsTheQuotaWithEditedMoves(t *testing.T) {
+	knownissue.ExpectFailure(t, "quota_exceeded")
+	revertGrowthAndMove(t, 10_200, "new text r")
+}
+
 // revertSwap swaps two directories, and requires that each batch of their revert keeps all bytes.
 func revertSwap(t *testing.T, keyCount, unchangedCount int) {
 	runWithOptions(t, testcluster.Options{NodeCount: 1}, func(f *fixture) {

@@ -28,10 +28,16 @@ const (
 	creatingPass
 	// overwritingPass deletes no key.
 	overwritingPass
+	// deduplicatingPass follows a refusal in the pairingPass. It deletes the duplicates that the earlier passes have left.
+	deduplicatingPass
+	// finalPairingPass then resumes the pairingPass. Its refusal ends the revert.
+	finalPairingPass
 )
 
+func (p revertPass) isPairing() bool { return p == pairingPass || p == finalPairingPass }
+
 // countsObjects is true for exactly one of the passes that cover a key.
-func (p revertPass) countsObjects() bool { return p == firstPass || p == finalPass || p == pairingPass }
+func (p revertPass) countsObjects() bool { return p == firstPass || p == finalPass || p.isPairing() }
 
 // skipsKey reports whether p leaves the replacement of current by old to a later pass.
 func (p revertPass) skipsKey(old, current []byte) bool {
@@ -51,7 +57,7 @@ const cursorMarker = 0xff
 type revertCursor struct {
 	pass     revertPass
 	position string
-	// finalStart, in the shrinkingPass, is the position at which the firstPass stopped.
+	// finalStart, in the shrinkingPass, is the position at which the firstPass stopped. In the deduplicatingPass, it is that of the pairingPass.
 	finalStart string
 }
 
@@ -62,7 +68,7 @@ func parseRevertCursor(start []byte) (cursor revertCursor, err error) {
 	}
 	reader := codec.NewReader(start[1:])
 	cursor = revertCursor{pass: revertPass(reader.ReadUint8()), finalStart: string(reader.ReadBytes()), position: string(reader.GetRemaining())}
-	if reader.Err() != nil || cursor.pass > overwritingPass || len(cursor.finalStart) > keyspace.MaxKeyBytes+1 {
+	if reader.Err() != nil || cursor.pass > finalPairingPass || len(cursor.finalStart) > keyspace.MaxKeyBytes+1 {
 		return cursor, errcode.New(errcode.InvalidArgument, "past.start is malformed; expected the next_start of the previous batch")
 	}
 	return cursor, nil
@@ -81,6 +87,8 @@ func (c revertCursor) encodeNextStart(position string) []byte {
 		return revertCursor{pass: overwritingPass}.encodeWithMarker()
 	case position == keyspace.MaxBound && c.pass == overwritingPass:
 		return revertCursor{pass: finalPass}.encodeWithMarker()
+	case position == keyspace.MaxBound && c.pass == deduplicatingPass:
+		return revertCursor{pass: finalPairingPass, position: c.finalStart}.encodeWithMarker()
 	case position == keyspace.MaxBound:
 		return nil
 	case c.pass == firstPass:
@@ -95,13 +103,18 @@ func (g *Gateway) hasRevertPasses() bool {
 
 // beginShrinkingPass replaces a batch that reserveQuotas has refused with quotaErr by an empty one, after which the revert
 // frees space before it takes more. Without a retention it begins the pairingPass, since a failure of the finalPass could then
-// leave an object under neither of the keys of its move.
+// leave an object under neither of the keys of its move. A refusal in the pairingPass begins the deduplicatingPass.
 func (g *Gateway) beginShrinkingPass(ctx context.Context, attempt *commitAttempt, w write, quotaErr error) error {
 	cursor, err := parseRevertCursor(w.past.Start)
 	if cursor.pass == creatingPass || cursor.pass == overwritingPass {
 		cursor = revertCursor{} // Those passes have skipped keys before their position.
 	}
-	if err != nil || !errcode.Has(quotaErr, errcode.QuotaExceeded) || !w.past.Batched || w.key != w.destination || cursor.pass != firstPass || !g.hasRevertPasses() {
+	if err != nil || !errcode.Has(quotaErr, errcode.QuotaExceeded) || !w.past.Batched || w.key != w.destination || !g.hasRevertPasses() {
+		return quotaErr
+	} else if cursor.pass == pairingPass {
+		attempt.revert = &quirev1.RevertResult{NextStart: revertCursor{pass: deduplicatingPass, finalStart: cursor.position}.encodeWithMarker()}
+		return nil
+	} else if cursor.pass != firstPass {
 		return quotaErr
 	}
 	next := revertCursor{pass: shrinkingPass, position: cursor.position, finalStart: cursor.position}

@@ -48,7 +48,7 @@ func (c bodyCounts) addReplacement(old, current []byte) (isDisplaced bool) {
 func (r revertPlan) isBatchFull(pass revertPass, reservedBytes int) bool {
 	byteCount := r.operandBytes
 	switch pass {
-	case pairingPass:
+	case pairingPass, finalPairingPass:
 		byteCount += reservedBytes + int(r.result.WrittenCount)*keyspace.MaxKeyBytes
 	case overwritingPass:
 		return 3*byteCount >= maxCompletedBatchBytes || 3*r.writeCount >= keyspace.MaxWriteCount
@@ -66,7 +66,7 @@ func (r revertPlan) completeMoves(ctx context.Context, pass revertPass, sources,
 			return err
 		}
 	}
-	if pass != pairingPass {
+	if !pass.isPairing() {
 		return nil
 	}
 	return r.deleteMovedObjects(ctx, sources, destinations, writtenBodies)
