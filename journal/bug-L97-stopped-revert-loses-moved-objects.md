@@ -10,15 +10,27 @@ that a purge then ended, it refused renumbered files with `too_large`, and its t
 **Fix.** A revert in place that exceeds one batch makes three passes, with or without a retention: it creates the absent keys, overwrites, and then deletes. Only the overwriting pass and the pass after a quota search for the bodies that they remove.
 That search ends after 250,000 keys, eight scans or 3 MiB of writes, and never refuses. The passes are part of the cursor, so they need cluster version 6.
 
+**Regressions of that fix**, found by a model-made tester without a retention:
+
+- The creating pass filled a byte quota with duplicates, and the pass after the refusal could not enlarge an earlier key. No repetition finished. Now a refusal in that pass begins one that deletes duplicates, and the revert then resumes once.
+  A key is a duplicate if the revert would delete it anyway, its body is at an old key, and another copy remains for each old key that still lacks the body. Each batch of up to 10,000 candidates scans the whole prefix, but only in a revert that would otherwise fail.
+  Duplicates that were edited, and unrelated new objects, cannot be told apart and stay. So such a revert can still stop at the quota where release 0.5.0 finished (`TestKnownIssueBatchedRevertFillsTheQuotaWithEditedMoves`).
+- After a refusal, each batch scanned all later keys for moved objects. Now only a batch that creates a key does so, over at most 250,000 keys; the scan is unlimited only after the duplicates were deleted.
+  The tester's 420,000 objects took 44 s instead of 98 s (one run each, on a busy machine), and 1.6 s before any fix. That is still above the 20 s of the tester's script: each batch of about 950 overwrites searches 250,000 keys for the bodies that it removes.
+
+A review also found that a node with a map from before the finalization answered a resent batch with a cursor without its pass, which skipped keys. It now keeps the pass. Only the simulator has shown this.
+
 **Still open.** A revert that stops, and whose version then expires or is purged, can lose:
 
 - objects that replaced each other, beyond the limits of that search. The first fix refused or covered these; release 0.5.0 loses them too. `TestKnownIssueStoppedRevertLosesDistantSwappedObjects` shows it;
+- objects that replaced each other and were then edited, since the search compares bodies (`TestKnownIssueStoppedRevertLosesSwappedAndEditedObjects`);
 - after a quota's refusal, objects that were moved and edited or whose keys are that far apart, and under a retention any moved object (`TestKnownIssueStoppedRevertAtTheQuotaLosesEditedMoves`);
-- any moved object, before the upgrade is finalized.
+- any moved object, before the upgrade is finalized (`TestKnownIssueStoppedRevertBeforeFinalizationLosesMovedObjects`).
 
 **Rejected.** Refusing large reverts without a retention: a tenant cannot set one, and the version expires within minutes. Searching only for objects whose change time differs from their write time: it depends on a clock, and misses a move by upload.
 
 **Cost.** Three scans instead of one, and a search for each overwriting batch. On one busy node, 400,000 overwritten objects took 7 s and 1,000,000 took 19 s (one run each). Before any fix, a tester measured 0.8 s for 300,000.
 A moved object counts twice in the usage until the last pass.
 
-**Tests.** `TestStoppedRevertLosesNoMovedObject`, `TestStoppedRevertLosesNoSwappedObject` and `TestBatchedRevertUndoesAPermutationOfKeys`. The testers' scripts pass (one run each).
+**Tests.** `TestStoppedRevertLosesNoMovedObject`, `TestStoppedRevertLosesNoSwappedObject` and `TestBatchedRevertUndoesAPermutationOfKeys`. The scripts for the faults of the first fix pass (one run each).
+For the regressions: `TestBatchedRevertDeletesItsDuplicatesAtTheQuota`, `TestBatchedRevertSearchesDistantKeysOnlyAfterASecondRefusal` and `TestResentBatchOfARevertKeepsItsPassOnAStaleMap`.

@@ -11,7 +11,7 @@ it. A node of 0.5.0 would take that value for the end, so it needs cluster versi
 between the passes would lose the objects.
 
 **Without a retention** the first fix still stopped at the quota. Now each batch after the refusal also deletes, for each body that it writes, one later key that has this body and did not exist
-then. So a batch undoes whole moves, adds no usage, and leaves no body without a key. Each such batch lists the rest of the prefix until it has found them. An object that was both moved and
+then. So a batch undoes whole moves, adds no usage, and leaves no body without a key. Each such batch lists later keys until it has found them, within the limits in [L97](bug-L97-stopped-revert-loses-moved-objects.md). An object that was both moved and
 edited has no partner, so many of those can still reach the quota; so can a move onto keys that the revert overwrites. At first the batch left too little room for the deletes of keys of 500 bytes, as a model-made tester found. It now has at most about 2,000 writes.
 
 **Why the rest stays refused.** At the quota, a batch can add a key only by deleting another. Without a retention, nothing records which current key an edited object came from. So a batch would delete

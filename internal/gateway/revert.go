@@ -120,7 +120,7 @@ func (r revertPlan) planWrites(ctx context.Context, pinSource sourcePinner) erro
 		return r.deleteDuplicates(ctx, cursor, *sources, *destinations)
 	}
 	readRange, keyCount := destinations.options.Range, 0
-	writtenBodies, reservedBytes := bodyCounts{}, 0
+	writtenBodies, reservedBytes, hasCreatedKey := bodyCounts{}, 0, false
 	if r.hasPasses && w.past.Batched && w.key == w.destination && cursor == (revertCursor{}) {
 		if isSingleBatch, err := fitsOneBatch(ctx, *sources, *destinations); err != nil {
 			return err
@@ -141,7 +141,7 @@ func (r revertPlan) planWrites(ctx context.Context, pinSource sourcePinner) erro
 		}
 		if w.past.Batched && (keyCount >= maxRevertBatchKeyCount || r.isBatchFull(cursor.pass, reservedBytes)) {
 			r.result.NextStart = cursor.encodeNextStart(suffix)
-			if err := r.completeMoves(ctx, cursor.pass, sources, destinations, writtenBodies); err != nil {
+			if err := r.completeMoves(ctx, cursor.pass, sources, destinations, writtenBodies, hasCreatedKey); err != nil {
 				return err
 			}
 			break
@@ -153,6 +153,7 @@ func (r revertPlan) planWrites(ctx context.Context, pinSource sourcePinner) erro
 			r.result.ObjectCount++
 		}
 		if w.key == w.destination && (cursor.pass.isPairing() || cursor.pass == overwritingPass) && !isSameObject(old, current) {
+			hasCreatedKey = hasCreatedKey || current == nil
 			if writtenBodies.addReplacement(old, current) {
 				reservedBytes += keyspace.MaxKeyBytes + len(current)
 			}

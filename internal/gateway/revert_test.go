@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"strings"
@@ -11,10 +12,13 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/base/codec"
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/release"
 	"github.com/palisade-docs/quire/internal/data/retention"
 	"github.com/palisade-docs/quire/internal/data/retention/retentionpb"
+	"github.com/palisade-docs/quire/internal/node"
 	"github.com/palisade-docs/quire/internal/rpc/api"
 	"github.com/palisade-docs/quire/internal/testing/knownissue"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
@@ -263,6 +267,86 @@ func TestBatchedRevertDeletesItsDuplicatesAtTheQuota(t *testing.T) {
 func TestKnownIssueBatchedRevertFillsTheQuotaWithEditedMoves(t *testing.T) {
 	knownissue.ExpectFailure(t, "quota_exceeded")
 	revertGrowthAndMove(t, 10_200, "new text r")
+}
+
+func TestBatchedRevertSearchesDistantKeysOnlyAfterASecondRefusal(t *testing.T) {
+	runWithOptions(t, testcluster.Options{NodeCount: 1}, func(f *fixture) {
+		const keyCount, unchangedCount, spareBytes = 10_100, 250_000, 9000
+		for index := 0; index < unchangedCount; index += 50_000 {
+			f.putNumberedKeys(fmt.Sprint("t/b", index, "/"), 50_000, "")
+		}
+		version := f.putNumberedKeys("t/a/", keyCount, "a")
+		f.moveDirectory("t/a/", "t/z/")
+		_, err := f.client.SetQuota(f.Context(), quire.Quota{Prefix: "t/", MaxBytes: new(int64(keyCount + spareBytes))})
+		requireErrorIs(f.T, err, nil)
+		time.Sleep(2 * time.Second)
+		var maxByteCount int64
+		f.revertInBatches(version, func() {
+			byteCount := f.getByteCount("t/")
+			if maxByteCount = max(maxByteCount, byteCount); byteCount < keyCount {
+				f.Fatalf("after a batch, %d objects have a key, expected %d", byteCount, keyCount)
+			}
+		})
+		if maxByteCount == keyCount {
+			f.Fatalf("the usage never exceeded %d bytes, expected duplicates from batches whose search ends before t/z/", keyCount)
+		} else if movedCount, restoredCount := f.getByteCount("t/z/"), f.getByteCount("t/a/"); movedCount != 0 || restoredCount != keyCount {
+			f.Fatalf("%d objects have their new key and %d their old one, expected 0 and %d", movedCount, restoredCount, keyCount)
+		}
+	})
+}
+
+func runBeforeClusterVersion6(t *testing.T, body func(*fixture)) {
+	runWithOptions(t, testcluster.Options{NodeCount: 1, ConfigureNode: func(_ int, config *node.Config) {
+		config.Support = release.Support{Release: "0.5.0", Min: release.BaseClusterVersion, Max: release.ClusterVersion6 - 1}
+	}}, body)
+}
+
+// A node whose map predates the finalization can receive the cursor of another node.
+func TestResentBatchOfARevertKeepsItsPassOnAStaleMap(t *testing.T) {
+	runBeforeClusterVersion6(t, func(f *fixture) {
+		const cursorMarker, creatingPass = 0xff, 4
+		start := append(codec.AppendBytes([]byte{cursorMarker, creatingPass}, ""), 'm')
+		past := &quirev1.PastSource{Version: f.putNumberedKeys("t/z/", 1, "z"), Batched: true, Start: start}
+		f.moveDirectory("t/z/", "t/a/")
+		request := &quirev1.CommitRequest{Id: "batch", Writes: []*quirev1.Write{newRevert("t/", past)}}
+		f.decideRequest(0, request)
+		if nextStart := f.decideRequest(0, request).Revert.GetNextStart(); !bytes.Equal(nextStart, start) {
+			f.Fatalf("next_start of the resent batch is %q, expected %q", nextStart, start)
+		}
+	})
+}
+
+func TestKnownIssueStoppedRevertBeforeFinalizationLosesMovedObjects(t *testing.T) {
+	knownissue.ExpectFailure(t, "objects have a key")
+	runBeforeClusterVersion6(t, func(f *fixture) {
+		const keyCount = 10_100
+		version := f.putNumberedKeys("t/z/", keyCount, "z")
+		f.moveDirectory("t/z/", "t/a/")
+		f.revertInBatches(version, func() {
+			if objectCount := f.getByteCount("t/"); objectCount < keyCount {
+				f.Fatalf("after a batch, %d objects have a key, expected %d", objectCount, keyCount)
+			}
+		})
+	})
+}
+
+func TestKnownIssueStoppedRevertLosesSwappedAndEditedObjects(t *testing.T) {
+	knownissue.ExpectFailure(t, "have neither their edited nor their old body")
+	runWithOptions(t, testcluster.Options{NodeCount: 1}, func(f *fixture) {
+		const keyCount = 40_000
+		f.putNumberedKeys("t/c/", keyCount, "")
+		version := f.putNumberedKeys("t/d/", keyCount, "d")
+		f.moveDirectory("t/c/", "t/a/")
+		f.moveDirectory("t/d/", "t/c/")
+		f.putNumberedKeys("t/c/", keyCount, "e")
+		f.putNumberedKeys("t/d/", keyCount, "")
+		// Only the objects that came from t/d/ have bytes.
+		f.revertInBatches(version, func() {
+			if lostCount := keyCount - f.getByteCount("t/"); lostCount > 0 {
+				f.Fatalf("after a batch, %d objects have neither their edited nor their old body", lostCount)
+			}
+		})
+	})
 }
 
 // revertSwap swaps two directories, and requires that each batch of their revert keeps all bytes.

@@ -111,7 +111,8 @@ func (g *Gateway) beginShrinkingPass(ctx context.Context, attempt *commitAttempt
 	}
 	if err != nil || !errcode.Has(quotaErr, errcode.QuotaExceeded) || !w.past.Batched || w.key != w.destination || !g.hasRevertPasses() {
 		return quotaErr
-	} else if cursor.pass == pairingPass {
+	}
+	if cursor.pass == pairingPass {
 		attempt.revert = &quirev1.RevertResult{NextStart: revertCursor{pass: deduplicatingPass, finalStart: cursor.position}.encodeWithMarker()}
 		return nil
 	} else if cursor.pass != firstPass {
@@ -135,7 +136,8 @@ func (g *Gateway) correctResentRevert(attempt *commitAttempt, request *quirev1.C
 	}
 	past := request.Writes[0].GetCopy().GetPast()
 	switch cursor, _ := parseRevertCursor(past.GetStart()); {
-	case past.GetBatched() && g.hasRevertPasses():
+	case past.GetBatched() && (cursor.pass != firstPass || g.hasRevertPasses()):
+		// A later pass proves release.ClusterVersion6, even if the map of this node is stale.
 		attempt.revert = &quirev1.RevertResult{NextStart: cursor.encodeWithMarker()}
 	case past.GetBatched():
 		// The result must not be empty, and every plan has covered its first position.

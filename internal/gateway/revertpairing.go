@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"maps"
+	"math"
 	"strings"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
@@ -57,7 +58,7 @@ func (r revertPlan) isBatchFull(pass revertPass, reservedBytes int) bool {
 }
 
 // completeMoves adds the later keys that a batch must revert too, so that a revert can stop after it.
-func (r revertPlan) completeMoves(ctx context.Context, pass revertPass, sources, destinations *entryStream, writtenBodies bodyCounts) error {
+func (r revertPlan) completeMoves(ctx context.Context, pass revertPass, sources, destinations *entryStream, writtenBodies bodyCounts, hasCreatedKey bool) error {
 	revertedSuffixes, remainingKeyCount := map[string]bool{}, maxDisplacementKeyCount
 	for scanCount, hasDisplaced := 0, true; hasDisplaced && scanCount < maxDisplacementScanCount; scanCount++ {
 		var err error
@@ -66,10 +67,14 @@ func (r revertPlan) completeMoves(ctx context.Context, pass revertPass, sources,
 			return err
 		}
 	}
-	if !pass.isPairing() {
-		return nil
+	// The pairingPass may leave duplicates: if they reach the quota, the deduplicatingPass deletes them.
+	switch {
+	case pass == finalPairingPass:
+		return r.deleteMovedObjects(ctx, sources, destinations, writtenBodies, math.MaxInt)
+	case pass == pairingPass && hasCreatedKey:
+		return r.deleteMovedObjects(ctx, sources, destinations, writtenBodies, maxDisplacementKeyCount)
 	}
-	return r.deleteMovedObjects(ctx, sources, destinations, writtenBodies)
+	return nil
 }
 
 // restoreDisplacedObjects consumes the streams after a batch. For each body that the batch removes, it reverts one later key
@@ -108,11 +113,11 @@ func (r revertPlan) restoreDisplacedObjects(ctx context.Context, sources, destin
 	return hasDisplaced, nil
 }
 
-// deleteMovedObjects consumes the streams after a batch. For each of writtenBodies, it deletes one later key that has this body
+// deleteMovedObjects consumes at most maxKeyCount keys after a batch. For each of writtenBodies, it deletes one later key that has this body
 // and that the revert would delete anyway. So the batch undoes whole moves, and no body is ever without a key.
-func (r revertPlan) deleteMovedObjects(ctx context.Context, sources, destinations *entryStream, writtenBodies bodyCounts) error {
+func (r revertPlan) deleteMovedObjects(ctx context.Context, sources, destinations *entryStream, writtenBodies bodyCounts, maxKeyCount int) error {
 	maps.DeleteFunc(writtenBodies, func(_ [sha256.Size]byte, count int) bool { return count < 0 })
-	for len(writtenBodies) > 0 {
+	for keyCount := 0; len(writtenBodies) > 0 && keyCount < maxKeyCount; keyCount++ {
 		suffix, err := destinations.peekSuffix(ctx)
 		if err != nil || suffix == keyspace.MaxBound {
 			return err
