@@ -537,6 +537,7 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - L101: [A late DELETE removed the manifest that a restore held](bug-L101-late-delete-of-manifest.md)
 - L116: [A drain dropped the only correct replica, which was then removed (L116)](bug-L116-move-drops-only-correct-replica.md)
 - L117: [A leader counted a dormant voter that had missed the resumption (L117)](bug-L117-unnamed-dormant-voter-is-counted.md)
+- L125: [The log was trimmed past the only correct replica (L125)](bug-L125-log-trimmed-past-only-correct-replica.md)
 - SEC11: [Repeated purges erased nothing](bug-SEC11-repeated-purge.md)
 - SEC12: [An encrypted backup left plaintext in `$TMPDIR`, and named a restored prefix](bug-SEC12-backup-leaves-plaintext.md)
 - SEC13: [The privileges of a restore outlived it](bug-SEC13-restore-privileges.md)

@@ -7,7 +7,7 @@ The [batched revert](bug-L97-stopped-revert-loses-moved-objects.md) and the [wro
 
 ## Fixes without a later tester
 
-The last corrections of L97, L100 and L116, W125, and H116's second part. KW6, KH7, KH22, W61 and W74 got no directed test on real processes, and neither did L101, W105 or L92 beside a commit in flight.
+L125, the last corrections of L95, L97 and L100, H116's second part, and C24's and W73's corrections. L116, H131 and H132 were only read. KW6, KH7, KH22, W61 and W74 got no directed test on real processes, and neither did L101, W105 or L92 beside a commit in flight.
 L91, L117, C22, H96, H115 and SEC27 ran only in the simulator or in unit tests.
 
 ## Unexplained runs and leads
@@ -25,9 +25,14 @@ L91, L117, C22, H96, H115 and SEC27 ran only in the simulator or in unit tests.
 - By reading, in history and backups: a Go `Snapshot` of 0.5.0 still reads a half-restored state key by key; one tenant's unfinished restore may delay the expiry of everyone's S3 uploads and date records;
   a retention on a versioned bucket may inherit and keep history from before the versioning; the sync recipe does not reload if its version is above a restored cluster's; the console reads only one page of versions when it looks for the last object.
 - By reading, elsewhere: tokens of 0.4.0 without a key fingerprint, and those of the next key during a rotation, are not suspended after a restart with another key; a recursive move to the empty prefix does not check that the derived keys are visible.
+- By reading: `acceptTimeJumps` drops a restore's outages on a node whose map predates the finalization; a difference record that arrives just after a reset marks that replica as lacking until the next collection;
+  a correct replica with a damaged range does not hold the feed floor (L125).
+- Text extraction misses most words of upright vertical text from Chromium, in Cyrillic or with letter spacing, and of stacked Hebrew from Calc, although the file is `indexed`. That was seen outside a node, and has no test.
 - An HTML file of 14 MB that is dense in subscripts is now `partial`; 19 MB passed before the phrase breaks.
 - Nodes with `--role voter` held bundles with inline bodies in one run, although the manual says that they hold no data.
 - Go's `PutStream` refuses an empty tar member after an uncommitted `Upload`. That is [L78's check](bug-L78-empty-upload-after-conflict.md), and its error names `Put`.
+
+Two regressions of L97's fix remain, since the loss that it prevents is worse: a batched revert of edited moves can fill a quota, and one at a quota is slow.
 
 ## Failed runs of CI
 
