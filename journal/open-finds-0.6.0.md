@@ -7,7 +7,7 @@ The [batched revert](bug-L97-stopped-revert-loses-moved-objects.md) and the [wro
 
 ## Fixes without a later tester
 
-L125, the last corrections of L95, L97 and L100, H116's second part, and C24's and W73's corrections. L116, H131 and H132 were only read. KW6, KH7, KH22, W61 and W74 got no directed test on real processes, and neither did L101, W105 or L92 beside a commit in flight.
+L125, the last corrections of H95, L95, L97 and L100, H116's second part, and C24's and W73's corrections. L116, H131 and H132 were only read. KW6, KH7, KH22, W61 and W74 got no directed test on real processes, and neither did L101, W105 or L92 beside a commit in flight.
 L91, L117, C22, H96, H115 and SEC27 ran only in the simulator or in unit tests.
 
 ## Unexplained runs and leads
@@ -37,6 +37,7 @@ Two regressions of L97's fix remain, since the loss that it prevents is worse: a
 ## Failed runs of CI
 
 - Run on 657b456f: `TestOrderOfTheKeyFileSelectsNoKey` expected a valid token after a return to the old key, which [KS8's fix](bug-KS8-old-key-undoes-revocation.md) suspends. Its author had not run that suite.
+- A run on 1e52d75c was stopped after its tests had passed, for the fix of `audit`.
 - An earlier run failed in the linter, and another in [the race detector itself](bug-CI5-race-detector-crash.md).
 
 ## The record check
@@ -50,6 +51,7 @@ objects differ in their write time, which a revert compares, as in 0.5.0, and th
 On 43b9bdf4 the checker was corrected for that write time, and that seed was clean. So were two of three new seeds on 3 nodes, and two of three on 13 nodes, partly on a RAM disk.
 The load average reached 245. Four runs, the other two seeds and a first run of two clean ones, exceeded the checker's 90 s for a repair, a drain or a batched revert; the overload is the likely cause, but not proven.
 One of them also found H106. Three runs failed in the checker or its setup. It now accepts the fence of an unfinished prefix restore in a backup without checking that one was running, which nobody else has reviewed.
+On 0070c95a, all three runs found [purged writes in `audit`](bug-H95-purge-ends-download.md), and broke no other rule.
 The rolling upgrade from 0.5.0 passed in 8 of 8 runs, on 43b9bdf4 and cbc72984.
 
 On c284804d, the reproduction scripts gave the expected result, apart from KH19's and six that stop at a refusal of this release. Adapted copies of five of those passed.

@@ -22,6 +22,8 @@ const (
 
 // RunQuery answers query for keyRange, which is not empty and starts its range.
 func (r Reader) RunQuery(keyRange keyspace.Range, query *retentionpb.Query) (result *retentionpb.Result, err error) {
+	// Every purge applies, since query.Through is a bound that the caller chooses, and no open snapshot.
+	r.PurgeSnapshot = 0
 	switch kind := query.Kind.(type) {
 	case *retentionpb.Query_EventLimit:
 		if result, err = r.findMovedObject(keyRange.Start, query.Through); result == nil && err == nil {

@@ -30,7 +30,14 @@ func (s *Service) ListWrites(ctx context.Context, request *quirev1.ListWritesReq
 	if keyRange.IsEmpty() {
 		return response, nil
 	}
-	result, err := s.shards.QueryHistory(ctx, &retentionpb.Query{Range: topology.EncodeRange(keyRange), Through: through, Kind: &retentionpb.Query_WriteScan{WriteScan: scan}})
+	query := &retentionpb.Query{Range: topology.EncodeRange(keyRange), Through: through, Kind: &retentionpb.Query_WriteScan{WriteScan: scan}}
+	if request.Through != 0 {
+		// A replica that has applied only through may lack an acknowledged purge.
+		if query.HistorySnapshot, err = s.gateway.ChooseSnapshot(ctx, 0); err != nil {
+			return nil, err
+		}
+	}
+	result, err := s.shards.QueryHistory(ctx, query)
 	if err != nil {
 		return nil, err
 	}

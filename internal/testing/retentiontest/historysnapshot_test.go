@@ -236,6 +236,24 @@ func TestSecondPurgeRevealsNothingToASnapshotAfterTheFirst(t *testing.T) {
 	})
 }
 
+// The end of the range is within the read window, where an open read would still ignore the purge.
+func TestAuditThroughAnEarlierVersionListsNoPurgedWrite(t *testing.T) {
+	runFixture(t, 1, func(f *fixture) {
+		f.setRetention("b/", 48*time.Hour)
+		after := f.putText("b/a", "first")
+		through := f.putText("b/a", "second")
+		f.putText("b/a", "third")
+		requireValue(f.client.Purge(f.Context(), "b/"))
+		var lastErr error
+		for write, err := range f.client.ListWrites(f.Context(), quire.WriteFilter{Prefix: "b/", After: after, Through: through}) {
+			if lastErr = err; err == nil {
+				f.Errorf("the audit lists the purged write %+v", write)
+			}
+		}
+		f.requireError(lastErr, quire.ErrSnapshotTooOld, "")
+	})
+}
+
 func TestTransactionAtARecentSnapshotOutlastsAPurge(t *testing.T) {
 	runFixture(t, 1, func(f *fixture) {
 		version := f.putText("t/a", "old")
