@@ -16,6 +16,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/heapsize"
+	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/gateway/publicapi"
 	"github.com/palisade-docs/quire/internal/rpc/auth"
 	"github.com/palisade-docs/quire/internal/rpc/connectionlimit"
@@ -56,8 +57,7 @@ func (n *Node) serveHTTP(serverTLS *tls.Config) (stop func()) {
 	}
 	listener := &connectionlimit.Listener{Listener: n.config.Listener, GetOpenFileLimit: getLimit}
 	n.anonymous.Listener, n.anonymous.MaxMemoryBytes = listener, memoryBytes/anonymousMemoryDivisor
-	// Each request holds a read lock, so that stop can wait for all of them.
-	var requests sync.RWMutex
+	requests := lifetime.NewGroup()
 	server := &http.Server{
 		TLSConfig: serverTLS, ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes, Protocols: &http.Protocols{},
 		HTTP2: &http.HTTP2Config{
@@ -70,11 +70,11 @@ func (n *Node) serveHTTP(serverTLS *tls.Config) (stop func()) {
 		WriteTimeout:                 slowlink.HandlerTimeout,
 		ErrorLog:                     slog.NewLogLogger(n.config.Logger.Handler(), slog.LevelDebug),
 		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			if !requests.TryRLock() {
+			if !requests.Enter() {
 				publicapi.WriteError(writer, request, errcode.New(errcode.Unavailable, "the node is stopping"))
 				return
 			}
-			defer requests.RUnlock()
+			defer requests.Leave()
 			response := n.limitResponse(writer, request)
 			n.serveRequest(response, request, mux)
 			response.Finish()
@@ -104,7 +104,7 @@ func (n *Node) serveHTTP(serverTLS *tls.Config) (stop func()) {
 		_ = server.Close()
 		serving.Wait()
 		n.public.Close()
-		requests.Lock()
+		requests.Stop()
 		n.peerServer.Close()
 	}
 }

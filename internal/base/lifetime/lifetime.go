@@ -26,17 +26,29 @@ func (g *Group) GetContext() context.Context { return g.ctx }
 
 // Start runs task in a goroutine. After Stop it does nothing and returns false.
 func (g *Group) Start(task func(ctx context.Context)) bool {
+	return g.runUnlessStopped(func() {
+		g.waitGroup.Go(func() {
+			growStack(0)
+			task(g.ctx)
+		})
+	})
+}
+
+// Enter makes Stop wait for the caller until it calls Leave. After Stop it does nothing and returns false.
+func (g *Group) Enter() bool { return g.runUnlessStopped(func() { g.waitGroup.Add(1) }) }
+
+func (g *Group) runUnlessStopped(action func()) bool {
 	g.mutex.RLock()
 	defer g.mutex.RUnlock()
 	if g.ctx.Err() != nil {
 		return false
 	}
-	g.waitGroup.Go(func() {
-		growStack(0)
-		task(g.ctx)
-	})
+	action()
 	return true
 }
+
+// Leave ends a successful Enter.
+func (g *Group) Leave() { g.waitGroup.Done() }
 
 // growStack has a frame that needs a stack of 8 KiB, as a call to another node does. One copy of a nearly
 // empty stack is cheaper than two of a deep one. With index 0 it touches no memory.

@@ -4,10 +4,13 @@ import (
 	"errors"
 	"math/rand/v2"
 	"path"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
@@ -282,4 +285,35 @@ func TestMoveKeepsAJournalThatIsNearItsLimit(t *testing.T) {
 			c.waitUntil("the oldest commits are dropped", func() bool { return c.replicas[3].getJournalFloor() > versions[0] })
 		})
 	}
+}
+
+// The floor passes parallel copies during their syncs, so each is closed, with another sync, as soon as it ends.
+// A goroutine that waits for a sync.Mutex meanwhile stops the simulated clock.
+func TestParallelBackfillsExpireDuringSlowSyncs(t *testing.T) {
+	runCluster(t, 3, []shardSpec{newShard("", 1), newShard("b", 2)}, func(_ *testing.T, c *testCluster) {
+		c.fillAndTruncate(50)
+		c.throttleNode(3)
+		c.setShards(newShard("", 3), newShard("b", 3))
+		c.waitUntil("the new replica holds both ranges", func() bool {
+			held, _ := c.getReport(3)
+			return held.Covers(keyspace.FullRange)
+		})
+		// After a restart, one attempt sees both gaps, and copies each in one page.
+		c.options.TransferPageBytes = 1 << 20
+		var activeSyncCount atomic.Int32
+		c.startNode(3, errorfs.Wrap(c.stopNode(3), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileSyncData && strings.Contains(operation.Path, backfillDirectory) {
+				activeSyncCount.Add(1)
+				defer activeSyncCount.Add(-1)
+				time.Sleep(5 * time.Second)
+			}
+			return nil
+		})))
+		c.waitUntil("two backfills sync at once", func() bool { return activeSyncCount.Load() == 2 })
+		c.updateWatermarks(func(watermarks *topologypb.Watermarks) { watermarks.JournalFloor = c.log.getVersion() })
+		c.waitUntil("the expired backfills are removed", func() bool {
+			names, err := c.Environments[3].FS.List(path.Join(replicaDirectory, backfillDirectory))
+			return err == nil && len(names) == 0
+		})
+	})
 }

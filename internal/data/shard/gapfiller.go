@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -30,9 +29,9 @@ type gapFiller struct {
 	reconciler
 	nextSearchTime time.Time
 
-	// mutex serializes the changes of the backfills and of the fields below, which describe one attempt.
-	mutex sync.Mutex
-	gaps  versionmap.Map
+	// lock serializes the changes of the backfills and of the fields below, which describe one attempt.
+	lock lock
+	gaps versionmap.Map
 	// remaining has the keys that still have a gap, and failed those for which a source has failed.
 	remaining, failed keyspace.RangeSet
 }
@@ -42,7 +41,7 @@ func (r *Replica) runBackfills(ctx context.Context) error {
 	var retryDelay time.Duration
 	var retryTime time.Time
 	var unfilledGaps versionmap.Map
-	for filler := (&gapFiller{reconciler: reconciler{Replica: r}}); ctx.Err() == nil; r.backfillSignal.WaitWithTimeout(ctx, maintenanceInterval) {
+	for filler := (&gapFiller{reconciler: reconciler{Replica: r}, lock: newLock()}); ctx.Err() == nil; r.backfillSignal.WaitWithTimeout(ctx, maintenanceInterval) {
 		if err := r.trimBackfills(); err != nil {
 			return err
 		}
@@ -147,9 +146,9 @@ func (f *gapFiller) copyCompleteRanges(ctx context.Context, probes []*probe) (an
 // copyReachableFirst copies the ranges whose gaps end within the journal of source separately. A source that is
 // behind the feed never reaches the ends of the others.
 func (f *gapFiller) copyReachableFirst(ctx context.Context, source *probe, ranges keyspace.RangeSet) error {
-	f.mutex.Lock()
+	f.lock.acquire()
 	reachable := ranges.Intersect(f.gaps.GetRangesBelow(source.AppliedVersion + 1))
-	f.mutex.Unlock()
+	f.lock.release()
 	if err := f.copyRanges(ctx, source.peerID, reachable); err != nil {
 		return err
 	}
@@ -158,13 +157,13 @@ func (f *gapFiller) copyReachableFirst(ctx context.Context, source *probe, range
 
 // copyRanges adds a backfill for the part of ranges that still has a gap.
 func (f *gapFiller) copyRanges(ctx context.Context, source topology.NodeID, ranges keyspace.RangeSet) error {
-	f.mutex.Lock()
+	f.lock.acquire()
 	ranges = ranges.Intersect(f.remaining)
 	through := f.gaps.GetMaxOfSet(ranges)
-	f.mutex.Unlock()
+	f.lock.release()
 	copied, err := f.copyBackfill(ctx, source, ranges, through)
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
+	f.lock.acquire()
+	defer f.lock.release()
 	if failure, isSourceError := errors.AsType[sourceError](err); isSourceError {
 		f.env.Logger.Debug("journal backfill failed", "source", source, "ranges", ranges, "error", failure.error)
 		f.failed = f.failed.Union(ranges)
