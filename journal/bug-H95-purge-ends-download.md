@@ -21,4 +21,4 @@ and was complete after it, while a new get was refused. One run each.
 **A regression.** The record check then failed in three of three runs: `audit` through a version within the read window listed purged writes. Queries share the horizon's check with reads, and their upper bound
 served as the history snapshot. `RunQuery` now applies every purge, as before. `TestAuditThroughAnEarlierVersionListsNoPurgedWrite` fails without that. The fix's own tester had checked only reads of objects.
 That test still failed in 1 of 50 runs: with a stated upper bound, the replica waited only for that version, and could lack a purge that had just been acknowledged. `ListWrites` now also makes it wait for a fresh snapshot,
-which costs a read round for each such page. A page of `ListChanges` at a stated snapshot has the same short window, by reading; it continues a listing, which need not see a later purge.
+which costs a read round for each such page. [A first page of `ListChanges`](bug-W160-changes-at-a-stated-snapshot.md) does the same.

@@ -30,10 +30,18 @@ func (s *Service) ListChanges(ctx context.Context, request *quirev1.ListChangesR
 	if keyRange.Start = max(keyRange.Start, string(request.Start)); keyRange.IsEmpty() {
 		return response, nil
 	}
-	if request.DeletedOnly {
-		return s.listDeletes(ctx, keyRange, snapshot)
+	query := newChangesQuery(keyRange, after, snapshot)
+	if request.Snapshot != 0 && len(request.Start) == 0 {
+		// A first page is a new read, so it applies the erasures and purges after request.Snapshot.
+		if query.HistorySnapshot, err = s.gateway.ChooseSnapshot(ctx, 0); err != nil {
+			return nil, err
+		}
 	}
-	result, err := s.queryChanges(ctx, keyRange, after, snapshot)
+	if request.DeletedOnly {
+		query.Kind = &retentionpb.Query_ListsDeletes{ListsDeletes: true}
+		return s.listDeletes(ctx, query)
+	}
+	result, err := s.shards.QueryHistory(ctx, query)
 	if err != nil {
 		return nil, err
 	}
@@ -57,13 +65,13 @@ func (s *Service) ListChanges(ctx context.Context, request *quirev1.ListChangesR
 	return response, queries.Wait()
 }
 
-func (s *Service) listDeletes(ctx context.Context, keyRange keyspace.Range, snapshot keyspace.Version) (*quirev1.ListChangesResponse, error) {
-	result, err := s.shards.QueryHistory(ctx, &retentionpb.Query{Range: topology.EncodeRange(keyRange), Through: snapshot, Kind: &retentionpb.Query_ListsDeletes{ListsDeletes: true}})
+func (s *Service) listDeletes(ctx context.Context, query *retentionpb.Query) (*quirev1.ListChangesResponse, error) {
+	result, err := s.shards.QueryHistory(ctx, query)
 	if err != nil {
 		return nil, err
 	}
 	changes, err := describeEvents(ctx, result.Events)
-	return &quirev1.ListChangesResponse{Snapshot: s.gateway.GetVersionAlias(snapshot), Changes: changes, NextStart: result.NextStart}, err
+	return &quirev1.ListChangesResponse{Snapshot: s.gateway.GetVersionAlias(query.Through), Changes: changes, NextStart: result.NextStart}, err
 }
 
 // chooseChangesVersions validates request, and resolves its aliases.
@@ -90,8 +98,12 @@ func (s *Service) chooseChangesVersions(ctx context.Context, request *quirev1.Li
 	return after, snapshot, err
 }
 
+func newChangesQuery(keyRange keyspace.Range, after, through keyspace.Version) *retentionpb.Query {
+	return &retentionpb.Query{Range: topology.EncodeRange(keyRange), Through: through, Kind: &retentionpb.Query_ChangesAfter{ChangesAfter: after}}
+}
+
 func (s *Service) queryChanges(ctx context.Context, keyRange keyspace.Range, after, through keyspace.Version) (*retentionpb.Result, error) {
-	return s.shards.QueryHistory(ctx, &retentionpb.Query{Range: topology.EncodeRange(keyRange), Through: through, Kind: &retentionpb.Query_ChangesAfter{ChangesAfter: after}})
+	return s.shards.QueryHistory(ctx, newChangesQuery(keyRange, after, through))
 }
 
 // findOrigin returns the other key that the object of change had at version, or "".
