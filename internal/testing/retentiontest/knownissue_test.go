@@ -40,3 +40,22 @@ func TestKnownIssuePurgeEndsAReadOfARetainedVersionBeforeTheUpgradeIsFinalized(t
 		}
 	})
 }
+
+// The object was replaced before the versioning of b/, so only the retentions of 5 minutes and of 1 minute apply to it.
+func TestKnownIssueRetentionOfAVersionedBucketKeepsEarlierHistoryForItsLifecycle(t *testing.T) {
+	knownissue.ExpectFailure(t, "expected its expiry after 5 minutes")
+	runFixture(t, 1, func(f *fixture) {
+		f.setRetention("", 5*time.Minute)
+		version := f.putText("b/a", "replaced")
+		f.putText("b/a", "current")
+		time.Sleep(time.Second)
+		f.enableVersioning("b/", 24*time.Hour)
+		time.Sleep(time.Second)
+		f.setRetention("b/", time.Minute)
+		f.passReadWindow()
+		time.Sleep(10 * time.Minute)
+		if found, err := f.readTree(f.client, "b/", version); err == nil {
+			f.Fatalf("the version has the objects %q, expected its expiry after 5 minutes", found)
+		}
+	})
+}
