@@ -149,6 +149,19 @@ test("the console shows and restores retained history", testOptions, async (suit
     assert.deepEqual(await links.allTextContents(), ["file"]);
   });
 
+  await suite.test("lists no bucket marker whose last object follows a page of deletes", async (t) => {
+    runClient(["retention", "set", "paged/", "30d"]);
+    await commitWrites({ put: { key: "paged/", content_type: "application/x-quire-s3-bucket" } }, createPut("paged/file", "body"));
+    await commitWrites({ delete: { key: "paged/" } }, { delete: { key: "paged/file" } });
+    const page = await openPage(t, `${consoleUrl}#objects?prefix=paged/`);
+    // A page may end before its limit, as it does after 2,048 erased writes.
+    await page.route("**/ListVersions", (route) => route.continue({ postData: JSON.stringify({ ...route.request().postDataJSON(), limit: 1 }) }));
+    await page.getByRole("link", { name: "Deleted", exact: true }).click();
+    const links = page.locator(".pager .history a");
+    await links.first().waitFor();
+    assert.deepEqual(await links.allTextContents(), ["file"]);
+  });
+
   await suite.test("a read-only token cannot restore", async (t) => {
     await commitWrites(createPut("acme/locked/a", "old"));
     await commitWrites({ delete: { key: "acme/locked/a" } });

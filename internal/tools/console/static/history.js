@@ -121,8 +121,15 @@ export function createVersionsCard(key, createLink, onRestore, signal) {
 
 /** Returns the newest retained object of key. @param {string} key @param {AbortSignal} signal */
 async function findLastObject(key, signal) {
-  const { versions = [] } = await callMethod("HistoryService/ListVersions", { key, limit: versionPageSize }, signal);
-  return versions.find((entry) => !entry.deleted)?.object;
+  /** @type {object[]} */
+  let cursors = [];
+  do {
+    const page = await callMethod("HistoryService/ListVersions", { key, cursors, limit: versionPageSize }, signal);
+    const entry = page.versions?.find(({ deleted }) => !deleted);
+    if (entry) return entry.object;
+    cursors = page.next_cursors ?? [];
+  } while (cursors.length > 0);
+  return undefined;
 }
 
 /** The S3 gateway deletes the marker of an empty bucket at the bucket's first put. @param {ObjectVersion} entry @param {AbortSignal} signal */
