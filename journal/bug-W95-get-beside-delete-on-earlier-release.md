@@ -6,4 +6,4 @@
 
 **Fix.** It takes the promotion from the object that it has read. The history supplies only the predecessor, which tells a promotion from a native copy of one. No cost.
 
-**Test.** `TestErasedPromotionGetsTheIDOfTheObjectThatWasRead`. With nodes of 0.5.0, the reproduction script `get-states-unknown-version-id` saw 94 wrong ids in 1,822 gets before the fix, and none in 2,216 after.
+**Tests.** `TestGetBesideTheErasureOfAPromotionStatesThePromotedID` fails if the promotion comes from the history. `TestErasedPromotionGetsTheIDOfTheObjectThatWasRead` covers the native copy. With nodes of 0.5.0, the reproduction script `get-states-unknown-version-id` saw 94 wrong ids in 1,822 gets before the fix, and none in 2,216 after.

@@ -125,6 +125,25 @@ func TestErasedPromotionGetsTheIDOfTheObjectThatWasRead(t *testing.T) {
 	}
 }
 
+// The history has the erased write without a promotion, as a node of release 0.5.0 returns it. Only the object that was read has one.
+func TestGetBesideTheErasureOfAPromotionStatesThePromotedID(t *testing.T) {
+	runWithClockFixture(t, func(f *clockFixture) {
+		sendRequest := f.connectCaller()
+		sendRequest("PUT /acme", "", "200")
+		sendRequest("PUT /acme?versioning", "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>", "200")
+		promotedID := sendRequest("PUT /acme/key", "body", "200")
+		promoted := newObjectVersion(quire.ObjectVersion{ObjectInfo: *f.statObject("acme/key")}, 0)
+		erasedID := sendRequest("PUT /acme/key", "body", "200")
+		info := f.statObject("acme/key")
+		info.Metadata = map[string]string{promotionName: promoted.formatPromotion(promoted.Version)}
+		sendRequest("DELETE /acme/key?versionId="+erasedID, "", "204")
+		source := objectSource{request: f.newRequest(), key: info.Key}
+		if id, err := source.findVersionID(info); id != promotedID || err != nil {
+			f.Errorf("the id is %q with error %v, expected %q", id, err, promotedID)
+		}
+	})
+}
+
 // A node of release 0.5.0 copies the metadata of a promotion in a revert.
 func TestKnownIssuePromotionThatRelease050CopiedChangesItsID(t *testing.T) {
 	const message, snapshot, replacedVersion = "the purge of its predecessor changes the id", 20, 30
