@@ -13,6 +13,7 @@ import (
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/rpc/api"
 )
 
 // A caller can hold the date of a later version only if it got that date while a write could still be stamped with it.
@@ -204,12 +205,13 @@ func (s *Server) selectClosedRecords(ctx context.Context, records []quire.Object
 }
 
 // removeUnneededRecords depends on no object, because the closed period of each candidate covers every later write.
+// That includes the writes of an unfinished restore, so its fence does not matter.
 func (s *Server) removeUnneededRecords(ctx context.Context, candidates []quire.ObjectInfo) error {
 	keys := make([]string, len(candidates))
 	for index := range candidates {
 		keys[index] = parseDateRecord(&candidates[index]).key
 	}
-	results, err := s.callers.root.Read(ctx, quire.Reads{Stats: keys})
+	results, err := s.callers.root.Read(api.WithIgnoredRestore(ctx), quire.Reads{Stats: keys})
 	if err != nil {
 		return err
 	}

@@ -90,9 +90,10 @@ func scanHiddenKeys(ctx context.Context, root *quire.Client) iter.Seq2[quire.Lis
 }
 
 // examineHiddenUploads also visits the stamps of ordinary uploads, whose records a native write may
-// have removed.
+// have removed. The error of such an upload does not end the pass, since the restore of a prefix may fence its record.
 func (p expiryPass) examineHiddenUploads(ctx context.Context) error {
 	var receiptKeys []string
+	var ordinaryErr error
 	for item, err := range scanHiddenKeys(ctx, p.server.callers.root) {
 		if err != nil {
 			return err
@@ -113,13 +114,16 @@ func (p expiryPass) examineHiddenUploads(ctx context.Context) error {
 			scope, id, isMatch = parseStateKey(item.Key, stampsDirectory)
 			isMatch = isMatch && !strings.HasSuffix(id, hiddenIDSuffix)
 		}
-		if isMatch {
-			if err := p.examineUpload(ctx, scope, id); err != nil {
-				return err
-			}
+		if !isMatch {
+			continue
+		}
+		if err := p.examineUpload(ctx, scope, id); err != nil && (strings.HasSuffix(id, hiddenIDSuffix) || ctx.Err() != nil) {
+			return err
+		} else if ordinaryErr == nil {
+			ordinaryErr = err
 		}
 	}
-	return p.examineReceipts(ctx, receiptKeys)
+	return errors.Join(ordinaryErr, p.examineReceipts(ctx, receiptKeys))
 }
 
 func (p expiryPass) examineOrdinaryUploads(ctx context.Context) (recordCount int, err error) {

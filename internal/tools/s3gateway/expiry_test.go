@@ -2,6 +2,7 @@ package s3gateway
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -80,6 +81,32 @@ func TestIdleUploadsExpireInLogTime(t *testing.T) {
 		requireKeys("b/", userKey)
 		if listing, err := client.List(t.Context(), keyspace.HiddenPrefix, quire.Recursive()); err != nil || len(listing.Entries) > 0 {
 			t.Fatalf("the hidden keys are %+v with error %v, expected no stamp", listing, err)
+		}
+	})
+}
+
+// The stamp of the ordinary upload, whose record is under the fence, precedes the hidden uploads in key order.
+func TestRestoreOfAPrefixDelaysTheExpiryOfNoHiddenUpload(t *testing.T) {
+	runWithClockFixture(t, func(f *clockFixture) {
+		ordinary, fenced, other := newMultipartUpload("a/", "1"), newMultipartUpload("a/", "2-h"), newMultipartUpload("b/", "3-h")
+		hiddenKeys := []string{fenced.recordKey, other.recordKey, other.receiptKey}
+		for _, key := range append(hiddenKeys, ordinary.recordKey) {
+			f.requireSuccess(f.client.Put(f.Context(), key, nil, quire.WithContentType(uploadContentType), quire.WithMetadata(map[string]string{recordKeyName: "key"})))
+		}
+		runExpiry(f.T, f.cluster, testUploadExpiry/4)
+		f.statObject(ordinary.stampKey)
+		f.requireSuccess(f.client.BeginRestoreFence(f.Context(), "a/", "backup"))
+		runExpiry(f.T, f.cluster, 2*testUploadExpiry)
+		for _, key := range hiddenKeys {
+			if _, err := f.client.Stat(f.Context(), key); !errors.Is(err, quire.ErrNotFound) {
+				f.Errorf("the stat of %q returned the error %v, expected not_found", key, err)
+			}
+		}
+		f.requireSuccess(f.client.EndRestoreFence(f.Context(), "a/", "backup"))
+		f.statObject(ordinary.recordKey)
+		runExpiry(f.T, f.cluster, testUploadExpiry/4)
+		if _, err := f.client.Stat(f.Context(), ordinary.recordKey); !errors.Is(err, quire.ErrNotFound) {
+			f.Errorf("after the restore, the stat of %q returned the error %v, expected not_found", ordinary.recordKey, err)
 		}
 	})
 }
