@@ -2,12 +2,14 @@ package retention
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"strings"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/data/retention/retentionpb"
+	"github.com/palisade-docs/quire/internal/data/shard/store"
 )
 
 const (
@@ -38,6 +40,9 @@ func (r Reader) scanVersions(keyRange keyspace.Range, through keyspace.Version, 
 			break
 		}
 		step, err := r.listBoundedEvents(key, cmp.Or(nextVersion, through), through, min(remainingCount, maxStepEventCount))
+		if err == nil && nextVersion == 0 && len(step.Events) == 0 {
+			err = r.checkOmittedKey(key, through)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -55,6 +60,24 @@ func (r Reader) scanVersions(keyRange keyspace.Range, through keyspace.Version, 
 	}
 	_, err := r.Table.findCoverage(keyRange, r.NowMs)
 	return result, err
+}
+
+// checkOmittedKey takes a key without a retained write at or below through. It returns SnapshotTooOld if key may have
+// existed at every version since through, so that only a purge or an expiry has removed its object at through.
+func (r Reader) checkOmittedKey(key string, through keyspace.Version) error {
+	live := []object.Entry{{Key: key}}
+	if err := r.Store.Get(r.AppliedVersion, live); err != nil || !live[0].Exists() {
+		return err
+	}
+	endTimeMs, wasAbsent := uint64(math.MaxUint64), false
+	err := r.visitRows(store.RowSelection{Range: GetKeyRange(key), After: through, Through: r.AppliedVersion}, func(_ string, first *row) string {
+		endTimeMs, wasAbsent = first.timeMs, !first.previous.Exists()
+		return keyspace.MaxBound
+	})
+	if err != nil || wasAbsent {
+		return err
+	}
+	return r.readRetained(GetKeyRange(key), through, func() (uint64, error) { return endTimeMs, nil })
 }
 
 // listBoundedEvents is listEvents from startVersion downward, with the LastVersion of each event.

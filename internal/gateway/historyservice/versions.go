@@ -7,6 +7,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/data/retention"
 	"github.com/palisade-docs/quire/internal/data/retention/retentionpb"
@@ -58,6 +59,9 @@ func (s *Service) ListVersions(ctx context.Context, request *quirev1.ListVersion
 	response, byteCount := &quirev1.ListVersionsResponse{}, 0
 	for len(response.Versions) < cmp.Or(int(request.Limit), maxPageItemCount) && byteCount < maxPageBytes && merger.skippedCount < maxSkippedEventCount {
 		event, err := merger.takeEvent(ctx)
+		if event == nil && err == nil && len(request.Cursors) == 0 && len(response.Versions) == 0 && merger.skippedCount == 0 {
+			response.Versions, err = merger.describeSnapshotObject(ctx)
+		}
 		if event == nil || err != nil {
 			return response, err
 		} else if event.IsErased && !event.IsDelete {
@@ -94,6 +98,16 @@ func (s *Service) newVersionMerger(ctx context.Context, request *quirev1.ListVer
 		merger.cursors = []*eventCursor{{key: request.Key, nextVersion: snapshot}}
 	}
 	return merger, err
+}
+
+// describeSnapshotObject returns the object of m.key at m.snapshot, if it has one. The history lacks that object
+// if a later commit has replaced it, and no retention keeps it.
+func (m *versionMerger) describeSnapshotObject(ctx context.Context) ([]*quirev1.ObjectVersion, error) {
+	entries, err := m.shards.Get(ctx, m.snapshot, []string{m.key})
+	if err != nil || !entries[0].Exists() {
+		return nil, err
+	}
+	return describeEvents(ctx, []*retentionpb.Event{{Key: m.key, Version: entries[0].GetOriginalVersion(), Header: object.GetHeader(entries[0].Descriptor)}})
 }
 
 // takeEvent returns the newest remaining write, or nil. Two cursors of one key follow different objects, or else one
