@@ -17,23 +17,29 @@ type placedCluster struct {
 	glyphs   []glyph
 	box      glyph
 	baseline float64
+	// angle is that of the baseline on the page, in whole degrees.
+	angle int
 	// index counts the clusters before this one in the order of PDFium, and runIndex the separated runs.
 	index, runIndex int
 	// isSeparated is set if the text of the page separates this cluster from the one before it.
 	isSeparated bool
+	// precedesDrawnSpace is set if the file draws a space after this cluster.
+	precedesDrawnSpace bool
 }
 
+func (c placedCluster) isRightToLeft() bool { return isRightToLeftLetter(c.box.code) }
+
 // collectDisplacedLines finds each rotated or right-to-left line in which letters touch that are not
-// adjacent in glyphs, as those of a fallback font are. sortLine cannot order such a line, since PDFium splits and reverses it.
-func (r *textReader) collectDisplacedLines(glyphs []glyph) {
-	clustersByAngle := r.groupClustersByAngle(glyphs)
+// adjacent in clusters, as those of a fallback font are. sortLine cannot order such a line, since PDFium splits and reverses it.
+func (r *textReader) collectDisplacedLines(clusters []placedCluster) {
+	clustersByAngle := groupClustersByAngle(clusters)
 	for _, angle := range slices.Sorted(maps.Keys(clustersByAngle)) {
 		lines := splitLines(clustersByAngle[angle])
 		if angle != 0 {
 			r.collectDisplacedParagraphs(lines)
 		}
 		for _, line := range lines {
-			if slices.ContainsFunc(line, func(c placedCluster) bool { return isRightToLeftLetter(c.box.code) }) {
+			if slices.ContainsFunc(line, placedCluster.isRightToLeft) {
 				// LibreOffice also maps such letters to the codes of others, so their positions do not restore the words.
 				r.hasUncertainOrder = r.hasUncertainOrder || hasDisplacedLetter(line)
 			} else if angle != 0 && hasDisplacedLetter(line) {
@@ -44,29 +50,47 @@ func (r *textReader) collectDisplacedLines(glyphs []glyph) {
 	}
 }
 
-// groupClustersByAngle uses whole degrees. It omits horizontal text unless glyphs has a right-to-left letter.
-func (r *textReader) groupClustersByAngle(glyphs []glyph) map[int][]placedCluster {
-	hasRightToLeftLetter := slices.ContainsFunc(glyphs, func(g glyph) bool { return isRightToLeftLetter(g.code) })
-	clustersByAngle, runIndex := map[int][]placedCluster{}, 0
-	var previous glyph
-	var separators []glyph
-	var cosine, sine float64
-	for index, cluster := range listClusters(glyphs) {
-		first := glyphs[cluster.start]
-		if cosine != 1 || first.top != previous.top || first.bottom != previous.bottom {
-			cosine, sine = r.readDirection(first)
-		}
-		if cosine != 1 || hasRightToLeftLetter {
-			origin, angle := r.readFloats("FPDFText_GetCharOrigin", first, 2), int(math.Round(math.Atan2(sine, cosine)*180/math.Pi)+360)%360
-			clustersByAngle[angle] = append(clustersByAngle[angle], placedCluster{glyphs: glyphs[cluster.start:cluster.end], box: r.removeRotation(first),
-				baseline: float64(origin[1]*cosine) - float64(origin[0]*sine), index: index, runIndex: runIndex,
-				isSeparated: r.isSeparatedInText(previous, first, separators)})
-		}
-		if previous, separators = first, glyphs[cluster.end:cluster.separatorEnd]; len(separators) > 0 {
-			runIndex++
+// groupClustersByAngle omits horizontal text unless clusters has a right-to-left letter.
+func groupClustersByAngle(clusters []placedCluster) map[int][]placedCluster {
+	hasRightToLeftLetter := slices.ContainsFunc(clusters, placedCluster.isRightToLeft)
+	clustersByAngle := map[int][]placedCluster{}
+	for _, cluster := range clusters {
+		if cluster.angle != 0 || hasRightToLeftLetter {
+			clustersByAngle[cluster.angle] = append(clustersByAngle[cluster.angle], cluster)
 		}
 	}
 	return clustersByAngle
+}
+
+// placeClusters returns the clusters of glyphs in their order.
+func (r *textReader) placeClusters(glyphs []glyph) []placedCluster {
+	clusters := listClusters(glyphs)
+	placed, runIndex, angle := make([]placedCluster, len(clusters)), 0, 0
+	var previous glyph
+	var separators []glyph
+	var cosine, sine, baseline float64
+	for index, cluster := range clusters {
+		first := glyphs[cluster.start]
+		box := first
+		if cosine != 1 || first.top != previous.top || first.bottom != previous.bottom {
+			cosine, sine = r.readDirection(first)
+			origin := r.readFloats("FPDFText_GetCharOrigin", first, 2)
+			box, baseline = r.removeRotation(first), float64(origin[1]*cosine)-float64(origin[0]*sine)
+			angle = int(math.Round(math.Atan2(sine, cosine)*180/math.Pi)+360) % 360
+		}
+		placed[index] = placedCluster{glyphs: glyphs[cluster.start:cluster.end], box: box, baseline: baseline, angle: angle, index: index, runIndex: runIndex,
+			isSeparated: r.isSeparatedInText(previous, first, separators)}
+		if previous, separators = first, glyphs[cluster.end:cluster.separatorEnd]; len(separators) > 0 {
+			runIndex++
+			placed[index].precedesDrawnSpace = slices.ContainsFunc(separators, r.isDrawnSpace)
+		}
+	}
+	return placed
+}
+
+// isDrawnSpace rejects a separator that PDFium has generated, or that sortLine has inserted without an index.
+func (r *textReader) isDrawnSpace(separator glyph) bool {
+	return separator.index > 0 && r.callFunction("FPDFText_IsGenerated", r.textPage, uint64(separator.index)) == 0
 }
 
 // isSeparatedInText reports whether appendGlyphs keeps separators, which lie between previous and current.
@@ -127,12 +151,16 @@ func hasDisplacedLetter(line []placedCluster) bool {
 func formatLine(line []placedCluster) string {
 	var units []uint16
 	for _, word := range splitClusters(line, func(a, b placedCluster) bool { return measureGap(a, b) >= minWordGap }) {
-		for _, cluster := range word {
-			for _, current := range cluster.glyphs {
-				units = appendCode(units, current.code)
-			}
-		}
-		units = append(units, ' ')
+		units = append(appendClusters(units, word), ' ')
 	}
 	return string(utf16.Decode(units))
+}
+
+func appendClusters(units []uint16, clusters []placedCluster) []uint16 {
+	for _, cluster := range clusters {
+		for _, current := range cluster.glyphs {
+			units = appendCode(units, current.code)
+		}
+	}
+	return units
 }

@@ -19,7 +19,7 @@ func (r *textReader) collectDisplacedParagraphs(lines [][]placedCluster) {
 		clusters := slices.Concat(paragraph...)
 		if !hasDisplacedLine(paragraph) {
 			continue
-		} else if slices.ContainsFunc(clusters, func(c placedCluster) bool { return isRightToLeftLetter(c.box.code) }) {
+		} else if slices.ContainsFunc(clusters, placedCluster.isRightToLeft) {
 			r.hasUncertainOrder = true
 			continue
 		}
@@ -49,7 +49,7 @@ func groupParagraphs(lines [][]placedCluster) (paragraphs [][][]placedCluster) {
 }
 
 func isNextLine(upper, lower []placedCluster) bool {
-	distance := (upper[0].baseline - lower[0].baseline) / float64(max(upper[0].box.getHeight(), lower[0].box.getHeight()))
+	distance := measureStep(upper[0], lower[0])
 	return distance > maxBaselineShift && distance < maxLineDistance &&
 		upper[0].box.left < lower[len(lower)-1].box.right && lower[0].box.left < upper[len(upper)-1].box.right
 }

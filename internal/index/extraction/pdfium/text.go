@@ -44,6 +44,8 @@ type textReader struct {
 	// displacedLines and hasUncertainOrder are the results of collectDisplacedLines.
 	displacedLines    []string
 	hasUncertainOrder bool
+	// spacedPassages is the result of collectSpacedPassages.
+	spacedPassages []string
 }
 
 func (i *instance) readText(textPage uint64) Page {
@@ -61,7 +63,9 @@ func (i *instance) readText(textPage uint64) Page {
 	r.appendGlyphs(batch)
 	r.flushRun()
 	r.phrase.restoreWordOrder(r.units)
-	return Page{Text: string(utf16.Decode(r.units)), DisplacedLines: r.displacedLines, HasOmission: r.hasUncertainOrder}
+	page := Page{Text: string(utf16.Decode(r.units)), DisplacedLines: r.displacedLines, HasOmission: r.hasUncertainOrder}
+	r.addSpacedPassages(&page)
+	return page
 }
 
 // readGlyph reads no box for a separator.
@@ -97,7 +101,9 @@ func (r *textReader) readMatrix(g glyph) []byte {
 
 func (r *textReader) appendGlyphs(glyphs []glyph) {
 	glyphs = r.sortLines(r.attachAccents(glyphs))
-	r.collectDisplacedLines(glyphs)
+	clusters := r.placeClusters(glyphs)
+	r.collectDisplacedLines(clusters)
+	r.collectSpacedPassages(clusters)
 	for _, current := range r.markBoundaries(r.attachDropCaps(glyphs)) {
 		if isSeparator(current.code) {
 			r.flushRun()

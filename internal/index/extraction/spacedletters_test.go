@@ -1,0 +1,77 @@
+package extraction
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/palisade-docs/quire/internal/index/extraction/extractiontest"
+)
+
+// drawLetters returns one text object for each letter of text, at steps of deltaX and deltaY. It draws no spaces.
+func drawLetters(text string, deltaX, deltaY float64) string {
+	var operators strings.Builder
+	for _, letter := range text {
+		if letter != ' ' {
+			fmt.Fprintf(&operators, "(%c) Tj ", letter)
+		}
+		fmt.Fprintf(&operators, "%v %v Td ", deltaX, deltaY)
+	}
+	return operators.String()
+}
+
+// buildMonospacedPDF uses a font whose glyphs are 7.2 wide.
+func buildMonospacedPDF(operators string) string {
+	return strings.Replace(string(extractiontest.BuildPDFFromStream("BT /F1 12 Tf 72 700 Td "+operators+" ET", "", "")), "/Helvetica/", "/Courier  /", 1)
+}
+
+func TestUprightVerticalTextKeepsItsWords(t *testing.T) {
+	for _, step := range []float64{11, 14, 22} {
+		operators := "(The heading of this page is wide) Tj "
+		for index, column := range []string{"the supplier in town", "a I", "sent 42 boxes"} {
+			operators += fmt.Sprintf("1 0 0 1 %d 670 Tm %s", 200-15*index, drawLetters(column, 0, -step))
+		}
+		expectPhrase(t, buildMonospacedPDF(operators), Variant{}, "is wide the supplier in town a i sent 42 boxes")
+	}
+}
+
+func TestTextWithLetterSpacingKeepsItsWords(t *testing.T) {
+	for _, matrix := range []string{"1 0 0 1", "0 -1 1 0", "0 1 -1 0", ".8 .6 -.6 .8"} {
+		for _, advance := range []float64{10, 13, 15} {
+			operators := matrix + " 300 400 Tm " + drawLetters("annual report", advance, 0) +
+				fmt.Sprintf("%v -14 Td ", -13*advance) + drawLetters("of 2024", advance, 0)
+			expectPhrase(t, buildMonospacedPDF(operators), Variant{}, "annual report of 2024")
+		}
+	}
+	expectPhrase(t, buildMonospacedPDF("(7) Tj 0 -14 Td "+drawLetters("annual report", 13, 0)), Variant{}, "7 annual report")
+	emphasis := "(this is a) Tj 75 0 Td " + drawLetters("spaced", 12, 0) + "5 0 Td (word in it) Tj"
+	expectPhrase(t, buildMonospacedPDF(emphasis), Variant{}, "this is a spaced word in it")
+}
+
+func TestSeparateLettersFormNoWord(t *testing.T) {
+	for _, operators := range []string{
+		"(the options a b c are open) Tj",
+		"(half is) Tj 70 7 Td " + drawLetters("ab", 0, -14),
+		drawLetters("abc", 40, 0) + "-120 -14 Td " + drawLetters("bca", 40, 0) + "-120 -14 Td " + drawLetters("cab", 40, 0),
+		"(a.) Tj 0 -14 Td (b.) Tj 0 -14 Td (c.) Tj",
+		drawLetters("123", 0, -14),
+	} {
+		expectNoPhrase(t, buildMonospacedPDF("(The heading of this page is wide) Tj 0 -30 Td "+operators), "ab", "abc", "123")
+	}
+}
+
+func TestSpacedWordThatTheTextHasIsNotRepeated(t *testing.T) {
+	expectTerms(t, []byte(buildMonospacedPDF("1 Tc (annual report) Tj")), Variant{}, "annual report")
+}
+
+func TestStackedOrSpacedRightToLeftLettersAreReadAsPartial(t *testing.T) {
+	for name, operators := range map[string]string{
+		"stacked": drawLetters("cdea eca", 0, -14),
+		"spaced":  drawLetters("ace aedc", 13, 0),
+	} {
+		if terms, err := extractTerms(t, buildArabicPDF(operators)); !errors.Is(err, Partial) || !strings.Contains(strings.Join(terms, " "), "سلام اسم") {
+			t.Errorf("%s: terms %q and error %v, expected both words and %v", name, terms, err, Partial)
+		}
+	}
+}

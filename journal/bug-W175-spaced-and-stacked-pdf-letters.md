@@ -1,0 +1,29 @@
+# W175: words of stacked or spaced letters in a PDF file were missed
+
+**Found by** a model-made tester for upright vertical text from Chromium and stacked Hebrew from Calc. The reproduction showed a wider class, and every such file was `indexed`.
+
+| Input | Words found before | After | pdftotext |
+|---|---|---|---|
+| Chromium, `text-orientation: upright`, Latin or Cyrillic, with or without letter spacing | 2 of 29, 3 of 24 | All | 2, 3 |
+| Chromium, **horizontal** or sideways text with `letter-spacing` of 3 px | 3 of 29 | All | All |
+| The same with 8 or 14 px | 2 of 29 | All | 2 |
+| Calc, one stacked word in each cell | 1 of 12 | All | 1 |
+| Calc, stacked Hebrew or Arabic | 0 of 12 | All, and `partial` | 0 |
+| Chromium, upright Hebrew | 0 of 14 | 0, and `partial` | 0 |
+
+**Cause.** PDFium generates a space or a line break between letters that do not touch. [W129's fix](bug-W129-rotated-and-stacked-pdf-text.md) only handled stacks in which it generates none.
+
+**Fix.** `listTracks` splits the glyphs, in the order of PDFium, into lines and stacks, and estimates the letter spacing of each. One with a word of three spaced letters gets a second reading,
+together with its neighbors, unless the text of the page has those words. A drawn space always ends a word. The first reading is unchanged, so no word can be lost.
+Right-to-left letters also make the file `partial`, since Calc stacks them downward and Chromium upward. `extraction.Version` changed, so indexes are rebuilt.
+
+Rejected: stacks by position alone, which would join the cells of every table column; and joining in the first reading, which would lose the letters of a vector or a table.
+
+**Cost.** Three or more single letters that are close together also match as one word: a column vector `x y z`, a font table, or narrow cells. If they are right-to-left, the file becomes `partial`.
+Of 100 other files from Chromium, LibreOffice, pdflatex, cairo and the TeX manuals, none lost a term, and 73 have the same terms. The others gained such words; 19 of them were built to have single letters in cells or lines, and 5 of those became `partial`.
+The extraction time did not change measurably.
+
+**Remaining.** A stacked or spaced number or two-letter word is missed unless it is beside a longer such word, since it looks like a fraction or like two variables. Horizontal gaps above 0.8 line heights separate words.
+
+**Tests.** `TestUprightVerticalTextKeepsItsWords`, `TestTextWithLetterSpacingKeepsItsWords` and `TestStackedOrSpacedRightToLeftLettersAreReadAsPartial` fail without the fix.
+`TestSeparateLettersFormNoWord` and `TestSpacedWordThatTheTextHasIsNotRepeated` bound it.
