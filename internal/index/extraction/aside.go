@@ -18,6 +18,9 @@ const (
 	asideParallel
 )
 
+// asideChunkBytes is the size from which closed asides move to a chunk. One growing buffer would take up to three times their size.
+const asideChunkBytes = 1 << 20
+
 type openAside struct {
 	bytes.Buffer
 	kind asideKind
@@ -26,8 +29,10 @@ type openAside struct {
 // asideStack holds the text of comments, notes and text boxes. Files store such an aside at its anchor, within a
 // sentence or a word. It is written after the main text, so that a phrase matches across the anchor.
 type asideStack struct {
-	open   []*openAside
-	closed bytes.Buffer
+	open []*openAside
+	// The closed asides are closedChunks and then closed, which has at least the last one.
+	closedChunks [][]byte
+	closed       bytes.Buffer
 	// lastKind is that of the last aside in closed. runCount counts the writes of main text since then, that have a term.
 	lastKind asideKind
 	runCount int
@@ -85,6 +90,10 @@ func (e *extractor) closeAside() {
 	} else {
 		stack.closed.WriteString(phraseBreakText)
 	}
+	if stack.closed.Len() >= asideChunkBytes {
+		stack.closedChunks = append(stack.closedChunks, bytes.Clone(stack.closed.Bytes()))
+		stack.closed.Reset()
+	}
 	stack.closed.Write(aside.Bytes())
 	stack.lastKind, stack.runCount = aside.kind, 0
 }
@@ -99,7 +108,9 @@ func (e *extractor) writeAside(kind asideKind, text []byte) {
 func (e *extractor) writeSeparateReading(text string) {
 	e.openAside(asideSeparate)
 	e.writeAlternativeReading(func() {
-		e.chargeBytes(&e.budget.textBytes, len(phraseBreakText))
+		if e.readingBreakBytes -= len(phraseBreakText); e.readingBreakBytes < 0 {
+			e.chargeBytes(&e.budget.textBytes, len(phraseBreakText))
+		}
 		e.writeString(text)
 	})
 	e.closeAside()
@@ -115,7 +126,12 @@ func (e *extractor) flushAsides() {
 	}
 	if e.err == nil && e.asides.closed.Len() > 0 {
 		e.endPhrase()
-		_, e.err = e.asides.closed.WriteTo(e.prepareWriter(true))
+		output := e.prepareWriter(true)
+		for _, chunk := range e.asides.closedChunks {
+			_, _ = output.Write(chunk) // The next write returns the same error.
+		}
+		e.asides.closedChunks = nil
+		_, e.err = e.asides.closed.WriteTo(output)
 		e.writeBreak()
 		e.endPhrase()
 	}

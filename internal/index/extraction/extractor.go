@@ -39,6 +39,8 @@ type extractor struct {
 	// alternativeTextBytes replaces budget.textBytes while isAlternativeReading is set.
 	alternativeTextBytes int
 	isAlternativeReading bool
+	// readingBreakBytes remains for the phrase breaks between alternative readings. Further ones count as their text.
+	readingBreakBytes int
 	// nestingDepth counts the enclosing parts of mail.
 	nestingDepth int
 	// isPartial is set once the text of a part of the document has been omitted.
@@ -66,7 +68,7 @@ func writeTextWithBudget(ctx context.Context, output io.Writer, body []byte, var
 			err = Damaged
 		}
 	}()
-	e := extractor{ctx: ctx, output: bufio.NewWriter(output), budget: limits, alternativeTextBytes: limits.textBytes}
+	e := extractor{ctx: ctx, output: bufio.NewWriter(output), budget: limits, alternativeTextBytes: limits.textBytes, readingBreakBytes: limits.textBytes / 2}
 	reason := e.extractBody(body, variant)
 	if errors.Is(e.err, spillmemory.ErrCannotSpill) {
 		// The buffered output may end with the separators of an incomplete page, which a retry could not continue.

@@ -3,6 +3,8 @@ package extraction
 import (
 	"bytes"
 	"errors"
+	"fmt"
+	"io"
 	"strings"
 	"testing"
 
@@ -83,5 +85,37 @@ func TestAlternativeReadingsHaveTheirOwnBudget(t *testing.T) {
 		if !errors.Is(err, test.expected) || !strings.Contains(text.String(), "walrus") {
 			t.Errorf("%s: text %q and error %v, expected the word \"walrus\" and error %v", name, &text, err, test.expected)
 		}
+	}
+}
+
+func TestPhraseBreaksOfReadingsHaveTheirOwnBudget(t *testing.T) {
+	body := []byte("<html>" + strings.Repeat("<p>acid H<sub>2</sub>SO<sub>4</sub></p>", 100))
+	var text bytes.Buffer
+	if err := WriteText(t.Context(), &text, body, Variant{}); err != nil {
+		t.Fatal(err)
+	}
+	_, readings, _ := strings.Cut(text.String(), phraseBreakText)
+	limits := defaultBudget
+	limits.textBytes = len(strings.ReplaceAll(readings, phraseBreakText, "\n"))
+	if err := writeTextWithBudget(t.Context(), io.Discard, body, Variant{}, limits); err != nil {
+		t.Errorf("error %v with a budget of %d bytes, which holds the readings without their phrase breaks", err, limits.textBytes)
+	}
+	limits.textBytes /= 2
+	text.Reset()
+	if err := writeTextWithBudget(t.Context(), &text, body, Variant{}, limits); !errors.Is(err, Partial) || text.Len() > 5*limits.textBytes/2 {
+		t.Errorf("%d bytes and error %v with a budget of %d bytes, expected at most 2.5 budgets and %v", text.Len(), err, limits.textBytes, Partial)
+	}
+}
+
+func TestReadingsAboveOneChunkAreWrittenInOrder(t *testing.T) {
+	const paragraphCount = 3 * asideChunkBytes / 10
+	var body, expected, text bytes.Buffer
+	body.WriteString("<html>")
+	for index := range paragraphCount {
+		fmt.Fprintf(&body, "<p>x<sub>%d</sub></p>", index)
+		fmt.Fprintf(&expected, " | x %d", index)
+	}
+	if err := WriteText(t.Context(), &text, body.Bytes(), Variant{}); err != nil || !strings.HasSuffix(formatTerms(text.Bytes()), expected.String()) {
+		t.Errorf("error %v, expected none and the readings of all %d paragraphs", err, paragraphCount)
 	}
 }
