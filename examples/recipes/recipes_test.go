@@ -137,3 +137,23 @@ func TestSyncMirror(t *testing.T) {
 		expectSync(0, map[string]string{"t/a": "1", "t/d/e": "2"})
 	})
 }
+
+func TestSyncMirrorReloadsAtAVersionOfAnotherHistory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client := testcluster.Start(t, testcluster.Options{NodeCount: 1, HasInitialGap: true}).Connect()
+		_, err := client.SetRetention(t.Context(), "t/", time.Hour)
+		requireNoError(t, err)
+		current, err := client.Put(t.Context(), "t/a", []byte("1"))
+		requireNoError(t, err)
+		for _, version := range []quire.Version{current.Version / 2, current.Version * 2} {
+			mirror, expected := &memoryMirror{bodies: map[string]string{"t/lost": "2"}, version: version}, map[string]string{"t/a": "1"}
+			if requireNoError(t, SyncMirror(t.Context(), client, "t/", mirror)); !maps.Equal(mirror.bodies, expected) || mirror.version != current.Version {
+				t.Fatalf("the mirror from version %d is %+v, expected %v at version %d", version, mirror, expected, current.Version)
+			}
+			requireError(t, SyncMirror(t.Context(), client, "\xff", mirror), quire.ErrInvalidArgument)
+			if !maps.Equal(mirror.bodies, expected) {
+				t.Fatalf("the mirror is %+v after a call with an invalid prefix, expected %v", mirror, expected)
+			}
+		}
+	})
+}

@@ -24,7 +24,8 @@ func SyncMirror(ctx context.Context, client *quire.Client, prefix string, mirror
 		return reloadMirror(ctx, client, prefix, mirror)
 	}
 	changeSet, err := client.ListChanges(ctx, prefix, mirror.GetVersion())
-	if errors.Is(err, quire.ErrSnapshotTooOld) {
+	// After a restore, the mirror's version may exceed the cluster's, which is an invalid argument.
+	if errors.Is(err, quire.ErrSnapshotTooOld) || errors.Is(err, quire.ErrInvalidArgument) {
 		return reloadMirror(ctx, client, prefix, mirror)
 	} else if err != nil {
 		return err
