@@ -20,6 +20,8 @@ jumps ([L47](bug-L47-ninth-outage.md)) could then lower a horizon.
 **Limits.** A log of 0.5.0 has no outages, and a snapshot of that release hides as much of one as a young retention had left of its duration. An outage after the last saved commit counts as the age of the backup.
 Before `finalize-upgrade` the import would drop the jumps, since all replicas must derive equal horizons, so the restore is refused before its first change (`TestRestoreOfOutagesAwaitsTheFinalization`).
 A node's map lags the return of that command by a heartbeat, so a restore polls the cluster version for 2 s before it refuses. Waiting in the node was rejected: the S3 gateway makes the same call.
+Another node's map may lag still longer, and its import dropped the jumps silently. A model-made review found that by reading. Such a node now refuses a page with jumps with `unavailable`, which the client retries
+(`TestImportOfOutagesWaitsForANodeWithTheFinalizedMap`). The test sends the page before the finalization; no whole restore was seen to meet a lagging node.
 A cluster that restores its own backup counts its outages twice, which keeps history longer.
 
 **Cost.** New optional fields in history pages, segments and the stored table, and one export of a page after each idle interval of a follower.

@@ -1,6 +1,7 @@
 package historyservice
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/base/release"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/data/retention"
 	"github.com/palisade-docs/quire/internal/data/retention/retentionpb"
@@ -90,10 +92,9 @@ func (s *Service) tryImport(ctx context.Context, request *quirev1.ImportHistoryR
 		}
 	}
 	page.Rows = slices.DeleteFunc(page.Rows, retention.IsCurrentVersion)
-	if err := s.markInheritance(page.Rules); err != nil {
+	if err := cmp.Or(s.markInheritance(page.Rules), s.acceptTimeJumps(page)); err != nil {
 		return false, err
 	}
-	s.acceptTimeJumps(page)
 	encodedPage, err := page.MarshalVT()
 	if err != nil {
 		return false, err
@@ -135,12 +136,15 @@ func (s *Service) markInheritance(rules []*retentionpb.Rule) error {
 	return nil
 }
 
-// acceptTimeJumps drops the jumps of page before cluster version 6, because all replicas must derive equal horizons.
-func (s *Service) acceptTimeJumps(page *retentionpb.Archive) {
-	if page.AcceptedTimeJumps = nil; s.hasRuleMarkers() {
-		page.AcceptedTimeJumps = topology.TimeJumps(page.TimeJumps).MergeJumps(nil)
+// acceptTimeJumps refuses a page with jumps before cluster version 6, because all replicas must derive equal horizons.
+// The error is Unavailable, since a restore sends jumps only after some node has reported that version.
+func (s *Service) acceptTimeJumps(page *retentionpb.Archive) error {
+	if len(page.TimeJumps) > 0 && !s.hasRuleMarkers() {
+		return errcode.New(errcode.Unavailable, "page has %d time jumps, which need cluster version %d; the node's map predates `quire cluster finalize-upgrade`",
+			len(page.TimeJumps), release.ClusterVersion6)
 	}
-	page.TimeJumps = nil
+	page.AcceptedTimeJumps, page.TimeJumps = topology.TimeJumps(page.TimeJumps).MergeJumps(nil), nil
+	return nil
 }
 
 // parseImportedPage also returns the sorted keys whose replicas need the page.

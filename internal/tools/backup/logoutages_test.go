@@ -10,7 +10,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/release"
+	"github.com/palisade-docs/quire/internal/data/retention/retentionpb"
 	"github.com/palisade-docs/quire/internal/node"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
@@ -82,6 +84,18 @@ func TestRestoreKeepsTheHistoryThatAnOutageExtended(t *testing.T) {
 	}
 }
 
+// startUnfinalizedCluster returns a cluster that was upgraded from release 0.5.0, and awaits FinalizeUpgrade.
+func startUnfinalizedCluster(t *testing.T) *testcluster.Cluster {
+	support := release.Support{Release: "0.5.0", Min: release.BaseClusterVersion, Max: release.BaseClusterVersion}
+	upgraded := testcluster.Start(t, testcluster.Options{NodeCount: 1, ConfigureNode: func(_ int, config *node.Config) { config.Support = support }})
+	upgraded.Stop(0)
+	support = release.GetSupport()
+	upgraded.Restart(0)
+	upgraded.WaitUntilHealthy(time.Minute)
+	time.Sleep(10 * time.Second)
+	return upgraded
+}
+
 func TestRestoreOfOutagesAwaitsTheFinalization(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
@@ -91,20 +105,41 @@ func TestRestoreOfOutagesAwaitsTheFinalization(t *testing.T) {
 		stopForAnHour(cluster)
 		requireNoError(t, discardResult(Create(t.Context(), source, options)))
 
-		support := release.Support{Release: "0.5.0", Min: release.BaseClusterVersion, Max: release.BaseClusterVersion}
-		upgraded := testcluster.Start(t, testcluster.Options{NodeCount: 1, ConfigureNode: func(_ int, config *node.Config) { config.Support = support }})
-		upgraded.Stop(0)
-		support = release.GetSupport()
-		upgraded.Restart(0)
-		upgraded.WaitUntilHealthy(time.Minute)
-		time.Sleep(10 * time.Second)
-		destination := upgraded.Connect()
+		destination := startUnfinalizedCluster(t).Connect()
 		if _, err := Restore(t.Context(), destination, options); !errors.Is(err, quire.ErrPreconditionFailed) || errors.Is(err, ErrUnfinished) {
 			t.Fatalf("Restore returned %v, expected ErrPreconditionFailed without ErrUnfinished", err)
 		}
 		requireNoError(t, discardResult(destination.FinalizeUpgrade(t.Context())))
 		requireNoError(t, discardResult(Restore(t.Context(), destination, options)))
 		describePast(t, destination, "a/", version)
+	})
+}
+
+func TestImportOfOutagesWaitsForANodeWithTheFinalizedMap(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cluster := t.Context(), startShortWindowCluster(t, 1)
+		source := cluster.Connect()
+		putReplacedObject(t, source)
+		stopForAnHour(cluster)
+		exported, err := exportFirstPage(ctx, source, putNotes(t, source, "a/", 1).Version)
+		requireNoError(t, err)
+		page, err := (&retentionpb.Archive{Rules: exported.Rules, TimeJumps: exported.TimeJumps}).MarshalVT()
+		requireNoError(t, err)
+
+		destination := startUnfinalizedCluster(t).Connect()
+		setRetention(t, destination, "a/")
+		requireNoError(t, discardResult(destination.Put(ctx, keyspace.HistoryImportKey, nil)))
+		importResult := make(chan error, 1)
+		go func() { importResult <- destination.ImportHistory(ctx, page) }()
+		time.Sleep(time.Second)
+		requireNoError(t, discardResult(destination.FinalizeUpgrade(ctx)))
+		requireNoError(t, <-importResult)
+		requireNoError(t, discardResult(destination.Delete(ctx, keyspace.HistoryImportKey)))
+		imported, err := exportFirstPage(ctx, destination, putNotes(t, destination, "a/", 1).Version)
+		if requireNoError(t, err); len(imported.TimeJumps) == 0 {
+			t.Fatalf("the destination exports no time jumps, expected %v", exported.TimeJumps)
+		}
 	})
 }
 
