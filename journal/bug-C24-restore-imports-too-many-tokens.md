@@ -12,4 +12,4 @@ A repeated page adds nothing, and passes. The same restore stopped at 340 MiB, a
 **A regression.** Another tester restored a backup into its own cluster, which imported a second row for each token and so stopped at that limit. The leader now omits from a page the principals whose rights and flags
 the table already has, unless another one of their prefix is new (`TestOwnBackupOfAFullTableImportsOnlyWhatTheTableLacks`). It does so before it proposes the page, so voters of all releases apply the same change.
 
-**Test.** `TestImportedTokensAreLimitedByTheSmallestMembersMemory`.
+**Test.** `TestImportedTokensAreLimitedByTheSmallestMembersMemory`. Without the leader's check it fails after 950 imported tokens, and the test of the regression fails without the omission.

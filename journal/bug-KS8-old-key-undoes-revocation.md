@@ -20,6 +20,14 @@ under their own key, until root runs `token confirm`. The status has a notice. O
 **A regression.** A model-made tester removed the previous key from the files during a rotation, without a restart, and every token was suspended. The nodes still accepted that key, but reported only those in their files.
 They now report the others too (`TestKeyFileWithoutThePreviousKeySuspendsNoToken`).
 
+**Tokens without a fingerprint.** Those of release 0.3.0 and earlier have none until one is used as a bearer token, and were suspended only beside a token that has one. A model-made review found that by reading, and a real node
+that was upgraded from 0.2.0 showed it. While no valid token has a fingerprint, the leader now presumes the key that the map has recorded since the upgrade. That may be a wrong file's, so `token confirm` replaces it with the leader's key,
+and such an upgrade costs that one command (`TestAnotherKeySuspendsTokensWithoutAFingerprint`). The real node gave those results. Tokens of 0.4.0 have fingerprints, and were suspended before.
+
+**The next key's tokens.** A restart with a third key suspends the tokens of both keys of a rotation (`TestRestartWithAThirdKeySuspendsTheTokensOfBothKeysOfARotation`). One with the previous key alone only hides those of the next
+(`TestKnownIssueRestartWithThePreviousKeySuspendsNoTokenOfTheNextOne`). The map's single revision can suspend them only together with the older tokens, whose key the nodes run with. That would lock those out, and each confirmation would be undone at once.
+A suspension for each key needs another field in the map and in the tokens' protocol, and was not tried.
+
 **Remains.** The old key still undoes the revocation before `finalize-upgrade`, since a node of 0.5.0 would neither enforce nor end the suspension (`TestKnownIssueOldClusterKeyRevivesTokensBeforeTheUpgradeIsFinalized`).
 So it does if the nodes return to it before a leader has committed the suspension, which the notice shows. Its holder is root in any case.
 

@@ -31,6 +31,9 @@ func updateKeySuspension(input placement.Input, next *topologypb.ClusterMap, tok
 // During a rotation it excludes the tokens of the next key.
 func findRefusedTokensEnd(input placement.Input, tokens *tokentable.Table) uint64 {
 	refusedStart, acceptedStart := uint64(math.MaxUint64), tokens.GetRevision()+1
+	if runsWithoutPresumedKey(input, tokens) {
+		return acceptedStart
+	}
 	for _, key := range tokens.ListKeys() {
 		for oldest := range tokens.ListValidOfKey(key) {
 			if runsWithoutKeys(input, []uint64{key}) {
@@ -45,6 +48,12 @@ func findRefusedTokensEnd(input placement.Input, tokens *tokentable.Table) uint6
 		return 0
 	}
 	return acceptedStart
+}
+
+// runsWithoutPresumedKey reports whether no valid token has a fingerprint, as after an upgrade from release 0.3.0, and the
+// members run without the map's ActiveKey, which is presumed to have derived those tokens.
+func runsWithoutPresumedKey(input placement.Input, tokens *tokentable.Table) bool {
+	return input.Map.ActiveKey != 0 && len(tokens.ListKeys()) == 0 && hasTokenBefore(tokens, math.MaxUint64) && runsWithoutKeys(input, []uint64{input.Map.ActiveKey})
 }
 
 // runsWithoutKeys reports whether a majority of the members runs with other keys than fingerprints, and no running member accepts one of them.
@@ -78,9 +87,19 @@ func setKeySuspension(current, next *topologypb.ClusterMap, endRevision uint64) 
 	return next
 }
 
+// planKeyConfirmation returns input.Map or its successor without a suspension. It replaces a presumed key that the members
+// run without, which may be that of a wrong key file, and would suspend the tokens again.
+func planKeyConfirmation(input placement.Input, tokens *tokentable.Table) *topologypb.ClusterMap {
+	next := setKeySuspension(input.Map, input.Map, 0)
+	if next != input.Map && runsWithoutPresumedKey(input, tokens) {
+		next.ActiveKey = input.Health[input.LeaderID].Report.ActiveKey
+	}
+	return next
+}
+
 func (c *Controller) endKeySuspension(ctx context.Context) error {
 	_, err := c.changeMap(ctx, func(input placement.Input) (*topologypb.ClusterMap, error) {
-		return setKeySuspension(input.Map, input.Map, 0), nil
+		return planKeyConfirmation(input, c.config.Machine.GetTokens()), nil
 	})
 	return err
 }

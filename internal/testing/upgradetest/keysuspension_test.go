@@ -66,6 +66,38 @@ func TestRestartWithTheNextKeySuspendsOnlyTheTokensOfThePreviousOne(t *testing.T
 	})
 }
 
+func TestRestartWithAThirdKeySuspendsTheTokensOfBothKeysOfARotation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startRotationFixture(t)
+		previousToken := f.createToken()
+		f.beginRotation()
+		nextToken := f.createToken()
+		thirdKey, err := auth.GenerateClusterKey()
+		requireNoError(t, err)
+		f.restartWithKey(thirdKey)
+		f.restartWithKey(f.previousKey)
+		f.requireTokenError(previousToken, quire.ErrUnavailable)
+		f.writeKeyFiles(auth.ClusterKeys{f.previousKey, f.nextKey}, 0, 1, 2)
+		time.Sleep(5 * time.Second)
+		f.requireTokenError(nextToken, quire.ErrUnavailable)
+	})
+}
+
+func TestKnownIssueRestartWithThePreviousKeySuspendsNoTokenOfTheNextOne(t *testing.T) {
+	knownissue.ExpectFailure(t, "the token got error <nil>")
+	synctest.Test(t, func(t *testing.T) {
+		f := startRotationFixture(t)
+		f.createToken()
+		f.beginRotation()
+		nextToken := f.createToken()
+		f.restartWithKey(f.previousKey)
+		f.requireTokenError(nextToken, quire.ErrUnauthenticated)
+		f.writeKeyFiles(auth.ClusterKeys{f.previousKey, f.nextKey}, 0, 1, 2)
+		time.Sleep(5 * time.Second)
+		f.requireTokenError(nextToken, quire.ErrUnavailable)
+	})
+}
+
 func TestKnownIssueOldClusterKeyRevivesTokensBeforeTheUpgradeIsFinalized(t *testing.T) {
 	knownissue.ExpectFailure(t, "the token got error <nil>")
 	synctest.Test(t, func(t *testing.T) {
