@@ -66,6 +66,9 @@ func (s *followSession) resumeLog(ctx context.Context) (*manifest, error) {
 	if err == nil {
 		err = checkCommitMarks(ctx, s.files.client, mark)
 	}
+	if err == nil {
+		err = s.files.checkIdleRevert(ctx, latest, mark)
+	}
 	if err == nil && len(latest.chain) == 0 && !s.hasBacklogGap {
 		start, err = s.files.findBacklogStart(base)
 	}

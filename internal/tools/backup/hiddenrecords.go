@@ -38,15 +38,8 @@ func scanSavedKeys(ctx context.Context, client *quire.Client, objectReader, reco
 			yield(quire.ListItem{}, err)
 			return
 		}
-		survivors, markerKey := keyspace.SurvivorSeconds{}, ""
-		for item, err := range objectReader.Scan(ctx, "", quire.Recursive()) {
-			// The marker and the receipts of a restore that checkRestoreState has accepted are no objects of the backup.
-			if isMarkerKey(item.Key) {
-				markerKey = item.Key
-			}
-			if err == nil && markerKey != "" && (item.Key == markerKey || strings.HasPrefix(item.Key, markerKey+"/")) {
-				continue
-			}
+		survivors := keyspace.SurvivorSeconds{}
+		for item, err := range scanSavedObjects(ctx, objectReader) {
 			if !yield(item, err) || err != nil {
 				return
 			}
@@ -163,4 +156,20 @@ func (r *restorer) putMissingRecords(ctx context.Context, tx *quire.Tx, records 
 		}
 	}
 	return err
+}
+
+// scanSavedObjects omits the marker and the receipts of a restore that checkRestoreState has accepted, which are no objects of the backup.
+func scanSavedObjects(ctx context.Context, snapshot *quire.Snapshot) iter.Seq2[quire.ListItem, error] {
+	return func(yield func(quire.ListItem, error) bool) {
+		markerKey := ""
+		for item, err := range snapshot.Scan(ctx, "", quire.Recursive()) {
+			if isMarkerKey(item.Key) {
+				markerKey = item.Key
+			}
+			isSkipped := err == nil && markerKey != "" && (item.Key == markerKey || strings.HasPrefix(item.Key, markerKey+"/"))
+			if !isSkipped && !yield(item, err) {
+				return
+			}
+		}
+	}
 }

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -84,26 +85,62 @@ func (p *revertProbe) addObject(info *quire.ObjectInfo) {
 	}
 }
 
-// checkRevertProbe follows the listing of the snapshot. It skips a version before a jump, and a damaged file, which an update must outlast.
+// checkRevertProbe follows the listing of the snapshot.
 func (w *writer) checkRevertProbe() error {
+	if isReverted, err := w.evaluateRevertProbe(); !isReverted {
+		return err
+	}
+	return w.handleRevert(w.probe.base, w.probe.through)
+}
+
+// evaluateRevertProbe skips a version before a jump, and a damaged file, which an update must outlast.
+func (w *writer) evaluateRevertProbe() (isReverted bool, err error) {
 	p := &w.probe
 	if p.newest.Version == 0 || !keyspace.IsSameHistory(p.newest.Version, w.snapshot.Version()) {
-		return nil
+		return false, nil
 	}
 	var isSaved bool
-	var err error
 	if p.newest.Version <= p.base.version {
 		isSaved, err = w.hasSnapshotObject(p.base, &p.newest)
 	} else {
 		isSaved, err = w.hasLoggedObject(p.chain, &p.newest)
 	}
-	switch {
-	case isSaved || errors.Is(err, ErrDamaged):
-		return nil
-	case err != nil:
+	if errors.Is(err, ErrDamaged) {
+		return false, nil
+	}
+	return !isSaved && err == nil, err
+}
+
+// checkIdleRevert returns errLogGap or ErrOtherCluster if the cluster was reverted, and its journal now starts between mark and
+// the end of point, as after an idle period. A watch from that end then succeeds, although checkCommitMarks cannot compare mark.
+// Only that case costs a listing of all objects.
+func (u *updater) checkIdleRevert(ctx context.Context, point *restorePoint, mark commitMark) error {
+	if value, err := readCommitMark(ctx, u.client, mark.version); err != nil || value != unknownMark || mark.version <= keyspace.InitialVersion {
 		return err
 	}
-	return w.handleRevert(p.base, p.through)
+	snapshot, err := u.client.Snapshot(ctx)
+	if err != nil {
+		return err
+	}
+	defer snapshot.Close()
+	if snapshot.Version() > point.version {
+		// If the journal lacks the next commit too, the watch reports the gap.
+		if value, err := readCommitMark(ctx, u.client, point.version+1); err != nil || value == unknownMark {
+			return err
+		}
+	}
+	w := &writer{updater: u, snapshot: snapshot, probe: revertProbe{base: point.base, chain: point.chain, through: point.version}}
+	for item, err := range scanSavedObjects(ctx, snapshot) {
+		if err != nil {
+			return err
+		}
+		w.probe.addObject(&item.ObjectInfo)
+	}
+	if isReverted, err := w.evaluateRevertProbe(); !isReverted {
+		return err
+	}
+	return cmp.Or(w.handleRevert(point.base, point.version),
+		fmt.Errorf("%w: the cluster has another write at version %d than the backup, so it was reverted", errLogGap, w.probe.newest.Version))
 }
 
 // hasSnapshotObject bisects the packs of m, which are in key order.
@@ -139,7 +176,7 @@ func (s store) hasLoggedObject(chain []segment, info *quire.ObjectInfo) (bool, e
 	}
 	return slices.ContainsFunc(content.commits, func(commit quire.WatchEvent) bool {
 		return commit.Version == info.Version && slices.ContainsFunc(commit.Changes, func(change quire.Change) bool {
-			return change.Object != nil && isSameObject(info, change.Object)
+			return change.Object != nil && isSameWrite(info, change.Object)
 		})
 	}), nil
 }

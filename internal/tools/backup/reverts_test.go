@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -210,5 +211,113 @@ func TestKeepNoticesARevertAfterARepeatedMove(t *testing.T) {
 		if expected := []quire.Version{saved.Version, latest.Version}; err != nil || !slices.Equal(versions, expected) {
 			t.Errorf("ListVersions returned %v and error %v, expected %v", versions, err, expected)
 		}
+	})
+}
+
+func TestKeepNoticesARevertAfterARepeatedMoveInTheLog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const journalRetention = 30 * time.Second
+		cluster := testcluster.Start(t, testcluster.Options{NodeCount: 1, Seed: 1, Init: quire.InitOptions{ReadWindow: journalRetention, JournalRetention: journalRetention}})
+		source, options := cluster.Connect(), newUpdateOptions(vfs.NewMem())
+		options.KeepCount = 1
+		requireNoError(t, discardResult(source.Put(t.Context(), "a", []byte("body"))))
+		disk := cluster.CopyDisk(0)
+		saved, err := Create(t.Context(), source, options)
+		requireNoError(t, err)
+		putNotes(t, source, "old/", 3)
+		requireNoError(t, discardResult(source.Move(t.Context(), "a", "moved")))
+		requireNoError(t, startFollower(t, source, options).stopFollowing())
+
+		cluster.Kill(0)
+		cluster.ReplaceDisk(0, disk)
+		cluster.Restart(0)
+		source = cluster.Connect()
+		putNotes(t, source, "new/", 3)
+		requireNoError(t, discardResult(source.Move(t.Context(), "a", "moved")))
+		putNotes(t, source, "later/", 1)
+		time.Sleep(4 * journalRetention)
+		latest, err := Create(t.Context(), source, options)
+		requireNoError(t, err)
+		requireVersions(t, options.FS, saved.Version, latest.Version)
+	})
+}
+
+// followAfterIdlePeriod saves three commits, which are in a log if hasLog. If writeAfterRevert is not nil, it then runs on the reverted
+// cluster. After an idle period beyond the journal retention and laterCount commits, a second follower starts. Unless that returns
+// an error, the backup must restore to the cluster's objects. lastSaved is the version of the third commit.
+func followAfterIdlePeriod(t *testing.T, hasLog bool, laterCount int, writeAfterRevert func(*quire.Client)) (options Options, lastSaved quire.Version, err error) {
+	const journalRetention = 30 * time.Second
+	cluster := testcluster.Start(t, testcluster.Options{NodeCount: 1, Seed: 1, Init: quire.InitOptions{ReadWindow: journalRetention, JournalRetention: journalRetention}})
+	source, options := cluster.Connect(), newUpdateOptions(vfs.NewMem())
+	putNotes(t, source, "base/", 3)
+	disk := cluster.CopyDisk(0)
+	if hasLog {
+		requireNoError(t, discardResult(Create(t.Context(), source, options)))
+	}
+	lastSaved = putNotes(t, source, "old/", 3).Version
+	requireNoError(t, startFollower(t, source, options).stopFollowing())
+	if writeAfterRevert != nil {
+		cluster.Kill(0)
+		cluster.ReplaceDisk(0, disk)
+		cluster.Restart(0)
+		source = cluster.Connect()
+		writeAfterRevert(source)
+	}
+	time.Sleep(4 * journalRetention)
+	putNotes(t, source, "later/", laterCount)
+	running := startFollower(t, source, options)
+	time.Sleep(5 * time.Second)
+	putNotes(t, source, "last/", 1)
+	if err = running.stopFollowing(); err == nil {
+		requireRestoredCopy(t, options.FS, source)
+	}
+	return options, lastSaved, err
+}
+
+func TestFollowerNoticesARevertThatHasIdledAtTheLastSavedVersion(t *testing.T) {
+	for _, hasLog := range []bool{false, true} {
+		for laterCount, expected := range map[int]error{0: ErrOtherCluster, 2: nil} {
+			t.Run(fmt.Sprint("log_", hasLog, "/later_", laterCount), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					options, _, err := followAfterIdlePeriod(t, hasLog, laterCount, func(source *quire.Client) { putNotes(t, source, "new/", 3) })
+					requireError(t, err, expected)
+					if names, err := newTestStore(options.FS).List(""); len(listNamedVersions(names, revertedPrefix)) != 1 {
+						t.Errorf("the backup has the files %q with error %v, expected one with the prefix %q", names, err, revertedPrefix)
+					}
+				})
+				// Without a revert, the log continues without a gap.
+				synctest.Test(t, func(t *testing.T) {
+					options, lastSaved, err := followAfterIdlePeriod(t, hasLog, laterCount, nil)
+					requireNoError(t, errors.Join(err, verifyVersion(t, options.FS, lastSaved+1)))
+				})
+			})
+		}
+	}
+}
+
+func TestMarkerOfAStoppedRestoreIsNoRevertAfterAnIdlePeriod(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const journalRetention = 30 * time.Second
+		origin, options := testcluster.Start(t, testcluster.Options{NodeCount: 1}), newOptions(vfs.NewMem())
+		service, _ := connectWithToken(t, origin, "")
+		requireNoError(t, putWithID(t, service, "acme/id"))
+		source := testcluster.Start(t, testcluster.Options{NodeCount: 1, Init: quire.InitOptions{ReadWindow: journalRetention, JournalRetention: journalRetention}}).Connect()
+		requireNoError(t, discardResult(source.CreateToken(t.Context(), quire.TokenOptions{Prefix: "acme/"})))
+		requireError(t, copyCluster(t, origin.Connect(), source), quire.ErrAlreadyExists)
+		for range 2 {
+			requireNoError(t, startFollower(t, source, options).stopFollowing())
+			time.Sleep(4 * journalRetention)
+		}
+	})
+}
+
+func TestKnownIssueFollowerMissesARevertWhoseReusedVersionsAreDeletes(t *testing.T) {
+	knownissue.ExpectFailure(t, "objects, expected 1")
+	synctest.Test(t, func(t *testing.T) {
+		_, _, _ = followAfterIdlePeriod(t, true, 0, func(source *quire.Client) {
+			for index := range 3 {
+				requireNoError(t, discardResult(source.Delete(t.Context(), fmt.Sprint("base/", index))))
+			}
+		})
 	})
 }
