@@ -41,6 +41,11 @@ With --admin, list the administrative calls since the first retention: time, pri
 		if err := cmp.Or(afterErr, throughErr); err != nil {
 			return err
 		}
+		// A time resolves to any version with the state of the prefix at that time, so the versions of ordered bounds can be reversed.
+		isReversed := from.version != 0 && to.version != 0 || !to.instant.IsZero() && to.instant.Before(from.instant)
+		if through != 0 && !isReversed {
+			through = max(through, after)
+		}
 		writes := client.ListWrites(ctx, quire.WriteFilter{Prefix: args[0], After: after, Through: through, Principal: *principal})
 		return printSequence(inv, `{"writes":[`, writes, describeAuditedWrite, nil)
 	})

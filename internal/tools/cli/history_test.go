@@ -74,3 +74,14 @@ func TestParseRetentionDuration(t *testing.T) {
 		}
 	}
 }
+
+// The time resolves to the version of the other key's write, or to a later one.
+func TestAuditFromATimeAfterTheLastWriteOfThePrefixIsEmpty(t *testing.T) {
+	prefix := getNamespace(t) + "/"
+	runJSON(t, "retention", "set", prefix, "30d")
+	version := fmt.Sprint(putText(t, prefix+"idle/a", "body"))
+	putText(t, prefix+"other", "body")
+	var output struct{ Versions []objectVersionJSON }
+	requireNoError(t, json.Unmarshal([]byte(runCommand(t, "versions", prefix+"other", "--json").requireExitCode(0).stdout), &output))
+	requireEqual(t, "audit", runCommand(t, "audit", prefix+"idle/", "--from", output.Versions[0].Time, "--to", version).requireExitCode(0).stdout, "")
+}

@@ -1,0 +1,9 @@
+# H161: `audit` refused two ordered times
+
+**Found by** a model-made tester. For a prefix without a write since `--from`, while other keys were written, 21 of 100 calls failed with "through is below after". Release 0.5.0 does the same.
+
+**Cause.** Without a later write under the prefix, a time resolves to the latest version that the answering node knows. The second call could reach a node that knew an earlier one.
+
+**Fix.** If a bound is a time, `audit` raises the upper version to the lower one, which selects no write. Two versions, or two times, in the wrong order are passed on as before. No cost.
+
+**Test.** `TestAuditFromATimeAfterTheLastWriteOfThePrefixIsEmpty` fails without the fix.
