@@ -10,4 +10,5 @@
 
 **Cost.** A node that missed a whole restore can refuse one such request after its end. The clients retry it.
 
-**Test.** `TestSearchThatEndsWithARestoreReturnsNoPartOfIt` failed before for `ListVersions`. Its search did not reach the race, so only the tester's script shows that case. That script had no wrong answer in 105 restores (one run).
+**Tests.** `TestSearchThatEndsWithARestoreReturnsNoPartOfIt` failed before for `ListVersions`; its search does not reach the race. `TestSearchWhoseAnswerPrecedesTheEndOfARestoreIsRepeated` failed in 20 of 20 runs without the check of a search.
+The tester's script had no wrong answer in 105 restores (one run).

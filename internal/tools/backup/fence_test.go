@@ -185,6 +185,41 @@ func TestSearchThatEndsWithARestoreReturnsNoPartOfIt(t *testing.T) {
 	})
 }
 
+// The search passes the first check before the fence begins. The restore ends between the index's answer and the next read round.
+func TestSearchWhoseAnswerPrecedesTheEndOfARestoreIsRepeated(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const leaderIndex, storageIndex, gatewayIndex = 0, 1, 2
+		cluster := testcluster.Start(t, testcluster.Options{NodeCount: 3, Init: quire.InitOptions{FaultTolerance: new(0)}, ConfigureNode: func(index int, config *node.Config) {
+			config.Role = []string{"voter", "storage", "gateway"}[index]
+		}})
+		setGatewayBlocked := func(peerIndex int, isBlocked bool) {
+			cluster.Network.SetBlocked(cluster.GetAddress(gatewayIndex), cluster.GetAddress(peerIndex), isBlocked)
+		}
+		restoring, other := cluster.Connect(leaderIndex), cluster.Connect(gatewayIndex)
+		restoring.IgnoreRestoreFences()
+		requireFenced(t, other, "acme/", false)
+		time.Sleep(5 * time.Second)
+		setGatewayBlocked(storageIndex, true)
+		var search sync.WaitGroup
+		defer search.Wait()
+		search.Go(func() {
+			if result, err := other.Search(t.Context(), quire.MatchPrefix("acme/")); err != nil || result.Total != 2 {
+				t.Errorf("the search returned %+v with error %v, expected both objects of the restore", result, err)
+			}
+		})
+		time.Sleep(10 * time.Millisecond)
+		requireNoError(t, discardResult(restoring.BeginRestoreFence(t.Context(), "acme/", "backup")))
+		putVersion(t, restoring, "acme/first", nil)
+		time.Sleep(300 * time.Millisecond)
+		setGatewayBlocked(leaderIndex, true)
+		setGatewayBlocked(storageIndex, false)
+		time.Sleep(10 * time.Millisecond)
+		putVersion(t, restoring, "acme/second", nil)
+		requireNoError(t, discardResult(restoring.EndRestoreFence(t.Context(), "acme/", "backup")))
+		setGatewayBlocked(leaderIndex, false)
+	})
+}
+
 func TestNodeThatStoresTheMapSlowlyServesNoPartOfARestore(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const leaderIndex, gatewayIndex = 0, 2
