@@ -29,6 +29,15 @@ A review also found that a node with a map from before the finalization answered
 
 **Rejected.** Refusing large reverts without a retention: a tenant cannot set one, and the version expires within minutes. Searching only for objects whose change time differs from their write time: it depends on a clock, and misses a move by upload.
 
+**No order of the batches closes the rest.** Let each of more objects than fit in one commit move to the key of the next, in a cycle, and then be edited. Reverting one key removes the edited form of its neighbor, so only the whole cycle
+leaves every object a key. Nothing in the two states tells that from a plain overwrite of each key. A complete fix must therefore hold the version, or refuse.
+
+| Option | Result |
+|---|---|
+| An unfinished revert holds its version | Tried in the simulator, with a pin of 42 hours instead of 150 s. A repetition after 30 minutes succeeded, where it is refused today. But a purge still ended the revert, and a body that was written and replaced after the revert was still on the disk 90 minutes after that purge. A pin keeps every later version of its prefix, outside the quota, so each interrupted revert would fill the disks until someone ends it |
+| Also refuse a purge during that hold | It needs a stored record of each revert, a way to list them and a call that abandons one. Any tenant could block an administrator's purge. Not built |
+| Refuse a revert that overwrites more than one commit holds | That is the revert of a mass overwrite, the main use of `--batched`. Without a retention, the refusal loses all of the old state within minutes. A retention is no exemption, since a purge ends it |
+
 **Cost.** Three scans instead of one, and a search for each overwriting batch. On one busy node, 400,000 overwritten objects took 7 s and 1,000,000 took 19 s (one run each). Before any fix, a tester measured 0.8 s for 300,000.
 A moved object counts twice in the usage until the last pass.
 
