@@ -14,3 +14,12 @@ A call that waited to be queued did not keep the detection of silence running, s
 Each slow peer can still hold 2 MiB and one request for each lane beyond the budget.
 
 **Tests.** `TestQueuesOfPausedPeersShareABudgetAndDelayNoOtherPeer` and `TestCallThatWaitsToBeQueuedDetectsASilentPeer` fail without the fix. The run on real processes now peaks at 155 MiB.
+
+## Many slow peers (KC5)
+
+**Reduced.** Once a lane has four times its budget, an eighth of the memory, a one-way request fails at 256 KiB instead of 2 MiB. In the simulator, 40 paused peers held 76 MB with a budget of 2 MiB, and now at most 21.5 MB
+(`TestOneWayAllowanceShrinksFarAboveTheSharedBudget`). It did not run on real processes. While a lane is that full, a healthy peer loses the part of a burst above 256 KiB, and fetches or resubscribes.
+
+**Open** (`TestKnownIssueQueuesOfManyPausedPeersExceedTheirBudget`). A strict limit was tried: no one-way request while the lane is over its budget. It passes that test, and refuses requests to a healthy peer whose queue is empty,
+so a few slow peers would stop the feed of all. A peer that has just become slow has the same empty queue, so each must be allowed one request.
+Closing the connections with the longest queues was not tried: a node whose own link is slow would close them all, and lose its calls.

@@ -17,6 +17,8 @@ const (
 	// Above that, a call waits while its queue has overBudgetCallBytes, and a one-way request fails at overBudgetOneWayBytes.
 	overBudgetCallBytes   = 256 << 10
 	overBudgetOneWayBytes = 2 << 20
+	// Above oneWayBudgetFactor times the budget, a one-way request already fails at overBudgetCallBytes.
+	oneWayBudgetFactor = 4
 )
 
 // sharedQueueBudget counts the queued bytes of the open connections of one lane of a Pool.
@@ -50,9 +52,13 @@ func (q *sendQueue) checkOneWayLimit() error {
 	if !q.sharedBudget.isExceeded() {
 		return nil
 	}
+	maxBytes := overBudgetOneWayBytes
+	if q.sharedBudget.queuedBytes.Load() > oneWayBudgetFactor*q.sharedBudget.capacity {
+		maxBytes = overBudgetCallBytes
+	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.queuedBytes < overBudgetOneWayBytes || q.isClosed {
+	if q.queuedBytes < maxBytes || q.isClosed {
 		return nil
 	}
 	return errcode.New(errcode.Overloaded, "%d bytes are queued on the connection, and over %d for all nodes", q.queuedBytes, q.sharedBudget.capacity)

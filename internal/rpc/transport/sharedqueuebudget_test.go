@@ -99,3 +99,29 @@ func TestCallThatWaitsToBeQueuedDetectsASilentPeer(t *testing.T) {
 		})
 	}
 }
+
+func TestOneWayAllowanceShrinksFarAboveTheSharedBudget(t *testing.T) {
+	const pausedCount, requestBytes, budgetBytes = 40, 64 << 10, 2 << 20
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		pool, request := f.newPool(t, PoolConfig{MemoryBytes: budgetBytes * queueMemoryDivisor}), &testMessage{Data: make([]byte, requestBytes)}
+		for index := range pausedCount {
+			address := fmt.Sprintf("paused%d:1", index)
+			serveHTTP(t, f.listen(t, address), f.server, nil)
+			paused := pool.GetPeer(Target{Address: address})
+			requireNoError(t, callEcho(t.Context(), paused, nil))
+			f.network.SetBlocked(clientAddress, address, true)
+			for range 100 {
+				_ = echoMethod.Send(paused, request)
+			}
+		}
+		const maxBytes = oneWayBudgetFactor*budgetBytes + pausedCount*(overBudgetCallBytes+requestBytes)
+		if queuedBytes := pool.queueBudgets[echoMethod.info.lane].queuedBytes.Load(); queuedBytes > maxBytes {
+			t.Errorf("queuedBytes is %d, expected at most %d", queuedBytes, maxBytes)
+		}
+		healthy := pool.GetPeer(Target{Address: serverAddress})
+		for range 20 {
+			requireNoError(t, echoMethod.Send(healthy, &testMessage{Data: make([]byte, overBudgetOneWayBytes)}))
+			requireNoError(t, callEcho(t.Context(), healthy, nil))
+		}
+	})
+}
