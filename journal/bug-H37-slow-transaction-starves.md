@@ -12,6 +12,9 @@ Their wide leases ran one at a time: about 800 commits a minute instead of 1,450
 had 1,399 and 1,403 commits and no failure (`TestLeaseStaysExactAfterAFewConflictsOutsideIt`). The price is that a starving transaction needs 17 attempts, not 3.
 A workload in which most transactions lose that often could still serialize; that was not tried.
 
+The tests' limits of 17 and 31 attempts are exact: all five cases fail with 16 and 30. Release 0.5.0 has neither the widening nor those tests. The limits of 3 and 6 belong to the first version,
+and need a widening at the first conflict outside a lease. Until then a transaction that follows a pointer sends the same requests as one that selects random keys, and a witness is an ordinary read key.
+
 Rejected: leasing each child prefix of a listing at once, which would block writers that cannot conflict and does not help a pointer; and widening in the client,
 which knows neither the token's prefix nor the hidden dependencies.
 
