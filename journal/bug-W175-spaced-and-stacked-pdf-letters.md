@@ -27,3 +27,4 @@ The extraction time did not change measurably.
 
 **Tests.** `TestUprightVerticalTextKeepsItsWords`, `TestTextWithLetterSpacingKeepsItsWords` and `TestStackedOrSpacedRightToLeftLettersAreReadAsPartial` fail without the fix.
 `TestSeparateLettersFormNoWord` and `TestSpacedWordThatTheTextHasIsNotRepeated` bound it.
+Files from pdflatex showed two gaps of the first version, a hyphenated spaced word and `\shortstack` (`TestHyphenatedWordWithLetterSpacingIsJoined`, `TestUnevenStackWithinALineIsOneWord`).

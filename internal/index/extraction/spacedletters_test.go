@@ -75,3 +75,14 @@ func TestStackedOrSpacedRightToLeftLettersAreReadAsPartial(t *testing.T) {
 		}
 	}
 }
+
+func TestHyphenatedWordWithLetterSpacingIsJoined(t *testing.T) {
+	body := buildMonospacedPDF(drawLetters("the fore-", 13, 0) + "-117 -14 Td " + drawLetters("cast today", 13, 0))
+	expectPhrases(t, []string{body}, "the forecast today", "the fore cast today")
+}
+
+// TeX stacks letters by their heights and depths, and puts the last one on the baseline of the line.
+func TestUnevenStackWithinALineIsOneWord(t *testing.T) {
+	const stack = "(l) Tj 0 -9 Td (o) Tj 0 -9 Td (g) Tj 0 -14.5 Td (i) Tj 0 -9 Td (c) Tj"
+	expectPhrase(t, buildMonospacedPDF("(The heading of this page is wide) Tj 0 -30 Td "+stack+" 12 0 Td (wins) Tj"), Variant{}, "logic wins")
+}

@@ -13,8 +13,10 @@ const (
 	minLetterSpacing, maxLetterSpacing = 0.04, 0.8
 	// minStackStep and maxStackStep bound the distance between consecutive baselines of a stack, also across a word gap.
 	minStackStep, maxStackStep = 0.6, 5
-	// maxStackSpacing bounds that distance within a word, and stackTolerance its variation.
-	maxStackSpacing, stackTolerance = 2.2, 0.3
+	// maxStackSpacing bounds that distance within a word.
+	maxStackSpacing = 2.2
+	// stackWordGapFactor is a multiple of a stack's spacing. A blank line doubles the step, and a descender in TeX adds less.
+	stackWordGapFactor = 1.75
 	// minSpacedLetterCount excludes fractions, and pairs of variables or of one-letter words.
 	minSpacedLetterCount = 3
 )
@@ -35,9 +37,10 @@ func listTracks(clusters []placedCluster) (tracks []letterTrack) {
 		return index > 0 && index < len(clusters) && sharesBaseline(clusters[index-1], clusters[index]) &&
 			getGap(clusters[index-1].box, clusters[index].box) < maxGap*clusters[index].box.getHeight()
 	}
-	// Two clusters on one baseline that do not touch may belong to adjacent stacks.
+	// A cluster that does not touch its neighbor on the baseline may end a stack, unless the next one is spaced too.
 	isInLine := func(index, step int) bool {
-		return followsWithin(index, minWordGap) || followsWithin(index, maxLetterSpacing) && followsWithin(index+step, maxLetterSpacing)
+		return followsWithin(index, minWordGap) ||
+			followsWithin(index, maxLetterSpacing) && followsWithin(index+step, maxLetterSpacing) && !followsWithin(index+step, minLetterSpacing)
 	}
 	continuesStack := func(index int) bool {
 		return index > 0 && index < len(clusters) && isStackedPair(clusters[index-1], clusters[index]) && !isInLine(index-1, -1) && !isInLine(index+1, 1)
@@ -146,7 +149,7 @@ func (t *letterTrack) endsWord(index int) bool {
 	case t.clusters[index].precedesDrawnSpace && !t.clusters[index].isRightToLeft() && !t.clusters[index+1].isRightToLeft():
 		return true
 	case t.isStacked:
-		return distance > t.spacing+stackTolerance
+		return distance > stackWordGapFactor*t.spacing
 	case t.isIsolated(index, t.spacing/3) && t.isIsolated(index+1, t.spacing/3):
 		return distance >= t.spacing+minWordGap
 	}

@@ -49,7 +49,7 @@ func (t *letterTrack) hasRightToLeftLetter() bool {
 	return slices.ContainsFunc(t.clusters, placedCluster.isRightToLeft)
 }
 
-// appendWords appends the words of t in reading order, each with a space unless it ends with LineEndHyphen.
+// appendWords appends the words of t in reading order, each with a space. A final hyphen becomes LineEndHyphen instead.
 func (t *letterTrack) appendWords(units []uint16) []uint16 {
 	var words [][]placedCluster
 	for start, index := 0, 0; index < len(t.clusters); index++ {
@@ -65,9 +65,10 @@ func (t *letterTrack) appendWords(units []uint16) []uint16 {
 			word = slices.Clone(word)
 			slices.Reverse(word)
 		}
-		if units = appendClusters(units, word); units[len(units)-1] != LineEndHyphen {
-			units = append(units, ' ')
-		}
+		units = append(appendClusters(units, word), ' ')
+	}
+	if end := len(units) - 2; units[end] == LineEndHyphen || units[end] == '-' && len(words[len(words)-1]) > 1 {
+		return append(units[:end], LineEndHyphen)
 	}
 	return units
 }
