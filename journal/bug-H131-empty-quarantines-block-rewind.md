@@ -6,6 +6,8 @@ Found by a model-made tester, as a regression of [L91's fix](bug-H62-resumption-
 
 **Fix.** It refuses only for one that does not open, or has a version or an assigned range that the store in use lacks. The others move to the preserved directory with the original files.
 
-**What remains.** An empty replacement that stays unreadable cannot be distinguished from a store with data, and still stops the start.
+**Second fix.** An empty replacement that stayed unreadable still stopped the start, since it cannot be distinguished from a store with data. That does not matter if the store in use has every assigned range
+at the version of the rewind, and no difference is recorded: no other store can add to that copy. The rewind then proceeds, and preserves the unreadable store.
+`TestCompleteReplicaIsRewoundBesideAnUnreadableQuarantinedStore` fails without it. It was not run on real processes.
 
 **Test.** `TestReplicaIsRewoundOnceItsQuarantinedStoreIsReadable` fails without the fix, and also requires the refusal while the original is unreadable. The tester's script passed in its one run.

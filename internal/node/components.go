@@ -45,6 +45,9 @@ const (
 	actionDirectory = "actions"
 )
 
+// stateDirectories are the subdirectories that belong to one identity.
+var stateDirectories = []string{voterDirectory, blobDirectory, shardDirectory, shard.GetRewoundDirectory(shardDirectory), indexDirectory}
+
 // Bounds of the rate of background work, in bytes per second.
 const (
 	minBackgroundRate = 8 << 20

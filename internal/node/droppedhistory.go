@@ -208,7 +208,7 @@ func (n *Node) abandonHistory() error {
 
 // emptyDataDirectory removes the identity last, and then returns ErrRestartRequired.
 func (n *Node) emptyDataDirectory() (err error) {
-	for _, name := range []string{voterDirectory, blobDirectory, shardDirectory, indexDirectory} {
+	for _, name := range stateDirectories {
 		err = errors.Join(err, n.config.FS.RemoveAll(n.getPath(name)))
 	}
 	if err := errors.Join(err, durable.SyncDirectory(n.config.FS, n.config.DataDirectory)); err != nil {

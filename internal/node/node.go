@@ -175,7 +175,7 @@ func (n *Node) openDirectoryAndServe() error {
 // checkDirectoryIsEmpty keeps a new identity from inheriting the data of a lost one.
 func (n *Node) checkDirectoryIsEmpty() error {
 	names, err := n.config.FS.List(n.config.DataDirectory)
-	for _, name := range []string{voterDirectory, blobDirectory, shardDirectory, indexDirectory} {
+	for _, name := range stateDirectories {
 		if slices.Contains(names, name) {
 			return fmt.Errorf("data directory %s has %q but no identity file; empty it to let this node join as a new member", n.config.DataDirectory, name)
 		}

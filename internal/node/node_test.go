@@ -6,6 +6,8 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -207,4 +209,18 @@ func TestStartRefusesUnsafeConfigurations(t *testing.T) {
 	}
 	config.AdvertiseAddress = "127.0.0.1:1"
 	expectRefusal(config, "belongs to node 1 at "+first.GetAddress())
+}
+
+func TestNodeWithoutAnIdentityRefusesTheCopyOfAnInterruptedRewind(t *testing.T) {
+	directory := t.TempDir()
+	if err := os.Mkdir(filepath.Join(directory, "shard.rewound"), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	started, err := node.Start(node.Config{DataDirectory: directory, ListenAddress: "127.0.0.1:0"})
+	if err == nil {
+		_ = started.Close()
+	}
+	if err == nil || !strings.Contains(err.Error(), `"shard.rewound" but no identity file`) {
+		t.Errorf("Start returned %v, expected a refusal that names shard.rewound", err)
+	}
 }

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -21,7 +22,7 @@ const maxLagVersions = 1_000_000
 // that, a lagging or absent replica holds it back for up to maxLagVersions and the journal retention, and one with a stalled
 // disk for the read window. So does an absent one once a disk is short of space. A failure domain of abandoned nodes alone is not required.
 // A failed replica does not hold it back while the audit of a handoff waits for it.
-// A replica that may have keys which all more advanced replicas lack holds it back without a limit, until it is removed.
+// A replica that may have keys which all more advanced replicas lack holds it back without a limit, until it is removed, even if it cannot read them now.
 func ComputeFeedFloor(input Input) keyspace.Version {
 	clusterMap, watermarks, health := input.Map, input.Watermarks, input.Health
 	floor := watermarks.Version
@@ -45,10 +46,7 @@ func ComputeFeedFloor(input Input) keyspace.Version {
 			!p.spansDomains(replicas[:quorum], quorum, remainingStorage, p.requiredHostCount) {
 			quorum++
 		}
-		floor = min(floor, durableVersions[replicas[quorum-1].index])
-		if source := p.findLastRequiredSource(ranges, replicas, durableVersions); source != nil {
-			floor = min(floor, durableVersions[source.index])
-		}
+		floor = min(floor, durableVersions[replicas[quorum-1].index], p.findRequiredSourceVersion(ranges, replicas, durableVersions))
 
 		for _, id := range slices.Concat(shard.Replicas, shard.Joining) {
 			nodeHealth, isMember := health[id]
@@ -63,24 +61,32 @@ func ComputeFeedFloor(input Input) keyspace.Version {
 	return max(floor, watermarks.FeedFloor)
 }
 
-// findLastRequiredSource returns the last of replicas that may have keys of ranges which all before it lack, or nil.
+// findRequiredSourceVersion returns the lowest version of the replicas that may have keys of ranges which all before them lack, or math.MaxUint64.
 // Such a replica has no peer to copy from. replicas is sorted by descending durableVersions.
 // A member without a report may have any key, and one below the feed floor cannot advance anyway.
-func (p *planner) findLastRequiredSource(ranges keyspace.RangeSet, replicas []*member, durableVersions []keyspace.Version) *member {
+func (p *planner) findRequiredSourceVersion(ranges keyspace.RangeSet, replicas []*member, durableVersions []keyspace.Version) keyspace.Version {
 	set := replicaSet{ranges: ranges}
 	lacking := set.getLackingRanges(replicas[0])
-	var source *member
+	version := keyspace.Version(math.MaxUint64)
 	for _, m := range replicas[1:] {
 		if len(lacking) == 0 {
 			break
 		}
 		health, isMember := p.Health[m.Id]
-		canAdvance := isMember && (health.Report == nil || durableVersions[m.index] >= p.Watermarks.FeedFloor)
-		if ownLacking := set.getLackingRanges(m); canAdvance && len(lacking.Subtract(ownLacking)) > 0 {
-			source, lacking = m, lacking.Intersect(ownLacking)
+		if !isMember {
+			continue
+		}
+		if health.Report == nil || durableVersions[m.index] >= p.Watermarks.FeedFloor {
+			if ownLacking := set.getLackingRanges(m); len(lacking.Subtract(ownLacking)) > 0 {
+				version, lacking = min(version, durableVersions[m.index]), lacking.Intersect(ownLacking)
+			}
+		} else if report := health.Report; len(lacking.Intersect(topology.DecodeRangeSet(report.UnreadableRanges))) > 0 &&
+			(report.UnreadableVersion == 0 || report.UnreadableVersion >= p.Watermarks.FeedFloor) {
+			// The files may become readable. Until then they replace no later replica, so lacking is unchanged.
+			version = min(version, report.UnreadableVersion)
 		}
 	}
-	return source
+	return version
 }
 
 // isAbandoned reports whether the bundles that wait for m would fill the other disks.

@@ -91,10 +91,18 @@ func TestLastCompleteReplicaHoldsTheFeedFloor(t *testing.T) {
 	}
 	lacking, absent, stalled := newHealth(version, 0, held), newHealth(absentVersion, retention, nil), newHealth(absentVersion, 0, nil)
 	stalled.Report.IsDiskStalled = true
+	newUnreadableHealth := func(ranges keyspace.RangeSet, version keyspace.Version) NodeHealth {
+		return NodeHealth{Silence: retention, Report: &topologypb.NodeReport{UnreadableRanges: topology.EncodeRangeSet(ranges), UnreadableVersion: version}}
+	}
 	for name, test := range map[string]struct {
 		health   Health
 		expected keyspace.Version
 	}{
+		"damaged":                  {Health{1: lacking, 2: lacking, 3: newUnreadableHealth(held, absentVersion)}, absentVersion},
+		"damaged below the floor":  {Health{1: lacking, 2: lacking, 3: newUnreadableHealth(held, oldFloor-1)}, version},
+		"damaged, not required":    {Health{1: lacking, 2: newHealth(version, 0, nil), 3: newUnreadableHealth(held, absentVersion)}, version},
+		"quarantined":              {Health{1: lacking, 2: lacking, 3: newUnreadableHealth(held, 0)}, oldFloor},
+		"empty":                    {Health{1: lacking, 2: lacking, 3: newUnreadableHealth(nil, 0)}, version},
 		"absent":                   {Health{1: lacking, 2: lacking, 3: absent}, absentVersion},
 		"lagging":                  {Health{1: lacking, 2: newHealth(absentVersion, 0, nil), 3: lacking}, absentVersion},
 		"stalled":                  {Health{1: stalled, 2: lacking, 3: lacking}, absentVersion},

@@ -123,7 +123,7 @@ type incompleteRecovery struct {
 // isRecoveryIncomplete reports whether the next start may need the quarantined store, or journal segments
 // that this one could not replay. Only runJournalTrims calls it.
 func (r *Replica) isRecoveryIncomplete() bool {
-	pending := r.incompleteRecovery
+	pending := r.incompleteRecovery.Load()
 	if pending == nil {
 		return false
 	}
@@ -136,6 +136,6 @@ func (r *Replica) isRecoveryIncomplete() bool {
 		r.isDamaged.Load() || len(state.Map.GetAssignedRanges(r.env.NodeID).Subtract(held)) > 0 {
 		return true
 	}
-	r.incompleteRecovery = nil
+	r.incompleteRecovery.Store(nil)
 	return false
 }

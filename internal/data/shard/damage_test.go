@@ -3,6 +3,7 @@ package shard
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -207,6 +208,55 @@ func TestReplicaIsRewoundOnceItsQuarantinedStoreIsReadable(t *testing.T) {
 		}
 		c.openReplica(1)
 		c.checkReplica(1, version-10, keyspace.FullRange)
+	})
+}
+
+// The store in use has every assigned range at the version of the rewind, so no quarantined one can add to the result.
+func TestCompleteReplicaIsRewoundBesideAnUnreadableQuarantinedStore(t *testing.T) {
+	runCluster(t, 1, []shardSpec{newShard("", 1)}, func(t *testing.T, cluster *testCluster) {
+		c := &readErrorCluster{testCluster: cluster, ids: []topology.NodeID{1}, devices: make([]faultfs.Device, 1)}
+		version := c.fillAndTruncate(100)
+		c.restartNodes(true)
+		c.updateWatermarks(func(watermarks *topologypb.Watermarks) { watermarks.JournalFloor = version })
+		time.Sleep(2 * checkpointInterval)
+		c.failReads("/store", func() {
+			c.restartNodes(true)
+			c.restartNodes(true)
+		})
+		c.log.update(func() {
+			c.log.model.Commits, c.log.floor = c.log.model.Commits[:version-10-keyspace.InitialVersion], version-10
+		})
+		env := c.RestartNode(1, c.devices[0].Mount(c.cutPower(1)))
+		c.devices[0].FailReads(func(path string, _ int64) bool { return strings.Contains(path, "/store.damaged.") })
+		if err := RewindReplica(t.Context(), env, replicaDirectory, c.options, version+1, "preserved"); err == nil {
+			t.Fatalf("RewindReplica accepted version %d, which only the unreadable store may have", version+1)
+		}
+		if err := RewindReplica(t.Context(), env, replicaDirectory, c.options, version-10, "preserved"); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := env.FS.Stat("preserved/store.damaged.1"); err != nil {
+			t.Errorf("the unreadable store is not preserved: %v", err)
+		}
+		c.openReplica(1)
+		c.checkReplica(1, version-10, keyspace.FullRange)
+	})
+}
+
+func TestStartRemovesTheCopyOfARewindThatWasInterruptedBeforeItsRenames(t *testing.T) {
+	runCluster(t, 1, []shardSpec{newShard("", 1)}, func(t *testing.T, c *testCluster) {
+		version := c.fillAndTruncate(10)
+		env := c.RestartNode(1, c.stopNode(1))
+		if err := env.FS.MkdirAll(replicaDirectory+rewoundSuffix, 0o700); err != nil {
+			t.Fatal(err)
+		}
+		if err := RewindQuarantinedStore(t.Context(), env, replicaDirectory, c.options, "unused"); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := env.FS.Stat(replicaDirectory + rewoundSuffix); !errors.Is(err, fs.ErrNotExist) {
+			t.Errorf("Stat of the copy returned %v, expected ErrNotExist", err)
+		}
+		c.openReplica(1)
+		c.checkReplica(1, version, keyspace.FullRange)
 	})
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/data/shard/shardpb"
 	"github.com/palisade-docs/quire/internal/storage/durable"
 )
@@ -105,4 +106,18 @@ func (r *Replica) selectSourceRanges(held keyspace.RangeSet, request *shardpb.Pr
 		return nil
 	}
 	return held.Subtract(lacking)
+}
+
+// reportUnreadableRanges sets report.UnreadableRanges and UnreadableVersion. held and report.DurableVersion are results of getDurableState.
+func (r *Replica) reportUnreadableRanges(report *topologypb.NodeReport, held keyspace.RangeSet) {
+	record := r.GetDifferenceRecord()
+	if record.IsEmpty() {
+		return
+	}
+	unreadable, version := held.Intersect(r.getDamagedRanges()), report.DurableVersion
+	if r.incompleteRecovery.Load() != nil {
+		// The next start may recover any assigned range, at a version that this one cannot read.
+		unreadable, version = r.env.View.GetState().Map.GetAssignedRanges(r.env.NodeID), 0
+	}
+	report.UnreadableRanges, report.UnreadableVersion = topology.EncodeRangeSet(unreadable.Intersect(record.DifferingRanges).Subtract(record.LackingRanges)), version
 }

@@ -162,13 +162,16 @@ func (r *Replica) isQuarantineRetained(quarantine durable.Quarantine, original *
 // it replaces the replica by that store's state at the last proven version, without a change journal. The feed then supplies the retained
 // commits. The replaced files move to preservedDirectory, which does not exist. A store that cannot be rewound stays quarantined.
 func RewindQuarantinedStore(ctx context.Context, env environment.Environment, directory string, options Options, preservedDirectory string) error {
-	rewound := directory + rewoundSuffix
-	if _, err := env.FS.Stat(directory); errors.Is(err, fs.ErrNotExist) {
+	rewound := GetRewoundDirectory(directory)
+	_, statErr := env.FS.Stat(directory)
+	if errors.Is(statErr, fs.ErrNotExist) {
 		// The directory is missing on a new node, and between the two renames.
 		if _, err := env.FS.Stat(rewound); errors.Is(err, fs.ErrNotExist) {
 			return nil
 		}
 		return store.RenameDirectory(env.FS, rewound, directory)
+	} else if statErr != nil {
+		return statErr
 	}
 	// No component runs that could free space, and the node can start without the copy.
 	env.FS, env.OnFatal = disk.DisableSpaceWaits(env.FS), func(error) {}
@@ -195,9 +198,7 @@ func RewindQuarantinedStore(ctx context.Context, env environment.Environment, di
 		}
 		return store.RenameDirectory(env.FS, rewound, directory)
 	}
-	if len(unproven) == 0 {
-		return nil
-	}
+	// A crash before the first rename may have left a copy, which a later start would take for a missing directory.
 	return env.FS.RemoveAll(rewound)
 }
 

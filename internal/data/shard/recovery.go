@@ -72,7 +72,7 @@ func (r *Replica) recoverState(ctx context.Context) error {
 	isCheckpointBlocked := r.getSkippedBytes() > 0 || r.skipsReplay
 	isRebuiltFromJournal := start == 0 && applied > keyspace.InitialVersion && r.journal.GetThrough() == applied
 	if hasDamagedFiles := isCheckpointBlocked || r.journal.GetSegmentDamage() != nil; hasDamagedFiles || r.hasQuarantinedStore() && !isRebuiltFromJournal {
-		r.incompleteRecovery = &incompleteRecovery{recoveredVersion: applied, hasDamagedFiles: hasDamagedFiles}
+		r.incompleteRecovery.Store(&incompleteRecovery{recoveredVersion: applied, hasDamagedFiles: hasDamagedFiles})
 	}
 	if isRepeatable || isCheckpointBlocked {
 		r.checkpoint.Store(&checkpointState{version: start, held: held})

@@ -151,7 +151,7 @@ type Replica struct {
 	repairCount atomic.Uint64
 	damageScan  atomic.Pointer[damageScan]
 	// incompleteRecovery is nil once the replica has everything that its disk had at the start.
-	incompleteRecovery *incompleteRecovery
+	incompleteRecovery atomic.Pointer[incompleteRecovery]
 	// hasStartReadError is set if EIO kept recoverState from opening the store or replaying the journal.
 	hasStartReadError bool
 
@@ -293,6 +293,7 @@ func (r *Replica) GetAppliedVersion() keyspace.Version { return r.progress.getAp
 func (r *Replica) FillReport(report *topologypb.NodeReport) {
 	var held keyspace.RangeSet
 	held, report.AppliedVersion, report.DurableVersion = r.getDurableState()
+	r.reportUnreadableRanges(report, held)
 	held = held.Subtract(r.getDamagedRanges())
 	report.HeldRanges, report.Shards = topology.EncodeRangeSet(held), r.shardReports.Load()
 	report.LackingRanges = topology.EncodeRangeSet(r.GetDifferenceRecord().LackingRanges.Intersect(held))

@@ -23,7 +23,7 @@ const (
 // without the ranges that no longer have that state. The caller repeats it after a crash. The replaced files
 // move to preservedDirectory, whose parent exists.
 func RewindReplica(ctx context.Context, env environment.Environment, directory string, options Options, version keyspace.Version, preservedDirectory string) error {
-	rewound, dropped := directory+rewoundSuffix, directory+droppedSuffix
+	rewound, dropped := GetRewoundDirectory(directory), directory+droppedSuffix
 	// The directory is missing only between the two renames.
 	if _, err := env.FS.Stat(directory); !errors.Is(err, fs.ErrNotExist) {
 		if err := errors.Join(env.FS.RemoveAll(rewound), env.FS.RemoveAll(dropped)); err != nil {
@@ -36,7 +36,10 @@ func RewindReplica(ctx context.Context, env environment.Environment, directory s
 		source.tasks.Stop()
 		state := source.ranges.Load()
 		kept, reachedVersion := source.rewindRetentions(version)
-		if err := errors.Join(source.copyStore(ctx, rewound, kept, reachedVersion), source.closeFiles()); err != nil {
+		if err = source.checkRewindSource(kept, reachedVersion == version); err == nil {
+			err = source.copyStore(ctx, rewound, kept, reachedVersion)
+		}
+		if err := errors.Join(err, source.closeFiles()); err != nil {
 			return err
 		}
 		if len(kept) < len(state.held) {
@@ -69,14 +72,26 @@ func (r *Replica) rewindRetentions(version keyspace.Version) (kept keyspace.Rang
 	return kept, reachedVersion
 }
 
+// checkRewindSource returns an error if files that the start could not use may have more than a copy of the ranges kept.
+// isVersionReached means that the replica has applied the version of the rewind.
+func (r *Replica) checkRewindSource(kept keyspace.RangeSet, isVersionReached bool) error {
+	pending := r.incompleteRecovery.Load()
+	isComplete := isVersionReached && kept.CoversSet(r.env.View.GetState().Map.GetAssignedRanges(r.env.NodeID)) && r.GetDifferenceRecord().IsEmpty()
+	if pending != nil && (pending.hasDamagedFiles || !isComplete && r.mayNeedQuarantinedStore()) {
+		return errors.New("some files of the shard replica are damaged or unreadable")
+	}
+	return nil
+}
+
+// GetRewoundDirectory returns the path at which a rewind builds the replacement of the replica in directory. A start
+// moves it to directory if that is missing, so whoever removes directory must remove this one too.
+func GetRewoundDirectory(directory string) string { return directory + rewoundSuffix }
+
 // GetUnrewoundDirectory returns the marker that RewindReplica creates if it omits a range of the replica in directory.
 func GetUnrewoundDirectory(directory string) string { return directory + ".unrewound" }
 
 // copyStore writes ranges through version to a new replica in directory.
 func (r *Replica) copyStore(ctx context.Context, directory string, ranges keyspace.RangeSet, version keyspace.Version) (err error) {
-	if pending := r.incompleteRecovery; pending != nil && (pending.hasDamagedFiles || r.mayNeedQuarantinedStore()) {
-		return errors.New("some files of the shard replica are damaged or unreadable")
-	}
 	if err := durable.MakeDirectory(r.env.FS, directory); err != nil {
 		return err
 	}

@@ -180,6 +180,39 @@ func TestWrongReplicasRefuseReads(t *testing.T) {
 	})
 }
 
+// The correct replica has no peer to copy from, so the log must keep the commits that it misses after read errors.
+func TestOnlyCorrectReplicaCatchesUpAfterReadErrors(t *testing.T) {
+	for _, isQuarantined := range []bool{true, false} {
+		t.Run(fmt.Sprintf("isQuarantined=%t", isQuarantined), func(t *testing.T) {
+			options := scenario.Options{NodeCount: 3, Seed: 6}
+			devices := addDevices(&options)
+			runScenario(t, options, func(_ *testing.T, f *fixture) {
+				objects, client := f.startTwoWrongReplicas(), f.ConnectClient(0)
+				if isQuarantined {
+					f.Cluster.Stop(2)
+					failReads(devices[2:], "shard/store", func() { _ = f.Cluster.Restart(2) })
+				} else {
+					// The restart empties the page cache. The node's last report then omits the damaged ranges.
+					_ = f.Cluster.Restart(2)
+					time.Sleep(time.Second)
+					failReads(devices[2:], "shard/store", func() {
+						objects = append(objects, f.putObjects(client, 2, noteBytes)...)
+						f.WaitUntil("the store is damaged", collectionTimeout, func() bool { return f.Cluster.GetLog(2).CountText("shard store is damaged") > 0 })
+						time.Sleep(3 * time.Second)
+						f.Cluster.CutPower(false, 2)
+					})
+				}
+				time.Sleep(collectionTimeout)
+				objects = append(objects, f.putObjects(client, 2, noteBytes)...)
+				time.Sleep(collectionTimeout)
+				_ = f.Cluster.Restart(2)
+				f.requireObjects(client, objects)
+				f.replaceWrongReplica(0)
+			})
+		})
+	}
+}
+
 // The digests do not show whether two replicas lack puts or the third lacks deletes, so no replica is reset.
 func TestKnownIssueTwoEqualWrongReplicasAreNotRepaired(t *testing.T) {
 	knownissue.ExpectFailure(t, "no wrong replica was reset")

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
+	"path"
 	"regexp"
 	"slices"
 	"strings"
@@ -14,6 +16,7 @@ import (
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/node"
+	"github.com/palisade-docs/quire/internal/storage/durable"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
@@ -196,6 +199,23 @@ func TestImageFromBeforeGrowthRejoinsIfItHasNotCommitted(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		_, err := f.Connect(0).Get(f.t.Context(), "a/0")
 		f.requireNoError(err)
+	})
+}
+
+// A crash before the first rename of a rewind leaves a complete replica in shard.rewound.
+func TestNewIdentityDoesNotInheritTheCopyOfAnInterruptedRewind(t *testing.T) {
+	runIsolatedImageFromBeforeGrowth(t, func(f *fixture, _ *string) {
+		const markerPath = testcluster.DataDirectory + "/shard.rewound/marker"
+		fileSystem := f.GetFS(0)
+		f.requireNoError(durable.CloneTree(fileSystem, testcluster.DataDirectory+"/shard", path.Dir(markerPath), func(string) bool { return false }))
+		f.requireNoError(durable.WriteFile(fileSystem, markerPath, 1, nil))
+		f.Heal()
+		time.Sleep(10 * time.Second)
+		f.waitUntilSettled(3)
+		if _, err := f.GetFS(0).Stat(testcluster.DataDirectory + "/shard/marker"); !errors.Is(err, fs.ErrNotExist) {
+			f.t.Errorf("Stat of the marker in the new replica returned %v, expected ErrNotExist", err)
+		}
+		f.requireObjects()
 	})
 }
 

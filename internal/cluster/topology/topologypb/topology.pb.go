@@ -2929,6 +2929,10 @@ type NodeReport struct {
 	JournalGapRanges []*KeyRange `protobuf:"bytes,91,rep,name=journal_gap_ranges,json=journalGapRanges,proto3" json:"journal_gap_ranges,omitempty"`
 	// The held ranges in which a comparison has found fewer keys than on another replica.
 	LackingRanges []*KeyRange `protobuf:"bytes,290,rep,name=lacking_ranges,json=lackingRanges,proto3" json:"lacking_ranges,omitempty"`
+	// The ranges with a recorded difference in which the replica is not recorded as lacking keys, and has files that it cannot read.
+	UnreadableRanges []*KeyRange `protobuf:"bytes,291,rep,name=unreadable_ranges,json=unreadableRanges,proto3" json:"unreadable_ranges,omitempty"`
+	// The version through which those files are durable, or 0 if it is unknown.
+	UnreadableVersion uint64 `protobuf:"varint,292,opt,name=unreadable_version,json=unreadableVersion,proto3" json:"unreadable_version,omitempty"`
 	// The write quorum under which the node's unreadable blob data was written, or 0 for the current one.
 	UnindexedQuorum uint32 `protobuf:"varint,92,opt,name=unindexed_quorum,json=unindexedQuorum,proto3" json:"unindexed_quorum,omitempty"`
 	// A voter's seeds that never were members and do not answer. A recovery without a leader may wait for them.
@@ -3265,6 +3269,20 @@ func (x *NodeReport) GetLackingRanges() []*KeyRange {
 		return x.LackingRanges
 	}
 	return nil
+}
+
+func (x *NodeReport) GetUnreadableRanges() []*KeyRange {
+	if x != nil {
+		return x.UnreadableRanges
+	}
+	return nil
+}
+
+func (x *NodeReport) GetUnreadableVersion() uint64 {
+	if x != nil {
+		return x.UnreadableVersion
+	}
+	return 0
 }
 
 func (x *NodeReport) GetUnindexedQuorum() uint32 {
@@ -4217,7 +4235,7 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
 	"\tmap_epoch\x18\x02 \x01(\x04R\bmapEpoch\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1b\n" +
-	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\"\x99\x14\n" +
+	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\"\x9a\x15\n" +
 	"\n" +
 	"NodeReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1b\n" +
@@ -4264,7 +4282,9 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\x0ehome_latencies\x18) \x03(\v2$.quire.internal.topology.HomeLatencyR\rhomeLatencies\x12'\n" +
 	"\x0frewind_problems\x18Z \x03(\tR\x0erewindProblems\x12O\n" +
 	"\x12journal_gap_ranges\x18[ \x03(\v2!.quire.internal.topology.KeyRangeR\x10journalGapRanges\x12I\n" +
-	"\x0elacking_ranges\x18\xa2\x02 \x03(\v2!.quire.internal.topology.KeyRangeR\rlackingRanges\x12)\n" +
+	"\x0elacking_ranges\x18\xa2\x02 \x03(\v2!.quire.internal.topology.KeyRangeR\rlackingRanges\x12O\n" +
+	"\x11unreadable_ranges\x18\xa3\x02 \x03(\v2!.quire.internal.topology.KeyRangeR\x10unreadableRanges\x12.\n" +
+	"\x12unreadable_version\x18\xa4\x02 \x01(\x04R\x11unreadableVersion\x12)\n" +
 	"\x10unindexed_quorum\x18\\ \x01(\rR\x0funindexedQuorum\x12#\n" +
 	"\runknown_seeds\x18] \x03(\tR\funknownSeeds\x12\x1f\n" +
 	"\vis_stopping\x18^ \x01(\bR\n" +
@@ -4436,17 +4456,18 @@ var file_internal_cluster_topology_topologypb_topology_proto_depIdxs = []int32{
 	37, // 37: quire.internal.topology.NodeReport.home_latencies:type_name -> quire.internal.topology.HomeLatency
 	2,  // 38: quire.internal.topology.NodeReport.journal_gap_ranges:type_name -> quire.internal.topology.KeyRange
 	2,  // 39: quire.internal.topology.NodeReport.lacking_ranges:type_name -> quire.internal.topology.KeyRange
-	38, // 40: quire.internal.topology.NodeReport.group_bytes:type_name -> quire.internal.topology.NodeReport.GroupBytesEntry
-	30, // 41: quire.internal.topology.NodeSignals.round_trips:type_name -> quire.internal.topology.RoundTrip
-	0,  // 42: quire.internal.topology.IndexPartitionReport.obstacle:type_name -> quire.internal.topology.IndexObstacle
-	34, // 43: quire.internal.topology.ShardReports.reports:type_name -> quire.internal.topology.ShardReport
-	35, // 44: quire.internal.topology.ShardReports.stripes:type_name -> quire.internal.topology.StripeReport
-	36, // 45: quire.internal.topology.StripeReport.pieces:type_name -> quire.internal.topology.StripePiece
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	2,  // 40: quire.internal.topology.NodeReport.unreadable_ranges:type_name -> quire.internal.topology.KeyRange
+	38, // 41: quire.internal.topology.NodeReport.group_bytes:type_name -> quire.internal.topology.NodeReport.GroupBytesEntry
+	30, // 42: quire.internal.topology.NodeSignals.round_trips:type_name -> quire.internal.topology.RoundTrip
+	0,  // 43: quire.internal.topology.IndexPartitionReport.obstacle:type_name -> quire.internal.topology.IndexObstacle
+	34, // 44: quire.internal.topology.ShardReports.reports:type_name -> quire.internal.topology.ShardReport
+	35, // 45: quire.internal.topology.ShardReports.stripes:type_name -> quire.internal.topology.StripeReport
+	36, // 46: quire.internal.topology.StripeReport.pieces:type_name -> quire.internal.topology.StripePiece
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_topology_topologypb_topology_proto_init() }

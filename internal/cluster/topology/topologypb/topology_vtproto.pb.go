@@ -911,6 +911,7 @@ func (m *NodeReport) CloneVT() *NodeReport {
 	r.IndexLimitBytes = m.IndexLimitBytes
 	r.IsIndexUnwritable = m.IsIndexUnwritable
 	r.Signals = m.Signals.CloneVT()
+	r.UnreadableVersion = m.UnreadableVersion
 	r.UnindexedQuorum = m.UnindexedQuorum
 	r.IsStopping = m.IsStopping
 	r.IsReplicaStuck = m.IsReplicaStuck
@@ -1003,6 +1004,13 @@ func (m *NodeReport) CloneVT() *NodeReport {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.LackingRanges = tmpContainer
+	}
+	if rhs := m.UnreadableRanges; rhs != nil {
+		tmpContainer := make([]*KeyRange, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.UnreadableRanges = tmpContainer
 	}
 	if rhs := m.UnknownSeeds; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
@@ -3841,6 +3849,27 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnreadableVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnreadableVersion))
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0xa0
+	}
+	if len(m.UnreadableRanges) > 0 {
+		for iNdEx := len(m.UnreadableRanges) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.UnreadableRanges[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x12
+			i--
+			dAtA[i] = 0x9a
+		}
+	}
 	if len(m.LackingRanges) > 0 {
 		for iNdEx := len(m.LackingRanges) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.LackingRanges[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -6130,6 +6159,15 @@ func (m *NodeReport) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if len(m.UnreadableRanges) > 0 {
+		for _, e := range m.UnreadableRanges {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.UnreadableVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnreadableVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14617,6 +14655,59 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 291:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreadableRanges", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnreadableRanges = append(m.UnreadableRanges, &KeyRange{})
+			if err := m.UnreadableRanges[len(m.UnreadableRanges)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 292:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreadableVersion", wireType)
+			}
+			m.UnreadableVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnreadableVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -24133,6 +24224,59 @@ func (m *NodeReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 291:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreadableRanges", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnreadableRanges = append(m.UnreadableRanges, &KeyRange{})
+			if err := m.UnreadableRanges[len(m.UnreadableRanges)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 292:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreadableVersion", wireType)
+			}
+			m.UnreadableVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnreadableVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
