@@ -11,4 +11,5 @@ or reported damaged pages and then stayed down for the journal retention. Once i
 
 **Cost.** Two fields of the report, which are empty unless replicas differ. If the damage is permanent, the log and the bundles grow until that node is removed. A leader of 0.5.0 ignores the fields.
 
-**Tests.** Both cases of `TestOnlyCorrectReplicaCatchesUpAfterReadErrors` fail without the fix. `TestLastCompleteReplicaHoldsTheFeedFloor` has five more cases.
+**Tests.** Both cases of `TestOnlyCorrectReplicaCatchesUpAfterReadErrors` fail without the fix. `TestLastCompleteReplicaHoldsTheFeedFloor` has five more cases. The first form of the test emptied a voter beside a dormant one, and failed in 4 of 15 runs for that reason.
+On three processes with planted records, whose third store was overwritten and later put back, the earlier build answered 503 afterward and the new one 200, in one run each.

@@ -207,6 +207,8 @@ func TestOnlyCorrectReplicaCatchesUpAfterReadErrors(t *testing.T) {
 				time.Sleep(collectionTimeout)
 				_ = f.Cluster.Restart(2)
 				f.requireObjects(client, objects)
+				// The replacement needs the vote of node 2, which may still be dormant.
+				time.Sleep(collectionTimeout)
 				f.replaceWrongReplica(0)
 			})
 		})
