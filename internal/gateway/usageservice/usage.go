@@ -51,6 +51,10 @@ func (s *UsageService) GetUsage(ctx context.Context, request *quirev1.GetUsageRe
 	}
 	latestVersion := version
 	if request.Version != 0 {
+		// The replicas do not resolve an alias.
+		if version, _, err = s.gateway.CheckPastVersion(ctx, version); err != nil {
+			return nil, err
+		}
 		if latestVersion, err = s.gateway.ChooseSnapshot(ctx, 0); err != nil {
 			return nil, err
 		}
@@ -59,7 +63,7 @@ func (s *UsageService) GetUsage(ctx context.Context, request *quirev1.GetUsageRe
 	if err == nil {
 		usage.HistoryBytes, err = s.shards.SumHistoryBytes(ctx, version, keyspace.NewPrefixRange(request.Prefix))
 	}
-	return &quirev1.GetUsageResponse{Version: version, Usage: usage}, err
+	return &quirev1.GetUsageResponse{Version: cmp.Or(request.Version, version), Usage: usage}, err
 }
 
 // ListUsage sums each folder of one page of a listing.

@@ -113,6 +113,9 @@ func TestHistoryAroundTheCommitsThatARecoveryKeptIsReadableAndRestored(t *testin
 		if requireNoError(t, err); len(describeWrites(t, changes.Changes)) != 1 {
 			t.Errorf("the changes after version %d are not only that of a/3", alias)
 		}
+		if usage, err := client.GetUsage(t.Context(), "a/3", alias); err != nil || usage.Version != alias || usage.Bytes != int64(len("old a/3")) {
+			t.Errorf("the usage at version %d is %+v with error %v, expected that of the old a/3", alias, usage, err)
+		}
 
 		options := Options{FS: vfs.NewMem(), Directory: "/backup", Warn: func(message string) { t.Error(message) }, Progress: &progress.Counters{}}
 		requireNoError(t, discardResult(Create(t.Context(), client, options)))
