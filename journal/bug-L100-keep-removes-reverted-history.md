@@ -15,6 +15,8 @@ If any object has a reused version, that one has. This reads one segment, or a l
 The lookup in a snapshot at first ignored the change time. A model-made tester repeated a dropped move after the revert, or restored one prefix. The object then equalled the saved one, and `--keep 1` removed the snapshot.
 The two stored change times must now be equal too, unless one is absent (`TestKeepNoticesARevertAfterARepeatedMove`). That depends on no clock. The saved versions of the objects were rejected for this, since a snapshot of 0.5.0 has none.
 Another model-made tester found that the lookup in the log still ignored the change time. Both now make the same comparison (`TestKeepNoticesARevertAfterARepeatedMoveInTheLog`).
+That tester also ran `cluster resume` between the revert and the backup. The lookup skipped every object from before a jump, although `--keep` expires the snapshots before a resumption. It now skips only a jump that the backup has passed
+(`TestKeepNoticesARevertBeforeAResumption`). After a recovery that has dropped the snapshot's version, it may write the file for that snapshot, which is retained in any case.
 
 **Remains.** If every object of a reused version has been replaced or deleted by then, the cluster equals one that was never reverted and made the same later writes. The snapshot then expires like any other
 (`TestKnownIssueKeepMissesARevertWhoseReusedVersionsHaveNoObjectLeft`). The `--keep` of 0.5.0 ignores the file.

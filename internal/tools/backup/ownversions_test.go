@@ -13,6 +13,21 @@ import (
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
+// resumeBesideAnEmptyDisk restarts all three nodes of cluster, empties node 0, and resumes with all commits.
+func resumeBesideAnEmptyDisk(t *testing.T, cluster *testcluster.Cluster) {
+	cluster.CutPower(0, 1, 2)
+	cluster.WipeDisk(0)
+	for index := range 3 {
+		cluster.Restart(index)
+	}
+	time.Sleep(10 * time.Second)
+	admin := cluster.Connect(1)
+	plan, err := admin.PlanRecovery(t.Context())
+	requireNoError(t, err)
+	requireNoError(t, admin.ResumeCluster(t.Context(), plan, plan.SilentEndpoints...))
+	time.Sleep(10 * time.Second)
+}
+
 func TestKeepRemovesSnapshotsFromBeforeAResumption(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster, files := testcluster.Start(t, testcluster.Options{NodeCount: 3}), newTestStore(vfs.NewMem())
@@ -24,17 +39,7 @@ func TestKeepRemovesSnapshotsFromBeforeAResumption(t *testing.T) {
 			return summary.Version
 		}
 		first := saveSnapshot()
-		cluster.CutPower(0, 1, 2)
-		cluster.WipeDisk(0)
-		for index := range 3 {
-			cluster.Restart(index)
-		}
-		time.Sleep(10 * time.Second)
-		admin := cluster.Connect(1)
-		plan, err := admin.PlanRecovery(t.Context())
-		requireNoError(t, err)
-		requireNoError(t, admin.ResumeCluster(t.Context(), plan, plan.SilentEndpoints...))
-		time.Sleep(10 * time.Second)
+		resumeBesideAnEmptyDisk(t, cluster)
 		second := saveSnapshot()
 		if keyspace.IsSameHistory(first, second) {
 			t.Fatalf("the version went from %d to %d, expected a jump", first, second)

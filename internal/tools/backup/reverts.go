@@ -93,10 +93,11 @@ func (w *writer) checkRevertProbe() error {
 	return w.handleRevert(w.probe.base, w.probe.through)
 }
 
-// evaluateRevertProbe skips a version before a jump, and a damaged file, which an update must outlast.
+// evaluateRevertProbe skips a version before a jump that the backup has passed, and a damaged file, which an update must outlast.
+// A later jump is no reason to skip, since the snapshots before a resumption expire like any other.
 func (w *writer) evaluateRevertProbe() (isReverted bool, err error) {
 	p := &w.probe
-	if p.newest.Version == 0 || !keyspace.IsSameHistory(p.newest.Version, w.snapshot.Version()) {
+	if p.newest.Version == 0 || !keyspace.IsSameHistory(p.newest.Version, p.through) {
 		return false, nil
 	}
 	var isSaved bool

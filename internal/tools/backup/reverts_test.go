@@ -242,6 +242,41 @@ func TestKeepNoticesARevertAfterARepeatedMoveInTheLog(t *testing.T) {
 	})
 }
 
+func TestKeepNoticesARevertBeforeAResumption(t *testing.T) {
+	for _, isReverted := range []bool{false, true} {
+		t.Run(fmt.Sprint("isReverted=", isReverted), func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				const journalRetention = 30 * time.Second
+				cluster := testcluster.Start(t, testcluster.Options{NodeCount: 3, Init: quire.InitOptions{ReadWindow: journalRetention, JournalRetention: journalRetention}})
+				options := newUpdateOptions(vfs.NewMem())
+				options.KeepCount = 1
+				putNotes(t, cluster.Connect(), "base/", 1)
+				images := []*vfs.MemFS{cluster.CopyDisk(0), cluster.CopyDisk(1), cluster.CopyDisk(2)}
+				putNotes(t, cluster.Connect(), "old/", 3)
+				saved, err := Create(t.Context(), cluster.Connect(), options)
+				if requireNoError(t, err); isReverted {
+					cluster.CutPower(0, 1, 2)
+					for index, image := range images {
+						cluster.ReplaceDisk(index, image)
+						cluster.Restart(index)
+					}
+					cluster.WaitUntilHealthy(time.Minute)
+				}
+				putNotes(t, cluster.Connect(), "new/", 8)
+				time.Sleep(2 * journalRetention)
+				resumeBesideAnEmptyDisk(t, cluster)
+				latest, err := Create(t.Context(), cluster.Connect(), options)
+				if requireNoError(t, err); isReverted {
+					requireVersions(t, options.FS, saved.Version, latest.Version)
+				} else {
+					requireVersions(t, options.FS, latest.Version)
+				}
+			})
+		})
+	}
+}
+
 // followAfterIdlePeriod saves three commits, which are in a log if hasLog. If writeAfterRevert is not nil, it then runs on the reverted
 // cluster. After an idle period beyond the journal retention and laterCount commits, a second follower starts. Unless that returns
 // an error, the backup must restore to the cluster's objects. lastSaved is the version of the third commit.
