@@ -6,7 +6,7 @@ It returned on its own disk, and could neither follow the log nor copy from the 
 **Cause.** The feed floor counted the lacking replicas as a write quorum, and waited for the third only within the usual limits.
 
 **Fix.** A replica that may have keys which all more advanced replicas lack holds the feed floor without a limit, until it is removed. So does a member without a report, as under a new leader.
-A replica that is already below the floor does not. Without a recorded difference, the floor is unchanged.
+A running replica that is [stuck below the floor](bug-L132-stale-report-ends-the-wait.md) does not. Without a recorded difference, the floor is unchanged.
 
 **Rejected on paper.** Reusing `hasOnlyCompleteCopy`: it ignores lacking replicas that are down, whose last reports still raise the floor, and it is true for every replica when all lack the same range.
 

@@ -63,7 +63,6 @@ func ComputeFeedFloor(input Input) keyspace.Version {
 
 // findRequiredSourceVersion returns the lowest version of the replicas that may have keys of ranges which all before them lack, or math.MaxUint64.
 // Such a replica has no peer to copy from. replicas is sorted by descending durableVersions.
-// A member without a report may have any key, and one below the feed floor cannot advance anyway.
 func (p *planner) findRequiredSourceVersion(ranges keyspace.RangeSet, replicas []*member, durableVersions []keyspace.Version) keyspace.Version {
 	set := replicaSet{ranges: ranges}
 	lacking := set.getLackingRanges(replicas[0])
@@ -72,19 +71,29 @@ func (p *planner) findRequiredSourceVersion(ranges keyspace.RangeSet, replicas [
 		if len(lacking) == 0 {
 			break
 		}
-		health, isMember := p.Health[m.Id]
-		if !isMember {
-			continue
+		ownLacking := set.getLackingRanges(m)
+		if required := lacking.Subtract(ownLacking); len(required) > 0 {
+			version = min(version, p.getSourceVersion(m.Id, required))
 		}
-		if health.Report == nil || durableVersions[m.index] >= p.Watermarks.FeedFloor {
-			if ownLacking := set.getLackingRanges(m); len(lacking.Subtract(ownLacking)) > 0 {
-				version, lacking = min(version, durableVersions[m.index]), lacking.Intersect(ownLacking)
-			}
-		} else if report := health.Report; len(lacking.Intersect(topology.DecodeRangeSet(report.UnreadableRanges))) > 0 &&
-			(report.UnreadableVersion == 0 || report.UnreadableVersion >= p.Watermarks.FeedFloor) {
-			// The files may become readable. Until then they replace no later replica, so lacking is unchanged.
-			version = min(version, report.UnreadableVersion)
+		if durableVersions[m.index] >= max(p.Watermarks.FeedFloor, keyspace.InitialVersion) {
+			lacking = lacking.Intersect(ownLacking)
 		}
+	}
+	return version
+}
+
+// getSourceVersion returns a lower bound of the version after which the node id needs the commits for its keys of ranges, or math.MaxUint64 if
+// it needs none. A former leader may have had a newer report, so only a running node can show that it has no such key or cannot advance.
+func (p *planner) getSourceVersion(id topology.NodeID, ranges keyspace.RangeSet) keyspace.Version {
+	health, isMember := p.Health[id]
+	report, floor := health.Report, p.Watermarks.FeedFloor
+	hasKeys, version := len(ranges.Intersect(health.HeldRanges)) > 0, report.GetDurableVersion()
+	if (!hasKeys || version < floor) && len(ranges.Intersect(topology.DecodeRangeSet(report.GetUnreadableRanges()))) > 0 {
+		// The files may become readable.
+		return report.UnreadableVersion
+	}
+	if !isMember || health.IsUp && report != nil && (!hasKeys || report.IsReplicaStuck && version < floor) {
+		return math.MaxUint64
 	}
 	return version
 }

@@ -94,25 +94,31 @@ func TestLastCompleteReplicaHoldsTheFeedFloor(t *testing.T) {
 	newUnreadableHealth := func(ranges keyspace.RangeSet, version keyspace.Version) NodeHealth {
 		return NodeHealth{Silence: retention, Report: &topologypb.NodeReport{UnreadableRanges: topology.EncodeRangeSet(ranges), UnreadableVersion: version}}
 	}
+	stuck, empty := newHealth(oldFloor-1, 0, nil), NodeHealth{IsUp: true, Report: &topologypb.NodeReport{DurableVersion: oldFloor}}
+	quarantined := newHealth(keyspace.InitialVersion, 0, nil)
+	stuck.Report.IsReplicaStuck, quarantined.Report.IsReplicaStuck, quarantined.Report.UnreadableRanges = true, true, topology.EncodeRangeSet(held)
 	for name, test := range map[string]struct {
 		health   Health
 		expected keyspace.Version
 	}{
-		"damaged":                  {Health{1: lacking, 2: lacking, 3: newUnreadableHealth(held, absentVersion)}, absentVersion},
-		"damaged below the floor":  {Health{1: lacking, 2: lacking, 3: newUnreadableHealth(held, oldFloor-1)}, version},
-		"damaged, not required":    {Health{1: lacking, 2: newHealth(version, 0, nil), 3: newUnreadableHealth(held, absentVersion)}, version},
-		"quarantined":              {Health{1: lacking, 2: lacking, 3: newUnreadableHealth(held, 0)}, oldFloor},
-		"empty":                    {Health{1: lacking, 2: lacking, 3: newUnreadableHealth(nil, 0)}, version},
-		"absent":                   {Health{1: lacking, 2: lacking, 3: absent}, absentVersion},
-		"lagging":                  {Health{1: lacking, 2: newHealth(absentVersion, 0, nil), 3: lacking}, absentVersion},
-		"stalled":                  {Health{1: stalled, 2: lacking, 3: lacking}, absentVersion},
-		"without a report":         {Health{1: lacking, 2: lacking, 3: {Silence: retention}}, oldFloor},
-		"all absent":               {Health{1: newHealth(version, retention, held), 2: newHealth(version, retention, held), 3: absent}, absentVersion},
-		"current":                  {Health{1: lacking, 2: lacking, 3: newHealth(version, 0, nil)}, version},
-		"removed":                  {Health{1: lacking, 2: lacking}, version},
-		"below the floor":          {Health{1: lacking, 2: lacking, 3: newHealth(oldFloor-1, retention, nil)}, version},
-		"another complete replica": {Health{1: lacking, 2: newHealth(version, 0, nil), 3: absent}, version},
-		"no complete replica":      {Health{1: lacking, 2: lacking, 3: newHealth(absentVersion, retention, held)}, version},
+		"damaged":                        {Health{1: lacking, 2: lacking, 3: newUnreadableHealth(held, absentVersion)}, absentVersion},
+		"damaged below the floor":        {Health{1: lacking, 2: lacking, 3: newUnreadableHealth(held, oldFloor-1)}, oldFloor},
+		"damaged, not required":          {Health{1: lacking, 2: newHealth(version, 0, nil), 3: newUnreadableHealth(held, absentVersion)}, version},
+		"quarantined":                    {Health{1: lacking, 2: lacking, 3: quarantined}, oldFloor},
+		"empty":                          {Health{1: lacking, 2: lacking, 3: empty}, version - maxLagVersions},
+		"absent, last reported as empty": {Health{1: lacking, 2: lacking, 3: newUnreadableHealth(nil, 0)}, oldFloor},
+		"absent":                         {Health{1: lacking, 2: lacking, 3: absent}, absentVersion},
+		"lagging":                        {Health{1: lacking, 2: newHealth(absentVersion, 0, nil), 3: lacking}, absentVersion},
+		"stalled":                        {Health{1: stalled, 2: lacking, 3: lacking}, absentVersion},
+		"without a report":               {Health{1: lacking, 2: lacking, 3: {Silence: retention}}, oldFloor},
+		"all absent":                     {Health{1: newHealth(version, retention, held), 2: newHealth(version, retention, held), 3: absent}, absentVersion},
+		"current":                        {Health{1: lacking, 2: lacking, 3: newHealth(version, 0, nil)}, version},
+		"removed":                        {Health{1: lacking, 2: lacking}, version},
+		"stuck below the floor":          {Health{1: lacking, 2: lacking, 3: stuck}, version},
+		"absent with a stale report":     {Health{1: lacking, 2: lacking, 3: newHealth(oldFloor-1, retention, nil)}, oldFloor},
+		"up with a stale report":         {Health{1: lacking, 2: lacking, 3: newHealth(oldFloor-1, 0, nil)}, oldFloor},
+		"another complete replica":       {Health{1: lacking, 2: newHealth(version, 0, nil), 3: absent}, version},
+		"no complete replica":            {Health{1: lacking, 2: lacking, 3: newHealth(absentVersion, retention, held)}, version},
 	} {
 		watermarks := &topologypb.Watermarks{Version: version, FeedFloor: oldFloor, ReadFloor: version}
 		if floor := ComputeFeedFloor(Input{Map: clusterMap, Watermarks: watermarks, Health: test.health}); floor != test.expected {
