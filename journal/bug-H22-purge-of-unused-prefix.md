@@ -10,6 +10,8 @@ the two releases would have answered differently.
 **Two more triggers.** A model-made tester found that the whole purge was also taken within a read window of a restore, and after a failed or slow query. A restore replaces and deletes only its own keys,
 so the first condition now applies only to those. An error now fails the purge, since the whole form cannot be undone.
 
+**A loss.** Beside two nested retentions, that bound [erased the history of the longer one](bug-L135-bounded-purge-shortens-a-retention.md).
+
 **Rejected.** Bounding every purge by the prefix's last write, which needs a scan of all its history. So a second purge of a prefix that had writes still moves its
 horizon.
 

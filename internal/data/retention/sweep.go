@@ -142,7 +142,9 @@ func (t *Table) FinishSweep(timeMs uint64, unswept keyspace.RangeSet) {
 func (t *Table) mergePurge(purge *rule, timeMs uint64) (isMerged bool) {
 	for matching := range t.rules.matchRange(purge.getRange()) {
 		horizon := matching.getHorizon(timeMs, t.getJumps())
-		if len(matching.prefix) < len(purge.prefix) && horizon.Version < purge.oldest.Version && horizon.TimeMs <= purge.oldest.TimeMs {
+		// The time of a bounded purge can be later than that of its version.
+		isOlder := horizon.TimeMs < purge.oldest.TimeMs || horizon.TimeMs == purge.oldest.TimeMs && horizon.Version < purge.oldest.Version
+		if len(matching.prefix) < len(purge.prefix) && isOlder {
 			return false
 		}
 		matching.oldest.raiseTo(purge.oldest)

@@ -24,3 +24,14 @@ func TestOneErasureCoversSeveralRangesAndNoKeyBetweenThem(t *testing.T) {
 		}
 	}
 }
+
+func TestMergeOfAPurgeRaisesTheTimeOfNoEnclosingRetention(t *testing.T) {
+	enclosing := &rule{prefix: "a/", durationMs: 1000, oldest: Horizon{Version: 7, TimeMs: 100}}
+	table, purge := &Table{rules: ruleList{enclosing}}, &rule{prefix: "a/unused/", oldest: Horizon{Version: 7, TimeMs: 400}}
+	if isMerged := table.mergePurge(purge, 500); isMerged || enclosing.oldest.TimeMs != 100 {
+		t.Errorf("isMerged is %v and the retention's horizon is %+v, expected false and the time 100", isMerged, enclosing.oldest)
+	}
+	if !table.mergePurge(purge, 1400) {
+		t.Error("the purge is not merged at the time 1400, when the retention's horizon has reached it")
+	}
+}

@@ -1,11 +1,13 @@
 package historyservice
 
 import (
+	"cmp"
 	"context"
 	"strings"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/data/retention"
 	"github.com/palisade-docs/quire/internal/data/retention/retentionpb"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
@@ -16,26 +18,27 @@ func (s *Service) commitEmptyPurge(ctx context.Context, prefix string, snapshot 
 	if !s.hasRuleMarkers() {
 		return 0, nil
 	}
-	rule, err := s.findUnusedRetention(ctx, prefix, snapshot)
-	if rule == nil {
+	bound, err := s.findUnusedHorizon(ctx, prefix, snapshot)
+	if bound == nil {
 		return 0, err
 	}
 	key := keyspace.PurgePrefix + prefix
 	response, err := s.gateway.CommitPolicy(ctx, &quirev1.CommitRequest{
 		Snapshot: snapshot,
 		Reads:    []*quirev1.ReadDependency{{Target: &quirev1.ReadDependency_Key{Key: key}}, {Target: &quirev1.ReadDependency_Prefix{Prefix: prefix}}},
-		Writes:   []*quirev1.Write{newDelete(key), newDelete(keyspace.FormatPurgeBoundKey(rule.OldestVersion, rule.OldestTimeMs)), newDelete(keyspace.RetentionChangeKey)},
+		Writes:   []*quirev1.Write{newDelete(key), newDelete(keyspace.FormatPurgeBoundKey(bound.Version, bound.TimeMs)), newDelete(keyspace.RetentionChangeKey)},
 	})
 	return response.GetOutcome().GetVersion(), err
 }
 
-// findUnusedRetention returns the retention of prefix with the oldest horizon, if no key under prefix was written
-// between that horizon and snapshot. Otherwise it returns nil.
-func (s *Service) findUnusedRetention(ctx context.Context, prefix string, snapshot keyspace.Version) (oldest *retentionpb.Rule, err error) {
+// findUnusedHorizon returns the lowest version and the lowest time of the horizons of the retentions of prefix, which may
+// be those of two retentions. It returns nil if a key under prefix was written between that version and snapshot.
+func (s *Service) findUnusedHorizon(ctx context.Context, prefix string, snapshot keyspace.Version) (oldest *retention.Horizon, err error) {
 	table, err := s.shards.ListRetentions(ctx, &retentionpb.RulesRequest{Prefix: prefix, Through: snapshot, Limit: uint32(len(prefix) + 1), IsCoveringOnly: true})
 	for _, rule := range table.GetRules() {
-		if strings.HasPrefix(prefix, rule.Prefix) && (oldest == nil || rule.OldestVersion < oldest.OldestVersion) {
-			oldest = rule
+		if strings.HasPrefix(prefix, rule.Prefix) {
+			oldest = cmp.Or(oldest, &retention.Horizon{Version: rule.OldestVersion, TimeMs: rule.OldestTimeMs})
+			oldest.Version, oldest.TimeMs = min(oldest.Version, rule.OldestVersion), min(oldest.TimeMs, rule.OldestTimeMs)
 		}
 	}
 	keyRange := keyspace.NewPrefixRange(prefix)
@@ -44,7 +47,7 @@ func (s *Service) findUnusedRetention(ctx context.Context, prefix string, snapsh
 		return nil, err
 	}
 	for {
-		result, err := s.queryChanges(ctx, keyRange, oldest.OldestVersion, snapshot)
+		result, err := s.queryChanges(ctx, keyRange, oldest.Version, snapshot)
 		if errcode.Has(err, errcode.SnapshotTooOld) || len(result.GetEvents()) > 0 {
 			return nil, nil
 		} else if err != nil {

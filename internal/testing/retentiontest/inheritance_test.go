@@ -171,3 +171,19 @@ func TestPurgeHasNoBoundBeforeTheUpgradeIsFinalized(t *testing.T) {
 		f.requireError(getError(f.client.RevertPrefix(f.Context(), "t/", version)), quire.ErrSnapshotTooOld, "precedes the purge")
 	})
 }
+
+// The nested retention inherits the oldest version of the enclosing one, and keeps an earlier oldest time.
+func TestPurgeOfAnUnwrittenPrefixLeavesTheHistoryOfALongerNestedRetention(t *testing.T) {
+	runFixture(t, 1, func(f *fixture) {
+		f.setRetention("t/", time.Minute)
+		f.setRetention("t/legal/", time.Hour)
+		version := f.putText("t/legal/contract", "retained")
+		f.putText("t/legal/contract", "new")
+		time.Sleep(2 * time.Minute)
+		requireValue(f.client.Purge(f.Context(), "t/legal/unused/"))
+		f.requireTree("t/legal/", version, tree{"t/legal/contract": "retained"})
+		f.passReadWindow()
+		time.Sleep(15 * time.Minute)
+		f.requireTree("t/legal/", version, tree{"t/legal/contract": "retained"})
+	})
+}
