@@ -12,7 +12,8 @@ async function sendRequest(path, headers, body) {
     try {
       const response = await fetch(path, { method: "POST", headers, body, signal: AbortSignal.timeout(requestTimeoutMs) });
       if (response.ok) return await response.json();
-      isTransient = [429, 502, 503, 504].includes(response.status);
+      // A call gets 500 for outcome_unknown, and 429 for both overloaded and quota_exceeded.
+      isTransient = [429, 500, 502, 503, 504].includes(response.status) && response.headers.get("Quire-Error-Code") !== "quota_exceeded";
       throw new Error(`${path} returned ${response.status}: ${await response.text()}`);
     } catch (error) {
       if (!isTransient || Date.now() > deadline) throw error;

@@ -12,12 +12,15 @@ import (
 	"net/url"
 	"os"
 	"os/exec"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/gateway/publicapi"
 	"github.com/palisade-docs/quire/internal/tools/devcluster"
 )
 
@@ -50,11 +53,54 @@ func startBrowser(t *testing.T, browserPath, pageURL string, results chan<- stri
 	})
 }
 
-func TestBrowserUploadResumesThroughAnotherGateway(t *testing.T) {
+// findBrowser returns the path of Chromium, or skips the test.
+func findBrowser(t *testing.T) string {
 	browserPath, err := exec.LookPath("chromium")
 	if err != nil || testing.Short() {
 		t.Skip("requires chromium on PATH, and no -short")
 	}
+	return browserPath
+}
+
+// addUploadPage serves a page that uploads a file with credential. The returned channel receives its result.
+func addUploadPage(mux *http.ServeMux, credential string) chan string {
+	results := make(chan string, 2)
+	mux.Handle("GET /upload.js", http.FileServer(http.Dir(".")))
+	mux.HandleFunc("GET /{$}", func(writer http.ResponseWriter, _ *http.Request) {
+		fmt.Fprintf(writer, uploadPageFormat, credential)
+	})
+	mux.HandleFunc("POST /result", func(_ http.ResponseWriter, request *http.Request) {
+		result, _ := io.ReadAll(request.Body)
+		results <- string(result)
+	})
+	return results
+}
+
+func TestBrowserUploadResendsAfterAnUnknownOutcomeButNotAtAQuota(t *testing.T) {
+	browserPath, mux := findBrowser(t), http.NewServeMux()
+	results := addUploadPage(mux, "token")
+	var commitCount atomic.Int64
+	refusals := []errcode.Code{errcode.OutcomeUnknown, errcode.Overloaded, errcode.QuotaExceeded}
+	mux.HandleFunc("POST /", func(writer http.ResponseWriter, request *http.Request) {
+		_, _ = io.Copy(io.Discard, request.Body)
+		if request.URL.Path == "/quire.v1.StoreService/Commit" {
+			if index := int(commitCount.Add(1)) - 1; index < len(refusals) {
+				publicapi.WriteError(writer, request, errcode.New(refusals[index], "injected %s", refusals[index]))
+				return
+			}
+		}
+		fmt.Fprint(writer, `{"part": "part", "outcome": {"committed": true}}`)
+	})
+	server := httptest.NewServer(mux)
+	t.Cleanup(server.Close)
+	startBrowser(t, browserPath, server.URL, results)
+	if result := <-results; !strings.Contains(result, "injected quota_exceeded") {
+		t.Fatalf("the page reported %q after %d commits, expected quota_exceeded after %d", result, commitCount.Load(), len(refusals))
+	}
+}
+
+func TestBrowserUploadResumesThroughAnotherGateway(t *testing.T) {
+	browserPath := findBrowser(t)
 	cluster, err := devcluster.Start(context.WithoutCancel(t.Context()), devcluster.Options{Binary: os.Args[0], Directory: t.TempDir(), Progress: io.Discard})
 	requireNoError(t, err)
 	defer cluster.Close()
@@ -68,15 +114,8 @@ func TestBrowserUploadResumesThroughAnotherGateway(t *testing.T) {
 	for _, endpoint := range cluster.GetEndpoints() {
 		nodes = append(nodes, &url.URL{Scheme: "http", Host: endpoint})
 	}
-	mux, results := NewUploadProxy(nodes, &http.Transport{}), make(chan string, 2)
-	mux.Handle("GET /upload.js", http.FileServer(http.Dir(".")))
-	mux.HandleFunc("GET /{$}", func(writer http.ResponseWriter, _ *http.Request) {
-		fmt.Fprintf(writer, uploadPageFormat, token.GetCredential())
-	})
-	mux.HandleFunc("POST /result", func(_ http.ResponseWriter, request *http.Request) {
-		result, _ := io.ReadAll(request.Body)
-		results <- string(result)
-	})
+	mux := NewUploadProxy(nodes, &http.Transport{})
+	results := addUploadPage(mux, token.GetCredential())
 	var partCount, commitCount atomic.Int64
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if request.URL.Path == "/v1/uploads/parts" && partCount.Add(1) == 2 {
