@@ -86,3 +86,38 @@ func TestUnevenStackWithinALineIsOneWord(t *testing.T) {
 	const stack = "(l) Tj 0 -9 Td (o) Tj 0 -9 Td (g) Tj 0 -14.5 Td (i) Tj 0 -9 Td (c) Tj"
 	expectPhrase(t, buildMonospacedPDF("(The heading of this page is wide) Tj 0 -30 Td "+stack+" 12 0 Td (wins) Tj"), Variant{}, "logic wins")
 }
+
+func TestOneLetterWordsWithoutDrawnSpacesFormNoWord(t *testing.T) {
+	body := buildMonospacedPDF("[(the)-600(options)-600(a)-600(b)-600(c)-600(weigh)-600(1)-600(9)-600(8)-600(4)-600(2)] TJ")
+	expectNoPhrase(t, body, "abc", "19842")
+	if terms, err := extractTerms(t, buildArabicPDF("(cde a c d ace) Tj")); err != nil || len(terms) != 5 {
+		t.Errorf("terms %q and error %v, expected 5 terms and no error", terms, err)
+	}
+}
+
+func TestSpacedCodesAndColumnsKeepTheirWords(t *testing.T) {
+	for operators, phrase := range map[string]string{
+		drawLetters("k7x9q2", 12, 0): "k7x9q2",
+		drawLetters("482913", 12, 0): "482913",
+		drawLetters("invoice number", 10, 0) + "40 0 Td " + drawLetters("copy", 15, 0): "invoice number copy",
+		"(to ) Tj 21.6 0 Td " + drawLetters("pay", 14.4, 0):                            "to pay",
+	} {
+		expectPhrase(t, buildMonospacedPDF(operators), Variant{}, phrase)
+	}
+}
+
+func TestEntriesOfAColumnVectorAreTerms(t *testing.T) {
+	expectPhrase(t, buildMonospacedPDF(drawLetters("1984", 0, -14)), Variant{}, "1 9 8 4")
+}
+
+func TestDigitsInNarrowCellsFormNoNumber(t *testing.T) {
+	drawRows := func(rows ...string) (operators string) {
+		for _, row := range rows {
+			operators += drawLetters(row, 12, 0) + fmt.Sprintf("%d -14 Td ", -12*len(row))
+		}
+		return buildMonospacedPDF(operators)
+	}
+	expectNoPhrase(t, drawRows("abcd", "1984", "2025"), "abcd", "1984", "2025")
+	expectNoPhrase(t, drawRows("53817", "26940"), "53817", "26940")
+	expectPhrase(t, drawRows("annual", "report", "2024"), Variant{}, "annual report 2024")
+}

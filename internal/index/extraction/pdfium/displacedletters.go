@@ -88,9 +88,14 @@ func (r *textReader) placeClusters(glyphs []glyph) []placedCluster {
 	return placed
 }
 
-// isDrawnSpace rejects a separator that PDFium has generated, or that sortLine has inserted without an index.
+// isDrawnSpace rejects a separator that sortLine has inserted without an index, or that PDFium has generated without a width.
+// FPDFText_IsGenerated misses those in right-to-left text.
 func (r *textReader) isDrawnSpace(separator glyph) bool {
-	return separator.index > 0 && r.callFunction("FPDFText_IsGenerated", r.textPage, uint64(separator.index)) == 0
+	if separator.index == 0 || r.callFunction("FPDFText_GetLooseCharBox", r.textPage, uint64(separator.index), r.address) == 0 {
+		return false
+	}
+	box, _ := r.module.Memory().Read(uint32(r.address), rectangleBytes)
+	return decodeFloat(box) != decodeFloat(box[8:])
 }
 
 // isSeparatedInText reports whether appendGlyphs keeps separators, which lie between previous and current.

@@ -7,7 +7,7 @@ import (
 	"unicode"
 )
 
-// Distances are in heights of the tallest glyph of a track.
+// Distances are in glyph heights.
 const (
 	// minLetterSpacing and maxLetterSpacing bound the gap between the spaced letters of a word on one baseline.
 	minLetterSpacing, maxLetterSpacing = 0.04, 0.8
@@ -19,12 +19,18 @@ const (
 	stackWordGapFactor = 1.75
 	// minSpacedLetterCount excludes fractions, and pairs of variables or of one-letter words.
 	minSpacedLetterCount = 3
+	// minSpacedCodeLength applies to a word with fewer letters, on one baseline. Stacked digits are mostly an axis or line numbers.
+	minSpacedCodeLength = 5
+	// spacingTolerance is the variation of equal gaps.
+	spacingTolerance = 0.06
 )
 
 // letterTrack is a sequence of clusters on one baseline from left to right, or of stacked clusters from top to bottom.
 type letterTrack struct {
 	clusters  []placedCluster
 	isStacked bool
+	// isGridRow is the result of markGridRows.
+	isGridRow bool
 	// distances[i] is the gap between clusters i and i+1, or the step between their baselines if isStacked.
 	distances []float64
 	// spacing is the distance within a word. It is 0 unless the track has spaced words.
@@ -52,7 +58,11 @@ func listTracks(clusters []placedCluster) (tracks []letterTrack) {
 				break
 			}
 		}
-		tracks = append(tracks, newLetterTrack(clusters[start:end], isStacked))
+		if isStacked {
+			tracks = append(tracks, newStackTrack(clusters[start:end]))
+		} else {
+			tracks = append(tracks, listLineTracks(clusters[start:end])...)
+		}
 	}
 	return tracks
 }
@@ -76,21 +86,31 @@ func isStackedPair(previous, current placedCluster) bool {
 		previous.box.left < current.box.right && current.box.left < previous.box.right
 }
 
-// newLetterTrack sorts clusters in place.
-func newLetterTrack(clusters []placedCluster, isStacked bool) letterTrack {
-	track := letterTrack{clusters: clusters, isStacked: isStacked, distances: make([]float64, len(clusters)-1)}
-	measureDistance := func(a, b placedCluster) float64 { return float64(b.box.left - a.box.right) }
-	comparePositions := func(a, b placedCluster) int { return cmp.Compare(a.box.left, b.box.left) }
-	if isStacked {
-		measureDistance = func(a, b placedCluster) float64 { return a.baseline - b.baseline }
-		comparePositions = func(a, b placedCluster) int { return cmp.Compare(b.baseline, a.baseline) }
-	}
-	slices.SortStableFunc(clusters, comparePositions)
+// newStackTrack sorts clusters in place.
+func newStackTrack(clusters []placedCluster) letterTrack {
+	slices.SortStableFunc(clusters, func(a, b placedCluster) int { return cmp.Compare(b.baseline, a.baseline) })
 	height := slices.MaxFunc(clusters, func(a, b placedCluster) int { return cmp.Compare(a.box.getHeight(), b.box.getHeight()) }).box.getHeight()
-	for index := range track.distances {
-		track.distances[index] = measureDistance(clusters[index], clusters[index+1]) / float64(height)
+	return newLetterTrack(clusters, true, func(a, b placedCluster) float64 { return (a.baseline - b.baseline) / float64(height) })
+}
+
+// listLineTracks sorts line in place, and returns a track for each of its columns, which may differ in spacing.
+func listLineTracks(line []placedCluster) (tracks []letterTrack) {
+	slices.SortStableFunc(line, func(a, b placedCluster) int { return cmp.Compare(a.box.left, b.box.left) })
+	for _, column := range splitClusters(line, func(a, b placedCluster) bool { return measureGap(a, b) > minColumnGap }) {
+		tracks = append(tracks, newLetterTrack(column, false, func(a, b placedCluster) float64 { return float64(measureGap(a, b)) }))
 	}
-	if track.spacing = track.estimateSpacing(); !track.hasSpacedWord() {
+	if slices.ContainsFunc(line, placedCluster.isRightToLeft) {
+		slices.Reverse(tracks)
+	}
+	return tracks
+}
+
+func newLetterTrack(clusters []placedCluster, isStacked bool, measureDistance func(a, b placedCluster) float64) letterTrack {
+	track := letterTrack{clusters: clusters, isStacked: isStacked, distances: make([]float64, len(clusters)-1)}
+	for index := range track.distances {
+		track.distances[index] = measureDistance(clusters[index], clusters[index+1])
+	}
+	if track.spacing = track.estimateSpacing(); track.spacing > 0 && !track.hasSpacedWord() {
 		track.spacing = 0
 	}
 	return track
@@ -101,13 +121,13 @@ func (t *letterTrack) isIsolated(index int, minDistance float64) bool {
 	return (index == 0 || t.distances[index-1] >= minDistance) && (index == len(t.distances) || t.distances[index] >= minDistance)
 }
 
-// isSpacedLetter excludes the scripts whose characters are terms by themselves.
-func (t *letterTrack) isSpacedLetter(index int) bool {
+// isSpacedCharacter excludes the scripts whose characters are terms by themselves.
+func (t *letterTrack) isSpacedCharacter(index int) bool {
 	code := t.clusters[index].box.code
-	return t.isIsolated(index, minLetterSpacing) && unicode.IsLetter(code) && !unicode.In(code, unicode.Han, unicode.Hiragana, unicode.Katakana)
+	return t.isIsolated(index, minLetterSpacing) && isAlphanumeric(code) && !unicode.In(code, unicode.Han, unicode.Hiragana, unicode.Katakana)
 }
 
-// estimateSpacing returns a low quantile of the distances between spaced letters, or 0. Kerning shortens some, and word gaps lengthen others.
+// estimateSpacing returns a low quantile of the distances between spaced characters, or 0. Kerning shortens some, and word gaps lengthen others.
 func (t *letterTrack) estimateSpacing() float64 {
 	maxSpacing := maxLetterSpacing
 	if t.isStacked {
@@ -115,7 +135,7 @@ func (t *letterTrack) estimateSpacing() float64 {
 	}
 	var distances []float64
 	for index, distance := range t.distances {
-		if distance <= maxSpacing && t.isSpacedLetter(index) && t.isSpacedLetter(index+1) {
+		if distance <= maxSpacing && t.isSpacedCharacter(index) && t.isSpacedCharacter(index+1) {
 			distances = append(distances, distance)
 		}
 	}
@@ -127,26 +147,48 @@ func (t *letterTrack) estimateSpacing() float64 {
 }
 
 func (t *letterTrack) hasSpacedWord() bool {
-	letterCount := 0
-	for index := 0; t.spacing > 0 && index < len(t.clusters) && letterCount < minSpacedLetterCount; index++ {
-		switch {
-		case !t.isSpacedLetter(index):
-			letterCount = 0
-		case index > 0 && t.endsWord(index-1):
-			letterCount = 1
-		default:
-			letterCount++
+	for start, end := 0, 0; start < len(t.clusters); start = max(end, start+1) {
+		letterCount := 0
+		for end = start; end < len(t.clusters) && t.isSpacedCharacter(end) && (end == start || !t.endsWord(end-1)); end++ {
+			if unicode.IsLetter(t.clusters[end].box.code) {
+				letterCount++
+			}
+		}
+		if (letterCount >= minSpacedLetterCount || !t.isStacked && end-start >= minSpacedCodeLength) && !t.hasOrdinaryWordGaps(start, end) {
+			return true
 		}
 	}
-	return letterCount == minSpacedLetterCount
+	return false
+}
+
+// hasOrdinaryWordGaps reports whether clusters[start:end] are one-letter words, as in "the options A B C are".
+// Those have their own spacing to a word of touching letters, and no wider gap on the other side.
+func (t *letterTrack) hasOrdinaryWordGaps(start, end int) (hasEqualGap bool) {
+	for _, side := range [][2]int{{start - 1, start - 1}, {end - 1, end}} {
+		distanceIndex, neighborIndex := side[0], side[1]
+		if distanceIndex < 0 || distanceIndex == len(t.distances) {
+			continue
+		}
+		difference := t.distances[distanceIndex] - t.spacing
+		if difference > spacingTolerance || t.hasDrawnSpace(distanceIndex) {
+			return false
+		}
+		hasEqualGap = hasEqualGap || difference > -spacingTolerance && !t.isIsolated(neighborIndex, minLetterSpacing)
+	}
+	return hasEqualGap
+}
+
+// hasDrawnSpace reports whether the file draws a space between the clusters at index and index+1, in either order.
+func (t *letterTrack) hasDrawnSpace(index int) bool {
+	first, second := t.clusters[index], t.clusters[index+1]
+	return first.precedesDrawnSpace && second.index == first.index+1 || second.precedesDrawnSpace && first.index == second.index+1
 }
 
 // endsWord reports whether a word gap follows the cluster at index, which is not the last.
 func (t *letterTrack) endsWord(index int) bool {
 	distance := t.distances[index]
 	switch {
-	// PDFium no longer reports a space as generated once it has reversed the text around it.
-	case t.clusters[index].precedesDrawnSpace && !t.clusters[index].isRightToLeft() && !t.clusters[index+1].isRightToLeft():
+	case t.hasDrawnSpace(index):
 		return true
 	case t.isStacked:
 		return distance > stackWordGapFactor*t.spacing

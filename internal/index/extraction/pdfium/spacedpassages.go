@@ -3,6 +3,7 @@ package pdfium
 import (
 	"slices"
 	"strings"
+	"unicode"
 	"unicode/utf16"
 )
 
@@ -13,6 +14,7 @@ const maxPassageSearchCount = 64
 // between such letters. A passage includes the track before and after them, into which a phrase may continue.
 func (r *textReader) collectSpacedPassages(clusters []placedCluster) {
 	tracks := listTracks(clusters)
+	markGridRows(tracks)
 	for index := 1; index < len(tracks); index++ {
 		tracks[index].inheritSpacing(&tracks[index-1])
 	}
@@ -22,6 +24,9 @@ func (r *textReader) collectSpacedPassages(clusters []placedCluster) {
 	isSpaced := func(track letterTrack) bool { return track.spacing > 0 }
 	var passage []uint16
 	for index, track := range tracks {
+		if track.hasJoinedDigits() {
+			r.spacedPassages = append(r.spacedPassages, formatEntries(track.clusters))
+		}
 		isIncluded := isSpaced(track) || slices.ContainsFunc(tracks[max(0, index-1):min(len(tracks), index+2)], isSpaced) && !track.hasRightToLeftLetter()
 		if isIncluded {
 			passage = track.appendWords(passage)
@@ -34,7 +39,7 @@ func (r *textReader) collectSpacedPassages(clusters []placedCluster) {
 
 // inheritSpacing gives the spacing of neighbor to a track that has only short words or numbers.
 func (t *letterTrack) inheritSpacing(neighbor *letterTrack) {
-	if t.spacing > 0 || neighbor.spacing == 0 {
+	if t.spacing > 0 || t.isGridRow || neighbor.spacing == 0 {
 		return
 	}
 	if len(t.distances) == 0 {
@@ -43,6 +48,21 @@ func (t *letterTrack) inheritSpacing(neighbor *letterTrack) {
 	if t.isStacked == neighbor.isStacked && !slices.ContainsFunc(t.distances, func(distance float64) bool { return distance < neighbor.spacing/3 }) {
 		t.spacing = neighbor.spacing
 	}
+}
+
+// hasJoinedDigits reports whether t is a stack with a digit that the text of the page joins to the cluster above it.
+// That may be a stacked number, or the entries of a vector.
+func (t *letterTrack) hasJoinedDigits() bool {
+	return t.isStacked && slices.ContainsFunc(t.clusters[1:], func(c placedCluster) bool { return !c.isSeparated && unicode.IsDigit(c.box.code) })
+}
+
+// formatEntries returns each cluster as a word.
+func formatEntries(clusters []placedCluster) string {
+	var units []uint16
+	for index := range clusters {
+		units = append(appendClusters(units, clusters[index:index+1]), ' ')
+	}
+	return string(utf16.Decode(units))
 }
 
 func (t *letterTrack) hasRightToLeftLetter() bool {
