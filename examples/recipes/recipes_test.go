@@ -1,9 +1,12 @@
 package recipes
 
 import (
+	"encoding/hex"
 	"errors"
+	"fmt"
 	"io"
 	"maps"
+	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -154,6 +157,37 @@ func TestSyncMirrorReloadsAtAVersionOfAnotherHistory(t *testing.T) {
 			if !maps.Equal(mirror.bodies, expected) {
 				t.Fatalf("the mirror is %+v after a call with an invalid prefix, expected %v", mirror, expected)
 			}
+		}
+	})
+}
+
+func TestSyncMirrorReloadsAfterAPurgeInALaterPage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const directoryCount, objectCount = 10, 60
+		cluster := testcluster.Start(t, testcluster.Options{NodeCount: 6, Init: quire.InitOptions{FaultTolerance: new(1), MaxShardBytes: 64 << 10}})
+		client, mirror := cluster.Connect(), &memoryMirror{bodies: map[string]string{}}
+		_, err := client.SetRetention(t.Context(), "t/", time.Hour)
+		requireNoError(t, err)
+		random := rand.NewChaCha8([32]byte{})
+		for directory := range directoryCount {
+			_, err := client.Transact(t.Context(), func(tx *quire.Tx) error {
+				for index := range objectCount {
+					note := make([]byte, 500)
+					_, _ = random.Read(note)
+					tx.Put(fmt.Sprint("t/", directory, "/", index), nil, quire.WithMetadata(map[string]string{"note": hex.EncodeToString(note)}))
+				}
+				return nil
+			})
+			requireNoError(t, err)
+		}
+		requireNoError(t, SyncMirror(t.Context(), client, "t/", mirror))
+		// The shards split and spread over the nodes, so that the purge is not in the first page.
+		time.Sleep(2 * time.Minute)
+		_, deleteErr := client.DeletePrefix(t.Context(), "t/9/")
+		_, purgeErr := client.Purge(t.Context(), "t/9/")
+		requireNoError(t, errors.Join(deleteErr, purgeErr, SyncMirror(t.Context(), client, "t/", mirror)))
+		if expectedCount := (directoryCount - 1) * objectCount; len(mirror.bodies) != expectedCount {
+			t.Fatalf("the mirror has %d objects, expected %d", len(mirror.bodies), expectedCount)
 		}
 	})
 }

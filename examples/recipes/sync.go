@@ -23,11 +23,17 @@ func SyncMirror(ctx context.Context, client *quire.Client, prefix string, mirror
 	if mirror.GetVersion() == 0 {
 		return reloadMirror(ctx, client, prefix, mirror)
 	}
-	changeSet, err := client.ListChanges(ctx, prefix, mirror.GetVersion())
-	// After a restore, the mirror's version may exceed the cluster's, which is an invalid argument.
+	// A purge can fail any page of the changes. After a restore, the mirror's version may exceed the cluster's, which is an invalid argument.
+	err := applyChanges(ctx, client, prefix, mirror)
 	if errors.Is(err, quire.ErrSnapshotTooOld) || errors.Is(err, quire.ErrInvalidArgument) {
 		return reloadMirror(ctx, client, prefix, mirror)
-	} else if err != nil {
+	}
+	return err
+}
+
+func applyChanges(ctx context.Context, client *quire.Client, prefix string, mirror Mirror) error {
+	changeSet, err := client.ListChanges(ctx, prefix, mirror.GetVersion())
+	if err != nil {
 		return err
 	}
 	snapshot, err := client.SnapshotAt(ctx, changeSet.Version, quire.PinOnlyPrefix(prefix))
