@@ -8,7 +8,11 @@ A model found it by reading, as the five-voter case of [L93](bug-L93-stored-resu
 
 **Rejected on paper.** Requiring every dormant voter after a recovery: the resumption itself would then wait for the dead one.
 
-**What remains.** A restarted dormant voter with the most recent log still counts all voters in order to campaign, as in [W24](bug-W24-resumed-dormant-voter.md). So does a voter of 0.5.0. The model does not mirror this rule, which only counts fewer voters.
+**Second fix.** A restarted dormant voter with the most recent log [campaigns](bug-W24-resumed-dormant-voter.md), and counted every other dormant voter for that. It now counts itself, and those that a restart waits for.
+The model has both rules, and five voters from the state in which such a voter has just restarted. With two further restarts, it finds two leaders of one term without this fix, and no violation with it (405,658 states).
+From the first state, five voters did not finish in 150 s. `TestDormantVoterWithTheMostRecentLogCountsNoOtherDormantVoter` fails without the fix.
+
+**What remains.** A voter of 0.5.0 still counts all dormant voters.
 
 **Cost.** If a voter that took part dies before that return is committed, the command is needed again. No format changes.
 

@@ -31,7 +31,7 @@ The first form no longer asked the witnesses during that wait, so the status adv
 | The same, if it is silent | 3 | 1 | 31,675 | W24's open case |
 
 The new cases take about 60 s of processor time and 2.2 GB. The model has no witnesses and no proof of an image by the commit index, which only refuse more. It has no survey either, so [H60](bug-H60-resumption-without-a-slow-voter.md)
-and [KH22](bug-KH22-voter-in-a-later-term.md) are outside it. Five voters were not explored with a resumption beside dormant ones.
+and [KH22](bug-KH22-voter-in-a-later-term.md) are outside it. Five voters with a resumption beside dormant ones are explored only [from one state](bug-L117-unnamed-dormant-voter-is-counted.md).
 
 **Tests.** `TestStoredResumptionRequiresItsDormantVoter` fails without the fix, and `TestDamagedLogIsUncountedBesideARecoveringForcedDormantVoter` has its second part. On three processes the earlier build answered 404.
 That was one run. With the fix the read got 503 until C ran, and then the object, in both of two runs.

@@ -49,6 +49,17 @@ func (n *Node) suspendDormancies(index uint64) {
 	}
 }
 
+// suspendOwnDormancy makes the node count itself in spite of any dormancy through index. Of the other dormant
+// voters it counts only those that a forced recovery counts, since a restart waits for no further one.
+func (n *Node) suspendOwnDormancy(index uint64, answers answerSet) {
+	if n.forcedIndex == 0 {
+		n.forcedVoters = append(n.listForcedDormantVoters(answers), n.config.NodeID)
+	} else if len(n.forcedVoters) > 0 && !slices.Contains(n.forcedVoters, n.config.NodeID) {
+		n.forcedVoters = append(slices.Clone(n.forcedVoters), n.config.NodeID)
+	}
+	n.forcedIndex = max(n.forcedIndex, index)
+}
+
 // reconcileDormancy proposes the start or the end of one dormancy, and reports whether one is due. The caller
 // leads, and has no uncommitted configuration.
 func (n *Node) reconcileDormancy() bool {

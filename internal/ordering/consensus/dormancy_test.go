@@ -1,8 +1,11 @@
 package consensus_test
 
 import (
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/palisade-docs/quire/internal/ordering/consensus"
 )
@@ -69,5 +72,40 @@ func TestForcedRecoveryRetainsTheLogOfADormantVoter(t *testing.T) {
 		forceRecovery()
 		c.commitValues(1, 0)
 		c.waitForCatchUp(1, 3)
+	})
+}
+
+// Node 4 is the only one to keep the first entry after a forced recovery. A restart would not wait for node 5, so node 4 must not count it.
+func TestDormantVoterWithTheMostRecentLogCountsNoOtherDormantVoter(t *testing.T) {
+	runCluster(t, 5, 5, func(t *testing.T, c *cluster) {
+		c.commitValues(1, 0)
+		c.cutPower(4, 5)
+		time.Sleep(70 * time.Second)
+		c.commitValues(1, 0)
+		c.waitForCatchUp(1, 2, 3)
+		c.cutPower(1, 2, 3)
+		images := []*vfs.MemFS{c.copyDisk(1), c.copyDisk(2)}
+		c.syncDelay = 100 * time.Millisecond
+		c.restartNodes(1, 2, 4)
+		time.Sleep(3 * time.Second)
+		retained := c.getMember(1).GetRecoveryReport().RetainedPosition
+		for _, id := range c.listRunning() {
+			c.requireNoError(c.getMember(id).ForceRecovery(retained))
+		}
+		c.waitUntil("node 4 has an entry of the new leader", 10*time.Second, func() bool { return c.getMember(4).GetRecoveryReport().TermStarts[0].Term > retained.Term })
+		// The leader then has no quorum to commit the end of the dormancy.
+		c.cutPower(1, 2)
+		time.Sleep(time.Second)
+		c.cutPower(4)
+		c.disks[1], c.disks[2], c.syncDelay = images[0], images[1], 0
+		c.restartNodes(1, 2, 3, 4)
+		time.Sleep(10 * time.Second)
+		if leaderID, dormantIDs := c.waitForLeader(), c.getMember(4).GetRecoveryReport().DormantVoters; leaderID != 4 || !slices.Equal(dormantIDs, []uint64{5}) {
+			t.Errorf("node %d leads with the dormant voters %v, expected node 4 with [5]", leaderID, dormantIDs)
+		}
+		c.restartNodes(5)
+		c.commitValues(1, 0)
+		c.waitUntil("no voter is dormant", 10*time.Second, func() bool { return len(c.getMember(5).GetRecoveryReport().DormantVoters) == 0 })
+		c.waitForCatchUp(1, 2, 3, 4, 5)
 	})
 }

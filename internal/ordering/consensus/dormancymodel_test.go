@@ -21,7 +21,7 @@ func (m *membershipModel) expandResumption(state *membershipState) {
 		for i := range m.nodeCount {
 			if node := &s.nodes[i]; m.leftOut>>i&1 == 1 {
 				s.restartNode(i, *node)
-			} else if node.log.getPosition() >= newest.log.getPosition() {
+			} else if m.missesResumption>>i&1 == 0 && node.log.getPosition() >= newest.log.getPosition() {
 				newest = *node
 			}
 		}
@@ -29,7 +29,7 @@ func (m *membershipModel) expandResumption(state *membershipState) {
 		needsDormantVoter := !m.hasQuorum(&newest, ^m.leftOut)
 		for i := range m.nodeCount {
 			node := &s.nodes[i]
-			if m.leftOut>>i&1 == 1 {
+			if (m.leftOut|m.missesResumption)>>i&1 == 1 {
 				continue
 			}
 			if node.hasResumption = true; node.role <= roleLeader {
@@ -38,7 +38,7 @@ func (m *membershipModel) expandResumption(state *membershipState) {
 				node.lostVoters = m.leftOut
 			}
 			if needsDormantVoter {
-				node.forcedIndex = max(node.forcedIndex, newest.log.length)
+				node.forcedIndex, node.unforcedVoters = max(node.forcedIndex, newest.log.length), m.missesResumption
 			}
 		}
 	})
@@ -47,6 +47,28 @@ func (m *membershipModel) expandResumption(state *membershipState) {
 // sharesResumption reports whether one of nodeSet has stored the resumption. The others reach that node only after they have stored it too.
 func (s *membershipState) sharesResumption(nodeSet uint8) bool {
 	return nodeSet&s.selectNodes(func(node *membershipNode) bool { return node.hasResumption }) != 0
+}
+
+// findForcedDormantVoters mirrors listForcedDormantVoters for the answers of responders, whose newest committed configuration is committed.
+func (m *membershipModel) findForcedDormantVoters(state *membershipState, responders, committed uint8) uint8 {
+	if !state.sharesResumption(responders) || committed > state.resumedConfiguration {
+		return 0
+	}
+	return m.dormant[committed] &^ m.leftOut &^ m.missesResumption
+}
+
+// suspendOwnDormancy mirrors the method of Node for node, which has the index i.
+func (m *membershipModel) suspendOwnDormancy(state *membershipState, node *membershipNode, i int, responders uint8) {
+	if node.forcedIndex == 0 && !m.countsAllDormantVoters {
+		var committed uint8
+		for j := range m.nodeCount {
+			committed = max(committed, state.nodes[j].configuration*(responders>>j&1))
+		}
+		for _, dormant := range m.dormant {
+			node.unforcedVoters |= dormant &^ m.findForcedDormantVoters(state, responders, committed)
+		}
+	}
+	node.forcedIndex, node.unforcedVoters = max(node.forcedIndex, node.log.length), node.unforcedVoters&^(1<<i)
 }
 
 // findUncountedVoters mirrors listUncountedVoters.
@@ -61,6 +83,19 @@ func (m *membershipModel) findUncountedVoters(state *membershipState, required, 
 // newResumptionBounds gives bounds a plan in which C is dormant from the start until one later entry. A resumption may leave out B.
 func newResumptionBounds(bounds membershipBounds) membershipBounds {
 	bounds.plan, bounds.dormant[1], bounds.startsAt, bounds.leftOut = []uint8{0b111, 0b111, 0b111}, 0b100, 1, 0b010
+	return bounds
+}
+
+// newFiveVoterResumptionBounds gives bounds a plan in which D and E stay dormant. A resumption has left out C, and counted D but not E.
+// D has then been elected, and has restarted as the only voter with its entry.
+func newFiveVoterResumptionBounds(bounds membershipBounds) membershipBounds {
+	bounds.plan, bounds.dormant[1], bounds.startsAt = []uint8{0b11111, 0b11111}, 0b11000, 1
+	bounds.leftOut, bounds.missesResumption = 0b00100, 0b10000
+	bounds.firstSteps = []modelStep{
+		{"proposes the next configuration", 0, 0}, {"replicates to", 0, 1}, {"replicates to", 0, 2}, {"replicates to", 0, 1}, {"replicates to", 0, 2},
+		{"replicates to", 0, 3}, {"replicates to", 0, 4}, {"is left out by a resumption", 2, 2},
+		{"campaigns", 3, 3}, {"gets a vote from", 3, 0}, {"gets a vote from", 3, 1}, {"restarts", 3, 3},
+	}
 	return bounds
 }
 
@@ -80,6 +115,11 @@ func TestRecoveryRuleBesideDormantAndDamagedVoters(t *testing.T) {
 		// The left-out voter has not stored the resumption, as in TestKnownIssueImageAndLeftOutVoterSkipAResumedDormantVoter.
 		"resumption and image, the dormant voter is silent": {
 			bounds: newResumptionBounds(membershipBounds{maxTerm: 3, maxRestarts: 1, exceedsFaultModel: true}), isUnsafe: true,
+		},
+		"five voters, resumption":          {bounds: newFiveVoterResumptionBounds(membershipBounds{maxTerm: 3, maxRestarts: 3})},
+		"five voters, resumption, 4 terms": {bounds: newFiveVoterResumptionBounds(membershipBounds{maxTerm: 4, maxRestarts: 3}), isLarge: true},
+		"five voters, resumption, all dormant voters are counted": {
+			bounds: newFiveVoterResumptionBounds(membershipBounds{maxTerm: 3, maxRestarts: 3, countsAllDormantVoters: true}), isUnsafe: true,
 		},
 		"resumption, its dormant voter is skipped": {bounds: newResumptionBounds(membershipBounds{maxTerm: 3, maxRestarts: 1, skipsResumedVoters: true}), isUnsafe: true},
 		"resumption, 2 restarts":                   {bounds: newResumptionBounds(membershipBounds{maxTerm: 3, maxRestarts: 2}), isLarge: true},

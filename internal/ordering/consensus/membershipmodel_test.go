@@ -1,6 +1,7 @@
 package consensus_test
 
 import (
+	"fmt"
 	"math/bits"
 	"slices"
 )
@@ -31,6 +32,10 @@ type membershipBounds struct {
 	startsAt uint8
 	// leftOut is the set of voters that one resumption may leave out. They count as faulty until they have stored it.
 	leftOut uint8
+	// missesResumption is the set of dormant voters that take no part in it.
+	missesResumption uint8
+	// firstSteps lead to the state at which the exploration begins.
+	firstSteps []modelStep
 	// exceedsFaultModel allows a minority of old images in addition to those voters.
 	exceedsFaultModel bool
 	// awaitsDormantVoters restricts the admissions without a leader to those in which the dormant voters answer.
@@ -40,6 +45,8 @@ type membershipBounds struct {
 	// The remaining fields weaken the rule.
 	ignoresDormantFloor, ignoresRepairBounds, skipsResumedVoters bool
 	ignoresNewerConfigurations, ignoresCommittedConfiguration    bool
+	// countsAllDormantVoters lets a dormant voter with the most recent log count the other dormant ones.
+	countsAllDormantVoters bool
 	// countsUntilCommitted and countsBeforeCommitted count a voter while the start or the end of its dormancy is uncommitted.
 	countsUntilCommitted, countsBeforeCommitted bool
 	// countsStalledVoters lets a follower acknowledge the end of a dormancy from its memory, and then recover as after a restart.
@@ -87,6 +94,8 @@ type membershipNode struct {
 	isCommitted, isFaulty bool
 	// forcedIndex mirrors Node.forcedIndex, and lostVoters lossRecovery.confirmedIDs. A restart clears both.
 	forcedIndex, lostVoters uint8
+	// unforcedVoters are the dormant voters that Node.forcedVoters omits.
+	unforcedVoters uint8
 	// hasResumption is set once the node has stored the resumption. An old image lacks it.
 	hasResumption bool
 	// repairBound is the position that the log had before damage, until the node has reached its floor.
@@ -171,6 +180,7 @@ func (m *membershipModel) getDormantVoters(node *membershipNode) (nodeSet uint8)
 		if forced.length == 0 || configuration > forced.getLastEntry().configuration {
 			nodeSet |= m.dormant[configuration]
 		}
+		nodeSet |= m.dormant[configuration] & node.unforcedVoters
 	}
 	return nodeSet
 }
@@ -326,7 +336,7 @@ func (m *membershipModel) expandAdmissions(state *membershipState, i int) {
 			node.followTerm(max(node.term, term))
 			node.closedTerm, node.floor, node.lostVoters, node.repairBound = node.term, floor, 0, min(node.repairBound, floor)
 			if activeFloor < floor && node.log.getPosition() == floor {
-				node.forcedIndex = max(node.forcedIndex, node.log.length)
+				m.suspendOwnDormancy(state, node, i, responders)
 			}
 			node.checkFloor()
 		})
@@ -347,7 +357,7 @@ func (m *membershipModel) expandAdmissions(state *membershipState, i int) {
 	}
 }
 
-// evaluateAnswers mirrors listAbsentVoters, listForcedDormantVoters, findBounds and getBounds.
+// evaluateAnswers mirrors listAbsentVoters, findBounds and getBounds.
 func (m *membershipModel) evaluateAnswers(state *membershipState, asker int, responders uint8) (term, floor, activeFloor uint8, isSufficient bool) {
 	var committed, newest, mapConfiguration uint8
 	// A seed that the asker knows as a present or former member need not answer.
@@ -377,8 +387,8 @@ func (m *membershipModel) evaluateAnswers(state *membershipState, asker int, res
 			}
 		}
 	}
-	if state.sharesResumption(responders) && committed <= state.resumedConfiguration && !m.skipsResumedVoters {
-		required |= m.dormant[committed] &^ m.leftOut
+	if !m.skipsResumedVoters {
+		required |= m.findForcedDormantVoters(state, responders, committed)
 	}
 	absent := required&^responders | m.findUncountedVoters(state, required, responders, m.plan[committed], activeFloor)
 	if m.awaitsDormantVoters {
@@ -401,5 +411,16 @@ func checkMembershipModel(bounds membershipBounds) (stateCount int, trace []stri
 		initial.nodes[i] = membershipNode{term: 1, closedTerm: 1, log: initial.committed}
 	}
 	initial.nodes[0].role, initial.nodes[0].isCommitted = roleLeader, true
+	for _, firstStep := range bounds.firstSteps {
+		previous := initial
+		expandState(&previous, func(next *membershipState, step modelStep) {
+			if step == firstStep {
+				initial = *next
+			}
+		})
+		if initial == previous {
+			panic(fmt.Sprintf("step %v of firstSteps is not enabled", firstStep))
+		}
+	}
 	return exploreStates(initial, expandState, func(state *membershipState) membershipState { return *state }, (*membershipState).findViolation)
 }

@@ -164,7 +164,7 @@ func (n *Node) runQueryRound(ctx context.Context) {
 			term, floor := answers.findBounds()
 			if _, activeFloor := answers.getBounds(); activeFloor.IsBefore(floor) && n.getOwnPosition() == floor {
 				// No active voter reaches the floor, so this one must campaign.
-				n.forcedIndex = max(n.forcedIndex, floor.Index)
+				n.suspendOwnDormancy(floor.Index, answers)
 			}
 			if !r.isAdmitted && answers.findConfirmedLeader() == nil {
 				r.restartTerm = term
