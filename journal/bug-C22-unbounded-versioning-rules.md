@@ -12,3 +12,4 @@
 **Cost.** The first new rule of a commit sums the table. One tenant's buckets can use up the limit for all.
 
 **Tests.** `TestNewVersioningRuleIsRefusedAboveTheMemoryLimit`, `TestNewReplicaCopiesTheHorizonsOfManyRulesInSeveralResponses`. Neither case ran on real processes.
+The second test at first passed without the receiver's split: it measured no response, and its pages of 64 bytes split the transfer anyway. It now has larger pages, measures each response, and fails without the split.

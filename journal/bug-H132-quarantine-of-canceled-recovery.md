@@ -7,6 +7,8 @@ The missing voter returned, which canceled the recovery. The stores were readabl
 
 **Fix.** A history with any discarded recoveries added counts as that history, since they have dropped nothing.
 
-**What remains.** By reading, a store also stays in quarantine if the node's set was replaced by another that does not contain its recoveries as a prefix. Nothing deletes it while the shard is unavailable.
+**What remains.** A store also stays in quarantine if the node's set was replaced by another that does not contain its recoveries as a prefix. Nothing deletes it while the shard is unavailable.
+`TestKnownIssueStoreStaysQuarantinedAfterItsRecoveryIsReplaced` shows it: the voters return on disks from before an interrupted command, while all replicas are unreadable.
+The identity would have to keep each replaced set with the version that it shares. That was not attempted.
 
 **Test.** `TestQuarantinedStoreIsRestoredAfterACanceledRecovery` fails without the fix. The tester's script passed in its one run.

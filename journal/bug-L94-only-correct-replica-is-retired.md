@@ -13,4 +13,4 @@ Both were accepted, and the node then advised emptying its disk, which had the o
 
 **Later fixes.** The wrong replicas [refuse reads and lower the tolerance](bug-W135-lacking-replica-answers-reads.md), and [no move drops the correct one](bug-L116-move-drops-only-correct-replica.md).
 
-**Tests.** `TestOnlyReplicaThatLacksNoKeysIsNeitherRemovedNorReplaced` and `TestReportHasTheLackingRanges`. The tester's script passed in its one run, with the unmounted volume. Its form with `cluster remove` was not rerun.
+**Tests.** `TestOnlyReplicaThatLacksNoKeysIsNeitherRemovedNorReplaced` and `TestReportHasTheLackingRanges`. They fail without the check of a removal, without that of a replacement, and without the field. The tester's script passed in its one run, with the unmounted volume. Its form with `cluster remove` was not rerun.

@@ -14,7 +14,8 @@ The aliases that the cluster named meanwhile stay valid.
 | Let a new voter take the leadership at once | Rejected on paper. 0.5.0 accepts no request for a transfer, and a campaign under load deposes the leader without winning |
 | Refuse the automatic return too | Rejected. Five voters must return beside one empty disk |
 
-**What remains.** After an automatic return with such a leader, those versions are refused until a voter of this release leads. The error names an alias. No test runs two releases through that return.
+**What remains.** No fix of the following case was attempted, and none is shown to be impossible. It refuses reads, and loses nothing. If the voter of 0.5.0 has the only longest log, Raft elects no other,
+and only that leader can change the map. Left to try: a voter of this release could withhold its vote from one of 0.5.0 with an equal log, or each node could correct the gap in its own copy of the map. After an automatic return with such a leader, those versions are refused until a voter of this release leads. The error names an alias. No test runs two releases through that return.
 A model-made script with random mixes of both releases showed such a gap in 2 of 20 rounds, both automatic, and lost nothing. That figure understates it: a later model-made test met the gap in three consecutive automatic returns of a mixed cluster.
 Expect it whenever a voter of 0.5.0 has a longest log. In the simulator, such a voter beat a new one with an equal log in about 7 of 10 elections.
 `TestKnownIssueVoterOfTheEarlierReleaseLeadsAfterAnAutomaticReturn` shows that election. It cannot show the refusals, since its voter only reports the earlier release.

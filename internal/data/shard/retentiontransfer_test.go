@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"sync/atomic"
@@ -58,6 +59,9 @@ func TestNewReplicaCopiesALargeRetentionTableInPages(t *testing.T) {
 func TestNewReplicaCopiesTheHorizonsOfManyRulesInSeveralResponses(t *testing.T) {
 	runCluster(t, 2, []shardSpec{newShard("", 1)}, func(t *testing.T, c *testCluster) {
 		const ruleCount, prefixBytes, maxResponseBytes = 2500, 200, 300 << 10
+		// The receiver copies the rows after each savedPageCount pages of keys, so all keys must fit into those.
+		c.options.TransferPageBytes = 32 << 10
+		c.startNode(1, c.stopNode(1))
 		descriptor := (&object.Descriptor{Metadata: retention.FormatRuleMetadata(3_600_000)}).Append(nil)
 		rules, writes := make([]object.Mutation, ruleCount), make([]object.Mutation, ruleCount)
 		for index := range rules {
@@ -72,6 +76,14 @@ func TestNewReplicaCopiesTheHorizonsOfManyRulesInSeveralResponses(t *testing.T) 
 				t.Errorf("the horizons of a part have %d bytes, expected at most %d", response.SizeVT(), maxResponseBytes)
 			}
 		}
+		source := c.replicas[1]
+		exportMethod.Handle(c.Environments[1].Server, func(ctx context.Context, request *shardpb.ExportRequest) (*shardpb.ExportResponse, error) {
+			response, err := source.handleExport(ctx, request)
+			if byteCount := response.SizeVT(); byteCount > maxResponseBytes {
+				t.Errorf("a response to the new replica has %d bytes, expected at most %d", byteCount, maxResponseBytes)
+			}
+			return response, err
+		})
 		c.setShards(newShard("", 1, 2))
 		c.waitUntilConverged()
 		rowCount := 0

@@ -8,6 +8,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/node"
 	"github.com/palisade-docs/quire/internal/testing/faultfs"
+	"github.com/palisade-docs/quire/internal/testing/knownissue"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
@@ -142,6 +143,35 @@ func TestQuarantinedStoreIsRestoredAfterACanceledRecovery(t *testing.T) {
 		if names, _ := f.GetFS(storageIndexes[0]).List(testcluster.DataDirectory + "/shard"); !strings.Contains(strings.Join(names, " "), "store.damaged-") {
 			f.t.Fatalf("the replica has the files %v, expected a store that is quarantined under the recovery", names)
 		}
+		setReadErrors(false)
+		f.restartStorageAfterPowerLoss()
+		f.requireObjects()
+	})
+}
+
+// The voters return on disks from before the interrupted command, so the storage nodes replace their set of recoveries without discarding one.
+func TestKnownIssueStoreStaysQuarantinedAfterItsRecoveryIsReplaced(t *testing.T) {
+	knownissue.ExpectFailure(t, "has a wrong body, or error unavailable")
+	runQuarantineCluster(t, func(f *fixture, setReadErrors func(bool)) {
+		time.Sleep(returnTimeout)
+		f.CutPower(f.listIndexesExcept()...)
+		firstImage, secondImage := f.CopyDisk(1), f.CopyDisk(2)
+		f.restartNodes(f.listIndexesExcept(0)...)
+		time.Sleep(returnTimeout)
+		admin := f.Connect(1)
+		plan, err := admin.PlanRecovery(f.t.Context())
+		f.requireNoError(err)
+		ctx, cancel := context.WithTimeout(f.t.Context(), 2*time.Second)
+		defer cancel()
+		_ = admin.ForceRecovery(ctx, plan, plan.SilentEndpoints...) // The timeout interrupts it before it forces a voter.
+		f.CutPower(f.listIndexesExcept()...)
+		f.ReplaceDisk(1, firstImage)
+		f.ReplaceDisk(2, secondImage)
+		f.restartNodes(0, 1, 2)
+		time.Sleep(returnTimeout)
+		setReadErrors(true)
+		f.restartNodes(storageIndexes...)
+		time.Sleep(time.Minute)
 		setReadErrors(false)
 		f.restartStorageAfterPowerLoss()
 		f.requireObjects()
