@@ -19,12 +19,12 @@ Right-to-left letters also make the file `partial`, since Calc stacks them downw
 
 Rejected: stacks by position alone, which would join the cells of every table column; and joining in the first reading, which would lose the letters of a vector or a table.
 
-**Cost.** Three or more single letters that are close together also match as one word: a column vector `x y z`, a font table, or narrow cells. So do five digits in a single such row, and digits in a column below letters.
+**Cost.** Three or more single letters that are close together also match as one word: a column vector `x y z`, a font table, or narrow cells. Digits among or below such letters join them.
 Right-to-left letters of that kind make the file `partial`. Of 100 other files from Chromium, LibreOffice, pdflatex, cairo and the TeX manuals, none lost a term. Most of those that gained one were built with single letters in cells or lines.
 The extraction time did not change measurably.
 
-**Remaining** (`TestKnownIssueShortSpacedWordIsMissed`). A stacked or spaced word of two letters, or a number of up to four digits, is missed unless it is beside a longer such word: it looks like a fraction or like variables.
-So are equally long spaced codes whose characters stand exactly above each other, and the wider of two spacings within one column of a line. Horizontal gaps above 0.8 line heights separate words.
+**Remaining** (`TestKnownIssueShortSpacedWordIsMissed`). A stacked or spaced word of two letters, or a number, is missed unless it is beside a longer such word: it looks like a fraction, variables or cells.
+So are equally long spaced codes with under three letters whose characters stand exactly above each other, and the wider of two spacings within one column of a line. Horizontal gaps above 0.8 line heights separate words.
 A spaced Latin word in parentheses within Arabic text was missed in the tester's run, and was not examined. PDFium itself joins the digits of a column vector, which so also match as one number.
 
 **Tests.** `TestUprightVerticalTextKeepsItsWords`, `TestTextWithLetterSpacingKeepsItsWords` and `TestStackedOrSpacedRightToLeftLettersAreReadAsPartial` fail without the fix.
@@ -40,5 +40,8 @@ A model-made tester found these. All but the last two were regressions.
 | Rows of single digits in a narrow table | They matched as numbers | Rows whose characters align exactly are a grid | `TestDigitsInNarrowCellsFormNoNumber` |
 | `the options A B C have`, from pdflatex | The letters, and digits in that line, were joined | Gaps that equal those to the adjacent words are word gaps | `TestOneLetterWordsWithoutDrawnSpacesFormNoWord` |
 | Three one-letter words in Arabic or Hebrew | `partial`, and a false word | A drawn space is recognized by its width | The same |
-| Two spacings in a page header; a spaced code | Missed | A track for each column; five letters or digits form a word | `TestSpacedCodesAndColumnsKeepTheirWords` |
+| Two spacings in a page header; a spaced code | Missed | A track for each column; five characters with a letter form a word | `TestSpacedCodesAndColumnsKeepTheirWords` |
 | The digits of a column vector, also in 0.5.0 | Only found as one number | A reading with separate entries | `TestEntriesOfAColumnVectorAreTerms` |
+
+The tester broke that correction too. It took five digits for a number, also in Hebrew prose and in tables with empty cells, so a code now needs a letter. It lost spaced small capitals,
+a subtitle beside a large title, and aligned lines such as `ROOM 101`. Gaps are now measured in a track's median height, and a grid needs a row without a word (`TestSpacedLettersOfTwoSizesKeepTheirWords`).

@@ -98,7 +98,6 @@ func TestOneLetterWordsWithoutDrawnSpacesFormNoWord(t *testing.T) {
 func TestSpacedCodesAndColumnsKeepTheirWords(t *testing.T) {
 	for operators, phrase := range map[string]string{
 		drawLetters("k7x9q2", 12, 0): "k7x9q2",
-		drawLetters("482913", 12, 0): "482913",
 		drawLetters("invoice number", 10, 0) + "40 0 Td " + drawLetters("copy", 15, 0): "invoice number copy",
 		"(to ) Tj 21.6 0 Td " + drawLetters("pay", 14.4, 0):                            "to pay",
 	} {
@@ -119,5 +118,16 @@ func TestDigitsInNarrowCellsFormNoNumber(t *testing.T) {
 	}
 	expectNoPhrase(t, drawRows("abcd", "1984", "2025"), "abcd", "1984", "2025")
 	expectNoPhrase(t, drawRows("53817", "26940"), "53817", "26940")
+	expectNoPhrase(t, drawRows("19842 ", " 24891"), "19842", "24891")
+	expectPhrase(t, drawRows("room 101", "desk 202"), Variant{}, "room 101 desk 202")
 	expectPhrase(t, drawRows("annual", "report", "2024"), Variant{}, "annual report 2024")
+}
+
+func TestSpacedLettersOfTwoSizesKeepTheirWords(t *testing.T) {
+	drawSmallCaps := func(word string) string {
+		return "/F1 16 Tf " + drawLetters(word[:1], 14.6, 0) + "/F1 10 Tf " + drawLetters(word[1:], 11, 0) + "9 0 Td "
+	}
+	expectPhrase(t, buildMonospacedPDF(drawSmallCaps("chapter")+drawSmallCaps("seven")), Variant{}, "chapter seven")
+	title := "/F1 40 Tf " + drawLetters("northwind", 26, 0) + "/F1 10 Tf 40 0 Td " + drawLetters("annual", 11, 0)
+	expectPhrase(t, buildMonospacedPDF(title), Variant{}, "northwind annual")
 }

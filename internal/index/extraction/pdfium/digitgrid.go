@@ -13,14 +13,14 @@ const (
 	alignmentTolerance = 0.03
 )
 
-// markGridRows clears the spacing of the rows of a table whose narrow cells hold one character each, some of them digits.
+// markGridRows clears the spacing of the rows of a table whose narrow cells hold one character each, mostly digits.
 // Unlike two lines of spaced text, such rows have all their characters exactly above each other.
 func markGridRows(tracks []letterTrack) {
 	cells := make([][]glyph, len(tracks))
 	for index := range tracks {
 		cells[index] = tracks[index].listCells()
 		for previous := max(0, index-maxRowDistance); previous < index && len(cells[index]) > 1; previous++ {
-			if slices.EqualFunc(cells[previous], cells[index], isAligned) && (hasDigit(cells[previous]) || hasDigit(cells[index])) {
+			if slices.EqualFunc(cells[previous], cells[index], isAligned) && (isNumericRow(cells[previous]) || isNumericRow(cells[index])) {
 				tracks[previous].spacing, tracks[previous].isGridRow = 0, true
 				tracks[index].spacing, tracks[index].isGridRow = 0, true
 			}
@@ -44,6 +44,13 @@ func isAligned(a, b glyph) bool {
 	return min(math.Abs(left), math.Abs(right), math.Abs(left+right)/2) < alignmentTolerance*float64(a.getHeight())
 }
 
-func hasDigit(glyphs []glyph) bool {
-	return slices.ContainsFunc(glyphs, func(g glyph) bool { return unicode.IsDigit(g.code) })
+// isNumericRow reports whether cells has a digit, and too few letters for a word.
+func isNumericRow(cells []glyph) bool {
+	letterCount := 0
+	for _, cell := range cells {
+		if unicode.IsLetter(cell.code) {
+			letterCount++
+		}
+	}
+	return letterCount < min(len(cells), minSpacedLetterCount)
 }

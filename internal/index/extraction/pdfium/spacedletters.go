@@ -7,7 +7,7 @@ import (
 	"unicode"
 )
 
-// Distances are in glyph heights.
+// Distances are in the median height of the glyphs of a track. Small capitals have the spacing of the large ones.
 const (
 	// minLetterSpacing and maxLetterSpacing bound the gap between the spaced letters of a word on one baseline.
 	minLetterSpacing, maxLetterSpacing = 0.04, 0.8
@@ -19,7 +19,7 @@ const (
 	stackWordGapFactor = 1.75
 	// minSpacedLetterCount excludes fractions, and pairs of variables or of one-letter words.
 	minSpacedLetterCount = 3
-	// minSpacedCodeLength applies to a word with fewer letters, on one baseline. Stacked digits are mostly an axis or line numbers.
+	// minSpacedCodeLength applies to a word of letters and digits on one baseline. Digits alone are mostly cells, page links or an axis.
 	minSpacedCodeLength = 5
 	// spacingTolerance is the variation of equal gaps.
 	spacingTolerance = 0.06
@@ -89,15 +89,17 @@ func isStackedPair(previous, current placedCluster) bool {
 // newStackTrack sorts clusters in place.
 func newStackTrack(clusters []placedCluster) letterTrack {
 	slices.SortStableFunc(clusters, func(a, b placedCluster) int { return cmp.Compare(b.baseline, a.baseline) })
-	height := slices.MaxFunc(clusters, func(a, b placedCluster) int { return cmp.Compare(a.box.getHeight(), b.box.getHeight()) }).box.getHeight()
-	return newLetterTrack(clusters, true, func(a, b placedCluster) float64 { return (a.baseline - b.baseline) / float64(height) })
+	return newLetterTrack(clusters, true, func(a, b placedCluster) float64 { return a.baseline - b.baseline })
 }
 
 // listLineTracks sorts line in place, and returns a track for each of its columns, which may differ in spacing.
 func listLineTracks(line []placedCluster) (tracks []letterTrack) {
 	slices.SortStableFunc(line, func(a, b placedCluster) int { return cmp.Compare(a.box.left, b.box.left) })
-	for _, column := range splitClusters(line, func(a, b placedCluster) bool { return measureGap(a, b) > minColumnGap }) {
-		tracks = append(tracks, newLetterTrack(column, false, func(a, b placedCluster) float64 { return float64(measureGap(a, b)) }))
+	startsColumn := func(a, b placedCluster) bool {
+		return b.box.left-a.box.right > minColumnGap*min(a.box.getHeight(), b.box.getHeight())
+	}
+	for _, column := range splitClusters(line, startsColumn) {
+		tracks = append(tracks, newLetterTrack(column, false, func(a, b placedCluster) float64 { return float64(b.box.left - a.box.right) }))
 	}
 	if slices.ContainsFunc(line, placedCluster.isRightToLeft) {
 		slices.Reverse(tracks)
@@ -107,8 +109,13 @@ func listLineTracks(line []placedCluster) (tracks []letterTrack) {
 
 func newLetterTrack(clusters []placedCluster, isStacked bool, measureDistance func(a, b placedCluster) float64) letterTrack {
 	track := letterTrack{clusters: clusters, isStacked: isStacked, distances: make([]float64, len(clusters)-1)}
+	heights := make([]float32, len(clusters))
+	for index, cluster := range clusters {
+		heights[index] = cluster.box.getHeight()
+	}
+	slices.Sort(heights)
 	for index := range track.distances {
-		track.distances[index] = measureDistance(clusters[index], clusters[index+1])
+		track.distances[index] = measureDistance(clusters[index], clusters[index+1]) / float64(heights[len(heights)/2])
 	}
 	if track.spacing = track.estimateSpacing(); track.spacing > 0 && !track.hasSpacedWord() {
 		track.spacing = 0
@@ -154,7 +161,7 @@ func (t *letterTrack) hasSpacedWord() bool {
 				letterCount++
 			}
 		}
-		if (letterCount >= minSpacedLetterCount || !t.isStacked && end-start >= minSpacedCodeLength) && !t.hasOrdinaryWordGaps(start, end) {
+		if (letterCount >= minSpacedLetterCount || letterCount > 0 && !t.isStacked && end-start >= minSpacedCodeLength) && !t.hasOrdinaryWordGaps(start, end) {
 			return true
 		}
 	}
