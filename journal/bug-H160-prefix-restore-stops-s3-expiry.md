@@ -7,4 +7,5 @@
 **Fix.** The removal of date records reads through the fence: a closed period covers every later write, also that of a restore. The expiry continues after the error of an upload of 0.1.0, whose record is an ordinary key.
 An upload of that release that has no stamp yet still waits for the end of every restore, since only a search of all keys finds it.
 
-**Tests.** `TestRestoreOfAPrefixDelaysTheRemovalOfNoDateRecord` and `TestRestoreOfAPrefixDelaysTheExpiryOfNoHiddenUpload` fail without the fix. Only the simulator has shown it.
+**Tests.** `TestRestoreOfAPrefixDelaysTheRemovalOfNoDateRecord` and `TestRestoreOfAPrefixDelaysTheExpiryOfNoHiddenUpload` fail without the fix.
+On a real node and gateway, two date records remained 19 minutes into a fence before the fix, and none after it (one run each). The uploads ran only in the simulator.

@@ -9,3 +9,4 @@ A sweep then merged the purge into the long retention, since it took an equal ve
 **Fix.** The bound has the lowest version and the lowest time of all covering retentions. A sweep merges no purge into an enclosing retention with an earlier time. No cost.
 
 **Tests.** `TestPurgeOfAnUnwrittenPrefixLeavesTheHistoryOfALongerNestedRetention` and `TestMergeOfAPurgeRaisesTheTimeOfNoEnclosingRetention` fail without the fix.
+The tester's script passes with its 8 minutes of sweeps (one run).

@@ -12,3 +12,4 @@ A replica that lacked an acknowledged purge also returned purged ones. The clien
 **Cost.** A read round for such a request.
 
 **Tests.** `TestFirstPageOfChangesAtAStatedSnapshotAppliesLaterErasures` and `TestFirstPageOfChangesAtAStatedSnapshotAppliesAPurgeThatTheReplicaLacks` fail without the fix.
+A real node listed an erased S3 version before the fix, and refused the page after it.

@@ -57,6 +57,16 @@ func (s *entryStream) peekSuffix(ctx context.Context) (string, error) {
 	return s.entries[0].Key[len(s.options.Prefix):], nil
 }
 
+// checkRemainder returns the refusal of a purge or a horizon in the part that is not loaded.
+func (s *entryStream) checkRemainder(ctx context.Context) error {
+	if s.options.Range.IsEmpty() {
+		return nil
+	}
+	options := s.options
+	options.IsHistoryOnly = s.shards.isHistoryOnly
+	return s.shards.router.CheckListing(shard.WithHistoryScope(ctx, s.scope), s.version, options)
+}
+
 // skipToSuffix consumes the entries below suffix, without loading them.
 func (s *entryStream) skipToSuffix(suffix string) {
 	key := s.options.Prefix + suffix
@@ -162,11 +172,15 @@ func (r revertPlan) planWrites(ctx context.Context, pinSource sourcePinner) erro
 			return err
 		}
 	}
-	if keyCount == 0 && len(w.past.Start) == 0 {
+	r.addDependencies(readRange)
+	switch {
+	case len(w.past.Start) > 0:
+		return nil
+	case keyCount == 0:
 		return errcode.New(errcode.NotFound, "%q has no object at version %d", w.key, w.past.Version)
 	}
-	r.addDependencies(readRange)
-	return nil
+	// A first batch must not commit if a later one would be refused.
+	return sources.checkRemainder(ctx)
 }
 
 // addDependencies makes a write in readRange, a purge or an erasure after the snapshot abort the commit.

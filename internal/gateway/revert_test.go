@@ -396,6 +396,45 @@ func TestKnownIssueStoppedRevertAtTheQuotaLosesEditedMoves(t *testing.T) {
 	})
 }
 
+// requireRevertRefusedWithoutEffect takes a prefix t/ whose directory t/a/ is empty, and had more objects at version than one batch writes.
+func (f *fixture) requireRevertRefusedWithoutEffect(version keyspace.Version) {
+	_, err := f.client.RevertPrefix(f.Context(), "t/", version, quire.RevertInBatches())
+	requireErrorIs(f.T, err, quire.ErrSnapshotTooOld)
+	if objectCount := f.getByteCount("t/a/"); objectCount > 0 {
+		f.Fatalf("the refused revert has written %d objects, expected none", objectCount)
+	}
+}
+
+func TestBatchedRevertAroundAPurgeOnOtherNodesHasNoEffect(t *testing.T) {
+	runWithOptions(t, testcluster.Options{NodeCount: 4, Init: quire.InitOptions{FaultTolerance: new(0), MaxShardBytes: 256 << 10}}, func(f *fixture) {
+		f.enableVersioning("t/")
+		f.putNumberedKeys("t/a/", 10_100, "a")
+		f.putNumberedKeys("t/m/", 20_000, "m")
+		version := f.putNumberedKeys("t/z/", 1, "z")
+		time.Sleep(time.Minute)
+		_, err := f.client.DeletePrefix(f.Context(), "t/a/")
+		requireErrorIs(f.T, err, nil)
+		f.putNumberedKeys("t/z/", 1, "")
+		_, err = f.client.Purge(f.Context(), "t/z/")
+		requireErrorIs(f.T, err, nil)
+		f.requireRevertRefusedWithoutEffect(version)
+	})
+}
+
+func TestKnownIssueBatchedRevertCommitsBatchesBeforeAnErasedObject(t *testing.T) {
+	knownissue.ExpectFailure(t, "the refused revert has written")
+	runWithOptions(t, testcluster.Options{NodeCount: 1}, func(f *fixture) {
+		f.enableVersioning("t/")
+		f.putNumberedKeys("t/a/", 25_000, "a")
+		version := f.commitWrites(newPut("t/z", "erased"))
+		_, err := f.client.DeletePrefix(f.Context(), "t/a/")
+		requireErrorIs(f.T, err, nil)
+		f.commitWrites(newPut("t/z", "current"))
+		f.commitWrites(newErasure("t/z", version))
+		f.requireRevertRefusedWithoutEffect(version)
+	})
+}
+
 // maxSearchedKeyCount is the keys of one batch, and those that it searches after them.
 const maxSearchedKeyCount = 350_000
 

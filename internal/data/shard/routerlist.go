@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
@@ -87,6 +89,23 @@ func (r *Router) List(ctx context.Context, version uint64, options ListOptions) 
 	}
 	page.HasReachedMaxBytes = options.MaxBytes <= 0
 	return page, nil
+}
+
+// maxParallelCheckCount bounds the concurrent calls of CheckListing.
+const maxParallelCheckCount = 16
+
+// CheckListing returns the refusal that a later page of options.Range at version would get for a purge or a horizon.
+// A replica checks only the keys that it holds, so this lists at most one entry of each stripe.
+func (r *Router) CheckListing(ctx context.Context, version uint64, options ListOptions) error {
+	checks, ctx := errgroup.WithContext(ctx)
+	checks.SetLimit(maxParallelCheckCount)
+	for _, stripe := range r.env.View.GetState().Map.SplitRange(options.Range) {
+		checks.Go(func() error {
+			_, err := r.listFromOneReplica(ctx, version, ListOptions{Range: stripe, Prefix: options.Prefix, Limit: 1, MaxBytes: math.MaxInt, IsHistoryOnly: options.IsHistoryOnly})
+			return err
+		})
+	}
+	return checks.Wait()
 }
 
 // appendPart is append that takes over part instead of copying it into an empty slice.

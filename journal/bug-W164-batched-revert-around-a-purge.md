@@ -1,0 +1,14 @@
+# W164: a batched revert around a purge committed batches before its refusal
+
+**Found by** a model-made tester, on six nodes. The revert of a directory with a purged folder wrote 10,000 objects, and was then refused on every repetition. Release 0.5.0 does the same.
+
+**Cause.** A replica checks the purges only of the keys that it holds, so the refusal came when a batch reached that replica.
+
+**Fix.** The first batch lists one entry of each remaining stripe of its source before it commits. That works with replicas of 0.5.0.
+
+**Still open.** An erased S3 version is found only by the batch that reaches its key (`TestKnownIssueBatchedRevertCommitsBatchesBeforeAnErasedObject`). The earlier batches stay.
+Finding it first needs a scan of the whole source in one request, which a large revert could not finish within its timeout. That was not built.
+
+**Cost.** One call for each stripe. The first batch needs a replica of every stripe.
+
+**Test.** `TestBatchedRevertAroundAPurgeOnOtherNodesHasNoEffect` fails without the fix. The tester's script passes, also with a quota (one run each).
