@@ -29,7 +29,7 @@ and such an upgrade costs that one command (`TestAnotherKeySuspendsTokensWithout
 A suspension for each key needs another field in the map and in the tokens' protocol, and was not tried.
 
 **Remains.** The old key still undoes the revocation before `finalize-upgrade`, since a node of 0.5.0 would neither enforce nor end the suspension (`TestKnownIssueOldClusterKeyRevivesTokensBeforeTheUpgradeIsFinalized`).
-So it does if the nodes return to it before a leader has committed the suspension, which the notice shows. Its holder is root in any case.
+So it does if the nodes return to it before a leader has committed the suspension, which the notice shows. A record on each node's own disk could close that interval, and was not tried. The old key's holder is root in any case.
 
 **Tests.** `TestTokensCountAsRevokedUnderAnotherClusterKey` required a valid token after the return. It now requires a suspended one, and a valid one after the confirmation, and replaces the expected failure.
 `TestOneMemberWithAnotherKeySuspendsNoToken`. Three real nodes gave the same results.

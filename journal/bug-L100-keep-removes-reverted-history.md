@@ -20,6 +20,7 @@ That tester also ran `cluster resume` between the revert and the backup. The loo
 
 **Remains.** If every object of a reused version has been replaced or deleted by then, the cluster equals one that was never reverted and made the same later writes. The snapshot then expires like any other
 (`TestKnownIssueKeepMissesARevertWhoseReusedVersionsHaveNoObjectLeft`). The `--keep` of 0.5.0 ignores the file.
+So no rule over the present data can tell the two apart. A cluster could, if it kept the first version of each leader's term with a random id beyond its journal. That needs a new replicated table and a new call, and was not tried.
 
 **Cost.** Each snapshot reads the last segment and makes one more watch request, and fails if that does. A refused run writes one file.
 

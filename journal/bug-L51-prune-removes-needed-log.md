@@ -14,5 +14,9 @@ under the hash of their names, and a lost or damaged index is computed again.
 **Cost.** A prune reads each segment about once. The files of an interrupted segment stay until their snapshot goes. While a retained segment is damaged, no large body is removed.
 
 **Tests.** `TestKeepRetainsTheLogOfAnUnfinishedRestore`, `TestPruneNeedsNeitherReferenceFilesNorAContiguousLog`, and the seeded
-`TestEachSavedStateRestoresDespiteErrorsAndKills`, of whose four seeds one fails on 0.5.0; 120 seeds passed once. It has no recoveries, erasures or S3 server.
+`TestEachSavedStateRestoresDespiteErrorsAndKills`, of whose four seeds one fails on 0.5.0; 120 seeds passed once. It has no S3 server, and 40 more seeds passed later.
+
+`TestEachSavedStateRestoresBesideErasuresRestoresAndRecoveries` adds erasures, changed and removed retentions, restores of a prefix and of everything, recoveries and resumptions on three nodes. They run beside each update, follower and prune,
+and the history is compared after each follower that reports success. Its final form passed 204 seeds. Earlier forms failed only in the model: at an empty state, a snapshot of an unrecorded version, and a renamed manifest.
+A planted loss of the log's hidden records failed it. A log that continued across a whole restore did not in 24 seeds, probably because the snapshot after the jump replaces it. Its recoveries drop no commit, and it has no reverts to a disk image.
 The reproduction scripts `keep-removes-log-of-unfinished-restore` and `prune-deletes-log-body-after-clean-verify` (also `--update`) pass.

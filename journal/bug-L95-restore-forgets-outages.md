@@ -18,6 +18,7 @@ the restored cluster refused its version at once. Release 0.5.0 does the same.
 jumps ([L47](bug-L47-ninth-outage.md)) could then lower a horizon.
 
 **Limits.** A log of 0.5.0 has no outages, and a snapshot of that release hides as much of one as a young retention had left of its duration. An outage after the last saved commit counts as the age of the backup.
+No exact fix of the first two is possible: outages of different lengths give the same files, and so do an idle hour and an outage in a log. Assuming the longest one would bring expired history back, as rejected above. This release cannot change the restore of 0.5.0's command.
 Before `finalize-upgrade` the import would drop the jumps, since all replicas must derive equal horizons, so the restore is refused before its first change (`TestRestoreOfOutagesAwaitsTheFinalization`).
 A node's map lags the return of that command by a heartbeat, so a restore polls the cluster version for 2 s before it refuses. Waiting in the node was rejected: the S3 gateway makes the same call.
 Another node's map may lag still longer, and its import dropped the jumps silently. A model-made review found that by reading. Such a node now refuses a page with jumps with `unavailable`, which the client retries

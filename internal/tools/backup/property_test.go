@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
 // faultyCommand fails a few operations of one command, and all of them once it counts as killed.
@@ -75,11 +76,17 @@ func (m *backupModel) changeCluster() {
 	time.Sleep(time.Duration(m.random.IntN(1500)) * time.Millisecond)
 }
 
-// runFaultyCommand runs an update, a follower or a prune, and checks the state that it reports.
-func (m *backupModel) runFaultyCommand() {
+// drawFaultyOptions returns the options of one command, with random store errors, a random kill and a random KeepCount.
+func (m *backupModel) drawFaultyOptions() Options {
 	command, options := &faultyCommand{random: rand.New(rand.NewPCG(m.random.Uint64(), 0)), remainingCount: m.random.IntN(1200)}, m.options
 	options.FS, options.KeepCount = observeOperations(options.FS, command.injectError), []uint{0, 0, 1, 3}[m.random.IntN(4)]
 	options.CanReplace, options.SnapshotInterval = true, 3*time.Second
+	return options
+}
+
+// runFaultyCommand runs an update, a follower or a prune, and checks the state that it reports.
+func (m *backupModel) runFaultyCommand() {
+	options := m.drawFaultyOptions()
 	var err error
 	switch m.changeCluster(); m.random.IntN(4) {
 	case 0:
@@ -106,11 +113,42 @@ func (m *backupModel) checkVersion(version quire.Version) error {
 	options.Version, options.Prefix, options.Into = version, "a/", fmt.Sprintf("%d/", m.random.Uint64())
 	if _, err := Verify(m.t.Context(), Options{FS: options.FS, Directory: options.Directory, Key: options.Key, Version: version, Warn: options.Warn, Progress: options.Progress}); err != nil {
 		return err
+	} else if len(m.trees[version]) == 0 {
+		requireError(m.t, discardResult(Restore(m.t.Context(), m.destination, options)), ErrNoObjects)
+		return nil
 	}
 	requireNoError(m.t, discardResult(Restore(m.t.Context(), m.destination, options)))
 	requireTree(m.t, m.destination, options.Into, m.trees[version])
 	requireNoError(m.t, discardResult(m.destination.DeletePrefix(m.t.Context(), options.Into)))
 	return nil
+}
+
+// checkFinalBackup restores each retained version, and then the whole history after a follower without faults.
+func (m *backupModel) checkFinalBackup() {
+	t := m.t
+	// A later snapshot may have displaced any of the versions, but not the last saved one by an earlier one.
+	var newestVersion quire.Version
+	for _, version := range slices.Sorted(maps.Keys(m.trees)) {
+		if err := m.checkVersion(version); err == nil {
+			newestVersion = version
+		} else if !errors.Is(err, ErrVersionNotRetained) && !errors.Is(err, ErrIncomplete) {
+			t.Fatalf("version %d: %v", version, err)
+		}
+	}
+	if newestVersion < m.savedVersion {
+		t.Fatalf("the newest restorable version is %d, expected at least %d", newestVersion, m.savedVersion)
+	}
+	requireNoError(t, startFollower(t, m.source, m.options).stopFollowing())
+	m.checkWholeRestore()
+}
+
+// checkWholeRestore compares a restore of the latest state with the cluster's current objects and history.
+func (m *backupModel) checkWholeRestore() {
+	cluster := testcluster.Start(m.t, testcluster.Options{NodeCount: 1, Seed: 1})
+	defer cluster.Stop(0)
+	restored := cluster.Connect()
+	requireNoError(m.t, discardResult(Restore(m.t.Context(), restored, m.options)))
+	requireSameHistory(m.t, restored, m.source, nil)
 }
 
 func TestEachSavedStateRestoresDespiteErrorsAndKills(t *testing.T) {
@@ -131,22 +169,7 @@ func TestEachSavedStateRestoresDespiteErrorsAndKills(t *testing.T) {
 				for range 10 {
 					m.runFaultyCommand()
 				}
-				// A later snapshot may have displaced any of the versions, but not the last saved one by an earlier one.
-				var newestVersion quire.Version
-				for _, version := range slices.Sorted(maps.Keys(m.trees)) {
-					if err := m.checkVersion(version); err == nil {
-						newestVersion = version
-					} else if !errors.Is(err, ErrVersionNotRetained) && !errors.Is(err, ErrIncomplete) {
-						t.Fatalf("version %d: %v", version, err)
-					}
-				}
-				if newestVersion < m.savedVersion {
-					t.Fatalf("the newest restorable version is %d, expected at least %d", newestVersion, m.savedVersion)
-				}
-				requireNoError(t, startFollower(t, m.source, m.options).stopFollowing())
-				restored := startEmptyCluster(t, 1)
-				requireNoError(t, discardResult(Restore(t.Context(), restored, m.options)))
-				requireSameHistory(t, restored, m.source, nil)
+				m.checkFinalBackup()
 			})
 		})
 	}
