@@ -15,8 +15,9 @@ import (
 // sealedLeaseFormat is the first byte of a sealed lease. No tokenFormatVersion has this value.
 const sealedLeaseFormat = 0x80
 
-// epochTombstones are shared by all tokens, so a lease on them would let one tenant delay another.
-var epochTombstones = keyspace.RangeSet{keyspace.NewPrefixRange(keyspace.EpochTombstonePrefix)}
+// A lease on unleasedRanges would let one tenant delay another. All tokens share the epoch tombstones. Erasure keys are
+// ordered by version, so their summary spans tenants, and each comes with a conflict key that the lease has.
+var unleasedRanges = keyspace.NewRangeSet(keyspace.NewPrefixRange(keyspace.EpochTombstonePrefix), keyspace.ErasureKeyRange)
 
 func newKeyRange(key string) keyspace.Range {
 	return keyspace.Range{Start: key, End: keyspace.GetSuccessor(key)}
@@ -33,8 +34,8 @@ func buildRangeSet(keys []string, ranges []keyspace.Range) keyspace.RangeSet {
 // newLeaseRequest returns a request of bounded size whose ranges cover protected and writes.
 func newLeaseRequest(protected, writes keyspace.RangeSet) *sequencerpb.LeaseRequest {
 	return &sequencerpb.LeaseRequest{
-		Protected: topology.EncodeRangeSet(rangelease.SummarizeLeaseRanges(protected.Subtract(epochTombstones))),
-		Writes:    topology.EncodeRangeSet(rangelease.SummarizeLeaseRanges(writes.Subtract(epochTombstones))),
+		Protected: topology.EncodeRangeSet(rangelease.SummarizeLeaseRanges(protected.Subtract(unleasedRanges))),
+		Writes:    topology.EncodeRangeSet(rangelease.SummarizeLeaseRanges(writes.Subtract(unleasedRanges))),
 	}
 }
 

@@ -65,3 +65,32 @@ func TestLeaseStaysExactAfterAFewConflictsOutsideIt(t *testing.T) {
 		}
 	}
 }
+
+func TestSummaryOfALeaseCoversNoRetentionKeyOfAnotherTenant(t *testing.T) {
+	for _, erasureCount := range []int{1, 1000} {
+		keys := []string{keyspace.RetentionRulePrefix, keyspace.RetentionRulePrefix + "globex/", keyspace.VersioningRulePrefix + "globex/"}
+		var erasureKeys []string
+		for index := range 1000 {
+			key := fmt.Sprintf("globex/%03d/file", index)
+			if keys = append(keys, key); index < erasureCount {
+				keys = append(keys, keyspace.FormatErasureConflictKey(key))
+				erasureKeys = append(erasureKeys, keyspace.NewErasure(key, keyspace.Version(1000+2*index)).FormatKey())
+			}
+		}
+		ranges := buildRangeSet(append(erasureKeys, keys...), nil)
+		request := newLeaseRequest(ranges, ranges)
+		for _, leased := range []keyspace.RangeSet{topology.DecodeRangeSet(request.Protected), topology.DecodeRangeSet(request.Writes)} {
+			if !leased.CoversSet(buildRangeSet(keys, nil)) {
+				t.Errorf("the lease with %d erasures lacks some of its keys", erasureCount)
+			}
+			for _, key := range []string{
+				keyspace.RetentionChangeKey, keyspace.RetentionRulePrefix + "acme/", keyspace.VersioningRulePrefix + "acme/", keyspace.PurgePrefix + "acme/",
+				keyspace.FormatErasureConflictKey("zeta/a"), keyspace.NewErasure("zeta/a", 1001).FormatKey(), keyspace.NewErasure("zeta/a", 2997).FormatKey(),
+			} {
+				if leased.Contains(key) {
+					t.Errorf("the lease with %d erasures covers %q", erasureCount, key)
+				}
+			}
+		}
+	}
+}

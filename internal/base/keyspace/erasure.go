@@ -43,6 +43,9 @@ func (e Erasure) FormatKey() string { return fmt.Sprintf("%s%d/%s", erasurePrefi
 // FormatErasureConflictKey returns a hidden key that never exists, and that each erasure of a write of key deletes.
 func FormatErasureConflictKey(key string) string { return NewErasure(key, 0).FormatKey() }
 
+// ErasureKeyRange has the FormatKey of every Erasure whose Version is not 0. The character ':' follows the digits.
+var ErasureKeyRange = Range{Start: erasurePrefix + "1", End: erasurePrefix + ":"}
+
 // ParseErasureKey is the inverse of Erasure.FormatKey, for a key of the commit at commitVersion.
 func ParseErasureKey(hiddenKey string, commitVersion Version) (erasure Erasure, isErasure bool) {
 	fields, hasPrefix := strings.CutPrefix(hiddenKey, erasurePrefix)

@@ -93,17 +93,25 @@ func SummarizeRanges(ranges keyspace.RangeSet) keyspace.RangeSet {
 	return summary
 }
 
-// SummarizeLeaseRanges applies SummarizeRanges to each kind of tombstone separately. Their keys share a long prefix, so a
-// common summary would first merge the gaps between them, which hold the tombstones of other tenants.
+// hiddenKinds has the ranges of the hidden keys that are named after a tenant's keys, and then that of all others.
+// A key belongs to the first that contains it.
+var hiddenKinds = []keyspace.Range{
+	keyspace.NewPrefixRange(keyspace.EpochTombstonePrefix), keyspace.NewPrefixRange(keyspace.FolderTombstonePrefix), keyspace.NewPrefixRange(keyspace.PrefixTombstonePrefix),
+	keyspace.NewPrefixRange(keyspace.RetentionRulePrefix), keyspace.NewPrefixRange(keyspace.VersioningRulePrefix), keyspace.NewPrefixRange(keyspace.PurgePrefix),
+	keyspace.GetErasureConflictRange(""), keyspace.NewPrefixRange(keyspace.HiddenPrefix),
+}
+
+// SummarizeLeaseRanges applies SummarizeRanges to each of hiddenKinds and to the visible keys separately. Hidden keys share
+// a long prefix, so a common summary would first merge the gaps between them, which hold the keys of other tenants.
 func SummarizeLeaseRanges(ranges keyspace.RangeSet) keyspace.RangeSet {
 	if len(ranges) <= MaxRangeCount {
 		return ranges
 	}
-	var tombstoneKinds, summary keyspace.RangeSet
-	for _, prefix := range []string{keyspace.EpochTombstonePrefix, keyspace.FolderTombstonePrefix, keyspace.PrefixTombstonePrefix} {
-		kind := keyspace.RangeSet{keyspace.NewPrefixRange(prefix)}.Subtract(tombstoneKinds)
+	var summarizedKinds, summary keyspace.RangeSet
+	for _, kindRange := range hiddenKinds {
+		kind := keyspace.RangeSet{kindRange}.Subtract(summarizedKinds)
 		summary = summary.Union(SummarizeRanges(ranges.Intersect(kind)).Intersect(kind))
-		tombstoneKinds = tombstoneKinds.Union(kind)
+		summarizedKinds = summarizedKinds.Union(kind)
 	}
-	return summary.Union(SummarizeRanges(ranges.Subtract(tombstoneKinds)).Subtract(tombstoneKinds))
+	return summary.Union(SummarizeRanges(ranges.Subtract(summarizedKinds)).Subtract(summarizedKinds))
 }
