@@ -45,3 +45,6 @@ A model-made tester found these. All but the last two were regressions.
 
 The tester broke that correction too. It took five digits for a number, also in Hebrew prose and in tables with empty cells, so a code now needs a letter. It lost spaced small capitals,
 a subtitle beside a large title, and aligned lines such as `ROOM 101`. Gaps are now measured in a track's median height, and a grid needs a row without a word (`TestSpacedLettersOfTwoSizesKeepTheirWords`).
+
+**Open, also in 0.5.0** (`TestKnownIssueUnevenGapsSplitAWordBetweenDrawnSpaces`). Chromium's synthesized small capitals in DejaVu Sans have uneven gaps without any letter spacing, and `Valued` is read as `Valu e d`.
+The second reading does not restore it. A reading that ignores small gaps in a line with drawn spaces was suggested, and not tried.

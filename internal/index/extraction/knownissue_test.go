@@ -23,3 +23,9 @@ func TestKnownIssueShortSpacedWordIsMissed(t *testing.T) {
 	knownissue.ExpectFailure(t, "expected the phrase")
 	expectPhrase(t, buildMonospacedPDF(drawLetters("no", 13, 0)), Variant{}, "no")
 }
+
+// Chromium rounds the advances of synthesized small capitals, which leaves such gaps.
+func TestKnownIssueUnevenGapsSplitAWordBetweenDrawnSpaces(t *testing.T) {
+	knownissue.ExpectFailure(t, "expected the phrase")
+	expectPhrase(t, buildMonospacedPDF("[(our valu)-220(ed partners)] TJ"), Variant{}, "our valued partners")
+}
