@@ -63,12 +63,13 @@ func (g *Gateway) decideRequest(ctx context.Context, request *quirev1.CommitRequ
 	}
 	err := g.admitAndCertify(ctx, request, attempt)
 	refusal := err
-	if errors.Is(err, errLeasePending) && request.TurnHoldMs != 0 {
-		return attempt.buildResendResponse(), nil
-	} else if err != nil {
+	needsResend := errors.Is(err, errLeasePending) && request.TurnHoldMs != 0
+	if err != nil && (!needsResend || attempt.lease.hasTimedOut) {
 		err = g.replaceRefusal(ctx, request.Id, attempt, err)
 	}
 	switch {
+	case err != nil && needsResend:
+		return attempt.buildResendResponse(), nil
 	case errcode.Has(err, errcode.OutcomeUnknown):
 		unknown := errcode.New(errcode.OutcomeUnknown, "transaction %q at snapshot %d: %s", attempt.id, attempt.record.Snapshot, errcode.From(err).Message)
 		return nil, unknown.CopyOutage(errcode.From(err))

@@ -35,6 +35,8 @@ type commitLease struct {
 	reservedMs uint32
 	// refusalCount counts the calls of waitWithoutPosition.
 	refusalCount int
+	// hasTimedOut reports a wait that ended without a grant. The leases also block the resend of a decided transaction.
+	hasTimedOut bool
 }
 
 // waitWithoutPosition delays a blocked record for which the leader's queue has no room. After turn.MaxPollWait in
@@ -85,6 +87,7 @@ func (g *Gateway) acquireRangeLease(ctx context.Context, attempt *commitAttempt,
 	request.Id, request.Principal = uint64(attempt.lease.ticket), attempt.principalName
 	grant, err := g.config.Sequencer.RequestLease(ctx, request, timeout)
 	if grant.GetIsPending() {
+		attempt.lease.hasTimedOut = true
 		return nil, errLeasePending
 	}
 	return grant, cmp.Or(err, checkPrepareDeadline(ctx))

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/ordering/rangelease"
 	"github.com/palisade-docs/quire/internal/rpc/api"
@@ -281,6 +282,23 @@ func TestPutsIntoAllFoldersCommitBesideDisjointLocks(t *testing.T) {
 
 func TestMoveOfTheirParentCommitsBesideDisjointLocks(t *testing.T) {
 	commitBesideDisjointLocks(t, func(tx *quire.Tx) { tx.MovePrefix("acme/", "archive/") })
+}
+
+// A client drops the answer of the slower of two hedged calls, which may be the one that commits.
+func TestResendOfACommittedTransactionIsAnsweredDuringALock(t *testing.T) {
+	for _, turnHoldMs := range []uint32{0, 350} {
+		runWithCluster(t, func(f *fixture) {
+			request := newRequest(newPut("acme/manifest", "body"))
+			request.Id, request.TurnHoldMs = keyspace.FormatGeneratedID(f.commitWrites(newPut("other", "")), 1, 1), turnHoldMs
+			version := f.decideRequest(0, request).Outcome.GetVersion()
+			if _, err := api.TakeTurn.Call(f.Context(), f.peers[0], &quirev1.TakeTurnRequest{Prefixes: []string{"acme/"}, HoldMs: 8000}); err != nil {
+				f.Fatal(err)
+			}
+			if response := f.decideRequest(0, request); version == 0 || response.Outcome.GetVersion() != version {
+				f.Errorf("the resend with turn_hold_ms %d got %v, expected the commit at version %d", turnHoldMs, response, version)
+			}
+		})
+	}
 }
 
 // startSlowWorkers gives each folder "acme/team-N/" a plain writer and a worker that repeats a slow transaction on its subtree.

@@ -59,7 +59,7 @@ func (g *Gateway) replaceRefusal(ctx context.Context, id string, attempt *commit
 	code := errcode.From(refusal).Code
 	isTransient := code == errcode.Unavailable || code == errcode.Overloaded
 	// Nearly all commits have generated ids, and their lookups would add to an overload.
-	if id == "" || code == errcode.OutcomeUnknown || isTransient && keyspace.GetEmbeddedSnapshot(id) != 0 {
+	if id == "" || code == errcode.OutcomeUnknown || isTransient && keyspace.GetEmbeddedSnapshot(id) != 0 && !attempt.lease.hasTimedOut {
 		return refusal
 	}
 	if isTransient {

@@ -72,7 +72,7 @@ func (q *Queue) findBlockerOfHolder(own *lease) *lease {
 
 // yieldsTo reports whether l waits for a holder or earlier waiter if they conflict.
 func (l *lease) yieldsTo(other *lease) bool {
-	return other.isHeld || other.isCooling || other.isWaiting && other.awaitedKind <= l.Kind
+	return other.isHeld || other.isCooling && l.Kind >= other.Kind || other.isWaiting && other.awaitedKind <= l.Kind
 }
 
 // findBlocker returns nil if own can be granted. A guarded request that can join a group ignores earlierWaiters.

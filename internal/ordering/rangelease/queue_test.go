@@ -104,6 +104,11 @@ func TestTranscripts(t *testing.T) {
 			sleep 499:
 			append 0 a:
 			sleep 1: granted [2]`,
+		"the first waiter does not wait for the cooldown in its favor": `
+			long 1 a a: granted [1]
+			record 2 - a:
+			sleep 4000:
+			end 1: ended [1] granted [2]`,
 		"only guarded waiters of one grant form a group": `
 			guarded 1 - a: granted [1]
 			guarded 2 - a:
