@@ -538,6 +538,11 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - L116: [A drain dropped the only correct replica, which was then removed (L116)](bug-L116-move-drops-only-correct-replica.md)
 - L117: [A leader counted a dormant voter that had missed the resumption (L117)](bug-L117-unnamed-dormant-voter-is-counted.md)
 - L125: [The log was trimmed past the only correct replica (L125)](bug-L125-log-trimmed-past-only-correct-replica.md)
+- L130: [A new identity inherited the copy of an interrupted rewind (L130)](bug-L130-stale-rewind-copy-is-inherited.md)
+- L131: [The log was trimmed past the only correct replica during read errors (L131)](bug-L131-log-trimmed-past-unreadable-replica.md)
+- L132: [A new leader with a stale report trimmed the log past the only correct replica (L132)](bug-L132-stale-report-ends-the-wait.md)
+- L135: [The purge of an unused prefix cut a long retention to an enclosing short one](bug-L135-bounded-purge-shortens-a-retention.md)
+- L140: [A follower continued its log on a reverted cluster that had idled at the last saved version](bug-L140-follower-continues-reverted-log.md)
 - SEC11: [Repeated purges erased nothing](bug-SEC11-repeated-purge.md)
 - SEC12: [An encrypted backup left plaintext in `$TMPDIR`, and named a restored prefix](bug-SEC12-backup-leaves-plaintext.md)
 - SEC13: [The privileges of a restore outlived it](bug-SEC13-restore-privileges.md)
@@ -617,6 +622,14 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - W129: [Words of stacked PDF text, and phrases across rotated lines, were missed](bug-W129-rotated-and-stacked-pdf-text.md)
 - W135: [Replicas that were recorded as lacking keys still answered reads (W135)](bug-W135-lacking-replica-answers-reads.md)
 - W140: [`--at 0001-01-01T00:00:00Z` selected the latest state](bug-W140-zero-time-selects-latest.md)
+- W155: [The manual said that voters hold no data (W155)](bug-W155-voters-hold-bundles.md)
+- W160: [`ListChanges` at a stated snapshot listed erased and purged objects](bug-W160-changes-at-a-stated-snapshot.md)
+- W161: [A retention of a versioned bucket keeps history from before the versioning](bug-W161-versioned-bucket-keeps-earlier-history.md)
+- W162: [The console looked for a key's last object in one page of versions](bug-W162-console-reads-one-page-of-versions.md)
+- W163: [A key that was overwritten during a query had no versions](bug-W163-overwritten-key-has-no-versions.md)
+- W164: [A batched revert around a purge committed batches before its refusal](bug-W164-batched-revert-around-a-purge.md)
+- W175: [Words of stacked or spaced letters in a PDF file were missed](bug-W175-spaced-and-stacked-pdf-letters.md)
+- W176: [An HTML file with many subscripts became `partial`](bug-W176-subscripts-exhaust-the-readings.md)
 - H16: [A pause expired new upload leases and shortened the read window (H16)](bug-H16-pause-shortens-leases-and-windows.md)
 - H17: [A large table of erasures silently stopped repair (H17)](bug-H17-large-retention-table-stops-repair.md)
 - H18: [At f = 2, one stalled disk filled all others (H18)](bug-H18-stalled-replica-fills-other-disks.md)
@@ -678,6 +691,16 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - H130: [The replacement of a dead disk was refused for the journal retention (H130)](bug-H130-failed-replica-delays-handoff-audit.md)
 - H131: [After transient read errors, a node that had to rewind never started again (H131)](bug-H131-empty-quarantines-block-rewind.md)
 - H132: [A store that was quarantined during a canceled recovery was never restored (H132)](bug-H132-quarantine-of-canceled-recovery.md)
+- H155: [A difference record may mark a replica that was just reset (H155, by reading)](bug-H155-difference-record-after-a-reset.md)
+- H160: [The restore of one prefix stopped the removal of all S3 date records and uploads](bug-H160-prefix-restore-stops-s3-expiry.md)
+- H161: [`audit` refused two ordered times](bug-H161-audit-between-times.md)
+- H162: [`usage --at` an alias was always unavailable](bug-H162-usage-at-an-alias.md)
+- H165: [The sync recipe failed for good after a restore to a lower version](bug-H165-sync-recipe-after-restore.md)
+- H166: [The browser recipe gave up after an unknown outcome, and resent at a quota](bug-H166-browser-recipe-retries.md)
+- H167: [The sync recipe failed for good after the purge of one folder](bug-H167-sync-recipe-after-purge.md)
+- H168: [A Python or TypeScript client loses a cluster whose known nodes are all replaced (open)](bug-H168-client-loses-replaced-nodes.md)
+- H170: [A tenant's large lease blocked the erasures of other tenants, and all purges](bug-H170-lease-covers-other-erasures.md)
+- H180: [The resend of a decided commit waited for the leases of others](bug-H180-resend-of-a-decided-commit-waits-for-leases.md)
 - [A backfill waited for a version that its source could not reach](bug-backfill-waits-for-unreachable-version.md)
 - [A bucket's token destroyed history without an audit record](bug-KS7-erasures-without-audit.md)
 - [A clock step during the upgrade from 0.4.0 is missed in a copied data directory](bug-KW7-clock-step-without-file-times.md)
@@ -709,3 +732,4 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - [`cluster resume` refused acknowledged versions](bug-resume-refused-kept-versions.md)
 - [`cluster resume` suspended all tokens during an upgrade](bug-mixed-resume-suspended-tokens.md)
 - KH14: [Text searches wait for a document that cannot be extracted yet](bug-KH14-text-search-waits-for-documents.md)
+- CI13: [The fault tests hung on a mutex](bug-CI13-mutex-stops-the-simulated-clock.md)
