@@ -13,3 +13,6 @@ A replica that lacked an acknowledged purge also returned purged ones. The clien
 
 **Tests.** `TestFirstPageOfChangesAtAStatedSnapshotAppliesLaterErasures` and `TestFirstPageOfChangesAtAStatedSnapshotAppliesAPurgeThatTheReplicaLacks` fail without the fix.
 A real node listed an erased S3 version before the fix, and refused the page after it.
+
+**The same in `usage --at`,** found by a model-made reading. Within the read window it gave the totals from before a purge. It now checks the listing of each stripe at a fresh history snapshot, which costs one call
+for each (`TestUsageBeforeAPurgeIsRefusedInTheReadWindow`, which fails without that). By reading, those totals can still include an erased S3 version until the read window has passed.

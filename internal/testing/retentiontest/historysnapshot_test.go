@@ -1,6 +1,7 @@
 package retentiontest
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -261,6 +262,23 @@ func TestTransactionAtARecentSnapshotOutlastsAPurge(t *testing.T) {
 		requireValue(f.client.Purge(f.Context(), "t/"))
 		if listing, err := f.client.Begin(quire.AtSnapshot(version)).List(f.Context(), "t/"); err != nil || len(listing.Entries) != 1 || listing.Entries[0].Version != version {
 			f.Fatalf("the listing is %+v (error %v), expected the object of version %d", listing, err, version)
+		}
+	})
+}
+
+func TestUsageBeforeAPurgeIsRefusedInTheReadWindow(t *testing.T) {
+	runFixture(t, 1, func(f *fixture) {
+		f.putText("t/kept/a", "kept")
+		version := f.putText("t/purged/a", "purged")
+		requireValue(f.client.Delete(f.Context(), "t/purged/a"))
+		requireValue(f.client.Purge(f.Context(), "t/purged/"))
+		for _, prefix := range []string{"t/", "t/purged/"} {
+			if usage, err := f.client.GetUsage(f.Context(), prefix, version); !errors.Is(err, quire.ErrSnapshotTooOld) {
+				f.Errorf("the usage of %q is %+v with error %v, expected snapshot_too_old", prefix, usage, err)
+			}
+		}
+		if usage := requireValue(f.client.GetUsage(f.Context(), "t/kept/", version)); usage.ObjectCount != 1 {
+			f.Errorf("the usage of t/kept/ is %+v, expected 1 object", usage)
 		}
 	})
 }

@@ -59,3 +59,20 @@ func TestKnownIssueRetentionOfAVersionedBucketKeepsEarlierHistoryForItsLifecycle
 		}
 	})
 }
+
+func TestKnownIssueScanOmitsAKeyThatIsDeletedAndPurgedAfterItsSnapshot(t *testing.T) {
+	knownissue.ExpectFailure(t, "expected b/deleted or a refusal")
+	runFixture(t, 1, func(f *fixture) {
+		f.setRetention("b/", time.Hour)
+		snapshot := f.putText("b/deleted", "purged")
+		requireValue(f.client.Delete(f.Context(), "b/deleted"))
+		requireValue(f.client.Purge(f.Context(), "b/"))
+		for _, err := range f.client.ScanVersions(f.Context(), quire.VersionScan{Prefix: "b/", Snapshot: snapshot}) {
+			if err != nil {
+				f.requireError(err, quire.ErrSnapshotTooOld, "")
+			}
+			return
+		}
+		f.Fatal("the scan is empty, expected b/deleted or a refusal")
+	})
+}
