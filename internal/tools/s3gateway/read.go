@@ -87,15 +87,21 @@ func (r *request) headObject() error {
 }
 
 func (r *request) getObject() error {
-	body, selected, err := r.openObject()
-	// The object may grow during the wait, but its reservation only up to streamBufferBytes.
-	for errors.Is(err, errBuffersUnavailable) {
-		if err = r.resources.reserveBuffers(r.ctx, getBufferBytes(selected.length)); err == nil {
-			body, selected, err = r.openObject()
+	var (
+		body     *quire.BodyReader
+		selected byteRange
+	)
+	if err := newReadSource(r).runRead(func() (err error) {
+		body, selected, err = r.openObject()
+		// The object may grow during the wait, but its reservation only up to streamBufferBytes.
+		for errors.Is(err, errBuffersUnavailable) {
+			if err = r.resources.reserveBuffers(r.ctx, getBufferBytes(selected.length)); err == nil {
+				body, selected, err = r.openObject()
+			}
 		}
-	}
-	if err != nil {
-		return newReadSource(r).explainAbsence(err)
+		return err
+	}); err != nil {
+		return err
 	}
 	r.setObjectHeaders(&body.Info, selected)
 	r.sendStream(body, selected.length)

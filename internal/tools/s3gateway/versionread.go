@@ -15,6 +15,9 @@ import (
 	"github.com/palisade-docs/quire/internal/rpc/api"
 )
 
+// maxReadAttemptCount bounds the reads of a key that is deleted before each attempt and written after it.
+const maxReadAttemptCount = 8
+
 // objectSource is the object that a read or a copy names.
 type objectSource struct {
 	request *request
@@ -115,9 +118,12 @@ func (s objectSource) statObject() (quire.ObjectInfo, error) {
 	} else if version != nil {
 		return version.ObjectInfo, s.setVersionHeader(&version.ObjectInfo)
 	}
-	info, err := s.request.client.Stat(s.request.ctx, s.key)
-	if err != nil {
-		return info, s.explainAbsence(err)
+	var info quire.ObjectInfo
+	if err := s.runRead(func() (err error) {
+		info, err = s.request.client.Stat(s.request.ctx, s.key)
+		return err
+	}); err != nil {
+		return info, err
 	}
 	return info, s.setVersionHeader(&info)
 }
@@ -175,18 +181,31 @@ func (b *restoreBoundary) mayBeRestored(changes versioningChanges, version quire
 	return changes[0] < version && !keyspace.IsSameHistory(changes[0], version) && !keyspace.IsSameHistory(b.minOwnVersion.Load(), version)
 }
 
-// explainAbsence turns the absence of an object into NoSuchBucket if that is the cause, and names a delete marker.
-func (s objectSource) explainAbsence(cause error) error {
-	if !errors.Is(cause, quire.ErrNotFound) {
-		return cause
-	}
-	r := s.request
-	config, err := readBucketConfig(r)
-	if config.Versioning.isConfigured() {
-		var latest *objectVersion
-		if latest, err = (versionIndex{client: r.client, changes: config.Versioning}).findVersion(r.ctx, s.key, ""); latest != nil && latest.IsDeleted {
-			s.setMarkerHeaders(latest.formatID())
+// runRead calls read, and explains its ErrNotFound. It calls read again if the key has an object by then, since
+// a response without the headers of a delete marker would state that the key has no version.
+func (s objectSource) runRead(read func() error) error {
+	for attemptCount := 1; ; attemptCount++ {
+		readErr := read()
+		if !errors.Is(readErr, quire.ErrNotFound) {
+			return readErr
+		}
+		if hasObject, err := s.explainAbsence(); err != nil || !hasObject || attemptCount == maxReadAttemptCount {
+			return cmp.Or(err, readErr)
 		}
 	}
-	return cmp.Or(err, cause)
+}
+
+// explainAbsence returns NoSuchBucket if that is why s.key was absent, and names a delete marker.
+// hasObject is set if the latest version is now an object.
+func (s objectSource) explainAbsence() (hasObject bool, err error) {
+	r := s.request
+	config, err := readBucketConfig(r)
+	if !config.Versioning.isConfigured() {
+		return false, err
+	}
+	latest, err := versionIndex{client: r.client, changes: config.Versioning}.findVersion(r.ctx, s.key, "")
+	if latest != nil && latest.IsDeleted {
+		s.setMarkerHeaders(latest.formatID())
+	}
+	return latest != nil && !latest.IsDeleted, err
 }
