@@ -37,6 +37,18 @@ func TestETagChangesWithTheAttributes(t *testing.T) {
 	})
 }
 
+func TestPutWithAnS3PromotionReturnsTheStoredETag(t *testing.T) {
+	runWithCluster(t, testcluster.Options{NodeCount: 1}, func(f *fixture) {
+		const path = objects + "acme/a"
+		for _, metadata := range []string{"s3%3Apromotion=1", "a=1&s3%3Apromotion=1"} {
+			putETag := f.expectStatus(http.StatusOK, http.MethodPut, path, "body", "Quire-Metadata: "+metadata).header.Get("Etag")
+			if storedETag := f.expectStatus(http.StatusOK, http.MethodGet, path, "").header.Get("Etag"); putETag != storedETag {
+				f.Errorf("PUT with metadata %q returned ETag %s, and GET %s", metadata, putETag, storedETag)
+			}
+		}
+	})
+}
+
 func TestIneffectiveHeadersAreRefused(t *testing.T) {
 	runWithCluster(t, testcluster.Options{NodeCount: 1}, func(f *fixture) {
 		const path, date = objects + "acme/a", "Sat, 01 Jan 2000 00:00:00 GMT"

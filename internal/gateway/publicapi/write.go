@@ -85,6 +85,8 @@ func (o *objectServer) putObject(writer http.ResponseWriter, request *http.Reque
 	if put.Metadata, err = parseMetadata(request.Header); err != nil {
 		return err
 	}
+	// No put stores a promotion, so the ETag of the response must not cover one.
+	delete(put.Metadata, keyspace.S3PromotionName)
 	body, err := o.openRequestBody(writer, request, key)
 	if err != nil {
 		return err
