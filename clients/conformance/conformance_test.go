@@ -88,6 +88,7 @@ func TestConformance(t *testing.T) {
 			t.Run(name, func(t *testing.T) { runTest(t, key) })
 		}
 	})
+	groups.Go(func() { t.Run("NodeReplacement", func(t *testing.T) { testNodeReplacement(t, key) }) })
 	groups.Wait()
 	t.Run("LeaderKill", func(t *testing.T) { testLeaderKill(t, c) })
 }

@@ -2,6 +2,7 @@ package conformance
 
 import (
 	"encoding/json"
+	"errors"
 	"flag"
 	"os"
 	"os/exec"
@@ -16,6 +17,7 @@ import (
 // Every message is one line of JSON.
 type driver struct {
 	t       *testing.T
+	process *os.Process
 	encoder *json.Encoder
 	decoder *json.Decoder
 }
@@ -108,7 +110,7 @@ func startDriver(t *testing.T, language string, config clientConfig) (*driver, r
 	requireNoError(t, err)
 	requireNoError(t, process.Start())
 	t.Cleanup(func() { killProcess(process) })
-	d := &driver{t: t, encoder: json.NewEncoder(input), decoder: json.NewDecoder(output)}
+	d := &driver{t: t, process: process.Process, encoder: json.NewEncoder(input), decoder: json.NewDecoder(output)}
 	return d, d.exchangeMessage(config)
 }
 
@@ -116,6 +118,19 @@ func connectDriver(t *testing.T, language string, config clientConfig) *driver {
 	t.Helper()
 	d, result := startDriver(t, language, config)
 	requireCode(t, result, "")
+	return d
+}
+
+// waitForDriver repeats connectDriver. On a busy machine, a short timeout in config may pass before the node answers.
+func waitForDriver(t *testing.T, language string, config clientConfig) (d *driver) {
+	t.Helper()
+	waitUntil(t, func() error {
+		var result reply
+		if d, result = startDriver(t, language, config); result.Code != "" {
+			return errors.New(result.Message)
+		}
+		return nil
+	})
 	return d
 }
 

@@ -1,7 +1,6 @@
 package conformance
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -108,15 +107,7 @@ func testOldDiskImage(t *testing.T, key *auth.ClusterKey) {
 	config.Endpoints, config.TimeoutMs = []string{first}, 3000
 	var drivers []*driver
 	for language := range driverCommands {
-		// On a busy machine, the client's timeout may pass before the node answers.
-		waitUntil(t, func() error {
-			d, result := startDriver(t, language, config)
-			if result.Code != "" {
-				return errors.New(result.Message)
-			}
-			drivers = append(drivers, d)
-			return nil
-		})
+		drivers = append(drivers, waitForDriver(t, language, config))
 	}
 
 	for _, process := range c.processes {

@@ -12,7 +12,10 @@ const TIMER_TOLERANCE_MS = 50;
 /** The transfer time of later attempts counts toward the timeout, so that a call ends on a link that always breaks. */
 const MAX_CREDITED_ATTEMPT_COUNT = 3;
 const SEED_TIMEOUT_MS = 1_000;
-const DISCOVERY_INTERVAL_MS = 30_000;
+/** A join, a drain and a removal can replace every known node within seconds. */
+const DISCOVERY_INTERVAL_MS = 1_000;
+/** Replaces DISCOVERY_INTERVAL_MS without useDiscovery. */
+const VERIFICATION_INTERVAL_MS = 30_000;
 export const TRANSIENT_CODES = ["unavailable", "overloaded"];
 
 export interface ClientOptions {
@@ -167,6 +170,6 @@ export class Router {
       const addresses = new Set([...this.#seeds, ...sortByRank(endpoints, getNodeRank).map((node) => node.address)]);
       this.#addresses = [...addresses].sort((a, b) => Number(downAddresses.has(a)) - Number(downAddresses.has(b)));
     }
-    this.#discoveryDeadlines.set(address, performance.now() + DISCOVERY_INTERVAL_MS);
+    this.#discoveryDeadlines.set(address, performance.now() + (this.#useDiscovery ? DISCOVERY_INTERVAL_MS : VERIFICATION_INTERVAL_MS));
   }
 }

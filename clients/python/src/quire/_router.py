@@ -20,7 +20,10 @@ MIN_ATTEMPT_TIMEOUT_SECONDS = 0.1
 # The transfer time of later attempts counts toward the timeout, so that a call ends on a link that always breaks.
 MAX_CREDITED_ATTEMPT_COUNT = 3
 SEED_TIMEOUT_SECONDS = 1.0
-DISCOVERY_INTERVAL_SECONDS = 30.0
+# A join, a drain and a removal can replace every known node within seconds.
+DISCOVERY_INTERVAL_SECONDS = 1.0
+# Replaces DISCOVERY_INTERVAL_SECONDS without use_discovery.
+VERIFICATION_INTERVAL_SECONDS = 30.0
 TRANSIENT_CODES = ("unavailable", "overloaded")
 
 
@@ -176,4 +179,5 @@ class Router:
             down_addresses = {node.address for node in nodes if node.is_down}
             addresses = dict.fromkeys(self._seeds + [node.address for node in nodes])
             self._addresses = sorted(addresses, key=down_addresses.__contains__)
-        self._discovery_deadlines[address] = time.monotonic() + DISCOVERY_INTERVAL_SECONDS
+        interval = DISCOVERY_INTERVAL_SECONDS if self._use_discovery else VERIFICATION_INTERVAL_SECONDS
+        self._discovery_deadlines[address] = time.monotonic() + interval
