@@ -41,10 +41,11 @@ func TestKnownIssueOtherGatewayOmitsTheNullIDAfterVersioningIsEnabled(t *testing
 	knownissue.ExpectFailure(t, message)
 	runWithClockFixture(t, func(f *clockFixture) {
 		sendToFirst := f.connectCaller()
-		f.replaceGateway()
-		sendToSecond := f.connectCaller()
 		sendToFirst("PUT /acme", "", "200")
 		sendToFirst("PUT /acme/key", "body", "200")
+		// A connection reads f.server in a goroutine, so the replacement must follow its first response.
+		f.replaceGateway()
+		sendToSecond := f.connectCaller()
 		sendToSecond("GET /acme/key", "", "200 body")
 		sendToFirst("PUT /acme?versioning", enabledVersioningDocument, "200")
 		if id := sendToFirst("GET /acme/key", "", "200 body"); id != nullVersionID {
