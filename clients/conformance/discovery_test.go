@@ -23,7 +23,7 @@ func (c *cluster) waitForNodeState(t *testing.T, endpoint, state string) (id uin
 		if err != nil {
 			return err
 		}
-		index := slices.IndexFunc(status.Nodes, func(node quire.NodeStatus) bool { return node.Endpoint == endpoint && string(node.State) == state })
+		index := slices.IndexFunc(status.Nodes, func(node quire.NodeStatus) bool { return node.Endpoint == endpoint && node.State == state })
 		if index < 0 {
 			return fmt.Errorf("the nodes are %+v, expected %s in state %q", status.Nodes, endpoint, state)
 		}
