@@ -12,6 +12,9 @@ so the first condition now applies only to those. An error now fails the purge, 
 
 **A loss.** Beside two nested retentions, that bound [erased the history of the longer one](bug-L135-bounded-purge-shortens-a-retention.md).
 
+**Still open.** A tester purged a directory, and later an unused prefix in it. The first purge refuses the query of the second, which is then a whole one, so the enclosing states between the two are refused
+(`TestKnownIssuePurgeOfAnUnwrittenPrefixInAPurgedOneEndsTheEnclosingHistory`). Their files stay readable one by one. A fix needs both the version and the time of the first purge as the bound. It was not tried, since a wrong bound erases history.
+
 **Rejected.** Bounding every purge by the prefix's last write, which needs a scan of all its history. So a second purge of a prefix that had writes still moves its
 horizon.
 

@@ -7,7 +7,8 @@
 **Fix.** The first batch lists one entry of each remaining stripe of its source before it commits. That works with replicas of 0.5.0.
 
 **Still open.** An erased S3 version is found only by the batch that reaches its key (`TestKnownIssueBatchedRevertCommitsBatchesBeforeAnErasedObject`). The earlier batches stay.
-Finding it first needs a scan of the whole source in one request, which a large revert could not finish within its timeout. That was not built.
+Another tester found the same for a stated version whose only expired write has a late key, until a sweep has erased that row (`TestKnownIssueBatchedRevertCommitsBatchesBeforeAnExpiredWrite`). A query of the changes up to the horizon could find that one; it was not tried.
+Finding an erased version first needs a scan of the whole source in one request, which a large revert could not finish within its timeout. That was not built.
 
 **Cost.** One call for each stripe. The first batch needs a replica of every stripe.
 

@@ -57,7 +57,7 @@ func (s *entryStream) peekSuffix(ctx context.Context) (string, error) {
 	return s.entries[0].Key[len(s.options.Prefix):], nil
 }
 
-// checkRemainder returns the refusal of a purge or a horizon in the part that is not loaded.
+// checkRemainder returns the refusal of a purge in the part that is not loaded.
 func (s *entryStream) checkRemainder(ctx context.Context) error {
 	if s.options.Range.IsEmpty() {
 		return nil
@@ -179,7 +179,7 @@ func (r revertPlan) planWrites(ctx context.Context, pinSource sourcePinner) erro
 	case keyCount == 0:
 		return errcode.New(errcode.NotFound, "%q has no object at version %d", w.key, w.past.Version)
 	}
-	// A first batch must not commit if a later one would be refused.
+	// A first batch must not commit if a purge would refuse a later one.
 	return sources.checkRemainder(ctx)
 }
 

@@ -435,6 +435,22 @@ func TestKnownIssueBatchedRevertCommitsBatchesBeforeAnErasedObject(t *testing.T)
 	})
 }
 
+// No sweep has erased the expired row of t/z, so the version is still above that of the horizon.
+func TestKnownIssueBatchedRevertCommitsBatchesBeforeAnExpiredWrite(t *testing.T) {
+	knownissue.ExpectFailure(t, "the refused revert has written")
+	runWithOptions(t, testcluster.Options{NodeCount: 1, Init: quire.InitOptions{ConflictWindow: 10 * time.Second, ReadWindow: 10 * time.Second}}, func(f *fixture) {
+		_, err := f.client.SetRetention(f.Context(), "t/", 20*time.Second)
+		requireErrorIs(f.T, err, nil)
+		f.putNumberedKeys("t/a/", 25_000, "a")
+		version := f.commitWrites(newPut("t/z", "expired"))
+		f.commitWrites(newPut("t/z", "current"))
+		time.Sleep(25 * time.Second)
+		_, err = f.client.DeletePrefix(f.Context(), "t/a/")
+		requireErrorIs(f.T, err, nil)
+		f.requireRevertRefusedWithoutEffect(version)
+	})
+}
+
 // maxSearchedKeyCount is the keys of one batch, and those that it searches after them.
 const maxSearchedKeyCount = 350_000
 

@@ -94,7 +94,7 @@ func (r *Router) List(ctx context.Context, version uint64, options ListOptions) 
 // maxParallelCheckCount bounds the concurrent calls of CheckListing.
 const maxParallelCheckCount = 16
 
-// CheckListing returns the refusal that a later page of options.Range at version would get for a purge or a horizon.
+// CheckListing returns the refusal that a later page of options.Range at version would get for a purge.
 // A replica checks only the keys that it holds, so this lists at most one entry of each stripe.
 func (r *Router) CheckListing(ctx context.Context, version uint64, options ListOptions) error {
 	checks, ctx := errgroup.WithContext(ctx)

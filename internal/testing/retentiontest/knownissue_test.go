@@ -76,3 +76,17 @@ func TestKnownIssueScanOmitsAKeyThatIsDeletedAndPurgedAfterItsSnapshot(t *testin
 		f.Fatal("the scan is empty, expected b/deleted or a refusal")
 	})
 }
+
+func TestKnownIssuePurgeOfAnUnwrittenPrefixInAPurgedOneEndsTheEnclosingHistory(t *testing.T) {
+	knownissue.ExpectFailure(t, `precedes the purge of prefix "t/legal/unused/"`)
+	runFixture(t, 1, func(f *fixture) {
+		f.setRetention("t/", time.Hour)
+		f.putText("t/legal/a", "purged")
+		requireValue(f.client.Purge(f.Context(), "t/legal/"))
+		version := f.putText("t/legal/a", "retained")
+		f.putText("t/legal/a", "new")
+		requireValue(f.client.Purge(f.Context(), "t/legal/unused/"))
+		f.passReadWindow()
+		f.requireTree("t/", version, tree{"t/legal/a": "retained"})
+	})
+}

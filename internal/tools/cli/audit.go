@@ -43,7 +43,12 @@ With --admin, list the administrative calls since the first retention: time, pri
 		}
 		// A time resolves to any version with the state of the prefix at that time, so the versions of ordered bounds can be reversed.
 		isReversed := from.version != 0 && to.version != 0 || !to.instant.IsZero() && to.instant.Before(from.instant)
-		if through != 0 && !isReversed {
+		switch {
+		case through == 0 || isReversed:
+		case to.version != 0:
+			// A stated version is never replaced, since the node may refuse it.
+			after = min(after, through)
+		default:
 			through = max(through, after)
 		}
 		writes := client.ListWrites(ctx, quire.WriteFilter{Prefix: args[0], After: after, Through: through, Principal: *principal})

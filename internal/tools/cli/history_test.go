@@ -85,3 +85,15 @@ func TestAuditFromATimeAfterTheLastWriteOfThePrefixIsEmpty(t *testing.T) {
 	requireNoError(t, json.Unmarshal([]byte(runCommand(t, "versions", prefix+"other", "--json").requireExitCode(0).stdout), &output))
 	requireEqual(t, "audit", runCommand(t, "audit", prefix+"idle/", "--from", output.Versions[0].Time, "--to", version).requireExitCode(0).stdout, "")
 }
+
+// Only a node can tell whether a version belongs to the retained history.
+func TestAuditSendsAStatedVersionBelowTheResolvedTime(t *testing.T) {
+	prefix := getNamespace(t) + "/"
+	unretainedVersion := fmt.Sprint(putText(t, prefix+"a", "first"))
+	putText(t, prefix+"a", "second")
+	runJSON(t, "retention", "set", prefix, "30d")
+	putText(t, prefix+"a", "third")
+	var output struct{ Versions []objectVersionJSON }
+	requireNoError(t, json.Unmarshal([]byte(runCommand(t, "versions", prefix+"a", "--json").requireExitCode(0).stdout), &output))
+	runCommand(t, "audit", prefix, "--from", output.Versions[0].Time, "--to", unretainedVersion, "--json").requireError(4, "snapshot_too_old")
+}
