@@ -2,6 +2,7 @@ package controller
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -43,15 +44,35 @@ func (w *Witnesses) IsExcluded(ctx context.Context, id topology.NodeID) bool {
 func (w *Witnesses) ResumeWithout(ctx context.Context, lostIDs []topology.NodeID, last consensus.LogPosition) error {
 	client := w.client.Load()
 	plan := client.planRecovery(ctx)
-	if plan.Leader != 0 || plan.ResumeObstacle != "" || plan.needsDormantVoter || !slices.Equal(plan.MissingVoters, lostIDs) ||
-		last.IsBefore(consensus.LogPosition{Term: plan.resumed.Term, Index: plan.resumed.LogIndex}) {
-		return errcode.New(errcode.Unavailable, "the survey has leader %d, missing voters %v and obstacle %q", plan.Leader, plan.MissingVoters, plan.ResumeObstacle)
+	if refusal := plan.describeAutomaticRefusal(lostIDs, last); refusal != "" {
+		return errcode.New(errcode.Unavailable, "%s", refusal)
 	}
-	// The recovery would fence such a voter, which the others still wait for, and which rewinds only once they have a leader.
-	if silentIDs := subtractIDs(subtractIDs(plan.activeVoterIDs, plan.voterIDs), lostIDs); len(silentIDs) > 0 {
-		return errcode.New(errcode.Unavailable, "voters %v have not answered the survey", silentIDs)
+	if err := client.resumeVoters(ctx, plan); err != nil {
+		return errcode.New(errcode.Unavailable, "%s; if this lasts, check the disks and logs of the running nodes", errcode.From(err).Message)
 	}
-	return client.resumeVoters(ctx, plan)
+	return nil
+}
+
+// describeAutomaticRefusal returns why a voter that reaches the log position last must not resume without lostIDs, and the operator's step, or "".
+func (p *recoveryPlan) describeAutomaticRefusal(lostIDs []topology.NodeID, last consensus.LogPosition) string {
+	const networkAdvice = "if this lasts, check the network between the voters"
+	silentIDs := subtractIDs(subtractIDs(p.activeVoterIDs, p.voterIDs), lostIDs)
+	switch {
+	case p.Leader != 0:
+		return fmt.Sprintf("node %d is the leader; %s", p.Leader, networkAdvice)
+	case p.ResumeObstacle != "":
+		return p.ResumeObstacle
+	case p.needsDormantVoter:
+		return "a quorum needs a dormant voter; if no voter runs on an old image, run `quire cluster resume`"
+	case !slices.Equal(p.MissingVoters, lostIDs):
+		return fmt.Sprintf("the voters wait for %v, but the lost ones are %v; %s", p.MissingVoters, lostIDs, networkAdvice)
+	case last.IsBefore(consensus.LogPosition{Term: p.resumed.Term, Index: p.resumed.LogIndex}):
+		return fmt.Sprintf("another voter has a log beyond index %d of term %d; %s", last.Index, last.Term, networkAdvice)
+	case len(silentIDs) > 0:
+		// The recovery would fence such a voter, which the others still wait for, and which rewinds only once they have a leader.
+		return fmt.Sprintf("voters %v have not answered the survey; if this lasts, check their disks and the network", silentIDs)
+	}
+	return ""
 }
 
 // CompareWithLog implements consensus.Witnesses.

@@ -159,6 +159,10 @@ func (p *planner) assessNodes(a *Assessment) {
 		switch isEmpty := a.Assignments[m.Id].IsEmpty; {
 		case isEmpty && (m.isFailed || m.IsDraining):
 			notices = append(notices, fmt.Sprintf("%s is down or drained, and holds nothing; `quire cluster remove %d` ends its membership", name, m.Id))
+		case p.hasUnreadableOnlyCopy(m):
+			problems = append(problems, fmt.Sprintf("%s cannot read objects that the other replicas lack, so no repair can finish, and the log and the bundles grow without a limit; "+
+				"check its disk and its log, and restart it once its files are readable. If the damage is permanent, restore a backup into a new cluster, "+
+				"or give up those objects: stop it and run `quire cluster remove --accept-data-loss %d`", name, m.Id))
 		case m.IsUp && m.hasUnreadableData():
 			problems = append(problems, fmt.Sprintf("%s has %d chunks or bundles and %d blob files that are damaged or unreadable, and finds no other copy; "+
 				"check its disk and its log, and start the nodes that are down", name, m.Report.UnreadableItemCount, m.Report.UnindexedSegmentCount))
@@ -203,6 +207,18 @@ func (p *planner) assessNodes(a *Assessment) {
 		}
 	}
 	a.Problems, a.Notices = append(a.Problems, truncateSentences(problems)...), append(a.Notices, truncateSentences(notices)...)
+}
+
+// hasUnreadableOnlyCopy reports whether m cannot read a range in which all other replicas lack keys. Such a range holds the feed floor.
+func (p *planner) hasUnreadableOnlyCopy(m *member) bool {
+	unreadable := topology.DecodeRangeSet(m.Report.GetUnreadableRanges())
+	return len(unreadable) > 0 && slices.ContainsFunc(p.shards, func(set *replicaSet) bool {
+		required := set.ranges.Intersect(unreadable)
+		for _, other := range subtractItems(set.members, m) {
+			required = required.Intersect(set.getLackingRanges(other))
+		}
+		return len(required) > 0 && len(set.members) > 1 && slices.Contains(set.members, m)
+	})
 }
 
 // describeRepair says what follows for m, which is down, and what an operator can do.

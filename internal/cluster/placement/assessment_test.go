@@ -3,6 +3,9 @@ package placement
 import (
 	"strings"
 	"testing"
+
+	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
 )
 
 func TestRepairIsAnnouncedOnlyWithADestination(t *testing.T) {
@@ -34,6 +37,20 @@ func TestReseedingCountsAsARepair(t *testing.T) {
 		problems := strings.Join(AssessRedundancy(m.input).Problems, "\n")
 		if !strings.Contains(problems, "lack a copy") || strings.Contains(problems, "wait for the repair") != isCatchingUp {
 			t.Errorf("the problems are %q with IsCatchingUp=%t, expected a repair only if it is true", problems, isCatchingUp)
+		}
+	}
+}
+
+func TestUnreadableOnlyCompleteReplicaIsNamed(t *testing.T) {
+	m := newModel(t, 1, 3, 1, nil)
+	m.settle()
+	allRanges := topology.EncodeRangeSet(keyspace.NewRangeSet(keyspace.FullRange))
+	m.input.Health[3].Report.UnreadableRanges = allRanges
+	for _, lackingID := range []topology.NodeID{1, 2} {
+		m.input.Health[lackingID].Report.LackingRanges = allRanges
+		problems := strings.Join(AssessRedundancy(m.input).Problems, "\n")
+		if isExpected := lackingID == 2; strings.Contains(problems, "`quire cluster remove --accept-data-loss 3`") != isExpected {
+			t.Errorf("the problems are %q with %d lacking replicas, expected the step for node 3 only with 2", problems, lackingID)
 		}
 	}
 }

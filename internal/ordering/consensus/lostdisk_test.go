@@ -2,6 +2,8 @@ package consensus_test
 
 import (
 	"context"
+	"fmt"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -48,6 +50,9 @@ func TestRecoveryWithoutALostLeaderWaitsForASyncedFence(t *testing.T) {
 			if status := c.getMember(id).GetStatus(); status.Term <= term || !status.IsRecovering {
 				t.Errorf("node %d has status %+v, expected a recovery in a term above %d", id, status, term)
 			}
+		}
+		if reason, expected := c.getMember(survivorIDs[1]).GetStatus().WaitReason, fmt.Sprintf("voters %v to sync term", survivorIDs[:1]); !strings.Contains(reason, expected) {
+			t.Errorf("WaitReason is %q, expected it to contain %q", reason, expected)
 		}
 		stalled.isStalled.Store(false)
 		c.commitValues(1, 0)

@@ -40,6 +40,7 @@ type Witnesses interface {
 	// CompareWithLog compares a log that ends at last with all that the nodes other than skippedIDs have reported since recoveryStart.
 	CompareWithLog(ctx context.Context, recoveryStart time.Time, last LogPosition, skippedIDs []uint64) WitnessReport
 	// ResumeWithout fences the commits after last, and then calls ConfirmLostVoters on each voter except the sorted lostIDs.
+	// The message of its error becomes part of Status.WaitReason, and names the operator's step.
 	ResumeWithout(ctx context.Context, lostIDs []uint64, last LogPosition) error
 }
 
@@ -65,6 +66,8 @@ type lossRecovery struct {
 	// needsResumption is set if that round lacked nothing else, as has each one since resumableTime.
 	needsResumption bool
 	resumableTime   time.Time
+	// resumptionError is the result of this node's latest attempt since resumableTime. It affects only Status.WaitReason.
+	resumptionError error
 }
 
 // findBounds is answers.getBounds, except that the floor may be the log of a dormant voter. Such a voter receives no entry, so its log
@@ -252,8 +255,13 @@ func (n *Node) advanceLossRecovery(answers answerSet, absentIDs []uint64) bool {
 		loss.fenceTerm = term + 1
 		n.config.Logger.Warn("recovering without some voters", "absent_voters", absentIDs, "last_index", floor.Index, "is_resumption", evidence.basis == basisResumption)
 	}
-	return !slices.ContainsFunc(subtractIDs(answers.listRequiredVoters(), absentIDs), func(id uint64) bool {
-		return id != n.config.NodeID && answers[id].SyncedTerm < loss.fenceTerm
+	return len(n.listUnfencedVoters(answers, absentIDs)) == 0
+}
+
+// listUnfencedVoters returns the other required voters outside absentIDs that have not synced fenceTerm.
+func (n *Node) listUnfencedVoters(answers answerSet, absentIDs []uint64) []uint64 {
+	return slices.DeleteFunc(subtractIDs(answers.listRequiredVoters(), absentIDs), func(id uint64) bool {
+		return id == n.config.NodeID || answers[id].GetSyncedTerm() >= n.recovery.loss.fenceTerm
 	})
 }
 
@@ -262,7 +270,7 @@ func (n *Node) advanceLossRecovery(answers answerSet, absentIDs []uint64) bool {
 func (n *Node) scheduleResumption(answers answerSet) bool {
 	loss, voters := &n.recovery.loss, answers.listRequiredVoters()
 	if !loss.needsResumption || !slices.Contains(voters, n.config.NodeID) {
-		loss.resumableTime = time.Time{}
+		loss.resumableTime, loss.resumptionError = time.Time{}, nil
 		return false
 	}
 	if loss.resumableTime.IsZero() {
@@ -286,7 +294,9 @@ func (n *Node) scheduleResumption(answers answerSet) bool {
 func (n *Node) resumeWithoutLostVoters(ctx context.Context, evidence lossEvidence) {
 	ctx, cancel := context.WithTimeout(ctx, resumptionTimeout)
 	defer cancel()
-	if err := n.config.Witnesses.ResumeWithout(ctx, evidence.absentIDs, evidence.floor); err != nil {
+	err := n.config.Witnesses.ResumeWithout(ctx, evidence.absentIDs, evidence.floor)
+	n.runLocked(func() { n.recovery.loss.resumptionError = err })
+	if err != nil {
 		n.config.Logger.Debug("resuming without the lost voters failed", "lost_voters", evidence.absentIDs, "error", err)
 	}
 }

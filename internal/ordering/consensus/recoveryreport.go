@@ -78,7 +78,7 @@ func (n *Node) describeWait() string {
 			"Start it on its current disk, or restore a backup into a new cluster", id)
 	}
 	if evidence := r.loss.evidence; len(evidence.skippedIDs) > 0 && !r.isAdmitted {
-		return fmt.Sprintf("voters %v are %s: %s", evidence.skippedIDs, evidence.basis.describeVoters(), cmp.Or(evidence.describeObstacle(time.Now()), "recovering without them"))
+		return fmt.Sprintf("voters %v are %s: %s", evidence.skippedIDs, evidence.basis.describeVoters(), cmp.Or(evidence.describeObstacle(time.Now()), n.describeLossRecovery()))
 	}
 	if evidence := r.loss.evidence; len(evidence.report.AheadIDs)+len(evidence.revertedIDs) > 0 && !r.isAdmitted {
 		return fmt.Sprintf("voters %v have not answered: %s", missingVoters, evidence.describeObstacle(time.Now()))
@@ -91,6 +91,21 @@ func (n *Node) describeWait() string {
 		return reason
 	}
 	return fmt.Sprintf("%s; voters %v have not answered. Start them. If they will not return, %s", reason, missingVoters, resumeAdvice)
+}
+
+// describeLossRecovery returns what a recovery without some voters waits for, if its evidence has no obstacle.
+func (n *Node) describeLossRecovery() string {
+	r := &n.recovery
+	if err := r.loss.resumptionError; err != nil {
+		return "the automatic resumption failed: " + errcode.From(err).Message
+	}
+	if r.loss.needsResumption {
+		return "waiting for an active voter to resume without them. If this lasts and no voter runs on an old image, " + resumeAdvice
+	}
+	if ids := n.listUnfencedVoters(r.answers, r.loss.evidence.absentIDs); len(ids) > 0 {
+		return fmt.Sprintf("waiting for voters %v to sync term %d. If this lasts, check their disks", ids, r.loss.fenceTerm)
+	}
+	return "recovering without them"
 }
 
 // GetRecoveryReport returns what the node's recovery has learned.

@@ -91,6 +91,30 @@ func TestReturnFromAPowerLossWithLostVoters(t *testing.T) {
 	}
 }
 
+func TestStatusNamesTheRefusalOfAnAutomaticResumption(t *testing.T) {
+	runCluster(t, testcluster.Options{NodeCount: 5}, func(t *testing.T, f *fixture) {
+		running, dormant := f.killMinority()
+		f.CutPower(running...)
+		f.WipeDisk(running[2])
+		f.restartNodes(f.listIndexesExcept()...)
+		time.Sleep(time.Minute)
+		f.requireNoLeader(dormant[0], "`quire cluster resume`")
+		plan, err := f.Connect(running[0]).PlanRecovery(t.Context())
+		f.requireNoError(err)
+		if !slices.ContainsFunc(plan.Voters, func(voter quire.VoterStatus) bool {
+			return strings.Contains(voter.WaitReason, "a quorum needs a dormant voter")
+		}) ||
+			slices.ContainsFunc(plan.Voters, func(voter quire.VoterStatus) bool {
+				return voter.IsReachable && !strings.Contains(voter.WaitReason, "`quire cluster resume`")
+			}) {
+			t.Errorf("the voters are %+v, expected one WaitReason with the cause, and the command in each", plan.Voters)
+		}
+		f.requireNoError(f.resumeCluster(running[0]))
+		f.requireCommit(f.Connect(running[0]))
+		f.requireObjects()
+	})
+}
+
 // One empty disk and one old image exceed f. Only the storage nodes have seen the last commit.
 func TestStorageNodesExposeAnOldImageBesideAnEmptyDisk(t *testing.T) {
 	runCluster(t, newSeparatedOptions(6), func(_ *testing.T, f *fixture) {
