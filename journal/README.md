@@ -695,6 +695,8 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - H131: [After transient read errors, a node that had to rewind never started again (H131)](bug-H131-empty-quarantines-block-rewind.md)
 - H132: [A store that was quarantined during a canceled recovery was never restored (H132)](bug-H132-quarantine-of-canceled-recovery.md)
 - H155: [A difference record may mark a replica that was just reset (H155, by reading)](bug-H155-difference-record-after-a-reset.md)
+- H156: [The status said "recovering without them" although the return was refused (H156)](bug-H156-status-hid-a-refused-resumption.md)
+- H157: [The status did not name the only correct replica when it was unreadable (H157)](bug-H157-status-hid-an-unreadable-only-replica.md)
 - H160: [The restore of one prefix stopped the removal of all S3 date records and uploads](bug-H160-prefix-restore-stops-s3-expiry.md)
 - H161: [`audit` refused two ordered times](bug-H161-audit-between-times.md)
 - H162: [`usage --at` an alias was always unavailable](bug-H162-usage-at-an-alias.md)
