@@ -11,6 +11,9 @@
 **Fix.** A commit whose wait ends without a grant looks its id up before it asks for a resend. A decided one so waits for one poll of 2 s at most. A waiter yields to a cooldown only if its kind is as long.
 The second fix alone left 28 failures in 2,805 runs; with both there was none in 1,440.
 
+A model-made tester found a regression: the lookup discarded the plan of a resent revert, which then reported no changes. A timed-out wait now keeps the plan (`TestRevertThatIsResentDuringALockReportsItsCounts`).
+A resent batch of a revert still reports counts of 0, as before. By reading, a resend that finds the leader's queue full makes no lookup.
+
 **Cost.** One lookup for each 2 s that a commit waits for a lease.
 
 **Tests.** `TestResendOfACommittedTransactionIsAnsweredDuringALock` and a case of `TestTranscripts`. Both fail without the fix.

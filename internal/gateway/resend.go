@@ -73,7 +73,9 @@ func (g *Gateway) replaceRefusal(ctx context.Context, id string, attempt *commit
 	case outcome.Status == certifier.StatusUnknown:
 		return refusal
 	default:
-		attempt.outcome, attempt.nextSnapshot, attempt.revert = outcome, 0, nil
+		if attempt.outcome, attempt.nextSnapshot = outcome, 0; !attempt.lease.hasTimedOut {
+			attempt.revert = nil
+		}
 		return nil
 	}
 }

@@ -46,6 +46,20 @@ func (f *fixture) putNumberedKeys(prefix string, keyCount int, body string) keys
 	return f.commitWrites(writes...)
 }
 
+func TestRevertThatIsResentDuringALockReportsItsCounts(t *testing.T) {
+	runWithOptions(t, testcluster.Options{NodeCount: 1}, func(f *fixture) {
+		request := newRequest(newRevert("t/", &quirev1.PastSource{Version: f.putNumberedKeys("t/", 3, "old")}))
+		request.Id = keyspace.FormatGeneratedID(f.putNumberedKeys("t/", 5, "new"), 1, 1)
+		f.decideRequest(0, request)
+		if _, err := api.TakeTurn.Call(f.Context(), f.peers[0], &quirev1.TakeTurnRequest{Prefixes: []string{"t/"}, HoldMs: 8000}); err != nil {
+			f.Fatal(err)
+		}
+		if result := f.decideRequest(0, request).Revert; result.GetWrittenCount() != 3 || result.GetDeletedCount() != 2 {
+			f.Errorf("the resend has the result %v, expected 3 written and 2 deleted objects", result)
+		}
+	})
+}
+
 func TestResentBatchOfARevertSkipsNoKey(t *testing.T) {
 	runWithOptions(t, testcluster.Options{NodeCount: 1}, func(f *fixture) {
 		// With keys this long, each pass needs several batches. A later pass also reverts the keys that an earlier one

@@ -142,7 +142,7 @@ func (g *Gateway) correctResentRevert(attempt *commitAttempt, request *quirev1.C
 	case past.GetBatched():
 		// The result must not be empty, and every plan has covered its first position.
 		attempt.revert = &quirev1.RevertResult{NextStart: []byte(keyspace.GetSuccessor(cursor.position))}
-	case planErr != nil || attempt.record.ID.Snapshot == 0:
+	case planErr != nil && !attempt.lease.hasTimedOut || attempt.record.ID.Snapshot == 0:
 		// The counts are those of another snapshot.
 		attempt.revert = nil
 	}
