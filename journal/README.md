@@ -1,7 +1,7 @@
 # Journal
 
 One file for each design decision and each [bug](#bugs): the problem, the options with their numbers, what failed, and the choice.
-Figures here are history, taken at the commit that added them. The current ones are in
+Figures and names of tests here are history, taken at the commit that added them. The current figures are in
 [docs/performance.md](../docs/performance.md).
 
 | To learn | Read, in this order |
@@ -703,7 +703,7 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - H165: [The sync recipe failed for good after a restore to a lower version](bug-H165-sync-recipe-after-restore.md)
 - H166: [The browser recipe gave up after an unknown outcome, and resent at a quota](bug-H166-browser-recipe-retries.md)
 - H167: [The sync recipe failed for good after the purge of one folder](bug-H167-sync-recipe-after-purge.md)
-- H168: [A Python or TypeScript client loses a cluster whose known nodes are all replaced (open)](bug-H168-client-loses-replaced-nodes.md)
+- H168: [A client loses a cluster whose known nodes are all replaced between two refreshes (partly fixed)](bug-H168-client-loses-replaced-nodes.md)
 - H170: [A tenant's large lease blocked the erasures of other tenants, and all purges](bug-H170-lease-covers-other-erasures.md)
 - H180: [The resend of a decided commit waited for the leases of others](bug-H180-resend-of-a-decided-commit-waits-for-leases.md)
 - [A backfill waited for a version that its source could not reach](bug-backfill-waits-for-unreachable-version.md)

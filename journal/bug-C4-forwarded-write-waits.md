@@ -8,4 +8,4 @@
 
 **Cost.** Such a commit can abort the holder of the turn.
 
-**Test.** `TestWritersBeyondTheMemoryOfTheHomeDoNotWaitForATurn` failed before. The memory was not measured on real processes.
+**Test.** `TestWritersBeyondTheMemoryOfTheHomeDoNotWaitForATurn` failed before, and H37 has replaced it. The memory was not measured on real processes.

@@ -1,6 +1,6 @@
 # L140: a follower continued its log on a reverted cluster that had idled at the last saved version
 
-**Found by** a model-made fixer of [L100](bug-L100-keep-removes-reverted-history.md), by reading. A node was reverted to a disk image, made as many commits as it had lost, and was idle for the journal retention.
+**Found by** a model-made review of [L100's fix](bug-L100-keep-removes-reverted-history.md). A node was reverted to a disk image, made as many commits as it had lost, and was idle for the journal retention.
 A new follower reported its commits as saved, and the backup restored the dropped objects instead of the cluster's.
 
 **Cause.** A follower compares the last saved commit with the cluster's. Past the journal retention it cannot, and it relied on the watch to fail with `journal_truncated`. A journal that starts exactly after that commit serves the watch.
@@ -11,7 +11,7 @@ If the cluster has no later version, it exits with an error.
 **Rejected.** A gap and a new snapshot whenever the commit cannot be compared. Each restart or store error of a follower on a quiet cluster would then make the commits of its downtime unrestorable, and expire a snapshot early under `--keep N`.
 
 **Remains.** If no object of a reused version exists, as after deletes only, the listing shows no difference. The log is then continued, and restores wrongly until the next snapshot
-(`TestKnownIssueFollowerMissesARevertWhoseReusedVersionsAreDeletes`). By reading, so does a follower whose process is suspended from before the revert until after the idle period, since its watch never fails.
+(`TestKnownIssueFollowerMissesARevertWhoseReusedVersionsAreDeletes`). By reading, so does a follower whose process is suspended from before the revert until after the idle period, if its watch never fails. Under SIGSTOP it did fail, and a tester's follower detected the revert in 5 of 5 runs.
 
 **Cost.** One listing of all objects when a follower starts or retries after the cluster has been idle for the journal retention.
 

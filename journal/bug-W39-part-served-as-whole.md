@@ -10,7 +10,7 @@
 | `usage`, and by reading `ExportHistory` and the cursors of `ListVersions` | Methods were fenced only if they were listed | Every method is fenced and audited unless `policies` exempts it | `TestEveryRPCHasAPolicy`, `TestFenceCoversEveryKeyOfARequest`, `TestFenceAppliesAtOnceOnEveryNodeAndOnlyToItsPrefix` |
 | The versions within a restore were readable after 32 later ones | The map drops old fences | A read below the map's horizon consults the records and the audit log ([L58](bug-L58-backups-lack-fences.md)) | `TestVersionsWithinAPrefixRestoreStayRefused` |
 
-`SetQuota` now passes a fence of all keys, like `SetRetention`. It had reported a false `precondition_failed` there. `TestQuotaCanBeSetUnderAFenceOfAllKeys` shows it.
+`SetQuota` had reported a false `precondition_failed` under a fence of all keys. It now gets `unavailable` there (`TestFenceOfAllKeysRefusesAQuotaAsUnavailable`).
 
 **Rejected.** Merging two old fences into one keeps the map bounded, but refuses the retained history of other tenants.
 

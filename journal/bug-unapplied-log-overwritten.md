@@ -27,7 +27,7 @@ without a leader, with a restart after the adoption. See also `TestForkWithUnapp
 ## A voter that has applied a dropped entry
 
 Such a voter must rewind, even for a tick, whose watermarks may have reclaimed data. It rewinds only on a leader's word, since a recovery that has not taken effect must instead be revoked in its favor.
-If a recovered voter restarts before this one is dormant, each waits for the other until `cluster resume`, which loses nothing (`TestVoterWithADroppedTickEntryNeedsALeaderToRejoin`).
+If a recovered voter restarts before this one is dormant, each waited for the other until `cluster resume`. H21 has fixed that (`TestVoterWithADroppedTickEntryRejoinsWithoutAnOperator`).
 
 A rewind without a leader would not help: it deletes the log, and three voters also wait beside an empty disk. Counting the fenced voter as an answer with an empty log may be safe once the map has the
 recovery's version gap. It was not built, because the voter model has no forced recoveries with which to check it.

@@ -5,10 +5,20 @@ Model-made testers tried each group of fixes on real processes. The README lists
 About one fix in three was broken by its first tester, often with a regression, and several of the corrections were broken again. Fixes that refuse more, or that guess, did so most.
 The [batched revert](bug-L97-stopped-revert-loses-moved-objects.md) and the [wrong replicas](bug-L87-two-wrong-replicas.md) each gave a new find in every round.
 
+## Open losses and wrong answers
+
+| State | Ids |
+|---|---|
+| An attempt was built, and failed | L38, L97, KL8 |
+| The entry argues that no fix is possible | L50, L66, L95, W24, W27, W29, W31, W86, SEC26, KL2, KL5 to KL7, KL11, KW7, KS3; without a test, KL14 and KW6 |
+| **A fix is left to try.** It was not built, or was rejected for its cost | L86, L100, L140, KL12, W55, W80, W161, W163, W164, W175, W187, KW4, KS8; without a test, KS4, KW2 and KW10 |
+
+The entries of L54, L101, L117, L132, SEC15, SEC17, SEC28, W25, W36, W37, W60, W73, W84 and W185 state a remainder that has no test. A model compiled these lists by searching the entries, and did not read each in full.
+
 ## Fixes without a later tester
 
-L125, the last corrections of H95, L95, L97 and L100, H116's second part, and C24's and W73's corrections. L116, H131 and H132 were only read. KW6, KH7, KH22, W61 and W74 got no directed test on real processes, and neither did L101, W105 or L92 beside a commit in flight.
-L91, L117, C22, H96, H115 and SEC27 ran only in the simulator or in unit tests.
+KW6, KH7, KH22, W61 and W74 got no directed test on real processes, and neither did L101, W105 or L92 beside a commit in flight. L116, H131, H132, W160, W162, H160 and H162 were only read, or had their tests rerun.
+L91, L117, C22, H96, H115, H157, SEC27, the last correction of L95, and the smaller allowance of [many slow peers](bug-queued-requests-exceed-memory.md#many-slow-peers-kc5) ran only in the simulator or in unit tests.
 
 ## Unexplained runs and leads
 
@@ -19,23 +29,22 @@ L91, L117, C22, H96, H115 and SEC27 ran only in the simulator or in unit tests.
 - Seen once each: `journal_truncated` after every store was quarantined and restored, which ten simulated variants did not show; 503 "the node is starting" right after `cluster init`;
   a refused replacement of a wrong replica after `remove --accept-data-loss`; a replacement at f = 0 after `drain --cancel` that did not finish.
 - A failing disk did not block its replacement in seven simulated runs, whose fault may have been too mild.
-- The voter model has no survey and no witnesses, explores a resumption beside a dormant voter only with three voters, and lacks L117's change.
-- By reading, in storage: a restarted dormant voter with the most recent log counts every other dormant voter (L117); a store stays quarantined if the node's set of recoveries is replaced (H132);
-  an empty quarantined store that stays unreadable blocks a rewind (H131); a `shard.rewound` that a crash left can survive the emptying of the directory; a collection keeps no progress across its timeout.
-- By reading, in history and backups: a Go `Snapshot` of 0.5.0 still reads a half-restored state key by key; one tenant's unfinished restore may delay the expiry of everyone's S3 uploads and date records;
-  a retention on a versioned bucket may inherit and keep history from before the versioning; the sync recipe does not reload if its version is above a restored cluster's; the console reads only one page of versions when it looks for the last object.
-- By reading, elsewhere: tokens of 0.4.0 without a key fingerprint, and those of the next key during a rotation, are not suspended after a restart with another key; a recursive move to the empty prefix does not check that the derived keys are visible.
-- By reading: `acceptTimeJumps` drops a restore's outages on a node whose map predates the finalization; a difference record that arrives just after a reset marks that replica as lacking until the next collection;
-  a correct replica with a damaged range does not hold the feed floor (L125).
-- Text extraction misses most words of upright vertical text from Chromium, in Cyrillic or with letter spacing, and of stacked Hebrew from Calc, although the file is `indexed`. That was seen outside a node, and has no test.
-- An HTML file of 14 MB that is dense in subscripts is now `partial`; 19 MB passed before the phrase breaks.
-- Nodes with `--role voter` held bundles with inline bodies in one run, although the manual says that they hold no data.
+- The voter model has no survey and no witnesses, and explores a resumption beside dormant voters with five voters only from one state.
+- By reading, in storage: a collection keeps no progress across its timeout; a stale report that marks a repaired replica as lacking is trusted (L132);
+  a correct replica that never received the difference record reports no unreadable ranges (L131); [a difference record after a reset](bug-H155-difference-record-after-a-reset.md) marks its replica as lacking.
+- By reading, in history: a Go `Snapshot` of 0.5.0 still reads a half-restored state key by key; an S3 upload of 0.1.0 does not expire during a restore (H160); within the read window, `usage --at` and a new `ScanVersions`
+  at a stated snapshot include erased versions; a page of `ScanVersions` that starts inside a key skips W163's check; an empty purge becomes a whole one if two retentions have the lowest version and the earliest time (L135).
+- By reading, in backups: the log does not run while a follower lists all objects after an idle period (L140). That took 0.8 s for 800,000 objects, so from about 20 million a SIGTERM would exceed its 20 s.
+- A resent batch of a revert reports that it wrote and deleted nothing. During a rolling upgrade, a search at one `min_version` had 21 hits, then 1, and 21 again, probably as its partition moved between the releases' extractors.
+- [Spaced PDF text](bug-W175-spaced-and-stacked-pdf-letters.md) has gaps without a test: aligned codes of equal length, two spacings in one column, a spaced Latin word in Arabic text, and a column of digits that also matches as one number. CJK was not tried.
+- Beside an unreadable only replica, the status names the step (H157), but an older line below it still says to wait for the repair.
 - Go's `PutStream` refuses an empty tar member after an uncommitted `Upload`. That is [L78's check](bug-L78-empty-upload-after-conflict.md), and its error names `Put`.
 
 Two regressions of L97's fix remain, since the loss that it prevents is worse: a batched revert of edited moves can fill a quota, and one at a quota is slow.
 
 ## Failed runs of CI
 
+- On 5cc062e8, [the fault tests hung](bug-CI13-mutex-stops-the-simulated-clock.md), after a run that had passed. On 8826077c, the README's command failed [in a test of leases](bug-H180-resend-of-a-decided-commit-waits-for-leases.md).
 - Run on 657b456f: `TestOrderOfTheKeyFileSelectsNoKey` expected a valid token after a return to the old key, which [KS8's fix](bug-KS8-old-key-undoes-revocation.md) suspends. Its author had not run that suite.
 - A run on 1e52d75c was stopped after its tests had passed, for the fix of `audit`.
 - An earlier run failed in the linter, and another in [the race detector itself](bug-CI5-race-detector-crash.md).
@@ -53,6 +62,11 @@ The load average reached 245. Four runs, the other two seeds and a first run of 
 One of them also found H106. Three runs failed in the checker or its setup. It now accepts the fence of an unfinished prefix restore in a backup without checking that one was running, which nobody else has reviewed.
 On 0070c95a, all three runs found [purged writes in `audit`](bug-H95-purge-ends-download.md), and broke no other rule.
 The rolling upgrade from 0.5.0 passed in 8 of 8 runs, on 43b9bdf4 and cbc72984.
+
+On 5cc062e8 and d96ce802, eight of nine new seeds were clean. The ninth broke a rule that still expected no `moved_from` after a copy in place (W34); its record passes the corrected checker.
+A tester found the exemption of a restore's fence too loose, and now allows the fence only within a recorded restore. Nobody has reviewed those two changes. The disk checker was clean with a retention, with and without its erasure pass.
+
+FINAL_CHECKS
 
 On c284804d, the reproduction scripts gave the expected result, apart from KH19's and six that stop at a refusal of this release. Adapted copies of five of those passed.
 
@@ -80,5 +94,14 @@ A later series against db9c2adf kept only the servers' count of commits with 512
 | Server CPU per commit with those, µs | 539, 448, 482 | 491, 522, 463 |
 
 The closed loop shows no cost. The two high p99s of the new build came with a starved host, but the third pair had equal waits, so these runs do not exclude a worse tail.
+
+6a3ca9fc and db3216e8 in the same way, with 500,000 objects of 2,048 bytes. No transaction or audit failed, and neither the rate nor the tail shows a cost.
+
+| | 6a3ca9fc | db3216e8 |
+|---|---|---|
+| Seconds that the processors waited for their host | 49, 10, 3 | 9, 7, 1 |
+| p99 at 15,000/s, ms | 234, 18, 18 | 18, 18, 17 |
+| Server CPU per commit at that rate, µs | 683, 612, 561 | 590, 596, 547 |
+| Commits/s with 512 clients | 22,285, 32,307, 33,906 | 30,150, 35,009, 36,190 |
 
 With one empty disk, five voters return in 8.6 s instead of 2.2 s.

@@ -496,3 +496,18 @@ Each verdict is by a model that did not write the change.
 | Helpers and argument types in the tests of retentions, fences and token memory | As strict |
 | `TestResentBatchOfARevertSkipsNoKey`, unedited, resent an empty pass after the revert got its passes | **Weaker**: it missed W28. It now resends a partial batch of each pass, and fails with four mutants |
 | The tests of stopped reverts allow duplicates between batches, and one revert takes five commits instead of three | As strict: each batch must still leave a complete copy |
+
+## The changes after 5cc062e8
+
+Each verdict is by a model that did not write the change.
+
+| Change | Verdict |
+|---|---|
+| `TestLastCompleteReplicaHoldsTheFeedFloor` had a case that demanded L132 | Stricter on safety. Three cases now expect the floor to hold, which is that fix's cost |
+| `TestNewReplicaCopiesTheHorizonsOfManyRulesInSeveralResponses` passed without H96's fix, and now measures each response | Stricter |
+| The voter model has L117's rule, and three more cases | As strict: the 26 earlier default cases have the same numbers of states |
+| Helpers in the tests of backups and recipes; an empty state must give `ErrNoObjects` | As strict |
+| `TestSpacedCodesAndColumnsKeepTheirWords` no longer demands a spaced number | **Weaker** than the form that W175's third commit added. That form joined the digits of tables, and the missed number is a known issue |
+| The exemption of a version gap in `history/versiongap.go` (0222a44e) | Stricter. It still lets a chosen id with a foreign snapshot expire after any gap, where the product does so only after an init or a restore |
+
+The tests of W95 and of searches in W127 also passed without their fixes, and have been joined by tests that fail. Those of L94 and C24 fail without each part of their fixes.

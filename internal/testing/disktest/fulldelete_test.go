@@ -5,12 +5,14 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/testing/knownissue"
 )
 
 // requireSuccessWithin repeats operation every second until it succeeds.
@@ -39,6 +41,31 @@ func TestDeletesWorkOnADiskThatAnotherProgramKeepsFull(t *testing.T) {
 		c.requireNoError(err)
 		time.Sleep(sweepTimeout)
 		c.putObjects(1, objectBytes)
+	})
+}
+
+func TestKnownIssueDeletesUnderARetentionLeaveNoRoomForAPurge(t *testing.T) {
+	knownissue.ExpectFailure(t, "the purge got no_space")
+	runIdleCluster(t, 16<<20, newCollectionOptions(1), func(t *testing.T, c *idleCluster) {
+		const objectCount = 3000
+		_, err := c.client.SetRetention(t.Context(), "objects/", time.Hour)
+		c.requireNoError(err)
+		c.requireNoError(c.putMetadataObjects("objects/", slices.Repeat([]string{"x"}, objectCount)))
+		time.Sleep(5 * time.Second)
+		c.GetDisk(0).Fill(0)
+		// The first refused delete shows that the others have used up the ballast.
+		for index := 0; index < objectCount && err == nil; index++ {
+			_, err = c.client.Delete(t.Context(), fmt.Sprint("objects/", index))
+			time.Sleep(50 * time.Millisecond)
+		}
+		if !errors.Is(err, quire.ErrNoSpace) {
+			t.Fatalf("the last delete returned %v, expected no_space", err)
+		}
+		time.Sleep(sweepTimeout)
+		if _, err = c.client.Purge(t.Context(), "objects/"); errors.Is(err, quire.ErrNoSpace) {
+			t.Fatalf("the purge got no_space: %v", err)
+		}
+		c.requireNoError(err)
 	})
 }
 
