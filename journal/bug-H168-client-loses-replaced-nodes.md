@@ -9,6 +9,7 @@ The Go client refreshes in the background, about every 30 s and after a failure.
 **Fix.** With discovery, a request of the Python or TypeScript client refreshes a list that is 1 s old. A node answers that from memory. The tester's case passes on real processes.
 
 **Cost.** Once a second, the requests that begin during the refresh take one more round trip. So does every request of a client that sends fewer than one a second.
+In a tester's single runs, a round trip of 600 ms gave 32 transactions instead of 48, and TypeScript with 100 concurrent requests 19% fewer.
 
 **Open.** A Python or TypeScript client that is idle throughout the replacement, and a Go client whose nodes are all gone before its next refresh. No write is lost, and a client with a new endpoint works. These options were not tried:
 

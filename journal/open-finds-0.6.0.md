@@ -17,8 +17,8 @@ The entries of L54, L101, L117, L132, SEC15, SEC17, SEC28, W25, W36, W37, W60, W
 
 ## Fixes without a later tester
 
-KW6, KH7, KH22, W61 and W74 got no directed test on real processes, and neither did L101, W105 or L92 beside a commit in flight. L116, H131, H132, W160, W162, H160 and H162 were only read, or had their tests rerun.
-L91, L117, C22, H96, H115, H157, SEC27, the last correction of L95, and the smaller allowance of [many slow peers](bug-queued-requests-exceed-memory.md#many-slow-peers-kc5) ran only in the simulator or in unit tests.
+H157's correction is its tester's own, and had no further one. KW6, KH7, KH22, W61 and W74 got no directed test on real processes, and neither did L101, W105 or L92 beside a commit in flight. L116, H131, H132, W160, W162, H160 and H162 were only read, or had their tests rerun.
+L91, L117, C22, H96, H115, SEC27, the last correction of L95, and the smaller allowance of [many slow peers](bug-queued-requests-exceed-memory.md#many-slow-peers-kc5) ran only in the simulator or in unit tests.
 
 ## Unexplained runs and leads
 
@@ -66,7 +66,8 @@ The rolling upgrade from 0.5.0 passed in 8 of 8 runs, on 43b9bdf4 and cbc72984.
 On 5cc062e8 and d96ce802, eight of nine new seeds were clean. The ninth broke a rule that still expected no `moved_from` after a copy in place (W34); its record passes the corrected checker.
 A tester found the exemption of a restore's fence too loose, and now allows the fence only within a recorded restore. Nobody has reviewed those two changes. The disk checker was clean with a retention, with and without its erasure pass.
 
-FINAL_CHECKS
+On db3216e8, two seeds each on 3 and 13 nodes were clean, on a RAM disk. Of the 290 reproduction scripts, 288 passed, six of them as copies adapted to this release's refusals. KH19's failed, and so did [one of H19's](bug-H19-erasure-frees-no-space.md).
+The rolling upgrade from 0.5.0 passed with H157's correction, the only later change of the product.
 
 On c284804d, the reproduction scripts gave the expected result, apart from KH19's and six that stop at a refusal of this release. Adapted copies of five of those passed.
 

@@ -211,7 +211,7 @@ func (p *planner) assessNodes(a *Assessment) {
 
 // hasUnreadableOnlyCopy reports whether m cannot read a range in which all other replicas lack keys. Such a range holds the feed floor.
 func (p *planner) hasUnreadableOnlyCopy(m *member) bool {
-	unreadable := topology.DecodeRangeSet(m.Report.GetUnreadableRanges())
+	unreadable := topology.DecodeRangeSet(m.Report.GetUnreadableRanges()).Subtract(m.HeldRanges)
 	return len(unreadable) > 0 && slices.ContainsFunc(p.shards, func(set *replicaSet) bool {
 		required := set.ranges.Intersect(unreadable)
 		for _, other := range subtractItems(set.members, m) {

@@ -45,12 +45,20 @@ func TestUnreadableOnlyCompleteReplicaIsNamed(t *testing.T) {
 	m := newModel(t, 1, 3, 1, nil)
 	m.settle()
 	allRanges := topology.EncodeRangeSet(keyspace.NewRangeSet(keyspace.FullRange))
-	m.input.Health[3].Report.UnreadableRanges = allRanges
+	health := m.input.Health[3]
+	servingHealth := health
+	health.Report.UnreadableRanges, health.HeldRanges = allRanges, nil
+	m.input.Health[3] = health
 	for _, lackingID := range []topology.NodeID{1, 2} {
 		m.input.Health[lackingID].Report.LackingRanges = allRanges
 		problems := strings.Join(AssessRedundancy(m.input).Problems, "\n")
 		if isExpected := lackingID == 2; strings.Contains(problems, "`quire cluster remove --accept-data-loss 3`") != isExpected {
 			t.Errorf("the problems are %q with %d lacking replicas, expected the step for node 3 only with 2", problems, lackingID)
 		}
+	}
+	// A node with a damaged journal reports the ranges that it serves as unreadable too.
+	m.input.Health[3] = servingHealth
+	if problems := strings.Join(AssessRedundancy(m.input).Problems, "\n"); strings.Contains(problems, "--accept-data-loss 3") {
+		t.Errorf("the problems are %q, expected no removal of node 3, which holds its ranges", problems)
 	}
 }
