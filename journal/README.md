@@ -738,3 +738,4 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - [`cluster resume` suspended all tokens during an upgrade](bug-mixed-resume-suspended-tokens.md)
 - KH14: [Text searches wait for a document that cannot be extracted yet](bug-KH14-text-search-waits-for-documents.md)
 - CI13: [The fault tests hung on a mutex](bug-CI13-mutex-stops-the-simulated-clock.md)
+- CI14: [A canceled renewal left a lock object in the bucket](bug-CI14-canceled-renewal-outlasts-the-release.md)

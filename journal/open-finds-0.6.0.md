@@ -44,6 +44,7 @@ Two regressions of L97's fix remain, since the loss that it prevents is worse: a
 
 ## Failed runs of CI
 
+- On 53cda5b9, [a lock object outlasted its release](bug-CI14-canceled-renewal-outlasts-the-release.md).
 - On 5cc062e8, [the fault tests hung](bug-CI13-mutex-stops-the-simulated-clock.md), after a run that had passed. On 8826077c, the README's command failed [in a test of leases](bug-H180-resend-of-a-decided-commit-waits-for-leases.md).
 - Run on 657b456f: `TestOrderOfTheKeyFileSelectsNoKey` expected a valid token after a return to the old key, which [KS8's fix](bug-KS8-old-key-undoes-revocation.md) suspends. Its author had not run that suite.
 - A run on 1e52d75c was stopped after its tests had passed, for the fix of `audit`.
@@ -67,7 +68,7 @@ On 5cc062e8 and d96ce802, eight of nine new seeds were clean. The ninth broke a 
 A tester found the exemption of a restore's fence too loose, and now allows the fence only within a recorded restore. Nobody has reviewed those two changes. The disk checker was clean with a retention, with and without its erasure pass.
 
 On db3216e8, two seeds each on 3 and 13 nodes were clean, on a RAM disk. Of the 290 reproduction scripts, 288 passed, six of them as copies adapted to this release's refusals. KH19's failed, and so did [one of H19's](bug-H19-erasure-frees-no-space.md).
-The rolling upgrade from 0.5.0 passed with H157's correction, the only later change of the product.
+The rolling upgrade from 0.5.0 passed with H157's correction. Only CI14's fix changed the product after that.
 
 On c284804d, the reproduction scripts gave the expected result, apart from KH19's and six that stop at a refusal of this release. Adapted copies of five of those passed.
 

@@ -83,11 +83,16 @@ func (s *s3Storage) Lock() (io.Closer, error) {
 		return nil, err
 	}
 	renewals := lifetime.NewGroup()
-	renewals.StartPeriodic(leaseRenewInterval, func(ctx context.Context) {
-		_ = s.renewLease(ctx, 0) // checkLease repeats it, and reports the failure.
+	renewalContext, cancelRenewal := context.WithCancel(context.Background())
+	renewals.StartPeriodic(leaseRenewInterval, func(context.Context) {
+		_ = s.renewLease(renewalContext, 0) // checkLease repeats it, and reports the failure.
 	})
 	lock := closerFunc(func() error {
+		// The server can execute a canceled renewal after the release, and the next writer then waits for leaseExpiry.
+		timer := time.AfterFunc(cleanupTimeout, cancelRenewal)
 		renewals.Stop()
+		timer.Stop()
+		cancelRenewal()
 		return s.releaseLease()
 	})
 	if err := s.loadRemovalRecords(); err != nil {

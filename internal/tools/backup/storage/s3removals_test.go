@@ -118,3 +118,32 @@ func TestUnansweredDeleteIsPendingUntilItsSignatureExpires(t *testing.T) {
 		})
 	}
 }
+
+func TestReleaseWaitsForARenewalInFlight(t *testing.T) {
+	storagetest.IsolateEnvironment(t)
+	t.Setenv("AWS_ACCESS_KEY_ID", "test-user")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "test-password")
+	bucket, renewals := &delayingBucket{objects: map[string]mockObject{}}, make(chan struct{}, 1)
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodPut && strings.HasSuffix(request.URL.Path, "000001") {
+			select {
+			case renewals <- struct{}{}:
+			default:
+			}
+			time.Sleep(200 * time.Millisecond)
+		}
+		bucket.ServeHTTP(response, request)
+	}))
+	defer server.Close()
+	files, err := OpenS3(t.Context(), "s3://bucket", server.URL)
+	requireError(t, err, nil)
+	lock, err := files.Lock()
+	requireError(t, err, nil)
+	<-renewals
+	requireError(t, lock.Close(), nil)
+	// This waits for the handler of the renewal.
+	server.Close()
+	if names := slices.Collect(maps.Keys(bucket.objects)); len(names) > 0 {
+		t.Errorf("the bucket has %q after the release, expected no object", names)
+	}
+}
